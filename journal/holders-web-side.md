@@ -42,6 +42,8 @@ Three things were not in the first plan.
 - By calculation, `GET`, a blank and any word come at a line's end in about one of fifteen gigabytes of random bytes. So the two-word form of HTTP/0.9 counts only with a path that is printable or rooted, and with both unless it is the whole line. That makes it about one in several terabytes.
   A first version wanted two letters in that path, and real Python showed that `GET a` passed.
 
+The first version stopped watching once the answer had said that the connection would end. But Python's server sends answers with no length and reads on, so only the request's own close counts.
+
 With Node.js 20, six uploads of 100 kB to 5 MB arrive whole, with a length and in chunks. With the field put back, the first stored nothing.
 
 ## Private pages

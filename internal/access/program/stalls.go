@@ -43,7 +43,8 @@ func (s *Stalls) watch(visit, program net.Conn) net.Conn {
 
 func (d *download) Write(p []byte) (int, error) {
 	d.stalls.mu.Lock()
-	if d.writing = true; d.timer == nil {
+	d.writing = true
+	if d.timer == nil {
 		d.timer = time.AfterFunc(stallTime, d.review)
 	}
 	d.stalls.mu.Unlock()
@@ -72,7 +73,8 @@ func (d *download) review() {
 		longest = s.stalled[0]
 		s.remove(longest)
 	}
-	if d.written, d.timer = 0, nil; d.writing {
+	d.written, d.timer = 0, nil
+	if d.writing {
 		d.timer = time.AfterFunc(stallTime, d.review)
 	}
 	s.mu.Unlock()

@@ -50,7 +50,8 @@ func (fs Fields) index(name string) int {
 // Tokens returns the members of a field that is a list.
 func (fs Fields) Tokens(name string) (tokens []string) {
 	for token := range strings.SplitSeq(strings.Join(fs.Values(name), ","), ",") {
-		if token = textproto.TrimString(token); token != "" {
+		token = textproto.TrimString(token)
+		if token != "" {
 			tokens = append(tokens, token)
 		}
 	}

@@ -123,7 +123,8 @@ func (h *Head) findLength(method string) error {
 		return ErrMalformed
 	case len(codings) > 0:
 		h.Del("Content-Length")
-		if h.Length = Chunked; chunkedAt < 0 {
+		h.Length = Chunked
+		if chunkedAt < 0 {
 			h.Length = ToTheEnd
 		}
 	case h.Has("Content-Length"):

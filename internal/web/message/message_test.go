@@ -124,7 +124,8 @@ func FuzzParser(f *testing.F) {
 		pass := func(in io.Reader) (out, parts string, err error) {
 			filter := &Filter{Reader: readerOf(in, method)}
 			filter.Edit = func(p *Part) error {
-				if parts += string(p.Content); p.Head != nil {
+				parts += string(p.Content)
+				if p.Head != nil {
 					parts += fmt.Sprint(p.Head.Start, p.Head.Length, p.Head.Header())
 				}
 				return nil

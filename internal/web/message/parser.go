@@ -16,7 +16,7 @@ import (
 
 // These bound what a sender can make a router hold.
 const (
-	maxRequestHead = 128 << 10
+	maxRequestHead = 68 << 10 // as net/http counts 64 KiB
 	maxAnswerHead  = 256 << 10
 	maxFields      = 500
 	maxChunkLine   = 4 << 10
@@ -164,7 +164,8 @@ func (p *Parser) endLine() (part Part, whole bool, err error) {
 	case inChunkSize:
 		part, err = p.beginChunk(line)
 	case inChunkEnd:
-		if p.state, part.Frame = inChunkSize, line; string(line) != "\r\n" {
+		p.state, part.Frame = inChunkSize, line
+		if string(line) != "\r\n" {
 			err = ErrMalformed
 		}
 	default:
@@ -217,7 +218,8 @@ func (p *Parser) beginChunk(line []byte) (Part, error) {
 	if err != nil {
 		return Part{}, ErrMalformed
 	}
-	if p.left, p.state = size, inContent; size == 0 {
+	p.left, p.state = size, inContent
+	if size == 0 {
 		p.state = inTrailer
 	}
 	return Part{Frame: line}, nil
@@ -228,7 +230,8 @@ func (p *Parser) content(data []byte) Part {
 		return Part{Content: data}
 	}
 	part := Part{Content: data[:min(int64(len(data)), p.left)]}
-	switch p.left -= int64(len(part.Content)); {
+	p.left -= int64(len(part.Content))
+	switch {
 	case p.left > 0:
 	case p.head.Length == Chunked:
 		p.state = inChunkEnd

@@ -101,7 +101,8 @@ func (f *Filter) Read(p []byte) (n int, err error) {
 		case f.err != nil:
 			return 0, f.err
 		}
-		if f.out, f.err = f.edited(p[n:]); f.err != nil && !errors.Is(f.err, ErrPassRest) {
+		f.out, f.err = f.edited(p[n:])
+		if f.err != nil && !errors.Is(f.err, ErrPassRest) {
 			f.out = nil
 		}
 	}
@@ -122,7 +123,8 @@ func (f *Filter) edited(buffer []byte) ([]byte, error) {
 	}
 	part, whole, err := f.step(buffer)
 	from := f.early
-	switch f.ended = part.Last; {
+	f.ended = part.Last
+	switch {
 	case err != nil:
 		return f.failed(err)
 	case whole:

@@ -56,7 +56,8 @@ func (v *visit) readAnswers(p []byte) (int, error) {
 func (v *visit) awaitUpload(x *exchange) {
 	for parts := -1; parts != x.parts && !x.whole && !v.broken; {
 		pause, passed := pauseBeforeBody, false
-		if parts = x.parts; parts > 0 || x.continued {
+		parts = x.parts
+		if parts > 0 || x.continued {
 			pause = pauseInBody
 		}
 		timer := time.AfterFunc(pause, func() { v.change(func() { passed = true }) })
@@ -95,7 +96,8 @@ func (v *visit) editAnswer(part *message.Part) (err error) {
 		if x == nil {
 			return v.unaskedAnswer(part.Head)
 		}
-		if err = v.beginAnswer(x, part); err != nil && !errors.Is(err, message.ErrPassRest) {
+		err = v.beginAnswer(x, part)
+		if err != nil && !errors.Is(err, message.ErrPassRest) {
 			return err
 		}
 	} else if part.Trailer != nil && a.to != nil {
@@ -105,7 +107,8 @@ func (v *visit) editAnswer(part *message.Part) (err error) {
 		v.change(func() { v.refused = true })
 		return errNotAdmitted
 	}
-	if a.fresh = a.to; part.Last && a.to != nil {
+	a.fresh = a.to
+	if part.Last && a.to != nil {
 		v.change(func() {
 			a.held = a.success && v.site.TellReader && !a.to.closes
 			v.waiting, v.ending, a.to, a.search = v.waiting[1:], true, nil, nil
@@ -129,7 +132,8 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 	v.restore(&head.Fields, x)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.web = true; head.Interim() {
+	v.web = true
+	if head.Interim() {
 		x.continued = x.continued || head.Status == http.StatusContinue
 		return nil
 	}
@@ -143,7 +147,6 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 	}
 	success, closes := head.Status < http.StatusMultipleChoices, head.Closes()
 	v.answer.to, v.answer.success = x, success
-	x.closes = x.closes || closes && v.site.TellReader
 	switch holdsBack := x.expects && x.parts == 0 && !x.whole; {
 	// A server that says success in place of 100, and nothing of a close, reads on (RFC 9110, 10.1.1). Some clients
 	// then send their body and some their next request, so we ask for the body in the server's name.
@@ -157,7 +160,7 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 			head.Set("Connection", "close")
 		}
 	}
-	v.over = v.over || x.closes
+	v.over = v.over || v.site.TellReader && (x.closes || closes)
 	return nil
 }
 
@@ -186,6 +189,8 @@ func (v *visit) unreadableAnswer(held []byte, cause error) ([]byte, error) {
 	v.mu.Unlock()
 	notHTTP := errors.Is(cause, message.ErrNotHTTP)
 	switch {
+	case v.site.TellReader && notHTTP && !v.web:
+		return nil, errUnasked
 	case errors.Is(cause, io.ErrUnexpectedEOF), v.site.Insist:
 	case v.web && len(waiting) == 0 && !lost: // such as a body behind the answer to HEAD
 		return nil, io.EOF

@@ -18,9 +18,8 @@ import (
 
 // These bound what is remembered of the requests that are sent ahead of their answers.
 const (
-	mostWaiting        = 4 << 10
-	mostPrivateWaiting = 8
-	longestName        = 300 // of a host or a method
+	mostWaiting = 4 << 10
+	longestName = 300 // of a host or a method
 )
 
 // carriesRequests matches the upgrades behind which a visitor could send requests that the router does not read.
@@ -100,8 +99,6 @@ func (v *visit) editRequest(part *message.Part) error {
 		// The program may ignore the body, and answer the request in it.
 		v.over = v.over || quotes && !v.site.Insist
 		*part = message.Part{Frame: passing, Last: part.Last}
-	} else if held := v.upload.release(); held != nil {
-		*part = message.Part{Frame: append(held, part.Bytes()...), Last: part.Last}
 	}
 	x.parts, x.whole = x.parts+1, part.Last
 	return nil
@@ -125,14 +122,18 @@ func (v *visit) beginRequest(head *message.Head) error {
 	}
 	x := &exchange{
 		method: brief(head.Method), host: brief(head.Get("Host")), old: head.Minor == 0,
-		expects: head.Has("Expect"), whole: head.Length == 0, closes: v.site.TellReader && head.Closes() && !head.Has("Upgrade"),
+		expects: head.Has("Expect"), whole: head.Length == 0,
 	}
 	if v.site.TellReader {
-		x.offers = head.Tokens("Upgrade")
+		x.offers, x.closes = head.Tokens("Upgrade"), head.Get("Connection") == "close"
 	}
-	if !v.site.Insist {
-		if x.pages = pagesAt(head.Target); x.pages != nil {
-			x.request = head
+	switch pages := pagesAt(head.Target); {
+	case pages == nil || v.site.Insist:
+	case v.oldest() == nil:
+		x.pages, x.request = pages, head
+	default: // a program that misstates where the earlier answer ends would slip this one through
+		if err := v.site.tryAsVisitor(v.ctx, v.who, head, pages); err != nil {
+			return err
 		}
 	}
 	v.upload = uploadWatch{}
@@ -143,7 +144,8 @@ func (v *visit) beginRequest(head *message.Head) error {
 		return io.EOF
 	}
 	v.latest = x
-	if v.over = v.over || !v.hasRoomFor(x); !v.over {
+	v.over = v.over || len(v.waiting) == mostWaiting
+	if !v.over {
 		v.waiting = append(v.waiting, x)
 	}
 	return nil
@@ -152,23 +154,13 @@ func (v *visit) beginRequest(head *message.Head) error {
 // brief lets go of the head that a name is part of.
 func brief(name string) string { return strings.Clone(name[:min(len(name), longestName)]) }
 
-func (v *visit) hasRoomFor(x *exchange) bool {
-	private := 0
-	for i := 0; x.pages != nil && i < len(v.waiting); i++ {
-		if v.waiting[i].pages != nil {
-			private++
-		}
-	}
-	return len(v.waiting) < mostWaiting && private < mostPrivateWaiting
-}
-
 // unreadableRequest lets the rest pass unless a web server is waiting for a request. If the program turns out to be one, its answers stop.
 func (v *visit) unreadableRequest(held []byte, cause error) ([]byte, error) {
 	cutShort := errors.Is(cause, io.ErrUnexpectedEOF)
 	inFrames := v.latest == nil && strings.TrimSuffix(string(v.requests.Held()), "\n") == "PRI * HTTP/2.0\r"
 	switch {
 	case v.site.TellReader && cutShort:
-		if len(held) > 0 || v.upload.release() != nil {
+		if len(held) > 0 || v.upload.held != nil {
 			relay.Disown(v.visitor)
 		}
 		return nil, io.EOF

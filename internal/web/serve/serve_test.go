@@ -256,6 +256,8 @@ func TestNoPageAnswersARequestThatTheRouterHasNotRead(t *testing.T) {
 		{inBody, ok, ">" + get, page},
 		{">" + get + hidden, "HTTP/1.1 200 OK\r\nContent-Length: many\r\n\r\n" + page},
 		{">HEAD / HTTP/1.1\r\n\r\n" + hidden, ok + page},
+		{">" + get, "HTTP/1.1 200 OK\r\n\r\n", ">" + hidden, page},
+		{">head / HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 999\r\n\r\n", ">" + hidden, page},
 		{">" + strings.Repeat(get, mostWaiting) + hidden, strings.Repeat(ok, mostWaiting) + page},
 	} {
 		site := &Site{Dial: func(context.Context, string) (net.Conn, error) {
@@ -263,7 +265,7 @@ func TestNoPageAnswersARequestThatTheRouterHasNotRead(t *testing.T) {
 			go func() {
 				defer program.Close()
 				_, _ = program.Read(make([]byte, 1000))
-				_, _ = io.WriteString(program, reply("404", ""))
+				_, _ = io.WriteString(program, "HTTP/1.0 200 OK\r\n\r\n"+realPages["/server-status"][0])
 			}()
 			return conn, nil
 		}}
@@ -288,6 +290,15 @@ func TestAWebServerGetsNothingButRequests(t *testing.T) {
 	}
 }
 
+// Python's server says nothing of a length unless its handler does, and still reads on.
+func TestNoAnswerEndsTheWatchOnAnUpload(t *testing.T) {
+	for _, answer := range []string{"HTTP/1.1 200 OK\r\n\r\n", reply("200", "Connection: close\r\n"), reply("404", "")} {
+		if _, got := play(t, &Site{TellReader: true}, ">PUT / HTTP/1.1\r\nContent-Length: 99\r\n\r\n", answer, ">GET /admin HTTP/1.1\r\n\r\n"); strings.Contains(got, "admin") {
+			t.Errorf("after %q the program got %q", answer, got)
+		}
+	}
+}
+
 func TestARefusalFollowsTheAnswersBeforeIt(t *testing.T) {
 	long := "HTTP/1.1 200 OK\r\nPolicy: " + strings.Repeat("a", 50_000) + "\r\nContent-Length: 0\r\n\r\n"
 	if got, _ := play(t, &Site{TellReader: true}, ">"+get+"no request\n", long); !strings.HasPrefix(got, long+"HTTP/1.1 400 ") {
@@ -305,7 +316,8 @@ func TestOrdinaryUploadsPassTheWatch(t *testing.T) {
 		var passed []byte
 		for piece := range slices.Chunk([]byte(body), 1+len(body)/500) {
 			passing, quotes := w.pass(piece, false, true)
-			if passed = append(passed, passing...); quotes {
+			passed = append(passed, passing...)
+			if quotes {
 				t.Fatalf("%.40q was refused", body)
 			}
 		}

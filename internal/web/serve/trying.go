@@ -215,7 +215,8 @@ func (s *Site) newTry(reader string, fields http.Header) *try {
 // shows reports whether a path leads to one of the pages. A site that answers any path with its front page does not, whatever its visitors have posted there.
 func (t *try) shows(ctx context.Context, path, query string, pages []page) (shown bool, status int, err error) {
 	text, status, err := t.ask(ctx, http.MethodGet, path, query)
-	if shown = showsAny(text, pages); !shown || ownStart.Match(text) {
+	shown = showsAny(text, pages)
+	if !shown || ownStart.Match(text) {
 		return shown, status, err
 	}
 	const alike = 32 // bytes, in which a server's own page differs from a site's

@@ -29,7 +29,8 @@ func (w *uploadWatch) pass(sent []byte, last, hold bool) (passing []byte, quotes
 	for _, c := range sent {
 		switch {
 		case c == '\n' || c == '\r':
-			if quotes = quotes || w.isRequest(); c == '\n' {
+			quotes = quotes || w.isRequest()
+			if c == '\n' {
 				w.count = 0
 			}
 			w.gap = true
@@ -42,7 +43,7 @@ func (w *uploadWatch) pass(sent []byte, last, hold bool) (passing []byte, quotes
 	}
 	if !w.isRequest() {
 		if w.held != nil {
-			sent = append(w.release(), sent...)
+			sent, w.held = append(w.held, sent...), nil
 		}
 		return sent, quotes
 	}
@@ -51,12 +52,6 @@ func (w *uploadWatch) pass(sent []byte, last, hold bool) (passing []byte, quotes
 	}
 	w.held = append(w.held, sent...)
 	return nil, false
-}
-
-// release gives up what is held.
-func (w *uploadWatch) release() (held []byte) {
-	held, w.held = w.held, nil
-	return held
 }
 
 func (w *uploadWatch) add(c byte) {

@@ -49,7 +49,7 @@ type exchange struct {
 	continued bool // it has been asked
 	parts     int  // of the body, so far
 	whole     bool // the body has ended
-	closes    bool // the request or its answer says that the connection ends
+	closes    bool // the program has been told to take no further request
 	answered  bool // some of the final answer has left
 }
 
