@@ -26,7 +26,7 @@ const searchLimit = 4 * time.Second
 // checksOfTime fail when answers are late or missing. None of them fails for a wrong answer.
 var checksOfTime = strings.Fields("answered survives patient takeover served mirror")
 
-// Expect marks the breaches of those bugs that a folder like journal/bugs lists as open.
+// Expect marks the breaches of those bugs that a folder like journal/bugs lists as open, or as a limit.
 // They are still printed, under the bug's name, but no longer fail the run.
 func (r *Report) Expect(journal string) error {
 	if _, err := os.Stat(journal); err != nil {
@@ -34,7 +34,7 @@ func (r *Report) Expect(journal string) error {
 	}
 	isOpen := func(bug string) bool {
 		entry, _ := os.ReadFile(filepath.Join(journal, bug+".md")) // a bug with no entry is not open
-		return strings.Contains(string(entry), "\nState: open.")
+		return strings.Contains(string(entry), "\nState: open.") || strings.Contains(string(entry), "\nState: limit.")
 	}
 	for _, v := range r.Verdicts {
 		for i, b := range v.Breaches {

@@ -29,7 +29,7 @@ type bug struct {
 }
 
 var (
-	opening = regexp.MustCompile(`\A# (.+)\n\nState: (fixed|open|not shown)\. Rank ([1-3])\. Harm: ([a-z ]+)\.\n\n((?:.+\n)+)`)
+	opening = regexp.MustCompile(`\A# (.+)\n\nState: (fixed|open|limit|not shown)\. Rank ([1-3])\. Harm: ([a-z ]+)\.\n\n((?:.+\n)+)`)
 	marker  = regexp.MustCompile(`knownbug\.(?:Expect|Unsteady)\(\w+, "([^"]+)"`)
 	link    = regexp.MustCompile(`\[([^]]*)\]\([^)]*\)`)
 )
@@ -50,7 +50,7 @@ func readBugs(project fs.FS) (bugs []bug, err error) {
 	return bugs, err
 }
 
-// checkMarks wants a test that is expected to fail for every open bug, and for no other.
+// checkMarks wants a test that is expected to fail for every open bug and every limit, and for no other.
 func checkMarks(project fs.FS, bugs []bug) error {
 	marked := map[string]bool{}
 	err := fs.WalkDir(project, ".", func(file string, entry fs.DirEntry, err error) error {
@@ -66,7 +66,7 @@ func checkMarks(project fs.FS, bugs []bug) error {
 		return nil // other tests make and remove files meanwhile
 	})
 	for _, b := range bugs {
-		if marked[b.name] != (b.state == "open") {
+		if marked[b.name] != (b.state == "open" || b.state == "limit") {
 			err = errors.Join(err, fmt.Errorf("%s is %s, and has a test that is expected to fail: %v", b.name, b.state, marked[b.name]))
 		}
 		delete(marked, b.name)
@@ -77,16 +77,24 @@ func checkMarks(project fs.FS, bugs []bug) error {
 	return err
 }
 
+// knownIssues lists the open bugs by their harm, and then the limits, which no design can remove.
 func knownIssues(bugs []bug) (list string) {
-	last := -1
+	last, limits := -1, ""
 	for _, b := range bugs {
+		line := fmt.Sprintf("- %s ([%s](journal/bugs/%[2]s.md))\n", b.sees, b.name)
+		if b.state == "limit" {
+			limits += line
+		}
 		if b.state != "open" {
 			continue
 		}
 		if b.harm != last {
 			list, last = list+"\n### "+harms[b.harm][1]+"\n\n", b.harm
 		}
-		list += fmt.Sprintf("- %s ([%s](journal/bugs/%[2]s.md))\n", b.sees, b.name)
+		list += line
+	}
+	if limits != "" {
+		list += "\n### Limits that no design removes\n\n" + limits
 	}
 	return list
 }
