@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bufio"
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -10,11 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/harness/knownbug"
-	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 func TestTheFirstHolderMayStopAsSoonAsAnotherIsRetired(t *testing.T) {
@@ -57,45 +53,46 @@ func TestUnlistingAgainKeepsTheTagsAndTheFollower(t *testing.T) {
 	}
 }
 
-// oldDiskWithSignedText returns a first holder that is set back, and where its follower has a text that names its author.
-func oldDiskWithSignedText(t *testing.T) (e *essays, first *localmesh.Router, copied string) {
-	w, first, _ := newRing(t, 6)
-	second := w.mesh[2]
-	e = w.publishEssays(first)
-	e.put("signed.md", "---\nauthor: Ada Quill\n---\n")
-	w.run(first, "allow", filepath.Join(e.folder, "signed.md"))
-	copied = filepath.Join(e.invite(first, second), "signed.md")
-	w.inStep(first, second)
-	putBack := w.copyDisk(first)
-	e.put("later.txt", "Later")
-	w.inStep(first, second)
-	first.Kill()
-	w.check(os.Remove(filepath.Join(e.folder, "later.txt")))
-	putBack()
-	w.check(first.Await(w.ctx, func(s control.Status) bool {
-		return slices.ContainsFunc(s.Problems, func(p string) bool { return strings.Contains(p, "are older than") })
-	}))
-	return e, first, copied
-}
+func TestAnUndoOnAnOldDiskReachesTheFollower(t *testing.T) {
+	for _, lost := range []string{"nothing of it", "a later version", "the file and the agreement"} {
+		t.Run(lost, func(t *testing.T) {
+			inVirtualTime(t, func(t testing.TB) {
+				w, first, reader := newRing(t, 6)
+				second := w.mesh[2]
+				e := w.publishEssays(first)
+				signed := filepath.Join(e.folder, "signed.md")
+				sign := func(text string) {
+					e.put("signed.md", "---\nauthor: Ada Quill\n---\n"+text)
+					w.run(first, "allow", signed)
+				}
+				if lost != "the file and the agreement" {
+					sign("")
+				}
+				copied := e.invite(first, second)
+				w.inStep(first, second)
+				putBack := w.copyDisk(first)
+				if e.put("later.txt", "Later"); lost != "nothing of it" {
+					sign("Later")
+				}
+				w.inStep(first, second)
+				first.Kill()
+				w.check(os.Remove(filepath.Join(e.folder, "later.txt")))
+				if lost == "a later version" {
+					e.put("signed.md", "---\nauthor: Ada Quill\n---\n")
+				}
+				putBack()
+				w.check(first.Await(w.ctx, func(s control.Status) bool {
+					return slices.ContainsFunc(s.Problems, func(p string) bool { return strings.Contains(p, "are older than") })
+				}))
 
-func TestAnUndoOnAnOldDiskReachesTheFollowerOrSaysHowItCan(t *testing.T) {
-	e, first, copied := oldDiskWithSignedText(t)
-	e.fails(first, "may go on serving", "allow", "--undo", filepath.Join(e.folder, "signed.md"))
-	time.Sleep(10 * time.Second)
-	_, missing := os.Stat(copied)
-
-	e.run(first, "mirror", e.main, e.folder)
-	e.run(first, "confirm", e.folder)
-	e.inStep(first, e.mesh[2])
-	if _, err := os.Stat(copied); err == nil {
-		t.Error("the follower has the text after all that was advised")
+				w.run(first, "allow", "--undo", signed)
+				w.inStep(first, second)
+				first.Kill()
+				if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/signed.md"); err == nil {
+					t.Errorf("readers get %q from %s", got, copied)
+				}
+				w.reads(reader, e.main, "later.txt", "Later")
+			})
+		})
 	}
-	if _, err := os.Stat(filepath.Join(filepath.Dir(copied), "later.txt")); err != nil {
-		t.Error(err)
-	}
-	var breach error
-	if missing == nil {
-		breach = errors.New("the follower kept the text until the folder was confirmed")
-	}
-	knownbug.Expect(t, "undo-on-old-disk-never-reaches-follower", breach)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -56,12 +55,6 @@ func allowCommand(a *app) *cobra.Command {
 				err = errors.Join(err, a.allow(dir, s, always, a.news(cmd.Context())))
 			}
 		}
-		if list {
-			status, _ := a.status(cmd.Context()) // a router that is off knows of no follower
-			if overruled := checkNotOverruled(status, scopes); overruled != nil {
-				a.sayf("Note: %v", overruled)
-			}
-		}
 		if list || len(scopes) == 0 {
 			return err
 		}
@@ -78,7 +71,6 @@ func allowCommand(a *app) *cobra.Command {
 }
 
 // checkFollowersHear fails if a file that is published by itself is out of reach, since its followers then get no list.
-// It also fails if they would refuse the list.
 func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 	status, _ := a.status(ctx) // of a router that is off, the member has been told
 	for _, b := range status.Blocks {
@@ -96,22 +88,11 @@ func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 			}
 		}
 	}
-	return checkNotOverruled(status, scopes)
+	return nil
 }
 
 func inScope(service control.Service, scopes []scope) bool {
 	return slices.ContainsFunc(scopes, func(s scope) bool { return service.Source == string([]rune(s.Folder)) })
-}
-
-func checkNotOverruled(status control.Status, scopes []scope) (err error) {
-	for _, b := range status.Blocks {
-		for _, service := range b.Services {
-			if b.MayBeOverruled(service) && inScope(service, scopes) {
-				err = errors.Join(err, fmt.Errorf("the followers of %s may go on serving what is held back in %s.\n%s", b.Name, printable(service.Source), doctor.OverruledRemedy(b, service)))
-			}
-		}
-	}
-	return err
 }
 
 // findScopes places each path in all published folders that hold it. No path means all of them.

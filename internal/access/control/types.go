@@ -139,11 +139,6 @@ type Block struct {
 // Serves reports whether readers can reach the block, if only from a part of the mesh.
 func (b Block) Serves() bool { return b.Reachable || b.InPart }
 
-// MayBeOverruled reports whether a follower may serve later files in place of a folder of the block, whatever is held back here.
-func (b Block) MayBeOverruled(s Service) bool {
-	return s.SetBack && (s.Trouble == OutOfDate || slices.ContainsFunc(b.Holders, func(h Holder) bool { return h.Step != Invited }))
-}
-
 // Holder is the state of a router that follows this one.
 type Holder struct {
 	Name   string `json:"name"`
@@ -223,7 +218,7 @@ type Service struct {
 	Inode uint64 `json:"inode,omitempty"`
 	// ResetsOthers marks a Unix socket that is given only HTTP, TLS and ssh, on a port that suggests none of them.
 	ResetsOthers bool `json:"resets_other_protocols,omitempty"`
-	// SetBack marks a first holder's folder whose files are older than the site has had. No change to it reaches a follower with the later ones.
+	// SetBack marks a first holder's folder whose files are older than the site has had.
 	SetBack bool `json:"set_back,omitempty"`
 	Telling
 }

@@ -141,17 +141,3 @@ func TestAFirstHolderThatIsOutOfDateIsToldToMirrorItsFollower(t *testing.T) {
 		}
 	}
 }
-
-func TestAFolderThatIsSetBackIsNotSaidToKeepFilesFromAFollowersReaders(t *testing.T) {
-	for _, c := range []struct {
-		step               control.Step
-		setBack, overruled bool
-	}{{control.Behind, true, true}, {control.Away, true, true}, {control.Invited, true, false}, {control.Behind, false, false}} {
-		service := control.Service{Port: 80, Address: 1, Source: "/essays", SetBack: c.setBack}
-		service.HeldBack = control.TellingFiles{Count: 1, Names: []string{"signed.md"}}
-		said := fmt.Sprint(tellingWarnings([]control.Block{{Name: "essays", Holders: []control.Holder{{Name: "ben", Step: c.step}}, Services: []control.Service{service}}}))
-		if strings.Contains(said, "may still serve") != c.overruled || strings.Contains(said, "do not get") == c.overruled {
-			t.Errorf("%+v: %s", c, said)
-		}
-	}
-}

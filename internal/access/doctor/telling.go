@@ -15,11 +15,6 @@ func tellingWarnings(blocks []control.Block) (findings []Finding) {
 	var told []string
 	for _, b := range blocks {
 		for _, s := range b.Services {
-			if s.HeldBack.Count > 0 && b.MayBeOverruled(s) {
-				problem := fmt.Sprintf("Followers of %s may still serve these files, which name an author or a place, and are held back only here: %s.", b.Name, fileNames(s.HeldBack))
-				findings = append(findings, Finding{Blocks, true, problem, OverruledRemedy(b, s)})
-				s.HeldBack = control.TellingFiles{}
-			}
 			if slices.Contains(told, s.Source) {
 				continue
 			}
@@ -36,13 +31,6 @@ func tellingWarnings(blocks []control.Block) (findings []Finding) {
 		}
 	}
 	return findings
-}
-
-// OverruledRemedy says how to have followers hold back what a folder that is set back does.
-func OverruledRemedy(b control.Block, s control.Service) string {
-	return fmt.Sprintf("Followers with later files than this router's take no change from it. "+
-		"Bring those back with \"wick mirror LINK FOLDER\", which for a single file needs a folder to copy it from, and then run \"wick confirm %s\". "+
-		"To take all of it off at once, run \"wick unserve %s\".", home.Quote(s.Source), unserveArguments(b.Name, s))
 }
 
 func fileNames(files control.TellingFiles) string {
