@@ -10,4 +10,4 @@ A follower did not notice that a backup from 0.3.1 was copied over its directory
 
 **Fix.** The note also has the hash of the file's content.
 
-**Test.** `daemon.TestEditionsTellABackupFromANewMode`. The finder's script passed once with its trigger, and once without.
+**Test.** `editionstore.TestEditionsTellABackupFromANewMode`. The finder's script passed once with its trigger, and once without.

@@ -16,4 +16,4 @@ After `chown` or `chmod` of its directory, a second router took that for a backu
 
 **Cost.** One more small write for each edition. Where the system tells no time of birth, which is everywhere but on Linux, a new owner still makes a lone follower wait.
 
-**Test.** `daemon.TestEditionsTellABackupFromANewMode`, and the end of `e2e.TestAFollowerOnAnOldDiskDoesNotServeAlone`. The finder's script passed once with its trigger, and once without.
+**Test.** `editionstore.TestEditionsTellABackupFromANewMode`, and the end of `e2e.TestAFollowerOnAnOldDiskDoesNotServeAlone`. The finder's script passed once with its trigger, and once without.

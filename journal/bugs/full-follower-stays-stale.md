@@ -16,4 +16,4 @@ A follower with a full disk that had once stood in went on serving old and delet
 
 **Cost.** Such a follower copies no files until it can store the links.
 
-**Test.** `holders.TestAFollowerThatCannotStoreLinksStillFollowsTheFiles`, which fails without the fix, and `daemon.TestEditionsThatCouldNotBeWrittenStayOwed`. The finder's script passed twice with its trigger and once without.
+**Test.** `holders.TestAFollowerThatCannotStoreLinksStillFollowsTheFiles`, which fails without the fix, and `holders.TestEditionsThatCouldNotBeWrittenStayOwed`. The finder's script passed twice with its trigger and once without.

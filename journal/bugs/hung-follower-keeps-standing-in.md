@@ -10,4 +10,4 @@ A follower whose router directory was on a disk that hung went on serving old fi
 
 **Fix.** As for [the first holder](hung-disk-splits-holders.md).
 
-**Test.** `daemon.TestEditionsWaitForNoDiskThatHangs`, and the finder's script, which passed once with its trigger and once without.
+**Test.** `holders.TestEditionsWaitForNoDiskThatHangs`, and the finder's script, which passed once with its trigger and once without.

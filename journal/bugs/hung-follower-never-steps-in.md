@@ -10,4 +10,4 @@ A follower whose router directory was on a disk that hung did not serve its copy
 
 **Fix.** As for [the first holder](hung-disk-splits-holders.md).
 
-**Test.** `daemon.TestEditionsWaitForNoDiskThatHangs`. The finder's script got 6 of 6 pages with the disk frozen, where it had got none, and passed without.
+**Test.** `holders.TestEditionsWaitForNoDiskThatHangs`. The finder's script got 6 of 6 pages with the disk frozen, where it had got none, and passed without.

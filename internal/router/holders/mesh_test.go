@@ -69,6 +69,7 @@ type holder struct {
 	noFiles   atomic.Bool            // it answers no request for files
 	readOnly  atomic.Bool            // its state cannot be written
 	forgetful atomic.Bool            // nor can its edition
+	hung      atomic.Bool            // writes of its edition do not end
 	silent    atomic.Bool            // its connections hang, and heralds pass its visitors on
 	stuck     atomic.Pointer[string] // the name of a file that it does not send
 	visits    atomic.Int64
@@ -281,6 +282,9 @@ func (h *holder) Load() (loaded edition.Holder, err error) {
 }
 
 func (h *holder) Save(saved edition.Holder) error {
+	for h.hung.Load() && h.alive.Err() == nil {
+		time.Sleep(time.Second)
+	}
 	if h.forgetful.Load() || h.alive.Err() != nil { // to stop is to crash
 		return errors.New("the disk is full")
 	}

@@ -96,7 +96,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 			f.Step = control.Invited
 		case m == nil && s.Loaded() && slices.Contains(s.view().Unmet, h.Key):
 			f.Step = control.NotUpgraded
-		case m == nil:
+		case m == nil || !m.fresh():
 			f.Step = control.Away
 		case hasAll(m) && scanned:
 			f.Step, f.InStep = control.InStep, true
