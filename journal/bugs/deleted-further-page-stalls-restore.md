@@ -10,4 +10,4 @@ If an older backup brought a withdrawn page and the member deleted it again, the
 
 **Fix.** The last list notes in which folder it appeared. If that is surely still the same, the file was deleted. A file system without times of birth cannot show that, and there it still takes `wick confirm`.
 
-**Test.** `folder.TestAFurtherFileThatIsDeletedIsNotMissed`. The earlier bug's test had a deletion stand for a loss, and now loses the whole folder.
+**Test.** `folder.TestAPageThatIsAddedDuringADoubtIsLikeAnyOther`.

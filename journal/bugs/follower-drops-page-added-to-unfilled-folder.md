@@ -10,4 +10,4 @@ A page with an old time, in a rebuild that passed for a restore, went to the fol
 
 **Fix.** The last list marks it, and it counts as missing like any other.
 
-**Test.** `folder.TestAFurtherFileOfAnUnfilledFolderIsKeptLikeTheRest`.
+**Test.** `folder.TestAPageThatIsAddedDuringADoubtIsLikeAnyOther`.

@@ -14,4 +14,4 @@ A follower that had missed the last edit of a file before the published folder w
 
 **Cost.** The follower stays behind, so [the mending does not finish](lagging-follower-blocks-mending.md), and the member must copy by hand.
 
-**Test.** `folder.TestHoldersGetNoWholeFileThatMayBeABackups` fails without the fix.
+**Test.** `folder.TestHoldersGetNoFileThatMayBeABackups`.

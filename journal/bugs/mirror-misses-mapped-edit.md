@@ -1,8 +1,8 @@
 # mirror-misses-mapped-edit
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
-If a program edits a published file through a memory mapping, as some databases do, mirrors and a second router can miss an edit that closely follows another. They get it once the file is next changed or touched.
+If a program edited a published file through a memory mapping, as some databases do, mirrors and a second router could miss an edit that closely followed another, until the file was next changed or touched.
 
 **Found by.** An independent test of folders, by a model.
 
@@ -11,6 +11,10 @@ If a program edits a published file through a memory mapping, as some databases 
 **Tried and failed.** The router had Linux start to write out each part of a file before it read that (`sync_file_range`). The pages were then clean, so the next edit changed the times. That ended the bug on ext4 in 30 runs of 30, though not in memory.
 On two cores, the first list of 20,000 fresh files took 4.4, 5.0 and 5.3 s, against 3.1, 4.0 and 4.0 s. But on a slow disk [it refused readers in plain use](slow-disk-refuses-fresh-file.md), which is worse, so it was undone.
 
-Three others were not built. Writing out in the background would miss an edit that comes before that. Reading each fresh file again after half a minute would read every new file twice, and do nothing in memory. A lease shows whether a program has the file open for writing, but needs the file's owner and can make other programs' opens fail.
+Two others were not built. Writing out in the background would miss an edit that comes before that. A lease shows whether a program has the file open for writing, but needs the file's owner and can make other programs' opens fail.
 
-**Test.** `folder.TestASecondEditThroughAMappingChangesTheList`, which is expected to fail on nearly all runs.
+**Fix.** A file whose stamp has changed while its inode has not is hashed once more 35 s later, when Linux has written its pages out. One of up to 256 KiB is also read at each scan until then. New and renamed files are spared. It is one case of [a stamp that misleads](edit-that-keeps-its-time-is-never-copied.md), so the rest of that fix applies too.
+
+**What is left.** A larger file's second edit can be 35 s late. On a file system in memory no page is ever written out, so later edits wait for the slow hashing or for `wick mirror --verify`.
+
+**Test.** `folder.TestASecondEditThroughAMappingChangesTheList` and `folder.TestALargerFileThatWasEditedInPlaceIsHashedOnceMore`.

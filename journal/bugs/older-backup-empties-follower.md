@@ -1,8 +1,8 @@
 # older-backup-empties-follower
 
-State: open. Rank 3. Harm: lost data.
+State: fixed. Rank 3. Harm: lost data.
 
-A restore passes for deletions if it goes into the very folder that was published, or if the backup is older than the router's first list under 0.4.0, has a further or longer file, and is copied without its times. A second router then keeps the files that have yet to come only in its bin, for 30 days. Finish a restore before you start the router.
+A restore passed for deletions if the backup was older than the router's first list, had a longer file, and was copied without its times. A second router then kept the files that had yet to come only in its bin, for 30 days.
 
 **Found by.** An independent test of the fixes to lost disks, by a model.
 
@@ -10,8 +10,10 @@ A restore passes for deletions if it goes into the very folder that was publishe
 
 **Cause.** A folder that was made anew counted as [rebuilt](rebuild-while-off-keeps-old-site.md), and not as [half restored](restore-across-a-restart-empties-follower.md), once it differed from the last list by a name or by a finished file.
 
-**Fix, in part.** It must now have a name, or a length of a file, that it never had in any list, and with a recent time. No backup of a listed folder has that, whole or cut off. [The design](../lost-folders.md#telling-a-restore-from-a-rebuild) has the options.
+**Tried and failed.** The folder had to have a name, or a length of a file, that it never had in any list, and with a recent time. [That design](../lost-folders.md#telling-a-restore-from-a-rebuild) has the options. A backup from before the first list passed that test.
 
-**What is left.** In both cases the disk is just as after an ordinary edit or rebuild, which must reach followers unasked. So no rule can tell them apart, and only [the bin](../bin.md) protects.
+**Fix.** A length no longer shows a rebuild. In [a replaced place](../folder-scans.md) a missing file is in doubt, so every copy keeps it, and the doubt ends when it comes.
 
-**Test.** `folder.TestARestoreOfABackupFromBeforeTheStockIsNoRebuild`, which is expected to fail. `folder.TestAFolderThatWasMadeAnewDropsFilesOnlyIfItHasWhatItNeverHad` has the mended part. The finder's script passed once with its trigger, and once without.
+**What is left.** A restore into the very same directory, or one with a name that the site never had, leaves the disk just as an edit or a rebuild does, and still passes for deletions. If it lacks over half of the files, followers keep those until the member confirms. Otherwise [the bin](../bin.md) has them for 30 days.
+
+**Test.** `folder.TestARestoreOfABackupThatNoEditionHadDeletesNothing` and `folder.TestAFolderThatWasMadeAnewDropsFilesOnlyIfItHasWhatItNeverHad`.

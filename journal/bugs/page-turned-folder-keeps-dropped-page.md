@@ -12,4 +12,4 @@ If a page had become a folder in a rebuild that passed for a restore, the follow
 
 **Cost.** A follower that serves alone does not know of that file until the member has confirmed.
 
-**Test.** `folder.TestAFurtherFileWhoseFolderWasAPageStopsNoList`.
+**Test.** `folder.TestAFolderThatWasMadeAnewDropsFilesOnlyIfItHasWhatItNeverHad`.

@@ -1,17 +1,15 @@
 # rebuild-with-shorter-page-is-refused
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-If you build a folder anew while its router is off, or over more than 10 seconds, and it lacks a page and has no newly written one, wick cannot tell that from a restore. Readers get the pages that are there, but mirrors are refused, and a second router copies no edit, until you run `wick confirm` as `wick status` asks. This is new in 0.4.0.
+If a folder was built anew while its router was off, or over more than 10 seconds, and lacked a page and had no newly written one, mirrors were refused and a second router copied no edit until the member ran `wick confirm`.
 
 **Found by.** An independent test of the fixes to lost disks, by a model.
 
 **How it showed.** With both holders up, readers got the old text of a shortened page after 10 s, and 503 after 40 s.
 
-**Cause.** The first holder left readers to its follower, which had been told to keep that page back.
+**Cause.** [An older backup](older-backup-empties-follower.md) that is half restored leaves the very same files, and one missing file froze the whole folder.
 
-**Fix, in part.** The first holder answers itself unless a restore is seen to go on, so readers get the new text.
+**Fix.** [Paths are judged one by one](../folder-scans.md). Edits reach followers and mirrors. Only the dropped page is in doubt, and mirrors report it until the member confirms.
 
-**What is left.** [An older backup](older-backup-empties-follower.md) that is half restored leaves the very same files. A list without the missing ones would take them from every copy, so [the member must say](../lost-folders.md#telling-a-restore-from-a-rebuild).
-
-**Test.** `folder.TestARebuildThatAddsNothingGivesMirrorsAList`, which is expected to fail. `holders.TestNoOldPageIsServedOrLostAfterARebuild` has the mended part. The finder's script passed once with its trigger, and once without.
+**Test.** `folder.TestARebuildThatAddsNothingGivesMirrorsAList`.

@@ -1,13 +1,15 @@
 # whole-backup-sets-follower-back
 
-State: open. Rank 2. Harm: lost data.
+State: fixed. Rank 2. Harm: lost data.
 
-If you replace a lost published folder with a backup that has every file's name, its older versions pass for edits. A second router takes them, and keeps the later ones only in its bin, for 30 days. Mirrors take them too. Run `wick mirror` into the missing folder before you reach for a backup.
+If a lost published folder was replaced with a backup that had every file's name, its older versions passed for edits. A second router took them, and kept the later ones only in its bin, for 30 days.
 
 **Found by.** An independent test of the fixes to mirrors into a published folder, by a model.
 
-**Cause.** A folder that was made anew counts as [half restored](../lost-folders.md#telling-a-restore-from-a-rebuild) only while it lacks a name. Contents and dates are not compared.
+**Cause.** A folder that was made anew counted as [half restored](../lost-folders.md#telling-a-restore-from-a-rebuild) only while it lacked a name. Contents were not compared.
 
-**What is left.** No fix was built. A backup without its dates leaves the same files as a rebuild, which must reach followers unasked. For one with its dates, a file that differs from the last list and is older than the loss could count as missing. That rule is untried. It would also hold back a site that was built earlier and moved into place, and an edit that no list had shown before the folder was restored, until the member confirms.
+**Fix.** Each entry remembers its earlier contents. In [a replaced place](../folder-scans.md) one of those puts its path in doubt, so copies keep the later version and nobody serves either.
 
-**Test.** `folder.TestABackupThatHasEveryNameSetsNoCopyBack`, which is expected to fail.
+**What is left.** A backup that is swapped in within 10 s while the router runs, or that has a version which no edition recorded, still passes for edits.
+
+**Test.** `folder.TestABackupThatHasEveryNameSetsNoCopyBack`. It used to demand that there be no list, and now that the file is in doubt at both holders and that the later version can be fetched.
