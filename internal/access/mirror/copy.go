@@ -61,6 +61,7 @@ type Copy struct {
 	// Patience is how long a source may be silent or out of reach. The default is two minutes.
 	Patience time.Duration
 
+	swept   int                                   // for tests
 	poll    time.Duration                         // for tests
 	measure func() (free, total int64, err error) // for tests
 
@@ -78,6 +79,7 @@ type Copy struct {
 	lacks   map[string]*lack
 	dirty   map[string]bool // names to compare with the goal
 	whole   bool            // all names are to be compared
+	changed bool            // the goal has, since the last sweep
 	known   bool            // they have been
 	sources []Source
 	err     error // of the last pass
@@ -102,9 +104,10 @@ type goal interface {
 // A want is what one name should be. A file without a hash stays as it is until it has one.
 type want struct {
 	filelist.Entry
-	gone  bool // nothing should have the name
-	leave bool // whatever has the name stays
-	since Moment
+	gone    bool // nothing should have the name
+	leave   bool // whatever has the name stays
+	setBack bool // the name has had this content before
+	since   Moment
 }
 
 func (w want) live() bool { return !w.gone && !w.leave }
@@ -117,7 +120,6 @@ type Moment struct {
 
 // A lack is a name that may not be as it is wanted. It is replaced when something else is wanted there.
 type lack struct {
-	setBack bool              // the site has had the wanted content before
 	begun   string            // an unfinished earlier version, which may have some of its pieces
 	refused map[string]string // the sources that have failed since its last rest, with their epochs
 	suspect bool              // what came did not match
@@ -172,6 +174,9 @@ func isSourceFault(err error) bool {
 type FilesError map[string]error
 
 func (e FilesError) Error() string {
+	if len(e) == 0 {
+		return "all files were copied"
+	}
 	first := slices.Min(slices.Collect(maps.Keys(e)))
 	if len(e) == 1 {
 		return fmt.Sprintf("%q was not copied: %v", first, e[first])
@@ -232,6 +237,7 @@ func (c *Copy) aim(next goal, changed iter.Seq[string]) {
 		if was.Entry == now.Entry && was.gone == now.gone && was.leave == now.leave {
 			continue
 		}
+		c.changed = true
 		c.lacks[name], c.dirty[name] = &lack{begun: cmp.Or(c.lacks[name], &lack{}).begun}, true
 	}
 }

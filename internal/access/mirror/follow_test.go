@@ -56,6 +56,31 @@ func TestASilentFileHoldsUpNoChange(t *testing.T) {
 	}
 }
 
+func TestASilentFileHoldsUpNoneThatWasAskedForAfterIt(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.first.answer("a", s.silence)
+		f := s.follower("")
+		s.putNow(files{"a": "silent", "b": "2"})
+		time.Sleep(firstStall)
+		f.expect(files{"b": "2"})
+	})
+}
+
+func TestASlowHolderIsAskedForNoFileManyTimes(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.first.answer("", func(http.ResponseWriter, *http.Request) bool { time.Sleep(50 * time.Second); return false })
+		f, site := s.follower(""), files{}
+		for i := range 20 {
+			site[fmt.Sprint(i)] = fmt.Sprint(i)
+		}
+		s.putNow(site)
+		time.Sleep(time.Hour)
+		if f.expect(site); s.first.requests.Load() > 30 {
+			s.Errorf("it has answered %d requests", s.first.requests.Load())
+		}
+	})
+}
+
 func TestASmallerFilePassesALargeOne(t *testing.T) {
 	onStage(t, func(s *stage) {
 		s.first.answer("", func(http.ResponseWriter, *http.Request) bool { time.Sleep(time.Second); return false })
@@ -219,6 +244,10 @@ func TestAFollowerMendsItsOwnCopy(t *testing.T) {
 		if f.expect(site); len(f.Changed()) != 1 {
 			s.Errorf("%q are set aside", f.Changed())
 		}
+		write(s, f.Folder, files{"edited": "y"})
+		site["new"] = "4"
+		s.putNow(site)
+		f.expect(site)
 		for _, lost := range []string{"touched", "."} {
 			must(s, os.RemoveAll(filepath.Join(f.Folder, lost)))
 			time.Sleep(2 * defaultPoll)
@@ -234,6 +263,8 @@ func TestWorkFollowsTheChange(t *testing.T) {
 			site[fmt.Sprint(i%40, "/", i)] = ""
 		}
 		f := s.follower("")
+		f.swept = 10
+		f.restart()
 		s.put(site)
 		before, err := os.Stat(filepath.Join(f.Folder, recordFile))
 		must(s, err)
