@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"errors"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,7 +55,8 @@ type errand struct {
 	// These are under the lock of all.
 	doing activity
 	since time.Time // it last made progress
-	at    string    // the place that it last turned to
+	// The place that it last turned to is the name atName in at, or else at itself.
+	at, atName string
 }
 
 func (h *Handler) newErrand(takesTurns bool) *errand {
@@ -92,13 +94,20 @@ func (e *errand) progress() {
 func (e *errand) turnTo(place string) {
 	e.all.Lock()
 	defer e.all.Unlock()
-	e.at = place
+	e.at, e.atName = place, ""
+}
+
+// turnToIn is turnTo for a name in a directory, and also says that the disk has answered.
+func (e *errand) turnToIn(directory, name string) {
+	e.all.Lock()
+	defer e.all.Unlock()
+	e.at, e.atName, e.since = directory, name, time.Now()
 }
 
 func (e *errand) place() string {
 	e.all.Lock()
 	defer e.all.Unlock()
-	return cmp.Or(e.at, ".")
+	return filepath.Join(".", e.at, e.atName)
 }
 
 // stalledAt returns, in order, the places at which the disk has kept errands waiting for so long that it counts as stalled.
@@ -107,7 +116,7 @@ func (all *errands) stalledAt() (places []string) {
 	defer all.Unlock()
 	for e := range all.inside {
 		if time.Since(e.since) > stallTime {
-			places = append(places, cmp.Or(e.at, "."))
+			places = append(places, filepath.Join(".", e.at, e.atName))
 		}
 	}
 	slices.Sort(places)

@@ -22,6 +22,8 @@ type findings struct {
 	unread   map[string]error  // by name, without a final slash
 	links    map[string]string // where each leads, by name without a final slash
 	mounts   map[string]Place
+	// unchanged has the files that found lacks.
+	unchanged *unchanged
 }
 
 // A finding is a published file or directory.
@@ -38,7 +40,7 @@ func (f *finding) content() edition.Content {
 }
 
 func newFindings() *findings {
-	return &findings{map[string]*finding{}, map[string]entry{}, map[string]error{}, map[string]string{}, map[string]Place{}}
+	return &findings{map[string]*finding{}, map[string]entry{}, map[string]error{}, map[string]string{}, map[string]Place{}, nil}
 }
 
 // walk adds what is there now.
@@ -46,7 +48,7 @@ func (f *findings) walk(t *tree) error {
 	fronted := map[string]string{} // the place of each directory that has a front page, until one is found that can be shown
 	var failed error
 	err := walk{
-		Handler: t.host, tree: t, throughLinks: true,
+		Handler: t.host, tree: t, throughLinks: true, unchanged: f.unchanged,
 		enter: func(name string, directory *item, names []string) {
 			if hasFrontPage(directory, names) {
 				fronted[name] = slashed(directory.place)
@@ -115,11 +117,13 @@ func (f *findings) placeOf(name string) string {
 	return path.Join(target, rest)
 }
 
+func (f *findings) has(name string) bool { return f.unchanged.has(name) || f.found[name] != nil }
+
 // missing returns the names that a holder knows of, and that no walk has found or failed to read.
 func (f *findings) missing(holder *edition.Holder, folder edition.Folder) []string {
 	names := map[string]bool{}
 	miss := func(name string) {
-		if _, _, unread := above(f.unread, name); f.found[name] == nil && !unread {
+		if _, _, unread := above(f.unread, name); !unread && !f.has(name) {
 			names[name] = true
 		}
 	}

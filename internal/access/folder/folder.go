@@ -61,6 +61,7 @@ type Handler struct {
 	pieces     pieceLists
 
 	scans      rounds[scan]
+	baseline   atomic.Pointer[baseline]
 	scanDue    atomic.Bool // a timer will start one
 	watch      watch
 	watchers   atomic.Int32

@@ -289,6 +289,7 @@ func TestAnEditThatKeepsItsStampReachesTheEdition(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				h := published(t, t.TempDir())
 				sum := editUnseen(t, h, "a.txt")
+				scanned(t, h)
 				if listOf(t, h)[0].Sum == sum {
 					t.Fatal("the stamp has shown it")
 				}

@@ -24,7 +24,7 @@ func listText(e edition.Edition, f edition.Folder, pending map[string]int64) []b
 		if size, unhashed := pending[name]; unhashed && content.IsFile() {
 			entry = filelist.Entry{Name: name, Size: size}
 		}
-		if content.Kind != edition.File || !entry.IsWithheldFront() {
+		if !entry.IsWithheldFront() {
 			entries = append(entries, entry)
 		}
 	}
@@ -69,7 +69,7 @@ func (v *view) reviewList(o outcome) (stuck int, fronted bool) {
 	lost := losses(v.Away())
 	for name, content := range v.holder.Edition().List(v.Folder) {
 		_, pending := o.pending[name]
-		if content.Kind == edition.Unknown || (pending || content.Kind == edition.Unhashed) && lost.cover(name) {
+		if content.Kind == edition.Unknown && !entryOf(name, content).IsWithheldFront() || (pending || content.Kind == edition.Unhashed) && lost.cover(name) {
 			stuck++
 		}
 		fronted = fronted || !v.Listed && content != aDirectory && isFrontPage(path.Base(name))

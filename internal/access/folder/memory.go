@@ -47,12 +47,13 @@ func (f facts) unsettled() facts {
 // memory has the facts of each place, so that no file is read twice, even after a restart.
 type memory struct {
 	sync.Mutex
-	known   map[string]facts
-	pruned  int           // how many were known after the last pruning
-	unsaved time.Duration // of reading
-	urgent  bool          // what is unsaved would be missed: that a file is telling, once its disk is away, or that a hash was wrong
-	savedAt time.Time
-	written time.Time // the saved file's time, when it was last read
+	known       map[string]facts
+	corrections int           // how often a hash has turned out wrong
+	pruned      int           // how many were known after the last pruning
+	unsaved     time.Duration // of reading
+	urgent      bool          // what is unsaved would be missed: that a file is telling, once its disk is away, or that a hash was wrong
+	savedAt     time.Time
+	written     time.Time // the saved file's time, when it was last read
 
 	spellings spelling.Index // has its own lock
 }
@@ -93,6 +94,7 @@ func (m *memory) recheck(place string, sum filelist.Sum, began time.Time) bool {
 	f := m.known[place]
 	if f.Sum != sum {
 		m.known[place], m.urgent = facts{Again: f.Again}, true
+		m.corrections++
 		return false
 	}
 	if began.UnixNano() > f.Again {
@@ -100,6 +102,12 @@ func (m *memory) recheck(place string, sum filelist.Sum, began time.Time) bool {
 		m.known[place] = f
 	}
 	return true
+}
+
+func (m *memory) corrected() int {
+	m.Lock()
+	defer m.Unlock()
+	return m.corrections
 }
 
 // places returns those that are hashed, in order.

@@ -145,7 +145,8 @@ func (h *Handler) scan(asked scan) outcome {
 		return outcome{away: true}
 	}
 	o := h.judgeSight(s, asked.confirm)
-	h.withdraw(s.findings)
+	h.withdraw(s)
+	h.keepBaseline(s)
 	return o
 }
 
@@ -163,6 +164,9 @@ func (t *tree) look(asked scan) (*sight, error) {
 	if top := s.standings["."]; top.trust == away {
 		return nil, top.loss
 	}
+	s.unchanged = h.newUnchanged(s.holder, !s.records.chosen && !slices.ContainsFunc(slices.Collect(maps.Values(s.standings)), func(place standing) bool {
+		return place.trust != watched && place.trust != away
+	}))
 	// A walk is no snapshot: it can miss both names of a file that is moved meanwhile. The next one then finds it.
 	for range 2 {
 		if err := s.walk(t); err != nil {
@@ -204,13 +208,16 @@ func (s *sight) addMounts() {
 		if around == away {
 			continue
 		}
+		if !s.records.chosen {
+			around = min(around, unwatched)
+		}
 		for former, was := range s.records.places {
 			if former != "." && s.standings[former].trust == away && now.isSurely(was) {
 				delete(places, former)
 				delete(s.standings, former)
 			}
 		}
-		places[place], s.standings[place] = Place{}, standing{trust: max(around, unwatched), now: now}
+		places[place], s.standings[place] = Place{}, standing{trust: around, now: now}
 	}
 	s.records.places = places
 }

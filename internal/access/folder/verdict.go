@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/core/edition"
 )
 
@@ -18,9 +19,10 @@ import (
 type report struct {
 	edition.Scan
 	standing
-	oldest  int64 // the earliest time at which one of its files last changed
-	filled  int64 // how many files and bytes it has of those that the site has
-	differs bool  // from the site, in more than further names
+	fronts  []edition.Found // what stands for withheld front pages, which is no sign of a restore or a rebuild
+	oldest  int64           // the earliest time at which one of its files last changed
+	filled  int64           // how many files and bytes it has of those that the site has
+	differs bool            // from the site, in more than further names
 }
 
 // judgeSight stamps what a scan has found in the places that can be judged.
@@ -61,7 +63,7 @@ func (h *Handler) judgeSight(s *sight, confirm bool) outcome {
 	next, was := places(s.holder), h.recorded(s.holder)
 	news := confirm || was.chosen || !maps.Equal(next, was.places)
 	for _, r := range reports {
-		news = news || len(r.Found) > 0
+		news = news || len(r.Found)+len(r.fronts) > 0
 	}
 	if news {
 		h.site().Change(func(holder *edition.Holder) {
@@ -71,7 +73,7 @@ func (h *Handler) judgeSight(s *sight, confirm bool) outcome {
 			}
 			before, scans := holder.Edition().Vector(), []edition.Scan{}
 			for _, place := range sortedKeys(reports) {
-				scans = append(scans, reports[place].Scan)
+				scans = append(scans, reports[place].Scan, edition.Scan{Folder: h.Folder, Found: reports[place].fronts})
 			}
 			if confirm {
 				holder.Confirm(scans...)
@@ -95,11 +97,20 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 	reports, e := map[string]*report{}, s.holder.Edition()
 	for place, standing := range s.standings {
 		reports[place] = &report{Scan: edition.Scan{Folder: h.Folder}, standing: standing}
+		if standing.trust == watched && standing.now.Born == 0 {
+			reports[place].now.Newest = s.records.places[place].Newest
+		}
 	}
 	add := func(name string, content edition.Content) *report {
 		r := reports[s.records.placeOf(s.placeOf(name))]
-		r.Found = append(r.Found, edition.Found{Name: name, Content: content})
-		if r.trust == watched {
+		found := edition.Found{Name: name, Content: content}
+		if entryOf(name, content).IsWithheldFront() {
+			if h.isNews(s.holder, found) {
+				r.fronts = append(r.fronts, found)
+			}
+			return r
+		}
+		if r.Found = append(r.Found, found); r.trust == watched {
 			return r
 		}
 		if kept := e.At(h.pathOf(name)).Kept(); kept.IsFile() {
@@ -111,7 +122,8 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 		return r
 	}
 	moving := map[uint64]bool{} // the inodes of the files that followers cannot know by their hashes yet
-	for name, f := range s.found {
+	for _, name := range sortedKeys(s.found) {
+		f := s.found[name]
 		r := add(name, f.content())
 		if f.content().Kind == edition.Unhashed && r.trust != away {
 			o.pending[name], moving[f.Stamp.File] = f.Stamp.Size, true
@@ -139,7 +151,9 @@ func mayBe(a, b edition.Content) bool {
 // asKnown takes a file without a hash for unchanged until its size or its hash shows otherwise.
 func (h *Handler) asKnown(holder *edition.Holder, f edition.Found) edition.Found {
 	p := h.pathOf(f.Name)
-	if now, sure := holder.Edition().At(p).Sure(); f.Content.Kind == edition.Unhashed && sure && mayBe(f.Content, now) && holder.Matched(p) {
+	if f.Content.Kind != edition.Unhashed {
+		return f
+	} else if now, sure := holder.Edition().At(p).Sure(); sure && mayBe(f.Content, now) && holder.Matched(p) {
 		f.Content = now
 	}
 	return f
@@ -160,7 +174,6 @@ func (h *Handler) trim(holder *edition.Holder, r *report) {
 	if r.trust == watched {
 		r.Found = slices.DeleteFunc(r.Found, func(f edition.Found) bool { return !h.isNews(holder, f) })
 	}
-	slices.SortFunc(r.Found, func(a, b edition.Found) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // unreadOf returns the published names that a scan could not read, in places that are there.
@@ -185,7 +198,7 @@ func (h *Handler) noteJudged(s *sight, judged map[string]*report, places map[str
 	w.Lock()
 	maps.DeleteFunc(w.places, func(place string, _ *placeWatch) bool {
 		_, kept := places[place]
-		return !kept && place != "."
+		return !kept && place != "." && s.standings[place].trust == away
 	})
 	for place := range judged {
 		if seen := w.of(place); seen.cause == "" || seen.cause == Unfilled {
@@ -193,24 +206,35 @@ func (h *Handler) noteJudged(s *sight, judged map[string]*report, places map[str
 		}
 	}
 	w.unread = unread
-	maps.DeleteFunc(w.misreads, func(place string, _ misread) bool { return s.found[place] == nil })
+	maps.DeleteFunc(w.misreads, func(place string, _ misread) bool { return !s.has(place) })
 	w.Unlock()
 	return !slices.EqualFunc(before, h.Away(), func(a, b *LossError) bool { return *a == *b })
 }
 
 // withdraw stamps a deletion of each content that the member no longer allows, even if it is out of reach or not the folder's.
-func (h *Handler) withdraw(f *findings) {
+// Without a sight, the whole folder is away.
+func (h *Handler) withdraw(s *sight) {
+	e, places := h.site().Holder().Edition(), map[string]string{} // of the names that were not found
+	unread := []string{""}
+	if s != nil {
+		unread = sortedKeys(s.unread)
+		for _, name := range s.missing {
+			places[name] = s.placeOf(name)
+		}
+	}
+	for _, prefix := range unread {
+		for p := range e.Under(h.pathOf(prefix)) {
+			if s == nil || !s.has(p.Name) {
+				places[p.Name] = p.Name
+			}
+		}
+	}
 	var paths []edition.Path
 	fronts := edition.Scan{Folder: h.Folder}
-	for p, entries := range h.site().Holder().Edition().Under(h.pathOf("")) {
-		place := p.Name
-		if f != nil && f.found[p.Name] != nil || entries.Is(edition.Content{}) {
-			continue
-		} else if f != nil {
-			place = f.placeOf(p.Name)
-		}
+	for name, place := range places {
+		p := h.pathOf(name)
 		known := h.memory.get(filepath.FromSlash(place))
-		if slices.ContainsFunc(entries, func(e edition.Entry) bool {
+		if known.Traces != (metadata.Traces{}) && slices.ContainsFunc(e.At(p), func(e edition.Entry) bool {
 			return mayBe(e.Content, contentOf(known.Stamp.Size, known.Sum)) &&
 				!h.allows(filepath.FromSlash(place), known, func(sum filelist.Sum) bool { return sum == cmp.Or(known.Sum, e.Content.Sum) })
 		}) {

@@ -61,6 +61,9 @@ func (v *version) read(size int64) error {
 	}
 	known := h.memory.get(place)
 	if known.Sum != d.sum {
+		if known.hashed() && known.Stamp == v.stamp && d.size == v.stamp.Size {
+			h.memory.recheck(place, d.sum, time.Time{})
+		}
 		if known, err = v.judge(); err != nil {
 			return err
 		}

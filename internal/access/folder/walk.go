@@ -77,6 +77,8 @@ type walk struct {
 	// enter is shown each directory with the names in it, and each entry is shown to visit.
 	enter func(path string, directory *item, names []string)
 	visit func(entry)
+	// unchanged, if it is set, keeps some files from both.
+	unchanged *unchanged
 	// throughLinks also goes into a directory that a link leads to, but not into further ones from there.
 	throughLinks bool
 	// only, unless it is empty, is the one place that it goes to.
@@ -139,7 +141,11 @@ func (w walk) into(path, place string, throughLinks bool) error {
 		if w.only != "" && !covers(w.only, slashed(place)) {
 			names = slices.DeleteFunc(names, func(name string) bool { return !covers(slashed(filepath.Join(place, name)), w.only) })
 		}
-		slices.Sort(names)
+		if slices.Sort(names); w.unchanged != nil {
+			names, err = w.unchanged.sift(w.tree, path, directory, names)
+		}
+	}
+	if err == nil {
 		w.enter(path, directory, names)
 		err = w.entries(w.tree, directory, names, func(e entry) {
 			if e.name = path + e.name; e.isDir() {
