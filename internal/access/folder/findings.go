@@ -60,7 +60,7 @@ func (f *findings) walk(t *tree) error {
 			failed = cmp.Or(failed, err)
 		},
 		visit: func(e entry) {
-			if directory, name := path.Split(e.name); f.add(t, e) && isFrontPage(name) {
+			if directory, name := path.Split(e.name); f.add(t, e) && IsFrontPage(name) {
 				delete(fronted, directory)
 			}
 		},

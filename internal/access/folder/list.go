@@ -72,7 +72,7 @@ func (v *view) reviewList(o outcome) (stuck int, fronted bool) {
 		if content.Kind == edition.Unknown && !entryOf(name, content).IsWithheldFront() || (pending || content.Kind == edition.Unhashed) && lost.cover(name) {
 			stuck++
 		}
-		fronted = fronted || !v.Listed && content != aDirectory && isFrontPage(path.Base(name))
+		fronted = fronted || !v.Listed && content != aDirectory && IsFrontPage(path.Base(name))
 	}
 	return stuck, fronted
 }

@@ -48,14 +48,15 @@ var otherFrontPages = []string{
 	"index", "index.htm*", "index.*.htm*", "index.md*", "index.php*", "index.asp*", "index.jsp", "index.cgi", "index.pl", "index.gmi", "default.asp*",
 }
 
-func isFrontPage(name string) bool {
+// IsFrontPage reports whether a file of this name hides the names beside it.
+func IsFrontPage(name string) bool {
 	name = strings.TrimSpace(name)
 	return matchesAny(frontPages, name) || matchesAny(otherFrontPages, name)
 }
 
 func hasFrontPage(directory *item, names []string) bool {
 	return slices.ContainsFunc(names, func(name string) bool {
-		if !isFrontPage(name) {
+		if !IsFrontPage(name) {
 			return false
 		}
 		stamp, _ := disk.StampIn(directory.File, name) // in doubt it is a file

@@ -91,7 +91,7 @@ func (h *Handler) keepBaseline(s *sight) {
 	for _, name := range sortedKeys(s.found) {
 		f := s.found[name]
 		directory, inner := path.Split(name)
-		plain := f.hashed() && f.place == name && f.Traces == metadata.Traces{} && f.Again == 0 && !isFrontPage(inner)
+		plain := f.hashed() && f.place == name && f.Traces == metadata.Traces{} && f.Again == 0 && !IsFrontPage(inner)
 		if plain && h.memory.get(filepath.FromSlash(name)) == f.facts && !h.isNews(s.holder, edition.Found{Name: name, Content: f.content()}) {
 			s.unchanged.next.files[baselineKey(directory, inner, f.Stamp)] = struct{}{}
 		}

@@ -239,7 +239,7 @@ func (h *Handler) withdraw(s *sight) {
 				!h.allows(filepath.FromSlash(place), known, func(sum filelist.Sum) bool { return sum == cmp.Or(known.Sum, e.Content.Sum) })
 		}) {
 			paths = append(paths, p)
-			if directory, name := path.Split(p.Name); isFrontPage(name) && !h.OneFile {
+			if directory, name := path.Split(p.Name); IsFrontPage(name) && !h.OneFile {
 				fronts.Found = append(fronts.Found, edition.Found{Name: directory + filelist.WithheldFront, Content: contentOf(0, sha256.Sum256(nil))})
 			}
 		}

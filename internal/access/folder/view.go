@@ -264,7 +264,7 @@ func (v *view) children(t target) (children []edition.Found, fronted bool, _ err
 	}
 	for name, content := range v.holder.Edition().Children(directory) {
 		children = append(children, edition.Found{Name: name, Content: content})
-		fronted = fronted || content != aDirectory && isFrontPage(path.Base(name))
+		fronted = fronted || content != aDirectory && IsFrontPage(path.Base(name))
 	}
 	return children, fronted, nil
 }
