@@ -37,7 +37,8 @@ func (w *world) expectFiles(folder string, want map[string]string) {
 func (w *world) tells(r *localmesh.Router, want string, args ...string) {
 	w.Helper()
 	got, err := r.Output(w.ctx, args...)
-	if w.check(err); !strings.Contains(strings.Join(strings.Fields(got), " "), want) {
+	w.check(err)
+	if !strings.Contains(strings.Join(strings.Fields(got), " "), want) {
 		w.Fatalf("wick %v says %q, without %q", args, got, want)
 	}
 }

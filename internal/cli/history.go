@@ -186,7 +186,8 @@ func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, s
 			return a.router().DialKeeper(ctx, service.Folder, name)
 		}})
 	}
-	switch k.absent = found.Absent; {
+	k.absent = found.Absent
+	switch {
 	case len(k.sources) > 0:
 		return k, nil
 	case len(k.absent) == 0:
@@ -351,7 +352,8 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 	hide()
 	others := result.Dropped
 	result.Dropped = nil
-	if a.tellOfCopy(c, result); ctx.Err() != nil || err != nil {
+	a.tellOfCopy(c, result)
+	if ctx.Err() != nil || err != nil {
 		return a.mirrorFailure(ctx, err, result)
 	}
 	if len(others) > 0 && path == "" {

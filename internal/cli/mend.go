@@ -67,10 +67,12 @@ func (a *app) mend(ctx context.Context, b *home.Block, service home.Service, m *
 		hide := a.showProgress(m.Progress)
 		result, err = m.Mend(ctx, k.sources, todo.files, collect(todo.deleted, entryName))
 		hide()
-		if a.tellOfCopy(&m.Copy, result); ctx.Err() != nil || err != nil {
+		a.tellOfCopy(&m.Copy, result)
+		if ctx.Err() != nil || err != nil {
 			return a.mirrorFailure(ctx, err, result)
 		}
-		if todo, err = a.askMending(ctx, service, within); err != nil {
+		todo, err = a.askMending(ctx, service, within)
+		if err != nil {
 			return err
 		}
 	}

@@ -50,7 +50,8 @@ func mirrorCommand(a *app) *cobra.Command {
 		hide := a.showProgress(m.Progress)
 		result, err := m.Sync(ctx)
 		hide()
-		if a.tellOfCopy(&m.Copy, result); ctx.Err() != nil || err != nil {
+		a.tellOfCopy(&m.Copy, result)
+		if ctx.Err() != nil || err != nil {
 			return a.mirrorFailure(ctx, err, result)
 		}
 		if result.Ahead {
@@ -99,17 +100,20 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) (b *home.Block, publishe
 	}
 	port := uint16(httpPort)
 	if found.port != "" {
-		if port, err = parsePort(found.port); err != nil {
+		port, err = parsePort(found.port)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
-	if m.Folder, err = a.placeForCopy(state, typed); err != nil {
+	m.Folder, err = a.placeForCopy(state, typed)
+	if err != nil {
 		return nil, nil, err
 	}
 	site, _ := state.Resolve(found.host) // it was just resolved
 	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), inner
 	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }
-	if b = state.BlockAt(site.Block); b != nil {
+	b = state.BlockAt(site.Block)
+	if b != nil {
 		published, err = mendedBy(b, home.Port{Port: port, Host: claim.HostOf(found.host)}, m.Folder)
 	}
 	return b, published, err

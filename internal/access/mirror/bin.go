@@ -42,7 +42,8 @@ func (c *Copy) Bin() Bin {
 	bin := Bin{Folder: filepath.Join(c.Folder, BinFolder)}
 	for _, place := range c.allPlaces() {
 		for b := range c.binned(place) {
-			if bin.More = bin.Files == mostCounted; bin.More {
+			bin.More = bin.Files == mostCounted
+			if bin.More {
 				break
 			}
 			bin.Files, bin.Bytes = bin.Files+1, bin.Bytes+b.info.Size()
@@ -67,7 +68,8 @@ func (c *Copy) binned(place string) iter.Seq[binnedFile] { return c.binnedIn(pla
 func (c *Copy) binnedIn(place, day string) iter.Seq[binnedFile] {
 	return func(yield func(binnedFile) bool) {
 		_ = filepath.WalkDir(filepath.Join(c.Folder, place, BinFolder, day), func(path string, entry fs.DirEntry, err error) error {
-			if path, _ = filepath.Rel(c.Folder, path); err == nil {
+			path, _ = filepath.Rel(c.Folder, path)
+			if err == nil {
 				if b, ok := binnedAt(place, filepath.ToSlash(path), entry); ok && !yield(b) {
 					return fs.SkipAll
 				}

@@ -204,7 +204,8 @@ func (p *pass) store(s *part, body io.Reader, buffer []byte) (err error) {
 	defer func() { err = errors.Join(err, file.Close()) }()
 	var note *os.File
 	if s.Size > chunkSize {
-		if note, err = disk.OpenIn(p.root, s.path()+gotSuffix, os.O_WRONLY|os.O_CREATE); err != nil {
+		note, err = disk.OpenIn(p.root, s.path()+gotSuffix, os.O_WRONLY|os.O_CREATE)
+		if err != nil {
 			return err
 		}
 		defer note.Close()
@@ -219,7 +220,8 @@ func (p *pass) store(s *part, body io.Reader, buffer []byte) (err error) {
 		}
 		s.from += int64(n)
 		s.missing.Add(-int64(n))
-		if p.meter.bytes.Add(int64(n)); broke != nil {
+		p.meter.bytes.Add(int64(n))
+		if broke != nil {
 			return &brokenError{fmt.Errorf("a file broke off: %w", broke)}
 		}
 	}
@@ -229,10 +231,12 @@ func (p *pass) store(s *part, body io.Reader, buffer []byte) (err error) {
 // finish verifies a content that has all its parts, makes it durable, and hands it back.
 func (p *pass) finish(ctx context.Context, c *content) {
 	defer p.finished.put(c)
-	if c.err = cmp.Or(c.err, ctx.Err()); c.err != nil {
+	c.err = cmp.Or(c.err, ctx.Err())
+	if c.err != nil {
 		return
 	}
-	if c.err = p.seal(ctx, c); c.err == nil {
+	c.err = p.seal(ctx, c)
+	if c.err == nil {
 		c.old, _ = p.recorded(ctx, c.name) // here, since it reads the whole file
 	}
 }
@@ -302,7 +306,8 @@ func (p *pass) again(name string, c *content, useful bool) bool {
 	if p.lacks[name] == nil {
 		p.lacks[name] = &lack{}
 	}
-	if p.dirty[name] = true; useful {
+	p.dirty[name] = true
+	if useful {
 		p.lacks[name].begun = c.path()
 	}
 	return useful
@@ -312,7 +317,8 @@ func (p *pass) again(name string, c *content, useful bool) bool {
 func (p *pass) passOn(name string, l *lack, c *content, err error) bool {
 	p.lock()
 	defer p.mu.Unlock()
-	if l.suspect = l.suspect || errors.Is(err, errMismatch); c.source.Dial != nil {
+	l.suspect = l.suspect || errors.Is(err, errMismatch)
+	if c.source.Dial != nil {
 		if l.refused == nil {
 			l.refused = map[string]string{}
 		}

@@ -105,7 +105,7 @@ type goal interface {
 type want struct {
 	filelist.Entry
 	gone    bool // nothing should have the name
-	leave   bool // whatever has the name stays
+	leave   bool // whatever has the name stays, and is recorded if it has the content
 	setBack bool // the name has had this content before
 	since   Moment
 }
@@ -228,7 +228,8 @@ func (c *Copy) notify() {
 func (c *Copy) aim(next goal, changed iter.Seq[string]) {
 	last := c.goal
 	c.goal = next
-	if raise(c.woken); last == nil {
+	raise(c.woken)
+	if last == nil {
 		c.whole = true
 		return
 	}
@@ -257,7 +258,8 @@ func (c *Copy) Sources(sources []Source) {
 			continue
 		}
 		for name, l := range c.lacks {
-			if delete(l.refused, s.Name); isSourceFault(l.err) {
+			delete(l.refused, s.Name)
+			if isSourceFault(l.err) {
 				c.dirty[name] = true
 			}
 		}

@@ -41,13 +41,15 @@ func (p *pass) open() (release func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.root, err = os.OpenRoot(p.Folder); err != nil {
+	p.root, err = os.OpenRoot(p.Folder)
+	if err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(p.Folder, lockFile))
 	if err = cmp.Or(p.root.MkdirAll(partsFolder, 0o777), p.root.MkdirAll(historyFolder, 0o777)); err == nil {
 		var locked bool
-		if locked, err = lock.TryLock(); err == nil && !locked {
+		locked, err = lock.TryLock()
+		if err == nil && !locked {
 			err = ErrBusy
 		}
 	}
@@ -72,6 +74,9 @@ func (p *pass) openOwnFiles() error {
 		p.lock()
 		p.whole, p.owners = true, nil
 		p.mu.Unlock()
+	}
+	if err == nil && p.lasting && (anew || !p.known) {
+		p.unjudged = p.history.unheld()
 	}
 	if err == nil && p.lasting {
 		err = p.changeOrders(p.noteBeginning)
@@ -163,11 +168,13 @@ func (p *pass) vacate(ctx context.Context, name string, known disk.Stamp, succes
 	}
 	stamp, err := p.stampAt(name)
 	if found, mends := p.found[name]; err == nil && mends && stamp.Type.IsRegular() {
-		if known = stamp; stamp != found {
+		known = stamp
+		if stamp != found {
 			return "", errEdited
 		}
 	} else if err == nil && stamp != known {
-		if known, err = p.recorded(ctx, name); err == nil {
+		known, err = p.recorded(ctx, name)
+		if err == nil {
 			stamp, err = p.stampAt(name)
 		}
 	}

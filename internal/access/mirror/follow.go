@@ -47,7 +47,8 @@ func (f followed) at(name string) want {
 	case w.IsFolder():
 		w.gone = !directory
 	case !directory && !sure:
-		w.leave = true
+		kept := entries.Kept()
+		w.leave, w.Size, w.Sum = true, kept.Size, kept.Sum
 	case !directory && content.IsFile():
 		short, hashed := content.Short()
 		w.Size, w.Sum, w.setBack = content.Size, content.Sum, hashed && slices.Contains(entries[0].Earlier, short)
@@ -106,7 +107,8 @@ func (c *Copy) Run(ctx context.Context) {
 			c.lock()
 			c.err = err
 			c.mu.Unlock()
-			if c.notify(); err != nil && (!disk.Full(err) || !c.shortage.mayHelp) {
+			c.notify()
+			if err != nil && (!disk.Full(err) || !c.shortage.mayHelp) {
 				news = nil
 			} else if c.hasWork() {
 				continue
@@ -219,7 +221,8 @@ func (c *Copy) openRecorded(root *os.Root, name string, sum filelist.Sum) *os.Fi
 	if err == nil && checksum(stamp) == was.stamp {
 		return file
 	}
-	if c.Recheck(name); err == nil {
+	c.Recheck(name)
+	if err == nil {
 		if same, _ := pour(context.Background(), io.Discard, file, was.Entry); same {
 			return file
 		}

@@ -75,7 +75,8 @@ func TestASlowHolderIsAskedForNoFileManyTimes(t *testing.T) {
 		}
 		s.putNow(site)
 		time.Sleep(time.Hour)
-		if f.expect(site); s.first.requests.Load() > 30 {
+		f.expect(site)
+		if s.first.requests.Load() > 30 {
 			s.Errorf("it has answered %d requests", s.first.requests.Load())
 		}
 	})
@@ -185,7 +186,8 @@ func TestWhatHasComeOfAFileThatGrowsMeanwhileIsNotFetchedAgain(t *testing.T) {
 		s.putNow(files{"film": film + "more"})
 		synctest.Wait()
 		close(outdated)
-		if f.expect(files{"film": film + "more"}); f.Progress().Received != 9*partSize+4 {
+		f.expect(files{"film": film + "more"})
+		if f.Progress().Received != 9*partSize+4 {
 			s.Errorf("it has fetched %d bytes", f.Progress().Received)
 		}
 	})
@@ -197,7 +199,8 @@ func TestARenamedFileIsNotFetchedAgainEvenIfItsHashComesLate(t *testing.T) {
 		s.put(files{"old/film": "a long film", "other": "dropped", "page": "moved"})
 		s.put(files{"new page": "moved"}, "page")
 		s.stamp(edition.Found{Name: "old/film"}, edition.Found{Name: "other"}, edition.Found{Name: "new/film", Content: edition.Content{Kind: edition.Unhashed, Size: 11}})
-		if f.expect(files{"new page": "moved"}); f.Status().Lacking != 1 {
+		f.expect(files{"new page": "moved"})
+		if f.Status().Lacking != 1 {
 			s.Errorf("%+v", f.Status())
 		}
 		s.put(files{"new/film": "a long film"})
@@ -218,10 +221,16 @@ func TestADoubtfulPathStays(t *testing.T) {
 			h.Scan(edition.Scan{Replaced: true, Found: []edition.Found{{Name: "a", Content: s.first.keep("old")}, {Name: "d/b"}}})
 		})
 		for range 2 {
-			if f.expect(files{"a": "later", "d/b": "only later"}); f.Status().Lacking != 0 {
+			f.expect(files{"a": "later", "d/b": "only later"})
+			if f.Status().Lacking != 0 {
 				s.Errorf("%+v", f.Status())
 			}
-			f.restart()
+			f.stop()
+			must(s, os.Remove(filepath.Join(f.Folder, recordFile)))
+			f.start()
+		}
+		if _, has := f.Has("d/b"); !has {
+			s.Error("without its record, it cannot give the file back")
 		}
 	})
 }
@@ -236,12 +245,14 @@ func TestAFollowerMendsItsOwnCopy(t *testing.T) {
 		for name, want := range map[string]error{"edited": fs.ErrNotExist, "d/removed": fs.ErrNotExist, "touched": nil} {
 			f.stop()
 			file, err := f.Open(name, sha256.Sum256([]byte(site[name])))
-			if file.Close(); !errors.Is(err, want) {
+			file.Close()
+			if !errors.Is(err, want) {
 				s.Errorf("%s is opened with %v", name, err)
 			}
 		}
 		f.start()
-		if f.expect(site); len(f.Changed()) != 1 {
+		f.expect(site)
+		if len(f.Changed()) != 1 {
 			s.Errorf("%q are set aside", f.Changed())
 		}
 		write(s, f.Folder, files{"edited": "y"})
@@ -273,7 +284,8 @@ func TestWorkFollowsTheChange(t *testing.T) {
 			synctest.Wait()
 		})
 		after, err := os.Stat(filepath.Join(f.Folder, recordFile))
-		if must(s, err); !os.SameFile(before, after) || after.Size()-before.Size() > 400 || allocations > 2000 {
+		must(s, err)
+		if !os.SameFile(before, after) || after.Size()-before.Size() > 400 || allocations > 2000 {
 			s.Errorf("two edits take the record from %d to %d bytes, and one takes %v allocations", before.Size(), after.Size(), allocations)
 		}
 	})
@@ -287,7 +299,8 @@ func TestAFollowerReachesEveryGoalThroughBreaksAndRestarts(t *testing.T) {
 			var requests atomic.Uint64
 			s.first.answer("", func(w http.ResponseWriter, r *http.Request) bool {
 				n := requests.Add(1) + seed
-				if time.Sleep(time.Duration(n%3) * time.Second); n%11 == 0 {
+				time.Sleep(time.Duration(n%3) * time.Second)
+				if n%11 == 0 {
 					panic(http.ErrAbortHandler)
 				}
 				return n%13 == 0 && away(w, r)
@@ -318,7 +331,8 @@ func TestAFollowerReachesEveryGoalThroughBreaksAndRestarts(t *testing.T) {
 				time.Sleep(time.Duration(1+random.IntN(2000)) * time.Millisecond)
 			}
 			time.Sleep(10 * time.Minute)
-			if f.expect(site); f.Status().Lacking > 0 || len(f.Changed()) > 0 || len(read(s, filepath.Join(f.Folder, partsFolder))) > 0 {
+			f.expect(site)
+			if f.Status().Lacking > 0 || len(f.Changed()) > 0 || len(read(s, filepath.Join(f.Folder, partsFolder))) > 0 {
 				s.Errorf("seed %d leaves %+v, with %q set aside", seed, f.Status(), f.Changed())
 			}
 			for at, had := range times {

@@ -12,6 +12,7 @@ import (
 	"iter"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -74,11 +75,13 @@ func parseVersion(line string) (v Version, err error) {
 	}
 	v.From, v.Until, v.End = parseMoment(fields[0]), parseMoment(fields[1]), End(strings.Clone(fields[2]))
 	v.among, _ = strconv.Atoi(fields[3])
-	if v.Entry, err = filelist.ParseEntry(fields[5]); err != nil || fields[4] == "-" {
+	v.Entry, err = filelist.ParseEntry(fields[5])
+	if err != nil || fields[4] == "-" {
 		return v, err
 	}
 	batch, err := url.PathUnescape(fields[4])
-	if v.Place = batch + v.Name; err != nil || !isBatch(batch) {
+	v.Place = batch + v.Name
+	if err != nil || !isBatch(batch) {
 		return v, fmt.Errorf("%.100q is no folder of a bin", fields[4])
 	}
 	return v, nil
@@ -87,6 +90,7 @@ func parseVersion(line string) (v Version, err error) {
 // history is what a Copy remembers of the versions that have ended.
 type history struct {
 	writing sync.Mutex // is held while its files change
+	unsaved bool       // the orders have a loss that the disk lacks. Only a pass uses it
 
 	mu        sync.Mutex // guards the rest, and is never held while the disk is used
 	byName    map[string][]Version
@@ -137,15 +141,18 @@ func (h *history) last(name string) (v Version) {
 func (h *history) add(v Version) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.remember(v); len(h.unwritten) < mostUnwritten || v.Place != "" {
+	h.remember(v)
+	if len(h.unwritten) < mostUnwritten || v.Place != "" {
 		h.unwritten = append(h.unwritten, v)
 	}
 }
 
 // ended notes that a version which the copy had is no longer at its name.
 func (p *pass) ended(was copied, v Version) {
-	if v.Entry, v.From, v.Until = was.Entry, was.since, v.Until.orNow(); was.Name != "" {
+	v.Entry, v.From, v.Until = was.Entry, was.since, v.Until.orNow()
+	if was.Name != "" {
 		p.history.add(v)
+		_ = p.writeHistory() // at once, in case of a crash. If it fails, syncHistory tries again
 	}
 }
 
@@ -158,7 +165,8 @@ func (c *Copy) noteMissed(last, next followed, changed []string) {
 	latest := heard
 	for _, name := range changed {
 		was, now := last.at(name), next.at(name)
-		if latest = max(latest, now.since.Time); was.IsFolder() || was.leave || now.leave || now.since.Time == 0 {
+		latest = max(latest, now.since.Time)
+		if was.IsFolder() || was.leave || now.leave || now.since.Time == 0 {
 			continue
 		}
 		if was.live() && was.Entry != now.Entry && c.record.get(name).Entry != was.Entry && (!was.Pending() || now.gone || was.Size != now.Size) {
@@ -190,7 +198,7 @@ func hasSkipped(before, after edition.Entries) bool {
 
 func dayFile(day time.Time) string { return historyFolder + "/" + day.UTC().Format(time.DateOnly) }
 
-// writeHistory stores the lines that wait, and any large loss that they show.
+// writeHistory adds the lines that wait to the day's file.
 func (p *pass) writeHistory() error {
 	h := &p.history
 	h.writing.Lock()
@@ -205,17 +213,34 @@ func (p *pass) writeHistory() error {
 	for _, v := range ended {
 		lines.WriteString(v.String() + "\n")
 	}
-	if err := appendTo(p.root, dayFile(time.Now()), lines.String()); err != nil {
+	name := dayFile(time.Now())
+	if err := appendTo(p.root, name, lines.String()); err != nil {
 		return err
 	}
-	p.touched[historyFolder] = true
+	p.unsynced[name], p.unjudged = true, append(p.unjudged, ended...)
 	h.mu.Lock()
+	defer h.mu.Unlock()
 	h.unwritten = slices.Clone(h.unwritten[len(ended):])
-	h.mu.Unlock()
-	if p.lasting && p.judgeLosses(ended) {
-		return p.saveOrders(p.root)
-	}
 	return nil
+}
+
+// syncHistory makes the new lines durable, and any large loss that they show.
+func (p *pass) syncHistory() error {
+	err := p.writeHistory()
+	if p.lasting && p.judgeLosses(p.unjudged) {
+		p.history.unsaved = true
+	}
+	p.unjudged = nil
+	if p.history.unsaved && err == nil {
+		err = p.changeOrders(func(*orders) bool { return true })
+		p.history.unsaved = err != nil
+	}
+	for name := range p.unsynced {
+		err = cmp.Or(err, syncFile(p.root, name))
+		p.touched[path.Dir(name)] = true
+	}
+	clear(p.unsynced)
+	return err
 }
 
 // historyDays returns the days that have a file, in order.
@@ -276,6 +301,9 @@ func (c *Copy) adoptBin(ctx context.Context, root *os.Root) error {
 	h := &c.history
 	h.writing.Lock()
 	defer h.writing.Unlock()
+	c.lock()
+	follows := c.goal != nil // a pass may then be about to write a line
+	c.mu.Unlock()
 	known := map[string]bool{}
 	for v := range c.endedOn(c.historyDays()...) {
 		known[v.Place] = true
@@ -285,7 +313,7 @@ func (c *Copy) adoptBin(ctx context.Context, root *os.Root) error {
 		for b := range c.binned(place) {
 			if ctx.Err() != nil {
 				return ctx.Err()
-			} else if known[b.path] || h.awaits(b) {
+			} else if known[b.path] || follows && time.Since(b.at) < time.Hour {
 				continue
 			}
 			if v, err := describe(root, b); err == nil {
@@ -301,18 +329,11 @@ func (c *Copy) adoptBin(ctx context.Context, root *os.Root) error {
 			lines.WriteString(v.String() + "\n")
 		}
 		h.mu.Unlock()
-		if err := cmp.Or(root.MkdirAll(historyFolder, 0o777), appendTo(root, name, lines.String())); err != nil {
+		if err := cmp.Or(root.MkdirAll(historyFolder, 0o777), appendTo(root, name, lines.String()), syncFile(root, name)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// awaits reports whether a pass may be about to write a file's line.
-func (h *history) awaits(b binnedFile) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return slices.ContainsFunc(h.byName[b.name], func(v Version) bool { return v.Place == b.path }) && len(h.unwritten) > 0
 }
 
 // describe dates a file from when it was written until when it went to the bin.

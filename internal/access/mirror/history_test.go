@@ -148,6 +148,12 @@ func TestALargeLossStaysInTheBinUntilItIsConfirmed(t *testing.T) {
 			s.delete("c")
 			s.put(files{"a": "1", "b": "2"})
 		}, 3},
+		"over half, and a crash before that is stored": {func(s *stage, f *follower) {
+			s.delete("a", "b", "c", "f")
+			f.stop()
+			must(s, os.Remove(filepath.Join(f.Folder, ordersFile)))
+			f.start()
+		}, 4},
 		"under half":            {func(s *stage, _ *follower) { s.delete("a", "b", "c") }, 0},
 		"over half in two days": {func(s *stage, f *follower) { s.delete("a", "b"); f.skip(1); s.delete("c", "f") }, 0},
 		"one set back":          {func(s *stage, _ *follower) { s.put(files{"a": "later"}); s.put(files{"a": "1"}) }, 0},
@@ -165,15 +171,18 @@ func TestALargeLossStaysInTheBinUntilItIsConfirmed(t *testing.T) {
 			f := s.follower("")
 			s.put(site)
 			c.lose(s, f)
-			if f.skip(BinDays + 2); f.Bin().Files != c.held || f.Report().Lost != c.held {
+			f.skip(BinDays + 2)
+			if f.Bin().Files != c.held || f.Report().Lost != c.held {
 				s.Errorf("%s: the bin has %+v, and the report is %+v", what, f.Bin(), f.Report())
 			}
 			s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
 			synctest.Wait()
-			if f.skip(BinDays - 1); f.Bin().Files != c.held || f.Report() != (Report{}) {
+			f.skip(BinDays - 1)
+			if f.Bin().Files != c.held || f.Report() != (Report{}) {
 				s.Errorf("%s, once confirmed: the bin has %+v, and the report is %+v", what, f.Bin(), f.Report())
 			}
-			if f.skip(3); f.Bin().Files != 0 {
+			f.skip(3)
+			if f.Bin().Files != 0 {
 				s.Errorf("%s, after its time: the bin has %+v", what, f.Bin())
 			}
 		})
@@ -248,7 +257,8 @@ func TestAnEarlierReleasesCopyCarriesOn(t *testing.T) {
 		write(s, folder, files{recordFile: fmt.Sprintf("%s%x %s\n", heading, checksum(stamp), entry), listFile: heading + "00ff\n" + string(filelist.Append(nil, []filelist.Entry{entry}))})
 
 		token, list, binned, err := (&Copy{Folder: folder, Site: "site"}).Inheritance(s.Context())
-		if must(s, err); token != "00ff" || !slices.Equal(list, []filelist.Entry{entry}) || len(binned) != 2 || binned[0].Sum != sha256.Sum256([]byte("old")) {
+		must(s, err)
+		if token != "00ff" || !slices.Equal(list, []filelist.Entry{entry}) || len(binned) != 2 || binned[0].Sum != sha256.Sum256([]byte("old")) {
 			s.Errorf("it inherits %q, %v and %v", token, list, binned)
 		}
 		s.first.answer("", func(http.ResponseWriter, *http.Request) bool { s.Error("a file is fetched again"); return false })

@@ -49,11 +49,13 @@ func (c *Copy) readKept(list *listing) (edition string) {
 	lines := bufio.NewReader(file)
 	heading, _ := lines.ReadString('\n')
 	edition, _ = lines.ReadString('\n')
-	if edition = strings.TrimSpace(edition); heading != firstHeading+c.id()+"\n" || !filelist.IsEdition(edition) {
+	edition = strings.TrimSpace(edition)
+	if heading != firstHeading+c.id()+"\n" || !filelist.IsEdition(edition) {
 		return ""
 	}
 	if list != nil {
-		if list.all, err = filelist.Read(lines); err != nil {
+		list.all, err = filelist.Read(lines)
+		if err != nil {
 			return ""
 		}
 	}
@@ -63,7 +65,8 @@ func (c *Copy) readKept(list *listing) (edition string) {
 // kept returns the list that the copy last followed, or nil.
 func (c *Copy) kept() *listing {
 	list := &listing{}
-	if list.edition = c.readKept(list); list.edition == "" || list.narrow(c.Within) != nil {
+	list.edition = c.readKept(list)
+	if list.edition == "" || list.narrow(c.Within) != nil {
 		return nil
 	}
 	return list
@@ -199,7 +202,8 @@ func (l *lister) fetchOnce(ctx context.Context) (_ *listing, err error) {
 		path += "?" + filelist.FirstQuery
 	}
 	if l.conn == nil {
-		if l.conn, err = l.connect(ctx, Source{Dial: l.Dial}); err != nil {
+		l.conn, err = l.connect(ctx, Source{Dial: l.Dial})
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -290,7 +294,8 @@ func (l *lister) read() error {
 
 // narrow leaves one folder's content, or one file.
 func (l *listing) narrow(path string) error {
-	if path, l.entries = norm.NFC.String(strings.Trim(path, "/")), l.all; path == "" {
+	path, l.entries = norm.NFC.String(strings.Trim(path, "/")), l.all
+	if path == "" {
 		return nil
 	}
 	l.entries = slices.Clone(l.all)
@@ -299,7 +304,8 @@ func (l *listing) narrow(path string) error {
 		return fmt.Errorf("the site has nothing at %q", "/"+path)
 	}
 	top := l.entries[at]
-	if l.prefix = top.Name[:strings.LastIndexByte(top.Name, '/')+1]; top.IsFolder() {
+	l.prefix = top.Name[:strings.LastIndexByte(top.Name, '/')+1]
+	if top.IsFolder() {
 		l.entries = slices.DeleteFunc(l.entries[at+1:], func(e filelist.Entry) bool { return !strings.HasPrefix(e.Name, l.prefix) })
 	} else {
 		l.entries = []filelist.Entry{top}

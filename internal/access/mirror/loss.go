@@ -107,27 +107,46 @@ func (p *pass) noteBeginning(o *orders) bool {
 	return true
 }
 
-// sitePlace returns the first holder's place that has a name.
-func (c *Copy) sitePlace(name string) (place string) {
-	if c.Places != nil {
-		for _, other := range c.Places() {
-			if strings.HasPrefix(name, other) && len(other) > len(place) {
-				place = other
-			}
+func (c *Copy) sitePlaces() []string {
+	if c.Places == nil {
+		return nil
+	}
+	return c.Places()
+}
+
+// placeAmong returns the one of the first holder's places that has a name.
+func placeAmong(places []string, name string) (place string) {
+	for _, other := range places {
+		if strings.HasPrefix(name, other) && len(other) > len(place) {
+			place = other
 		}
 	}
 	return place
 }
 
-// census counts the copy's files in each of the first holder's places.
-func (p *pass) census() map[string]int {
+// census counts the copy's files in each of those.
+func (p *pass) census(places []string) map[string]int {
 	counts := map[string]int{}
 	for name, had := range p.record.files { // only this goroutine changes it
 		if !had.IsFolder() {
-			counts[p.sitePlace(name)]++
+			counts[placeAmong(places, name)]++
 		}
 	}
 	return counts
+}
+
+// unheld takes the watched versions that no loss covers. After a crash they may never have been judged.
+func (h *history) unheld() (versions []Version) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lately = slices.DeleteFunc(h.lately, func(v Version) bool {
+		held := slices.ContainsFunc(h.orders.Losses, func(l loss) bool { return l.covers(v) })
+		if !held {
+			versions = append(versions, v)
+		}
+		return !held
+	})
+	return versions
 }
 
 // watch keeps a lost version for as long as a later one may make it part of a large loss. The caller holds mu.
@@ -157,14 +176,14 @@ func (c *Copy) judgeLosses(ended []Version) (changed bool) {
 		h.watch(v)
 	}
 	h.mu.Unlock()
-	earliest := slices.MinFunc(ended, byTime).Until.Time
+	earliest, places := slices.MinFunc(ended, byTime).Until.Time, c.sitePlaces()
 	for start := 0; start < len(lost); start++ {
 		from := lost[start].Until.Time
 		if from < earliest-lossSpan || start > 0 && from == lost[start-1].Until.Time {
 			continue
 		}
 		hour, _ := slices.BinarySearchFunc(lost, Version{Until: Moment{Time: from + lossSpan + 1}}, byTime)
-		if c.isLarge(lost[start:hour]) {
+		if isLarge(lost[start:hour], places) {
 			last := lost[hour-1].Until
 			first, _ := slices.BinarySearchFunc(lost, Version{Until: Moment{Time: last.Time - lossSpan}}, byTime)
 			h.hold(lost[first:hour], len(slices.DeleteFunc(slices.Clone(ended), func(v Version) bool { return v.Until.Time < from || v.Until.Time > last.Time })))
@@ -175,13 +194,14 @@ func (c *Copy) judgeLosses(ended []Version) (changed bool) {
 }
 
 // isLarge judges the losses of the hour that begins with the first. Files that came within it do not count.
-func (c *Copy) isLarge(hour []Version) bool {
+func isLarge(hour []Version, places []string) bool {
 	setBack, deleted, among := map[string]bool{}, map[string]int{}, map[string]int{}
 	for _, v := range hour {
-		place := c.sitePlace(v.Name)
+		place := placeAmong(places, v.Name)
 		if v.End == SetBack {
 			setBack[v.Name] = true
-		} else if among[place] = cmp.Or(among[place], v.among); v.From.Time <= hour[0].Until.Time {
+		} else if v.From.Time <= hour[0].Until.Time {
+			among[place] = cmp.Or(among[place], v.among)
 			deleted[place]++
 		}
 		if len(setBack) > 1 || 2*deleted[place] > among[place] {
@@ -254,7 +274,8 @@ func (c *Copy) Report() (r Report) {
 			r.Lost, r.LostAt = r.Lost+max(l.Files, 1), time.UnixMilli(parseMoment(l.Last).Time).UTC()
 		}
 	}
-	if r.Erasures = len(h.orders.Erasures); r.Erasures > 0 {
+	r.Erasures = len(h.orders.Erasures)
+	if r.Erasures > 0 {
 		r.ErasesAt = h.orders.Erasures[0].Due
 	}
 	return r

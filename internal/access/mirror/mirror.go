@@ -64,8 +64,10 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 	defer os.RemoveAll(filepath.Join(m.Folder, wholeFolder)) //nolint:errcheck // or else the next run does
 	for verify, hopeful := m.Verify, time.Now(); ; {
 		received := m.meter.received.Load()
-		if result.Ahead = errors.Is(err, ErrOlder); result.Ahead {
-			if list = m.kept(); list != nil {
+		result.Ahead = errors.Is(err, ErrOlder)
+		if result.Ahead {
+			list = m.kept()
+			if list != nil {
 				err = nil
 			}
 		}
@@ -78,7 +80,8 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 			verify = p.verify
 			var more bool
 			hopeful = hopeful.Add(p.asked.Sub(began)) // until then the site was not silent, but unasked
-			if more, err = m.verdict(err, &result); !more {
+			more, err = m.verdict(err, &result)
+			if !more {
 				return result, err
 			}
 		}
@@ -90,7 +93,8 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 		if err := m.pause(ctx); err != nil {
 			return result, err
 		}
-		if list, err = site.fetch(ctx); err == nil {
+		list, err = site.fetch(ctx)
+		if err == nil {
 			list, err = restless.catch(ctx, site, list)
 		}
 		if err != nil && !isBroken(err) {

@@ -172,7 +172,8 @@ func TestOnlyWhatChangedIsFetched(t *testing.T) {
 	s.expect(kept)
 
 	m := s.mirror()
-	if m.Delete = true; s.sync(m).Removed != 2 {
+	m.Delete = true
+	if s.sync(m).Removed != 2 {
 		t.Error("two files should have gone")
 	}
 	s.expect(read(t, s.site.Path))
@@ -203,7 +204,8 @@ func TestTheMembersWorkIsNeverLost(t *testing.T) {
 	other := newScene(t, files{"edited": "other"})
 	other.copy = s.copy
 	m = other.mirror()
-	if m.Site, m.Delete = "other", true; len(other.sync(m).SetAside) != 1 {
+	m.Site, m.Delete = "other", true
+	if len(other.sync(m).SetAside) != 1 {
 		t.Error("the first site's file was overwritten")
 	}
 	s.expect(files{"mine": "own", "edited": "other", "becomes a folder/a": "4", "new": "5"})
@@ -235,7 +237,8 @@ func TestNothingIsFetchedTwiceThroughBreaksAndRestarts(t *testing.T) {
 				t.Fatalf("%s has its name before its content", name)
 			}
 		}
-		if received += result.Received; err == nil {
+		received += result.Received
+		if err == nil {
 			// Files of one chunk are not worth resuming.
 			if extra := received - result.Bytes; runs < 5 || extra < 0 || extra > partSize {
 				t.Errorf("%d runs fetched %d bytes for %d", runs, received, result.Bytes)
@@ -513,7 +516,8 @@ func TestTheFirstFilesComeWithTheListAndAreCheckedLikeAnyOther(t *testing.T) {
 			return true
 		}))
 		s.sync(s.mirror())
-		if s.expect(read(t, s.site.Path)); (requests.Load() == 1) != (changed == nil) {
+		s.expect(read(t, s.site.Path))
+		if (requests.Load() == 1) != (changed == nil) {
 			t.Errorf("%d requests after a change of %s", requests.Load(), what)
 		}
 	}

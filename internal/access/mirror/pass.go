@@ -60,9 +60,11 @@ type pass struct {
 	places    map[string]string // of folders
 	used      map[string]bool   // the places that are ready
 	touched   map[string]bool   // directories whose names have changed
+	unsynced  map[string]bool   // own files that have new lines
 	aside     map[string]string // for each place, where files are set aside
 	batch     map[string]string // and where they are put in the bin
 	batchTime time.Time
+	unjudged  []Version // have been written to the history, which is yet to be synced
 	rounds    int
 	asked     time.Time // when it began to fetch
 
@@ -82,7 +84,7 @@ type pass struct {
 func (p *pass) run(ctx context.Context) (err error) {
 	p.places, p.touched, p.aside, p.batch = map[string]string{}, map[string]bool{}, map[string]string{}, map[string]string{}
 	p.contents, p.coming, p.settled = map[contentID]*content{}, map[string]*content{}, map[string]*lack{}
-	p.used, p.asked = map[string]bool{}, time.Now()
+	p.used, p.unsynced, p.asked = map[string]bool{}, map[string]bool{}, time.Now()
 	p.finished.ready = make(chan struct{}, 1)
 	p.reckon, p.overflow = p.shortage.begin()
 	fetched, received := p.result.Fetched, p.meter.received.Load()
@@ -264,6 +266,10 @@ func (p *pass) compare(ctx context.Context, round map[string]*lack) error {
 			p.detach(name)
 			gone = append(gone, w)
 		case w.leave:
+			w.Entry = cmp.Or(p.record.get(name).Entry, w.Entry)
+			if p.found == nil && !w.IsFolder() {
+				_, _ = p.inStep(ctx, w) // so that a mending can have it
+			}
 			p.settled[name] = round[name]
 		default:
 			live = append(live, w)
@@ -379,7 +385,8 @@ func (p *pass) findDamage(ctx context.Context) error {
 
 // drop deals with the names that the site does not have.
 func (p *pass) drop(ctx context.Context, gone []want, round map[string]*lack) {
-	census := sync.OnceValue(p.census)
+	places := p.sitePlaces()
+	census := sync.OnceValue(func() map[string]int { return p.census(places) })
 	for _, w := range gone {
 		was := p.record.get(w.Name)
 		if was.Name == "" && p.found == nil {
@@ -395,7 +402,7 @@ func (p *pass) drop(ctx context.Context, gone []want, round map[string]*lack) {
 			if p.found != nil {
 				p.found[w.Name] = stamp
 			}
-			if err = p.remove(ctx, w, census()[p.sitePlace(w.Name)]); err == nil {
+			if err = p.remove(ctx, w, census()[placeAmong(places, w.Name)]); err == nil {
 				err = p.record.forget(w.Name)
 			}
 		}
@@ -446,7 +453,7 @@ func (p *pass) flush() error {
 	if time.Since(p.batchTime) > time.Minute {
 		clear(p.batch)
 	}
-	if err := cmp.Or(p.writeHistory(), p.syncNames(), p.record.sync()); err != nil || len(p.settled) == 0 {
+	if err := cmp.Or(p.syncHistory(), p.syncNames(), p.record.sync()); err != nil || len(p.settled) == 0 {
 		return err
 	}
 	p.lock()
@@ -482,7 +489,8 @@ func (w *workers) add(c *content, task func()) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if pool.tasks = append(pool.tasks, task); pool.running == most {
+	pool.tasks = append(pool.tasks, task)
+	if pool.running == most {
 		return
 	}
 	pool.running++

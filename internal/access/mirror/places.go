@@ -24,7 +24,8 @@ func (p *pass) placeOf(folder string) string {
 	}
 	place, known := p.places[folder]
 	if !known {
-		if place = p.placeOf(path.Dir(folder)); p.enter(folder) == nil && p.isMountPoint(folder) {
+		place = p.placeOf(path.Dir(folder))
+		if p.enter(folder) == nil && p.isMountPoint(folder) {
 			place = folder + "/"
 		}
 		p.places[folder] = place
@@ -52,12 +53,21 @@ func (p *pass) usePlace(folder string) (string, error) {
 	err := p.root.MkdirAll(place+partsFolder, 0o777)
 	if err == nil && !slices.Contains(p.allPlaces(), place) {
 		err = appendTo(p.root, placesFile, filelist.Escape(place)+"\n")
+		p.unsynced[placesFile] = true
 	}
 	p.used[place] = err == nil
 	return place, err
 }
 
-// appendTo durably adds lines to a file.
+func syncFile(root *os.Root, name string) error {
+	file, err := disk.OpenIn(root, name, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// appendTo adds lines to a file.
 func appendTo(root *os.Root, name, lines string) error {
 	file, err := disk.OpenIn(root, name, os.O_RDWR|os.O_CREATE|os.O_APPEND)
 	if err != nil {
@@ -71,7 +81,7 @@ func appendTo(root *os.Root, name, lines string) error {
 		lines = "\n" + lines
 	}
 	_, err = file.WriteString(lines)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Close())
 }
 
 // allPlaces returns the places that the copy has ever used.

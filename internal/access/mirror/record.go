@@ -115,7 +115,8 @@ func (c *Copy) id() string {
 func headingOf(text string) (id string, known bool) {
 	line, _, whole := strings.Cut(text, "\n")
 	for _, heading := range []string{firstHeading, recordHeading} {
-		if id, known = strings.CutPrefix(line, heading); known {
+		id, known = strings.CutPrefix(line, heading)
+		if known {
 			break
 		}
 	}
@@ -148,6 +149,9 @@ func (c *Copy) loadOnce() error {
 	}
 	r.loading.Lock()
 	defer r.loading.Unlock()
+	if r.loaded.Load() { // a pass has done it meanwhile
+		return nil
+	}
 	_, err := c.load()
 	return err
 }
@@ -176,7 +180,8 @@ func (c *Copy) load() (anew bool, _ error) {
 		line, whole := strings.CutSuffix(line, "\n")
 		first, rest, _ := strings.Cut(line, " ")
 		e, err := filelist.ParseEntry(rest)
-		if r.lines++; id != c.id() || !whole || err != nil {
+		r.lines++
+		if id != c.id() || !whole || err != nil {
 			continue
 		} else if first == forgotten {
 			found.set(e.Name, copied{})
@@ -184,7 +189,8 @@ func (c *Copy) load() (anew bool, _ error) {
 		}
 		stamp, since, dated := strings.Cut(first, "@")
 		had := copied{Entry: e, since: parseMoment(since)}
-		if had.stamp, _ = strconv.ParseUint(stamp, 16, 64); !dated { // a wrong stamp only has the file read again
+		had.stamp, _ = strconv.ParseUint(stamp, 16, 64)
+		if !dated { // a wrong stamp only has the file read again
 			if info, err := os.Lstat(filepath.Join(c.Folder, e.Name)); err == nil && !e.IsFolder() {
 				had.since.Time = info.ModTime().UnixMilli()
 			}
@@ -231,7 +237,8 @@ func (c *Copy) openRecord(root *os.Root) (anew bool, err error) {
 	r := &c.record
 	r.loading.Lock()
 	defer r.loading.Unlock()
-	if anew, err = c.load(); err == nil {
+	anew, err = c.load()
+	if err == nil {
 		err = c.rewrite(root)
 	}
 	if err == nil {
@@ -324,7 +331,8 @@ func (r *record) set(name string, now copied) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if old := r.files[name]; old.Size > 0 {
-		if r.bySum[old.Sum] = slices.DeleteFunc(r.bySum[old.Sum], func(other string) bool { return other == name }); len(r.bySum[old.Sum]) == 0 {
+		r.bySum[old.Sum] = slices.DeleteFunc(r.bySum[old.Sum], func(other string) bool { return other == name })
+		if len(r.bySum[old.Sum]) == 0 {
 			delete(r.bySum, old.Sum)
 		}
 	}
@@ -332,7 +340,8 @@ func (r *record) set(name string, now copied) {
 		delete(r.files, name)
 		return
 	}
-	if r.files[name] = now; now.Size > 0 {
+	r.files[name] = now
+	if now.Size > 0 {
 		r.bySum[now.Sum] = append(r.bySum[now.Sum], name)
 	}
 }

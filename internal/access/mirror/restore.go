@@ -136,12 +136,14 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 	kept, names := map[filelist.Sum]bool{}, map[string]bool{}
 	known := make([]map[string]knowledge, len(recollections))
 	for i, r := range recollections {
-		if known[i] = map[string]knowledge{}; i == 0 || r.Began.Before(past.Began) {
+		known[i] = map[string]knowledge{}
+		if i == 0 || r.Began.Before(past.Began) {
 			past.Began = r.Began
 		}
 		for _, v := range r.Versions {
 			k := known[i][v.Name]
-			if kept[v.Sum] = kept[v.Sum] || v.Kept; !v.stands(at.UnixMilli()) || v.IsWithheldFront() && v.End != Unseen {
+			kept[v.Sum] = kept[v.Sum] || v.Kept
+			if !v.stands(at.UnixMilli()) || v.IsWithheldFront() && v.End != Unseen {
 				continue
 			} else if v.End == Unseen {
 				k.unseen = true
@@ -157,11 +159,13 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 		var unseen, watched bool
 		for i, r := range recollections {
 			k := known[i][name]
-			if unseen = unseen || k.unseen; k.version.displaces(best) {
+			unseen = unseen || k.unseen
+			if k.version.displaces(best) {
 				best = k.version
 			}
 			if !k.unseen && !at.Before(r.Began) {
-				if watched = true; k.version.displaces(witnessed) {
+				watched = true
+				if k.version.displaces(witnessed) {
 					witnessed = k.version
 				}
 			}
@@ -216,7 +220,8 @@ func (c *Copy) Restore(ctx context.Context, sources []Source, past Past) (Result
 	}
 	_ = filepath.WalkDir(c.Folder, func(path string, entry fs.DirEntry, err error) error { // what cannot be read is not published
 		name, _ := filepath.Rel(c.Folder, path)
-		switch name = filepath.ToSlash(name); {
+		name = filepath.ToSlash(name)
+		switch {
 		case err != nil || name == ".":
 		case entry.Name()[0] == '.' && entry.IsDir():
 			return fs.SkipDir

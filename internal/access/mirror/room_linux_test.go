@@ -124,7 +124,8 @@ func TestAMirrorFillsADiskThatIsMountedInItsFolder(t *testing.T) {
 		t.Errorf("its own bin has %q, of %+v, and %q are set aside", inner, m.Bin(), m.Changed())
 	}
 	write(t, s.copy, files{"scans/" + daysAgo(BinDays+1) + "due": "due"})
-	if Expire(s.copy); m.Bin().Files != 3 {
+	Expire(s.copy)
+	if m.Bin().Files != 3 {
 		t.Errorf("after 30 days: %+v", m.Bin())
 	}
 }

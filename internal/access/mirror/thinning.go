@@ -25,7 +25,8 @@ type survey struct {
 func (p *pass) surveyBin(place string) survey {
 	s := survey{place: place, held: p.heldPaths(), names: map[string]*versions{}}
 	for v := range p.binned(place) {
-		if s.weight += weigh(v.info.Size()); s.held[v.path] {
+		s.weight += weigh(v.info.Size())
+		if s.held[v.path] {
 			continue
 		}
 		h := s.names[v.name]
@@ -88,7 +89,8 @@ func (p *pass) erase(place string, need int64, pick func(binnedFile) bool) int64
 			continue
 		}
 		p.result.Erased++
-		if need -= weigh(v.info.Size()); need <= 0 {
+		need -= weigh(v.info.Size())
+		if need <= 0 {
 			break
 		}
 	}

@@ -110,7 +110,8 @@ func (t *transfer) add(ctx context.Context, p *pass, contents []*content, conn *
 		} else {
 			c.queue.push(c)
 		}
-		if c.queue.weight += max(missing, requestWeight); !slices.Contains(grown, c.queue) {
+		c.queue.weight += max(missing, requestWeight)
+		if !slices.Contains(grown, c.queue) {
 			grown = append(grown, c.queue)
 		}
 	}
@@ -175,7 +176,8 @@ func (t *transfer) giveUp(p *pass, c *content, why error) {
 	if c.over {
 		return
 	}
-	if c.err = cmp.Or(c.err, why); c.queue != nil { // or else it is yet to be added
+	c.err = cmp.Or(c.err, why)
+	if c.queue != nil { // or else it is yet to be added
 		p.handOn(c)
 	}
 }
@@ -237,22 +239,26 @@ func (l *lane) run() {
 	var err error
 	for fruitless := 0; fruitless < 2; l.conn = nil {
 		if l.conn == nil {
-			if l.conn, err = l.connect(l.queue.ctx, l.queue.source); err != nil {
+			l.conn, err = l.connect(l.queue.ctx, l.queue.source)
+			if err != nil {
 				break
 			}
 		}
 		var gained bool
-		if gained, err = l.pipeline(); err == nil {
+		gained, err = l.pipeline()
+		if err == nil {
 			return
 		}
-		if fruitless++; gained {
+		fruitless++
+		if gained {
 			fruitless = 0
 		}
 	}
 	t, q := &l.transfer, l.queue
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if l.leave(); q.lanes > 0 {
+	l.leave()
+	if q.lanes > 0 {
 		return
 	}
 	for _, c := range q.waiting {
@@ -270,7 +276,8 @@ func (l *lane) leave() {
 		return
 	}
 	l.left = true
-	if q.lanes--; q.lanes == 0 {
+	q.lanes--
+	if q.lanes == 0 {
 		t.queues = slices.DeleteFunc(t.queues, func(other *queue) bool { return other == q })
 		q.stop()
 	}
@@ -303,7 +310,8 @@ func (l *lane) pipeline() (gained bool, err error) {
 		if err == nil {
 			refusal, err = receive(&s)
 			l.meter.received.Add(s.from - from)
-			if gained = gained || s.from > from || refusal != nil; err != nil {
+			gained = gained || s.from > from || refusal != nil
+			if err != nil {
 				stop()
 			}
 			if err != nil && (!gained || !isBroken(err)) {
@@ -322,7 +330,8 @@ func (l *lane) pipeline() (gained bool, err error) {
 		}
 	}
 	if conn.unasked != nil {
-		if gained = true; err == nil { // the connection has served the list
+		gained = true
+		if err == nil { // the connection has served the list
 			err = drain(conn.unasked)
 		}
 		if err != nil {
@@ -353,7 +362,8 @@ func (l *lane) done(s part, got, weight int64, refusal error) {
 	defer t.mu.Unlock()
 	s.out--
 	l.ahead, q.weight = l.ahead-weight, max(0, q.weight-max(got, requestWeight))
-	if s.err = cmp.Or(s.err, refusal); s.err == nil && s.from < s.to {
+	s.err = cmp.Or(s.err, refusal)
+	if s.err == nil && s.from < s.to {
 		s.returned = append(s.returned, s)
 		q.push(s.content)
 	}

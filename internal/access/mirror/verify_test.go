@@ -111,7 +111,8 @@ func TestVerifyWaitsForTheSiteToReadItsFilesAgain(t *testing.T) {
 		if r.URL.Path != filelist.ListPath {
 			return false
 		}
-		if asked = append(asked, r.Header.Get(filelist.VerifyHeader)); len(asked) == 3 {
+		asked = append(asked, r.Header.Get(filelist.VerifyHeader))
+		if len(asked) == 3 {
 			write(t, s.site.Path, files{"a": "found"})
 			r.Header.Del(filelist.VerifyHeader)
 			return false
@@ -123,7 +124,8 @@ func TestVerifyWaitsForTheSiteToReadItsFilesAgain(t *testing.T) {
 	m := s.mirror()
 	m.Verify = true
 	s.sync(m)
-	if s.expect(files{"a": "found"}); !slices.Equal(asked, []string{"1", "ticket", "ticket"}) {
+	s.expect(files{"a": "found"})
+	if !slices.Equal(asked, []string{"1", "ticket", "ticket"}) {
 		t.Errorf("it asks with %q", asked)
 	}
 }

@@ -141,7 +141,8 @@ func (c *Copy) receiveWhole(conn *connection, root *os.Root, path string, e *fil
 			return err
 		}
 		c.meter.received.Add(int64(n))
-		if e.Size += int64(n); broke == io.EOF {
+		e.Size += int64(n)
+		if broke == io.EOF {
 			e.Sum = filelist.Sum(sum.Sum(nil))
 			return file.Sync()
 		} else if broke != nil || e.Size > limit {
