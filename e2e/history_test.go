@@ -145,6 +145,9 @@ func TestAnErasureWaitsAndARekeyOrTheFollowerCancelsIt(t *testing.T) {
 			cancel()
 			waits(false)
 		}
+		for _, path := range []string{".", "..", "drafts/..", "", "//"} {
+			w.fails(second, "write ", "history", "erase", "essays", path, "--now")
+		}
 		w.fails(second, "add --now", "history", "erase", "essays", "lamps.txt")
 		w.run(second, "history", "erase", "essays", "lamps.txt", "--now")
 		w.tells(second, "No earlier version is kept", "history", "essays")

@@ -14,10 +14,11 @@ Only the chosen options were built, so the others have no figures.
 | For each version, the stamps and the first holder's times between which it stood | Chosen. The member names a time on that same machine, so no two clocks are compared |
 
 A restore must not pass over a file in silence. So the lines lie beside the bin and not in it, and outlast a file that gave way on a full disk. Versions that a follower never fetched get lines too.
-An entry lists its path's earlier contents, so a follower can tell that it has missed some. It then writes an `unseen` line, and a restore names that path unless another follower saw all.
+A gap in the counts of the stamps that a merge brings shows that a change has come and gone. Each path that was stamped after the gap gets an `unseen` line, and a restore names it unless another follower saw all.
+The first version compared an entry's earlier contents instead, which names fewer paths. An independent test showed that it misses a page that was deleted and written again, so that a restore brought back a withdrawn text in silence.
 
 The lines go with their day's bin, and with an erasure, since a file's name can give a writer away as well as its text.
-A copy keeps in memory the last eight versions of each name. A log that changes every 3 s has 860,000 in 30 days, so the rest are read from the disk when they are asked for.
+A copy keeps in memory the last eight versions of each name. A log that changes every 3 s has 860,000 in 30 days, so the rest are read from the disk when they are asked for. At first a renamed file's bytes were looked for only among those eight, and counted as lost after more edits.
 
 ## Large losses
 
@@ -30,6 +31,8 @@ A loss that the member has restored is still reported until `confirm`. A full di
 ## Erasures
 
 Seven days let a member rekey before a thief's order takes effect. The first version compared the follower's own claim. A follower that a rekey has shut off keeps its old one, so the order would have stood. It now compares the mesh's claim, and erases nothing while it is out of touch.
+
+The path `.` was at first cleaned to the site's top, and erased a whole bin. Only `/` now means all.
 
 ## Times
 

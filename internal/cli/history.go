@@ -38,7 +38,11 @@ func historyCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.listHistory(cmd.Context(), k, k.pathOf(append(args, "")[1]))
+			path, err := k.pathOf(append(args, "")[1])
+			if err != nil {
+				return err
+			}
+			return a.listHistory(cmd.Context(), k, path)
 		},
 	}
 	cmd.AddCommand(historyRestoreCommand(a), historyEraseCommand(a))
@@ -73,7 +77,10 @@ func historyRestoreCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.restoreHistory(ctx, k, k.pathOf(path), args[1], at)
+		if path, err = k.pathOf(path); err != nil {
+			return err
+		}
+		return a.restoreHistory(ctx, k, path, args[1], at)
 	}
 	return cmd
 }
@@ -93,19 +100,22 @@ func historyEraseCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolVar(&now, "now", false, "on a follower, erase from its own bin at once")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "now")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if strings.TrimSpace(args[1]) == "" { // as a script's unset variable gives
-			return errors.New(`the path is empty: "/" stands for all`)
-		}
 		k, err := a.findKeepers(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		path, err := k.pathOf(args[1])
 		switch {
 		case err != nil:
 			return err
+		case path == "" && args[1] != "/" && !cancel: // as a script's unset variable gives
+			return fmt.Errorf(`%q would erase the history of the whole site: write "/" if you mean that`, args[1])
 		case now && !k.own:
 			return fmt.Errorf("only a follower's own member can erase at once: leave out --now, and the followers erase after %d days", mirror.ErasureDays)
 		case k.own && !now && !cancel:
 			return errors.New("a follower erases from its own bin at once, and for good: add --now to do so")
 		}
-		return a.eraseHistory(cmd.Context(), k, k.pathOf(args[1]), cancel)
+		return a.eraseHistory(cmd.Context(), k, path, cancel)
 	}
 	return cmd
 }
@@ -197,13 +207,20 @@ func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, s
 }
 
 // pathOf returns the site's name for a path, which may be typed from the site's top, as a path on this machine, or as a link.
-func (k keepers) pathOf(typed string) string {
-	if inner, err := filepath.Rel(k.folder, typed); err == nil && filepath.IsLocal(inner) {
-		typed = inner
-	} else if strings.Contains(typed, ".wick/") {
-		typed = pathIn(typed)
+// One that begins with a dot is a path on this machine, since no name in a site does.
+func (k keepers) pathOf(typed string) (string, error) {
+	path := typed
+	if strings.HasPrefix(typed, ".") {
+		path, _ = filepath.Abs(typed) // without a working directory, it is refused below
 	}
-	return strings.Trim(filepath.ToSlash(filepath.Clean("/"+typed)), "/")
+	if inner, inside := locate(path).placeIn(locate(k.folder)); filepath.IsAbs(path) && inside {
+		path = filepath.Clean(inner)
+	} else if strings.HasPrefix(typed, ".") || slices.Contains(strings.Split(filepath.ToSlash(typed), "/"), "..") {
+		return "", fmt.Errorf("%q is no path in %s: write it from the site's top, as in drafts/novel.md", typed, k.folder)
+	} else if strings.Contains(typed, ".wick/") {
+		path = pathIn(typed)
+	}
+	return strings.Trim(filepath.ToSlash(filepath.Clean("/"+path)), "/"), nil
 }
 
 func keeperName(s mirror.Source) string { return cmp.Or(s.Name, "this router") }
@@ -360,7 +377,7 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 		a.sayf("The folder also has %s that the site did not have then: %s", plural(len(others), "file"), someNames(others))
 	}
 	if len(past.Unsure) > 0 {
-		a.sayf("No follower saw every change to %s around then, so the site may have had other versions: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
+		a.sayf("No follower saw every change around then, so %s may have had other versions, or none: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
 	}
 	for _, name := range past.Missing {
 		a.sayf("  %s: no follower within reach keeps that version", printable(name))

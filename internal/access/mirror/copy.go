@@ -39,6 +39,7 @@ var (
 	errSiteCannotRead = errors.New("the site cannot read it from its disk, or does not know which version is right")
 	errMismatch       = errors.New("what the site sends does not match its list; the file may be changing")
 	errNoSource       = errors.New("no other holder is within reach")
+	errAhead          = errors.New("the copy has had a later change of it than this router knows of")
 	errUnwanted       = errors.New("it is no longer wanted")
 )
 
@@ -77,10 +78,11 @@ type Copy struct {
 	mu      sync.Mutex // guards the rest, and is never held while the disk is used
 	goal    goal
 	lacks   map[string]*lack
-	dirty   map[string]bool // names to compare with the goal
-	whole   bool            // all names are to be compared
-	changed bool            // the goal has, since the last sweep
-	known   bool            // they have been
+	dirty   map[string]bool   // names to compare with the goal
+	whole   bool              // all names are to be compared
+	changed bool              // the goal has, since the last sweep
+	known   bool              // they have been
+	ahead   map[string]Moment // the last changes of paths, where the goal lacks them
 	sources []Source
 	err     error // of the last pass
 	woken   chan struct{}
@@ -136,8 +138,10 @@ type Status struct {
 	Lacking int        // names that are not yet as they are wanted, or not yet safely on the disk
 	Unfit   int        // those of them that this disk cannot have
 	Failed  FilesError // some of those that have failed
-	Gained  int64      // files that have been written since the Copy was made
-	Err     error      // why nothing can be written
+	// Ahead has the stamps of changes that the copy has had and its goal lacks. Those paths stay as they are, and count as lacking.
+	Ahead  edition.Vector
+	Gained int64 // files that have been written since the Copy was made
+	Err    error // why nothing can be written
 }
 
 // Status never waits for the disk.
@@ -145,6 +149,11 @@ func (c *Copy) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := Status{Read: c.known && !c.whole, Lacking: len(c.lacks), Gained: c.meter.gained.Load(), Err: c.err}
+	for _, change := range c.ahead {
+		if !s.Ahead.Covers(change.Stamp) {
+			s.Ahead = s.Ahead.With(change.Stamp)
+		}
+	}
 	for name, l := range c.lacks {
 		if l.err == nil {
 			continue

@@ -27,6 +27,7 @@ const sweptAtOnce = 1000
 type followed struct {
 	edition edition.Edition
 	folder  edition.Folder
+	known   edition.Vector // the edition's, with the stamps that have been given up
 }
 
 func (f followed) entries(name string) edition.Entries {
@@ -70,15 +71,24 @@ func (f followed) names() iter.Seq[string] {
 
 // Follow makes one folder of an edition the copy's goal, for Run to reach. It never waits for the disk.
 // Its work, and that of Run, follows what has changed since the last call.
-func (c *Copy) Follow(e edition.Edition, f edition.Folder) {
+// A path that has had a change which the edition lacks stays as it is, unless that has been given up.
+func (c *Copy) Follow(e edition.Edition, f edition.Folder, givenUp ...edition.Stamp) {
 	c.lock()
 	defer c.mu.Unlock()
 	last, begun := c.goal.(followed)
-	next := followed{e, f}
+	next := followed{e, f, e.Vector().With(givenUp...)}
 	if !begun || last.folder != f || !e.Covers(last.edition.Vector()...) {
 		c.goal = nil
 		c.aim(next, nil)
 		return
+	}
+	if !slices.Equal(last.known, next.known) {
+		for name, change := range c.ahead {
+			if next.known.Covers(change.Stamp) {
+				delete(c.ahead, name)
+				c.lacks[name], c.dirty[name] = &lack{}, true
+			}
+		}
 	}
 	var changed []string
 	for p := range e.ChangedSince(last.edition.Vector()) {
@@ -88,6 +98,44 @@ func (c *Copy) Follow(e edition.Edition, f edition.Folder) {
 	}
 	c.aim(next, slices.Values(changed))
 	c.noteMissed(last, next, changed)
+}
+
+// findAhead returns the paths whose last change a goal does not know of, as when a follower's directory is older than its copy.
+func (c *Copy) findAhead(g goal) map[string]Moment {
+	aimed, follows := g.(followed)
+	if !follows {
+		return nil
+	}
+	ahead := map[string]Moment{}
+	note := func(e filelist.Entry, change Moment) {
+		if !e.IsFolder() && change.Stamp.Count > 0 && !aimed.known.Covers(change.Stamp) {
+			ahead[e.Name] = change
+		}
+	}
+	for v := range c.endedOn(c.historyDays()...) {
+		if v.End == Deleted && c.record.get(v.Name).Name == "" {
+			delete(ahead, v.Name)
+			note(v.Entry, v.Until)
+		}
+	}
+	for _, name := range c.record.names() {
+		had := c.record.get(name)
+		note(had.Entry, had.since)
+	}
+	return ahead
+}
+
+// isAhead reports whether a want would set a path back. One that is known to be later, or changes nothing, ends that for good.
+func (p *pass) isAhead(w want) bool {
+	had := p.record.get(w.Name)
+	p.lock()
+	defer p.mu.Unlock()
+	change, ahead := p.ahead[w.Name]
+	if same := w.gone && had.Name == "" || w.live() && had.Entry == w.Entry; w.leave || same || w.since.Time > change.Time {
+		delete(p.ahead, w.Name)
+		return false
+	}
+	return ahead
 }
 
 // Run keeps the folder at its goal until ctx ends. While there is nothing to write, it has nothing open.

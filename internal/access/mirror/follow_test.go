@@ -235,6 +235,39 @@ func TestADoubtfulPathStays(t *testing.T) {
 	})
 }
 
+func TestAnEditionThatIsOlderThanTheCopySetsNoPathBack(t *testing.T) {
+	for what, ends := range map[string]func(*stage, *follower, edition.Holder) files{
+		"a merge": func(s *stage, _ *follower, later edition.Holder) files {
+			s.change(func(h *edition.Holder) { must(s, h.Merge(later.Edition().Since(h.Edition().Vector()))) })
+			return files{"edited": "2", "new": "1", "same": "3"}
+		},
+		"giving up": func(s *stage, f *follower, _ edition.Holder) files {
+			f.Follow(s.holder.Edition(), 0, f.Status().Ahead...)
+			return files{"edited": "1", "withdrawn": "1", "same": "3"}
+		},
+	} {
+		onStage(t, func(s *stage) {
+			f := s.follower("")
+			s.put(files{"edited": "1", "withdrawn": "1", "same": "1"})
+			old := s.holder
+			s.put(files{"edited": "2", "new": "1"}, "withdrawn")
+			later := s.holder
+			s.holder = old
+			s.holder.Begin(edition.Run{2})
+			f.restart()
+			s.put(files{"same": "3"})
+			f.expect(files{"edited": "2", "new": "1", "same": "3"})
+			if status := f.Status(); status.Lacking != 3 || !status.Ahead.Covers(later.Edition().Vector()...) {
+				s.Errorf("%+v", status)
+			}
+			f.expect(ends(s, f, later))
+			if status := f.Status(); status.Lacking != 0 || status.Ahead != nil {
+				s.Errorf("after %s: %+v", what, status)
+			}
+		})
+	}
+}
+
 func TestAFollowerMendsItsOwnCopy(t *testing.T) {
 	onStage(t, func(s *stage) {
 		site := files{"edited": "1", "d/removed": "2", "touched": "3"}

@@ -158,11 +158,14 @@ func (p *pass) ended(was copied, v Version) {
 
 // noteMissed notes the versions that have ended before the copy had them, so that no restore passes over them in silence.
 func (c *Copy) noteMissed(last, next followed, changed []string) {
+	if len(changed) == 0 {
+		return
+	}
 	h := &c.history
 	h.mu.Lock()
 	heard := h.latest
 	h.mu.Unlock()
-	latest := heard
+	latest, holes := heard, firstHoles(last.edition.Vector(), next.edition)
 	for _, name := range changed {
 		was, now := last.at(name), next.at(name)
 		latest = max(latest, now.since.Time)
@@ -172,8 +175,8 @@ func (c *Copy) noteMissed(last, next followed, changed []string) {
 		if was.live() && was.Entry != now.Entry && c.record.get(name).Entry != was.Entry && (!was.Pending() || now.gone || was.Size != now.Size) {
 			h.add(Version{Entry: was.Entry, From: was.since, Until: now.since, End: Replaced})
 		}
-		if heard > 0 && hasSkipped(last.entries(name), next.entries(name)) {
-			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: heard + 1}, Until: now.since, End: Unseen})
+		if hole, found := holes[now.since.Stamp.Run]; found && hole.Stamp.Count < now.since.Stamp.Count && heard > 0 {
+			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: max(heard+1, hole.Time)}, Until: now.since, End: Unseen})
 		}
 	}
 	h.mu.Lock()
@@ -181,19 +184,29 @@ func (c *Copy) noteMissed(last, next followed, changed []string) {
 	h.latest = latest
 }
 
-// hasSkipped reports whether a path has had another content between two of its states.
-func hasSkipped(before, after edition.Entries) bool {
-	if len(after) != 1 || len(before) > 1 || len(after[0].Earlier) == 0 {
-		return false
+// firstHoles returns for each run the first change since a vector that an edition no longer has, with the earliest time that it can have had.
+// A later change has replaced it, and nothing says of which path.
+func firstHoles(since edition.Vector, e edition.Edition) map[edition.Run]Moment {
+	times := map[edition.Stamp]int64{}
+	for _, change := range e.Since(since).Changes {
+		for _, entry := range change.Entries {
+			times[entry.Stamp] = entry.At
+		}
 	}
-	if len(before) == 0 {
-		return true
+	holes := map[edition.Run]Moment{}
+	for _, last := range e.Vector() {
+		hole := Moment{Stamp: edition.Stamp{Run: last.Run, Count: 1}}
+		if at := slices.IndexFunc(since, func(s edition.Stamp) bool { return s.Run == last.Run }); at >= 0 {
+			hole.Stamp.Count = since[at].Count + 1
+		}
+		for at, has := times[hole.Stamp]; has; at, has = times[hole.Stamp] {
+			hole.Stamp.Count, hole.Time = hole.Stamp.Count+1, at
+		}
+		if hole.Stamp.Count <= last.Count {
+			holes[last.Run] = hole
+		}
 	}
-	last, hashed := before[0].Content.Short()
-	if !hashed && len(before[0].Earlier) > 0 {
-		last = before[0].Earlier[0]
-	}
-	return after[0].Earlier[0] != last
+	return holes
 }
 
 func dayFile(day time.Time) string { return historyFolder + "/" + day.UTC().Format(time.DateOnly) }

@@ -62,7 +62,7 @@ func TestEveryEditionComesBack(t *testing.T) {
 		f.skip(1)
 		change(files{"moved": "edited too", "a/inner": "1"}, "a", "film")
 		for i := range recentVersions + 2 {
-			change(files{"log": fmt.Sprint(i + 1)})
+			change(files{"log": fmt.Sprint("line ", i), "moved": fmt.Sprint("draft ", i)})
 		}
 		for range 2 {
 			for at, want := range had {
@@ -97,18 +97,19 @@ func TestARestoreNamesWhatIsNotKept(t *testing.T) {
 func TestARestoreSaysWhatNoFollowerSaw(t *testing.T) {
 	onStage(t, func(s *stage) {
 		f := s.follower("")
-		s.put(files{"twice": "1", "once": "1"})
+		s.put(files{"twice": "1", "once": "1", "withdrawn": "1"})
 		witness := s.follower("")
 		f.away = true
-		then := s.put(files{"twice": "2", "once": "2", "brief": "1"})
+		s.put(files{"once": "2"})
+		then := s.put(files{"twice": "2", "brief": "1"}, "withdrawn")
 		f.away = false
-		s.put(files{"twice": "3"}, "brief")
+		s.put(files{"twice": "3", "withdrawn": "2"}, "brief")
 		s.expectPast(then, files{"twice": "2", "once": "2", "brief": "1"})
 
 		witness.stop()
 		s.followers = s.followers[:1]
 		folder := s.TempDir()
-		if past, _ := s.restore(then, folder); !slices.Equal(past.Unsure, []string{"brief", "twice"}) || !maps.Equal(read(s, folder), files{"twice": "1", "once": "2"}) {
+		if past, _ := s.restore(then, folder); !slices.Equal(past.Unsure, []string{"brief", "twice", "withdrawn"}) || !maps.Equal(read(s, folder), files{"twice": "1", "once": "2", "withdrawn": "1"}) {
 			s.Errorf("%+v", past)
 		}
 	})

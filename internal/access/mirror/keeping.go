@@ -168,16 +168,34 @@ func (c *Copy) serveVersions(ctx context.Context, w http.ResponseWriter, top, at
 	h.mu.Unlock()
 	w.Header().Set(beganHeader, strconv.FormatInt(began, 10))
 	lines := bufio.NewWriter(w)
-	for v := range c.versions(root, top, func(v Version) bool { return undated != nil || v.stands(moment) }) {
-		if v.Place != "" && v.End != Current && undated == nil {
-			listed[v.Sum] = v
-		}
-		mark := lostMark
-		if v.Place != "" || !v.Pending() && (v.Size == 0 || c.keeps(root, v.Sum)) { // as after a rename
-			mark = keptMark
-		}
+	write := func(mark string, v Version) {
 		v.Place = ""
 		_, _ = lines.WriteString(mark + v.String() + "\n") // the asker misses the end
+	}
+	elsewhere := map[filelist.Sum][]Version{} // whose bytes may have gone to the bin under another name
+	for v := range c.versions(root, top, func(v Version) bool { return undated != nil || v.stands(moment) }) {
+		switch {
+		case v.Place != "" && v.End != Current && undated == nil:
+			listed[v.Sum] = v
+		case v.Place == "" && !v.IsFolder() && (v.Pending() || v.Size > 0 && len(c.record.namesOf(v.Sum)) == 0):
+			elsewhere[v.Sum] = append(elsewhere[v.Sum], v)
+			continue
+		}
+		write(keptMark, v)
+	}
+	for v := range c.versions(root, "", func(v Version) bool { return v.Place != "" && len(elsewhere[v.Sum]) > 0 }) {
+		if v.Place == "" {
+			continue
+		}
+		for _, same := range elsewhere[v.Sum] {
+			write(keptMark, same)
+		}
+		listed[v.Sum], elsewhere[v.Sum] = v, nil
+	}
+	for _, lost := range elsewhere {
+		for _, v := range lost {
+			write(lostMark, v)
+		}
 	}
 	if undated == nil {
 		h.mu.Lock()
@@ -194,11 +212,6 @@ const (
 	keptMark      = "kept "
 	lostMark      = "lost "
 )
-
-func (c *Copy) keeps(root *os.Root, sum filelist.Sum) bool {
-	_, err := root.Lstat(c.history.find(sum).Place)
-	return err == nil || len(c.record.namesOf(sum)) > 0
-}
 
 // erasures returns those that are yet to take effect, the earliest first.
 func (c *Copy) erasures() []Erasure {

@@ -197,13 +197,18 @@ func (p *pass) takeDirty() map[string]*lack {
 	p.mu.Unlock()
 	p.transfer.keepOnly(sources)
 	var all []string
+	var ahead map[string]Moment
 	if whole {
-		all = slices.AppendSeq(p.record.names(), aimed.names())
+		all, ahead = slices.AppendSeq(p.record.names(), aimed.names()), p.findAhead(aimed)
+		all = slices.AppendSeq(all, maps.Keys(ahead))
 	}
 	p.lock()
 	defer p.mu.Unlock()
 	if whole {
-		p.whole, p.known = false, true
+		if now, follows := p.goal.(followed); follows { // it may have changed meanwhile
+			maps.DeleteFunc(ahead, func(_ string, change Moment) bool { return now.known.Covers(change.Stamp) })
+		}
+		p.whole, p.known, p.ahead = false, true, ahead
 	}
 	for _, name := range all {
 		p.dirty[name] = true
@@ -262,6 +267,8 @@ func (p *pass) compare(ctx context.Context, round map[string]*lack) error {
 			round[name] = p.lackAt(name)
 		}
 		switch w := p.aimed.at(name); {
+		case p.isAhead(w):
+			p.outcome(name, round[name], errAhead)
 		case w.gone:
 			p.detach(name)
 			gone = append(gone, w)
