@@ -60,7 +60,11 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		e.put("oil.txt", "On oil")
 		w.fails(first, "has no follower", "history", "essays")
 		copied := e.invite(first, second)
+		w.settled(first, second)
+		time.Sleep(10 * time.Second) // a follower's own times are off by up to this
 		then, had := w.settled(first, second), map[string]string{"lamps.txt": "On lamps", "drafts/novel.md": "Chapter one", "oil.txt": "On oil"}
+		time.Sleep(10 * time.Second)
+		just := w.settled(first, second)
 
 		e.put("lamps.txt", "Spoilt")
 		e.put("later.txt", "Later")
@@ -74,13 +78,13 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		w.fails(reader, "Only a site's holders", "history", e.main)
 		w.reads(reader, e.main, ".wick/history/versions", "")
 
-		restore := func(r *localmesh.Router) {
+		restore := func(r *localmesh.Router, then string) {
 			folder := filepath.Join(t.TempDir(), "then")
 			w.run(r, "history", "restore", "essays", folder, "--at", then)
 			w.expectFiles(folder, had)
 		}
-		restore(first)
-		restore(second)
+		restore(first, just)
+		restore(second, then)
 		w.run(first, "history", "restore", "essays", e.folder, "--at", then, "--only", "lamps.txt")
 		w.expectFiles(e.folder, map[string]string{"lamps.txt": "On lamps", "later.txt": "Later", "oil.txt": "On oil"})
 		w.inStep(first, second)
@@ -88,7 +92,7 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		w.fails(second, "only the router may write to", "history", "restore", "essays", copied, "--at", then)
 
 		second.Kill()
-		restore(second)
+		restore(second, then)
 		time.Sleep(30 * time.Second)
 		w.fails(first, "within reach", "history", "essays")
 	})

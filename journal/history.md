@@ -11,7 +11,7 @@ Only the chosen options were built, so the others have no figures.
 | --- | --- |
 | The times in the bin's paths | They say when a follower heard of a change. One that was off for two days would date all by its return |
 | A log of whole editions that the follower has had | Each is a state that really existed. But a file that changed once while the follower was off would come back in its older version |
-| For each version, the stamps and the first holder's times between which it stood | Chosen. The member names a time on that same machine, so no two clocks are compared |
+| For each version, the stamps and the first holder's times between which it stood | Chosen. The member names a time on that same machine, so no two clocks are compared. The times have a secret offset, or followers would learn that clock's error to the millisecond. Its drift still shows |
 
 A restore must not pass over a file in silence. So the lines lie beside the bin and not in it, and outlast a file that gave way on a full disk. Versions that a follower never fetched get lines too.
 A gap in the counts of the stamps that a merge brings shows that a change has come and gone. Each path that was stamped after the gap gets an `unseen` line, and a restore names it unless another follower saw all.

@@ -128,6 +128,7 @@ type keepers struct {
 	own     bool   // the one source is this follower's copy
 	sources []mirror.Source
 	absent  []string
+	offset  time.Duration // of the site's times from this machine's
 }
 
 // historyMeant returns the folder or copy that a member means by its path, or by its block.
@@ -196,7 +197,7 @@ func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, s
 			return a.router().DialKeeper(ctx, service.Folder, name)
 		}})
 	}
-	k.absent = found.Absent
+	k.absent, k.offset = found.Absent, found.ClockOffset
 	switch {
 	case len(k.sources) > 0:
 		return k, nil
@@ -213,8 +214,10 @@ func (k keepers) pathOf(typed string) (string, error) {
 	if strings.HasPrefix(typed, ".") {
 		path, _ = filepath.Abs(typed) // without a working directory, it is refused below
 	}
-	if inner, inside := locate(path).placeIn(locate(k.folder)); filepath.IsAbs(path) && inside {
-		path = filepath.Clean(inner)
+	if inner, err := filepath.Rel(k.folder, path); err == nil && filepath.IsLocal(inner) { // first, so that a link keeps its own name
+		path = inner
+	} else if inner, inside := locate(path).placeIn(locate(k.folder)); filepath.IsAbs(path) && inside {
+		path = inner
 	} else if strings.HasPrefix(typed, ".") || slices.Contains(strings.Split(filepath.ToSlash(typed), "/"), "..") {
 		return "", fmt.Errorf("%q is no path in %s: write it from the site's top, as in drafts/novel.md", typed, k.folder)
 	} else if strings.Contains(typed, ".wick/") {
@@ -231,7 +234,7 @@ func (a *app) recall(ctx context.Context, k keepers, path string, at time.Time) 
 		a.sayf("%s is out of reach, so what only it keeps is left out.", name)
 	}
 	for _, source := range k.sources {
-		if r, failed := mirror.Recall(ctx, source, path, at); failed == nil {
+		if r, failed := mirror.Recall(ctx, source, path, at, k.offset); failed == nil {
 			all = append(all, r)
 		} else if err = fmt.Errorf("cannot read the history at %s: %w", keeperName(source), failed); len(k.sources) > 1 {
 			a.sayf("%s is left out: %v", keeperName(source), failed)

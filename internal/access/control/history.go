@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 )
 
 // A Historian lets commands reach the copies of a published folder: those of its followers, or a follower's own.
@@ -21,6 +22,8 @@ type Historian interface {
 type Keepers struct {
 	Present []string `json:"present,omitempty"`
 	Absent  []string `json:"absent,omitempty"`
+	// ClockOffset is what a first holder adds to the times that it gives them.
+	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
 }
 
 // A Mending has lines as in a folder's list, since names may not be UTF-8.

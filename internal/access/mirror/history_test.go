@@ -26,7 +26,7 @@ func (s *stage) restore(at time.Time, folder string) (Past, Result) {
 	var recollections []Recollection
 	var sources []Source
 	for _, f := range s.followers {
-		r, err := Recall(s.Context(), f.remote(), "", at)
+		r, err := Recall(s.Context(), f.remote(), "", at, 0)
 		must(s, err)
 		recollections, sources = append(recollections, r), append(sources, f.remote())
 	}

@@ -64,10 +64,11 @@ func askHistory(ctx context.Context, source Source, method, path string, query u
 }
 
 // Recall asks a follower for the versions of a path and of all under it: those that stood at a time, or all if that is zero.
-func Recall(ctx context.Context, source Source, path string, at time.Time) (r Recollection, _ error) {
+// The first holder adds offset to each time that it gives its followers, and Recall takes it off again.
+func Recall(ctx context.Context, source Source, path string, at time.Time, offset time.Duration) (r Recollection, _ error) {
 	query := url.Values{"path": {path}}
 	if !at.IsZero() {
-		query.Set("at", strconv.FormatInt(at.UnixMilli(), 10))
+		query.Set("at", strconv.FormatInt(at.Add(offset).UnixMilli(), 10))
 	}
 	r.Source = source
 	err := askHistory(ctx, source, http.MethodGet, versionsPath, query, func(header http.Header, body io.Reader) (err error) {
@@ -76,6 +77,13 @@ func Recall(ctx context.Context, source Source, path string, at time.Time) (r Re
 		r.Versions, err = readVersions(body)
 		return err
 	})
+	for i := range r.Versions {
+		for _, moment := range []*Moment{&r.Versions[i].From, &r.Versions[i].Until} {
+			if moment.Time != 0 {
+				moment.Time -= offset.Milliseconds()
+			}
+		}
+	}
 	return r, err
 }
 

@@ -163,7 +163,7 @@ func (s *Site) change(change func(*view)) *view {
 	defer s.changing.Unlock()
 	v := new(*s.now.Load())
 	v.made++
-	v.SetTime(time.Now())
+	v.SetTime(time.Now().Add(s.ClockOffset()))
 	change(v)
 	v.Keep(&v.Holder)
 	s.now.Store(v)
