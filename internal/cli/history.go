@@ -38,7 +38,11 @@ func historyCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.listHistory(cmd.Context(), k, k.pathOf(append(args, "")[1]))
+			path, err := k.pathOf(append(args, "")[1])
+			if err != nil {
+				return err
+			}
+			return a.listHistory(cmd.Context(), k, path)
 		},
 	}
 	cmd.AddCommand(historyRestoreCommand(a), historyEraseCommand(a))
@@ -73,7 +77,10 @@ func historyRestoreCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.restoreHistory(ctx, k, k.pathOf(path), args[1], at)
+		if path, err = k.pathOf(path); err != nil {
+			return err
+		}
+		return a.restoreHistory(ctx, k, path, args[1], at)
 	}
 	return cmd
 }
@@ -93,19 +100,22 @@ func historyEraseCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolVar(&now, "now", false, "on a follower, erase from its own bin at once")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "now")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if strings.TrimSpace(args[1]) == "" { // as a script's unset variable gives
-			return errors.New(`the path is empty: "/" stands for all`)
-		}
 		k, err := a.findKeepers(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		path, err := k.pathOf(args[1])
 		switch {
 		case err != nil:
 			return err
+		case path == "" && args[1] != "/" && !cancel: // as a script's unset variable gives
+			return fmt.Errorf(`%q would erase the history of the whole site: write "/" if you mean that`, args[1])
 		case now && !k.own:
 			return fmt.Errorf("only a follower's own member can erase at once: leave out --now, and the followers erase after %d days", mirror.ErasureDays)
 		case k.own && !now && !cancel:
 			return errors.New("a follower erases from its own bin at once, and for good: add --now to do so")
 		}
-		return a.eraseHistory(cmd.Context(), k, k.pathOf(args[1]), cancel)
+		return a.eraseHistory(cmd.Context(), k, path, cancel)
 	}
 	return cmd
 }
@@ -118,6 +128,7 @@ type keepers struct {
 	own     bool   // the one source is this follower's copy
 	sources []mirror.Source
 	absent  []string
+	offset  time.Duration // of the site's times from this machine's
 }
 
 // historyMeant returns the folder or copy that a member means by its path, or by its block.
@@ -186,7 +197,7 @@ func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, s
 			return a.router().DialKeeper(ctx, service.Folder, name)
 		}})
 	}
-	k.absent = found.Absent
+	k.absent, k.offset = found.Absent, found.ClockOffset
 	switch {
 	case len(k.sources) > 0:
 		return k, nil
@@ -197,13 +208,22 @@ func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, s
 }
 
 // pathOf returns the site's name for a path, which may be typed from the site's top, as a path on this machine, or as a link.
-func (k keepers) pathOf(typed string) string {
-	if inner, err := filepath.Rel(k.folder, typed); err == nil && filepath.IsLocal(inner) {
-		typed = inner
-	} else if strings.Contains(typed, ".wick/") {
-		typed = pathIn(typed)
+// One that begins with a dot is a path on this machine, since no name in a site does.
+func (k keepers) pathOf(typed string) (string, error) {
+	path := typed
+	if strings.HasPrefix(typed, ".") {
+		path, _ = filepath.Abs(typed) // without a working directory, it is refused below
 	}
-	return strings.Trim(filepath.ToSlash(filepath.Clean("/"+typed)), "/")
+	if inner, err := filepath.Rel(k.folder, path); err == nil && filepath.IsLocal(inner) { // first, so that a link keeps its own name
+		path = inner
+	} else if inner, inside := locate(path).placeIn(locate(k.folder)); filepath.IsAbs(path) && inside {
+		path = inner
+	} else if strings.HasPrefix(typed, ".") || slices.Contains(strings.Split(filepath.ToSlash(typed), "/"), "..") {
+		return "", fmt.Errorf("%q is no path in %s: write it from the site's top, as in drafts/novel.md", typed, k.folder)
+	} else if strings.Contains(typed, ".wick/") {
+		path = pathIn(typed)
+	}
+	return strings.Trim(filepath.ToSlash(filepath.Clean("/"+path)), "/"), nil
 }
 
 func keeperName(s mirror.Source) string { return cmp.Or(s.Name, "this router") }
@@ -214,7 +234,7 @@ func (a *app) recall(ctx context.Context, k keepers, path string, at time.Time) 
 		a.sayf("%s is out of reach, so what only it keeps is left out.", name)
 	}
 	for _, source := range k.sources {
-		if r, failed := mirror.Recall(ctx, source, path, at); failed == nil {
+		if r, failed := mirror.Recall(ctx, source, path, at, k.offset); failed == nil {
 			all = append(all, r)
 		} else if err = fmt.Errorf("cannot read the history at %s: %w", keeperName(source), failed); len(k.sources) > 1 {
 			a.sayf("%s is left out: %v", keeperName(source), failed)
@@ -360,7 +380,7 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 		a.sayf("The folder also has %s that the site did not have then: %s", plural(len(others), "file"), someNames(others))
 	}
 	if len(past.Unsure) > 0 {
-		a.sayf("No follower saw every change to %s around then, so the site may have had other versions: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
+		a.sayf("No follower saw every change around then, so %s may have had other versions, or none: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
 	}
 	for _, name := range past.Missing {
 		a.sayf("  %s: no follower within reach keeps that version", printable(name))
