@@ -17,6 +17,8 @@ import (
 const (
 	// Relayed files of up to relayedWhole are checked before a byte of them is sent.
 	relayedWhole = 1 << 20
+	// mostReplaced is how often a page is resolved anew because its file was replaced while it was being relayed.
+	mostReplaced = 3
 	// anySize stands for the size of a content that is asked for by its hash alone.
 	anySize = -1
 )
@@ -160,7 +162,7 @@ func (v *view) relay(e filelist.Entry) (*content, error) {
 		r := &relayed{view: v, entry: e, hash: sha256.New()}
 		head := make([]byte, pieceSize)
 		if _, err := r.ReadAt(head, 0); err != nil {
-			return nil, errLacks
+			return nil, relayFailure(err)
 		}
 		r.head = head
 		return &content{r, path.Base(e.Name), e.Size, e.Sum, false, func() {}}, nil
@@ -172,7 +174,7 @@ func (v *view) relay(e filelist.Entry) (*content, error) {
 	})
 	if err != nil {
 		done()
-		return nil, errLacks
+		return nil, relayFailure(err)
 	}
 	data := bytes.NewReader(whole.bytes)
 	d, err := digestOf(io.NewSectionReader(data, 0, e.Size), v.errand.giveWay)
@@ -181,6 +183,13 @@ func (v *view) relay(e filelist.Entry) (*content, error) {
 		return nil, err
 	}
 	return &content{data, path.Base(e.Name), e.Size, d.sum, d.utf8, done}, nil
+}
+
+func relayFailure(err error) error {
+	if errors.Is(err, ErrReplaced) {
+		return errors.Join(errLacks, ErrReplaced)
+	}
+	return errLacks
 }
 
 // A relayed file is asked for anew wherever its reader jumps to. One who reads all of it gets its end only if the hash is right.

@@ -97,7 +97,12 @@ func (v *view) serveFront(w http.ResponseWriter, r *http.Request, name string) b
 
 func (v *view) serveFile(w http.ResponseWriter, r *http.Request, t target, asPage bool) {
 	file, err := v.openPage(t)
-	if err != nil {
+	if errors.Is(err, ErrReplaced) && v.replaced < mostReplaced {
+		v.replaced++
+		v.refresh()
+		v.servePath(w, r, path.Clean("/" + r.URL.Path)[1:])
+		return
+	} else if err != nil {
 		v.refuse(w, err)
 		return
 	}

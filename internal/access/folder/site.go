@@ -20,12 +20,15 @@ type Site interface {
 	Change(func(*edition.Holder))
 	// Earlier returns the version of a page that a follower shows while it fetches the edition's.
 	Earlier(name string) (edition.Content, bool)
-	// Relay gets a range of a content from another holder.
+	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Token names an edition to a mirror, which has had the token after and the list with a ListSum. Either may be empty.
 	// It fails with ErrOlder, or with any other error if it cannot tell just now. ErrUnordered comes with a token.
 	Token(e edition.Edition, after, list string) (string, error)
 }
+
+// ErrReplaced says that a file could not be relayed, and that asking anew would give something else.
+var ErrReplaced = errors.New("the file has been replaced")
 
 // ErrOlder says that a mirror has had later files than this holder's.
 var ErrOlder = errors.New("this holder's files are older")

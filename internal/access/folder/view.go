@@ -40,6 +40,7 @@ type view struct {
 	standings map[string]standing
 	noted     []edition.Found
 	waited    bool
+	replaced  int
 }
 
 func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, done func()) {

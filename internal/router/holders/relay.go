@@ -10,33 +10,68 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
+// relayWait is how long a request waits for a file that the holders which are there have refused. They may have replaced it, which they will soon tell.
+const relayWait = 5 * time.Second
+
 // Relay returns bytes that this holder lacks, from the first other holder that has them.
 func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
+	path := edition.Path{Folder: folderAt(p.id.Port), Name: file.Name}
+	replaced := func() bool {
+		now, _ := p.view().Answer(path)
+		return !now.IsFile() || now.Sum != file.Sum || p.hasCopied(file)
+	}
+	for began := time.Now(); ; {
+		bytes, asked := p.ask(ctx, file, from, size)
+		switch {
+		case bytes != nil:
+			return bytes, nil
+		case from == 0 && asked && p.await(ctx, time.Second, replaced):
+			return nil, folder.ErrReplaced
+		case from > 0 || !asked || ctx.Err() != nil || time.Since(began) > relayWait:
+			return nil, errOutOfReach
+		}
+	}
+}
+
+func (p *Part) hasCopied(file filelist.Entry) bool {
+	c := p.Copy(p.id.Port)
+	if c == nil {
+		return false
+	}
+	has, _ := c.Has(file.Name)
+	return has == file
+}
+
+// ask tries each holder that is there, and reports whether there was any.
+func (p *Part) ask(ctx context.Context, file filelist.Entry, from, size int64) (_ io.ReadCloser, asked bool) {
 	now := p.present()
 	if now == nil {
-		return nil, errOutOfReach
+		return nil, false
 	}
 	for _, m := range now.met() {
 		if !m.fresh() || file.Pending() && !m.withFirst { // without a hash, only the folder itself has the right bytes
 			continue
 		}
 		// The client keeps its connections by their host.
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%x.%d.%d%s", m.key, p.id.Port.Port, p.id.Port.Host, filelist.ContentURL(file, from, size)), nil)
+		address := fmt.Sprintf("http://%x.%d.%d%s", m.key, p.id.Port.Port, p.id.Port.Host, filelist.ContentURL(file, from, size))
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 		if err != nil {
-			return nil, err
+			return nil, false
 		}
-		request.Header["User-Agent"] = nil
+		request.Header["User-Agent"], asked = nil, true
 		reply, err := p.relay.RoundTrip(request)
 		if err == nil && reply.StatusCode == http.StatusOK {
-			return watchedBody{reply.Body}, nil
+			return watchedBody{reply.Body}, true
 		} else if err == nil {
 			reply.Body.Close()
 		}
 	}
-	return nil, errOutOfReach
+	return nil, asked
 }
 
 func (s *Site) dialRelay(ctx context.Context, _, address string) (net.Conn, error) {
