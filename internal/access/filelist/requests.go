@@ -27,7 +27,7 @@ const FaultHeader = "Wick-Unreadable"
 // ListHeader has, in a request for the list, the hexadecimal SHA-256 of the text of the mirror's last one.
 const ListHeader = "Wick-List"
 
-// VerifyHeader, with the value "1", asks a site to hash again: one file in a request for a part, and all in one for the list.
+// VerifyHeader with the value "1" asks a site to hash again: one file in a request for a part, and all in one for the list.
 // Until all are done the status is 202, and the mirror asks again with the value that this field has in that reply.
 const VerifyHeader = "Wick-Verify"
 

@@ -36,13 +36,14 @@ func (h *Handler) judgeSight(s *sight, confirm bool) outcome {
 			r.trust = replaced
 		}
 		r.Replaced, r.Unwatched = r.trust < unwatched, r.trust < watched
-		if r.trust == away {
+		switch {
+		case r.trust == away:
 			o.away = true
 			delete(reports, place)
-		} else if r.Replaced && r.differs && h.isFilling(place, r.filled, s.began) {
+		case r.Replaced && r.differs && h.isFilling(place, r.filled, s.began):
 			o.filling = true
 			delete(reports, place)
-		} else {
+		default:
 			h.trim(s.holder, r)
 		}
 	}

@@ -288,11 +288,11 @@ func (v *view) rescanNames(directory edition.Path, open *item, names []string) e
 	for name, content := range v.holder.Edition().Children(directory) {
 		bare := strings.TrimSuffix(name, "/")
 		place := cmp.Or(f.links[bare], path.Join(slashed(open.place), path.Base(bare)))
-		if f.found[name] != nil || f.unread[bare] != nil {
-			continue
-		} else if content == aDirectory {
+		switch {
+		case f.found[name] != nil, f.unread[bare] != nil:
+		case content == aDirectory:
 			sightings = append(sightings, v.gone(bare, place)...)
-		} else {
+		default:
 			sightings = append(sightings, sighting{edition.Found{Name: name}, place})
 		}
 	}
