@@ -60,13 +60,14 @@ type Handler struct {
 	verifying  verifying
 	pieces     pieceLists
 
-	scans      rounds[scan]
-	baseline   atomic.Pointer[baseline]
-	scanDue    atomic.Bool // a timer will start one
-	watch      watch
-	watchers   atomic.Int32
-	stuckWalks atomic.Int32
-	snapshots  snapshots
+	scans       rounds[scan]
+	baseline    atomic.Pointer[baseline]
+	scanDue     atomic.Bool // a timer will start one
+	watch       watch
+	watchers    atomic.Int32
+	stuckWalks  atomic.Int32
+	snapshots   snapshots
+	shortenings sync.Map // whether each that was compared is an edit
 
 	bodies    turns[string, madeBody]
 	tooCostly sync.Map // by a text's sum, when it could not be made a page

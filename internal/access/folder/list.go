@@ -54,7 +54,7 @@ func (v *view) scanForList(w http.ResponseWriter, r *http.Request) (o outcome, o
 		o.filling = o.filling || len(v.holder.Edition().At(v.pathOf(name))) == 0
 	}
 	switch {
-	case o.err != nil, o.faulty, o.away && (v.watchers.Load() == 0 || len(v.records.places) == 0): // nobody could give what is away
+	case o.err != nil, o.faulty, o.away && (!v.site().Followed() || len(v.records.places) == 0): // nobody could give what is away
 		unavailable(w)
 	case o.filling:
 		catchingUp(w)

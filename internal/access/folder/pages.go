@@ -83,7 +83,7 @@ func (v *view) serveFront(w http.ResponseWriter, r *http.Request, name string) b
 	switch {
 	case errors.Is(err, fs.ErrNotExist), err == nil && !front.content.IsFile():
 		return false
-	case errors.Is(err, errAway) && v.watchers.Load() > 0: // the edition has none
+	case errors.Is(err, errAway) && v.site().Followed(): // the edition has none
 		return false
 	case errors.Is(err, errUnsure) && len(v.holder.Edition().At(v.pathOf(name))) == 0: // a holder that is behind may have another
 		return false

@@ -3,9 +3,11 @@
 package folder
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,7 +59,7 @@ func TestAFolderThatWasMadeAnewDropsFilesOnlyIfItHasWhatItNeverHad(t *testing.T)
 	}{
 		"a new name":              {"new.txt", "new", []string{"new.txt"}, true},
 		"only dropped":            {"a.txt", "a.txt", []string{"a.txt", "b.txt?"}, true},
-		"shorter":                 {"a.txt", "a", []string{"a.txt", "b.txt?"}, true},
+		"shorter":                 {"a.txt", "b", []string{"a.txt", "b.txt?"}, true},
 		"longer than ever":        {"a.txt", "a text that is longer than all", []string{"a.txt", "b.txt?"}, true},
 		"an earlier version":      {"a.txt", "an earlier text", []string{"a.txt?", "b.txt?"}, false},
 		"a file that was deleted": {"deleted.txt", "deleted.txt", []string{"a.txt?", "b.txt?"}, false},
@@ -97,7 +99,7 @@ func TestARestoreOfABackupThatNoEditionHadDeletesNothing(t *testing.T) {
 
 func TestARebuildThatAddsNothingGivesMirrorsAList(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h, _ := madeAnewWhileOff(t, "a.txt", "a")
+		h, _ := madeAnewWhileOff(t, "a.txt", "b")
 		settle(t, h)
 		if list := listOf(t, h); len(list) != 4 || list[0].Size != 1 || list[0].Pending() || list[1] != (filelist.Entry{Name: "b.txt"}) {
 			t.Errorf("the list is %v", list)
@@ -278,5 +280,57 @@ func TestWhatIsPublishedInAnotherFoldersPlaceIsBelieved(t *testing.T) {
 		expectText(t, h, "/a.txt", "a.txt")
 		expectStatus(t, h, map[string]int{"/b.txt": 404})
 		expectEdition(t, h, "a.txt")
+	}
+}
+
+func TestAFileThatARestoreHasLeftTruncatedIsNoEdit(t *testing.T) {
+	whole := strings.Repeat("A line of the book.\n", 1000)
+	for name, c := range map[string]struct {
+		text            string
+		inPlace, absent bool // the follower is
+		edit            bool
+	}{
+		"truncated":                       {text: whole[:9001]},
+		"empty":                           {},
+		"an earlier version, truncated":   {text: strings.ToUpper(whole)[:8192]},
+		"truncated in the same directory": {text: whole[:9001], inPlace: true},
+		"edited":                          {text: whole[3:], edit: true},
+		"edited, with the follower away":  {text: whole[3:], absent: true, edit: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := published(t, filepath.Join(t.TempDir(), "site"))
+				put(t, h, "a.txt", whole)
+				follower := followerOf(t, h)
+				if c.inPlace {
+					must(t, errors.Join(os.Remove(filepath.Join(h.Path, "b.txt")), os.Remove(filepath.Join(h.Path, "scans/c.txt"))))
+				} else {
+					swapForEmpty(t, h.Path)
+				}
+				put(t, h, "a.txt", c.text)
+				copied := copyOf(follower).folder
+				if c.absent {
+					emptyCopy(t, follower)
+				}
+				h = restarted(h)
+				settle(t, h)
+				if !c.edit || c.absent {
+					for range 2 {
+						expectStatus(t, h, map[string]int{"/a.txt": 503})
+						expectEdition(t, h, "a.txt?", "b.txt?", "scans/", "scans/c.txt?")
+						h = restarted(h)
+					}
+				}
+				want := c.text
+				if copyOf(follower).folder = copied; !c.edit { // the restore goes on
+					put(t, h, "a.txt", whole[:15001])
+					expectEdition(t, h, "a.txt?", "b.txt?", "scans/", "scans/c.txt?")
+					put(t, h, "a.txt", whole)
+					want = whole
+				}
+				expectEdition(t, h, "a.txt", "b.txt?", "scans/", "scans/c.txt?")
+				expectText(t, h, "/a.txt", want)
+			})
+		})
 	}
 }

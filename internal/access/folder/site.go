@@ -20,6 +20,8 @@ type Site interface {
 	Change(func(*edition.Holder))
 	// Earlier returns the version of a page that a follower shows while it fetches the edition's.
 	Earlier(name string) (edition.Content, bool)
+	// Followed reports whether a first holder has followers, present or not.
+	Followed() bool
 	// Relay gets a range of a content from another holder.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Token names an edition to a mirror, which has had the token after and the list with a ListSum. Either may be empty.
@@ -68,6 +70,8 @@ func (s *loneSite) Change(change func(*edition.Holder)) {
 }
 
 func (*loneSite) Earlier(string) (edition.Content, bool) { return edition.Content{}, false }
+
+func (*loneSite) Followed() bool { return false }
 
 func (*loneSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, errAlone

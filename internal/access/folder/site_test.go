@@ -37,6 +37,8 @@ func (s *testSite) Holder() *edition.Holder {
 	return new(s.holder)
 }
 
+func (s *testSite) Followed() bool { return s.other != nil }
+
 func (s *testSite) Earlier(name string) (edition.Content, bool) {
 	c, shown := s.earlier[name]
 	return c, shown

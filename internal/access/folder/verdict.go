@@ -45,6 +45,10 @@ func (h *Handler) judgeSight(s *sight, confirm bool) outcome {
 			delete(reports, place)
 		default:
 			h.trim(s.holder, r)
+			if !confirm && !h.omitTruncated(s, r) {
+				o.lagging = true
+				delete(reports, place)
+			}
 		}
 	}
 	unread := h.unreadOf(s, &o)

@@ -47,7 +47,7 @@ func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, d
 	v := &view{Handler: h, ctx: ctx, errand: e, peer: peer}
 	v.refresh()
 	var stalled losses
-	if h.watchers.Load() > 0 { // or else nobody could answer in the disk's place, and it may be back at any moment
+	if h.site().Followed() { // or else nobody could answer in the disk's place, and it may be back at any moment
 		stalled = h.stalls()
 	}
 	if h.Copy != nil || !v.holder.First() || stalled.cover(".") {
@@ -106,7 +106,13 @@ func (v *view) note(sightings ...sighting) {
 		}
 		trust, entries := v.trustAt(s.place), v.holder.Edition().At(v.pathOf(s.Name))
 		// In a place that is filling, a new content may be half of a file that a follower has whole.
-		isNew := len(entries) == 0 || !entries.LeftBehind(s.Content) && (trust == unwatched || v.watchers.Load() == 0)
+		isNew := len(entries) == 0 || !entries.LeftBehind(s.Content) && (trust == unwatched || !v.site().Followed())
+		_, sure := entries.Sure()
+		if _, may := v.mayBeTruncated(v.holder.Edition(), s.Found); may && trust == watched && !sure {
+			continue
+		} else if may {
+			isNew = false
+		}
 		if (trust == unwatched || trust == replaced) && !isNew && !v.waited {
 			v.waited = true
 			v.nextScan(func(*scan) {}).awaitFor(v.ctx, v.errand, scanWait)
@@ -189,7 +195,7 @@ func (v *view) resolve(name string, patience time.Duration) (target, error) {
 		err = unknown
 	case content.Kind == edition.Absent, entryOf(t.name, content).IsWithheldFront():
 		err = fs.ErrNotExist
-	case content == aDirectory && unknown != nil && v.watchers.Load() == 0: // the edition may be long out of date
+	case content == aDirectory && unknown != nil && !v.site().Followed(): // the edition may be long out of date
 		err = errAway
 	}
 	if err != nil {
