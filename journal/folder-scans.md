@@ -38,13 +38,26 @@ The first version looked each file up in the edition twice, in a map's order. On
 | 150,000 files with long names, on one core | Nothing has changed | One file is deleted |
 | --- | --- | --- |
 | Each file judged at each scan | 4.7 s | Not run |
-| **A file whose name and stamp were in step at the last scan is only compared by a hash of those** | FIG1 | FIG2 |
+| **A file whose name and stamp were in step at the last scan is only compared by a hash of those** | 0.96, 0.96 and 0.95 s | 2.2 s |
 
     go test ./internal/access/folder -run '^$' -bench Scan -benchtime 10x -cpu 1
 
-The first row is one run beside other work, in which the look-ups took 2 s of each scan.
+The first row is one run beside other work, in which the look-ups took 2 s of each scan. Under that load the second row gave 1.0 and 2.3 s.
+A scan still asks the system about every file, so a deletion takes about 15 s to be stamped at 500,000 files, by arithmetic. Notifications were not built: they would spare an idle folder, but "in step" and every list need a whole walk all the same.
 
 The wrong guess was that look-ups in a B-tree were too cheap to matter. Names that share 100 bytes make each comparison slow.
+
+## Truncated files
+
+An independent test broke a restore off in the middle of a film. The third of it that had come was a content that no entry had left behind, so it replaced the whole film at every holder. 0.4.0 had kept it back.
+
+| Option | Verdict |
+| --- | --- |
+| Put each shorter file of a replaced place in doubt | [A rebuild with a shorter page](bugs/rebuild-with-shorter-page-is-refused.md) needs a command again |
+| Remember a hash of each file's beginning | Edited pages share their beginnings too |
+| **Take a shorter file for missing until a follower shows that its last 4 KiB differ from the site's** | It needs a follower that is up. A size that 512 divides is never believed, since it may be part of an earlier version |
+
+Only the last was built.
 
 ## What the member's word covers
 

@@ -29,9 +29,10 @@ func BenchmarkScan(b *testing.B) {
 			must(b, h.Scan(b.Context()))
 		}
 	})
+	deleted := 0
 	b.Run("one deleted", func(b *testing.B) {
-		for n := 0; b.Loop(); n++ {
-			must(b, os.Remove(name(n)))
+		for ; b.Loop(); deleted++ {
+			must(b, os.Remove(name(deleted)))
 			must(b, h.Scan(b.Context()))
 		}
 	})

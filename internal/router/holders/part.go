@@ -28,6 +28,9 @@ func (p *Part) Holder() *edition.Holder {
 	return p.Site.Holder()
 }
 
+// Followed reports whether a first holder has followers, present or not.
+func (p *Part) Followed() bool { return len(p.followers(p.view())) > 0 }
+
 // hasReplaced reports whether a first holder has last published another folder on the same port.
 func (n *Notes) hasReplaced(id FolderID) bool {
 	return slices.ContainsFunc(n.Published, func(last FolderID) bool { return last.Port == id.Port && last != id })
