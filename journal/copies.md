@@ -46,7 +46,7 @@ These are from the package's tests, and are exact.
 - **One queue for each change was not enough.** A silent file still held up the files of its own change, which were asked for behind it. A lane now gives up on a small file after 10 s if others wait. A fixed time would break every connection on a slow path for ever, so it doubles each time. With a holder that takes 50 s for each of 20 files, no more than 30 requests are answered.
 - **Checking the copy only in the background was not enough.** A member edited a file in the copy, the site changed, the follower said "in step", and then lacked that file when the first holder failed. Each change now also looks at 1,000 files, which is all of a small copy.
 - **The size of an unfinished file is no measure of its room.** Its parts come in any order, so it has holes. Shortening such files seemed to free a MiB each, and a mirror gave up on a full disk in some runs of one test. It now counts what has come, and passed 60 runs of 60.
-- **A copy must not trust its own router's edition blindly.** An independent test restarted a follower whose directory was older than its copy, from a backup or a full disk. The copy went back to that edition: 200 files went to the bin, and a deleted page came out of it. The record and the history have each path's last stamp, so a path now stays if the goal lacks that stamp and has no later change.
+- **A copy must not trust its own router's edition blindly.** An independent test restarted a follower whose directory was older than its copy, from a backup or a full disk. The copy went back to that edition: 200 files went to the bin, and a deleted page came out of it. The record and the history have each path's last stamp, so a path now stays if the goal lacks that stamp. An exception for changes with a later time was dropped, since a new laptop with an old backup has later times.
 - **A renamed file used to stay until its new name had a hash.** That kept a deleted name. It now goes to the bin at once, and is moved out again.
 
 ## Mending

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -125,13 +126,20 @@ func (c *Copy) findAhead(g goal) map[string]Moment {
 	return ahead
 }
 
-// isAhead reports whether a want would set a path back. One that is known to be later, or changes nothing, ends that for good.
+// AheadNames returns, in order, the paths whose last change the goal lacks. Has says what the copy has there, if anything.
+func (c *Copy) AheadNames() []string {
+	c.lock()
+	defer c.mu.Unlock()
+	return slices.Sorted(maps.Keys(c.ahead))
+}
+
+// isAhead reports whether a want would set a path back. One that changes nothing ends that for good.
 func (p *pass) isAhead(w want) bool {
 	had := p.record.get(w.Name)
 	p.lock()
 	defer p.mu.Unlock()
-	change, ahead := p.ahead[w.Name]
-	if same := w.gone && had.Name == "" || w.live() && had.Entry == w.Entry; w.leave || same || w.since.Time > change.Time {
+	_, ahead := p.ahead[w.Name]
+	if same := w.gone && had.Name == "" || w.live() && had.Entry == w.Entry; w.leave || same {
 		delete(p.ahead, w.Name)
 		return false
 	}

@@ -256,6 +256,9 @@ func TestAnEditionThatIsOlderThanTheCopySetsNoPathBack(t *testing.T) {
 			s.holder.Begin(edition.Run{2})
 			f.restart()
 			s.put(files{"same": "3"})
+			if names := f.AheadNames(); !slices.Equal(names, []string{"edited", "new", "withdrawn"}) {
+				s.Errorf("%q are ahead", names)
+			}
 			f.expect(files{"edited": "2", "new": "1", "same": "3"})
 			if status := f.Status(); status.Lacking != 3 || !status.Ahead.Covers(later.Edition().Vector()...) {
 				s.Errorf("%+v", status)

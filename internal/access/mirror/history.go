@@ -366,7 +366,7 @@ func describe(root *os.Root, b binnedFile) (v Version, err error) {
 	return v, err
 }
 
-// Inheritance returns what a follower of a release before 0.5 has left: the edition of its kept list, that list, and its bin, oldest first.
+// Inheritance returns what a follower's edition can be made of: the versions in its bin, oldest first, and if a release before 0.5 has left them, its kept list with its edition.
 func (c *Copy) Inheritance(ctx context.Context) (token string, list, binned []filelist.Entry, _ error) {
 	root, err := os.OpenRoot(c.Folder)
 	if err != nil {
