@@ -33,6 +33,9 @@ func confirmCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := a.checkNoOtherFolder(cmd.Context(), state, folders); err != nil {
+				return err
+			}
 			for _, folder := range folders {
 				switch wasHeld, err := a.router().Confirm(cmd.Context(), folder); {
 				case err != nil:
@@ -46,6 +49,23 @@ func confirmCommand(a *app) *cobra.Command {
 			return nil
 		},
 	}
+}
+
+// checkNoOtherFolder fails if to confirm some of a block's folders would have the others served too, although they may be old.
+func (a *app) checkNoOtherFolder(ctx context.Context, state *home.State, folders []string) error {
+	status, _ := a.status(ctx) // without it, the confirmation fails too
+	for _, live := range status.Blocks {
+		b := state.Block(live.Name)
+		if b == nil || !live.LacksChanges || !slices.ContainsFunc(b.Services, func(s home.Service) bool { return slices.Contains(folders, s.Folder) }) {
+			continue
+		}
+		for _, s := range b.Services {
+			if s.Folder != "" && !slices.Contains(folders, s.Folder) {
+				return fmt.Errorf("%s has had changes that this router lacks, and they may also be to %s: look at all its folders, and run \"wick confirm %s\"", b.Name, s.Folder, home.Quote(b.Name))
+			}
+		}
+	}
+	return nil
 }
 
 // confirmCopies has a follower serve the copies that are meant although they are out of date, and reports whether any was.

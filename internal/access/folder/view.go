@@ -48,7 +48,7 @@ func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, d
 	v := &view{Handler: h, ctx: ctx, errand: e, peer: peer}
 	v.refresh()
 	var stalled losses
-	if h.watchers.Load() > 0 { // or else nobody could answer in the disk's place, and it may be back at any moment
+	if h.site().Followed() { // or else nobody could answer in the disk's place, and it may be back at any moment
 		stalled = h.stalls()
 	}
 	if h.Copy != nil || !v.holder.First() || stalled.cover(".") {
@@ -107,7 +107,13 @@ func (v *view) note(sightings ...sighting) {
 		}
 		trust, entries := v.trustAt(s.place), v.holder.Edition().At(v.pathOf(s.Name))
 		// In a place that is filling, a new content may be half of a file that a follower has whole.
-		isNew := len(entries) == 0 || !entries.LeftBehind(s.Content) && (trust == unwatched || v.watchers.Load() == 0)
+		isNew := len(entries) == 0 || !entries.LeftBehind(s.Content) && (trust == unwatched || !v.site().Followed())
+		_, sure := entries.Sure()
+		if _, may := v.mayBeTruncated(v.holder.Edition(), s.Found); may && trust == watched && !sure {
+			continue
+		} else if may {
+			isNew = false
+		}
 		if (trust == unwatched || trust == replaced) && !isNew && !v.waited {
 			v.waited = true
 			v.nextScan(func(*scan) {}).awaitFor(v.ctx, v.errand, scanWait)
@@ -190,7 +196,7 @@ func (v *view) resolve(name string, patience time.Duration) (target, error) {
 		err = unknown
 	case content.Kind == edition.Absent, entryOf(t.name, content).IsWithheldFront():
 		err = fs.ErrNotExist
-	case content == aDirectory && unknown != nil && v.watchers.Load() == 0: // the edition may be long out of date
+	case content == aDirectory && unknown != nil && !v.site().Followed(): // the edition may be long out of date
 		err = errAway
 	}
 	if err != nil {
@@ -289,11 +295,11 @@ func (v *view) rescanNames(directory edition.Path, open *item, names []string) e
 	for name, content := range v.holder.Edition().Children(directory) {
 		bare := strings.TrimSuffix(name, "/")
 		place := cmp.Or(f.links[bare], path.Join(slashed(open.place), path.Base(bare)))
-		if f.found[name] != nil || f.unread[bare] != nil {
-			continue
-		} else if content == aDirectory {
+		switch {
+		case f.found[name] != nil, f.unread[bare] != nil:
+		case content == aDirectory:
 			sightings = append(sightings, v.gone(bare, place)...)
-		} else {
+		default:
 			sightings = append(sightings, sighting{edition.Found{Name: name}, place})
 		}
 	}

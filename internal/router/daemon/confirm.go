@@ -49,7 +49,7 @@ func (s *service) unsettled() (names []string, count int) {
 // isSetBack reports whether the site has had later files than a first holder's folder, or may have.
 func (s *service) isSetBack() bool {
 	_, count := s.unsettled()
-	return s.site != nil && s.isOwn() && s.site.Loaded() && (count > 0 || s.site.Holder().Behind() || s.site.MirrorIsAhead())
+	return s.site != nil && s.isOwn() && (count > 0 || s.site.LacksChanges())
 }
 
 // folderProblems tells of the folders whose files are held not to be the member's last word.
@@ -121,7 +121,12 @@ func (d *Daemon) Confirm(ctx context.Context, path string) (wasHeld bool, err er
 				return false, err
 			}
 		}
-		wasHeld = f.site != nil && f.site.Confirm(f.At()) || changed || wasHeld
+		if wasHeld = wasHeld || changed; f.site != nil {
+			if changed, err = f.site.Confirm(f.At()); err != nil {
+				return false, err
+			}
+		}
+		wasHeld = wasHeld || changed
 	}
 	return wasHeld, nil
 }

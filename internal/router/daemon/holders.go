@@ -202,7 +202,7 @@ func (d *Daemon) describeSites(ctx context.Context, status *control.Status) {
 	var all sync.WaitGroup
 	for i, b := range status.Blocks {
 		if s := sites[addresses[b.Name]]; s != nil {
-			all.Go(func() { status.Blocks[i].Holders = s.Followers(ctx) })
+			all.Go(func() { status.Blocks[i].Holders, status.Blocks[i].LacksChanges = s.Followers(ctx), s.LacksChanges() })
 		}
 	}
 	follows := slices.DeleteFunc(slices.Clone(state.Follows), func(f home.Following) bool { return sites[f.Link.Block] == nil })

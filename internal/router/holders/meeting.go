@@ -334,7 +334,7 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	}
 	if m.withFirst && theirs.Trust {
 		v.Trust(theirs.Stored)
-		v.Foreign, v.Passed = false, home.Key{}
+		v.Foreign, v.Passed = v.Foreign && !theirs.Seen.Covers(v.vector()...), home.Key{}
 	}
 	return true, nil
 }

@@ -28,6 +28,9 @@ func (p *Part) Holder() *edition.Holder {
 	return p.Site.Holder()
 }
 
+// Followed reports whether a first holder has followers, present or not.
+func (p *Part) Followed() bool { return len(p.followers(p.view())) > 0 }
+
 // hasReplaced reports whether a first holder has last published another folder on the same port.
 func (n *Notes) hasReplaced(id FolderID) bool {
 	return slices.ContainsFunc(n.Published, func(last FolderID) bool { return last.Port == id.Port && last != id })
@@ -102,4 +105,10 @@ func (p *Part) Token(e edition.Edition, after, list string) (string, error) {
 func (s *Site) MirrorIsAhead() bool {
 	v := s.now.Load()
 	return v != nil && !v.Edition().Covers(v.Ahead...)
+}
+
+// LacksChanges reports whether a first holder knows of changes that it lacks. It cannot tell to which folders they were.
+func (s *Site) LacksChanges() bool {
+	v := s.now.Load()
+	return v != nil && s.first() && (v.Behind() || s.MirrorIsAhead())
 }

@@ -222,7 +222,7 @@ func (s *Site) recogniseSignpost() {
 	if record := v.signpost; listKey(v.SignpostKey, record.Version(), v.Edition().ListHash()).Serves(&record) {
 		s.change(func(v *view) {
 			if v.signpost == record {
-				v.Holder.Confirm()
+				v.Confirm()
 			}
 		})
 	}

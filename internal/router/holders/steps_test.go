@@ -2,6 +2,7 @@ package holders
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net"
 	"net/http"
@@ -118,7 +119,7 @@ func (h *holder) confirm() (changed bool) {
 	if h.first() {
 		changed = must(h.files.Confirm(h.alive))
 	}
-	return h.Confirm(mainPort) || changed
+	return must(h.Confirm(mainPort)) || changed
 }
 
 // takesVisitors reports whether a reader's hello would be answered here. The first may only have a new signpost read.
@@ -136,7 +137,8 @@ func (h *holder) takesVisitors() bool {
 func (h *holder) get(path string) (reply *httptest.ResponseRecorder) {
 	reply = httptest.NewRecorder()
 	defer func() {
-		if cause := recover(); cause == http.ErrAbortHandler {
+		cause := recover()
+		if err, _ := cause.(error); errors.Is(err, http.ErrAbortHandler) {
 			reply.Code = http.StatusBadGateway
 		} else if cause != nil {
 			panic(cause)
@@ -164,7 +166,7 @@ func (h *holder) inStep() bool { return h.Followers(h.alive)[0].InStep }
 // isSetBack reports whether a first holder's status asks its member to mend or confirm.
 func (h *holder) isSetBack() bool {
 	_ = h.files.Scan(h.alive) // a folder that cannot be scanned is as it was last seen
-	return len(slices.Collect(h.Holder().Unsettled(folderAt(mainPort)))) > 0 || h.Holder().Behind() || h.MirrorIsAhead()
+	return len(slices.Collect(h.Holder().Unsettled(folderAt(mainPort)))) > 0 || h.LacksChanges()
 }
 
 // serves expects a follower to have a text, and to give it to readers, once the promised time has passed.

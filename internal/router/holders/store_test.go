@@ -1,6 +1,8 @@
 package holders
 
 import (
+	"maps"
+	"net/http"
 	"testing"
 	"time"
 
@@ -51,4 +53,70 @@ func TestAFollowerKeepsItsCopyOfARenewedFolderAndOfNoOther(t *testing.T) {
 	if !notes.hasScanned(IDOf(renewed)) || notes.hasScanned(IDOf(other)) {
 		t.Error("it takes one folder for the other")
 	}
+}
+
+// aheadOfItsDirectory returns a follower that is stopped, and whose copy has had an edit, a new file and a deletion that its directory lacks.
+func aheadOfItsDirectory(t *testing.T) (first, second *holder) {
+	first = newFirst(t)
+	first.write("gone.txt", "to be withdrawn")
+	second = first.invite()
+	second.serves("one")
+	second.forgetful.Store(true)
+	first.put("later")
+	first.write("new.txt", "the only copy")
+	first.remove("gone.txt")
+	second.serves("later")
+	first.stop()
+	second.stop()
+	second.forgetful.Store(false)
+	return first, second
+}
+
+var laterSite = texts{"a.txt": "later", "new.txt": "the only copy"}
+
+func TestACopyIsNotSetBackToItsRoutersOlderEdition(t *testing.T) {
+	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
+		first, second := aheadOfItsDirectory(t)
+		first.m.setSplit(split)
+		if second.start().waits(); !maps.Equal(siteIn(second.folder), laterSite) || !second.confirm() {
+			t.Fatalf("it has %v", siteIn(second.folder))
+		}
+		if second.serves("later"); second.shows("new.txt") == "" || second.get("/gone.txt").Code != http.StatusNotFound {
+			t.Error("it does not serve the copy as it is")
+		}
+		first.start()
+		if second.serves("later"); first.isSetBack() || !first.inStep() {
+			t.Error("the first holder does not go on")
+		}
+	})
+}
+
+func TestACopyThatIsAheadOfItsRouterNeedsNoCommandIfTheFirstHolderReturns(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := aheadOfItsDirectory(t)
+		first.remove("new.txt")
+		first.put("one")
+		first.start()
+		if second.start().serves("one"); first.isSetBack() || len(siteIn(second.folder)) != 1 {
+			t.Errorf("the follower has %v", siteIn(second.folder))
+		}
+	})
+}
+
+func TestARouterThatJoinsWithACopyKeepsWhatTheFirstHolderLacks(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := aheadOfItsDirectory(t)
+		first.stored, first.m.router = stored{}, 1
+		first.put("one")
+		first.remove("new.txt")
+		again := first.start().inviteTo(second.folder)
+		if again.servesOnly("one", "later"); !maps.Equal(siteIn(again.folder), laterSite) || again.shows("a.txt") == "one" || !first.isSetBack() || !first.confirm() {
+			t.Fatalf("the follower has %v", siteIn(again.folder))
+		}
+		again.serves("one")
+		again.stop()
+		if again.start().serves("one"); first.isSetBack() || len(siteIn(again.folder)) != 1 {
+			t.Errorf("after the confirmation it has %v", siteIn(again.folder))
+		}
+	})
 }
