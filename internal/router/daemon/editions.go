@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/editionstore"
 	"lanternwick.org/wick/internal/router/holders"
+	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 // editionsFolder has a file for each block with a folder or with other holders, under its bare host name.
@@ -26,6 +27,9 @@ type editionStore struct {
 	d     *Daemon
 	block claim.Address
 	file  *editionstore.Store
+
+	offered  []home.Folder // when its site was made
+	imported bool          // from files that are still there
 }
 
 func (s *editionStore) note(err error) error {
@@ -34,6 +38,9 @@ func (s *editionStore) note(err error) error {
 
 func (s *editionStore) Load() (stored edition.Holder, err error) {
 	s.file, stored, err = editionstore.Open(editionPath(s.d.dir, s.block))
+	if err == nil && !s.file.Exists() {
+		err = s.importOld(&stored)
+	}
 	if _, again := s.d.editionsRead.LoadOrStore(s.block, true); err != nil {
 		s.d.editionsRead.Delete(s.block)
 	} else if s.file.Damaged() || !again && s.d.startedOnCopy && !s.file.AsWritten() {
@@ -42,12 +49,33 @@ func (s *editionStore) Load() (stored edition.Holder, err error) {
 	return stored, s.note(err)
 }
 
+// importOld takes up what an earlier release has stored about the block, if anything. That stays until the edition is on the disk.
+func (s *editionStore) importOld(h *edition.Holder) (err error) {
+	var old *upgrade.Site
+	dir, state := s.d.dir.Path(""), siteRouter{s.d}.State()
+	following := state.Following(s.block)
+	if b := state.BlockAt(s.block); following != nil {
+		old, err = upgrade.Follower(s.d.running, dir, following)
+	} else if b != nil {
+		old, err = upgrade.First(dir, b, s.offered)
+	}
+	if old != nil {
+		*h, s.imported = holders.Upgraded(old, following != nil), true
+	}
+	return err
+}
+
 func (s *editionStore) Save(h edition.Holder) error {
 	if !keepsEdition(siteRouter{s.d}.State(), s.block) {
 		return s.note(nil)
 	}
 	_ = os.Mkdir(s.d.dir.Path(editionsFolder), 0o700) // if it is not there then, the save fails
-	return s.note(s.file.Save(h))
+	err := s.file.Save(h)
+	if err == nil && s.imported {
+		s.imported = false
+		s.d.pruneEditions()
+	}
+	return s.note(err)
 }
 
 func keepsEdition(state *home.State, block claim.Address) bool {
@@ -61,7 +89,7 @@ func blockOf(file string) claim.Address {
 	return block
 }
 
-// pruneEditions removes the files of blocks that the member has forgotten, of which no trace may stay.
+// pruneEditions removes the files of blocks that the member has forgotten, of which no trace may stay, and what has been imported.
 func (d *Daemon) pruneEditions() {
 	folder := d.dir.Path(editionsFolder)
 	files, _ := os.ReadDir(folder) // there may be none yet
@@ -76,7 +104,11 @@ func (d *Daemon) pruneEditions() {
 	if len(unwanted) > 0 {
 		err = disk.Remove(folder, unwanted...)
 	}
-	_ = d.problems.note("editions", err)
+	imported := func(block claim.Address) bool {
+		_, err := os.Stat(editionPath(d.dir, block))
+		return err == nil
+	}
+	_ = d.problems.note("editions", errors.Join(err, upgrade.Tidy(d.dir.Path(""), state, imported)))
 }
 
 // readEditions returns the notes of a stopped router's editions.
@@ -95,7 +127,7 @@ func readEditions(dir *home.Dir) (notes map[claim.Address]holders.Notes, failed 
 // LastSeals returns the seals that a stopped router last used, by their blocks' bare names. It has none if it cannot read them.
 func LastSeals(dir *home.Dir) map[string]home.Key {
 	stored, _ := readEditions(dir) // the router names such a file when it runs
-	seals := map[string]home.Key{}
+	seals := upgrade.Seals(dir.Path(""))
 	for block, notes := range stored {
 		seals[block.Host()] = notes.Leader.Seal
 	}

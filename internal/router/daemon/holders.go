@@ -54,7 +54,7 @@ func (d *Daemon) applySites(offers map[claim.Address]home.Offer) {
 	for block, offer := range offers {
 		s, following := d.sites[block], d.state.Following(block)
 		if s == nil || !s.follows(following) {
-			s = d.newSite(block, following)
+			s = d.newSite(block, following, offer)
 		}
 		if sites[block], s.folders = s, offer.Folders(); following != nil {
 			s.Offer(following)
@@ -71,8 +71,8 @@ func (d *Daemon) applySites(offers map[claim.Address]home.Offer) {
 	d.sites = sites
 }
 
-func (d *Daemon) newSite(block claim.Address, following *home.Following) *site {
-	c := holders.Config{Router: siteRouter{d}, Store: &editionStore{d: d, block: block}, Network: d.mesh().Network, Block: block, Following: following}
+func (d *Daemon) newSite(block claim.Address, following *home.Following, offer home.Offer) *site {
+	c := holders.Config{Router: siteRouter{d}, Store: &editionStore{d: d, block: block, offered: offer.Folders()}, Network: d.mesh().Network, Block: block, Following: following}
 	if following == nil {
 		c.Seal, c.Secret = d.dir.Seal(d.state, block, nil), claim.Derive(d.dir.Secret(), "wick first holder secret 1", block[:])
 	} else {

@@ -91,6 +91,13 @@ func (s *Store) replay(data []byte) {
 	}
 }
 
+// Exists reports whether there is a file.
+func (s *Store) Exists() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.file != nil || s.damaged
+}
+
 // Damaged reports whether Open has had to leave out a part that was once saved.
 func (s *Store) Damaged() bool { return s.damaged }
 

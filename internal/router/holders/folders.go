@@ -12,6 +12,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 // Files is a published folder, as folder.Handler serves it.
@@ -145,6 +146,7 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool) {
 		wasHeld = s.MirrorIsAhead() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Lost > 0 })
 		s.change(func(v *view) {
 			v.AcceptLosses(folderAt(port))
+			v.Mirrors.Numbers = upgrade.GiveUp(v.Mirrors.Numbers, port)
 			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil
 		})
 	} else if wasHeld = !s.view().Serving(); wasHeld {

@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 const (
@@ -229,6 +230,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		return ours
 	}
 	p, state := s.period.Load(), s.State()
+	ours.Imported = v.Imported
 	ours.Serving = ours.Serving && p.hasSearched() && !v.Foreign
 	ours.Foreign, ours.Lacking, ours.Untaken, ours.Links = v.Foreign, s.lacking(v), v.untaken != nil, s.linksHad(v, state)
 	if f := state.Following(s.Block); m.withFirst && f != nil {
@@ -295,7 +297,7 @@ func (v *view) hearFollower(m *meeting, known bool, got *message) (merged bool, 
 	if got.Repair {
 		err = v.Repair(d)
 	} else if m.foreign && len(d.Seen) > 0 {
-		err = v.Join(d)
+		err = v.Join(d, upgrade.MerelyBehind(v.Mirrors.Numbers, theirs.Imported)...)
 	} else {
 		err = v.Merge(d)
 	}
@@ -334,7 +336,7 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	}
 	if m.withFirst && theirs.Trust {
 		v.Trust(theirs.Stored)
-		v.Foreign, v.Passed = false, home.Key{}
+		v.Foreign, v.Imported, v.Passed = false, nil, home.Key{}
 	}
 	return true, nil
 }

@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 // A Part is one folder of a Site, for the handler that serves it. It implements folder.Site.
@@ -57,6 +58,8 @@ type mirrors struct {
 	GivenUp edition.Vector `json:"given_up,omitempty"`
 	// Found has the hash of each folder's list, as that was found after the last restore.
 	Found []found `json:"found,omitempty"`
+	// Numbers place the tokens of release 0.4.0 and earlier.
+	Numbers []upgrade.Numbers `json:"numbers,omitempty"`
 }
 
 type found struct {
@@ -84,10 +87,11 @@ func (p *Part) Token(e edition.Edition, after, list string) (string, error) {
 	}
 	token := e.Token(v.Leader.Seal)
 	had, known := edition.OpenToken(v.Leader.Seal, after)
+	old, ahead := upgrade.JudgeToken(v.Mirrors.Numbers, p.id.Port, after)
 	switch {
-	case after != "" && !known:
+	case after != "" && !known && !old:
 		return token, folder.ErrUnordered
-	case e.Vector().With(v.Mirrors.GivenUp...).Covers(had...):
+	case !ahead && e.Vector().With(v.Mirrors.GivenUp...).Covers(had...):
 	case list != "" && (slices.Contains(v.Mirrors.Found, found{p.id.Port, list}) || list == folder.ListSum(e, folderAt(p.id.Port))):
 	case p.first() && !v.Ahead.Covers(had...):
 		p.change(func(v *view) { v.Ahead = v.Ahead.With(had...) })

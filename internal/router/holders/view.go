@@ -9,6 +9,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 const (
@@ -62,9 +63,10 @@ type Notes struct {
 	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
 
 	// A follower's.
-	Passed  home.Key  `json:"passed,omitzero"`   // the signpost in spite of which its member has had it serve
-	Foreign bool      `json:"foreign,omitempty"` // its entries may be another first holder's, and this one has yet to store them
-	Disk    home.Path `json:"disk,omitempty"`    // where the disk was mounted that its copy lies on
+	Passed   home.Key          `json:"passed,omitzero"`    // the signpost in spite of which its member has had it serve
+	Imported []upgrade.Numbers `json:"imported,omitempty"` // what an earlier release has left, until its first holder has that
+	Foreign  bool              `json:"foreign,omitempty"`  // its entries may be another first holder's, and this one has yet to store them
+	Disk     home.Path         `json:"disk,omitempty"`     // where the disk was mounted that its copy lies on
 }
 
 // A leader is a first holder, as its followers know it.

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 // Port is the TCP port on which a block's holders talk. No member can publish or dial it.
@@ -88,11 +89,12 @@ type position struct {
 	Whole bool   `json:"whole,omitempty"`
 
 	// A follower's.
-	Foreign   bool            `json:"foreign,omitempty"`
-	Lacking   bool            `json:"lacking,omitempty"` // its copies are not as Seen has them
-	Untaken   bool            `json:"untaken,omitempty"` // it could not store what was shared
-	Forgotten []home.Reminder `json:"forgotten,omitempty"`
-	Reports   []report        `json:"reports,omitempty"`
+	Imported  []upgrade.Numbers `json:"imported,omitempty"`
+	Foreign   bool              `json:"foreign,omitempty"`
+	Lacking   bool              `json:"lacking,omitempty"` // its copies are not as Seen has them
+	Untaken   bool              `json:"untaken,omitempty"` // it could not store what was shared
+	Forgotten []home.Reminder   `json:"forgotten,omitempty"`
+	Reports   []report          `json:"reports,omitempty"`
 }
 
 type mounts struct {
