@@ -23,6 +23,9 @@ var (
 // upgradable is this machine, with a program that can be replaced.
 type upgradable struct{ localmesh.Real }
 
+// Address has a port, since early releases draw another at each start.
+func (upgradable) Address() string { return localmesh.FreeAddress() }
+
 // identities returns each file under a folder, which must stay the same file if it is neither moved nor fetched again.
 func (w *world) identities(folder string) map[string]fs.FileInfo {
 	all := map[string]fs.FileInfo{}
@@ -39,7 +42,7 @@ func (w *world) identities(folder string) map[string]fs.FileInfo {
 func TestEarlierReleasesUpgradeInPlace(t *testing.T) {
 	for program := range strings.FieldsFuncSeq(*earlier, func(r rune) bool { return r == ',' }) {
 		t.Run(filepath.Base(program), func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+			ctx, cancel := context.WithTimeout(t.Context(), patience/2)
 			defer cancel()
 			host, top := &upgradable{localmesh.Real(program)}, t.TempDir()
 			if *samples != "" {
@@ -51,9 +54,9 @@ func TestEarlierReleasesUpgradeInPlace(t *testing.T) {
 			defer mesh.Kill()
 			w.check(mesh.AwaitFriends(ctx))
 			first, steady, late, reader := mesh[0], mesh[1], mesh[2], mesh[3]
-			help, err := launch.Output(launch.Command(ctx, program, "help"))
-			w.check(err)
-			copies := strings.Contains(help, "  holder ")
+			_, err = launch.Output(launch.Command(ctx, program, "--dir", first.Dir, "holder", "list"))
+			copies := err == nil
+			t.Logf("it has followers and mirrors: %v", copies)
 
 			e := &essays{world: w, folder: filepath.Join(top, "essays")}
 			want := map[string]string{"lamps.txt": "On lamps", "old/wicks.txt": "On wicks", "oil.txt": "On oil", "draft.txt": "Not yet"}
@@ -98,11 +101,17 @@ func TestEarlierReleasesUpgradeInPlace(t *testing.T) {
 			}
 
 			before := w.identities(top)
+			_, noStock := os.Stat(filepath.Join(first.Dir, "folder-stock"))
 			host.Real = localmesh.Real(wick(t))
 			w.check(mesh.Each(func(r *localmesh.Router) error { return r.Start(ctx) }))
 			w.check(first.AwaitReachable(ctx, e.main))
 			if copies {
 				w.inStep(first, steady, late)
+				if noStock != nil { // nothing shows whether the file that one follower has was deleted or lost
+					w.fails(reader, "draft.txt: the site cannot", "mirror", "--delete", e.main, mirrored)
+					w.run(first, "confirm", e.folder)
+					w.inStep(first, steady, late)
+				}
 				w.run(reader, "mirror", "--delete", e.main, mirrored)
 			}
 			after := w.identities(top)

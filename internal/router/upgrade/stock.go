@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/gob"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -57,7 +59,10 @@ func stockName(b *home.Block, s home.Service) string {
 
 // readStock returns nil for one that is missing or damaged, as that release did.
 func readStock(dir string, b *home.Block, s home.Service) (*stock, error) {
-	data, err := home.ReadOptional(filepath.Join(dir, stockFolder, stockName(b, s)))
+	data, err := os.ReadFile(filepath.Join(dir, stockFolder, stockName(b, s)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	var had stock
 	if gob.NewDecoder(bytes.NewReader(data)).Decode(&had) != nil || !slices.IsSorted(had.Files) {
 		return nil, err
