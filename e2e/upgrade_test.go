@@ -1,3 +1,5 @@
+//go:build earlier
+
 package e2e
 
 import (
@@ -39,6 +41,7 @@ func (w *world) identities(folder string) map[string]fs.FileInfo {
 }
 
 // The first follower is in step at the upgrade. The second and the mirror have missed an edit, an undo and a deletion.
+// It needs the programs of those releases: go test ./e2e -tags earlier -run EarlierReleases -earlier PROGRAM,PROGRAM
 func TestEarlierReleasesUpgradeInPlace(t *testing.T) {
 	for program := range strings.FieldsFuncSeq(*earlier, func(r rune) bool { return r == ',' }) {
 		t.Run(filepath.Base(program), func(t *testing.T) {
