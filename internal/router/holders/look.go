@@ -109,11 +109,12 @@ func (s *Site) dialFiles(ctx context.Context, key home.Key, port home.Port) (net
 	p.note(func() { pick = p.picks[key] })
 	for next := range 3 * s.picks() { // a holder that uses all its guards has three
 		to, err := s.visit(ctx, p, s.link(false), pick+next, greeting{Files: port})
-		if err == nil && to.Key == key {
+		switch {
+		case err == nil && to.Key == key:
 			return abrupt{to.Conn}, nil
-		} else if err == nil {
+		case err == nil:
 			to.Close()
-		} else if !errors.Is(err, errStranger) {
+		case !errors.Is(err, errStranger):
 			return nil, err
 		}
 	}

@@ -336,7 +336,10 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	}
 	if m.withFirst && theirs.Trust {
 		v.Trust(theirs.Stored)
-		v.Foreign, v.Imported, v.Passed = false, nil, home.Key{}
+		v.Foreign, v.Passed = v.Foreign && !theirs.Seen.Covers(v.vector()...), home.Key{}
+		if !v.Foreign {
+			v.Imported = nil
+		}
 	}
 	return true, nil
 }

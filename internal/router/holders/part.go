@@ -110,3 +110,9 @@ func (s *Site) MirrorIsAhead() bool {
 	v := s.now.Load()
 	return v != nil && !v.Edition().Covers(v.Ahead...)
 }
+
+// LacksChanges reports whether a first holder knows of changes that it lacks. It cannot tell to which folders they were.
+func (s *Site) LacksChanges() bool {
+	v := s.now.Load()
+	return v != nil && s.first() && (v.Behind() || s.MirrorIsAhead())
+}

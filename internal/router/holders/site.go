@@ -184,7 +184,7 @@ func (s *Site) Serves(b *home.Block, port home.Port, version func(claim.Address)
 		return s.hasWaited(b) && v.leads()
 	}
 	c := (*s.copies.Load())[port]
-	return c != nil && v.hasScanned(c.id) && s.standsIn(v)
+	return c != nil && v.hasScanned(c.id) && s.standsIn(v) && !s.mayBeAhead(c)
 }
 
 // hasWaited reports whether a first holder's followers have had time to show that its disk is an old one.

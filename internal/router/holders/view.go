@@ -63,10 +63,12 @@ type Notes struct {
 	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
 
 	// A follower's.
-	Passed   home.Key          `json:"passed,omitzero"`    // the signpost in spite of which its member has had it serve
-	Imported []upgrade.Numbers `json:"imported,omitempty"` // what an earlier release has left, until its first holder has that
-	Foreign  bool              `json:"foreign,omitempty"`  // its entries may be another first holder's, and this one has yet to store them
-	Disk     home.Path         `json:"disk,omitempty"`     // where the disk was mounted that its copy lies on
+	Passed  home.Key       `json:"passed,omitzero"`   // the signpost in spite of which its member has had it serve
+	Adopted edition.Vector `json:"adopted,omitempty"` // stamps that only its copies had, whose changes it has stamped anew
+	Foreign bool           `json:"foreign,omitempty"` // its entries may be another first holder's, and this one has yet to store them
+	Disk    home.Path      `json:"disk,omitempty"`    // where the disk was mounted that its copy lies on
+	// Imported is what an earlier release has left, until its first holder has that.
+	Imported []upgrade.Numbers `json:"imported,omitempty"`
 }
 
 // A leader is a first holder, as its followers know it.
@@ -101,7 +103,7 @@ func (s *Site) PutBack() { s.change((*view).putBack) }
 
 func (v *view) putBack() {
 	v.Restored, v.Mirrors.Found, v.Passed = true, nil, home.Key{}
-	v.Holder.PutBack()
+	v.PutBack()
 }
 
 // A FolderID stays the same for as long as a folder is published.
