@@ -9,6 +9,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 const (
@@ -66,6 +67,8 @@ type Notes struct {
 	Adopted edition.Vector `json:"adopted,omitempty"` // stamps that only its copies had, whose changes it has stamped anew
 	Foreign bool           `json:"foreign,omitempty"` // its entries may be another first holder's, and this one has yet to store them
 	Disk    home.Path      `json:"disk,omitempty"`    // where the disk was mounted that its copy lies on
+	// Imported is what an earlier release has left, until its first holder has that.
+	Imported []upgrade.Numbers `json:"imported,omitempty"`
 }
 
 // A leader is a first holder, as its followers know it.
