@@ -313,3 +313,18 @@ func (c *Conn) address(ofService bool) net.Addr {
 	}
 	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(c.block.IPOf(c.service.Host), c.service.Port))
 }
+
+// Expect says that n more bytes of a message will be written; see session.Stream.Expect.
+func (c *Conn) Expect(n uint64) {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	c.start(nil)
+	c.stream.Expect(n)
+}
+
+// EndMessage says that a visitor's answer ends after n more bytes, where the stream's end counts as one.
+func (c *Conn) EndMessage(n uint64) {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	c.stream.FillAfter(n)
+}
