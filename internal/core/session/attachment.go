@@ -40,14 +40,14 @@ type attachment struct {
 	arrived   uint64 // offset of the next byte to arrive
 	announced uint64 // offset up to which the flow has been told to expect bytes
 	answer    uint64 // what the records of the answer under way have taken; see fill
-	filled    uint64 // what that answer took, once it has been filled up
 
 	resumedAt uint64 // the offset that its hello gave
 
 	// At the reader.
-	partial   int           // bytes that have come of the next record
-	partialAt time.Duration // when the first of them came
-	slowSince time.Duration // when the last record began that followed a quick one
+	askedReceipt bool
+	partial      int           // bytes that have come of the next record
+	partialAt    time.Duration // when the first of them came
+	slowSince    time.Duration // when the last record began that followed a quick one
 }
 
 func (s *Stream) detach(unwanted func(*attachment) bool) {
@@ -104,8 +104,12 @@ func (s *Stream) receive() {
 // the same, or its holder gives up. Only a reset would not be sent again.
 func (s *Stream) abandon(a *attachment) {
 	for record, ok := a.channel.Next(); ok; record, ok = a.channel.Next() {
-		if len(record) > 0 && record[0] == recordReset {
-			s.hearReset(record[1:])
+		switch {
+		case len(record) == 0:
+		case record[0] == recordReset:
+			s.finish(ErrReset)
+		case record[0] == recordGone:
+			s.finish(ErrGone)
 		}
 	}
 	s.drop(a)
@@ -166,8 +170,11 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 		return s.takeAck(body)
 	case recordRefuse, recordElsewhere:
 		s.turnedAway(kind == recordRefuse)
-	case recordReset:
-		s.hearReset(body)
+	case recordFiller:
+	case recordWantReceipt:
+		s.wantsReceipt = s.wantsReceipt || s.visitor != nil
+	case recordGone:
+		s.finish(ErrGone)
 	default:
 		s.finish(ErrReset)
 	}
@@ -176,12 +183,8 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 
 func (s *Stream) takeAck(body []byte) error {
 	var progress ack
-	rest, ok := fixed.Cut(body, &progress)
-	if !ok {
+	if _, ok := fixed.Cut(body, &progress); !ok {
 		return errRecord
-	}
-	if s.visitor != nil && len(rest) > 0 && rest[0] == askReceipt {
-		s.wantsReceipt = true
 	}
 	consumed := max(s.peerConsumed, min(progress.Consumed, s.sent, s.written()))
 	s.moved(int(consumed - s.peerConsumed))
@@ -199,7 +202,6 @@ func (s *Stream) take(a *attachment, data []byte) error {
 	}
 	s.received += uint64(len(data))
 	s.active = s.heard
-	s.noteAnswer(data)
 	if !s.closed {
 		s.in.Write(data)
 		s.hold(len(data))
@@ -243,12 +245,12 @@ func (s *Stream) progress() ack {
 			now.Received--
 		}
 	}
-	s.holdBack(&now)
 	return now
 }
 
 // send gives the attachment in use as much as its flow has room for.
 func (s *Stream) send() {
+	s.askForReceipt()
 	if s.ackDue() {
 		s.sendAck(s.ackKind())
 	}
@@ -300,9 +302,5 @@ func (s *Stream) sendAck(kind byte) {
 // ackRecord returns a record that must then be sent.
 func (s *Stream) ackRecord(kind byte) []byte {
 	s.told, s.ackOwed, s.spoke = s.progress(), false, s.m.Loop.Now()
-	record := fixed.Append(append(s.m.buffer(), kind), &s.told)
-	if s.dialer != nil && s.wantsReceipt {
-		record = append(record, askReceipt)
-	}
-	return record
+	return fixed.Append(append(s.m.buffer(), kind), &s.told)
 }

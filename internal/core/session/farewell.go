@@ -13,15 +13,14 @@ import (
 
 // sayFarewell starts that ping, if the holder may still be at work on the stream.
 func (s *Stream) sayFarewell() {
-	// A stand-in's ticket may have passed to the stream that it stood for.
-	if s.err != nil || s.dialer == nil || s.dialer.standsFor != nil || s.inEnded && s.endAcked || s.lost() {
+	if s.err != nil || s.dialer == nil || s.inEnded && s.endAcked {
 		return
 	}
 	if !s.established {
 		s.awaitReply()
 		return
 	}
-	ping := s.m.dial(s.id, s.link, Service{Kind: Ping}, nil, 0)
+	ping := s.m.dial(s.id, s.link, Service{Kind: Ping}, nil)
 	ping.ticket, ping.attempt, ping.dialer.pick, ping.closed = s.ticket, s.attempt, s.dialer.pick, true
 }
 
@@ -39,7 +38,7 @@ func (s *Stream) awaitReply() {
 	if n == 0 || s.service.Kind == Ping || s.dialer.heir || s.m.Loop.Now() >= s.attachments[n-1].began+s.m.timeout() {
 		return
 	}
-	heir := s.m.dial(s.id, s.link, s.service, nil, 0)
+	heir := s.m.dial(s.id, s.link, s.service, nil)
 	heir.attempt, heir.sent, heir.closed, heir.dialer.heir = s.attempt, s.sent, true, true
 	heir.attachments, s.attachments = s.attachments, nil
 	for _, a := range heir.attachments {

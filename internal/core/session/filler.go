@@ -4,14 +4,12 @@ import "math/bits"
 
 // A reader's first hop counts the bytes of each answer, and may know the sizes of many sites' pages. So a holder
 // fills an answer up to one of a few sizes. The filler goes before the last record, since a program that has
-// that may hang up, and it is made of acks with zeros behind them, which every release skips.
+// that may hang up.
 const (
 	// The sizes double from leastAnswer, until they are mostFiller apart. A slow reader's program waits for that much,
 	// and its acks tell a size to within ackEvery anyway. See journal/filler.md.
 	leastAnswer = 4 << 10
 	mostFiller  = ackEvery
-	// leastFiller is a record with a bare ack.
-	leastFiller = recordOverhead + 8 + 8 + 4
 )
 
 // filledSize returns what an answer takes on a flow, if its own records take size.
@@ -23,7 +21,7 @@ func filledSize(size uint64) uint64 {
 	if next(size) == size {
 		return size
 	}
-	return next(size + leastFiller)
+	return next(size + recordOverhead)
 }
 
 // FilledSize returns what an answer of n bytes takes on a flow, if it is written at once.
@@ -31,24 +29,13 @@ func FilledSize(n uint64) uint64 { return filledSize(inRecords(n)) }
 
 func inRecords(n uint64) uint64 { return n + (n+smallRecord-1)/smallRecord*recordOverhead }
 
-// FillAfter says that an answer ends after n more bytes, where the stream's end counts as one.
+// EndMessage says that an answer ends after n more bytes, where the stream's end counts as one. It began where the last one ended.
 // An earlier answer that has not left by then is filled up together with it.
-func (s *Stream) FillAfter(n uint64) {
+func (s *Stream) EndMessage(n uint64) {
 	s.answerEnd = s.written() + min(n, 1<<40)
 	for _, a := range s.attachments {
-		a.announced, a.filled = 0, 0
+		a.announced = 0
 	}
-}
-
-// FillRestAfter is FillAfter for an answer that has gone on past the end which FillAfter was given.
-// What it took up to there counts, so that the whole has one of the sizes.
-func (s *Stream) FillRestAfter(n uint64) {
-	for _, a := range s.attachments {
-		if onlyItsEnd := a.answer == 0 && a.sent+1 >= s.written()+n; !onlyItsEnd {
-			a.answer += a.filled
-		}
-	}
-	s.FillAfter(n)
 }
 
 // announcement returns how many bytes a flow is to expect, if the stream goes up to an offset.
@@ -75,12 +62,12 @@ func (s *Stream) fill(a *attachment, n int) bool {
 		if a.channel.End.Room() <= largeRecord {
 			return false
 		}
-		if owed >= smallRecord+leastFiller {
+		if owed >= smallRecord+recordOverhead {
 			owed = smallRecord
 		}
-		a.channel.Send(append(s.ackRecord(recordAck), make([]byte, owed-leastFiller)...))
+		a.channel.Send(append(append(s.m.buffer(), recordFiller), make([]byte, owed-recordOverhead)...))
 		a.answer += owed
 	}
-	a.answer, a.filled = 0, a.answer+size
+	a.answer = 0
 	return true
 }

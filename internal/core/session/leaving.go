@@ -51,24 +51,12 @@ func (l *leaving) cutsShort(s *Stream) bool {
 	return true
 }
 
-// lastRecord returns the record with which a stream is left.
+// lastRecord returns the record with which a stream is left. A holder that stops says so, since another may be asked in its place.
 func (s *Stream) lastRecord(kind byte) []byte {
-	if kind == recordReset && s.m.leaving != nil && s.visitor != nil && s.visitor.holder.Shared {
-		return append(s.m.buffer(), kind, askAnother)
+	if kind == recordReset && s.m.leaving != nil && s.visitor != nil && !s.m.revoked.has(s.id, s.m.Loop.Now()) {
+		kind = recordGone
 	}
 	return append(s.m.buffer(), kind)
-}
-
-// hearReset ends the stream, unless its holder stops and another may finish the answer.
-func (s *Stream) hearReset(body []byte) {
-	if len(body) == 0 || body[0] != askAnother || s.dialer == nil || !s.mayRepeat() || s.dialer.repeat.whole {
-		s.finish(ErrReset)
-		return
-	}
-	if !s.hasStandIn() {
-		s.dialer.other = s.dialer.pick + 1
-	}
-	s.lose(ErrReset)
 }
 
 // keepFlows takes over the flows of a visitor that has been sent its last record.

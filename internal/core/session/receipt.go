@@ -4,13 +4,18 @@ package session
 // asks for a receipt. The holder's acks then stay one short, of the bytes and of their end, until its program has
 // closed the stream with all of them taken. So a receipt is an ordinary ack, and outlasts the loss of a flow like one.
 
-// askReceipt follows each ack of a reader that wants one. Holders of 0.3.1 do not look there.
-const askReceipt = 1
-
 // WantReceipt makes a reader find out what Delivered reports. It must come before the first Write.
 func (s *Stream) WantReceipt() {
-	s.wantsReceipt, s.ackOwed = true, true
+	s.wantsReceipt = true
 	s.m.Loop.Wake(&s.task)
+}
+
+// askForReceipt goes before any data on each attachment, since the last may have lost it.
+func (s *Stream) askForReceipt() {
+	if s.dialer != nil && s.wantsReceipt && s.attached() && !s.attachments[0].askedReceipt {
+		s.attachments[0].askedReceipt = true
+		s.attachments[0].channel.Send(append(s.m.buffer(), recordWantReceipt))
+	}
 }
 
 // OwesReceipt reports whether a visitor's reader has asked for a receipt.

@@ -9,8 +9,9 @@ import (
 // Each refusal sends a stream on to the next pick. One holder can have picksEach of them, one for each of its guards.
 const picksEach, mostHolders = 3, 4
 
-// Followers neither serve nor refuse a port that their first holder lacks. So a refusal also stands once it has been followed by this many replies that send the reader on.
-const mostPassed = 9
+// Followers neither serve nor refuse a port that their first holder lacks, and only send the reader on. A busy holder
+// does that only once. So at the second such reply the reader asks widePicks at once, and one refusal among them stands.
+const sentOnTwice, widePicks = 2, 10
 
 // refusal is a pick that has led to a holder whose service did not take the stream.
 type refusal struct {
@@ -34,33 +35,33 @@ func (d *dialer) mayFindTaker() bool {
 	for _, r := range d.refusals {
 		holders[r.holder] = true
 	}
-	return len(holders) < mostHolders && len(d.refusals) <= picksEach*len(holders) && d.passedOn < mostPassed
+	return len(holders) < mostHolders && len(d.refusals) <= picksEach*len(holders) && (len(d.refusals) == 0 || d.sentOn < sentOnTwice+widePicks)
 }
 
-// foundClosed takes a reply that has not led to a taker, from the first refusal on. The next holder may serve a port that this one does not.
-func (s *Stream) foundClosed(a *attachment) {
+// foundNoTaker takes a reply to a new stream that was a refusal, or sent it on. The next holder may serve a port that this one does not.
+func (s *Stream) foundNoTaker(a *attachment) {
 	d := s.dialer
-	d.misled++ // the hello has met no dropper, so the next needs no other plan
-	if s.drop(a); !d.mayFindTaker() {
+	d.sentOn++
+	s.passOver(a)
+	switch {
+	case !d.mayFindTaker():
 		s.finish(ErrRefused)
-		return
-	}
-	if a.pick == d.pick {
-		d.pick++
-	}
-	if len(s.attachments) == 0 {
-		d.hurried, d.scouts = true, true
+	case len(s.attachments) > 0 && len(d.refusals) > 0:
+	case d.sentOn-len(d.refusals) >= sentOnTwice && !d.askedWide:
+		d.hurried, d.scouts, d.askedWide = true, widePicks-1, true
+	case len(d.refusals) > 0:
+		d.hurried, d.scouts = true, picksEach-1
 	}
 }
 
 // scout follows a hello with those for the next picks, so that a closed port is soon known for one. It returns how many it has sent.
 func (s *Stream) scout(current *claim.Claim) (sent int) {
 	d := s.dialer
-	for n := 1; d.scouts && n < picksEach; n++ {
-		if d.pick++; s.attach(current) {
+	for ; d.scouts > 0; d.scouts-- {
+		d.pick++
+		if s.attach(current) {
 			sent++
 		}
 	}
-	d.scouts = false
 	return sent
 }

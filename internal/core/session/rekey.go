@@ -37,8 +37,7 @@ func (m *Manager) Void(block claim.Address) {
 			continue
 		case !s.established:
 			s.detachAll()
-		case s.mayCarry() && s.dialer.repeat != nil && !s.lost():
-			s.dismissStandIn()
+		case s.mayCarry():
 			s.carry(carryWait)
 		default:
 			s.finish(ErrReplaced)
@@ -126,13 +125,4 @@ func (s *Stream) tendCarry() {
 		return
 	}
 	s.m.Loop.By(&s.task, s.carryUntil)
-	// Its holder may be the retired one, so a request that has had no answer need not wait. Tickets change with
-	// the claim, so its own holder knows a stand-in only by its ID.
-	switch {
-	case d == nil || !d.othersFollow || d.repeat.id != s.id && !s.lost():
-	case d.repeat.answer.size == 0, s.lost(), s.m.Loop.Now() >= s.heard+resumeWait:
-		s.tendStandIn()
-	default: // only one other holder may be asked, so that is not spent on a follower which is about to get the claim
-		s.m.Loop.By(&s.task, s.heard+resumeWait)
-	}
 }

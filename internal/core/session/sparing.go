@@ -23,7 +23,7 @@ const (
 // ackDue reports whether the other end has much news to hear, or has long waited for some.
 func (s *Stream) ackDue() bool {
 	// A reader's program that has read an end mostly closes at once, and its own end can take the ack along.
-	// But the ack that asks for a receipt must go before any data.
+	// But one that wants a receipt stays, and its ack asks for that; see ackKind.
 	if company := s.endedAt + gatherFor; s.dialer != nil && !s.wantsReceipt && s.inEnded && !s.outEnded && s.m.Loop.Now() < company {
 		s.m.Loop.By(&s.task, company)
 		return false

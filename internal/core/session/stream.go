@@ -36,7 +36,7 @@ type Stream struct {
 	acked        uint64          // offset of out's first byte
 	sent         uint64          // the most that any attachment has sent
 	expected     uint64          // offset that the program will write up to, by its own word or by a guess
-	answerEnd    uint64          // see FillAfter
+	answerEnd    uint64          // see EndMessage
 	peerConsumed uint64
 	peerWindow   int
 	outEnded     bool
@@ -79,6 +79,9 @@ func (s *Stream) Established() bool { return s.established }
 
 // HasPage reports whether the other end's bytes have ended, or are more than a page's worth.
 func (s *Stream) HasPage() bool { return s.inEnded || s.received >= pageSize }
+
+// Taken returns how many bytes the other end is known to have read from its stream.
+func (s *Stream) Taken() uint64 { return s.peerConsumed }
 
 // Err returns why the stream has finished, or nil while it has not.
 func (s *Stream) Err() error { return s.err }
@@ -209,7 +212,8 @@ func (s *Stream) leave(record byte, err error) {
 	case record == recordElsewhere:
 		s.m.sentAway.add(s.ticket.key(), s.m.Loop.Now())
 	}
-	if s.sayFarewell(); s.m.leaving.cutsShort(s) {
+	s.sayFarewell()
+	if s.m.leaving.cutsShort(s) {
 		s.detachAll()
 	}
 	for _, a := range s.attachments {
@@ -233,7 +237,6 @@ func (s *Stream) finish(err error) {
 	s.hold(-s.out.Len())
 	s.out.Reset()
 	s.detachAll()
-	s.dismissStandIn()
 	s.m.forget(s)
 	s.m.Loop.At(&s.task, sched.Never)
 	s.m.Loop.Wake(&s.task)
@@ -252,8 +255,9 @@ func (s *Stream) run() {
 	}
 	if s.err == nil && s.carryUntil != 0 {
 		s.tendCarry()
-	} else if s.err == nil && s.dialer != nil {
-		s.tendStandIn()
+	}
+	if s.err == nil && s.dialer != nil {
+		s.tendSearch()
 	}
 	if s.err == nil {
 		s.send()
@@ -269,7 +273,7 @@ func (s *Stream) run() {
 
 // watch finishes a stream that is complete or abandoned, and sets the alarm.
 func (s *Stream) watch() {
-	giveUp := s.lastSign() + maxSilence
+	giveUp := s.heard + maxSilence
 	if !s.established && (s.waiting() || s.dialer != nil && s.closed) {
 		giveUp = s.heard + confirmWait
 	}
@@ -280,7 +284,7 @@ func (s *Stream) watch() {
 		s.leave(recordElsewhere, ErrUnreachable)
 	case s.m.Loop.Now() >= giveUp:
 		s.finish(ErrUnreachable)
-	case s.dialer != nil && !s.lost():
+	case s.dialer != nil:
 		s.m.Loop.By(&s.task, min(giveUp, s.redial()))
 	default:
 		s.m.Loop.By(&s.task, giveUp)

@@ -60,7 +60,6 @@ func (o origin) byEntrance() origin { return origin{o.entrance, o.entrance} }
 // visitor is the holder's half of a stream.
 type visitor struct {
 	state   visitState
-	holder  *Holder
 	from    origin
 	dialled time.Duration // by its reader's word
 	since   time.Duration // when it entered its state

@@ -107,6 +107,9 @@ func (s *Stream) dequeue() {
 	if d := s.dialer; d.queued {
 		d.queued = false
 		d.window.queued--
+		if d.search != nil {
+			d.search.since = s.m.Loop.Now()
+		}
 		s.m.Counts.HeldBack += s.m.Loop.Now() - d.queuedAt
 	}
 }
@@ -129,8 +132,8 @@ func (m *Manager) tendBacklog(w *window) {
 		return
 	}
 	for _, s := range slices.Clone(w.waiting) {
-		// A stand-in's hellos are counted by the stream that it stands for.
-		if d := s.dialer; backlog > keptWaiting && s.attempt == 0 && d.standsFor == nil && d.queued && now >= d.dialled+shedAfter {
+		// One from DialAnother continues work that has begun.
+		if d := s.dialer; backlog > keptWaiting && s.attempt == 0 && d.search == nil && d.queued && now >= d.dialled+shedAfter {
 			s.finish(ErrOverloaded)
 			backlog--
 		}
