@@ -120,9 +120,6 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 		}
 	}
 	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }
-	m.Ask = func(ctx context.Context, opening []byte) (net.Conn, error) {
-		return a.router().Ask(ctx, found.host, port, opening)
-	}
 	return nil
 }
 

@@ -84,15 +84,6 @@ func (c Client) Dial(ctx context.Context, network, host string, port uint16) (St
 	return conn, nil
 }
 
-// Ask implements Asker.
-func (c Client) Ask(ctx context.Context, host string, port uint16, opening []byte) (Stream, error) {
-	conn, _, err := c.open(ctx, request{Op: opAsk, Name: host, Port: port, Opening: opening})
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
-}
-
 // Listen implements Router.
 func (c Client) Listen(ctx context.Context, network, block string, port uint16) (Listener, error) {
 	lease, r, err := c.open(ctx, request{Op: opListen, Network: network, Name: block, Port: port})

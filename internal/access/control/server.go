@@ -124,12 +124,6 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		r.RTT, err = s.router.Ping(ctx, req.Name)
 	case opDial:
 		stream, err = s.router.Dial(ctx, req.Network, req.Name, req.Port)
-	case opAsk:
-		if asker, ok := s.router.(Asker); ok {
-			stream, err = asker.Ask(ctx, req.Name, req.Port, req.Opening)
-		} else {
-			err = errors.ErrUnsupported
-		}
 	case opConfirm:
 		if confirmer, ok := s.router.(Confirmer); ok {
 			r.WasHeld, err = confirmer.Confirm(ctx, string(req.Path))

@@ -314,11 +314,6 @@ type Router interface {
 	Listen(ctx context.Context, network, block string, port uint16) (Listener, error)
 }
 
-// An Asker dials TCP with the first bytes that it has to send, and so saves a round trip.
-type Asker interface {
-	Ask(ctx context.Context, host string, port uint16, opening []byte) (Stream, error)
-}
-
 // CutOff reports whether friends are up, and none of them leads anywhere.
 func (s Status) CutOff() bool {
 	return slices.ContainsFunc(s.Friends, func(f Friend) bool { return f.Routeless }) &&

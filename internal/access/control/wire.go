@@ -20,7 +20,6 @@ const (
 	opClaims       = "claims"
 	opPing         = "ping"
 	opDial         = "dial"
-	opAsk          = "ask"
 	opListen       = "listen"
 	opConfirm      = "confirm"
 	opEditsFrom    = "edits_from"
@@ -37,7 +36,6 @@ type request struct {
 	Network  string   `json:"network,omitempty"`
 	Name     string   `json:"name,omitempty"` // a host or a block
 	Port     uint16   `json:"port,omitempty"`
-	Opening  []byte   `json:"opening,omitempty"`
 	Receipt  bool     `json:"receipt,omitempty"`
 	Path     []byte   `json:"path,omitempty"` // it may not be UTF-8
 	Listener uint64   `json:"listener,omitempty"`

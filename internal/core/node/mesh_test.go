@@ -288,6 +288,7 @@ func (r *router) serve(s *session.Stream) {
 
 type fetch struct {
 	m           *mesh
+	stream      *session.Stream
 	kib         int
 	body        bytes.Buffer
 	err         error
@@ -299,8 +300,11 @@ func (r *router) fetch(block claim.Address, kib int) *fetch {
 }
 
 func (r *router) follow(link claim.Link, kib int) *fetch {
-	f := &fetch{m: r.m, kib: kib, began: r.m.loop.Now()}
-	s := r.node.Dial(f.began, link, web, []byte{byte(kib >> 8), byte(kib)})
+	return r.read(r.node.Dial(r.m.loop.Now(), link, web, []byte{byte(kib >> 8), byte(kib)}), kib)
+}
+
+func (r *router) read(s *session.Stream, kib int) *fetch {
+	f := &fetch{m: r.m, stream: s, kib: kib, began: r.m.loop.Now()}
 	buf := make([]byte, 32<<10)
 	s.Notify = func() {
 		for n := 1; n > 0 && f.err == nil; {

@@ -11,7 +11,6 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
 
@@ -96,28 +95,6 @@ func TestAPageComesByAHeraldIfItsStraightWayIsSwallowed(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAPageWhoseHolderDiesEndsNineSecondsAfterAnotherAnswerThatDiffers(t *testing.T) {
-	t.Parallel()
-	m := newMesh(t, 24, 8)
-	first, second, reader := m.routers[0], m.routers[8], m.routers[16]
-	var serving *router
-	block := m.startWithHolders(func(r *router, s *session.Stream) { serving = r; r.serve(s) }, first, second)
-	page := reader.fetch(block, 300)
-	m.must("the holder is asked", promised, func() bool { return serving != nil })
-	m.run(40 * time.Millisecond)
-	dead := serving
-	dead.kill()
-	m.must("the other holder is asked", 5*time.Second, func() bool { return serving != dead })
-	if m.run(9 * time.Second); page.done() {
-		t.Fatal("the page did not wait for its own holder")
-	}
-	m.must("the page ends", time.Second, page.done)
-	if page.body.Len() == 0 || page.body.Len() == 300<<10 {
-		t.Fatalf("the page was not in flight: %d bytes", page.body.Len())
-	}
-	reader.fetch(block, 300).from(map[*router]*router{first: second, second: first}[dead], time.Second)
 }
 
 // bulkDropper returns a mesh, and a router that swallows all but the first bytes of each branch once it is set.

@@ -14,7 +14,7 @@ import (
 // Two holders have the same answer, and each hello reaches either. Paths stall and break, and crowds come and go.
 func TestNoMixOfHoldersBreaksAndCrowdsSpoilsAnAnswerOrLeavesAnythingBehind(t *testing.T) {
 	t.Parallel()
-	answer := webAnswer("10:00:00", 1)[:40<<10]
+	answer := bulk(1)[:40<<10]
 	for seed := range uint64(24) {
 		r, random := newRig(), rand.New(rand.NewPCG(seed, 0))
 		holders, secrets := []*Manager{r.server, r.manager(0)}, [][32]byte{{1}, {2}}

@@ -72,3 +72,11 @@ func TestTheLastOfEightHoldersIsFoundBehindARefusal(t *testing.T) {
 		t.Error(s.Err())
 	}
 }
+
+func TestAClosedPortBehindFollowersIsKnownWithinThreeRoundTrips(t *testing.T) {
+	r := newRig()
+	s := dialClosedPort(r, 7, 1)
+	if r.step(10); !errors.Is(s.Err(), ErrRefused) {
+		t.Errorf("the reader has %v", s.Err())
+	}
+}

@@ -17,18 +17,18 @@ func TestAnswersTakeOneOfAFewSizes(t *testing.T) {
 		holder, carried := r.accepted[0], 0
 		end := s.attachments[0].channel.End
 		end.OnArrival = func(total int) { carried = total }
-		holder.FillAfter(1)
+		holder.EndMessage(1)
 		r.give(holder, []byte("x")) // an earlier answer
 		before := carried
 		byItsEnd := i%2 == 0
 		if !byItsEnd {
-			holder.FillAfter(uint64(len(answer)))
+			holder.EndMessage(uint64(len(answer)))
 		}
 		var got []byte
 		for rest, buf := answer, make([]byte, 1<<20); len(got) <= len(answer) || byItsEnd && !s.inEnded; r.step(1) {
 			n, _ := holder.Write(rest[:min(len(rest), 1+random.IntN(200<<10))])
 			if rest = rest[n:]; len(rest) == 0 && byItsEnd && !holder.outEnded {
-				holder.FillAfter(1)
+				holder.EndMessage(1)
 				holder.CloseWrite()
 			}
 			n, _ = s.Read(buf)

@@ -229,18 +229,6 @@ func TestLinksKnowADownloadFromItsFirstBytesWhetherOrNotItsProgramSaysSo(t *test
 	}
 }
 
-func TestARequestWithNoAnswerYetMovesAtTheFirstWrongHolder(t *testing.T) {
-	answer := webAnswer("10:00:00", 1)
-	c := newCutOff("GET /", answer, answer, 0)
-	before := len(c.hellos)
-	for len(c.accepted) < 2 {
-		c.run(1, 0)
-	}
-	if c.step(1); len(c.hellos)-before > 3 || c.reader.Counts.Hellos > 4 {
-		t.Errorf("it took %d hellos", len(c.hellos)-before)
-	}
-}
-
 // A guard offers a hello again when its owner's leg has broken.
 func TestAHelloWhoseReplyWasLostIsAnsweredAgainAndServedOnce(t *testing.T) {
 	r := newRig()

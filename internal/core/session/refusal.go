@@ -11,6 +11,7 @@ const picksEach, mostHolders = 3, 4
 
 // Followers neither serve nor refuse a port that their first holder lacks, and only send the reader on. A busy holder
 // does that only once. So at the second such reply the reader asks widePicks at once, and one refusal among them stands.
+// A crowd asks in turn, since it keeps within its window.
 const sentOnTwice, widePicks = 2, 10
 
 // refusal is a pick that has led to a holder whose service did not take the stream.
@@ -47,7 +48,7 @@ func (s *Stream) foundNoTaker(a *attachment) {
 	case !d.mayFindTaker():
 		s.finish(ErrRefused)
 	case len(s.attachments) > 0 && len(d.refusals) > 0:
-	case d.sentOn-len(d.refusals) >= sentOnTwice && !d.askedWide:
+	case d.sentOn-len(d.refusals) >= sentOnTwice && !d.askedWide && d.window.streams*widePicks <= d.window.size:
 		d.hurried, d.scouts, d.askedWide = true, widePicks-1, true
 	case len(d.refusals) > 0:
 		d.hurried, d.scouts = true, picksEach-1

@@ -15,7 +15,7 @@ import (
 func (r *rig) rekey(version byte) (newer *claim.Claim, tell func()) {
 	key := claim.ServingKey{version}
 	signed := claim.BlockKey{2}.Sign(claim.Network{}, uint64(version), key)
-	r.holder = Holder{Secret: [32]byte{version}}
+	r.holder = Holder{Secret: r.holder.Secret}
 	r.holder.Key, _ = channel.NewKey(&signed, key)
 	return &signed, func() {
 		r.reader.Lookup = func(claim.Address) (*claim.Claim, bool) { return &signed, true }
@@ -30,7 +30,7 @@ func (r *rig) converse(port uint16) (reader, holder *Stream) {
 
 func TestAStreamGoesOnUnderANewerClaimOfItsHolder(t *testing.T) {
 	for lostAfter := range 8 {
-		r, data := newRig(), webAnswer("10:00:00", 1)
+		r, data := newRig(), bulk(1)
 		reader, holder := r.converse(22)
 		client, server := side{out: data}, side{out: data}
 		for version := range byte(2) {
@@ -69,7 +69,11 @@ func TestARetiredHolderCannotResumeAStreamByWhatItHasRead(t *testing.T) {
 		if r.server.Serve(end, bytes.Clone(record), &r.holder, claim.Address{}, func(*Note, bool) {}) != nil {
 			t.Errorf("the ticket %x was taken", seen)
 		}
-		if answer, _ := c.Next(); !bytes.Equal(answer, fixed.Append(nil, &reply{Outcome: outcomeElsewhere})) {
+		want := reply{Outcome: outcomeGone}
+		if seen == (ticket{}) {
+			want.Outcome = outcomeElsewhere
+		}
+		if answer, _ := c.Next(); !bytes.Equal(answer, fixed.Append(nil, &want)) {
 			t.Errorf("the ticket %x got %x", seen, answer)
 		}
 	}
@@ -77,7 +81,7 @@ func TestARetiredHolderCannotResumeAStreamByWhatItHasRead(t *testing.T) {
 
 func TestNothingPassesBetweenAReaderAndAReplacedHolder(t *testing.T) {
 	for name, heir := range map[string]func(*rig){
-		"the heir answers": func(r *rig) { r.server = r.manager(0) },
+		"the heir answers": func(r *rig) { r.otherHolder() },
 		"nobody answers":   func(r *rig) { r.blocked = func(p *path) bool { return p.far == nil } },
 	} {
 		r := newRig()
@@ -118,7 +122,7 @@ func TestAHolderThatIsNotGivenTheNewClaimSoonEndsItsStreams(t *testing.T) {
 
 func TestAStreamOutlastsAnOutageInWhichItsHolderGetsANewerClaim(t *testing.T) {
 	for _, follows := range []bool{false, true} {
-		r, data := newRig(), webAnswer("10:00:00", 1)
+		r, data := newRig(), bulk(1)
 		reader, holder := r.converse(22)
 		r.blocked = func(*path) bool { return true }
 		r.step(second)
@@ -161,20 +165,6 @@ func TestAProofIsOfNoUseUnderTheNextClaim(t *testing.T) {
 	r.blocked = nil
 	if r.step(5 * second); !reader.attached() {
 		t.Errorf("the stream has not outlasted two claims: %v", reader.Err())
-	}
-}
-
-func TestARequestDoesNotWaitForAHolderThatMayHaveBeenRetired(t *testing.T) {
-	r, answer := newRig(), webAnswer("10:00:00", 1)
-	s := r.dialFirstHolder(Service{Port: 80}, "GET /")
-	r.server.Suspend(claim.Address{})
-	_, tell := r.rekey(2)
-	r.server = r.manager(0)
-	r.server.Carry(&r.holder, true)
-	tell()
-	r.step(2 * second)
-	if client, server := r.finish(s, answer); !bytes.Equal(client.in, answer) || string(server.in) != "GET /" || len(r.accepted) != 2 {
-		t.Errorf("the reader has %d bytes and %v, and the holder that stays got %q", len(client.in), client.err, server.in)
 	}
 }
 
@@ -237,40 +227,5 @@ func retireInMidAnswer(answer []byte) (r *rig, s *Stream, follow func()) {
 	return r, s, func() {
 		back()
 		r.server.Carry(&r.holder, true)
-	}
-}
-
-func TestAnotherHolderFinishesOnlyTheSameAnswerAfterARetirement(t *testing.T) {
-	answer := webAnswer("10:00:00", 1)
-	for seed, want := range map[byte][]byte{1: answer, 2: answer[:5000]} {
-		r, s, _ := retireInMidAnswer(answer)
-		_, _ = r.accepted[0].Write([]byte("forged"))
-		r.step(12 * second)
-		client, server := r.finish(s, webAnswer("10:00:00", seed))
-		if !bytes.Equal(client.in, want) || errors.Is(client.err, io.EOF) != (seed == 1) || string(server.in) != "GET /" || len(r.accepted) != 2 {
-			t.Errorf("answer %d: the reader has %d bytes and %v, and %d holders had its request", seed, len(client.in), client.err, len(r.accepted))
-		}
-	}
-}
-
-func TestADownloadWaitsForAFollowerThatGetsTheNewClaimLate(t *testing.T) {
-	answer := webAnswer("10:00:00", 1)
-	for late, asked := range map[int]int{2: 1, 20: 2} {
-		r, s, follow := retireInMidAnswer(answer)
-		for other, i := (side{out: webAnswer("10:00:00", 2)}), 0; i < late*second; i++ {
-			if r.step(1); len(r.accepted) > 1 {
-				other.work(r.accepted[1])
-			}
-		}
-		follow()
-		client, server := side{}, side{out: answer[5000:]}
-		for range 20 * second {
-			client.work(s)
-			server.work(r.accepted[0])
-			r.step(1)
-		}
-		if !bytes.Equal(client.in, answer) || !errors.Is(client.err, io.EOF) || len(r.accepted) != asked {
-			t.Errorf("after %d s: the reader has %d bytes and %v, and %d holders had its request", late, len(client.in), client.err, len(r.accepted))
-		}
 	}
 }

@@ -62,10 +62,6 @@ func (r *rig) manager(floor int64) *Manager {
 		Lookup:    func(claim.Address) (*claim.Claim, bool) { return &current, true },
 		Published: func(claim.Address, Service) bool { return true },
 		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
-		Compare:   compareAnswers,
-		InHeader: func(start []byte) bool {
-			return bytes.HasPrefix(start, []byte("HTTP")) && !bytes.Contains(start, []byte("\r\n\r\n"))
-		},
 		Send: func(_ claim.Link, try Try, seal func(Note) []byte) Way {
 			hello := seal(Note{})
 			end, near := r.flows.Pipe()

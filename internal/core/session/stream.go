@@ -80,6 +80,9 @@ func (s *Stream) Established() bool { return s.established }
 // HasPage reports whether the other end's bytes have ended, or are more than a page's worth.
 func (s *Stream) HasPage() bool { return s.inEnded || s.received >= pageSize }
 
+// Readable reports whether Read has bytes or the end to give.
+func (s *Stream) Readable() bool { return s.in.Len() > 0 || s.inEnded }
+
 // Taken returns how many bytes the other end is known to have read from its stream.
 func (s *Stream) Taken() uint64 { return s.peerConsumed }
 

@@ -67,7 +67,11 @@ func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 	const request = "GET / HTTP/1.0\r\n\r\n"
 	for name, call := range map[string]func(t *testing.T, owner, reader *router, host string) (io.Closer, error){
 		"a folder": func(t *testing.T, _, reader *router, host string) (io.Closer, error) {
-			return reader.Ask(t.Context(), host, 80, []byte(request))
+			conn, err := reader.open(t.Context(), host, 80)
+			if err == nil {
+				_, err = io.WriteString(conn, request)
+			}
+			return conn, err
 		},
 		"the port for holders": func(t *testing.T, owner, reader *router, _ string) (io.Closer, error) {
 			b := &owner.enforced().Blocks[0]

@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/fetch"
 )
 
 // Conn is a net.Conn around a stream. The engine's lock guards its fields.
@@ -24,9 +25,7 @@ type Conn struct {
 	service  session.Service
 	stream   *session.Stream // nil until a dialled conn has started
 	dialled  bool
-	dialogue dialogue // of a dialled conn
-	header   []byte   // what a visitor has been sent of an HTTP header that is not whole yet
-	unsized  bool     // a visitor's HTTP answer has not said how long it is
+	fetching bool // a dialled conn waits for the answers to requests that are safe to repeat
 
 	changed          sync.Cond
 	reading, writing deadline
@@ -86,7 +85,7 @@ func (c *Conn) opening() bool {
 	case c.stream == nil || !c.stream.Established():
 		return true
 	}
-	return c.dialogue.awaitsPage() && !c.stream.HasPage()
+	return c.fetching && !c.stream.HasPage()
 }
 
 // WhenEvicted calls the last f that it was given, if the router evicts this visitor.
@@ -114,7 +113,9 @@ func (c *Conn) WhenOver(f func()) {
 	c.notify()
 }
 
-func (c *Conn) Read(p []byte) (int, error) {
+func (c *Conn) Read(p []byte) (int, error) { return c.read(p, false) }
+
+func (c *Conn) read(p []byte, orMiss bool) (int, error) {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
 	for ; ; c.changed.Wait() {
@@ -125,33 +126,40 @@ func (c *Conn) Read(p []byte) (int, error) {
 			continue
 		}
 		if n, err := c.stream.Read(p); n > 0 || err != nil {
-			if c.dialled && n > 0 && c.dialogue.read(p[:n]) {
-				c.stream.Answered()
-				c.notify()
-			}
 			c.e.flushSoon()
 			return n, streamError(err)
+		}
+		if orMiss && c.stream.Missing() {
+			return 0, fetch.ErrMissing
 		}
 	}
 }
 
-func (c *Conn) Write(p []byte) (written int, err error) {
+func (c *Conn) Write(p []byte) (int, error) { return c.write(p, 0, false) }
+
+// Request implements fetch.Stream.
+func (c *Conn) Request(p []byte, early int) (int, error) { return c.write(p, early, true) }
+
+// Answered implements fetch.Stream.
+func (c *Conn) Answered() {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	c.fetching = false
+	c.notify()
+}
+
+func (c *Conn) write(p []byte, early int, fetching bool) (written int, err error) {
 	c.oneWriter.Lock()
 	defer c.oneWriter.Unlock()
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
-	for first := true; ; first = false {
+	for c.fetching = fetching; ; {
 		if err := c.obstacle(&c.writing); err != nil || len(p) == 0 {
 			return written, err
 		}
-		early := c.start(p)
-		if first {
-			c.foresee(p)
-		}
-		n, err := c.stream.Write(p[early:])
-		if n += early; c.dialled && n > 0 {
-			c.stream.Repeatable(c.dialogue.wrote(p[:n]))
-		}
+		taken := c.start(p[:min(early, len(p))])
+		n, err := c.stream.Write(p[taken:])
+		n += taken
 		p, written = p[n:], written+n
 		if n > 0 {
 			c.e.flushSoon()
@@ -209,12 +217,22 @@ func streamError(err error) error {
 	case errors.Is(err, session.ErrOverloaded):
 		return control.ErrOverloaded
 	case errors.Is(err, session.ErrUnreachable):
-		return control.ErrUnreachable
+		return causedError{control.ErrUnreachable, err}
 	case errors.Is(err, session.ErrReplaced):
 		return fmt.Errorf("%w: %w", control.ErrReset, err)
+	case errors.Is(err, session.ErrGone):
+		return causedError{control.ErrReset, err}
 	}
 	return control.ErrReset
 }
+
+// causedError reads like its first error, and also matches its cause.
+type causedError struct {
+	error
+	cause error
+}
+
+func (e causedError) Unwrap() []error { return []error{e.error, e.cause} }
 
 // CloseWrite ends this direction only.
 func (c *Conn) CloseWrite() error {
@@ -222,7 +240,6 @@ func (c *Conn) CloseWrite() error {
 	defer c.e.mu.Unlock()
 	if c.failure == nil {
 		c.start(nil)
-		c.foreseeEnd()
 		c.stream.CloseWrite()
 		c.e.flushSoon()
 	}
@@ -231,10 +248,7 @@ func (c *Conn) CloseWrite() error {
 
 // Close delivers what was written, in the background.
 func (c *Conn) Close() error {
-	c.end(net.ErrClosed, func(s *session.Stream) {
-		c.foreseeEnd()
-		s.Close()
-	})
+	c.end(net.ErrClosed, (*session.Stream).Close)
 	return nil
 }
 
@@ -318,13 +332,15 @@ func (c *Conn) address(ofService bool) net.Addr {
 func (c *Conn) Expect(n uint64) {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
-	c.start(nil)
-	c.stream.Expect(n)
+	if c.failure == nil {
+		c.start(nil)
+		c.stream.Expect(n)
+	}
 }
 
 // EndMessage says that a visitor's answer ends after n more bytes, where the stream's end counts as one.
 func (c *Conn) EndMessage(n uint64) {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
-	c.stream.FillAfter(n)
+	c.stream.EndMessage(n)
 }

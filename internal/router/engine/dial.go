@@ -34,16 +34,11 @@ func (e *Engine) Prepare(ctx context.Context, link claim.Link, service session.S
 	return c, nil
 }
 
-// start dials, if that is still to do, and returns how much of first it took
-// along. It runs under the lock.
-func (c *Conn) start(first []byte) int {
+// start dials, if that is still to do, and returns how much of early it took along. It runs under the lock.
+func (c *Conn) start(early []byte) int {
 	if c.stream != nil {
 		return 0
 	}
-	return c.startWith(earlyPart(first))
-}
-
-func (c *Conn) startWith(early []byte) int {
 	c.attach(c.e.node.Dial(c.e.Now(), c.link, c.service, early))
 	c.timer.Stop()
 	c.timer = time.AfterFunc(AnswerWait, func() {
@@ -69,13 +64,10 @@ func (c *Conn) Start() {
 // Ask starts with a question that is safe to repeat, and prefers the holder that pick selects.
 func (c *Conn) Ask(question []byte, pick byte) error {
 	c.e.With(func(time.Duration, *node.Node) {
-		if c.failure != nil {
-			return
+		if c.failure == nil {
+			question = question[c.start(question):]
+			c.stream.Prefer(pick)
 		}
-		if c.stream == nil {
-			question = question[c.startWith(question):]
-		}
-		c.stream.Prefer(pick)
 	})
 	_, err := c.Write(question) // what the hello has not taken along
 	return err

@@ -21,12 +21,12 @@ func MayServe(visitor interface{ Established() bool }) bool { return visitor.Est
 // Sender is the part of a session's stream that is told of an answer beforehand.
 type Sender interface {
 	Expect(n uint64)
-	FillAfter(n uint64)
+	EndMessage(n uint64)
 }
 
 // Answer comes before the first write of an answer whose head and body have so many bytes together.
 // Links then queue it by its size, and filler hides that size.
 func Answer(s Sender, length uint64) {
 	s.Expect(length)
-	s.FillAfter(length)
+	s.EndMessage(length)
 }

@@ -1,0 +1,65 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/fetch"
+)
+
+var _ fetch.Stream = (*Conn)(nil)
+
+// ReadOrMiss implements fetch.Stream.
+func (c *Conn) ReadOrMiss(p []byte) (int, error) { return c.read(p, true) }
+
+// AwaitHolder implements fetch.Stream, for a conn that has missed its holder.
+func (c *Conn) AwaitHolder(ctx context.Context, patience fetch.Patience) error {
+	defer context.AfterFunc(ctx, c.wake)()
+	alarm := time.AfterFunc(sched.Never, c.wake)
+	defer alarm.Stop()
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	for ; ; c.changed.Wait() {
+		switch {
+		case c.failure != nil:
+			return c.failure
+		case c.stream.Readable(), c.stream.Err() == nil && !c.stream.Missing():
+			return nil
+		case c.stream.Err() != nil:
+			return streamError(c.stream.Err())
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case !patience.Found.IsZero():
+			now := c.e.Now()
+			left := c.stream.Patience(now-time.Since(patience.Found), patience.Long) - now
+			if left <= 0 {
+				return fetch.ErrMissing
+			}
+			alarm.Reset(left)
+		}
+	}
+}
+
+// DialAnother implements fetch.Stream, for a conn that has started. The new one needs no place: it continues work that has had one.
+func (c *Conn) DialAnother(avoid ...fetch.Stream) fetch.Stream {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	streams := make([]*session.Stream, len(avoid))
+	for i, earlier := range avoid {
+		streams[i] = earlier.(*Conn).stream
+	}
+	other := c.e.newConn(c.block, c.service)
+	other.link, other.dialled = c.link, true
+	other.attach(c.e.node.DialAnother(c.e.Now(), c.stream, streams...))
+	c.e.flushSoon()
+	return other
+}
+
+// Taken implements fetch.Stream, for a conn that has started.
+func (c *Conn) Taken() uint64 {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	return c.stream.Taken()
+}

@@ -1,0 +1,300 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/message"
+)
+
+// A reader cannot tell a dead holder from one that is cut off, so it goes on waiting for its own. But if its request is
+// safe to repeat, it also asks another. If that answer is the same as far as the program has it, it supplies the rest.
+// If no holder that is there can do so, the connection is reset in the end, so that the program can ask anew. With no
+// other holder that would serve it, a reset would gain nothing, and the connection waits as long as any.
+const (
+	// leastTry is how long another holder has to show the same answer, even if the silence has been long by then.
+	leastTry = 9 * time.Second
+	// The pause between two tries doubles from firstPause to longestPause.
+	firstPause, longestPause = time.Second / 2, 8 * time.Second
+	// refusalWait is how long a holder that has taken a stream may need to find that its program is down.
+	refusalWait = 3 * time.Second
+	bufferSize  = 16 << 10
+)
+
+// An outage lasts from when a connection misses its holder until it hears from one.
+type outage struct {
+	deadline time.Time // for another holder's answer to catch up, and for the search if its own will not return
+	next     time.Time // of the next try
+	pause    time.Duration
+	settled  bool // there will be none
+	patience Patience
+}
+
+// outlast takes one step through an outage, whose cause is ErrMissing or the error of a lost stream. It returns nil if Read should look again.
+func (c *Conn) outlast(cause error) error {
+	ctx, oldest, idle, stop := c.beginStep()
+	defer stop()
+	own, lost := c.from.stream, !errors.Is(cause, ErrMissing)
+	repeats := oldest != nil && !c.answer.isFeed()
+	switch {
+	case idle && errors.Is(cause, session.ErrGone): // a reset could destroy the end of an answer that the program has yet to read
+		return io.EOF
+	case lost && !repeats:
+		return cause
+	case oldest == nil && !c.datagrams:
+		_ = own.AwaitHolder(ctx, Patience{}) // Read finds out
+		return nil
+	}
+
+	now := time.Now()
+	if c.outage == nil {
+		c.outage = &outage{deadline: now.Add(session.LongSilence), pause: firstPause}
+		if !lost {
+			c.outage.deadline = later(c.heardAt.Add(session.LongSilence), now.Add(leastTry))
+		}
+	}
+	o := c.outage
+	switch {
+	case lost && (o.settled || !o.next.IsZero() && now.After(o.deadline)):
+		return cause
+	case !o.settled && !now.Before(o.next):
+		if err := c.try(ctx, oldest, repeats, lost); lost && !mayPass(err) {
+			return cause
+		}
+		o.next, o.pause = time.Now().Add(o.pause), min(2*o.pause, longestPause)
+		return nil
+	case !o.settled:
+		ctx, stop = context.WithDeadline(ctx, o.next)
+		defer stop()
+	}
+	if lost {
+		<-ctx.Done()
+		return nil
+	}
+	switch err := own.AwaitHolder(ctx, o.patience); {
+	case errors.Is(err, ErrMissing):
+		own.Abort()
+		return control.ErrReset
+	case err == nil:
+		c.outage = nil
+	}
+	return nil
+}
+
+// mayPass reports whether another try may fare better than one that ended so.
+func mayPass(err error) bool {
+	foundNobody := errors.Is(err, control.ErrUnreachable) || errors.Is(err, control.ErrRefused)
+	return !foundNobody || errors.Is(err, session.ErrNotYet)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// beginStep returns a context that ends when Read has something else to do, and the request that may be repeated.
+func (c *Conn) beginStep() (ctx context.Context, oldest *request, idle bool, stop func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readBy.IsZero() {
+		ctx, stop = context.WithCancel(context.Background())
+	} else {
+		ctx, stop = context.WithDeadline(context.Background(), c.readBy)
+	}
+	if c.closed {
+		stop()
+	}
+	oldest = c.requests.oldest(c.stream)
+	c.interrupt, c.wakesOnWrite = stop, oldest == nil
+	return ctx, oldest, c.requests.idle(c.stream), stop
+}
+
+// try asks another holder, unless the connection's own returns meanwhile.
+func (c *Conn) try(ctx context.Context, oldest *request, repeats, lost bool) error {
+	o, own := c.outage, c.from.stream
+	ctx, cancel := context.WithCancel(ctx)
+	returned := make(chan bool, 1)
+	go func() {
+		back := !lost && own.AwaitHolder(ctx, Patience{}) == nil
+		if back {
+			cancel()
+		}
+		returned <- back
+	}()
+	var err error
+	if repeats {
+		err = c.retry(ctx, oldest, o)
+	} else {
+		err = findTaker(ctx, own, o)
+	}
+	cancel()
+	if <-returned {
+		c.outage = nil
+	}
+	return err
+}
+
+// findTaker only finds out whether another holder would take a new connection.
+func findTaker(ctx context.Context, own Stream, o *outage) error {
+	other := own.DialAnother(own)
+	defer other.Abort()
+	defer context.AfterFunc(ctx, other.Abort)()
+	if err := other.AwaitHandshake(ctx); err != nil {
+		return err
+	}
+	found := time.Now()
+	_ = other.SetReadDeadline(found.Add(refusalWait))
+	_, _ = other.Read(make([]byte, 1)) // what it says does not matter
+	err := other.AwaitHandshake(ctx)
+	if err == nil {
+		o.settled, o.patience = true, Patience{Found: found, Long: true}
+	}
+	return err
+}
+
+// retry repeats a request, and moves the connection to the holder that answers it if that can supply the rest.
+func (c *Conn) retry(ctx context.Context, r *request, o *outage) error {
+	avoid := r.had
+	if ofFolder(c.answer.head) {
+		avoid = nil
+	}
+	t := &retry{
+		source: source{stream: c.from.stream.DialAnother(avoid...), parser: message.Parser{Asked: func() string { return r.method }}},
+		own:    &c.answer, outage: o, began: time.Now(),
+	}
+	keep := context.AfterFunc(ctx, t.stream.Abort)
+	request := c.answer.again(r.head)
+	_, _ = t.stream.Write(request) // the answer tells of a failure
+	if c.endsWith(r) {
+		_ = t.stream.CloseWrite()
+	}
+	err := t.catchUp()
+	if avoid != nil && !errors.Is(err, control.ErrRefused) {
+		r.had = append(r.had, t.stream)
+	}
+	if keep() && err == nil && c.moveTo(&t.source, r, len(request)) {
+		return nil
+	}
+	t.stream.Abort()
+	switch {
+	case errors.Is(err, errNoRange):
+		c.answer.whole = true
+	case errors.Is(err, errDiffers), errors.Is(err, errAlike), errors.Is(err, os.ErrDeadlineExceeded):
+		o.settled, o.patience = true, Patience{Found: t.began, Long: !errors.Is(err, errDiffers)}
+	case o.patience.Found.IsZero() && (errors.Is(err, session.ErrNoOther) || errors.Is(err, errNotNow)):
+		o.patience = Patience{Found: t.began, Long: true}
+	}
+	return err
+}
+
+// endsWith reports whether the program has half-closed right behind a request. A server may wait for that.
+func (c *Conn) endsWith(r *request) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ended && r.serial == c.requests.count
+}
+
+// moveTo fails if the program has meanwhile closed the connection, or written what must not be repeated.
+func (c *Conn) moveTo(to *source, r *request, sent int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || c.requests.oldest(c.stream) != r {
+		return false
+	}
+	c.stream.Abort()
+	_, _ = to.stream.SetReadDeadline(c.readBy), to.stream.SetWriteDeadline(c.writeBy)
+	to.parser.Asked = c.asked
+	c.stream, c.from, c.unsent = to.stream, to, c.requests.move(to.stream, sent)
+	c.answer.joined = true
+	go c.flush() //nolint:errcheck // Read finds out
+	return true
+}
+
+// A retry is a request's second stream, until its answer has caught up with the first.
+type retry struct {
+	source
+	own    *answer
+	outage *outage
+	began  time.Time // when its answer did, or else when it was dialled
+	heard  bool
+}
+
+// catchUp reads the other answer up to where the program is, and returns nil if what follows is the rest of its own.
+func (t *retry) catchUp() error {
+	if t.own.head == nil {
+		return t.fill() // an answer must have begun, or a holder that is merely slower could take over
+	}
+	var part message.Part
+	for part.Head == nil || part.Head.Interim() {
+		var err error
+		if part, err = t.next(bufferSize); err != nil {
+			return err
+		}
+	}
+	if rest, ok := t.own.rest(); ok {
+		if err := t.own.judgeRange(part.Head, rest); err != nil {
+			return err
+		}
+		return t.fill() // so that each move gains something
+	}
+	verdict := t.own.judgeHead(part.Head)
+	if errors.Is(verdict, errDiffers) {
+		return verdict
+	}
+	other := newAnswer(part.Head, true)
+	for other.size < t.own.size {
+		part, err := t.next(t.own.size - other.size)
+		if errors.Is(err, io.EOF) || part.Last {
+			return errDiffers
+		} else if err != nil {
+			return err
+		}
+		other.add(part.Bytes())
+		// Only a stated length shows that an answer which gains will catch up in the end. Any other may be a live feed.
+		if t.own.head.Length > 0 {
+			t.outage.deadline = time.Now().Add(session.LongSilence)
+		}
+	}
+	if !t.own.sameBody(&other) {
+		return errDiffers
+	}
+	return verdict
+}
+
+// next returns the answer's next part, with no more than most bytes of content.
+func (t *retry) next(most int64) (message.Part, error) {
+	for {
+		if err := t.fill(); err != nil {
+			return message.Part{}, err
+		}
+		n, part, whole, err := t.parser.Parse(t.unread[:min(int64(len(t.unread)), most)])
+		if t.unread = t.unread[n:]; err != nil {
+			return message.Part{}, errDiffers
+		} else if whole {
+			return part, nil
+		}
+	}
+}
+
+// fill waits until there are bytes to parse. An answer of which the program has nothing may take any time to begin.
+func (t *retry) fill() error {
+	if len(t.unread) > 0 {
+		return nil
+	}
+	if t.own.head != nil {
+		_ = t.stream.SetReadDeadline(later(t.outage.deadline, t.began.Add(leastTry)))
+	}
+	buffer := make([]byte, bufferSize)
+	n, err := t.stream.ReadOrMiss(buffer)
+	if t.unread = buffer[:n]; n > 0 && !t.heard {
+		t.began, t.heard = time.Now(), true
+	}
+	return err
+}
