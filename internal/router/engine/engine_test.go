@@ -14,7 +14,9 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/udp"
+	"lanternwick.org/wick/internal/web/fetch"
 )
 
 func check(t *testing.T, err error) {
@@ -39,7 +41,7 @@ func pair(t *testing.T) (reader *Engine, link claim.Link, visitors chan *Conn) {
 			Accept:    func(s *session.Stream) { visitors <- e.Accept(s) },
 		})
 		check(t, err)
-		socket, err := udp.Listen("127.0.0.1:0")
+		socket, err := udp.Listen(network.Machine, "127.0.0.1:0")
 		check(t, err)
 		check(t, e.Bind(socket))
 		go e.KeepFlushed()
@@ -80,11 +82,13 @@ func TestAStarvedRouterHoldsConnectionsBack(t *testing.T) {
 }
 
 func TestAPageKeepsItsPlaceUntilItHasCome(t *testing.T) {
+	const aGet, anEmptyAnswer = "GET /film HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"
 	reader, link, visitors := pair(t)
 	for opening, keeps := range map[string]bool{aGet: true, "SSH-2.0-x\r\n": false, "PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n": false} {
 		near, err := reader.Prepare(t.Context(), link, web)
 		check(t, err)
-		_, err = io.WriteString(near, opening)
+		followed := fetch.Follow(near)
+		_, err = io.WriteString(followed, opening)
 		check(t, errors.Join(err, near.AwaitHandshake(t.Context())))
 		hasPlace := func() (has bool) {
 			reader.With(func(time.Duration, *node.Node) { has = near.leavePlace != nil })
@@ -96,7 +100,7 @@ func TestAPageKeepsItsPlaceUntilItHasCome(t *testing.T) {
 		far := <-visitors
 		_, err = io.WriteString(far, anEmptyAnswer)
 		check(t, err)
-		_, err = io.ReadFull(near, make([]byte, len(anEmptyAnswer)))
+		_, err = io.ReadFull(followed, make([]byte, len(anEmptyAnswer)))
 		if check(t, err); hasPlace() {
 			t.Errorf("%q keeps its place after a whole answer", opening)
 		}
