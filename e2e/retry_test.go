@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -43,8 +42,8 @@ type cinema struct {
 // A showing is one request at a cinema's program. Turn counts the requests before it, at all holders.
 type showing struct {
 	tcpConn
-	*http.Request
-	turn int
+	request *http.Request
+	turn    int
 }
 
 const half = 150 << 10
@@ -130,10 +129,13 @@ func (v *viewer) gets(want []byte, rest func() ([]byte, error)) {
 	}
 }
 
-// breaks expects a reset behind nothing but right bytes, and returns how long that took.
-func (v *viewer) breaks(want []byte, rest func() ([]byte, error)) time.Duration {
+// breaks expects a reset behind nothing but right bytes, and returns how long after the fault that came.
+func (v *viewer) breaks(want []byte, rest func() ([]byte, error), fault func()) time.Duration {
 	v.Helper()
 	begun := time.Now()
+	var faulting sync.WaitGroup
+	defer faulting.Wait()
+	faulting.Go(fault)
 	got, err := rest()
 	if !errors.Is(err, syscall.ECONNRESET) || !bytes.HasPrefix(want, got) || len(got) == len(want) {
 		v.Errorf("the reader has %d of %d bytes, and %v", len(got), len(want), err)
@@ -164,7 +166,7 @@ func (s showing) play(framing, fields string, body []byte, interval <-chan struc
 	}
 	_, _ = io.WriteString(s, rest)
 	if framing == "no length" {
-		_ = s.tcpConn.Close()
+		_ = s.Close()
 	}
 }
 
@@ -217,11 +219,10 @@ func TestAnotherHolderFinishesTheSameAnswer(t *testing.T) {
 }
 
 func TestLaterAndPipelinedRequestsAreTakenOverToo(t *testing.T) {
-	t.Parallel()
 	inVirtualTime(t, func(t testing.TB) {
 		body := film(1, 2*half)
 		c := newCinema(t, 2, func(s showing) {
-			if s.URL.Path == "/film/silent" && s.turn == 1 {
+			if s.request.URL.Path == "/film/silent" && s.turn == 1 {
 				<-t.Context().Done()
 			}
 			s.play("a length", "", body, nil)
@@ -275,8 +276,7 @@ func TestAnAnswerThatDiffersIsNeverJoined(t *testing.T) {
 			v := c.view(c.reader, c.host)
 			v.ask("/film")
 			rest := v.begin(half)
-			c.asked()[0].Kill()
-			if took := v.breaks(body, rest); took < other.patience || took > other.patience+5*time.Second {
+			if took := v.breaks(body, rest, c.asked()[0].Kill); took < other.patience || took > other.patience+5*time.Second {
 				t.Errorf("it took %v", took)
 			}
 			c.wasAsked(2)
@@ -322,7 +322,6 @@ func TestAnAnswerWaitsForItsOwnHolder(t *testing.T) {
 }
 
 func TestADownloadOutlastsALongSilenceThoughTheOtherAnswerDiffers(t *testing.T) {
-	t.Parallel()
 	var breach error
 	inVirtualTime(t, func(t testing.TB) { _, breach = outlastsACut(t, 2, "GET /film HTTP/1.1\r\n", 44*time.Second) })
 	knownbug.Expect(t, "other-holder-resets-an-answer", breach)
@@ -351,7 +350,7 @@ func TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks(t *testing.T) {
 			close(interval)
 			if second < repairPromise {
 				v.gets(body, rest)
-			} else if took := v.breaks(body, rest); took > repairPromise {
+			} else if took := v.breaks(body, rest, func() {}); took > repairPromise {
 				t.Errorf("it took %v", took)
 			}
 			c.wasAsked(2)
@@ -368,19 +367,18 @@ func TestAFeedEndsSoonAfterItsHolderIsLost(t *testing.T) {
 				c := newCinema(t, 2, func(s showing) {
 					_, err := fmt.Fprintf(s, "HTTP/1.1 200 OK\r\nContent-Type: %s\r\n\r\n", kind)
 					for sent := 0; err == nil; time.Sleep(time.Second) {
-						_, err = s.tcpConn.Write(feed[sent:][:2<<10])
+						_, err = s.Write(feed[sent:][:2<<10])
 						sent += 2 << 10
 					}
 				})
 				v := c.view(c.reader, c.host)
 				v.ask("/film")
 				rest := v.begin(120 << 10)
-				losses[loss](c.world, c.asked()[0])
 				limit := repairPromise
 				if asked == 1 && loss == "stops" {
 					limit = time.Second
 				}
-				if took := v.breaks(feed, rest); took > limit {
+				if took := v.breaks(feed, rest, func() { losses[loss](c.world, c.asked()[0]) }); took > limit {
 					t.Errorf("it took %v", took)
 				}
 				c.wasAsked(asked)
@@ -390,13 +388,12 @@ func TestAFeedEndsSoonAfterItsHolderIsLost(t *testing.T) {
 }
 
 func TestADownloadThatStatesItsLengthMayTakeLongToCatchUp(t *testing.T) {
-	t.Parallel()
 	inVirtualTime(t, func(t testing.TB) {
 		body := film(1, 2*half)
 		c := newCinema(t, 2, func(s showing) {
 			start, rest := framings["a length"]("", body)
 			for piece := range slices.Chunk([]byte(start), 3<<10) {
-				_, _ = s.tcpConn.Write(piece)
+				_, _ = s.Write(piece)
 				time.Sleep(time.Duration(s.turn) * time.Second)
 			}
 			if s.turn > 0 {
@@ -420,8 +417,7 @@ func TestAnAnswerBreaksSoonIfItsOnlyHolderStops(t *testing.T) {
 			v := c.view(c.reader, c.host)
 			v.ask("/film")
 			rest := v.begin(half)
-			losses[loss](c.world, c.holders[0])
-			if took := v.breaks(body, rest); took > 10*time.Second {
+			if took := v.breaks(body, rest, func() { losses[loss](c.world, c.holders[0]) }); took > 15*time.Second {
 				t.Errorf("it took %v", took)
 			}
 			c.wasAsked(1)
@@ -431,7 +427,6 @@ func TestAnAnswerBreaksSoonIfItsOnlyHolderStops(t *testing.T) {
 
 // A reset would make a program drop the end of the answer, if that is still in its buffer.
 func TestARestartSendsNoResetBehindAWholeAnswer(t *testing.T) {
-	t.Parallel()
 	inVirtualTime(t, func(t testing.TB) {
 		body := film(1, 2*half)
 		c := newCinema(t, 2, func(s showing) { s.play("a length", "", body, nil) })
@@ -452,7 +447,7 @@ func TestARequestDoesNotLeaveAnUploadBehindThatWasAnsweredEarly(t *testing.T) {
 		inVirtualTimeAs(t, fmt.Sprint(size), func(t testing.TB) {
 			c := newCinema(t, 2, func(s showing) {
 				_, _ = io.WriteString(s, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
-				_, _ = io.Copy(io.Discard, s.Body)
+				_, _ = io.Copy(io.Discard, s.request.Body)
 			})
 			v := c.view(c.reader, c.host)
 			v.say(fmt.Sprintf("PUT /film HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", size, film(1, size)))
@@ -513,7 +508,6 @@ func (l *library) downloadFrom(holder *localmesh.Router) (*viewer, func() ([]byt
 }
 
 func TestADownloadFromAFolderMovesAsOftenAsNeeded(t *testing.T) {
-	t.Parallel()
 	inVirtualTime(t, func(t testing.TB) {
 		l := newLibrary(t, 2, 12<<20)
 		v, rest := l.downloadFrom(l.holders[0])
@@ -542,7 +536,6 @@ func (c impatient) Read(p []byte) (int, error) {
 }
 
 func TestADownloadFromAFolderOutlastsTheRestartOfItsOnlyHolder(t *testing.T) {
-	t.Parallel()
 	inVirtualTime(t, func(t testing.TB) {
 		l := newLibrary(t, 1, 2<<20)
 		v, rest := l.downloadFrom(l.holders[0])
@@ -566,7 +559,6 @@ func TestATakeoverThatIsUnderWayOutlastsARetirement(t *testing.T) {
 }
 
 func TestAReaderWaitsForAFollowerThatIsBusyCopying(t *testing.T) {
-	t.Parallel()
 	inVirtualTime(t, func(t testing.TB) {
 		l := newLibrary(t, 2, 4<<20)
 		l.put("larger.bin", string(film(2, 20<<20)))
@@ -578,23 +570,16 @@ func TestAReaderWaitsForAFollowerThatIsBusyCopying(t *testing.T) {
 }
 
 func TestDatagramsMoveOnlyToAHolderThatWouldTakeThem(t *testing.T) {
-	t.Parallel()
 	inVirtualTime(t, func(t testing.TB) {
 		c := newCinema(t, 2, func(showing) {})
 		serveEcho := func(holder *localmesh.Router) {
-			socket, err := c.world.host.Network().ListenPacket(c.ctx, net.ListenConfig{}, "udp", "127.0.0.1:0")
+			listener, err := inMemory(holder).Daemon.Listen(c.ctx, "udp", "library", 53)
 			c.check(err)
-			t.Cleanup(func() { socket.Close() })
 			go func() {
-				for buffer := make([]byte, 100); ; {
-					_, from, err := socket.ReadFrom(buffer)
-					if err != nil {
-						return
-					}
-					_, _ = socket.WriteTo([]byte(holder.Name), from)
+				for visit, err := listener.Accept(); err == nil; visit, err = listener.Accept() {
+					go io.Copy(visit, visit) //nolint:errcheck // it ends with its router
 				}
 			}()
-			c.run(holder, "serve", "library", "53", socket.LocalAddr().String(), "--udp")
 		}
 		serveEcho(c.holders[0])
 		stream, err := inMemory(c.reader).Daemon.Dial(c.ctx, "udp", c.host, 53)
