@@ -14,6 +14,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/fetch"
 	"lanternwick.org/wick/internal/core/claim"
 )
 
@@ -116,10 +117,10 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) 
 		g.fail(w)
 		return
 	}
-	relay.Exchange{
-		Target: "http://" + r.Host + strings.TrimPrefix(relay.PathAndQuery(r), "*"), Host: r.Host, Header: relay.Onward(r),
+	fetch.Exchange{
+		Target: "http://" + r.Host + strings.TrimPrefix(fetch.PathAndQuery(r), "*"), Host: r.Host, Header: fetch.Onward(r),
 		ToProxy: true, FromBrowser: true,
-		EditAnswer: func(answer *relay.Answer) { confine(answer, link) },
+		EditAnswer: func(answer *fetch.Answer) { confine(answer, link) },
 		Explain:    func(error) (int, string) { return http.StatusBadGateway, noRouter },
 	}.Run(w, r, router)
 }
@@ -139,7 +140,7 @@ func (g *gate) fail(w http.ResponseWriter) { http.Error(w, noRouter, http.Status
 
 // confine keeps other sites' scripts and frames out of a page whose address is a secret, since they could read it.
 // It also stops the reports that a page may ask of the browser, which quote that address.
-func confine(answer *relay.Answer, link claim.Link) {
+func confine(answer *fetch.Answer, link claim.Link) {
 	const field = "Content-Security-Policy"
 	if !link.Bare() {
 		dropReports(answer.Header[field])

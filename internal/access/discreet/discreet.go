@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"lanternwick.org/wick/internal/access/headers"
 	"lanternwick.org/wick/internal/core/claim"
 )
 
@@ -104,7 +103,7 @@ var (
 	echoed = []string{"Authorization", "Cookie", "If-Match", "If-None-Match", "If-Range"}
 )
 
-// OtherField is a headers.Edit for all but the Fields, such as WebDAV's If. It puts the link in the place of this
+// OtherField is a message.Edit for all but the Fields, such as WebDAV's If. It puts the link in the place of this
 // visit's nickname, and touches no other: a page could find out which of its guesses are nicknames.
 func (v Visit) OtherField(name, value string) (string, bool) {
 	if !v.ByNickname() || slices.Contains(Fields, name) || slices.Contains(echoed, name) {
@@ -119,7 +118,7 @@ func (v Visit) OtherField(name, value string) (string, bool) {
 	}), true
 }
 
-// Back is a headers.Edit that puts the name which the program knows into the site's answer.
+// Back is a message.Edit that puts the name which the program knows into the site's answer.
 func (v Visit) Back(name, value string) (string, bool) {
 	if !v.ByNickname() {
 		return value, true
@@ -129,10 +128,10 @@ func (v Visit) Back(name, value string) (string, bool) {
 	subdomains := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(v.Typed), "."), nickname)
 	told := strings.TrimPrefix(strings.ToLower(v.Host), subdomains)
 	if name == "Set-Cookie" { // one for the whole block is for this address too
-		value, _ = headers.Rename(told, siteOf(told))(name, value)
+		value, _ = message.Rename(told, siteOf(told))(name, value)
 		told = siteOf(told)
 	}
-	return headers.Rename(told, nickname)(name, value)
+	return message.Rename(told, nickname)(name, value)
 }
 
 // siteOf leaves subdomains out of a mesh name.

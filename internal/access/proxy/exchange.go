@@ -9,8 +9,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"lanternwick.org/wick/internal/access/discreet"
-	"lanternwick.org/wick/internal/access/headers"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/fetch"
 )
 
 // forward opens a session for each request. That takes no longer than using an old one, and a site cannot link two.
@@ -24,7 +24,7 @@ func (p Proxy) forward(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 		showFailure(w, err)
 		return
 	}
-	header := relay.Onward(r)
+	header := fetch.Onward(r)
 	// Told to send no referrers, Chromium does not name the site to its own forms, which sites then refuse.
 	own := "http://" + r.URL.Host
 	if origin := header.Get("Origin"); origin == own || origin == "null" && header.Get("Sec-Fetch-Site") == "same-origin" {
@@ -33,10 +33,10 @@ func (p Proxy) forward(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 	}
 	hideNames(header, visit)
 	header.Add("Via", via(r.ProtoMajor, r.ProtoMinor))
-	relay.Exchange{
-		Target: relay.PathAndQuery(r), Host: host, Header: header, Explain: explain,
+	fetch.Exchange{
+		Target: fetch.PathAndQuery(r), Host: host, Header: header, Explain: explain,
 		EditTrailer: func(trailer http.Header) { hideNames(trailer, visit) },
-		EditAnswer: func(answer *relay.Answer) {
+		EditAnswer: func(answer *fetch.Answer) {
 			restoreNames(answer.Header, visit, header.Get("Origin"), r.Header.Get("Origin"))
 			answer.Header.Add("Via", via(1, answer.Minor))
 			if answer.Status >= http.StatusOK && answer.Header["Date"] == nil { // RFC 9110, 6.6.1
@@ -49,7 +49,7 @@ func (p Proxy) forward(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 func via(major, minor int) string { return fmt.Sprintf("%d.%d wick", major, minor) }
 
 func hideNames(header http.Header, visit discreet.Visit) {
-	headers.EditAll(header, visit.OtherField)
+	editAll(header, visit.OtherField)
 	for _, name := range discreet.Fields {
 		told := visit.Field(name, header.Get(name))
 		if header.Del(name); told != "" {
@@ -62,7 +62,17 @@ func hideNames(header http.Header, visit discreet.Visit) {
 func restoreNames(answer http.Header, visit discreet.Visit, toldOrigin, origin string) {
 	const allowed = "Access-Control-Allow-Origin"
 	repeated := toldOrigin != "" && answer.Get(allowed) == toldOrigin
-	if headers.EditAll(answer, visit.Back); repeated {
+	editAll(answer, visit.Back)
+	if repeated {
 		answer.Set(allowed, origin)
+	}
+}
+
+// editAll applies an edit that drops no field.
+func editAll(header http.Header, edit message.Edit) {
+	for name, values := range header {
+		for i := range values {
+			values[i], _ = edit(name, values[i])
+		}
 	}
 }

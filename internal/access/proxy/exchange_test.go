@@ -243,16 +243,7 @@ func TestAnUploadIsNotSaidToBeTheLastOnItsConnection(t *testing.T) {
 const bodyInChunks = "Transfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n"
 
 func TestASiteThatHeedsACloseKeepsAnUploadInChunks(t *testing.T) {
-	var breach error
-	if keptOf(t, bodyInChunks, false) != "body" {
-		breach = errors.New("the site has dropped the upload")
-	}
-	knownbug.Expect(t, "reader-header-closes-behind-an-upload", breach)
-}
-
-// Go's server drops the start of what it has not read, unless the request says close. Only a length would show the gap.
-func TestAnUploadInChunksIsSaidToBeTheLast(t *testing.T) {
-	if got := keptOf(t, bodyInChunks, true); got != "body" {
+	if got := keptOf(t, bodyInChunks, false); got != "body" {
 		t.Errorf("the site has %q", got)
 	}
 }

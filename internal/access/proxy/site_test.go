@@ -126,7 +126,7 @@ func TestUpgradedStreamKeepsEarlyBytesAndBreaks(t *testing.T) {
 func TestNoSiteTakesOverAClientsConnectionToTheProxy(t *testing.T) {
 	for offer, switches := range map[string]bool{"h2c": false, "H2C-14": false, "h2": false, "HTTP/2.0": false, "TLS/1.2": false, "SPDY/3.1": false, "websocket": true, "h2c, websocket": true} {
 		proxy := startWith(t, func(conn net.Conn, _ *bufio.Reader, r *http.Request) {
-			chosen := append(relay.Tokens(r.Header["Upgrade"]), offer)[0] // the first, even if none has come
+			chosen := cmp.Or(r.Header.Get("Upgrade"), offer) // even if no offer has come
 			_, _ = io.WriteString(conn, strings.Replace(switching, "irc/6.9", chosen, 1))
 		})
 		status, header, _ := readResponse(t, bufio.NewReader(send(t, proxy, strings.Replace(upgradeRequest, "websocket, IRC/6.9", offer, 1))))

@@ -1,4 +1,4 @@
-package relay
+package fetch
 
 import (
 	"bufio"
@@ -16,14 +16,36 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/message"
 )
 
-// answerHeaderWait is how long the header of an answer may take once it has begun.
-const answerHeaderWait = outageWait
+const (
+	// answerHeaderWait is how long the header of an answer may take once it has begun. It outlasts the outage that a stream survives.
+	answerHeaderWait = 4 * time.Minute
+	// drainWait is how long one side may go on writing once the other has stopped reading: what it sends may explain why.
+	drainWait = 30 * time.Second
+)
 
-var errUnasked = errors.New("the site switched to a protocol that was not asked for")
+var (
+	errUnasked = errors.New("the site switched to a protocol that was not asked for")
+	// errUndelivered says that a copy failed at its destination, and not at its source.
+	errUndelivered = errors.New("the recipient takes no more")
+)
 
-// An Exchange passes one request to a site on a connection of its own, and the answer back, as Join would pass their
+// An Answer is the head of a site's answer, as a proxy may edit it.
+type Answer struct {
+	Minor  int // of its version
+	Status int
+	Header http.Header
+}
+
+func (a *Answer) text() []byte {
+	return (&message.Head{Start: message.Start{Status: a.Status, Minor: 1}, Fields: fieldsOf(a.Header)}).Bytes()
+}
+
+// An Exchange passes one request to a site on a connection of its own, and the answer back, as relay.Join would pass their
 // bytes: each arrives whole or in a reset, neither waits for the other, and nothing is sent twice. Both are written anew,
 // so no part of a body can pass for a header. httputil.ReverseProxy keeps none of that: see journal/one-exchange.md.
 type Exchange struct {
@@ -41,12 +63,6 @@ type Exchange struct {
 	ToProxy bool
 	// FromBrowser says that the client never half-closes, so its end means that it has left.
 	FromBrowser bool
-	// OneSite says that all requests on the client's connection are for this site, so that it may stay open.
-	OneSite bool
-	// Vouches says that the site trusts what Header says of the client. So a body that it ignores must not pass for a request.
-	Vouches bool
-	// KeepFraming leaves an answer in the site's own chunks, or in none. The client's bytes then do not depend on timing.
-	KeepFraming bool
 }
 
 // exchange is an Exchange under way.
@@ -54,33 +70,33 @@ type exchange struct {
 	Exchange
 	request      *http.Request
 	client, site net.Conn
-	fromSite     *bufio.Reader
-	upload       body
+	fromSite     *message.Reader
+	fromClient   *message.Reader
 
+	uploadBegun atomic.Bool // some has been read
+	uploadEnded atomic.Bool // all has been read; set before the last of it is written
 	uploadErr  error
 	uploaded   chan struct{} // closed once uploadErr is set
 	unwatched  chan struct{} // closed once nothing reads the client any more
 	halfClosed atomic.Bool   // by the client, behind its request
 	status     atomic.Int64  // of the final answer, once that has begun
 	continued  bool          // the client has had a 100 Continue
-	last       bool          // the client's connection ends with this exchange
-	saidClose  bool          // the answer says so
+	saidClose  bool          // the answer says that the client's connection ends with it
 }
 
-// Run takes over the connection of a request to ServeHTTP, and hands it back if it can carry another. It closes site.
+// Run takes over the connection of a request to relay.ServeHTTP, and hands it back if it can carry another. It closes site.
 func (x Exchange) Run(w http.ResponseWriter, r *http.Request, site net.Conn) {
 	client, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
-		Abort(site)
+		relay.Abort(site)
 		panic(http.ErrAbortHandler)
 	}
 	e := &exchange{
-		Exchange: x, request: r, client: client, site: site, fromSite: bufio.NewReaderSize(site, idleSize),
-		upload:   body{in: buffered.Reader, length: r.ContentLength, edit: x.editTrailer},
-		uploaded: make(chan struct{}), unwatched: make(chan struct{}), last: r.Close || !r.ProtoAtLeast(1, 1),
+		Exchange: x, request: r, client: client, site: site,
+		fromSite: message.Answers(bufio.NewReader(site), func() string { return r.Method }), fromClient: message.Requests(buffered.Reader),
+		uploaded: make(chan struct{}), unwatched: make(chan struct{}),
 	}
-	e.upload.ended.Store(r.ContentLength == 0)
-	whenEvicted(client, e.abandon)
+	e.uploadEnded.Store(r.ContentLength == 0)
 	go e.send(e.head())
 	switch err := e.passAnswer(); {
 	case errors.Is(err, errUndelivered):
@@ -94,28 +110,28 @@ func (x Exchange) Run(w http.ResponseWriter, r *http.Request, site net.Conn) {
 	}
 }
 
+// editTrailer sees the fields that follow the request's body.
 func (x Exchange) editTrailer(trailer http.Header) {
-	if dropForwarding(trailer); x.EditTrailer != nil {
+	cleanTrailer(trailer)
+	dropForwarding(trailer)
+	if x.EditTrailer != nil {
 		x.EditTrailer(trailer)
 	}
 }
 
-// head returns the request's first line and header. It says close only where it must: a site may then drop an upload
+// head returns the request's first line and header. It never says close: a site may then drop an upload
 // that it has answered, or give its answer no framing, so that a cut looks like its end.
 func (e *exchange) head() []byte {
 	r, header := e.request, e.Header.Clone()
 	header.Del("Trailer")
-	if r.ContentLength == inChunks {
+	if r.ContentLength == message.Chunked {
 		header.Set("Transfer-Encoding", "chunked")
-		if e.upload.clean(r.Trailer); len(r.Trailer) > 0 {
+		e.editTrailer(r.Trailer)
+		if len(r.Trailer) > 0 {
 			header.Set("Trailer", strings.Join(slices.Sorted(maps.Keys(r.Trailer)), ", "))
 		}
 	} else if r.Header["Content-Length"] != nil {
 		header.Set("Content-Length", strconv.FormatInt(r.ContentLength, 10))
-	}
-	// Without it, a server in Go that answers first drops chunks from the middle unnoticed. Holders of 0.3.1 are such servers.
-	if r.ContentLength == inChunks || e.Vouches && r.ContentLength != 0 {
-		header.Set("Connection", "close")
 	}
 	if header.Get("Upgrade") != "" {
 		header.Set("Connection", "Upgrade")
@@ -126,15 +142,24 @@ func (e *exchange) head() []byte {
 	if e.ToProxy {
 		header["Proxy-Authorization"] = r.Header["Proxy-Authorization"]
 	}
-	return message(fmt.Sprintf("%s %s HTTP/1.1\r\nHost: %s", r.Method, e.Target, e.Host), header)
+	head := message.Head{Start: message.Start{Method: r.Method, Target: e.Target, Minor: 1}}
+	head.Add("Host", e.Host)
+	head.Fields = append(head.Fields, fieldsOf(header)...)
+	return head.Bytes()
 }
 
 // send passes the request on, and then watches for the client's end.
 func (e *exchange) send(head []byte) {
 	defer close(e.unwatched)
-	err := deliver(e.site, head)
+	_, _, _, err := e.fromClient.Parse(head) // net/http has read the client's own, which frames the same body
 	if err == nil {
-		err = e.upload.pass(e.site, e.upload.length == inChunks)
+		err = deliver(e.site, head)
+	}
+	if err == nil && e.request.ContentLength != 0 {
+		err = passBody(e.site, e.fromClient, e.request.ContentLength == message.Chunked, e.editTrailer, func(part message.Part) {
+			e.uploadBegun.Store(true)
+			e.uploadEnded.Store(part.Last)
+		})
 	}
 	e.uploadErr = err
 	close(e.uploaded)
@@ -152,7 +177,7 @@ func (e *exchange) send(head []byte) {
 
 // watch leaves what the client sends behind its request unread: that is the next one, or follows a switch.
 func (e *exchange) watch() {
-	in := e.upload.in
+	in := e.fromClient.In
 	var err error
 	for err == nil {
 		_, err = in.Peek(in.Buffered() + 1)
@@ -161,12 +186,10 @@ func (e *exchange) watch() {
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, bufio.ErrBufferFull), ended && in.Buffered() > 0:
 	case e.status.Load() == http.StatusSwitchingProtocols: // Join passes on what has been read, and then meets the same error
 	case ended:
-		account(e.client, e.site)
 		e.halfClosed.Store(true)
-		_ = CloseWrite(e.site)
-		whenOver(e.client, func() { _ = e.site.Close() })
+		_ = relay.CloseWrite(e.site)
 	default:
-		Abort(e.client)
+		relay.Abort(e.client)
 		e.breakSite()
 	}
 }
@@ -179,28 +202,28 @@ func (e *exchange) stopReading() {
 }
 
 func (e *exchange) abandon() {
-	Abort(e.client)
-	Abort(e.site)
+	relay.Abort(e.client)
+	relay.Abort(e.site)
 }
 
 // breakSite tells the site that its client has gone. An upload that was whole by then still arrives.
 func (e *exchange) breakSite() {
-	if e.uploadErr == nil && e.upload.length != 0 {
-		Break(e.site)
+	if e.uploadErr == nil && e.request.ContentLength != 0 {
+		relay.Break(e.site)
 	} else {
-		Abort(e.site)
+		relay.Abort(e.site)
 	}
 }
 
 // passAnswer passes on any interim answers, and then the final one with its body.
 func (e *exchange) passAnswer() error {
 	for {
-		a, err := e.nextAnswer()
+		a, head, err := e.nextAnswer()
 		if err != nil {
 			return err
 		}
 		if a.Status >= http.StatusOK {
-			return e.passFinal(a)
+			return e.passFinal(a, head)
 		}
 		if a.Status == http.StatusSwitchingProtocols {
 			a.Header.Set("Connection", "Upgrade")
@@ -224,22 +247,33 @@ func (e *exchange) passInterim(a *Answer) error {
 // passesInterim reports whether the client gets an interim answer, of which HTTP/1.0 has none. Some clients take one that
 // they have not asked for as final, and the final one as the answer to their next request, which may be for another site.
 func (e *exchange) passesInterim(status int) bool {
-	return e.request.ProtoAtLeast(1, 1) && (e.OneSite || status == http.StatusContinue && e.Header.Get("Expect") != "" && !e.continued)
+	return e.request.ProtoAtLeast(1, 1) && status == http.StatusContinue && e.Header.Get("Expect") != "" && !e.continued
 }
 
-func (e *exchange) nextAnswer() (*Answer, error) {
-	if _, err := e.fromSite.Peek(1); err != nil {
-		return nil, unexpected(err)
+// nextAnswer returns an answer as the client gets it, and its head as it came.
+func (e *exchange) nextAnswer() (*Answer, *message.Head, error) {
+	if _, err := e.fromSite.In.Peek(1); err != nil {
+		return nil, nil, err
 	}
-	defer time.AfterFunc(answerHeaderWait, func() { Abort(e.site) }).Stop()
-	a, err := readAnswer(e.fromSite, e.request.Method)
+	defer time.AfterFunc(answerHeaderWait, func() { relay.Abort(e.site) }).Stop()
+	part, err := e.fromSite.Next(nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	head := part.Head
+	a := &Answer{Minor: head.Minor, Status: head.Status, Header: head.Header()}
+	switch {
+	case a.Status == http.StatusResetContent:
+		// Browsers read no body after a 205, and would take one for their next answer, which may be another site's. Other clients need its length.
+		a.Header.Set("Content-Length", "0")
+		head.Length = 0
+	case a.Status < http.StatusOK, a.Status == http.StatusNoContent:
+		a.Header.Del("Content-Length") // RFC 9110, 8.6
 	}
 	keep := []string{"Content-Length"}
 	if a.Status == http.StatusSwitchingProtocols {
 		if chosen := a.Header.Get("Upgrade"); chosen == "" || !httpguts.HeaderValuesContainsToken(e.Header["Upgrade"], chosen) {
-			return nil, errUnasked
+			return nil, nil, errUnasked
 		}
 		keep = append(keep, "Upgrade")
 	}
@@ -248,46 +282,42 @@ func (e *exchange) nextAnswer() (*Answer, error) {
 	}
 	dropHopByHop(a.Header, keep...)
 	e.EditAnswer(a)
-	return a, nil
+	return a, head, nil
 }
 
-func (e *exchange) passFinal(a *Answer) error {
+func (e *exchange) passFinal(a *Answer, head *message.Head) error {
 	// A site that says success in place of 100, and nothing of a close, reads on (RFC 9110, 10.1.1).
-	if a.Status < http.StatusMultipleChoices && !a.closes && e.waitsToBeAsked() && !e.upload.ended.Load() {
+	if a.Status < http.StatusMultipleChoices && head.Minor > 0 && !head.HasToken("Connection", "close") && e.waitsToBeAsked() && !e.uploadEnded.Load() {
 		if err := e.passInterim(&Answer{Status: http.StatusContinue}); err != nil {
 			return err
 		}
 	}
-	knowsCodings, bare := e.request.ProtoAtLeast(1, 1), e.KeepFraming && a.length == toTheEnd
-	chunked := a.length < 0 && knowsCodings && !bare
-	if chunked {
-		a.codings = append(a.codings, "chunked")
+	knowsCodings, codings := e.request.ProtoAtLeast(1, 1), []string(nil)
+	if head.Length < 0 {
+		codings = slices.DeleteFunc(head.Tokens("Transfer-Encoding"), func(coding string) bool {
+			return strings.EqualFold(coding, "chunked") || strings.EqualFold(coding, "identity")
+		})
 	}
-	if len(a.codings) > 0 && !knowsCodings {
-		return errFraming
-	} else if len(a.codings) > 0 {
-		a.Header.Set("Transfer-Encoding", strings.Join(a.codings, ", "))
+	chunked := head.Length < 0 && knowsCodings
+	if chunked {
+		a.Header.Set("Transfer-Encoding", strings.Join(append(codings, "chunked"), ", "))
+	} else if len(codings) > 0 {
+		return message.ErrMalformed
 	}
 	// Clients differ on where an answer ends, and would take its rest for their next one, which may be another site's.
 	// And one that stops its upload leaves nothing to tell where its next request begins.
-	ended := e.upload.ended.Load()
-	goesOn := !ended && knowsCodings && !bare && e.acceptsUpload(a.Status)
-	e.last = e.last || bare || !goesOn && (!ended || !e.OneSite)
-	// Told of a close, curl would stop an upload that the site has accepted, and report success.
-	if e.saidClose = e.last && !goesOn; e.saidClose {
+	// But told of a close, curl would stop an upload that the site has accepted, and report success.
+	e.saidClose = e.uploadEnded.Load() || !knowsCodings || !e.acceptsUpload(a.Status)
+	if e.saidClose {
 		a.Header.Set("Connection", "close")
-	} else if !e.OneSite {
+	} else {
 		a.Header.Del("Content-Range") // it means nothing here (RFC 9110, 14.4), but wget takes the body's length from it
 	}
 	e.status.Store(int64(a.Status))
-	if err := deliver(e.client, a.text()); err != nil {
+	if err := deliver(e.client, a.text()); err != nil || head.Length == 0 {
 		return err
 	}
-	answer := body{in: e.fromSite, length: a.length}
-	if chunked && e.KeepFraming {
-		return answer.passChunks(e.client)
-	}
-	return answer.pass(e.client, chunked)
+	return passBody(e.client, e.fromSite, chunked, cleanTrailer, func(message.Part) {})
 }
 
 // acceptsUpload reports whether a client goes on with its upload after a final answer. One that still waits to be asked for it may not.
@@ -297,85 +327,54 @@ func (e *exchange) acceptsUpload(status int) bool {
 }
 
 func (e *exchange) waitsToBeAsked() bool {
-	return e.Header.Get("Expect") != "" && !e.continued && !e.upload.begun.Load()
+	return e.Header.Get("Expect") != "" && !e.continued && !e.uploadBegun.Load()
 }
 
 // finishAnswered lets the upload run to its end, since a site may answer first and read afterwards.
 func (e *exchange) finishAnswered() {
 	if e.saidClose {
-		_ = CloseWrite(e.client)
+		_ = relay.CloseWrite(e.client)
 	}
 	<-e.uploaded
 	if e.uploadErr != nil {
-		Disown(e.client)
-		Abort(e.site)
+		relay.Abort(e.site)
 		<-e.unwatched
 		if e.status.Load() >= http.StatusBadRequest {
-			Linger(e.client)
+			relay.Linger(e.client)
 		} else {
-			Break(e.client) // or the answer would confirm what never arrived
+			relay.Break(e.client) // or the answer would confirm what never arrived
 		}
 		return
 	}
-	if e.stopReading(); !e.halfClosed.Load() {
-		account(e.client, e.site)
-	}
+	e.stopReading()
 	_ = e.site.Close()
-	one, ok := e.client.(*oneConn)
-	goesOn := ok && !e.last && e.awaitRequest(one)
-	unread, _ := e.upload.in.Peek(e.upload.in.Buffered())
-	if goesOn {
-		one.handBack(unread)
-		return
-	}
-	if !isBlank(unread) {
-		Disown(e.client)
-	}
-	Linger(e.client)
-}
-
-// awaitRequest reports whether the client begins another request. It skips empty lines before that (RFC 9112, 2.2).
-func (e *exchange) awaitRequest(client *oneConn) bool {
-	client.awaitHeader()
-	defer client.inHeader.Store(false)
-	_ = client.SetReadDeadline(time.Now().Add(idleWait))
-	for {
-		next, err := e.upload.in.Peek(1)
-		if err != nil || next[0] != '\r' && next[0] != '\n' {
-			return err == nil
-		}
-		_, _ = e.upload.in.Discard(1)
+	if e.saidClose || e.request.Close || !relay.HandBack(e.client, e.fromClient.In) {
+		relay.Linger(e.client)
 	}
 }
 
 // finishSwitched joins client and site after an upgrade.
 func (e *exchange) finishSwitched() {
-	if <-e.uploaded; e.uploadErr != nil {
+	<-e.uploaded
+	if e.uploadErr != nil {
 		e.finishBroken(e.uploadErr)
 		return
 	}
 	e.stopReading()
-	Join(Through(e.client, e.upload.in), Through(e.site, e.fromSite))
+	relay.Join(relay.Through(e.client, e.fromClient.In), relay.Through(e.site, e.fromSite.In))
 }
 
 // finishBroken follows the site's failure.
 func (e *exchange) finishBroken(cause error) {
-	Disown(e.client)
-	Abort(e.site)
-	if e.stopReading(); e.status.Load() != 0 {
-		Break(e.client)
+	relay.Abort(e.site)
+	e.stopReading()
+	if e.status.Load() != 0 {
+		relay.Break(e.client)
 		return
 	}
 	status, text := e.Explain(cause)
-	page := (&Answer{Status: status, Header: http.Header{
-		"Content-Type": {"text/plain; charset=utf-8"}, "X-Content-Type-Options": {"nosniff"},
-		"Content-Length": {strconv.Itoa(len(text) + 1)}, "Connection": {"close"},
-	}}).text()
-	if e.request.Method != http.MethodHead {
-		page = append(page, text+"\n"...)
-	}
-	_ = deliver(e.client, page) // the client may have left
-	Linger(e.client)
+	_ = deliver(e.client, message.Page(e.request.Method, status, text)) // the client may have left
+	relay.Linger(e.client)
 }
 
 // finishUnheard follows a client that takes no more of its answer. What it has sent may still be on its way.
@@ -384,7 +383,7 @@ func (e *exchange) finishUnheard() {
 	_, _ = e.client.SetReadDeadline(giveUp), e.site.SetWriteDeadline(giveUp)
 	<-e.uploaded
 	e.stopReading()
-	Abort(e.client)
+	relay.Abort(e.client)
 	if e.halfClosed.Load() {
 		_ = e.site.Close()
 	} else {

@@ -1,4 +1,4 @@
-package relay
+package fetch
 
 import (
 	"bufio"
@@ -29,7 +29,7 @@ func TestASiteIsResetIfItsAnswerCannotBeDelivered(t *testing.T) {
 	defer client.Close()
 	defer program.Close()
 	site := telling{conn, make(chan bool, 4)}
-	go ServeHTTP(t.Context(), deaf{visit}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	go relay.ServeHTTP(t.Context(), deaf{visit}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		Exchange{Target: "/", Header: http.Header{}, EditAnswer: func(*Answer) {}}.Run(w, r, site)
 	}))
 	_, _ = io.WriteString(client, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
