@@ -14,8 +14,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
-	"lanternwick.org/wick/internal/web/fetch"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/fetch"
 )
 
 // proxyWait is how long the router's proxy may take to give an answer of its own.

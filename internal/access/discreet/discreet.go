@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/message"
 )
 
 // Expand replaces the nickname in a host name with the link that it stands for.

@@ -56,12 +56,14 @@ type filter struct {
 func (f *filter) Read(p []byte) (int, error) {
 	for len(f.out) == 0 && f.err == nil && len(p) > 0 {
 		n, err := f.in.Read(p)
-		if f.out, f.err = f.take(nil, p[:n]); f.err == nil && err != nil {
+		f.out, f.err = f.take(nil, p[:n])
+		if f.err == nil && err != nil {
 			f.out, f.err = f.end(f.out, err)
 		}
 	}
 	n := copy(p, f.out)
-	if f.out = f.out[n:]; n > 0 {
+	f.out = f.out[n:]
+	if n > 0 {
 		return n, nil
 	}
 	return 0, f.err
@@ -80,7 +82,8 @@ type requests struct {
 	visit   Visit
 	opening *bufio.Reader // until the first bytes have been found harmless
 	parser  message.Parser
-	passed  int  // of the first line that the parser holds
+	passed  int // of the first line that the parser holds
+	inBody  bool
 	spoke   bool // there has been a request
 
 	other, binary bool   // a first line is no request's, and has a zero byte
@@ -135,7 +138,8 @@ func (r *requests) take(out, data []byte) ([]byte, error) {
 			return out, errCannotHide
 		}
 		n, part, whole, err := r.parser.Parse(data)
-		switch data = data[n:]; {
+		data = data[n:]
+		switch {
 		case errors.Is(err, message.ErrNotHTTP):
 			r.other = true
 			r.scanLine(r.parser.Held()[:r.passed])
@@ -155,7 +159,9 @@ func (r *requests) take(out, data []byte) ([]byte, error) {
 	return append(out, data...), nil
 }
 
-func (r *requests) inFirstLine() bool { return !r.parser.InBody() && !r.parser.InHead() }
+func (r *requests) inFirstLine() bool {
+	return !r.inBody && !bytes.Contains(bytes.TrimLeft(r.parser.Held(), "\r\n"), []byte("\n"))
+}
 
 var requestEnd = regexp.MustCompile(` HTTP/\d\.\d\r?\n$`)
 
@@ -183,6 +189,7 @@ func (r *requests) end(out []byte, cause error) ([]byte, error) {
 
 func (r *requests) edit(part message.Part) {
 	head := part.Head
+	r.inBody = !part.Last
 	if part.Trailer != nil {
 		part.Trailer.Edit(r.visit.edit)
 	}
@@ -193,7 +200,8 @@ func (r *requests) edit(part message.Part) {
 	q := &question{method: head.Method, old: head.Minor == 0, holdsBack: head.Has("Expect") && head.Length != 0}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.spoke = true; q.holdsBack {
+	r.spoke = true
+	if q.holdsBack {
 		r.awaited = q
 	}
 	if len(r.questions) < maxUnanswered {
@@ -251,11 +259,13 @@ type answers struct {
 
 func (a *answers) take(out, data []byte) ([]byte, error) {
 	for len(data) > 0 && !a.raw {
-		if a.raw = a.parser.Idle() && a.requests.first().method == ""; a.raw {
+		if a.parser.Idle() && a.requests.first().method == "" {
+			a.raw = true
 			break
 		}
 		n, part, whole, err := a.parser.Parse(data)
-		if data, a.raw = data[n:], err != nil; part.Head != nil {
+		data, a.raw = data[n:], err != nil
+		if part.Head != nil {
 			out = a.edit(out, part.Head)
 		}
 		if whole {

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/web/fetch"
+	"lanternwick.org/wick/internal/web/message"
 )
 
 // forward opens a session for each request. That takes no longer than using an old one, and a site cannot link two.

@@ -15,7 +15,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAnAnswerWithEndlessFieldsIsGivenUp(t *testing.T) {

@@ -20,7 +20,11 @@ const (
 	maxHeaderBytes = 64 << 10
 	// outageWait outlasts the outage that a session survives.
 	outageWait = 4 * time.Minute
+	// maxFields bounds a header. Once parsed, a field takes about 90 bytes, however short it is.
+	maxFields = 500
 )
+
+var errLongHeader = errors.New("the header is too long")
 
 // ServeHTTP answers requests on one connection until it is closed. A handler
 // that gives up midway resets the connection: a response without a length

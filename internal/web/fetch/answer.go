@@ -92,8 +92,6 @@ func (a *answer) again(request *message.Head) []byte {
 func (a *answer) judgeRange(other *message.Head, rest span) error {
 	given, ok := spanOf(other)
 	switch {
-	case other.Status >= http.StatusInternalServerError:
-		return errNotNow
 	case !ok || given.total != rest.total:
 		return errDiffers
 	case !ofFolder(other):

@@ -136,10 +136,11 @@ func (c *Conn) flush() error {
 	if !ended {
 		return nil
 	}
-	if err := stream.CloseWrite(); c.current() == stream {
-		return err
+	err := stream.CloseWrite()
+	if c.current() != stream { // the next flush ends the new one
+		return nil
 	}
-	return nil
+	return err
 }
 
 // CloseWrite ends this direction only.
@@ -170,10 +171,12 @@ func (c *Conn) Read(p []byte) (int, error) {
 		}
 	}
 	n := copy(p, c.ready)
-	if c.ready = c.ready[n:]; n == 0 {
+	if n == 0 {
 		return 0, c.failure
-	} else if len(c.ready) == 0 {
-		c.ready = nil
+	}
+	c.ready = c.ready[n:]
+	if len(c.ready) == 0 {
+		c.ready = nil // an idle connection keeps no buffer
 	}
 	return n, nil
 }
@@ -196,7 +199,8 @@ func (c *Conn) take(data []byte) (asIs bool) {
 			break
 		}
 		n, part, whole, err := c.from.parser.Parse(data)
-		if data = data[n:]; err != nil {
+		data = data[n:]
+		if err != nil {
 			c.turnRaw()
 			c.ready, c.from.parser = append(append(c.ready, c.from.parser.Held()...), data...), message.Parser{}
 			break
@@ -204,7 +208,8 @@ func (c *Conn) take(data []byte) (asIs bool) {
 		if !whole {
 			break
 		}
-		if c.failure = c.note(part); c.failure != nil {
+		c.failure = c.note(part)
+		if c.failure != nil {
 			break
 		}
 		if len(part.Content) == size {

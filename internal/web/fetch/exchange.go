@@ -3,7 +3,6 @@ package fetch
 import (
 	"bufio"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"net"
@@ -75,13 +74,13 @@ type exchange struct {
 
 	uploadBegun atomic.Bool // some has been read
 	uploadEnded atomic.Bool // all has been read; set before the last of it is written
-	uploadErr  error
-	uploaded   chan struct{} // closed once uploadErr is set
-	unwatched  chan struct{} // closed once nothing reads the client any more
-	halfClosed atomic.Bool   // by the client, behind its request
-	status     atomic.Int64  // of the final answer, once that has begun
-	continued  bool          // the client has had a 100 Continue
-	saidClose  bool          // the answer says that the client's connection ends with it
+	uploadErr   error
+	uploaded    chan struct{} // closed once uploadErr is set
+	unwatched   chan struct{} // closed once nothing reads the client any more
+	halfClosed  atomic.Bool   // by the client, behind its request
+	status      atomic.Int64  // of the final answer, once that has begun
+	continued   bool          // the client has had a 100 Continue
+	saidClose   bool          // the answer says that the client's connection ends with it
 }
 
 // Run takes over the connection of a request to relay.ServeHTTP, and hands it back if it can carry another. It closes site.

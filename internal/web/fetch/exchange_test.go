@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"testing"
+
+	"lanternwick.org/wick/internal/access/relay"
 )
 
 // deaf is a client that takes no answer, and shows no other sign of a break.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 	// leastTry is how long another holder has to show the same answer, even if the silence has been long by then.
 	leastTry = 9 * time.Second
 	// The pause between two tries doubles from firstPause to longestPause.
-	firstPause, longestPause = time.Second / 2, 8 * time.Second
+	firstPause, longestPause = time.Second / 2, 4 * time.Second
 	// refusalWait is how long a holder that has taken a stream may need to find that its program is down.
 	refusalWait = 3 * time.Second
 	bufferSize  = 16 << 10
@@ -31,6 +32,7 @@ type outage struct {
 	deadline time.Time // for another holder's answer to catch up, and for the search if its own will not return
 	next     time.Time // of the next try
 	pause    time.Duration
+	lost     bool // its own holder will not return
 	settled  bool // there will be none
 	patience Patience
 }
@@ -51,19 +53,13 @@ func (c *Conn) outlast(cause error) error {
 		return nil
 	}
 
-	now := time.Now()
-	if c.outage == nil {
-		c.outage = &outage{deadline: now.Add(session.LongSilence), pause: firstPause}
-		if !lost {
-			c.outage.deadline = later(c.heardAt.Add(session.LongSilence), now.Add(leastTry))
-		}
-	}
-	o := c.outage
+	now, o := time.Now(), c.noteOutage(lost)
 	switch {
-	case lost && (o.settled || !o.next.IsZero() && now.After(o.deadline)):
+	case lost && (o.settled || !now.Before(o.deadline)):
 		return cause
 	case !o.settled && !now.Before(o.next):
-		if err := c.try(ctx, oldest, repeats, lost); lost && !mayPass(err) {
+		err := c.try(ctx, oldest, repeats, lost)
+		if lost && !mayPass(err) {
 			return cause
 		}
 		o.next, o.pause = time.Now().Add(o.pause), min(2*o.pause, longestPause)
@@ -73,7 +69,10 @@ func (c *Conn) outlast(cause error) error {
 		defer stop()
 	}
 	if lost {
-		<-ctx.Done()
+		select {
+		case <-ctx.Done():
+		case <-time.After(o.deadline.Sub(now)):
+		}
 		return nil
 	}
 	switch err := own.AwaitHolder(ctx, o.patience); {
@@ -84,6 +83,22 @@ func (c *Conn) outlast(cause error) error {
 		c.outage = nil
 	}
 	return nil
+}
+
+// noteOutage returns the outage under way. One whose holder has just said that it will not return gets a try at once.
+func (c *Conn) noteOutage(lost bool) *outage {
+	now, since := time.Now(), c.heardAt
+	if c.outage == nil {
+		c.outage = &outage{}
+		if lost {
+			since = now
+		}
+	}
+	if o := c.outage; o.pause == 0 || o.lost != lost {
+		o.lost, o.next, o.pause = lost, now, firstPause
+		o.deadline = later(since.Add(session.LongSilence), now.Add(leastTry))
+	}
+	return c.outage
 }
 
 // mayPass reports whether another try may fare better than one that ended so.
@@ -212,7 +227,7 @@ func (c *Conn) moveTo(to *source, r *request, sent int) bool {
 	_, _ = to.stream.SetReadDeadline(c.readBy), to.stream.SetWriteDeadline(c.writeBy)
 	to.parser.Asked = c.asked
 	c.stream, c.from, c.unsent = to.stream, to, c.requests.move(to.stream, sent)
-	c.answer.joined = true
+	c.answer.joined, c.outage, c.heardAt = true, nil, time.Now()
 	go c.flush() //nolint:errcheck // Read finds out
 	return true
 }
@@ -237,6 +252,9 @@ func (t *retry) catchUp() error {
 		if part, err = t.next(bufferSize); err != nil {
 			return err
 		}
+	}
+	if ofFolder(t.own.head) && part.Head.Status >= http.StatusInternalServerError {
+		return errNotNow
 	}
 	if rest, ok := t.own.rest(); ok {
 		if err := t.own.judgeRange(part.Head, rest); err != nil {
@@ -275,7 +293,8 @@ func (t *retry) next(most int64) (message.Part, error) {
 			return message.Part{}, err
 		}
 		n, part, whole, err := t.parser.Parse(t.unread[:min(int64(len(t.unread)), most)])
-		if t.unread = t.unread[n:]; err != nil {
+		t.unread = t.unread[n:]
+		if err != nil {
 			return message.Part{}, errDiffers
 		} else if whole {
 			return part, nil
@@ -293,7 +312,11 @@ func (t *retry) fill() error {
 	}
 	buffer := make([]byte, bufferSize)
 	n, err := t.stream.ReadOrMiss(buffer)
-	if t.unread = buffer[:n]; n > 0 && !t.heard {
+	for errors.Is(err, ErrMissing) && t.stream.AwaitHolder(context.Background(), Patience{Found: time.Now()}) == nil { // an abort ends the wait
+		n, err = t.stream.ReadOrMiss(buffer)
+	}
+	t.unread = buffer[:n]
+	if n > 0 && !t.heard {
 		t.began, t.heard = time.Now(), true
 	}
 	return err
