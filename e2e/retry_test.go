@@ -3,10 +3,12 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -218,6 +220,85 @@ func TestAnotherHolderFinishesTheSameAnswer(t *testing.T) {
 	}
 }
 
+func TestAnAnswerIsTakenOverByEveryWayIn(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"http", "socks5h", "the control socket"} {
+		inVirtualTimeAs(t, way, func(t testing.TB) {
+			body := film(1, 2*half)
+			c := newCinema(t, 2, func(s showing) { s.play("a length", "", body, s.atTurn(0, t.Context().Done())) })
+			client := c.reader.Browser(way)
+			if way == "the control socket" {
+				client = &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+					return c.reader.Dial(ctx, "tcp", c.host, 80)
+				}}}
+			}
+			defer client.CloseIdleConnections()
+			answer, err := client.Get("http://" + c.host + "/film")
+			c.check(err)
+			defer answer.Body.Close()
+			time.Sleep(time.Second)
+			c.asked()[0].Kill()
+			if got, err := io.ReadAll(answer.Body); err != nil || !bytes.Equal(got, body) {
+				t.Errorf("the reader has %d bytes and %v", len(got), err)
+			}
+		})
+	}
+}
+
+func TestAKeptConnectionPaysForOneHandshake(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		c := newCinema(t, 1, func(s showing) { _, _ = io.WriteString(s, "HTTP/1.1 204 Done\r\n\r\n") })
+		before := c.status(c.holders[0]).Counters.Accepted
+		v := c.view(c.reader, c.host)
+		for _, method := range []string{"GET", "POST", "GET", "POST"} {
+			v.say(method + " /film HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n")
+			v.gets(nil, v.begin(0))
+		}
+		if streams := c.status(c.holders[0]).Counters.Accepted - before; streams != 1 {
+			t.Errorf("it took %d streams", streams)
+		}
+	})
+}
+
+func TestAReaderThatIsAWholeWindowBehindIsTakenOver(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		body := film(1, 14<<20)
+		c := newCinema(t, 2, func(s showing) { s.play("a length", "", body, nil) })
+		v := c.view(c.reader, c.host)
+		v.ask("/film")
+		rest := v.begin(half)
+		time.Sleep(20 * time.Second)
+		c.asked()[0].Kill()
+		time.Sleep(40 * time.Second)
+		v.gets(body, rest)
+		c.wasAsked(2)
+	})
+}
+
+func TestADifferenceThatShowsLateDoesNotPutOffTheReset(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		body, began := film(1, 2*half), make(chan time.Time, 1)
+		c := newCinema(t, 2, func(s showing) {
+			if s.turn == 0 {
+				s.play("a length", "", body, t.Context().Done())
+				return
+			}
+			start, _ := framings["a length"]("", film(2, 2*half))
+			began <- time.Now()
+			for piece := range slices.Chunk([]byte(start), half/6) {
+				_, _ = s.Write(piece)
+				time.Sleep(time.Second)
+			}
+		})
+		v := c.view(c.reader, c.host)
+		v.ask("/film")
+		v.breaks(body, v.begin(half), func() { inMemory(c.asked()[0]).CutOff(true) })
+		if took := time.Since(<-began); took < 9*time.Second || took > 10*time.Second {
+			t.Errorf("the reset came %v after the other answer began", took)
+		}
+	})
+}
+
 func TestLaterAndPipelinedRequestsAreTakenOverToo(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		body := film(1, 2*half)
@@ -332,10 +413,11 @@ func TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks(t *testing.T) {
 	t.Parallel()
 	for _, second := range []time.Duration{15 * time.Second, time.Hour} {
 		inVirtualTimeAs(t, second.String(), func(t testing.TB) {
-			body, interval := film(1, 2*half), make(chan struct{})
+			body, interval, retryEnded := film(1, 2*half), make(chan struct{}), make(chan error, 1)
 			c := newCinema(t, 2, func(s showing) {
-				if s.turn > 0 {
-					_, _ = io.Copy(io.Discard, s) // it is slow, and returns once the retry has been given up
+				if s.turn > 0 { // it is slow
+					_, err := io.Copy(io.Discard, s)
+					retryEnded <- err
 					return
 				}
 				s.play("a length", "", body, interval)
@@ -346,6 +428,9 @@ func TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks(t *testing.T) {
 			cutOff(c.asked()[0], 8*time.Second)
 			time.Sleep(20 * time.Second)
 			c.wasAsked(2)
+			if len(retryEnded) == 0 || <-retryEnded == nil { // a program that is stalled may cut its answer short with an orderly end
+				t.Error("the retry was not reset when the first holder returned")
+			}
 			cutOff(c.asked()[0], second)
 			close(interval)
 			if second < repairPromise {
@@ -569,40 +654,60 @@ func TestAReaderWaitsForAFollowerThatIsBusyCopying(t *testing.T) {
 	})
 }
 
-func TestDatagramsMoveOnlyToAHolderThatWouldTakeThem(t *testing.T) {
-	inVirtualTime(t, func(t testing.TB) {
-		c := newCinema(t, 2, func(showing) {})
-		serveEcho := func(holder *localmesh.Router) {
-			listener, err := inMemory(holder).Daemon.Listen(c.ctx, "udp", "library", 53)
-			c.check(err)
-			go func() {
-				for visit, err := listener.Accept(); err == nil; visit, err = listener.Accept() {
-					go io.Copy(visit, visit) //nolint:errcheck // it ends with its router
-				}
-			}()
-		}
-		serveEcho(c.holders[0])
-		stream, err := inMemory(c.reader).Daemon.Dial(c.ctx, "udp", c.host, 53)
-		c.check(err)
-		defer stream.Abort()
-		datagrams, ended := control.Datagrams(stream), make(chan error, 1)
-		_, _ = datagrams.Write([]byte("?"))
-		_, err = datagrams.Read(make([]byte, 100))
+// converse starts a conversation in datagrams at the first of two holders. It returns what tells of its end, and a function that has a holder serve it.
+func converse(t testing.TB) (c *cinema, ended <-chan error, serve func(*localmesh.Router)) {
+	c = newCinema(t, 2, func(showing) {})
+	serve = func(holder *localmesh.Router) {
+		listener, err := inMemory(holder).Daemon.Listen(c.ctx, "udp", "library", 53)
 		c.check(err)
 		go func() {
-			_, err := datagrams.Read(make([]byte, 100))
-			ended <- err
+			for visit, err := listener.Accept(); err == nil; visit, err = listener.Accept() {
+				go io.Copy(visit, visit) //nolint:errcheck // it ends with its router
+			}
 		}()
-		c.holders[0].Kill()
-		select {
-		case err := <-ended:
-			t.Fatalf("no other holder would take them, but the reader has %v", err)
-		case <-time.After(time.Minute):
+	}
+	serve(c.holders[0])
+	stream, err := inMemory(c.reader).Daemon.Dial(c.ctx, "udp", c.host, 53)
+	c.check(err)
+	t.Cleanup(stream.Abort)
+	datagrams, end := control.Datagrams(stream), make(chan error, 1)
+	_, _ = datagrams.Write([]byte("?"))
+	_, err = datagrams.Read(make([]byte, 100))
+	c.check(err)
+	go func() {
+		_, err := datagrams.Read(make([]byte, 100))
+		end <- err
+	}()
+	return c, end, serve
+}
+
+func TestAStreamOfDatagramsEndsWhenOnlyAnotherHolderAnswers(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		c, ended, serve := converse(t)
+		serve(c.holders[1])
+		inMemory(c.holders[0]).CutOff(true)
+		time.Sleep(20 * time.Second)
+		if len(ended) > 0 {
+			t.Fatalf("its holder may be back in a moment, but the reader has %v", <-ended)
 		}
-		serveEcho(c.holders[1])
-		select {
-		case <-ended:
-		case <-time.After(45 * time.Second):
+		time.Sleep(6 * time.Second)
+		if len(ended) == 0 {
+			t.Error("the reader still waits")
+		}
+	})
+}
+
+func TestDatagramsWaitForTheirHolderIfNoOtherWouldTakeThem(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		c, ended, serve := converse(t)
+		inMemory(c.holders[0]).CutOff(true)
+		time.Sleep(100 * time.Second)
+		if len(ended) > 0 {
+			t.Fatalf("no other holder would take them, but the reader has %v", <-ended)
+		}
+		serve(c.holders[1])
+		time.Sleep(45 * time.Second)
+		if len(ended) == 0 {
 			t.Error("another holder would now take them, but the reader still waits")
 		}
 	})

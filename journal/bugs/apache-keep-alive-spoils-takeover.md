@@ -14,5 +14,7 @@ At a site with two routers and Apache's default settings, a connection's second 
 
 **Elsewhere.** A download that was cut off within its header still needs the same bytes. A field that differs for another reason, such as a request's number, still makes two answers different.
 
-**Test.** `session.TestAnAnswerIsFinishedByOneWhoseHeaderHasAnotherLength` and `engine.TestCompareAnswers` fail without the fix. The finder's script then broke none of 30 downloads.
+**Test.** `e2e.TestAnotherHolderFinishesTheSameAnswer` and `fetch.TestTheProgramGetsOneWholeAnswerOrABreak` fail without the fix. The finder's script then broke none of 30 downloads.
 The daemon's test and its fuzzer no longer ask for equal offsets, but still for equal bodies. The session now checks the offsets.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -14,4 +14,6 @@ A connection that had once moved to the other holder was never taken over again,
 
 **Cost.** A holder of 0.3.1 is not known under the new id, so it may get such a later `GET` twice. If a holder of 0.3.1 crashes and comes back upgraded, it does not know its old tickets, and their readers wait until they give up.
 
-**Test.** `session.TestEachRequestOfAStreamCanMoveOnceAndReachesEachHolderOnce` fails without the fix. The finder's script passed once with its trigger. It was not run without.
+**Test.** `e2e.TestLaterAndPipelinedRequestsAreTakenOverToo` fails without the fix. The finder's script passed once with its trigger. It was not run without.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -16,4 +16,6 @@ If a connection's first `GET` had reached both holders, a later request on it wa
 
 **Cost.** A few more hellos.
 
-**Test.** `session.TestALaterRequestMovesThoughTheFirstReachedBothHolders` fails without the fix. The finder's script passed with and without its trigger.
+**Test.** `e2e.TestLaterAndPipelinedRequestsAreTakenOverToo` fails without the fix. The finder's script passed with and without its trigger.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

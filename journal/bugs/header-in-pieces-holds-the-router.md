@@ -14,4 +14,6 @@ A published program that wrote a long header in very small pieces kept its route
 
 **Cost.** None.
 
-**Test.** `engine.TestAHeaderInManyPiecesIsNotReadAgainForEach` fails without the fix. It was not shown on real routers.
+**Test.** `fetch.TestAHeaderInManyPiecesIsNotReadAgainForEach` fails without the fix. It was not shown on real routers.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -16,4 +16,6 @@ A download whose request had over 4 KiB of header was not taken over by the seco
 
 **Cost.** A connection keeps up to 128 KiB of requests, instead of 64.
 
-**Test.** `engine.TestOnlySafeRequestsSinceTheLastWholeAnswerAreRepeated` plays each case in pieces of 4,096, 7 and 1 bytes. It tests new code, so it cannot run on the old. The finder's script passed once with its trigger and once without.
+**Test.** `fetch.TestOnlySafeRequestsThatAwaitTheirAnswersAreRepeated` plays each case in pieces of 4,096, 7 and 1 bytes. It tests new code, so it cannot run on the old. The finder's script passed once with its trigger and once without.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -18,4 +18,4 @@ A chunked upload by the HTTP proxy lost 256 KiB from its middle at a site on 0.3
 
 **Cost.** [Node.js still drops a chunked upload](reader-header-closes-behind-an-upload.md) that it answers first.
 
-**Test.** `proxy.TestAnUploadInChunksIsSaidToBeTheLast` fails without the fix. The finder's script passed once with its trigger and once without.
+**Test.** None is left. Holders of 0.3.1 no longer speak to this release, so the proxy adds the field no more. A program in Go that answers before it reads gets from the proxy what it would get directly.

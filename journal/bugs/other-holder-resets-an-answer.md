@@ -6,7 +6,7 @@ If one of a site's two routers is cut off while the other stays in reach, a page
 
 **Found by.** A review of the project's history, by a model.
 
-**How it showed.** `session.TestADownloadOutlastsALongSilenceThoughTheOtherAnswerDiffers` cuts a holder off for 44 s.
+**How it showed.** `e2e.TestADownloadOutlastsALongSilenceThoughTheOtherAnswerDiffers` cuts a holder off for 44 s.
 
 **Cause.** A reader cannot tell a dead holder from one that is cut off, and must never join two different answers. It gives up so that its program can ask the holder that is there.
 

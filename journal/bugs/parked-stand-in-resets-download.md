@@ -12,4 +12,6 @@ After one short outage at a site with two holders, the next reset a download alt
 
 **Fix.** That of [parked-stand-in-truncates-download](parked-stand-in-truncates-download.md).
 
-**Test.** `session.TestAStandInEndsOnceTheStreamsOwnHolderIsBack`. The finder's script passed with and without its trigger.
+**Test.** `e2e.TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks`. The finder's script passed with and without its trigger.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -18,4 +18,6 @@ After two outages at a site with two holders, a download without a stated length
 
 **Cost.** A second outage is again not taken over.
 
-**Test.** `session.TestAStandInEndsOnceTheStreamsOwnHolderIsBack` fails with the attempt. The finder's script passed without its trigger. With it, one run on cores that eight other scripts shared hit curl's limit of 200 s, with no false end, and two runs on quieter cores passed.
+**Test.** `e2e.TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks` fails with the attempt. The finder's script passed without its trigger. With it, one run on cores that eight other scripts shared hit curl's limit of 200 s, with no false end, and two runs on quieter cores passed.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

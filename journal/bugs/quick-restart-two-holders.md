@@ -16,4 +16,6 @@ When one of two holders crashed and was started again at once, its downloads wer
 
 **Cost.** After the crash of a site's only holder, a safe request is reset up to four round trips later.
 
-**Test.** `session.TestAnotherHolderFinishesForOneThatHasRestartedAtOnce` fails without the fix. The finder's script passed once with its trigger and once without.
+**Test.** `e2e.TestAnotherHolderFinishesTheSameAnswer` fails without the fix. The finder's script passed once with its trigger and once without.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

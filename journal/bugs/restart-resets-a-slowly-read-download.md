@@ -1,6 +1,6 @@
 # restart-resets-a-slowly-read-download
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 If one of a site's two routers crashes and comes back while a slow program is still reading the end of a download, the connection is reset. A program that then drops what it has buffered, as Python's asyncio does, loses that end.
 
@@ -12,6 +12,6 @@ If one of a site's two routers crashes and comes back while a slow program is st
 
 The router dropped no bytes. In three more runs, 10 of 36 downloads failed, and each time all that was missing lay in asyncio's own buffer, which it does not hand out after a reset.
 
-**Tried and failed.** Nothing was built. One way is left to try: end a connection in good order if its last answer is whole and nothing has been written since.
+**Fix.** If a holder has stopped or restarted, and every request has arrived and had its whole answer, the connection ends in good order.
 
-**Test.** `session.TestARestartSendsNoResetBehindAWholeAnswer`, which is expected to fail. It shows the reset, and not the program's buffer.
+**Test.** `e2e.TestARestartSendsNoResetBehindAWholeAnswer`.

@@ -1,6 +1,6 @@
 # retirement-ends-a-takeover-under-way
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 If a follower is retired while one router is taking over a download from another that was lost, that download fails after 30 s. It gets no wrong byte, and can be started again.
 
@@ -14,4 +14,6 @@ And none starts at a site that has no followers left, or if an earlier request o
 **Tried and failed.** Nothing was built. Asking the holder again would break the promise of at most once. The stand-in would have to resume under the new claim, with none of its bytes used until then, since its holder may be the retired one.
 The last attempt to keep a stand-in for longer [cut downloads short](parked-stand-in-truncates-download.md).
 
-**Test.** `session.TestATakeoverThatIsUnderWayOutlastsARetirement`, which is expected to fail.
+**Fix.** [A retry](../takeover-by-retry.md) is an ordinary stream, which goes on under the newer claim like any other. If its holder is the retired one, the next is asked. A holder's mark no longer changes with the claim, so no program is asked twice.
+
+**Test.** `e2e.TestATakeoverThatIsUnderWayOutlastsARetirement` and `session.TestNoHolderThatIsAvoidedGetsAByte`.

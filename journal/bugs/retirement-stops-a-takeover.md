@@ -18,4 +18,6 @@ A download whose holder was lost just as the member retired another follower was
 
 **Cost.** If a follower takes over 9 s to get the claim, its readers' requests that are safe to repeat may reach a second holder.
 
-**Test.** `session.TestAnotherHolderFinishesOnlyTheSameAnswerAfterARetirement` fails without the fix, and `session.TestADownloadWaitsForAFollowerThatGetsTheNewClaimLate` guards the wait. The finder's script passed once with its trigger and once without.
+**Test.** `e2e.TestATakeoverThatIsUnderWayOutlastsARetirement` fails without the fix, and `session.TestAStreamIsNotGivenUpWhileItsHolderMayYetGetTheNewerClaim` guards the wait. The finder's script passed once with its trigger and once without.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -16,4 +16,6 @@ At a site with two holders, a download that had outlasted one short outage was r
 
 **Cost.** If its holder really dies after such a hiccup, the download waits for 226 s, as with one holder.
 
-**Test.** `session.TestASecondOutageDoesNotMakeTheOtherHolderServeARequestAgain` and `TestARequestWaitsForItsOwnHolderIfTheOtherAnswerNeverCatchesUp` used to demand the reset, and now demand the whole download. The first fails without the fix. The finder's script passed once with its trigger and once without.
+**Test.** `e2e.TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks` demands the whole download after a second cut of 15 s. The finder's script passed once with its trigger and once without.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced this code. A request that no other holder may be asked now waits for 25 s, and no longer for 226 s.

@@ -16,4 +16,6 @@ At a site with two holders, a download that was not the first request of its con
 
 **Cost.** The reader's router parses each HTTP header once more.
 
-**Test.** `session.TestALaterRequestIsTakenOverByItself` fails without either half. `engine.TestOnlySafeRequestsSinceTheLastWholeAnswerAreRepeated` and `FuzzDialogue` cover the framing. The finder's script passed once with its trigger and once without.
+**Test.** `e2e.TestLaterAndPipelinedRequestsAreTakenOverToo` fails without either half. `fetch.TestOnlySafeRequestsThatAwaitTheirAnswersAreRepeated` and `FuzzBytesPassAsTheyAre` cover the framing. The finder's script passed once with its trigger and once without.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -14,4 +14,4 @@ Whoever recorded a reader's first packet, and later seized the site's serving ke
 
 **Cost.** One more round trip for such a request on a new connection, and so for a mirror's list. It was not measured.
 
-**Test.** `engine.TestCredentialsNeverTravelAsEarlyData`, which fails without the fix. Its example of a harmless request had a query, and now has none.
+**Test.** `hiding.TestCredentialsNeverTravelAsEarlyData`, which fails without the fix. Its example of a harmless request had a query, and now has none.

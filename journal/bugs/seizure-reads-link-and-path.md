@@ -15,4 +15,4 @@ So the state would have to be erased, and readers would need its fresh public ke
 
 **Cost.** A page on a new connection took 1,050 ms in place of 576 ms in [the simulator](../requests-wait.md#cost).
 
-**Test.** `session.TestASeizedHolderCannotTellWhichLinkARecordedHelloUsed` is expected to fail. `engine.TestNoPathIsEarlyData` shows the part that is fixed, and fails without it.
+**Test.** `session.TestASeizedHolderCannotTellWhichLinkARecordedHelloUsed` is expected to fail. `hiding.TestNoPathIsEarlyData` shows the part that is fixed, and fails without it.

@@ -16,4 +16,6 @@ On a full line, an upload of 300 kB took 36 to over 90 s, while a download of th
 
 **Cost.** A page now sends a frame of a few bytes with its size. Several long uploads on one full link share it more evenly, and so all end later than the first used to. A router of 0.3.1 on the full link keeps the old order.
 
-**Test.** `flow.TestAShortTransferOfNoAnnouncedSizeGoesBeforeLongerOnes`, which fails without the fix, and `engine.TestUploadLength`. With both halves the finder's script passed five runs of five, with no upload over 3.7 s, and once without its trigger.
+**Test.** `flow.TestAShortTransferOfNoAnnouncedSizeGoesBeforeLongerOnes`, which fails without the fix, and `fetch.TestUploadLength`. With both halves the finder's script passed five runs of five, with no upload over 3.7 s, and once without its trigger.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -16,4 +16,6 @@ A WebSocket whose client had sent nothing yet could move to a site's other holde
 
 **Cost.** A download whose client offers an upgrade, as `curl --http2` does, is not taken over.
 
-**Test.** The case "an upgrade" of `engine.TestOnlySafeRequestsSinceTheLastWholeAnswerAreRepeated`, and `session.TestAnIdleStreamDoesNotFetchItsLastAnswerAgain`. Both fail without the fix.
+**Test.** The case "an upgrade" of `fetch.TestOnlySafeRequestsThatAwaitTheirAnswersAreRepeated`, and `e2e.TestLaterAndPipelinedRequestsAreTakenOverToo`. Both fail without the fix.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

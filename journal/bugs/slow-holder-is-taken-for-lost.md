@@ -17,7 +17,9 @@ Time in which no holder was in reach counted against the stream's own. And UDP w
 
 **Elsewhere.** A holder that really is cut off [still loses its stream](other-holder-resets-an-answer.md).
 
-**Cost.** When a holder dies, a page in flight whose other answer differs now fails 9 s after that answer began, and no longer at once. `node.TestAPageWhoseHolderDiesEndsNineSecondsAfterAnotherAnswerThatDiffers` demands that, in place of a test that wanted an end within 5 s of the death. A router on the way that swallows a flow without closing it can put the reset off for 226 s.
+**Cost.** When a holder dies, a page in flight whose other answer differs now fails 9 s after that answer began, and no longer at once. `node.TestAReaderWhoseHolderDiesFindsTheOtherAndWaitsNineSecondsMore` demands that, in place of a test that wanted an end within 5 s of the death. A router on the way that swallows a flow without closing it can put the reset off for 226 s.
 
-**Test.** `node.TestAPageOutlastsAShortOutageOfItsHolder`, and in `session`, `TestAHolderThatIsOnlySlowKeepsItsStreamWhateverTheOtherAnswers`, `TestAfterASplitAStreamsOwnHolderMayBeTheLastToReturn` and `TestDatagramsWaitForTheirHolderIfNoOtherWouldTakeThem`. All fail without the fix. `holders --seed 368689538` had no breach in one run.
+**Test.** `node.TestAPageOutlastsAShortOutageOfItsHolder`, and in `session`, `TestAHolderThatIsOnlySlowKeepsItsStreamWhateverTheOtherAnswers`, `TestAfterASplitAStreamsOwnHolderMayBeTheLastToReturn`, and `e2e.TestDatagramsWaitForTheirHolderIfNoOtherWouldTakeThem`. All fail without the fix. `holders --seed 368689538` had no breach in one run.
 `rough --seed 4410982` ran once, on three cores on which routers waited eight times as long as they ran. It broke 2 connections: a UDP conversation during the split, and a page whose flow was closed and whose holder was not found again in time. It also had 155 late answers, and one revoked download whose queued bytes trickled in for 83 s.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -1,6 +1,6 @@
 # stop-leaves-busy-feed-hanging
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 If one of a site's two routers is stopped, a live feed of over 1 KiB a second that always begins alike can fall silent, with no error, for as long as it had run. This is new in 0.4.0.
 
@@ -10,6 +10,8 @@ If one of a site's two routers is stopped, a live feed of over 1 KiB a second th
 
 **Cause.** The other holder's feed looks like a download that is catching up, and only its end can show a difference.
 
-**Tried and failed.** The least pace ended the bug for slow feeds only, and a higher one would fail downloads on slow lines. One way is left to try: take over no answer of the type `text/event-stream`. [The fix that brought this](stopped-holder-is-not-taken-over.md) stays, since without it each stop resets every download.
+**Tried and failed.** The least pace ended the bug for slow feeds only, and a higher one would fail downloads on slow lines. [The fix that brought this](stopped-holder-is-not-taken-over.md) stays, since without it each stop resets every download.
 
-**Test.** `session.TestABusyFeedEndsSoonAfterItsHolderStops`, which is expected to fail.
+**Fix.** No answer of the type `text/event-stream` is taken over, so it is reset as soon as its holder stops. Any other answer with no stated length must catch up within 25 s, whatever its pace.
+
+**Test.** `e2e.TestAFeedEndsSoonAfterItsHolderIsLost`, and `e2e.TestADownloadThatStatesItsLengthMayTakeLongToCatchUp` guards the rest.

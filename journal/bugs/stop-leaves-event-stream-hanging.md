@@ -14,4 +14,6 @@ After one of two holders was stopped, a live feed got neither data nor an error,
 
 **Cost.** Such a feed ends after 25 s, where 0.3.1 ended it within a second. A takeover that is slower than 8 kbit/s fails.
 
-**Test.** `session.TestAFeedThatNeverCatchesUpEndsSoonAfterItsHolderStops` fails without the fix.
+**Test.** `e2e.TestAFeedEndsSoonAfterItsHolderIsLost` fails without the fix.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

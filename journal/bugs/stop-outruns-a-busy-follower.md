@@ -1,6 +1,6 @@
 # stop-outruns-a-busy-follower
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 If you stop a site's first router while a distant second one is still copying a large file, downloads of other files are reset, a second or two before that router steps in.
 
@@ -10,6 +10,6 @@ If you stop a site's first router while a distant second one is still copying a 
 
 **Cause.** A reader whose holder has stopped gives another three timeouts, usually 3.75 s. A follower that is behind sends readers elsewhere until it has looked for the others, which took 5.4 to 6.2 s.
 
-**Tried and failed.** Nothing was built. One way is left to try: wait longer while some holder answers Elsewhere.
+**Fix.** A reader whose holder has stopped asks again for 25 s, as long as some holder answers Elsewhere. A holder that is itself stopping has an outcome of its own, so that a site's only holder does not keep its readers waiting.
 
-**Test.** `session.TestAReaderWaitsForAFollowerThatStillLooksForOthers`, which is expected to fail.
+**Test.** `e2e.TestAReaderWaitsForAFollowerThatIsBusyCopying` and `session.TestASearchSaysWhyItHasFailed`.

@@ -18,4 +18,6 @@ When one of a site's two routers was stopped in good order, its downloads were r
 
 **Cost.** If no other holder is up, a request that is safe to repeat is reset up to three timeouts later. A reader whose holder stops learns that the block may have others.
 
-**Test.** `session.TestAnotherHolderFinishesOnlyTheSameAnswerForOneThatStops` fails without the fix, and `session.TestAStreamThatCannotMoveEndsWhenItsHolderStops` guards the rest. The script for real routers passed once with SIGTERM and once with SIGKILL.
+**Test.** `e2e.TestAnotherHolderFinishesTheSameAnswer` fails without the fix, and `e2e.TestAnAnswerBreaksSoonIfItsOnlyHolderStops` guards the rest. The script for real routers passed once with SIGTERM and once with SIGKILL.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

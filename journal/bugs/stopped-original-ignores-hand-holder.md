@@ -1,6 +1,6 @@
 # stopped-original-ignores-hand-holder
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 If you have set a second router up by hand from a backup, and stop the first in good order, its downloads are reset although the second could finish them.
 
@@ -10,6 +10,6 @@ If you have set a second router up by hand from a backup, and stop the first in 
 
 **Cause.** [A holder that stops sends its readers on](stopped-holder-is-not-taken-over.md) only if it knows that the block may have other holders. The first router knows nothing of one that was made from its backup.
 
-**Tried and failed.** Nothing was built. One way is left to try: send readers on at every stop. At each site that has one holder, they would then hear of a stop up to three timeouts later.
+**Fix.** Every holder that stops says so, whether or not it knows of others. At a site with one holder, a request that is safe to repeat is therefore reset up to three timeouts later than before. In return a reader no longer learns from a stop whether the block has other holders.
 
-**Test.** `session.TestAHolderThatTheFirstKnowsNothingOfFinishesItsAnswer`, which is expected to fail.
+**Test.** `e2e.TestAnotherHolderFinishesTheSameAnswer`, whose second holder comes from a backup, and `e2e.TestAnAnswerBreaksSoonIfItsOnlyHolderStops`.

@@ -18,4 +18,6 @@ At a site with two holders, an upload that the program had answered early could 
 
 **Cost.** After a larger upload, the next request waits for its own holder if that is lost before the answer begins, as in 0.3.1.
 
-**Test.** `session.TestARequestDoesNotLeaveAnUploadBehindThatWasAnsweredEarly` fails without the fix. The finder's script passed with and without its trigger.
+**Test.** `e2e.TestARequestDoesNotLeaveAnUploadBehindThatWasAnsweredEarly` fails without the fix. The finder's script passed with and without its trigger.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -14,4 +14,6 @@ A program that read more slowly than the mesh delivered was reset when the secon
 
 **Cost.** None was found.
 
-**Test.** `session.TestAReaderThatIsAWholeWindowBehindIsTakenOver` fails without the fix. The finder's script passed once with its trigger and once without.
+**Test.** `e2e.TestAReaderThatIsAWholeWindowBehindIsTakenOver` fails without the fix. The finder's script passed once with its trigger and once without.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

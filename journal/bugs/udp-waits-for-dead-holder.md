@@ -18,4 +18,6 @@ A UDP client got no answer for three minutes after its holder died, though the o
 
 **Cost.** At a site with two holders, an outage of over 25 s ends a conversation, and the service then sees a new client.
 
-**Test.** `session.TestAStreamOfDatagramsEndsWhenOnlyAnotherHolderAnswers` fails without the fix. With 9 s the finder's script passed with and without its trigger. With 25 s it passed once with its trigger, and the longest wait was 26 s.
+**Test.** `e2e.TestAStreamOfDatagramsEndsWhenOnlyAnotherHolderAnswers` fails without the fix. With 9 s the finder's script passed with and without its trigger. With 25 s it passed once with its trigger, and the longest wait was 26 s.
+
+**Since then.** [A retry above the session](../takeover-by-retry.md) has replaced the code of this fix. The tests named here play the same case against that.

@@ -16,4 +16,4 @@ When a holder of 0.3.1 was killed and came back upgraded, the connections that i
 
 **Cost.** One more hash for a hello with another holder's ticket.
 
-**Test.** `session.TestAHolderKnowsATicketThatItGaveInTheLastRelease` fails without the fix. The finder's script passed with and without its trigger.
+**Test.** None is left. Routers of those releases no longer speak to this one, so the fix and its test have gone.

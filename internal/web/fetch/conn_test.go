@@ -38,8 +38,8 @@ type scripted struct {
 	Stream
 	*script
 	reply
-	heard  []byte
-	avoids int
+	heard            []byte
+	avoids, expected int
 }
 
 func (s *script) dial(avoids int) *scripted {
@@ -71,7 +71,7 @@ func (s *scripted) Taken() uint64                             { return uint64(le
 func (*scripted) AwaitHolder(context.Context, Patience) error { return nil }
 func (*scripted) SetReadDeadline(time.Time) error             { return nil }
 func (*scripted) SetWriteDeadline(time.Time) error            { return nil }
-func (*scripted) Expect(uint64)                               {}
+func (s *scripted) Expect(n uint64)                           { s.expected = len(s.heard) + int(n) }
 func (*scripted) Answered()                                   {}
 func (*scripted) Abort()                                      {}
 
@@ -135,6 +135,37 @@ func TestOnlySafeRequestsThatAwaitTheirAnswersAreRepeated(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Links send short transfers first, so an upload must say how long it is.
+func TestUploadLength(t *testing.T) {
+	const head = "PUT /a HTTP/1.1\r\ncontent-length: 5000\r\n\r\n"
+	for sent, want := range map[string]int{head + "abc": len(head) + 5000, aGet + head: len(aGet+head) + 5000, aGet: 0, "PUT a\r\n": 0} {
+		for _, piece := range pieces {
+			stream := new(script).dial(0)
+			conn := Follow(stream)
+			for p := range slices.Chunk([]byte(sent), piece) {
+				_, _ = conn.Write(p)
+			}
+			if stream.expected != want {
+				t.Errorf("%q, in pieces of %d, is said to have %d bytes", sent, piece, stream.expected)
+			}
+		}
+	}
+}
+
+func TestAHeaderInManyPiecesIsNotReadAgainForEach(t *testing.T) {
+	answer := "HTTP/1.1 204 OK\r\n" + strings.Repeat("Link: </a>\r\n", 200) + "\r\n"
+	allocations := testing.AllocsPerRun(1, func() {
+		conn := Follow((&script{replies: []reply{whole(answer)}, piece: 1}).dial(0))
+		_, _ = io.WriteString(conn, aGet)
+		if got, _ := io.ReadAll(conn); string(got) != answer {
+			t.Errorf("the program has %q", got)
+		}
+	})
+	if allocations > float64(len(answer)) {
+		t.Errorf("%v allocations for %d bytes", allocations, len(answer))
 	}
 }
 
