@@ -1,6 +1,7 @@
 package edition
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,6 +43,20 @@ func (v *Vector) UnmarshalBinary(data []byte) error {
 	r := &reader{data: data}
 	*v = r.vector()
 	return r.end()
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (v Vector) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, appendVector(nil, v)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (v *Vector) UnmarshalText(text []byte) error {
+	data, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	return v.UnmarshalBinary(data)
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -233,7 +248,7 @@ func (r *reader) content(p Path) (c Content, flag bool) {
 	c.Kind, flag = Kind(kind&^doubtFlag), kind&doubtFlag != 0
 	r.need(c.Kind <= Unknown, "a content is of an unknown kind")
 	if directory := strings.HasSuffix(p.Name, "/"); p.Folder < reserved {
-		r.need(!(directory && c.IsFile()) && (directory || c.Kind != Directory), "a content does not fit its name")
+		r.need(directory && !c.IsFile() || !directory && c.Kind != Directory, "a content does not fit its name")
 	}
 	if c.IsFile() {
 		c.Size = int64(r.number(MaxSize))

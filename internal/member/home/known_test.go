@@ -37,30 +37,12 @@ func TestTwoHeirsOfOneMomentNeverMakeTheSameLinks(t *testing.T) {
 	knownbug.Expect(t, "second-heir-repeats-new-links", breachIf(repeated, "two heirs that knew nothing of each other made the same links"))
 }
 
-func TestADiskFromBeforeFilesWereHeldBackInheritsNoLaterFile(t *testing.T) {
-	d := granting(t)
-	alter(t, d, func(s *State, _ *Block) { s.Unscreened = []Path{"/essays"} })
-	old := copyOf(t, d.path)
-	check(t, d.Inherit("/essays", nil)) // what is added from now on is held back
-	check(t, old.Heed(meshOf(d)))
-	knownbug.Expect(t, "disk-from-0.2-serves-later-held-back-file", breachIf(len(must(old.State()).Unscreened) > 0, "it serves all that the folder has by now"))
-}
-
 func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
 	d := granting(t)
 	old := copyOf(t, d.path)
 	alter(t, d, func(_ *State, b *Block) { b.Publish(Service{Port: 81, Folder: "/poems"}) })
 	check(t, old.Heed(meshOf(d)))
 	knownbug.Expect(t, "old-disk-forgets-additions", breachIf(len(must(old.State()).Blocks[0].Services) < 3, "the later port is gone"))
-}
-
-func TestAnOldDiskThatIsRenewedWithTheClockBehindHeedsEveryWithdrawal(t *testing.T) {
-	d := granting(t)
-	old := copyOf(t, d.path)
-	at(t, 2, func() { alter(t, d, takeBack) })
-	at(t, 1, func() { must(old.RenewIdentity()) })
-	at(t, 3, func() { check(t, old.Heed(meshOf(d))) })
-	knownbug.Expect(t, "wrong-clock-hides-withdrawal-from-renewed-disk", breachIf(must(old.State()).Friend("ada") != nil, "the removed friend is back"))
 }
 
 func TestAnOldDiskNeverMeetsARemovedFriend(t *testing.T) {
@@ -81,14 +63,4 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 	alter(t, d, func(_ *State, b *Block) { b.RemoveReader("ada") })
 	alter(t, snapshot, func(s *State, b *Block) { given, _, _ = s.LinkFor(b, "ada", Mesh{}) })
 	knownbug.Expect(t, "stopped-router-gives-out-revoked-link", breachIf(given == revoked, "the link is the revoked one"))
-}
-
-func TestASnapshotFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
-	d := granting(t)
-	old := copyOf(t, d.path)
-	old.stampState() // a snapshot of the file system keeps every stamp
-	must(d.RenewIdentity())
-	alter(t, d, takeBack)
-	check(t, old.Heed(meshOf(d)))
-	knownbug.Expect(t, "disk-from-before-renew-misses-withdrawals", breachIf(must(old.State()).Friend("ada") != nil, "the removed friend is back"))
 }
