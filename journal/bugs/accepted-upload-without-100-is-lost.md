@@ -19,4 +19,4 @@ Asking for the body before every success would have reset uploads to sites that 
 
 **Cost.** A site that declines a body without saying `close` is now sent it, and the client is reset if the site then hangs up.
 
-**Test.** `headers.TestAClientIsAskedForAnUploadThatIsAcceptedUnasked` and `proxy.TestAnAcceptedUploadWithExpectIsToldOfACloseOnlyIfItMayStayAway` fail without the fix. The finder's script passed once with its trigger and once without. With curl 7.88, only its direct upload was lost. On the holder's side, `serve.TestAnAnswerBeforeAnExpectedBody` has these cases.
+**Test.** `discreet.TestAClientIsAskedForAnUploadThatIsAcceptedUnasked` and `proxy.TestAnAcceptedUploadWithExpectIsToldOfACloseOnlyIfItMayStayAway` fail without the fix. The finder's script passed once with its trigger and once without. With curl 7.88, only its direct upload was lost. On the holder's side, `serve.TestAnAnswerBeforeAnExpectedBody` has these cases.

@@ -20,4 +20,4 @@ The exchange did so even when the body had begun, and both it and the filter did
 **Cost.** After a chunked upload that was accepted early, the close is unannounced. A request that is sent just then fails, and reaches no site.
 A client that is asked for its body, hears of success, and still sends its next request in the body's place would show that request to the site. None is known, and under a nickname the stream is reset as before.
 
-**Test.** `proxy.TestAnAcceptedUploadWithExpectIsToldOfACloseOnlyIfItMayStayAway`, `proxy.TestAnAcceptedUploadInChunksEndsItsConnectionOnlyOnceItIsWhole` and `headers.TestAnUploadThatWasAskedForAndAcceptedKeepsItsConnection` fail without the fix. The finder's script passed once with its trigger and once without. On the holder's side, `serve.TestAnAnswerBeforeAnExpectedBody` has these cases.
+**Test.** `proxy.TestAnAcceptedUploadWithExpectIsToldOfACloseOnlyIfItMayStayAway`, `proxy.TestAnAcceptedUploadInChunksEndsItsConnectionOnlyOnceItIsWhole` and `discreet.TestAnUploadThatWasAskedForAndAcceptedKeepsItsConnection` fail without the fix. The finder's script passed once with its trigger and once without. On the holder's side, `serve.TestAnAnswerBeforeAnExpectedBody` has these cases.

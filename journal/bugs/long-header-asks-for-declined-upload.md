@@ -18,4 +18,4 @@ If a site declined an upload with a long header, curl was asked for the body all
 
 **Cost.** A connection with such an answer keeps a buffer of 16 KiB.
 
-**Test.** `headers.TestAClientIsAskedForAnUploadThatIsAcceptedUnasked` fails without the fix. The finder's script passed once with its trigger and once without. On the holder's side, `serve.TestAnAnswerBeforeAnExpectedBody` has these cases.
+**Test.** `discreet.TestAClientIsAskedForAnUploadThatIsAcceptedUnasked` fails without the fix. The finder's script passed once with its trigger and once without. On the holder's side, `serve.TestAnAnswerBeforeAnExpectedBody` has these cases.

@@ -18,4 +18,4 @@ Under a nickname, a stream that looked like HTTP and ended within a line of its 
 
 **Cost.** None was measured.
 
-**Test.** `headers.TestAStrictFilterEndsInOrderOnlyIfItHasPassedAll` cuts a series of requests at every byte, and fails without the fix. The finder's script passed once with its trigger and once without.
+**Test.** `discreet.TestAFilterEndsInOrderOnlyIfItHasPassedAll` cuts a series of requests at every byte, and fails without the fix. The finder's script passed once with its trigger and once without.

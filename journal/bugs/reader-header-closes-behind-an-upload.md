@@ -1,6 +1,6 @@
 # reader-header-closes-behind-an-upload
 
-State: open. Rank 2. Harm: lost data.
+State: fixed. Rank 2. Harm: lost data.
 
 A program is told that an upload is the last request on its connection if it has `--tell-reader header`, or if the upload comes by the HTTP proxy without a length. Node.js then drops an upload that it answers before it has read it, and the sender sees success. Let your program read before it answers. An answer from Jetty to such a request can also look complete when it was cut off.
 

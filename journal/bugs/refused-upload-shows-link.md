@@ -18,4 +18,4 @@ After a web server had refused `Expect: 100-continue`, it saw the secret link or
 
 **Cost.** Under a nickname, an upload with `Expect` whose content begins with an HTTP request is reset. It works by the link, and by the HTTP proxy.
 
-**Test.** `headers.TestAnAnswerBeforeAnExpectedBodyEndsTheConnection` and `TestARequestNeverPassesForAnExpectedBody`, which both fail on 0.3.1. The finder's script passed in two runs with its trigger, and in one without. On the holder's side, `serve.TestAnAnswerBeforeAnExpectedBody` has these cases.
+**Test.** `discreet.TestAnAnswerBeforeAnExpectedBodyEndsTheConnection` and `TestARequestNeverPassesForAnExpectedBody`, which both fail on 0.3.1. The finder's script passed in two runs with its trigger, and in one without. On the holder's side, `serve.TestAnAnswerBeforeAnExpectedBody` has these cases.

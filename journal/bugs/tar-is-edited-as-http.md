@@ -12,11 +12,11 @@ A tar archive whose first file was a saved HTTP request was edited on its way to
 
 **Fix.** A stream whose first line has a zero byte is another protocol, and passes unchanged. No HTTP client sends one there, so no request escapes the filter by this.
 
-**Tried and failed.** The first fix looked at every request's first line, so a stray zero byte between two requests would have ended the editing. A model that tested it saw that by reading, and `headers.TestAStrayZeroByteEndsNoEditing` guards it.
+**Tried and failed.** The first fix looked at every request's first line, so a stray zero byte between two requests would have ended the editing. A model that tested it saw that by reading, and `discreet.TestAStrayZeroByteEndsNoEditing` guards it.
 A stricter grammar for the line was not built, since a client that sends a raw space or accent in its path would then show its link.
 
 **Elsewhere.** A saved request that is sent by itself cannot be told from a real one, and is still edited. Answers are known by their first bytes, and had no such fault.
 
 **Cost.** None was measured.
 
-**Test.** `headers.TestAnArchiveThatStartsWithARequestIsNotEdited` fails without the fix. The finder's script passed once with its trigger and once without.
+**Test.** `discreet.TestAnArchiveThatStartsWithARequestIsNotEdited` fails without the fix. The finder's script passed once with its trigger and once without.
