@@ -18,9 +18,7 @@ type State struct {
 	Follows   []Following `json:"follows,omitempty"`
 	Forwards  []Forward   `json:"forwards,omitempty"`
 	Nicknames []Nickname  `json:"nicknames,omitempty"`
-	// Unscreened are published folders of which the router has yet to record what an older release served.
-	Unscreened []Path  `json:"unscreened,omitempty"`
-	Batches    []Batch `json:"batches,omitempty"`
+	Batches   []Batch     `json:"batches,omitempty"`
 	// Shelved are the folders that have an agreement and are not published.
 	Shelved []Path `json:"shelved,omitempty"`
 	// Granted and Histories have the notices of each Grant, and Withdrawn those that the mesh should have. Update keeps all three.
@@ -28,9 +26,10 @@ type State struct {
 	Histories map[string]History `json:"histories,omitempty"`
 	Withdrawn []Withdrawal       `json:"withdrawn,omitempty"`
 	Losses    []Loss             `json:"losses,omitempty"`
-	// TakenOver is only read, and means nothing.
-	TakenOver []Link     `json:"taken_over,omitempty"`
-	Awakened  []Awakened `json:"awakened,omitempty"`
+	// TakenOver and Unscreened are only read, and mean nothing.
+	Unscreened []Path     `json:"unscreened,omitempty"`
+	TakenOver  []Link     `json:"taken_over,omitempty"`
+	Awakened   []Awakened `json:"awakened,omitempty"`
 	// Served has the hashes of those claims from backups that the router has served while they were the newest.
 	Served []Key `json:"served,omitempty"`
 	// Spares are the spare links that were made since the router last caught up. A revocation of their reader's other link is older than they are.
@@ -53,6 +52,8 @@ type Friend struct {
 	ID        tunnel.PeerID `json:"id"` // fixed while the friend stays; used again after a removal
 	Key       Key           `json:"key"`
 	Addresses []string      `json:"addresses,omitempty"` // HOST:PORT, where HOST may be a DNS name
+	// Paused says that the member may have removed the friend on another disk, so there is no tunnel until they say otherwise.
+	Paused bool `json:"paused,omitempty"`
 }
 
 // A Forward passes TCP connections or UDP datagrams from a local address to a service in the mesh.
@@ -75,8 +76,7 @@ func (d *Dir) State() (*State, error) {
 	if err := d.load(stateFile, state, stateVersion); err != nil {
 		return nil, err
 	}
-	state.TakenOver = nil
-	state.noteUnscreened()
+	state.TakenOver, state.Unscreened = nil, nil
 	state.presumeServed()
 	// An older release's grants have no notices, and every copy of its directory must come to the same ones.
 	state.account(ledger{}, func(id string) Key { return claim.Derive(d.secret, "wick first grant 1", []byte(id)) })
@@ -114,6 +114,11 @@ func (s *State) Friend(name string) *Friend {
 	return find(s.Friends, func(f *Friend) bool { return f.Name == name })
 }
 
+// Peers returns the friends who are not paused.
+func (s *State) Peers() []Friend {
+	return slices.DeleteFunc(slices.Clone(s.Friends), func(f Friend) bool { return f.Paused })
+}
+
 // Block returns the block with a local name, or nil.
 func (s *State) Block(name string) *Block {
 	return find(s.Blocks, func(b *Block) bool { return b.Name == name })
@@ -139,7 +144,7 @@ func (s *State) AddFriend(name string, key Key, addresses []string) error {
 		if same.Name != name {
 			return fmt.Errorf("that card is already your friend %q: use that name to update it", same.Name)
 		}
-		same.Addresses = addresses
+		same.Addresses, same.Paused = addresses, false
 		return nil
 	}
 	if s.Friend(name) != nil {
