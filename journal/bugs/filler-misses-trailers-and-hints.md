@@ -1,8 +1,8 @@
 # filler-misses-trailers-and-hints
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-The friend that carries your reading sees the exact size of a page if the site's program ends it with a trailer, writes its last chunk in two pieces, or sends it together with an interim answer. In 0.3.1 it saw the size of every page.
+The friend that carries your reading saw the exact size of a page if the site's program ended it with a trailer, wrote its last chunk in two pieces, or sent it together with an interim answer. In 0.3.1 it saw the size of every page.
 
 **Found by.** An independent test of the fix for [answer-without-length-has-odd-size](answer-without-length-has-odd-size.md), by a model.
 
@@ -10,6 +10,12 @@ The friend that carries your reading sees the exact size of a page if the site's
 
 **Cause.** The holder knows a last chunk only as a write that ends in one. It also takes the first header of a write for the answer's, even an interim one.
 
-**Tried and failed.** Nothing was built. One way is left to try: let the holder follow the framing of its answers, as the reader's `dialogue` does.
+**Fix.** The holder follows the framing of every visit with the one parser, whether a folder, a program or a Go listener answers it.
 
-**Test.** `daemon.TestAnAnswerWithATrailerGetsFiller`, which is expected to fail.
+**Tried and failed.** Nothing.
+
+**Elsewhere.** An answer to `HEAD`, or with the status 304, waited for a body that never came, and so had no filler either.
+
+**Cost.** A head is parsed once more.
+
+**Test.** `daemon.TestAnAnswerWithATrailerGetsFiller` failed before the fix. `serve.TestEachAnswersEndIsToldBeforeItIsWritten` cuts a series of answers at every byte.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAnHTTPAnswerGetsFillerHoweverItEnds(t *testing.T) {
@@ -48,7 +47,6 @@ func TestAnHTTPAnswerGetsFillerHoweverItEnds(t *testing.T) {
 	}
 }
 
-// A header that gives no length may be all of an answer, so it is filled up before the rest is known.
 func TestAnAnswerThatEndsLateTakesOneOfTheSizes(t *testing.T) {
 	owner, reader := pair(t, Options{})
 	body := strings.Repeat("x", 33<<10)
@@ -95,11 +93,9 @@ func TestAnAnswerWithATrailerGetsFiller(t *testing.T) {
 	check(t, err)
 	_, err = io.ReadFull(near, make([]byte, len(answer)))
 	check(t, err)
-	var breach error
 	if took := reader.bytesReceived() - before; took < 64<<10 {
-		breach = fmt.Errorf("an answer of %d bytes has come in %d", len(answer), took)
+		t.Errorf("an answer of %d bytes has come in %d", len(answer), took)
 	}
-	knownbug.Unsteady(t, "filler-misses-trailers-and-hints", breach) // bytes that are sent twice count too
 }
 
 func (r *router) bytesReceived() (n uint64) {
