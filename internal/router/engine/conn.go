@@ -135,10 +135,7 @@ func (c *Conn) read(p []byte, orMiss bool) (int, error) {
 	}
 }
 
-func (c *Conn) Write(p []byte) (int, error) { return c.write(p, 0, false) }
-
-// Request implements fetch.Stream.
-func (c *Conn) Request(p []byte, early int) (int, error) { return c.write(p, early, true) }
+func (c *Conn) Write(p []byte) (int, error) { return c.Send(p, 0, false) }
 
 // Answered implements fetch.Stream.
 func (c *Conn) Answered() {
@@ -148,12 +145,14 @@ func (c *Conn) Answered() {
 	c.notify()
 }
 
-func (c *Conn) write(p []byte, early int, fetching bool) (written int, err error) {
+// Send implements fetch.Stream.
+func (c *Conn) Send(p []byte, early int, page bool) (written int, err error) {
 	c.oneWriter.Lock()
 	defer c.oneWriter.Unlock()
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
-	for c.fetching = fetching; ; {
+	c.fetching = page
+	for {
 		if err := c.obstacle(&c.writing); err != nil || len(p) == 0 {
 			return written, err
 		}

@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/hiding"
 )
 
 const (
@@ -76,4 +77,9 @@ func (c *Conn) Ask(question []byte, pick byte) error {
 // AwaitHandshake returns once the other end of a started connection has answered.
 func (c *Conn) AwaitHandshake(ctx context.Context) error {
 	return c.waitUntil(ctx, func() bool { return c.stream.Established() })
+}
+
+// AwaitVisitor returns once a holder may act on what an accepted connection has brought.
+func (c *Conn) AwaitVisitor(ctx context.Context) error {
+	return c.waitUntil(ctx, func() bool { return hiding.MayServe(c.stream) })
 }

@@ -29,9 +29,9 @@ type Stream interface {
 
 	// Expect says that an upload will write n more bytes.
 	Expect(n uint64)
-	// Request is Write for requests that are safe to repeat. If they are the stream's first bytes, so many of them
-	// travel with its hello. Until Answered, the stream counts as a page that is being fetched.
-	Request(p []byte, early int) (int, error)
+	// Send is Write. If p is the stream's first bytes, so many of them travel with its hello.
+	// With page, the stream counts until Answered as a page that is being fetched.
+	Send(p []byte, early int, page bool) (int, error)
 	Answered()
 	// Taken returns how many bytes the holder is known to have read.
 	Taken() uint64
@@ -109,14 +109,11 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if len(unsent) > 0 {
 		_, _ = stream.Write(unsent) // a failure shows again below
 	}
-	if !safe {
-		if expected > 0 {
-			stream.Expect(expected)
-		}
-		return stream.Write(p)
+	if expected > 0 {
+		stream.Expect(expected)
 	}
-	n, err := stream.Request(p, len(hiding.EarlyPart(p)))
-	if isLost(err) || err != nil && c.current() != stream { // Read takes the request to another holder, or fails
+	n, err := stream.Send(p, len(hiding.EarlyPart(p)), safe)
+	if safe && (isLost(err) || err != nil && c.current() != stream) { // Read takes the request to another holder, or fails
 		return len(p), nil
 	}
 	return n, err

@@ -65,7 +65,7 @@ func (s *scripted) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (s *scripted) Request(p []byte, _ int) (int, error)      { return s.Write(p) }
+func (s *scripted) Send(p []byte, _ int, _ bool) (int, error) { return s.Write(p) }
 func (s *scripted) DialAnother(avoid ...Stream) Stream        { return s.dial(len(avoid)) }
 func (s *scripted) Taken() uint64                             { return uint64(len(s.heard)) }
 func (*scripted) AwaitHolder(context.Context, Patience) error { return nil }
