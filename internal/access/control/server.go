@@ -64,9 +64,8 @@ func (s *server) handle(ctx context.Context, socket net.Conn) {
 		r = reply{Error: newFailure(err)}
 	}
 	receipted, canTell := stream.(Receipted)
-	r.Receipt = req.Receipt && canTell
 	_ = writeLine(socket, r) // a dead client shows in the relay too
-	if program := (&afterPeek{conn, waiting.Done(), ctx}); r.Receipt {
+	if program := (&afterPeek{conn, waiting.Done(), ctx}); req.Receipt && canTell {
 		s.joinWithReceipt(req, program, stream, receipted)
 	} else if stream != nil {
 		relay.Join(s.withoutNickname(req, program, stream))
