@@ -60,3 +60,15 @@ func (a *app) printLosses(state *home.State) {
 		a.printf("  %s", what)
 	}
 }
+
+// printRemarks shows what friends have given back, other than what is paused.
+func (a *app) printRemarks(state *home.State) {
+	_, config, _ := a.settings() // a warning tells of those that cannot be read
+	remarks := state.Remarks(config)
+	if len(remarks) > 0 {
+		a.printf("\nFrom a later copy of this disk, as your friends have kept it")
+	}
+	for _, remark := range remarks {
+		a.printf("%s", wrap("  ", remark))
+	}
+}

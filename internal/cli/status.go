@@ -76,6 +76,7 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 	}
 	a.tellOfBins(live.Follows)
 	a.printLosses(state)
+	a.printRemarks(state)
 	if len(r.Warnings) > 0 {
 		a.printf("\nWarnings")
 	}

@@ -10,6 +10,7 @@ import (
 // of other kinds are skipped, so later versions can add some.
 const (
 	routingSection   = 0
+	sealedSection    = 0xfe
 	directorySection = 0xff
 	sectionHeader    = 3
 )
@@ -17,7 +18,7 @@ const (
 var errPayload = errors.New("malformed payload")
 
 // Payload is what a tunnel carries in one piece.
-type Payload struct{ Routing, Directory, Frames []byte }
+type Payload struct{ Routing, Directory, Sealed, Frames []byte }
 
 // SplitPayload returns the parts of a payload, which point into it.
 func SplitPayload(payload []byte) (parts Payload, err error) {
@@ -32,6 +33,8 @@ func SplitPayload(payload []byte) (parts Payload, err error) {
 		switch payload[0] {
 		case routingSection:
 			parts.Routing = payload[sectionHeader:end]
+		case sealedSection:
+			parts.Sealed = payload[sectionHeader:end]
 		case directorySection:
 			parts.Directory = payload[sectionHeader:end]
 		}
@@ -43,7 +46,8 @@ func SplitPayload(payload []byte) (parts Payload, err error) {
 
 // Append encodes p after buf.
 func (p Payload) Append(buf []byte) []byte {
-	return append(AppendDirectory(AppendRouting(buf, p.Routing), p.Directory), p.Frames...)
+	buf = AppendDirectory(AppendRouting(buf, p.Routing), p.Directory)
+	return append(appendSection(buf, sealedSection, p.Sealed), p.Frames...)
 }
 
 // AppendRouting adds routing messages, if there are any, to a payload that has no frames yet.

@@ -90,6 +90,7 @@ type Info struct {
 	// Copied, that the friend says the same about ours.
 	Duplicate, Copied bool
 	InCommon          bool // a friend who is up has proved to be this one's friend too
+	Thrifty           bool // either side has asked for that
 
 	MinRTT, RTT    time.Duration
 	Rate           int // estimate of what the path carries, in bytes a second

@@ -78,6 +78,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 		}
 	}
 	s.keepLosses(now, after.grants)
+	s.keepRemarks(now)
 	s.keepAwakened()
 	s.keepServed()
 }

@@ -37,14 +37,6 @@ func TestTwoHeirsOfOneMomentNeverMakeTheSameLinks(t *testing.T) {
 	knownbug.Expect(t, "second-heir-repeats-new-links", breachIf(repeated, "two heirs that knew nothing of each other made the same links"))
 }
 
-func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
-	d := granting(t)
-	old := copyOf(t, d.path)
-	alter(t, d, func(_ *State, b *Block) { b.Publish(Service{Port: 81, Folder: "/poems"}) })
-	check(t, old.Heed(meshOf(d)))
-	knownbug.Expect(t, "old-disk-forgets-additions", breachIf(len(must(old.State()).Blocks[0].Services) < 3, "the later port is gone"))
-}
-
 func TestAnOldDiskNeverMeetsARemovedFriend(t *testing.T) {
 	d := granting(t)
 	old := copyOf(t, d.path)

@@ -244,7 +244,7 @@ func (o Owner) NameFor(address claim.Address, wanted string) string {
 	if key := o.Ring.At(address.Host()); key != nil {
 		return key.Name
 	}
-	return o.UnusedName(wanted)
+	return o.UnusedName(cmp.Or(o.State.awaitedName(address), wanted))
 }
 
 // UnusedName returns wanted, with a number added if a block or a key has that name.
@@ -300,6 +300,7 @@ func (o Owner) Forget(name string) error {
 		return NoSuchBlock(name)
 	}
 	o.State.Unfollow(address)
+	o.State.stopAwaiting(address)
 	o.State.Spares = slices.DeleteFunc(o.State.Spares, func(l Link) bool { return l.Block == address })
 	o.State.Blocks = slices.DeleteFunc(o.State.Blocks, func(b Block) bool { return b.Address == address })
 	o.Ring.Keys = slices.DeleteFunc(o.Ring.Keys, func(k BlockKey) bool { return k.Address() == address })

@@ -26,6 +26,7 @@ func (d *Dir) RenewIdentity() (left []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	state.keepFormerCopy(d.secret)
 	left = state.part(max(momentOf(time.Now()), unsetClock), d.seals(state))
 	// The state comes first: an older release's notices derive from the secret.
 	if err := d.commit(state); err != nil {

@@ -26,6 +26,7 @@ type State struct {
 	Histories map[string]History `json:"histories,omitempty"`
 	Withdrawn []Withdrawal       `json:"withdrawn,omitempty"`
 	Losses    []Loss             `json:"losses,omitempty"`
+	Recalled  Recalled           `json:"recalled,omitzero"`
 	// TakenOver and Unscreened are only read, and mean nothing.
 	Unscreened []Path     `json:"unscreened,omitempty"`
 	TakenOver  []Link     `json:"taken_over,omitempty"`

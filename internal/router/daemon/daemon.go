@@ -26,6 +26,7 @@ import (
 	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/internal/router/gateway"
+	"lanternwick.org/wick/internal/router/sealing"
 	"lanternwick.org/wick/internal/router/store"
 )
 
@@ -72,6 +73,7 @@ type Daemon struct {
 	problems    problems
 	descriptors descriptors
 	stalls      program.Stalls
+	sealing     *sealing.Exchange
 	hiding      *keeper
 	early       earlyMark
 	editions    editions
@@ -195,6 +197,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	d.keepers.Go(d.engine.KeepFlushed)
 	d.keepers.Go(d.keepReachable)
 	d.workers.Go(func() { control.Serve(d.running, present.socket, rationedRouter{d}) })
+	d.workers.Go(func() { d.sealing.Run(d.running) })
 	d.keepers.Go(d.watch)
 	d.keepers.Go(d.keepNotices)
 	d.keepers.Go(d.keepHeeded)
@@ -216,6 +219,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 }
 
 func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) error {
+	d.sealing = d.newExchange()
 	d.hiding = newKeeper(d.dir.Path(hidingFile), &d.problems)
 	hiding, err := readHiding(d.dir)
 	if err = errors.Join(err, d.loadCounts()); err != nil {
@@ -240,7 +244,7 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 			return d.handlerFor(port{block, service}) != nil
 		},
 		Compare: engine.CompareAnswers, InHeader: engine.InHeader, Accept: d.accept,
-		Changed: d.changed.raise, Learned: d.learned,
+		Changed: d.changed.raise, Learned: d.learned, Sealed: d.sealing.Receive,
 	}
 	if configure != nil {
 		configure(&settings)

@@ -1,0 +1,195 @@
+package e2e
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/harness/localmesh"
+)
+
+// shows waits until a command prints all the patterns, and returns its output.
+func (w *world) shows(r *localmesh.Router, command string, patterns ...string) string {
+	w.Helper()
+	for {
+		out, _ := r.Output(w.ctx, strings.Fields(command)...) // only the output counts
+		if !slices.ContainsFunc(patterns, func(pattern string) bool { return !regexp.MustCompile(pattern).MatchString(out) }) {
+			return out
+		}
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-w.ctx.Done():
+			w.Fatalf("wick %s never printed %q, but:\n%s", command, patterns, out)
+		}
+	}
+}
+
+// snapshot copies a stopped router's directory, and returns what puts that back in its place.
+func (w *world) snapshot(r *localmesh.Router) (putBack func()) {
+	old := w.TempDir()
+	for _, name := range []string{"config.toml", "identity.json", "state.json", "block-keys.json"} {
+		if data, err := os.ReadFile(filepath.Join(r.Dir, name)); err == nil {
+			w.check(os.WriteFile(filepath.Join(old, name), data, 0o600))
+		}
+	}
+	return func() {
+		w.check(os.RemoveAll(r.Dir))
+		w.check(os.CopyFS(r.Dir, os.DirFS(old)))
+	}
+}
+
+// loseDisk ends a router once its friends have all that it has. In virtual time it is killed, and else it is stopped, which needs no wait.
+func (w *world) loseDisk(r *localmesh.Router) {
+	if _, virtual := w.TB.(bubble); virtual {
+		time.Sleep(45 * time.Second)
+	} else if r.Signal(os.Interrupt) != nil {
+		w.Skip("this system cannot stop a router")
+	} else {
+		<-r.Exited()
+	}
+	r.Kill()
+}
+
+func bothWays(t *testing.T, test func(testing.TB)) {
+	t.Run("virtual", func(t *testing.T) { inVirtualTime(t, test) })
+	t.Run("real", func(t *testing.T) { test(t) })
+}
+
+func TestAnOldDiskGetsBackWhatWasAddedSince(t *testing.T) {
+	bothWays(t, func(t testing.TB) {
+		w := newWorld(t, 5, [][2]int{{0, 1}, {1, 2}, {2, 3}, {1, 3}, {3, 4}})
+		owner, later, reader, second := w.mesh[0], w.mesh[2], w.mesh[3], w.mesh[4]
+		e := w.publishEssays(owner)
+		putBack := w.snapshot(owner)
+
+		w.check(localmesh.Befriend(w.ctx, owner, later))
+		w.run(owner, "set", "first_hop_friends", w.mesh[1].Name)
+		w.run(owner, "set", "limit_mbit", "50")
+		w.run(owner, "set", "metrics", "127.0.0.1:0")
+		w.run(owner, "serve", "essays", "81", e.folder)
+		w.run(owner, "serve", "essays", "82", e.folder)
+		ada, ben := w.run(owner, "link", "add", "essays", "ada"), w.run(owner, "link", "add", "essays", "ben")
+		invitation := w.run(owner, "holder", "invite", "essays", "attic")
+		if _, virtual := t.(bubble); virtual {
+			time.Sleep(45 * time.Second) // so that friends also have what is now taken back
+		}
+		w.run(owner, "unserve", "essays", "82")
+		w.run(owner, "link", "remove", "essays", "ben")
+		w.loseDisk(owner)
+		putBack()
+		w.check(owner.Start(w.ctx))
+
+		status := w.shows(owner, "status", later.Name+` +paused`, `port 81 .*, paused`, `attic .*, paused`, `wick\s+set\s+metrics`, `limit_mbit is "50" again`)
+		links := w.shows(owner, "link list", `ada \(paused\) +`+ada)
+		w.shows(owner, "set", `first_hop_friends = \["`+w.mesh[1].Name, `limit_mbit = 50`, `metrics = ""`)
+		if strings.Contains(status, "port 82") || strings.Contains(links, "ben") {
+			t.Errorf("what was taken back has returned:\n%s\n%s", status, links)
+		}
+		w.reads(reader, e.main, "lamps.txt", "On lamps")
+		w.opensNothing(reader, ada, ben)
+		if _, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+":81/lamps.txt"); err == nil || len(w.status(owner).Friends) != 1 {
+			t.Error("a port or a tunnel is open without the member's word")
+		}
+
+		w.run(owner, "friend", "resume", later.Name)
+		w.run(owner, "block", "resume", "essays")
+		w.reads(reader, ada+":81", "lamps.txt", "On lamps")
+		w.opensNothing(reader, ben)
+		w.shows(owner, "friend list", later.Name+` +up`)
+		w.run(second, "holder", "join", invitation, filepath.Join(t.TempDir(), "copy"))
+	})
+}
+
+// The disk has nothing but the router's identity and one friend, and so has lost its blocks' keys too.
+func TestAnEmptyDiskGetsBackItsFriendsAndItsBlocksParts(t *testing.T) {
+	bothWays(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
+		owner, reader := w.mesh[0], w.mesh[2]
+		putBack := w.snapshot(owner)
+		w.check(localmesh.Befriend(w.ctx, owner, reader))
+		w.publishEssays(owner)
+		ada := w.run(owner, "link", "add", "essays", "ada")
+		keys, err := os.ReadFile(filepath.Join(owner.Dir, "block-keys.json"))
+		w.check(err)
+		w.loseDisk(owner)
+		putBack()
+		w.check(owner.Start(w.ctx))
+		w.shows(owner, "status", reader.Name+` +paused`, `"wick\s+rekey\s+essays"`)
+
+		w.check(os.WriteFile(filepath.Join(owner.Dir, "block-keys.json"), keys, 0o600)) // as the phrase would
+		w.run(owner, "rekey", "essays")
+		w.shows(owner, "block list", `port 80 .*, paused`)
+		w.run(owner, "block", "resume", "essays")
+		w.reads(reader, ada, "lamps.txt", "On lamps")
+	})
+}
+
+func TestAnOldDiskThatIsRenewedGetsBackWhatWasAddedAndItsImageLearnsNoMore(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, friend := newPair(t)
+		w.publishEssays(owner)
+		putBack := w.snapshot(owner)
+		oldCard := w.run(owner, "card")
+		replaceCard := func(card string) {
+			w.run(friend, "friend", "remove", owner.Name)
+			w.run(friend, "friend", "add", owner.Name, card)
+			w.check(owner.Start(w.ctx))
+		}
+		w.run(owner, "link", "add", "essays", "ada")
+		w.loseDisk(owner)
+		putBack()
+		replaceCard(w.run(owner, "renew"))
+		w.shows(owner, "link list", `ada \(paused\)`)
+
+		w.run(owner, "link", "add", "essays", "ben")
+		w.loseDisk(owner)
+		putBack()
+		replaceCard(oldCard) // even if the friend is talked into that
+		if links := w.shows(owner, "link list", `ada \(paused\)`); strings.Contains(links, "ben") {
+			t.Errorf("the image has:\n%s", links)
+		}
+	})
+}
+
+// pagesKept returns how many pages a router has had from each friend.
+func (w *world) pagesKept(r *localmesh.Router) (counts []uint64) {
+	const slot = 8 + 1024
+	files, _ := filepath.Glob(filepath.Join(r.Dir, "sealed", "*"))
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		w.check(err)
+		var count uint64
+		for page := range slices.Chunk(data, slot) {
+			count = max(count, binary.BigEndian.Uint64(page))
+		}
+		counts = append(counts, count)
+	}
+	return counts
+}
+
+func TestABusyOwnerSendsItsPagesAtThePaceOfAnyRouter(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
+		owner, friend := w.mesh[0], w.mesh[1]
+		w.publishEssays(owner)
+		began := time.Now()
+		for n := 0; time.Since(began) < 100*time.Second; n++ {
+			w.run(owner, "link", "add", "essays", "reader"+strings.Repeat("x", n%40))
+			time.Sleep(2 * time.Second)
+		}
+		took, counts := time.Since(began), w.pagesKept(friend)
+		for _, count := range counts {
+			if count < uint64(took/(20*time.Second)) || count > uint64(took/(10*time.Second))+1 {
+				t.Errorf("in %v the friend has had %v pages", took, counts)
+			}
+		}
+		if len(counts) != 2 {
+			t.Errorf("it has the pages of %d friends", len(counts))
+		}
+	})
+}

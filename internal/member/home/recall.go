@@ -1,0 +1,302 @@
+package home
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/sealed"
+)
+
+// Recalled is what a router has made of the sealed copies at its friends: journal/sealed-copies.md.
+// It stays empty on a disk that was never put back or renewed.
+type Recalled struct {
+	// Seen has the endings of the items from other disks that have been dealt with. None returns a second time.
+	Seen []Link `json:"seen,omitempty"`
+	// Waiting are the items of blocks that are not on this router, or not with those links.
+	Waiting []sealed.Item `json:"waiting,omitempty"`
+	Remarks []Remark      `json:"remarks,omitempty"`
+	Former  FormerCopy    `json:"former,omitzero"`
+}
+
+// A Remark tells the member of something that has not simply returned paused. It is shown for as long as a Loss.
+type Remark struct {
+	Text string `json:"text"`
+	At   Moment `json:"at"`
+	// Absent is a block whose return ends the remark.
+	Absent Link `json:"absent,omitzero"`
+	// Setting is one whose next change ends it, from the value Here.
+	Setting string `json:"setting,omitempty"`
+	Here    string `json:"here,omitempty"`
+}
+
+// A FormerCopy is the sealed copy from before a renewal, until every friend has been asked for it.
+type FormerCopy struct {
+	Key Key `json:"key"`
+	// Notices were those of the router's grants then. Their items are no news.
+	Notices []Notice `json:"notices,omitempty"`
+	Asked   []Key    `json:"asked,omitempty"`
+}
+
+// keepFormerCopy comes before a renewal. A router that has not run since the last one has no copy under its present key.
+func (s *State) keepFormerCopy(secret Key) {
+	former := &s.Recalled.Former
+	if !s.JustRenewed || former.Key == (Key{}) {
+		*former = FormerCopy{Key: Key(sealed.KeyOf(secret))}
+	}
+	for _, g := range s.Grants() {
+		former.Notices = append(former.Notices, g.own()...)
+	}
+}
+
+// Recall takes in the items that a friend has given back, and reports whether the state has changed. The router must
+// have heeded the mesh. With no items and no friend, it only looks again at those that are waiting.
+func (d *Dir) Recall(from Key, items []sealed.Item, mesh Mesh) (changed bool, _ error) {
+	state, err := d.State()
+	if err != nil || !state.recall(from, items, mesh) {
+		return false, err
+	}
+	return true, d.Update(func(s *State) error { s.recall(from, items, mesh); return nil })
+}
+
+// A recollection is one pass over some items.
+type recollection struct {
+	*State
+	mesh Mesh
+	// own has the endings that this disk has given out or dealt with, and withdrawn those whose notices it owes.
+	own, withdrawn map[claim.Address]bool
+}
+
+func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) {
+	r := recollection{State: s, mesh: mesh, own: map[claim.Address]bool{}, withdrawn: map[claim.Address]bool{}}
+	if len(items) > 0 {
+		for _, item := range s.Items(mesh.Network) {
+			r.own[item.Ending] = true
+		}
+	}
+	waiting := s.Recalled.Waiting
+	items = slices.DeleteFunc(slices.Clone(items), func(item sealed.Item) bool {
+		return item.Kind == sealed.Setting || r.own[item.Ending] || r.ended(item.Ending)
+	})
+	if len(items)+len(waiting) > 0 {
+		r.learnOwn()
+	}
+	s.Recalled.Waiting = nil
+	for _, item := range waiting {
+		r.take(item, true)
+	}
+	changed = len(s.Recalled.Waiting) != len(waiting)
+	for _, item := range items {
+		if !r.own[item.Ending] && r.take(item, false) {
+			r.own[item.Ending], changed = true, true
+		}
+	}
+	return s.noteAsked(from) || changed
+}
+
+// learnOwn takes a key operation for each notice that the router has ever had, so it runs only if there may be news.
+func (r *recollection) learnOwn() {
+	notices := slices.Clone(r.Recalled.Former.Notices)
+	for _, g := range r.Grants() {
+		notices = append(notices, g.Former...)
+	}
+	for _, n := range notices {
+		r.own[n.Address(r.mesh.Network)] = true
+	}
+	for _, seen := range r.Recalled.Seen {
+		r.own[seen.Block] = true
+	}
+	for _, w := range slices.Concat(r.Withdrawn, r.ledger().links) {
+		r.withdrawn[w.Notice.Address(r.mesh.Network)] = true
+	}
+}
+
+func (r *recollection) ended(at claim.Address) bool {
+	return at != claim.Address{} && (r.withdrawn[at] || r.mesh.Has(at))
+}
+
+func (s *State) noteAsked(friend Key) bool {
+	former := &s.Recalled.Former
+	if former.Key == (Key{}) || friend == (Key{}) || slices.Contains(former.Asked, friend) {
+		return false
+	}
+	former.Asked = append(former.Asked, friend)
+	if !slices.ContainsFunc(s.Friends, func(f Friend) bool { return !slices.Contains(former.Asked, f.Key) }) {
+		*former = FormerCopy{}
+	}
+	return true
+}
+
+// What becomes of an item.
+type fate int
+
+const (
+	outdated fate = iota // it will be so whenever it comes
+	waits
+	taken
+)
+
+// take deals with an item that this disk has not made, and reports whether that has left a trace.
+func (r *recollection) take(item sealed.Item, waited bool) bool {
+	outcome := taken
+	switch b := r.BlockAt(item.Block); {
+	case r.ended(item.Ending) || r.ended(item.Within):
+		outcome = outdated
+	case item.Kind == sealed.Friend:
+		r.takeFriend(item)
+	case b == nil && (item.Kind == sealed.Holder || !waited && r.own[item.Within] && !r.awaits(item.Block)):
+		outcome = outdated // a rekey will shut the holder off, or the member has forgotten the block here
+	case b == nil:
+		outcome = waits
+		if item.Kind == sealed.Block && !waited {
+			r.remarkAbsent(item)
+		}
+	case item.Kind == sealed.Port:
+		r.takePort(b, item)
+	case r.Following(b.Address) != nil: // its first holder decides the rest
+	case item.Kind == sealed.Reader:
+		outcome = r.takeReader(b, item, waited)
+	case item.Kind == sealed.Holder:
+		outcome = r.takeHolder(b, item)
+	}
+	switch outcome {
+	case waits:
+		r.Recalled.Waiting = append(r.Recalled.Waiting, item)
+	case taken:
+		r.see(item)
+	case outdated:
+	}
+	return outcome != outdated
+}
+
+func (s *State) see(item sealed.Item) {
+	s.Recalled.Seen = append(s.Recalled.Seen, Link{claim.Link{Block: item.Ending}})
+}
+
+// awaits reports whether a block's own item is waiting.
+func (s *State) awaits(block claim.Address) bool { return s.awaitedName(block) != "" }
+
+// awaitedName returns the name that a block had on a later disk, or "".
+func (s *State) awaitedName(block claim.Address) string {
+	if item := find(s.Recalled.Waiting, func(i *sealed.Item) bool { return i.Kind == sealed.Block && i.Block == block }); item != nil {
+		return item.Name
+	}
+	return ""
+}
+
+// stopAwaiting is for a block that the member forgets.
+func (s *State) stopAwaiting(block claim.Address) {
+	s.Recalled.Waiting = slices.DeleteFunc(s.Recalled.Waiting, func(item sealed.Item) bool {
+		if item.Block == block {
+			s.see(item)
+		}
+		return item.Block == block
+	})
+}
+
+func (s *State) remark(r Remark) {
+	r.At = momentOf(time.Now())
+	s.Recalled.Remarks = append(slices.DeleteFunc(s.Recalled.Remarks, func(old Remark) bool {
+		return old.Text == r.Text || r.Setting != "" && old.Setting == r.Setting
+	}), r)
+}
+
+// keepRemarks drops those that need not be shown any more.
+func (s *State) keepRemarks(now time.Time) {
+	s.Recalled.Remarks = slices.DeleteFunc(s.Recalled.Remarks, func(r Remark) bool {
+		return r.At < momentOf(now.Add(-lossShown)) || r.Absent != Link{} && (!s.awaits(r.Absent.Block) || s.BlockAt(r.Absent.Block) != nil)
+	})
+}
+
+func (s *State) remarkAbsent(block sealed.Item) {
+	text := fmt.Sprintf("The block %s is not on this router. \"wick keys recover\" and \"wick rekey %s\" bring it back with its ports and readers.", block.Name, Quote(block.Name))
+	if block.Data == followedBlock {
+		text = fmt.Sprintf("This router no longer follows %s. Ask its first holder to invite it again.", block.Name)
+	}
+	s.remark(Remark{Text: text, Absent: Link{claim.Link{Block: block.Block}}})
+}
+
+func (r *recollection) takeFriend(item sealed.Item) {
+	var key Key
+	var addresses []string
+	if json.Unmarshal([]byte(item.Data[copy(key[:], item.Data):]), &addresses) != nil || slices.ContainsFunc(r.Friends, func(f Friend) bool { return f.Key == key }) {
+		return
+	}
+	name := unusedName(item.Name, func(name string) bool { return r.Friend(name) != nil })
+	if err := r.AddFriend(name, key, addresses); err != nil {
+		r.remark(Remark{Text: fmt.Sprintf("The friend %s has not returned, since %v.", item.Name, err)})
+		return
+	}
+	r.Friend(name).Paused = true
+}
+
+func (r *recollection) takePort(b *Block, item sealed.Item) {
+	var service Service
+	if json.Unmarshal([]byte(item.Name), &service) != nil || service.malformed() {
+		return
+	}
+	endings := item.Data
+	for _, opening := range openings {
+		if open := opening.of(&service); *open {
+			var at claim.Address
+			endings = endings[copy(at[:], endings):]
+			*open = !r.ended(at)
+		}
+	}
+	switch here := find(slices.Concat(b.Services, b.Paused), func(s *Service) bool { return s.SamePort(service) }); {
+	case here == nil:
+		b.Paused = append(b.Paused, service)
+	case serviceID(b.Address, *here) != serviceID(b.Address, service):
+		r.remark(Remark{Text: fmt.Sprintf("%s had %q, but keeps what this disk has on that port.", b.Name, describePort(service))})
+	}
+}
+
+// takeReader goes by the name alone only for an item that has waited. Any other with older links may be this disk's own.
+func (r *recollection) takeReader(b *Block, item sealed.Item, waited bool) fate {
+	var count [4]byte
+	wrapped := item.Data[copy(count[:], item.Data):]
+	renewals, link := int(binary.BigEndian.Uint32(count[:])), b.Links.Main
+	pass, same := sealed.Unwrap(b.mainSecret(), item.Ending, wrapped)
+	copy(link.Pass[:], pass)
+	switch {
+	case CheckName("reader", item.Name) != nil:
+		return outdated
+	case !same && renewals > b.Links.Renewals(), !same && link.Bare() && !waited:
+		return waits
+	case !same && !waited, link.Bare(), same && (slices.Contains(b.Links.Revoked, link) || b.revokedIn(r.mesh, link)):
+		return outdated
+	case same && b.Links.readerWith(link) == nil:
+		b.Links.Readers = append(b.Links.Readers, Reader{Name: item.Name, Link: link, Paused: true})
+	case !same && b.Links.reader(item.Name) == nil:
+		b.issue(item.Name, r.mesh)
+		b.Links.reader(item.Name).Paused = true
+	}
+	return taken
+}
+
+// takeHolder pauses no follower that has joined, since it has the serving key whatever this router says.
+func (r *recollection) takeHolder(b *Block, item sealed.Item) fate {
+	secret, same := sealed.Unwrap(b.Key[:], item.Ending, item.Data)
+	if !same || len(secret) != len(Pass{})+len(Key{}) || CheckName("holder", item.Name) != nil {
+		return outdated
+	}
+	h := Holder{Pass: Pass(secret), Key: Key(secret[len(Pass{}):])}
+	switch here := find(b.Holders, func(other *Holder) bool { return other.Pass == h.Pass }); {
+	case here != nil:
+		here.Key = cmp.Or(here.Key, h.Key)
+		here.Paused = here.Paused && !here.Joined()
+	case len(b.Holders) >= MaxHolders:
+		r.remark(Remark{Text: fmt.Sprintf("The holder %s of %s has not returned, since a block has at most %d.", item.Name, b.Name, MaxHolders)})
+	default:
+		h.Name = unusedName(item.Name, func(name string) bool {
+			return slices.ContainsFunc(b.Holders, func(other Holder) bool { return other.Name == name })
+		})
+		h.Paused = !h.Joined()
+		b.Holders = append(b.Holders, h)
+	}
+	return taken
+}

@@ -1,0 +1,75 @@
+package home
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/sealed"
+)
+
+// Items returns what friends keep of a state. It has the address of each notice and never the notice,
+// and each pass only under a secret of its block. It takes a key operation for each item.
+func (s *State) Items(network claim.Network) (items []sealed.Item) {
+	ending := func(id string) claim.Address { return s.Granted[id].Address(network) }
+	for _, f := range s.Friends {
+		addresses, _ := json.Marshal(f.Addresses) // strings cannot fail
+		items = append(items, sealed.Item{Kind: sealed.Friend, Ending: ending(friendID(f.Key)), Name: f.Name, Data: string(f.Key[:]) + string(addresses)})
+	}
+	for i := range s.Blocks {
+		b := &s.Blocks[i]
+		if b.Standing == GivenUp {
+			continue
+		}
+		within := ending(blockID(b.Address))
+		add := func(kind sealed.Kind, ending claim.Address, name, data string) {
+			items = append(items, sealed.Item{Kind: kind, Block: b.Address, Ending: ending, Within: within, Name: name, Data: data})
+		}
+		for _, service := range slices.Concat(b.Services, b.Paused) {
+			if id := serviceID(b.Address, service); s.Granted[id] != (Notice{}) { // a follower's copy has none
+				text, _ := json.Marshal(service) // state.json has it
+				add(sealed.Port, ending(id), string(text), openingEndings(service, id, ending))
+			}
+		}
+		if s.Following(b.Address) != nil {
+			add(sealed.Block, within, b.Name, followedBlock)
+			continue
+		}
+		add(sealed.Block, within, b.Name, "")
+		for _, r := range b.Links.Readers {
+			if n, ok := b.NoticeOf(r.Link.Link); ok {
+				at, count := n.Address(network), binary.BigEndian.AppendUint32(nil, uint32(b.Links.Renewals()))
+				add(sealed.Reader, at, r.Name, string(count)+sealed.Wrap(b.mainSecret(), at, r.Link.Pass[:]))
+			}
+		}
+		for _, h := range b.Holders {
+			at, secret := ending(invitationID(h.Pass)), slices.Concat(h.Pass[:], h.Key[:])
+			if h.Joined() { // only a newer claim retires it, under which the pass cannot be unwrapped
+				sum := sha256.Sum256(slices.Concat(b.Key[:], secret))
+				at = claim.Address(sum[:])
+			}
+			add(sealed.Holder, at, h.Name, sealed.Wrap(b.Key[:], at, secret))
+		}
+	}
+	return append(items, s.Recalled.Waiting...)
+}
+
+// followedBlock is the data of a block that the router serves by invitation.
+const followedBlock = "\x01"
+
+func (b *Block) mainSecret() []byte {
+	return slices.Concat(b.Links.Main.Secret[:], b.Links.Main.Pass[:])
+}
+
+// openingEndings joins the endings of the openings that a service has.
+func openingEndings(service Service, id string, ending func(string) claim.Address) (joined string) {
+	for _, opening := range openings {
+		if *opening.of(&service) {
+			at := ending(grantID(opening.id, id))
+			joined += string(at[:])
+		}
+	}
+	return joined
+}

@@ -1,0 +1,157 @@
+// Package sealed is the copy of a member's decisions that friends keep and cannot read, so that an old disk
+// gets back what was added since. It has no disk, clock or network: docs/protocol/sealed.md.
+package sealed
+
+import (
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+
+	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/crypto/cryptobyte"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+const (
+	// PageSize lets a page travel in one packet on most paths.
+	PageSize = 1024
+	// Pages is how many a friend keeps. Each new one displaces the oldest.
+	Pages = 64
+
+	pageVersion = 1
+	room        = PageSize - chacha20poly1305.NonceSizeX - chacha20poly1305.Overhead - 1 // for items
+	itemHead    = 1 + 3*claim.AddressSize + 2 + 2
+)
+
+// A Page is some items, padded and encrypted. It starts with its Nonce.
+type Page [PageSize]byte
+
+// A Nonce is random, so it also tells one page from all others.
+type Nonce [chacha20poly1305.NonceSizeX]byte
+
+// Nonce returns the page's.
+func (p *Page) Nonce() Nonce { return Nonce(p[:]) }
+
+// A Kind says what an item stands for.
+type Kind byte
+
+// The kinds. Zero starts a page's padding.
+const (
+	Friend Kind = iota + 1
+	Block
+	Port
+	Reader
+	Holder
+	Setting
+)
+
+// An Item is one decision of the member. It stands by itself, since any page may be lost.
+type Item struct {
+	Kind  Kind
+	Block claim.Address // that it is a part of, if any
+	// Ending is where the mesh will have a notice once the member has taken it back, and Within is that of its block.
+	Ending, Within claim.Address
+	Name, Data     string
+}
+
+func (i Item) size() int { return itemHead + len(i.Name) + len(i.Data) }
+
+func (i Item) append(b *cryptobyte.Builder) {
+	b.AddUint8(uint8(i.Kind))
+	for _, address := range []claim.Address{i.Block, i.Ending, i.Within} {
+		b.AddBytes(address[:])
+	}
+	for _, text := range []string{i.Name, i.Data} {
+		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes([]byte(text)) })
+	}
+}
+
+func (i *Item) read(s *cryptobyte.String) bool {
+	var name, data cryptobyte.String
+	ok := s.ReadUint8((*uint8)(&i.Kind)) && i.Kind != 0 && s.CopyBytes(i.Block[:]) && s.CopyBytes(i.Ending[:]) && s.CopyBytes(i.Within[:]) &&
+		s.ReadUint16LengthPrefixed(&name) && s.ReadUint16LengthPrefixed(&data)
+	i.Name, i.Data = string(name), string(data)
+	return ok
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (i Item) MarshalText() ([]byte, error) {
+	var b cryptobyte.Builder
+	i.append(&b)
+	raw, err := b.Bytes()
+	return hex.AppendEncode(nil, raw), err
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (i *Item) UnmarshalText(text []byte) error {
+	raw, err := hex.AppendDecode(nil, text)
+	if err == nil && (!i.read((*cryptobyte.String)(&raw)) || len(raw) > 0) {
+		return errors.New("an item of the sealed copy is malformed")
+	}
+	return err
+}
+
+// A Key seals pages.
+type Key [32]byte
+
+// KeyOf returns the key of the router with some secret, so a renewal replaces it.
+func KeyOf(secret [32]byte) Key { return claim.Derive(secret, "wick sealed copy 1") }
+
+// A Label is what a friend files a router's pages under. Whoever knows it may fetch them.
+type Label [16]byte
+
+func (k Key) label(friend Peer) Label {
+	raw := claim.Derive(k, "wick sealed label 1", friend[:])
+	return Label(raw[:])
+}
+
+func (k Key) cipher() cipher.AEAD {
+	aead, _ := chacha20poly1305.NewX(k[:]) // the key has the right length
+	return aead
+}
+
+// seal takes items that fit.
+func (k Key) seal(nonce Nonce, items []Item) Page {
+	plain := make([]byte, 1+room)
+	b := cryptobyte.NewFixedBuilder(plain[:0])
+	b.AddUint8(pageVersion)
+	for _, item := range items {
+		item.append(b)
+	}
+	return Page(k.cipher().Seal(nonce[:], nonce[:], plain, nil))
+}
+
+// open returns nothing of a page that is damaged, forged or of another version.
+func (k Key) open(page *Page) []Item {
+	nonce := page.Nonce()
+	plain, err := k.cipher().Open(nil, nonce[:], page[len(nonce):], nil)
+	if err != nil || plain[0] != pageVersion {
+		return nil
+	}
+	return readItems(plain[1:])
+}
+
+func readItems(s cryptobyte.String) (items []Item) {
+	for item := (Item{}); item.read(&s); {
+		items = append(items, item)
+	}
+	return items
+}
+
+// Wrap encrypts an item's pass once more, under a secret of its block that opens the block already.
+// So the copy lets nobody in. The ending must determine the pass.
+func Wrap(secret []byte, ending claim.Address, pass []byte) string {
+	return string(wrapping(secret, ending).Seal(nil, new(Nonce)[:], pass, nil))
+}
+
+// Unwrap undoes Wrap, if the secret is the same.
+func Unwrap(secret []byte, ending claim.Address, wrapped string) (pass []byte, ok bool) {
+	pass, err := wrapping(secret, ending).Open(nil, new(Nonce)[:], []byte(wrapped), nil)
+	return pass, err == nil
+}
+
+func wrapping(secret []byte, ending claim.Address) cipher.AEAD {
+	return Key(claim.Derive(sha256.Sum256(secret), "wick sealed pass 1", ending[:])).cipher()
+}

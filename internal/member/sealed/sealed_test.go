@@ -1,0 +1,196 @@
+package sealed
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// A friend keeps pages as an honest one does.
+type friend struct {
+	peer  Peer
+	pages []Page
+}
+
+func (f *friend) keep(message []byte) {
+	f.pages = append(f.pages, *ReadPage(message))
+	f.pages = f.pages[max(len(f.pages)-Pages, 0):]
+}
+
+// meet plays the start of a sequence, and returns what the router fetches, and in how many messages.
+func (f *friend) meet(t *testing.T, c *Copies) (found []Item, messages int) {
+	t.Helper()
+	ask, _ := ReadAsk(c.Ask(f.peer))
+	answer := ask.Answer(f.pages, nil)
+	for _, message := range answer {
+		if _, early := c.Fetched(f.peer); early || c.Ready(f.peer) {
+			t.Fatal("the router goes on before the answer has ended")
+		}
+		c.Receive(f.peer, message)
+	}
+	found, ok := c.Fetched(f.peer)
+	if !ok || c.Ready(f.peer) {
+		t.Fatal("the router would send before it has stored what it has fetched")
+	}
+	c.Stored(f.peer)
+	return found, len(answer)
+}
+
+func nonceFrom(random *rand.Rand) (n Nonce) {
+	for i := range n {
+		n[i] = byte(random.Uint32())
+	}
+	return n
+}
+
+func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.T) {
+	for seed := range uint64(12) {
+		random, made := rand.New(rand.NewPCG(seed, 1)), 0
+		draw := func() Item {
+			made++
+			return Item{Kind: Reader, Name: fmt.Sprint(made), Data: strings.Repeat("x", random.IntN(60))}
+		}
+		items := make([]Item, []int{0, 5, 100, 650}[seed%4])
+		for i := range items {
+			items[i] = draw()
+		}
+		copies, friends := &Copies{Key: Key{1}}, []*friend{{peer: Peer{1}}, {peer: Peer{2}}}
+		send := func(f *friend) {
+			message := copies.Next(f.peer, items, nonceFrom(random))
+			if f.keep(message); len(message) != 1+PageSize {
+				t.Fatalf("a message has %d bytes", len(message))
+			}
+		}
+		for range 4 {
+			switch f := friends[random.IntN(2)]; random.IntN(3) {
+			case 0:
+				f.pages = f.pages[:random.IntN(len(f.pages)+1)] // an old or empty disk
+			case 1:
+				copies = &Copies{Key: copies.Key}
+			}
+			for _, f := range friends {
+				f.meet(t, copies)
+			}
+			for range Pages + random.IntN(Pages) {
+				send(friends[0])
+				send(friends[1])
+			}
+			items = append(items, draw())
+			send(friends[0])
+			if page := &friends[0].pages[Pages-1]; !slices.Contains(copies.Key.open(page), items[len(items)-1]) {
+				t.Fatalf("seed %d: the new item is not in the next page", seed)
+			}
+			send(friends[1])
+			for _, f := range friends {
+				found, _ := f.meet(t, &Copies{Key: copies.Key})
+				if at := slices.IndexFunc(items, func(item Item) bool { return !slices.Contains(found, item) }); at >= 0 {
+					t.Fatalf("seed %d: a friend lacks item %d of %d", seed, at, len(items))
+				}
+			}
+		}
+	}
+}
+
+func TestARouterFetchesAgainOnlyWhatItDoesNotKnow(t *testing.T) {
+	copies, f := &Copies{Key: Key{1}}, &friend{}
+	f.meet(t, copies)
+	for n := range byte(3) {
+		f.keep(copies.Next(f.peer, []Item{{Kind: Friend}}, Nonce{n + 1}))
+	}
+	if _, messages := f.meet(t, copies); messages != 1 || !copies.Ready(f.peer) {
+		t.Errorf("it takes %d messages to say that nothing has changed", messages)
+	}
+	f.keep(copies.Next(f.peer, []Item{{Kind: Port}}, Nonce{8}))
+	copies.Next(f.peer, nil, Nonce{9}) // which is lost
+	if found, _ := f.meet(t, copies); !slices.Equal(found, []Item{{Kind: Port}, {Kind: Friend}}) {
+		t.Errorf("it fetches %v", found)
+	}
+}
+
+func TestOnlyTheRoutersKeysOpenAPage(t *testing.T) {
+	items := []Item{{Kind: Friend, Name: "ada"}}
+	page := Key{1}.seal(Nonce{1}, items)
+	forged := page
+	forged[100] ^= 1
+	for _, trial := range []struct {
+		copies Copies
+		page   Page
+		opens  bool
+	}{{Copies{Key: Key{1}}, page, true}, {Copies{Key: Key{2}, Former: Key{1}}, page, true}, {Copies{Key: Key{2}}, page, false}, {Copies{Key: Key{1}}, forged, false}} {
+		if found, _ := (&friend{pages: []Page{trial.page}}).meet(t, &trial.copies); slices.Equal(found, items) != trial.opens {
+			t.Errorf("%v finds %v", trial.copies, found)
+		}
+	}
+	if strings.Contains(string(page[:]), "ada") || (Key{1}).label(Peer{1}) == (Key{1}).label(Peer{2}) {
+		t.Error("friends can read or link something")
+	}
+	wrapped := Wrap([]byte("secret"), claim.Address{1}, []byte("pass"))
+	if _, ok := Unwrap([]byte("other"), claim.Address{1}, wrapped); ok || strings.Contains(wrapped, "pass") {
+		t.Error("a pass needs no secret")
+	}
+}
+
+func TestAFriendCannotMakeARouterHoldMoreThanTwoCopies(t *testing.T) {
+	copies := &Copies{Key: Key{1}}
+	copies.Ask(Peer{})
+	for range 10 * Pages {
+		copies.Receive(Peer{}, append([]byte{keptKind}, make([]byte, PageSize)...))
+	}
+	if held := len(copies.friends[Peer{}].answer); held != 2*Pages {
+		t.Errorf("it holds %d pages", held)
+	}
+}
+
+func TestOnlyASettingThatContinuesThisDisksReturns(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		line, items := []History{History{}.After("0")}, []Item{}
+		for range 1 + random.IntN(3*mostSteps) {
+			last := line[len(line)-1]
+			if next := last.After(fmt.Sprint(random.IntN(3))); next.Value != last.Value {
+				line, items = append(line, next), append(items, next.Item("cap"))
+			}
+		}
+		random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+		old, last := random.IntN(len(line)), line[len(line)-1]
+		got, later := line[old].Latest("cap", items)
+		if later != (old < len(line)-1) || got.Value != last.Value || got.Here != line[old].Value {
+			t.Fatalf("seed %d: step %d of %d comes to %+v, and not to %+v", seed, old, len(line), got, last)
+		}
+		if again := got.After(got.Here); !slices.Equal(again.Steps, got.Steps) {
+			t.Fatalf("seed %d: a value that waits passes for a change", seed)
+		}
+		if _, later := line[old].After("chosen on the old disk").Latest("cap", items); later {
+			t.Fatalf("seed %d: the member's last word is overruled", seed)
+		}
+	}
+}
+
+func FuzzItems(f *testing.F) {
+	for _, item := range []Item{History{}.After("5").After("7").Item("cap"), {Kind: Friend, Name: "ada"}} {
+		text, _ := item.MarshalText()
+		raw, _ := hex.DecodeString(string(text))
+		f.Add(raw)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		items := readItems(data)
+		History{}.After("5").Latest("cap", items)
+		for _, item := range items {
+			var again Item
+			if text, err := item.MarshalText(); err != nil || again.UnmarshalText(text) != nil || again != item {
+				t.Errorf("%+v is stored as %+v", item, again)
+			}
+		}
+		copies := &Copies{}
+		copies.Ask(Peer{})
+		copies.Receive(Peer{}, data)
+		if ask, ok := ReadAsk(data); ok && !slices.Equal(ask.message(), data) {
+			t.Errorf("%x is read as %+v", data, ask)
+		}
+	})
+}

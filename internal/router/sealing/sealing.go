@@ -1,0 +1,282 @@
+// Package sealing exchanges sealed copies with a router's friends. It keeps theirs, sends its own
+// at a pace that depends on nothing that the member has or does, and takes in what they give back.
+package sealing
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/sealed"
+	"lanternwick.org/wick/internal/router/engine"
+)
+
+const (
+	depotFolder = "sealed"
+	// The router sends one page, to each friend in turn, after each gap of leastGap to twice that. The times
+	// are drawn whatever the work on a page has taken, which would show how much the member has.
+	leastGap = 10 * time.Second
+	// thriftyGap is the least time between two pages in a tunnel that saves traffic.
+	thriftyGap = 10 * time.Minute
+	// A router that stops gives each friend lastPages, and waits up to lastWait for them to leave.
+	lastPages = 4
+	lastWait  = 250 * time.Millisecond
+	// A friend can have the disk written only pagesPerGap times in a gap, and have no more messages wait than an honest one sends.
+	pagesPerGap = 2 * lastPages
+	mostWaiting = 2*sealed.Pages + 16
+	sweepEvery  = time.Hour
+)
+
+// Router is what an Exchange needs of the daemon.
+type Router struct {
+	Dir    *home.Dir
+	Engine *engine.Engine
+	// Look runs under the lock. It returns what is in effect, and whether the router has caught up and heeded the mesh.
+	Look func() (_ *home.State, _ home.Config, current bool)
+	// Claimed runs under the lock, and reports whether the directory has a block.
+	Claimed func(claim.Address) bool
+	// Recalled is told the outcome of each look at what friends have given back, and what that has changed.
+	Recalled func(state, settings bool, err error)
+}
+
+// An Exchange is the work with all friends.
+type Exchange struct {
+	router Router
+	depot  depot
+
+	// Under the lock:
+	inbox [tunnel.MaxPeers]mail
+	news  bool
+
+	// The rest is Run's own.
+	links     [tunnel.MaxPeers]*link
+	copies    sealed.Copies
+	histories home.Histories
+	state     *home.State
+	config    home.Config
+	current   bool
+	items     []sealed.Item // of the state, once they are needed
+	reviewed  *home.State   // the last whose waiting items were looked at
+	failed    bool          // since the last page
+	turn      int
+	sweepAt   time.Time
+}
+
+// mail is what has come in one sequence of a friend's tunnel, since Run last looked.
+type mail struct {
+	sequence node.Sequence
+	messages [][]byte
+}
+
+// A link is one sequence of a friend's tunnel.
+type link struct {
+	sequence node.Sequence
+	friend   sealed.Peer
+	asked    bool
+	file     *file
+	written  int // pages, since our own last one
+	sentAt   time.Time
+}
+
+// New returns an exchange that does nothing until Run.
+func New(router Router) *Exchange {
+	return &Exchange{
+		router: router, depot: depot{router.Dir.Path(depotFolder), router.Dir.Present},
+		copies: sealed.Copies{Key: sealed.KeyOf(router.Dir.Secret())},
+	}
+}
+
+// Receive is node.Config.Sealed.
+func (e *Exchange) Receive(in node.Sequence, message []byte) {
+	box := &e.inbox[in.Friend]
+	if box.sequence != in {
+		*box = mail{sequence: in}
+	}
+	if message != nil && len(box.messages) < mostWaiting {
+		box.messages = append(box.messages, message)
+	}
+	e.news = true
+}
+
+// Run works until ctx ends, and then gives each friend its last pages.
+func (e *Exchange) Run(ctx context.Context) {
+	e.histories = e.router.Dir.Histories()
+	for due := time.Now().Add(gap()); ctx.Err() == nil; {
+		_ = e.router.Engine.AwaitFor(ctx, time.Until(due), e.hasWork) // the clock and ctx say which it was
+		e.readMail()
+		if e.current && !e.failed {
+			e.fetch()
+		}
+		if now := time.Now(); !now.Before(due) {
+			e.tick(now)
+			for !due.After(now) {
+				due = due.Add(gap())
+			}
+		}
+	}
+	e.leave()
+}
+
+func (e *Exchange) leave() {
+	e.readMail()
+	for range lastPages {
+		for _, l := range e.links {
+			if l != nil && e.copies.Ready(l.friend) {
+				e.sendPage(l)
+			}
+		}
+	}
+	for end, left := time.Now().Add(lastWait), true; time.Now().Before(end); time.Sleep(lastWait / 50) {
+		e.router.Engine.With(func(_ time.Duration, n *node.Node) { left = n.SealedLeft() })
+		if left {
+			return
+		}
+	}
+}
+
+func gap() time.Duration { return leastGap + rand.N(leastGap) }
+
+// hasWork runs under the lock.
+func (e *Exchange) hasWork() bool {
+	state, _, current := e.router.Look()
+	return e.news || current != e.current || state != e.state && len(state.Recalled.Waiting) > 0
+}
+
+func (e *Exchange) readMail() {
+	e.router.Engine.Lock()
+	inbox, before := e.inbox, e.state
+	for i := range e.inbox {
+		e.inbox[i].messages = nil
+	}
+	e.news = false
+	e.state, e.config, e.current = e.router.Look()
+	e.router.Engine.Unlock()
+
+	var links [tunnel.MaxPeers]*link
+	var friends []sealed.Peer
+	for _, f := range e.state.Friends {
+		friends = append(friends, sealed.Peer(f.Key))
+		box, l := inbox[f.ID], e.links[f.ID]
+		if box.sequence.Key != tunnel.PublicKey(f.Key) {
+			continue
+		}
+		if l == nil || l.sequence != box.sequence {
+			l = &link{sequence: box.sequence, friend: sealed.Peer(f.Key)}
+		}
+		links[f.ID] = l
+		for _, message := range box.messages {
+			e.receive(l, message)
+		}
+	}
+	if e.links = links; e.state != before {
+		e.items, e.copies.Former = nil, sealed.Key(e.state.Recalled.Former.Key)
+		e.copies.KeepOnly(friends)
+	}
+	if now := time.Now(); e.state != before || now.After(e.sweepAt) {
+		e.sweepAt = now.Add(sweepEvery)
+		e.depot.sweep(friends, now)
+	}
+}
+
+func (e *Exchange) receive(l *link, message []byte) {
+	ask, asks := sealed.ReadAsk(message)
+	switch page := sealed.ReadPage(message); {
+	case asks && l.file == nil:
+		var answer [][]byte
+		l.file, answer = e.depot.answer(l.friend, ask)
+		e.send(l, answer...)
+	case page != nil && l.file != nil && l.written < pagesPerGap:
+		l.written++
+		_ = e.depot.keep(l.file, page) // a full disk shows elsewhere, and the friend's next Ask shows what is missing
+	case l.asked:
+		e.copies.Receive(l.friend, message)
+	}
+}
+
+func (e *Exchange) send(l *link, messages ...[]byte) {
+	e.router.Engine.With(func(_ time.Duration, n *node.Node) { n.SendSealed(l.sequence, messages...) })
+}
+
+// fetch asks friends for the router's own copy, and takes in their answers.
+func (e *Exchange) fetch() {
+	for _, l := range e.links {
+		if l == nil {
+			continue
+		}
+		if !l.asked {
+			l.asked = true
+			e.send(l, e.copies.Ask(l.friend))
+		} else if items, ok := e.copies.Fetched(l.friend); ok && e.recall(home.Key(l.friend), items) {
+			e.copies.Stored(l.friend)
+		}
+	}
+	if len(e.state.Recalled.Waiting) > 0 && e.state != e.reviewed && e.recall(home.Key{}, nil) {
+		e.reviewed = e.state
+	}
+}
+
+// recall reports whether the disk has taken some items in.
+func (e *Exchange) recall(from home.Key, items []sealed.Item) bool {
+	dir := e.router.Dir
+	state, err := dir.Recall(from, items, home.Mesh{Network: claim.NetworkNamed(e.config.Network), Has: e.claimed})
+	histories, settings, settingsErr := dir.RecallSettings(e.histories.After(e.config), e.config, items)
+	if settings {
+		e.histories = histories
+		settingsErr = errors.Join(settingsErr, dir.StoreHistories(histories))
+	}
+	err = errors.Join(err, settingsErr)
+	e.router.Recalled(state, settings, err)
+	e.router.Engine.Lock()
+	_, e.config, _ = e.router.Look()
+	e.router.Engine.Unlock()
+	e.failed = e.failed || err != nil
+	return err == nil
+}
+
+func (e *Exchange) claimed(at claim.Address) bool {
+	e.router.Engine.Lock()
+	defer e.router.Engine.Unlock()
+	return e.router.Claimed(at)
+}
+
+// tick gives a page to the next friend who can take one.
+func (e *Exchange) tick(now time.Time) {
+	var infos [tunnel.MaxPeers]tunnel.Info
+	e.router.Engine.With(func(_ time.Duration, n *node.Node) {
+		for id, l := range e.links {
+			if l != nil {
+				l.written, infos[id] = 0, n.Link(tunnel.PeerID(id))
+			}
+		}
+	})
+	e.failed = false
+	for range e.links {
+		e.turn = (e.turn + 1) % len(e.links)
+		if l, info := e.links[e.turn], infos[e.turn]; info.Up && l.asked && e.copies.Ready(l.friend) && (!info.Thrifty || now.Sub(l.sentAt) >= thriftyGap) {
+			l.sentAt = now
+			e.sendPage(l)
+			return
+		}
+	}
+}
+
+func (e *Exchange) sendPage(l *link) {
+	if e.items == nil {
+		e.items = e.state.Items(claim.NetworkNamed(e.config.Network))
+	}
+	histories := e.histories.After(e.config)
+	var nonce sealed.Nonce
+	_, _ = cryptorand.Read(nonce[:]) // documented never to fail
+	e.send(l, e.copies.Next(l.friend, append(histories.Items(), e.items...), nonce))
+	// A history that is not stored is made again after a restart, unless the setting has changed once more.
+	if !reflect.DeepEqual(histories, e.histories) && e.router.Dir.Present() == nil && e.router.Dir.StoreHistories(histories) == nil {
+		e.histories = histories
+	}
+}
