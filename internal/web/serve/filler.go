@@ -9,6 +9,9 @@ import (
 	"lanternwick.org/wick/internal/web/message"
 )
 
+// longestFollowed bounds the copy of a request's head. Behind a longer one, no request is taken for HEAD.
+const longestFollowed = 16 << 10
+
 // A Stream is a visit from the mesh.
 type Stream interface {
 	io.ReadWriter
@@ -55,7 +58,7 @@ func (f *Filler) Read(p []byte) (int, error) {
 		taken, part, _, unreadable := f.requests.Parse(rest)
 		rest = rest[taken:]
 		f.mu.Lock()
-		if unreadable != nil || len(f.methods) == mostWaiting {
+		if unreadable != nil || len(f.methods) == mostWaiting || len(f.requests.Held()) > longestFollowed {
 			f.requests = nil
 		} else if part.Head != nil {
 			f.methods = append(f.methods, brief(part.Head.Method))
