@@ -30,16 +30,13 @@ type keptOpen struct{ *afterPeek }
 func (keptOpen) Close() error { return nil }
 
 // DialWithReceipt is Dial for TCP. Once both directions have ended, receipt waits until the site has taken all that was
-// written, and fails if it never will. It returns at once if the router is too old to tell.
+// written, and fails if it never will.
 func (c Client) DialWithReceipt(ctx context.Context, host string, port uint16) (_ Stream, receipt func() error, _ error) {
-	conn, r, err := c.open(ctx, request{Op: opDial, Network: "tcp", Name: host, Port: port, Receipt: true})
+	conn, _, err := c.open(ctx, request{Op: opDial, Network: "tcp", Name: host, Port: port, Receipt: true})
 	if err != nil {
 		return nil, nil, err
 	}
 	return conn, func() error {
-		if !r.Receipt {
-			return nil
-		}
 		// The router stops reading once the site has left, and a write may still have reached the socket.
 		if r, err := readReply(conn); err != nil || r.Taken != conn.wrote.Load() {
 			return ErrReset

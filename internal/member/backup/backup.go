@@ -64,11 +64,10 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 			return nil, err
 		}
 		if block := state.Block(name); block != nil {
-			b.Blocks = append(b.Blocks, block.Clone())
+			kept := block.Clone()
+			kept.Holders = slices.DeleteFunc(kept.Holders, func(h home.Holder) bool { return h.Paused }) // the format has no such invitation
+			b.Blocks = append(b.Blocks, kept)
 		}
-	}
-	if !slices.ContainsFunc(b.Blocks, func(b home.Block) bool { return b.Links.Era > 0 || b.Links.KeptTagKey != home.Key{} }) && !slices.ContainsFunc(b.Keys, func(k home.BlockKey) bool { return k.InLaterEra() }) {
-		b.Version = 3 // so that release 0.3.1 opens it
 	}
 	return b, b.verify()
 }

@@ -43,9 +43,6 @@ func (k *BlockKey) renewalTime(newest place, now time.Time) time.Time {
 // Renewals returns the count that the links derive from.
 func (l *Links) Renewals() int { return l.Era*countsPerEra + l.Leap + len(l.Ended) }
 
-// InLaterEra reports whether the key's count has left the first era, which is the only one that release 0.3.1 knows.
-func (k *BlockKey) InLaterEra() bool { return k.Renewals >= countsPerEra }
-
 // ending returns the notice that replaces all the links that the block has after so many renewals.
 // No links have an era's first count, so that notice only says that the era has begun.
 func (k *BlockKey) ending(network claim.Network, renewals int) Notice {
