@@ -64,9 +64,8 @@ func (s *server) handle(ctx context.Context, socket net.Conn) {
 		r = reply{Error: newFailure(err)}
 	}
 	receipted, canTell := stream.(Receipted)
-	r.Receipt = req.Receipt && canTell
 	_ = writeLine(socket, r) // a dead client shows in the relay too
-	if program := (&afterPeek{conn, waiting.Done(), ctx}); r.Receipt {
+	if program := (&afterPeek{conn, waiting.Done(), ctx}); req.Receipt && canTell {
 		s.joinWithReceipt(req, program, stream, receipted)
 	} else if stream != nil {
 		relay.Join(s.withoutNickname(req, program, stream))
@@ -124,12 +123,6 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		r.RTT, err = s.router.Ping(ctx, req.Name)
 	case opDial:
 		stream, err = s.router.Dial(ctx, req.Network, req.Name, req.Port)
-	case opAsk:
-		if asker, ok := s.router.(Asker); ok {
-			stream, err = asker.Ask(ctx, req.Name, req.Port, req.Opening)
-		} else {
-			err = errors.ErrUnsupported
-		}
 	case opConfirm:
 		if confirmer, ok := s.router.(Confirmer); ok {
 			r.WasHeld, err = confirmer.Confirm(ctx, string(req.Path))

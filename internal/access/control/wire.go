@@ -20,7 +20,6 @@ const (
 	opClaims       = "claims"
 	opPing         = "ping"
 	opDial         = "dial"
-	opAsk          = "ask"
 	opListen       = "listen"
 	opConfirm      = "confirm"
 	opKeepers      = "keepers"
@@ -39,7 +38,6 @@ type request struct {
 	Network  string   `json:"network,omitempty"`
 	Name     string   `json:"name,omitempty"` // a host or a block
 	Port     uint16   `json:"port,omitempty"`
-	Opening  []byte   `json:"opening,omitempty"`
 	Receipt  bool     `json:"receipt,omitempty"`
 	Path     []byte   `json:"path,omitempty"` // it may not be UTF-8
 	Listener uint64   `json:"listener,omitempty"`
@@ -58,8 +56,7 @@ type reply struct {
 	Mending  Mending       `json:"mending,omitzero"`
 	Listener uint64        `json:"listener,omitempty"`
 	Reader   string        `json:"reader,omitempty"`
-	Receipt  bool          `json:"receipt,omitempty"` // one will follow the stream
-	Taken    uint64        `json:"taken,omitempty"`   // in that: how many of the client's bytes it covers
+	Taken    uint64        `json:"taken,omitempty"` // in that: how many of the client's bytes it covers
 }
 
 // JSON spells a byte slice in base64, but a byte array as a list of numbers.

@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/hiding"
 )
 
 const (
@@ -34,16 +35,11 @@ func (e *Engine) Prepare(ctx context.Context, link claim.Link, service session.S
 	return c, nil
 }
 
-// start dials, if that is still to do, and returns how much of first it took
-// along. It runs under the lock.
-func (c *Conn) start(first []byte) int {
+// start dials, if that is still to do, and returns how much of early it took along. It runs under the lock.
+func (c *Conn) start(early []byte) int {
 	if c.stream != nil {
 		return 0
 	}
-	return c.startWith(earlyPart(first))
-}
-
-func (c *Conn) startWith(early []byte) int {
 	c.attach(c.e.node.Dial(c.e.Now(), c.link, c.service, early))
 	c.timer.Stop()
 	c.timer = time.AfterFunc(AnswerWait, func() {
@@ -69,13 +65,10 @@ func (c *Conn) Start() {
 // Ask starts with a question that is safe to repeat, and prefers the holder that pick selects.
 func (c *Conn) Ask(question []byte, pick byte) error {
 	c.e.With(func(time.Duration, *node.Node) {
-		if c.failure != nil {
-			return
+		if c.failure == nil {
+			question = question[c.start(question):]
+			c.stream.Prefer(pick)
 		}
-		if c.stream == nil {
-			question = question[c.startWith(question):]
-		}
-		c.stream.Prefer(pick)
 	})
 	_, err := c.Write(question) // what the hello has not taken along
 	return err
@@ -84,4 +77,9 @@ func (c *Conn) Ask(question []byte, pick byte) error {
 // AwaitHandshake returns once the other end of a started connection has answered.
 func (c *Conn) AwaitHandshake(ctx context.Context) error {
 	return c.waitUntil(ctx, func() bool { return c.stream.Established() })
+}
+
+// AwaitVisitor returns once a holder may act on what an accepted connection has brought.
+func (c *Conn) AwaitVisitor(ctx context.Context) error {
+	return c.waitUntil(ctx, func() bool { return hiding.MayServe(c.stream) })
 }
