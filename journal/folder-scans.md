@@ -59,6 +59,12 @@ An independent test broke a restore off in the middle of a film. The third of it
 
 Only the last was built.
 
+## Agreements that are taken back
+
+At first a scan knew which unreadable files were telling only from the cache of hashes, which may be deleted. An independent test found `wick allow --undo` to succeed while the file was still served: once with its disk away and the cache gone, and once on an old disk, for a file that only the follower had.
+The edition's file now records the telling files. Those that only followers have are searched through a follower, and are put in doubt if they are not allowed. Deleting them would have started the bin's 30 days on the only copy of a file whose agreement was merely lost with the disk.
+Withdrawing all such files unsearched was rejected, since an undo for a whole folder would then take every later page down.
+
 ## What the member's word covers
 
 A path that has just been published is believed, whatever the edition has, or publishing an earlier release again would put its files in doubt. A mending is the opposite: it says that a restore is coming, so a new directory counts as replaced even within 10 s.

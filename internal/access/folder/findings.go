@@ -18,7 +18,7 @@ import (
 // findings are what the walks of one scan have found. Names are an edition's, and places have slashes.
 type findings struct {
 	found    map[string]*finding
-	heldBack map[string]entry
+	heldBack map[string]bool
 	unread   map[string]error  // by name, without a final slash
 	links    map[string]string // where each leads, by name without a final slash
 	mounts   map[string]Place
@@ -40,7 +40,7 @@ func (f *finding) content() edition.Content {
 }
 
 func newFindings() *findings {
-	return &findings{map[string]*finding{}, map[string]entry{}, map[string]error{}, map[string]string{}, map[string]Place{}, nil}
+	return &findings{map[string]*finding{}, map[string]bool{}, map[string]error{}, map[string]string{}, map[string]Place{}, nil}
 }
 
 // walk adds what is there now.
@@ -90,7 +90,7 @@ func (f *findings) add(t *tree, e entry) bool {
 	case e.err == nil:
 		f.found[e.name] = &finding{slashed(e.place), e.facts}
 	case errors.Is(e.err, ErrHeldBack):
-		f.heldBack[e.name] = e
+		f.heldBack[e.name] = true
 		delete(f.found, e.name)
 	case lost || isFault(e.err):
 		f.unread[bare] = e.err

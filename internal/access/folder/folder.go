@@ -68,6 +68,8 @@ type Handler struct {
 	stuckWalks  atomic.Int32
 	snapshots   snapshots
 	shortenings sync.Map // whether each that was compared is an edit
+	searches    rounds[[]edition.Found]
+	searched    sync.Map // whether each file that only others have is telling
 
 	bodies    turns[string, madeBody]
 	tooCostly sync.Map // by a text's sum, when it could not be made a page

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -113,11 +114,19 @@ func onOldDisk(t *testing.T, prepare func(*Handler)) (first, follower *Handler) 
 
 	must(t, os.Remove(filepath.Join(first.Path, "new.txt")))
 	fill(t, first.Path, archived...)
+	meetOldDisk(t, old, follower)
+	return old, follower
+}
+
+func meetOldDisk(t *testing.T, old, follower *Handler) {
+	time.Sleep(disk.FineTick)
+	for range 2 { // the second makes the baseline
+		scanned(t, old)
+	}
 	siteOf(follower).other = old
 	old.Site.Change(func(h *edition.Holder) {
 		must(t, h.Merge(follower.Site.Holder().Edition().Since(h.Edition().Vector())))
 	})
-	return old, follower
 }
 
 func TestAFirstHolderOnAnOldDiskGivesTheLaterFiles(t *testing.T) {
@@ -324,4 +333,36 @@ func TestNoReaderCanRaiseTheRateOfHashing(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestATellingFileThatOnlyAFollowerHasIsPutInDoubtUnlessItIsAllowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var allowed atomic.Bool
+		allowed.Store(true)
+		first := published(t, t.TempDir())
+		first.Allowed = func(string, int64, func(filelist.Sum) bool) bool { return allowed.Load() }
+		follower := followerOf(t, first)
+		old := restarted(first)
+		siteOf(follower).other = first
+		put(t, first, "signed.md", signed)
+		put(t, first, "plain.md", "Text")
+		follow(t, follower)
+		fetchAll(t, follower)
+		must(t, errors.Join(os.Remove(filepath.Join(first.Path, "signed.md")), os.Remove(filepath.Join(first.Path, "plain.md"))))
+		meetOldDisk(t, old, follower)
+		for _, status := range []int{200, 503} {
+			for range 2 {
+				follow(t, follower)
+				synctest.Wait()
+			}
+			expectStatus(t, follower, map[string]int{"/signed.md": status, "/plain.md": 200})
+			allowed.Store(false)
+		}
+	})
+}
+
+func TestAFileThatHasLongBeenTheSameIsJudgedAgainAfterARetirement(t *testing.T) {
+	first, _ := onOldDisk(t, func(*Handler) {})
+	first.Site.Change(func(h *edition.Holder) { h.Retire(nil) })
+	expectEdition(t, first, "a.txt?", "new.txt?", "scans/", "scans/c.txt")
 }

@@ -114,7 +114,7 @@ func (h *Handler) hash(file *item, known facts) (facts, error) {
 	if known.Sum = d.sum; settled && now == known.Stamp {
 		h.memory.put(file.place, known)
 	} else {
-		h.memory.put(file.place, known.unsettled())
+		h.memory.put(file.place, facts{Stamp: disk.Stamp{File: known.Stamp.File}}) // to tell the next edit in place from a new file
 	}
 	return known, nil
 }

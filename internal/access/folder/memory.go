@@ -36,14 +36,6 @@ type facts struct {
 
 func (f facts) hashed() bool { return f.Sum != filelist.Sum{} }
 
-// unsettled returns what is worth keeping of a file that is still changing: which one it is, and that a content is telling.
-func (f facts) unsettled() facts {
-	if f.Stamp = (disk.Stamp{File: f.Stamp.File, Size: f.Stamp.Size}); f.Traces == (metadata.Traces{}) {
-		f.Sum = filelist.Sum{}
-	}
-	return f
-}
-
 // memory has the facts of each place, so that no file is read twice, even after a restart.
 type memory struct {
 	sync.Mutex
@@ -51,7 +43,7 @@ type memory struct {
 	corrections int           // how often a hash has turned out wrong
 	pruned      int           // how many were known after the last pruning
 	unsaved     time.Duration // of reading
-	urgent      bool          // what is unsaved would be missed: that a file is telling, once its disk is away, or that a hash was wrong
+	urgent      bool          // a saved hash has turned out wrong
 	savedAt     time.Time
 	written     time.Time // the saved file's time, when it was last read
 
@@ -84,7 +76,6 @@ func (m *memory) put(place string, f facts) {
 	if f.hashed() || old.Stamp != f.Stamp {
 		m.known[place] = f
 	}
-	m.urgent = m.urgent || f.hashed() && f.Sum != old.Sum && f.Traces != metadata.Traces{}
 }
 
 // recheck is told a file's hash by a reading that began at some time. It reports whether its facts stand, and forgets them if not.

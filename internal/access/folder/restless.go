@@ -137,7 +137,7 @@ func (h *Handler) takeSnapshot(t *tree, place string) {
 		delete(s.restless, slashed(place)) // followers may still catch a version
 		return
 	}
-	r.latest, r.takenAt = facts{Stamp: v.stamp, Sum: v.sum}, began
+	r.latest, r.takenAt = facts{Stamp: v.stamp, Sum: v.sum, Traces: h.memory.get(place).Traces}, began
 	if r.latest.Stamp.Size = v.size; s.kept[v.sum] != nil {
 		taken.release()
 	} else {

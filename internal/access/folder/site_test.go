@@ -152,7 +152,7 @@ func restarted(h *Handler) *Handler {
 	site := &testSite{other: siteOf(h).other}
 	site.holder = *h.Site.Holder()
 	site.holder.Begin(edition.Run{byte(len(site.holder.Edition().Vector()) + 1)})
-	again := &Handler{Path: h.Path, Listed: h.Listed, Allowed: h.Allowed, Private: h.Private, Site: site, Stop: h.Stop}
+	again := &Handler{Path: h.Path, Listed: h.Listed, Allowed: h.Allowed, Site: site, Stop: h.Stop}
 	if again.watchers.Store(h.watchers.Load()); site.other != nil {
 		siteOf(site.other).other = again
 	}

@@ -2,16 +2,12 @@ package folder
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"maps"
-	"path"
 	"path/filepath"
 	"slices"
 
-	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/core/edition"
 )
 
@@ -138,8 +134,7 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 		}
 	}
 	for _, name := range s.missing {
-		_, heldBack := s.heldBack[name]
-		if was := h.memory.get(filepath.FromSlash(name)); !heldBack && was.hashed() && moving[was.Stamp.File] && s.trustAt(name) == watched {
+		if was := h.memory.get(filepath.FromSlash(name)); !s.heldBack[name] && was.hashed() && moving[was.Stamp.File] && s.trustAt(name) == watched {
 			o.lagging = true // it keeps its old name until it can be had under the new one
 		} else {
 			add(name, edition.Content{})
@@ -214,47 +209,4 @@ func (h *Handler) noteJudged(s *sight, judged map[string]*report, places map[str
 	maps.DeleteFunc(w.misreads, func(place string, _ misread) bool { return !s.has(place) })
 	w.Unlock()
 	return !slices.EqualFunc(before, h.Away(), func(a, b *LossError) bool { return *a == *b })
-}
-
-// withdraw stamps a deletion of each content that the member no longer allows, even if it is out of reach or not the folder's.
-// Without a sight, the whole folder is away.
-func (h *Handler) withdraw(s *sight) {
-	e, places := h.site().Holder().Edition(), map[string]string{} // of the names that were not found
-	unread := []string{""}
-	if s != nil {
-		unread = sortedKeys(s.unread)
-		for _, name := range s.missing {
-			places[name] = s.placeOf(name)
-		}
-	}
-	for _, prefix := range unread {
-		for p := range e.Under(h.pathOf(prefix)) {
-			if s == nil || !s.has(p.Name) {
-				places[p.Name] = p.Name
-			}
-		}
-	}
-	var paths []edition.Path
-	fronts := edition.Scan{Folder: h.Folder}
-	for name, place := range places {
-		p := h.pathOf(name)
-		known := h.memory.get(filepath.FromSlash(place))
-		if known.Traces != (metadata.Traces{}) && slices.ContainsFunc(e.At(p), func(e edition.Entry) bool {
-			return mayBe(e.Content, contentOf(known.Stamp.Size, known.Sum)) &&
-				!h.allows(filepath.FromSlash(place), known, func(sum filelist.Sum) bool { return sum == cmp.Or(known.Sum, e.Content.Sum) })
-		}) {
-			paths = append(paths, p)
-			if directory, name := path.Split(p.Name); IsFrontPage(name) && !h.OneFile {
-				fronts.Found = append(fronts.Found, edition.Found{Name: directory + filelist.WithheldFront, Content: contentOf(0, sha256.Sum256(nil))})
-			}
-		}
-	}
-	if len(paths) > 0 {
-		h.site().Change(func(holder *edition.Holder) {
-			if holder.First() {
-				holder.Withdraw(paths...)
-				holder.Scan(fronts)
-			}
-		})
-	}
 }

@@ -168,6 +168,8 @@ func TestDigestKnowsUTF8AcrossPieces(t *testing.T) {
 
 // withoutSum keeps a file's hash from ever being ready.
 func withoutSum(h *Handler, place string) {
+	h.hashing.Lock()
+	defer h.hashing.Unlock()
 	h.hashWait, h.hashing.jobs = 1, map[string]*hashJob{place: {}}
 }
 
