@@ -607,3 +607,27 @@ func TestAMirrorIntoThePublishedFolderBringsBackWhatIsLostAndUndoesNoEdit(t *tes
 		}
 	})
 }
+
+func TestConfirmingOneFolderOfAnOldDiskServesNoOther(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		second := w.mesh[2]
+		e := w.publishEssays(first)
+		withdrawn := filepath.Join(w.TempDir(), "letter.txt")
+		w.write(withdrawn, "To be withdrawn")
+		w.run(first, "serve", "essays", "81", filepath.Dir(withdrawn))
+		e.invite(first, second)
+		w.inStep(first, second)
+		second.Kill()
+		putBack := w.copyDisk(first)
+		w.write(withdrawn, "Withdrawn")
+		time.Sleep(20 * time.Second)
+		first.Kill()
+		w.write(withdrawn, "To be withdrawn")
+		putBack()
+		w.check(first.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].LacksChanges }))
+		w.fails(first, "wick confirm essays", "confirm", e.folder)
+		w.run(first, "confirm", "essays")
+		w.reads(reader, e.main+":81", "letter.txt", "To be withdrawn")
+	})
+}

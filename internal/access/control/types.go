@@ -132,6 +132,8 @@ type Block struct {
 	Holders []Holder `json:"holders,omitempty"`
 	// Untold counts the revocations that the mesh has yet to save, and so to tell other holders of.
 	Untold int `json:"untold_revocations,omitempty"`
+	// LacksChanges says that the site has had changes which its first holder lacks, in any of its folders.
+	LacksChanges bool `json:"lacks_changes,omitempty"`
 	// Services are checked afresh for each Status. A block is not Reachable while all of them are in trouble.
 	Services []Service `json:"services,omitempty"`
 }

@@ -12,6 +12,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 // Files is a published folder, as folder.Handler serves it.
@@ -140,20 +141,24 @@ func (s *Site) epoch() string {
 
 // Confirm records that the member stands by all that a first holder's folder has lost, or has a follower serve what it has.
 // It reports whether a follower or a mirror had been kept from that.
-func (s *Site) Confirm(port home.Port) (wasHeld bool) {
+func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 	if s.first() {
 		wasHeld = s.MirrorIsAhead() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Lost > 0 })
 		s.change(func(v *view) {
 			v.AcceptLosses(folderAt(port))
+			v.Mirrors.Numbers = upgrade.GiveUp(v.Mirrors.Numbers, port)
 			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil
 		})
-	} else if wasHeld = !s.view().Serving(); wasHeld {
+	} else if c := (*s.copies.Load())[port]; c != nil && (!s.view().Serving() || s.isAhead(c)) {
+		if wasHeld, err = true, s.adopt(s.running, c, true); err != nil {
+			return false, err
+		}
 		s.change(func(v *view) {
-			v.Holder.Confirm()
+			v.Confirm()
 			v.Passed = idOf(&v.signpost)
 		})
 	}
 	v := s.view()
 	s.await(s.running, scanWait, func() bool { return s.saved.Load().made >= v.made && !s.owesPassing(v) }) // its member may switch it off next
-	return wasHeld
+	return wasHeld, nil
 }

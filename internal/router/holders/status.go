@@ -96,7 +96,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 			f.Step = control.Invited
 		case m == nil && s.Loaded() && slices.Contains(s.view().Unmet, h.Key):
 			f.Step = control.NotUpgraded
-		case m == nil:
+		case m == nil || !m.fresh():
 			f.Step = control.Away
 		case hasAll(m) && scanned:
 			f.Step, f.InStep = control.InStep, true
@@ -127,7 +127,7 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	f.Copied = v.taken
 	for _, c := range s.replicas() {
 		reached, copied := c.reached.Load(), c.Progress()
-		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id), f.Copied && reached.copied
+		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id) && !s.mayBeAhead(c), f.Copied && reached.copied
 		f.BytesLeft, f.Pending, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Pending+copied.Pending, f.Lacking+reached.Lacking
 		f.ErasesAt = cmp.Or(f.ErasesAt, reached.report.ErasesAt)
 		if problem = cmp.Or(problem, reached.Err); problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
@@ -199,7 +199,7 @@ func (s *Site) Withholds() bool {
 	if v == nil || s.first() {
 		return v != nil && !v.leads()
 	}
-	return p != nil && p.hasSearched() && p.hasMerged() && !v.Serving()
+	return p != nil && p.hasSearched() && p.hasMerged() && (!v.Serving() || slices.ContainsFunc(s.replicas(), s.isAhead))
 }
 
 // keptAside tells of the files that the copies keep besides the site's.
