@@ -142,12 +142,21 @@ func (e *Edition) fork() {
 	e.stamps.fork()
 }
 
-// set needs a fork.
-func (e *Edition) set(p Path, entries Entries) {
+// remove and set need a fork.
+func (e *Edition) remove(p Path) {
+	e.unindex(p)
+	e.paths.remove(&Change{Path: p})
+}
+
+func (e *Edition) unindex(p Path) {
 	old := e.At(p)
 	for i := range old {
 		e.stamps.remove(stamped{stamp: &old[i].Stamp})
 	}
+}
+
+func (e *Edition) set(p Path, entries Entries) {
+	e.unindex(p)
 	c := &Change{p, entries}
 	e.paths.put(c)
 	for i := range entries {

@@ -438,6 +438,37 @@ func TestANewFileOfAHolderThatIsBehindOutlastsAnOlderRival(t *testing.T) {
 	}
 }
 
+func TestAFirstFollowerLearnsNoNameThatIsGone(t *testing.T) {
+	h, follower := firstHolder(1), &Holder{}
+	h.put("kept", text("one"))
+	h.put("letter", text("private"))
+	h.put("letter", Content{})
+	h.Scan(Scan{Folder: 1, Found: []Found{{"taxes", text("private")}}})
+	before, loaded := *h, reloaded(disk{Holder: *h}).Holder
+	h.Conceal(func(f Folder) bool { return f == 0 })
+	follower.take(t, h)
+	if got := whole(follower); !strings.Contains(got, "kept") || strings.Contains(got, "letter") || strings.Contains(got, "taxes") || follower.Edition().Digest() != h.Edition().Digest() {
+		t.Errorf("the follower has %q", got)
+	}
+	if err := loaded.Update(h.AppendUpdate(nil, &before)); err != nil || whole(&loaded) != whole(h) {
+		t.Fatalf("it is stored otherwise: %v", err)
+	}
+	forgotten := before
+	forgotten.Begin(Run{3})
+	forgotten.put("letter", text("from a time that the disk has lost"))
+	h.take(t, &forgotten)
+	h.put("letter", Content{})
+	if _, served := h.Answer(Path{Name: "letter"}); served {
+		t.Error("a merge brings the letter back")
+	}
+	loaded.Begin(Run{2})
+	loaded.Scan(Scan{Found: []Found{{"kept", text("one")}, {"letter", text("private")}}, Replaced: true})
+	loaded = reloaded(disk{Holder: loaded}).Holder
+	if _, served := loaded.Edition().At(Path{Name: "letter"}).Sure(); served {
+		t.Error("a restore brings the letter back")
+	}
+}
+
 // It would shut out the followers that have the later files, and serve none itself.
 func TestAnOldDiskWithNoNewFilePostsNothing(t *testing.T) {
 	h := firstHolder(1)

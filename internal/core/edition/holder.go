@@ -19,6 +19,7 @@ const (
 type Holder struct {
 	edition   Edition
 	unmatched tree[*sighting]
+	concealed tree[*Change]
 	records
 	running
 }

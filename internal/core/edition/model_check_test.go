@@ -1,9 +1,6 @@
 package edition
 
-import (
-	"reflect"
-	"slices"
-)
+import "slices"
 
 // This file has the invariants, and the ghosts that they need.
 //
@@ -290,8 +287,8 @@ func (w world) checkLater() string {
 		return broken
 	}
 	for i := 1; i < holders; i++ {
-		ours, theirs := w.first().Edition(), w.r[i].Edition()
-		if !w.r[i].retired && !reflect.DeepEqual(ours.Since(nil), theirs.Since(nil)) {
+		ours, _ := w.first().Edition().Since(nil).MarshalBinary()
+		if theirs, _ := w.r[i].Edition().Since(nil).MarshalBinary(); !w.r[i].retired && !slices.Equal(ours, theirs) {
 			return "agreed"
 		}
 	}

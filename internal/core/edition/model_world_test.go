@@ -266,8 +266,8 @@ func (l *actionList) addRouter(i int) {
 	}
 	l.add(8, func(w *world) bool { w.fetch(i); return w.r[i].up }, "fetch %d", i)
 	l.add(6, func(w *world) bool {
-		r, f := &w.r[i], w.first()
-		if !r.up || !f.up || r.retired || r.side != f.side || r.author == f.author {
+		r, f := &w.r[i], w.first() // a follower goes on joining until the first holder has stored that
+		if !r.up || !f.up || f.full || r.retired || r.side != f.side || r.author == f.author {
 			return false
 		}
 		w.rejoin(i)

@@ -37,7 +37,7 @@ func (s *sighting) before(o *sighting) bool { return comparePaths(s.path, o.path
 func (h *Holder) Scan(s Scan) {
 	replaced := s.Replaced || s.Unwatched && h.lostMost(s)
 	rebuilt := s.Replaced && slices.ContainsFunc(s.Found, func(f Found) bool {
-		return f.Content.IsFile() && len(h.edition.At(Path{s.Folder, f.Name})) == 0
+		return f.Content.IsFile() && len(h.known(Path{s.Folder, f.Name})) == 0
 	})
 	h.scan(func(j *judge) {
 		for _, f := range s.Found {
@@ -138,7 +138,8 @@ func (h *Holder) unmatch(before Edition, suspect bool) {
 	h.unmatched.fork()
 	for p := range h.edition.ChangedSince(before.seen) {
 		last, _ := h.lastSeen(p, before.At(p))
-		last.suspect = last.suspect || suspect
+		concealed := before.At(p) == nil && h.isConcealed(p) // its deletion would have been a rival
+		last.suspect = last.suspect || suspect || concealed
 		h.unmatched.put(&last)
 	}
 }
@@ -164,7 +165,7 @@ func (h *Holder) scan(do func(*judge)) {
 
 // judge is the table of docs/protocol/holders.md.
 func (j *judge) judge(p Path, content Content, replaced, rebuilt bool) {
-	entries := j.At(p)
+	entries := j.holder.known(p)
 	now, sure := entries.Sure()
 	last, matched := j.holder.lastSeen(p, entries)
 	replaced = replaced || last.suspect
@@ -187,7 +188,7 @@ func (j *judge) judge(p Path, content Content, replaced, rebuilt bool) {
 }
 
 func (j *judge) believe(p Path, content Content) {
-	entries := j.At(p)
+	entries := j.holder.known(p)
 	earlier := entries.history()
 	// A new file stays so when it prevails over a rival.
 	if short, _ := content.Short(); slices.ContainsFunc(entries, func(e Entry) bool { return e.Content == content && j.holder.isSince(e) }) && !entries.LeftBehind(content) {

@@ -12,6 +12,7 @@ import (
 func (h *Holder) AppendUpdate(b []byte, since *Holder) []byte {
 	d, records := h.edition.Since(since.edition.seen), h.appendRecords(nil)
 	gone, sighted := h.sightingsSince(since)
+	concealed := Difference{Seen: d.Seen, Changes: h.concealedSince(since)}
 	var memos []string
 	for _, key := range slices.Sorted(maps.Keys(mergedKeys(h.memos, since.memos))) {
 		if h.memos[key] != since.memos[key] {
@@ -19,10 +20,10 @@ func (h *Holder) AppendUpdate(b []byte, since *Holder) []byte {
 		}
 	}
 	advanced := slices.DeleteFunc(slices.Clone(d.Seen), func(s Stamp) bool { return d.Base.Covers(s) })
-	if len(advanced)+len(gone)+len(sighted)+len(memos) == 0 && bytes.Equal(records, since.appendRecords(nil)) {
+	if len(advanced)+len(concealed.Changes)+len(gone)+len(sighted)+len(memos) == 0 && bytes.Equal(records, since.appendRecords(nil)) {
 		return b
 	}
-	b = append(d.appendChanges(appendVector(b, advanced)), records...)
+	b = append(d.appendChanges(concealed.appendChanges(appendVector(b, advanced))), records...)
 	b = appendNumber(b, len(gone))
 	for _, p := range gone {
 		b = appendPath(b, p)
@@ -52,6 +53,8 @@ func (h *Holder) Update(data []byte) error {
 	}
 	r := &reader{data: data}
 	d := Difference{Seen: h.edition.seen.With(r.vector()...)}
+	concealed := d
+	concealed.readChanges(r)
 	d.readChanges(r)
 	records := r.records(d.Seen)
 	gone := readList(r, 2, r.path)
@@ -66,6 +69,11 @@ func (h *Holder) Update(data []byte) error {
 	}
 
 	h.edition.fork()
+	h.concealed.fork()
+	for _, c := range concealed.Changes {
+		h.edition.remove(c.Path)
+		h.concealed.put(&c)
+	}
 	for _, c := range d.Changes {
 		h.edition.set(c.Path, c.Entries)
 	}

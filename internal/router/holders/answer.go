@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -34,6 +35,9 @@ func (s *Site) Answer(conn net.Conn, link claim.Link) {
 	}
 	p := s.period.Load()
 	defer context.AfterFunc(p, func() { abrupt{conn}.Close() })()
+	if g.Seal != s.Seal {
+		s.conceal(p)
+	}
 	under, err := s.recognise(p, link, &g)
 	if errors.Is(err, errUsedUp) {
 		_ = send(conn, welcome{Refusal: usedUp}) // nothing follows either way
@@ -51,6 +55,24 @@ func (s *Site) Answer(conn net.Conn, link claim.Link) {
 		}
 	default:
 		s.meet(p, &meeting{conn: conn, key: g.Key, period: g.Period, under: under})
+	}
+}
+
+// conceal runs before a first holder takes its first follower, which must learn no name that the site has ceased to have.
+func (s *Site) conceal(ctx context.Context) {
+	alone := func() bool { return s.first() && len(s.followers(s.view())) == 0 }
+	if !alone() {
+		return
+	}
+	scanning, cancel := context.WithTimeout(ctx, answerWait/2)
+	defer cancel()
+	s.scan(scanning) // for the latest deletions
+	if b := s.block(); b != nil && alone() {
+		s.Change(func(h *edition.Holder) {
+			h.Conceal(func(f edition.Folder) bool {
+				return slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return s.Folder != "" && folderAt(s.At()) == f })
+			})
+		})
 	}
 }
 
