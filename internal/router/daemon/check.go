@@ -7,6 +7,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/store"
+	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 // CheckFiles reads a stopped router's own files as a start would, and returns why that would fail. It writes nothing.
@@ -23,7 +24,7 @@ func CheckFiles(dir *home.Dir, network string) error {
 
 // loadCounts reads what the router has counted, on whatever network.
 func (d *Daemon) loadCounts() error {
-	return errors.Join(d.early.load(d.dir.Path(earlyFile)), d.volume.load(d.dir.Path(volumeFile)))
+	return errors.Join(d.early.load(d.dir.Path(earlyFile)), d.volume.load(d.dir.Path(volumeFile)), upgrade.Check(d.dir.Path("")))
 }
 
 // readHiding returns the node's stored state, or nil before its first start.

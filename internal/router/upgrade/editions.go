@@ -71,14 +71,23 @@ type editionsOf[T any] struct {
 	Value   map[string]T `json:"value"`
 }
 
-// readEditions takes a damaged file for none, since it has only numbers.
 func readEditions[T any](dir string) (map[string]T, error) {
-	data, err := home.ReadOptional(filepath.Join(dir, editionsFile))
-	var all editionsOf[T]
-	if json.Unmarshal(data, &all) != nil {
-		all.Value = nil
+	path := filepath.Join(dir, editionsFile)
+	data, err := home.ReadOptional(path)
+	if data == nil || err != nil {
+		return nil, err
 	}
-	return all.Value, err
+	var all editionsOf[T]
+	if json.Unmarshal(data, &all) != nil || all.Version != 1 {
+		return nil, fmt.Errorf("%s is damaged: it holds no keys, so delete it and start again", path)
+	}
+	return all.Value, nil
+}
+
+// Check returns why what an earlier release has left in a router's directory cannot be imported.
+func Check(dir string) error {
+	_, err := readEditions[stored](dir)
+	return err
 }
 
 func furtherName(block claim.Address, port home.Port) string {

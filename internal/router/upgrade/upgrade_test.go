@@ -186,3 +186,14 @@ func TestOldFilesGoOnlyOnceTheirBlockIsImportedOrForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedFileIsNamedAndKept(t *testing.T) {
+	s := sampleOf(t, "0.4.0")
+	if err := os.WriteFile(s.path("r0/editions.json"), make([]byte, 100), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_ = Tidy(s.path("r0"), s.state, func(claim.Address) bool { return true })
+	if err := Check(s.path("r0")); err == nil || !strings.Contains(err.Error(), "editions.json is damaged") {
+		t.Errorf("got %v", err)
+	}
+}
