@@ -4,13 +4,16 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/launch"
@@ -45,7 +48,7 @@ func (w *world) identities(folder string) map[string]fs.FileInfo {
 func TestEarlierReleasesUpgradeInPlace(t *testing.T) {
 	for program := range strings.FieldsFuncSeq(*earlier, func(r rune) bool { return r == ',' }) {
 		t.Run(filepath.Base(program), func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), patience/2)
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
 			host, top := &upgradable{localmesh.Real(program)}, t.TempDir()
 			if *samples != "" {
@@ -105,10 +108,19 @@ func TestEarlierReleasesUpgradeInPlace(t *testing.T) {
 
 			before := w.identities(top)
 			_, noStock := os.Stat(filepath.Join(first.Dir, "folder-stock"))
+			pictures := filepath.Join(top, "pictures")
+			if copies { // as if its disk were not mounted
+				w.check(errors.Join(os.Rename(pictures, pictures+"-away"), os.Mkdir(pictures, 0o700)))
+			}
 			host.Real = localmesh.Real(wick(t))
 			w.check(mesh.Each(func(r *localmesh.Router) error { return r.Start(ctx) }))
 			w.check(first.AwaitReachable(ctx, e.main))
 			if copies {
+				time.Sleep(15 * time.Second)
+				if noStock == nil {
+					w.reads(reader, e.main+":81", "moth.txt", "A moth")
+				}
+				w.check(errors.Join(os.Remove(pictures), os.Rename(pictures+"-away", pictures)))
 				w.inStep(first, steady, late)
 				if noStock != nil { // nothing shows whether the file that one follower has was deleted or lost
 					w.fails(reader, "draft.txt: the site cannot", "mirror", "--delete", e.main, mirrored)
@@ -121,7 +133,7 @@ func TestEarlierReleasesUpgradeInPlace(t *testing.T) {
 			for path, was := range before {
 				kept := after[path] != nil && os.SameFile(was, after[path])
 				name, _ := filepath.Rel(top, path)
-				if lagged := strings.HasPrefix(name, "copy-r2") || strings.HasPrefix(name, "mirror"); lagged && strings.Contains("oil.txt draft.txt lamps.txt", filepath.Base(path)) {
+				if lagged := strings.HasPrefix(name, "copy-r2") || strings.HasPrefix(name, "mirror"); lagged && slices.Contains([]string{"oil.txt", "draft.txt", "lamps.txt"}, filepath.Base(path)) {
 					for now := range maps.Values(after) {
 						kept = kept || os.SameFile(was, now) // in the bin
 					}
