@@ -26,7 +26,9 @@ The follower finds them, and not the first holder, so that a thief of the first 
 
 The first count was to be of files that had stood unchanged since before the hour. By that, a site that is rebuilt with one page fewer would have lost all that it had. Each deletion now notes how many files there were. Files that came within the hour are left out, or a daily issue that replaces the last would add up to a loss.
 
-A loss that the member has restored is still reported until `confirm`. A full disk erases a large loss last, but does erase it, since a follower that takes no changes serves withdrawn pages.
+A loss that the member has restored is still reported until `confirm`.
+
+At first a full disk erased a large loss last, but did erase it. An independent test lost 6 of 7 such files to one new file, while `status` said that all were kept. Now the loss gives way to nothing until it is confirmed. That withdraws no page late, since readers are answered from the edition. It is also judged before its first file moves, or a full disk would erase each file to make room for the next.
 
 ## Erasures
 

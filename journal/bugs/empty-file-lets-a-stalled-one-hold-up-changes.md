@@ -4,7 +4,7 @@ State: fixed. Rank 3. Harm: availability.
 
 A follower that had copied a page in the moment when it was empty took no further change while a large file gave no bytes, for up to two minutes.
 
-**Found by.** `mirror.TestAFollowerLetsNoLargeFileHoldUpAChange`, which failed now and then. Six loops of it side by side each hung within seconds.
+**Found by.** An earlier form of its test, which failed now and then. Six loops of it side by side each hung within seconds.
 
 **Cause.** A pass gives way to a newer list only once it has gained something, and only bytes counted.
 

@@ -52,13 +52,13 @@ func (c *Copy) Expire() {
 	}
 }
 
-// heldPaths returns where the files of large losses lie.
-func (c *Copy) heldPaths() map[string]bool {
-	losses, held := slices.DeleteFunc(readOrders(c.Folder).Losses, loss.isOver), map[string]bool{}
+// heldPaths returns where the files of some large losses lie.
+func (c *Copy) heldPaths(losses []loss) map[string]bool {
 	if len(losses) == 0 {
 		return nil
 	}
-	for v := range c.endedOn(c.historyDays()...) {
+	held := map[string]bool{}
+	for v := range c.allEnded() {
 		if slices.ContainsFunc(losses, func(l loss) bool { return l.covers(v) }) {
 			held[v.Place] = true
 		}
@@ -66,10 +66,21 @@ func (c *Copy) heldPaths() map[string]bool {
 	return held
 }
 
+// unconfirmed returns the large losses that give way to nothing.
+func (c *Copy) unconfirmed() []loss {
+	c.history.mu.Lock()
+	losses := slices.Clone(c.history.orders.Losses)
+	c.history.mu.Unlock()
+	if !c.record.loaded.Load() {
+		losses = readOrders(c.Folder).Losses
+	}
+	return slices.DeleteFunc(losses, func(l loss) bool { return !l.Confirmed.IsZero() })
+}
+
 func (c *Copy) expire(root *os.Root) {
 	c.history.writing.Lock()
 	defer c.history.writing.Unlock()
-	held := c.heldPaths()
+	held := c.heldPaths(slices.DeleteFunc(readOrders(c.Folder).Losses, loss.isOver))
 	for _, place := range c.allPlaces() {
 		days, _ := fs.ReadDir(root.FS(), place+BinFolder)
 		for _, entry := range days {

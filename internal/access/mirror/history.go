@@ -90,7 +90,7 @@ func parseVersion(line string) (v Version, err error) {
 // history is what a Copy remembers of the versions that have ended.
 type history struct {
 	writing sync.Mutex // is held while its files change
-	unsaved bool       // the orders have a loss that the disk lacks. Only a pass uses it
+	unsaved bool       // the disk lacks a change of the orders
 
 	mu        sync.Mutex // guards the rest, and is never held while the disk is used
 	byName    map[string][]Version
@@ -151,6 +151,7 @@ func (h *history) add(v Version) {
 func (p *pass) ended(was copied, v Version) {
 	v.Entry, v.From, v.Until = was.Entry, was.since, v.Until.orNow()
 	if was.Name != "" {
+		p.unjudged = append(p.unjudged, v)
 		p.history.add(v)
 		_ = p.writeHistory() // at once, in case of a crash. If it fails, syncHistory tries again
 	}
@@ -230,7 +231,7 @@ func (p *pass) writeHistory() error {
 	if err := appendTo(p.root, name, lines.String()); err != nil {
 		return err
 	}
-	p.unsynced[name], p.unjudged = true, append(p.unjudged, ended...)
+	p.unsynced[name] = true
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.unwritten = slices.Clone(h.unwritten[len(ended):])
@@ -239,15 +240,8 @@ func (p *pass) writeHistory() error {
 
 // syncHistory makes the new lines durable, and any large loss that they show.
 func (p *pass) syncHistory() error {
-	err := p.writeHistory()
-	if p.lasting && p.judgeLosses(p.unjudged) {
-		p.history.unsaved = true
-	}
+	err := cmp.Or(p.judge(p.unjudged), p.writeHistory())
 	p.unjudged = nil
-	if p.history.unsaved && err == nil {
-		err = p.changeOrders(func(*orders) bool { return true })
-		p.history.unsaved = err != nil
-	}
 	for name := range p.unsynced {
 		err = cmp.Or(err, syncFile(p.root, name))
 		p.touched[path.Dir(name)] = true
@@ -275,6 +269,21 @@ func (c *Copy) endedOn(days ...time.Time) iter.Seq[Version] {
 				return
 			}
 		}
+	}
+}
+
+// allEnded also has the lines that wait for the disk. It may give one of those twice.
+func (c *Copy) allEnded() iter.Seq[Version] {
+	return func(yield func(Version) bool) {
+		c.history.mu.Lock()
+		unwritten := c.history.unwritten
+		c.history.mu.Unlock()
+		for _, v := range unwritten {
+			if !yield(v) {
+				return
+			}
+		}
+		c.endedOn(c.historyDays()...)(yield)
 	}
 }
 

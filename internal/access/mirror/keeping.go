@@ -74,14 +74,9 @@ func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter
 				return
 			}
 		}
-		c.history.mu.Lock()
-		unwritten := c.history.unwritten
-		c.history.mu.Unlock()
-		for _, ended := range []iter.Seq[Version]{slices.Values(unwritten), c.endedOn(c.historyDays()...)} {
-			for v := range ended {
-				if !give(v) {
-					return
-				}
+		for v := range c.allEnded() {
+			if !give(v) {
+				return
 			}
 		}
 	}
@@ -223,8 +218,9 @@ func (c *Copy) erasures() []Erasure {
 func (c *Copy) orderErasure(top string) error {
 	h := &c.history
 	var refusal error
+	var e Erasure
 	err := c.changeOrders(func(o *orders) bool {
-		e := Erasure{filelist.Escape(top), h.latest, time.Now().AddDate(0, 0, ErasureDays).UTC().Truncate(time.Second), h.claim}
+		e = Erasure{filelist.Escape(top), h.latest, time.Now().AddDate(0, 0, ErasureDays).UTC().Truncate(time.Second), h.claim}
 		switch {
 		case h.claim == 0:
 			refusal = errors.New("it has not yet caught up with the mesh")
@@ -236,6 +232,12 @@ func (c *Copy) orderErasure(top string) error {
 		}
 		return false
 	})
+	if err != nil { // the asker is told that it has failed
+		_ = c.changeOrders(func(o *orders) bool {
+			o.Erasures = slices.DeleteFunc(o.Erasures, func(other Erasure) bool { return other == e })
+			return true
+		})
+	}
 	return errors.Join(err, refusal)
 }
 

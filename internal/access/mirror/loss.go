@@ -69,17 +69,17 @@ func (c *Copy) saveOrders(root *os.Root) error {
 	return cmp.Or(err, disk.SyncDir(filepath.Join(c.Folder, historyFolder)))
 }
 
-// changeOrders stores what change does to the orders, if it reports that it did anything.
+// changeOrders stores the orders if change reports that it has changed them, or if the disk lacks an earlier change.
+// A change holds even if that fails, since a confirmation may be what makes room.
 func (c *Copy) changeOrders(change func(*orders) bool) error {
 	h := &c.history
 	h.writing.Lock()
 	defer h.writing.Unlock()
 	h.mu.Lock()
-	before := h.orders
-	h.orders.Losses, h.orders.Erasures = slices.Clone(before.Losses), slices.Clone(before.Erasures)
-	changed := change(&h.orders)
+	h.orders.Losses, h.orders.Erasures = slices.Clone(h.orders.Losses), slices.Clone(h.orders.Erasures)
+	h.unsaved = change(&h.orders) || h.unsaved
 	h.mu.Unlock()
-	if !changed {
+	if !h.unsaved {
 		return nil
 	}
 	root, err := os.OpenRoot(c.Folder)
@@ -87,11 +87,7 @@ func (c *Copy) changeOrders(change func(*orders) bool) error {
 		defer root.Close()
 		err = c.saveOrders(root)
 	}
-	if err != nil {
-		h.mu.Lock()
-		h.orders = before
-		h.mu.Unlock()
-	}
+	h.unsaved = err != nil
 	return err
 }
 
@@ -160,9 +156,34 @@ func (h *history) watch(v Version) {
 	h.lately = append(h.lately, v)
 }
 
-// judgeLosses takes versions that have just ended, and reports whether they have made or enlarged a large loss.
+// unwatched returns those of some versions that are lost, and have not been judged yet.
+func (h *history) unwatched(versions []Version) []Version {
+	versions = slices.DeleteFunc(slices.Clone(versions), func(v Version) bool { return !v.isLost() })
+	if len(versions) == 0 {
+		return nil
+	}
+	watched := map[Version]bool{}
+	key := func(v Version) Version { return Version{Entry: v.Entry, Until: v.Until} }
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, v := range h.lately {
+		watched[key(v)] = true
+	}
+	return slices.DeleteFunc(versions, func(v Version) bool { return watched[key(v)] })
+}
+
+// judge holds any large loss that some versions show.
+func (p *pass) judge(versions []Version) error {
+	if !p.lasting {
+		return nil
+	}
+	found := p.judgeLosses(versions)
+	return p.changeOrders(func(*orders) bool { return found })
+}
+
+// judgeLosses takes versions that have just ended or are about to, and reports whether they have made or enlarged a large loss.
 func (c *Copy) judgeLosses(ended []Version) (changed bool) {
-	ended = slices.DeleteFunc(slices.Clone(ended), func(v Version) bool { return !v.isLost() })
+	ended = c.history.unwatched(ended)
 	if len(ended) == 0 {
 		return false
 	}

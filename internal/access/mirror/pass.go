@@ -64,7 +64,7 @@ type pass struct {
 	aside     map[string]string // for each place, where files are set aside
 	batch     map[string]string // and where they are put in the bin
 	batchTime time.Time
-	unjudged  []Version // have been written to the history, which is yet to be synced
+	unjudged  []Version // have ended since the last flush
 	rounds    int
 	asked     time.Time // when it began to fetch
 
@@ -394,6 +394,14 @@ func (p *pass) findDamage(ctx context.Context) error {
 func (p *pass) drop(ctx context.Context, gone []want, round map[string]*lack) {
 	places := p.sitePlaces()
 	census := sync.OnceValue(func() map[string]int { return p.census(places) })
+	// A large loss is known before its first file goes. A full disk might else erase each to make room for the next.
+	var going []Version
+	for _, w := range gone {
+		if was := p.record.get(w.Name); p.lasting && was.Name != "" && !w.IsFolder() && w.since.Time != 0 {
+			going = append(going, Version{Entry: was.Entry, From: was.since, Until: w.since, End: Deleted, Place: w.Name, among: census()[placeAmong(places, w.Name)]})
+		}
+	}
+	_ = p.judge(going) // or else flush stores it
 	for _, w := range gone {
 		was := p.record.get(w.Name)
 		if was.Name == "" && p.found == nil {

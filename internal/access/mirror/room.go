@@ -162,10 +162,9 @@ func (p *pass) fitIn(place string, begun []*content, fits map[string]bool) {
 	}
 }
 
-// emptyBin lets the files of a large loss go last.
+// emptyBin spares the files of a large loss until the member has confirmed it. The copy then lacks what does not fit.
 func (p *pass) emptyBin(bin survey, need int64) {
-	need = p.erase(bin.place, p.thin(bin, need, 0), func(b binnedFile) bool { return !bin.held[b.path] })
-	p.erase(bin.place, need, func(binnedFile) bool { return true })
+	p.erase(bin.place, p.thin(bin, need, 0), func(b binnedFile) bool { return !bin.held[b.path] })
 }
 
 // shortenParts cuts the ends off unfinished files, which can be fetched again, and returns how much room is still needed.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/isolate"
 )
@@ -49,6 +50,36 @@ func TestAFullFollowerTakesChangesAndRecoversOnceTheSiteFits(t *testing.T) {
 			s.Error("nobody is told that the bin gave way")
 		}
 	})
+}
+
+func TestALargeLossGivesWayToNothingUntilItIsConfirmed(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	for _, inodes := range []bool{false, true} {
+		onStage(t, func(s *stage) {
+			top := mountDisk(s.T, s.TempDir(), "size=6m,nr_inodes=100")
+			f, site := s.follower(filepath.Join(top, "copy")), files{"page": "1", "a": bulk("a", 1), "d/b": bulk("b", 1), "e/c": bulk("c", 1)}
+			then := s.put(site)
+			free, _, err := disk.Room(top)
+			must(s, err)
+			write(s, top, files{"other": noise(1, int(free))})
+			for left, _ := disk.FileRoom(top); inodes && left > 3; left-- {
+				write(s, top, files{fmt.Sprint(left): ""})
+			}
+			s.delete("a", "d/b", "e/c")
+			s.put(files{"film": bulk("film", 1)})
+			s.expectPast(then, site)
+			if f.Report().Lost != 3 {
+				s.Errorf("%+v", f.Report())
+			}
+			if !inodes {
+				s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
+				time.Sleep(time.Minute)
+				f.expect(files{"page": "1", "film": bulk("film", 1)})
+			}
+		})
+	}
 }
 
 func TestAMirrorReplacesASiteThatFitsItsDiskOnlyOnce(t *testing.T) {

@@ -23,12 +23,12 @@ type survey struct {
 }
 
 func (p *pass) surveyBin(place string) survey {
-	s := survey{place: place, held: p.heldPaths(), names: map[string]*versions{}}
+	s := survey{place: place, held: p.heldPaths(p.unconfirmed()), names: map[string]*versions{}}
 	for v := range p.binned(place) {
-		s.weight += weigh(v.info.Size())
 		if s.held[v.path] {
 			continue
 		}
+		s.weight += weigh(v.info.Size())
 		h := s.names[v.name]
 		if h == nil {
 			h = &versions{}
