@@ -388,7 +388,6 @@ func TestAFileThatChangesFasterThanItIsCopiedArrives(t *testing.T) {
 
 // A namedSite is a site by itself that names its editions.
 type namedSite struct {
-	folder.Site
 	mu     sync.Mutex
 	holder edition.Holder
 	// refusal is what it says to a mirror that has had a token.
@@ -416,6 +415,8 @@ func (n *namedSite) Change(change func(*edition.Holder)) {
 }
 
 func (*namedSite) Earlier(string) (edition.Content, bool) { return edition.Content{}, false }
+
+func (*namedSite) Followed() bool { return false }
 
 func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, io.ErrClosedPipe

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// keeperWait is how long a first holder that has just started may take to meet a follower.
+	// keeperWait is how long a first holder may take to meet a follower after either has started.
 	keeperWait = 20 * time.Second
 	// hashWait is how long a mending waits for the folder's hashes. A file without one counts as edited.
 	hashWait = 30 * time.Second
@@ -91,12 +91,19 @@ func (d *Daemon) DialKeeper(ctx context.Context, path, name string) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	for _, source := range f.keepers() {
-		if source.Name == name {
-			return source.Dial(ctx)
+	err = fmt.Errorf("the follower %s is out of reach", name)
+	for began := time.Now(); time.Since(began) < keeperWait; { // one that has just restarted is soon met again
+		sources := f.keepers()
+		if at := slices.IndexFunc(sources, func(s mirror.Source) bool { return s.Name == name }); at >= 0 {
+			if conn, failed := sources[at].Dial(ctx); failed == nil {
+				return conn, nil
+			}
+		}
+		if !newSignal().pause(ctx, askAgain) {
+			break
 		}
 	}
-	return nil, fmt.Errorf("the follower %s is out of reach", name)
+	return nil, err
 }
 
 // Mending implements control.Historian.
