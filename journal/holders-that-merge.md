@@ -109,3 +109,5 @@ A first holder of 0.3 has no stored list. Its first scan could be of an unmounte
 
 `e2e.TestEarlierReleasesUpgradeInPlace` runs six routers of an earlier release, with a follower in step, and a follower and a mirror that have missed an edit, an undo and a deletion. It then starts this release on the same directories, and checks by inodes that no file was lost or fetched again.
 It passed for 0.1.2 and 0.2.0, which have no copies, and for 0.3.0, 0.3.1 and 0.4.0. Its first runs found that a missing `folder-stock` kept a router from answering.
+
+A follower whose copy was not mounted at first imported nothing, on the guess that this would seldom matter. An independent test put the first holder on a backup at the same time, and the copy's later files went to the bin with no warning. The import now waits for the disk.

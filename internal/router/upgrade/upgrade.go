@@ -6,8 +6,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -102,6 +104,7 @@ func mainOf(b *home.Block, offered []home.Folder, all map[string]stored) home.Po
 }
 
 // Follower imports a block that the router follows. It reads the copies' bins, and returns nil if nothing is stored about the block.
+// It fails while a copy is out of reach, since that may have later files than the first holder.
 func Follower(ctx context.Context, dir string, f *home.Following) (*Site, error) {
 	all, err := readEditions[stored](dir)
 	main, found := all[f.Link.Block.Host()]
@@ -115,6 +118,9 @@ func Follower(ctx context.Context, dir string, f *home.Following) (*Site, error)
 			s = all[furtherName(f.Link.Block, offered.Files)]
 		}
 		c := &mirror.Copy{Folder: f.Place(offered), Site: f.Link.Block.Host()}
+		if c.Check() != nil && s.Copied != 0 {
+			return nil, fmt.Errorf("%q has lost its copy since before the upgrade: mount its disk, or delete %q to copy the site anew", c.Folder, filepath.Join(dir, editionsFile))
+		}
 		held, err := c.Held()
 		if err != nil {
 			return nil, err

@@ -197,3 +197,11 @@ func TestADamagedFileIsNamedAndKept(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFollowerWaitsForTheDiskOfItsCopy(t *testing.T) {
+	s := sampleOf(t, "0.4.0")
+	s.following.Folder = home.Path(t.TempDir())
+	if site, err := Follower(t.Context(), s.path("r2"), s.following); site != nil || err == nil || !strings.Contains(err.Error(), "mount its disk") {
+		t.Errorf("got %v", err)
+	}
+}
