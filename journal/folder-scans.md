@@ -31,6 +31,11 @@ The design allowed a name to count as missing after one walk, if no directory's 
 
 A mirror that verifies first had all files listed as pending until they were read. One reader could then have kept every other mirror from finishing. It now gets a ticket, and only it waits.
 
+## Restless files
+
+A file is copied to a snapshot only once a follower has asked for a version that was gone, so a folder at rest costs no writes. In one run on real routers, a log of 84 MB grew 20 times a second. The follower's copy stayed within 1,400 bytes of it, which is 5 s, and 48 of 48 requests were answered.
+The first holder held up to 8 snapshots, and the follower was not called "in step" until the log had stood for 5 s. A file that only grows would need no snapshot, but that was not built.
+
 ## What a scan costs
 
 The first version looked each file up in the edition twice, in a map's order. On real routers a follower of 150,000 files was then never called "in step", since a status waits 5 s for its scan.

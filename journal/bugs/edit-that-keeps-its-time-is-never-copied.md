@@ -10,8 +10,8 @@ On sshfs and on exFAT under FUSE, an edit that kept a file's size and time never
 
 **Cause.** A hash was trusted for as long as the file's stamp stayed. No program can set the time of the last change on a local disk, but on those it follows the time of modification.
 
-**Fix.** [Files are hashed again](../folder-scans.md#hashing-again): slowly while the site has followers, and at once after a mismatch or for a mirror that verifies.
+**Fix.** [Files are hashed again](../folder-scans.md#hashing-again): slowly while followers or mirrors use the folder, and at once after a mismatch or for a mirror that verifies.
 
-**What is left.** A follower gets such an edit only when the file's turn comes, which takes about an hour for each GB of the folder. A mirror that already has the file needs `--verify`, and must reach the first holder.
+**What is left.** A follower gets such an edit only when the file's turn comes, which takes about an hour for each GB of the folder. A mirror that already has the file gets it only after that, unless it runs with `--verify` and reaches the first holder.
 
 **Test.** `folder.TestAnEditThatKeepsItsStampReachesTheEdition` and `folder.TestNoReaderCanRaiseTheRateOfHashing`. The finder's script, on exFAT, passed once.

@@ -13,4 +13,4 @@ While the disk with a first holder's router directory hung, readers got old page
 **Elsewhere.** A follower waited for its own `editions.json` in the same way: [hung-follower-keeps-standing-in](hung-follower-keeps-standing-in.md) and [hung-follower-never-steps-in](hung-follower-never-steps-in.md).
 A kill may now lose a number that was given out, which [its mark](full-disk-passes-for-old-disk.md) makes harmless.
 
-**Test.** `disk.TestASaverWaitsForAHungDiskOnceAndWritesTheLatest` and `holders.TestEditionsWaitForNoDiskThatHangs`. The finder's script passed with the disk frozen (22 of 22 pages were new, where none had been) and without.
+**Test.** `holders.TestEditionsWaitForNoDiskThatHangs`. The finder's script passed with the disk frozen (22 of 22 pages were new, where none had been) and without.

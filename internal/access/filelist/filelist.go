@@ -14,6 +14,8 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+
+	"lanternwick.org/wick/internal/core/edition"
 )
 
 // MirrorFolder is the hidden folder in which a copy keeps its own files.
@@ -57,7 +59,7 @@ func IsEdition(text string) bool {
 const (
 	MaxEntries = 1_000_000
 	MaxBytes   = 256 << 20
-	MaxName    = 4096
+	MaxName    = edition.MaxName
 	MaxSize    = 1 << 44
 )
 
@@ -130,10 +132,8 @@ func ParseEntry(line string) (e Entry, err error) {
 		return e, fmt.Errorf("%.30q is no size of up to 16 TiB", size)
 	}
 	e.Name, err = url.PathUnescape(strings.Clone(name))
-	for step := range strings.SplitSeq(strings.TrimSuffix(e.Name, "/"), "/") {
-		if err != nil || len(e.Name) > MaxName || step == "" || step[0] == '.' || strings.Contains(step, "\x00") {
-			return e, fmt.Errorf("%.100q is no name that a folder publishes", name)
-		}
+	if err != nil || !edition.ValidName(e.Name) {
+		return e, fmt.Errorf("%.100q is no name that a folder publishes", name)
 	}
 	return e, nil
 }

@@ -57,6 +57,7 @@ type Handler struct {
 	digests    digests
 	hashing    hashing
 	mismatches rounds[map[string]bool]
+	slow       slowHashing
 	verifying  verifying
 	pieces     pieceLists
 
@@ -178,7 +179,7 @@ func (h *Handler) check(e *errand) error {
 	if s := t.standingOf(holder, h.recorded(holder), "."); s.trust == away {
 		return s.loss
 	}
-	top, err := t.open(t.start, "")
+	top, err := t.open(t.start)
 	if err != nil {
 		return err
 	}

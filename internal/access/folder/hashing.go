@@ -84,7 +84,7 @@ func (h *Handler) hashQueued() {
 
 // hashAt returns the facts of a published file, with its sum.
 func (h *Handler) hashAt(t *tree, place string) (facts, error) {
-	file, err := t.open(place, "")
+	file, err := t.open(place)
 	if err != nil {
 		return facts{}, err
 	}

@@ -289,6 +289,11 @@ func TestAnEditThatKeepsItsStampReachesTheEdition(t *testing.T) {
 			defer stop()
 			h.Watch(ctx)
 		},
+		"after a list": func(t *testing.T, h *Handler) {
+			time.Sleep(leastSlowRest)
+			listOf(t, h)
+			synctest.Wait()
+		},
 		"for a mirror that verifies": func(_ *testing.T, h *Handler) { get(h, filelist.ListPath, filelist.VerifyHeader, "1") },
 		"after a mismatch": func(_ *testing.T, h *Handler) {
 			ask(h.ServeHTTP, filelist.PartURL("a.txt", 0, 1), filelist.VerifyHeader, "1")

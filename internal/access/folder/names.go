@@ -32,9 +32,6 @@ func judgeName(name string) error {
 	return nil
 }
 
-// IsLeftOut reports whether no file or folder of that name is published.
-func IsLeftOut(name string) bool { return leftOut(name) }
-
 func leftOut(name string) bool { return judgeName(name) != nil }
 
 // frontPages are shown in place of a folder's list, in any letter case. The first is the best.

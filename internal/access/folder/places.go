@@ -175,7 +175,7 @@ func (t *tree) examinePlace(e edition.Edition, r records, place string) (Place, 
 	if t.shunned.cover(place) {
 		return Place{}, errStalled
 	}
-	directory, err := t.open(filepath.Join(t.start, filepath.FromSlash(place)), "")
+	directory, err := t.open(filepath.Join(t.start, filepath.FromSlash(place)))
 	if _, private := errors.AsType[LeftOutError](err); private && place == "." {
 		return Place{}, nil
 	} else if err != nil {
@@ -235,7 +235,7 @@ func (t *tree) isEmpty(directory *item) bool {
 			if !e.IsDir() {
 				return false
 			}
-			inner, err := t.open(filepath.Join(directory.place, e.Name()), "")
+			inner, err := t.open(filepath.Join(directory.place, e.Name()))
 			if err != nil {
 				return false
 			}

@@ -1,19 +1,21 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"io"
 	mathrand "math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // A stamp only hints that a file is as it was. Some disks let programs set all its times, and an edit through a memory
 // mapping may change none. So files are hashed again. See journal/folder-scans.md.
 const (
-	// slowRate is the bytes a second that Watch reads for that, on average. It does so in bursts, between which a disk can sleep.
+	// slowRate is the bytes a second that are read for that at most, on average. They come in bursts, between which a disk can sleep.
 	slowRate      = 256 << 10
 	slowBurst     = 256 << 20
 	leastSlowRest = 15 * time.Second
@@ -31,7 +33,7 @@ const (
 
 // rehash returns a file's facts by its present bytes.
 func (h *Handler) rehash(t *tree, place string) (facts, error) {
-	file, err := t.open(place, "")
+	file, err := t.open(place)
 	if err != nil {
 		return facts{}, err
 	}
@@ -70,7 +72,7 @@ func (h *Handler) hashAgainIfDue(ctx context.Context, t *tree, place string, kno
 }
 
 // rehashAll returns how long the next that is asked for must wait.
-func (h *Handler) rehashAll(stop <-chan struct{}, places []string) (rest time.Duration) {
+func (h *Handler) rehashAll(places []string) (rest time.Duration) {
 	began := time.Now()
 	for chunk := range slices.Chunk(places, 256) {
 		t, err := h.openTree()
@@ -79,7 +81,7 @@ func (h *Handler) rehashAll(stop <-chan struct{}, places []string) (rest time.Du
 		}
 		stalled := h.stalls()
 		for _, place := range chunk {
-			if giveWay(stop) == nil && !stalled.cover(slashed(place)) {
+			if giveWay(h.Stop) == nil && !stalled.cover(slashed(place)) {
 				_, _ = h.rehash(t, place) // the next scan finds out what is wrong
 			}
 		}
@@ -95,7 +97,7 @@ func (h *Handler) suspect(place string) *round[map[string]bool] {
 			*places = map[string]bool{}
 		}
 		(*places)[place] = true
-	}, func(places *map[string]bool) time.Duration { return h.rehashAll(h.Stop, sortedKeys(*places)) })
+	}, func(places *map[string]bool) time.Duration { return h.rehashAll(sortedKeys(*places)) })
 }
 
 // verifying has the rounds in which all files are hashed again. Each has a ticket, by which a mirror waits for it.
@@ -117,38 +119,42 @@ func (h *Handler) verify(ticket string) *round[string] {
 		if *ticket == "" {
 			*ticket = rand.Text()
 		}
-	}, func(*string) time.Duration { return h.rehashAll(h.Stop, h.memory.places()) })
+	}, func(*string) time.Duration { return h.rehashAll(h.memory.places()) })
 	if !slices.Contains(v.recent, next) {
 		v.recent = append(v.recent[max(0, len(v.recent)-mostTickets+1):], next)
 	}
 	return next
 }
 
-// rehashSlowly starts at a random file, so that a router which is often restarted gets to all of them.
-func (h *Handler) rehashSlowly(ctx context.Context) {
-	var left []string
-	for pause(ctx.Done(), leastSlowRest) {
-		if len(left) == 0 {
-			left = h.memory.places()
-			first := mathrand.IntN(len(left) + 1)
-			left = slices.Concat(left[first:], left[:first])
+// slowHashing belongs to whoever has set busy.
+type slowHashing struct {
+	busy atomic.Bool
+	due  time.Time
+	left []string
+}
+
+// rehashSlowly starts the next burst if that is due. Each pass begins at a random file, so that a router which is often restarted gets to all.
+func (h *Handler) rehashSlowly() {
+	s := &h.slow
+	if s.busy.Swap(true) {
+		return
+	}
+	if s.due = cmp.Or(s.due, time.Now().Add(leastSlowRest)); time.Now().Before(s.due) {
+		s.busy.Store(false)
+		return
+	}
+	go func() {
+		defer s.busy.Store(false)
+		if len(s.left) == 0 {
+			all := h.memory.places()
+			first := mathrand.IntN(len(all) + 1)
+			s.left = slices.Concat(all[first:], all[:first])
 		}
 		count, weight := 0, int64(0)
-		for ; count < len(left) && weight < slowBurst; count++ {
-			weight += fileWeight + h.memory.get(left[count]).Stamp.Size
+		for ; count < len(s.left) && weight < slowBurst; count++ {
+			weight += fileWeight + h.memory.get(s.left[count]).Stamp.Size
 		}
-		if !pause(ctx.Done(), time.Duration(weight/slowRate)*time.Second-leastSlowRest) {
-			return
-		}
-		burst, done := left[:count], make(chan struct{})
-		left = left[count:]
-		go func() { // Watch does not wait for a disk that hangs
-			defer close(done)
-			h.rehashAll(ctx.Done(), burst)
-		}()
-		select {
-		case <-done:
-		case <-ctx.Done():
-		}
-	}
+		h.rehashAll(s.left[:count])
+		s.left, s.due = s.left[count:], time.Now().Add(max(time.Duration(weight/slowRate)*time.Second, leastSlowRest))
+	}()
 }

@@ -147,7 +147,7 @@ func (h *Handler) takeSnapshot(t *tree, place string) {
 }
 
 func (h *Handler) snapshotAt(t *tree, place string) (*version, *snapshot, error) {
-	file, err := t.open(place, "")
+	file, err := t.open(place)
 	if err != nil {
 		return nil, nil, err
 	}

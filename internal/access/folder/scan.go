@@ -8,7 +8,6 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/core/edition"
@@ -51,6 +50,9 @@ type outcome struct {
 func (h *Handler) nextScan(ask func(*scan)) *round[scan] {
 	return h.scans.join(h.Stop, ask, func(s *scan) time.Duration {
 		s.outcome = h.scan(*s)
+		if s.hashes && s.err == nil {
+			h.rehashSlowly()
+		}
 		if s.filling && h.watchers.Load() == 0 && !h.scanDue.Swap(true) { // nobody else may look until it has stopped
 			time.AfterFunc(leastScanRest, func() {
 				h.scanDue.Store(false)
@@ -105,9 +107,6 @@ func (h *Handler) Confirm(ctx context.Context) (changed bool, _ error) {
 func (h *Handler) Watch(ctx context.Context) {
 	h.watchers.Add(1)
 	defer h.watchers.Add(-1)
-	var slow sync.WaitGroup
-	defer slow.Wait()
-	slow.Go(func() { h.rehashSlowly(ctx) })
 	for {
 		began := time.Now()
 		h.awaitScan(ctx, withHashes) // Away tells what is wrong

@@ -93,7 +93,7 @@ func (h *Handler) surveyTree(t *tree, place string, wanted func(entry) bool) (Su
 
 // addSum also hashes a file that is held back.
 func (h *Handler) addSum(t *tree, e *entry) {
-	file, err := t.open(e.place, "")
+	file, err := t.open(e.place)
 	if err != nil {
 		return
 	}

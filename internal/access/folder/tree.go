@@ -57,7 +57,6 @@ var binds = disk.NoteBinds()
 type item struct {
 	*os.File
 	stamp  disk.Stamp // of the open file, whatever has its name by now
-	name   string     // as the visitor knows it
 	place  string     // its path from the top, without links
 	errand *errand
 }
@@ -119,7 +118,7 @@ func (t *tree) find(name string) (_ *item, listed string, err error) {
 		if listed = filepath.Base(t.host.Path); !sameName(name, listed) {
 			return nil, "", fs.ErrNotExist
 		}
-		file, err := t.open(t.start, listed)
+		file, err := t.open(t.start)
 		return file, listed, err
 	}
 	place, step := t.start, ""
@@ -129,7 +128,7 @@ func (t *tree) find(name string) (_ *item, listed string, err error) {
 		}
 		listed = path.Join(listed, step)
 	}
-	file, err := t.open(place, step)
+	file, err := t.open(place)
 	return file, listed, err
 }
 
@@ -172,7 +171,7 @@ func (t *tree) child(directory, name string) (*item, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.open(place, name)
+	return t.open(place)
 }
 
 // step returns the place that a name in a directory leads to, and the name that the directory lists.
@@ -247,7 +246,7 @@ func isASCII(text string) bool {
 	return !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf })
 }
 
-func (t *tree) open(place, name string) (*item, error) {
+func (t *tree) open(place string) (*item, error) {
 	t.errand.turnTo(place)
 	defer t.errand.progress()
 	if slices.ContainsFunc(t.displaced, func(point string) bool { return inside(filepath.Join(t.top, place), point) }) {
@@ -270,7 +269,7 @@ func (t *tree) open(place, name string) (*item, error) {
 	if err != nil || !t.serves(stamp.Type) {
 		return nil, errors.Join(cmp.Or[error](err, ErrSpecial), file.Close())
 	}
-	return &item{file, stamp, name, place, t.errand}, nil
+	return &item{file, stamp, place, t.errand}, nil
 }
 
 // outsideRouters returns ErrRoutersOwn for a place in a router's directory. It also knows a copy, as a member makes

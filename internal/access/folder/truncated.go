@@ -115,7 +115,7 @@ func (h *Handler) endsAlike(ctx context.Context, place string, short shortening)
 		return false, err
 	}
 	return goThrough(h, func(t *tree) (bool, error) {
-		file, err := t.open(filepath.FromSlash(place), "")
+		file, err := t.open(filepath.FromSlash(place))
 		if err != nil {
 			return false, err
 		}

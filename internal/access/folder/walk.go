@@ -48,7 +48,7 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 			case e.linked:
 				h.examine(&e, func() (*item, error) { return t.child(directory.place, name) })
 			default:
-				h.examine(&e, func() (*item, error) { return t.open(e.place, name) })
+				h.examine(&e, func() (*item, error) { return t.open(e.place) })
 			}
 		}
 		yield(e)
@@ -120,7 +120,7 @@ func goThrough[T any](h *Handler, work func(*tree) (T, error)) (none T, err erro
 func (w walk) run() error {
 	if w.OneFile {
 		e := entry{name: filepath.Base(w.Path)}
-		w.examine(&e, func() (*item, error) { return w.tree.open(w.tree.start, e.name) })
+		w.examine(&e, func() (*item, error) { return w.tree.open(w.tree.start) })
 		if e.err != nil && !errors.Is(e.err, ErrHeldBack) {
 			return e.err
 		}
@@ -131,7 +131,7 @@ func (w walk) run() error {
 }
 
 func (w walk) into(path, place string, throughLinks bool) error {
-	directory, err := w.tree.open(place, "")
+	directory, err := w.tree.open(place)
 	if err != nil {
 		return err
 	}
