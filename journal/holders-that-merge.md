@@ -80,7 +80,7 @@ Nine planted faults show that each invariant can fail. Each excuse has a story t
 Two rules break no invariant when they are taken out, since they only keep a site up: that readers get the later version after an old disk, and that an old disk with no new file posts nothing.
 
 Stories have 60 steps. Runs of 10,000 to 12,000 followed each change, and failed four times. A run of 100,000 then had 22 failures, and a later one of 150,000 had 15, all from faults of the checks or of the model's routers.
-Every story of up to four steps, of 61 kinds, gives 193,824 states, and none breaks an invariant. That is far less deep than the first model went, since a step costs about 0.1 ms here.
+After those were mended, 100,000 stories broke nothing. Every story of up to four steps, of 61 kinds, gives 193,824 states, and none breaks an invariant. That is far less deep than the first model went, since a step costs about 0.1 ms here.
 
 The model has no time, subfolders or renames. So it says nothing of the waits, of walks, of hashing again or of bins.
 
@@ -111,3 +111,4 @@ A first holder of 0.3 has no stored list. Its first scan could be of an unmounte
 It passed for 0.1.2 and 0.2.0, which have no copies, and for 0.3.0, 0.3.1 and 0.4.0. Its first runs found that a missing `folder-stock` kept a router from answering.
 
 A follower whose copy was not mounted at first imported nothing, on the guess that this would seldom matter. An independent test put the first holder on a backup at the same time, and the copy's later files went to the bin with no warning. The import now waits for the disk.
+The same test upgraded a first holder of 0.3.1 on a backup. That release has no bins, so the old files passed for new. If the old numbers show a follower of 0.3 to be ahead, every path that differs is now in doubt.

@@ -122,6 +122,16 @@ func (r Entries) Kept() Content {
 	return Content{Kind: Unknown}
 }
 
+// otherThan returns the entries that are known to have another content.
+func (r Entries) otherThan(c Content) (others Entries) {
+	for _, e := range r {
+		if e.Content != c && e.Content.Kind != Unhashed {
+			others = append(others, e)
+		}
+	}
+	return others
+}
+
 // history returns the Earlier of an entry that replaces r.
 // The rivals' histories are taken in turns, so that each keeps its most recent part.
 func (r Entries) history() (earlier []ShortHash) {

@@ -35,6 +35,27 @@ func (h *Holder) Join(d Difference, merelyBehind ...Run) error {
 	return nil
 }
 
+// Outdate follows a Join, if the folder is known to be older than what the follower has imported of it. That has no history
+// to show which contents are old, so every path that differs between the two comes into doubt.
+func (h *Holder) Outdate(f Folder, theirs Difference) {
+	has := map[string]bool{}
+	for _, c := range theirs.Changes {
+		has[c.Path.Name] = has[c.Path.Name] || c.Path.Folder == f
+	}
+	all := h.edition.Under(Path{Folder: f})
+	h.scan(func(j *judge) {
+		for p, entries := range all {
+			last, matched := h.lastSeen(p, entries)
+			if !has[p.Name] && matched && entries.exists() {
+				j.stamp(p, Entry{Earlier: entries.history(), Doubt: true})
+			} else if !has[p.Name] {
+				continue
+			}
+			j.sight(sighting{p, last.content, true, true})
+		}
+	})
+}
+
 // An Import is what an earlier release has stored about one path.
 type Import struct {
 	Path    Path

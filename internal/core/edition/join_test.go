@@ -40,3 +40,33 @@ func TestImportsJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatIsKnownToBeOlderPassesForNothingNew(t *testing.T) {
+	folder := []Found{{"same", text("s")}, {"edited", text("first")}, {"withdrawn", text("w")}}
+	hashing := slices.Clone(folder)
+	for i := range hashing {
+		hashing[i].Content = Content{Kind: Unhashed, Size: 1}
+	}
+	for _, scanned := range [][]Found{folder, hashing} {
+		first, follower := firstHolder(1), &Holder{}
+		first.Scan(Scan{Found: scanned})
+		follower.Import(Run{2}, []Import{{Path: Path{Name: "same"}, Content: text("s")}, {Path: Path{Name: "edited"}, Content: text("second")}})
+		d := follower.Edition().Since(first.Edition().Vector())
+		if err := first.Join(d); err != nil {
+			t.Fatal(err)
+		}
+		first.Outdate(0, d)
+		*first = reloaded(disk{Holder: *first}).Holder
+		first.Begin(Run{3})
+		for _, found := range [][]Found{scanned, folder, folder} {
+			first.Scan(Scan{Found: found})
+		}
+		e, doubt := first.Edition(), Content{Kind: Unknown}
+		if got := maps.Collect(e.List(0)); !maps.Equal(got, map[string]Content{"same": text("s"), "edited": doubt}) || e.At(Path{Name: "edited"}).Kept() != text("second") {
+			t.Errorf("the edition has %v", got)
+		}
+		if got := slices.Collect(first.Unsettled(0)); !slices.Equal(got, []string{"edited", "withdrawn"}) {
+			t.Errorf("%v are unsettled", got)
+		}
+	}
+}

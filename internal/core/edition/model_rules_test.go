@@ -120,7 +120,7 @@ var rules = []struct{ name, file, with, without, story string }{
 	},
 	{
 		"a replaced file is judged as such once it has its hash",
-		"scan.go", "sighting{p, last.content, replaced}", "sighting{p, last.content, false}",
+		"scan.go", "last.content, replaced, last.older}", "last.content, false, last.older}",
 		"new laptop from the backup; hash slowly; start 0; join again 1; join again 2; delete a",
 	},
 	{

@@ -28,6 +28,7 @@ type sighting struct {
 	path    Path
 	content Content
 	suspect bool // it has yet to be judged as in a replaced place
+	older   bool // and the folder is known to be older than a follower, so that no content passes for new
 }
 
 func (s *sighting) before(o *sighting) bool { return comparePaths(s.path, o.path) < 0 }
@@ -148,7 +149,7 @@ func (h *Holder) suspect() {
 	all := h.unmatched.from(&sighting{})
 	h.unmatched.fork()
 	for s := range all {
-		h.unmatched.put(&sighting{s.path, s.content, true})
+		h.unmatched.put(&sighting{s.path, s.content, true, s.older})
 	}
 }
 
@@ -172,9 +173,12 @@ func (j *judge) judge(p Path, content Content, replaced, rebuilt bool) {
 	changed, watched := content != last.content, matched && !replaced
 	switch {
 	case content.Kind == Unhashed && !watched:
-		j.sight(sighting{p, last.content, replaced})
+		j.sight(sighting{p, last.content, replaced, last.older})
 	case sure && now == content:
 		j.match(p)
+	case last.older && entries.otherThan(content) != nil:
+		j.stamp(p, Entry{Content: entries.otherThan(content).Kept(), Earlier: append(Entries{{Content: content}}, entries...).history(), Doubt: true})
+		j.sight(sighting{path: p, content: content})
 	case sure && !changed && !replaced:
 		// The edition has a later version than the folder.
 	case watched, !entries.LeftBehind(content), rebuilt && matched && content.Kind == Absent:

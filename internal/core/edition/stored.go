@@ -30,7 +30,7 @@ func (h *Holder) AppendUpdate(b []byte, since *Holder) []byte {
 	}
 	b = appendNumber(b, len(sighted))
 	for _, s := range sighted {
-		b = appendContent(appendPath(b, s.path), s.content, s.suspect)
+		b = appendFlags(appendContent(appendPath(b, s.path), s.content, false), s.suspect, s.older)
 	}
 	b = appendNumber(b, len(memos))
 	for _, key := range memos {
@@ -60,7 +60,8 @@ func (h *Holder) Update(data []byte) error {
 	gone := readList(r, 2, r.path)
 	sighted := readList(r, 3, func() *sighting {
 		s := &sighting{path: r.path()}
-		s.content, s.suspect = r.content(s.path)
+		s.content, _ = r.content(s.path)
+		r.flags(&s.suspect, &s.older)
 		return s
 	})
 	memos := readList(r, 2, func() [2]string { return [2]string{r.text(), r.text()} })

@@ -179,7 +179,8 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 			ours.Epoch = last.Epoch
 		}
 		if theirs != nil {
-			if sent = sent.With(theirs.Seen...); !sent.Covers(ours.Seen...) && (!v.Foreign || m.withFirst) {
+			unjudged := s.first() && theirs.Foreign && !ours.Seen.Covers(theirs.Seen...) // its copy must not follow what the join will put in doubt
+			if sent = sent.With(theirs.Seen...); !sent.Covers(ours.Seen...) && (!v.Foreign || m.withFirst) && !unjudged {
 				next.Differs, next.difference, sent = true, v.Edition().Since(sent), sent.With(ours.Seen...)
 			}
 			if !links.isFor(theirs.Links) {
@@ -297,7 +298,7 @@ func (v *view) hearFollower(m *meeting, known bool, got *message) (merged bool, 
 	if got.Repair {
 		err = v.Repair(d)
 	} else if m.foreign && len(d.Seen) > 0 {
-		err = v.Join(d, upgrade.MerelyBehind(v.Mirrors.Numbers, theirs.Imported)...)
+		v.Mirrors.Numbers, err = upgrade.Join(&v.Holder, d, v.Mirrors.Numbers, theirs.Imported)
 	} else {
 		err = v.Merge(d)
 	}

@@ -42,16 +42,38 @@ func (n Numbers) owns(number uint64) bool {
 	})
 }
 
-// MerelyBehind returns the runs under which a follower has imported files that its first holder's have come from.
-func MerelyBehind(first, follower []Numbers) (runs []edition.Run) {
-	for _, theirs := range follower {
-		if slices.ContainsFunc(first, func(ours Numbers) bool {
-			return ours.Port == theirs.Port && ours.Whole && ours.Seal == theirs.Seal && theirs.Latest != 0 && ours.owns(theirs.Latest)
-		}) {
-			runs = append(runs, theirs.Run)
+// Join has a first holder join what a follower has imported, as far as their numbers place it, and returns the first holder's from then on.
+func Join(h *edition.Holder, d edition.Difference, first, follower []Numbers) ([]Numbers, error) {
+	behind, ahead := place(first, follower)
+	ahead = slices.DeleteFunc(ahead, func(n Numbers) bool { return h.Edition().Covers(edition.Stamp{Run: n.Run, Count: 1}) })
+	if err := h.Join(d, behind...); err != nil {
+		return first, err
+	}
+	for _, theirs := range ahead {
+		if h.Edition().Covers(edition.Stamp{Run: theirs.Run, Count: 1}) {
+			h.Outdate(folderAt(theirs.Port), d)
+			first = slices.Clone(first)
+			first[slices.IndexFunc(first, theirs.isOf)].Settled = theirs.Latest // it now has those files
 		}
 	}
-	return runs
+	return first, nil
+}
+
+func (n Numbers) isOf(first Numbers) bool { return n.Port == first.Port && n.Seal == first.Seal }
+
+// place returns the runs of a follower that is merely behind, and its folders that are ahead of a first holder of 0.3.
+// Followers of 0.4.0 have bins, which tell the later version by themselves.
+func place(first, follower []Numbers) (behind []edition.Run, ahead []Numbers) {
+	for _, theirs := range follower {
+		switch at := slices.IndexFunc(first, theirs.isOf); {
+		case at < 0 || theirs.Latest == 0:
+		case first[at].Whole && first[at].owns(theirs.Latest):
+			behind = append(behind, theirs.Run)
+		case !first[at].Whole && !first[at].owns(theirs.Latest):
+			ahead = append(ahead, theirs)
+		}
+	}
+	return behind, ahead
 }
 
 // JudgeToken places a mirror of a folder whose last list was from before the upgrade. It is known if these numbers'

@@ -129,8 +129,8 @@ func TestTheNumbersPlaceFollowersAndMirrors(t *testing.T) {
 			s := sampleOf(t, c.release)
 			first, follower := s.first().Numbers, s.follower().Numbers
 			c.then(&first[0])
-			if behind := MerelyBehind(first, follower); len(behind) != c.behind {
-				t.Errorf("%d folders are merely behind", len(behind))
+			if behind, ahead := place(first, follower); len(behind) != c.behind || len(ahead) > 0 != (c.ahead && c.release != "0.4.0") {
+				t.Errorf("%d folders are merely behind, and %d ahead", len(behind), len(ahead))
 			}
 			if known, ahead := JudgeToken(first, essays, s.token()); known != c.known || ahead != c.ahead {
 				t.Errorf("the mirror is known: %v, and ahead: %v", known, ahead)
