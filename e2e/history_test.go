@@ -175,21 +175,21 @@ func TestAMendingBringsBackWhatAnyFollowerHasAndNamesTheRest(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		first.Kill()
 		w.check(os.Rename(e.folder, e.folder+".lost"))
-		for name, text := range map[string]string{"novel.txt": "Draft", "withdrawn.txt": "Secret", "lamps.txt": "Edited since"} {
+		for name, text := range map[string]string{"novel.txt": "Draft", "withdrawn.txt": "Secret", "lamps.txt": "Edited"} {
 			e.put(name, text)
 		}
 		w.check(errors.Join(first.Start(w.ctx), second.Start(w.ctx)))
 
 		w.fails(first, "missed.txt", "mirror", e.main, e.folder)
-		want := map[string]string{"novel.txt": "Finished", "essays/new.txt": "New", "lamps.txt": "Edited since", "withdrawn.txt": "Secret"}
+		want := map[string]string{"novel.txt": "Finished", "essays/new.txt": "New", "lamps.txt": "Edited", "withdrawn.txt": "Secret"}
 		w.expectFiles(e.folder, want)
-		for name, text := range map[string]string{"novel.txt": "Finished", "essays/new.txt": "New", "lamps.txt": "Edited since"} {
+		for name, text := range map[string]string{"novel.txt": "Finished", "essays/new.txt": "New", "lamps.txt": "Edited"} {
 			w.reads(reader, e.main, name, text)
 		}
 		if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/withdrawn.txt"); err == nil {
 			t.Errorf("readers get %q", got)
 		}
-		e.put("missed.txt", "Written again")
+		e.put("missed.txt", "Written again, and at greater length")
 		w.tells(first, "but for the names above", "mirror", e.main, e.folder)
 		w.tells(first, "is up to date", "mirror", e.main, e.folder, "--delete")
 		w.check(first.Await(w.ctx, func(s control.Status) bool { return len(s.Problems) == 0 }))

@@ -151,11 +151,12 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 		for _, v := range r.Versions {
 			k := known[i][v.Name]
 			kept[v.Sum] = kept[v.Sum] || v.Kept
-			if !v.stands(at.UnixMilli()) || v.IsWithheldFront() && v.End != Unseen {
+			switch {
+			case !v.stands(at.UnixMilli()) || v.IsWithheldFront():
 				continue
-			} else if v.End == Unseen {
+			case v.End == Unseen:
 				k.unseen = true
-			} else if v.displaces(k.version) {
+			case v.displaces(k.version):
 				k.version = v.Version
 			}
 			known[i][v.Name], names[v.Name] = k, true
