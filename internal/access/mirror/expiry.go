@@ -41,14 +41,11 @@ func isDue(day time.Time) bool {
 	return day.Year() >= firstYear && time.Since(day.UTC().Truncate(24*time.Hour)) > (BinDays+1)*24*time.Hour
 }
 
-// Expire erases from the bins of a copy that nothing is writing whatever has had its time. It carries out no erasure.
-func Expire(folder string) { (&Copy{Folder: folder}).Expire() }
-
-// Expire erases from the bins whatever has had its time, and leaves what fails for the next call.
-func (c *Copy) Expire() {
-	if root, err := os.OpenRoot(c.Folder); err == nil {
+// Expire erases from a copy's bins whatever has had its time, and leaves what fails for the next call.
+func Expire(folder string) {
+	if root, err := os.OpenRoot(folder); err == nil {
 		defer root.Close()
-		c.expire(root)
+		(&Copy{Folder: folder}).expire(root)
 	}
 }
 

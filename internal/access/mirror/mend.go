@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
@@ -87,19 +86,9 @@ func (c *Copy) reach(ctx context.Context, sources []Source, g chosen, fromHistor
 	c.lock()
 	c.aim(g, nil)
 	c.mu.Unlock()
-	for hopeful := time.Now(); ; {
-		received := c.meter.received.Load()
-		p := &pass{Copy: c, result: result, fromHistory: fromHistory, found: map[string]disk.Stamp{}}
-		more, err := c.verdict(p.run(ctx), result)
-		if !isBroken(err) || c.meter.received.Load() > received {
-			hopeful = time.Now()
-		}
-		if !more || time.Since(hopeful) > c.patience() {
-			return err
-		} else if err := c.pause(ctx); err != nil {
-			return err
-		}
-	}
+	return c.persist(ctx, result, func(*pass) (*pass, error) {
+		return &pass{fromHistory: fromHistory, found: map[string]disk.Stamp{}}, nil
+	})
 }
 
 // isLinked reports whether a symbolic link has a name, or lies on the way to it.

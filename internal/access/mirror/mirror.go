@@ -62,43 +62,46 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 	}
 	restless := &chase{missed: map[string]int{}, taken: map[string]filelist.Entry{}, arrived: map[filelist.Entry]string{}}
 	defer os.RemoveAll(filepath.Join(m.Folder, wholeFolder)) //nolint:errcheck // or else the next run does
-	for verify, hopeful := m.Verify, time.Now(); ; {
-		received := m.meter.received.Load()
-		result.Ahead = errors.Is(err, ErrOlder)
+	verify, fetched := m.Verify, true
+	failure := m.persist(ctx, &result, func(last *pass) (*pass, error) {
+		if !fetched {
+			if list, err = site.fetch(ctx); err == nil {
+				list, err = restless.catch(ctx, site, list)
+			}
+		}
+		fetched, verify, result.Ahead = false, verify && (last == nil || last.verify), errors.Is(err, ErrOlder)
 		if result.Ahead {
 			list = m.kept()
-			if list != nil {
-				err = nil
-			}
 		}
+		if list == nil {
+			return nil, err
+		}
+		list = restless.amend(list)
+		m.aimAt(list)
+		return &pass{list: list, lent: site.lend(), arrived: restless.arrived, verify: verify, before: site.adopt(list)}, nil
+	})
+	return result, failure
+}
+
+// persist makes a command's passes until the copy is at its goal, another could not help, or nothing has come for too long.
+// next is given the last pass, if there was one, and readies another.
+func (c *Copy) persist(ctx context.Context, result *Result, next func(last *pass) (*pass, error)) error {
+	var last *pass
+	for hopeful := time.Now(); ; {
+		p, err := next(last)
+		received, began, more := c.meter.received.Load(), time.Now(), isBroken(err)
 		if err == nil {
-			list = restless.amend(list)
-			m.aimAt(list)
-			p := &pass{Copy: &m.Copy, result: &result, list: list, lent: site.lend(), arrived: restless.arrived, verify: verify, before: site.adopt(list)}
-			began := time.Now()
-			err = p.run(ctx)
-			verify = p.verify
-			var more bool
+			p.Copy, p.result, last = c, result, p
+			more, err = c.verdict(p.run(ctx), result)
 			hopeful = hopeful.Add(p.asked.Sub(began)) // until then the site was not silent, but unasked
-			more, err = m.verdict(err, &result)
-			if !more {
-				return result, err
-			}
 		}
-		if !isBroken(err) && !errors.Is(err, ErrChanging) || m.meter.received.Load() > received {
+		if !isBroken(err) || c.meter.received.Load() > received {
 			hopeful = time.Now()
-		} else if time.Since(hopeful) > m.patience() {
-			return result, err
 		}
-		if err := m.pause(ctx); err != nil {
-			return result, err
-		}
-		list, err = site.fetch(ctx)
-		if err == nil {
-			list, err = restless.catch(ctx, site, list)
-		}
-		if err != nil && !isBroken(err) {
-			return result, err
+		if !more || time.Since(hopeful) > c.patience() {
+			return err
+		} else if err := c.pause(ctx); err != nil {
+			return err
 		}
 	}
 }

@@ -7,10 +7,9 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -100,7 +99,7 @@ func (p *pass) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, counter := range []interface{ Store(int64) }{&p.meter.files, &p.meter.allFiles, &p.meter.bytes, &p.meter.allBytes} {
+	for _, counter := range []*atomic.Int64{&p.meter.files, &p.meter.allFiles, &p.meter.bytes, &p.meter.allBytes} {
 		counter.Store(0)
 	}
 	working, stop := context.WithCancel(ctx)
@@ -233,198 +232,6 @@ func (p *pass) takeDirty() map[string]*lack {
 	return round
 }
 
-// related returns the names of a round in order, with the folders on their way and whatever might have those names in their place.
-func (p *pass) related(round map[string]*lack) []string {
-	all := make(map[string]bool, len(round))
-	for name := range round {
-		all[name] = true
-		for bare := strings.TrimSuffix(name, "/"); bare != "."; bare = path.Dir(bare) {
-			seen := all[bare+"/"] && bare+"/" != name
-			for _, other := range []string{bare, bare + "/"} {
-				if other != name && !all[other] && (p.record.get(other).Name != "" && p.Delete || p.aimed.at(other).live()) {
-					all[other] = true
-				}
-			}
-			if seen {
-				break
-			}
-		}
-	}
-	return slices.Sorted(maps.Keys(all))
-}
-
-// compare does all for some names that needs no fetching, and sets out to get the contents that are still wanted.
-func (p *pass) compare(ctx context.Context, round map[string]*lack) error {
-	if len(round) == 0 {
-		return nil
-	}
-	p.rounds++
-	p.entered.Clear()
-	clear(p.places)
-	var live, gone []want
-	for _, name := range p.related(round) {
-		if round[name] == nil {
-			round[name] = p.lackAt(name)
-		}
-		switch w := p.aimed.at(name); {
-		case p.isAhead(w):
-			p.outcome(name, round[name], errAhead)
-		case w.gone:
-			p.detach(name)
-			gone = append(gone, w)
-		case w.leave:
-			w.Entry = cmp.Or(p.record.get(name).Entry, w.Entry)
-			if p.found == nil && !w.IsFolder() {
-				_, _ = p.inStep(ctx, w) // so that a mending can have it
-			}
-			p.settled[name] = round[name]
-		default:
-			live = append(live, w)
-		}
-	}
-	slices.Reverse(gone) // each folder after its content
-	if err := p.respell(live, gone); err != nil {
-		return err
-	}
-	folders, files, err := p.differences(ctx, live, round)
-	if err != nil {
-		return err
-	}
-	files = p.move(ctx, folders, files, gone, round)
-	p.drop(ctx, gone, round)
-	for _, w := range folders {
-		p.outcome(w.Name, round[w.Name], p.makeFolder(ctx, w))
-	}
-	p.asked = time.Now()
-	return cmp.Or(ctx.Err(), p.fetch(ctx, files, round))
-}
-
-func (p *pass) lackAt(name string) *lack {
-	p.lock()
-	defer p.mu.Unlock()
-	if p.dirty[name] || p.lacks[name] == nil { // a later round answers for the real one
-		return &lack{}
-	}
-	return p.lacks[name]
-}
-
-// differences returns the folders to make sure of, and the files that the copy lacks.
-func (p *pass) differences(ctx context.Context, live []want, round map[string]*lack) (folders, files []want, _ error) {
-	unfit := p.nameCheck()
-	for _, w := range live {
-		if ctx.Err() != nil {
-			return nil, nil, ctx.Err()
-		}
-		err := unfit(w.Name)
-		if err == nil && w.IsFolder() {
-			folders = append(folders, w)
-			continue
-		}
-		var has bool
-		if err == nil {
-			has, err = p.inStep(ctx, w)
-		}
-		switch c := p.coming[w.Name]; {
-		case has || err != nil:
-			p.detach(w.Name)
-			p.outcome(w.Name, round[w.Name], err)
-		case c != nil && c.missing.Load() <= w.Size+partSize:
-			// A version that is on its way is finished first, or a file that keeps changing would never arrive.
-		case w.Pending():
-			p.detach(w.Name)
-			p.wait(round[w.Name])
-		default:
-			p.detach(w.Name)
-			files = append(files, w)
-		}
-	}
-	return folders, files, nil
-}
-
-// inStep reports whether the copy has a file as it is wanted, whoever put it there. It fails if the name leads to another.
-func (p *pass) inStep(ctx context.Context, w want) (bool, error) {
-	stamp, err := p.stampAt(w.Name)
-	if errors.Is(err, spelling.ErrAlias) {
-		return false, err
-	} else if p.found != nil {
-		p.found[w.Name] = stamp
-	}
-	if err != nil || w.Pending() || !stamp.Type.IsRegular() {
-		return false, nil //nolint:nilerr // the attempt to write it tells
-	}
-	was := p.record.get(w.Name)
-	if was.Name != "" && was.stamp == checksum(stamp) && p.found == nil {
-		return was.Entry == w.Entry, nil
-	}
-	if same, _ := p.holds(ctx, w.Name, w.Entry); !same { // what cannot be read is set aside
-		return false, nil
-	}
-	since := w.since
-	if was.Entry == w.Entry {
-		since = was.since
-	}
-	return p.record.put(w.Entry, since, func() (disk.Stamp, error) { return stamp, nil }) == nil, nil
-}
-
-// findDamage reads each file that the record vouches for, and has the record stop vouching for a damaged one.
-// That outlasts the pass, so the file is repaired by whichever goal can do it. All other files are read by inStep.
-func (p *pass) findDamage(ctx context.Context) error {
-	for _, name := range p.record.names() {
-		c := p.record.get(name)
-		stamp, err := p.stampAt(path.Clean(name))
-		if edited := err == nil && checksum(stamp) != c.stamp && c.stamp != checksum(disk.Stamp{}); edited || c.IsFolder() || disk.Absent(err) {
-			continue
-		}
-		if same, _ := p.holds(ctx, name, c.Entry); ctx.Err() != nil {
-			return ctx.Err()
-		} else if same {
-			continue
-		}
-		if err := p.record.doubt(c.Entry, c.since); err != nil {
-			return err
-		}
-		if !p.Delete && p.wantAt(name).gone {
-			p.result.Damaged = append(p.result.Damaged, name)
-		}
-	}
-	return nil
-}
-
-// drop deals with the names that the site does not have.
-func (p *pass) drop(ctx context.Context, gone []want, round map[string]*lack) {
-	places := p.sitePlaces()
-	census := sync.OnceValue(func() map[string]int { return p.census(places) })
-	// A large loss is known before its first file goes. A full disk might else erase each to make room for the next.
-	var going []Version
-	for _, w := range gone {
-		if was := p.record.get(w.Name); p.lasting && was.Name != "" && !w.IsFolder() && w.since.Time != 0 {
-			going = append(going, Version{Entry: was.Entry, From: was.since, Until: w.since, End: Deleted, Place: w.Name, among: census()[placeAmong(places, w.Name)]})
-		}
-	}
-	_ = p.judge(going) // or else flush stores it
-	for _, w := range gone {
-		was := p.record.get(w.Name)
-		if was.Name == "" && p.found == nil {
-			p.settled[w.Name] = round[w.Name]
-			continue
-		}
-		stamp, err := p.stampAt(path.Clean(w.Name))
-		switch {
-		case disk.Absent(err) || errors.Is(err, spelling.ErrAlias) || err == nil && stamp.Type.IsDir() != w.IsFolder():
-			p.ended(was, Version{Until: w.since, End: Deleted})
-			err = p.record.forget(w.Name)
-		case p.Delete:
-			if p.found != nil {
-				p.found[w.Name] = stamp
-			}
-			if err = p.remove(ctx, w, census()[placeAmong(places, w.Name)]); err == nil {
-				err = p.record.forget(w.Name)
-			}
-		}
-		p.outcome(w.Name, round[w.Name], err)
-	}
-}
-
 // outcome notes that a name is as it is wanted, or why it is not.
 func (p *pass) outcome(name string, l *lack, err error) {
 	if err == nil {
@@ -485,61 +292,4 @@ func (p *pass) flush() error {
 	p.settled = map[string]*lack{}
 	p.notify()
 	return nil
-}
-
-// workers run tasks, a few at a time. Those for large files hold up none for small ones.
-type workers struct {
-	sync.WaitGroup
-	mu    sync.Mutex
-	pools [2]struct {
-		tasks   []func()
-		running int
-	}
-}
-
-func (w *workers) add(c *content, task func()) {
-	pool, most := &w.pools[0], 32 // which sync files together, as a disk does in one go
-	if c.large() {
-		pool, most = &w.pools[1], 8
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	pool.tasks = append(pool.tasks, task)
-	if pool.running == most {
-		return
-	}
-	pool.running++
-	w.Go(func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		for len(pool.tasks) > 0 {
-			task := pool.tasks[0]
-			pool.tasks = pool.tasks[1:]
-			w.mu.Unlock()
-			task()
-			w.mu.Lock()
-		}
-		pool.running--
-	})
-}
-
-// An inbox takes contents back to the pass's own goroutine.
-type inbox struct {
-	mu       sync.Mutex
-	contents []*content
-	ready    chan struct{}
-}
-
-func (i *inbox) put(c *content) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	i.contents = append(i.contents, c)
-	raise(i.ready)
-}
-
-func (i *inbox) take() (contents []*content) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	contents, i.contents = i.contents, nil
-	return contents
 }
