@@ -59,6 +59,9 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		e.put("drafts/novel.md", "Chapter one")
 		e.put("oil.txt", "On oil")
 		w.fails(first, "has no follower", "history", "essays")
+		early := time.Now().Add(time.Second).Format(time.RFC3339)
+		w.reads(reader, e.main, "oil.txt", "On oil")
+		time.Sleep(5 * time.Second)
 		copied := e.invite(first, second)
 		w.settled(first, second)
 		time.Sleep(10 * time.Second) // a follower's own times are off by up to this
@@ -75,6 +78,7 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		w.fails(first, "nothing is kept of", "history", "essays", "lamp")
 		w.fails(first, "still to come", "history", "restore", "essays", t.TempDir(), "--at", "2999-01-01")
 		w.fails(first, "the history begins at", "history", "restore", "essays", t.TempDir(), "--at", "yesterday")
+		w.fails(first, "begins at", "history", "restore", "essays", t.TempDir(), "--at", early)
 		w.fails(reader, "Only a site's holders", "history", e.main)
 		w.reads(reader, e.main, ".wick/history/versions", "")
 
@@ -132,7 +136,6 @@ func TestAnErasureWaitsAndARekeyOrTheFollowerCancelsIt(t *testing.T) {
 		e.invite(first, second)
 		w.settled(first, second)
 		e.put("lamps.txt", "Less candid")
-		w.settled(first, second)
 		waits := func(want bool) {
 			w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Follows[0].ErasesAt.IsZero() != want }))
 			w.tells(second, "replaced 8 B this router", "history", "essays")

@@ -54,6 +54,8 @@ These are from the package's tests, and are exact.
 `wick mirror` into the published folder used to be an ordinary mirror of a follower's list. It needed a sign in the folder, dates to tell edits from old versions, and a follower that lacked nothing. Each of those brought bugs.
 Now the first holder scans, and names the paths where the folder differs from its edition, is in doubt or is away. Only those are written, each by its hash. An edit has been stamped by then, and so is not among them. One that comes during the mending is seen by its file's stamp, and stays.
 
+At first every such path was written. An independent test then lost the member's newest text to the bin, when that was held back or lay at a dead disk's mount point. A file is now replaced only if the site has had its content, or it is the start of the site's.
+
 The price is that a version which no edition has ever had counts as an edit, even with an old date. The follower's bin then has the later one.
 
 ## Left as it is

@@ -34,6 +34,8 @@ At first a full disk erased a large loss last, but did erase it. An independent 
 
 Seven days let a member rekey before a thief's order takes effect. The first version compared the follower's own claim. A follower that a rekey has shut off keeps its old one, so the order would have stood. It now compares the mesh's claim, and erases nothing while it is out of touch.
 
+An order at first covered what the follower had heard of, and so missed a file that was deleted a moment before. It now carries the first holder's time.
+
 The path `.` was at first cleaned to the site's top, and erased a whole bin. Only `/` now means all.
 
 ## Times

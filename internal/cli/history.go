@@ -356,12 +356,11 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 		return err
 	}
 	past, when := mirror.PastAt(recollections, at), at.Local().Format(time.RFC3339)
-	if began := past.Began.Format(time.RFC3339); len(past.Files)+len(past.Missing) == 0 && past.Partial {
+	began := past.Began.Format(time.RFC3339)
+	if len(past.Files)+len(past.Missing) == 0 && past.Partial {
 		return fmt.Errorf("nothing is kept from %s: the history begins at %s", when, began)
 	} else if len(past.Files)+len(past.Missing) == 0 {
 		return fmt.Errorf("the site had nothing at %q at %s: \"wick history %s\" lists when it changed", "/"+path, when, k.block)
-	} else if past.Partial {
-		a.sayf("The history begins at %s, so files that had been replaced or deleted by then are left out.", began)
 	}
 	c, sources := &mirror.Copy{Folder: target}, []mirror.Source(nil)
 	for _, r := range recollections {
@@ -385,7 +384,9 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 	for _, name := range past.Missing {
 		a.sayf("  %s: no follower within reach keeps that version", printable(name))
 	}
-	if len(past.Missing) > 0 {
+	if past.Partial {
+		return fmt.Errorf("%s has %s from %s, but the site may have had more: the history within reach begins at %s", printable(typed), plural(result.Files, "file"), when, began)
+	} else if len(past.Missing) > 0 {
 		return fmt.Errorf("%s has the site as it was at %s, but for the %s above", printable(typed), when, plural(len(past.Missing), "file"))
 	}
 	a.printf("%s has %s as it was at %s: %s (%s).", printable(typed), either(path == "", "the site", printable(path)), when, plural(result.Files, "file"), folder.Size(result.Bytes))
@@ -397,13 +398,19 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		recollections, err := a.recall(ctx, keepers{sources: k.sources}, path, time.Time{})
 		if err != nil {
 			return err
-		} else if rows, _ := historyRows(recollections, false); len(rows) == 0 {
+		} else if rows, _ := historyRows(recollections, true); len(rows) == 0 {
 			return errNoHistory(k, path)
 		}
 	}
 	untold := slices.Clone(k.absent)
 	for _, source := range k.sources {
-		waiting, err := mirror.Erase(ctx, source, path, cancel)
+		var waiting []mirror.Erasure
+		var err error
+		if cancel {
+			waiting, err = mirror.CancelErasures(ctx, source, path)
+		} else {
+			waiting, err = mirror.Erase(ctx, source, path, time.Now().Add(k.offset))
+		}
 		switch {
 		case err != nil:
 			a.sayf("%s: %v", keeperName(source), err)

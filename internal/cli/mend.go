@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -27,7 +28,15 @@ func mendedBy(b *home.Block, port home.Port, path string) (_ *home.Service, err 
 }
 
 // A mending is where a published folder is not as its site is.
-type mending struct{ files, deleted, unknown []filelist.Entry }
+type mending struct {
+	files, deleted, unknown []filelist.Entry
+	had                     map[string][]uint64
+}
+
+func (m mending) outdated(e filelist.Entry) bool {
+	short, _ := edition.Content{Kind: edition.File, Size: e.Size, Sum: e.Sum}.Short()
+	return slices.Contains(m.had[filelist.Escape(e.Name)], uint64(short))
+}
 
 func (m mending) size() int { return len(m.files) + len(m.deleted) + len(m.unknown) }
 
@@ -44,7 +53,7 @@ func (a *app) askMending(ctx context.Context, service home.Service, within strin
 		}
 		return entries
 	}
-	return mending{read(asked.Files), read(asked.Deleted), read(asked.Unknown)}, err
+	return mending{read(asked.Files), read(asked.Deleted), read(asked.Unknown), asked.Had}, err
 }
 
 // mend is "wick mirror" into the folder that publishes the site. It fetches from the followers what that folder has lost.
@@ -64,8 +73,12 @@ func (a *app) mend(ctx context.Context, b *home.Block, service home.Service, m *
 	var result mirror.Result
 	if len(todo.files) > 0 || m.Delete && len(todo.deleted) > 0 {
 		m.Folder = topOf(service)
+		wanted := mirror.Mending{Files: todo.files, Deleted: collect(todo.deleted, entryName), Outdated: todo.outdated}
+		if m.Older {
+			wanted.Outdated = nil
+		}
 		hide := a.showProgress(m.Progress)
-		result, err = m.Mend(ctx, k.sources, todo.files, collect(todo.deleted, entryName))
+		result, err = m.Mend(ctx, k.sources, wanted)
 		hide()
 		a.tellOfCopy(&m.Copy, result)
 		if ctx.Err() != nil || err != nil {

@@ -31,6 +31,8 @@ type Mending struct {
 	Files   []string `json:"files,omitempty"`   // what the site has at paths that differ, are in doubt or are away
 	Deleted []string `json:"deleted,omitempty"` // paths that the folder has, and the site has deleted
 	Unknown []string `json:"unknown,omitempty"` // paths of which no version is known to be the latest
+	// Had has the short hashes of the contents that each path has had, by its percent-encoded name.
+	Had map[string][]uint64 `json:"had,omitempty"`
 }
 
 // Keepers implements Historian.

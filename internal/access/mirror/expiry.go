@@ -21,7 +21,7 @@ const ErasureDays = 7
 // An Erasure is an order to erase the versions of a path that had ended when it was given.
 type Erasure struct {
 	Path  string    `json:"path"`  // percent-encoded, and without a final slash. It is empty for all
-	Ended int64     `json:"ended"` // the time of the latest change by then, on the first holder's clock
+	Ended int64     `json:"ended"` // when it was given, on the first holder's clock
 	Due   time.Time `json:"due"`   // on the follower's
 	Claim uint64    `json:"claim"` // the version of the block's claim then
 }
@@ -32,7 +32,13 @@ func isUnder(name, top string) bool {
 	return found && (top == "" || rest == "" || rest[0] == '/')
 }
 
+// covers goes by the follower's own clock too, or an order with a time far ahead would erase files as soon as they had gone.
 func (e Erasure) covers(v Version) bool {
+	_, batch, _ := strings.Cut(v.Place, BinFolder+"/")
+	binned, _ := time.Parse(batchLayout, batch[:min(len(batch), len(batchLayout))]) // one that is not kept has no time
+	if !e.Due.IsZero() && binned.After(e.Due.AddDate(0, 0, 1-ErasureDays)) {
+		return false
+	}
 	return v.End != Current && v.Until.Time <= e.Ended && isUnder(filelist.Escape(v.Name), e.Path)
 }
 

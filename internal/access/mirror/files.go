@@ -20,8 +20,6 @@ import (
 	"lanternwick.org/wick/internal/disk"
 )
 
-var errEdited = errors.New("it was edited just now, and stays as it is")
-
 // ErrBusy is the error for a copy that another mirror is writing.
 var ErrBusy = errors.New("another mirror is writing to that folder just now")
 
@@ -167,10 +165,10 @@ func (p *pass) vacate(ctx context.Context, name string, known disk.Stamp, succes
 		return "", err
 	}
 	stamp, err := p.stampAt(name)
-	if found, mends := p.found[name]; err == nil && mends && stamp.Type.IsRegular() {
-		known = stamp
-		if stamp != found {
-			return "", errEdited
+	if _, mends := p.found[name]; err == nil && mends && stamp.Type.IsRegular() {
+		known, err = stamp, p.mayReplace(ctx, name, stamp, successor)
+		if err == nil { // which may have taken long
+			stamp, err = p.stampAt(name)
 		}
 	} else if err == nil && stamp != known {
 		known, err = p.recorded(ctx, name)

@@ -83,6 +83,14 @@ func (c *Copy) Follow(e edition.Edition, f edition.Folder, givenUp ...edition.St
 		c.aim(next, nil)
 		return
 	}
+	var changed []string
+	for p := range e.ChangedSince(last.edition.Vector()) {
+		if p.Folder == f {
+			changed = append(changed, p.Name)
+		}
+	}
+	c.noteMissed(last, next, changed)
+	c.aim(next, slices.Values(changed))
 	if !slices.Equal(last.known, next.known) {
 		for name, change := range c.ahead {
 			if next.known.Covers(change.Stamp) {
@@ -91,14 +99,6 @@ func (c *Copy) Follow(e edition.Edition, f edition.Folder, givenUp ...edition.St
 			}
 		}
 	}
-	var changed []string
-	for p := range e.ChangedSince(last.edition.Vector()) {
-		if p.Folder == f {
-			changed = append(changed, p.Name)
-		}
-	}
-	c.aim(next, slices.Values(changed))
-	c.noteMissed(last, next, changed)
 }
 
 // findAhead returns the paths whose last change a goal does not know of, as when a follower's directory is older than its copy.

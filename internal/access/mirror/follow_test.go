@@ -250,6 +250,7 @@ func TestAnEditionThatIsOlderThanTheCopySetsNoPathBack(t *testing.T) {
 			f := s.follower("")
 			s.put(files{"edited": "1", "withdrawn": "1", "same": "1"})
 			old := s.holder
+			without := s.delete("edited")
 			s.put(files{"edited": "2", "new": "1"}, "withdrawn")
 			later := s.holder
 			s.holder = old
@@ -266,6 +267,9 @@ func TestAnEditionThatIsOlderThanTheCopySetsNoPathBack(t *testing.T) {
 			f.expect(ends(s, f, later))
 			if status := f.Status(); status.Lacking != 0 || status.Ahead != nil {
 				s.Errorf("after %s: %+v", what, status)
+			}
+			if what == "a merge" {
+				s.expectPast(without, files{"withdrawn": "1", "same": "1"})
 			}
 		})
 	}

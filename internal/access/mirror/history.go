@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"iter"
 	"net/url"
@@ -158,8 +156,9 @@ func (p *pass) ended(was copied, v Version) {
 }
 
 // noteMissed notes the versions that have ended before the copy had them, so that no restore passes over them in silence.
+// The caller holds mu, and has yet to take the next goal.
 func (c *Copy) noteMissed(last, next followed, changed []string) {
-	if len(changed) == 0 {
+	if len(changed) == 0 || len(last.known) == 0 {
 		return
 	}
 	h := &c.history
@@ -173,11 +172,13 @@ func (c *Copy) noteMissed(last, next followed, changed []string) {
 		if was.IsFolder() || was.leave || now.leave || now.since.Time == 0 {
 			continue
 		}
-		if was.live() && was.Entry != now.Entry && c.record.get(name).Entry != was.Entry && (!was.Pending() || now.gone || was.Size != now.Size) {
+		_, ahead := c.ahead[name]
+		lacked := c.lacks[name] != nil && !ahead && !c.whole
+		if lacked && was.live() && was.Entry != now.Entry && c.record.get(name).Entry != was.Entry && (!was.Pending() || now.gone || was.Size != now.Size) {
 			h.add(Version{Entry: was.Entry, From: was.since, Until: now.since, End: Replaced})
 		}
-		if hole, found := holes[now.since.Stamp.Run]; found && hole.Stamp.Count < now.since.Stamp.Count && heard > 0 {
-			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: max(heard+1, hole.Time)}, Until: now.since, End: Unseen})
+		if hole, found := holes[now.since.Stamp.Run]; found && hole.Stamp.Count < now.since.Stamp.Count {
+			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: max(heard+1, was.since.Time+1, hole.Time)}, Until: now.since, End: Unseen})
 		}
 	}
 	h.mu.Lock()
@@ -363,15 +364,9 @@ func describe(root *os.Root, b binnedFile) (v Version, err error) {
 	if !b.info.Mode().IsRegular() || !edition.ValidName(b.name) {
 		return v, fs.ErrInvalid
 	}
-	file, err := root.Open(b.path)
-	if err != nil {
-		return v, err
-	}
-	defer file.Close()
-	sum := sha256.New()
 	v = Version{From: Moment{Time: min(b.info.ModTime().UnixMilli(), b.at.UnixMilli()-1)}, Until: Moment{Time: b.at.UnixMilli()}, End: Replaced, Place: b.path}
-	v.Size, err = io.Copy(sum, file)
-	v.Name, v.Sum = b.name, filelist.Sum(sum.Sum(nil))
+	v.Entry, err = hashOf(root, b.path, b.info.Size())
+	v.Name = b.name
 	return v, err
 }
 

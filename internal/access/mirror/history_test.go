@@ -211,12 +211,12 @@ func TestAnErasureWaitsSevenDaysAndCanBeCancelled(t *testing.T) {
 	}{
 		"nothing": {func(*stage, *follower) {}, []string{"diary2=other", "diary/a=2"}},
 		"the first holder cancels": {func(s *stage, f *follower) {
-			_, err := Erase(s.Context(), f.remote(), "", true)
+			_, err := CancelErasures(s.Context(), f.remote(), "")
 			must(s, err)
 		}, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
 		"a newer claim": {func(_ *stage, f *follower) { f.NoteClaim(2); time.Sleep(2 * defaultPoll) }, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
 		"its own member erases": {func(s *stage, f *follower) {
-			_, err := Erase(s.Context(), f.OwnSource(), "diary", false)
+			_, err := Erase(s.Context(), f.OwnSource(), "diary", time.Now().Add(-time.Second))
 			must(s, err)
 		}, []string{"diary2=other"}},
 	} {
@@ -224,7 +224,7 @@ func TestAnErasureWaitsSevenDaysAndCanBeCancelled(t *testing.T) {
 			f := s.follower("")
 			s.put(files{"diary/a": "1", "diary2": "other"})
 			s.put(files{"diary/a": "2", "diary2": "later"})
-			if waiting, err := Erase(s.Context(), f.remote(), "diary", false); len(waiting) != 1 || f.Report().Erasures != 1 {
+			if waiting, err := Erase(s.Context(), f.remote(), "diary", time.Now().Add(-time.Second)); len(waiting) != 1 || f.Report().Erasures != 1 {
 				s.Fatal(waiting, err)
 			}
 			s.put(files{"diary/a": "3"})
@@ -239,6 +239,23 @@ func TestAnErasureWaitsSevenDaysAndCanBeCancelled(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnErasureCoversWhatHadEndedThoughTheFollowerHadNotHeard(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"diary": "1", "later": "2", "a": "3", "b": "4"})
+		f.away = true
+		s.delete("diary")
+		_, err := Erase(s.Context(), f.remote(), "", time.Now().AddDate(1, 0, 0)) // as a thief would date it
+		must(s, err)
+		f.skip(0)
+		f.skip(ErasureDays - 1)
+		f.away = false
+		s.delete("later")
+		f.skip(1)
+		f.expectBin("later=2")
+	})
 }
 
 // Every release before 0.5 has left this layout.

@@ -122,7 +122,7 @@ func (c *Copy) serveHistory(w http.ResponseWriter, r *http.Request, own bool) {
 		case r.Method == http.MethodPost && own:
 			err = c.eraseNow(r.Context(), top)
 		case r.Method == http.MethodPost:
-			err = c.orderErasure(top)
+			err = c.orderErasure(top, query.Get("at"))
 		case r.Method == http.MethodDelete:
 			err = c.cancelErasures(top)
 		}
@@ -215,12 +215,13 @@ func (c *Copy) erasures() []Erasure {
 	return slices.Clone(c.history.orders.Erasures)
 }
 
-func (c *Copy) orderErasure(top string) error {
+func (c *Copy) orderErasure(top, at string) error {
+	ended, _ := strconv.ParseInt(at, 10, 64) // without it, those that the follower has heard of go
 	h := &c.history
 	var refusal error
 	var e Erasure
 	err := c.changeOrders(func(o *orders) bool {
-		e = Erasure{filelist.Escape(top), h.latest, time.Now().AddDate(0, 0, ErasureDays).UTC().Truncate(time.Second), h.claim}
+		e = Erasure{filelist.Escape(top), max(ended, h.latest), time.Now().AddDate(0, 0, ErasureDays).UTC().Truncate(time.Second), h.claim}
 		switch {
 		case h.claim == 0:
 			refusal = errors.New("it has not yet caught up with the mesh")

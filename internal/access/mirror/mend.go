@@ -3,11 +3,13 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"io/fs"
 	"iter"
 	"maps"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -17,6 +19,11 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
+)
+
+var (
+	errEdited     = errors.New("it was edited just now, and stays as it is")
+	errOwnVersion = errors.New("the folder has a version that the site never had, which stays; --older moves it to the bin")
 )
 
 // A chosen goal has some names, and leaves all others alone.
@@ -36,29 +43,35 @@ func (g chosen) add(e filelist.Entry) {
 	}
 }
 
-// Mend gives some paths in a member's own folder the contents that the site has for them, and leaves the rest alone.
-// What it replaces goes to the bin. So do the deleted names if Delete is set.
-func (c *Copy) Mend(ctx context.Context, sources []Source, files []filelist.Entry, deleted []string) (Result, error) {
-	return c.mend(ctx, sources, files, deleted, false)
+// A Mending is what a member's own folder is to get.
+type Mending struct {
+	Files   []filelist.Entry
+	Deleted []string // go only if Delete is set
+	// Outdated reports whether the site has left a file's content behind. Any other file is the member's work, and stays,
+	// unless it is only the start of the site's. If Outdated is nil, all files may go.
+	Outdated func(filelist.Entry) bool
+
+	fromHistory bool
 }
 
-func (c *Copy) mend(ctx context.Context, sources []Source, files []filelist.Entry, deleted []string, fromHistory bool) (result Result, err error) {
+// Mend gives some paths the contents that the site has for them, and leaves the rest alone. What it replaces goes to the bin.
+func (c *Copy) Mend(ctx context.Context, sources []Source, m Mending) (result Result, err error) {
 	c.Site, c.Within = "mending", "" // so that it has a record of its own
 	// A link of the member's stays if mending what it leads to has mended it.
 	direct, linked := chosen{}, []filelist.Entry(nil)
-	for _, name := range deleted {
+	for _, name := range m.Deleted {
 		if !c.isLinked(name) {
 			direct[name] = want{Entry: filelist.Entry{Name: name}, gone: true}
 		}
 	}
-	for _, e := range files {
+	for _, e := range m.Files {
 		if c.isLinked(e.Name) {
 			linked = append(linked, e)
 		} else {
 			direct.add(e)
 		}
 	}
-	err = c.reach(ctx, sources, direct, fromHistory, &result)
+	err = c.reach(ctx, sources, direct, &m, &result)
 	stale := chosen{}
 	for _, e := range linked {
 		if err == nil && !c.leadsTo(ctx, e) {
@@ -66,13 +79,13 @@ func (c *Copy) mend(ctx context.Context, sources []Source, files []filelist.Entr
 		}
 	}
 	if len(stale) > 0 {
-		err = c.reach(ctx, sources, stale, fromHistory, &result)
+		err = c.reach(ctx, sources, stale, &m, &result)
 	}
 	if _, partly := errors.AsType[FilesError](err); err == nil || partly {
 		c.clearUp()
 	}
 	result.Files, result.Bytes, result.Dropped = 0, 0, nil
-	for _, e := range files {
+	for _, e := range m.Files {
 		if !e.IsFolder() {
 			result.Files, result.Bytes = result.Files+1, result.Bytes+e.Size
 		}
@@ -81,14 +94,43 @@ func (c *Copy) mend(ctx context.Context, sources []Source, files []filelist.Entr
 }
 
 // reach makes passes until the folder is at a goal, or another could not help.
-func (c *Copy) reach(ctx context.Context, sources []Source, g chosen, fromHistory bool, result *Result) error {
+func (c *Copy) reach(ctx context.Context, sources []Source, g chosen, m *Mending, result *Result) error {
 	c.begin(sources)
 	c.lock()
 	c.aim(g, nil)
 	c.mu.Unlock()
 	return c.persist(ctx, result, func(*pass) (*pass, error) {
-		return &pass{fromHistory: fromHistory, found: map[string]disk.Stamp{}}, nil
+		return &pass{mending: m, found: map[string]disk.Stamp{}}, nil
 	})
+}
+
+// mayReplace fails unless a member's file is as it was found, and nothing would be lost with it. The successor may be "".
+func (p *pass) mayReplace(ctx context.Context, name string, stamp disk.Stamp, successor string) error {
+	if stamp != p.found[name] {
+		return errEdited
+	} else if p.mending.Outdated == nil {
+		return nil
+	}
+	had, err := hashOf(p.root, name, math.MaxInt64)
+	if err != nil || p.mending.Outdated(had) {
+		return cmp.Or(err, ctx.Err())
+	}
+	if start, err := hashOf(p.root, successor, had.Size); err != nil || contentKey(start) != contentKey(had) {
+		return errOwnVersion
+	}
+	return nil
+}
+
+// hashOf describes the start of a file.
+func hashOf(root *os.Root, name string, most int64) (filelist.Entry, error) {
+	file, err := disk.OpenIn(root, name, os.O_RDONLY|syscall.O_NONBLOCK)
+	if err != nil {
+		return filelist.Entry{}, err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	size, err := io.Copy(sum, io.LimitReader(file, most))
+	return filelist.Entry{Name: name, Size: size, Sum: filelist.Sum(sum.Sum(nil))}, err
 }
 
 // isLinked reports whether a symbolic link has a name, or lies on the way to it.

@@ -3,6 +3,7 @@
 package mirror
 
 import (
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"net/http"
@@ -13,14 +14,14 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 )
 
-// mend gives a folder some contents that the first holder's origin has.
+// mend gives a folder some contents that the first holder's origin has. The site has had all but "own work" and those of 3 bytes.
 func (s *stage) mend(c *Copy, content files, deleted ...string) (Result, error) {
 	var entries []filelist.Entry
 	for name, text := range content {
 		kept := s.first.keep(text)
 		entries = append(entries, filelist.Entry{Name: name, Size: kept.Size, Sum: kept.Sum})
 	}
-	return c.Mend(s.Context(), []Source{s.origin("lagging").Source, s.first.Source}, entries, deleted)
+	return c.Mend(s.Context(), []Source{s.origin("lagging").Source, s.first.Source}, Mending{Files: entries, Deleted: deleted, Outdated: func(e filelist.Entry) bool { return e.Sum != sha256.Sum256([]byte("own work")) && e.Size != 3 }})
 }
 
 func TestAMendingTouchesOnlyItsPathsAndBinsWhatItReplaces(t *testing.T) {
@@ -43,6 +44,20 @@ func TestAMendingTouchesOnlyItsPathsAndBinsWhatItReplaces(t *testing.T) {
 			(&scene{T: s.T, copy: c.Folder}).expectBin(bin...)
 		})
 	}
+}
+
+func TestAMendingReplacesNoVersionThatTheSiteNeverHad(t *testing.T) {
+	onStage(t, func(s *stage) {
+		c := &Copy{Folder: s.TempDir(), Delete: true}
+		write(s, c.Folder, files{"held back": "own work", "written again": "own work", "cut off": "lat", "short": "new"})
+		_, err := s.mend(c, files{"held back": "latest", "cut off": "latest", "short": "latest"}, "written again")
+		if failed, _ := errors.AsType[FilesError](err); !maps.Equal(failed, FilesError{"held back": errOwnVersion, "written again": errOwnVersion, "short": errOwnVersion}) {
+			s.Errorf("it ends with %v", err)
+		}
+		if got := read(s, c.Folder); !maps.Equal(got, files{"held back": "own work", "written again": "own work", "cut off": "latest", "short": "new"}) {
+			s.Errorf("the folder has %q", got)
+		}
+	})
 }
 
 func TestMendingAFolderKeepsAnEditInItsPlace(t *testing.T) {

@@ -39,17 +39,17 @@ type Result struct {
 // One goroutine changes all names. Others fetch, read and sync contents, and hand them back to it.
 type pass struct {
 	*Copy
-	result      *Result
-	lasting     bool                      // the goal may change meanwhile, and failed names are tried again after a rest
-	list        *listing                  // is set if the goal is a site's list
-	fromHistory bool                      // files are asked of a follower's history
-	lent        *connection               // is used before any other is dialled
-	arrived     map[filelist.Entry]string // contents that lie ready, by their keys
+	result  *Result
+	lasting bool                      // the goal may change meanwhile, and failed names are tried again after a rest
+	list    *listing                  // is set if the goal is a site's list
+	mending *Mending                  // is set if the folder is the member's own
+	lent    *connection               // is used before any other is dialled
+	arrived map[filelist.Entry]string // contents that lie ready, by their keys
 	// before is called once, before any name changes.
 	before func(*os.Root) error
 	// verify has every file read again.
 	verify bool
-	// found is set if the folder is the member's own. It has the stamp of each file when it was found to differ, and such a file goes to the bin.
+	// found goes with mending. It has the stamp of each file when it was found to differ, and such a file goes to the bin.
 	found map[string]disk.Stamp
 
 	finishing func(*content) // has a whole content verified

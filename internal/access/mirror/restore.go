@@ -103,23 +103,24 @@ func readVersions(body io.Reader) (versions []Recalled, _ error) {
 	return nil, cmp.Or(lines.Err(), errors.New("its history has broken off, or is too long: name a path"))
 }
 
-// Erase has a follower erase the earlier versions of a path and of all under it, or cancels that. It returns the erasures that wait there.
-// An own source erases at once.
-func Erase(ctx context.Context, source Source, path string, cancel bool) ([]Erasure, error) {
-	method := http.MethodPost
-	if cancel {
-		method = http.MethodDelete
-	}
-	return askErasures(ctx, source, method, path)
+// Erase has a follower erase the versions of a path and of all under it that have ended by a time, as the first holder gives it to followers.
+// It returns the erasures that wait there. An own source erases at once.
+func Erase(ctx context.Context, source Source, path string, ended time.Time) ([]Erasure, error) {
+	return askErasures(ctx, source, http.MethodPost, url.Values{"path": {path}, "at": {strconv.FormatInt(ended.UnixMilli(), 10)}})
+}
+
+// CancelErasures cancels those of a path and of all under it, and returns the rest.
+func CancelErasures(ctx context.Context, source Source, path string) ([]Erasure, error) {
+	return askErasures(ctx, source, http.MethodDelete, url.Values{"path": {path}})
 }
 
 // Erasures returns those that wait at a follower.
 func Erasures(ctx context.Context, source Source) ([]Erasure, error) {
-	return askErasures(ctx, source, http.MethodGet, "")
+	return askErasures(ctx, source, http.MethodGet, nil)
 }
 
-func askErasures(ctx context.Context, source Source, method, path string) (waiting []Erasure, _ error) {
-	err := askHistory(ctx, source, method, erasuresPath, url.Values{"path": {path}}, func(_ http.Header, body io.Reader) error {
+func askErasures(ctx context.Context, source Source, method string, query url.Values) (waiting []Erasure, _ error) {
+	err := askHistory(ctx, source, method, erasuresPath, query, func(_ http.Header, body io.Reader) error {
 		return json.NewDecoder(io.LimitReader(body, mostErasures*4*filelist.MaxName)).Decode(&waiting)
 	})
 	return waiting, err
@@ -222,7 +223,7 @@ func (v Version) displaces(other Version) bool {
 // Restore writes a site's past into the folder, from the histories of some followers. It is otherwise like Mend,
 // and names as dropped the files that the folder has beside that past.
 func (c *Copy) Restore(ctx context.Context, sources []Source, past Past) (Result, error) {
-	result, err := c.mend(ctx, sources, past.Files, nil, true)
+	result, err := c.Mend(ctx, sources, Mending{Files: past.Files, fromHistory: true})
 	had := map[string]bool{}
 	for _, e := range past.Files {
 		had[e.Name] = true

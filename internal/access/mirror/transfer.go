@@ -392,7 +392,7 @@ func (p *pass) requestFor(s part, first bool) string {
 	if first && p.list != nil && p.list.edition != "" { // which makes sure that this holder has the list's files
 		fields += filelist.EditionHeader + ": " + p.list.edition + "\r\n"
 	}
-	if p.fromHistory {
+	if p.mending != nil && p.mending.fromHistory {
 		return request(historyPrefix+filelist.ContentURL(p.atSite(s.content), s.from, s.to-s.from), fields)
 	}
 	return request(filelist.ContentURL(p.atSite(s.content), s.from, s.to-s.from), fields)

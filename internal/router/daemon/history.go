@@ -19,8 +19,9 @@ const (
 	// keeperWait is how long a first holder may take to meet a follower after either has started.
 	keeperWait = 20 * time.Second
 	// hashWait is how long a mending waits for the folder's hashes. A file without one counts as edited.
-	hashWait = 30 * time.Second
-	askAgain = time.Second / 2
+	hashWait   = 30 * time.Second
+	changeWait = 10 * time.Second
+	askAgain   = time.Second / 2
 )
 
 var _ control.Historian = (*Daemon)(nil)
@@ -51,6 +52,17 @@ func (d *Daemon) ownCopy(path string) (_ *mirror.Copy, follows bool) {
 
 func (f publishedFolder) keepers() []mirror.Source { return f.site.Sources(f.At()) }
 
+// awaitFollowers gives those that are there a moment to take the changes that the member has just made.
+func (f publishedFolder) awaitFollowers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, changeWait)
+	defer cancel()
+	_ = f.files.Scan(ctx) // a folder that cannot be read has no changes
+	lags := func(h control.Holder) bool { return h.IsUp() && !h.InStep }
+	for more := true; more; {
+		more = slices.ContainsFunc(f.site.Followers(ctx), lags) && newSignal().pause(ctx, askAgain)
+	}
+}
+
 // Keepers implements control.Historian.
 func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keepers, _ error) {
 	if c, follows := d.ownCopy(path); c != nil {
@@ -74,6 +86,7 @@ func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keeper
 			return found, ctx.Err()
 		}
 	}
+	f.awaitFollowers(ctx)
 	for _, source := range f.keepers() {
 		found.Present = append(found.Present, source.Name)
 	}
@@ -144,8 +157,15 @@ func (d *Daemon) Mending(ctx context.Context, path string) (m control.Mending, _
 		}
 	}
 	slices.Sort(names)
+	m.Had = map[string][]uint64{}
 	for _, name := range slices.Compact(names) {
-		kept := e.At(edition.Path{Folder: f.files.Folder, Name: name}).Kept()
+		entries := e.At(edition.Path{Folder: f.files.Folder, Name: name})
+		kept, escaped := entries.Kept(), filelist.Escape(name)
+		for _, entry := range entries {
+			for _, short := range entry.Earlier {
+				m.Had[escaped] = append(m.Had[escaped], uint64(short))
+			}
+		}
 		switch entry := (filelist.Entry{Name: name, Size: kept.Size, Sum: kept.Sum}); {
 		case kept.Kind == edition.Absent:
 			m.Deleted = append(m.Deleted, entry.String())
