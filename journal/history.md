@@ -46,5 +46,5 @@ Dates like 01/02/2027 and unknown names of zones are refused, since Go would rea
 ## Limits
 
 - A site without a follower has no history, since the first holder keeps no second copy of its files.
-- A file that a follower of an earlier release has in its bin is dated from when it was written until when it was moved there, on the follower's clock.
+- A file that a follower of an earlier release has in its bin is dated from when it was written until when it was moved there, on the follower's clock. A copy that has no bin at the upgrade may be from before bins, so its history begins then.
 - A change is dated by the scan that found it. One made while the first router was off has the time of its start.

@@ -258,7 +258,20 @@ func TestAnErasureCoversWhatHadEndedThoughTheFollowerHadNotHeard(t *testing.T) {
 	})
 }
 
-// Every release before 0.5 has left this layout.
+func TestACopyWithoutABinHasNoHistoryFromBeforeItsUpgrade(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		then := s.put(files{"a": "1"})
+		f.stop()
+		must(s, os.RemoveAll(filepath.Join(f.Folder, historyFolder)))
+		f.start()
+		if past, _ := s.restore(then, s.TempDir()); !past.Partial {
+			s.Errorf("%+v", past)
+		}
+	})
+}
+
+// Release 0.4.0 has left this layout, and earlier ones a part of it.
 func TestAnEarlierReleasesCopyCarriesOn(t *testing.T) {
 	onStage(t, func(s *stage) {
 		folder, now := s.TempDir(), time.Now()

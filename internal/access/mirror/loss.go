@@ -91,12 +91,16 @@ func (c *Copy) changeOrders(change func(*orders) bool) error {
 	return err
 }
 
-// noteBeginning dates a new history. That of a copy from a release before 0.5 begins with its oldest file.
+// noteBeginning dates a new history. That of a copy from a release before 0.5 begins with its oldest file, if it has a bin.
+// One without may be from before there were bins.
 func (p *pass) noteBeginning(o *orders) bool {
 	if o.Began != 0 {
 		return false
 	}
 	o.Began = time.Now().UnixMilli()
+	if _, err := p.root.Stat(BinFolder); err != nil {
+		return true
+	}
 	for _, had := range p.record.files { // only this goroutine changes it
 		o.Began = min(o.Began, cmp.Or(had.since.Time, o.Began))
 	}
