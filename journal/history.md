@@ -34,6 +34,8 @@ At first a full disk erased a large loss last, but did erase it. An independent 
 
 Seven days let a member rekey before a thief's order takes effect. The first version compared the follower's own claim. A follower that a rekey has shut off keeps its old one, so the order would have stood. It now compares the mesh's claim, and erases nothing while it is out of touch.
 
+An order at first covered what the follower had heard of, and so missed a file that was deleted a moment before. It now carries the first holder's time.
+
 The path `.` was at first cleaned to the site's top, and erased a whole bin. Only `/` now means all.
 
 ## Times
@@ -44,5 +46,5 @@ Dates like 01/02/2027 and unknown names of zones are refused, since Go would rea
 ## Limits
 
 - A site without a follower has no history, since the first holder keeps no second copy of its files.
-- A file that a follower of an earlier release has in its bin is dated from when it was written until when it was moved there, on the follower's clock.
+- A file that a follower of an earlier release has in its bin is dated from when it was written until when it was moved there, on the follower's clock. A copy that has no bin at the upgrade may be from before bins, so its history begins then.
 - A change is dated by the scan that found it. One made while the first router was off has the time of its start.
