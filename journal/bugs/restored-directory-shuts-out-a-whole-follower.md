@@ -12,4 +12,4 @@ If you put back the first router's directory, and it then runs without meeting t
 
 **Fix.** It went with [the new exchange](../holders-that-meet.md). Nothing leaps. The first signpost from a directory that is known to be a copy names its lists, and a follower with those passes it. After a snapshot that is not noticed, the follower still waits until the two have met.
 
-**Test.** `holders.TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles`, in which the directory is now known to be a copy.
+**Test.** `holders.TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles`, with a directory that is known to be a copy, and with a snapshot.

@@ -38,7 +38,8 @@ const mostNamed = 20
 func (s *service) unsettled() (names []string, count int) {
 	if s.site != nil && s.site.Loaded() {
 		for name := range s.site.Holder().Unsettled(s.files.Folder) {
-			if count++; count <= mostNamed {
+			count++
+			if count <= mostNamed {
 				names = append(names, fmt.Sprintf("%q", name))
 			}
 		}
@@ -55,7 +56,9 @@ func (s *service) isSetBack() bool {
 // folderProblems tells of the folders whose files are held not to be the member's last word.
 func (d *Daemon) folderProblems() (problems []string) {
 	for _, f := range d.foldersThat((*service).isOwn) {
-		problems = slices.Concat(problems, f.awayProblems(), f.editionProblems())
+		if f.site == nil || f.site.Loaded() {
+			problems = slices.Concat(problems, f.awayProblems(), f.editionProblems())
+		}
 	}
 	slices.Sort(problems)
 	return slices.Compact(problems)
@@ -85,7 +88,7 @@ func (f publishedFolder) awayProblems() (problems []string) {
 }
 
 func (f publishedFolder) editionProblems() (problems []string) {
-	if f.site == nil || !f.site.Loaded() {
+	if f.site == nil {
 		return nil
 	}
 	h, orConfirm := f.site.Holder(), ", or "+f.confirm()+" to go on with the folder as it is"
@@ -121,7 +124,8 @@ func (d *Daemon) Confirm(ctx context.Context, path string) (wasHeld bool, err er
 				return false, err
 			}
 		}
-		if wasHeld = wasHeld || changed; f.site != nil {
+		wasHeld = wasHeld || changed
+		if f.site != nil {
 			if changed, err = f.site.Confirm(f.At()); err != nil {
 				return false, err
 			}

@@ -56,7 +56,8 @@ func (d *Daemon) applySites(offers map[claim.Address]home.Offer) {
 		if s == nil || !s.follows(following) {
 			s = d.newSite(block, following, offer)
 		}
-		if sites[block], s.folders = s, offer.Folders(); following != nil {
+		sites[block], s.folders = s, offer.Folders()
+		if following != nil {
 			s.Offer(following)
 		}
 		if following != nil || len(s.folders) > 0 || len(d.blocks[block].Holders) > 0 {
@@ -131,7 +132,8 @@ func (d *Daemon) watchTouch() context.Context {
 			}
 			// Of the two sides of a split, at least the smaller sees the doors within its reach double when it heals.
 			doors := d.node.Table().Stats().Doors
-			if fewest = min(fewest, doors); doors > fewest+fewest/4 {
+			fewest = min(fewest, doors)
+			if doors > fewest+fewest/4 {
 				fewest = doors
 				for _, s := range d.sites {
 					s.Rejoined()
@@ -182,7 +184,8 @@ func (d *Daemon) holdersHandler(block claim.Address) func(visit) {
 		if s != nil {
 			d.startSite(s)
 		}
-		if d.engine.Unlock(); s == nil {
+		d.engine.Unlock()
+		if s == nil {
 			v.Abort()
 			return
 		}

@@ -94,7 +94,8 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 			c.Follow(v.Edition(), folderAt(c.id.Port), v.Adopted...)
 			now := &reached{c.Status(), v.vector(), c.Report(), last.copied}
 			now.copied = now.copied || now.Read && now.Lacking-now.Unfit <= v.changing()
-			if c.reached.Store(now); now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
+			c.reached.Store(now)
+			if now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
 				s.Notify()
 			}
 			if now.Read && len(now.Ahead) > 0 && s.hasFirstsEdition(v) && s.adopt(ctx, c, false) != nil {

@@ -150,7 +150,8 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil
 		})
 	} else if c := (*s.copies.Load())[port]; c != nil && (!s.view().Serving() || s.isAhead(c)) {
-		if wasHeld, err = true, s.adopt(s.running, c, true); err != nil {
+		wasHeld = true
+		if err := s.adopt(s.running, c, true); err != nil {
 			return false, err
 		}
 		s.change(func(v *view) {

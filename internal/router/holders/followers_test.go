@@ -42,7 +42,8 @@ func TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied(t *testing.T) {
 				second.serves("later")
 				second.slowWalk.Store(0)
 				second.stop()
-				if time.Sleep(8 * time.Second); !third.takesVisitors() {
+				time.Sleep(8 * time.Second)
+				if !third.takesVisitors() {
 					t.Error("it leaves readers to a holder that is gone")
 				}
 				third.stop()
@@ -101,12 +102,14 @@ func TestOnlyTheBestFollowerStandsInForALostFolder(t *testing.T) {
 		must(0, os.Rename(first.folder, first.folder+"-away"))
 		second.serves("later")
 		third.start().servesOnly("later")
-		if third.serves("later"); first.takesVisitors() {
+		third.serves("later")
+		if first.takesVisitors() {
 			t.Error("the first holder takes visitors that it must refuse")
 		}
 		must(0, os.Rename(first.folder+"-away", first.folder))
 		first.put("the last")
-		if third.serves("the last"); !first.takesVisitors() {
+		third.serves("the last")
+		if !first.takesVisitors() {
 			t.Error("the first holder does not serve again")
 		}
 	})
@@ -143,7 +146,8 @@ func TestInStepIsNeverSaidOfAFollowerThatMayHaveAChangeWhichWasUndone(t *testing
 		}
 		second.silent.Store(true) // so its last word stays the same
 		must(0, os.Remove(filepath.Join(first.folder, "b.txt")))
-		if time.Sleep(time.Millisecond); first.inStep() {
+		time.Sleep(time.Millisecond)
+		if first.inStep() {
 			t.Error("it is in step with a file that was deleted")
 		}
 	})
@@ -161,7 +165,8 @@ func TestAFollowerThatCannotStoreLinksStillFollowsTheFiles(t *testing.T) {
 		first.put("later")
 		first.start()
 		time.Sleep(longestLag)
-		if second.servesOnly("later"); second.describe().Problem == "" {
+		second.servesOnly("later")
+		if second.describe().Problem == "" {
 			t.Error("it names no problem")
 		}
 
@@ -171,7 +176,8 @@ func TestAFollowerThatCannotStoreLinksStillFollowsTheFiles(t *testing.T) {
 		}
 		must(0, os.Rename(first.folder+"-away", first.folder))
 		second.readOnly.Store(false)
-		if second.serves("later"); len(second.block().Links.Readers) != 1 || !first.inStep() {
+		second.serves("later")
+		if len(second.block().Links.Readers) != 1 || !first.inStep() {
 			t.Error("it does not take the links once it can")
 		}
 	})
@@ -187,7 +193,8 @@ func TestAReturningFollowerTriesThreePicksForEachHolder(t *testing.T) {
 		third.stop()
 		longest, run := 0, 0
 		for _, picked := range third.picked {
-			if run++; !picked {
+			run++
+			if !picked {
 				run = 0
 			}
 			longest = max(longest, run)

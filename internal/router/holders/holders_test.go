@@ -34,7 +34,8 @@ func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
 		first.stored = oldDisk
 		first.put("after the restore")
 		first.start()
-		if second.servesOnly("after the restore", "the third"); !second.keeps("the third") {
+		second.servesOnly("after the restore", "the third")
+		if !second.keeps("the third") {
 			t.Error("it has lost its version")
 		}
 		first.confirm()
@@ -196,7 +197,8 @@ func TestAFollowerThatWasKilledWhileItCopiedPassesOnWhatItHas(t *testing.T) {
 		first.stop()
 		second.stop()
 		second.stored = old
-		if second.start().servesOnly("later", "one"); !second.keeps("later") {
+		second.start().servesOnly("later")
+		if second.read("a.txt") != "later" {
 			t.Error("it has lost the later version")
 		}
 		first.start()
@@ -208,7 +210,8 @@ func TestAFollowerThatWasKilledWhileItCopiedPassesOnWhatItHas(t *testing.T) {
 		second.stop()
 		must(0, os.Remove(filepath.Join(second.folder, "a.txt")))
 		second.start().servesOnly("later")
-		if _, _ = second.mirror(copied); string(must(os.ReadFile(filepath.Join(copied, "a.txt")))) != "later" {
+		_, _ = second.mirror(copied)
+		if string(must(os.ReadFile(filepath.Join(copied, "a.txt")))) != "later" {
 			t.Error("the mirror has lost it")
 		}
 	})
@@ -221,7 +224,8 @@ func TestAFirstHolderOnAnOldDiskSetsNobodyBack(t *testing.T) {
 			first.mirrorGets(copied, "one", false)
 			state, old := first.state, first.onDisk()
 			second := first.invite()
-			if second.serves("one"); before == "the change" {
+			second.serves("one")
+			if before == "the change" {
 				state, old = first.state, first.onDisk()
 			}
 			first.put("later")
@@ -232,17 +236,20 @@ func TestAFirstHolderOnAnOldDiskSetsNobodyBack(t *testing.T) {
 			first.put("one")
 			first.start()
 			for range 100 {
-				if time.Sleep(200 * time.Millisecond); before == "the change" && first.shows("a.txt") == "one" {
+				time.Sleep(200 * time.Millisecond)
+				if before == "the change" && first.shows("a.txt") == "one" {
 					t.Fatal("it serves its old files")
 				}
 			}
 			second.serves("later")
-			if first.mirrorGets(copied, "later", false); first.shows("a.txt") != "later" || !first.isSetBack() {
+			first.mirrorGets(copied, "later", false)
+			if first.shows("a.txt") != "later" || !first.isSetBack() {
 				t.Error("it has not noticed")
 			}
 			first.put("written anew")
 			second.serves("written anew")
-			if first.mirrorGets(copied, "written anew", false); !first.takesVisitors() || first.isSetBack() || !second.keeps("later") {
+			first.mirrorGets(copied, "written anew", false)
+			if !first.takesVisitors() || first.isSetBack() || !second.keeps("later") {
 				t.Error("it does not serve")
 			}
 		})
@@ -258,7 +265,8 @@ func TestAFollowerThatLacksAFileServesTheOthersThroughout(t *testing.T) {
 		first.stuck.Store(new("a.txt"))
 		first.put("later")
 		for began := time.Now(); time.Since(began) < 2*longestLag; time.Sleep(time.Second) {
-			if first.silent.Store(time.Since(began) > longestLag); second.shows("b.txt") != "another" {
+			first.silent.Store(time.Since(began) > longestLag)
+			if second.shows("b.txt") != "another" {
 				t.Fatalf("after %v it is %+v", time.Since(began), second.describe())
 			}
 		}

@@ -25,7 +25,8 @@ func TestAFollowerThatNoSignpostReachesServesNoOldFile(t *testing.T) {
 		first.stop()
 		second.stop()
 		third.start()
-		if time.Sleep(time.Minute); third.takesVisitors() && third.read("a.txt") != "later" {
+		time.Sleep(time.Minute)
+		if third.takesVisitors() && third.read("a.txt") != "later" {
 			breach = fmt.Errorf("it serves %q", third.read("a.txt"))
 		}
 	})
@@ -48,7 +49,8 @@ func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		third.start()
-		if time.Sleep(time.Minute); !second.takesVisitors() || second.get("/b.txt").Code != http.StatusOK {
+		time.Sleep(time.Minute)
+		if !second.takesVisitors() || second.get("/b.txt").Code != http.StatusOK {
 			t.Fatal("the follower with the file does not serve it")
 		}
 		if code := third.get("/b.txt").Code; third.takesVisitors() && code != http.StatusOK {
@@ -67,7 +69,8 @@ func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *tes
 		first.start()
 		time.Sleep(10 * time.Second)
 		first.put("later")
-		if time.Sleep(30 * time.Second); second.takesVisitors() && second.read("a.txt") != "later" {
+		time.Sleep(30 * time.Second)
+		if second.takesVisitors() && second.read("a.txt") != "later" {
 			t.Errorf("it serves %q", second.read("a.txt"))
 		}
 		second.serves("later")
@@ -94,7 +97,8 @@ func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start()
-		if time.Sleep(time.Minute); second.takesVisitors() {
+		time.Sleep(time.Minute)
+		if second.takesVisitors() {
 			breach = fmt.Errorf("it serves %q", second.read("a.txt"))
 		}
 	})
@@ -117,7 +121,8 @@ func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 		first.stored = old
 		first.start()
 		second.start()
-		if time.Sleep(time.Minute); !first.takesVisitors() && !second.takesVisitors() {
+		time.Sleep(time.Minute)
+		if !first.takesVisitors() && !second.takesVisitors() {
 			breach = errors.New("nobody serves")
 		}
 	})
@@ -125,23 +130,28 @@ func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 }
 
 func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
-	play(t, func(t *testing.T) {
-		first := newFirst(t)
-		second := first.invite()
-		second.serves("one")
-		old := first.onDisk()
-		first.put("later")
-		second.serves("later")
-		second.stop()
-		first.stop()
-		first.putBack(old).start()
-		time.Sleep(time.Minute)
-		first.stop()
-		second.start()
-		if time.Sleep(time.Minute); !second.takesVisitors() {
-			t.Error("nobody serves")
-		}
-	})
+	for _, noticed := range []bool{true, false} {
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			old := first.onDisk()
+			first.put("later")
+			second.serves("later")
+			second.stop()
+			first.stop()
+			first.stored, first.stored.putBack = old, noticed
+			first.start()
+			time.Sleep(time.Minute)
+			first.stop()
+			second.start()
+			if !noticed { // to the first holder, that was an edit which the follower has missed
+				second.waits()
+				first.start()
+			}
+			second.serves("later")
+		})
+	}
 }
 
 func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
@@ -197,7 +207,8 @@ func TestAFirstHolderThatServesAfterARestorePostsForTheNextChange(t *testing.T) 
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start()
-		if time.Sleep(time.Minute); second.takesVisitors() {
+		time.Sleep(time.Minute)
+		if second.takesVisitors() {
 			t.Error("the follower serves the page from before the correction")
 		}
 	})

@@ -71,7 +71,10 @@ func (s *Site) arrange(offer *home.Offer) {
 	for i, f := range folders {
 		if i == main {
 			offer.Folder = f
-		} else if offer.More = append(offer.More, f); !slices.Contains(further, f.Files) {
+			continue
+		}
+		offer.More = append(offer.More, f)
+		if !slices.Contains(further, f.Files) {
 			further = append(further, f.Files)
 		}
 	}
@@ -109,7 +112,8 @@ func (s *Site) take(shared *home.Shared, theirs serial, from *meeting) {
 		return home.Owner{Network: s.Network, State: state}.Take(s.Block, *shared)
 	})
 	s.change(func(v *view) {
-		if v.untaken = err; err == nil {
+		v.untaken = err
+		if err == nil {
 			v.Links, v.taken = theirs, true
 		}
 	})

@@ -135,7 +135,8 @@ func (s *Site) keepLooking(p *period) {
 	from, byInvitation, lastMet, gained := anyPick(), false, time.Now(), s.gained()
 	for looks := 0; p.Err() == nil; {
 		first, stuck := p.first(), s.lacking(s.view()) && s.gained() == gained
-		if gained = s.gained(); first == nil || !first.fresh() || stuck && len(p.met())+1 < int(s.picks()) {
+		gained = s.gained()
+		if first == nil || !first.fresh() || stuck && len(p.met())+1 < int(s.picks()) {
 			byInvitation = s.look(p, &meetings, from, s.link(byInvitation)) && !byInvitation
 			from, looks = from+s.picks(), looks+1
 		} else if !s.lacking(s.view()) {
@@ -178,7 +179,8 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 			}
 			m := &meeting{conn: to.Conn, key: to.Key, period: to.Period, under: to.under, visiting: true, withFirst: to.fromFirst()}
 			wanted := to.Key != s.key(s.view()) && p.begin(m)
-			if outcomes <- nil; wanted {
+			outcomes <- nil
+			if wanted {
 				s.heed(&to.welcome)
 				s.meet(p, m)
 			}
@@ -189,7 +191,8 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 	for range picks {
 		select {
 		case err := <-outcomes:
-			if stranger = stranger || errors.Is(err, errStranger); errors.Is(err, errUsedUp) {
+			stranger = stranger || errors.Is(err, errStranger)
+			if errors.Is(err, errUsedUp) {
 				refusal = err
 			}
 		case <-s.called: // a pick that hangs must not keep it from a holder that is back

@@ -46,8 +46,11 @@ func TestANewClaimKeepsNoMirrorFromAFollowerThatIsAhead(t *testing.T) {
 		second.serves("later")
 		first.rekey(second)
 		copied := t.TempDir()
-		if _, err := second.mirror(copied); siteIn(copied)["a.txt"] == "one" || second.read("a.txt") != "later" {
-			t.Errorf("the mirror has %v, %v", siteIn(copied), err)
+		if _, err := second.mirror(copied); err == nil || len(siteIn(copied)) != 0 || second.read("a.txt") != "later" || !first.isSetBack() {
+			t.Errorf("the file is not in doubt: the mirror has %v, %v", siteIn(copied), err)
 		}
+		first.put("later") // as by a mending
+		second.serves("later")
+		second.mirrorGets(copied, "later", false)
 	})
 }

@@ -139,7 +139,8 @@ func (h *holder) Update(change func(*home.State) error) error {
 	if err == nil {
 		h.state = state
 	}
-	if h.m.mu.Unlock(); h.alive != nil && h.alive.Err() == nil {
+	h.m.mu.Unlock()
+	if h.alive != nil && h.alive.Err() == nil {
 		h.apply()
 	}
 	return err
@@ -158,7 +159,8 @@ func (h *holder) apply() {
 	h.m.mu.Lock()
 	defer h.m.mu.Unlock()
 	old := h.handlers
-	if h.handlers = map[home.Port]*published{}; b == nil {
+	h.handlers = map[home.Port]*published{}
+	if b == nil {
 		return
 	}
 	for _, s := range b.Services {
@@ -197,7 +199,8 @@ func (h *holder) InTouch(ctx context.Context) (context.Context, error) {
 	for ; ctx.Err() == nil; pause(ctx, 100*time.Millisecond, nil) {
 		h.m.mu.Lock()
 		inTouch := h.inTouch
-		if h.m.mu.Unlock(); inTouch.Err() == nil {
+		h.m.mu.Unlock()
+		if inTouch.Err() == nil {
 			return inTouch, nil
 		}
 	}
@@ -350,7 +353,8 @@ func carry(sender context.Context, to net.Conn, from io.Reader, cut func() bool)
 		for lost := false; ; {
 			next := <-pieces
 			time.Sleep(time.Until(next.due))
-			if lost = lost || cut() || sender.Err() != nil; next.bytes == nil {
+			lost = lost || cut() || sender.Err() != nil
+			if next.bytes == nil {
 				if !lost {
 					to.Close()
 				}
@@ -398,7 +402,8 @@ func (h *holder) start() *holder {
 		h.state.Blocks[0].Standing = home.Superseded
 	}
 	h.m.mu.Unlock()
-	if h.catchUp(); h.offline {
+	h.catchUp()
+	if h.offline {
 		h.lapse()
 	}
 	h.apply()

@@ -46,7 +46,8 @@ func TestFilesStaySetBackUntilTheLastIsCopiedBack(t *testing.T) {
 		first, second := withOldDisk(t)
 		first.start()
 		for _, name := range laterFiles {
-			if second.keepsLaterFiles(); !first.isSetBack() || first.shows(name) != name {
+			second.keepsLaterFiles()
+			if !first.isSetBack() || first.shows(name) != name {
 				t.Fatalf("it goes on without %s", name)
 			}
 			first.write(name, name)
@@ -58,7 +59,8 @@ func TestFilesStaySetBackUntilTheLastIsCopiedBack(t *testing.T) {
 			t.Error("it is still set back")
 		}
 		first.put("anew")
-		if second.serves("anew"); !first.takesVisitors() {
+		second.serves("anew")
+		if !first.takesVisitors() {
 			t.Error("it does not serve")
 		}
 	})
@@ -78,12 +80,14 @@ func TestAnOldDiskIsNoticedHoweverFarItHasCountedSince(t *testing.T) {
 			first.stop()
 		}
 		first.start()
-		if second.start().keepsLaterFiles(); !first.isSetBack() || first.shows(laterFiles[0]) != laterFiles[0] {
+		second.start().keepsLaterFiles()
+		if !first.isSetBack() || first.shows(laterFiles[0]) != laterFiles[0] {
 			t.Fatal("it has not noticed")
 		}
 		first.put("anew")
 		first.confirm()
-		if second.serves("anew"); first.isSetBack() || !first.takesVisitors() {
+		second.serves("anew")
+		if first.isSetBack() || !first.takesVisitors() {
 			t.Error("it does not go on")
 		}
 	})
@@ -104,10 +108,12 @@ func TestAnOldDiskSetsNoMirrorBackHoweverManyChangesItHasStamped(t *testing.T) {
 			first.write("log.txt", strings.Repeat("v", change+1))
 			must(0, first.files.Scan(t.Context()))
 		}
-		if first.mirrorGets(copied, "later", true); !first.isSetBack() || !first.confirm() {
+		first.mirrorGets(copied, "later", true)
+		if !first.isSetBack() || !first.confirm() {
 			t.Fatal("it has not noticed")
 		}
-		if first.mirrorGets(copied, "one", false); first.isSetBack() {
+		first.mirrorGets(copied, "one", false)
+		if first.isSetBack() {
 			t.Error("it is still set back")
 		}
 	})
@@ -150,7 +156,8 @@ func TestAFullDiskIsNotTakenForAnOldOne(t *testing.T) {
 			}
 			first.start()
 			second.serves("and the fourth")
-			if first.mirrorGets(copied, "and the fourth", false); first.isSetBack() || !first.takesVisitors() {
+			first.mirrorGets(copied, "and the fourth", false)
+			if first.isSetBack() || !first.takesVisitors() {
 				t.Error("it is set back")
 			}
 		})
@@ -169,7 +176,8 @@ func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
 		first.forgetful.Store(false)
 		first.put("one")
 		first.start()
-		if second.serves("later"); !first.isSetBack() {
+		second.serves("later")
+		if !first.isSetBack() {
 			t.Error("it has not noticed")
 		}
 	})
@@ -208,10 +216,12 @@ func TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilThatIsConfirmed(t *test
 		first.stored, first.m.router = stored{}, 1
 		first.start()
 		must(home.Owner{Network: network, State: second.state, Ring: &home.Keyring{}}.Join(first.invitation(), "copy", second.folder))
-		if second.start().keepsLaterFiles(); second.shows(laterFiles[0]) != "" || first.shows("a.txt") != "one" || !first.isSetBack() || !first.confirm() {
+		second.start().keepsLaterFiles()
+		if second.shows(laterFiles[0]) != "" || first.shows("a.txt") != "one" || !first.isSetBack() || !first.confirm() {
 			t.Fatalf("the follower has %v", siteIn(second.folder))
 		}
-		if second.serves("one"); second.read(laterFiles[0]) != "" {
+		second.serves("one")
+		if second.read(laterFiles[0]) != "" {
 			t.Error("it does not follow")
 		}
 	})

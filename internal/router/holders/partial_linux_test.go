@@ -75,7 +75,8 @@ func TestAFollowerThatWasOffServesNoOldFileOfALostDisk(t *testing.T) {
 		second.start().serves("two")
 		for name, want := range map[string]int{"kept": http.StatusOK, "edited": http.StatusServiceUnavailable, "deleted": http.StatusNotFound} {
 			reply := httptest.NewRecorder()
-			if second.files.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/scans/"+name, nil)); reply.Code != want {
+			second.files.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/scans/"+name, nil))
+			if reply.Code != want {
 				t.Errorf("%s has status %d", name, reply.Code)
 			}
 		}

@@ -59,7 +59,8 @@ func TestNoOldPageIsServedOrLostAfterARebuild(t *testing.T) {
 			must(0, os.Rename(first.folder, filepath.Join(t.TempDir(), "old")))
 			time.Sleep(time.Minute)
 			must(0, os.Mkdir(first.folder, 0o700))
-			if first.put("1"); off {
+			first.put("1")
+			if off {
 				first.start()
 			}
 			time.Sleep(time.Minute)
@@ -88,7 +89,8 @@ func TestALossIsNotedWhileNobodyAsks(t *testing.T) {
 		must(0, os.Mkdir(first.folder, 0o700))
 		first.put("one")
 		second.start()
-		if time.Sleep(time.Minute); siteIn(second.folder)["b.txt"] != "only copy" {
+		time.Sleep(time.Minute)
+		if siteIn(second.folder)["b.txt"] != "only copy" {
 			t.Errorf("the follower has %v", siteIn(second.folder))
 		}
 	})

@@ -47,7 +47,8 @@ func TestAFollowerWritesNothingUnderAnEmptyMountPoint(t *testing.T) {
 			// Its member can give that disk up.
 			unmount()
 			first.start()
-			if time.Sleep(time.Minute); within != "sites/copy" && !strings.Contains(second.describe().Problem, "holder join") {
+			time.Sleep(time.Minute)
+			if within != "sites/copy" && !strings.Contains(second.describe().Problem, "holder join") {
 				t.Errorf("%s: it is %+v", within, second.describe())
 			}
 			must(0, os.MkdirAll(copied, 0o700))

@@ -20,7 +20,8 @@ func TestACopyThatIsEmptiedWhileItIsServedDeniesNoFile(t *testing.T) {
 		must(0, os.RemoveAll(second.folder))
 		must(0, os.Mkdir(second.folder, 0o700))
 		for range 200 {
-			if synctest.Wait(); second.takesVisitors() && second.get("/a.txt").Code == http.StatusNotFound {
+			synctest.Wait()
+			if second.takesVisitors() && second.get("/a.txt").Code == http.StatusNotFound {
 				t.Fatal("it says that the file does not exist")
 			}
 			time.Sleep(50 * time.Millisecond)
@@ -94,7 +95,8 @@ func TestAFollowerHidesTheNamesBesideAFrontPageThatItLacks(t *testing.T) {
 				first.stop()
 				second.stop()
 				second.start().serves("two")
-				if hides(); second.get("/index.html-withheld").Code != http.StatusNotFound {
+				hides()
+				if second.get("/index.html-withheld").Code != http.StatusNotFound {
 					t.Error("it serves a file that the first holder does not have")
 				}
 			})

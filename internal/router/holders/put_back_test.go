@@ -28,18 +28,21 @@ func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) 
 			first.stop()
 			first.put("one")
 			first.putBack(old).start()
-			if time.Sleep(20 * time.Second); edited {
+			time.Sleep(20 * time.Second)
+			if edited {
 				first.put("on the old disk")
 				time.Sleep(20 * time.Second)
 			}
 			second.start()
-			if time.Sleep(longestLag); second.read("a.txt") == "one" || second.shows("a.txt") == "one" || edited && second.shows("a.txt") != "" && second.shows("a.txt") != "on the old disk" {
+			time.Sleep(longestLag)
+			if second.read("a.txt") == "one" || second.shows("a.txt") == "one" || edited && second.shows("a.txt") != "" && second.shows("a.txt") != "on the old disk" {
 				t.Fatalf("it has %q, and shows %q", second.read("a.txt"), second.shows("a.txt"))
 			}
 			second.stop()
 			first.stop()
 			first.start()
-			if time.Sleep(20 * time.Second); !first.confirm() && !edited {
+			time.Sleep(20 * time.Second)
+			if !first.confirm() && !edited {
 				t.Fatal("it is not set back")
 			}
 			second.isShutOutByAChange(first)
@@ -60,7 +63,8 @@ func TestADoubtOutlastsShortRuns(t *testing.T) {
 				second.keepUp(first, 5)
 				second.stop()
 				first.stop()
-				if first.stored, first.stored.putBack = old, c.known; c.late {
+				first.stored, first.stored.putBack = old, c.known
+				if c.late {
 					first.put("one")
 					first.start()
 					time.Sleep(time.Minute)
@@ -116,7 +120,8 @@ func oldDiskWithAnEdit(t *testing.T, postedInLostTime bool, mirror string) (firs
 	first = newFirst(t)
 	second = first.invite()
 	second.serves("one")
-	if second.stop(); !postedInLostTime {
+	second.stop()
+	if !postedInLostTime {
 		second.start().miss(first, "two, missed")
 	}
 	old, text := first.onDisk(), first.read("a.txt")
@@ -165,15 +170,18 @@ func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t
 			time.Sleep(time.Minute)
 			first.stop()
 			first.start()
-			if time.Sleep(time.Minute); !first.isSetBack() || first.shows("a.txt") != "corrected at long last" {
+			time.Sleep(time.Minute)
+			if !first.isSetBack() || first.shows("a.txt") != "corrected at long last" {
 				t.Errorf("it shows %q", first.shows("a.txt"))
 			}
 			second.start()
-			if time.Sleep(longestLag); !second.keeps(last) {
+			time.Sleep(longestLag)
+			if !second.keeps(last) {
 				t.Errorf("the follower has lost %q", last)
 			}
 			first.confirm()
-			if second.serves("corrected at long last"); first.isSetBack() {
+			second.serves("corrected at long last")
+			if first.isSetBack() {
 				t.Error("it is still set back")
 			}
 		})
@@ -194,7 +202,8 @@ func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing
 		first.putBack(old).start()
 		time.Sleep(time.Minute)
 		second.start()
-		if time.Sleep(time.Minute); second.takesVisitors() || first.shows("a.txt") != "the newest text" && !first.isSetBack() || !second.keeps(last) {
+		time.Sleep(time.Minute)
+		if second.takesVisitors() || first.shows("a.txt") != "the newest text" || !second.keeps(last) {
 			t.Errorf("the follower is %+v, and the first holder shows %q", second.describe(), first.shows("a.txt"))
 		}
 	})
@@ -212,7 +221,8 @@ func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
 			third.start().serves("later")
 			third.stop()
 			second.stop()
-			if second.forgetful.Store(false); !full {
+			second.forgetful.Store(false)
+			if !full {
 				second.putBack(old)
 			}
 			second.start()
@@ -238,7 +248,8 @@ func TestASignpostShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) 
 		second.start().serves("later")
 		second.stop()
 		before := first.m.records()
-		if second.isShutOutByAChange(first.start()); first.m.records() != before+1 {
+		second.isShutOutByAChange(first.start())
+		if first.m.records() != before+1 {
 			t.Errorf("the mesh was told %d more times", first.m.records()-before)
 		}
 	})
@@ -336,7 +347,8 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 				}
 				for i, h := range s.followers {
 					h.start()
-					if time.Sleep(30 * time.Second); h.shows("a.txt") != "" && h.shows("a.txt") != text {
+					time.Sleep(30 * time.Second)
+					if h.shows("a.txt") != "" && h.shows("a.txt") != text {
 						s.fail("holder %d serves %q", i+1, h.shows("a.txt"))
 					}
 					h.stop()

@@ -125,7 +125,8 @@ func TestTheSignpostHoldsForAFurtherFolderAfterARetirement(t *testing.T) {
 			s.Blocks[0].Publish(home.Service{Port: port.Port, Folder: further})
 			return nil
 		}))
-		if third.start().serves("one"); !third.Serves(third.block(), port, third.Version) || third.read(".wick-ports/81-0/a.txt") != "one" {
+		third.start().serves("one")
+		if !third.Serves(third.block(), port, third.Version) || third.read(".wick-ports/81-0/a.txt") != "one" {
 			t.Fatalf("the follower is %+v", third.describe())
 		}
 		third.stop()
@@ -135,7 +136,8 @@ func TestTheSignpostHoldsForAFurtherFolderAfterARetirement(t *testing.T) {
 		first.rekey(second)
 		first.stop()
 		second.stop()
-		if third.start().waits(); third.Serves(third.block(), port, third.Version) {
+		third.start().waits()
+		if third.Serves(third.block(), port, third.Version) {
 			t.Error("it serves the further folder")
 		}
 		first.noFiles.Store(true)
@@ -143,7 +145,8 @@ func TestTheSignpostHoldsForAFurtherFolderAfterARetirement(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		reply := httptest.NewRecorder()
-		if third.handlers[port].ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/a.txt", nil)); reply.Code != http.StatusServiceUnavailable {
+		third.handlers[port].ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/a.txt", nil))
+		if reply.Code != http.StatusServiceUnavailable {
 			t.Errorf("with the new claim it gives %d %q", reply.Code, reply.Body)
 		}
 	})
@@ -163,7 +166,8 @@ func TestEntriesThatARetiredHolderHasForgedDoNotOutlastIt(t *testing.T) {
 		first.write("b.txt", "another")
 		time.Sleep(5 * time.Second)
 		first.rekey()
-		if second.start().serves("one"); second.shows("b.txt") != "another" {
+		second.start().serves("one")
+		if second.shows("b.txt") != "another" {
 			t.Errorf("it has %v", siteIn(second.folder))
 		}
 	})

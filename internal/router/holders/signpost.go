@@ -107,8 +107,10 @@ func (s *Site) seeSignpost(ctx context.Context, of leader) func(*view) {
 		if v.Posted.ID == home.Key(seen.ID) {
 			seen.List = v.Posted.List
 		}
-		if v.See(seen); !s.first() && v.Behind() {
-			if seen.List = v.Edition().ListHash(); listKey(of.Seal, seen.Version, seen.List).Serves(&record) {
+		v.See(seen)
+		if !s.first() && v.Behind() {
+			seen.List = v.Edition().ListHash()
+			if listKey(of.Seal, seen.Version, seen.List).Serves(&record) {
 				v.See(seen)
 			}
 		}
@@ -192,7 +194,8 @@ func (s *Site) post(p *period) {
 			b = notice.Block(s.Network)
 			b.StayDark = of.StayDark
 			version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
-			if b.Key = listKey(v.SignpostKey, version, files); list != (edition.Sum{}) {
+			b.Key = listKey(v.SignpostKey, version, files)
+			if list != (edition.Sum{}) {
 				b.Key = listKey(s.Seal, version, list)
 			}
 			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)

@@ -44,7 +44,8 @@ func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		first.stop()
 		second.start().serves("one")
-		if second.stop(); first.m.records() != 0 {
+		second.stop()
+		if first.m.records() != 0 {
 			t.Error("the mesh is told of an absence alone")
 		}
 		first.start()
@@ -74,7 +75,8 @@ func TestOneAbsenceTakesOneSignpost(t *testing.T) {
 		first, second, _ := threeWithOneAway(t)
 		for change := range 12 {
 			text := strings.Repeat("v", change+4)
-			if first.put(text); change%3 == 2 {
+			first.put(text)
+			if change%3 == 2 {
 				first.stop()
 				first.start()
 			}
@@ -114,7 +116,8 @@ func TestASignpostShutsOutNoFollowerThatKeptUp(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			first.stop()
-			if time.Sleep(longestLag); !second.takesVisitors() || second.get("/a.txt").Code != http.StatusOK {
+			time.Sleep(longestLag)
+			if !second.takesVisitors() || second.get("/a.txt").Code != http.StatusOK {
 				t.Errorf("after %v it is %+v", after, second.describe())
 			}
 		})
@@ -177,7 +180,8 @@ func TestALaggingFollowerServesNoReplacedFile(t *testing.T) {
 		first.write("b.txt", strings.Repeat("new", 1<<20))
 		time.Sleep(2 * longestLag)
 		first.stop()
-		if second.serves("one"); second.get("/b.txt").Code != http.StatusServiceUnavailable || second.describe().Problem == "" {
+		second.serves("one")
+		if second.get("/b.txt").Code != http.StatusServiceUnavailable || second.describe().Problem == "" {
 			t.Errorf("it serves %q", second.get("/b.txt").Body)
 		}
 	})
@@ -199,14 +203,17 @@ func TestAFollowerThatHasLostItsRecordDeniesNoFile(t *testing.T) {
 				record := filepath.Join(second.folder, ".wick-mirror", "record")
 				must(0, os.WriteFile(record, []byte(damage(string(must(os.ReadFile(record))))), 0o600))
 				second.start()
-				if time.Sleep(time.Minute); second.takesVisitors() && second.get("/a.txt").Code == http.StatusNotFound {
+				time.Sleep(time.Minute)
+				if second.takesVisitors() && second.get("/a.txt").Code == http.StatusNotFound {
 					t.Error("it denies a file")
 				}
-				if _, _ = second.mirror(copied); len(siteIn(copied)) != 1 {
+				_, _ = second.mirror(copied)
+				if len(siteIn(copied)) != 1 {
 					t.Error("it has emptied a mirror")
 				}
 				first.start()
-				if second.serves("one"); second.get("/a.txt").Code != http.StatusOK {
+				second.serves("one")
+				if second.get("/a.txt").Code != http.StatusOK {
 					t.Error("it does not recover")
 				}
 			})
@@ -229,7 +236,8 @@ func partFollowers(t *testing.T, split bool) (first, second, third *holder) {
 	third.start()
 	for _, text := range []string{"anew", "and again", "and once more"} {
 		first.put(text)
-		if time.Sleep(longestLag); third.read("a.txt") != text {
+		time.Sleep(longestLag)
+		if third.read("a.txt") != text {
 			t.Fatalf("the follower has %q", third.read("a.txt"))
 		}
 	}
@@ -245,14 +253,16 @@ func TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk(t *testi
 			t.Errorf("the follower has %v, and is %+v beside one that is %+v", siteIn(second.folder), second.describe(), third.describe())
 		}
 		first.stop()
-		if time.Sleep(time.Minute); !maps.Equal(siteIn(second.folder), texts{"a.txt": "and once more", "b.txt": "later"}) || !maps.Equal(siteIn(second.folder), siteIn(third.folder)) {
+		time.Sleep(time.Minute)
+		if !maps.Equal(siteIn(second.folder), texts{"a.txt": "and once more", "b.txt": "later"}) || !maps.Equal(siteIn(second.folder), siteIn(third.folder)) {
 			t.Errorf("by themselves, they have %v and %v", siteIn(second.folder), siteIn(third.folder))
 		}
 		second.stop()
 		first.start().confirm()
 		time.Sleep(time.Minute)
 		first.stop()
-		if second.start().serves("and once more"); second.get("/b.txt").Code != http.StatusNotFound {
+		second.start().serves("and once more")
+		if second.get("/b.txt").Code != http.StatusNotFound {
 			t.Error("it serves the file that the member has given up")
 		}
 	})
@@ -307,7 +317,8 @@ func TestALaggingFollowerServesAFileThatWasReplacedJustNow(t *testing.T) {
 		first.put("the last")
 		time.Sleep(8 * time.Second)
 		first.stop()
-		if time.Sleep(time.Minute); second.get("/a.txt").Code != http.StatusOK || second.get("/"+endless).Code != http.StatusServiceUnavailable {
+		time.Sleep(time.Minute)
+		if second.get("/a.txt").Code != http.StatusOK || second.get("/"+endless).Code != http.StatusServiceUnavailable {
 			t.Errorf("the page gives %d, and the film %d", second.get("/a.txt").Code, second.get("/"+endless).Code)
 		}
 	})
@@ -348,7 +359,8 @@ func TestAFollowerThatCannotStoreItsEditionIsToldByTheMesh(t *testing.T) {
 		}
 		first.stop()
 		second.stop()
-		if second.start().waits(); first.m.records() != 1 {
+		second.start().waits()
+		if first.m.records() != 1 {
 			t.Errorf("the mesh was told %d times", first.m.records())
 		}
 	})
@@ -368,7 +380,8 @@ func TestAnOldDirectoryBesideNewerFilesServesThoseAndAsksAboutTheRest(t *testing
 		first.stored = old
 		first.start()
 		time.Sleep(longestLag)
-		if second.start().servesOnly("the last"); first.shows("a.txt") != "the last" || !first.isSetBack() || !first.confirm() {
+		second.start().servesOnly("the last")
+		if first.shows("a.txt") != "the last" || !first.isSetBack() || !first.confirm() {
 			t.Error("it does not serve the page, and ask its member about the rest")
 		}
 		second.serves("the last")
@@ -425,7 +438,8 @@ func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T)
 			time.Sleep(time.Hour)
 			first.stop()
 			back()
-			if time.Sleep(time.Minute); second.takesVisitors() && second.get("/b.txt").Code != http.StatusServiceUnavailable {
+			time.Sleep(time.Minute)
+			if second.takesVisitors() && second.get("/b.txt").Code != http.StatusServiceUnavailable {
 				t.Errorf("after %v of copying, it serves %q", copying, second.get("/b.txt").Body)
 			}
 			second.serves("one")
@@ -462,7 +476,8 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			time.Sleep(time.Minute)
 			first.stop()
 			second.start().waits()
-			if second.confirm(); second.owesPassing(second.view()) {
+			second.confirm()
+			if second.owesPassing(second.view()) {
 				t.Error("the mesh lacks its notice")
 			}
 			second.stop()
@@ -494,13 +509,15 @@ func TestAFirstHolderThatTheSignpostShowsToBeOldServesNothing(t *testing.T) {
 		first.put("one")
 		first.start()
 		for range 600 {
-			if time.Sleep(100 * time.Millisecond); first.takesVisitors() {
+			time.Sleep(100 * time.Millisecond)
+			if first.takesVisitors() {
 				t.Fatal("it serves the old text")
 			}
 		}
 		second.start().waits()
 		first.confirm()
-		if second.serves("one"); !first.takesVisitors() {
+		second.serves("one")
+		if !first.takesVisitors() {
 			t.Error("it does not go on")
 		}
 	})
@@ -525,7 +542,8 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 		first.stored = old
 		first.start()
 		second.start()
-		if time.Sleep(time.Minute); second.takesVisitors() || first.shows("a.txt") != "the newest text" {
+		time.Sleep(time.Minute)
+		if second.takesVisitors() || first.shows("a.txt") != "the newest text" {
 			t.Errorf("the follower is %+v, and the first holder gives %q", second.describe(), first.get("/a.txt").Body)
 		}
 	})
@@ -571,7 +589,8 @@ func TestAStartOutsideTheMeshMakesNoNewerFolderLookOld(t *testing.T) {
 		first.stop()
 		first.m.posts, first.offline = posts, false
 		first.start()
-		if time.Sleep(time.Minute); first.shows("a.txt") != "the newest" {
+		time.Sleep(time.Minute)
+		if first.shows("a.txt") != "the newest" {
 			t.Error("it does not serve the page")
 		}
 	})
@@ -590,7 +609,8 @@ func TestAFollowerWithOnlyTheLatestEditionGetsFilesFromOneThatHasThem(t *testing
 		time.Sleep(time.Minute)
 		second.silent.Store(false)
 		first.stop()
-		if time.Sleep(time.Minute); third.shows("a.txt") != "later" || second.shows("a.txt") != "later" || second.shows("b.txt") != "the last" {
+		time.Sleep(time.Minute)
+		if third.shows("a.txt") != "later" || second.shows("a.txt") != "later" || second.shows("b.txt") != "the last" {
 			t.Errorf("the follower with the file has %v, and the other %v", siteIn(second.folder), siteIn(third.folder))
 		}
 	})
@@ -608,7 +628,8 @@ func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
 		first.addReader("ada")
 		time.Sleep(time.Minute)
 		first.stop()
-		if time.Sleep(time.Minute); second.takesVisitors() && second.get("/a.txt").Code == http.StatusOK {
+		time.Sleep(time.Minute)
+		if second.takesVisitors() && second.get("/a.txt").Code == http.StatusOK {
 			t.Errorf("it serves %q", second.read("a.txt"))
 		}
 	})
@@ -625,13 +646,15 @@ func TestAFollowerIsToldOfAChangeAfterALostTime(t *testing.T) {
 			play(t, func(t *testing.T) {
 				first := newFirst(t)
 				second := first.invite()
-				if second.serves("one"); c.wasShutOut {
+				second.serves("one")
+				if c.wasShutOut {
 					second.stop()
 					first.put("two")
 					time.Sleep(time.Minute)
 				}
 				old := first.onDisk()
-				if first.forgetful.Store(c.full); c.wasShutOut {
+				first.forgetful.Store(c.full)
+				if c.wasShutOut {
 					second.start().serves("two")
 				}
 				for change := range 6 {
@@ -641,7 +664,8 @@ func TestAFollowerIsToldOfAChangeAfterALostTime(t *testing.T) {
 				}
 				second.stop()
 				first.stop()
-				if first.stored, first.stored.putBack = old, c.known; c.oldFolder {
+				first.stored, first.stored.putBack = old, c.known
+				if c.oldFolder {
 					first.put("one")
 				}
 				first.start()
@@ -653,7 +677,8 @@ func TestAFollowerIsToldOfAChangeAfterALostTime(t *testing.T) {
 
 				// The first holder's member says which files count, and the follower keeps its own until then.
 				first.start()
-				if time.Sleep(time.Minute); !second.keeps("vvvvvvvvv") {
+				time.Sleep(time.Minute)
+				if !second.keeps("vvvvvvvvv") {
 					t.Error("it has lost its version")
 				}
 				first.confirm()
@@ -718,7 +743,8 @@ func TestAFollowerThatIsShutOffDoesNotSayThatItServes(t *testing.T) {
 		second := first.invite()
 		second.serves("one")
 		first.stop()
-		if second.serves("one"); !second.describe().Serving {
+		second.serves("one")
+		if !second.describe().Serving {
 			t.Fatal("it does not stand in")
 		}
 		must(0, second.Update(func(s *home.State) error {

@@ -118,6 +118,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 func (s *Site) Progress(ctx context.Context) control.Following {
 	f := control.Following{Folder: string(s.Following.Folder), Step: control.Looking}
 	if !s.Loaded() {
+		f.Problem = "the router has yet to read what it has stored of the site"
 		return f
 	}
 	f.Step = s.step(ctx)
@@ -130,7 +131,8 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id) && !s.mayBeAhead(c), f.Copied && reached.copied
 		f.BytesLeft, f.Pending, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Pending+copied.Pending, f.Lacking+reached.Lacking
 		f.ErasesAt = cmp.Or(f.ErasesAt, reached.report.ErasesAt)
-		if problem = cmp.Or(problem, reached.Err); problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
+		problem = cmp.Or(problem, reached.Err)
+		if problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
 			problem = reached.Failed
 		}
 	}

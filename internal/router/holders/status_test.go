@@ -27,12 +27,14 @@ func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
 			awaitStep()
 			time.Sleep(time.Millisecond)
 			first.slowWalk.Store(int64(2 * time.Second))
-			if inStep(); !staysSlow {
+			inStep()
+			if !staysSlow {
 				first.slowWalk.Store(0)
 			}
 			time.Sleep(2 * time.Second)
 			first.put("later")
-			if awaitStep(); !staysSlow && second.read("a.txt") != "later" {
+			awaitStep()
+			if !staysSlow && second.read("a.txt") != "later" {
 				t.Errorf("it is in step with %q", second.read("a.txt"))
 			}
 			second.stop()
@@ -70,11 +72,12 @@ func TestAFollowerIsNotInStepByAnEarlierScan(t *testing.T) {
 		first := newFirst(t)
 		first.write("b.txt", "to be withdrawn")
 		second := first.invite()
-		if second.serves("one"); !first.inStep() || !second.describe().InStep {
+		second.serves("one")
+		if !first.inStep() || !second.describe().InStep {
 			t.Fatal("it is not in step")
 		}
 		first.remove("b.txt")
-		if second.describe().InStep && second.shows("b.txt") != "" {
+		if second.describe().InStep && second.shows("b.txt") != denied {
 			t.Error("it says that it is in step, and serves a deleted page")
 		}
 		second.serves("one")

@@ -148,14 +148,16 @@ func (h *holder) get(path string) (reply *httptest.ResponseRecorder) {
 	return reply
 }
 
-// shows returns the text that a reader gets from this holder, or "" if it is sent on or gets an error.
+// denied is what a reader gets of a file that a holder says does not exist.
+const denied = "(not found)"
+
+// shows returns the text that a reader gets from this holder, or "" if it is sent on or told to come back.
 func (h *holder) shows(name string) string {
-	if h.takesVisitors() {
-		if reply := h.get("/" + name); reply.Code == http.StatusOK {
-			return reply.Body.String()
-		}
+	if !h.takesVisitors() {
+		return ""
 	}
-	return ""
+	reply := h.get("/" + name)
+	return map[int]string{http.StatusOK: reply.Body.String(), http.StatusNotFound: denied}[reply.Code]
 }
 
 func (h *holder) describe() control.Following { return h.Progress(h.alive) }

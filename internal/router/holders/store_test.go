@@ -16,7 +16,8 @@ func TestEditionsThatCouldNotBeWrittenStayOwed(t *testing.T) {
 		second.serves("one")
 		second.forgetful.Store(true)
 		first.put("later")
-		if second.serves("later"); first.inStep() {
+		second.serves("later")
+		if first.inStep() {
 			t.Error("it is in step with a change that a restart would lose")
 		}
 		second.forgetful.Store(false)
@@ -35,7 +36,8 @@ func TestEditionsWaitForNoDiskThatHangs(t *testing.T) {
 		first.hung.Store(true)
 		second.hung.Store(true)
 		first.put("later")
-		if second.serves("later"); first.shows("a.txt") != "later" {
+		second.serves("later")
+		if first.shows("a.txt") != "later" {
 			t.Error("the first holder does not serve")
 		}
 		time.Sleep(time.Minute)
@@ -78,14 +80,17 @@ func TestACopyIsNotSetBackToItsRoutersOlderEdition(t *testing.T) {
 	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second := aheadOfItsDirectory(t)
 		first.m.setSplit(split)
-		if second.start().waits(); !maps.Equal(siteIn(second.folder), laterSite) || !second.confirm() {
+		second.start().waits()
+		if !maps.Equal(siteIn(second.folder), laterSite) || !second.confirm() {
 			t.Fatalf("it has %v", siteIn(second.folder))
 		}
-		if second.serves("later"); second.shows("new.txt") == "" || second.get("/gone.txt").Code != http.StatusNotFound {
+		second.serves("later")
+		if second.shows("new.txt") != "the only copy" || second.get("/gone.txt").Code != http.StatusNotFound {
 			t.Error("it does not serve the copy as it is")
 		}
 		first.start()
-		if second.serves("later"); first.isSetBack() || !first.inStep() {
+		second.serves("later")
+		if first.isSetBack() || !first.inStep() {
 			t.Error("the first holder does not go on")
 		}
 	})
@@ -97,7 +102,8 @@ func TestACopyThatIsAheadOfItsRouterNeedsNoCommandIfTheFirstHolderReturns(t *tes
 		first.remove("new.txt")
 		first.put("one")
 		first.start()
-		if second.start().serves("one"); first.isSetBack() || len(siteIn(second.folder)) != 1 {
+		second.start().serves("one")
+		if first.isSetBack() || len(siteIn(second.folder)) != 1 {
 			t.Errorf("the follower has %v", siteIn(second.folder))
 		}
 	})
@@ -110,12 +116,14 @@ func TestARouterThatJoinsWithACopyKeepsWhatTheFirstHolderLacks(t *testing.T) {
 		first.put("one")
 		first.remove("new.txt")
 		again := first.start().inviteTo(second.folder)
-		if again.servesOnly("one", "later"); !maps.Equal(siteIn(again.folder), laterSite) || again.shows("a.txt") == "one" || !first.isSetBack() || !first.confirm() {
+		again.servesOnly("one", "later")
+		if !maps.Equal(siteIn(again.folder), laterSite) || again.shows("a.txt") == "one" || !first.isSetBack() || !first.confirm() {
 			t.Fatalf("the follower has %v", siteIn(again.folder))
 		}
 		again.serves("one")
 		again.stop()
-		if again.start().serves("one"); first.isSetBack() || len(siteIn(again.folder)) != 1 {
+		again.start().serves("one")
+		if first.isSetBack() || len(siteIn(again.folder)) != 1 {
 			t.Errorf("after the confirmation it has %v", siteIn(again.folder))
 		}
 	})

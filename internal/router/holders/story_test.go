@@ -120,7 +120,8 @@ func (s *story) change() {
 
 func (s *story) toggle(h *holder) {
 	s.tell("holder %d is off: %t", slices.Index(s.holders(), h), !s.off[h])
-	if s.off[h] = !s.off[h]; s.off[h] {
+	s.off[h] = !s.off[h]
+	if s.off[h] {
 		h.stop()
 	} else {
 		h.start()
@@ -140,7 +141,8 @@ func (s *story) toggleMount() {
 func (s *story) toggleRoom(h *holder) {
 	s.full[h] = !s.full[h]
 	s.tell("holder %d is full: %t", slices.Index(s.holders(), h), s.full[h])
-	if h.readOnly.Store(s.full[h]); s.fill != nil {
+	h.readOnly.Store(s.full[h])
+	if s.fill != nil {
 		s.fill(h.folder, s.full[h])
 	}
 }
@@ -151,7 +153,8 @@ func (s *story) oldDisk() {
 		return
 	}
 	old := s.snapshot
-	if s.snapshot = nil; old == nil {
+	s.snapshot = nil
+	if old == nil {
 		s.tell("snapshot")
 		s.snapshot = &snapshot{s.first.onDisk(), siteIn(s.first.folder)}
 		return

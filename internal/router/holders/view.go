@@ -128,7 +128,8 @@ func newRun() (run edition.Run) {
 func (s *Site) load() bool {
 	stored, err := s.Store.Load()
 	for ; err != nil; stored, err = s.Store.Load() {
-		if pause(s.running, diskRetry, nil); s.running.Err() != nil {
+		pause(s.running, diskRetry, nil)
+		if s.running.Err() != nil {
 			return false
 		}
 	}
