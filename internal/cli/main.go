@@ -26,7 +26,7 @@ Read    browse, nickname           a browser for the mesh; a short name for a lo
 Keys    backup, restore, keys      keep your blocks safe: in a file, on paper, off the router
         rekey, renew               take a block back; give a copied router its own identity
 Check   status, page, doctor, ping what works, and what to do if not
-Other   set, reload, confirm, demo, version, completion, manual
+Other   set, reload, confirm, history, demo, version, completion, manual
 
 "wick help COMMAND" tells more. Each takes --dir DIR (default $WICK_DIR, or ~/.config/wick).
 

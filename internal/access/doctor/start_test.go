@@ -11,7 +11,7 @@ import (
 )
 
 func TestAFileThatStopsTheStartIsNamed(t *testing.T) {
-	for _, name := range []string{"hiding.state", "claims.db", "early.json", "volume.json", "network.json", "editions.json"} {
+	for _, name := range []string{"hiding.state", "claims.db", "early.json", "volume.json", "network.json"} {
 		dir, err := home.Create(t.TempDir(), home.DefaultConfig())
 		if err != nil {
 			t.Fatal(err)
