@@ -67,6 +67,11 @@ func (s *Site) mayBeAhead(c *replica) bool {
 	return (!r.Read && r.Err == nil || len(r.Ahead) > 0) && !s.hasFirstsEdition(s.now.Load())
 }
 
+func (s *Site) meetsFirst() bool {
+	p := s.present()
+	return p != nil && p.first() != nil
+}
+
 // hasFirstsEdition reports whether a follower is meeting the first holder, and a view has all that this has told of.
 func (s *Site) hasFirstsEdition(v *view) bool {
 	p := s.present()

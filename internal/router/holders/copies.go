@@ -90,7 +90,8 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 		}
 		c.NoteClaim(claimed)
 		c.Sources(s.Sources(c.id.Port))
-		if v.hasScanned(c.id) {
+		// A copy takes its first goal only once the first holder has judged what this router has brought.
+		if v.hasScanned(c.id) && (last.goal != nil || !v.Foreign || !s.meetsFirst()) {
 			c.Follow(v.Edition(), folderAt(c.id.Port), v.Adopted...)
 			now := &reached{c.Status(), v.vector(), c.Report(), last.copied}
 			now.copied = now.copied || now.Read && now.Lacking-now.Unfit <= v.changing()
