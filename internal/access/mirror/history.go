@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"iter"
 	"net/url"
@@ -90,7 +88,7 @@ func parseVersion(line string) (v Version, err error) {
 // history is what a Copy remembers of the versions that have ended.
 type history struct {
 	writing sync.Mutex // is held while its files change
-	unsaved bool       // the orders have a loss that the disk lacks. Only a pass uses it
+	unsaved bool       // the disk lacks a change of the orders
 
 	mu        sync.Mutex // guards the rest, and is never held while the disk is used
 	byName    map[string][]Version
@@ -151,14 +149,16 @@ func (h *history) add(v Version) {
 func (p *pass) ended(was copied, v Version) {
 	v.Entry, v.From, v.Until = was.Entry, was.since, v.Until.orNow()
 	if was.Name != "" {
+		p.unjudged = append(p.unjudged, v)
 		p.history.add(v)
 		_ = p.writeHistory() // at once, in case of a crash. If it fails, syncHistory tries again
 	}
 }
 
 // noteMissed notes the versions that have ended before the copy had them, so that no restore passes over them in silence.
+// The caller holds mu, and has yet to take the next goal.
 func (c *Copy) noteMissed(last, next followed, changed []string) {
-	if len(changed) == 0 {
+	if len(changed) == 0 || len(last.known) == 0 {
 		return
 	}
 	h := &c.history
@@ -172,11 +172,13 @@ func (c *Copy) noteMissed(last, next followed, changed []string) {
 		if was.IsFolder() || was.leave || now.leave || now.since.Time == 0 {
 			continue
 		}
-		if was.live() && was.Entry != now.Entry && c.record.get(name).Entry != was.Entry && (!was.Pending() || now.gone || was.Size != now.Size) {
+		_, ahead := c.ahead[name]
+		lacked := c.lacks[name] != nil && !ahead && !c.whole
+		if lacked && was.live() && was.Entry != now.Entry && c.record.get(name).Entry != was.Entry && (!was.Pending() || now.gone || was.Size != now.Size) {
 			h.add(Version{Entry: was.Entry, From: was.since, Until: now.since, End: Replaced})
 		}
-		if hole, found := holes[now.since.Stamp.Run]; found && hole.Stamp.Count < now.since.Stamp.Count && heard > 0 {
-			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: max(heard+1, hole.Time)}, Until: now.since, End: Unseen})
+		if hole, found := holes[now.since.Stamp.Run]; found && hole.Stamp.Count < now.since.Stamp.Count {
+			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: max(heard+1, was.since.Time+1, hole.Time)}, Until: now.since, End: Unseen})
 		}
 	}
 	h.mu.Lock()
@@ -230,7 +232,7 @@ func (p *pass) writeHistory() error {
 	if err := appendTo(p.root, name, lines.String()); err != nil {
 		return err
 	}
-	p.unsynced[name], p.unjudged = true, append(p.unjudged, ended...)
+	p.unsynced[name] = true
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.unwritten = slices.Clone(h.unwritten[len(ended):])
@@ -239,15 +241,8 @@ func (p *pass) writeHistory() error {
 
 // syncHistory makes the new lines durable, and any large loss that they show.
 func (p *pass) syncHistory() error {
-	err := p.writeHistory()
-	if p.lasting && p.judgeLosses(p.unjudged) {
-		p.history.unsaved = true
-	}
+	err := cmp.Or(p.judge(p.unjudged), p.writeHistory())
 	p.unjudged = nil
-	if p.history.unsaved && err == nil {
-		err = p.changeOrders(func(*orders) bool { return true })
-		p.history.unsaved = err != nil
-	}
 	for name := range p.unsynced {
 		err = cmp.Or(err, syncFile(p.root, name))
 		p.touched[path.Dir(name)] = true
@@ -275,6 +270,21 @@ func (c *Copy) endedOn(days ...time.Time) iter.Seq[Version] {
 				return
 			}
 		}
+	}
+}
+
+// allEnded also has the lines that wait for the disk. It may give one of those twice.
+func (c *Copy) allEnded() iter.Seq[Version] {
+	return func(yield func(Version) bool) {
+		c.history.mu.Lock()
+		unwritten := c.history.unwritten
+		c.history.mu.Unlock()
+		for _, v := range unwritten {
+			if !yield(v) {
+				return
+			}
+		}
+		c.endedOn(c.historyDays()...)(yield)
 	}
 }
 
@@ -354,15 +364,9 @@ func describe(root *os.Root, b binnedFile) (v Version, err error) {
 	if !b.info.Mode().IsRegular() || !edition.ValidName(b.name) {
 		return v, fs.ErrInvalid
 	}
-	file, err := root.Open(b.path)
-	if err != nil {
-		return v, err
-	}
-	defer file.Close()
-	sum := sha256.New()
 	v = Version{From: Moment{Time: min(b.info.ModTime().UnixMilli(), b.at.UnixMilli()-1)}, Until: Moment{Time: b.at.UnixMilli()}, End: Replaced, Place: b.path}
-	v.Size, err = io.Copy(sum, file)
-	v.Name, v.Sum = b.name, filelist.Sum(sum.Sum(nil))
+	v.Entry, err = hashOf(root, b.path, b.info.Size())
+	v.Name = b.name
 	return v, err
 }
 

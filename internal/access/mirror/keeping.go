@@ -74,14 +74,9 @@ func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter
 				return
 			}
 		}
-		c.history.mu.Lock()
-		unwritten := c.history.unwritten
-		c.history.mu.Unlock()
-		for _, ended := range []iter.Seq[Version]{slices.Values(unwritten), c.endedOn(c.historyDays()...)} {
-			for v := range ended {
-				if !give(v) {
-					return
-				}
+		for v := range c.allEnded() {
+			if !give(v) {
+				return
 			}
 		}
 	}
@@ -127,7 +122,7 @@ func (c *Copy) serveHistory(w http.ResponseWriter, r *http.Request, own bool) {
 		case r.Method == http.MethodPost && own:
 			err = c.eraseNow(r.Context(), top)
 		case r.Method == http.MethodPost:
-			err = c.orderErasure(top)
+			err = c.orderErasure(top, query.Get("at"))
 		case r.Method == http.MethodDelete:
 			err = c.cancelErasures(top)
 		}
@@ -220,11 +215,13 @@ func (c *Copy) erasures() []Erasure {
 	return slices.Clone(c.history.orders.Erasures)
 }
 
-func (c *Copy) orderErasure(top string) error {
+func (c *Copy) orderErasure(top, at string) error {
+	ended, _ := strconv.ParseInt(at, 10, 64) // without it, those that the follower has heard of go
 	h := &c.history
 	var refusal error
+	var e Erasure
 	err := c.changeOrders(func(o *orders) bool {
-		e := Erasure{filelist.Escape(top), h.latest, time.Now().AddDate(0, 0, ErasureDays).UTC().Truncate(time.Second), h.claim}
+		e = Erasure{filelist.Escape(top), max(ended, h.latest), time.Now().AddDate(0, 0, ErasureDays).UTC().Truncate(time.Second), h.claim}
 		switch {
 		case h.claim == 0:
 			refusal = errors.New("it has not yet caught up with the mesh")
@@ -236,6 +233,12 @@ func (c *Copy) orderErasure(top string) error {
 		}
 		return false
 	})
+	if err != nil { // the asker is told that it has failed
+		_ = c.changeOrders(func(o *orders) bool {
+			o.Erasures = slices.DeleteFunc(o.Erasures, func(other Erasure) bool { return other == e })
+			return true
+		})
+	}
 	return errors.Join(err, refusal)
 }
 
