@@ -243,7 +243,7 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		Published: func(block claim.Address, service session.Service) bool {
 			return d.handlerFor(port{block, service}) != nil
 		},
-		Accept: d.accept,
+		Accept:  d.accept,
 		Changed: d.changed.raise, Learned: d.learned, Sealed: d.sealing.Receive,
 	}
 	if configure != nil {
