@@ -17,12 +17,20 @@ func onlyHolders(h *history, v *Verdict) {
 		_, holds := h.holders(order.Host, at+slack)[s.Holder]
 		v.judge(holds && s.Serves == order.Host, at, "%s for %s reached router %d's service for %s", order.ID, order.Host, s.Holder, s.Serves)
 	}
+	type visit struct {
+		id     string
+		holder int
+	}
+	arrived := map[visit]record.Time{}
 	for _, a := range h.Arrivals {
 		judge(a.Order, a.Service, a.At)
+		arrived[visit{a.ID, a.Holder}] = a.At
 	}
 	for _, q := range h.Requests {
 		if q.By != nil {
-			judge(q.Order, record.Service{Holder: h.answerers(&q)[0], Serves: q.By.Serves}, q.Answered)
+			// A holder that takes an answer over is asked only after its first byte.
+			by := h.answerers(&q)[0]
+			judge(q.Order, record.Service{Holder: by, Serves: q.By.Serves}, max(q.Answered, arrived[visit{q.ID, by}]))
 		}
 	}
 }
