@@ -12,4 +12,4 @@ If you stop a site's first router while a distant second one is still copying a 
 
 **Fix.** A reader whose holder has stopped asks again for 25 s, as long as some holder answers Elsewhere. A holder that is itself stopping has an outcome of its own, so that a site's only holder does not keep its readers waiting.
 
-**Test.** `e2e.TestAReaderWaitsForAFollowerThatIsBusyCopying` and `session.TestASearchSaysWhyItHasFailed`.
+**Test.** `fetch.TestTheProgramGetsOneWholeAnswerOrABreak` has a holder that is late, and fails without the fix. `session.TestASearchSaysWhyItHasFailed` has the outcomes. `e2e.TestAReaderWaitsForAFollowerThatIsBusyCopying` plays the story, but its follower steps in too soon to need the wait.

@@ -34,9 +34,7 @@ func (v Visit) Filter(program, site net.Conn) (_, _ net.Conn) {
 		return program, site
 	}
 	asking := v.newRequests(program)
-	back := &answers{requests: asking}
-	back.parser.Asked = func() string { return asking.first().method }
-	return relay.Through(program, asking), relay.Through(site, &filter{in: site, take: back.take, end: back.end})
+	return relay.Through(program, asking), relay.Through(site, asking.answers(site))
 }
 
 // FilterRequests is for a browser, whose requests may name another site's secret link under any host.
@@ -44,182 +42,107 @@ func (v Visit) FilterRequests(browser net.Conn) net.Conn {
 	return relay.Through(browser, v.newRequests(browser))
 }
 
-// A filter reads one direction of a connection. One Read takes all that has arrived, since only a whole request can travel with a hello.
-type filter struct {
-	in   io.Reader
-	take func(out, data []byte) ([]byte, error) // appends what data becomes
-	end  func(out []byte, cause error) ([]byte, error)
-	out  []byte
-	err  error
-}
-
-func (f *filter) Read(p []byte) (int, error) {
-	for len(f.out) == 0 && f.err == nil && len(p) > 0 {
-		n, err := f.in.Read(p)
-		f.out, f.err = f.take(nil, p[:n])
-		if f.err == nil && err != nil {
-			f.out, f.err = f.end(f.out, err)
-		}
-	}
-	n := copy(p, f.out)
-	f.out = f.out[n:]
-	if n > 0 {
-		return n, nil
-	}
-	return 0, f.err
-}
-
 // A question is a request that awaits its answer.
 type question struct {
 	method    string
-	old       bool // it is HTTP/1.0, which has no interim answers
+	old       bool // it is HTTP/1.0
 	holdsBack bool // it said Expect, and none of its body has come
+	continued bool // it has been asked for that
 }
 
 // requests edits what a program sends. Only those bytes decide, so nothing that a site says can switch it off.
 type requests struct {
-	filter
+	message.Filter
 	visit   Visit
-	opening *bufio.Reader // until the first bytes have been found harmless
-	parser  message.Parser
-	passed  int // of the first line that the parser holds
-	inBody  bool
-	spoke   bool // there has been a request
+	opened  bool      // the first bytes have been found harmless
+	spoke   bool      // there has been a request
+	awaited *question // whose body comes next, if its client sends that
+	other   *otherProtocol
 
-	other, binary bool   // a first line is no request's, and has a zero byte
-	lineEnd       []byte // of that line so far
-	raw           bool   // it has ended
-
-	mu        sync.Mutex
+	mu        sync.Mutex // guards the questions
 	questions []*question
-	awaited   *question // whose body comes next, if its client sends that
 }
 
 func (v Visit) newRequests(program net.Conn) *requests {
-	r := &requests{visit: v}
-	r.filter = filter{in: program, take: r.take, end: r.end}
-	if v.ByNickname() {
-		r.opening = bufio.NewReaderSize(program, maxTLSRecord)
-		r.in = r.opening
-	}
+	r := &requests{visit: v, opened: !v.ByNickname()}
+	r.Filter = message.Filter{Reader: message.Requests(bufio.NewReaderSize(program, maxTLSRecord)), Edit: r.edit, Unreadable: r.unreadable, Eager: true}
 	return r
 }
 
-func (r *requests) Read(p []byte) (int, error) {
-	if r.opening != nil {
-		r.err, r.opening = r.judgeTLS(), nil
+func (r *requests) Read(p []byte) (n int, err error) {
+	switch {
+	case !r.opened:
+		r.opened, err = true, r.judgeTLS()
+	case r.awaited != nil && r.Drained():
+		err = r.judgeBody()
 	}
-	return r.filter.Read(p)
+	if err == nil && r.other == nil {
+		n, err = r.Filter.Read(p)
+	}
+	if n == 0 && r.other != nil {
+		return r.other.Read(p)
+	}
+	return n, err
 }
 
 // judgeTLS refuses a TLS hello that holds the nickname.
 func (r *requests) judgeTLS() error {
-	in := r.opening
-	if _, err := in.Peek(1); err != nil {
+	if _, err := r.In.Peek(1); err != nil {
 		return err
 	}
-	if first, _ := in.Peek(in.Buffered()); !bytes.HasPrefix(first, []byte(tlsHandshake)) {
+	if first, _ := r.In.Peek(r.In.Buffered()); !bytes.HasPrefix(first, []byte(tlsHandshake)) {
 		return nil
 	}
-	header, err := in.Peek(tlsHeaderSize)
+	header, err := r.In.Peek(tlsHeaderSize)
 	if err != nil {
 		return nil // too short to be TLS
 	}
-	hello, _ := in.Peek(tlsHeaderSize + int(header[3])<<8 + int(header[4]))
+	hello, _ := r.In.Peek(tlsHeaderSize + int(header[3])<<8 + int(header[4]))
 	if bytes.Contains(bytes.ToLower(hello), []byte(siteOf(r.visit.Typed))) {
 		return errCannotHide
 	}
 	return nil
 }
 
-func (r *requests) take(out, data []byte) ([]byte, error) {
-	for len(data) > 0 && !r.other {
-		if r.passesForBody(data) {
-			return out, errCannotHide
-		}
-		n, part, whole, err := r.parser.Parse(data)
-		data = data[n:]
-		switch {
-		case errors.Is(err, message.ErrNotHTTP):
-			r.other = true
-			r.scanLine(r.parser.Held()[:r.passed])
-			data = slices.Concat(r.parser.Held()[r.passed:], data)
-		case err != nil:
-			return out, errors.Join(errCannotHide, err)
-		case whole:
-			r.edit(part)
-			out, r.passed = append(out, part.Bytes()[r.passed:]...), 0
-		case r.inFirstLine(): // in another protocol, the program may be waiting for an answer
-			out, r.passed = append(out, r.parser.Held()[r.passed:]...), len(r.parser.Held())
-		}
+// judgeBody refuses a request in the place of an expected body. It does not count on
+// the answer's Connection field, which a site that wanted to could slip past its filter.
+func (r *requests) judgeBody() error {
+	if _, err := r.In.Peek(1); err != nil {
+		return err
 	}
-	if r.other && !r.raw && r.scanLine(data) {
-		return out, errCannotHide
+	arrived, _ := r.In.Peek(r.In.Buffered())
+	if isRequest, _ := message.Sniff(arrived); isRequest {
+		return errCannotHide
 	}
-	return append(out, data...), nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.awaited.holdsBack, r.awaited = false, nil
+	return nil
 }
 
-func (r *requests) inFirstLine() bool {
-	return !r.inBody && !bytes.Contains(bytes.TrimLeft(r.parser.Held(), "\r\n"), []byte("\n"))
-}
-
-var requestEnd = regexp.MustCompile(` HTTP/\d\.\d\r?\n$`)
-
-// scanLine takes more of a first line that the parser has refused. It reports whether that is a request's all the same, as
-// in HTTP/2. An archive may also have one at the end of its first line, but behind a zero byte.
-func (r *requests) scanLine(data []byte) (isRequest bool) {
-	for _, c := range data {
-		r.lineEnd = append(r.lineEnd[max(0, len(r.lineEnd)-len(" HTTP/1.1\r")):], c)
-		r.binary = r.binary || c == 0
-		if c == '\n' && len(bytes.TrimSpace(r.lineEnd)) > 0 {
-			r.raw = true
-			return requestEnd.Match(r.lineEnd) && (r.spoke || !r.binary)
-		}
-	}
-	return false
-}
-
-// end fails if something is held back, since an end in good order would hide that it is left out.
-func (r *requests) end(out []byte, cause error) ([]byte, error) {
-	if errors.Is(cause, io.EOF) && !r.other && len(r.parser.Held()) > r.passed {
-		return out, errCannotHide
-	}
-	return out, cause
-}
-
-func (r *requests) edit(part message.Part) {
-	head := part.Head
-	r.inBody = !part.Last
+func (r *requests) edit(part *message.Part) error {
 	if part.Trailer != nil {
 		part.Trailer.Edit(r.visit.edit)
 	}
+	head := part.Head
 	if head == nil {
-		return
+		return nil
 	}
 	head.Edit(r.visit.edit)
 	q := &question{method: head.Method, old: head.Minor == 0, holdsBack: head.Has("Expect") && head.Length != 0}
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.spoke = true
-	if q.holdsBack {
-		r.awaited = q
-	}
 	if len(r.questions) < maxUnanswered {
 		r.questions = append(r.questions, q)
 	}
-}
-
-// passesForBody reports whether a client has left out a body that it was not asked for, and sends its next request.
-// It does not count on the answer's Connection field, which a site that wanted to could slip past its filter.
-func (r *requests) passesForBody(data []byte) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.awaited == nil {
-		return false
+	r.mu.Unlock()
+	r.spoke = true
+	if head.Has("Expect") && head.Length != 0 {
+		r.awaited = q
 	}
-	r.awaited.holdsBack, r.awaited = false, nil
-	isRequest, _ := message.Sniff(data)
-	return isRequest
+	if r.awaited != nil && r.In.Buffered() > 0 {
+		return r.judgeBody()
+	}
+	return nil
 }
 
 func (v Visit) edit(name, value string) (string, bool) {
@@ -233,74 +156,87 @@ func (v Visit) edit(name, value string) (string, bool) {
 	return v.OtherField(name, value)
 }
 
-// first returns the oldest question, which has no method if there is none.
-func (r *requests) first() question {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.questions) == 0 {
-		return question{}
+// unreadable ends in good order only if nothing is held back, since that would hide that it is left out.
+func (r *requests) unreadable(held []byte, cause error) ([]byte, error) {
+	switch {
+	case errors.Is(cause, message.ErrNotHTTP):
+		r.other = &otherProtocol{in: io.MultiReader(bytes.NewReader(held), r.In), lenient: !r.spoke}
+		r.other.isRequest(bytes.TrimSuffix(r.Held(), held))
+	case errors.Is(cause, io.ErrUnexpectedEOF) && len(held) == 0:
+		return nil, io.EOF
 	}
-	return *r.questions[0]
+	return nil, errCannotHide
 }
 
-func (r *requests) answered() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.questions = slices.Delete(r.questions, 0, min(1, len(r.questions)))
+// otherProtocol passes on a stream whose first line the parser has refused, unless that ends like a request's all the same, as in HTTP/2.
+type otherProtocol struct {
+	in      io.Reader
+	lenient bool // a zero byte excuses the line, since an archive may have a request behind one
+	excused bool
+	lineEnd []byte
+}
+
+var requestEnd = regexp.MustCompile(` HTTP/\d\.\d\r?\n$`)
+
+func (o *otherProtocol) Read(p []byte) (int, error) {
+	n, err := o.in.Read(p)
+	if o.isRequest(p[:n]) {
+		return 0, errCannotHide
+	}
+	return n, err
+}
+
+func (o *otherProtocol) isRequest(data []byte) bool {
+	for ; len(data) > 0 && !o.excused; data = data[1:] {
+		o.lineEnd = append(o.lineEnd[max(0, len(o.lineEnd)-len(" HTTP/1.1\r")):], data[0])
+		ended := data[0] == '\n' && len(bytes.TrimSpace(o.lineEnd)) > 0
+		if ended && requestEnd.Match(o.lineEnd) {
+			return true
+		}
+		o.excused = ended || data[0] == 0 && o.lenient
+	}
+	return false
 }
 
 // answers edits what a site sends, for as long as that is HTTP/1.
-type answers struct {
-	requests  *requests
-	parser    message.Parser
-	raw       bool
-	continued bool // there has been a 100 Continue since the last final answer
+func (r *requests) answers(site io.Reader) io.Reader {
+	asked := func() string {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if len(r.questions) == 0 {
+			return ""
+		}
+		return r.questions[0].method
+	}
+	f := &message.Filter{Reader: message.Answers(bufio.NewReader(site), asked), Edit: r.editAnswer}
+	f.Unreadable = func(held []byte, _ error) ([]byte, error) { return held, message.ErrPassRest }
+	f.Arrived = func() error {
+		if f.Idle() && asked() == "" {
+			return message.ErrPassRest
+		}
+		return nil
+	}
+	return f
 }
 
-func (a *answers) take(out, data []byte) ([]byte, error) {
-	for len(data) > 0 && !a.raw {
-		if a.parser.Idle() && a.requests.first().method == "" {
-			a.raw = true
-			break
-		}
-		n, part, whole, err := a.parser.Parse(data)
-		data, a.raw = data[n:], err != nil
-		if part.Head != nil {
-			out = a.edit(out, part.Head)
-		}
-		if whole {
-			out = append(out, part.Bytes()...)
-		}
+func (r *requests) editAnswer(part *message.Part) error {
+	head := part.Head
+	if head == nil {
+		return nil
 	}
-	if a.raw {
-		out, a.parser = append(out, a.parser.Held()...), message.Parser{}
+	head.Edit(r.visit.Back)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	q := r.questions[0]
+	switch {
+	case head.Interim():
+		q.continued = q.continued || head.Status == http.StatusContinue
+		return nil
+	case head.Switches(q.method):
+		return message.ErrPassRest
+	case q.holdsBack:
+		part.SettleExpect(q.continued, q.old)
 	}
-	return append(out, data...), nil
-}
-
-func (a *answers) end(out []byte, cause error) ([]byte, error) {
-	return append(out, a.parser.Held()...), cause
-}
-
-// edit also sees to it that the program cannot leave out a body and go on, since its next request would pass for that body, unedited.
-func (a *answers) edit(out []byte, head *message.Head) []byte {
-	head.Edit(a.requests.visit.Back)
-	if head.Interim() {
-		a.continued = a.continued || head.Status == http.StatusContinue
-		return out
-	}
-	q, succeeds := a.requests.first(), head.Status/100 == 2
-	// A server that says success in place of 100, and nothing of a close, reads on (RFC 9110, 10.1.1). Some clients
-	// then send their body and some their next request, so they are asked for the body in the server's name.
-	if q.holdsBack && !q.old && !a.continued && succeeds && head.Minor > 0 && !head.HasToken("Connection", "close") {
-		out, a.continued = append(out, "HTTP/1.1 100 Continue\r\n\r\n"...), true
-	}
-	a.raw = head.Switches(q.method)
-	if q.holdsBack && !a.raw && (!a.continued || !succeeds) {
-		head.Del("Connection")
-		head.Add("Connection", "close")
-	}
-	a.continued = false
-	a.requests.answered()
-	return out
+	r.questions = r.questions[1:]
+	return nil
 }

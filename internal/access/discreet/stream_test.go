@@ -85,7 +85,7 @@ const expecting = "PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 30\
 func TestAnAnswerBeforeAnExpectedBodyEndsTheConnection(t *testing.T) {
 	const refusal = "HTTP/1.1 417 No\r\nConnection: keep-alive\r\nContent-Length: 0\r\n\r\n"
 	for sent, want := range map[string]string{
-		expecting:           "HTTP/1.1 417 No\r\nContent-Length: 0\r\nConnection: close\r\n\r\n",
+		expecting:           "HTTP/1.1 417 No\r\nConnection: close\r\nContent-Length: 0\r\n\r\n",
 		expecting + "begun": refusal,
 	} {
 		if got := answered(t, sent, refusal); got != want {
@@ -95,8 +95,10 @@ func TestAnAnswerBeforeAnExpectedBodyEndsTheConnection(t *testing.T) {
 }
 
 func TestARequestNeverPassesForAnExpectedBody(t *testing.T) {
-	if got, _, err := exchange(expecting+get, strings.NewReader(""), false); got != expecting || !errors.Is(err, errCannotHide) {
-		t.Errorf("got %q, %v", got, err)
+	for _, sent := range []io.Reader{strings.NewReader(expecting + get), io.MultiReader(strings.NewReader(expecting), strings.NewReader(get))} {
+		if got, err := heard(sent); !strings.HasPrefix(expecting, got) || !errors.Is(err, errCannotHide) {
+			t.Errorf("got %q, %v", got, err)
+		}
 	}
 }
 

@@ -99,6 +99,10 @@ func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	stream, unsent := c.stream, c.unsent
 	c.unsent = nil
+	early := 0
+	if c.requests.count == 0 && !c.requests.raw {
+		early = len(hiding.EarlyPart(p))
+	}
 	expected := c.requests.wrote(p, stream)
 	safe := c.requests.allSafe()
 	if c.wakesOnWrite && safe {
@@ -112,7 +116,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if expected > 0 {
 		stream.Expect(expected)
 	}
-	n, err := stream.Send(p, len(hiding.EarlyPart(p)), safe)
+	n, err := stream.Send(p, early, safe)
 	if safe && (isLost(err) || err != nil && c.current() != stream) { // Read takes the request to another holder, or fails
 		return len(p), nil
 	}

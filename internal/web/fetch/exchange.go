@@ -285,8 +285,7 @@ func (e *exchange) nextAnswer() (*Answer, *message.Head, error) {
 }
 
 func (e *exchange) passFinal(a *Answer, head *message.Head) error {
-	// A site that says success in place of 100, and nothing of a close, reads on (RFC 9110, 10.1.1).
-	if a.Status < http.StatusMultipleChoices && head.Minor > 0 && !head.HasToken("Connection", "close") && e.waitsToBeAsked() && !e.uploadEnded.Load() {
+	if head.ReadsOn() && e.waitsToBeAsked() && !e.uploadEnded.Load() {
 		if err := e.passInterim(&Answer{Status: http.StatusContinue}); err != nil {
 			return err
 		}

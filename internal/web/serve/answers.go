@@ -147,18 +147,11 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 	}
 	success, closes := head.Status < http.StatusMultipleChoices, head.Closes()
 	v.answer.to, v.answer.success = x, success
-	switch holdsBack := x.expects && x.parts == 0 && !x.whole; {
-	// A server that says success in place of 100, and nothing of a close, reads on (RFC 9110, 10.1.1). Some clients
-	// then send their body and some their next request, so we ask for the body in the server's name.
-	case holdsBack && success && !x.continued && !closes && !x.old:
-		asking := message.Head{Start: message.Start{Status: http.StatusContinue, Minor: 1}}
-		x.continued, *part = true, message.Part{Frame: append(asking.Bytes(), head.Bytes()...), Last: part.Last}
-	// The client may now leave its body out, and its next request would pass for that body, unedited.
-	// But curl stops any upload when it hears of a close, so one that has been accepted must not.
-	case holdsBack && (!success || !x.continued), v.over && x.whole && len(v.waiting) == 1:
-		if !closes {
-			head.Set("Connection", "close")
-		}
+	if x.expects && x.parts == 0 && !x.whole {
+		part.SettleExpect(x.continued, x.old)
+		x.continued = x.continued || part.Head == nil
+	} else if v.over && x.whole && len(v.waiting) == 1 && !closes {
+		head.Set("Connection", "close")
 	}
 	v.over = v.over || v.site.TellReader && (x.closes || closes)
 	return nil
