@@ -76,7 +76,7 @@ func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 		"the port for holders": func(t *testing.T, owner, reader *router, _ string) (io.Closer, error) {
 			b := &owner.enforced().Blocks[0]
 			link := claim.Link{Block: b.Address, Secret: b.Links.Main.Secret, Pass: b.HoldersPass()}
-			return siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, []byte(request))
+			return siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, 0, []byte(request))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
