@@ -166,7 +166,7 @@ func TestAVisitToAHolderReturnsAfterItsHandshake(t *testing.T) {
 	for range 10 {
 		var visit net.Conn
 		eventually(t, "a visit", func() bool {
-			visit, _ = siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, []byte("?"))
+			visit, _ = siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, 0, []byte("?"))
 			return visit != nil
 		})
 		over, cancel := context.WithCancel(t.Context())
