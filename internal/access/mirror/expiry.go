@@ -22,7 +22,8 @@ const ErasureDays = 7
 type Erasure struct {
 	Path  string    `json:"path"`  // percent-encoded, and without a final slash. It is empty for all
 	Ended int64     `json:"ended"` // when it was given, on the first holder's clock
-	Due   time.Time `json:"due"`   // on the follower's
+	Given time.Time `json:"given"` // on the follower's
+	Due   time.Time `json:"due"`
 	Claim uint64    `json:"claim"` // the version of the block's claim then
 }
 
@@ -36,7 +37,7 @@ func isUnder(name, top string) bool {
 func (e Erasure) covers(v Version) bool {
 	_, batch, _ := strings.Cut(v.Place, BinFolder+"/")
 	binned, _ := time.Parse(batchLayout, batch[:min(len(batch), len(batchLayout))]) // one that is not kept has no time
-	if !e.Due.IsZero() && binned.After(e.Due.AddDate(0, 0, 1-ErasureDays)) {
+	if !e.Given.IsZero() && binned.After(e.Given.AddDate(0, 0, 1)) {
 		return false
 	}
 	return v.End != Current && v.Until.Time <= e.Ended && isUnder(filelist.Escape(v.Name), e.Path)

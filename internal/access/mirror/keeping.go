@@ -220,8 +220,9 @@ func (c *Copy) orderErasure(top, at string) error {
 	h := &c.history
 	var refusal error
 	var e Erasure
+	now := time.Now().UTC().Truncate(time.Second)
 	err := c.changeOrders(func(o *orders) bool {
-		e = Erasure{filelist.Escape(top), max(ended, h.latest), time.Now().AddDate(0, 0, ErasureDays).UTC().Truncate(time.Second), h.claim}
+		e = Erasure{filelist.Escape(top), max(ended, h.latest), now, now.AddDate(0, 0, ErasureDays), h.claim}
 		switch {
 		case h.claim == 0:
 			refusal = errors.New("it has not yet caught up with the mesh")
