@@ -20,7 +20,7 @@ func (a *app) currentCopies(ctx context.Context, state *home.State) (names []str
 	}
 	status, _ := a.status(ctx) // without it none is known to be current
 	for _, f := range status.Follows {
-		if f.Serving && !f.OutOfDate && f.Lacking == 0 {
+		if f.Serving && !f.OutOfDate && f.Lacking == 0 && f.InDoubt == 0 {
 			names = append(names, f.Name)
 		}
 	}

@@ -74,6 +74,7 @@ type Friend struct {
 	SinceSeconds  int64   `json:"since_s"`                    // since Up last changed
 	InCommon      bool    `json:"friend_in_common,omitempty"` // a friend who is up has proved to be its friend too
 	Duplicate     bool    `json:"duplicate,omitempty"`        // two running routers seem to share its key
+	InDoubt       int     `json:"in_doubt,omitempty"`         // names that it keeps as they are, and does not serve
 	Copied        bool    `json:"copied,omitempty"`           // it says the same of ours
 	Routeless     bool    `json:"routeless,omitempty"`        // it is up and offers no route, as past its monthly cap
 	DeadEnd       bool    `json:"dead_end,omitempty"`         // it is in first_hop_friends, and reaches the mesh only through this router

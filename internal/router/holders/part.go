@@ -88,7 +88,7 @@ func (p *Part) Token(e edition.Edition, after, list string) (string, error) {
 	if v.Leader.Seal == (home.Key{}) {
 		return "", errors.New("the follower has yet to meet its first holder")
 	}
-	token := e.Token(v.Leader.Seal)
+	token := p.lasting(e).Token(v.Leader.Seal)
 	had, known := edition.OpenToken(v.Leader.Seal, after)
 	old, ahead := upgrade.JudgeToken(v.Mirrors.Numbers, p.id.Port, after)
 	switch {
@@ -103,6 +103,15 @@ func (p *Part) Token(e edition.Edition, after, list string) (string, error) {
 		return "", folder.ErrOlder
 	}
 	return token, nil
+}
+
+// lasting returns the edition by which a mirror is to know e. If a restart would lose e's stamps, and no follower can bring
+// them back, that is the stored one. The mirror would otherwise be ahead for good, although the folder has only gone forward.
+func (s *Site) lasting(e edition.Edition) edition.Edition {
+	if !s.first() || s.await(s.running, diskWait, func() bool { return s.saved.Load().Edition().Covers(e.Latest()...) }) || len(s.followers(s.view())) > 0 {
+		return e
+	}
+	return s.saved.Load().Edition()
 }
 
 // MirrorIsAhead reports whether a mirror has had changes that a first holder lacks. It waits for nothing.

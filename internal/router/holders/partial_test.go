@@ -69,7 +69,7 @@ func TestNoOldPageIsServedOrLostAfterARebuild(t *testing.T) {
 			}
 			first.stop()
 			time.Sleep(time.Minute)
-			if second.get("/dropped.txt").Code != http.StatusServiceUnavailable || second.read("dropped.txt") != "withdrawn" || second.shows("a.txt") != "1" || !second.keeps("one") {
+			if second.get("/dropped.txt").Code != http.StatusServiceUnavailable || second.read("dropped.txt") != "withdrawn" || second.describe().InDoubt != 1 || second.shows("a.txt") != "1" || !second.keeps("one") {
 				t.Errorf("alone, the follower gives %d, and has %v", second.get("/dropped.txt").Code, siteIn(second.folder))
 			}
 		})

@@ -13,6 +13,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -127,6 +128,11 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	problem := v.untaken
 	f.Copied = v.taken
 	for _, c := range s.replicas() {
+		for _, entries := range v.Edition().Under(edition.Path{Folder: folderAt(c.id.Port)}) {
+			if _, sure := entries.Sure(); !sure {
+				f.InDoubt++
+			}
+		}
 		reached, copied := c.reached.Load(), c.Progress()
 		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id) && !s.mayBeAhead(c), f.Copied && reached.copied
 		f.BytesLeft, f.Pending, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Pending+copied.Pending, f.Lacking+reached.Lacking

@@ -128,3 +128,20 @@ func TestARouterThatJoinsWithACopyKeepsWhatTheFirstHolderLacks(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullDiskLeavesNoMirrorAheadOfASiteWithoutFollowers(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, copied := newFirst(t), t.TempDir()
+		first.mirrorGets(copied, "one", false)
+		first.forgetful.Store(true)
+		first.put("later")
+		first.mirrorGets(copied, "later", false)
+		first.stop()
+		first.forgetful.Store(false)
+		first.put("the last")
+		first.start().mirrorGets(copied, "the last", false)
+		if first.isSetBack() {
+			t.Error("it is set back")
+		}
+	})
+}
