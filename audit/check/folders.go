@@ -218,6 +218,13 @@ func (h *history) couldHaveGiven(follower int, got version, g record.Reading, mi
 	return h.wasBehind(follower, got, g) && (g.Missing || h.openedFor(follower, g))
 }
 
+// couldHaveRelayed reports whether a follower's copy was older than a version, and it could get that from a first holder that had just had it.
+func (h *history) couldHaveRelayed(follower, first int, got version, g record.Reading) bool {
+	before := got
+	before.Number--
+	return !g.Missing && g.Begin < got.replaced+copyLimit && h.wasBehind(follower, before, g) && h.joined(follower, first, g.Begin, g.Answered)
+}
+
 // holdersAreInStep excuses an old version only by a follower that may be behind, and could have given it.
 func holdersAreInStep(h *history, v *Verdict) {
 	judge := func(g record.Reading, mirrored bool) {
@@ -227,7 +234,7 @@ func holdersAreInStep(h *history, v *Verdict) {
 		}
 		first := h.holdings[g.Host][0].Router
 		v.judgeLike(h.staleBy(got, g, mirrored), got.replaced > g.Begin-slack || slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
-			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g) && h.couldHaveGiven(holder, got, g, mirrored)
+			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g) && (h.couldHaveGiven(holder, got, g, mirrored) || !mirrored && h.couldHaveRelayed(holder, first, got, g))
 		}), g.Begin, "%s got version %d, which was replaced %.1f s earlier", describeReading(g), got.Number, (g.Begin - got.replaced).Seconds())
 	}
 	for _, g := range h.Readings {

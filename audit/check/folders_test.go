@@ -112,6 +112,18 @@ var folderCases = []struct {
 		g.Body = content(r, 0)
 		glimpse(r, 53*time.Second, 55500*time.Millisecond)
 	}},
+	{"", "the follower relays a version that was replaced just now", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 92)
+		glimpse(r, 99*time.Second)
+	}},
+	{"in-step", "it relays one that the first holder has long replaced", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 96)
+		glimpse(r, 99*time.Second)
+	}},
+	{"in-step", "it has that version and does not open it, so the first holder has served it", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 92)
+		glimpse(r, 60*time.Second)
+	}},
 	{"", "the follower copies a file while it serves the old one", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		moveTo(g, 55)
 		g.Body = content(r, 0)

@@ -74,7 +74,6 @@ type Friend struct {
 	SinceSeconds  int64   `json:"since_s"`                    // since Up last changed
 	InCommon      bool    `json:"friend_in_common,omitempty"` // a friend who is up has proved to be its friend too
 	Duplicate     bool    `json:"duplicate,omitempty"`        // two running routers seem to share its key
-	InDoubt       int     `json:"in_doubt,omitempty"`         // names that it keeps as they are, and does not serve
 	Copied        bool    `json:"copied,omitempty"`           // it says the same of ours
 	Routeless     bool    `json:"routeless,omitempty"`        // it is up and offers no route, as past its monthly cap
 	DeadEnd       bool    `json:"dead_end,omitempty"`         // it is in first_hop_friends, and reaches the mesh only through this router
@@ -174,9 +173,10 @@ type Following struct {
 	InStep    bool     `json:"in_step"`
 	Serving   bool     `json:"serving"` // it takes readers, and relays what it lacks
 	BytesLeft int64    `json:"bytes_left,omitempty"`
-	Pending   int      `json:"pending,omitempty"` // files that the first holder has yet to hash
-	Lacking   int      `json:"lacking,omitempty"` // names that the copy does not have as the site has them
-	Copied    bool     `json:"copied,omitempty"`  // it has had some version of every file that its disk can take
+	Pending   int      `json:"pending,omitempty"`  // files that the first holder has yet to hash
+	Lacking   int      `json:"lacking,omitempty"`  // names that the copy does not have as the site has them
+	InDoubt   int      `json:"in_doubt,omitempty"` // names that it keeps as they are, and does not serve
+	Copied    bool     `json:"copied,omitempty"`   // it has had some version of every file that its disk can take
 	Problem   string   `json:"problem,omitempty"`
 	OutOfDate bool     `json:"out_of_date,omitempty"` // it keeps files from readers, and no holder with later ones is up
 	SetAside  []string `json:"set_aside,omitempty"`   // where files lie that had been changed in the copy

@@ -129,13 +129,15 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	f.Copied = v.taken
 	for _, c := range s.replicas() {
 		for _, entries := range v.Edition().Under(edition.Path{Folder: folderAt(c.id.Port)}) {
-			if _, sure := entries.Sure(); !sure {
+			if content, sure := entries.Sure(); !sure {
 				f.InDoubt++
+			} else if content.Kind == edition.Unhashed {
+				f.Pending++
 			}
 		}
 		reached, copied := c.reached.Load(), c.Progress()
 		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id) && !s.mayBeAhead(c), f.Copied && reached.copied
-		f.BytesLeft, f.Pending, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Pending+copied.Pending, f.Lacking+reached.Lacking
+		f.BytesLeft, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Lacking+reached.Lacking
 		f.ErasesAt = cmp.Or(f.ErasesAt, reached.report.ErasesAt)
 		problem = cmp.Or(problem, reached.Err)
 		if problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {

@@ -1,0 +1,137 @@
+package holders
+
+import (
+	"bufio"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/upgrade"
+)
+
+// hear takes in one message.
+func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
+	var got message
+	if err := got.read(in); err != nil {
+		return err
+	}
+	s.current()
+	if !s.lasts(m, s.block()) {
+		return errNoHolder
+	}
+	defer s.Notify()
+	m.heardAt.Store(new(time.Now()))
+	if m.withFirst {
+		s.heardFirst.Store(m.heardAt.Load())
+	}
+	if got.Ping {
+		m.pinged.Store(true)
+	}
+	defer func() { s.recall(m.heard().Forgotten, m) }()
+	if got.Position == nil {
+		return nil
+	}
+	takeIn := s.takeInAsFollower
+	if s.first() {
+		takeIn = s.takeInAsFirst
+	}
+	merged, err := takeIn(m, &got)
+	m.told.Store(got.Position)
+	if merged {
+		m.merged.Store(true)
+	}
+	if merged && got.Position.Serving {
+		s.endSearch(p)
+	}
+	return err
+}
+
+// takeInAsFirst acknowledges what a joining follower has brought only after a scan has judged that, since its copies wait until then.
+func (s *Site) takeInAsFirst(m *meeting, got *message) (merged bool, err error) {
+	known := slices.Contains(s.followers(s.view()), m.key)
+	merged = s.change(func(v *view) { err = v.hearFollower(m, known, got) }).Edition().Covers(got.Position.Seen...)
+	if got.Differs {
+		s.rescans.Add(1)
+	}
+	if got.Differs && m.foreign {
+		ctx, cancel := context.WithTimeout(s.running, scanWait)
+		defer cancel()
+		s.scan(ctx)
+	}
+	if merged {
+		s.change(func(v *view) { v.acknowledge(m.key, got.Position.Stored) })
+	}
+	return merged, err
+}
+
+func (s *Site) takeInAsFollower(m *meeting, got *message) (merged bool, err error) {
+	e := s.change(func(v *view) { merged, err = v.hearHolder(m, got.Position, got.difference) }).Edition()
+	if got.Differs {
+		s.seeNow(s.running)
+	}
+	if got.Digest != (home.Key{}) && slices.Equal(e.Vector(), got.Position.Seen) {
+		m.diverged.Store(e.Digest() != got.Digest)
+	}
+	s.take(got.Shared, got.Position.Links, m)
+	return merged, err
+}
+
+func (v *view) hearFollower(m *meeting, known bool, got *message) (err error) {
+	key, theirs, d := m.key, got.Position, got.difference
+	m.foreign = m.foreign && !m.merged.Load() || theirs.Foreign || slices.ContainsFunc(theirs.Scanned, v.hasReplaced)
+	switch {
+	case got.Repair:
+		err = v.Repair(d)
+	case m.foreign && len(d.Seen) > 0:
+		err = v.Join(d, upgrade.MerelyBehind(v.Mirrors.Numbers, theirs.Imported)...)
+	default:
+		err = v.Merge(d)
+	}
+	if !known && len(v.Unlisted) < home.MaxHolders {
+		v.Unlisted = append(slices.Clip(v.Unlisted), key)
+	}
+	v.Unmet = slices.DeleteFunc(slices.Clone(v.Unmet), func(unmet home.Key) bool { return unmet == key })
+	return err
+}
+
+func (v *view) acknowledge(key home.Key, stored edition.Vector) {
+	v.Acknowledge(nameOf(key), stored)
+	acks := map[home.Key]edition.Vector{}
+	maps.Copy(acks, v.acks)
+	acks[key] = stored
+	v.acks = acks
+}
+
+// hearHolder reports whether a follower now has all that another holder has.
+func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (merged bool, _ error) {
+	before := v.Edition()
+	if err := v.Merge(d); err != nil {
+		return false, err
+	} else if !before.Covers(d.Seen...) {
+		v.noteReplaced(before, m.withFirst && m.merged.Load())
+	}
+	if !v.Edition().Covers(theirs.Seen...) {
+		return theirs.Foreign, nil // which gives other followers nothing
+	}
+	if m.withFirst {
+		v.Scanned, v.Mirrors, v.mounts = theirs.Scanned, theirs.Mirrors, theirs.Mounts
+	} else {
+		v.Scanned = slices.Concat(v.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), func(id FolderID) bool { return slices.Contains(v.Scanned, id) }))
+	}
+	if theirs.Serving {
+		v.Vouch()
+	}
+	if m.withFirst && theirs.Trust {
+		v.Trust(theirs.Stored)
+		v.Foreign, v.Passed = v.Foreign && !theirs.Seen.Covers(v.vector()...), home.Key{}
+		if !v.Foreign {
+			v.Imported = nil
+		}
+	}
+	return true, nil
+}
+
+func nameOf(key home.Key) string { return string(key[:]) }

@@ -1,0 +1,119 @@
+package holders
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A teller is one side of a meeting, with what it has told the other.
+type teller struct {
+	*Site
+	to       *meeting
+	last     *position
+	sent     edition.Vector // the other holder has that, or will
+	shared   home.Key       // the links that it has sent, while the other holder has yet to take them
+	compared bool           // a first holder has sent its edition's digest
+}
+
+// tell sends what the other holder lacks, whenever there is any.
+func (s *Site) tell(ctx context.Context, m *meeting) {
+	t := &teller{Site: s, to: m}
+	pinged, interval := time.Now(), about(pingEvery)
+	for ping := false; ctx.Err() == nil; {
+		news, due := s.news.rung(), m.pinged.Swap(false) || ping
+		if due {
+			pinged, interval = time.Now(), about(pingEvery)
+		}
+		if m.visiting || m.told.Load() != nil {
+			next, lasts := t.next(due)
+			if !lasts {
+				return
+			} else if next.Position != nil || due {
+				next.Ping = ping && m.visiting
+				if next.write(m.conn) != nil {
+					return
+				}
+				pause(ctx, tellEvery, nil)
+			}
+		}
+		wait := interval
+		if !m.visiting {
+			wait = overdue // the visitor may be busy sending
+		} else if t.last.Lacking || m.heard().Lacking {
+			wait /= 3
+		}
+		select {
+		case <-ctx.Done():
+		case <-news:
+		case <-time.After(time.Until(pinged.Add(wait))):
+		}
+		ping = time.Since(pinged) >= wait
+	}
+}
+
+// next returns the news, and whether the meeting may go on. Some can wait until a message is due anyway.
+func (t *teller) next(due bool) (next *message, lasts bool) {
+	m := t.to
+	merged, scanned, theirs, links := m.merged.Load(), m.scanned.Load(), m.told.Load(), t.share(m.heard().Links)
+	v := t.view() // which has whatever those stand for
+	next, ours := &message{}, t.position(v, m, scanned)
+	if t.last != nil && !due {
+		ours.Epoch = t.last.Epoch
+	}
+	if theirs != nil {
+		t.sent = t.sent.With(theirs.Seen...)
+		if !t.sent.Covers(ours.Seen...) && (!v.Foreign || m.withFirst) {
+			next.Differs, next.difference, t.sent = true, v.Edition().Since(t.sent), t.sent.With(ours.Seen...)
+		}
+		if !links.isFor(theirs.Links) {
+			t.shared = home.Key{}
+		} else if links.Digest != t.shared || due && theirs.Untaken {
+			next.Shared, t.shared, ours.Links = &links.Shared, links.Digest, links.serial
+		}
+	}
+	if t.first() && merged && !t.compared {
+		next.Digest, t.compared = v.Edition().Digest(), true
+	} else if m.diverged.Swap(false) {
+		next.Differs, next.Repair, next.difference = true, true, v.Edition().Since(nil)
+	}
+	if next.Differs || next.Digest != (home.Key{}) || next.Shared != nil || !reflect.DeepEqual(ours, t.last) {
+		next.Position, t.last = ours, ours
+	}
+	return next, t.lasts(m, links.block)
+}
+
+func (s *Site) position(v *view, m *meeting, scanned *position) *position {
+	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.Serving(), Links: v.Links, Mirrors: v.Mirrors, Epoch: s.epoch()}
+	if s.first() {
+		ours.Mounts = s.mounts()
+		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
+		if scanned != nil {
+			ours.Check, ours.Whole = scanned.Check, scanned.Whole
+		}
+		return ours
+	}
+	p, state := s.period.Load(), s.State()
+	ours.Imported = v.Imported
+	ours.Serving = ours.Serving && p.hasSearched() && !v.Foreign
+	ours.Foreign, ours.Lacking, ours.Untaken, ours.Links = v.Foreign, s.lacking(v), v.untaken != nil, s.linksHad(v, state)
+	if f := state.Following(s.Block); m.withFirst && f != nil {
+		ours.Stored, ours.Check, ours.Forgotten, ours.Reports = s.saved.Load().vector(), s.checks.Load(), f.Forgotten, s.reports()
+	}
+	return ours
+}
+
+// scanFor answers a follower's questions whether it is in step.
+func (s *Site) scanFor(ctx context.Context, m *meeting) {
+	var done uint64
+	s.onNews(ctx, func() {
+		if asked := m.heard().Check; asked > done {
+			done = asked
+			m.scanned.Store(&position{Check: asked, Whole: s.scan(ctx)})
+			s.Notify()
+		}
+	})
+}
