@@ -225,16 +225,18 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | lost data | 2 | fixed |
 | [new-router-sets-follower-back](bugs/new-router-sets-follower-back.md) | lost data | 2 | fixed |
-| [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | open |
-| [reader-header-closes-behind-an-upload](bugs/reader-header-closes-behind-an-upload.md) | lost data | 2 | open |
+| [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | fixed |
+| [pool-without-a-disk-empties-follower](bugs/pool-without-a-disk-empties-follower.md) | lost data | 2 | fixed |
+| [reader-header-closes-behind-an-upload](bugs/reader-header-closes-behind-an-upload.md) | lost data | 2 | fixed |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | lost data | 2 | fixed |
 | [tar-is-edited-as-http](bugs/tar-is-edited-as-http.md) | lost data | 2 | fixed |
-| [whole-backup-sets-follower-back](bugs/whole-backup-sets-follower-back.md) | lost data | 2 | open |
+| [truncated-restore-replaces-whole-file](bugs/truncated-restore-replaces-whole-file.md) | lost data | 2 | fixed |
+| [whole-backup-sets-follower-back](bugs/whole-backup-sets-follower-back.md) | lost data | 2 | fixed |
 | [accepted-upload-without-100-is-lost](bugs/accepted-upload-without-100-is-lost.md) | lost data | 3 | fixed |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
-| [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | open |
+| [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [folded-line-opens-private-page](bugs/folded-line-opens-private-page.md) | exposure | 1 | fixed |
@@ -255,6 +257,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [lost-socket-hides-running-router](bugs/lost-socket-hides-running-router.md) | exposure | 1 | fixed |
 | [new-links-repeat-the-seized-ones](bugs/new-links-repeat-the-seized-ones.md) | exposure | 1 | fixed |
 | [old-disk-inherits-withdrawn-file](bugs/old-disk-inherits-withdrawn-file.md) | exposure | 1 | fixed |
+| [packaged-service-serves-replaced-folder](bugs/packaged-service-serves-replaced-folder.md) | exposure | 1 | fixed |
 | [page-guesses-nicknames](bugs/page-guesses-nicknames.md) | exposure | 1 | fixed |
 | [page-reads-the-readers-address](bugs/page-reads-the-readers-address.md) | exposure | 1 | fixed |
 | [page-starts-the-mail-program](bugs/page-starts-the-mail-program.md) | exposure | 1 | fixed |
@@ -287,10 +290,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [comment-authors-served](bugs/comment-authors-served.md) | exposure | 2 | fixed |
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | exposure | 2 | fixed |
 | [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | exposure | 2 | fixed |
-| [disk-from-before-renew-misses-withdrawals](bugs/disk-from-before-renew-misses-withdrawals.md) | exposure | 2 | open |
+| [disk-from-before-renew-misses-withdrawals](bugs/disk-from-before-renew-misses-withdrawals.md) | exposure | 2 | fixed |
 | [emptied-hiding-state-draws-new-guards](bugs/emptied-hiding-state-draws-new-guards.md) | exposure | 2 | fixed |
+| [emptied-settings-lift-the-caps](bugs/emptied-settings-lift-the-caps.md) | exposure | 2 | fixed |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | exposure | 2 | fixed |
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |
+| [first-follower-learns-deleted-names](bugs/first-follower-learns-deleted-names.md) | exposure | 2 | fixed |
 | [floors-show-a-followers-absences](bugs/floors-show-a-followers-absences.md) | exposure | 2 | open |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [forward-on-a-published-port](bugs/forward-on-a-published-port.md) | exposure | 2 | fixed |
@@ -321,7 +326,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | exposure | 2 | fixed |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
-| [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | open |
+| [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
 | [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | open |
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
@@ -332,18 +337,20 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [takeover-serves-withdrawn-file](bugs/takeover-serves-withdrawn-file.md) | exposure | 2 | fixed |
 | [tun-lends-link-to-bound-socket](bugs/tun-lends-link-to-bound-socket.md) | exposure | 2 | fixed |
 | [tun-restart-tells-nickname](bugs/tun-restart-tells-nickname.md) | exposure | 2 | fixed |
-| [undo-on-old-disk-never-reaches-follower](bugs/undo-on-old-disk-never-reaches-follower.md) | exposure | 2 | open |
+| [undo-misses-files-out-of-reach](bugs/undo-misses-files-out-of-reach.md) | exposure | 2 | fixed |
+| [undo-on-old-disk-never-reaches-follower](bugs/undo-on-old-disk-never-reaches-follower.md) | exposure | 2 | fixed |
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
 | [unset-clock-hides-withdrawal-from-renewed-disk](bugs/unset-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
+| [untold-revocation-passes-for-done](bugs/untold-revocation-passes-for-done.md) | exposure | 2 | fixed |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
-| [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | open |
+| [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
 | [answer-without-length-has-odd-size](bugs/answer-without-length-has-odd-size.md) | exposure | 3 | fixed |
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
-| [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | open |
+| [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | fixed |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
-| [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | exposure | 3 | open |
+| [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | exposure | 3 | fixed |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
@@ -414,19 +421,22 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [content-range-answers-for-another-site](bugs/content-range-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | wrong answer | 2 | fixed |
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
-| [doubtful-first-holder-raises-no-floor](bugs/doubtful-first-holder-raises-no-floor.md) | wrong answer | 2 | open |
+| [doubtful-first-holder-raises-no-floor](bugs/doubtful-first-holder-raises-no-floor.md) | wrong answer | 2 | fixed |
 | [edit-revives-dropped-page](bugs/edit-revives-dropped-page.md) | wrong answer | 2 | fixed |
+| [edit-that-keeps-its-time-is-never-copied](bugs/edit-that-keeps-its-time-is-never-copied.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
 | [full-follower-stops-its-clock](bugs/full-follower-stops-its-clock.md) | wrong answer | 2 | fixed |
 | [full-lender-hides-a-follower](bugs/full-lender-hides-a-follower.md) | wrong answer | 2 | fixed |
 | [in-step-after-one-slow-walk](bugs/in-step-after-one-slow-walk.md) | wrong answer | 2 | fixed |
 | [interim-answers-for-another-site](bugs/interim-answers-for-another-site.md) | wrong answer | 2 | fixed |
+| [large-folder-serves-deleted-page](bugs/large-folder-serves-deleted-page.md) | wrong answer | 2 | fixed |
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [leap-puts-old-files-before-later-ones](bugs/leap-puts-old-files-before-later-ones.md) | wrong answer | 2 | fixed |
 | [lenders-old-disk-hides-a-follower](bugs/lenders-old-disk-hides-a-follower.md) | wrong answer | 2 | fixed |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
+| [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
 | [new-page-with-old-time-is-not-copied](bugs/new-page-with-old-time-is-not-copied.md) | wrong answer | 2 | fixed |
 | [old-disk-gives-too-low-a-floor](bugs/old-disk-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
@@ -456,10 +466,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doctor-advises-mirror-of-wrong-port](bugs/doctor-advises-mirror-of-wrong-port.md) | wrong answer | 3 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [doctor-says-readers-wait-beside-a-follower](bugs/doctor-says-readers-wait-beside-a-follower.md) | wrong answer | 3 | fixed |
-| [follower-calls-stale-mirror-newer](bugs/follower-calls-stale-mirror-newer.md) | wrong answer | 3 | open |
-| [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | open |
-| [further-folder-misses-passed-floor](bugs/further-folder-misses-passed-floor.md) | wrong answer | 3 | open |
-| [hashing-makes-in-step-early](bugs/hashing-makes-in-step-early.md) | wrong answer | 3 | open |
+| [follower-calls-stale-mirror-newer](bugs/follower-calls-stale-mirror-newer.md) | wrong answer | 3 | fixed |
+| [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | fixed |
+| [further-folder-misses-passed-floor](bugs/further-folder-misses-passed-floor.md) | wrong answer | 3 | fixed |
+| [hashing-makes-in-step-early](bugs/hashing-makes-in-step-early.md) | wrong answer | 3 | fixed |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
@@ -468,22 +478,24 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mending-undoes-an-edit](bugs/mending-undoes-an-edit.md) | wrong answer | 3 | fixed |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
 | [mirror-leaves-old-disk-with-deleted-page](bugs/mirror-leaves-old-disk-with-deleted-page.md) | wrong answer | 3 | fixed |
-| [mirror-misses-mapped-edit](bugs/mirror-misses-mapped-edit.md) | wrong answer | 3 | open |
+| [mirror-misses-mapped-edit](bugs/mirror-misses-mapped-edit.md) | wrong answer | 3 | fixed |
 | [mirroring-a-part-wipes-the-record](bugs/mirroring-a-part-wipes-the-record.md) | wrong answer | 3 | fixed |
+| [nickname-drops-the-path](bugs/nickname-drops-the-path.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | fixed |
 | [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | wrong answer | 3 | open |
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | wrong answer | 3 | fixed |
+| [rclone-keeps-an-old-page](bugs/rclone-keeps-an-old-page.md) | wrong answer | 3 | fixed |
 | [rekey-repeats-a-get](bugs/rekey-repeats-a-get.md) | wrong answer | 3 | fixed |
 | [restore-takes-other-network](bugs/restore-takes-other-network.md) | wrong answer | 3 | fixed |
-| [restored-directory-hides-later-edits](bugs/restored-directory-hides-later-edits.md) | wrong answer | 3 | open |
+| [restored-directory-hides-later-edits](bugs/restored-directory-hides-later-edits.md) | wrong answer | 3 | fixed |
 | [resume-by-date-joins-versions](bugs/resume-by-date-joins-versions.md) | wrong answer | 3 | fixed |
 | [second-continue-answers-for-another-site](bugs/second-continue-answers-for-another-site.md) | wrong answer | 3 | fixed |
 | [second-leap-falls-short-of-the-first](bugs/second-leap-falls-short-of-the-first.md) | wrong answer | 3 | fixed |
 | [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | wrong answer | 3 | fixed |
 | [shut-off-follower-says-it-serves](bugs/shut-off-follower-says-it-serves.md) | wrong answer | 3 | fixed |
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
-| [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | open |
+| [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | open |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
@@ -501,7 +513,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [starved-router-buries-old-connections](bugs/starved-router-buries-old-connections.md) | crash or hang | 2 | fixed |
 | [tun-hangup-hangs-programs](bugs/tun-hangup-hangs-programs.md) | crash or hang | 2 | fixed |
 | [unfinished-headers-fill-a-holder](bugs/unfinished-headers-fill-a-holder.md) | crash or hang | 2 | fixed |
-| [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) | crash or hang | 3 | open |
+| [each-change-pins-all-blocks](bugs/each-change-pins-all-blocks.md) | crash or hang | 3 | fixed |
+| [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) | crash or hang | 3 | fixed |
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | availability | 1 | fixed |
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | availability | 1 | fixed |
 | [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | availability | 1 | fixed |
@@ -534,6 +547,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
 | [offline-start-takes-newest-folder-down](bugs/offline-start-takes-newest-folder-down.md) | availability | 2 | fixed |
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
+| [ordinary-words-shut-a-site](bugs/ordinary-words-shut-a-site.md) | availability | 2 | fixed |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | availability | 2 | open |
 | [own-router-refuses-ended-program](bugs/own-router-refuses-ended-program.md) | availability | 2 | fixed |
 | [own-router-refuses-lost-folder](bugs/own-router-refuses-lost-folder.md) | availability | 2 | fixed |
@@ -542,6 +556,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [paused-downloads-lost](bugs/paused-downloads-lost.md) | availability | 2 | fixed |
 | [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
+| [redirect-names-the-inner-port](bugs/redirect-names-the-inner-port.md) | availability | 2 | fixed |
 | [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
 | [retire-and-stop-takes-site-down](bugs/retire-and-stop-takes-site-down.md) | availability | 2 | fixed |
@@ -567,6 +582,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unlisting-on-hand-holder-shuts-off-first](bugs/unlisting-on-hand-holder-shuts-off-first.md) | availability | 2 | fixed |
 | [upgraded-follower-forgets-its-copy](bugs/upgraded-follower-forgets-its-copy.md) | availability | 2 | fixed |
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
+| [visitor-changes-address-and-is-logged-out](bugs/visitor-changes-address-and-is-logged-out.md) | availability | 2 | fixed |
 | [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
 | [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | availability | 3 | fixed |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
@@ -583,21 +599,21 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | availability | 3 | fixed |
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
-| [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | open |
+| [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | fixed |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |
-| [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | open |
+| [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
-| [half-copied-followers-share-nothing](bugs/half-copied-followers-share-nothing.md) | availability | 3 | open |
+| [half-copied-followers-share-nothing](bugs/half-copied-followers-share-nothing.md) | availability | 3 | fixed |
 | [header-in-pieces-holds-the-router](bugs/header-in-pieces-holds-the-router.md) | availability | 3 | fixed |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
-| [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | availability | 3 | open |
+| [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | availability | 3 | fixed |
 | [leap-shuts-out-follower-in-step](bugs/leap-shuts-out-follower-in-step.md) | availability | 3 | fixed |
 | [long-header-asks-for-declined-upload](bugs/long-header-asks-for-declined-upload.md) | availability | 3 | fixed |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
-| [mending-a-second-disk-freezes-site](bugs/mending-a-second-disk-freezes-site.md) | availability | 3 | open |
+| [mending-a-second-disk-freezes-site](bugs/mending-a-second-disk-freezes-site.md) | availability | 3 | fixed |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |
 | [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 3 | open |
 | [mirror-fails-when-edited-folder-becomes-file](bugs/mirror-fails-when-edited-folder-becomes-file.md) | availability | 3 | fixed |
@@ -608,32 +624,32 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | availability | 3 | fixed |
 | [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
-| [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | open |
-| [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | open |
-| [restart-resets-a-slowly-read-download](bugs/restart-resets-a-slowly-read-download.md) | availability | 3 | open |
+| [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
+| [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |
+| [restart-resets-a-slowly-read-download](bugs/restart-resets-a-slowly-read-download.md) | availability | 3 | fixed |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | availability | 3 | fixed |
-| [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | availability | 3 | open |
-| [retirement-ends-a-takeover-under-way](bugs/retirement-ends-a-takeover-under-way.md) | availability | 3 | open |
+| [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | availability | 3 | fixed |
+| [retirement-ends-a-takeover-under-way](bugs/retirement-ends-a-takeover-under-way.md) | availability | 3 | fixed |
 | [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | availability | 3 | fixed |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | availability | 3 | fixed |
 | [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | availability | 3 | fixed |
 | [room-is-counted-in-the-wrong-unit](bugs/room-is-counted-in-the-wrong-unit.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |
-| [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | availability | 3 | open |
-| [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | open |
+| [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | availability | 3 | fixed |
+| [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | fixed |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | fixed |
-| [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | availability | 3 | open |
+| [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | availability | 3 | fixed |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | availability | 3 | fixed |
-| [stop-leaves-busy-feed-hanging](bugs/stop-leaves-busy-feed-hanging.md) | availability | 3 | open |
+| [stop-leaves-busy-feed-hanging](bugs/stop-leaves-busy-feed-hanging.md) | availability | 3 | fixed |
 | [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | availability | 3 | fixed |
-| [stop-outruns-a-busy-follower](bugs/stop-outruns-a-busy-follower.md) | availability | 3 | open |
+| [stop-outruns-a-busy-follower](bugs/stop-outruns-a-busy-follower.md) | availability | 3 | fixed |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | availability | 3 | fixed |
 | [stopped-holder-is-not-taken-over](bugs/stopped-holder-is-not-taken-over.md) | availability | 3 | fixed |
-| [stopped-original-ignores-hand-holder](bugs/stopped-original-ignores-hand-holder.md) | availability | 3 | open |
+| [stopped-original-ignores-hand-holder](bugs/stopped-original-ignores-hand-holder.md) | availability | 3 | fixed |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
 | [udp-forward-answers-from-another-address](bugs/udp-forward-answers-from-another-address.md) | availability | 3 | fixed |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | availability | 3 | open |
