@@ -173,9 +173,10 @@ type Following struct {
 	InStep    bool     `json:"in_step"`
 	Serving   bool     `json:"serving"` // it takes readers, and relays what it lacks
 	BytesLeft int64    `json:"bytes_left,omitempty"`
-	Pending   int      `json:"pending,omitempty"` // files that the first holder has yet to hash
-	Lacking   int      `json:"lacking,omitempty"` // names that the copy does not have as the site has them
-	Copied    bool     `json:"copied,omitempty"`  // it has had some version of every file that its disk can take
+	Pending   int      `json:"pending,omitempty"`  // files that the first holder has yet to hash
+	Lacking   int      `json:"lacking,omitempty"`  // names that the copy does not have as the site has them
+	InDoubt   int      `json:"in_doubt,omitempty"` // names that it keeps as they are, and does not serve
+	Copied    bool     `json:"copied,omitempty"`   // it has had some version of every file that its disk can take
 	Problem   string   `json:"problem,omitempty"`
 	OutOfDate bool     `json:"out_of_date,omitempty"` // it keeps files from readers, and no holder with later ones is up
 	SetAside  []string `json:"set_aside,omitempty"`   // where files lie that had been changed in the copy

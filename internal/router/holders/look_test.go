@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -46,8 +47,29 @@ func TestANewClaimKeepsNoMirrorFromAFollowerThatIsAhead(t *testing.T) {
 		second.serves("later")
 		first.rekey(second)
 		copied := t.TempDir()
-		if _, err := second.mirror(copied); siteIn(copied)["a.txt"] == "one" || second.read("a.txt") != "later" {
-			t.Errorf("the mirror has %v, %v", siteIn(copied), err)
+		if _, err := second.mirror(copied); err == nil || len(siteIn(copied)) != 0 || second.read("a.txt") != "later" || !first.isSetBack() {
+			t.Errorf("the file is not in doubt: the mirror has %v, %v", siteIn(copied), err)
 		}
+		first.put("later") // as by a mending
+		second.serves("later")
+		second.mirrorGets(copied, "later", false)
+	})
+}
+
+func TestFilesComeAlthoughEveryPickLeadsBackToTheFollower(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		time.Sleep(time.Minute) // for idle connections to end
+		if second.IsMeant(tagOf(first.key(first.view()))) {
+			t.Log("the two have the same tag")
+			return
+		}
+		first.m.mu.Lock()
+		second.misled = math.MaxInt
+		first.m.mu.Unlock()
+		first.put("later")
+		second.serves("later")
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -118,6 +119,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 func (s *Site) Progress(ctx context.Context) control.Following {
 	f := control.Following{Folder: string(s.Following.Folder), Step: control.Looking}
 	if !s.Loaded() {
+		f.Problem = "the router has yet to read what it has stored of the site"
 		return f
 	}
 	f.Step = s.step(ctx)
@@ -126,11 +128,19 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	problem := v.untaken
 	f.Copied = v.taken
 	for _, c := range s.replicas() {
+		for _, entries := range v.Edition().Under(edition.Path{Folder: folderAt(c.id.Port)}) {
+			if content, sure := entries.Sure(); !sure {
+				f.InDoubt++
+			} else if content.Kind == edition.Unhashed {
+				f.Pending++
+			}
+		}
 		reached, copied := c.reached.Load(), c.Progress()
 		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id) && !s.mayBeAhead(c), f.Copied && reached.copied
-		f.BytesLeft, f.Pending, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Pending+copied.Pending, f.Lacking+reached.Lacking
+		f.BytesLeft, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Lacking+reached.Lacking
 		f.ErasesAt = cmp.Or(f.ErasesAt, reached.report.ErasesAt)
-		if problem = cmp.Or(problem, reached.Err); problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
+		problem = cmp.Or(problem, reached.Err)
+		if problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
 			problem = reached.Failed
 		}
 	}
