@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -191,5 +194,90 @@ func TestABusyOwnerSendsItsPagesAtThePaceOfAnyRouter(t *testing.T) {
 		if len(counts) != 2 {
 			t.Errorf("it has the pages of %d friends", len(counts))
 		}
+	})
+}
+
+// unnoticedCopy copies a running router's directory as a snapshot of the file system would, and returns what kills the router and puts that back.
+func (w *world) unnoticedCopy(r *localmesh.Router) (putBack func()) {
+	old := w.TempDir()
+	w.check(filepath.WalkDir(r.Dir, func(path string, entry fs.DirEntry, err error) error {
+		to := filepath.Join(old, strings.TrimPrefix(path, r.Dir))
+		if err != nil || entry.IsDir() {
+			return cmp.Or(err, os.MkdirAll(to, 0o700))
+		}
+		if !entry.Type().IsRegular() || entry.Name() == "state.stamp" { // a copy's stamp gives it away, and a snapshot's does not
+			return nil
+		}
+		data, err := os.ReadFile(path)
+		return cmp.Or(err, os.WriteFile(to, data, 0o600))
+	}))
+	return func() {
+		r.Kill()
+		w.check(os.RemoveAll(r.Dir))
+		w.check(os.CopyFS(r.Dir, os.DirFS(old)))
+	}
+}
+
+// servesNoOldFile watches a follower that starts alone for as long as it may look for the others.
+func (e *essays) servesNoOldFile(follower, reader *localmesh.Router) {
+	e.Helper()
+	e.check(follower.Start(e.ctx))
+	for range 6 {
+		ctx, cancel := context.WithTimeout(e.ctx, 3*time.Second)
+		if got, err := reader.Get(ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
+			e.Errorf("the reader gets %q", got)
+		}
+		<-ctx.Done()
+		cancel()
+	}
+	if f := e.status(follower).Follows[0]; !f.OutOfDate {
+		e.Errorf("the status has %+v", f)
+	}
+}
+
+func TestAFollowerOnASnapshotDoesNotServeAlone(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		second := w.mesh[2]
+		e := w.publishEssays(first)
+		copied := e.invite(first, second)
+		w.inStep(first, second)
+		time.Sleep(25 * time.Second)
+		putBack := w.unnoticedCopy(second)
+		e.put("lamps.txt", "Second edition")
+		w.inStep(first, second)
+		time.Sleep(25 * time.Second)
+		first.Kill()
+		second.Kill()
+		w.check(second.Start(w.ctx))
+		w.reads(reader, e.main, "lamps.txt", "Second edition") // a restart is no snapshot
+		putBack()
+		w.write(filepath.Join(copied, "lamps.txt"), "On lamps")
+		e.servesNoOldFile(second, reader)
+	})
+}
+
+func TestAFirstHolderOnASnapshotTellsAFollowerAgainThatItHasMissedAChange(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		second := w.mesh[2]
+		e := w.publishEssays(first)
+		e.invite(first, second)
+		w.inStep(first, second)
+		second.Kill()
+		e.put("lamps.txt", "Second edition")
+		time.Sleep(25 * time.Second)
+		putBack := w.unnoticedCopy(first)
+		w.check(second.Start(w.ctx))
+		w.inStep(first, second)
+		second.Kill()
+		time.Sleep(20 * time.Second)
+		putBack()
+		w.check(first.Start(w.ctx))
+		time.Sleep(20 * time.Second)
+		e.put("lamps.txt", "Third edition")
+		time.Sleep(30 * time.Second)
+		first.Kill()
+		e.servesNoOldFile(second, reader)
 	})
 }

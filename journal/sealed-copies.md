@@ -32,6 +32,12 @@ Settings have no notices, so each has a chain of hashes of its values. A chain t
 
 A pass cannot be left out, or a spare link and an invitation would not return. So it is encrypted once more, under a secret that opens its block already. An image of the directory gains no way in from it.
 
+## Noticing a snapshot
+
+A snapshot has the bytes of a restart, so to catch one was thought to take a claim in the mesh after every start, which would show an owner's hours. The pages refute that: they are later than the disk, and cost no privacy.
+A plain count would not do. The old disk counts the same numbers again, and a friend who answers late would then show nothing. So a mark is a count with a random number for the run.
+It is raised only after a change, so an idle router syncs nothing. A snapshot still passes if it is younger than the last page that a friend who is up has had.
+
 ## Wrong guesses
 
 - A page was to be one section of one payload. A tunnel may offer only 448 bytes, so messages go in pieces.

@@ -10,15 +10,16 @@ import (
 	"lanternwick.org/wick/internal/member/sealed"
 )
 
-const historiesFile = "settings-history.json"
+const historiesFile = "histories.json"
 
-// Histories has the history of each setting that has ever left its default. Only the running router keeps them.
+// Histories has that of each setting which has ever left its default, and that of the disk itself. Only the running router keeps them.
 type Histories struct {
 	Version  int                       `json:"version"`
 	Settings map[string]sealed.History `json:"settings,omitempty"`
+	Marks    sealed.Marks              `json:"marks,omitempty"`
 }
 
-// Histories reads them. If they are lost or damaged, they start anew from the defaults.
+// Histories reads them. If they are lost or damaged, they start anew, and the disk passes for an old one.
 func (d *Dir) Histories() Histories {
 	var h Histories
 	if d.load(historiesFile, &h, formatVersion) != nil {

@@ -34,7 +34,13 @@ type copyAt struct {
 	holds  map[Item]int // the last of those with each item, counted from 1
 	newest Nonce
 	answer []Page // so far
-	found  []Item
+	found  Copy
+}
+
+// A Copy is what a friend has given back, the newest first.
+type Copy struct {
+	Items []Item
+	Marks []Mark
 }
 
 func (c *copyAt) add(nonce Nonce, items []Item) {
@@ -81,32 +87,35 @@ func (c *Copies) Receive(friend Peer, message []byte) {
 func (c *Copies) read(pages []Page) *copyAt {
 	at := &copyAt{stage: fetched, holds: map[Item]int{}}
 	for i := range pages {
-		items := c.Key.open(&pages[i])
+		mark, items, ok := c.Key.open(&pages[i])
 		at.add(pages[i].Nonce(), items)
-		if items == nil && c.Former != (Key{}) {
-			items = c.Former.open(&pages[i])
+		if !ok && c.Former != (Key{}) {
+			mark, items, _ = c.Former.open(&pages[i])
 		}
-		at.found = append(at.found, items...)
+		at.found = Copy{append(at.found.Items, items...), append(at.found.Marks, mark)}
 	}
-	slices.Reverse(at.found)
+	slices.Reverse(at.found.Items)
+	slices.Reverse(at.found.Marks)
 	seen := map[Item]bool{}
-	at.found = slices.DeleteFunc(at.found, func(item Item) (repeat bool) {
+	at.found.Items = slices.DeleteFunc(at.found.Items, func(item Item) (repeat bool) {
 		repeat, seen[item] = seen[item], true
 		return repeat
 	})
 	return at
 }
 
-// Fetched returns what a friend has given back, the newest first, until the router has Stored that.
-func (c *Copies) Fetched(friend Peer) (_ []Item, ok bool) {
+// Fetched returns what a friend has given back, until the router has Stored that.
+func (c *Copies) Fetched(friend Peer) (_ Copy, ok bool) {
 	if at := c.friends[friend]; at != nil && at.stage == fetched {
 		return at.found, true
 	}
-	return nil, false
+	return Copy{}, false
 }
 
 // Stored says that the router's disk has taken in what was Fetched.
-func (c *Copies) Stored(friend Peer) { c.friends[friend].stage, c.friends[friend].found = stored, nil }
+func (c *Copies) Stored(friend Peer) {
+	c.friends[friend].stage, c.friends[friend].found = stored, Copy{}
+}
 
 // Ready reports whether a friend may be given a page.
 func (c *Copies) Ready(friend Peer) bool {
@@ -121,7 +130,7 @@ func (c *Copies) KeepOnly(friends []Peer) {
 
 // Next returns the message with a page for a friend who is Ready. That has the items which the friend lacks or got
 // longest ago, and of those first the ones that fewest friends have. An item that fits no page is never sent.
-func (c *Copies) Next(friend Peer, items []Item, random Nonce) []byte {
+func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte {
 	at, spread := c.friends[friend], map[Item]int{}
 	for _, other := range c.friends {
 		for item := range other.holds {
@@ -137,7 +146,7 @@ func (c *Copies) Next(friend Peer, items []Item, random Nonce) []byte {
 			chosen, left = append(chosen, item), left-item.size()
 		}
 	}
-	page := c.Key.seal(random, chosen)
+	page := c.Key.seal(random, mark, chosen)
 	at.add(random, chosen)
 	return append([]byte{keepKind}, page[:]...)
 }

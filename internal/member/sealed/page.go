@@ -5,6 +5,7 @@ package sealed
 import (
 	"crypto/cipher"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 
@@ -21,7 +22,8 @@ const (
 	Pages = 64
 
 	pageVersion = 1
-	room        = PageSize - chacha20poly1305.NonceSizeX - chacha20poly1305.Overhead - 1 // for items
+	pageHead    = 1 + 8 + 8
+	room        = PageSize - chacha20poly1305.NonceSizeX - chacha20poly1305.Overhead - pageHead // for items
 	itemHead    = 1 + 3*claim.AddressSize + 2 + 2
 )
 
@@ -113,10 +115,12 @@ func (k Key) cipher() cipher.AEAD {
 }
 
 // seal takes items that fit.
-func (k Key) seal(nonce Nonce, items []Item) Page {
-	plain := make([]byte, 1+room)
+func (k Key) seal(nonce Nonce, mark Mark, items []Item) Page {
+	plain := make([]byte, pageHead+room)
 	b := cryptobyte.NewFixedBuilder(plain[:0])
 	b.AddUint8(pageVersion)
+	b.AddUint64(mark.Run)
+	b.AddUint64(mark.Count)
 	for _, item := range items {
 		item.append(b)
 	}
@@ -124,13 +128,13 @@ func (k Key) seal(nonce Nonce, items []Item) Page {
 }
 
 // open returns nothing of a page that is damaged, forged or of another version.
-func (k Key) open(page *Page) []Item {
+func (k Key) open(page *Page) (_ Mark, _ []Item, ok bool) {
 	nonce := page.Nonce()
 	plain, err := k.cipher().Open(nil, nonce[:], page[len(nonce):], nil)
 	if err != nil || plain[0] != pageVersion {
-		return nil
+		return Mark{}, nil, false
 	}
-	return readItems(plain[1:])
+	return Mark{binary.BigEndian.Uint64(plain[1:]), binary.BigEndian.Uint64(plain[9:])}, readItems(plain[pageHead:]), true
 }
 
 func readItems(s cryptobyte.String) (items []Item) {

@@ -33,12 +33,12 @@ func (f *friend) meet(t *testing.T, c *Copies) (found []Item, messages int) {
 		}
 		c.Receive(f.peer, message)
 	}
-	found, ok := c.Fetched(f.peer)
+	fetched, ok := c.Fetched(f.peer)
 	if !ok || c.Ready(f.peer) {
 		t.Fatal("the router would send before it has stored what it has fetched")
 	}
 	c.Stored(f.peer)
-	return found, len(answer)
+	return fetched.Items, len(answer)
 }
 
 func nonceFrom(random *rand.Rand) (n Nonce) {
@@ -61,7 +61,7 @@ func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.
 		}
 		copies, friends := &Copies{Key: Key{1}}, []*friend{{peer: Peer{1}}, {peer: Peer{2}}}
 		send := func(f *friend) {
-			message := copies.Next(f.peer, items, nonceFrom(random))
+			message := copies.Next(f.peer, Mark{}, items, nonceFrom(random))
 			if f.keep(message); len(message) != 1+PageSize {
 				t.Fatalf("a message has %d bytes", len(message))
 			}
@@ -82,7 +82,7 @@ func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.
 			}
 			items = append(items, draw())
 			send(friends[0])
-			if page := &friends[0].pages[Pages-1]; !slices.Contains(copies.Key.open(page), items[len(items)-1]) {
+			if _, sent, _ := copies.Key.open(&friends[0].pages[Pages-1]); !slices.Contains(sent, items[len(items)-1]) {
 				t.Fatalf("seed %d: the new item is not in the next page", seed)
 			}
 			send(friends[1])
@@ -100,13 +100,13 @@ func TestARouterFetchesAgainOnlyWhatItDoesNotKnow(t *testing.T) {
 	copies, f := &Copies{Key: Key{1}}, &friend{}
 	f.meet(t, copies)
 	for n := range byte(3) {
-		f.keep(copies.Next(f.peer, []Item{{Kind: Friend}}, Nonce{n + 1}))
+		f.keep(copies.Next(f.peer, Mark{}, []Item{{Kind: Friend}}, Nonce{n + 1}))
 	}
 	if _, messages := f.meet(t, copies); messages != 1 || !copies.Ready(f.peer) {
 		t.Errorf("it takes %d messages to say that nothing has changed", messages)
 	}
-	f.keep(copies.Next(f.peer, []Item{{Kind: Port}}, Nonce{8}))
-	copies.Next(f.peer, nil, Nonce{9}) // which is lost
+	f.keep(copies.Next(f.peer, Mark{}, []Item{{Kind: Port}}, Nonce{8}))
+	copies.Next(f.peer, Mark{}, nil, Nonce{9}) // which is lost
 	if found, _ := f.meet(t, copies); !slices.Equal(found, []Item{{Kind: Port}, {Kind: Friend}}) {
 		t.Errorf("it fetches %v", found)
 	}
@@ -114,7 +114,7 @@ func TestARouterFetchesAgainOnlyWhatItDoesNotKnow(t *testing.T) {
 
 func TestOnlyTheRoutersKeysOpenAPage(t *testing.T) {
 	items := []Item{{Kind: Friend, Name: "ada"}}
-	page := Key{1}.seal(Nonce{1}, items)
+	page := Key{1}.seal(Nonce{1}, Mark{}, items)
 	forged := page
 	forged[100] ^= 1
 	for _, trial := range []struct {
@@ -167,6 +167,31 @@ func TestOnlyASettingThatContinuesThisDisksReturns(t *testing.T) {
 		}
 		if _, later := line[old].After("chosen on the old disk").Latest("cap", items); later {
 			t.Fatalf("seed %d: the member's last word is overruled", seed)
+		}
+	}
+}
+
+func TestADiskLacksJustTheMarksThatCameAfterItOrBesideIt(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		live := func(from Marks, steps int) (disks []Marks) {
+			for run := random.Uint64(); len(disks) < steps; disks = append(disks, from) {
+				if random.IntN(2) == 0 {
+					run = random.Uint64()
+				}
+				from = from.Raised(run)
+			}
+			return disks
+		}
+		disks := live(nil, 2+random.IntN(5*mostRuns))
+		old := random.IntN(len(disks) - 1)
+		beside := live(disks[old], mostRuns/2) // it has run since, with other friends
+		for i, disk := range disks {
+			for _, here := range []Marks{disks[old], beside[len(beside)-1]} {
+				if mark := disk.Last(); here.Lacks(mark) != (i > old) || i > old && here.With(mark).Lacks(mark) {
+					t.Fatalf("seed %d: disk %d misjudges the mark of disk %d", seed, old, i)
+				}
+			}
 		}
 	}
 }

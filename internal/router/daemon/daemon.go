@@ -79,8 +79,9 @@ type Daemon struct {
 	changed     signal      // the node may have news about a friend or a block
 	unwritten   signal      // the router has heard notices that its directory lacks
 
-	startedOnCopy bool     // the directory was known to be a copy when the router started
-	editionsRead  sync.Map // the blocks whose editions have been read since then
+	startedOnCopy bool        // the directory was known to be a copy when the router started
+	foundOld      atomic.Bool // friends have shown since that it was put back
+	editionsRead  sync.Map    // the blocks whose editions have been read since then
 
 	storing chan struct{} // has a token while a follower writes the state
 

@@ -43,7 +43,7 @@ func (s *editionStore) Load() (stored edition.Holder, err error) {
 	}
 	if _, again := s.d.editionsRead.LoadOrStore(s.block, true); err != nil {
 		s.d.editionsRead.Delete(s.block)
-	} else if s.file.Damaged() || !again && s.d.startedOnCopy && !s.file.AsWritten() {
+	} else if s.file.Damaged() || !again && (s.d.foundOld.Load() || s.d.startedOnCopy && !s.file.AsWritten()) {
 		holders.PutBack(&stored)
 	}
 	return stored, s.note(err)
@@ -71,6 +71,7 @@ func (s *editionStore) Save(h edition.Holder) error {
 	}
 	_ = os.Mkdir(s.d.dir.Path(editionsFolder), 0o700) // if it is not there then, the save fails
 	err := s.file.Save(h)
+	s.d.sealing.Changed()
 	if err == nil && s.imported {
 		s.imported = false
 		s.d.pruneEditions()

@@ -10,7 +10,7 @@ import (
 
 func (d *Daemon) newExchange() *sealing.Exchange {
 	return sealing.New(sealing.Router{
-		Dir: d.dir, Engine: d.engine, Recalled: d.recalled,
+		Dir: d.dir, Engine: d.engine, Recalled: d.recalled, PutBack: d.putBack,
 		Look: func() (*home.State, home.Config, bool) {
 			return d.state, d.config, d.settled.Load() && d.node.CaughtUp()
 		},
@@ -29,4 +29,28 @@ func (d *Daemon) recalled(state, settings bool, err error) {
 	} else if state {
 		_ = d.reload(unasked)
 	}
+}
+
+// putBack tells the sites that the directory is an old one, although nothing in it shows that.
+func (d *Daemon) putBack() {
+	d.log.Warn("friends have kept something of a later copy of this directory, so it has been put back")
+	d.foundOld.Store(true)
+	var started []*site
+	d.engine.Lock()
+	for _, s := range d.sites {
+		if s.started {
+			started = append(started, s)
+		}
+	}
+	d.engine.Unlock()
+	for _, s := range started {
+		s.PutBack()
+	}
+}
+
+// HeardFriends implements holders.Router.
+func (r siteRouter) HeardFriends() bool {
+	r.d.engine.Lock()
+	defer r.d.engine.Unlock()
+	return r.d.sealing.Heard(r.d.node)
 }

@@ -154,7 +154,7 @@ func (s *Site) keepLooking(p *period) {
 			p.end(func(m *meeting) bool { return m.visiting && !m.withFirst })
 		}
 		searching := time.Since(p.began)
-		if (looks >= leastLooks && searching >= leastSearch || searching >= longestLag) && p.hasMerged() {
+		if (looks >= leastLooks && searching >= leastSearch && s.HeardFriends() || searching >= longestLag) && p.hasMerged() {
 			s.endSearch(p)
 		}
 		wait := lookEvery / 8

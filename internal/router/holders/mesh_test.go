@@ -58,6 +58,8 @@ type stored struct {
 }
 
 type holder struct {
+	slowFriends atomic.Bool
+
 	*Site
 	m      *mesh
 	folder string
@@ -194,6 +196,8 @@ func (h *holder) Files(claim.Address) map[home.Port]Files {
 	}
 	return files
 }
+
+func (h *holder) HeardFriends() bool { return !h.slowFriends.Load() }
 
 func (h *holder) InTouch(ctx context.Context) (context.Context, error) {
 	for ; ctx.Err() == nil; pause(ctx, 100*time.Millisecond, nil) {

@@ -30,6 +30,8 @@ type Router interface {
 	Update(func(*home.State) error) error
 	// InTouch waits until the router has caught up with the mesh. Its result ends as soon as the router may miss news.
 	InTouch(context.Context) (context.Context, error)
+	// HeardFriends reports whether the friends that are up have had their say on whether the disk was put back.
+	HeardFriends() bool
 	// Claim returns the best claim that the mesh has on a block, or a zero one.
 	Claim(context.Context, claim.Address) (claim.Claim, error)
 	// Version returns that of the mesh's claim on an address, or zero.

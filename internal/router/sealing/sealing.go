@@ -8,6 +8,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -42,6 +44,8 @@ type Router struct {
 	Look func() (_ *home.State, _ home.Config, current bool)
 	// Claimed runs under the lock, and reports whether the directory has a block.
 	Claimed func(claim.Address) bool
+	// PutBack is told that a friend has a page from a later disk than this one.
+	PutBack func()
 	// Recalled is told the outcome of each look at what friends have given back, and what that has changed.
 	Recalled func(state, settings bool, err error)
 }
@@ -52,13 +56,18 @@ type Exchange struct {
 	depot  depot
 
 	// Under the lock:
-	inbox [tunnel.MaxPeers]mail
-	news  bool
+	inbox    [tunnel.MaxPeers]mail
+	news     bool
+	examined [tunnel.MaxPeers]node.Sequence // the last in which each friend has answered
+
+	changed atomic.Bool // the disk has, since its mark was raised
 
 	// The rest is Run's own.
 	links     [tunnel.MaxPeers]*link
+	run       uint64
 	copies    sealed.Copies
 	histories home.Histories
+	stored    home.Histories // as the disk has them
 	state     *home.State
 	config    home.Config
 	current   bool
@@ -89,7 +98,7 @@ type link struct {
 func New(router Router) *Exchange {
 	return &Exchange{
 		router: router, depot: depot{router.Dir.Path(depotFolder), router.Dir.Present},
-		copies: sealed.Copies{Key: sealed.KeyOf(router.Dir.Secret())},
+		run: rand.Uint64(), copies: sealed.Copies{Key: sealed.KeyOf(router.Dir.Secret())},
 	}
 }
 
@@ -105,9 +114,23 @@ func (e *Exchange) Receive(in node.Sequence, message []byte) {
 	e.news = true
 }
 
+// Changed says that the router has stored something other than its state, which a snapshot from before would lack.
+func (e *Exchange) Changed() { e.changed.Store(true) }
+
+// Heard reports whether every friend who is up has said what it keeps, so that PutBack has been called if need be. It runs under the lock.
+func (e *Exchange) Heard(n *node.Node) bool {
+	for id, box := range e.inbox {
+		if box.sequence != e.examined[id] && n.Link(tunnel.PeerID(id)).Up {
+			return false
+		}
+	}
+	return true
+}
+
 // Run works until ctx ends, and then gives each friend its last pages.
 func (e *Exchange) Run(ctx context.Context) {
-	e.histories = e.router.Dir.Histories()
+	e.stored = e.router.Dir.Histories()
+	e.histories = e.stored
 	for due := time.Now().Add(gap()); ctx.Err() == nil; {
 		_ = e.router.Engine.AwaitFor(ctx, time.Until(due), e.hasWork) // the clock and ctx say which it was
 		e.readMail()
@@ -175,7 +198,9 @@ func (e *Exchange) readMail() {
 			e.receive(l, message)
 		}
 	}
-	if e.links = links; e.state != before {
+	e.links = links
+	if e.state != before {
+		e.Changed()
 		e.items, e.copies.Former = nil, sealed.Key(e.state.Recalled.Former.Key)
 		e.copies.KeepOnly(friends)
 	}
@@ -213,13 +238,32 @@ func (e *Exchange) fetch() {
 		if !l.asked {
 			l.asked = true
 			e.send(l, e.copies.Ask(l.friend))
-		} else if items, ok := e.copies.Fetched(l.friend); ok && e.recall(home.Key(l.friend), items) {
-			e.copies.Stored(l.friend)
+		} else if found, ok := e.copies.Fetched(l.friend); ok {
+			e.examine(l, found.Marks)
+			if e.recall(home.Key(l.friend), found.Items) {
+				e.copies.Stored(l.friend)
+			}
 		}
 	}
 	if len(e.state.Recalled.Waiting) > 0 && e.state != e.reviewed && e.recall(home.Key{}, nil) {
 		e.reviewed = e.state
 	}
+}
+
+// examine looks for a sign that the disk has been put back. The marks are stored later, so a crash in between finds them again.
+func (e *Exchange) examine(l *link, marks []sealed.Mark) {
+	if slices.ContainsFunc(marks, e.histories.Marks.Lacks) {
+		e.router.PutBack()
+	}
+	for _, mark := range marks {
+		if e.histories.Marks.Lacks(mark) {
+			e.histories.Marks = e.histories.Marks.With(mark)
+			e.Changed()
+		}
+	}
+	e.router.Engine.Lock()
+	defer e.router.Engine.Unlock()
+	e.examined[l.sequence.Friend] = l.sequence
 }
 
 // recall reports whether the disk has taken some items in.
@@ -229,7 +273,7 @@ func (e *Exchange) recall(from home.Key, items []sealed.Item) bool {
 	histories, settings, settingsErr := dir.RecallSettings(e.histories.After(e.config), e.config, items)
 	if settings {
 		e.histories = histories
-		settingsErr = errors.Join(settingsErr, dir.StoreHistories(histories))
+		settingsErr = errors.Join(settingsErr, e.store())
 	}
 	err = errors.Join(err, settingsErr)
 	e.router.Recalled(state, settings, err)
@@ -271,12 +315,26 @@ func (e *Exchange) sendPage(l *link) {
 	if e.items == nil {
 		e.items = e.state.Items(claim.NetworkNamed(e.config.Network))
 	}
-	histories := e.histories.After(e.config)
+	e.histories = e.histories.After(e.config)
+	if e.changed.Swap(false) {
+		e.histories.Marks = e.histories.Marks.Raised(e.run)
+	}
+	_ = e.store() // the page then has the last mark that was stored, and the next one tries again
 	var nonce sealed.Nonce
 	_, _ = cryptorand.Read(nonce[:]) // documented never to fail
-	e.send(l, e.copies.Next(l.friend, append(histories.Items(), e.items...), nonce))
-	// A history that is not stored is made again after a restart, unless the setting has changed once more.
-	if !reflect.DeepEqual(histories, e.histories) && e.router.Dir.Present() == nil && e.router.Dir.StoreHistories(histories) == nil {
-		e.histories = histories
+	e.send(l, e.copies.Next(l.friend, e.stored.Marks.Last(), append(e.histories.Items(), e.items...), nonce))
+}
+
+func (e *Exchange) store() error {
+	if reflect.DeepEqual(e.histories, e.stored) {
+		return nil
 	}
+	err := e.router.Dir.Present()
+	if err == nil {
+		err = e.router.Dir.StoreHistories(e.histories)
+	}
+	if err == nil {
+		e.stored = e.histories
+	}
+	return err
 }

@@ -83,7 +83,7 @@ func TestAFriendWhoFloodsTakesLittleMemoryAndFewWrites(t *testing.T) {
 	copies.Ask(sealed.Peer{})
 	l.file, _ = e.depot.answer(l.friend, sealed.Ask{})
 	for range 1000 {
-		page := copies.Next(sealed.Peer{}, nil, sealed.Nonce{})
+		page := copies.Next(sealed.Peer{}, sealed.Mark{}, nil, sealed.Nonce{})
 		e.Receive(node.Sequence{}, page)
 		e.receive(l, page)
 	}
