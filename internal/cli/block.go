@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -117,31 +118,9 @@ func blockResumeCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.soundOut(a.path)
-			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return a.resume(s, b, b) })
+			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return act.Resume(s, b, b, a.checkPublishable) })
 		},
 	}
-}
-
-// resume publishes the paused parts of a block, but no port that wanted lacks.
-func (a *app) resume(state *home.State, b, wanted *home.Block) error {
-	if err := a.checkFolders(state, b, b.Paused); err != nil {
-		return err
-	}
-	b.ResumeAs(wanted)
-	return nil
-}
-
-// checkFolders holds restored folders to the rules of "wick publish", which on this router they have not yet met.
-func (a *app) checkFolders(state *home.State, b *home.Block, services []home.Service) error {
-	for _, service := range services {
-		if service.Folder == "" {
-			continue
-		}
-		if err := a.checkPublishable(state, service.Folder); err != nil {
-			return fmt.Errorf("%w: first run \"wick unserve %s %d\"", err, home.Quote(b.Name), service.Port)
-		}
-	}
-	return nil
 }
 
 func blockGiveUpCommand(a *app) *cobra.Command {

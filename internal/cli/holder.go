@@ -11,7 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
-	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -97,17 +97,17 @@ func holderRemoveCommand(a *app) *cobra.Command {
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 	}
-	c := &claiming{app: a, cmd: cmd, rekey: true, patience: newPatience(a, cmd), lender: newLender(a, cmd)}
+	c := &claiming{app: a, cmd: cmd, Claim: act.Claim{Rekey: true}, patience: newPatience(a, cmd), lender: newLender(a, cmd)}
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
-		if c.retiring, err = home.CleanName("holder", args[1]); err != nil {
+		if c.Retiring, err = home.CleanName("holder", args[1]); err != nil {
 			return err
 		}
 		errJoined := errors.New("the holder has the serving key")
 		err = a.changeOwnBlock(cmd.Context(), args[0], func(_ *home.State, b *home.Block) error {
-			i := slices.IndexFunc(b.Holders, func(h home.Holder) bool { return h.Name == c.retiring })
+			i := slices.IndexFunc(b.Holders, func(h home.Holder) bool { return h.Name == c.Retiring })
 			switch {
 			case i < 0:
-				return fmt.Errorf("%s has no holder %q; it has: %s", b.Name, c.retiring, orElse(collect(b.Holders, func(h home.Holder) string { return h.Name }), "none"))
+				return fmt.Errorf("%s has no holder %q; it has: %s", b.Name, c.Retiring, orElse(collect(b.Holders, func(h home.Holder) string { return h.Name }), "none"))
 			case b.Holders[i].Joined():
 				return errJoined
 			}
@@ -126,19 +126,6 @@ func holderRemoveCommand(a *app) *cobra.Command {
 		return nil
 	}
 	return cmd
-}
-
-// retire signs a claim that all of a block's holders get but one.
-func (c *claiming) retire(owner home.Owner, name string, newest *claim.Claim) error {
-	b := owner.State.Block(name)
-	if b == nil || b.Standing != home.Held || newest.Beats(&b.Claim) {
-		return fmt.Errorf("this router no longer has the newest claim on %s: \"wick rekey %s\" takes it back, and retires every holder", name, home.Quote(name))
-	}
-	kept := slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return h.Name == c.retiring })
-	tagKey := b.TagKey()
-	err := owner.Reclaim(name, newest, home.AsBefore)
-	b.Holders, b.Links.KeptTagKey = kept, tagKey
-	return err
 }
 
 // followerWait is how long a command waits for a follower that was up to fetch a new serving key.
@@ -161,7 +148,7 @@ func (a *app) followersThat(ctx context.Context, are func(control.Holder) bool) 
 
 // followersUp returns those that are worth waiting for, if the command may sign a claim that keeps them.
 func (c *claiming) followersUp(ctx context.Context, owner home.Owner, names []string) map[follower]bool {
-	if c.retiring == "" && !slices.ContainsFunc(names, func(name string) bool { return c.unlists(owner, name) }) {
+	if c.Retiring == "" && !slices.ContainsFunc(names, func(name string) bool { return c.Unlists(owner, name) }) {
 		return nil
 	}
 	return c.followersThat(ctx, control.Holder.IsUp)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -29,22 +28,6 @@ func (a *app) newsWithin(ctx context.Context, patience time.Duration) (mesh home
 			return mesh
 		}
 	}
-}
-
-// A publication is a service that the member has asked for.
-type publication struct {
-	home.Service
-	listSaid bool // the member has said whether to list its files
-}
-
-// publish puts a service on a block. Files that take the place of a backup's unlisted ones stay unlisted, whatever their path is here.
-func (a *app) publish(s *home.State, b *home.Block, p publication, mesh home.Mesh) {
-	if p.Listed && !p.listSaid && slices.ContainsFunc(b.Paused, func(was home.Service) bool { return was.SamePort(p.Service) && was.Folder != "" && !was.Listed }) {
-		p.Listed = false
-		a.sayf("No list of files is given after all, as %s gave none before. To give one, use \"wick publish --list\".", b.Name)
-	}
-	b.Publish(p.Service)
-	s.ConfirmPort(b, p.Service, p.listSaid, mesh)
 }
 
 // printLosses shows what the mesh's notices have taken from this router.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -48,7 +49,7 @@ func publishCommand(a *app) *cobra.Command {
 		if service.OneFile {
 			link += strings.ReplaceAll(url.PathEscape(filepath.Base(service.Folder)), "%", "%%")
 		}
-		c.publishes = &publication{service, list != nil}
+		c.Publishes = &act.Publication{Service: service, ListSaid: list != nil}
 		if err := c.run([]string{name}, link); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/backup"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -45,21 +46,9 @@ func restoreCommand(a *app) *cobra.Command {
 		}
 		a.soundOut(a.path, chosen...)
 		var restored []backup.Restored
-		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) error {
-			restored = contents.Restore(owner)
-			for i := range contents.Blocks { // these come first in restored
-				b := owner.State.Block(restored[i].Name)
-				if restored[i].Block = b; a.checkFolders(owner.State, b, b.Services) != nil {
-					b.PausePorts()
-				}
-				if !resume {
-					continue
-				}
-				if err := a.resume(owner.State, b, &contents.Blocks[i]); err != nil {
-					return err
-				}
-			}
-			return nil
+		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) (err error) {
+			restored, err = act.Restore(owner, contents, resume, a.checkPublishable)
+			return err
 		}); err != nil {
 			return err
 		}

@@ -9,8 +9,8 @@ import (
 
 // sayShutOff tells which routers the new claims have shut off.
 func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
-	if c.retiring != "" {
-		c.sayf("The holder %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.retiring, home.Quote(blocks[0].Name))
+	if c.Retiring != "" {
+		c.sayf("The holder %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.Retiring, home.Quote(blocks[0].Name))
 		return
 	}
 	for i := range blocks {
@@ -22,10 +22,10 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 		was := before.BlockAt(b.Address)
 		return was != nil && !was.Public() && !b.Public() && was.Links.Main != b.Links.Main
 	})
-	if relinked && !c.newLinks {
+	if relinked && !c.NewLinks {
 		c.sayf("The links are not those that this router had, since an earlier \"wick rekey --new-links\" has replaced them. \"wick link list\" shows the new ones.")
 	}
-	if !c.rekey {
+	if !c.Rekey {
 		return
 	}
 	name := "NAME"
@@ -34,7 +34,7 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 	}
 	c.sayf("Any second router is now shut off. To bring it back, run \"wick holder invite %s\".", name)
 	switch {
-	case c.newLinks:
+	case c.NewLinks:
 		c.saySeized(before, blocks)
 	case relinked:
 		c.sayf("If the other router was seized, whoever has it may still read: run this again with --new-links.")

@@ -15,6 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -47,7 +48,9 @@ func serveCommand(a *app) *cobra.Command {
 		var done string
 		mesh := a.news(ctx)
 		err := a.changeNamed(ctx, args[0], func(s *home.State, b *home.Block) error {
-			a.publish(s, b, publication{Service: service}, mesh)
+			for _, note := range (act.Publication{Service: service}).On(s, b, mesh) {
+				a.sayf("%s", note)
+			}
 			if done = claim.HostLabel(service.Host) + b.Host() + ":" + describeHere(service); b.Standing != home.Held {
 				done += fmt.Sprintf("\nBut this router does not serve %s until you run \"wick rekey %s\".", b.Name, home.Quote(b.Name))
 			}

@@ -1,0 +1,26 @@
+package act
+
+import (
+	"fmt"
+	"slices"
+
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A Publication is a service that the member has asked for.
+type Publication struct {
+	home.Service
+	ListSaid bool // the member has said whether to list its files
+}
+
+// On puts the service on a block, and returns what to tell the member.
+// Files that take the place of a backup's unlisted ones stay unlisted, whatever their path is here.
+func (p Publication) On(s *home.State, b *home.Block, mesh home.Mesh) (notes []string) {
+	if p.Listed && !p.ListSaid && slices.ContainsFunc(b.Paused, func(was home.Service) bool { return was.SamePort(p.Service) && was.Folder != "" && !was.Listed }) {
+		p.Listed = false
+		notes = append(notes, fmt.Sprintf("No list of files is given after all, as %s gave none before. To give one, use \"wick publish --list\".", b.Name))
+	}
+	b.Publish(p.Service)
+	s.ConfirmPort(b, p.Service, p.ListSaid, mesh)
+	return notes
+}

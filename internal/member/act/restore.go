@@ -1,0 +1,51 @@
+package act
+
+import (
+	"fmt"
+
+	"lanternwick.org/wick/internal/member/backup"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// Publishable holds a folder to the rules of "wick publish", which a paused or restored one has not yet met on this router.
+type Publishable func(s *home.State, folder string) error
+
+func (publishable Publishable) check(s *home.State, b *home.Block, services []home.Service) error {
+	for _, service := range services {
+		if service.Folder == "" {
+			continue
+		}
+		if err := publishable(s, service.Folder); err != nil {
+			return fmt.Errorf("%w: first run \"wick unserve %s %d\"", err, home.Quote(b.Name), service.Port)
+		}
+	}
+	return nil
+}
+
+// Resume publishes the paused parts of a block, but no port that wanted lacks.
+func Resume(s *home.State, b, wanted *home.Block, publishable Publishable) error {
+	if err := publishable.check(s, b, b.Paused); err != nil {
+		return err
+	}
+	b.ResumeAs(wanted)
+	return nil
+}
+
+// Restore adds a backup that has been vetted to a router. With resume, it publishes what the backup does.
+func Restore(owner home.Owner, contents *backup.Backup, resume bool, publishable Publishable) ([]backup.Restored, error) {
+	restored := contents.Restore(owner)
+	for i := range contents.Blocks { // these come first in restored
+		b := owner.State.Block(restored[i].Name)
+		restored[i].Block = b
+		if publishable.check(owner.State, b, b.Services) != nil {
+			b.PausePorts()
+		}
+		if !resume {
+			continue
+		}
+		if err := Resume(owner.State, b, &contents.Blocks[i], publishable); err != nil {
+			return nil, err
+		}
+	}
+	return restored, nil
+}
