@@ -53,4 +53,13 @@ Beyond 64 pages, friends have only a part of the items at any time.
 
 ## Measured
 
+Meshes of four idle routers, all friends, ran side by side on loopback for ten minutes, with and without sealed copies. The figures are what one router sent, with headers, by its own count.
+
+| Mesh | Without, B/s | With, B/s |
+| --- | --- | --- |
+| No cap, three meshes of each | 796, 803, 796 | 869, 870, 884 |
+| `monthly_gb = 2`, one of each | 142 | 161 |
+
+So a router sends about 75 B/s more, however many friends it has, and gets as much on average. Each start also fetches up to 64 KiB from each friend. A router stores at most 66 kB for each friend.
+
 Eight faults were planted in the rules, one at a time, and the seeded tests caught each.

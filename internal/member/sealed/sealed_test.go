@@ -55,9 +55,9 @@ func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.
 			made++
 			return Item{Kind: Reader, Name: fmt.Sprint(made), Data: strings.Repeat("x", random.IntN(60))}
 		}
-		items := make([]Item, []int{0, 5, 100, 650}[seed%4])
-		for i := range items {
-			items[i] = draw()
+		var items []Item
+		for range []int{0, 5, 100, 650}[seed%4] {
+			items = append(items, draw())
 		}
 		copies, friends := &Copies{Key: Key{1}}, []*friend{{peer: Peer{1}}, {peer: Peer{2}}}
 		send := func(f *friend) {
