@@ -15,6 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // Errors to test for with [errors.Is].
@@ -76,7 +77,7 @@ func (r Router) listen(ctx context.Context, local Addr) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if name, err = home.CleanName("block", name); err != nil {
+	if name, err = naming.Clean("block", name); err != nil {
 		return nil, err
 	}
 	status, err := client.Status(ctx)

@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A scope is a file or folder in something that is published.
@@ -77,7 +78,7 @@ func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 		for _, service := range b.Services {
 			if len(b.Holders) > 0 && service.OutOfReach() && slices.ContainsFunc(scopes, func(s scope) bool { return s.OneFile && service.Source == string([]rune(s.Folder)) }) {
 				return fmt.Errorf("the router cannot read %s, so the followers of %s go on serving it until it can. To stop that now, run \"wick unpublish %s\"",
-					printable(service.Source), b.Name, home.Quote(b.Name))
+					printable(service.Source), b.Name, naming.Quote(b.Name))
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
 )
@@ -38,33 +39,33 @@ func (a *app) open() (*home.Dir, error) {
 }
 
 // settings opens the directory and reads its configuration.
-func (a *app) settings() (*home.Dir, home.Config, error) {
+func (a *app) settings() (*home.Dir, config.Config, error) {
 	dir, err := a.open()
 	if err != nil {
-		return nil, home.Config{}, err
+		return nil, config.Config{}, err
 	}
-	config, err := dir.Config()
-	return dir, config, err
+	settings, err := dir.Config()
+	return dir, settings, err
 }
 
 // owner opens the directory and reads its blocks and their keys.
-func (a *app) owner() (*home.Dir, home.Config, home.Owner, error) {
-	dir, config, err := a.settings()
+func (a *app) owner() (*home.Dir, config.Config, home.Owner, error) {
+	dir, settings, err := a.settings()
 	if err != nil {
-		return nil, config, home.Owner{}, err
+		return nil, settings, home.Owner{}, err
 	}
-	owner, err := dir.Owner(config.Network)
-	return dir, config, owner, err
+	owner, err := dir.Owner(settings.Network)
+	return dir, settings, owner, err
 }
 
 // seededOwner first makes the seed if need be, so that a copy of the keys also covers blocks claimed later.
-func (a *app) seededOwner() (*home.Dir, home.Config, home.Owner, error) {
+func (a *app) seededOwner() (*home.Dir, config.Config, home.Owner, error) {
 	dir, err := a.open()
 	if err == nil {
 		err = dir.EnsureSeed()
 	}
 	if err != nil {
-		return nil, home.Config{}, home.Owner{}, err
+		return nil, config.Config{}, home.Owner{}, err
 	}
 	return a.owner()
 }

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func blockCommand(a *app) *cobra.Command {
@@ -49,7 +50,7 @@ func printBlocks(w io.Writer, indent string, owner home.Owner, status control.St
 		fmt.Fprintf(rows, "%s%s\t%s\t", indent, name, owner.Link(name).Host())
 		b := owner.State.Block(name)
 		if b == nil {
-			fmt.Fprintf(rows, "key only: \"wick claim %s\" serves it\n", home.Quote(name))
+			fmt.Fprintf(rows, "key only: \"wick claim %s\" serves it\n", naming.Quote(name))
 			continue
 		}
 		fmt.Fprintln(rows, condition(b, running))
@@ -76,7 +77,7 @@ func condition(b *home.Block, running map[string]control.Block) string {
 		text += ", public"
 	}
 	if b.HasPaused() {
-		text += fmt.Sprintf(", paused until \"wick block resume %s\"", home.Quote(b.Name))
+		text += fmt.Sprintf(", paused until \"wick block resume %s\"", naming.Quote(b.Name))
 	}
 	if b.Legs != home.DefaultLegs {
 		text += ", " + plural(b.Legs, "leg")
@@ -135,10 +136,10 @@ func blockGiveUpCommand(a *app) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error {
 				if b.Standing == home.Held && s.Following(b.Address) == nil && slices.ContainsFunc(b.Holders, home.Holder.Joined) {
-					return fmt.Errorf("other holders would go on serving %s: first shut them off with \"wick rekey %s\"", b.Name, home.Quote(b.Name))
+					return fmt.Errorf("other holders would go on serving %s: first shut them off with \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
 				}
 				if b.Standing == home.Superseded {
-					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %s\" here", b.Name, home.Quote(b.Name))
+					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %s\" here", b.Name, naming.Quote(b.Name))
 				}
 				s.GiveUp(b)
 				return nil
@@ -157,7 +158,7 @@ func blockForgetCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := home.CleanName("block", args[0])
+			name, err := naming.Clean("block", args[0])
 			if err != nil {
 				return err
 			}

@@ -14,7 +14,7 @@ import (
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/card"
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/router/gateway"
 )
 
@@ -78,24 +78,24 @@ func chooseAddresses(at, otherwise []string) (addresses []string, err error) {
 var findGateway = gateway.Find
 
 // ownAddresses returns the configured addresses, or else the public ones that can be found, and the machine's own.
-func (a *app) ownAddresses(config home.Config) []string {
-	if len(config.PublicAddresses) > 0 {
-		return config.PublicAddresses
+func (a *app) ownAddresses(settings config.Config) []string {
+	if len(settings.PublicAddresses) > 0 {
+		return settings.PublicAddresses
 	}
-	own := machineAddresses(config)
-	public := slices.DeleteFunc(a.publicAddresses(config), func(address string) bool { return slices.Contains(own, address) })
+	own := machineAddresses(settings)
+	public := slices.DeleteFunc(a.publicAddresses(settings), func(address string) bool { return slices.Contains(own, address) })
 	return append(public[:min(len(public), card.MaxAddresses-len(own))], own...)
 }
 
 // publicAddresses asks the router where it can be reached, or else the gateway for the port that the router will get.
-func (a *app) publicAddresses(config home.Config) []string {
+func (a *app) publicAddresses(settings config.Config) []string {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	status, stopped := a.router().Status(ctx)
 	if status.Gateway != "" { // it has asked already
 		return status.PublicAddresses
 	}
-	if listen, err := net.ResolveUDPAddr("udp", config.Listen); err == nil {
+	if listen, err := net.ResolveUDPAddr("udp", settings.Listen); err == nil {
 		if found, err := findGateway(netip.AddrPortFrom(listen.AddrPort().Addr().Unmap(), uint16(listen.Port))); err == nil {
 			if mapping, err := found.Map(ctx, false, gateway.Receipt{}); err == nil {
 				if stopped != nil {
@@ -109,14 +109,14 @@ func (a *app) publicAddresses(config home.Config) []string {
 }
 
 // machineAddresses returns this machine's best address for each IP version.
-func machineAddresses(config home.Config) []string {
-	host, port, _ := net.SplitHostPort(config.Listen)
+func machineAddresses(settings config.Config) []string {
+	host, port, _ := net.SplitHostPort(settings.Listen)
 	if number, _ := strconv.Atoi(port); number == 0 {
 		return nil
 	}
 	bound, err := netip.ParseAddr(host)
 	if err == nil && !bound.IsUnspecified() {
-		return []string{config.Listen}
+		return []string{settings.Listen}
 	}
 	var best4, best6 string
 	interfaces, _ := net.InterfaceAddrs() // without them the card waits to be dialled

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // change updates the state, and has a running router take it up.
@@ -71,7 +73,7 @@ func (a *app) checkNewest(ctx context.Context, names []string) error {
 		b := state.Block(name)
 		if b != nil && b.Standing == home.Superseded || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }) {
 			return fmt.Errorf("that is done on this router only, which no longer serves %s. The router with the newer claim may go on as before:"+
-				" run this command there, or take the block back with \"wick rekey %s\"", name, home.Quote(name))
+				" run this command there, or take the block back with \"wick rekey %s\"", name, naming.Quote(name))
 		}
 	}
 	return nil
@@ -151,12 +153,12 @@ func (a *app) applyAll(ctx context.Context) error {
 }
 
 // checkNetwork keeps a claim of one network from a router that has yet to leave another.
-func (a *app) checkNetwork(ctx context.Context, config home.Config) error {
+func (a *app) checkNetwork(ctx context.Context, settings config.Config) error {
 	if state, err := a.state(); err != nil || len(state.Blocks) > 0 { // no command changes the network of those
 		return nil
 	}
-	if status, err := a.status(ctx); err == nil && status.Network != config.Network {
-		return fmt.Errorf("nothing was changed, since the router still runs on the network %q, and not on %q: restart it, and run this again", status.Network, config.Network)
+	if status, err := a.status(ctx); err == nil && status.Network != settings.Network {
+		return fmt.Errorf("nothing was changed, since the router still runs on the network %q, and not on %q: restart it, and run this again", status.Network, settings.Network)
 	}
 	return nil
 }
@@ -182,7 +184,7 @@ func (a *app) changeBlock(ctx context.Context, typed string, change func(*home.B
 }
 
 func (a *app) changeNamed(ctx context.Context, typed string, change func(*home.State, *home.Block) error) error {
-	name, err := home.CleanName("block", typed)
+	name, err := naming.Clean("block", typed)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // claiming is one run of claim, rekey or publish.
@@ -85,7 +86,7 @@ func rekeyCommand(a *app) *cobra.Command {
 
 func cleanBlockNames(typed []string) (names []string, err error) {
 	for _, name := range typed {
-		if name, err = home.CleanName("block", name); err != nil {
+		if name, err = naming.Clean("block", name); err != nil {
 			return nil, err
 		}
 		if !slices.Contains(names, name) {
@@ -250,9 +251,9 @@ func (c *claiming) awaitSaved(ctx context.Context, blocks []home.Block) error {
 			err = c.patience.wait(ctx, "for a friend to save the claim", func(ctx context.Context) error { return c.router().WaitSaved(ctx, b.Name) })
 		}
 		if errors.Is(err, control.ErrSuperseded) {
-			superseded = append(superseded, home.Quote(b.Name))
+			superseded = append(superseded, naming.Quote(b.Name))
 		} else if err != nil {
-			return fmt.Errorf("the claim on %s is written but not yet saved: %w.\nThe router offers it to the mesh once a friend is up; \"wick claim %s\" tells how that went", b.Name, err, home.Quote(b.Name))
+			return fmt.Errorf("the claim on %s is written but not yet saved: %w.\nThe router offers it to the mesh once a friend is up; \"wick claim %s\" tells how that went", b.Name, err, naming.Quote(b.Name))
 		}
 	}
 	if names := strings.Join(superseded, " "); names != "" {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func confirmCommand(a *app) *cobra.Command {
@@ -61,7 +62,7 @@ func (a *app) checkNoOtherFolder(ctx context.Context, state *home.State, folders
 		}
 		for _, s := range b.Services {
 			if s.Folder != "" && !slices.Contains(folders, s.Folder) {
-				return fmt.Errorf("%s has had changes that this router lacks, and they may also be to %s: look at all its folders, and run \"wick confirm %s\"", b.Name, s.Folder, home.Quote(b.Name))
+				return fmt.Errorf("%s has had changes that this router lacks, and they may also be to %s: look at all its folders, and run \"wick confirm %s\"", b.Name, s.Folder, naming.Quote(b.Name))
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/daemon"
 )
@@ -84,21 +85,21 @@ func (m member) withRouter(t *testing.T) (member, *daemon.Daemon) {
 	}
 }
 
-func (m member) owner() (home.Owner, home.Config) {
+func (m member) owner() (home.Owner, config.Config) {
 	dir, err := home.Open(m.dir)
 	m.check(err)
-	config, err := dir.Config()
+	settings, err := dir.Config()
 	m.check(err)
-	owner, err := dir.Owner(config.Network)
+	owner, err := dir.Owner(settings.Network)
 	m.check(err)
-	return owner, config
+	return owner, settings
 }
 
 // decisions sums up all that the member has decided. Links and claims that start lacks are drawn at random, so they only count as new.
 func (m member) decisions(start member) string {
-	describe := func(o home.Owner, config home.Config, old *home.State) string {
+	describe := func(o home.Owner, settings config.Config, old *home.State) string {
 		s := o.State
-		text := fmt.Sprintln(config, s.Friends, s.Forwards, s.Nicknames, o.Names(), "keys:", len(o.Ring.Seeds) > 0)
+		text := fmt.Sprintln(settings, s.Friends, s.Forwards, s.Nicknames, o.Names(), "keys:", len(o.Ring.Seeds) > 0)
 		for _, b := range s.Blocks {
 			text += fmt.Sprintln(b.Name, b.Host(), b.Standing, b.Legs, b.Services, b.Paused, collect(b.Holders, func(h home.Holder) string { return h.Name }),
 				collect(b.Links.Readers, func(r home.Reader) string { return r.Name + " " + r.Link.Host() }))
@@ -109,14 +110,14 @@ func (m member) decisions(start member) string {
 		return text
 	}
 	first, firstConfig := start.owner()
-	now, config := m.owner()
+	now, settings := m.owner()
 	known := meshLink.FindAllString(describe(first, firstConfig, first.State), -1)
 	dir, err := home.Open(m.dir)
 	m.check(err)
 	allowed, err := dir.Allowed()
 	m.check(err)
 	agreed := fmt.Sprint(collect(allowed.Folders, func(a *home.Agreement) string { return fmt.Sprint(a.Folder, a.Always, a.Files) }))
-	return meshLink.ReplaceAllStringFunc(describe(now, config, first.State)+agreed, func(link string) string {
+	return meshLink.ReplaceAllStringFunc(describe(now, settings, first.State)+agreed, func(link string) string {
 		return either(slices.Contains(known, link), link, "NEW")
 	})
 }

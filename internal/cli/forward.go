@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -40,7 +41,7 @@ func localEnd(f home.Forward) string {
 func parseLocalEnd(typed string, udp bool) (f home.Forward, err error) {
 	typed, marked := cutProtocol(typed)
 	f.UDP = udp || marked
-	f.Listen, err = home.CleanListen(strings.TrimPrefix(typed, ":"), "127.0.0.1")
+	f.Listen, err = config.CleanListen(strings.TrimPrefix(typed, ":"), "127.0.0.1")
 	if err == nil && strings.HasSuffix(f.Listen, ":0") {
 		_, err = parsePort("0")
 	}
@@ -66,12 +67,12 @@ func forwardAddCommand(a *app) *cobra.Command {
 			if f.Host, f.Port, err = resolveService(s, args[1:]); err != nil {
 				return err
 			}
-			if err := refusePublished(s, home.Config{}, f); err != nil {
+			if err := refusePublished(s, config.Config{}, f); err != nil {
 				return err
 			}
 			if !removeForward(s, f) {
 				if err := doctor.CanListen(a.network(), f.Listen, f.UDP); err != nil {
-					return fmt.Errorf("%w: choose another local port, since %s", err, home.WhyCannotListen(f.Listen, err, "wick forward add %s LINK:PORT"))
+					return fmt.Errorf("%w: choose another local port, since %s", err, config.WhyCannotListen(f.Listen, err, "wick forward add %s LINK:PORT"))
 				}
 			}
 			s.Forwards = append(s.Forwards, f)

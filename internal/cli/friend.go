@@ -15,6 +15,7 @@ import (
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func friendCommand(a *app) *cobra.Command {
@@ -41,7 +42,7 @@ func friendAddCommand(a *app) *cobra.Command {
 		if _, err := card.Parse(args[0]); err == nil {
 			return usageError(cmd, "give your friend a name before the card")
 		}
-		name, err := home.CleanName("friend", args[0])
+		name, err := naming.Clean("friend", args[0])
 		if err != nil {
 			return err
 		}
@@ -116,7 +117,7 @@ func friendRemoveCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, friendNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := home.CleanName("friend", args[0])
+			name, err := naming.Clean("friend", args[0])
 			if err != nil {
 				return err
 			}
@@ -143,7 +144,7 @@ func friendResumeCommand(a *app) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.change(cmd.Context(), func(s *home.State) error {
 				for _, typed := range args {
-					name, err := home.CleanName("friend", typed)
+					name, err := naming.Clean("friend", typed)
 					if err != nil {
 						return err
 					}

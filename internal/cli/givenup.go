@@ -5,6 +5,7 @@ import (
 
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // giveUpAgain gives up each awakened block whose claim is saved, as the router also does. With no hope of that, it only tells of them.
@@ -18,7 +19,7 @@ func (c *claiming) giveUpAgain(ctx context.Context, awake []act.Awakened, hope b
 		if hope && err == nil {
 			err = c.change(ctx, func(s *home.State) error { s.Rest(b.Block.Address, b.Block.Claim); return nil })
 		}
-		switch name := home.Quote(b.Block.Name); {
+		switch name := naming.Quote(b.Block.Name); {
 		case !hope || err != nil:
 			c.sayf("%s was given up. It is held, with every port paused, until a friend has saved its new claim. The router then gives it up again.", b.Block.Name)
 		case b.Outdated:

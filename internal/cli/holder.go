@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func holderCommand(a *app) *cobra.Command {
@@ -39,7 +40,7 @@ func holderInviteCommand(a *app) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var holder home.Holder
 			if len(args) > 1 {
-				if holder.Name, err = home.CleanName("holder", args[1]); err != nil {
+				if holder.Name, err = naming.Clean("holder", args[1]); err != nil {
 					return err
 				}
 			}
@@ -99,7 +100,7 @@ func holderRemoveCommand(a *app) *cobra.Command {
 	}
 	c := &claiming{app: a, cmd: cmd, Claim: act.Claim{Rekey: true}, patience: newPatience(a, cmd), lender: newLender(a, cmd)}
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
-		if c.Retiring, err = home.CleanName("holder", args[1]); err != nil {
+		if c.Retiring, err = naming.Clean("holder", args[1]); err != nil {
 			return err
 		}
 		errJoined := errors.New("the holder has the serving key")

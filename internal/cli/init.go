@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -29,13 +30,13 @@ func initCommand(a *app) *cobra.Command {
 		cmd.Flags().String(f.flag, "", f.help)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config := home.DefaultConfig()
-		var chosen []home.Setting
+		settings := config.Default()
+		var chosen []config.Setting
 		for _, f := range flags {
 			if flag := cmd.Flags().Lookup(f.flag); flag.Changed {
-				setting, err := home.FindSetting(f.setting)
+				setting, err := config.Find(f.setting)
 				if err == nil {
-					err = setting.Assign(&config, flag.Value.String())
+					err = setting.Assign(&settings, flag.Value.String())
 				}
 				if err != nil {
 					return err
@@ -43,10 +44,10 @@ func initCommand(a *app) *cobra.Command {
 				chosen = append(chosen, setting)
 			}
 		}
-		if config.CheckProxy() != nil {
+		if settings.CheckProxy() != nil {
 			return errors.New("a proxy that other machines can reach needs a password: add --proxy-password, or leave --proxy out")
 		}
-		dir, err := a.create(config, chosen...)
+		dir, err := a.create(settings, chosen...)
 		if err != nil {
 			return err
 		}
@@ -61,19 +62,19 @@ func initCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) create(config home.Config, chosen ...home.Setting) (*home.Dir, error) {
+func (a *app) create(settings config.Config, chosen ...config.Setting) (*home.Dir, error) {
 	if a.pathErr != nil {
 		return nil, a.pathErr
 	}
 	// A card must stay true, so port 0 is settled once and not at every start.
-	if host, port, _ := net.SplitHostPort(config.Listen); port == "0" {
-		socket, err := net.ListenPacket("udp", config.Listen)
+	if host, port, _ := net.SplitHostPort(settings.Listen); port == "0" {
+		socket, err := net.ListenPacket("udp", settings.Listen)
 		if err != nil {
 			return nil, err
 		}
 		_, port, _ = net.SplitHostPort(socket.LocalAddr().String())
-		config.Listen = net.JoinHostPort(host, port)
+		settings.Listen = net.JoinHostPort(host, port)
 		socket.Close()
 	}
-	return home.Create(a.path, config, chosen...)
+	return home.Create(a.path, settings, chosen...)
 }

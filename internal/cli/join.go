@@ -17,6 +17,7 @@ import (
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 const (
@@ -59,7 +60,7 @@ func holderJoinCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if name, err = home.CleanName("block", cmp.Or(name, home.NameAfter(folder))); err != nil {
+		if name, err = naming.Clean("block", cmp.Or(name, naming.After(folder))); err != nil {
 			return err
 		}
 		a.soundOut(folder)
@@ -84,7 +85,7 @@ func holderJoinCommand(a *app) *cobra.Command {
 				return nil
 			}))
 		} else if err != nil {
-			return fmt.Errorf("%s is not served here yet: %w.\nA running router keeps trying, and \"wick status\" tells how that goes. To stop it, run \"wick block forget %s\"", name, err, home.Quote(name))
+			return fmt.Errorf("%s is not served here yet: %w.\nA running router keeps trying, and \"wick status\" tells how that goes. To stop it, run \"wick block forget %s\"", name, err, naming.Quote(name))
 		}
 		a.sayf("This router now serves %s too, and keeps %s in step.", name, folder)
 		if state, err := a.state(); err == nil && state.Block(name) != nil {

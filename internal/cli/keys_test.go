@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/phrase"
 )
@@ -44,7 +45,7 @@ func runKeysRemove(path string, ways ...func([]string) string) (*typist, error) 
 }
 
 func TestWordsOnPaperOutlastEveryMistake(t *testing.T) {
-	dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+	dir, err := home.Create(t.TempDir(), config.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,7 +68,7 @@ func TestWordsOnPaperOutlastEveryMistake(t *testing.T) {
 }
 
 func TestWordsAreVoidIfAnotherCommandMakesAPhraseMeanwhile(t *testing.T) {
-	dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+	dir, err := home.Create(t.TempDir(), config.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -88,7 +89,7 @@ func TestWordsAreVoidIfAnotherCommandMakesAPhraseMeanwhile(t *testing.T) {
 
 // cutOff returns a router's directory as a kill leaves it while "keys remove" shows its first phrase, and that phrase.
 func cutOff(t *testing.T) (left *home.Dir, paper string) {
-	dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+	dir, err := home.Create(t.TempDir(), config.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

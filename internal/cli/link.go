@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func linkCommand(a *app) *cobra.Command {
@@ -38,7 +39,7 @@ func linkAddCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&old, "link", "", "let in this old `LINK`, which the reader has sent you")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		reader, err := home.CleanName("reader", args[1])
+		reader, err := naming.Clean("reader", args[1])
 		if err != nil {
 			return err
 		}
@@ -74,7 +75,7 @@ func linkAddCommand(a *app) *cobra.Command {
 			a.sayf("The mesh could not be asked whether this link was revoked elsewhere. If it was, it will not work, and \"wick status\" will say so.")
 		}
 		if !lasting && !spare {
-			a.sayf("Your phrase alone cannot bring this link back, so keep a backup. It can for those that you make after \"wick rekey %s --phrase\".", home.Quote(args[0]))
+			a.sayf("Your phrase alone cannot bring this link back, so keep a backup. It can for those that you make after \"wick rekey %s --phrase\".", naming.Quote(args[0]))
 		}
 		a.printf("%s", link.Host())
 		return nil
@@ -102,7 +103,7 @@ func linkRemoveCommand(a *app) *cobra.Command {
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			reader, err := home.CleanName("reader", args[1])
+			reader, err := naming.Clean("reader", args[1])
 			if err != nil {
 				return err
 			}
@@ -119,7 +120,7 @@ func linkRemoveCommand(a *app) *cobra.Command {
 				return err
 			}
 			if block.Public() {
-				a.sayf("Revoked, but %s is public, so anyone can still visit it. To change that, run \"wick claim %s --unlisted\".", block.Name, home.Quote(block.Name))
+				a.sayf("Revoked, but %s is public, so anyone can still visit it. To change that, run \"wick claim %s --unlisted\".", block.Name, naming.Quote(block.Name))
 			} else if err := a.awaitTold(cmd.Context(), block.Name); err != nil {
 				a.sayf("Revoked here, but the mesh has not been told yet: %v.\nUntil this router has a friend up, any other that serves %s accepts the link.", err, block.Name)
 			} else {
@@ -219,5 +220,5 @@ func (a *app) sayPaused(b *home.Block) {
 			a.sayf("  the link of %s", r.Name)
 		}
 	}
-	a.sayf("Drop those that you do not want with \"wick unserve\" or \"wick link remove\", then run \"wick block resume %s\".", home.Quote(b.Name))
+	a.sayf("Drop those that you do not want with \"wick unserve\" or \"wick link remove\", then run \"wick block resume %s\".", naming.Quote(b.Name))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -26,9 +27,9 @@ func TestARouterRunsAndStopsWhateverBecomesOfItsLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config := home.DefaultConfig()
-			config.Listen, config.Proxy = "127.0.0.1:0", "127.0.0.1:0"
-			dir, dirErr := home.Create(t.TempDir(), config)
+			settings := config.Default()
+			settings.Listen, settings.Proxy = "127.0.0.1:0", "127.0.0.1:0"
+			dir, dirErr := home.Create(t.TempDir(), settings)
 			out, in, err := os.Pipe()
 			if err = errors.Join(dirErr, err, spoil(out, in)); err != nil {
 				t.Fatal(err)

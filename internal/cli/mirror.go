@@ -20,6 +20,7 @@ import (
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func mirrorCommand(a *app) *cobra.Command {
@@ -121,7 +122,7 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) (b *home.Block, publishe
 
 // findPlace returns a pasted link's site, and the path in it. A folder may be named like a site, so a host at the very start decides.
 func findPlace(state *home.State, typed string) (_ destination, path string, _ error) {
-	plain := regexp.MustCompile(`(?s)^((?:\w+://)?[\pL\pN.-]+(?::\d+)?)/(.*)`).FindStringSubmatch(home.Visible(strings.TrimSpace(typed)))
+	plain := regexp.MustCompile(`(?s)^((?:\w+://)?[\pL\pN.-]+(?::\d+)?)/(.*)`).FindStringSubmatch(naming.Visible(strings.TrimSpace(typed)))
 	if plain != nil && !regexp.MustCompile(`(?i)\s\S*\.wick|://`).MatchString(plain[2]) {
 		if found, err := findDestination(state, plain[1]); err == nil {
 			return found, barePath(plain[2]), nil
@@ -133,7 +134,7 @@ func findPlace(state *home.State, typed string) (_ destination, path string, _ e
 
 // pathIn returns the path that follows the first host in a pasted link, or in the target of a Markdown link.
 func pathIn(typed string) string {
-	text := home.Visible(strings.TrimSpace(typed))
+	text := naming.Visible(strings.TrimSpace(typed))
 	match := regexp.MustCompile(`(?is)^(?:.*\]\(\w+://)?.*?\.wick\.?(?::\d+)?/(.*)|^(?:\w+://)?[^\s/]+/([^/].*)`).FindStringSubmatch(text)
 	if match == nil {
 		return ""

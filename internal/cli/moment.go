@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 const timeForms = `write it as 2027-01-08, 2027-01-08 14:30, 2027-01-08T14:30:00Z, 14:30, yesterday or "2h ago"`
@@ -26,7 +26,7 @@ var (
 // parseMoment reads a time in the past as people type it, in now's zone unless it names another.
 // It returns the last moment of the day or the second that is named, so that all changes within that count.
 func parseMoment(typed string, now time.Time) (time.Time, error) {
-	text := strings.Trim(home.Visible(typed), " \t\r\n\"'“”‘’.")
+	text := strings.Trim(naming.Visible(typed), " \t\r\n\"'“”‘’.")
 	text = strings.Join(strings.Fields(strings.NewReplacer("–", "-", "‑", "-", "−", "-").Replace(text)), " ")
 	start, end, err := readMoment(strings.ToLower(text), now)
 	switch {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/term"
 
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/config"
 )
 
 // pastePause is longer than any gap between the lines of one paste.
@@ -26,7 +26,7 @@ func (a *app) readPasted(prompt string, limit int, complete func(string) bool) (
 	}
 	data, err := io.ReadAll(io.LimitReader(a.in, int64(limit)+1))
 	if err == nil {
-		data, err = home.PlainText(data)
+		data, err = config.PlainText(data)
 	}
 	return string(data), err
 }

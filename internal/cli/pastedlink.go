@@ -13,6 +13,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A destination is the place in the mesh that a pasted text names.
@@ -34,7 +35,7 @@ var (
 // findDestination reads a host as members paste it: a host name or a link in whatever
 // wraps it, a mesh IP address, a nickname or the name of one of their own blocks.
 func findDestination(state *home.State, typed string) (destination, error) {
-	text := unescaped.Replace(strings.ToLower(norm.NFKC.String(home.Visible(strings.TrimSpace(typed)))))
+	text := unescaped.Replace(strings.ToLower(norm.NFKC.String(naming.Visible(strings.TrimSpace(typed)))))
 	var failure error
 	for _, reading := range []string{text, lineBreak.ReplaceAllString(text, "")} {
 		found, err := findMeshHost(state, reading)
@@ -109,7 +110,7 @@ func findShortName(state *home.State, text string) (found destination, _ error) 
 		return found, nil
 	}
 	host, err := expand(state, name)
-	blockName, _ := home.CleanName("block", name) // no block's name is empty
+	blockName, _ := naming.Clean("block", name) // no block's name is empty
 	switch own := state.Block(blockName); {
 	case err == nil:
 		found.host = host

@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 const httpPort = 80
@@ -71,7 +72,7 @@ func (a *app) confirmReadable(ctx context.Context, service home.Service) error {
 			return s.Source == string([]rune(service.Folder)) && s.OutOfReach() // as JSON spells a path that is not UTF-8
 		}) {
 			return fmt.Errorf("the router cannot read %s, so nobody can visit it. As a system service it sees only ~/Public of your home: "+
-				"move it there, and run \"wick publish NEW-PATH --as %s\". If it lies there already, restart the service", service.Folder, home.Quote(b.Name))
+				"move it there, and run \"wick publish NEW-PATH --as %s\". If it lies there already, restart the service", service.Folder, naming.Quote(b.Name))
 		}
 	}
 	return nil
@@ -105,7 +106,7 @@ func unpublishCommand(a *app) *cobra.Command {
 				return nil
 			})
 			if err == nil && name != "" {
-				a.sayf("Unpublished. For the same link again, run \"wick publish FOLDER --as %s\".", home.Quote(name))
+				a.sayf("Unpublished. For the same link again, run \"wick publish FOLDER --as %s\".", naming.Quote(name))
 			}
 			if err == nil && outer != "" {
 				return fmt.Errorf("%s is still inside %s, which is published: move it out, or unpublish that", path, outer)
@@ -133,7 +134,7 @@ func unpublish(state *home.State, path string) (name, outer string) {
 
 // blockMeant finds one of the member's blocks by its name or a link to it.
 func blockMeant(state *home.State, typed string) *home.Block {
-	if name, err := home.CleanName("block", typed); err == nil && state.Block(name) != nil {
+	if name, err := naming.Clean("block", typed); err == nil && state.Block(name) != nil {
 		return state.Block(name)
 	}
 	host, _ := resolve(state, typed)
@@ -179,7 +180,7 @@ func blockFor(owner home.Owner, service home.Service) (name, taken string) {
 			return b.Name, ""
 		}
 	}
-	wanted := home.NameAfter(service.Folder)
+	wanted := naming.After(service.Folder)
 	if name = owner.UnusedName(wanted); name != wanted {
 		return name, wanted
 	}

@@ -8,13 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 // Until it is restarted, a router of 0.1 cannot read what a newer command writes, and goes on serving what was taken down.
 func TestAChangeFailsWhileAnOlderRouterRuns(t *testing.T) {
 	t.Chdir(t.TempDir()) // a socket's path must be short
-	dir, err := home.Create("ada", home.DefaultConfig())
+	dir, err := home.Create("ada", config.Default())
 	if err == nil {
 		err = os.MkdirAll(dir.Path("run"), 0o700)
 	}

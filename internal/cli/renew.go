@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/internal/router/daemon"
 )
 
@@ -31,7 +32,7 @@ func renewCommand(a *app) *cobra.Command {
 				return err
 			}
 			left, err := dir.RenewIdentity()
-			if errors.Is(err, home.ErrRunning) {
+			if errors.Is(err, store.ErrRunning) {
 				return errors.New("the router is running: stop it first")
 			} else if err != nil {
 				return err

@@ -7,14 +7,15 @@ import (
 	"os"
 	"testing"
 
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestARenewalKeepsTheSealThoughTheIdentityIsLost(t *testing.T) {
-	path, config := t.TempDir(), home.DefaultConfig()
-	dir, err := home.Create(path, config)
+	path, settings := t.TempDir(), config.Default()
+	dir, err := home.Create(path, settings)
 	if err == nil {
-		err = dir.UpdateOwner(config.Network, func(o home.Owner) error { return o.Mint("essays", home.AsBefore) })
+		err = dir.UpdateOwner(settings.Network, func(o home.Owner) error { return o.Mint("essays", home.AsBefore) })
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -9,7 +9,9 @@ import (
 
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/backup"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func restoreCommand(a *app) *cobra.Command {
@@ -65,18 +67,18 @@ func restoreCommand(a *app) *cobra.Command {
 
 // prepareFor makes a router if there is none, and checks that it is on the backup's network.
 func (a *app) prepareFor(contents *backup.Backup) error {
-	_, config, err := a.settings()
+	_, settings, err := a.settings()
 	if errors.Is(err, home.ErrNoRouter) {
-		config = home.DefaultConfig()
-		config.Network = contents.Network
-		if _, err = a.create(config); err == nil {
+		settings = config.Default()
+		settings.Network = contents.Network
+		if _, err = a.create(settings); err == nil {
 			a.sayf("Made a router in %s. It needs friends: see \"wick card\" and \"wick friend add\".", a.path)
-			_, config, err = a.settings() // those that were there already have stayed
+			_, settings, err = a.settings() // those that were there already have stayed
 		}
 	}
-	if err == nil && config.Network != contents.Network {
+	if err == nil && settings.Network != contents.Network {
 		return fmt.Errorf("the backup is for the network %q, and this router is on %q: run \"wick set network %s\", or restore into a new --dir",
-			contents.Network, config.Network, contents.Network)
+			contents.Network, settings.Network, contents.Network)
 	}
 	return err
 }
@@ -93,13 +95,13 @@ func (a *app) printRestored(restored []backup.Restored) error {
 			a.sayPaused(r.Block)
 		}
 		if r.Block == nil || r.Block.Standing != home.Held {
-			a.sayf("This router does not serve %s until you run \"wick rekey %s\".", r.Name, home.Quote(r.Name))
+			a.sayf("This router does not serve %s until you run \"wick rekey %s\".", r.Name, naming.Quote(r.Name))
 			continue
 		}
 		for _, service := range r.Block.Services {
 			fmt.Fprintf(rows, "\t  port %s\n", describe(service))
 			if service.Folder != "" && locate(service.Folder).err != nil {
-				a.sayf("%s publishes the folder %s, which is missing here: copy it, or run \"wick serve %s %d FOLDER\".", r.Name, service.Folder, home.Quote(r.Name), service.Port)
+				a.sayf("%s publishes the folder %s, which is missing here: copy it, or run \"wick serve %s %d FOLDER\".", r.Name, service.Folder, naming.Quote(r.Name), service.Port)
 			}
 		}
 	}
@@ -117,7 +119,7 @@ func (a *app) sayHidden(chosen []home.Block, restored []backup.Restored) {
 		flags := either(was.Legs < r.Block.Legs, fmt.Sprintf(" --legs %d", was.Legs), "") + either(was.AllGuards && !r.Block.AllGuards, " --all-guards", "")
 		if flags != "" {
 			a.sayf("The backup has %s with%s, which makes its owner easier to find, and is not in effect here. If you still want that, run \"wick claim %s%[2]s\".",
-				r.Name, flags, home.Quote(r.Name))
+				r.Name, flags, naming.Quote(r.Name))
 		}
 	}
 }

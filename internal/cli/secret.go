@@ -22,7 +22,8 @@ import (
 
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/backup"
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/config"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // maxWorkFactor keeps a crafted file from costing more than 1 GiB of memory. age writes 18.
@@ -144,7 +145,7 @@ func (s *secret) readKeyFile(create bool) error {
 		text, err = s.createKeyFile()
 	}
 	if err == nil {
-		text, err = home.PlainText(text)
+		text, err = config.PlainText(text)
 	}
 	if err != nil {
 		return err
@@ -169,7 +170,7 @@ func (s *secret) createKeyFile() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = home.CreateFile(s.keyFile, fmt.Appendf(nil, "# public key: %s\n%s\n", key.Recipient(), key))
+	err = store.CreateFile(s.keyFile, fmt.Appendf(nil, "# public key: %s\n%s\n", key.Recipient(), key))
 	if err == nil {
 		s.sayf("Made the key file %s. Keep it apart from the backup, which it opens.", s.keyFile)
 	} else if !errors.Is(err, fs.ErrExist) {
@@ -219,9 +220,9 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 	}
 	defer unlock()
 	info, err := os.Stat(path)
-	write := home.WriteFile
+	write := store.WriteFile
 	if _, absent := os.Lstat(path); absent != nil {
-		write = home.CreateFile // another machine may be making it too
+		write = store.CreateFile // another machine may be making it too
 	}
 	if key, missing := os.Stat(s.keyFile); err == nil && missing == nil && os.SameFile(info, key) {
 		return fmt.Errorf("%s cannot be both the backup and its key file", path)

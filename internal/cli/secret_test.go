@@ -11,6 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -29,7 +30,7 @@ func TestOfRoutersThatWriteOneBackupSideBySideOnlyOneSucceeds(t *testing.T) {
 		var all sync.WaitGroup
 		var written atomic.Int32
 		for range 8 {
-			dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+			dir, err := home.Create(t.TempDir(), config.Default())
 			if err != nil {
 				t.Fatal(err)
 			}

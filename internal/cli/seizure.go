@@ -5,12 +5,13 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // sayShutOff tells which routers the new claims have shut off.
 func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 	if c.Retiring != "" {
-		c.sayf("The holder %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.Retiring, home.Quote(blocks[0].Name))
+		c.sayf("The holder %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.Retiring, naming.Quote(blocks[0].Name))
 		return
 	}
 	for i := range blocks {
@@ -30,7 +31,7 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 	}
 	name := "NAME"
 	if len(blocks) == 1 {
-		name = home.Quote(blocks[0].Name)
+		name = naming.Quote(blocks[0].Name)
 	}
 	c.sayf("Any second router is now shut off. To bring it back, run \"wick holder invite %s\".", name)
 	switch {
@@ -52,7 +53,7 @@ func (c *claiming) saySeized(state *home.State, blocks []home.Block) {
 			continue
 		}
 		c.sayf("Every old link to %s is dead. Send these readers their new ones, from \"wick link list %s\": %s.",
-			b.Name, home.Quote(b.Name), orElse(collect(b.Links.Readers, func(r home.Reader) string { return r.Name }), "none is listed here"))
+			b.Name, naming.Quote(b.Name), orElse(collect(b.Links.Readers, func(r home.Reader) string { return r.Name }), "none is listed here"))
 	}
 	c.sayf("This helps only if your keys were not on the old router. If they were, the thief can work out the new\nlinks too: publish nothing more here, and start again on a new router, with a new phrase.")
 	if names := othersLinks(state); len(names) > 0 {

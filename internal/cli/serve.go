@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func serveCommand(a *app) *cobra.Command {
@@ -52,7 +53,7 @@ func serveCommand(a *app) *cobra.Command {
 				a.sayf("%s", note)
 			}
 			if done = claim.HostLabel(service.Host) + b.Host() + ":" + describeHere(service); b.Standing != home.Held {
-				done += fmt.Sprintf("\nBut this router does not serve %s until you run \"wick rekey %s\".", b.Name, home.Quote(b.Name))
+				done += fmt.Sprintf("\nBut this router does not serve %s until you run \"wick rekey %s\".", b.Name, naming.Quote(b.Name))
 			}
 			return nil
 		})
@@ -143,7 +144,7 @@ func (a *app) examine(ctx context.Context, block string, service home.Service, w
 	p.Network = a.network()
 	if state, err := a.state(); err != nil {
 		return err
-	} else if name, _ := home.CleanName("block", block); state.Block(name) != nil { // a wrong name fails the change
+	} else if name, _ := naming.Clean("block", block); state.Block(name) != nil { // a wrong name fails the change
 		p.ServesAt(state.Block(name).Link())
 	}
 	found, err := p.Examine(ctx, web || service.TellReader == home.ByHeader)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -17,7 +18,7 @@ func TestServeTriesPrivatePagesUnderTheSitesOwnName(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+	dir, err := home.Create(t.TempDir(), config.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

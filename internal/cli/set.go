@@ -8,7 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/program"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func setCommand(a *app) *cobra.Command {
@@ -19,7 +21,7 @@ func setCommand(a *app) *cobra.Command {
 			"directory. The value \"\" empties a setting.",
 		Example: "wick set limit_mbit 5\nwick set monthly_gb 500\nwick set first_hop_friends ada ben",
 		ValidArgsFunction: a.complete(0, 0, func(*home.State) []string {
-			return collect(home.Settings, func(s home.Setting) string { return s.Name })
+			return collect(config.Settings, func(s config.Setting) string { return s.Name })
 		}),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 {
@@ -28,7 +30,7 @@ func setCommand(a *app) *cobra.Command {
 			if len(args) < 2 {
 				return a.showSettings(args)
 			}
-			setting, err := home.FindSetting(args[0])
+			setting, err := config.Find(args[0])
 			if err != nil {
 				return err
 			}
@@ -43,11 +45,11 @@ func setCommand(a *app) *cobra.Command {
 			if err := checkSetting(dir, setting, value); err != nil {
 				return err
 			}
-			config, err := dir.Set(setting, value)
+			settings, err := dir.Set(setting, value)
 			if err != nil {
 				return err
 			}
-			a.printf("%s", setting.Line(config))
+			a.printf("%s", setting.Line(settings))
 			return a.applyAll(cmd.Context())
 		},
 	}
@@ -58,7 +60,7 @@ func (a *app) friendList(args []string) string {
 	state, err := a.state()
 	var names []string
 	for piece := range strings.SplitSeq(strings.Join(args, ","), ",") {
-		if name, _ := home.CleanName("friend", piece); err == nil && state.Friend(name) != nil {
+		if name, _ := naming.Clean("friend", piece); err == nil && state.Friend(name) != nil {
 			names = append(names, name)
 		} else {
 			names = append(names, strings.Fields(piece)...)
@@ -68,8 +70,8 @@ func (a *app) friendList(args []string) string {
 }
 
 // checkSetting refuses a value that is well formed, but would cut this router's blocks off, or publish the router.
-func checkSetting(dir *home.Dir, setting home.Setting, value string) error {
-	var wanted home.Config
+func checkSetting(dir *home.Dir, setting config.Setting, value string) error {
+	var wanted config.Config
 	if err := setting.Assign(&wanted, value); err != nil {
 		return err
 	}
@@ -92,22 +94,22 @@ func checkSetting(dir *home.Dir, setting home.Setting, value string) error {
 }
 
 func (a *app) showSettings(names []string) error {
-	_, config, err := a.settings()
+	_, settings, err := a.settings()
 	if err != nil {
 		return err
 	}
 	if len(names) == 0 {
-		for _, setting := range home.Settings {
-			a.printf("%s", setting.Line(config))
+		for _, setting := range config.Settings {
+			a.printf("%s", setting.Line(settings))
 		}
 		return nil
 	}
-	setting, err := home.FindSetting(names[0])
+	setting, err := config.Find(names[0])
 	if err != nil {
 		return err
 	}
 	a.sayf("%s", setting.Help)
-	a.printf("%s", setting.Line(config))
+	a.printf("%s", setting.Line(settings))
 	return nil
 }
 
@@ -127,12 +129,12 @@ func reloadCommand(a *app) *cobra.Command {
 }
 
 // refusePublished fails if the router would listen on a port that a block publishes.
-func refusePublished(s *home.State, config home.Config, forwards ...home.Forward) error {
+func refusePublished(s *home.State, settings config.Config, forwards ...home.Forward) error {
 	for _, b := range s.Blocks {
 		for _, service := range slices.Concat(b.Services, b.Paused) {
-			if program.CheckNotRouters(service, config, forwards...) != nil {
+			if program.CheckNotRouters(service, settings, forwards...) != nil {
 				return fmt.Errorf("%s publishes %s, so its visitors would reach the router itself: choose another port, or first run \"wick unserve %s %d\"",
-					b.Name, service.Target, home.Quote(b.Name), service.Port)
+					b.Name, service.Target, naming.Quote(b.Name), service.Port)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/phrase"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // shownFile recognises a phrase that was shown but never stored, so that the member's paper outlasts a kill or a power cut.
@@ -24,7 +25,7 @@ func noteShown(dir *home.Dir, seed phrase.Seed) error {
 	if err := dir.CheckOwner(); err != nil {
 		return err
 	}
-	return home.WriteFile(dir.Path(shownFile), markOf(seed))
+	return store.WriteFile(dir.Path(shownFile), markOf(seed))
 }
 
 func forgetShown(dir *home.Dir) {
@@ -33,7 +34,7 @@ func forgetShown(dir *home.Dir) {
 
 // askForShown has the member type the phrase that a run which was cut off has shown, if there was one and they have it.
 func (a *app) askForShown(dir *home.Dir) (seed phrase.Seed, typed bool, err error) {
-	mark, err := home.ReadOptional(dir.Path(shownFile))
+	mark, err := store.ReadOptional(dir.Path(shownFile))
 	if mark == nil {
 		return seed, false, err
 	}
@@ -50,7 +51,7 @@ func (a *app) askForShown(dir *home.Dir) (seed phrase.Seed, typed bool, err erro
 
 // disownShown says so if the phrase of a run that was cut off is not among those that are about to be shown.
 func (a *app) disownShown(dir *home.Dir, seeds ...phrase.Seed) error {
-	mark, err := home.ReadOptional(dir.Path(shownFile))
+	mark, err := store.ReadOptional(dir.Path(shownFile))
 	for _, seed := range seeds {
 		if bytes.Equal(markOf(seed), mark) {
 			return nil

@@ -6,12 +6,13 @@ import (
 	"os"
 	"testing"
 
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/phrase"
 )
 
 func TestRootLeavesNoMarkOfAPhraseInAMembersDirectory(t *testing.T) {
-	dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+	dir, err := home.Create(t.TempDir(), config.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

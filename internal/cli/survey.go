@@ -10,6 +10,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // mostLeftOut is how many names are shown for each reason. Files that give something away are all named.
@@ -65,7 +66,7 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	a.nameTelling("Held back, since readers would find an author or a place in them:", heldBack)
 	a.nameTelling("Still served as before the upgrade, although readers can find an author or a place in them:", inherited)
 	if len(heldBack)+len(inherited) > 0 {
-		a.sayf("Clean them, for instance with mat2, or publish them as they are with \"wick allow %s\".", home.Quote(path))
+		a.sayf("Clean them, for instance with mat2, or publish them as they are with \"wick allow %s\".", naming.Quote(path))
 	}
 	return nil
 }

@@ -18,4 +18,4 @@ If the control socket was deleted, `unpublish` and `friend remove` succeeded and
 
 **Cost.** A command may wait 10 s for a router that is starting or stopping.
 
-**Test.** `daemon.TestADeletedControlSocketHidesNoRouter`, which fails if the router does not look, and `home.TestARouterTakesADeletedLockAgain`. The finder's script passed in two runs, and in one with its trigger left out.
+**Test.** `daemon.TestADeletedControlSocketHidesNoRouter`, which fails if the router does not look, and `store.TestARouterTakesADeletedLockAgain`. The finder's script passed in two runs, and in one with its trigger left out.

@@ -18,4 +18,4 @@ With `state.json` linked to another disk, no link could be revoked once that dis
 
 **Cost.** Four more files on the other disk.
 
-**Test.** `home.TestAStateOnAnotherDiskHasSparesThere`, which fails without them. The finder's script passed in one run, and in one with its trigger left out.
+**Test.** `store.TestAStateOnAnotherDiskHasSparesThere`, which fails without them. The finder's script passed in one run, and in one with its trigger left out.

@@ -18,4 +18,4 @@ On a disk that root had filled, the fifth revocation failed. No release had the 
 
 **Cost.** Changes stop once the state has outgrown a spare, which has at least a quarter and 8 KiB to grow in.
 
-**Test.** `home.TestWithdrawalsFreeNoRoomAndSoNeverUseTheReserveUp`, which fails without the trade. `home.TestASpareBecomesTheFileAndIsMadeAgain` now writes the settings, since the state no longer uses a spare up. The finder's script passed in two runs, and in one with its trigger left out.
+**Test.** `store.TestWithdrawalsFreeNoRoomAndSoNeverUseTheReserveUp`, which fails without the trade. `store.TestASpareBecomesTheFileAndIsMadeAgain` now writes the settings, since the state no longer uses a spare up. The finder's script passed in two runs, and in one with its trigger left out.

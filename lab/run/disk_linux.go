@@ -14,6 +14,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -30,7 +31,7 @@ func (r *router) provision(ctx context.Context, withClaims bool) error {
 	}
 	// Version 1 of the stored format, which every later router reads.
 	identity, err := json.Marshal(map[string]any{"version": 1, "secret": home.Key(r.m.keys.routerSecret(r.id))})
-	if err := cmp.Or(err, home.WriteFile(filepath.Join(r.dir, "identity.json"), identity)); err != nil {
+	if err := cmp.Or(err, store.WriteFile(filepath.Join(r.dir, "identity.json"), identity)); err != nil {
 		return err
 	}
 	return r.update(func(state *home.State, ring *home.Keyring) error {

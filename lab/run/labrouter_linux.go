@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/internal/router/daemon"
 	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/lab/hostile"
@@ -66,7 +67,7 @@ func (r *router) writeRole() error {
 	if err != nil {
 		return err
 	}
-	return home.WriteFile(r.rolePath(), data)
+	return store.WriteFile(r.rolePath(), data)
 }
 
 func readRole(path string) (r role, err error) {

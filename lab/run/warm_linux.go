@@ -11,8 +11,8 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
-	"lanternwick.org/wick/internal/member/home"
-	"lanternwick.org/wick/internal/router/store"
+	"lanternwick.org/wick/internal/member/store"
+	archive "lanternwick.org/wick/internal/router/store"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -44,11 +44,11 @@ func (m *machine) fillDirectories() error {
 	if err = errors.Join(err, os.Remove(path)); err != nil {
 		return err
 	}
-	return m.eachRouter(func(r *router) error { return home.WriteFile(filepath.Join(r.dir, storeName), content) })
+	return m.eachRouter(func(r *router) error { return store.WriteFile(filepath.Join(r.dir, storeName), content) })
 }
 
 func (m *machine) writeStore(path string, doors []int) error {
-	file, err := store.Open(path, nil)
+	file, err := archive.Open(path, nil)
 	if err != nil {
 		return err
 	}

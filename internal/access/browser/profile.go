@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"lanternwick.org/wick/internal/disk"
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 const (
@@ -100,7 +100,7 @@ func (p *profile) load() (err error) {
 	if p.live, err = os.MkdirTemp(parent, livePrefix); err != nil {
 		return err
 	}
-	if err := home.WriteFile(p.pointer(), []byte(p.live)); err != nil {
+	if err := store.WriteFile(p.pointer(), []byte(p.live)); err != nil {
 		return err
 	}
 	if err := copyKept(p.kept, p.stored, p.live); err != nil {

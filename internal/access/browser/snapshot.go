@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/disk"
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // mostReadings is how often the files are read before a browser counts as never pausing.
@@ -84,7 +84,7 @@ func (s snapshot) write(files []keptFiles, folder string) error {
 			if kept.clean != nil {
 				data = kept.clean(data)
 			}
-			if err := errors.Join(disk.MakeDir(filepath.Dir(file)), home.WriteFile(file, data)); err != nil {
+			if err := errors.Join(disk.MakeDir(filepath.Dir(file)), store.WriteFile(file, data)); err != nil {
 				return err
 			}
 		}

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/internal/network"
 )
 
@@ -139,7 +139,7 @@ func dialSocket(ctx context.Context, sockets network.Network, dir string) (net.C
 		if err == nil || ctx.Err() != nil || errors.Is(err, fs.ErrPermission) {
 			return conn, err
 		}
-		switch running, lockErr := home.Running(dir); {
+		switch running, lockErr := store.Running(dir); {
 		case lockErr != nil:
 			return nil, fmt.Errorf("cannot tell whether the router is running: %w", lockErr)
 		case !running:

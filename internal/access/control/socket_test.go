@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestARouterWithoutASocketIsNotTakenForStopped(t *testing.T) {
-	dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+	dir, err := home.Create(t.TempDir(), config.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func inTrouble(s control.Service) bool { return s.Trouble != "" }
@@ -64,7 +65,7 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 	}
 	about := func(names []string, severe bool, problem, remedy string) {
 		if len(names) > 0 {
-			findings = append(findings, Finding{Blocks, severe, fmt.Sprintf(problem, list(names)), strings.ReplaceAll(remedy, "NAME", home.Quote(names[0]))})
+			findings = append(findings, Finding{Blocks, severe, fmt.Sprintf(problem, list(names)), strings.ReplaceAll(remedy, "NAME", naming.Quote(names[0]))})
 		}
 	}
 	about(superseded, true, "A newer claim has replaced this router's on %s, which it no longer serves.",
@@ -101,7 +102,7 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 				if s.Trouble == control.OutOfDate && slices.ContainsFunc(b.Holders, control.Holder.IsUp) {
 					cause = "the site has had later files than " + s.Source + ", so this router leaves its readers to a follower"
 					remedy = fmt.Sprintf("Bring those files back with \"wick mirror %s %s\", or from the follower's copy if this is one file or readers may not list it. "+
-						"Only if no holder has them, run \"wick confirm %[2]s\" to go on without them.", linkTo(s), home.Quote(s.Source))
+						"Only if no holder has them, run \"wick confirm %[2]s\" to go on without them.", linkTo(s), naming.Quote(s.Source))
 				}
 				findings = append(findings, Finding{
 					Blocks, true, fmt.Sprintf("Port %d of %s leads nowhere: %s.", s.Port, b.Name, cause),
@@ -129,7 +130,7 @@ func whyTurnedAway(s control.Service) (cause, remedy string) {
 		return "the router cannot read " + s.Source, "Let the router's user read it, and check its disk." + sandbox
 	case control.OutOfDate:
 		return "the site may have had later files than " + s.Source + ", so readers wait for those",
-			fmt.Sprintf("Bring back a holder that has them, or run \"wick confirm %s\" to serve the folder as it is.", home.Quote(s.Source))
+			fmt.Sprintf("Bring back a holder that has them, or run \"wick confirm %s\" to serve the folder as it is.", naming.Quote(s.Source))
 	case control.GivesAway:
 		return s.Detail, "Publish another program there: \"wick serve\" says what is needed."
 	case control.PrivatePage:
@@ -152,7 +153,7 @@ func linkTo(s control.Service) string {
 }
 
 func unserveArguments(block string, s control.Service) string {
-	text := fmt.Sprintf("%s %d", home.Quote(block), s.Port)
+	text := fmt.Sprintf("%s %d", naming.Quote(block), s.Port)
 	if s.Address != 1 {
 		text += fmt.Sprintf(" --at %d", s.Address)
 	}

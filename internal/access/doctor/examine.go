@@ -17,7 +17,10 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel/locate"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/daemon"
 )
@@ -111,7 +114,7 @@ func stoppedStatus(state *home.State) control.Status {
 func checkFiles(dir *home.Dir, depth Depth) (findings []Finding) {
 	if depth == Probe {
 		probe := dir.Path("doctor-probe")
-		if err := home.WriteFile(probe, make([]byte, probeSize)); err != nil {
+		if err := store.WriteFile(probe, make([]byte, probeSize)); err != nil {
 			findings = append(findings, writeFailure(dir.Path(""), err))
 		}
 		_ = os.Remove(probe) // absent if the write failed
@@ -123,8 +126,8 @@ func checkFiles(dir *home.Dir, depth Depth) (findings []Finding) {
 }
 
 // checkStart finds the router's own files that would keep it from starting.
-func checkStart(dir *home.Dir, config home.Config) []Finding {
-	if err := daemon.CheckFiles(dir, config.Network); err != nil {
+func checkStart(dir *home.Dir, settings config.Config) []Finding {
+	if err := daemon.CheckFiles(dir, settings.Network); err != nil {
 		return []Finding{{Files, true, err.Error(), "The router cannot start until that is mended."}}
 	}
 	return nil
@@ -137,7 +140,7 @@ func writeFailure(path string, err error) Finding {
 	return Finding{Files, true, fmt.Sprintf("The router cannot write to its directory: %v.", err), "Check who owns it, and that the disk is not read-only."}
 }
 
-func whySilent(err error, config home.Config, depth Depth) []Finding {
+func whySilent(err error, settings config.Config, depth Depth) []Finding {
 	switch {
 	case errors.Is(err, errNoAnswer):
 		return []Finding{{Router, true, "The router is running, but does not answer.", "It may be paused or stuck. Stop it, and start it again."}}
@@ -150,19 +153,19 @@ func whySilent(err error, config home.Config, depth Depth) []Finding {
 	if depth == Look { // trying its ports could take them from a router that is just starting
 		return findings
 	}
-	if err := CanListen(network.Machine, config.Listen, true); err != nil {
+	if err := CanListen(network.Machine, settings.Listen, true); err != nil {
 		findings = append(findings, Finding{
 			Router, true, fmt.Sprintf("Its port for friends cannot be opened: %v.", err),
-			"The cause is that " + home.WhyCannotListen(config.Listen, err, "wick set listen %s") + ". After a change, give friends your new card.",
+			"The cause is that " + config.WhyCannotListen(settings.Listen, err, "wick set listen %s") + ". After a change, give friends your new card.",
 		})
 	}
-	if config.Proxy == "" {
+	if settings.Proxy == "" {
 		return findings
 	}
-	if err := CanListen(network.Machine, config.Proxy, false); err != nil {
+	if err := CanListen(network.Machine, settings.Proxy, false); err != nil {
 		findings = append(findings, Finding{
 			Router, true, fmt.Sprintf("Its proxy port cannot be opened: %v.", err),
-			"The cause is that " + home.WhyCannotListen(config.Proxy, err, "wick set proxy %s") + ".",
+			"The cause is that " + config.WhyCannotListen(settings.Proxy, err, "wick set proxy %s") + ".",
 		})
 	}
 	return findings
@@ -171,10 +174,10 @@ func whySilent(err error, config home.Config, depth Depth) []Finding {
 // checkAddresses notices that the machine has lost an address since the router began to listen there.
 func checkAddresses(status control.Status) (findings []Finding) {
 	for _, port := range []struct{ setting, address string }{{"listen", status.Listen}, {"proxy", status.Proxy}} {
-		if port.address != "" && !home.OwnAddress(port.address) {
+		if port.address != "" && !config.OwnAddress(port.address) {
 			findings = append(findings, Finding{
 				Router, true, fmt.Sprintf("Nothing can reach the router at %s.", port.address),
-				"The cause is that " + home.WhyCannotListen(port.address, nil, "wick set "+port.setting+" %s") + ".",
+				"The cause is that " + config.WhyCannotListen(port.address, nil, "wick set "+port.setting+" %s") + ".",
 			})
 		}
 	}
@@ -195,8 +198,8 @@ func CanListen(sockets network.Network, address string, udp bool) (err error) {
 	return socket.Close()
 }
 
-func checkSettings(config home.Config, state *home.State) (findings []Finding) {
-	for _, name := range config.FirstHopFriends {
+func checkSettings(settings config.Config, state *home.State) (findings []Finding) {
+	for _, name := range settings.FirstHopFriends {
 		if state.Friend(name) == nil {
 			findings = append(findings, Finding{
 				Friends, false, fmt.Sprintf("first_hop_friends names %s, who is not your friend.", name),
@@ -211,7 +214,7 @@ func checkKeys(network claim.Network, state *home.State, ring *home.Keyring) (fi
 	const remedy = "If you changed the network, change it back. Otherwise run \"wick block forget %s\", then \"wick restore FILE\"."
 	for _, b := range state.Blocks {
 		if err := b.Verify(network); err != nil {
-			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, home.Quote(b.Name))})
+			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, naming.Quote(b.Name))})
 		}
 	}
 	if unowned := ring.Unowned(network, state.Blocks); len(ring.Seeds) > 0 && len(ring.Keys) == 0 && len(unowned) > 0 && len(unowned) == len(state.Blocks) {
@@ -223,13 +226,13 @@ func checkKeys(network claim.Network, state *home.State, ring *home.Keyring) (fi
 	var idle []string
 	for _, key := range ring.Keys {
 		if err := key.Verify(network); err != nil {
-			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, home.Quote(key.Name))})
+			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, naming.Quote(key.Name))})
 		} else if state.BlockAt(key.Address()) == nil {
 			idle = append(idle, key.Name)
 		}
 	}
 	if len(idle) > 0 {
-		findings = append(findings, Finding{Keys, false, "This router has the key of " + list(idle) + ", and no claim.", fmt.Sprintf("To serve it here, run \"wick claim %s\".", home.Quote(idle[0]))})
+		findings = append(findings, Finding{Keys, false, "This router has the key of " + list(idle) + ", and no claim.", fmt.Sprintf("To serve it here, run \"wick claim %s\".", naming.Quote(idle[0]))})
 	}
 	return findings
 }

@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 const checking = "checking the folder for changes"
@@ -77,7 +78,7 @@ func HolderRows(state *home.State, status control.Status) (rows []string) {
 
 // binWarnings tells a first holder's member what waits in the followers' bins.
 func binWarnings(b control.Block) (findings []Finding) {
-	name := home.Quote(b.Name)
+	name := naming.Quote(b.Name)
 	for _, h := range b.Holders {
 		for _, bin := range h.Bins {
 			if bin.Lost > 0 {
@@ -98,7 +99,7 @@ func binWarnings(b control.Block) (findings []Finding) {
 func erasureWarning(holder, block string, at time.Time) Finding {
 	return Finding{
 		Blocks, false, fmt.Sprintf("At %s, %s begins to erase earlier versions of %s, as the first holder has ordered.", at.Local().Format(time.RFC3339), holder, block),
-		fmt.Sprintf("\"wick history %[1]s\" shows which, and \"wick history erase %[1]s / --cancel\" keeps them.", home.Quote(block)),
+		fmt.Sprintf("\"wick history %[1]s\" shows which, and \"wick history erase %[1]s / --cancel\" keeps them.", naming.Quote(block)),
 	}
 }
 
@@ -111,7 +112,7 @@ func holderWarnings(status control.Status) (findings []Finding) {
 			remedy := fmt.Sprintf("The router keeps trying. Check that it can write to %s, and that the disk has room. "+
 				"The packaged service needs a BindPaths line for that folder.", f.Folder)
 			if f.OutOfDate {
-				remedy = fmt.Sprintf("It catches up once a holder with the later files is back. If none will be, run \"wick confirm %s\" to serve the copy as it is.", home.Quote(f.Name))
+				remedy = fmt.Sprintf("It catches up once a holder with the later files is back. If none will be, run \"wick confirm %s\" to serve the copy as it is.", naming.Quote(f.Name))
 			}
 			findings = append(findings, Finding{Blocks, false, fmt.Sprintf("The copy of %s is not in step: %s.", f.Name, f.Problem), remedy})
 		}

@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAFileThatStopsTheStartIsNamed(t *testing.T) {
 	for _, name := range []string{"hiding.state", "claims.db", "early.json", "volume.json", "network.json"} {
-		dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+		dir, err := home.Create(t.TempDir(), config.Default())
 		if err != nil {
 			t.Fatal(err)
 		}

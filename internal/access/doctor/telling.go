@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // tellingWarnings names the files with an author or a place that the member has not agreed to, once for each folder.
@@ -19,7 +19,7 @@ func tellingWarnings(blocks []control.Block) (findings []Finding) {
 				continue
 			}
 			told = append(told, s.Source)
-			remedy := fmt.Sprintf("Clean them, or run \"wick allow %s\" to publish them as they are.", home.Quote(s.Source))
+			remedy := fmt.Sprintf("Clean them, or run \"wick allow %s\" to publish them as they are.", naming.Quote(s.Source))
 			if s.HeldBack.Count > 0 {
 				problem := fmt.Sprintf("Readers of %s do not get these files, which name an author or a place: %s.", b.Name, fileNames(s.HeldBack))
 				findings = append(findings, Finding{Blocks, false, problem, remedy})

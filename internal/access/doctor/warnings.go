@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A Finding is one thing that is wrong.
@@ -181,7 +182,7 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 			fmt.Sprintf("A firewall drops what you send: allow UDP out from port %s here, and in at theirs.", port)
 	case friend.LookupError != "":
 		return fmt.Sprintf("The host name of %s does not resolve: %s.", name, friend.LookupError),
-			fmt.Sprintf("Check your connection, or add their card again with \"wick friend add %s CARD --at HOST:PORT\".", home.Quote(name))
+			fmt.Sprintf("Check your connection, or add their card again with \"wick friend add %s CARD --at HOST:PORT\".", naming.Quote(name))
 	case friend.Heard && knock == refused:
 		return fmt.Sprintf("%s has stopped answering, and their port is now closed.", name),
 			"Their machine is on, but wick is not running there, or has moved. The tunnel comes back once it runs."

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -163,15 +164,15 @@ var (
 
 // CheckNotRouters fails if a service leads to the router's own proxy, forwards or metrics, by which visitors would
 // read the mesh as its member, or learn who its friends are.
-func CheckNotRouters(service home.Service, config home.Config, forwards ...home.Forward) error {
-	_, proxyPort, _ := net.SplitHostPort(config.Proxy)
+func CheckNotRouters(service home.Service, settings config.Config, forwards ...home.Forward) error {
+	_, proxyPort, _ := net.SplitHostPort(settings.Proxy)
 	switch {
 	case service.Target == "":
 	case slices.ContainsFunc(forwards, func(f home.Forward) bool { return f.UDP == service.UDP && reaches(service.Target, f.Listen) }):
 		return fmt.Errorf("%s is one of your forwards, which %w", service.Target, ErrRoutersOwn)
 	case service.UDP:
-	case reaches(service.Target, config.Proxy), reaches(service.Target, config.Metrics),
-		config.CheckProxy() != nil && reaches(service.Target, net.JoinHostPort("127.0.0.1", proxyPort)): // where it then stays
+	case reaches(service.Target, settings.Proxy), reaches(service.Target, settings.Metrics),
+		settings.CheckProxy() != nil && reaches(service.Target, net.JoinHostPort("127.0.0.1", proxyPort)): // where it then stays
 		return fmt.Errorf("%s %w", service.Target, ErrRoutersOwn)
 	}
 	return nil
@@ -198,5 +199,5 @@ func addressesOf(target string) []netip.AddrPort {
 
 // isOwn reports whether an address is one of this machine's.
 func isOwn(ip netip.Addr) bool {
-	return ip.IsLoopback() || home.OwnAddress(netip.AddrPortFrom(ip, 0).String())
+	return ip.IsLoopback() || config.OwnAddress(netip.AddrPortFrom(ip, 0).String())
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -26,9 +27,9 @@ func TestAPortOfTheRoutersIsKnownAtEveryAddressThatLeadsThere(t *testing.T) {
 	} {
 		service, listening := home.Service{Port: 80, Target: pair[0]}, pair[1]
 		for what, err := range map[string]error{
-			"metrics": CheckNotRouters(service, home.Config{Metrics: listening}),
-			"proxy":   CheckNotRouters(service, home.Config{Proxy: listening, ProxyPassword: "a long password"}),
-			"forward": CheckNotRouters(service, home.Config{}, home.Forward{Listen: listening}),
+			"metrics": CheckNotRouters(service, config.Config{Metrics: listening}),
+			"proxy":   CheckNotRouters(service, config.Config{Proxy: listening, ProxyPassword: "a long password"}),
+			"forward": CheckNotRouters(service, config.Config{}, home.Forward{Listen: listening}),
 		} {
 			if errors.Is(err, ErrRoutersOwn) != reached {
 				t.Errorf("%s, with the %s at %s: %v", service.Target, what, listening, err)

@@ -20,6 +20,7 @@ import (
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/browsertest"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -90,7 +91,7 @@ func TestOnlyTheExactLinkShowsThePage(t *testing.T) {
 
 func TestAStoppedRouterIsSaidToBeSo(t *testing.T) {
 	page := serve(t)
-	dir, err := home.Create(filepath.Join(t.TempDir(), "wick"), home.DefaultConfig())
+	dir, err := home.Create(filepath.Join(t.TempDir(), "wick"), config.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

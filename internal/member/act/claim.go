@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A Claim is one run of claim, rekey, publish or the retirement of a holder.
@@ -176,7 +177,7 @@ func (c *Claim) unlist(owner home.Owner, b *home.Block, newest *claim.Claim, ask
 func (c *Claim) retire(owner home.Owner, name string, newest *claim.Claim) error {
 	b := owner.State.Block(name)
 	if b == nil || b.Standing != home.Held || newest.Beats(&b.Claim) {
-		return fmt.Errorf("this router no longer has the newest claim on %s: \"wick rekey %s\" takes it back, and retires every holder", name, home.Quote(name))
+		return fmt.Errorf("this router no longer has the newest claim on %s: \"wick rekey %s\" takes it back, and retires every holder", name, naming.Quote(name))
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return h.Name == c.Retiring })
 	tagKey := b.TagKey()

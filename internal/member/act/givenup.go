@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A block that is given up here may still be served elsewhere: it may have been claimed again since the backup was
@@ -25,7 +26,7 @@ func (c *Claim) EveryBlock(owner home.Owner) (names, idle []string, _ error) {
 		case err == nil:
 			idle = append(idle, name)
 		case c.NewLinks:
-			return nil, nil, fmt.Errorf("%w. If you will never serve it again, run \"wick block forget %s\"", err, home.Quote(name))
+			return nil, nil, fmt.Errorf("%w. If you will never serve it again, run \"wick block forget %s\"", err, naming.Quote(name))
 		}
 	}
 	if len(names)+len(idle) == 0 {

@@ -5,6 +5,7 @@ import (
 
 	"lanternwick.org/wick/internal/member/backup"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // Publishable holds a folder to the rules of "wick publish", which a paused or restored one has not yet met on this router.
@@ -16,7 +17,7 @@ func (publishable Publishable) check(s *home.State, b *home.Block, services []ho
 			continue
 		}
 		if err := publishable(s, service.Folder); err != nil {
-			return fmt.Errorf("%w: first run \"wick unserve %s %d\"", err, home.Quote(b.Name), service.Port)
+			return fmt.Errorf("%w: first run \"wick unserve %s %d\"", err, naming.Quote(b.Name), service.Port)
 		}
 	}
 	return nil

@@ -13,7 +13,8 @@ import (
 	"strings"
 	"unicode"
 
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // A Service is one router's entry with the service manager.
@@ -94,7 +95,7 @@ func launchd(label, program, dir string) (Service, error) {
 	unload := []string{"launchctl", "unload", "-w", file}
 	return Service{
 		File:  file,
-		Log:   "tail " + home.Quote(log),
+		Log:   "tail " + naming.Quote(log),
 		text:  fmt.Sprintf(agent, label, html.EscapeString(program), html.EscapeString(dir), html.EscapeString(log)),
 		reset: unload,
 		start: [][]string{{"launchctl", "load", "-w", file}},
@@ -114,7 +115,7 @@ func (s Service) Install() error {
 		return err
 	}
 	_ = run(s.reset)
-	if err := home.WriteFile(s.File, []byte(s.text)); err != nil {
+	if err := store.WriteFile(s.File, []byte(s.text)); err != nil {
 		return err
 	}
 	return run(s.start...)

@@ -16,7 +16,9 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 	"lanternwick.org/wick/internal/member/phrase"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 const (
@@ -155,7 +157,7 @@ func decode(plain []byte) (*Backup, error) {
 	}
 	_ = json.Unmarshal(plain, &header) // whatever fails here has no kind
 	b := &Backup{}
-	err := home.Unmarshal(plain, b)
+	err := store.Unmarshal(plain, b)
 	switch {
 	case header.Kind != kind:
 		return nil, ErrNotBackup
@@ -172,15 +174,15 @@ func decode(plain []byte) (*Backup, error) {
 
 func (b *Backup) verify() error {
 	network := claim.NetworkNamed(b.Network)
-	problems := []error{home.CheckName("network", b.Network)}
+	problems := []error{naming.Check("network", b.Network)}
 	for _, key := range b.Keys {
-		problems = append(problems, home.CheckName("block", key.Name), key.Verify(network))
+		problems = append(problems, naming.Check("block", key.Name), key.Verify(network))
 	}
 	for _, block := range b.Blocks {
-		problems = append(problems, home.CheckName("block", block.Name), block.Verify(network))
+		problems = append(problems, naming.Check("block", block.Name), block.Verify(network))
 	}
 	for _, name := range b.Followed {
-		problems = append(problems, home.CheckName("block", name))
+		problems = append(problems, naming.Check("block", name))
 	}
 	for _, nickname := range b.Nicknames {
 		_, hostErr := claim.ParseLink(nickname.Host)

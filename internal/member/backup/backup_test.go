@@ -13,6 +13,7 @@ import (
 	"filippo.io/age/armor"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -155,7 +156,7 @@ func TestOnlyTheOriginVouchesForABackup(t *testing.T) {
 		"another router":  {func(d *home.Dir, _ *Backup) error { _, err := d.RenewIdentity(); return err }, true},
 		"superseded":      {func(d *home.Dir, b *Backup) error { return d.Supersede(b.Blocks[0].Claim) }, true},
 	} {
-		first, dir := router(t, "essays"), must(home.Create(t.TempDir(), home.DefaultConfig()))
+		first, dir := router(t, "essays"), must(home.Create(t.TempDir(), config.Default()))
 		ada := must(first.State.Blocks[0].AddReader("ada", home.Mesh{}))
 		b, second := of(first), router(t)
 		b.Origin = OriginOf(dir)

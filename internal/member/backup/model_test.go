@@ -12,6 +12,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -246,7 +247,7 @@ func (m *member) backUp() {
 
 // move takes the block to a new router.
 func (m *member) move(what string, bring func(home.Owner)) {
-	m.dir = must(home.Create(m.t.TempDir(), home.DefaultConfig()))
+	m.dir = must(home.Create(m.t.TempDir(), config.Default()))
 	clear(m.owed)
 	m.do(what, func(o home.Owner, _ *home.Block) error { bring(o); return nil })
 	[]func(){m.rekey, m.renewLinks}[m.random.IntN(2)]()
@@ -332,7 +333,7 @@ func TestNoDiskBackupOrPaperOverrulesTheMembersLastWord(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &member{
-				t: t, random: rand.New(rand.NewPCG(seed, 0)), dir: must(home.Create(t.TempDir(), home.DefaultConfig())), public: seed%4 == 0,
+				t: t, random: rand.New(rand.NewPCG(seed, 0)), dir: must(home.Create(t.TempDir(), config.Default())), public: seed%4 == 0,
 				claims: map[claim.Address]claim.Claim{}, refused: map[string]bool{}, owed: map[string]bool{},
 				links: map[claim.Link]string{}, dead: map[claim.Link]bool{}, working: map[string]claim.Link{},
 			}

@@ -6,6 +6,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 	"lanternwick.org/wick/internal/member/phrase"
 )
 
@@ -29,7 +30,7 @@ func (b *Backup) Lacks(old *Backup, named bool) (lost, ended []string) {
 	}
 	for _, nickname := range old.Nicknames {
 		if (named || !sameRouter) && !slices.ContainsFunc(b.Nicknames, func(n home.Nickname) bool { return n.Host == nickname.Host }) {
-			lost = append(lost, "the nickname "+home.Quote(nickname.Name))
+			lost = append(lost, "the nickname "+naming.Quote(nickname.Name))
 		}
 	}
 	return lost, ended
@@ -37,7 +38,7 @@ func (b *Backup) Lacks(old *Backup, named bool) (lost, ended []string) {
 
 // lostOf is Lacks for one block. The block as it is now may be nil.
 func lostOf(was, now *home.Block, sameRouter bool) (lost, ended []string) {
-	name := home.Quote(was.Name)
+	name := naming.Quote(was.Name)
 	if now == nil {
 		return []string{"the block " + name}, nil
 	}
@@ -54,7 +55,7 @@ func lostOf(was, now *home.Block, sameRouter bool) (lost, ended []string) {
 	for _, r := range was.Links.Readers {
 		kept := func(other home.Reader) bool { return other.Link == r.Link || renewed && other.Name == r.Name }
 		revoked := slices.Contains(now.Links.Revoked, r.Link) || renewed && sameRouter // new links keep no record of the old
-		switch link := "the link that " + home.Quote(r.Name) + " has to " + name; {
+		switch link := "the link that " + naming.Quote(r.Name) + " has to " + name; {
 		case revoked || slices.ContainsFunc(now.Links.Readers, kept):
 		case renewed:
 			ended = append(ended, link)

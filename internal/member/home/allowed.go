@@ -6,9 +6,9 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-)
 
-const allowedFile = "allowed.json"
+	"lanternwick.org/wick/internal/member/store"
+)
 
 // A Path is the name of a file, stored with percent signs since it need not be UTF-8.
 type Path string
@@ -58,7 +58,7 @@ type AllowedFile struct {
 // Allowed reads what the member has agreed to. If that is lost, files are only held back again.
 func (d *Dir) Allowed() (*Allowed, error) {
 	allowed := &Allowed{}
-	if err := d.load(allowedFile, allowed, formatVersion); err != nil {
+	if err := d.load(store.AllowedFile, allowed, formatVersion); err != nil {
 		return nil, err
 	}
 	allowed.Version = formatVersion
@@ -67,7 +67,7 @@ func (d *Dir) Allowed() (*Allowed, error) {
 
 // Agree changes the agreement for a published folder durably.
 func (d *Dir) Agree(folder string, change func(*Agreement)) error {
-	unlock, err := d.lock()
+	unlock, err := d.Lock()
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func (d *Dir) Agree(folder string, change func(*Agreement)) error {
 }
 
 func (d *Dir) agree(folder string, change func(*Agreement)) error {
-	d.RemoveLeftovers(allowedFile)
+	d.RemoveLeftovers(store.AllowedFile)
 	allowed, err := d.Allowed()
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (d *Dir) agree(folder string, change func(*Agreement)) error {
 	if len(agreement.Always)+len(agreement.Files) > 0 {
 		allowed.Folders = append(allowed.Folders, agreement)
 	}
-	return d.writeJSON(allowedFile, allowed)
+	return d.ReplaceJSON(store.AllowedFile, allowed)
 }
 
 // In returns the agreement for a published folder, which may be empty. It takes a nil Allowed for an empty one.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // Limits on the number of legs between a block's owner and its heralds.
@@ -104,7 +105,7 @@ func (b *Block) MarshalJSON() ([]byte, error) {
 func (b *Block) UnmarshalJSON(data []byte) error {
 	stored := storedBlock{plainBlock: (*plainBlock)(b)}
 	b.Legs = DefaultLegs
-	err := unmarshalKnown(data, &stored)
+	err := store.UnmarshalKnown(data, &stored)
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func TestWhatAnOldDiskHasPublishedAgainEndsAtAFollowerThatWasOff(t *testing.T) {
 				t.Run(fmt.Sprint(what, renewed, lostEndings), func(t *testing.T) {
 					first := granting(t)
 					second, step := followerOf(t, first)
-					old := copyOf(t, first.path)
+					old := copyOf(t, first.Path(""))
 					for range lostEndings {
 						alter(t, first, serveDrafts(meshOf(first)))
 						alter(t, first, c.end)
@@ -81,7 +81,7 @@ func TestWhatAnOldDiskHasPublishedAgainEndsAtAFollowerThatWasOff(t *testing.T) {
 func TestAPortThatALaterDiskHasClosedCanBePublishedAgain(t *testing.T) {
 	old := granting(t)
 	second, step := followerOf(t, old)
-	later := copyOf(t, old.path)
+	later := copyOf(t, old.Path(""))
 	for _, change := range []func(*State, *Block){serveDrafts(Mesh{}), unlistDrafts, unserveDrafts} {
 		alter(t, later, change)
 	}
@@ -115,7 +115,7 @@ func TestAnOldDiskEndsAListThatItNeverGave(t *testing.T) {
 					if hadFolder {
 						alter(t, first, noList(meshOf(first)))
 					}
-					old := copyOf(t, first.path)
+					old := copyOf(t, first.Path(""))
 					for range lostEndings {
 						alter(t, first, serveDrafts(meshOf(first)))
 						alter(t, first, noList(meshOf(first)))

@@ -10,6 +10,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // A change commits at one point: where state.json is replaced, or the keyring if the state stays as it is.
@@ -21,7 +22,7 @@ var ErrKeysMayBeGone = errors.New("keep the paper or backup that has the keys, s
 
 // Update changes the state durably, with other writers locked out. If change fails, nothing is written.
 func (d *Dir) Update(change func(*State) error) error {
-	unlock, err := d.lock()
+	unlock, err := d.Lock()
 	if err != nil {
 		return err
 	}
@@ -51,14 +52,14 @@ func (d *Dir) changed(change func(*State) error) (*State, error) {
 
 func (d *Dir) commit(state *State) error {
 	if d.has(state) {
-		return disk.SyncDir(d.path) // whoever wrote it may have been killed before that
+		return disk.SyncDir(d.Path("")) // whoever wrote it may have been killed before that
 	}
-	return d.store(stateFile, state)
+	return d.store(store.StateFile, state)
 }
 
 // has reports whether state.json holds exactly this state.
 func (d *Dir) has(state *State) bool {
-	stored, _ := ReadOptional(d.Path(stateFile)) // what cannot be read equals nothing
+	stored, _ := store.ReadOptional(d.Path(store.StateFile)) // what cannot be read equals nothing
 	var compact bytes.Buffer
 	wanted, err := json.Marshal(state)
 	return err == nil && json.Compact(&compact, stored) == nil && bytes.Equal(compact.Bytes(), wanted)
@@ -66,7 +67,7 @@ func (d *Dir) has(state *State) bool {
 
 // updateBoth runs a change of the state and the keyring under the lock, and has write store the result.
 func (d *Dir) updateBoth(change func(*State, *Keyring) error, write func(state *State, before, ring *Keyring) error) error {
-	unlock, err := d.lock()
+	unlock, err := d.Lock()
 	if err != nil {
 		return err
 	}
@@ -92,8 +93,8 @@ func (d *Dir) UpdateKeys(change func(*State, *Keyring) error) error {
 			}
 			return d.replaceKeys(before, ring)
 		}
-		config, _ := d.Config() // with no network no seed covers a key, so each is stored beforehand
-		safe := before.gaining(ring, state, claim.NetworkNamed(config.Network))
+		settings, _ := d.Config() // with no network no seed covers a key, so each is stored beforehand
+		safe := before.gaining(ring, state, claim.NetworkNamed(settings.Network))
 		if err := d.replaceKeys(before, safe); err != nil {
 			return err
 		}
@@ -124,7 +125,7 @@ func (d *Dir) RemoveKeys(network string, keep func(*State, *Keyring) error) erro
 		if err := d.commit(state); err != nil {
 			return err
 		}
-		err := wipeAfter(d.Path(keysFile), true, func() error { return d.store(keysFile, Keyring{Version: keysVersion, Removed: true}) })
+		err := store.WipeAfter(d.Path(store.KeysFile), true, func() error { return d.store(store.KeysFile, Keyring{Version: keysVersion, Removed: true}) })
 		if now, _ := d.Keyring(); err != nil && !reflect.DeepEqual(now, before) { // the disk can fail after the file is replaced
 			return fmt.Errorf("%w: %w. They may also still be on its disk", ErrKeysMayBeGone, err)
 		}
@@ -136,7 +137,7 @@ func (d *Dir) replaceKeys(stored, ring *Keyring) error {
 	if reflect.DeepEqual(stored, ring) {
 		return nil
 	}
-	return wipeAfter(d.Path(keysFile), false, func() error { return d.store(keysFile, ring) })
+	return store.WipeAfter(d.Path(store.KeysFile), false, func() error { return d.store(store.KeysFile, ring) })
 }
 
 func (r *Keyring) clone() *Keyring {

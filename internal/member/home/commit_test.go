@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/config"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // jam lets a file be read and not replaced, even by root: it links to a name that leaves no room for a temporary one.
@@ -20,7 +22,7 @@ func jam(t *testing.T, d *Dir, name string) (free func()) {
 }
 
 func TestAChangeOfKeysThatFailsHasNotHappened(t *testing.T) {
-	other := must(Create(t.TempDir(), DefaultConfig()))
+	other := must(Create(t.TempDir(), config.Default()))
 	check(t, mint(other, "wiki"))
 	for name, change := range map[string]func(Owner) error{
 		"new links": func(o Owner) error { return o.Renew("essays", &claim.Claim{}, AsBefore) },
@@ -35,9 +37,9 @@ func TestAChangeOfKeysThatFailsHasNotHappened(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := must(Create(t.TempDir(), DefaultConfig()))
+			d := must(Create(t.TempDir(), config.Default()))
 			check(t, mint(d, "essays"))
-			before, free := read(d), jam(t, d, stateFile)
+			before, free := read(d), jam(t, d, store.StateFile)
 			if err := own(d, change); err == nil || !reflect.DeepEqual(read(d), before) {
 				t.Fatalf("after %v, the router has %+v", err, read(d).Ring)
 			}
@@ -52,9 +54,9 @@ func TestAChangeOfKeysThatFailsHasNotHappened(t *testing.T) {
 
 // A kill after the state is replaced leaves the same files as a keyring that cannot be written.
 func TestAKeyringThatLagsLosesNothing(t *testing.T) {
-	d := must(Create(t.TempDir(), DefaultConfig()))
+	d := must(Create(t.TempDir(), config.Default()))
 	check(t, mint(d, "essays"))
-	first, free := read(d).Link("essays"), jam(t, d, keysFile)
+	first, free := read(d).Link("essays"), jam(t, d, store.KeysFile)
 	check(t, mint(d, "poems"))
 	check(t, own(d, func(o Owner) error { return o.Renew("essays", &claim.Claim{}, AsBefore) }))
 	renewed := read(d).Link("essays")
@@ -75,17 +77,17 @@ func TestAKeyringThatLagsLosesNothing(t *testing.T) {
 }
 
 func TestNoClaimIsStoredWithoutItsSeed(t *testing.T) {
-	d := must(Create(t.TempDir(), DefaultConfig()))
-	check(t, d.store(keysFile, Keyring{Version: keysVersion}))
-	jam(t, d, keysFile)
+	d := must(Create(t.TempDir(), config.Default()))
+	check(t, d.store(store.KeysFile, Keyring{Version: keysVersion}))
+	jam(t, d, store.KeysFile)
 	if err := mint(d, "essays"); err == nil || len(read(d).State.Blocks) != 0 {
 		t.Errorf("after %v, the router has %+v", err, read(d).State.Blocks)
 	}
 }
 
 func TestKeysStayIfRemovingThemFails(t *testing.T) {
-	for _, name := range []string{stateFile, keysFile} {
-		d := must(Create(t.TempDir(), DefaultConfig()))
+	for _, name := range []string{store.StateFile, store.KeysFile} {
+		d := must(Create(t.TempDir(), config.Default()))
 		check(t, mint(d, "essays"))
 		before := read(d).Ring
 		jam(t, d, name)

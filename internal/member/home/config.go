@@ -1,73 +1,26 @@
 package home
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"math"
-	"net"
-	"net/netip"
 	"os"
-	"strconv"
-	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-	"github.com/pelletier/go-toml/v2/unstable"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
-	"lanternwick.org/wick/internal/member/card"
+	"lanternwick.org/wick/internal/member/config"
+	"lanternwick.org/wick/internal/member/store"
 )
 
-// Config is the content of config.toml. The table in settings.go explains each field.
-type Config struct {
-	Version         int      `toml:"version"`
-	Network         string   `toml:"network"`
-	Listen          string   `toml:"listen"`
-	PublicAddresses []string `toml:"public_addresses"`
-	Proxy           string   `toml:"proxy"`
-	ProxyPassword   string   `toml:"proxy_password"`
-	UplinkMbit      float64  `toml:"uplink_mbit"`
-	LimitMbit       float64  `toml:"limit_mbit"`
-	MonthlyGB       float64  `toml:"monthly_gb"`
-	FirstHopFriends []string `toml:"first_hop_friends"`
-	Metrics         string   `toml:"metrics"`
-}
-
-// DefaultConfig returns the settings that apply where config.toml is silent.
-func DefaultConfig() Config {
-	return Config{
-		Version: formatVersion,
-		Network: "lanternwick",
-		Listen:  ":7465",
-		Proxy:   "127.0.0.1:7466",
-	}
-}
-
-// UplinkKbit is the configured upload speed; 0 means unknown.
-func (c Config) UplinkKbit() int { return int(math.Ceil(c.UplinkMbit * 1e3)) }
-
-// LimitBytesPerSecond is the cap on what the router sends; 0 means none.
-func (c Config) LimitBytesPerSecond() int {
-	return int(min(math.Ceil(c.LimitMbit*1e6/8), math.MaxInt32))
-}
-
-// MonthlyBytes is the cap on a calendar month's traffic; 0 means none.
-func (c Config) MonthlyBytes() uint64 { return uint64(math.Ceil(c.MonthlyGB * 1e9)) }
-
 // Config reads config.toml.
-func (d *Dir) Config() (Config, error) {
+func (d *Dir) Config() (config.Config, error) {
 	text, err := d.configText()
 	if err != nil {
-		return Config{}, err
+		return config.Config{}, err
 	}
-	return parseConfig(d.Path(configFile), text)
+	return config.Parse(d.Path(store.ConfigFile), text)
 }
 
 const maxConfigSize = 1 << 20
 
 func (d *Dir) configText() ([]byte, error) {
-	path := d.Path(configFile)
+	path := d.Path(store.ConfigFile)
 	if info, err := os.Stat(path); err == nil && info.Size() > maxConfigSize {
 		return nil, fmt.Errorf("%s is larger than 1 MiB, so it is not a configuration", path)
 	}
@@ -75,127 +28,32 @@ func (d *Dir) configText() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := PlainText(data)
-	if err == nil && !hasEntry(text) {
-		return nil, fmt.Errorf("%s is empty: put back a copy, or write version = %d in it to take the defaults", path, formatVersion)
-	}
-	return text, err
+	return config.Text(path, data)
 }
 
-// hasEntry reports whether a text has more than comments. A failed save must not quietly lift the member's caps and first-hop friends.
-func hasEntry(text []byte) bool {
-	var parser unstable.Parser
-	parser.Reset(text)
-	return parser.NextExpression() || parser.Error() != nil
-}
-
-// PlainText undoes what editors do to text: byte-order marks, UTF-16, other line ends and no-break spaces.
-func PlainText(data []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
-	return []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ").Replace(string(text))), err
-}
-
-func parseConfig(path string, text []byte) (Config, error) {
-	config := DefaultConfig()
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
-	if config.Version > formatVersion {
-		return Config{}, checkVersion(path, config.Version, formatVersion)
-	}
+// Set changes one setting in config.toml, and keeps the rest of the file as the member wrote it.
+func (d *Dir) Set(s config.Setting, typed string) (config.Config, error) {
+	unlock, err := d.Lock()
 	if err != nil {
-		return Config{}, explainTOML(path, text, err)
+		return config.Config{}, err
 	}
-	for _, s := range Settings {
-		first, end := findSetting(text, s.Name)
-		// The decoder matches a name in any case, but notices a repeat only in the same.
-		if again, found := findSetting(text[end:], s.Name); end > 0 && found > 0 {
-			return Config{}, fmt.Errorf("%s, line %d: %s is already set above; write it once, like this: %[3]s = %s",
-				path, 1+bytes.Count(text[:end+again], []byte("\n")), s.Name, s.Example)
-		}
-		if err := s.clean(&config); err != nil {
-			return Config{}, fmt.Errorf("%s, line %d: %s: %w", path, 1+bytes.Count(text[:first], []byte("\n")), s.Name, err)
-		}
+	defer unlock()
+	var wanted config.Config
+	if err := s.Assign(&wanted, typed); err != nil {
+		return config.Config{}, err
 	}
-	return config, nil
-}
-
-func explainTOML(path string, text []byte, err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("%s, line %d: %w", path, line, unknownSetting(strings.Join(unknown.Errors[0].Key(), ".")))
-	}
-	syntax, ok := errors.AsType[*toml.DecodeError](err)
-	if !ok {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	number, _ := syntax.Position()
-	lines := strings.Split(string(text), "\n")
-	line := strings.TrimSpace(lines[min(number, len(lines))-1])
-	cause := strings.TrimPrefix(syntax.Error(), "toml: ")
-	if strings.HasPrefix(cause, "cannot decode") {
-		cause = "the value is of the wrong kind"
-	}
-	name, _, _ := strings.Cut(line, "=")
-	if s, err := FindSetting(name); err == nil {
-		return fmt.Errorf("%s, line %d: %s in %#q; write it once, like this: %s = %s", path, number, cause, line, s.Name, s.Example)
-	}
-	return fmt.Errorf("%s, line %d: %s in %#q; a line is NAME = VALUE, or a comment after #", path, number, cause, line)
-}
-
-// CleanListen checks an address to listen on. A port alone means that port on defaultHost.
-func CleanListen(address, defaultHost string) (string, error) {
-	address = strings.ToLower(strings.TrimSpace(address))
-	if _, err := strconv.ParseUint(address, 10, 32); err == nil {
-		address = net.JoinHostPort(defaultHost, address)
-	}
-	host, port, err := net.SplitHostPort(address)
+	text, edited, err := d.editedConfig(wanted, s)
 	if err != nil {
-		return "", fmt.Errorf("%q is not HOST:PORT, such as 127.0.0.1:8080", address)
+		return config.Config{}, err
 	}
-	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
-		return "", fmt.Errorf("%q needs a port from 1 to 65535", address)
-	}
-	if host == "localhost" {
-		host = loopback
-	}
-	if _, err := netip.ParseAddr(host); err != nil && host != "" {
-		return "", fmt.Errorf("%q needs one of this machine's IP addresses before the port", address)
-	}
-	return net.JoinHostPort(host, port), nil
+	return edited, d.Replace(store.ConfigFile, text)
 }
 
-const loopback = "127.0.0.1"
-
-// IsLoopback reports whether only this machine can reach a HOST:PORT.
-func IsLoopback(address string) bool {
-	parsed, err := netip.ParseAddrPort(address)
-	return err == nil && parsed.Addr().IsLoopback()
-}
-
-// cleanLocal opens a port to other machines only if the member spells out a host.
-func cleanLocal(address *string) (err error) {
-	if text := strings.TrimSpace(*address); text == "" || strings.EqualFold(text, "off") {
-		*address = ""
-		return nil
+// editedConfig returns config.toml with the values that some settings have in wanted, and what it then says.
+func (d *Dir) editedConfig(wanted config.Config, settings ...config.Setting) ([]byte, config.Config, error) {
+	text, err := d.configText()
+	if err != nil {
+		return nil, config.Config{}, err
 	}
-	*address, err = CleanListen(strings.TrimPrefix(strings.TrimSpace(*address), ":"), loopback)
-	return err
-}
-
-func cleanPublic(addresses []string) (err error) {
-	if len(addresses) > card.MaxAddresses {
-		return fmt.Errorf("give at most %d addresses", card.MaxAddresses)
-	}
-	for i := range addresses {
-		if addresses[i], err = card.CleanAddress(addresses[i]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func checkAmount(amount float64) error {
-	if !(amount >= 0 && amount <= 1e6) {
-		return fmt.Errorf("%v is not a number from 0 to 1000000", amount)
-	}
-	return nil
+	return config.Edit(d.Path(store.ConfigFile), text, wanted, settings...)
 }

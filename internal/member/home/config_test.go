@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"lanternwick.org/wick/internal/member/config"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 func must[T any](value T, err error) T {
@@ -18,7 +21,7 @@ func must[T any](value T, err error) T {
 
 func newDir(t testing.TB) *Dir {
 	t.Helper()
-	return must(Create(t.TempDir(), DefaultConfig()))
+	return must(Create(t.TempDir(), config.Default()))
 }
 
 func put(t *testing.T, d *Dir, name, text string) {
@@ -35,7 +38,7 @@ func wantError(t *testing.T, err error, want string) {
 	}
 }
 
-var sampleConfig = Config{
+var sampleConfig = config.Config{
 	Version: 1, Network: "lanternwick", Listen: ":7465", PublicAddresses: []string{"home.example.org:7465"},
 	Proxy: "127.0.0.1:7466", UplinkMbit: 20, LimitMbit: 2.5, MonthlyGB: 500, FirstHopFriends: []string{"ada"},
 }
@@ -55,7 +58,7 @@ func TestConfigReadsTheSameHoweverSaved(t *testing.T) {
 		"no final line":  strings.TrimSpace(text),
 		"upper case":     strings.NewReplacer("network =", "Network =", `"lanternwick"`, `" Lanternwick"`).Replace(text),
 	} {
-		put(t, d, configFile, saved)
+		put(t, d, store.ConfigFile, saved)
 		if got, err := d.Config(); err != nil || !reflect.DeepEqual(got, sampleConfig) {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
@@ -78,7 +81,7 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		`[tunnel]`:                `no setting "tunnel"`,
 		`just words`:              "NAME = VALUE",
 	} {
-		put(t, d, configFile, "\ufeff# a comment\r\nuplink_mbit = 1\r\n"+mistake+"\r\n")
+		put(t, d, store.ConfigFile, "\ufeff# a comment\r\nuplink_mbit = 1\r\n"+mistake+"\r\n")
 		_, err := d.Config()
 		wantError(t, err, "config.toml, line 3: ")
 		wantError(t, err, want)
@@ -88,12 +91,12 @@ func TestMistakesNameTheirLine(t *testing.T) {
 func TestAnEmptiedConfigNeverPassesForTheDefaults(t *testing.T) {
 	d := newDir(t)
 	for _, left := range []string{"", "\ufeff\r\n", "# The settings of a wick router. Change one"} {
-		put(t, d, configFile, left)
+		put(t, d, store.ConfigFile, left)
 		_, err := d.Config()
 		wantError(t, err, "is empty")
-		_, err = d.Set(must(FindSetting("uplink_mbit")), "5")
+		_, err = d.Set(must(config.Find("uplink_mbit")), "5")
 		wantError(t, err, "is empty")
-		if now := string(must(os.ReadFile(d.Path(configFile)))); now != left {
+		if now := string(must(os.ReadFile(d.Path(store.ConfigFile)))); now != left {
 			t.Errorf("%q has become %q", left, now)
 		}
 	}
@@ -101,56 +104,18 @@ func TestAnEmptiedConfigNeverPassesForTheDefaults(t *testing.T) {
 
 func TestSetKeepsTheMembersOwnText(t *testing.T) {
 	d := newDir(t)
-	put(t, d, configFile, "# mine\nfirst_hop_friends = [\n 'x',\n] # trusted\n# limit_mbit = 9\nproxy = 'broken'\n")
-	_, err := d.Set(must(FindSetting("limit-mbit")), "5")
+	put(t, d, store.ConfigFile, "# mine\nfirst_hop_friends = [\n 'x',\n] # trusted\n# limit_mbit = 9\nproxy = 'broken'\n")
+	_, err := d.Set(must(config.Find("limit-mbit")), "5")
 	wantError(t, err, "line 6: proxy")
-	must(d.Set(must(FindSetting("proxy")), "8080"))
-	must(d.Set(must(FindSetting("first_hop_friends")), "Ada, ben"))
-	_, err = d.Set(must(FindSetting("proxy")), "x\"\nlisten = \"")
+	must(d.Set(must(config.Find("proxy")), "8080"))
+	must(d.Set(must(config.Find("first_hop_friends")), "Ada, ben"))
+	_, err = d.Set(must(config.Find("proxy")), "x\"\nlisten = \"")
 	wantError(t, err, "HOST:PORT")
-	if config := must(d.Set(must(FindSetting("limit_mbit")), "0.5")); config.LimitBytesPerSecond() != 62500 {
-		t.Errorf("limit is %d", config.LimitBytesPerSecond())
+	if settings := must(d.Set(must(config.Find("limit_mbit")), "0.5")); settings.LimitBytesPerSecond() != 62500 {
+		t.Errorf("limit is %d", settings.LimitBytesPerSecond())
 	}
 	const kept = "# mine\nfirst_hop_friends = [\"ada\", \"ben\"] # trusted\n# limit_mbit = 9\nproxy = \"127.0.0.1:8080\"\n"
 	if text := string(must(d.configText())); !strings.HasPrefix(text, kept) {
 		t.Errorf("config.toml is now:\n%s", text)
 	}
-}
-
-func TestEverySettingIsDocumented(t *testing.T) {
-	page := string(must(os.ReadFile("../../../docs/configuration.md")))
-	for _, s := range Settings {
-		if _, err := parseConfig("example", []byte(s.Name+" = "+s.Example)); err != nil || !strings.Contains(page, "`"+s.Name+"`") {
-			t.Errorf("%s has no row in docs/configuration.md, or a bad example: %v", s.Name, err)
-		}
-	}
-	if fields := reflect.TypeFor[Config]().NumField(); fields != len(Settings)+1 {
-		t.Errorf("Config has %d fields besides the version, and Settings %d", fields-1, len(Settings))
-	}
-}
-
-func TestOnlyASpelledOutHostOpensTheProxyToOthers(t *testing.T) {
-	for typed, want := range map[string]string{"9": "127.0.0.1:9", ":9": "127.0.0.1:9", "0.0.0.0:9": "0.0.0.0:9", "[::]:9": "[::]:9"} {
-		var c Config
-		if err := must(FindSetting("proxy")).Assign(&c, typed); err != nil || c.Proxy != want {
-			t.Errorf("%q became %q, %v", typed, c.Proxy, err)
-		}
-	}
-}
-
-func FuzzConfig(f *testing.F) {
-	f.Add(must(os.ReadFile("testdata/v1/config.toml")))
-	f.Add([]byte("\xff\xfea\x00=\x00"))
-	f.Add([]byte("proxy.x = [{a=1}]\r[[listen]]"))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		text, _ := PlainText(data)
-		config, err := parseConfig("fuzz", text)
-		if err != nil {
-			return
-		}
-		written := renderConfig(config)
-		if again, err := parseConfig("again", written); err != nil || string(renderConfig(again)) != string(written) {
-			t.Errorf("%+v came back as %+v, %v", config, again, err)
-		}
-	})
 }

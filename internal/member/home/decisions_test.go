@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 var (
@@ -58,7 +59,7 @@ func TestARenewedCopyAndItsOriginalDoNotAffectEachOther(t *testing.T) {
 	for _, tidy := range []string{"copy", "original"} {
 		dirs := map[bool]*Dir{}
 		original := granting(t)
-		renewed := copyOf(t, original.path)
+		renewed := copyOf(t, original.Path(""))
 		if left := must(renewed.RenewIdentity()); len(left) != 1 || len(must(renewed.State()).Blocks[0].Holders) > 0 {
 			t.Errorf("the copy has left the invitations %v to its original", left)
 		}
@@ -94,7 +95,7 @@ func pauses(t *testing.T, who string, d *Dir, mesh Mesh) {
 func TestASnapshotFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
 	for _, forgets := range []bool{false, true} {
 		d := granting(t)
-		old := copyOf(t, d.path)
+		old := copyOf(t, d.Path(""))
 		old.stampState() // a snapshot of the file system keeps every stamp
 		must(d.RenewIdentity())
 		if forgets {
@@ -121,7 +122,7 @@ func TestWhatARenewedRouterTakesBackBeforeItStartsPutsNothingOfItsOwnInDoubt(t *
 
 func TestARenewedOldDiskStillLearnsWhatWasTakenBack(t *testing.T) {
 	d := granting(t)
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, takeBack)
 	must(old.RenewIdentity())
 	must(old.RenewIdentity())
@@ -130,10 +131,10 @@ func TestARenewedOldDiskStillLearnsWhatWasTakenBack(t *testing.T) {
 
 func TestWhatIsConfirmedOnAnOldDiskStaysUntilItIsTakenBackAgain(t *testing.T) {
 	d := granting(t)
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, takeBack)
 	alter(t, old, addAgain(Mesh{}))
-	unstarted := copyOf(t, old.path)
+	unstarted := copyOf(t, old.Path(""))
 	heeds(t, "the old disk", old, meshOf(d), true)
 	alter(t, old, takeBack)
 	heeds(t, "a copy from before its start", unstarted, meshOf(d, old), false)
@@ -141,16 +142,16 @@ func TestWhatIsConfirmedOnAnOldDiskStaysUntilItIsTakenBackAgain(t *testing.T) {
 
 func TestConfirmingGivesNoNoticeAndMissesNoOlderDisk(t *testing.T) {
 	d := granting(t)
-	oldest := copyOf(t, d.path)
+	oldest := copyOf(t, d.Path(""))
 	before := must(d.State())
 	alter(t, d, addAgain(Mesh{Network: network, Has: meshOf(d).Has, Current: true}))
 	if after := must(d.State()); !reflect.DeepEqual(before.Granted, after.Granted) {
 		t.Error("a router that has caught up drew further notices")
 	}
 	alter(t, d, addAgain(Mesh{}))
-	older := copyOf(t, d.path)
+	older := copyOf(t, d.Path(""))
 	alter(t, d, addAgain(Mesh{}))
-	heeds(t, "a copy", copyOf(t, oldest.path), meshOf(d), true)
+	heeds(t, "a copy", copyOf(t, oldest.Path("")), meshOf(d), true)
 	alter(t, d, takeBack)
 	heeds(t, "the oldest copy", oldest, meshOf(d), false)
 	heeds(t, "a later copy", older, meshOf(d), false)
@@ -158,7 +159,7 @@ func TestConfirmingGivesNoNoticeAndMissesNoOlderDisk(t *testing.T) {
 
 func TestConfirmingABlockBringsBackNoOtherPort(t *testing.T) {
 	d := granting(t)
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, func(_ *State, b *Block) { b.Standing = GivenUp })
 	for range 3 {
 		alter(t, old, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}) })
@@ -177,7 +178,7 @@ func TestConfirmingABlockBringsBackNoOtherPort(t *testing.T) {
 
 func TestAnOldDiskServesNoPortOfABlockThatWasGivenUpMeanwhile(t *testing.T) {
 	d := granting(t)
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, func(_ *State, b *Block) { b.Standing = GivenUp })
 	check(t, reclaim(d, "essays", claim.Claim{}, nil))
 	alter(t, d, func(_ *State, b *Block) { b.Unpublish(essaysFolder) })
@@ -192,14 +193,14 @@ func TestAnOldDiskLearnsThatAPortsOptionWasTakenBack(t *testing.T) {
 	d, open := granting(t), essaysShell
 	open.ShowLink, open.Insist = true, true
 	alter(t, d, func(_ *State, b *Block) { b.Publish(open) })
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, addAgain(Mesh{}))
 	heeds(t, "the old disk", old, meshOf(d), true)
 }
 
 func TestALossIsShownUntilItIsGrantedAgain(t *testing.T) {
 	d := granting(t)
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, takeBack)
 	check(t, old.Heed(meshOf(d)))
 	if losses := must(old.State()).Losses; len(losses) != 2 || losses[0].What != "the friend ada" || len(must(d.State()).Losses) > 0 {
@@ -216,9 +217,9 @@ func TestALossIsShownUntilItIsGrantedAgain(t *testing.T) {
 
 // asOfVersion3 returns a copy of a directory as release 0.3.0 would have left it.
 func asOfVersion3(t *testing.T, d *Dir) *Dir {
-	old, state := copyOf(t, d.path), must(d.State())
+	old, state := copyOf(t, d.Path("")), must(d.State())
 	state.Version, state.Granted = 3, nil
-	check(t, writeJSON(old.Path(stateFile), state))
+	check(t, store.WriteJSON(old.Path(store.StateFile), state))
 	check(t, os.Remove(old.Path(stampFile)))
 	return old
 }
@@ -240,7 +241,7 @@ func TestASecondUpgradeKeepsWhatWasAddedInBetween(t *testing.T) {
 	check(t, oldDisk.FinishUpgrade(meshOf(first))) // after a kill, with the notices stored and not heeded
 	heeds(t, "a disk from before the first upgrade", oldDisk, meshOf(first), false)
 
-	check(t, WriteFile(first.Path(stateFile), must(os.ReadFile(asOfVersion3(t, d).Path(stateFile)))))
+	check(t, store.WriteFile(first.Path(store.StateFile), must(os.ReadFile(asOfVersion3(t, d).Path(store.StateFile)))))
 	check(t, first.FinishUpgrade(meshOf(second)))
 	heeds(t, "a router of which only the state was put back", first, meshOf(second), false)
 }
@@ -275,7 +276,7 @@ func TestACopyIsNoticedUntilItsRouterHasCaughtUp(t *testing.T) {
 	d := granting(t)
 	aMomentLater()
 	for _, changed := range []bool{false, true} {
-		old := copyOf(t, d.path)
+		old := copyOf(t, d.Path(""))
 		if changed {
 			alter(t, old, takeBack)
 		}
@@ -318,7 +319,7 @@ func TestASpareLinkGoesWithItsReader(t *testing.T) {
 func TestAConfirmedFolderStaysTheSameToFollowersUnlessItWasTakenDown(t *testing.T) {
 	ending := func(d *Dir) claim.Address { o := read(d); return o.OfferOf(&o.State.Blocks[0]).Ending.Block }
 	d := granting(t)
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, old, func(s *State, b *Block) { s.ConfirmPort(b, essaysFolder, false, Mesh{}) })
 	if ending(old) != ending(d) {
 		t.Error("it is offered as another folder")
@@ -332,7 +333,7 @@ func TestAConfirmedFolderStaysTheSameToFollowersUnlessItWasTakenDown(t *testing.
 func TestAnOldDiskLearnsThatItsBlockIsBetterHidden(t *testing.T) {
 	d := granting(t)
 	alter(t, d, func(_ *State, b *Block) { b.Legs, b.AllGuards = 0, true })
-	old, confirmed := copyOf(t, d.path), copyOf(t, d.path)
+	old, confirmed := copyOf(t, d.Path("")), copyOf(t, d.Path(""))
 	alter(t, d, func(_ *State, b *Block) { b.Legs, b.AllGuards, b.StayDark = 2, false, true })
 	alter(t, confirmed, func(s *State, b *Block) { s.ConfirmExposure(b, FewerLegs, Mesh{}) })
 	for dir, legs := range map[*Dir]int{old: 2, confirmed: 0} {
@@ -346,7 +347,7 @@ func TestAnOldDiskLearnsThatItsBlockIsBetterHidden(t *testing.T) {
 func TestAnOldDiskLearnsOfAPortThatWasDroppedWhileItsBlockWasGivenUp(t *testing.T) {
 	d := granting(t)
 	alter(t, d, (*State).GiveUp)
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, func(_ *State, b *Block) { b.Unpublish(essaysFolder) })
 	check(t, old.Heed(meshOf(d)))
 	check(t, reclaim(old, "essays", claim.Claim{}, nil))
@@ -358,7 +359,7 @@ func TestAnOldDiskLearnsOfAPortThatWasDroppedWhileItsBlockWasGivenUp(t *testing.
 func TestADiskFromBeforeARenewalLearnsWhatWasTakenBackAfterIt(t *testing.T) {
 	for _, confirms := range []bool{false, true} {
 		d := granting(t)
-		old := copyOf(t, d.path)
+		old := copyOf(t, d.Path(""))
 		for range 2 {
 			if confirms {
 				alter(t, d, addAgain(Mesh{}))
@@ -374,14 +375,14 @@ func TestADiskFromBeforeARenewalLearnsWhatWasTakenBackAfterIt(t *testing.T) {
 
 func TestAnOriginalThatHasOutlivedItsCopyCanBeRenewedToo(t *testing.T) {
 	original := granting(t)
-	renewed := copyOf(t, original.path)
+	renewed := copyOf(t, original.Path(""))
 	must(renewed.RenewIdentity())
 	alter(t, original, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}) })
 	aMomentLater()
 	alter(t, renewed, takeBack)
 	check(t, own(renewed, func(o Owner) error { return o.Forget("essays") }))
 	heeds(t, "the original", original, live(meshOf(renewed)), true)
-	old := copyOf(t, original.path)
+	old := copyOf(t, original.Path(""))
 	must(original.RenewIdentity())
 	heeds(t, "the renewed original", original, meshOf(renewed), true)
 	alter(t, original, takeBack)
@@ -393,7 +394,7 @@ func TestARenewedFolderStaysTheSameToFollowersAndMirrors(t *testing.T) {
 	d := granting(t)
 	alter(t, d, func(_ *State, b *Block) { b.Publish(Service{Port: 81, Folder: "/poems"}) })
 	known := func() (all []any) {
-		d := must(Open(d.path))
+		d := must(Open(d.Path("")))
 		o := read(d)
 		b := &o.State.Blocks[0]
 		for _, f := range o.OfferOf(b).Folders() {
@@ -403,7 +404,7 @@ func TestARenewedFolderStaysTheSameToFollowersAndMirrors(t *testing.T) {
 	}
 	before := known()
 	for range 2 {
-		must(must(Open(d.path)).RenewIdentity())
+		must(must(Open(d.Path(""))).RenewIdentity())
 		alter(t, d, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}); s.ConfirmPort(b, essaysFolder, false, Mesh{}) })
 		if now := known(); !slices.Equal(now, before) {
 			t.Errorf("they know it by %v, and not %v", now, before)
@@ -415,12 +416,12 @@ func TestWhatIsAllowedOnAnOldDiskStaysUntilItIsTakenBackAgain(t *testing.T) {
 	for _, renews := range []bool{false, true} {
 		d, photo := granting(t), AllowedFile{Place: "b.jpg", Size: 1, Sum: Key{1}}
 		reconsider := func(s *State, _ *Block) { s.Reconsider("/essays") }
-		old := copyOf(t, d.path)
+		old := copyOf(t, d.Path(""))
 		if alter(t, d, reconsider); renews {
 			must(old.RenewIdentity())
 		}
 		check(t, old.Allow("/essays", []Path{"signed"}, []AllowedFile{photo}, Mesh{}))
-		unstarted := copyOf(t, old.path)
+		unstarted := copyOf(t, old.Path(""))
 		check(t, old.Heed(meshOf(d)))
 		if a := must(old.Allowed()).In("/essays"); !slices.Equal(a.Always, []Path{"signed"}) || !slices.Equal(a.Files, []AllowedFile{photo}) {
 			t.Errorf("the old disk allows %+v", a)
@@ -439,7 +440,7 @@ func TestASpareLinkOutlastsOnlyARevocationFromBeforeIt(t *testing.T) {
 		check(t, mint(d, "essays"))
 		alter(t, d, func(_ *State, b *Block) { must(b.AddReader("ada", Mesh{})) })
 		aMomentLater()
-		old := copyOf(t, d.path)
+		old := copyOf(t, d.Path(""))
 		var spare claim.Link
 		alter(t, old, func(s *State, b *Block) { spare, _, _ = s.LinkFor(b, "ada", Mesh{}) })
 		if later {
@@ -475,7 +476,7 @@ func TestNothingThatAnOldDiskDoesToAFolderBringsBackAFileThatWasHeldBack(t *test
 					continue
 				}
 				d := granting(t)
-				old := copyOf(t, d.path)
+				old := copyOf(t, d.Path(""))
 				if heldBack {
 					for _, step := range append(slices.Clone(before), reconsider) {
 						alter(t, d, step)
@@ -503,7 +504,7 @@ func TestNothingThatAnOldDiskDoesToAFolderBringsBackAFileThatWasHeldBack(t *test
 func TestAnOldDiskLearnsOfAnUndoForAFolderThatItHasNotPublished(t *testing.T) {
 	d := granting(t)
 	alter(t, d, func(_ *State, b *Block) { b.Unpublish(essaysFolder) })
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, func(_ *State, b *Block) { b.Publish(essaysFolder) })
 	alter(t, d, func(s *State, _ *Block) { s.Reconsider("/essays") })
 	if check(t, old.Heed(meshOf(d))); len(must(old.Allowed()).Folders)+len(must(old.State()).Shelved) > 0 {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"sync"
@@ -14,6 +13,8 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/config"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 var network = claim.NetworkNamed("lanternwick")
@@ -61,7 +62,7 @@ func TestStoredSample(t *testing.T) {
 }
 
 func TestNewerAndDamagedFilesAreRefusedAndKept(t *testing.T) {
-	for _, name := range []string{identityFile, stateFile, keysFile} {
+	for _, name := range []string{store.IdentityFile, store.StateFile, store.KeysFile} {
 		whole := string(must(os.ReadFile("testdata/v1/" + name)))
 		for text, want := range map[string]string{
 			`{"version": 9, "secret": 1, "blocks": 1, "keys": 1}`: "upgrade wick",
@@ -71,7 +72,7 @@ func TestNewerAndDamagedFilesAreRefusedAndKept(t *testing.T) {
 		} {
 			d := copyOf(t, "testdata/v1")
 			put(t, d, name, text)
-			opened, err := Open(d.path)
+			opened, err := Open(d.Path(""))
 			if err == nil {
 				err = mint(opened, "new")
 			}
@@ -81,13 +82,13 @@ func TestNewerAndDamagedFilesAreRefusedAndKept(t *testing.T) {
 			}
 		}
 	}
-	_, err := parseConfig(configFile, []byte("version = 2\nnew_setting = 1"))
+	_, err := config.Parse(store.ConfigFile, []byte("version = 2\nnew_setting = 1"))
 	wantError(t, err, "upgrade wick")
 }
 
 func TestCreateNeverReplacesARouter(t *testing.T) {
 	d := newDir(t)
-	if _, err := Create(d.path, DefaultConfig()); !errors.Is(err, ErrExists) || must(Open(d.path)).Secret() != d.Secret() {
+	if _, err := Create(d.Path(""), config.Default()); !errors.Is(err, ErrExists) || must(Open(d.Path(""))).Secret() != d.Secret() {
 		t.Errorf("second Create: %v", err)
 	}
 }
@@ -95,7 +96,7 @@ func TestCreateNeverReplacesARouter(t *testing.T) {
 func TestOneRouterAtATime(t *testing.T) {
 	d := newDir(t)
 	unlock := must(d.LockRouter())
-	if _, err := d.LockRouter(); !errors.Is(err, ErrRunning) {
+	if _, err := d.LockRouter(); !errors.Is(err, store.ErrRunning) {
 		t.Errorf("second lock: %v", err)
 	}
 	unlock()
@@ -104,7 +105,7 @@ func TestOneRouterAtATime(t *testing.T) {
 
 func TestRootLeavesAnotherUsersDirectoryAlone(t *testing.T) {
 	d := newDir(t)
-	if os.Chown(d.path, os.Geteuid()+1, -1) != nil {
+	if os.Chown(d.Path(""), os.Geteuid()+1, -1) != nil {
 		t.Skip("only root can give a directory away")
 	}
 	wantError(t, mint(d, "essays"), "sudo -u")
@@ -116,7 +117,7 @@ func TestConcurrentWritersLoseNothing(t *testing.T) {
 	var all sync.WaitGroup
 	for i := range writers {
 		all.Go(func() {
-			if err := mint(must(Open(d.path)), fmt.Sprint("block", i)); err != nil {
+			if err := mint(must(Open(d.Path(""))), fmt.Sprint("block", i)); err != nil {
 				t.Error(err)
 			}
 		})
@@ -139,7 +140,7 @@ func TestKilledWriterLosesNothingThatItReported(t *testing.T) {
 	d := newDir(t)
 	for range 10 {
 		child := exec.Command(os.Args[0], "-test.run="+t.Name())
-		child.Env = append(os.Environ(), childDir+"="+d.path)
+		child.Env = append(os.Environ(), childDir+"="+d.Path(""))
 		lines := bufio.NewScanner(must(child.StdoutPipe()))
 		check(t, child.Start())
 		var reported []string
@@ -161,9 +162,9 @@ func TestKilledWriterLosesNothingThatItReported(t *testing.T) {
 			}
 		}
 	}
-	put(t, d, "."+keysFile+".new1", "keys")
+	put(t, d, "."+store.KeysFile+".new1", "keys")
 	check(t, mint(d, "last"))
-	for _, entry := range must(os.ReadDir(d.path)) {
+	for _, entry := range must(os.ReadDir(d.Path(""))) {
 		if strings.HasPrefix(entry.Name(), ".") {
 			t.Errorf("%s was left behind", entry.Name())
 		}
@@ -186,23 +187,12 @@ func TestFriendsKeepTheirIDs(t *testing.T) {
 	}
 }
 
-func TestCleanName(t *testing.T) {
-	for typed, want := range map[string]string{
-		" Ada ": "ada", "Zoe\u0308": "zoë", "नमस्ते": "नमस्ते", "my-site.2": "my-site.2",
-		"": "", "Ａｄａ": "ada", "Mary  O’Brien": "mary o'brien", "J. R.": "j. r.", "a\u200bb": "ab", "oʼb": "oʼb", "a\xe9": "", "-f": "", "..": "", "a,b": "", "a;b": "", "a\x1b": "", "a\u202e": "a", strings.Repeat("a", 65): "",
-	} {
-		if got, err := CleanName("block", typed); got != want || (err == nil) != (want != "") {
-			t.Errorf("%q: got %q, %v", typed, got, err)
-		}
-	}
-}
-
 func FuzzState(f *testing.F) {
 	f.Add(must(os.ReadFile("testdata/v1/state.json")), "library.wick")
 	f.Add([]byte(`{"version":1,"blocks":[null],"friends":[{"id":32}]}`), ".wick")
 	f.Fuzz(func(t *testing.T, data []byte, host string) {
 		state := &State{}
-		if decodeJSON("fuzz", data, state, stateVersion) != nil || state.check() != nil {
+		if store.DecodeJSON("fuzz", data, state, stateVersion) != nil || state.check() != nil {
 			return
 		}
 		if _, err := state.Resolve(host); err == nil && !strings.Contains(strings.ToLower(host), claim.Suffix) {
@@ -212,14 +202,14 @@ func FuzzState(f *testing.F) {
 }
 
 func FuzzKeyFiles(f *testing.F) {
-	f.Add(must(os.ReadFile("testdata/v1/" + identityFile)))
-	f.Add(must(os.ReadFile("testdata/v1/" + keysFile)))
+	f.Add(must(os.ReadFile("testdata/v1/" + store.IdentityFile)))
+	f.Add(must(os.ReadFile("testdata/v1/" + store.KeysFile)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		d := &Dir{path: t.TempDir()}
-		if err := errors.Join(os.WriteFile(d.Path(identityFile), data, 0o600), os.WriteFile(d.Path(keysFile), data, 0o600)); err != nil {
+		d := &Dir{Dir: store.At(t.TempDir())}
+		if err := errors.Join(os.WriteFile(d.Path(store.IdentityFile), data, 0o600), os.WriteFile(d.Path(store.KeysFile), data, 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if opened, err := Open(d.path); err == nil && opened.Secret() == [32]byte{} {
+		if opened, err := Open(d.Path("")); err == nil && opened.Secret() == [32]byte{} {
 			t.Error("a router has no secret")
 		}
 		if ring, err := d.Keyring(); err == nil {
@@ -230,37 +220,4 @@ func FuzzKeyFiles(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestWritingThroughALinkKeepsTheLink(t *testing.T) {
-	link, target := filepath.Join(t.TempDir(), "keys"), filepath.Join(t.TempDir(), "keys")
-	if err := os.Symlink(target, link); err != nil {
-		t.Skip("needs symbolic links: ", err)
-	}
-	if err := WriteFile(link, []byte("new")); err == nil {
-		t.Error("wrote through a link to a disk that is not there")
-	}
-	check(t, os.WriteFile(target, []byte("old"), 0o600))
-	check(t, WriteFile(link, []byte("new")))
-	if got, err := os.ReadFile(target); string(got) != "new" {
-		t.Errorf("the link's target has %q: %v", got, err)
-	}
-}
-
-func TestKeysAreWipedOnlyOnceTheyAreReplaced(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "keys")
-	check(t, WriteFile(path, []byte("secret")))
-	check(t, os.Link(path, path+".old"))
-	for _, c := range []struct {
-		replace func() error
-		want    string
-	}{
-		{func() error { return os.ErrPermission }, "secret"},
-		{func() error { return WriteFile(path, nil) }, "\x00\x00\x00\x00\x00\x00"},
-	} {
-		_ = wipeAfter(path, true, c.replace)
-		if got, err := os.ReadFile(path + ".old"); string(got) != c.want {
-			t.Errorf("the old content is %q, want %q: %v", got, c.want, err)
-		}
-	}
 }

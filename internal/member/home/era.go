@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A block's links derive from its count of renewals. A router may not know the last count, as its disk may be old and its friends behind.
@@ -143,7 +144,7 @@ func (o Owner) countRenewals(key *BlockKey, next place, renew bool) (left []Noti
 	}
 	if key.heed(mesh, next); b != nil {
 		if own := b.Links.Renewals(); !renew && !b.Copied && own > 0 && key.Renewals > own && o.rivalled(key, b) {
-			return nil, fmt.Errorf("the links of %s were also replaced on a router that knew nothing of those here, and a thief may have either: run \"wick rekey %s --new-links\"", b.Name, Quote(b.Name))
+			return nil, fmt.Errorf("the links of %s were also replaced on a router that knew nothing of those here, and a thief may have either: run \"wick rekey %s --new-links\"", b.Name, naming.Quote(b.Name))
 		}
 		b.heedRenewals(key, mesh)
 	}

@@ -56,7 +56,7 @@ func TestACopyThatWasUnpublishedStaysSoUntilItsMemberJoinsAgain(t *testing.T) {
 func TestGivingUpStopsAFollowerThatTheDiskDoesNotKnowOf(t *testing.T) {
 	for _, forgets := range []bool{false, true} {
 		first := granting(t)
-		old := copyOf(t, first.path)
+		old := copyOf(t, first.Path(""))
 		if !forgets { // the later disk has a further notice, which the old one lacks
 			alter(t, first, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}) })
 		}
@@ -85,7 +85,7 @@ func TestAFollowerThatWasOffDuringARenewalHearsWhatWasTakenDown(t *testing.T) {
 	} {
 		first := granting(t)
 		second, step := followerOf(t, first)
-		renewed := copyOf(t, first.path)
+		renewed := copyOf(t, first.Path(""))
 		must(renewed.RenewIdentity())
 		alter(t, renewed, change)
 		check(t, second.Heed(meshOf(renewed)))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // Under one claim, a first holder drops a reader only by revoking their link, unless its disk has been put back.
@@ -45,7 +46,7 @@ func (f *Following) noteForgotten(before, after *Block) {
 func (b *Block) Recall(reminders []Reminder, mesh Mesh) (recalled bool) {
 	l := &b.Links
 	for _, r := range reminders {
-		if l.ReaderKey == (Key{}) || b.knows(r) || l.reader(r.Name) != nil || CheckName("reader", r.Name) != nil {
+		if l.ReaderKey == (Key{}) || b.knows(r) || l.reader(r.Name) != nil || naming.Check("reader", r.Name) != nil {
 			continue
 		}
 		// A name goes on to its next link only when one has been revoked.

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/config"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // meshOf has the notices that some directories owe now.
@@ -25,7 +27,7 @@ func meshOf(dirs ...*Dir) Mesh {
 }
 
 func granting(t *testing.T) *Dir {
-	d := must(Create(t.TempDir(), DefaultConfig()))
+	d := must(Create(t.TempDir(), config.Default()))
 	check(t, own(d, func(o Owner) error {
 		check(t, o.Mint("essays", Public))
 		b := o.State.Block("essays")
@@ -56,7 +58,7 @@ func TestAnOldCopyLearnsOfEveryWithdrawalFromTheMesh(t *testing.T) {
 			if released { // as release 0.3.0 has left it
 				state := must(d.State())
 				state.Version, state.Granted = 3, nil
-				check(t, d.store(stateFile, state))
+				check(t, d.store(store.StateFile, state))
 			}
 			old := copyOf(t, d.Path(""))
 			check(t, d.Update(func(s *State) error { withdraw(s, s.Block("essays")); return nil }))
@@ -100,7 +102,7 @@ func TestAForgottenBlockLeavesNoNameAndStopsNoFollower(t *testing.T) {
 	b := owner.State.Block("essays")
 	ending := owner.OfferOf(b).Ending.Block
 	check(t, own(d, func(o Owner) error { return o.Forget("essays") }))
-	if text := string(must(os.ReadFile(d.Path(stateFile)))); meshOf(d).Has(ending) || strings.Contains(text, b.Address.Host()) {
+	if text := string(must(os.ReadFile(d.Path(store.StateFile)))); meshOf(d).Has(ending) || strings.Contains(text, b.Address.Host()) {
 		t.Errorf("it has %s", text)
 	}
 }

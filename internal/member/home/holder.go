@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // The router that invites others to serve a block is its first holder, and they are its followers.
@@ -190,12 +191,12 @@ func (b *Block) AdmitsHolder(link claim.Link) bool {
 // Invite returns the link with which one more router can join. An empty name is filled in.
 func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 	named := func(name string) *Holder { return find(b.Holders, func(h *Holder) bool { return h.Name == name }) }
-	name = cmp.Or(name, unusedName("second", func(name string) bool { return named(name) != nil }))
+	name = cmp.Or(name, naming.Unused("second", func(name string) bool { return named(name) != nil }))
 	switch h := named(name); {
 	case b.Standing != Held:
-		return Holder{}, claim.Link{}, fmt.Errorf("this router does not serve %s: first run \"wick rekey %s\"", b.Name, Quote(b.Name))
+		return Holder{}, claim.Link{}, fmt.Errorf("this router does not serve %s: first run \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
 	case h != nil && h.Joined():
-		return Holder{}, claim.Link{}, fmt.Errorf("%q already holds %s: choose another name, or first run \"wick holder remove %s %s\"", name, b.Name, Quote(b.Name), Quote(name))
+		return Holder{}, claim.Link{}, fmt.Errorf("%q already holds %s: choose another name, or first run \"wick holder remove %s %s\"", name, b.Name, naming.Quote(b.Name), naming.Quote(name))
 	case h != nil:
 		h.Paused = false
 	case len(b.Holders) >= MaxHolders:
@@ -469,7 +470,7 @@ func (b *Block) checkHolders() error {
 		return fmt.Errorf("block %q has more than %d holders", b.Name, MaxHolders)
 	}
 	for _, h := range b.Holders {
-		if err := CheckName("holder", h.Name); err != nil {
+		if err := naming.Check("holder", h.Name); err != nil {
 			return err
 		}
 		if h.Pass == (Pass{}) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 var copyFolder, _ = filepath.Abs("/copy")
@@ -100,7 +101,7 @@ func FuzzTake(f *testing.F) {
 			return
 		}
 		var stored State
-		check(t, Unmarshal(must(json.Marshal(second.State)), &stored))
+		check(t, store.Unmarshal(must(json.Marshal(second.State)), &stored))
 		check(t, stored.check())
 		for _, s := range stored.Blocks[0].Services {
 			if s.Folder != copyFolder && filepath.Dir(s.Folder) != copyFolder && !strings.HasPrefix(s.Folder, filepath.Join(copyFolder, morePlace)) {

@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/phrase"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // Keyring holds the secrets that own blocks. A running router never reads it.
@@ -62,13 +63,13 @@ func (k *BlockKey) Verify(network claim.Network) error {
 // Keyring reads the block keys that are on this router.
 func (d *Dir) Keyring() (*Keyring, error) {
 	ring := &Keyring{}
-	if err := d.load(keysFile, ring, keysVersion); err != nil {
+	if err := d.load(store.KeysFile, ring, keysVersion); err != nil {
 		return nil, err
 	}
 	ring.Version = keysVersion // version 1 only lacks a field
 	for _, key := range ring.Keys {
 		if _, err := claim.ParseHost(key.Host); err != nil {
-			return nil, fmt.Errorf("%s is damaged: block %q: %w", d.Path(keysFile), key.Name, err)
+			return nil, fmt.Errorf("%s is damaged: block %q: %w", d.Path(store.KeysFile), key.Name, err)
 		}
 	}
 	return ring, nil

@@ -39,7 +39,7 @@ func TestTwoHeirsOfOneMomentNeverMakeTheSameLinks(t *testing.T) {
 
 func TestAnOldDiskNeverMeetsARemovedFriend(t *testing.T) {
 	d := granting(t)
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, takeBack)
 	check(t, old.Heed(Mesh{Network: network})) // all that it can know before its first tunnel
 	knownbug.Expect(t, "old-disk-meets-removed-friend", breachIf(must(old.State()).Friend("ada") != nil, "the router starts with that friend"))
@@ -50,7 +50,7 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 	check(t, mint(d, "essays"))
 	var revoked, given claim.Link
 	alter(t, d, func(_ *State, b *Block) { revoked = must(b.AddReader("ada", Mesh{})) })
-	snapshot := copyOf(t, d.path)
+	snapshot := copyOf(t, d.Path(""))
 	snapshot.stampState() // a snapshot of the file system keeps every stamp
 	alter(t, d, func(_ *State, b *Block) { b.RemoveReader("ada") })
 	alter(t, snapshot, func(s *State, b *Block) { given, _, _ = s.LinkFor(b, "ada", Mesh{}) })

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // Links says who may visit a block. Its zero value is that of a block which has always been public.
@@ -107,7 +108,7 @@ func (l *Links) reader(name string) *Reader {
 }
 
 func (b *Block) errPublic() error {
-	return fmt.Errorf("%s is public, so it needs no link and revoking one would shut nobody out: first run \"wick claim %s --unlisted\"", b.Name, Quote(b.Name))
+	return fmt.Errorf("%s is public, so it needs no link and revoking one would shut nobody out: first run \"wick claim %s --unlisted\"", b.Name, naming.Quote(b.Name))
 }
 
 // AddReader returns a reader's link, which it makes or resumes if need be. A name gives the same
@@ -191,7 +192,7 @@ func (b *Block) AdoptReader(name string, link claim.Link, mesh Mesh) error {
 	case owner != nil && owner.Name == name:
 		owner.Paused = false
 	case owner != nil || named != nil:
-		return fmt.Errorf("%q already has another link, or that link another name: see \"wick link list %s\"", name, Quote(b.Name))
+		return fmt.Errorf("%q already has another link, or that link another name: see \"wick link list %s\"", name, naming.Quote(b.Name))
 	default:
 		l.Readers = append(l.Readers, Reader{Name: name, Link: given})
 	}
@@ -303,7 +304,7 @@ func (l *Links) merge(other Links) {
 	for _, r := range other.Readers {
 		if !slices.Contains(l.Revoked, r.Link) && l.readerWith(r.Link) == nil {
 			if same := l.reader(r.Name); same == nil || other.readerWith(same.Link) == nil { // or it is that reader's spare
-				r.Name = unusedName(r.Name, func(name string) bool { return l.reader(name) != nil })
+				r.Name = naming.Unused(r.Name, func(name string) bool { return l.reader(name) != nil })
 			}
 			l.Readers = append(l.Readers, r)
 		}
@@ -319,7 +320,7 @@ func (b *Block) checkLinks() error {
 		return fmt.Errorf("block %q lacks its main link", b.Name)
 	}
 	for _, r := range b.Links.Readers {
-		if err := CheckName("reader", r.Name); err != nil {
+		if err := naming.Check("reader", r.Name); err != nil {
 			return err
 		}
 		if r.Link.Block != b.Address || r.Link.Secret != main.Secret || slices.Contains(b.Links.Revoked, r.Link) {
@@ -340,7 +341,7 @@ func Redact(host string) string {
 	}
 	const addressLetters, longestBare = claim.AddressSize * 8 / 5, 33 // with www. and .wick
 	if utf8.RuneCountInString(host) > longestBare {
-		return shorten(host, addressLetters) + "..."
+		return naming.Shorten(host, addressLetters) + "..."
 	}
 	return host
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 func holder(t *testing.T, listing Listing) (Owner, *Block) {
@@ -69,7 +71,7 @@ func TestOldCopiesOpenNothing(t *testing.T) {
 func TestDamageNeverReadsAsLessHiding(t *testing.T) {
 	d := newDir(t)
 	check(t, mint(d, "essays"))
-	whole := string(must(os.ReadFile(d.Path(stateFile))))
+	whole := string(must(os.ReadFile(d.Path(store.StateFile))))
 	main := read(d).State.Block("essays").Host()
 	for _, edit := range [][2]string{
 		{`"legs": 2`, `"legs": null`},
@@ -80,12 +82,12 @@ func TestDamageNeverReadsAsLessHiding(t *testing.T) {
 		{`"main": "` + main + `"`, ``},
 		{main, main[:30] + strings.Repeat("a", 10) + main[40:]},
 	} {
-		put(t, d, stateFile, strings.Replace(whole, edit[0], edit[1], 1))
+		put(t, d, store.StateFile, strings.Replace(whole, edit[0], edit[1], 1))
 		if _, err := d.State(); err == nil || !strings.Contains(err.Error(), "damaged") || strings.Contains(err.Error(), main[40:60]) {
 			t.Errorf("%s: %v", edit[1], err)
 		}
 	}
-	put(t, d, stateFile, strings.Replace(whole, `"legs": 2,`, ``, 1))
+	put(t, d, store.StateFile, strings.Replace(whole, `"legs": 2,`, ``, 1))
 	if legs := read(d).State.Block("essays").Legs; legs != DefaultLegs {
 		t.Errorf("a block that names no legs has %d", legs)
 	}
@@ -97,8 +99,8 @@ func TestNoOldKeyringIsLeftOnTheDisk(t *testing.T) {
 	}
 	d := newDir(t)
 	check(t, mint(d, "essays"))
-	put(t, d, "."+keysFile+".new1", "a killed writer's keys")
-	old := []*os.File{must(os.Open(d.Path(keysFile))), must(os.Open(d.Path("." + keysFile + ".new1")))}
+	put(t, d, "."+store.KeysFile+".new1", "a killed writer's keys")
+	old := []*os.File{must(os.Open(d.Path(store.KeysFile))), must(os.Open(d.Path("." + store.KeysFile + ".new1")))}
 	check(t, mint(d, "poems"))
 	for _, file := range old {
 		if left := must(io.ReadAll(file)); len(left) == 0 || len(bytes.Trim(left, "\x00")) > 0 {
@@ -106,23 +108,10 @@ func TestNoOldKeyringIsLeftOnTheDisk(t *testing.T) {
 		}
 		file.Close()
 	}
-	check(t, os.Link(d.Path(keysFile), d.Path("snapshot")))
+	check(t, os.Link(d.Path(store.KeysFile), d.Path("snapshot")))
 	check(t, mint(d, "letters"))
 	if !bytes.Contains(must(os.ReadFile(d.Path("snapshot"))), []byte("poems")) {
 		t.Error("a snapshot of the keys was wiped")
-	}
-}
-
-func TestReadersNeverSeeAWipedKeyring(t *testing.T) {
-	if runtime.GOOS == "windows" {
-		t.Skip("Windows cannot replace an open file")
-	}
-	d := newDir(t)
-	check(t, mint(d, "essays"))
-	opened := must(os.Open(d.Path(keysFile)))
-	check(t, mint(d, "poems"))
-	if got := must(readSettled(opened)); !bytes.Contains(got, []byte("poems")) {
-		t.Errorf("read %q", got)
 	}
 }
 
@@ -131,7 +120,7 @@ func TestOrdinaryNames(t *testing.T) {
 		"Photos (2024)": "photos-2024", "Ada’s essays": "adas-essays", "_site": "site", "R&D": "r-d", "My essays": "my-essays", "v1.2": "v1.2",
 		"Cafe\u0301": "café", "Caf\xe9": "caf", "日记": "日记", "(((": "site", "\u0301": "site", strings.Repeat("я", 80): strings.Repeat("я", 64),
 	} {
-		if got := NameAfter("/home/" + folder); got != want || must(CleanName("block", got)) != got {
+		if got := naming.After("/home/" + folder); got != want || must(naming.Clean("block", got)) != got {
 			t.Errorf("%q is named %q", folder, got)
 		}
 	}
@@ -143,7 +132,7 @@ func TestOrdinaryNames(t *testing.T) {
 			t.Errorf("the nickname %q gives %q, %v", typed, got, err)
 		}
 	}
-	if got := Quote("o'brien & co"); got != `'o'\''brien & co'` {
+	if got := naming.Quote("o'brien & co"); got != `'o'\''brien & co'` {
 		t.Errorf("quoted as %s", got)
 	}
 }

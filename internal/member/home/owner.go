@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // ErrNoKey means that signing needs a block key or seed that is not at hand.
@@ -86,7 +87,7 @@ func (o Owner) OwnNames() []string {
 
 // NoSuchBlock is the error for a name that is not in use.
 func NoSuchBlock(name string) error {
-	return fmt.Errorf("you have no block named %q: \"wick block list\" shows yours, and \"wick claim %s\" makes it", name, Quote(name))
+	return fmt.Errorf("you have no block named %q: \"wick block list\" shows yours, and \"wick claim %s\" makes it", name, naming.Quote(name))
 }
 
 // Listing is the member's choice of who may visit a block.
@@ -249,7 +250,7 @@ func (o Owner) NameFor(address claim.Address, wanted string) string {
 
 // UnusedName returns wanted, with a number added if a block or a key has that name.
 func (o Owner) UnusedName(wanted string) string {
-	return unusedName(wanted, func(name string) bool {
+	return naming.Unused(wanted, func(name string) bool {
 		return o.State.Block(name) != nil || o.Ring.Named(name) != nil || o.joining(name) != nil
 	})
 }

@@ -23,7 +23,7 @@ func reclaim(d *Dir, name string, newest claim.Claim, lent *Keyring) error {
 func TestCopiesMintDifferentBlocksAndOnePhraseFindsAll(t *testing.T) {
 	first := newDir(t)
 	check(t, first.EnsureSeed())
-	second, stranger := copyOf(t, first.path), newDir(t)
+	second, stranger := copyOf(t, first.Path("")), newDir(t)
 	paper := Keyring{Seeds: []phrase.Seed{must(phrase.Parse(strings.Join(read(first).Ring.Seeds[0].Words(), " ")))}}
 	seen := map[claim.Address]bool{}
 	for _, d := range []*Dir{first, second, stranger} {
@@ -45,7 +45,7 @@ func TestCopiesMintDifferentBlocksAndOnePhraseFindsAll(t *testing.T) {
 func TestReclaimBeatsOursAndTheMeshs(t *testing.T) {
 	d := newDir(t)
 	check(t, mint(d, "essays"))
-	first, other := *read(d).State.Block("essays"), copyOf(t, d.path)
+	first, other := *read(d).State.Block("essays"), copyOf(t, d.Path(""))
 	for range 3 {
 		check(t, reclaim(other, "essays", claim.Claim{}, nil))
 	}
@@ -89,7 +89,7 @@ func TestRemovedKeysLeaveNoTraceAndStillSign(t *testing.T) {
 	check(t, d.EnsureSeed())
 
 	poems, _ := paper.Derives(network, &read(d).State.Block("poems").Claim)
-	for _, entry := range must(os.ReadDir(d.path)) {
+	for _, entry := range must(os.ReadDir(d.Path(""))) {
 		text := string(must(os.ReadFile(d.Path(entry.Name()))))
 		for _, secret := range [][]byte{must(kept.Seeds[0].MarshalText()), must(kept.Keys[0].Key.MarshalText()), must(poems.Key.MarshalText()), []byte("seeds")} {
 			if strings.Contains(text, string(secret)) {

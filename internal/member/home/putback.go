@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // stampFile has what the file system said of state.json when it was last written. No copy of a file keeps that.
@@ -15,7 +16,7 @@ import (
 const stampFile = "state.stamp"
 
 func (d *Dir) stateStamp() string {
-	file, err := os.Open(d.Path(stateFile))
+	file, err := os.Open(d.Path(store.StateFile))
 	if err != nil {
 		return ""
 	}
@@ -46,7 +47,7 @@ func (d *Dir) stateToChange() (*State, error) {
 // stateBornAfter reports whether state.json is known to be another file than was stamped. A new mode or hard link does not make it so.
 func (d *Dir) stateBornAfter(stamp string) bool {
 	stamped, damaged := strconv.ParseInt(strings.TrimSpace(stamp), 10, 64)
-	file, err := os.Open(d.Path(stateFile))
+	file, err := os.Open(d.Path(store.StateFile))
 	if err != nil {
 		return false
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"testing"
+
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // touched returns a directory that is no copy, but whose state.json has since been changed by something other than wick.
@@ -13,7 +15,7 @@ func touched(t *testing.T, change func(path string) error) *Dir {
 		t.Fatal("it is a copy from the start")
 	}
 	for stamp := d.stateStamp(); d.stateStamp() == stamp; { // until the file system's clock has moved
-		check(t, change(d.Path(stateFile)))
+		check(t, change(d.Path(store.StateFile)))
 	}
 	return d
 }

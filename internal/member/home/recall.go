@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/naming"
 	"lanternwick.org/wick/internal/member/sealed"
 )
 
@@ -213,7 +214,7 @@ func (s *State) keepRemarks(now time.Time) {
 }
 
 func (s *State) remarkAbsent(block sealed.Item) {
-	text := fmt.Sprintf("The block %s is not on this router. \"wick keys recover\" and \"wick rekey %s\" bring it back with its ports and readers.", block.Name, Quote(block.Name))
+	text := fmt.Sprintf("The block %s is not on this router. \"wick keys recover\" and \"wick rekey %s\" bring it back with its ports and readers.", block.Name, naming.Quote(block.Name))
 	if block.Data == followedBlock {
 		text = fmt.Sprintf("This router no longer follows %s. Ask its first holder to invite it again.", block.Name)
 	}
@@ -226,7 +227,7 @@ func (r *recollection) takeFriend(item sealed.Item) {
 	if json.Unmarshal([]byte(item.Data[copy(key[:], item.Data):]), &addresses) != nil || slices.ContainsFunc(r.Friends, func(f Friend) bool { return f.Key == key }) {
 		return
 	}
-	name := unusedName(item.Name, func(name string) bool { return r.Friend(name) != nil })
+	name := naming.Unused(item.Name, func(name string) bool { return r.Friend(name) != nil })
 	if err := r.AddFriend(name, key, addresses); err != nil {
 		r.remark(Remark{Text: fmt.Sprintf("The friend %s has not returned, since %v.", item.Name, err)})
 		return
@@ -263,7 +264,7 @@ func (r *recollection) takeReader(b *Block, item sealed.Item, waited bool) fate 
 	pass, same := sealed.Unwrap(b.mainSecret(), item.Ending, wrapped)
 	copy(link.Pass[:], pass)
 	switch {
-	case CheckName("reader", item.Name) != nil:
+	case naming.Check("reader", item.Name) != nil:
 		return outdated
 	case !same && renewals > b.Links.Renewals(), !same && link.Bare() && !waited:
 		return waits
@@ -281,7 +282,7 @@ func (r *recollection) takeReader(b *Block, item sealed.Item, waited bool) fate 
 // takeHolder pauses no follower that has joined, since it has the serving key whatever this router says.
 func (r *recollection) takeHolder(b *Block, item sealed.Item) fate {
 	secret, same := sealed.Unwrap(b.Key[:], item.Ending, item.Data)
-	if !same || len(secret) != len(Pass{})+len(Key{}) || CheckName("holder", item.Name) != nil {
+	if !same || len(secret) != len(Pass{})+len(Key{}) || naming.Check("holder", item.Name) != nil {
 		return outdated
 	}
 	h := Holder{Pass: Pass(secret), Key: Key(secret[len(Pass{}):])}
@@ -292,7 +293,7 @@ func (r *recollection) takeHolder(b *Block, item sealed.Item) fate {
 	case len(b.Holders) >= MaxHolders:
 		r.remark(Remark{Text: fmt.Sprintf("The holder %s of %s has not returned, since a block has at most %d.", item.Name, b.Name, MaxHolders)})
 	default:
-		h.Name = unusedName(item.Name, func(name string) bool {
+		h.Name = naming.Unused(item.Name, func(name string) bool {
 			return slices.ContainsFunc(b.Holders, func(other Holder) bool { return other.Name == name })
 		})
 		h.Paused = !h.Joined()

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/sealed"
 )
 
@@ -196,16 +197,16 @@ func TestItemsHoldNoKeyAndNoSecret(t *testing.T) {
 			t.Errorf("they have secret %d", i)
 		}
 	}
-	config := DefaultConfig()
-	config.ProxyPassword = "five random words make one"
-	if items := (Histories{}).After(config).Items(); len(items) != 1 || bytes.Contains([]byte(items[0].Data), []byte("random")) {
+	settings := config.Default()
+	settings.ProxyPassword = "five random words make one"
+	if items := (Histories{}).After(settings).Items(); len(items) != 1 || bytes.Contains([]byte(items[0].Data), []byte("random")) {
 		t.Errorf("the settings are %q", items)
 	}
 }
 
 func TestAnOptionThatWasTakenBackDoesNotReturnWithItsPort(t *testing.T) {
 	d := granting(t)
-	old := copyOf(t, d.path)
+	old := copyOf(t, d.Path(""))
 	alter(t, d, func(_ *State, b *Block) { b.Publish(Service{Port: 81, Folder: "/poems", Listed: true, ShowLink: true}) })
 	stale := itemsOf(d)
 	alter(t, d, func(_ *State, b *Block) { b.Services[2].Listed = false })
@@ -218,7 +219,7 @@ func TestAnOptionThatWasTakenBackDoesNotReturnWithItsPort(t *testing.T) {
 func TestALaterBlocksPortsAndReadersWaitForIt(t *testing.T) {
 	for _, newLinks := range []bool{false, true} {
 		d := granting(t)
-		old := copyOf(t, d.path)
+		old := copyOf(t, d.Path(""))
 		check(t, mint(d, "poems"))
 		var ada claim.Link
 		check(t, d.Update(func(s *State) (err error) {
@@ -228,7 +229,7 @@ func TestALaterBlocksPortsAndReadersWaitForIt(t *testing.T) {
 		}))
 		mesh, later := meshOf(d), must(d.State()).Block("poems")
 		must(old.Recall(Key{1}, itemsOf(d), mesh))
-		if remarks := must(old.State()).Remarks(DefaultConfig()); len(remarks) != 1 || !strings.Contains(remarks[0], "wick rekey poems") {
+		if remarks := must(old.State()).Remarks(config.Default()); len(remarks) != 1 || !strings.Contains(remarks[0], "wick rekey poems") {
 			t.Fatalf("the member is told %q", remarks)
 		}
 		if !slices.Contains(itemsOf(old), itemsOf(d)[len(itemsOf(d))-1]) {
@@ -281,18 +282,18 @@ func TestRestrictionsReturnAtOnceAndOtherSettingsWait(t *testing.T) {
 		{"listen", "127.0.0.1:1", ":2", "127.0.0.1:1"},
 		{"proxy_password", "", "five random words make one", ""},
 	} {
-		d, setting := newDir(t), must(FindSetting(trial.name))
-		config := must(d.Set(setting, trial.old))
-		old, histories := copyOf(t, d.path), Histories{}.After(config)
+		d, setting := newDir(t), must(config.Find(trial.name))
+		settings := must(d.Set(setting, trial.old))
+		old, histories := copyOf(t, d.Path("")), Histories{}.After(settings)
 		items := histories.After(must(d.Set(setting, trial.later))).Items()
-		histories, _, err := old.RecallSettings(histories, config, items)
+		histories, _, err := old.RecallSettings(histories, settings, items)
 		check(t, err)
-		config = must(old.Config())
-		remarks := must(old.State()).Remarks(config)
-		if got := setting.sealedValue(config); got != trial.want || len(remarks) != 1 || strings.Contains(remarks[0], "wick set "+trial.name) != (trial.want != trial.later) {
+		settings = must(old.Config())
+		remarks := must(old.State()).Remarks(settings)
+		if got := setting.Shown(settings); got != trial.want || len(remarks) != 1 || strings.Contains(remarks[0], "wick set "+trial.name) != (trial.want != trial.later) {
 			t.Errorf("%+v: it has %q, and says %q", trial, got, remarks)
 		}
-		if _, again, _ := old.RecallSettings(histories.After(config), config, items); again || !slices.Equal(histories.After(config).Items(), items) {
+		if _, again, _ := old.RecallSettings(histories.After(settings), settings, items); again || !slices.Equal(histories.After(settings).Items(), items) {
 			t.Errorf("%+v: it returns again, or friends lose it", trial)
 		}
 		if agreed := must(old.Set(setting, trial.later)); trial.want != trial.later && len(must(old.State()).Remarks(agreed)) > 0 {

@@ -17,7 +17,7 @@ func (d *Dir) RenewIdentity() (left []string, _ error) {
 		return nil, err
 	}
 	defer unlockRouter()
-	unlock, err := d.lock()
+	unlock, err := d.Lock()
 	if err != nil {
 		return nil, err
 	}

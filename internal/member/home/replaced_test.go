@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // laterCopyOf is copyOf once the file system's clock has moved on. Where that keeps no time of birth, the copy is told what it is.
 func laterCopyOf(t *testing.T, d *Dir) *Dir {
-	file := must(os.Open(d.Path(stateFile)))
+	file := must(os.Open(d.Path(store.StateFile)))
 	defer file.Close()
 	time.Sleep(2 * disk.FineTick)
-	copied := copyOf(t, d.path)
+	copied := copyOf(t, d.Path(""))
 	if footing, _ := disk.FootingOf(file); footing.Born == 0 {
 		alter(t, copied, func(s *State, _ *Block) { s.Replaced = true })
 	}
@@ -36,13 +37,13 @@ func TestADiskFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
 func TestAnOriginalWithANewModeKeepsWhatItsRenewedCopyTakesBack(t *testing.T) {
 	original := granting(t)
 	for !original.IsCopy() {
-		check(t, os.Chmod(original.Path(stateFile), 0o600))
+		check(t, os.Chmod(original.Path(store.StateFile), 0o600))
 	}
 	alter(t, original, func(*State, *Block) {})
-	renewed := copyOf(t, original.path)
+	renewed := copyOf(t, original.Path(""))
 	must(renewed.RenewIdentity())
 	alter(t, renewed, takeBack)
-	off := copyOf(t, original.path)
+	off := copyOf(t, original.Path(""))
 	off.stampState()
 	heeds(t, "the original", original, live(meshOf(renewed)), true)
 	pauses(t, "one that was off", off, meshOf(renewed))

@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/member/config"
 )
 
 func TestAccessIsTakenAwayOnADiskThatKeepsFilling(t *testing.T) {
@@ -20,8 +21,8 @@ func TestAccessIsTakenAwayOnADiskThatKeepsFilling(t *testing.T) {
 		t.Skip("needs a small disk:", err)
 	}
 	defer func() { check(t, unix.Unmount(top, unix.MNT_DETACH)) }()
-	d := must(Create(filepath.Join(top, "wick"), DefaultConfig()))
-	const friends = 3 * spares
+	d := must(Create(filepath.Join(top, "wick"), config.Default()))
+	const friends = 12 // three times the spares
 	for i := range byte(friends) {
 		if err := d.Update(func(s *State) error { return s.AddFriend(string('a'+rune(i)), Key{1, i}, nil) }); err != nil {
 			t.Fatal(err)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // A Service is one published port. It has a Target or a Folder, and a Folder is served over HTTP.
@@ -94,7 +96,7 @@ func (s Service) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler.
 func (s *Service) UnmarshalJSON(data []byte) error {
 	var stored storedService
-	err := Unmarshal(data, &stored)
+	err := store.Unmarshal(data, &stored)
 	if *s = Service(stored.plainService); stored.FolderBytes != nil {
 		s.Folder = string(stored.FolderBytes)
 	}

@@ -8,6 +8,8 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // State is what the member has told the router to do. Commands change it; it holds no block key.
@@ -74,7 +76,7 @@ type Nickname struct {
 // State reads the current state.
 func (d *Dir) State() (*State, error) {
 	state := &State{}
-	if err := d.load(stateFile, state, stateVersion); err != nil {
+	if err := d.load(store.StateFile, state, stateVersion); err != nil {
 		return nil, err
 	}
 	state.TakenOver, state.Unscreened = nil, nil
@@ -84,7 +86,7 @@ func (d *Dir) State() (*State, error) {
 	state.Upgrading = state.Upgrading || state.Version < 4 && len(state.Granted) > 0 && !d.stamped()
 	state.Version = stateVersion // earlier versions only lack fields
 	if err := state.check(); err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", d.Path(stateFile), err)
+		return nil, fmt.Errorf("%s is damaged: %w", d.Path(store.StateFile), err)
 	}
 	return state, nil
 }
@@ -149,7 +151,7 @@ func (s *State) AddFriend(name string, key Key, addresses []string) error {
 		return nil
 	}
 	if s.Friend(name) != nil {
-		return fmt.Errorf("your friend %q has another key: choose another name, or first run: wick friend remove %s", name, Quote(name))
+		return fmt.Errorf("your friend %q has another key: choose another name, or first run: wick friend remove %s", name, naming.Quote(name))
 	}
 	for id := range tunnel.PeerID(tunnel.MaxPeers) {
 		if !slices.ContainsFunc(s.Friends, func(f Friend) bool { return f.ID == id }) {

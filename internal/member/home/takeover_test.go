@@ -157,7 +157,7 @@ func TestAnOldDiskNeverRepeatsLinksThatItsFriendsHaveMissed(t *testing.T) {
 		time.Sleep(time.Until(firstDay.AddDate(0, 0, 3)))
 		d := newDir(t)
 		check(t, mint(d, "essays"))
-		old := copyOf(t, d.path)
+		old := copyOf(t, d.Path(""))
 		for _, disk := range []*Dir{d, old} {
 			check(t, own(disk, func(o Owner) error { return o.Renew("essays", &claim.Claim{}, AsBefore) }))
 			time.Sleep(2 * time.Second)

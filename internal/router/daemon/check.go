@@ -6,7 +6,8 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/home"
-	"lanternwick.org/wick/internal/router/store"
+	"lanternwick.org/wick/internal/member/store"
+	archive "lanternwick.org/wick/internal/router/store"
 	"lanternwick.org/wick/internal/router/upgrade"
 )
 
@@ -19,7 +20,7 @@ func CheckFiles(dir *home.Dir, network string) error {
 		return errors.Join(checkMayLeave(dir, last, network), counts) // the start removes the rest
 	}
 	_, hiding := readHiding(dir)
-	return errors.Join(err, store.Check(dir.Path(archiveFile)), hiding, counts)
+	return errors.Join(err, archive.Check(dir.Path(archiveFile)), hiding, counts)
 }
 
 // loadCounts reads what the router has counted, on whatever network.
@@ -30,7 +31,7 @@ func (d *Daemon) loadCounts() error {
 // readHiding returns the node's stored state, or nil before its first start.
 func readHiding(dir *home.Dir) ([]byte, error) {
 	path := dir.Path(hidingFile)
-	state, err := home.ReadOptional(path)
+	state, err := store.ReadOptional(path)
 	if err != nil {
 		return nil, err
 	}

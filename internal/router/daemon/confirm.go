@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A publishedFolder is one that this router's member publishes, or a follower's copy.
@@ -65,7 +65,7 @@ func (d *Daemon) folderProblems() (problems []string) {
 }
 
 func (f publishedFolder) confirm() string {
-	return fmt.Sprintf("run \"wick confirm %s\"", home.Quote(f.Folder))
+	return fmt.Sprintf("run \"wick confirm %s\"", naming.Quote(f.Folder))
 }
 
 func (f publishedFolder) awayProblems() (problems []string) {
@@ -101,7 +101,7 @@ func (f publishedFolder) editionProblems() (problems []string) {
 			names = append(names, fmt.Sprintf("and %d more", count-len(names)))
 		}
 		problems = append(problems, fmt.Sprintf("some %s, so followers and mirrors keep theirs, and readers get the later version or none (%s): fetch those back with \"wick mirror LINK %s\"%s",
-			older, strings.Join(names, ", "), home.Quote(f.Folder), orConfirm))
+			older, strings.Join(names, ", "), naming.Quote(f.Folder), orConfirm))
 	case f.site.MirrorIsAhead():
 		problems = append(problems, "the "+older+", so a mirror keeps its own: bring the later ones back from there"+orConfirm)
 	}

@@ -22,6 +22,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/engine"
@@ -98,7 +99,7 @@ type Daemon struct {
 	engine    *engine.Engine // its lock guards all below
 	node      *node.Node
 	reach     reach
-	config    home.Config
+	config    config.Config
 	state     *home.State                  // the stored one less what the mesh has withdrawn; replaced, never changed
 	allowed   atomic.Pointer[home.Allowed] // the same, and needs no lock
 	notices   *notices                     // those of the stored state; replaced, never changed
@@ -186,8 +187,8 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	return d
 }
 
-func (d *Daemon) start(present presence, config home.Config, options Options) error {
-	if err := d.startNode(config, options.Configure); err != nil {
+func (d *Daemon) start(present presence, settings config.Config, options Options) error {
+	if err := d.startNode(settings, options.Configure); err != nil {
 		return err
 	}
 	d.startedOnCopy = d.dir.IsCopy()
@@ -221,7 +222,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	return nil
 }
 
-func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) error {
+func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) error {
 	d.sealing = d.newExchange()
 	d.hiding = newKeeper(d.dir.Path(hidingFile), &d.problems)
 	hiding, err := readHiding(d.dir)
@@ -231,10 +232,10 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail
 	settings := node.Config{
-		Network:    config.Network,
+		Network:    chosen.Network,
 		Secret:     d.dir.Secret(),
 		Rand:       rand.NewChaCha8(seed),
-		UplinkKbit: config.UplinkKbit(),
+		UplinkKbit: chosen.UplinkKbit(),
 		Store:      d.archive,
 		State:      hiding,
 		Save:       d.hiding.save,
@@ -252,7 +253,7 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 	if configure != nil {
 		configure(&settings)
 	}
-	d.config = home.Config{Network: config.Network}
+	d.config = config.Config{Network: chosen.Network}
 	d.node, err = d.engine.Start(settings)
 	return err
 }

@@ -23,6 +23,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/harness/memnet"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
 )
@@ -85,9 +86,9 @@ type router struct {
 }
 
 func newDir(t *testing.T) *home.Dir {
-	config := home.DefaultConfig()
-	config.Listen, config.Proxy = "127.0.0.1:0", "127.0.0.1:0"
-	dir, err := home.Create(t.TempDir(), config)
+	settings := config.Default()
+	settings.Listen, settings.Proxy = "127.0.0.1:0", "127.0.0.1:0"
+	dir, err := home.Create(t.TempDir(), settings)
 	check(t, err)
 	return dir
 }

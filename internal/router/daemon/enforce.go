@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -105,13 +106,13 @@ func (d *Daemon) meshWith(network claim.Network, heard map[claim.Address]bool) h
 
 // chooseFirstHops never widens the member's choice to everybody, even if all
 // the friends it names are gone.
-func chooseFirstHops(config home.Config, state *home.State) (ids []tunnel.PeerID, err error) {
-	for _, name := range config.FirstHopFriends {
+func chooseFirstHops(settings config.Config, state *home.State) (ids []tunnel.PeerID, err error) {
+	for _, name := range settings.FirstHopFriends {
 		if f := state.Friend(name); f != nil && !f.Paused {
 			ids = append(ids, f.ID)
 		}
 	}
-	if len(ids) == 0 && len(config.FirstHopFriends) > 0 {
+	if len(ids) == 0 && len(settings.FirstHopFriends) > 0 {
 		const nobody = tunnel.MaxPeers
 		return []tunnel.PeerID{nobody}, errors.New("none of first_hop_friends is a friend, so your blocks are not served: change it with \"wick set\"")
 	}

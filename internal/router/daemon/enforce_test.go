@@ -19,10 +19,11 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
-var testNetwork = claim.NetworkNamed(home.DefaultConfig().Network)
+var testNetwork = claim.NetworkNamed(config.Default().Network)
 
 // write changes the state as a command does that is stopped before it tells the router.
 func (r *router) write(edit func(*home.State)) {

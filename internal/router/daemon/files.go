@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 const (
@@ -24,7 +24,7 @@ type versioned[T any] struct {
 // loadJSON returns the zero value if there is no such file.
 func loadJSON[T any](path string) (T, error) {
 	var stored versioned[T]
-	data, err := home.ReadOptional(path)
+	data, err := store.ReadOptional(path)
 	if data == nil || err != nil {
 		return stored.Value, err
 	}
@@ -43,5 +43,5 @@ func storeJSON[T any](path string, value T) error {
 	if err != nil {
 		return err
 	}
-	return home.WriteFile(path, append(data, '\n'))
+	return store.WriteFile(path, append(data, '\n'))
 }

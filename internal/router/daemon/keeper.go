@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // A keeper writes the newest content of one file in the background.
@@ -38,7 +38,7 @@ func (k *keeper) write() bool {
 	if content == nil {
 		return true
 	}
-	if k.problems.note(k.path, home.WriteFile(k.path, *content)) != nil {
+	if k.problems.note(k.path, store.WriteFile(k.path, *content)) != nil {
 		k.pending.CompareAndSwap(nil, content)
 		return false
 	}

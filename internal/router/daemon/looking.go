@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 const (
@@ -21,7 +21,7 @@ var errUnreadSettings = errors.New("the settings have changed since the router r
 
 // presence is how commands and other routers find this one in its directory.
 type presence struct {
-	lock   *home.RouterLock
+	lock   *store.RouterLock
 	socket *control.Socket
 }
 

@@ -11,7 +11,9 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/internal/router/udp"
 )
 
@@ -27,10 +29,10 @@ const (
 
 // readings is what the router knows of its member's files.
 type readings struct {
-	state, config home.Watch
-	stale         bool        // the last reading of the state failed
-	staleAllowed  bool        // or that of the agreements
-	settings      home.Config // as written, whether or not they could be applied
+	state, config store.Watch
+	stale         bool          // the last reading of the state failed
+	staleAllowed  bool          // or that of the agreements
+	settings      config.Config // as written, whether or not they could be applied
 }
 
 // Reload implements control.Router. What cannot be applied is reported and
@@ -149,14 +151,14 @@ func (d *Daemon) loadConfig() error {
 
 // applyFixed deals with the settings that may fail to change, and puts the old
 // value back into config where they do.
-func (d *Daemon) applyFixed(config *home.Config) (err error) {
-	if config.Network != d.config.Network {
+func (d *Daemon) applyFixed(settings *config.Config) (err error) {
+	if settings.Network != d.config.Network {
 		err = fmt.Errorf("the router stays on the network %q until you restart it: stop it, then run \"wick run\" again", d.config.Network)
-		config.Network = d.config.Network
+		settings.Network = d.config.Network
 	}
-	if config.Listen != d.config.Listen && config.Listen != d.engine.Addr().String() {
-		if bindErr := d.bind(config.Listen); bindErr != nil {
-			config.Listen, err = d.config.Listen, errors.Join(err, bindErr)
+	if settings.Listen != d.config.Listen && settings.Listen != d.engine.Addr().String() {
+		if bindErr := d.bind(settings.Listen); bindErr != nil {
+			settings.Listen, err = d.config.Listen, errors.Join(err, bindErr)
 		}
 	}
 	return err
@@ -166,7 +168,7 @@ func (d *Daemon) applyFixed(config *home.Config) (err error) {
 func (d *Daemon) bind(address string) error {
 	socket, err := udp.Listen(d.sockets, address)
 	if err != nil {
-		return fmt.Errorf("cannot listen for friends: %w: %s", err, home.WhyCannotListen(address, err, "wick set listen %s"))
+		return fmt.Errorf("cannot listen for friends: %w: %s", err, config.WhyCannotListen(address, err, "wick set listen %s"))
 	}
 	d.engine.Lock()
 	d.reach.Bind(socket.Addr().Addr())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/sealing"
 )
@@ -11,7 +12,7 @@ import (
 func (d *Daemon) newExchange() *sealing.Exchange {
 	return sealing.New(sealing.Router{
 		Dir: d.dir, Engine: d.engine, Recalled: d.recalled, PutBack: d.putBack,
-		Look: func() (*home.State, home.Config, bool) {
+		Look: func() (*home.State, config.Config, bool) {
 			return d.state, d.config, d.settled.Load() && d.node.CaughtUp()
 		},
 		Claimed: func(at claim.Address) bool { return d.node.Directory().Has(at) },

@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/metrics"
 	"lanternwick.org/wick/internal/access/proxy"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -44,12 +45,12 @@ func (d *Daemon) overTCP(serve func(context.Context, net.Listener)) opener {
 }
 
 // proxyTask keeps a proxy that lacks its password to this machine.
-func proxyTask(config home.Config) task {
-	if config.CheckProxy() != nil {
-		_, port, _ := net.SplitHostPort(config.Proxy)
-		config.Proxy = net.JoinHostPort("127.0.0.1", port)
+func proxyTask(settings config.Config) task {
+	if settings.CheckProxy() != nil {
+		_, port, _ := net.SplitHostPort(settings.Proxy)
+		settings.Proxy = net.JoinHostPort("127.0.0.1", port)
 	}
-	return task{kind: "proxy", listen: config.Proxy, password: config.ProxyPassword}
+	return task{kind: "proxy", listen: settings.Proxy, password: settings.ProxyPassword}
 }
 
 // Expand is a discreet.Expand for the member's nicknames.
@@ -62,11 +63,11 @@ func (d *Daemon) Expand(host string) string {
 
 // applyTasks closes the ports that are no longer wanted, with their
 // connections, and opens the new ones.
-func (d *Daemon) applyTasks(config home.Config, state *home.State) (err error) {
-	err = d.problems.note("proxy password", config.CheckProxy())
+func (d *Daemon) applyTasks(settings config.Config, state *home.State) (err error) {
+	err = d.problems.note("proxy password", settings.CheckProxy())
 	wanted := map[task]opener{
-		proxyTask(config): d.overTCP(proxy.Proxy{Open: d.open, Expand: d.Expand, Password: config.ProxyPassword}.Serve),
-		{kind: "metrics port", listen: config.Metrics}: d.overTCP(func(ctx context.Context, l net.Listener) { metrics.Serve(ctx, l, d) }),
+		proxyTask(settings): d.overTCP(proxy.Proxy{Open: d.open, Expand: d.Expand, Password: settings.ProxyPassword}.Serve),
+		{kind: "metrics port", listen: settings.Metrics}: d.overTCP(func(ctx context.Context, l net.Listener) { metrics.Serve(ctx, l, d) }),
 	}
 	for _, f := range state.Forwards {
 		wanted[task{kind: "forward", listen: f.Listen, forward: f}] = d.openForward(f)
@@ -83,7 +84,7 @@ func (d *Daemon) applyTasks(config home.Config, state *home.State) (err error) {
 			err = errors.Join(err, d.tasks[t].err)
 		}
 	}
-	d.noteProxy(config)
+	d.noteProxy(settings)
 	return err
 }
 
@@ -100,11 +101,11 @@ func (d *Daemon) retryTasks() {
 	}
 }
 
-func (d *Daemon) noteProxy(config home.Config) {
+func (d *Daemon) noteProxy(settings config.Config) {
 	d.engine.Lock()
 	defer d.engine.Unlock()
 	d.proxy = ""
-	if running := d.tasks[proxyTask(config)]; running != nil {
+	if running := d.tasks[proxyTask(settings)]; running != nil {
 		d.proxy = running.address
 	}
 }
@@ -120,7 +121,7 @@ func (d *Daemon) startTask(t task, open opener) *runningTask {
 	bound, err := open(t.listen)
 	if err != nil {
 		what := fmt.Sprint(t)
-		err = d.problems.note(what, fmt.Errorf("cannot open the %s: %w: %s", t.kind, err, home.WhyCannotListen(t.listen, err, changes[t.kind])))
+		err = d.problems.note(what, fmt.Errorf("cannot open the %s: %w: %s", t.kind, err, config.WhyCannotListen(t.listen, err, changes[t.kind])))
 		return &runningTask{err: err, open: open, stop: func() { _ = d.problems.note(what, nil) }}
 	}
 	ctx, cancel := context.WithCancel(d.running)

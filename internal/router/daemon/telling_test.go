@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // Such a disk may be an old copy, and the file may have come since.
@@ -33,7 +33,7 @@ func TestADiskFromBeforeFilesWereHeldBackServesNoneThatNamesItsAuthor(t *testing
 	state.Version, state.Granted = 2, nil
 	old, err := json.Marshal(state)
 	check(t, err)
-	check(t, home.WriteFile(owner.dir.Path("state.json"), old))
+	check(t, store.WriteFile(owner.dir.Path("state.json"), old))
 	eventually(t, "the folder is served", func() bool { return served("plain.md") })
 	if served("signed.md") {
 		t.Error("the file is served")

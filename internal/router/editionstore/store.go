@@ -15,7 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
-	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 const (
@@ -176,7 +176,7 @@ func (s *Store) rewrite(h edition.Holder) error {
 	if err := disk.MakeDir(filepath.Dir(s.path)); err != nil {
 		return err
 	}
-	if err := home.WriteFile(s.path, data); err != nil {
+	if err := store.WriteFile(s.path, data); err != nil {
 		return err
 	}
 	file, err := os.Stat(s.path)

@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -253,7 +254,7 @@ func (h *holder) mirrorGets(folder, want string, ahead bool) {
 
 // republish is "wick unserve" and then "wick publish" of the holder's folder, which gives that a new grant.
 func (h *holder) republish() {
-	dir := must(home.Create(h.m.TempDir(), home.DefaultConfig()))
+	dir := must(home.Create(h.m.TempDir(), config.Default()))
 	must(0, dir.Update(func(s *home.State) error {
 		s.Blocks = []home.Block{h.block().Clone()}
 		s.Blocks[0].Publish(home.Service{Port: mainPort.Port, Folder: h.folder})

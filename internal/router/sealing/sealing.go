@@ -15,6 +15,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/sealed"
 	"lanternwick.org/wick/internal/router/engine"
@@ -41,7 +42,7 @@ type Router struct {
 	Dir    *home.Dir
 	Engine *engine.Engine
 	// Look runs under the lock. It returns what is in effect, and whether the router has caught up and heeded the mesh.
-	Look func() (_ *home.State, _ home.Config, current bool)
+	Look func() (_ *home.State, _ config.Config, current bool)
 	// Claimed runs under the lock, and reports whether the directory has a block.
 	Claimed func(claim.Address) bool
 	// PutBack is told that a friend has a page from a later disk than this one.
@@ -69,7 +70,7 @@ type Exchange struct {
 	histories home.Histories
 	stored    home.Histories // as the disk has them
 	state     *home.State
-	config    home.Config
+	config    config.Config
 	current   bool
 	items     []sealed.Item // of the state, once they are needed
 	reviewed  *home.State   // the last whose waiting items were looked at

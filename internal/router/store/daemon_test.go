@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/daemon"
 	"lanternwick.org/wick/internal/router/store"
@@ -26,9 +27,9 @@ type router struct {
 }
 
 func start(t *testing.T, configure func(*node.Config)) router {
-	config := home.DefaultConfig()
-	config.Listen, config.Proxy = "127.0.0.1:0", "127.0.0.1:0"
-	dir, err := home.Create(t.TempDir(), config)
+	settings := config.Default()
+	settings.Listen, settings.Proxy = "127.0.0.1:0", "127.0.0.1:0"
+	dir, err := home.Create(t.TempDir(), settings)
 	check(t, err)
 	ready, ended := make(chan *daemon.Daemon), make(chan error)
 	go func() {
@@ -50,7 +51,7 @@ func (r router) change(t *testing.T, edit func(*home.State) error) {
 }
 
 func (r router) hold(t *testing.T, name string) claim.Address {
-	network, key, serving := claim.NetworkNamed(home.DefaultConfig().Network), claim.BlockKey{name[0]}, claim.ServingKey{name[0]}
+	network, key, serving := claim.NetworkNamed(config.Default().Network), claim.BlockKey{name[0]}, claim.ServingKey{name[0]}
 	b := home.Block{Name: name, Address: key.Address(network), Claim: key.Sign(network, 1, serving), Key: serving, Standing: home.Held}
 	r.change(t, func(s *home.State) error {
 		s.Blocks = append(s.Blocks, b)

@@ -16,6 +16,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 const (
@@ -73,7 +74,7 @@ type editionsOf[T any] struct {
 
 func readEditions[T any](dir string) (map[string]T, error) {
 	path := filepath.Join(dir, editionsFile)
-	data, err := home.ReadOptional(path)
+	data, err := store.ReadOptional(path)
 	if data == nil || err != nil {
 		return nil, err
 	}
@@ -124,7 +125,7 @@ func Tidy(dir string, state *home.State, imported func(claim.Address) bool) erro
 		err = removeAny(dir, editionsFile, editionsStamp)
 	} else if len(all) < had {
 		data, _ := json.Marshal(editionsOf[json.RawMessage]{1, all}) // each value has just been parsed
-		err = home.WriteFile(filepath.Join(dir, editionsFile), data)
+		err = store.WriteFile(filepath.Join(dir, editionsFile), data)
 	}
 	return errors.Join(err, tidyStocks(dir, state, imported))
 }

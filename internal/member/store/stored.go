@@ -1,4 +1,4 @@
-package home
+package store
 
 import (
 	"bytes"
@@ -9,17 +9,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
-// The newest versions of the files. An older wick must refuse a newer
-// state, since it would let in visitors whom the member has shut out.
-const (
-	formatVersion = 1
-	keysVersion   = 2
-	stateVersion  = 6
-)
-
-func checkVersion(name string, version, newest int) error {
+// CheckVersion refuses a file of a later release, or one with no version.
+func CheckVersion(name string, version, newest int) error {
 	switch {
 	case version > newest:
 		return fmt.Errorf("%s has format version %d and this wick reads version %d: upgrade wick", name, version, newest)
@@ -29,12 +23,12 @@ func checkVersion(name string, version, newest int) error {
 	return nil
 }
 
-// decodeJSON fills value from a file whose format version is at most newest.
-func decodeJSON(name string, data []byte, value any, newest int) error {
+// DecodeJSON fills value from a file whose format version is at most newest.
+func DecodeJSON(name string, data []byte, value any, newest int) error {
 	var header struct{ Version int }
 	err := json.Unmarshal(data, &header)
 	if err == nil {
-		if err := checkVersion(name, header.Version, newest); err != nil {
+		if err := CheckVersion(name, header.Version, newest); err != nil {
 			return err
 		}
 		err = Unmarshal(data, value)
@@ -55,16 +49,18 @@ func Unmarshal(data []byte, value any) error {
 			return fmt.Errorf("line %d has null in place of a value", 1+bytes.Count(data[:tokens.InputOffset()], []byte("\n")))
 		}
 	}
-	return unmarshalKnown(data, value)
+	return UnmarshalKnown(data, value)
 }
 
-func unmarshalKnown(data []byte, value any) error {
+// UnmarshalKnown is Unmarshal that lets a null pass.
+func UnmarshalKnown(data []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	return decoder.Decode(value)
 }
 
-func writeJSON(path string, value any) error {
+// WriteJSON is WriteFile for a value.
+func WriteJSON(path string, value any) error {
 	data, err := json.MarshalIndent(value, "", "\t")
 	if err != nil {
 		return err
@@ -112,30 +108,36 @@ func readSettled(file *os.File) ([]byte, error) {
 // A marker is an empty file which says that another has been written, so that its absence is a fault.
 func marker(name string) string { return name + ".expected" }
 
-// load reads a file that is empty until it is first written.
-func (d *Dir) load(name string, value any, newest int) error {
+// Load reads a file, and reports whether it has ever been written.
+func (d *Dir) Load(name string, value any, newest int) (found bool, _ error) {
 	_, unmarked := os.Lstat(d.Path(marker(name))) // first, as it is written last
 	data, err := ReadOptional(d.Path(name))
 	switch {
 	case err != nil:
-		return err
+		return false, err
 	case data != nil:
-		return decodeJSON(d.Path(name), data, value, newest)
+		return true, DecodeJSON(d.Path(name), data, value, newest)
 	case unmarked == nil:
-		return fmt.Errorf("%s is missing: put it back, or delete %s to go on without it", d.Path(name), d.Path(marker(name)))
+		return false, fmt.Errorf("%s is missing: put it back, or delete %s to go on without it", d.Path(name), d.Path(marker(name)))
 	}
-	return d.Present()
+	return false, nil
 }
 
-// store writes a file for load.
-func (d *Dir) store(name string, value any) error {
-	if err := d.writeJSON(name, value); err != nil {
-		return err
+// Save writes a file for Load. It needs the writers' lock.
+func (d *Dir) Save(name string, value any) error {
+	err := d.ReplaceJSON(name, value)
+	if err == nil {
+		d.expect(name)
 	}
-	if d.expect(name); name == stateFile {
-		d.stampState()
-	}
-	return nil
+	return err
+}
+
+// Used reports whether a state or keys have ever been written here.
+func (d *Dir) Used() bool {
+	return slices.ContainsFunc([]string{StateFile, KeysFile, marker(StateFile), marker(KeysFile)}, func(name string) bool {
+		_, err := os.Lstat(d.Path(name))
+		return err == nil
+	})
 }
 
 // expect marks those of the files that exist.

@@ -1,4 +1,4 @@
-package home
+package store
 
 import (
 	"bytes"
@@ -39,17 +39,17 @@ func (d *Dir) sparesFor(name string) (paths []string) {
 	return paths
 }
 
-// writeJSON is writeFile for a value.
-func (d *Dir) writeJSON(name string, value any) error {
+// ReplaceJSON is Replace for a value.
+func (d *Dir) ReplaceJSON(name string, value any) error {
 	data, err := json.MarshalIndent(value, "", "\t")
 	if err != nil {
 		return err
 	}
-	return d.writeFile(name, append(data, '\n'))
+	return d.Replace(name, append(data, '\n'))
 }
 
-// writeFile is WriteFile for one of the member's files, which falls back on the reserve. It needs the writers' lock.
-func (d *Dir) writeFile(name string, data []byte) error {
+// Replace is WriteFile for one of the member's files, which falls back on the reserve. It needs the writers' lock.
+func (d *Dir) Replace(name string, data []byte) error {
 	err := WriteFile(d.Path(name), data)
 	if !disk.Full(err) || errors.Is(err, errNotDurable) || d.router {
 		return err
@@ -62,7 +62,7 @@ func (d *Dir) writeFile(name string, data []byte) error {
 }
 
 // recycled reports whether a file trades places with spares. The settings are for editing, and keys are wiped where they lie.
-func recycled(name string) bool { return name == stateFile || name == allowedFile }
+func recycled(name string) bool { return name == StateFile || name == AllowedFile }
 
 // writeInSpare writes a file in the largest spare. If that fails, the spare is gone.
 func (d *Dir) writeInSpare(name string, data []byte) error {
@@ -129,7 +129,7 @@ func (d *Dir) Reserve() error {
 	if short, _ := d.shortSpares(); len(short) == 0 {
 		return nil
 	}
-	unlock, err := d.lock()
+	unlock, err := d.Lock()
 	if err != nil {
 		return err
 	}
@@ -139,13 +139,13 @@ func (d *Dir) Reserve() error {
 
 // shortSpares returns the spares that could not take the member's largest file after a change, and the size to give them.
 func (d *Dir) shortSpares() (short []string, size int64) {
-	if _, err := os.Stat(d.Path(stateFile)); err != nil {
+	if _, err := os.Stat(d.Path(StateFile)); err != nil {
 		return nil, 0 // there is nothing to take back
 	}
-	for _, name := range []string{configFile, stateFile, keysFile, allowedFile} {
+	for _, name := range []string{ConfigFile, StateFile, KeysFile, AllowedFile} {
 		size = max(size, d.unpadded(name)*5/4+spareSlack)
 	}
-	for _, path := range slices.Concat(d.sparesFor(stateFile), d.sparesFor(allowedFile)) {
+	for _, path := range slices.Concat(d.sparesFor(StateFile), d.sparesFor(AllowedFile)) {
 		if info, err := os.Lstat(path); (err != nil || !ownSpare(info) || info.Size() < size) && !slices.Contains(short, path) {
 			short = append(short, path)
 		}

@@ -1,4 +1,4 @@
-package home
+package store
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 
 func TestAWatchSeesAChangeThatLeavesTheSameStamp(t *testing.T) {
 	d := dirWithState(t)
-	path, w := d.Path(stateFile), d.WatchState()
+	path, w := d.Path(StateFile), d.WatchState()
 	if first, second := w.Changed(), w.Changed(); !first || second {
 		t.Fatalf("changed: %v, then %v", first, second)
 	}

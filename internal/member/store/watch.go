@@ -1,4 +1,4 @@
-package home
+package store
 
 import (
 	"crypto/sha256"
@@ -24,11 +24,11 @@ type watched struct {
 
 // WatchState watches the files of State and Allowed.
 func (d *Dir) WatchState() Watch {
-	return Watch{{path: d.Path(stateFile)}, {path: d.Path(allowedFile)}}
+	return Watch{{path: d.Path(StateFile)}, {path: d.Path(AllowedFile)}}
 }
 
 // WatchConfig watches the file of Config.
-func (d *Dir) WatchConfig() Watch { return Watch{{path: d.Path(configFile)}} }
+func (d *Dir) WatchConfig() Watch { return Watch{{path: d.Path(ConfigFile)}} }
 
 // Changed reports whether a file differs from what the last call saw. Call it before reading them.
 func (w Watch) Changed() (changed bool) {
@@ -57,7 +57,7 @@ func (w *watched) changed() bool {
 
 // SyncState makes the state durable, in case its writer was stopped just before doing so.
 func (d *Dir) SyncState() error {
-	path, err := behindLink(d.Path(stateFile))
+	path, err := behindLink(d.Path(StateFile))
 	if err != nil {
 		return err
 	}

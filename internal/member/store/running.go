@@ -1,4 +1,4 @@
-package home
+package store
 
 import (
 	"errors"
@@ -39,7 +39,7 @@ func (d *Dir) lockRouter() (*RouterLock, error) {
 	if err := l.take(); err != nil {
 		return nil, err
 	}
-	d.expect(stateFile, keysFile)
+	d.expect(StateFile, KeysFile)
 	return l, nil
 }
 

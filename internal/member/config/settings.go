@@ -1,4 +1,4 @@
-package home
+package config
 
 import (
 	"bytes"
@@ -9,6 +9,8 @@ import (
 	"unicode"
 
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A Setting is one key of config.toml.
@@ -25,7 +27,7 @@ var Settings = []Setting{
 	{
 		"network", "The mesh to join. Friends must use the same name. Blocks belong to it, so it\ncannot change once you have claimed one. A change needs a restart, and a new card.",
 		`"lanternwick"`, func(c *Config) any { return &c.Network },
-		func(c *Config) (err error) { c.Network, err = cleanNetwork(c.Network); return err },
+		func(c *Config) (err error) { c.Network, err = naming.CleanNetwork(c.Network); return err },
 	}, {
 		"listen", "The UDP and TCP address for tunnels to friends. With no host, every IPv4 and IPv6 address.",
 		`":7465"`, func(c *Config) any { return &c.Listen },
@@ -59,7 +61,7 @@ var Settings = []Setting{
 		`["ada", "ben"]`, func(c *Config) any { return &c.FirstHopFriends },
 		func(c *Config) (err error) {
 			for i := 0; i < len(c.FirstHopFriends) && err == nil; i++ {
-				c.FirstHopFriends[i], err = CleanName("friend", c.FirstHopFriends[i])
+				c.FirstHopFriends[i], err = naming.Clean("friend", c.FirstHopFriends[i])
 			}
 			return err
 		},
@@ -70,8 +72,8 @@ var Settings = []Setting{
 	},
 }
 
-// FindSetting looks a setting up by its name, in any case and with - for _.
-func FindSetting(name string) (Setting, error) {
+// Find looks a setting up by its name, in any case and with - for _.
+func Find(name string) (Setting, error) {
 	for _, s := range Settings {
 		if s.Name == strings.ReplaceAll(strings.ToLower(strings.TrimSpace(name)), "-", "_") {
 			return s, nil
@@ -129,51 +131,14 @@ func (s Setting) paragraph(c Config) string {
 	return "\n# " + strings.ReplaceAll(s.Help, "\n", "\n# ") + "\n" + s.Line(c) + "\n"
 }
 
-func renderConfig(c Config) []byte {
+// Render returns a file with every setting and its explanation.
+func Render(c Config) []byte {
 	text := fmt.Appendf(nil, "# The settings of a wick router. Change one with \"wick set NAME VALUE\", or edit\n"+
-		"# this file and run \"wick reload\".\nversion = %d\n", formatVersion)
+		"# this file and run \"wick reload\".\nversion = %d\n", version)
 	for _, s := range Settings {
 		text = append(text, s.paragraph(c)...)
 	}
 	return text
-}
-
-// Set changes one setting in config.toml, and keeps the rest of the file as the member wrote it.
-func (d *Dir) Set(s Setting, typed string) (Config, error) {
-	unlock, err := d.lock()
-	if err != nil {
-		return Config{}, err
-	}
-	defer unlock()
-	var wanted Config
-	if err := s.Assign(&wanted, typed); err != nil {
-		return Config{}, err
-	}
-	text, config, err := d.editedConfig(wanted, s)
-	if err != nil {
-		return Config{}, err
-	}
-	return config, d.writeFile(configFile, text)
-}
-
-// editedConfig returns config.toml with the values that some settings have in wanted, and what it then says.
-func (d *Dir) editedConfig(wanted Config, settings ...Setting) ([]byte, Config, error) {
-	text, err := d.configText()
-	if err != nil {
-		return nil, Config{}, err
-	}
-	for _, s := range settings {
-		if first, end := findSetting(text, s.Name); end > 0 {
-			text = slices.Concat(text[:first], []byte(s.Line(wanted)), text[end:])
-		} else {
-			text = append(text, s.paragraph(wanted)...)
-		}
-	}
-	config, err := parseConfig(d.Path(configFile), text)
-	if err == nil && slices.ContainsFunc(settings, func(s Setting) bool { return strings.HasPrefix(s.Name, "proxy") }) {
-		err = config.CheckProxy()
-	}
-	return text, config, err
 }
 
 // findSetting returns the offsets of NAME = VALUE in text, or zeros.
@@ -189,4 +154,64 @@ func findSetting(text []byte, name string) (first, end int) {
 		}
 	}
 	return 0, 0
+}
+
+// Edit returns the text of a file with the values that some settings have in wanted, and what it then says.
+func Edit(path string, text []byte, wanted Config, settings ...Setting) ([]byte, Config, error) {
+	for _, s := range settings {
+		if first, end := findSetting(text, s.Name); end > 0 {
+			text = slices.Concat(text[:first], []byte(s.Line(wanted)), text[end:])
+		} else {
+			text = append(text, s.paragraph(wanted)...)
+		}
+	}
+	config, err := Parse(path, text)
+	if err == nil && slices.ContainsFunc(settings, func(s Setting) bool { return strings.HasPrefix(s.Name, "proxy") }) {
+		err = config.CheckProxy()
+	}
+	return text, config, err
+}
+
+// Shown returns a setting's value as the member would type it. Of a password it only says that there is one.
+func (s Setting) Shown(c Config) string {
+	switch field := s.field(&c).(type) {
+	case *[]string:
+		return strings.Join(*field, ",")
+	case *string:
+		if field == &c.ProxyPassword && *field != "" {
+			return "PASSWORD"
+		}
+		return *field
+	default:
+		return strings.TrimPrefix(s.Line(c), s.Name+" = ")
+	}
+}
+
+// Restricted returns the value that a setting takes without the member's word, given a later one.
+// That lets nobody in, opens no port and lifts no cap.
+func (s Setting) Restricted(here Config, value string) string {
+	later := here
+	if s.Assign(&later, value) != nil {
+		return s.Shown(here)
+	}
+	lower := func(here, later float64) float64 {
+		if here == 0 || later != 0 && later < here {
+			return later
+		}
+		return here
+	}
+	here.UplinkMbit, here.LimitMbit, here.MonthlyGB = later.UplinkMbit, lower(here.LimitMbit, later.LimitMbit), lower(here.MonthlyGB, later.MonthlyGB)
+	if later.Proxy == "" {
+		here.Proxy = ""
+	}
+	if later.Metrics == "" {
+		here.Metrics = ""
+	}
+	both := slices.DeleteFunc(slices.Clone(later.FirstHopFriends), func(name string) bool { return !slices.Contains(here.FirstHopFriends, name) })
+	if len(both) > 0 {
+		here.FirstHopFriends = both
+	} else if len(later.FirstHopFriends) > 0 { // an empty list would mean everybody
+		here.FirstHopFriends = later.FirstHopFriends
+	}
+	return s.Shown(here)
 }

@@ -1,4 +1,5 @@
-package home
+// Package naming has the rules for the names that a member gives to friends, blocks and readers.
+package naming
 
 import (
 	"fmt"
@@ -8,10 +9,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/net/idna"
 	"golang.org/x/text/unicode/norm"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/card"
 )
 
@@ -44,17 +43,17 @@ func fold(typed string) string {
 	return apostrophes.Replace(strings.Join(strings.Fields(name), " "))
 }
 
-// CleanName returns the one spelling of a name that a member gave to a kind of thing. Names are safe to print.
-func CleanName(kind, typed string) (string, error) {
+// Clean returns the one spelling of a name that a member gave to a kind of thing. Names are safe to print.
+func Clean(kind, typed string) (string, error) {
 	name := fold(typed)
-	if err := CheckName(kind, name); err != nil {
+	if err := Check(kind, name); err != nil {
 		return "", err
 	}
 	return name, nil
 }
 
-// CheckName checks a name that is already spelt as it is stored.
-func CheckName(kind, name string) error {
+// Check checks a name that is already spelt as it is stored.
+func Check(kind, name string) error {
 	if name == "" || utf8.RuneCountInString(name) > maxName {
 		return fmt.Errorf("a %s's name has 1 to %d characters", kind, maxName)
 	}
@@ -68,34 +67,27 @@ func CheckName(kind, name string) error {
 	return nil
 }
 
-func cleanNetwork(typed string) (string, error) {
-	name, err := CleanName("network", typed)
-	if err != nil || len(name) > card.MaxNetwork || !plainName.MatchString(name) {
-		return "", fmt.Errorf("%q cannot be a network's name: use up to %d letters and digits, joined by - _ or . if you like", typed, card.MaxNetwork)
-	}
-	return name, nil
-}
-
-// NameAfter makes a block's name that is easy to type from that of any folder or file.
-func NameAfter(path string) string {
+// After makes a block's name that is easy to type from that of any folder or file.
+func After(path string) string {
 	words := notInWord.ReplaceAllString(strings.ReplaceAll(fold(filepath.Base(path)), "'", ""), "-")
-	name := strings.Trim(shorten(words, maxName), punctuation)
-	if CheckName("block", name) != nil {
+	name := strings.Trim(Shorten(words, maxName), punctuation)
+	if Check("block", name) != nil {
 		return "site"
 	}
 	return name
 }
 
-func shorten(name string, most int) string {
+// Shorten returns the first letters of a name.
+func Shorten(name string, most int) string {
 	letters := []rune(name)
 	return string(letters[:min(most, len(letters))])
 }
 
-// unusedName returns wanted, with a number added if it is taken.
-func unusedName(wanted string, taken func(string) bool) string {
+// Unused returns wanted, with a number added if it is taken.
+func Unused(wanted string, taken func(string) bool) string {
 	name := wanted
 	for n := 2; taken(name); n++ {
-		name = fmt.Sprintf("%s-%d", shorten(wanted, maxName-8), n)
+		name = fmt.Sprintf("%s-%d", Shorten(wanted, maxName-8), n)
 	}
 	return name
 }
@@ -108,17 +100,11 @@ func Quote(name string) string {
 	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }
 
-// CleanNickname returns the one spelling of a nickname, which is one DNS label in any
-// script, and too short to be taken for a mistyped host name. Browsers send it as Punycode.
-func CleanNickname(typed string) (string, error) {
-	const longest, longestLabel = 20, 63
-	name, err := idna.Lookup.ToUnicode(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(typed)), claim.Suffix))
-	if label, _ := idna.Lookup.ToASCII(name); err != nil && !oldNickname.MatchString(name) ||
-		name == "" || strings.Contains(name, ".") || utf8.RuneCountInString(name) > longest || len(label) > longestLabel {
-		return "", fmt.Errorf("%q cannot be a nickname, which is part of a web address: use up to %d letters and digits, joined by hyphens if you like", Redact(typed), longest)
+// CleanNetwork is Clean for a network, whose name goes on cards.
+func CleanNetwork(typed string) (string, error) {
+	name, err := Clean("network", typed)
+	if err != nil || len(name) > card.MaxNetwork || !plainName.MatchString(name) {
+		return "", fmt.Errorf("%q cannot be a network's name: use up to %d letters and digits, joined by - _ or . if you like", typed, card.MaxNetwork)
 	}
 	return name, nil
 }
-
-// oldNickname matches stored nicknames, such as ab--c, that the rules for other scripts would refuse.
-var oldNickname = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?$`)

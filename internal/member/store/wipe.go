@@ -1,4 +1,4 @@
-package home
+package store
 
 import (
 	"os"
@@ -8,9 +8,9 @@ import (
 // Removing or replacing a file leaves its bytes on the disk. Not every disk
 // honours an overwrite either, so a failure to wipe is no error.
 
-// wipeAfter overwrites a file's old content once replace has succeeded. Doing so before could leave
+// WipeAfter overwrites a file's old content once replace has succeeded. Doing so before could leave
 // half a file after a crash. Content that has another name too, as in a snapshot, is spared unless everywhere is set.
-func wipeAfter(path string, everywhere bool, replace func() error) error {
+func WipeAfter(path string, everywhere bool, replace func() error) error {
 	old, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return replace()
@@ -31,5 +31,5 @@ func wipeAfter(path string, everywhere bool, replace func() error) error {
 
 // discard removes a temporary file, which may hold keys.
 func discard(path string) {
-	_ = wipeAfter(path, false, func() error { return os.Remove(path) }) // the next writer tries again
+	_ = WipeAfter(path, false, func() error { return os.Remove(path) }) // the next writer tries again
 }
