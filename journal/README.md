@@ -22,6 +22,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Gateways that depart from UPnP](gateway-quirks.md) | In use |
 | [Leaving a lossy link](lossy-links.md) | In use |
 | [Shares of a slow line](shares.md) | **Gone.** They slowed pages more than they helped |
+| [Splitting the tunnel and the legs](smaller-types.md) | In use |
 
 ## Routes and the directory
 
@@ -49,7 +50,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Connections without TCP](direct-streams.md) | In use |
 | [Early data without replay, and without trusting clocks](early-data.md) | Partly gone: [requests now wait for the handshake](requests-wait.md) |
 | [Requests wait for the handshake](requests-wait.md) | In use |
-| [Filler that rounds an answer's size](filler.md) | In use |
+| [Filler that rounds an answer's size](filler.md) | In use, with a record of its own |
 | [Racing heralds, and answering straight to the entry](races.md) | In use |
 | [Three rules for calm pages](calm-pages.md) | In use |
 | [Telling an overload from a burst](backlogs.md) | In use |
@@ -57,7 +58,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [One pool at the holder, and rescues that tell a queue from a failure](session-pool.md) | Partly gone: its rescues, and its fixed rate of admission |
 | [Busy blocks on narrow legs](busy-blocks.md) | **Gone.** So are its extra legs, and [its order of queues](shortest-first.md) |
 | [A busy owner's replies choose their own leg](busy-owners.md) | **Gone.** By default a site has [one guard](crowded-sites.md) |
-| [Stand-ins that do no harm](stand-ins.md) | In use |
+| [Stand-ins that do no harm](stand-ins.md) | **Gone** |
+| [A takeover is a retry above the session](takeover-by-retry.md) | In use |
 
 ## Legs, and routers that drop
 
@@ -92,7 +94,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 
 | Entry | Its code |
 | --- | --- |
-| [The event loop](event-loop.md) | In use |
+| [The event loop](event-loop.md) | In use, in `router/engine` |
 | [Where one router's time goes](router-costs.md) | In use |
 | [Fewer wake-ups, without making pages wait](patient-packets.md) | Partly gone: [trains](trains.md) replaced its timer |
 | [Trains: one wake-up for many packets](trains.md) | In use |
@@ -111,14 +113,20 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [One phrase for every block](recovery-phrase.md) | In use |
 | [What an old copy of a block may do](stale-copies.md) | In use |
 | [Revoking a link at every holder](revoking.md) | In use |
-| [Keeping a site's routers in step](holders-in-step.md) | Partly gone: its odd numbers |
-| [What an old disk learns from the mesh](old-disks.md) | In use |
-| [Editions, restless files and stepping in](editions.md) | In use |
-| [Telling a follower that it is out of date](floors.md) | In use |
+| [Keeping a site's routers in step](holders-in-step.md) | Partly gone: only its invitations and passes stay |
+| [What an old disk learns from the mesh](old-disks.md) | In use, but [additions now return](sealed-copies.md) |
+| [Friends keep a sealed copy](sealed-copies.md) | In use |
+| [Editions, restless files and stepping in](editions.md) | Partly gone: its numbers, marks and origins |
+| [Telling a follower that it is out of date](floors.md) | **Gone** |
 | [One point at which a command commits](one-commit-point.md) | In use |
-| [A notice ends only what was decided before it](notices-and-decisions.md) | In use |
+| [A notice ends only what was decided before it](notices-and-decisions.md) | Partly gone: a renewed copy pauses, and compares no clocks |
 | [Claims and links are ordered by a hidden clock](claims-by-the-clock.md) | In use |
-| [Lost folders, old disks and the rank of followers](lost-folders.md) | In use |
+| [Lost folders, old disks and the rank of followers](lost-folders.md) | **Gone** |
+| [Holders that merge](holders-that-merge.md) | In use |
+| [How holders meet](holders-that-meet.md) | In use |
+| [Scanning a folder into an edition](folder-scans.md) | In use |
+| [Copies that follow a goal, path by path](copies.md) | In use |
+| [History](history.md) | In use |
 
 ## Publishing and reading
 
@@ -126,9 +134,9 @@ The last column says whether that code is still there. **Gone** means that it ha
 | --- | --- |
 | [What a published folder must not say](folder-privacy.md) | Partly gone: its tag |
 | [Telling one version of a file from another](folder-versions.md) | Partly gone: [the tags of large files](folder-lists.md) |
-| [A folder's list, and copying by it](folder-lists.md) | In use |
+| [A folder's list, and copying by it](folder-lists.md) | Partly gone: followers [no longer copy by lists](copies.md) |
 | [Holding back authors and places](held-back.md) | In use |
-| [Where a visitor seems to come from](visitors-address.md) | In use |
+| [Where a visitor seems to come from](visitors-address.md) | Partly gone: the random address, the line filter and the phrases |
 | [A browser that keeps to the mesh](browser.md) | Partly gone: its list of secure hosts, and its redirect from nicknames |
 | [What pages learnt in 0.2's browser](browser-leaks.md) | Partly gone: [a public site is no longer secure](public-sites-and-forms.md) unasked |
 | [Hiding which public site a browser started at](public-sites-and-forms.md) | In use |
@@ -136,7 +144,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Pictures at once, without HTTP/2](greeter.md) | In use |
 | [The bin](bin.md) | In use |
 | [Turns at a folder's disk](disk-turns.md) | In use |
-| [One exchange for three HTTP hops](one-exchange.md) | In use |
+| [One exchange for three HTTP hops](one-exchange.md) | Partly gone: holders no longer use it |
+| [The holder's side of the web](holders-web-side.md) | In use |
 
 ## The lab, tests and whole runs
 
@@ -150,6 +159,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Tests that failed now and then](unsteady-tests.md) | In use |
 | [Hostile routers as real processes](hostile-processes.md) | In use |
 | [One launcher, and one clock for the core's tests](harness.md) | In use |
+| [Whole routers in virtual time](virtual-time.md) | In use |
+| [A simulator that fetches as routers do](true-lab.md) | In use |
 | [What an outside check found](audit.md) | In use |
 | [Why the audit missed what members found](audit-scenes.md) | In use |
 | [Auditing 0.3: bad lines, followers and fewer excuses](audit-0.3.md) | In use |
@@ -444,12 +455,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | wrong answer | 2 | fixed |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
-| [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
+| [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | limit |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [restart-loses-the-leap](bugs/restart-loses-the-leap.md) | wrong answer | 2 | fixed |
 | [restart-revives-dropped-page](bugs/restart-revives-dropped-page.md) | wrong answer | 2 | fixed |
-| [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
+| [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | limit |
 | [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [slow-walk-delays-the-floor](bugs/slow-walk-delays-the-floor.md) | wrong answer | 2 | fixed |
@@ -496,7 +507,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [shut-off-follower-says-it-serves](bugs/shut-off-follower-says-it-serves.md) | wrong answer | 3 | fixed |
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | fixed |
-| [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | open |
+| [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | limit |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |

@@ -1,6 +1,6 @@
 # silent-friend-hides-a-rekey
 
-State: open. Rank 2. Harm: wrong answer.
+State: limit. Rank 2. Harm: wrong answer.
 
 A router that returns can send requests to a replaced or seized holder, if the only friend who knows of the newer claim stays silent for over 20 s, or for over 6 s if less than a third of the mesh lies behind that friend. A replaced holder that returns can answer in the same way, until it hears of the claim.
 
@@ -25,5 +25,7 @@ The reader can thus do nothing more, and neither can the old holder, which has n
 **Elsewhere.** A split of the mesh has the same effect for as long as it lasts. A router with an empty disk remembers no doors, and waits 6 s. [stalling-friend-delays-the-start](stalling-friend-delays-the-start.md) is the other side of the same wait.
 
 **Cost.** A router that starts or wakes with a friend off, and with over a third of the mesh gone, neither reads nor serves for 20 s in place of 6.
+
+**An attempt to refute this.** A model that had not written the argument looked for anything that the returning router could have besides its friends' packets. The sealed copy that friends keep is its own past, and so lacks the rekey too. Asking far doors needs a route to them, and if one led to a router that knows, the claim would have come by it. Both meshes still look alike, so the argument stands.
 
 **Test.** `node.TestAReturningRouterWaitsForTheSilentFriendBehindWhomMuchOfTheMeshLies` and `directory.TestASilentFriendIsWaitedForWhileMuchOfTheMeshIsMissing` fail without the fix. `directory.TestAFriendThatIsLongSilentIsHeardFirst` is expected to fail. The five routers in a line now send no request to the old holder.

@@ -1,6 +1,6 @@
 # stopped-router-gives-out-revoked-link
 
-State: open. Rank 3. Harm: wrong answer.
+State: limit. Rank 3. Harm: wrong answer.
 
 After a snapshot of the whole file system is put back, `wick link add` on a stopped router can print a link that you have revoked since. The link opens nothing, and `wick status` says so once the router has caught up.
 
@@ -21,5 +21,7 @@ A notice could tell paper of such a link, but only if the router lives to give i
 **Elsewhere.** `link list` shows the revoked link on any old disk until the router has caught up. A copy that 0.3.1 wrote is not noticed.
 
 **Cost.** None.
+
+**An attempt to refute this.** A model that had not written the argument tried the one input that a snapshot does not put back, which is the date. A link that depends on it differs from the revoked one, but paper does not know that date, and so cannot bring the link back. Failing the command would fail it on every stopped router. The argument stands.
 
 **Test.** `home.TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink` is expected to fail. `old-disk.txtar` covers a copy.
