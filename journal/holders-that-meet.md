@@ -60,3 +60,15 @@ A second model tried to break the first version, and the audit played it under l
 | A follower whose directory was older than its copy, after a full disk or a restore, set the copy back to its edition. One with a new directory moved to its bin whatever the first holder lacked | A copy leaves alone each path whose last change its edition lacks. The follower stamps those paths itself once the first holder turns out to lack them too, or its member confirms. Stamping them at every start would put files in doubt after a mere crash |
 | `confirm` of one folder ended the wait for all of a block's folders | A block that lacks changes is confirmed only whole |
 | Entries gave followers the first holder's clock to the millisecond, where a hello rounds it to 20 s | Each block adds a secret offset |
+| With the first holder in reach, the audit's plan `followers` had 9 of 2,055 files refused, and `disks` 2 of 1,558. A follower had asked for a content that the first holder had replaced meanwhile | A relay that is refused waits up to 5 s for the edition to change, and the page is then resolved anew |
+| A site with no follower and a full disk gave a mirror stamps that a restart lost, so that mirror was "newer than the site" for good | Such a site names to mirrors only the edition that it has stored |
+| A follower that took the block over published the files that were in doubt | Its port is paused, as for a copy that is out of date |
+
+## What failed
+
+`holder join` in 0.4.0 could say "cannot be reached" throughout a copy that succeeded. A follower finds the holder for its bytes by trying picks, and tried one too few for a holder that uses all its guards. It now tries three for each.
+
+That was not the whole cause. In a mesh of four routers, with two holders of which one had just started, every pick led back to the follower itself, in 2 runs of 8 under load. Its meeting had begun with the invitation's pass, which it did not yet admit itself.
+The guess was that its own reply won each race. So a hello named the holder that it was for, and any other answered Elsewhere (commit 8ba200f6). The first holder was then still out of reach in 2 runs of 6, for 33 s, and each try took 10 s in place of 1.5. That was removed.
+Probably some heralds had only the follower, and an entry takes the first reply of any kind. The copy goes on by itself once that has passed, and `holder join` names the wait meanwhile.
+Bytes that travelled inside the meeting would end this, and save a handshake. They would also share one stream's window with the messages, and that was not built.

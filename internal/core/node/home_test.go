@@ -12,7 +12,7 @@ import (
 
 func TestAnOwnerReachesTheOtherHolderOfANewBlock(t *testing.T) {
 	for name, turnAway := range map[string]func(*node.Config){
-		"sent on": func(c *node.Config) { c.Elsewhere = func(claim.Link, session.Service) bool { return true } },
+		"sent on": func(c *node.Config) { c.Elsewhere = func(claim.Address, session.Service) bool { return true } },
 		"refused": func(c *node.Config) { c.Accept = (*session.Stream).Refuse },
 		"closed":  func(c *node.Config) { c.Published = func(claim.Address, session.Service) bool { return false } },
 	} {

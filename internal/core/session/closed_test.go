@@ -44,7 +44,7 @@ func TestAClosedPortIsKnownWithinThreeRoundTrips(t *testing.T) {
 func dialClosedPort(r *rig, followers int, pick byte) *Stream {
 	for i, m := range r.holders(1 + followers) {
 		m.Published = func(claim.Address, Service) bool { return false }
-		m.Elsewhere = func(claim.Link, Service) bool { return i > 0 }
+		m.Elsewhere = func(claim.Address, Service) bool { return i > 0 }
 	}
 	s := r.reader.Dial(claim.Link{}, Service{}, nil)
 	s.Prefer(pick)
@@ -65,7 +65,7 @@ func TestTheLastOfEightHoldersIsFoundBehindARefusal(t *testing.T) {
 	r := newRig()
 	for i, m := range r.holders(8) {
 		m.Published = func(claim.Address, Service) bool { return i == 7 }
-		m.Elsewhere = func(claim.Link, Service) bool { return i%7 != 0 }
+		m.Elsewhere = func(claim.Address, Service) bool { return i%7 != 0 }
 	}
 	s := r.dialFirstHolder(Service{}, "")
 	if r.step(second); !s.Established() {

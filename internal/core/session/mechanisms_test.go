@@ -120,7 +120,7 @@ func TestPicturesSetOutAtOnceAgainAfterAnOutage(t *testing.T) {
 
 func TestAHolderThatSaysBusyAtOnceIsSentNoMoreForThat(t *testing.T) {
 	r := newRig()
-	r.server.Elsewhere = func(claim.Link, Service) bool { return true }
+	r.server.Elsewhere = func(claim.Address, Service) bool { return true }
 	r.dialMany(1000)
 	for range 2 * second {
 		if r.step(1); r.openPaths() > firstWindow {

@@ -157,10 +157,10 @@ func TestASearchSaysWhyItHasFailed(t *testing.T) {
 	}{
 		"nobody answers": {func(r *rig, _ *Manager) { r.blocked = func(*path) bool { return true } }, false},
 		"the other is busy": {func(_ *rig, other *Manager) {
-			other.Elsewhere = func(claim.Link, Service) bool { return true }
+			other.Elsewhere = func(claim.Address, Service) bool { return true }
 		}, true},
 		"the other stops": {func(_ *rig, other *Manager) {
-			other.Elsewhere = func(claim.Link, Service) bool { return true }
+			other.Elsewhere = func(claim.Address, Service) bool { return true }
 			other.Leave()
 		}, false},
 	} {

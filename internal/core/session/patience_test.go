@@ -57,7 +57,7 @@ func TestANewStreamSoonFindsTheOneHolderOfManyThatWouldServeIt(t *testing.T) {
 		all := r.holders(8)
 		first := all[0]
 		for _, follower := range all[1:] {
-			follower.Elsewhere = func(claim.Link, Service) bool { return true }
+			follower.Elsewhere = func(claim.Address, Service) bool { return true }
 		}
 		all[0] = nil
 		s := r.dialFirstHolder(Service{}, "GET /")

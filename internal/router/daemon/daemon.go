@@ -241,13 +241,13 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 		Save:       d.hiding.save,
 		Unix:       func() int64 { return time.Now().Unix() },
 		EarlyFloor: d.early.stored.Load(),
-		Elsewhere: func(link claim.Link, service session.Service) bool {
-			return d.running.Err() != nil || d.outOfDate(link.Block) || d.leavesToOthers(link.Block, service) || d.isForAnother(link, service)
+		Elsewhere: func(block claim.Address, service session.Service) bool {
+			return d.running.Err() != nil || d.outOfDate(block) || d.leavesToOthers(block, service)
 		},
 		Published: func(block claim.Address, service session.Service) bool {
 			return d.handlerFor(port{block, service}) != nil
 		},
-		Accept:  d.accept,
+		Accept: d.accept,
 		Changed: d.changed.raise, Learned: d.learned, Sealed: d.sealing.Receive,
 	}
 	if configure != nil {

@@ -8,9 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
-	"lanternwick.org/wick/internal/router/holders"
 )
 
 // programAt runs handle for each visitor of a TCP port, and returns its address.
@@ -36,7 +34,7 @@ func TestNoProgramCanDialTheHoldersPort(t *testing.T) {
 			t.Error("port 0 was opened")
 		}
 		// The router's own call takes any first bytes along as early data.
-		c, err := reader.prepare(t.Context(), host, session.Service{Kind: session.TCP, Port: holders.Port})
+		c, err := reader.prepare(t.Context(), host, holdersService)
 		check(t, err)
 		defer c.Abort()
 		_, err = io.WriteString(c, "POST / HTTP/1.1\r\n\r\n")

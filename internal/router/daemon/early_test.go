@@ -76,7 +76,7 @@ func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 		"the port for holders": func(t *testing.T, owner, reader *router, _ string) (io.Closer, error) {
 			b := &owner.enforced().Blocks[0]
 			link := claim.Link{Block: b.Address, Secret: b.Links.Main.Secret, Pass: b.HoldersPass()}
-			return siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, 0, []byte(request))
+			return siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, []byte(request))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -166,7 +166,7 @@ func TestAVisitToAHolderReturnsAfterItsHandshake(t *testing.T) {
 	for range 10 {
 		var visit net.Conn
 		eventually(t, "a visit", func() bool {
-			visit, _ = siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, 0, []byte("?"))
+			visit, _ = siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, []byte("?"))
 			return visit != nil
 		})
 		over, cancel := context.WithCancel(t.Context())

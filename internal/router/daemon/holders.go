@@ -16,8 +16,7 @@ import (
 	"lanternwick.org/wick/internal/router/holders"
 )
 
-// isHolders reports whether a service is the one on which holders talk. Its Host says which of them is meant.
-func isHolders(s session.Service) bool { return s.Kind == session.TCP && s.Port == holders.Port }
+var holdersService = session.Service{Kind: session.TCP, Port: holders.Port}
 
 // A site is a block that the router holds or follows.
 type site struct {
@@ -161,7 +160,7 @@ func (d *Daemon) partOf(block claim.Address, service home.Service) (*holders.Sit
 // leavesToOthers reports whether a holder sends new visitors on, who then keep trying. A follower never says that
 // a port is closed, since the first holder may have opened it, or be about to return. It runs under the lock.
 func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bool {
-	if d.blocks[block] == nil || isHolders(service) {
+	if d.blocks[block] == nil || service == holdersService {
 		return false
 	}
 	p := d.servedAt(port{block, service})
@@ -169,12 +168,6 @@ func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bo
 		return !own.site.Serves(d.blocks[block], own.At(), d.versionOf)
 	}
 	return d.state.Following(block) != nil && d.handlerAt(p) == nil
-}
-
-// isForAnother reports whether a holder's hello is meant for another holder. A reader must not learn which there are. It runs under the lock.
-func (d *Daemon) isForAnother(link claim.Link, service session.Service) bool {
-	b, s := d.blocks[link.Block], d.sites[link.Block]
-	return isHolders(service) && b != nil && s != nil && b.AdmitsHolder(link) && !s.IsMeant(service.Host)
 }
 
 // holdersHandler answers at the holders' port. Every block has one, or a visitor
@@ -248,11 +241,11 @@ func (r siteRouter) Claim(ctx context.Context, block claim.Address) (claim.Claim
 	return claims[0], nil
 }
 
-func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick, to byte, question []byte) (net.Conn, error) {
+func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error) {
 	if err := r.d.awaitClaim(ctx, link.Block); err != nil {
 		return nil, err
 	}
-	c, err := r.d.engine.Prepare(ctx, link, session.Service{Kind: session.TCP, Host: to, Port: holders.Port})
+	c, err := r.d.engine.Prepare(ctx, link, holdersService)
 	if err != nil {
 		return nil, err
 	}

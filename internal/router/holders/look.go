@@ -73,7 +73,7 @@ type visit struct {
 }
 
 // visit greets whichever holder a pick leads to. That may be this router itself.
-func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick, tag byte, g greeting) (_ *visit, err error) {
+func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick byte, g greeting) (_ *visit, err error) {
 	to := &visit{}
 	if to.under, err = s.Claim(ctx, s.Block); err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick, tag 
 	v := s.view()
 	g.Seal, g.Period = v.Leader.Seal, p.name
 	g.Key, g.Proof = prove(s.secret(v), &to.under)
-	if to.Conn, err = s.Visit(ctx, link, pick, tag, frame(g)); err != nil {
+	if to.Conn, err = s.Visit(ctx, link, pick, frame(g)); err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { abrupt{to.Conn}.Close() })()
@@ -99,18 +99,7 @@ func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick, tag 
 	return nil, err
 }
 
-// A hello may name the holder that it is for by a tag. Picks alone may not lead there, since the nearest heralds need not have every holder.
-const anyHolder = 0
-
-func tagOf(key home.Key) byte { return key[0]%255 + 1 }
-
-// IsMeant reports whether a hello with a tag may be for this holder. It waits for nothing.
-func (s *Site) IsMeant(tag byte) bool {
-	v := s.now.Load()
-	return tag == anyHolder || v != nil && tag == tagOf(s.key(v))
-}
-
-// dialFiles connects to a folder of one holder. Another may have the same tag.
+// dialFiles connects to a folder of one holder. The pick that leads there changes as others come and go.
 func (s *Site) dialFiles(ctx context.Context, key home.Key, port home.Port) (net.Conn, error) {
 	p := s.present()
 	if p == nil {
@@ -119,7 +108,7 @@ func (s *Site) dialFiles(ctx context.Context, key home.Key, port home.Port) (net
 	var pick byte
 	p.note(func() { pick = p.picks[key] })
 	for next := range 3 * s.picks() { // a holder that uses all its guards has three
-		to, err := s.visit(ctx, p, s.link(false), pick+next, tagOf(key), greeting{Files: port})
+		to, err := s.visit(ctx, p, s.link(false), pick+next, greeting{Files: port})
 		switch {
 		case err == nil && to.Key == key:
 			return abrupt{to.Conn}, nil
@@ -183,7 +172,7 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 	outcomes := make(chan error, picks)
 	for next := range picks {
 		meetings.Go(func() {
-			to, err := s.visit(ctx, p, link, from+next, anyHolder, greeting{})
+			to, err := s.visit(ctx, p, link, from+next, greeting{})
 			if err != nil {
 				outcomes <- err
 				return
@@ -241,7 +230,7 @@ func (s *Site) keepCalling(p *period) {
 			var all sync.WaitGroup
 			for pick := range s.picks() {
 				all.Go(func() {
-					if to, err := s.visit(p, p, s.link(false), pick, anyHolder, greeting{Call: true}); err == nil {
+					if to, err := s.visit(p, p, s.link(false), pick, greeting{Call: true}); err == nil {
 						to.Close()
 					}
 				})

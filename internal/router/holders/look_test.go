@@ -1,7 +1,6 @@
 package holders
 
 import (
-	"math"
 	"testing"
 	"time"
 )
@@ -53,23 +52,5 @@ func TestANewClaimKeepsNoMirrorFromAFollowerThatIsAhead(t *testing.T) {
 		first.put("later") // as by a mending
 		second.serves("later")
 		second.mirrorGets(copied, "later", false)
-	})
-}
-
-func TestFilesComeAlthoughEveryPickLeadsBackToTheFollower(t *testing.T) {
-	play(t, func(t *testing.T) {
-		first := newFirst(t)
-		second := first.invite()
-		second.serves("one")
-		time.Sleep(time.Minute) // for idle connections to end
-		if second.IsMeant(tagOf(first.key(first.view()))) {
-			t.Log("the two have the same tag")
-			return
-		}
-		first.m.mu.Lock()
-		second.misled = math.MaxInt
-		first.m.mu.Unlock()
-		first.put("later")
-		second.serves("later")
 	})
 }

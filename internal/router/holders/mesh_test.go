@@ -301,7 +301,7 @@ func (h *holder) Save(saved edition.Holder) error {
 	return nil
 }
 
-func (h *holder) Visit(_ context.Context, link claim.Link, pick, to byte, greeting []byte) (net.Conn, error) {
+func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error) {
 	h.m.mu.Lock()
 	defer h.m.mu.Unlock()
 	// As at a herald, a hello goes on to the next holder if one does not know its pass.
@@ -312,7 +312,7 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick, to byte, greeti
 		if b == nil || b.Claim != h.m.claim || other.inTouch.Err() != nil || h.m.wary && slices.ContainsFunc(other.knocked, func(l claim.Link) bool { return !b.AdmitsHolder(l) }) {
 			return false
 		}
-		return (other == h || !other.silent.Load() && !h.silent.Load()) && b.AdmitsHolder(link) && other.IsMeant(to)
+		return (other == h || !other.silent.Load() && !h.silent.Load()) && b.AdmitsHolder(link)
 	})
 	if at < 0 {
 		return nil, errors.New("no holder answers")
@@ -320,7 +320,7 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick, to byte, greeti
 	other := ring[at]
 	h.visits.Add(1)
 	h.picked[pick] = true
-	if h.misled > 0 && h.IsMeant(to) {
+	if h.misled > 0 {
 		other = h
 		h.misled--
 	}

@@ -39,8 +39,7 @@ type Router interface {
 	// Announce holds a throwaway block until the mesh has its claim.
 	Announce(context.Context, *home.Block) error
 	// Visit connects to Port within HandshakeWait, and sends a greeting. Heralds give each pick to another holder, until all have had one.
-	// A holder sends the hello on unless Site.IsMeant(to).
-	Visit(ctx context.Context, link claim.Link, pick, to byte, greeting []byte) (net.Conn, error)
+	Visit(ctx context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error)
 	// Files returns a first holder's folders, or those of a follower's copies that it publishes.
 	Files(claim.Address) map[home.Port]Files
 	// AwaitTold waits a while for the mesh to save the notices of the router's grants.
