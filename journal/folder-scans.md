@@ -30,6 +30,7 @@ The design allowed a name to count as missing after one walk, if no directory's 
 | **Read up to 256 MiB, and rest in proportion** | A small site is read every 15 s, and a terabyte in 48 days |
 
 A mirror that verifies first had all files listed as pending until they were read. One reader could then have kept every other mirror from finishing. It now gets a ticket, and only it waits.
+A follower keeps the same least rests, so that the wait does not show which holder answers. For a site that takes over a quarter of a second to hash or to scan, it still does.
 
 ## Restless files
 

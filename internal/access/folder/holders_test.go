@@ -371,3 +371,23 @@ func TestAFileThatHasLongBeenTheSameIsJudgedAgainAfterARetirement(t *testing.T) 
 	first.Site.Change(func(h *edition.Holder) { h.Retire(nil) })
 	expectEdition(t, first, "a.txt?", "new.txt?", "scans/", "scans/c.txt")
 }
+
+func TestAskingASmallSiteToVerifyDoesNotShowWhichHolderAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := published(t, t.TempDir())
+		follower := followerOf(t, first)
+		for _, url := range []string{filelist.ListPath, filelist.PartURL("a.txt", 0, 1)} {
+			var took [2]time.Duration
+			for i, h := range []*Handler{first, follower} {
+				began := time.Now()
+				for range 5 {
+					ask(h.ServeHTTP, url, filelist.VerifyHeader, "1")
+				}
+				took[i] = time.Since(began)
+			}
+			if took[0] != took[1] {
+				t.Errorf("%s takes %v", url, took)
+			}
+		}
+	})
+}

@@ -38,15 +38,16 @@ func ListSum(e edition.Edition, f edition.Folder) string {
 
 // scanForList answers the request itself if there can be no list just now.
 func (v *view) scanForList(w http.ResponseWriter, r *http.Request) (o outcome, ok bool) {
-	if v.Copy != nil {
-		return o, true
-	}
+	// A follower has nothing to hash, but keeps the same rests, or any reader could tell when the first holder is off.
 	if ticket := r.Header.Get(filelist.VerifyHeader); ticket != "" {
 		if round := v.verify(ticket); !round.awaitFor(v.ctx, v.errand, v.patience()) {
 			w.Header().Set(filelist.VerifyHeader, round.value)
 			w.WriteHeader(http.StatusAccepted)
 			return o, false
 		}
+	}
+	if v.Copy != nil {
+		return o, true
 	}
 	v.errand.aside(elsewhere, func() { o = v.awaitScan(v.ctx, withHashes) })
 	v.refresh()

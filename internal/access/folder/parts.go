@@ -17,9 +17,13 @@ import (
 // openFile returns what a reader gets for a name, with no wait for a large file's hash.
 func (v *view) openFile(name string, verify bool) (*content, *version, error) {
 	t, err := v.resolve(name, 0)
-	if err == nil && verify && t.item != nil && !t.item.isDir() {
+	if err == nil && verify && t.content.IsFile() {
+		place := t.name
 		t.close()
-		v.suspect(t.item.place).awaitFor(v.ctx, v.errand, v.patience())
+		if t.item != nil {
+			place = t.item.place
+		}
+		v.suspect(place).awaitFor(v.ctx, v.errand, v.patience())
 		v.refresh()
 		t, err = v.resolve(name, 0)
 	}

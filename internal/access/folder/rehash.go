@@ -73,6 +73,12 @@ func (h *Handler) hashAgainIfDue(ctx context.Context, t *tree, place string, kno
 
 // rehashAll returns how long the next that is asked for must wait.
 func (h *Handler) rehashAll(places []string) (rest time.Duration) {
+	if h.Copy != nil {
+		for _, place := range places {
+			h.Copy.Recheck(place)
+		}
+		return leastAskedRest
+	}
 	began := time.Now()
 	for chunk := range slices.Chunk(places, 256) {
 		t, err := h.openTree()
