@@ -30,6 +30,8 @@ type Router interface {
 	Update(func(*home.State) error) error
 	// InTouch waits until the router has caught up with the mesh. Its result ends as soon as the router may miss news.
 	InTouch(context.Context) (context.Context, error)
+	// HeardFriends reports whether the friends that are up have had their say on whether the disk was put back.
+	HeardFriends() bool
 	// Claim returns the best claim that the mesh has on a block, or a zero one.
 	Claim(context.Context, claim.Address) (claim.Claim, error)
 	// Version returns that of the mesh's claim on an address, or zero.
@@ -37,8 +39,7 @@ type Router interface {
 	// Announce holds a throwaway block until the mesh has its claim.
 	Announce(context.Context, *home.Block) error
 	// Visit connects to Port within HandshakeWait, and sends a greeting. Heralds give each pick to another holder, until all have had one.
-	// A holder sends the hello on unless Site.IsMeant(to).
-	Visit(ctx context.Context, link claim.Link, pick, to byte, greeting []byte) (net.Conn, error)
+	Visit(ctx context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error)
 	// Files returns a first holder's folders, or those of a follower's copies that it publishes.
 	Files(claim.Address) map[home.Port]Files
 	// AwaitTold waits a while for the mesh to save the notices of the router's grants.
