@@ -31,18 +31,18 @@ A program that ignores a body reads it as the next request, whose `Wick-Reader` 
 | --- | --- |
 | A secret beside `Wick-Reader` | Not built. Every program that follows the manual could be fooled until it was changed |
 | Spool each body, and say close only if it quotes a request | Not built. It ends streamed uploads and early refusals, and Node.js still loses those bodies |
-| Send bodies in chunks that split such lines | Not built. Many programs take no chunks |
+| Send bodies in chunks that split such lines | Built only for bodies that come in chunks. Many programs take none |
 | Refuse only a body that names `Wick-Reader` | Not built. A request without the header passes for the main link's at most programs |
 | **Refuse a body at a line that ends as a request's does** | Built |
 
 Three things were not in the first plan.
 
 - Python takes an unfinished line at the end of its input for a whole one. So a line is held back while it would be a request if the visitor stopped there.
-- A refusal behind Node's early 202 would have been the same silent loss. So such a success waits until the upload has passed. A client may also wait for the answer before it sends, so a pause lets the answer go.
+- A refusal behind Node's early 202 would have been the same silent loss. So such a success waits until the upload has passed. A client may also wait for the answer before it sends, so an upload that has not begun after a second lets the answer go.
 - By calculation, `GET`, a blank and any word come at a line's end in about one of fifteen gigabytes of random bytes. So the two-word form of HTTP/0.9 counts only with a path that is printable or rooted, and with both unless it is the whole line. That makes it about one in several terabytes.
   A first version wanted two letters in that path, and real Python showed that `GET a` passed.
 
-The first version stopped watching once the answer had said that the connection would end. But Python's server sends answers with no length and reads on, so only the request's own close counts.
+The first version stopped watching once the answer had said that the connection would end. But Python's server sends answers with no length and reads on. The second trusted the request's own close, as 0.4.0 did. But a Python handler that sends `Connection: keep-alive` undoes that, and a visitor then named itself another reader. So every body is watched.
 
 With Node.js 20, six uploads of 100 kB to 5 MB arrive whole, with a length and in chunks. With the field put back, the first stored nothing.
 
@@ -52,6 +52,27 @@ A page was known by a phrase, such as "Scoreboard: ". It is now known by markup,
 A visitor may still post that markup, so the router also asks for a random path. That alone was wrong: the old tests' server shows its status page at every path, and passed. A page that begins as the private one does now counts in any case.
 
 Trying a page before the request is passed on would have been simpler. But the try then uses up a rate limit or a one-time password, and the visitor never gets its page. So the answer still waits, and now only a success does.
+
+## What an independent test found
+
+A model tried the first version on real routers, with Apache 2.4, Node.js 20, Python 3.11 and curl, beside a direct connection and 0.4.0. Each case was run once before and once after its fix.
+
+| Find | In 0.4.0 | Fix |
+| --- | --- | --- |
+| An error that answered an unread `HEAD` seemed to have a body, and Apache's status page passed as that body, in 4 of 4 ways | No | Only the head of such an error passes. Looking for `HTTP/` at the body's start would miss an answer in HTTP/0.9 |
+| A page in answer to `CONNECT` passed for a tunnel. This was found by reading, and shown with a mock | Not tried | An answer with a type or a length opens none |
+| A `POST` behind a body that quotes a request was carried out, and its answer became a reset. A browser then sends it again | No | It is not passed on |
+| `curl -T -` ended with success and nothing was stored, when a quoting line came 2 s after Node's 202. A 303 was not held at all | Yes, for any text | Chunks are split in place of a refusal. A sized upload that has begun is waited for without a limit |
+| Python takes `HTTP/+1.1` for a version, so a request with no `Wick-Reader` arrived | No | The watch takes what Python does |
+| A request behind an unread one reached the server with its link | No | The error ends the visit |
+| A link as the host of a target reached the server | Yes | It is hidden too |
+
+Holding every early success until its upload is whole was built, and taken back: `daemon.TestEveryWayInBehavesAsADirectConnection` has a client that waits for the answer before it begins.
+Holding only the last byte was not built, since many clients look at nothing but the status.
+
+Splitting chunks took an upload of 30 MB from 1.7 s to 3.9 s, in one run on a busy machine.
+
+Two leaks remain, both by a visitor's own odd bytes. A request behind more than four empty lines passes unread, with its link. And Python takes a line of `GET` and an unprintable word for a request, which gets no answer through. Refusing that would refuse about one in 500 GB of random bytes, by calculation.
 
 ## Stalled downloads
 

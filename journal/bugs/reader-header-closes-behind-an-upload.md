@@ -14,8 +14,8 @@ A program is told that an upload is the last request on its connection if it has
 For uploads without a length it was taken back too, since [others then lost their middle](new-reader-holes-upload-to-old-site.md).
 Three other ways were judged by reading. Sending every body in chunks would break programs that take none. Holding the answer back shows nothing, since Node.js drops bytes that it has already read from the system. Searching bodies for requests would refuse texts about HTTP.
 
-**Fix.** Only a client says `Connection: close`. The holder [watches the body](../holders-web-side.md#uploads-and-the-readers-name) in its place, and refuses an upload that has a line which a program could take for a request. It keeps an early success back until the upload has passed.
+**Fix.** Only a client says `Connection: close`. The holder [watches the body](../holders-web-side.md#uploads-and-the-readers-name) in its place, and breaks up or refuses a line which a program could take for a request. It keeps an early success back until an upload that it may refuse has passed.
 
-**Cost.** With `--tell-reader header`, a text that quotes an HTTP request cannot be uploaded uncompressed. If such an upload pauses for 10 s after the program has accepted it, its sender gets the success and then a reset.
+**Cost.** With `--tell-reader header`, a text that quotes an HTTP request can be uploaded only compressed or in chunks. If such an upload states its length, says no `Expect`, and begins over a second after the program has accepted it, its sender gets the success and then a reset.
 
-**Test.** `program.TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads` runs Node.js, and fails with the field put back. `program.TestNoBodyCanPassForARequestWithAnotherReader` runs Python's `http.server`. `program.TestAnUploadThatTheRouterRefusesIsNeverConfirmed` and `proxy.TestASiteThatHeedsACloseKeepsAnUploadInChunks` have the rest.
+**Test.** `program.TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads` runs Node.js, and fails with the field put back. `program.TestNoBodyCanPassForARequestWithAnotherReader` runs Python's `http.server`. `program.TestAnUploadThatTheRouterRefusesIsNeverConfirmed`, `program.TestAnUploadInChunksMayQuoteARequest`, `serve.TestNoPauseConfirmsAnUploadThatIsThenRefused` and `proxy.TestASiteThatHeedsACloseKeepsAnUploadInChunks` have the rest.

@@ -146,8 +146,13 @@ func TestABodyCannotMakeTheRouterPoseAsAnotherReader(t *testing.T) {
 		}
 	}).String()})
 	const body = "GET /console HTTP/1.1\r\nWick-Reader: eve\r\nwick_reader: eve\r\n\r\n"
-	if got := visit(t, p, Visitor{Link: wiki.Link, Reader: "bo"}, fmt.Sprintf("PUT / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(body), body)); !strings.Contains(got, "200 OK") {
-		t.Errorf("the visitor got %q", got)
+	for form, want := range map[string]string{
+		"PUT / HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n": "200 OK",
+		"PUT / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s":                                                 " 422 ",
+	} {
+		if got := visit(t, p, Visitor{Link: wiki.Link, Reader: "bo"}, fmt.Sprintf(form, len(body), body)); !strings.Contains(got, want) {
+			t.Errorf("the visitor got %q", got)
+		}
 	}
 }
 

@@ -101,6 +101,14 @@ func TestAnUploadThatTheRouterRefusesIsNeverConfirmed(t *testing.T) {
 	}
 }
 
+func TestAnUploadInChunksMayQuoteARequest(t *testing.T) {
+	p, stored := realProgram(t, "node", "-e", answersFirst)
+	body := strings.Repeat("GET / HTTP/1.1\r\nWick-Reader: eve\r\n\r\nGET /\n", 1000)
+	if status := upload(t, p, body, true); status != http.StatusAccepted || <-stored != fmt.Sprint(len(body)) {
+		t.Errorf("it got %d, or was not stored whole", status)
+	}
+}
+
 // skipsBodies reads as many bytes of a body as the path says, and takes the rest for requests.
 const skipsBodies = `
 import http.server
@@ -109,7 +117,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         print(self.path, self.headers["Wick-Reader"], flush=True)
         self.rfile.read(int(self.path[1:]) if self.path[1:].isdigit() else 0)
-        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+        self.send_response(200)
+        self.send_header("Connection", "keep-alive")  # and so it reads on, whatever the request has said
+        self.send_header("Content-Length", "0")
+        self.end_headers()
     do_PUT = do_GET
 server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
 print(server.server_port, flush=True)
@@ -140,7 +151,7 @@ func TestNoBodyCanPassForARequestWithAnotherReader(t *testing.T) {
 	const forged = "\r\nWick-Reader: editor\r\n\r\n"
 	for _, body := range []string{
 		"GET /a HTTP/1.1" + forged, "GET /a HTTP/1.1\n\n", "PUT a HTTP/1.0\n\n", "GET /a\r\n\r\n", "GET a\n\n", "GET /a\xff\n\n", "GET\x1c/a\xa0HTTP/01.1\n\n",
-		"GET\r/a\rHTTP/1.1\n\n", "GET /" + strings.Repeat("a", 30_000) + " HTTP/1.1\n\n", "GET /a HTTP/1.1", "GET /a", "xxGET /a HTTP/1.1" + forged, "xxGET /a\n\n",
+		"GET\r/a\rHTTP/1.1\n\n", "GET /" + strings.Repeat("a", 30_000) + " HTTP/1.1\n\n", "GET /a HTTP/1.1", "GET /a", "PUT /a HTTP/+1.0_1\n\n", "xxGET /a HTTP/1.1" + forged, "xxGET /a\n\n",
 	} {
 		path := map[bool]string{true: "/2", false: "/0"}[strings.HasPrefix(body, "xx")]
 		for _, fields := range []string{"", "Connection: close\r\n", "Connection: keep-alive, close\r\n", "Connection: close, upgrade\r\nUpgrade: websocket\r\n"} {

@@ -40,7 +40,8 @@ func (h *Head) Bytes() []byte {
 	switch {
 	case h.Start == h.came && (first != "" || h.Start == Start{}):
 	case h.Method != "":
-		first = fmt.Sprintf("%s %s HTTP/1.%d\r\n", h.Method, h.Target, h.Minor)
+		blanks := first[:len(first)-len(strings.TrimLeft(first, "\r\n"))]
+		first = fmt.Sprintf("%s%s %s HTTP/1.%d\r\n", blanks, h.Method, h.Target, h.Minor)
 	default:
 		first = fmt.Sprintf("HTTP/1.%d %d %s\r\n", h.Minor, h.Status, http.StatusText(h.Status))
 	}

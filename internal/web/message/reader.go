@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"regexp"
 	"slices"
 )
 
@@ -67,6 +68,9 @@ func (r *Reader) end(cause error) (part Part, whole bool, err error) {
 	return Part{}, false, io.ErrUnexpectedEOF
 }
 
+// namesHost matches the start of a request whose target is a whole address. The rest of such a line is waited for.
+var namesHost = regexp.MustCompile(`^\s*[A-Z-]+ (?i:https?|wss?)://`)
+
 // ErrPassRest is for the functions of a Filter to return. All that is left of the stream then passes unread.
 var ErrPassRest = errors.New("no more HTTP follows")
 
@@ -80,7 +84,8 @@ type Filter struct {
 	Arrived func() error
 	// Unreadable, unless nil, is called at an error of the parser or an end within a message. It returns what goes out for the bytes that were held.
 	Unreadable func(held []byte, cause error) ([]byte, error)
-	// Eager lets a first line out as it comes, since a speaker of another protocol may wait before it ends one. Edit must then leave that line alone.
+	// Eager lets a first line out as it comes, since a speaker of another protocol may wait before it ends one. Edit must then
+	// leave that line alone, but for a target that names a host: see namesHost.
 	Eager bool
 
 	out   []byte
@@ -131,7 +136,7 @@ func (f *Filter) edited(buffer []byte) ([]byte, error) {
 		f.early, err = 0, f.Edit(&part)
 		out := part.Bytes()
 		return out[min(from, len(out)):], err
-	case f.Eager && f.state == inFirstLine:
+	case f.Eager && f.state == inFirstLine && !namesHost.Match(f.held):
 		f.early = len(f.held)
 		return f.held[from:], nil
 	}

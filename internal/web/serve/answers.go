@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -11,18 +12,18 @@ import (
 	"lanternwick.org/wick/internal/web/message"
 )
 
-// How long an upload may pause before it gets an answer that has been held for it. One that has not begun may be waiting for that answer.
-const pauseBeforeBody, pauseInBody = time.Second, 10 * time.Second
+// waitForBody is how long an answer is held for an upload that has neither begun nor been asked for. Its client may be waiting for that answer.
+const waitForBody = time.Second
 
 var errUnasked = errors.New("the program has answered something other than the requests that the router has read")
 
 // answerState is what is known of the answer under way.
 type answerState struct {
-	to      *exchange // nil between final answers
-	success bool
-	search  *search   // for the pages that the router was not let see
-	fresh   *exchange // whose final answer the present Read has some of
-	held    bool      // that is the end of a success, and the upload can still be refused
+	to       *exchange // nil between final answers
+	confirms bool      // a sender would take it to say that its upload has arrived
+	search   *search   // for the pages that the router was not let see
+	fresh    *exchange // whose final answer the present Read has some of
+	held     bool      // that is the end of one that confirms, and the upload can still be refused
 }
 
 // readAnswers confirms no upload that the router may yet refuse: the sender would take that for the program's word.
@@ -54,17 +55,10 @@ func (v *visit) readAnswers(p []byte) (int, error) {
 
 // awaitUpload needs the lock.
 func (v *visit) awaitUpload(x *exchange) {
-	for parts := -1; parts != x.parts && !x.whole && !v.broken; {
-		pause, passed := pauseBeforeBody, false
-		parts = x.parts
-		if parts > 0 || x.continued {
-			pause = pauseInBody
-		}
-		timer := time.AfterFunc(pause, func() { v.change(func() { passed = true }) })
-		for !passed && parts == x.parts && !v.broken {
-			v.changed.Wait()
-		}
-		timer.Stop()
+	waited := false
+	defer time.AfterFunc(waitForBody, func() { v.change(func() { waited = true }) }).Stop()
+	for !x.whole && !v.broken && (x.begun || x.continued || !waited) {
+		v.changed.Wait()
 	}
 }
 
@@ -85,12 +79,15 @@ func (v *visit) method() string {
 }
 
 func (v *visit) answerArrived() error {
-	v.answers.Eager = !v.web && v.oldest() == nil
+	v.answers.Eager = !v.web && !v.complained && v.oldest() == nil
 	return nil
 }
 
 func (v *visit) editAnswer(part *message.Part) (err error) {
 	a := &v.answer
+	if v.complained {
+		return io.EOF
+	}
 	if part.Head != nil {
 		x := v.oldest()
 		if x == nil {
@@ -110,7 +107,7 @@ func (v *visit) editAnswer(part *message.Part) (err error) {
 	a.fresh = a.to
 	if part.Last && a.to != nil {
 		v.change(func() {
-			a.held = a.success && v.site.TellReader && !a.to.closes
+			a.held = a.confirms && v.site.TellReader && !a.to.chunked
 			v.waiting, v.ending, a.to, a.search = v.waiting[1:], true, nil, nil
 		})
 	}
@@ -142,12 +139,16 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 		if v.site.TellReader && !slices.ContainsFunc(x.offers, func(offer string) bool { return strings.EqualFold(offer, chosen) }) {
 			return errUnasked
 		}
+		// A web server that ignores the method answers CONNECT with a page, and reads on.
+		if x.method == http.MethodConnect && !v.site.Insist && (head.Has("Content-Type") || cmp.Or(head.Get("Content-Length"), "0") != "0") {
+			return errUnasked
+		}
 		v.switched, v.answer.to = true, x
 		return message.ErrPassRest
 	}
 	success, closes := head.Status < http.StatusMultipleChoices, head.Closes()
-	v.answer.to, v.answer.success = x, success
-	if x.expects && x.parts == 0 && !x.whole {
+	v.answer.to, v.answer.confirms = x, success || head.Status == http.StatusFound || head.Status == http.StatusSeeOther
+	if x.expects && !x.begun && !x.whole {
 		part.SettleExpect(x.continued, x.old)
 		x.continued = x.continued || part.Head == nil
 	} else if v.over && x.whole && len(v.waiting) == 1 && !closes {
@@ -165,12 +166,18 @@ func (v *visit) unaskedAnswer(head *message.Head) error {
 	switch {
 	case v.site.TellReader:
 		return io.EOF
-	case v.site.Insist, !v.web && !unread && !asked, unread && !v.web && head.Status < http.StatusBadRequest && !v.site.answersHTTP(v.ctx):
+	case v.site.Insist, !v.web && !unread && !asked, unread && !v.web && !v.site.answersHTTP(v.ctx):
 		return v.passRest()
 	case head.Status < http.StatusBadRequest:
 		return errUnasked
 	}
-	v.change(func() { v.web = true }) // its complaint is no private page
+	// A complaint is no private page. But if it answers HEAD, then what passes for its body is the next answer.
+	if head.Length != 0 {
+		head.Del("Transfer-Encoding", "Content-Encoding")
+		head.Set("Content-Length", "0")
+		head.Set("Connection", "close")
+	}
+	v.change(func() { v.complained = true })
 	return nil
 }
 
@@ -182,6 +189,8 @@ func (v *visit) unreadableAnswer(held []byte, cause error) ([]byte, error) {
 	v.mu.Unlock()
 	notHTTP := errors.Is(cause, message.ErrNotHTTP)
 	switch {
+	case v.complained:
+		return nil, io.EOF
 	case v.site.TellReader && notHTTP && !v.web:
 		return nil, errUnasked
 	case errors.Is(cause, io.ErrUnexpectedEOF), v.site.Insist:

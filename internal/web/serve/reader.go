@@ -33,9 +33,8 @@ func (v *visit) vouchFor(head *message.Head) error {
 	}
 	head.Rewrite()
 	if host, path := splitTarget(head.Target); host != "" {
-		hidden, _ := v.mask.hide("Host", host)
 		head.Target = "/" + strings.TrimPrefix(path, "/")
-		head.Set("Host", hidden)
+		head.Set("Host", host)
 	}
 	head.Set("Host", cmp.Or(head.Get("Host"), v.who.Link.Block.Host()))
 	// A program that ignores both an upgrade and a body would take that body for the next request.

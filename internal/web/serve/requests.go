@@ -39,6 +39,10 @@ func (v *visit) readRequests(p []byte) (int, error) {
 		v.refuse(r)
 	}
 	v.change(func() {
+		if v.complained && n > 0 {
+			relay.Disown(v.visitor)
+			n, err = 0, io.EOF
+		}
 		v.noteOpening(p[:n])
 		v.broken = v.broken || err != nil
 	})
@@ -65,14 +69,16 @@ func (v *visit) refuse(r refusal) {
 func (v *visit) requestArrived() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	// A request whose answer would not pass must not be carried out, since its client may repeat it.
+	futile := v.over && v.web && !v.site.TellReader && !v.site.Insist
 	// A program that is told its reader gets one request at a time. Only its answer tells whether the next bytes are one.
-	for v.site.TellReader && (len(v.waiting) > 0 || v.ending) && v.latest.whole && !v.broken {
+	for (v.site.TellReader || futile) && (len(v.waiting) > 0 || v.ending) && v.latest.whole && !v.broken {
 		v.changed.Wait()
 	}
 	if v.switched && (v.latest == nil || v.latest.whole || !v.site.TellReader) {
 		return message.ErrPassRest
 	}
-	if v.blind && v.latest.whole {
+	if (v.blind || futile) && v.latest.whole {
 		relay.Disown(v.visitor)
 		return io.EOF
 	}
@@ -90,17 +96,19 @@ func (v *visit) editRequest(part *message.Part) error {
 	defer v.mu.Unlock()
 	defer v.changed.Broadcast()
 	x := v.latest
-	if !x.closes {
-		passing, quotes := v.upload.pass(part.Bytes(), part.Last, v.site.TellReader)
-		if quotes && v.site.TellReader {
-			v.refused, v.explaining = true, !x.answered // before the head goes out, which Read may hold
-			return errQuotesRequest
-		}
-		// The program may ignore the body, and answer the request in it.
-		v.over = v.over || quotes && !v.site.Insist
-		*part = message.Part{Frame: passing, Last: part.Last}
+	sent := part.Bytes()
+	if x.chunked && v.site.TellReader {
+		sent = rechunk(part)
 	}
-	x.parts, x.whole = x.parts+1, part.Last
+	passing, quotes := v.upload.pass(sent, part.Last, v.site.TellReader)
+	if quotes && v.site.TellReader {
+		v.refused, v.explaining = true, !x.answered // before the head goes out, which Read may hold
+		return errQuotesRequest
+	}
+	// The program may ignore the body, and answer the request in it.
+	v.over = v.over || quotes && !v.site.Insist
+	*part = message.Part{Frame: passing, Last: part.Last}
+	x.begun, x.whole = true, part.Last
 	return nil
 }
 
@@ -113,6 +121,10 @@ func (v *visit) editFields(fields *message.Fields) {
 
 func (v *visit) beginRequest(head *message.Head) error {
 	v.editFields(&head.Fields)
+	if host, _ := splitTarget(head.Target); host != "" {
+		hidden, _ := v.mask.hide("Host", host)
+		head.Target = strings.Replace(head.Target, host, hidden, 1)
+	}
 	if v.site.TellReader {
 		if err := v.vouchFor(head); err != nil {
 			return err
@@ -122,14 +134,14 @@ func (v *visit) beginRequest(head *message.Head) error {
 	}
 	x := &exchange{
 		method: brief(head.Method), host: brief(head.Get("Host")), old: head.Minor == 0,
-		expects: head.Has("Expect"), whole: head.Length == 0,
+		expects: head.Has("Expect"), whole: head.Length == 0, chunked: head.Length == message.Chunked,
 	}
 	if v.site.TellReader {
 		x.offers, x.closes = head.Tokens("Upgrade"), head.Get("Connection") == "close"
 	}
 	switch pages := pagesAt(head.Target); {
 	case pages == nil || v.site.Insist:
-	case v.oldest() == nil:
+	case v.nextAnswerIsRead():
 		x.pages, x.request = pages, head
 	default: // a program that misstates where the earlier answer ends would slip this one through
 		if err := v.site.tryAsVisitor(v.ctx, v.who, head, pages); err != nil {
@@ -149,6 +161,13 @@ func (v *visit) beginRequest(head *message.Head) error {
 		v.waiting = append(v.waiting, x)
 	}
 	return nil
+}
+
+// nextAnswerIsRead reports whether the program's next bytes will be judged as the answer to a new request.
+func (v *visit) nextAnswerIsRead() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return len(v.waiting) == 0 && !v.over
 }
 
 // brief lets go of the head that a name is part of.

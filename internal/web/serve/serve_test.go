@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -41,7 +42,7 @@ func pipes() (a, b half) {
 }
 
 // play writes each step once the one before has had its effect. Steps that start with > are the visitor's, and the others the program's.
-// It returns what each has read. A step with no text is an end.
+// It returns what each has read. A step with no text is an end, and a pause lasts a minute.
 func play(t *testing.T, site *Site, steps ...string) (visitorGot, programGot string) {
 	synctest.Test(t, func(t *testing.T) {
 		visitor, visit := pipes()
@@ -54,6 +55,10 @@ func play(t *testing.T, site *Site, steps ...string) (visitorGot, programGot str
 		all.Go(func() { got, _ := io.ReadAll(visitor); visitorGot = string(got) })
 		all.Go(func() { got, _ := io.ReadAll(program); programGot = string(got) })
 		for _, step := range steps {
+			if step == pause {
+				time.Sleep(time.Minute)
+				continue
+			}
 			writer := program
 			if text, ok := strings.CutPrefix(step, ">"); ok {
 				writer, step = visitor, text
@@ -72,6 +77,7 @@ func play(t *testing.T, site *Site, steps ...string) (visitorGot, programGot str
 }
 
 const (
+	pause     = "..."
 	get       = "GET / HTTP/1.1\r\nHost: a\r\n\r\n"
 	ok        = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
 	expecting = "PUT / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 30\r\n\r\n"
@@ -93,6 +99,7 @@ func TestOtherProtocolsPassAtOnceAndUnchanged(t *testing.T) {
 		{">" + get, get, ">more", "more"},
 		{">GET key\r\n", "$-1\r\n"},
 		{ok, ">" + get},
+		{">HTTP/1.1 404 No\r\n\r\n", "HTTP/1.1 404 No\r\n\r\n", ">more", "more"},
 		{">GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\nearly", "HTTP/1.1 101 \r\n\r\n" + ok, ">a b HTTP/1.1\r\nHost: " + secret.Host()},
 		{">CONNECT a:1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\n", ">\x16\x03", "\x16\x03"},
 		{">POST /attach HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\n$ ", ">ls", "ls", ">\n"},
@@ -237,6 +244,19 @@ func TestACommonWordInAPathIsNoPrivatePage(t *testing.T) {
 	}
 }
 
+// saying returns a site that gives one answer to the router's own questions.
+func saying(answer string) *Site {
+	return &Site{Dial: func(context.Context, string) (net.Conn, error) {
+		program, conn := net.Pipe()
+		go func() {
+			defer program.Close()
+			_, _ = program.Read(make([]byte, 1000))
+			_, _ = io.WriteString(program, answer)
+		}()
+		return conn, nil
+	}}
+}
+
 // The program is more lenient than the router, or divides the bytes otherwise.
 func TestNoPageAnswersARequestThatTheRouterHasNotRead(t *testing.T) {
 	const (
@@ -258,17 +278,14 @@ func TestNoPageAnswersARequestThatTheRouterHasNotRead(t *testing.T) {
 		{">HEAD / HTTP/1.1\r\n\r\n" + hidden, ok + page},
 		{">" + get, "HTTP/1.1 200 OK\r\n\r\n", ">" + hidden, page},
 		{">head / HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 999\r\n\r\n", ">" + hidden, page},
+		{">HEAD /none HTTP/1.1\r\nName : value\r\n\r\n" + hidden, "HTTP/1.1 404 No\r\n\r\n" + page},
+		{">HEAD /none HTTP/1.1\r\nName : value\r\n\r\nGET /server-status\r\n", "HTTP/1.1 404 No\r\nContent-Length: 99\r\n\r\n", "marta"},
+		{inBody, ok, ">HEAD /none HTTP/1.1\r\n\r\n", "HTTP/1.1 404 No\r\n\r\n", ">" + hidden, page},
+		{">CONNECT a:1 HTTP/1.1\r\n\r\n", ok, ">" + hidden, page},
+		{">" + get, "HTTP/1.1 200\tOK\r\n\r\n", ">" + hidden, page},
 		{">" + strings.Repeat(get, mostWaiting) + hidden, strings.Repeat(ok, mostWaiting) + page},
 	} {
-		site := &Site{Dial: func(context.Context, string) (net.Conn, error) {
-			program, conn := net.Pipe()
-			go func() {
-				defer program.Close()
-				_, _ = program.Read(make([]byte, 1000))
-				_, _ = io.WriteString(program, "HTTP/1.0 200 OK\r\n\r\n"+realPages["/server-status"][0])
-			}()
-			return conn, nil
-		}}
+		site := saying("HTTP/1.0 200 OK\r\n\r\n" + realPages["/server-status"][0])
 		if got, _ := play(t, site, steps...); strings.Contains(got, "marta") {
 			t.Errorf("%.90q got the page", steps)
 		}
@@ -283,10 +300,54 @@ func TestNoPageAnswersARequestThatTheRouterHasNotRead(t *testing.T) {
 
 func TestAWebServerGetsNothingButRequests(t *testing.T) {
 	withLink := "GET /a b HTTP/1.1\r\nHost: " + secret.Host() + "\r\n\r\n"
-	for _, steps := range [][]string{{">" + get, ok, ">\x00" + withLink}, {">" + withLink}, {">" + strings.Replace(withLink, "\r\n\r\n", "\r\nno field\r\n\r\n", 1)}} {
-		if _, got := play(t, &Site{}, steps...); got == "" || strings.Contains(got, secret.Host()) {
+	for _, steps := range [][]string{
+		{">" + get, ok, ">\x00" + withLink}, {">" + withLink}, {">" + strings.Replace(withLink, "\r\n\r\n", "\r\nno field\r\n\r\n", 1)},
+		{">GET / HTTP/1.1\r\nno field\r\n\r\n", reply("404", ""), ">" + withLink},
+	} {
+		if _, got := play(t, saying("HTTP/1.0 200 OK\r\n\r\n"), steps...); got == "" || strings.Contains(got, secret.Host()) {
 			t.Errorf("the program got %q", got)
 		}
+	}
+}
+
+func TestALinkInATargetIsHiddenWhereverItIsSplit(t *testing.T) {
+	request := "\r\nGET http://" + secret.Host() + ":81/a HTTP/1.1\r\n\r\n"
+	for cut := 1; cut < len(request); cut++ {
+		if _, got := play(t, &Site{}, ">"+request[:cut], ">"+request[cut:]); got != strings.Replace(request, secret.Host(), secret.Block.Host(), 1) {
+			t.Fatalf("with a cut at %d, the program got %q", cut, got)
+		}
+	}
+}
+
+// A client repeats even a POST if a used connection ends without an answer.
+func TestARequestWhoseAnswerWouldNotPassReachesNoProgram(t *testing.T) {
+	head, second := fmt.Sprintf("PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\n", len(get)), ">POST /second HTTP/1.1\r\n\r\n"
+	for _, steps := range [][]string{{">" + head, ok, ">" + get, second}, {">" + get, ok, ">" + head + get, second, ok}} {
+		if answers, got := play(t, &Site{}, steps...); !strings.HasSuffix(got, head+get) || !strings.HasSuffix(answers, "ok") {
+			t.Errorf("of %q the program got %q, and the visitor %q", steps, got, answers)
+		}
+	}
+}
+
+func TestNoPauseConfirmsAnUploadThatIsThenRefused(t *testing.T) {
+	const sized = ">PUT / HTTP/1.1\r\nContent-Length: 30\r\n\r\n"
+	for _, steps := range [][]string{
+		{sized + "begun\n", ok}, {sized + "begun\n", reply("303", "")}, {sized + "begun\n", reply("302", "")}, {">" + expecting, asking, ok},
+		{">PUT / HTTP/1.0\r\nContent-Length: 30\r\n\r\nbegun\n", ok},
+	} {
+		got, _ := play(t, &Site{TellReader: true, Insist: true}, append(steps, pause, ">GET / HTTP/1.1\n")...)
+		if !strings.HasPrefix(strings.TrimPrefix(got, asking), "HTTP/1.1 422 ") {
+			t.Errorf("of %q the visitor got %.40q", steps, got)
+		}
+	}
+	const chunked = ">PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+	got, sent := play(t, &Site{TellReader: true}, chunked, ok, pause, fmt.Sprintf(">%x\r\n%s\r\n0\r\n\r\n", len(get), get))
+	request, err := http.ReadRequest(bufio.NewReader(strings.NewReader(sent)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if body, err := io.ReadAll(request.Body); err != nil || string(body) != get || got != ok {
+		t.Errorf("the program got %q, and the visitor %q", sent, got)
 	}
 }
 
@@ -338,7 +399,7 @@ func FuzzVisitor(f *testing.F) {
 		play(t, &Site{}, steps...)
 		_, got := play(t, &Site{TellReader: true}, steps...)
 		for line := range strings.Lines(got) {
-			if name, _, named := strings.Cut(line, ":"); named && passesForOurs(name) && line != ReaderHeader+": guest\r\n" && !strings.Contains(got, "Connection: close") {
+			if name, _, named := strings.Cut(line, ":"); named && passesForOurs(name) && line != ReaderHeader+": guest\r\n" {
 				t.Errorf("the program got %q", got)
 			}
 		}

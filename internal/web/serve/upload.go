@@ -2,8 +2,11 @@ package serve
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
+
+	"lanternwick.org/wick/internal/web/message"
 )
 
 const (
@@ -12,6 +15,24 @@ const (
 	// mostHeld bounds a line that is held because it could end as a request's does.
 	mostHeld = 16 << 10
 )
+
+// telltale matches the words without which an uploadWatch finds nothing.
+var telltale = regexp.MustCompile(`HTTP/|GET|(?i:reader)`)
+
+// rechunk frames a part of a body anew, with a chunk's end inside each telltale word. Such a body may quote anything.
+func rechunk(part *message.Part) (sent []byte) {
+	if part.Trailer != nil {
+		return append([]byte(message.LastChunk), part.Trailer.Bytes()...)
+	}
+	for rest := part.Content; len(rest) > 0; {
+		end := len(rest)
+		if word := telltale.FindIndex(rest); word != nil {
+			end = word[0] + 1
+		}
+		sent, rest = message.AppendChunk(sent, rest[:end]), rest[end:]
+	}
+	return sent
+}
 
 // An uploadWatch finds what a program would take for a request if it stopped reading a body at any byte, and went on with its
 // connection. Python's http.server does so. Telling every program to close would be simpler, but Node.js then drops an
@@ -73,7 +94,7 @@ func (w *uploadWatch) namesOurHeader() bool {
 // isRequest judges the line as if it ended here. Random bytes must all but never pass for one, and prose seldom.
 func (w *uploadWatch) isRequest() bool {
 	first, second, last := w.words[0], w.words[1], w.words[2]
-	if w.count >= 3 && bytes.HasPrefix(last, []byte("HTTP/")) && strings.Trim(string(last[len("HTTP/"):]), "0123456789.") == "" {
+	if w.count >= 3 && bytes.HasPrefix(last, []byte("HTTP/")) && strings.Trim(string(last[len("HTTP/"):]), "0123456789.+-_") == "" { // all that Python takes in a number
 		letter := first[len(first)-1]
 		return 'A' <= letter && letter <= 'Z' || second[0] == '/' || bytes.Contains(second, []byte("://"))
 	}

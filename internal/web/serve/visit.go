@@ -29,6 +29,7 @@ type visit struct {
 	unread     bool        // it has been sent bytes that are no request
 	opening    []byte      // the start of their first word
 	blind      bool        // its answers can no longer be told apart
+	complained bool        // it has refused what the router has not read, which ends the visit
 	broken     bool        // a write has failed, or the requests have ended
 	refused    bool        // by the router
 	explaining bool        // which is telling the visitor why
@@ -41,13 +42,14 @@ type visit struct {
 type exchange struct {
 	method, host string
 	old          bool          // it is HTTP/1.0, which has no interim answers
+	chunked      bool          // its body is
 	offers       []string      // upgrades
 	pages        []page        // the private ones that it may lead to
 	request      *message.Head // only if there are some
 
 	expects   bool // its client may wait to be asked for the body
 	continued bool // it has been asked
-	parts     int  // of the body, so far
+	begun     bool // some of the body has come
 	whole     bool // the body has ended
 	closes    bool // the program has been told to take no further request
 	answered  bool // some of the final answer has left
