@@ -10,6 +10,6 @@ State: fixed. Rank 2. Harm: exposure.
 
 **Fix.** [The edition's file records the telling files, and the others are searched through a follower](../folder-scans.md#agreements-that-are-taken-back).
 
-**What is left.** That search follows the next scan, so such a file is served for a few seconds after the command, and for as long as no follower that has it is in touch.
+**What is left.** That search follows the next scan, so such a file is served for a few seconds after the command, and for as long as no follower that has it is in touch. No follower is called "in step" meanwhile. At first the search only ran behind the scan, and `e2e.TestAnUndoOnAnOldDiskReachesTheFollower` failed 7 of 8 runs.
 
 **Test.** `folder.TestHoldersLearnWhatIsWithdrawnWhileADiskIsAway` and `folder.TestATellingFileThatOnlyAFollowerHasIsPutInDoubtUnlessItIsAllowed`.

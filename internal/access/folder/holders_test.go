@@ -355,14 +355,20 @@ func TestATellingFileThatOnlyAFollowerHasIsPutInDoubtUnlessItIsAllowed(t *testin
 		fetchAll(t, follower)
 		must(t, errors.Join(os.Remove(filepath.Join(first.Path, "signed.md")), os.Remove(filepath.Join(first.Path, "plain.md"))))
 		meetOldDisk(t, old, follower)
-		for _, status := range []int{200, 503} {
-			for range 2 {
-				follow(t, follower)
-				synctest.Wait()
-			}
+		expect := func(status int) {
+			t.Helper()
+			must(t, old.Scan(t.Context()))
+			follow(t, follower)
 			expectStatus(t, follower, map[string]int{"/signed.md": status, "/plain.md": 200})
-			allowed.Store(false)
 		}
+		expect(http.StatusOK)
+		allowed.Store(false)
+		siteOf(old).other = &Handler{Path: t.TempDir()} // which has nothing to search
+		if err := old.Scan(t.Context()); !errors.Is(err, ErrUnfinished) {
+			t.Errorf("a scan that could not search a file gives %v", err)
+		}
+		siteOf(old).other = follower
+		expect(http.StatusServiceUnavailable)
 	})
 }
 

@@ -41,7 +41,7 @@ type outcome struct {
 	err     error
 	changed bool
 	pending map[string]int64 // the sizes of the files whose present content has no hash yet
-	lagging bool             // a restless file's snapshot is older than the scan, or a file's moment was missed
+	lagging bool             // a restless file's snapshot is older than the scan, or a file could not be judged yet
 	filling bool
 	away    bool
 	faulty  bool // something that the edition has never had could not be read
@@ -141,11 +141,12 @@ func (h *Handler) scan(asked scan) outcome {
 	} else if err != nil {
 		h.noteAway(lossBy(".", err))
 		h.withdraw(nil)
-		return outcome{away: true}
+		return outcome{away: true, lagging: !h.screenOthers()}
 	}
 	o := h.judgeSight(s, asked.confirm)
 	h.withdraw(s)
 	h.keepBaseline(s)
+	o.lagging = !h.screenOthers() || o.lagging
 	return o
 }
 

@@ -82,7 +82,6 @@ func (h *Handler) withdraw(s *sight) {
 			}
 		})
 	}
-	h.screenOthers()
 }
 
 func (h *Handler) stampWithdrawn(holder *edition.Holder, names []string) {
@@ -97,22 +96,15 @@ func (h *Handler) stampWithdrawn(holder *edition.Holder, names []string) {
 
 // screenOthers is for the later files that only other holders have, as after an old disk. One that is telling and not
 // allowed is put in doubt, and not deleted, since the member may have allowed it in the time that was lost.
-func (h *Handler) screenOthers() {
-	holder := h.site().Holder()
-	var unknown, doubted []edition.Found
-	for name := range holder.Unsettled(h.Folder) {
-		c, sure := holder.Edition().At(h.pathOf(name)).Sure()
-		if !sure || c.Kind != edition.File || h.isAllowed(name, c) {
-			continue
-		}
-		if telling, known := h.searched.Load(edition.Found{Name: name, Content: c}); !known {
-			unknown = append(unknown, edition.Found{Name: name, Content: c})
-		} else if telling == true {
-			doubted = append(doubted, edition.Found{Name: name, Content: c})
-		}
-	}
-	if len(unknown) > 0 && h.site().Followed() {
-		h.searches.join(h.Stop, func(files *[]edition.Found) { *files = unknown }, h.searchOthers)
+// It reports whether all have been searched.
+func (h *Handler) screenOthers() (finished bool) {
+	unknown, doubted := h.othersFiles()
+	if len(unknown) > 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), h.patience())
+		defer cancel()
+		asked := unknown
+		h.searches.join(h.Stop, func(files *[]edition.Found) { *files = asked }, h.searchOthers).await(ctx)
+		unknown, doubted = h.othersFiles()
 	}
 	if len(doubted) > 0 {
 		h.site().Change(func(holder *edition.Holder) {
@@ -123,6 +115,25 @@ func (h *Handler) screenOthers() {
 			}
 		})
 	}
+	return len(unknown) == 0
+}
+
+// othersFiles returns those of them that are not allowed, and have yet to be searched or are telling.
+func (h *Handler) othersFiles() (unknown, telling []edition.Found) {
+	holder := h.site().Holder()
+	for name := range holder.Unsettled(h.Folder) {
+		c, sure := holder.Edition().At(h.pathOf(name)).Sure()
+		if !sure || c.Kind != edition.File || h.isAllowed(name, c) {
+			continue
+		}
+		f := edition.Found{Name: name, Content: c}
+		if tells, known := h.searched.Load(f); !known && h.site().Followed() {
+			unknown = append(unknown, f)
+		} else if tells == true {
+			telling = append(telling, f)
+		}
+	}
+	return unknown, telling
 }
 
 func (h *Handler) searchOthers(files *[]edition.Found) (rest time.Duration) {
