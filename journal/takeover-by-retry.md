@@ -49,3 +49,16 @@ So an answer with no length must catch up within 25 s. In 0.4.0 it could take lo
 
 ## Measured
 
+Each figure is from one run on four cores.
+
+| Run | Result |
+| --- | --- |
+| The history test under load, seed 404054 | No breach in 5,941 requests and 26 faults. The longest silence of a download was 22.7 s. That of any request was 39.6 s, for a `POST`. The seed fixes the faults and not their timing, so this run need not have met the same case |
+| The 25 fault scripts for connections, and the two other history tests | All passed. A UDP conversation moved after 26 s at most |
+| The audit's plans `clients`, `return` and `followers` | No breach |
+| The audit's plan `rough` | One breach of **holder**. The check judged the second holder at the answer's first byte, which the first had sent. It now judges each when it is asked |
+
+Ten faults were planted, one at a time, and tests failed on nine. The tenth ended all streams at a newer claim, and the download of the test still finished, by a retry.
+
+It is no smaller. The design expected 2,000 lines to go and 500 to come. The session lost 359 lines, and the daemon's connections 213. But `web/fetch` has about 1,500, of which 600 came from `access/relay` with the proxy's exchange.
+With the holder's side and the parser, these packages grew by about 1,400 lines. The estimate counted no code for ranges, digests or pipelined requests, and assumed that each request would have a stream of its own.

@@ -18,4 +18,4 @@ A request to a published folder got no answer if an outage held it up for over t
 
 **Cost.** A visitor who feigns an outage can keep an unfinished header for four more minutes.
 
-**Test.** `relay.TestTheWaitForARequestOutlastsAnOutage` fails without the fix, and `session.TestAVisitorIsOutOfTouchDuringAnOutageAndRightAfterIt` checks the signal. The finder's script passed with and without its trigger.
+**Test.** `server.TestTheWaitForARequestOutlastsAnOutage` fails without the fix, and `session.TestAVisitorIsOutOfTouchDuringAnOutageAndRightAfterIt` checks the signal. The finder's script passed with and without its trigger.

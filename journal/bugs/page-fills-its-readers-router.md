@@ -18,4 +18,4 @@ One page could make its reader's router hold a gigabyte, for as long as it was o
 
 **Cost.** An answer with more fields gets 502.
 
-**Test.** `proxy.TestAnAnswerWithEndlessFieldsIsGivenUp` and `relay.TestAHeaderIsBoundedInFieldsAndABodyIsNot`, which both fail on 0.3.1. In the finder's script the router grew to 29 and 30 MiB, and to 113 MiB with the same bytes in one field.
+**Test.** `proxy.TestAnAnswerWithEndlessFieldsIsGivenUp` and `server.TestAHeaderIsBoundedInFieldsAndABodyIsNot`, which both fail on 0.3.1. In the finder's script the router grew to 29 and 30 MiB, and to 113 MiB with the same bytes in one field.

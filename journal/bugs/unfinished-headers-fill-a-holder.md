@@ -16,4 +16,4 @@ One reader's unfinished requests could take over a gigabyte of the memory of a f
 
 **Cost.** A request with more fields is refused.
 
-**Test.** `relay.TestAHeaderIsBoundedInFieldsAndABodyIsNot`, which fails when the bound is left out. In one run of the finder's script the router reached 36 MiB, and one run without the trigger passed.
+**Test.** `server.TestAHeaderIsBoundedInFieldsAndABodyIsNot`, which fails when the bound is left out. In one run of the finder's script the router reached 36 MiB, and one run without the trigger passed.

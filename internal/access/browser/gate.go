@@ -16,6 +16,7 @@ import (
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/web/fetch"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // proxyWait is how long the router's proxy may take to give an answer of its own.
@@ -44,7 +45,7 @@ func openGate(router netip.AddrPort, unnamedForms bool) (*gate, error) {
 	g.toRouter = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: router.String()}), DisableKeepAlives: true, DisableCompression: true}
 	var open context.Context
 	open, g.close = context.WithCancel(context.Background())
-	go relay.Accept(open, listener, func(ctx context.Context, conn net.Conn) { relay.ServeHTTP(ctx, conn, g) })
+	go relay.Accept(open, listener, func(ctx context.Context, conn net.Conn) { server.ServeHTTP(ctx, conn, g) })
 	return g, nil
 }
 
@@ -126,7 +127,7 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) 
 }
 
 func (g *gate) dialRouter(r *http.Request) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(relay.UntilBreak(r), "tcp", g.router.String())
+	conn, err := new(net.Dialer).DialContext(server.UntilBreak(r), "tcp", g.router.String())
 	if err != nil {
 		return nil, err
 	}

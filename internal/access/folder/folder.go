@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // Handler serves what is published under Path, read-only. It remembers what it has read, and must not be copied.
@@ -82,7 +82,7 @@ type Handler struct {
 func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait) }
 
 // Serve answers one visitor's requests, and returns once it has closed conn.
-func (h *Handler) Serve(conn net.Conn) { relay.ServeVisitor(conn, h) }
+func (h *Handler) Serve(conn net.Conn) { server.ServeVisitor(conn, h) }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.serve(w, r, false) }
 

@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // Router is the part of control.Router that metrics come from.
@@ -41,7 +42,7 @@ func Serve(ctx context.Context, listener net.Listener, router Router) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		write(w, status)
 	})
-	relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) { relay.ServeHTTP(ctx, conn, routes) })
+	relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) { server.ServeHTTP(ctx, conn, routes) })
 }
 
 func isAddress(hostPort string) bool {

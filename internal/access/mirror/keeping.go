@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // The requests by which a first holder reads and erases a follower's history. docs/protocol/history.md describes them.
@@ -99,7 +99,7 @@ func (c *Copy) ServeHistory(w http.ResponseWriter, r *http.Request) { c.serveHis
 func (c *Copy) OwnSource() Source {
 	return Source{Dial: func(ctx context.Context) (net.Conn, error) {
 		ours, theirs := net.Pipe()
-		go relay.ServeHTTP(context.WithoutCancel(ctx), theirs, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { c.serveHistory(w, r, true) }))
+		go server.ServeHTTP(context.WithoutCancel(ctx), theirs, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { c.serveHistory(w, r, true) }))
 		return ours, nil
 	}}
 }

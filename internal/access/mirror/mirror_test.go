@@ -27,8 +27,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 type files = map[string]string
@@ -96,7 +96,7 @@ func newPipedScene(t *testing.T, content files) *scene {
 	write(t, s.site.Path, content)
 	s.dial = func() (net.Conn, error) {
 		ours, theirs := net.Pipe()
-		go relay.ServeHTTP(t.Context(), theirs, s)
+		go server.ServeHTTP(t.Context(), theirs, s)
 		return ours, nil
 	}
 	return s

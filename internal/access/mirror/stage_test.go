@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // A stage has a first holder's edition and its followers, in virtual time. Each change takes a minute.
@@ -54,7 +54,7 @@ func (s *stage) origin(name string) *origin {
 	o := &origin{}
 	o.Source = Source{Name: name, Dial: func(context.Context) (net.Conn, error) {
 		ours, theirs := net.Pipe()
-		go relay.ServeHTTP(s.Context(), theirs, o)
+		go server.ServeHTTP(s.Context(), theirs, o)
 		return ours, nil
 	}}
 	return o
@@ -194,7 +194,7 @@ func (f *follower) expectBin(want ...string) {
 func (f *follower) remote() Source {
 	return Source{Name: f.Folder, Dial: func(context.Context) (net.Conn, error) {
 		ours, theirs := net.Pipe()
-		go relay.ServeHTTP(f.stage.Context(), theirs, http.HandlerFunc(f.ServeHistory))
+		go server.ServeHTTP(f.stage.Context(), theirs, http.HandlerFunc(f.ServeHistory))
 		return ours, nil
 	}}
 }

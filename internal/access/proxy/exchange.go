@@ -9,9 +9,9 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"lanternwick.org/wick/internal/access/discreet"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/web/fetch"
 	"lanternwick.org/wick/internal/web/message"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // forward opens a session for each request. That takes no longer than using an old one, and a site cannot link two.
@@ -20,7 +20,7 @@ func (p Proxy) forward(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 	if encoded, err := httpguts.PunycodeHostPort(host); err == nil {
 		host = encoded
 	}
-	site, err := p.dial(relay.UntilBreak(r), visit.Host, cmp.Or(r.URL.Port(), "80"))
+	site, err := p.dial(server.UntilBreak(r), visit.Host, cmp.Or(r.URL.Port(), "80"))
 	if err != nil {
 		showFailure(w, err)
 		return

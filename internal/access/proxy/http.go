@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // ServeHTTP is the HTTP side: CONNECT, and requests for absolute http URIs.
@@ -77,7 +78,7 @@ func spendForward(r *http.Request) bool {
 }
 
 func (p Proxy) connect(w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
-	stream, err := p.dial(relay.UntilBreak(r), visit.Host, r.URL.Port())
+	stream, err := p.dial(server.UntilBreak(r), visit.Host, r.URL.Port())
 	if err != nil {
 		w.Header().Set("Connection", "close") // bytes meant for the tunnel may follow
 		showFailure(w, err)

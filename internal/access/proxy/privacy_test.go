@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 var (
@@ -101,7 +102,7 @@ func TestOnlyThePasswordOpensAGuardedProxy(t *testing.T) {
 	proxy.Password = password
 	background(t, func(ctx context.Context) { proxy.Serve(ctx, listener) })
 	background(t, func(ctx context.Context) {
-		relay.Accept(ctx, site, func(ctx context.Context, c net.Conn) { relay.ServeHTTP(ctx, c, http.HandlerFunc(mirror)) })
+		relay.Accept(ctx, site, func(ctx context.Context, c net.Conn) { server.ServeHTTP(ctx, c, http.HandlerFunc(mirror)) })
 	})
 	for user, want := range map[*url.Userinfo]bool{
 		nil: false, url.User(password): false, url.UserPassword("ada", password[1:]): false, url.UserPassword("ada", password): true,

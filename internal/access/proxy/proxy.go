@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // handshakeWait is how long a client may take to say what it wants.
@@ -46,7 +47,7 @@ func (p Proxy) serveClient(ctx context.Context, conn net.Conn) {
 	case first[0] == socks4Version:
 		c.refuse(socks4Refusal)
 	default:
-		relay.ServeHTTP(ctx, c, p)
+		server.ServeHTTP(ctx, c, p)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 func listen(t testing.TB) net.Listener {
@@ -47,7 +48,7 @@ func mirror(w http.ResponseWriter, r *http.Request) {
 func start(t testing.TB) string {
 	sites := map[string]net.Listener{}
 	for host, handle := range map[string]func(context.Context, net.Conn){
-		"mirror.wick": func(ctx context.Context, c net.Conn) { relay.ServeHTTP(ctx, c, http.HandlerFunc(mirror)) },
+		"mirror.wick": func(ctx context.Context, c net.Conn) { server.ServeHTTP(ctx, c, http.HandlerFunc(mirror)) },
 		"echo.wick":   func(_ context.Context, c net.Conn) { _, _ = io.Copy(c, c) },
 		"chat.wick": func(_ context.Context, c net.Conn) {
 			in := bufio.NewReader(c)
@@ -318,7 +319,7 @@ func FuzzClient(f *testing.F) {
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		conn, _ := net.Pipe()
 		proxy.serveClient(t.Context(), script{conn, bytes.NewReader(sent)})
-		relay.ServeHTTP(t.Context(), script{conn, bytes.NewReader(sent)}, reportPanics(t, proxy, http.ErrAbortHandler))
+		server.ServeHTTP(t.Context(), script{conn, bytes.NewReader(sent)}, reportPanics(t, proxy, http.ErrAbortHandler))
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // startWith runs a proxy for a mesh in which one site has every name.
@@ -196,6 +197,6 @@ func FuzzSite(f *testing.F) {
 				response.Body.Close()
 			}
 		}()
-		relay.ServeHTTP(t.Context(), theirs, reportPanics(t, web, http.ErrAbortHandler))
+		server.ServeHTTP(t.Context(), theirs, reportPanics(t, web, http.ErrAbortHandler))
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"syscall"
 	"testing"
@@ -115,19 +114,6 @@ func TestGuardedSocketResetsUnlessClosed(t *testing.T) {
 		if _, err := io.ReadAll(near); (err == nil) != orderly {
 			t.Errorf("orderly %v: read ended with %v", orderly, err)
 		}
-	}
-}
-
-func TestAbortedResponseWithoutALengthIsAReset(t *testing.T) {
-	client, server := tcpPair(t)
-	go ServeHTTP(t.Context(), server, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(w, "half a docu")
-		w.(http.Flusher).Flush()
-		panic(http.ErrAbortHandler)
-	}))
-	_, _ = io.WriteString(client, "GET / HTTP/1.0\r\n\r\n")
-	if got, err := io.ReadAll(client); err == nil {
-		t.Fatalf("%q looked complete", got)
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 const (
@@ -75,7 +76,7 @@ func (p *Page) Serve(ctx context.Context) {
 		}
 	}()
 	relay.Accept(ctx, p.listener, func(ctx context.Context, conn net.Conn) {
-		relay.ServeHTTP(ctx, conn, http.HandlerFunc(p.answer))
+		server.ServeHTTP(ctx, conn, http.HandlerFunc(p.answer))
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 const (
@@ -96,7 +97,7 @@ func (s *show) serve(ctx context.Context) (net.Addr, error) {
 		return nil, err
 	}
 	page := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, s.page) })
-	go relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) { relay.ServeHTTP(ctx, conn, page) })
+	go relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) { server.ServeHTTP(ctx, conn, page) })
 	return listener.Addr(), nil
 }
 

@@ -98,7 +98,7 @@ func (c *Conn) WhenEvicted(f func()) {
 	}
 }
 
-// OutOfTouch is for relay.ServeHTTP.
+// OutOfTouch is for server.ServeHTTP.
 func (c *Conn) OutOfTouch() bool {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/mirror"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // usedUp is the only refusal. Whoever has no invitation at all gets no answer.
@@ -134,7 +134,7 @@ func (s *Site) followers(v *view) []home.Key {
 // serveFiles looks the folder up for each request, since the member may take it down at any time.
 func (s *Site) serveFiles(conn net.Conn, g *greeting, under claim.Claim) {
 	_ = conn.SetDeadline(time.Time{}) // if that fails, so does the first read
-	relay.ServeVisitor(conn, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server.ServeVisitor(conn, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		files, c := s.Files(s.Block)[g.Files], (*s.copies.Load())[g.Files]
 		switch b := s.block(); {
 		case b == nil || b.Claim != under:

@@ -18,6 +18,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/web/message"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 const (
@@ -83,7 +84,7 @@ type exchange struct {
 	saidClose   bool          // the answer says that the client's connection ends with it
 }
 
-// Run takes over the connection of a request to relay.ServeHTTP, and hands it back if it can carry another. It closes site.
+// Run takes over the connection of a request to server.ServeHTTP, and hands it back if it can carry another. It closes site.
 func (x Exchange) Run(w http.ResponseWriter, r *http.Request, site net.Conn) {
 	client, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
@@ -346,7 +347,7 @@ func (e *exchange) finishAnswered() {
 	}
 	e.stopReading()
 	_ = e.site.Close()
-	if e.saidClose || e.request.Close || !relay.HandBack(e.client, e.fromClient.In) {
+	if e.saidClose || e.request.Close || !server.HandBack(e.client, e.fromClient.In) {
 		relay.Linger(e.client)
 	}
 }

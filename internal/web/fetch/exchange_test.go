@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"testing"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // deaf is a client that takes no answer, and shows no other sign of a break.
@@ -31,7 +31,7 @@ func TestASiteIsResetIfItsAnswerCannotBeDelivered(t *testing.T) {
 	defer client.Close()
 	defer program.Close()
 	site := telling{conn, make(chan bool, 4)}
-	go relay.ServeHTTP(t.Context(), deaf{visit}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	go server.ServeHTTP(t.Context(), deaf{visit}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		Exchange{Target: "/", Header: http.Header{}, EditAnswer: func(*Answer) {}}.Run(w, r, site)
 	}))
 	_, _ = io.WriteString(client, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")

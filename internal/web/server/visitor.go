@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"bufio"
@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"regexp"
 	"sync/atomic"
+
+	"lanternwick.org/wick/internal/access/relay"
 )
 
 // ServeVisitor is ServeHTTP for a visitor from the mesh, who must not learn this machine's clock:
 // a clock's error is a fingerprint. Replies carry no date but one that the handler sets.
 func ServeVisitor(conn net.Conn, handler http.Handler) {
-	visit := &undated{Wrapper: Wrapper{conn}}
+	visit := &undated{Wrapper: relay.Wrapper{Conn: conn}}
 	ServeHTTP(context.Background(), visit, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		visit.handling.Store(true)
 		defer visit.handling.Store(false)
@@ -59,7 +61,7 @@ func (w *undatedReply) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 // undated takes the date out of the answers that net/http gives without asking the handler,
 // as it does to an unknown Expect. Any visitor could read this machine's clock from them.
 type undated struct {
-	Wrapper
+	relay.Wrapper
 	handling atomic.Bool // what is written is the handler's, and may be a file
 }
 

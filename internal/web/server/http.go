@@ -1,4 +1,5 @@
-package relay
+// Package server runs a handler of net/http on one connection, so that an answer which is given up ends in a reset.
+package server
 
 import (
 	"bytes"
@@ -12,6 +13,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"lanternwick.org/wick/internal/access/relay"
 )
 
 const (
@@ -30,7 +33,7 @@ var errLongHeader = errors.New("the header is too long")
 // that gives up midway resets the connection: a response without a length
 // would otherwise look complete.
 func ServeHTTP(ctx context.Context, conn net.Conn, handler http.Handler) {
-	one := &oneConn{Wrapper: Wrapper{conn}, closed: make(chan struct{}), free: make(chan struct{}, 1)}
+	one := &oneConn{Wrapper: relay.Wrapper{Conn: conn}, closed: make(chan struct{}), free: make(chan struct{}, 1)}
 	one.unbroken, one.noteBreak = context.WithCancel(ctx)
 	defer one.noteBreak()
 	server := http.Server{
@@ -77,7 +80,7 @@ func UntilBreak(r *http.Request) context.Context {
 
 // oneConn is the connection that ServeHTTP serves. It tells when it has been closed.
 type oneConn struct {
-	Wrapper
+	relay.Wrapper
 	closing atomic.Bool
 	closed  chan struct{}
 
@@ -122,7 +125,7 @@ func (c *oneConn) readPatiently(p []byte) (int, error) {
 		if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !c.inHeader.Load() || c.prolonged.Load() >= int64(outageWait) {
 			return n, err
 		}
-		if !OutOfTouch(c.Conn) {
+		if !relay.OutOfTouch(c.Conn) {
 			return n, err
 		}
 		c.prolonged.Add(int64(headerWait))
@@ -146,7 +149,7 @@ func (c *oneConn) handBack(unread []byte) {
 
 func (c *oneConn) Close() error {
 	if c.inHeader.Load() && c.begun.Load() { // no handler has seen it
-		Disown(c.Conn)
+		relay.Disown(c.Conn)
 	}
 	err := c.Conn.Close()
 	if !c.closing.Swap(true) {
@@ -156,12 +159,12 @@ func (c *oneConn) Close() error {
 }
 
 func (c *oneConn) Abort() {
-	Abort(c.Conn)
+	relay.Abort(c.Conn)
 	_ = c.Close()
 }
 
 func (c *oneConn) Break() {
-	Break(c.Conn)
+	relay.Break(c.Conn)
 	_ = c.Close()
 }
 
