@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/access/relay"
 )
