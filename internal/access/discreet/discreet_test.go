@@ -44,6 +44,7 @@ var streams = []string{
 	"PUT / HTTP/1.1\r\nIf: <http://*/a> (<urn:1>) <http://www.*:81/b>\r\nAlt-Used: *\r\nLink: <http://drafts.wick/>, <http://my-diary.wick/>\r\n\r\n",
 	"GET / HTTP/1.1\r\nHost: *\r\nCookie: guess=diary.wick\r\nIf-None-Match: \"diary.wick\"\r\n\r\n",
 	"GET / HTTP/1.1\r\nX-Return-To: http%3A%2F%2F*%2Fa%3Fnext%3Dhttp%253A%252F%252Fwww.*\r\nX-Then: %252F*\r\n\r\n",
+	"GET http://www.*:81/a HTTP/1.1\r\nHost: *\r\n\r\nGET /?to=http://diary.wick/ HTTP/1.1\r\n\r\n",
 	"SSH-2.0-OpenSSH\r\n" + get,
 	"\x16\x03",
 	"hello",

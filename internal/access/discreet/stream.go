@@ -129,6 +129,9 @@ func (r *requests) edit(part *message.Part) error {
 		return nil
 	}
 	head.Edit(r.visit.edit)
+	if host, _ := message.SplitTarget(head.Target); host != "" {
+		head.Target = strings.Replace(head.Target, host, r.visit.Field("Host", host), 1)
+	}
 	q := &question{method: head.Method, old: head.Minor == 0, holdsBack: head.Has("Expect") && head.Length != 0}
 	r.mu.Lock()
 	if len(r.questions) < maxUnanswered {

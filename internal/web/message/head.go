@@ -141,3 +141,13 @@ func (h *Head) findLength(method string) error {
 	}
 	return nil
 }
+
+// SplitTarget returns any host that a request's target names, and the rest.
+func SplitTarget(target string) (host, rest string) {
+	scheme, after, absolute := strings.Cut(target, "://")
+	if !absolute || strings.ContainsAny(scheme, "/?") {
+		return "", target
+	}
+	end := strings.IndexAny(after+"/", "/?")
+	return after[strings.LastIndexByte(after[:end], '@')+1 : end], after[end:]
+}

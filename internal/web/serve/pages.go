@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"lanternwick.org/wick/internal/web/message"
 )
 
 // A page is one that web servers keep for their own machine. It shows the machine's name and clock, its paths, or other visitors' requests.
@@ -50,19 +52,9 @@ func (e *PrivatePageError) Error() string {
 	return "the program would show visitors " + e.Path + ", a page that it keeps for localhost"
 }
 
-// splitTarget returns any host that a request's target names, and the rest.
-func splitTarget(target string) (host, rest string) {
-	scheme, after, absolute := strings.Cut(target, "://")
-	if !absolute || strings.ContainsAny(scheme, "/?") {
-		return "", target
-	}
-	end := strings.IndexAny(after+"/", "/?")
-	return after[strings.LastIndexByte(after[:end], '@')+1 : end], after[end:]
-}
-
 // pathOf returns a target's path as the visitor spelt it, and its query.
 func pathOf(target string) (spelt, query string) {
-	_, rest := splitTarget(strings.TrimSpace(target))
+	_, rest := message.SplitTarget(strings.TrimSpace(target))
 	rest, _, _ = strings.Cut(rest, "#")
 	spelt, query, _ = strings.Cut(rest, "?")
 	return spelt, query

@@ -32,7 +32,7 @@ func (v *visit) vouchFor(head *message.Head) error {
 		return refusal{http.StatusBadRequest, message.ErrMalformed.Error() + "."}
 	}
 	head.Rewrite()
-	if host, path := splitTarget(head.Target); host != "" {
+	if host, path := message.SplitTarget(head.Target); host != "" {
 		head.Target = "/" + strings.TrimPrefix(path, "/")
 		head.Set("Host", host)
 	}

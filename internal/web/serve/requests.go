@@ -121,7 +121,7 @@ func (v *visit) editFields(fields *message.Fields) {
 
 func (v *visit) beginRequest(head *message.Head) error {
 	v.editFields(&head.Fields)
-	if host, _ := splitTarget(head.Target); host != "" {
+	if host, _ := message.SplitTarget(head.Target); host != "" {
 		hidden, _ := v.mask.hide("Host", host)
 		head.Target = strings.Replace(head.Target, host, hidden, 1)
 	}

@@ -120,7 +120,7 @@ func (s *Site) tryAsVisitor(ctx context.Context, who Visitor, request *message.H
 	if pages == nil {
 		return nil
 	}
-	named, _ := splitTarget(strings.TrimSpace(request.Target))
+	named, _ := message.SplitTarget(strings.TrimSpace(request.Target))
 	hosts := slices.Compact(strings.Fields(named + " " + strings.Join(request.Values("Host"), " ")))
 	if len(hosts) == 0 {
 		hosts = []string{anyHost}
