@@ -53,6 +53,7 @@ func TestAPromiseEitherHoldsOrLinksToItsOpenBugs(t *testing.T) {
 		t.Fatal(err)
 	}
 	bugs, hedge := regexp.MustCompile(`journal/bugs/[a-z0-9-]+\.md`), regexp.MustCompile(`\b(unless|but for|except)\b`)
+	unfixed := regexp.MustCompile(`\nState: (open|limit)\.`)
 	for line := range strings.Lines(string(table)) {
 		cells := strings.Split(line, " | ")
 		if len(cells) != 3 || cells[0] == "| Promise" || cells[0] == "| ---" {
@@ -65,8 +66,8 @@ func TestAPromiseEitherHoldsOrLinksToItsOpenBugs(t *testing.T) {
 			t.Errorf("this neither holds outright, nor is broken by a bug that it names: %s", line)
 		}
 		for _, bug := range linked {
-			if entry, _ := os.ReadFile("../" + bug); !strings.Contains(string(entry), "\nState: open.") {
-				t.Errorf("docs/promises.md blames %s, which is not an open bug", bug)
+			if entry, _ := os.ReadFile("../" + bug); !unfixed.Match(entry) {
+				t.Errorf("docs/promises.md blames %s, which is neither an open bug nor a limit", bug)
 			}
 		}
 	}
@@ -83,7 +84,7 @@ func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
 			t.Errorf("%s is not played", name)
 		}
 	}
-	if !regexp.MustCompile(`steps=\(.*\baudit\b`).Match(script) {
+	if !regexp.MustCompile(`\n''\)\n(\t[^;\n]*\n)*\trun_steps .*\baudit\b`).Match(script) {
 		t.Error("the step that plays them is not run")
 	}
 }

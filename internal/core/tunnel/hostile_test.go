@@ -214,7 +214,7 @@ func TestStoredSample(t *testing.T) {
 	}
 }
 
-// The samples are what routers of releases 0.1.2 and 0.2.0 sent to their friends.
+// The samples are what routers of earlier releases sent to their friends.
 func TestAFriendOnAnOlderVersionIsRecognised(t *testing.T) {
 	for version := 1; version < Version; version++ {
 		n := newNetwork(t, 1)
