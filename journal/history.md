@@ -15,7 +15,7 @@ Only the chosen options were built, so the others have no figures.
 
 A restore must not pass over a file in silence. So the lines lie beside the bin and not in it, and outlast a file that gave way on a full disk. Versions that a follower never fetched get lines too.
 A gap in the counts of the stamps that a merge brings shows that a change has come and gone. Each path that was stamped after the gap gets an `unseen` line, and a restore names it unless another follower saw all.
-The first version compared an entry's earlier contents instead, which names fewer paths. An independent test showed that it misses a page that was deleted and written again, so that a restore brought back a withdrawn text in silence.
+The first version compared an entry's earlier contents instead, which names fewer paths. An independent test showed that it misses a page that was deleted and written again, so that a restore brought back a withdrawn text in silence. The second noted gaps at each merge, and missed a deletion that the next merge overtook before the copy had made it. They are now noted between the goals that the copy acts on.
 
 The lines go with their day's bin, and with an erasure, since a file's name can give a writer away as well as its text.
 A copy keeps in memory the last eight versions of each name. A log that changes every 3 s has 860,000 in 30 days, so the rest are read from the disk when they are asked for. At first a renamed file's bytes were looked for only among those eight, and counted as lost after more edits.

@@ -20,7 +20,7 @@ func roomIn(s *unix.Statfs_t) (free, total int64) {
 	if s.Files > fewFiles && s.Ffree < fewFiles {
 		s.Bavail = 0
 	}
-	return int64(s.Bavail) * blockUnit(s), int64(s.Blocks) * blockUnit(s) //nolint:unconvert // the types differ between systems
+	return int64(s.Bavail) * blockUnit(s), int64(s.Blocks) * blockUnit(s)
 }
 
 // FileRoom returns how many more files that disk can take, and how many in all. Both are zero if it has no such limit.

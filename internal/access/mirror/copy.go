@@ -77,6 +77,7 @@ type Copy struct {
 
 	mu      sync.Mutex // guards the rest, and is never held while the disk is used
 	goal    goal
+	noted   followed // the goal up to which the history has the missed versions
 	lacks   map[string]*lack
 	dirty   map[string]bool   // names to compare with the goal
 	whole   bool              // all names are to be compared

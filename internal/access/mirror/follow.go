@@ -70,6 +70,15 @@ func (f followed) names() iter.Seq[string] {
 	}
 }
 
+func (f followed) changedSince(last followed) (names []string) {
+	for p := range f.edition.ChangedSince(last.edition.Vector()) {
+		if p.Folder == f.folder {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
 // Follow makes one folder of an edition the copy's goal, for Run to reach. It never waits for the disk.
 // Its work, and that of Run, follows what has changed since the last call.
 // A path that has had a change which the edition lacks stays as it is, unless that has been given up.
@@ -79,18 +88,11 @@ func (c *Copy) Follow(e edition.Edition, f edition.Folder, givenUp ...edition.St
 	last, begun := c.goal.(followed)
 	next := followed{e, f, e.Vector().With(givenUp...)}
 	if !begun || last.folder != f || !e.Covers(last.edition.Vector()...) {
-		c.goal = nil
+		c.goal, c.noted = nil, next
 		c.aim(next, nil)
 		return
 	}
-	var changed []string
-	for p := range e.ChangedSince(last.edition.Vector()) {
-		if p.Folder == f {
-			changed = append(changed, p.Name)
-		}
-	}
-	c.noteMissed(last, next, changed)
-	c.aim(next, slices.Values(changed))
+	c.aim(next, slices.Values(next.changedSince(last)))
 	if !slices.Equal(last.known, next.known) {
 		for name, change := range c.ahead {
 			if next.known.Covers(change.Stamp) {

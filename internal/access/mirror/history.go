@@ -156,12 +156,17 @@ func (p *pass) ended(was copied, v Version) {
 }
 
 // noteMissed notes the versions that have ended before the copy had them, so that no restore passes over them in silence.
-// The caller holds mu, and has yet to take the next goal.
-func (c *Copy) noteMissed(last, next followed, changed []string) {
-	if len(changed) == 0 || len(last.known) == 0 {
+func (p *pass) noteMissed() {
+	last := p.unnoted
+	next, follows := p.aimed.(followed)
+	if !follows || len(last.known) == 0 {
 		return
 	}
-	h := &c.history
+	changed := next.changedSince(last)
+	if len(changed) == 0 {
+		return
+	}
+	h := &p.history
 	h.mu.Lock()
 	heard := h.latest
 	h.mu.Unlock()
@@ -172,9 +177,12 @@ func (c *Copy) noteMissed(last, next followed, changed []string) {
 		if was.IsFolder() || was.leave || now.leave || now.since.Time == 0 {
 			continue
 		}
-		_, ahead := c.ahead[name]
-		lacked := c.lacks[name] != nil && !ahead && !c.whole
-		if lacked && was.live() && was.Entry != now.Entry && c.record.get(name).Entry != was.Entry && (!was.Pending() || now.gone || was.Size != now.Size) {
+		had := p.record.get(name)
+		switch {
+		case had.Entry == was.Entry || max(had.since.Time, h.last(name).Until.Time-1) >= was.since.Time: // the copy has had that, or is past it
+		case was.gone && had.Name != "":
+			h.add(Version{Entry: filelist.Entry{Name: name}, From: was.since, Until: now.since, End: Unseen})
+		case was.live() && was.Entry != now.Entry && (!was.Pending() || now.gone || was.Size != now.Size):
 			h.add(Version{Entry: was.Entry, From: was.since, Until: now.since, End: Replaced})
 		}
 		if hole, found := holes[now.since.Stamp.Run]; found && hole.Stamp.Count < now.since.Stamp.Count {

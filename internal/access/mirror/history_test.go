@@ -115,6 +115,31 @@ func TestARestoreSaysWhatNoFollowerSaw(t *testing.T) {
 	})
 }
 
+func TestADeletionThatALaterChangeOvertakesIsNotHidden(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"a": "1", "b": "1"})
+		f.stop()
+		f.Copy = &Copy{Folder: f.Folder, Site: "site", Delete: true} // which hears of both before it runs
+		f.Follow(s.holder.Edition(), 0)
+		then := s.delete("a")
+		s.put(files{"a": "2"})
+		f.Sources([]Source{s.first.Source})
+		go f.Run(s.Context())
+		f.expect(files{"a": "2", "b": "1"})
+		if past, _ := s.restore(then, s.TempDir()); !slices.Equal(past.Unsure, []string{"a"}) {
+			s.Errorf("%+v", past)
+		}
+	})
+}
+
+func TestARestoreNamesAPathOnWhichFollowersDisagree(t *testing.T) {
+	has := Recollection{Versions: []Recalled{{Version{Entry: filelist.Entry{Name: "a", Sum: filelist.Sum{1}}, End: Current}, true}}}
+	if past := PastAt([]Recollection{has, {}}, time.Now()); !slices.Equal(past.Unsure, []string{"a"}) {
+		t.Errorf("%+v", past)
+	}
+}
+
 func TestARestoreIntoAFolderWithFilesLosesNone(t *testing.T) {
 	onStage(t, func(s *stage) {
 		s.follower("")

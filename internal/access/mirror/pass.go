@@ -68,6 +68,7 @@ type pass struct {
 	asked     time.Time // when it began to fetch
 
 	aimed    goal
+	unnoted  followed // the goal before that, on a follower
 	contents map[contentID]*content
 	coming   map[string]*content // by name
 	settled  map[string]*lack    // names that are right once the disk has been synced
@@ -136,7 +137,9 @@ func (p *pass) work(ctx context.Context) error {
 		if changed && p.lasting { // so that a small copy is whole when it says that it has the change
 			p.sweep()
 		}
-		if err := p.compare(ctx, p.takeDirty()); err != nil {
+		round := p.takeDirty()
+		p.noteMissed()
+		if err := p.compare(ctx, round); err != nil {
 			return err
 		}
 		for _, c := range p.finished.take() {
@@ -213,6 +216,9 @@ func (p *pass) takeDirty() map[string]*lack {
 		p.dirty[name] = true
 	}
 	p.aimed = p.goal
+	if next, follows := p.goal.(followed); follows {
+		p.unnoted, p.noted = p.noted, next
+	}
 	round := make(map[string]*lack, len(p.dirty))
 	for name, l := range p.lacks {
 		if len(p.dirty) == 0 || !p.lasting {

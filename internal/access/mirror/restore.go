@@ -165,25 +165,26 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 	}
 	past.Partial = at.Before(past.Began)
 	for _, name := range slices.Sorted(maps.Keys(names)) {
-		var best, witnessed Version
-		var unseen, watched bool
+		var all, watched []Version // what each follower has, and each that saw every change
+		unseen := false
 		for i, r := range recollections {
 			k := known[i][name]
-			unseen = unseen || k.unseen
-			if k.version.displaces(best) {
-				best = k.version
-			}
+			all, unseen = append(all, k.version), unseen || k.unseen
 			if !k.unseen && !at.Before(r.Began) {
-				watched = true
-				if k.version.displaces(witnessed) {
-					witnessed = k.version
-				}
+				watched = append(watched, k.version)
 			}
 		}
-		if unseen && watched {
-			best = witnessed
-		} else if unseen {
+		differs := func(v Version) bool { return v.Entry != watched[0].Entry }
+		if unseen && len(watched) == 0 || !strings.HasSuffix(name, "/") && slices.ContainsFunc(watched, differs) {
 			past.Unsure = append(past.Unsure, name)
+		} else if unseen {
+			all = watched
+		}
+		var best Version
+		for _, v := range all {
+			if v.displaces(best) {
+				best = v
+			}
 		}
 		switch {
 		case best.Name == "":
