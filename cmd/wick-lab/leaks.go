@@ -59,7 +59,9 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&f.PageSizes, "page-sizes", false, "each block's page has a size of its own, from 10 to 60 KiB, which observers know")
 	flags.IntVar(&f.Flood, "flood", 0, "observers crowd each block for 20 s, with this many downloads of about 120 KiB every 4 s")
 	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")
-	flags.IntVar(&f.Followed, "follower", 0, "each block has a second holder, which visits it this many times")
+	flags.IntVar(&f.Followed, "follower", 0, "each block has a second holder, which meets the first and copies this many changes")
+	flags.BoolVar(&f.Relay, "relay", false, "with --follower: it lacks the files, and relays what readers ask of it")
+	flags.BoolVar(&f.Unmet, "unmet", false, "with --follower: leave out the traffic between holders, for a long study of signposts")
 	flags.IntVar(&f.Paired, "pairs", 0, "this many readers each visit two sites of the observers, which try to recognise them")
 	flags.DurationVar(&f.Split, "split", 0, "cut each holder off once, for this long")
 	flags.IntVar(&f.Island, "island", 8, "with --split: the most routers that are cut off with a holder")
@@ -93,6 +95,8 @@ func (f *leaksFlags) check() error {
 		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
 	case f.OwnVisit && !f.ClaimLate:
 		return errors.New("--own-visit needs --claim-late")
+	case f.Followed == 0 && (f.Relay || f.Unmet) || f.Relay && f.Unmet:
+		return errors.New("--relay and --unmet need --follower, and exclude each other")
 	case f.Followed > 0 && (f.ClaimLate || slices.Max(f.percents)*float64(f.Coalitions) > 90):
 		return errors.New("--follower needs blocks that are held from the start, and routers that do not observe")
 	case f.Length == 0 && (f.Uptime != 0 || f.Pages != 0 || f.Split != 0) || f.Length != 0 && f.Length < time.Minute:

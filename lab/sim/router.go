@@ -42,6 +42,8 @@ type Router struct {
 	stored     bool  // the state on its disk may have changed
 	starts     int
 	misconduct *misconduct // nil if honest
+	followed   []*Followed // of which it is a holder
+	copied     map[int]int // by block, the changes that it has as a follower
 
 	now     time.Duration
 	paused  bool
@@ -65,6 +67,7 @@ type process struct {
 	hostile  *hostile.Router
 	changed  bool // the node has news of its blocks
 	routeLog routeLog
+	parts    map[int]*part // by block
 }
 
 // disk is what survives a kill.
@@ -80,6 +83,7 @@ func (s *Sim) newRouter(number int) *Router {
 		Number: number, sim: s, secret: s.secret("router", number),
 		random: rand.New(rand.NewChaCha8(s.secret("machine", number))),
 		disk:   &disk{store: s.emptyStore.Clone()},
+		copied: map[int]int{},
 	}
 	r.door = door.AddressOf(s.Network, r.secret)
 	if !s.Ideal {
@@ -210,6 +214,7 @@ func (r *Router) boot(now time.Duration) {
 		r.node.SetFriend(now, p.id, p.far.router.key, []netip.AddrPort{p.address()})
 	}
 	r.resumeHoldings()
+	r.takeParts()
 	r.flush()
 }
 

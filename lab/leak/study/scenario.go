@@ -94,9 +94,8 @@ func (p *plan) claimBefore(end workload.Millis, visit bool, random *rand.Rand) {
 	inOrder(w.Events)
 }
 
-// addFollowers stands for a follower's endless questions by visits of telling sizes, since
-// logs keep a flow's volume and not its rhythm. Like a follower's looks, some reach the visitor itself.
-func (p *plan) addFollowers(visits int, from, to workload.Millis, random *rand.Rand) {
+// addFollowers gives each block a follower, and so many changes. Their files have telling sizes.
+func (p *plan) addFollowers(changes int, lacking bool, from, to workload.Millis, random *rand.Rand) {
 	const leastBytes, sizes = 4 << 10, 12 << 10
 	w := p.w
 	w.Blocks = slices.Clone(w.Blocks)
@@ -110,10 +109,13 @@ func (p *plan) addFollowers(visits int, from, to workload.Millis, random *rand.R
 			follower = random.IntN(len(w.Routers)) // it would have the link
 		}
 		b.Holders = []int{b.Holders[0], follower}
-		for range visits {
+		followed := sim.Followed{Block: block, Lacking: lacking}
+		for range changes {
 			at := from + workload.Millis(random.IntN(int(to-from)+1))
-			p.fetches = append(p.fetches, workload.Fetch{At: at, Client: follower, Block: block, Bytes: leastBytes + random.IntN(sizes)})
+			followed.Changes = append(followed.Changes, workload.Fetch{At: at, Bytes: leastBytes + random.IntN(sizes)})
 		}
+		slices.SortStableFunc(followed.Changes, func(a, b workload.Fetch) int { return int(a.At - b.At) })
+		p.followed = append(p.followed, followed)
 	}
 }
 

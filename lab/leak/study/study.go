@@ -38,8 +38,12 @@ type Study struct {
 	AllBlocks bool
 	// Lured is how many readers a hostile page makes fetch from many blocks at once.
 	Lured int
-	// Followed, if set, gives each sought block a second holder, which copies so many files from the first.
+	// Followed, if set, gives each sought block a second holder, which meets the first and copies so many changes from it.
 	Followed int
+	// Relay has that follower lack the files, so that it relays what readers ask of it.
+	Relay bool
+	// Unmet leaves out all traffic between the two, which a long study of signposts does not need.
+	Unmet bool
 	// Paired is how many readers visit two sites of the first coalition, which also runs their guard.
 	Paired int
 
@@ -89,6 +93,7 @@ type plan struct {
 	visits                []workload.Fetch // of the loads
 	pages                 []int            // sizes, by block
 	filled                bool             // they get filler
+	followed              []sim.Followed
 	lures                 [][]workload.Fetch
 	pairs                 [2][]workload.Fetch
 	siteHolder, siteGuard int              // of the paired sites
@@ -133,7 +138,7 @@ func (s *Study) plan(base *workload.Workload) *plan {
 		}}
 	}
 	if s.Followed > 0 {
-		p.addFollowers(s.Followed, firstProbe, lastProbe, random)
+		p.addFollowers(s.Followed, s.Relay, firstProbe, lastProbe, random)
 	}
 	if s.Split > 0 {
 		p.split(workload.ToMillis(s.Split), s.Island, random)
@@ -264,6 +269,9 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 		for _, block := range p.sought {
 			recording.Watch[mesh.Address(block)] = true
 		}
+	}
+	if !s.Unmet {
+		mesh.Meet(p.followed)
 	}
 	mesh.Schedule(p.w.Steps())
 	if s.Trust {
