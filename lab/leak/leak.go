@@ -24,8 +24,8 @@ type Results struct {
 	Linking map[string]*Share `json:"linking"`
 	// Pairing is how often they name both holders of a block, or the second if they are told one.
 	Pairing map[string]*Share `json:"pairing"`
-	// Floors is how often they name a follower by the times at which it has missed a change.
-	Floors *Share `json:"floors"`
+	// Signposts is how often they name a follower by the times at which it has missed a change.
+	Signposts *Share `json:"signposts"`
 	// Owning is how well the observers tell their friends that hold a block from those that hold none.
 	Owning map[string]*Separation `json:"owning"`
 	// Messages is how well they tell a holder's routing message from anyone else's.
@@ -52,7 +52,7 @@ type Scorer struct {
 	naming     map[string]*[groupCount][]trial
 	linking    map[string][]trial
 	pairing    map[string][]trial
-	floors     []trial
+	signposts  []trial
 	owning     map[string][]scored
 	messages   map[string][]scored
 	readers    map[string][]trial
@@ -91,6 +91,8 @@ type Run struct {
 	Pairs [2][]workload.Fetch
 	// Pages, if set, gives by block the size of its one page with its filler, which observers have fetched too.
 	Pages []int
+	// Relayed says that followers relay what the observers fetch.
+	Relayed bool
 	// Sought, if set, lists in ascending order the only blocks whose holders are guessed.
 	Sought []int
 }
@@ -117,6 +119,9 @@ func (s *Scorer) Add(run Run) {
 	maps.Copy(named, e.Flows())
 	maps.Copy(named, traffic.Guesses())
 	named["traffic-guards"] = traffic.Guards()
+	if run.Relayed {
+		named["traffic-relayed"] = traffic.Relayed()
+	}
 	named["traffic-and-uptime"] = traffic.WithUptime()
 	named["traffic-uptime"] = e.Uptime(nil)
 	// The one analysis that is told more than the logs: a bound for observers who see every outage.
@@ -140,7 +145,7 @@ func (s *Scorer) Add(run Run) {
 		s.messages[name] = append(s.messages[name], cases...)
 	}
 	t.pairing(traffic.Talks(), s.pairing)
-	s.floors = append(s.floors, t.floors(e, outages(w))...)
+	s.signposts = append(s.signposts, t.signposts(e, outages(w))...)
 	t.reading(e, run, s.readers)
 	t.lured(e, run, s.readers)
 	t.habits(e, run, s.readers)
@@ -158,7 +163,7 @@ func (s *Scorer) Results() *Results {
 			}
 		}),
 		Linking: mapValues(s.linking, shareOf), Owning: mapValues(s.owning, separationOf), Messages: mapValues(s.messages, separationOf),
-		Pairing: mapValues(s.pairing, shareOf), Floors: shareOf(s.floors), Readers: mapValues(s.readers, shareOf),
+		Pairing: mapValues(s.pairing, shareOf), Signposts: shareOf(s.signposts), Readers: mapValues(s.readers, shareOf),
 	}
 }
 

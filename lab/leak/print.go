@@ -83,7 +83,7 @@ func (r *Results) Print(to io.Writer) error {
 	}
 	shares("blocks linked", r.Linking)
 	shares("holders paired", r.Pairing)
-	shares("follower named", map[string]*Share{"floors-absences": r.Floors})
+	shares("follower named", map[string]*Share{"signpost-absences": r.Signposts})
 	shares("readers", r.Readers)
 	separations := func(title string, rows map[string]*Separation) {
 		fmt.Fprintf(w, "\n%s\tarea under the curve; 0.5 is chance\n", title)

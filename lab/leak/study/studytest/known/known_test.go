@@ -39,12 +39,12 @@ func TestAFollowersVisitsNameNoHolderOfAnUnlistedBlock(t *testing.T) {
 	knownbug.Expect(t, "followers-visits-name-a-holder", aboveBlind(best))
 }
 
-func TestFloorsNameNoFollower(t *testing.T) {
+func TestSignpostsNameNoFollower(t *testing.T) {
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
-		s.Followed, s.Probes, s.Each, s.Largest = 1, 0, 1, 1
+		s.Followed, s.Unmet, s.Probes, s.Each, s.Largest = 1, true, 0, 1, 1
 		s.Length, s.Uptime, s.Downtime = 20*time.Minute, 20*time.Minute, 40*time.Second
 		s.Options.Hiding.Keepalive = time.Hour
 		s.Options.Warm, s.Options.Public = true, false
 	})
-	knownbug.Expect(t, "floors-show-a-followers-absences", aboveBlind(r.Floors))
+	knownbug.Expect(t, "floors-show-a-followers-absences", aboveBlind(r.Signposts))
 }
