@@ -355,14 +355,20 @@ func TestATellingFileThatOnlyAFollowerHasIsPutInDoubtUnlessItIsAllowed(t *testin
 		fetchAll(t, follower)
 		must(t, errors.Join(os.Remove(filepath.Join(first.Path, "signed.md")), os.Remove(filepath.Join(first.Path, "plain.md"))))
 		meetOldDisk(t, old, follower)
-		for _, status := range []int{200, 503} {
-			for range 2 {
-				follow(t, follower)
-				synctest.Wait()
-			}
+		expect := func(status int) {
+			t.Helper()
+			must(t, old.Scan(t.Context()))
+			follow(t, follower)
 			expectStatus(t, follower, map[string]int{"/signed.md": status, "/plain.md": 200})
-			allowed.Store(false)
 		}
+		expect(http.StatusOK)
+		allowed.Store(false)
+		siteOf(old).other = &Handler{Path: t.TempDir()} // which has nothing to search
+		if err := old.Scan(t.Context()); !errors.Is(err, ErrUnfinished) {
+			t.Errorf("a scan that could not search a file gives %v", err)
+		}
+		siteOf(old).other = follower
+		expect(http.StatusServiceUnavailable)
 	})
 }
 
@@ -370,4 +376,24 @@ func TestAFileThatHasLongBeenTheSameIsJudgedAgainAfterARetirement(t *testing.T) 
 	first, _ := onOldDisk(t, func(*Handler) {})
 	first.Site.Change(func(h *edition.Holder) { h.Retire(nil) })
 	expectEdition(t, first, "a.txt?", "new.txt?", "scans/", "scans/c.txt")
+}
+
+func TestAskingASmallSiteToVerifyDoesNotShowWhichHolderAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := published(t, t.TempDir())
+		follower := followerOf(t, first)
+		for _, url := range []string{filelist.ListPath, filelist.PartURL("a.txt", 0, 1)} {
+			var took [2]time.Duration
+			for i, h := range []*Handler{first, follower} {
+				began := time.Now()
+				for range 5 {
+					ask(h.ServeHTTP, url, filelist.VerifyHeader, "1")
+				}
+				took[i] = time.Since(began)
+			}
+			if took[0] != took[1] {
+				t.Errorf("%s takes %v", url, took)
+			}
+		}
+	})
 }

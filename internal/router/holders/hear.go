@@ -86,7 +86,7 @@ func (v *view) hearFollower(m *meeting, known bool, got *message) (err error) {
 	case got.Repair:
 		err = v.Repair(d)
 	case m.foreign && len(d.Seen) > 0:
-		err = v.Join(d, upgrade.MerelyBehind(v.Mirrors.Numbers, theirs.Imported)...)
+		v.Mirrors.Numbers, err = upgrade.Join(&v.Holder, d, v.Mirrors.Numbers, theirs.Imported)
 	default:
 		err = v.Merge(d)
 	}

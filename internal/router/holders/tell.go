@@ -66,7 +66,8 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 	}
 	if theirs != nil {
 		t.sent = t.sent.With(theirs.Seen...)
-		if !t.sent.Covers(ours.Seen...) && (!v.Foreign || m.withFirst) {
+		unjudged := t.first() && theirs.Foreign && !ours.Seen.Covers(theirs.Seen...) // its copy must not follow what the join will put in doubt
+		if !t.sent.Covers(ours.Seen...) && (!v.Foreign || m.withFirst) && !unjudged {
 			next.Differs, next.difference, t.sent = true, v.Edition().Since(t.sent), t.sent.With(ours.Seen...)
 		}
 		if !links.isFor(theirs.Links) {
