@@ -61,6 +61,7 @@ A second model tried to break the first version, and the audit played it under l
 | `confirm` of one folder ended the wait for all of a block's folders | A block that lacks changes is confirmed only whole |
 | Entries gave followers the first holder's clock to the millisecond, where a hello rounds it to 20 s | Each block adds a secret offset |
 | With the first holder in reach, the audit's plan `followers` had 9 of 2,055 files refused, and `disks` 2 of 1,558. A follower had asked for a content that the first holder had replaced meanwhile | A relay that is refused waits up to 5 s for the edition to change, and the page is then resolved anew |
+| In `disks`, 10 of 1,533 files were refused in another run. The first holder had told of two edits, was killed half a second later, and returned without its disk | The 15 s for which a follower shows the earlier state stand still while the file's place is away |
 | A site with no follower and a full disk gave a mirror stamps that a restart lost, so that mirror was "newer than the site" for good | Such a site names to mirrors only the edition that it has stored |
 | A follower that took the block over published the files that were in doubt | Its port is paused, as for a copy that is out of date |
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"io/fs"
 	"path"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -62,12 +63,17 @@ func (v *view) open(t target) (*content, error) {
 
 // openPage is open, but lets a follower show an earlier version while it fetches the new one.
 func (v *view) openPage(t target) (*content, error) {
-	if earlier, shown := v.site().Earlier(t.name); shown && v.Copy != nil {
+	earlier, shown := v.site().Earlier(t.name)
+	if shown && earlier.IsFile() {
 		if own, err := v.held(entryOf(t.name, earlier)); err == nil {
 			return own, nil
 		}
 	}
-	return v.open(t)
+	file, err := v.open(t)
+	if shown && !earlier.IsFile() && errors.Is(err, errLacks) && !errors.Is(err, ErrReplaced) {
+		return nil, fs.ErrNotExist
+	}
+	return file, err
 }
 
 // held returns a content that lies in a follower's copy, or in a snapshot.

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/edition"
@@ -59,11 +57,9 @@ func (s *Site) Offer(f *home.Following) {
 }
 
 func (v *view) mountsOf(port home.Port) (names []string) {
-	for _, m := range v.mounts {
-		for _, name := range m.Names {
-			if m.Port == port {
-				names = append(names, string(name))
-			}
+	for _, p := range v.mounts {
+		if p.Port == port {
+			names = append(names, string(p.Name))
 		}
 	}
 	return names
@@ -120,7 +116,7 @@ func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
 		return nil
 	}
 	for _, m := range p.met() {
-		source := mirror.Source{Name: fmt.Sprintf("%x", m.key), Epoch: fmt.Sprint(m.period, m.heard().Epoch)}
+		source := mirror.Source{Name: fmt.Sprintf("%x", m.key), Epoch: fmt.Sprint(m.period, m.heard().Gained, m.heard().Away)}
 		if s.first() {
 			source.Name = s.nameFor(m.key)
 		}
@@ -145,49 +141,6 @@ func (s *Site) gained() (files int64) {
 		files += c.reached.Load().Gained
 	}
 	return files
-}
-
-// A version is one content of one file.
-type version struct {
-	path edition.Path
-	sum  edition.Sum
-}
-
-// noteReplaced notes the files that a merge has replaced. Unless it was watching, it cannot tell how long ago that was.
-func (v *view) noteReplaced(before edition.Edition, watching bool) {
-	replaced := map[version]time.Time{}
-	if watching {
-		maps.Copy(replaced, v.replaced)
-		maps.DeleteFunc(replaced, func(_ version, at time.Time) bool { return time.Since(at) > longestLag })
-		for path := range v.Edition().ChangedSince(before.Vector()) {
-			if was, _ := before.At(path).Sure(); was.Kind == edition.File {
-				replaced[version{path, was.Sum}] = time.Now()
-			}
-		}
-	}
-	v.replaced = replaced
-}
-
-// changing counts the files that have just been replaced.
-func (v *view) changing() int {
-	paths := map[edition.Path]bool{}
-	for replaced := range v.replaced {
-		paths[replaced.path] = true
-	}
-	return len(paths)
-}
-
-// Earlier returns the version of a file that a follower shows while the next is on its way, for longestLag at most.
-// That time stands still when the first holder falls silent, since the follower is then as good as one that had missed the news.
-func (p *Part) Earlier(name string) (edition.Content, bool) {
-	c, v, path := (*p.copies.Load())[p.id.Port], p.view(), edition.Path{Folder: folderAt(p.id.Port), Name: name}
-	if c == nil {
-		return edition.Content{}, false
-	}
-	has, _ := c.Has(name)
-	now, sure := v.Answer(path)
-	at, replaced := v.replaced[version{path, has.Sum}]
-	return edition.Content{Sum: has.Sum, Size: has.Size, Kind: edition.File}, replaced && sure && now.IsFile() && now.Sum != has.Sum && p.heardFirst.Load().Sub(at) < longestLag-pingEvery
 }
 
 // A copy may lie on a disk that is not always mounted, and often on an encrypted one. Its files must go nowhere else.

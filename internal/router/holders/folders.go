@@ -3,9 +3,8 @@ package holders
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -110,33 +109,18 @@ func (s *Site) scan(ctx context.Context) (whole bool) {
 	return true
 }
 
-func (s *Site) mounts() (all []mounts) {
-	for port, files := range s.Files(s.Block) {
-		m := mounts{Port: port}
-		for _, name := range files.Mounts() {
-			m.Names = append(m.Names, home.Path(name))
+// places returns the mount points in a first holder's folders, each with a final slash, and all that is away.
+func (s *Site) places() (mounts, away []place) {
+	all := s.Files(s.Block)
+	for _, port := range slices.SortedFunc(maps.Keys(all), func(a, b home.Port) int { return cmp.Compare(folderAt(a), folderAt(b)) }) {
+		for _, name := range all[port].Mounts() {
+			mounts = append(mounts, place{port, home.Path(name)})
 		}
-		if len(m.Names) > 0 {
-			all = append(all, m)
-		}
-	}
-	slices.SortFunc(all, func(a, b mounts) int { return cmp.Compare(folderAt(a.Port), folderAt(b.Port)) })
-	return all
-}
-
-// epoch changes when the holder may have bytes that it has lacked.
-func (s *Site) epoch() string {
-	if !s.first() {
-		return fmt.Sprint(s.gained())
-	}
-	var away []string
-	for port, files := range s.Files(s.Block) {
-		for _, loss := range files.Away() {
-			away = append(away, fmt.Sprint(port, loss.Place))
+		for _, loss := range all[port].Away() {
+			away = append(away, place{port, home.Path(loss.Place)})
 		}
 	}
-	slices.Sort(away)
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%q", away)))
+	return mounts, away
 }
 
 // Confirm records that the member stands by all that a first holder's folder has lost, or has a follower serve what it has.

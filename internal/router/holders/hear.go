@@ -2,6 +2,7 @@ package holders
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -24,8 +25,8 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	}
 	defer s.Notify()
 	m.heardAt.Store(new(time.Now()))
-	if m.withFirst {
-		s.heardFirst.Store(m.heardAt.Load())
+	if m.withFirst && len(s.view().replaced) > 0 {
+		s.change(func(v *view) { v.age(cmp.Or(got.Position, m.heard()).Away) })
 	}
 	if got.Ping {
 		m.pinged.Store(true)
@@ -110,8 +111,8 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	before := v.Edition()
 	if err := v.Merge(d); err != nil {
 		return false, err
-	} else if !before.Covers(d.Seen...) {
-		v.noteReplaced(before, m.withFirst && m.merged.Load())
+	} else if m.withFirst && m.merged.Load() && !before.Covers(d.Seen...) {
+		v.noteReplaced(before)
 	}
 	if !v.Edition().Covers(theirs.Seen...) {
 		return theirs.Foreign, nil // which gives other followers nothing

@@ -95,3 +95,33 @@ func TestALossIsNotedWhileNobodyAsks(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerGoesOnWithWhatItHasIfTheFirstHolderLosesAChangeAtOnce(t *testing.T) {
+	for _, disk := range []bool{false, true} { // or else the router
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			first.noFiles.Store(true)
+			first.put("later")
+			first.write("b.txt", "new")
+			time.Sleep(5 * time.Second)
+			first.stop()
+			first.noFiles.Store(false)
+			if disk {
+				must(0, os.Rename(first.folder, first.folder+"-away"))
+				first.start()
+			}
+			time.Sleep(time.Minute)
+			if a, b := second.shows("a.txt"), second.shows("b.txt"); a != "one" || b != denied {
+				t.Errorf("with the disk lost: %v. It shows %q and %q", disk, a, b)
+			}
+			if disk {
+				must(0, os.Rename(first.folder+"-away", first.folder))
+			} else {
+				first.start()
+			}
+			second.serves("later")
+		})
+	}
+}

@@ -69,8 +69,7 @@ type Site struct {
 	period     atomic.Pointer[period]
 	copies     atomic.Pointer[map[home.Port]*replica]
 	relay      http.Transport
-	reading    singleflight.Group        // of the copies for a status, so that a stalled disk holds one thread
-	heardFirst atomic.Pointer[time.Time] // when a follower last did
+	reading    singleflight.Group // of the copies for a status, so that a stalled disk holds one thread
 
 	sharing sync.Mutex // guards links, and comes before changing
 	links   sharing

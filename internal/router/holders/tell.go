@@ -62,7 +62,7 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 	v := t.view() // which has whatever those stand for
 	next, ours := &message{}, t.position(v, m, scanned)
 	if t.last != nil && !due {
-		ours.Epoch = t.last.Epoch
+		ours.Gained = t.last.Gained
 	}
 	if theirs != nil {
 		t.sent = t.sent.With(theirs.Seen...)
@@ -88,9 +88,9 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 }
 
 func (s *Site) position(v *view, m *meeting, scanned *position) *position {
-	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.Serving(), Links: v.Links, Mirrors: v.Mirrors, Epoch: s.epoch()}
+	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.Serving(), Links: v.Links, Mirrors: v.Mirrors, Gained: s.gained()}
 	if s.first() {
-		ours.Mounts = s.mounts()
+		ours.Mounts, ours.Away = s.places()
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
 		if scanned != nil {
 			ours.Check, ours.Whole = scanned.Check, scanned.Whole

@@ -34,8 +34,9 @@ type view struct {
 	signpost   claim.Claim                 // the one that it has seen
 	signpostOf leader                      // whose that is
 	acks       map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
-	replaced   map[version]time.Time       // when a follower has seen each file replaced
-	mounts     []mounts                    // the first holder's, as a follower has last heard
+	replaced   map[version]time.Duration   // how long a follower has shown each in place of a later one
+	aged       time.Time                   // up to when that is counted
+	mounts     []place                     // the first holder's, as a follower has last heard
 	taken      bool                        // a follower has stored links since its start
 	untaken    error                       // why it could not store the last, as on a full disk
 }

@@ -78,9 +78,10 @@ type position struct {
 	Links   serial         `json:"links,omitzero"`
 	Mirrors mirrors        `json:"mirrors,omitzero"`
 	// Mounts are the mount points in each of a first holder's folders, by which a follower judges how large a loss is.
-	Mounts []mounts `json:"mounts,omitempty"`
-	// Epoch changes when it may have bytes that it has lacked.
-	Epoch string `json:"epoch,omitempty"`
+	Mounts []place `json:"mounts,omitempty"`
+	// A holder may have bytes that it has lacked when other places are Away, or it has Gained more files.
+	Away   []place `json:"away,omitempty"`
+	Gained int64   `json:"gained,omitempty"`
 	// Stored is what a follower has on its disk. The first holder repeats it once it has stored that in turn, and then sets Trust.
 	Stored edition.Vector `json:"stored,omitempty"`
 	Trust  bool           `json:"trust,omitempty"`
@@ -97,9 +98,10 @@ type position struct {
 	Reports   []report          `json:"reports,omitempty"`
 }
 
-type mounts struct {
-	Port  home.Port   `json:"port"`
-	Names []home.Path `json:"names"`
+// A place is a path in one of a first holder's folders.
+type place struct {
+	Port home.Port `json:"port"`
+	Name home.Path `json:"name"`
 }
 
 func publicKey(secret home.Key) home.Key { return home.Key(claim.NewSigner(secret).Public()) }
