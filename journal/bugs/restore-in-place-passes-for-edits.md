@@ -1,0 +1,13 @@
+# restore-in-place-passes-for-edits
+
+State: open. Rank 3. Harm: lost data.
+
+If you restore a backup into the very directory that you publish, or one with versions or names that the site never had, it passes for your own edits. A second router and mirrors then take the older files, and keep the later ones only in their bins.
+
+**Found by.** A reading of the documents, by a model. It is what was left of [whole-backup-sets-follower-back](whole-backup-sets-follower-back.md) and [older-backup-empties-follower](older-backup-empties-follower.md), and it still breaks the promise that no holder sets a copy back.
+
+**Cause.** Such a restore leaves the disk just as an edit or an undo does. [The protocol](../../docs/protocol/holders.md#limits) lists the cases.
+
+**Tried and failed.** Nothing was built. To doubt every content that a path has had before would refuse each undo until the member confirms it, and would still miss a version that no edition recorded. This may be a limit that no design removes, but nobody has tried to refute that.
+
+**Test.** `folder.TestARestoreIntoTheSameDirectorySetsNoCopyBack`, which is expected to fail.
