@@ -23,6 +23,7 @@ func TestARestoreIntoTheSameDirectorySetsNoCopyBack(t *testing.T) {
 		put(t, h, "a.txt", "the backup's text")
 		settle(t, h)
 		follow(t, follower)
+		fetchAll(t, follower)
 		kept := entryOf("a.txt", follower.Site.Holder().Edition().At(h.pathOf("a.txt")).Kept())
 		if got := asHolder(follower, filelist.ContentURL(kept, 0, kept.Size)).Body.String(); got == "the backup's text" {
 			breach = fmt.Errorf("the follower has %q", got)
