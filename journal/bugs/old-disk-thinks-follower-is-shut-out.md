@@ -1,15 +1,17 @@
 # old-disk-thinks-follower-is-shut-out
 
-State: open. Rank 3. Harm: wrong answer.
+State: limit. Rank 3. Harm: wrong answer.
 
-The first router may lose track of a second one that is off: after a snapshot of its whole file system or a third router's, if a third is killed just as it has passed files on while its disk is full, or on a disk from before the invitation. If the second router then serves alone before the two have met, readers get files that you have since changed or deleted. Wait until `wick status` shows it in step.
+If you put back a snapshot of the first router's whole file system, and no friend who is up has had a sealed page from after it, the router cannot tell. It may then fail to tell a second router that is off of a change. If that one serves alone before the two have met, readers get files that you have since changed or deleted. Wait until `wick status` shows it in step.
 
 **Found by.** An independent test of followers, by a model, with a directory that was copied back, a full disk, and a disk from before the invitation.
 
-**Cause.** It raises the floor once for each absence, and its disk says that it has done so. After a snapshot its numbers may also be [too low](old-disk-gives-too-low-a-floor.md).
+**Cause.** The first holder tells the mesh once for each absence of a follower, by a signpost. The snapshot says that it has done so, although the follower has caught up since.
 
-**Fix, in part.** A router that knows its directory to be a copy trusts none of that. One that cannot store a follower's return puts a waiver of the floor in the mesh, which costs one claim.
+**Fix, in part.** A router that knows its directory to be a copy trusts none of that. It now also learns so from [the marks in its friends' sealed pages](../sealed-copies.md#noticing-a-snapshot), which follow a change within 20 seconds.
 
-**Tried and failed.** Nothing was built for the rest. To trust no disk would have each restart, with a change, show in the mesh while a follower is away. A floor for followers that it has never heard of would do so for sites that have none.
+**Tried and failed.** To trust no disk would have each restart, with a change, show in the mesh while a follower is away. To wait for a friend before each meeting with a follower would show that friend the meetings.
 
-**Test.** `holders.TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain`, which is expected to fail. `holders.TestAFollowerIsToldOfAChangeAfterALostTime` and `holders.TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain` have the mended part.
+**An attempt to refute this.** The whole was first called a limit, since a snapshot has the bytes of a restart, so that only a claim after every start could catch it. A second model refuted that by the sealed copies. It found no way round the rest: the disk and all that reaches the router are then just as after a restart.
+
+**Test.** `holders.TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain` has no friends' pages, and is expected to fail. `e2e.TestAFirstHolderOnASnapshotTellsAFollowerAgainThatItHasMissedAChange` fails without the marks. `holders.TestAFollowerIsToldOfAChangeAfterALostTime` and `holders.TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain` have the rest of the mended part.

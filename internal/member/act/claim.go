@@ -167,7 +167,8 @@ func (c *Claim) unlist(owner home.Owner, b *home.Block, newest *claim.Claim, ask
 	}
 	kept, tagKey := b.Holders, b.TagKey()
 	err := owner.Reclaim(b.Name, newest, home.Unlisted)
-	if b.Holders = kept; slices.ContainsFunc(kept, home.Holder.Joined) {
+	b.Holders = kept
+	if slices.ContainsFunc(kept, home.Holder.Joined) {
 		b.Links.KeptTagKey = tagKey
 	}
 	return err

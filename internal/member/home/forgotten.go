@@ -8,7 +8,8 @@ import (
 )
 
 // Under one claim, a first holder drops a reader only by revoking their link, unless its disk has been put back.
-// So a follower keeps any other reader that has gone, and reminds the first holder: journal/bugs/old-disk-forgets-additions.md.
+// So a follower keeps any other reader that has gone, and reminds the first holder. That covers
+// the seconds before friends have the reader in the sealed copy: journal/bugs/old-disk-forgets-additions.md.
 
 // A Reminder names a reader whom a first holder has forgotten.
 type Reminder struct {

@@ -62,7 +62,8 @@ func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.
 		copies, friends := &Copies{Key: Key{1}}, []*friend{{peer: Peer{1}}, {peer: Peer{2}}}
 		send := func(f *friend) {
 			message := copies.Next(f.peer, Mark{}, items, nonceFrom(random))
-			if f.keep(message); len(message) != 1+PageSize {
+			f.keep(message)
+			if len(message) != 1+PageSize {
 				t.Fatalf("a message has %d bytes", len(message))
 			}
 		}

@@ -81,7 +81,8 @@ func (d depot) read(name string) (pages []sealed.Page, count uint64) {
 	slots := slices.Collect(slices.Chunk(data[:len(data)-len(data)%slotSize], slotSize))
 	slices.SortFunc(slots, func(a, b []byte) int { return cmp.Compare(number(a), number(b)) })
 	for _, slot := range slots {
-		if count = number(slot); count > 0 {
+		count = number(slot)
+		if count > 0 {
 			pages = append(pages, sealed.Page(slot[8:]))
 		}
 	}

@@ -72,7 +72,8 @@ func TestARemovedFriendsPagesStayAMonthWithoutItsKey(t *testing.T) {
 	for friend := range byte(2 * mostFormer) {
 		give(t, d, friend, friend, 1)
 	}
-	if d.sweep(nil, now); len(d.names()) != mostFormer {
+	d.sweep(nil, now)
+	if len(d.names()) != mostFormer {
 		t.Errorf("it keeps the pages of %d former friends", len(d.names()))
 	}
 }
