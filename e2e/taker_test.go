@@ -1,0 +1,27 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+)
+
+// A holder takes a stream before it finds that its program is down.
+func TestAFeedWaitsForItsHolderIfTheOthersProgramIsDown(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		body, interval := film(1, 2*half), make(chan struct{})
+		c := newCinema(t, 2, func(s showing) { s.play("a length", "Content-Type: text/event-stream\r\n", body, interval) })
+		v := c.view(c.reader, c.host)
+		v.ask("/film")
+		rest := v.begin(half)
+		own, other := c.holders[0], c.holders[1]
+		if c.asked()[0] != own {
+			own, other = other, own
+		}
+		down := c.openPort()
+		c.check(down.Close())
+		c.run(other, "serve", "library", "80", down.Addr().String())
+		cutOff(own, time.Minute)
+		close(interval)
+		v.gets(body, rest)
+	})
+}
