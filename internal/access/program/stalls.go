@@ -59,8 +59,9 @@ func (d *download) Write(p []byte) (int, error) {
 }
 
 // review excuses a visitor who is out of touch. That is an outage, which a connection is to outlast, and which ends it in time.
+// It also excuses one who waits only for a full link, which may cost time but no answer.
 func (d *download) review() {
-	s, excused := d.stalls, relay.OutOfTouch(d.Conn)
+	s, excused := d.stalls, relay.OutOfTouch(d.Conn) || relay.KeepsUp(d.Conn)
 	var longest *download
 	s.mu.Lock()
 	switch {

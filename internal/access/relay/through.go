@@ -53,3 +53,9 @@ func OutOfTouch(conn net.Conn) bool {
 	visitor, ok := within[interface{ OutOfTouch() bool }](conn)
 	return ok && visitor.OutOfTouch()
 }
+
+// KeepsUp reports whether conn is a visit from the mesh whose reader takes all that arrives.
+func KeepsUp(conn net.Conn) bool {
+	visitor, ok := within[interface{ KeepsUp() bool }](conn)
+	return ok && visitor.KeepsUp()
+}

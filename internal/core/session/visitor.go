@@ -88,6 +88,9 @@ func (s *Stream) OutOfTouch() bool {
 	return s.err == nil && (n == 0 || now >= s.heard+pingDue || now < s.attachments[n-1].began+pingDue)
 }
 
+// KeepsUp reports whether the reader's program takes what reaches its router. Only the way there is then slow.
+func (s *Stream) KeepsUp() bool { return s.err == nil && s.acked <= s.peerConsumed+leastWindow/2 }
+
 func (s *Stream) waiting() bool { return s.visitor != nil && s.visitor.state == waiting }
 
 // queued reports whether a visitor waits for room alone. It is no replay: its

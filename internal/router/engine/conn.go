@@ -105,6 +105,13 @@ func (c *Conn) OutOfTouch() bool {
 	return !c.dialled && c.stream.OutOfTouch()
 }
 
+// KeepsUp is for program.Stalls.
+func (c *Conn) KeepsUp() bool {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	return c.stream.KeepsUp()
+}
+
 // WhenOver calls f once nothing more can be written, for relay.Join.
 func (c *Conn) WhenOver(f func()) {
 	c.e.mu.Lock()
