@@ -41,6 +41,10 @@ These are from the package's tests, and are exact.
 
 "Before" follows from the old code, and was not run. An edit still writes the whole file on the follower's disk, since the bin keeps the old one.
 
+On real routers, in one run on four cores of a busy machine, one changed byte in a file of 1 GB cost the follower 1.14 MB and took 12.3 s. One appended byte cost 0.79 MB and took 14.4 s. The time goes to hashing and writing that file.
+
+A mirror of 10,000 files of 4 kB over 20 Mbit/s was timed in turns with 0.4.0, on a machine with more work than cores. It took 24.4 and 21.9 s, and 25.8 s in an earlier run. Release 0.4.0 took 21.6 s, and 44.3 and 40.4 s on paths that crossed the narrow link twice. That shows no large loss, and cannot show a small one.
+
 ## What went wrong
 
 - **One queue for each change was not enough.** A silent file still held up the files of its own change, which were asked for behind it. A lane now gives up on a small file after 10 s if others wait. A fixed time would break every connection on a slow path for ever, so it doubles each time. With a holder that takes 50 s for each of 20 files, no more than 30 requests are answered.

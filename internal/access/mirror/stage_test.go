@@ -32,7 +32,7 @@ type stage struct {
 
 func onStage(t *testing.T, play func(*stage)) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(time.Date(2040, 1, 1, 12, 0, 0, 0, time.UTC))) // no bin expires by a clock that was never set
+		time.Sleep(time.Until(time.Date(2036, 1, 1, 12, 0, 0, 0, time.UTC))) // no bin expires by a clock that was never set
 		s := &stage{T: t}
 		s.first = s.origin("first")
 		s.holder.Begin(edition.Run{1})
