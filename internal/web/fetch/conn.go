@@ -56,7 +56,7 @@ type Patience struct {
 type Conn struct {
 	datagrams bool
 
-	// These belong to Read.
+	reading sync.Mutex // held by Read, to which these belong
 	from    *source
 	answer  answer // to the oldest request
 	ready   []byte // for the program
@@ -153,6 +153,8 @@ func (c *Conn) CloseWrite() error {
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
 	for len(c.ready) == 0 && c.failure == nil && len(p) > 0 {
 		n, err := c.from.read(p, c.from.stream.ReadOrMiss)
 		if n > 0 {
