@@ -73,3 +73,5 @@ That was not the whole cause. In a mesh of four routers, with two holders of whi
 The guess was that its own reply won each race. So a hello named the holder that it was for, and any other answered Elsewhere (commit 8ba200f6). The first holder was then still out of reach in 2 runs of 6, for 33 s, and each try took 10 s in place of 1.5. That was removed.
 Probably some heralds had only the follower, and an entry takes the first reply of any kind. The copy goes on by itself once that has passed, and `holder join` names the wait meanwhile.
 Bytes that travelled inside the meeting would end this, and save a handshake. They would also share one stream's window with the messages, and that was not built.
+
+A test of mount points failed in 7 runs of 30. A disk was mounted between a follower's two looks at it, so the follower stored the mount point of the disk beneath, and later wrote there. It now looks once more, and 100 runs of 100 passed.

@@ -43,6 +43,11 @@ func (p *pass) open() (release func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if p.Guard != nil {
+		if err := p.Guard(); err != nil { // the disk may have gone meanwhile
+			return nil, errors.Join(err, p.root.Close())
+		}
+	}
 	lock := flock.New(filepath.Join(p.Folder, lockFile))
 	if err = cmp.Or(p.root.MkdirAll(partsFolder, 0o777), p.root.MkdirAll(historyFolder, 0o777)); err == nil {
 		var locked bool

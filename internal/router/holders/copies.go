@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -162,6 +163,9 @@ func (s *Site) checkDisk() error {
 	}
 	if under, _ := filepath.Rel(now, was); filepath.IsLocal(under) && (&mirror.Copy{Folder: named}).Check() != nil {
 		return fmt.Errorf("the copy was on a disk that is not mounted at %s now: mount that, or run \"wick holder join\" again to copy the site anew", was)
+	}
+	if again, err := disk.MountPointOf(there); err != nil || again != now {
+		return cmp.Or(err, errors.New("the disk of the copy is being mounted"))
 	}
 	s.change(func(v *view) { v.Disk = home.Path(now) })
 	return nil
