@@ -24,4 +24,4 @@ The times are modelled, since the simulator has no folders. A site that changes 
 
 A reader with a link could already watch each holder come and go, since a hello's pick chooses the holder. That is argued and not measured.
 
-**Test.** `known.TestFloorsNameNoFollower` in `lab/leak/study/studytest`, which is expected to fail. With a fifth of 250 routers observing, it gives 22% against 0.5% blind.
+**Test.** `known.TestSignpostsNameNoFollower` in `lab/leak/study/studytest`, which is expected to fail. With a fifth of 250 routers observing, it gives 22% against 0.5% blind.

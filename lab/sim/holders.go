@@ -153,7 +153,10 @@ func (p *part) look(began time.Duration) {
 			p.greet(greetToMeet, from+next, func(v *visit, met int) { p.begin(v, met, from+next) })
 		}
 	}
-	pause := holders.LookPause(r.now-began, r.now-p.lastMet, p.meeting != nil)
+	pause := holders.LookPause(r.now - p.lastMet)
+	if p.meeting == nil && r.now-began < holders.LeastSearch {
+		pause = holders.SearchPause
+	}
 	p.nextLook++
 	planned := p.nextLook
 	p.later(p.about(pause), func() {

@@ -146,9 +146,9 @@ func (s *Site) keepLooking(p *period) {
 		if (looks >= leastLooks && searching >= leastSearch && s.HeardFriends() || searching >= longestLag) && p.hasMerged() {
 			s.endSearch(p)
 		}
-		wait := lookEvery / 8
+		wait := SearchPause
 		if p.hasSearched() || searching >= longestLag {
-			from, wait = anyPick(), min(max(time.Since(lastMet)/patience, lookEvery), longestLag/2)
+			from, wait = anyPick(), LookPause(time.Since(lastMet))
 		}
 		if pause(p, wait, s.called) || p.first() != nil {
 			lastMet = time.Now()
@@ -223,7 +223,7 @@ func (s *Site) heed(w *welcome) {
 func (s *Site) keepCalling(p *period) {
 	for p.Err() == nil {
 		for i := range calls {
-			pause(p, time.Duration(i+1)*lookEvery/4, nil) // heralds must have it first, and followers may come by themselves
+			pause(p, CallPause(i), nil) // heralds must have it first, and followers may come by themselves
 			if p.Err() != nil || len(p.missing(s.followers(s.view()))) == 0 {
 				break
 			}

@@ -8,15 +8,15 @@ const (
 	Overdue     = overdue
 	SilentAfter = silentAfter
 	Calls       = calls
+	LeastSearch = leastSearch
+	// SearchPause is about how long a follower that has just returned waits after a look.
+	SearchPause = lookEvery / 8
 	// AwayAfter is how long after a follower's last message the first holder takes it to be away, and posts a signpost for any change.
 	AwayAfter = overdue + startWait
 )
 
-// LookPause is about how long a follower waits after a look, by how long it has been searching and how long it has missed the first holder.
-func LookPause(searching, missed time.Duration, met bool) time.Duration {
-	if !met && searching < leastSearch {
-		return lookEvery / 8
-	}
+// LookPause is about how long a follower waits after any later look, by how long it has missed the first holder.
+func LookPause(missed time.Duration) time.Duration {
 	return min(max(missed/patience, lookEvery), longestLag/2)
 }
 
