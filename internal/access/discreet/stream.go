@@ -98,10 +98,14 @@ func (r *requests) judgeTLS() error {
 		return nil // too short to be TLS
 	}
 	hello, _ := r.In.Peek(tlsHeaderSize + int(header[3])<<8 + int(header[4]))
-	if bytes.Contains(bytes.ToLower(hello), []byte(siteOf(r.visit.Typed))) {
+	if r.hasNickname(hello) {
 		return errCannotHide
 	}
 	return nil
+}
+
+func (r *requests) hasNickname(data []byte) bool {
+	return bytes.Contains(bytes.ToLower(data), []byte(siteOf(r.visit.Typed)))
 }
 
 // judgeBody refuses a request in the place of an expected body. It does not count on
@@ -167,6 +171,8 @@ func (r *requests) unreadable(held []byte, cause error) ([]byte, error) {
 		r.other.isRequest(bytes.TrimSuffix(r.Held(), held))
 	case errors.Is(cause, io.ErrUnexpectedEOF) && len(held) == 0:
 		return nil, io.EOF
+	case errors.Is(cause, io.ErrUnexpectedEOF) && !r.spoke && !bytes.Contains(r.Held(), []byte(" HTTP/")) && !r.hasNickname(held):
+		return held, message.ErrPassRest // it only began like a request
 	}
 	return nil, errCannotHide
 }
