@@ -1,0 +1,8 @@
+package e2e
+
+import "testing"
+
+// Real processes die in the middle of a write, and have files as well as sockets. The time of a repair is judged in virtual time.
+func TestLoadWhileRealRoutersAreKilled(t *testing.T) {
+	loadWhileRoutersFail(t, patience, (*world).descriptors)
+}
