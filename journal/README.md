@@ -390,9 +390,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | exposure | 3 | open |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
+| [whole-address-tells-nickname](bugs/whole-address-tells-nickname.md) | exposure | 3 | fixed |
 | [added-close-hides-cut-download](bugs/added-close-hides-cut-download.md) | wrong answer | 1 | fixed |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | wrong answer | 1 | fixed |
-| [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | open |
+| [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | limit |
 | [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
 | [follower-serves-another-address](bugs/follower-serves-another-address.md) | wrong answer | 1 | fixed |
 | [follower-without-record-serves-empty-site](bugs/follower-without-record-serves-empty-site.md) | wrong answer | 1 | fixed |
@@ -494,7 +495,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nickname-drops-the-path](bugs/nickname-drops-the-path.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | fixed |
-| [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | wrong answer | 3 | open |
+| [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | wrong answer | 3 | limit |
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | wrong answer | 3 | fixed |
 | [rclone-keeps-an-old-page](bugs/rclone-keeps-an-old-page.md) | wrong answer | 3 | fixed |
 | [rekey-repeats-a-get](bugs/rekey-repeats-a-get.md) | wrong answer | 3 | fixed |
@@ -525,7 +526,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tun-hangup-hangs-programs](bugs/tun-hangup-hangs-programs.md) | crash or hang | 2 | fixed |
 | [unfinished-headers-fill-a-holder](bugs/unfinished-headers-fill-a-holder.md) | crash or hang | 2 | fixed |
 | [each-change-pins-all-blocks](bugs/each-change-pins-all-blocks.md) | crash or hang | 3 | fixed |
-| [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) | crash or hang | 3 | fixed |
+| [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) | crash or hang | 3 | open |
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | availability | 1 | fixed |
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | availability | 1 | fixed |
 | [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | availability | 1 | fixed |
