@@ -2,11 +2,11 @@
 
 State: open. Rank 2. Harm: exposure.
 
-A second router that is often off while its folder changes can be picked out. Observers who run one router in twenty name it 1 time in 9 after a day, and 1 in 4 after three. They learn which site it serves only if they can read that site, or guard its first router.
+A second router that is often off while its folder changes can be picked out. Observers who run one router in twenty name it 1 time in 10 after a day, and 1 in 4 after three. They learn which site it serves only if they can read that site, or guard its first router.
 
 **Found by.** A leak study of [floors](../floors.md), by a model.
 
-Signposts have since replaced floors. They are posted at the same moments, once for each absence with a change, and the study has not been run again.
+Signposts have since replaced floors. They are posted at nearly the same moments, once for each absence with a change. [On the same logs of a day](../leaks-between-holders.md), a signpost's times name 10.4% of followers (8.3 to 13.0) and a floor's 10.6%. The three days were not run again. What follows was written of floors, and holds for signposts.
 
 **How it showed.** In [run P](../../docs/leaks.md#runs), each of 1,000 routers is away for half an hour a day, and each site changes once in every absence of its follower. The analysis gets only the times of a floor's claims,
 and blames the router that the observers saw away at most of them. It was right for 10.6% of followers (8.5 to 13.2) after one day and for 26.1% (22.8 to 29.8) after three, against 0.1% blind.
@@ -24,4 +24,4 @@ The times are modelled, since the simulator has no folders. A site that changes 
 
 A reader with a link could already watch each holder come and go, since a hello's pick chooses the holder. That is argued and not measured.
 
-**Test.** `known.TestSignpostsNameNoFollower` in `lab/leak/study/studytest`, which is expected to fail. With a fifth of 250 routers observing, it gives 22% against 0.5% blind.
+**Test.** `known.TestSignpostsNameNoFollower` in `lab/leak/study/studytest`, which is expected to fail. With a fifth of 250 routers observing, it gives 21% against 0.5% blind.

@@ -2,13 +2,13 @@
 
 State: open. Rank 3. Harm: exposure.
 
-A second router makes a site easier to locate. Over a day, observers name one of an unlisted site's two routers 2.4% of the time, against a limit of 1%, and one of a public site's 7.3%, against 6%.
+A second router makes a site easier to locate. Over a day, observers name one of an unlisted site's two routers 3.1% of the time if it changes 48 times, against a limit of 1%, and one of a public site's 6.8%, against 6%.
 
 **Found by.** The project's own measurements of an earlier release.
 
-**Cause.** A follower never stops asking the first holder, and observers at a herald or guard can match those visits with a leg by time and size. Two routers are also two chances for everything else, which is all that the public figure shows.
+**Cause.** A follower visits the first holder to meet it, and again for each change that it copies, with no filler. Observers at a herald or guard can match those visits with a leg by time and size. [Meetings in place of questions](../leaks-between-holders.md) have not mended that: the same run gives 2.2% (1.6 to 3.1) with the earlier model of a follower, and 3.1% (2.3 to 4.1) with today's. Two routers are also two chances for everything else, which is all that the public figure shows.
 
-**Tried and failed.** Each design was put into the simulator's routers or its model of a follower, and played as [run O](../../docs/leaks.md#runs) with seed 1 and 1,398 trials. None was built into the real follower.
+**Tried and failed.** Each design was put into the simulator's routers or its model of the follower of 0.4.0 and earlier, and played as [run O](../../docs/leaks.md#runs) with seed 1 and 1,398 trials. None was built into the real follower.
 
 | The follower's visits in a day | Named by traffic | By a guard, with uptime |
 | --- | --- | --- |
@@ -23,8 +23,8 @@ Shared ticks meet the limit only while nothing else passes between the two. Six 
 At 4 KiB every 3 s, that is 3.5 GB a month on each router, a page that arrives after 38 s, and nine days for an archive of 1 GB. A follower would then often lack a change when it is needed.
 The figure also flatters ticks: every router in the run follows a site, and the analysis uses neither a clock's steady offset nor the ticks that a follower misses. With exact ticks it did not finish.
 
-Blinded heralds cannot help at the guards, which know the block anyway. They also need every holder to keep such tethers. A follower that looked only there would miss a first holder of release 0.3.1, and serve old files.
+Blinded heralds cannot help at the guards, which know the block anyway. They also need every holder to keep such tethers.
 
 No design removes the last column, which is twice what one router gives away with no visit at all.
 
-**Test.** `known.TestAFollowersVisitsNameNoHolderOfAnUnlistedBlock` in `lab/leak/study/studytest`, which is expected to fail. With a fifth of 250 routers observing, it gave 9.7% against 1% blind.
+**Test.** `known.TestAFollowersVisitsNameNoHolderOfAnUnlistedBlock` in `lab/leak/study/studytest`, which is expected to fail. With a fifth of 250 routers observing, it gives 6.8% against 1% blind.
