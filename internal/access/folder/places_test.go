@@ -138,3 +138,22 @@ func FuzzPlaces(f *testing.F) {
 		expectLoss(t, h, "")
 	})
 }
+
+func TestAPartialRestoreListsNoDirectoryWhoseFrontPageWasWithheld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := published(t, filepath.Join(t.TempDir(), "site"))
+		h.Listed = false
+		put(t, h, "scans/index.md", "---\nauthor: A Writer\n---\n")
+		scanned(t, h)
+		must(t, os.Rename(h.Path, h.Path+"-away"))
+		fill(t, h.Path, "a.txt", "scans/c.txt")
+		h = restarted(h)
+		for range 3 {
+			_ = h.Scan(t.Context()) // it fails while the folder may be filling
+			time.Sleep(time.Minute)
+		}
+		if reply := get(h, "/scans/"); reply.Code == http.StatusOK {
+			t.Errorf("it is listed: %.100s", reply.Body)
+		}
+	})
+}

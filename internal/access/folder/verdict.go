@@ -15,7 +15,7 @@ import (
 type report struct {
 	edition.Scan
 	standing
-	fronts  []edition.Found // what stands for withheld front pages, which is no sign of a restore or a rebuild
+	fronts  []edition.Found // what has come to stand for withheld front pages, which is no sign of a restore or a rebuild
 	oldest  int64           // the earliest time at which one of its files last changed
 	filled  int64           // how many files and bytes it has of those that the site has
 	differs bool            // from the site, in more than further names
@@ -105,7 +105,7 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 	add := func(name string, content edition.Content) *report {
 		r := reports[s.records.placeOf(s.placeOf(name))]
 		found := edition.Found{Name: name, Content: content}
-		if entryOf(name, content).IsWithheldFront() {
+		if entryOf(name, content).IsWithheldFront() && content.IsFile() {
 			if h.isNews(s.holder, found) {
 				r.fronts = append(r.fronts, found)
 			}
