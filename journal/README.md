@@ -248,6 +248,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
+| [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | lost data | 3 | open |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [folded-line-opens-private-page](bugs/folded-line-opens-private-page.md) | exposure | 1 | fixed |
