@@ -17,14 +17,20 @@ type version struct {
 	sum  edition.Sum
 }
 
-// noteReplaced takes the changes that a follower has watched. Of any others it cannot tell how old they are.
-func (v *view) noteReplaced(before edition.Edition) {
+// mostWaited leaves time for the message that ends the wait.
+const mostWaited = longestLag - pingEvery
+
+// noteReplaced takes the changes that the first holder has just told of, which are at most so old.
+func (v *view) noteReplaced(before edition.Edition, age time.Duration) {
+	if age >= mostWaited {
+		return
+	}
 	replaced := map[version]time.Duration{}
 	maps.Copy(replaced, v.replaced)
 	for path := range v.Edition().ChangedSince(before.Vector()) {
 		scanned := slices.ContainsFunc(v.Scanned, func(id FolderID) bool { return folderAt(id.Port) == path.Folder })
 		if was, sure := before.At(path).Sure(); sure && scanned && (was.Kind == edition.File || was.Kind == edition.Absent) {
-			replaced[version{path, was.Sum}] = 0
+			replaced[version{path, was.Sum}] = age
 		}
 	}
 	v.replaced, v.aged = replaced, time.Now()
@@ -37,7 +43,7 @@ func (v *view) age(away []place) {
 		if !slices.ContainsFunc(away, func(p place) bool { return folderAt(p.Port) == old.path.Folder && p.Name.Covers(old.path.Name) }) {
 			waited += time.Since(v.aged)
 		}
-		if waited < longestLag-pingEvery {
+		if waited < mostWaited {
 			replaced[old] = waited
 		}
 	}

@@ -25,6 +25,14 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	}
 	defer s.Notify()
 	m.heardAt.Store(new(time.Now()))
+	if m.withFirst {
+		p.note(func() {
+			if m.told.Load() == nil {
+				m.missed = time.Since(p.heardFirst) // which is the longest duration if it never has
+			}
+			p.heardFirst = time.Now()
+		})
+	}
 	if m.withFirst && len(s.view().replaced) > 0 {
 		s.change(func(v *view) { v.age(cmp.Or(got.Position, m.heard()).Away) })
 	}
@@ -111,8 +119,12 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	before := v.Edition()
 	if err := v.Merge(d); err != nil {
 		return false, err
-	} else if m.withFirst && m.merged.Load() && !before.Covers(d.Seen...) {
-		v.noteReplaced(before)
+	}
+	if m.merged.Load() {
+		m.missed = 0
+	}
+	if m.withFirst && !before.Covers(d.Seen...) {
+		v.noteReplaced(before, m.missed)
 	}
 	if !v.Edition().Covers(theirs.Seen...) {
 		return theirs.Foreign, nil // which gives other followers nothing

@@ -183,6 +183,7 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 			if wanted {
 				s.heed(&to.welcome)
 				s.meet(p, m)
+				abrupt{to.Conn}.Close()
 			}
 			to.Close()
 		})

@@ -30,7 +30,8 @@ type meeting struct {
 	under     claim.Claim
 	visiting  bool // this holder has begun it
 	withFirst bool
-	foreign   bool // what the follower has may be another router's, or of a folder that is no longer published
+	missed    time.Duration // for how long before its first message a follower had not heard the first holder
+	foreign   bool          // what the follower has may be another router's, or of a folder that is no longer published
 
 	told     atomic.Pointer[position] // nil until the other holder's first message has been taken in
 	heardAt  atomic.Pointer[time.Time]

@@ -125,3 +125,27 @@ func TestAFollowerGoesOnWithWhatItHasIfTheFirstHolderLosesAChangeAtOnce(t *testi
 		})
 	}
 }
+
+func TestAFollowerGoesOnWithWhatItHasIfItHearsOfAChangeJustAfterThatIsLost(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.keepUp(first, 1)
+		first.write("b.txt", "so that they have just spoken")
+		for !first.inStep() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		first.silent.Store(true)
+		first.put("later")
+		must(0, first.files.Scan(t.Context()))
+		first.onDisk()
+		first.stop()
+		first.silent.Store(false)
+		must(0, os.Rename(first.folder, first.folder+"-away"))
+		first.start()
+		time.Sleep(time.Minute)
+		if got := second.shows("a.txt"); got != second.read("a.txt") || second.describe().Lacking != 1 {
+			t.Errorf("it shows %q, and is %+v", got, second.describe())
+		}
+	})
+}

@@ -120,11 +120,12 @@ type period struct {
 	name    uint64
 	began   time.Time
 
-	mu       sync.Mutex
-	meetings []*meeting
-	picks    map[home.Key]byte // that last led to each holder
-	searched bool              // a follower has looked for the others, or one has vouched for it
-	refusal  error
+	mu         sync.Mutex
+	meetings   []*meeting
+	picks      map[home.Key]byte // that last led to each holder
+	searched   bool              // a follower has looked for the others, or one has vouched for it
+	heardFirst time.Time
+	refusal    error
 }
 
 func (s *Site) runPeriod(inTouch context.Context) {
