@@ -72,8 +72,7 @@ Holding only the last byte was not built, since many clients look at nothing but
 
 Splitting chunks took an upload of 30 MB from 1.7 s to 3.9 s, in one run on a busy machine.
 
-Node.js closes a connection that is idle for 5 s after its answer, even in the middle of an upload. `curl -T -` that pauses so long then fails over loopback, because its second write meets the reset. Through the mesh it ends with success, as in 0.4.0, since that reset comes a round trip later.
-Turning the program's close into a reset was not built: it would break a program that half-closes and reads on.
+Node.js closes a connection that is idle for 5 s after its answer, even in the middle of an upload. `curl -T -` that pauses so long then fails over loopback, because its second write meets the reset. Through the mesh it ended with success, as in 0.4.0, until the holder learnt to [tell a close from a half-close](bugs/closed-program-takes-upload.md).
 
 Two leaks remain, both by a visitor's own odd bytes. A request behind more than four empty lines passes unread, with its link. And Python takes a line of `GET` and an unprintable word for a request, which gets no answer through. Refusing that would refuse about one in 500 GB of random bytes, by calculation.
 

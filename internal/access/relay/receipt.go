@@ -28,6 +28,10 @@ const (
 // longestLook bounds the wait between two looks at a program that does not read.
 const longestLook = time.Second
 
+func nextLook(begun time.Time) time.Duration {
+	return min(time.Millisecond+time.Since(begun)/8, longestLook)
+}
+
 // within returns the connection of some kind that conn is, or wraps.
 func within[T any](conn net.Conn) (found T, ok bool) {
 	for {
@@ -71,7 +75,7 @@ func account(source, program net.Conn) {
 		select {
 		case <-over:
 			return
-		case <-time.After(min(time.Millisecond+time.Since(begun)/8, longestLook)):
+		case <-time.After(nextLook(begun)):
 		}
 	}
 }
@@ -80,5 +84,17 @@ func account(source, program net.Conn) {
 func stopProbing(source, program net.Conn) {
 	if tcp, ok := within[*net.TCPConn](program); ok && owesReceipt(source) {
 		_ = tcp.SetKeepAlive(false)
+	}
+}
+
+// BreakIfClosed follows a program's end, which may be a half-close. For as long as source owes it bytes, source is reset
+// once the program is known to have closed. A write would find that out only after the sender's own had succeeded.
+func BreakIfClosed(source, program net.Conn, owes func() bool) {
+	for begun := time.Now(); owes(); time.Sleep(nextLook(begun)) {
+		if hasClosed(program) && owes() {
+			Disown(source)
+			Break(source)
+			return
+		}
 	}
 }

@@ -67,3 +67,24 @@ func ownFate(fd int) fate {
 	}
 	return taken
 }
+
+// hasClosed reports whether nobody can read what is written to conn. A program on another machine shows that only by a reset.
+func hasClosed(conn net.Conn) (closed bool) {
+	socket, ok := within[syscall.Conn](conn)
+	if !ok {
+		return false
+	}
+	raw, _ := socket.SyscallConn() // fails only for a nil connection
+	_ = raw.Control(func(fd uintptr) {
+		state := []unix.PollFd{{Fd: int32(fd)}}
+		_, err := unix.Poll(state, 0)
+		closed = err == nil && state[0].Revents&unix.POLLHUP != 0
+	})
+	local, _ := conn.LocalAddr().(*net.TCPAddr)
+	remote, isTCP := conn.RemoteAddr().(*net.TCPAddr)
+	if closed || !isTCP {
+		return closed
+	}
+	peer, found := sockets.Find("tcp", remote.AddrPort(), local.AddrPort())
+	return found && !peer.Listens && peer.Inode == 0 // no descriptor is left of it
+}

@@ -9,3 +9,6 @@ func undelivered(*net.TCPConn) int { return 1 }
 
 // fateOf can only take a write's word here.
 func fateOf(net.Conn) func() fate { return func() fate { return taken } }
+
+// hasClosed cannot tell a close from a half-close here.
+func hasClosed(net.Conn) bool { return false }

@@ -333,6 +333,8 @@ func (e *exchange) waitsToBeAsked() bool {
 func (e *exchange) finishAnswered() {
 	if e.saidClose {
 		_ = relay.CloseWrite(e.client)
+	} else {
+		e.stopIfOver()
 	}
 	<-e.uploaded
 	if e.uploadErr != nil {
@@ -349,6 +351,17 @@ func (e *exchange) finishAnswered() {
 	_ = e.site.Close()
 	if e.saidClose || e.request.Close || !server.HandBack(e.client, e.fromClient.In) {
 		relay.Linger(e.client)
+	}
+}
+
+// stopIfOver waits for the upload, and cuts it short once the site takes no more. Its client must hear of that before it writes again.
+func (e *exchange) stopIfOver() {
+	over := make(chan struct{})
+	relay.Wrapper{Conn: e.site}.WhenOver(func() { close(over) })
+	select {
+	case <-e.uploaded:
+	case <-over:
+		_ = e.client.SetReadDeadline(time.Now())
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/web/message"
 )
 
@@ -46,11 +47,20 @@ func (v *visit) readAnswers(p []byte) (int, error) {
 	if err != nil {
 		v.over, v.waiting, v.ending = true, nil, false
 	}
+	if x := v.latest; errors.Is(err, io.EOF) && x != nil && x.accepted && !x.whole {
+		go relay.BreakIfClosed(v.visitor, v.program, func() bool { return v.stillUploads(x) })
+	}
 	// The visitor must get the router's own answer before the reset.
 	for err != nil && v.explaining {
 		v.changed.Wait()
 	}
 	return n, err
+}
+
+func (v *visit) stillUploads(x *exchange) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !x.whole && !v.broken
 }
 
 // awaitUpload needs the lock.
@@ -148,6 +158,7 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 	}
 	success, closes := head.Status < http.StatusMultipleChoices, head.Closes()
 	v.answer.to, v.answer.confirms = x, success || head.Status == http.StatusFound || head.Status == http.StatusSeeOther
+	x.accepted = head.ReadsOn()
 	if x.expects && !x.begun && !x.whole {
 		part.SettleExpect(x.continued, x.old)
 		x.continued = x.continued || part.Head == nil

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 var (
@@ -404,4 +405,14 @@ func FuzzVisitor(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAnUploadThatBeginsLateIsNotConfirmedAndThenRefused(t *testing.T) {
+	const body = "GET / HTTP/1.1\n"
+	got, sent := play(t, &Site{TellReader: true}, fmt.Sprintf(">PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\n", len(body)), ok, pause, ">"+body)
+	var breach error
+	if strings.HasPrefix(got, ok) && !strings.HasSuffix(sent, body) {
+		breach = fmt.Errorf("the visitor got %q, and the program only %q", got, sent)
+	}
+	knownbug.Expect(t, "late-upload-is-refused-after-success", breach)
 }

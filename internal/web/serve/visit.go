@@ -52,6 +52,7 @@ type exchange struct {
 	begun     bool // some of the body has come
 	whole     bool // the body has ended
 	closes    bool // the program has been told to take no further request
+	accepted  bool // the final answer is a success that still wants the body
 	answered  bool // some of the final answer has left
 }
 
