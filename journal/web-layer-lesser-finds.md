@@ -9,6 +9,7 @@ A model tested the web layer independently, with real routers, servers and clien
 | A request with a field name such as `X(a)` gets 200 directly. Through a holder, the program answers and the visitor is reset | New |
 | A raw stream that begins as HTTP is edited where it has folded or doubled fields: 123 bytes became 102 | New |
 | A raw stream whose first line ends in ` HTTP/1.1` waits for an empty line | New |
+| Under a nickname, a first line that arrives in pieces and has a whole address is garbled if its method is in lower case or its scheme is not a web one, such as `ftp`. Its start has left, with the nickname, before the host is edited. By reading, a holder does the same with a link. Holding more first lines would delay raw streams | New |
 | An answer with several ranges from a folder breaks when its holder is lost, and is not taken over | Not compared |
 | With `--tell-reader header`, splitting chunks took an upload of 30 MB from about 1.5 s to 4 s | New |
 
