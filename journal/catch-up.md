@@ -38,3 +38,9 @@ sixth, but names could then not be ordered without their records. With random st
 any friend are enough to work with.
 
 IDs are the sender's table slots, so a repair message is 3 to 5 bytes and not 16 or more with an address, for 4 bytes of memory per block and friend.
+
+## A friend of another release
+
+With the next wire version, the audit's plan `upgrade-first` failed **answered** in 3 runs of 3, with pages of 31 to 35 s. Routers that had upgraded took their other friends for silent, and waited 20 s for them, since most of the mesh was out of reach. Each also waited for friends that were catching up in turn, so all answered 23 s after the last had started.
+Those friends were not silent: their hellos said that they could not talk. Such a friend is now not waited for. The price is that of any split. If it knows of a rekey, and upgrades within those 20 s, the router no longer hears that first.
+With that, three runs of three passed, and the slowest 1% of pages fell from 21 to 24 s to 2.5 to 3.1 s.

@@ -150,6 +150,9 @@ func (d *Directory) awaits(f *friend) bool {
 	}
 	until := min(cmp.Or(s.awaitedUntil, sched.Never), d.catchUp.began+longestCatchUp)
 	if !f.up {
+		if d.config.Incompatible != nil && d.config.Incompatible(f.id) {
+			return false
+		}
 		since := max(s.lastUp, d.catchUp.began)
 		until = min(until, since+handshakeWait)
 		if !d.catchUp.shrunk { // or else all that is missing may lie behind f

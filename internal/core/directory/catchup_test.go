@@ -66,7 +66,7 @@ func TestAFriendWhoseHandshakeIsUnderWayIsWaitedFor(t *testing.T) {
 }
 
 func TestASilentFriendIsWaitedForWhileMuchOfTheMeshIsMissing(t *testing.T) {
-	for _, then := range []string{"it comes", "the mesh comes another way", "nothing"} {
+	for _, then := range []string{"it comes", "the mesh comes another way", "it runs another release", "nothing"} {
 		m := newMesh(t, 1)
 		stale, informed, rekey := staleAndInformed(m)
 		r, shrunk := m.add(filled(500)), true
@@ -82,6 +82,9 @@ func TestASilentFriendIsWaitedForWhileMuchOfTheMeshIsMissing(t *testing.T) {
 			m.knowsBeforeItAnswers(r, rekey)
 		case "the mesh comes another way":
 			shrunk = false
+			m.within(2*pulse, "it goes on", r.CaughtUp)
+		case "it runs another release":
+			r.config.Incompatible = func(route.Friend) bool { return true }
 			m.within(2*pulse, "it goes on", r.CaughtUp)
 		default:
 			m.within(handshakeWait-14*time.Second, "it gives up", r.CaughtUp)
