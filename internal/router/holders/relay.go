@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -26,7 +27,7 @@ func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64)
 		return !now.IsFile() || now.Sum != file.Sum || p.hasCopied(file)
 	}
 	for began := time.Now(); ; {
-		bytes, asked := p.ask(ctx, file, from, size)
+		bytes, asked := p.askUnless(ctx, file, from, size, func() bool { return from == 0 && replaced() })
 		switch {
 		case bytes != nil:
 			return bytes, nil
@@ -36,6 +37,28 @@ func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64)
 			return nil, errOutOfReach
 		}
 	}
+}
+
+// askUnless is ask, but gives up as soon as the answer is needless. Finding a holder may take long, while one is failing or returning.
+func (p *Part) askUnless(ctx context.Context, file filelist.Entry, from, size int64, needless func() bool) (io.ReadCloser, bool) {
+	asking, giveUp := context.WithCancel(ctx)
+	watching, answered := context.WithCancel(ctx)
+	var watch sync.WaitGroup
+	watch.Go(func() {
+		p.onNews(watching, func() {
+			if needless() {
+				giveUp()
+			}
+		})
+	})
+	bytes, asked := p.ask(asking, file, from, size)
+	answered()
+	watch.Wait()
+	if bytes == nil || asking.Err() != nil {
+		giveUp()
+		return nil, asked
+	}
+	return watchedBody{bytes, giveUp}, true
 }
 
 func (p *Part) hasCopied(file filelist.Entry) bool {
@@ -66,7 +89,7 @@ func (p *Part) ask(ctx context.Context, file filelist.Entry, from, size int64) (
 		request.Header["User-Agent"], asked = nil, true
 		reply, err := p.relay.RoundTrip(request)
 		if err == nil && reply.StatusCode == http.StatusOK {
-			return watchedBody{reply.Body}, true
+			return reply.Body, true
 		} else if err == nil {
 			reply.Body.Close()
 		}
@@ -85,7 +108,15 @@ func (s *Site) dialRelay(ctx context.Context, _, address string) (net.Conn, erro
 }
 
 // A watchedBody fails if its holder falls silent.
-type watchedBody struct{ io.ReadCloser }
+type watchedBody struct {
+	io.ReadCloser
+	end context.CancelFunc
+}
+
+func (b watchedBody) Close() error {
+	defer b.end()
+	return b.ReadCloser.Close()
+}
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	defer time.AfterFunc(silentAfter, func() { b.Close() }).Stop()
