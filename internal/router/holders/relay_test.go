@@ -20,5 +20,6 @@ func TestARelayEndsAsSoonAsItsFileIsWithdrawn(t *testing.T) {
 		if code := second.get("/a.txt").Code; code != http.StatusNotFound || time.Since(began) >= answerWait/2 {
 			t.Errorf("it gives %d after %v", code, time.Since(began))
 		}
+		time.Sleep(time.Second) // for the copy to finish writing
 	})
 }
