@@ -1,6 +1,6 @@
 # restore-in-place-passes-for-edits
 
-State: open. Rank 3. Harm: lost data.
+State: limit. Rank 3. Harm: lost data.
 
 If you restore a backup into the very directory that you publish, or one with versions or names that the site never had, it passes for your own edits. A second router and mirrors then take the older files, and keep the later ones only in their bins.
 
@@ -8,6 +8,8 @@ If you restore a backup into the very directory that you publish, or one with ve
 
 **Cause.** Such a restore leaves the disk just as an edit or an undo does. [The protocol](../../docs/protocol/holders.md#limits) lists the cases.
 
-**Tried and failed.** Nothing was built. To doubt every content that a path has had before would refuse each undo until the member confirms it, and would still miss a version that no edition recorded. This may be a limit that no design removes, but nobody has tried to refute that.
+**Tried and failed.** Nothing was built. To doubt every content that a path has had before would refuse each undo until the member confirms it, and would still miss a version that no edition recorded.
+
+**An attempt to refute this.** A second model looked for a difference between the two. A writer who takes one page back from a backup on purpose runs the very command of one who does so by mistake, so neither times nor contents differ. Only the number of files does, and two or more that go back are already a large loss, which bins keep until `wick confirm`. The argument stands.
 
 **Test.** `folder.TestARestoreIntoTheSameDirectorySetsNoCopyBack`, which is expected to fail.

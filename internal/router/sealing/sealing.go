@@ -92,7 +92,7 @@ type link struct {
 	asked    bool
 	file     *file
 	written  int // pages, since our own last one
-	sentAt   time.Time
+	sentAt   time.Time // of our last page, or else when the sequence began
 }
 
 // New returns an exchange that does nothing until Run.
@@ -192,7 +192,7 @@ func (e *Exchange) readMail() {
 			continue
 		}
 		if l == nil || l.sequence != box.sequence {
-			l = &link{sequence: box.sequence, friend: sealed.Peer(f.Key)}
+			l = &link{sequence: box.sequence, friend: sealed.Peer(f.Key), sentAt: time.Now()}
 		}
 		links[f.ID] = l
 		for _, message := range box.messages {
