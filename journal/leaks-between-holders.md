@@ -23,9 +23,11 @@ These are all the runs, each with 1,000 routers, 5% observers and seed 1. *Earli
 | M, public | 2,793 | 7.20 (6.30 to 8.21) | 6.84 (5.96 to 7.84) | 0.14, 0.14 | 0.48, 0.55 |
 | M, public, with `--relay` | 2,793 | | 6.84 (5.96 to 7.84) | 0.14 today | 0.55 today |
 | O, with 48 changes | 1,398 | 2.22 (1.57 to 3.13) | **3.08** (2.29 to 4.12) | 0.07, 0.29 | 0.75, 0.82 |
+| O, with one change and other followers | 1,398 | | 2.07 (1.45 to 2.96) | 0 today | 0.11 today |
 | P, one day: the same logs, scored twice | 1,398 | 10.59 (8.48 to 13.15) | 10.44 (8.34 to 13.00) | | |
 
 - **O may be worse.** It names 43 holders where it named 31, and the intervals overlap. One seed cannot settle that. The models also differ: an earlier visit that reached the follower itself ended there, and now all 48 files come from the first holder.
+- **The changes are the smaller part.** The first guess was that copied files cause the leak. But a site with one change still misses the limit of 1%, so the looks, calls and meetings after failures are enough. Which of those it is was not traced.
 - **Relaying adds little.** In its run, the analysis that knows of it names 6.84%, and the best other 6.41%. The observers fetched each block only eight times. That it equals the row above is chance.
 - **Today's runs cost more.** O took 23 CPU-minutes in place of 13.
 
@@ -34,4 +36,4 @@ These are all the runs, each with 1,000 routers, 5% observers and seed 1. *Earli
 Logs keep a flow's start and volume, so no analysis uses the pings of a meeting, whose random pauses mark it for as long as it lasts. The earlier model let its 48 visits stand for that too. Real observers may thus do better than any figure here.
 A day is packed into 12 minutes, so absences last 40 s, and a lone follower's looks are far fewer than in a real day. Signposts are not played, so where one first appears is not scored.
 
-What might mend O has not been built or measured: filler on the files that holders send each other, as readers' answers have, or sending them within the meeting, so that a change begins no session.
+What might mend O has not been built or measured: filler on the files that holders send each other, as readers' answers have, or sending them within the meeting, so that a change begins no session. Either would at best bring it down to the row with one change.
