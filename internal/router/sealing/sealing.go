@@ -91,7 +91,7 @@ type link struct {
 	friend   sealed.Peer
 	asked    bool
 	file     *file
-	written  int // pages, since our own last one
+	written  int       // pages, since our own last one
 	sentAt   time.Time // of our last page, or else when the sequence began
 }
 
