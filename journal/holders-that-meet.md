@@ -75,3 +75,21 @@ Probably some heralds had only the follower, and an entry takes the first reply 
 Bytes that travelled inside the meeting would end this, and save a handshake. They would also share one stream's window with the messages, and that was not built.
 
 A test of mount points failed in 7 runs of 30. A disk was mounted between a follower's two looks at it, so the follower stored the mount point of the disk beneath, and later wrote there. It now looks once more, and 100 runs of 100 passed.
+
+## Measured
+
+One run on real routers, with 100,000 files of 4 kB, on four cores of a machine that was busy with other tests. It was stopped before it had timed an edit. The figures for 0.4.0 are from another day.
+
+| | 0.4.0 | Now |
+| --- | --- | --- |
+| Share of a core at rest: first holder, follower | 29%, 26% | 22%, 1% |
+| `wick publish` | 19 s | 26 s |
+| The follower's first copy | 84 s | 128 s |
+| Peak resident MiB: first holder, follower | 188, 204 | 178, 290 |
+| `status`, which now scans: on the first holder, on the follower | Not measured | 1.6 s, 0.8 s |
+
+So the follower rests, and the first holder does not yet: it still walks its folder to find changes. The first copy was slower, and its follower waited for a processor 27% of the time.
+
+After the mends above, the audit's plan `disks` passed 3 runs of 3, and `followers` its one run. Its check of old versions had to learn that a follower can relay a version which it never stores.
+
+The package, with its files in the daemon, has about as many lines as before: 3,064 against 3,234 when it first ran, and more since. The decisions have moved to a package of their own.
