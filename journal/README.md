@@ -127,6 +127,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Scanning a folder into an edition](folder-scans.md) | In use |
 | [Copies that follow a goal, path by path](copies.md) | In use |
 | [History](history.md) | In use |
+| [What passes between holders, and what it shows](leaks-between-holders.md) | In use |
 
 ## Publishing and reading
 
