@@ -76,6 +76,8 @@ func (p *Part) ask(ctx context.Context, file filelist.Entry, from, size int64) (
 	if now == nil {
 		return nil, false
 	}
+	// The first holder's news is in the edition a moment before its meeting counts.
+	asked = len(now.meetingsThat(func(m *meeting) bool { return m.withFirst && m.fresh() && m.heardAt.Load() != nil })) > 0
 	for _, m := range now.met() {
 		if !m.fresh() || file.Pending() && !m.withFirst { // without a hash, only the folder itself has the right bytes
 			continue
