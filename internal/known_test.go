@@ -17,6 +17,8 @@ import (
 
 var rough = flag.Bool("rough", false, "play the audit's plan of that name, which takes five minutes and six cores")
 
+var followers = flag.Bool("followers", false, "play the audit's plan of that name, which takes four minutes and six cores")
+
 func projectFile(t *testing.T, name string) string {
 	t.Helper()
 	text, err := os.ReadFile("../" + name)
@@ -61,14 +63,25 @@ func TestRequestsAreAnsweredOnOverloadedLinks(t *testing.T) {
 	if !*rough {
 		t.Skip("needs -rough")
 	}
-	out, _ := exec.CommandContext(t.Context(), "../audit/run", "--plan", "rough", "--seed", "4410982", "--out", t.TempDir()).CombinedOutput()
-	verdict := regexp.MustCompile(`(?m)^answered +(\d+) +(\d+) `).FindSubmatch(out)
+	knownbug.Expect(t, "uploads-crawl-on-overloaded-links", audit(t, "rough", "4410982", "answered"))
+}
+
+func TestFilesAreServedAsFirstHoldersComeAndGo(t *testing.T) {
+	if !*followers {
+		t.Skip("needs -followers")
+	}
+	knownbug.Unsteady(t, "follower-refuses-page-as-first-returns", audit(t, "followers", "9", "served"))
+}
+
+// audit plays a plan, and returns the breaches of one check.
+func audit(t *testing.T, plan, seed, check string) error {
+	out, _ := exec.CommandContext(t.Context(), "../audit/run", "--plan", plan, "--seed", seed, "--out", t.TempDir()).CombinedOutput()
+	verdict := regexp.MustCompile(`(?m)^` + check + ` +(\d+) +(\d+) `).FindSubmatch(out)
 	if verdict == nil {
 		t.Fatalf("the audit gave no verdict:\n%s", out)
 	}
-	var breach error
 	if string(verdict[2]) != "0" {
-		breach = fmt.Errorf("%s of %s requests were late", verdict[2], verdict[1])
+		return fmt.Errorf("%s of %s cases broke the check %s", verdict[2], verdict[1], check)
 	}
-	knownbug.Expect(t, "uploads-crawl-on-overloaded-links", breach)
+	return nil
 }
