@@ -615,6 +615,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | availability | 3 | fixed |
+| [first-copy-says-nobody-is-in-reach](bugs/first-copy-says-nobody-is-in-reach.md) | availability | 3 | open |
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | open |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |

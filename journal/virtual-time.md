@@ -35,3 +35,8 @@ Runs do not repeat from a seed, since routers draw their own keys. But no run de
 ## The engine
 
 The daemon had 141 methods, and its loop, its connections and its reading of the member's files shared one struct. `router/engine` now has the lock, the socket, the clock and the connections, and knows nothing of directories or sites. The daemon still keeps its tables under that lock, because the node's callbacks read them. A second lock would have had to be taken inside the first on every visit.
+
+## The race detector
+
+Twice, a test of whole routers under `-race` died inside Go's runtime, once in `e2e` and once in `holders`. The trace that was kept ends where a `select` runs a timer that is already due. Our guess is that a bubble's timers share one context of the detector, and that two threads used it at once.
+So `.ci/run` gives each such test a process with one thread. The detector goes by the order of events, and does not need them to overlap.
