@@ -38,7 +38,7 @@ A program that ignores a body reads it as the next request, whose `Wick-Reader` 
 Three things were not in the first plan.
 
 - Python takes an unfinished line at the end of its input for a whole one. So a line is held back while it would be a request if the visitor stopped there.
-- A refusal behind Node's early 202 would have been the same silent loss. So such a success waits until the upload has passed. A client may also wait for the answer before it sends, so an upload that has not begun after a second lets the answer go.
+- A refusal behind Node's early 202 would have been the same silent loss. So such a success waits until the upload has passed. A client may also wait for the answer before it sends, so an upload that had not begun after a second let the answer go. That [lost data](bugs/late-upload-is-refused-after-success.md), and such a client is now refused.
 - By calculation, `GET`, a blank and any word come at a line's end in about one of fifteen gigabytes of random bytes. So the two-word form of HTTP/0.9 counts only with a path that is printable or rooted, and with both unless it is the whole line. That makes it about one in several terabytes.
   A first version wanted two letters in that path, and real Python showed that `GET a` passed.
 

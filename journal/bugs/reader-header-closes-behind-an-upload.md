@@ -16,6 +16,6 @@ Three other ways were judged by reading. Sending every body in chunks would brea
 
 **Fix.** Only a client says `Connection: close`. The holder [watches the body](../holders-web-side.md#uploads-and-the-readers-name) in its place, and breaks up or refuses a line which a program could take for a request. It keeps an early success back until an upload that it may refuse has passed.
 
-**Cost.** With `--tell-reader header`, a text that quotes an HTTP request can be uploaded only compressed or in chunks. If such an upload states its length, says no `Expect`, and begins over a second after the program has accepted it, its sender gets the success and then a reset.
+**Cost.** With `--tell-reader header`, a text that quotes an HTTP request can be uploaded only compressed or in chunks.
 
 **Test.** `program.TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads` runs Node.js, and fails with the field put back. `program.TestNoBodyCanPassForARequestWithAnotherReader` runs Python's `http.server`. `program.TestAnUploadThatTheRouterRefusesIsNeverConfirmed`, `program.TestAnUploadInChunksMayQuoteARequest`, `serve.TestNoPauseConfirmsAnUploadThatIsThenRefused` and `proxy.TestASiteThatHeedsACloseKeepsAnUploadInChunks` have the rest.

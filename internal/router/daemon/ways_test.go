@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,6 +88,10 @@ const (
 	emptyReply = "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n"
 )
 
+// waitsForSuccess is the one play that the reader's header rules out. It is refused after half a minute, which
+// serve.TestAnUploadThatBeginsLateIsNotConfirmedAndThenRefused shows in virtual time.
+const waitsForSuccess = "an answer that ends before the upload"
+
 // Each play says what its client and its program see.
 var plays = []struct {
 	name                    string
@@ -106,7 +111,27 @@ var plays = []struct {
 		return drain(r.Body)
 	}, "200 " + whole("taking, stored"), whole("first" + bulk)},
 
-	{"an answer that ends before the upload", func(e end) string {
+	{"an answer that ends before an upload in chunks", func(e end) string {
+		e.ask("PUT", inChunks)
+		defer e.say(chunk(bulk) + "0\r\n\r\n")
+		return e.answer()
+	}, func(e end, r *http.Request) string {
+		e.say(emptyReply)
+		return drain(r.Body)
+	}, "202 " + whole(""), whole(bulk)},
+
+	{"an upload that begins after its answer was sent", func(e end) string {
+		e.ask("PUT", sized(bulk))
+		e.await()
+		e.say(bulk)
+		return e.answer()
+	}, func(e end, r *http.Request) string {
+		e.say(emptyReply)
+		close(e.cue)
+		return drain(r.Body)
+	}, "202 " + whole(""), whole(bulk)},
+
+	{waitsForSuccess, func(e end) string {
 		e.ask("PUT", sized(bulk))
 		defer e.say(bulk)
 		return e.answer()
@@ -278,7 +303,7 @@ func waysIn(reader *router) map[string]way {
 }
 
 func TestEveryWayInBehavesAsADirectConnection(t *testing.T) {
-	const plainPort, headerPort = 1, 2
+	const plainPort, headerPort, withHeader = 1, 2, " with the reader's header"
 	owner, reader := pair(t, Options{})
 	visits := make(chan func(net.Conn, *bufio.Reader, *http.Request), 1)
 	target := programAt(t, func(conn net.Conn) {
@@ -294,10 +319,13 @@ func TestEveryWayInBehavesAsADirectConnection(t *testing.T) {
 	ways := map[string]func(*testing.T) (net.Conn, string){"directly": func(t *testing.T) (net.Conn, string) { return dialTCP(t, target), "" }}
 	for name, enter := range waysIn(reader) {
 		ways[name] = func(t *testing.T) (net.Conn, string) { return enter(t, host, plainPort) }
-		ways[name+" with the reader's header"] = func(t *testing.T) (net.Conn, string) { return enter(t, host, headerPort) }
+		ways[name+withHeader] = func(t *testing.T) (net.Conn, string) { return enter(t, host, headerPort) }
 	}
 	for name, enter := range ways {
 		for _, play := range plays {
+			if play.name == waitsForSuccess && strings.HasSuffix(name, withHeader) {
+				continue
+			}
 			passed := t.Run(name+"/"+play.name, func(t *testing.T) {
 				newEnd := func(conn net.Conn, in *bufio.Reader, origin string, cue chan struct{}) end {
 					_ = conn.SetDeadline(time.Now().Add(playWait))

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -13,8 +14,8 @@ import (
 	"lanternwick.org/wick/internal/web/message"
 )
 
-// waitForBody is how long an answer is held for an upload that has neither begun nor been asked for. Its client may be waiting for that answer.
-const waitForBody = time.Second
+// waitForBody is how long a success is held for an upload that has not begun. Its client may be waiting for that answer, and is then told why none comes.
+const waitForBody = 30 * time.Second
 
 var errUnasked = errors.New("the program has answered something other than the requests that the router has read")
 
@@ -31,13 +32,19 @@ type answerState struct {
 func (v *visit) readAnswers(p []byte) (int, error) {
 	v.change(func() { v.ending = v.ending && !v.answers.Drained() })
 	n, err := v.answers.Read(p)
+	if v.answer.held {
+		if final, asks := bytes.CutPrefix(p[:n], []byte(message.Continue)); asks {
+			_, _ = io.WriteString(v.visitor, message.Continue) // if the visitor has left, its requests end
+			n = copy(p, final)
+		}
+		if !v.awaitUpload(v.answer.fresh) {
+			v.refuse(errNoUpload)
+		}
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	defer v.changed.Broadcast()
 	if x := v.answer.fresh; x != nil {
-		if v.answer.held {
-			v.awaitUpload(x)
-		}
 		if v.refused {
 			n, err = 0, errUnasked
 		}
@@ -63,13 +70,18 @@ func (v *visit) stillUploads(x *exchange) bool {
 	return !x.whole && !v.broken
 }
 
-// awaitUpload needs the lock.
-func (v *visit) awaitUpload(x *exchange) {
+// awaitUpload waits for its end, whole or not. It reports false if it has given up on one that does not begin.
+func (v *visit) awaitUpload(x *exchange) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	waited := false
 	defer time.AfterFunc(waitForBody, func() { v.change(func() { waited = true }) }).Stop()
-	for !x.whole && !v.broken && (x.begun || x.continued || !waited) {
+	for !x.whole && !v.broken && (x.begun || !waited) {
 		v.changed.Wait()
 	}
+	ended := x.whole || v.broken
+	v.refused, v.explaining = v.refused || !ended, v.explaining || !ended
+	return ended
 }
 
 func (v *visit) oldest() *exchange {

@@ -20,8 +20,12 @@ var opaqueUpgrades = []string{"websocket", "tcp"}
 var (
 	errOnlyHTTP1     = refusal{http.StatusNotImplemented, "this site takes only HTTP/1 requests, and no CONNECT."}
 	errQuotesRequest = refusal{http.StatusUnprocessableEntity, "this upload was refused, because it has a line that the site's program could take for another reader's HTTP request.\n\n" +
-		"Send it compressed. The site's owner can lift this limit by serving with --tell-reader proxy-protocol in place of --tell-reader header."}
+		"Send it compressed. " + ownersRemedy}
+	errNoUpload = refusal{http.StatusUnprocessableEntity, "this upload was refused, because it did not begin. The site confirms an upload of a stated length only once it has arrived.\n\n" +
+		"Send it without waiting for the answer, or in chunks. " + ownersRemedy}
 )
+
+const ownersRemedy = "The site's owner can lift this limit by serving with --tell-reader proxy-protocol in place of --tell-reader header."
 
 // vouchFor names the reader in a request, and leaves nothing in its head that two programs could read differently.
 func (v *visit) vouchFor(head *message.Head) error {

@@ -95,6 +95,12 @@ func (v *visit) editRequest(part *message.Part) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	defer v.changed.Broadcast()
+	if v.refused && v.site.TellReader {
+		for v.explaining {
+			v.changed.Wait()
+		}
+		return errUnasked
+	}
 	x := v.latest
 	sent := part.Bytes()
 	if x.chunked && v.site.TellReader {

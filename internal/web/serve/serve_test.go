@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 var (
@@ -43,7 +42,7 @@ func pipes() (a, b half) {
 }
 
 // play writes each step once the one before has had its effect. Steps that start with > are the visitor's, and the others the program's.
-// It returns what each has read. A step with no text is an end, and a pause lasts a minute.
+// It returns what each has read. A step with no text is an end, and a duration is a pause.
 func play(t *testing.T, site *Site, steps ...string) (visitorGot, programGot string) {
 	synctest.Test(t, func(t *testing.T) {
 		visitor, visit := pipes()
@@ -56,8 +55,8 @@ func play(t *testing.T, site *Site, steps ...string) (visitorGot, programGot str
 		all.Go(func() { got, _ := io.ReadAll(visitor); visitorGot = string(got) })
 		all.Go(func() { got, _ := io.ReadAll(program); programGot = string(got) })
 		for _, step := range steps {
-			if step == pause {
-				time.Sleep(time.Minute)
+			if wait, err := time.ParseDuration(step); err == nil {
+				time.Sleep(wait)
 				continue
 			}
 			writer := program
@@ -78,11 +77,12 @@ func play(t *testing.T, site *Site, steps ...string) (visitorGot, programGot str
 }
 
 const (
-	pause     = "..."
-	get       = "GET / HTTP/1.1\r\nHost: a\r\n\r\n"
-	ok        = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
-	expecting = "PUT / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 30\r\n\r\n"
-	asking    = "HTTP/1.1 100 Continue\r\n\r\n"
+	pause      = "1m"
+	shortPause = "2s"
+	get        = "GET / HTTP/1.1\r\nHost: a\r\n\r\n"
+	ok         = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
+	expecting  = "PUT / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 30\r\n\r\n"
+	asking     = "HTTP/1.1 100 Continue\r\n\r\n"
 )
 
 func reply(status, fields string) string {
@@ -408,11 +408,32 @@ func FuzzVisitor(f *testing.F) {
 }
 
 func TestAnUploadThatBeginsLateIsNotConfirmedAndThenRefused(t *testing.T) {
-	const body = "GET / HTTP/1.1\n"
-	got, sent := play(t, &Site{TellReader: true}, fmt.Sprintf(">PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\n", len(body)), ok, pause, ">"+body)
-	var breach error
-	if strings.HasPrefix(got, ok) && !strings.HasSuffix(sent, body) {
-		breach = fmt.Errorf("the visitor got %q, and the program only %q", got, sent)
+	const quoting, plain = "GET / HTTP/1.1\n", "an honest line\n"
+	for _, success := range []string{ok, reply("202", ""), reply("303", ""), reply("200", "Connection: close\r\n"), "HTTP/1.1 204 X\r\n\r\n"} {
+		for _, fields := range []string{"", "Expect: 100-continue\r\n"} {
+			for _, c := range []struct{ wait, body, want string }{
+				{shortPause, plain, ""}, {shortPause, quoting, errQuotesRequest.text}, {pause, plain, errNoUpload.text}, {pause, quoting, errNoUpload.text},
+			} {
+				head := fmt.Sprintf(">PUT / HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n", fields, len(c.body))
+				got, sent := play(t, &Site{TellReader: true}, head, success, c.wait, ">"+c.body)
+				confirmed := strings.Contains(got, success[:len("HTTP/1.1 200")])
+				if confirmed != (c.want == "") || confirmed != strings.HasSuffix(sent, c.body) || !strings.Contains(got, c.want) {
+					t.Errorf("after %q and %q, the visitor got %q, and the program %q", success, c.wait, got, sent)
+				}
+			}
+		}
 	}
-	knownbug.Expect(t, "late-upload-is-refused-after-success", breach)
+}
+
+func TestAHeldSuccessStillAsksForItsUpload(t *testing.T) {
+	if got, _ := play(t, &Site{TellReader: true}, ">"+expecting, reply("202", "")); got != asking {
+		t.Errorf("the visitor got %q", got)
+	}
+}
+
+func TestNoTrailerUndoesAnUploadThatWasConfirmed(t *testing.T) {
+	got, sent := play(t, &Site{TellReader: true}, ">PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n", ok, ">1\r\na\r\n0\r\nA: GET / HTTP/1.1\r\nSum: 1\r\nB:GET /a\r\n\r\n")
+	if got != ok || !strings.HasSuffix(sent, "1\r\na\r\n0\r\nSum: 1\r\n\r\n") {
+		t.Errorf("the visitor got %q, and the program %q", got, sent)
+	}
 }

@@ -20,8 +20,13 @@ const (
 var telltale = regexp.MustCompile(`HTTP/|GET|(?i:reader)`)
 
 // rechunk frames a part of a body anew, with a chunk's end inside each telltale word. Such a body may quote anything.
+// Its success is not held, so it is never refused: a field of its trailer that quotes a request is left out.
 func rechunk(part *message.Part) (sent []byte) {
 	if part.Trailer != nil {
+		part.Trailer.Edit(func(name, value string) (string, bool) {
+			_, quotes := new(uploadWatch).pass([]byte(name+": "+value+"\n"), true, true)
+			return value, !quotes
+		})
 		return append([]byte(message.LastChunk), part.Trailer.Bytes()...)
 	}
 	for rest := part.Content; len(rest) > 0; {
