@@ -197,7 +197,9 @@ func addressesOf(target string) []netip.AddrPort {
 	return loopbacks(target)
 }
 
-// isOwn reports whether an address is one of this machine's.
+// isOwn reports whether an address is one of this machine's. A new IPv6 address is listed before a socket can have it.
 func isOwn(ip netip.Addr) bool {
-	return ip.IsLoopback() || config.OwnAddress(netip.AddrPortFrom(ip, 0).String())
+	listed, _ := net.InterfaceAddrs() // a sandbox may hide them
+	return ip.IsLoopback() || slices.ContainsFunc(listed, func(a net.Addr) bool { return strings.HasPrefix(a.String(), ip.String()+"/") }) ||
+		config.OwnAddress(netip.AddrPortFrom(ip, 0).String())
 }

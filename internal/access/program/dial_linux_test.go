@@ -20,9 +20,13 @@ func TestAPortOfTheRoutersIsKnownAtEveryAddressThatLeadsThere(t *testing.T) {
 	for _, address := range []string{"192.0.2.7/32", "2001:db8::7/128"} {
 		check(t, exec.Command("ip", "address", "add", address, "dev", "lo").Run())
 	}
+	// On a link that is down, an IPv6 address stays as unusable as any is for its first moments.
+	check(t, exec.Command("ip", "link", "add", "idle", "type", "veth").Run())
+	check(t, exec.Command("ip", "address", "add", "2001:db8::9/128", "dev", "idle").Run())
 	for pair, reached := range map[[2]string]bool{
 		{"192.0.2.7:7468", "0.0.0.0:7468"}: true, {"[2001:db8::7]:7468", "[::]:7468"}: true, {"127.0.0.2:7468", "0.0.0.0:7468"}: true,
-		{"localhost:7468", ":7468"}: true, {"[::ffff:192.0.2.7]:7468", "192.0.2.7:7468"}: true,
+		{"[2001:db8::9]:7468", "[::]:7468"}: true,
+		{"localhost:7468", ":7468"}:         true, {"[::ffff:192.0.2.7]:7468", "192.0.2.7:7468"}: true,
 		{"192.0.2.8:7468", "0.0.0.0:7468"}: false, {"192.0.2.7:80", "0.0.0.0:7468"}: false, {"192.0.2.7:7468", "127.0.0.1:7468"}: false,
 	} {
 		service, listening := home.Service{Port: 80, Target: pair[0]}, pair[1]
