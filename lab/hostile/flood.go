@@ -39,7 +39,7 @@ func (r *Router) originate(o claim.Origin) {
 func (r *Router) mint(secret [32]byte, version uint64, after *claim.Beacon) *claim.Record {
 	serving := claim.ServingKey(secret)
 	c := claim.BlockKey(secret).Sign(r.network, version, serving)
-	return &claim.Record{Claim: c, Beacon: serving.Announce(&c, after, claim.Salt(r.noise(claim.SaltSize)), nil)}
+	return &claim.Record{Claim: c, Beacon: serving.Announce(&c, after, claim.Salt(r.noise(claim.SaltSize)), nil, "")}
 }
 
 func floodBlocks(r *Router, _ *node.Config) tactic {

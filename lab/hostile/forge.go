@@ -115,7 +115,7 @@ func (f *forgery) renew(r *Router) {
 	r.node.Hold(r.now, owner.Holding{Claim: stolen, Key: f.serving})
 	f.against, f.records = *genuine, nil
 	for _, c := range []claim.Claim{stolen, genuine.Claim} {
-		beacon := f.serving.Announce(&c, &genuine.Beacon, genuine.Beacon.Salt(), []claim.Address{r.node.Door().Address()})
+		beacon := f.serving.Announce(&c, &genuine.Beacon, genuine.Beacon.Salt(), []claim.Address{r.node.Door().Address()}, "")
 		f.records = append(f.records, &claim.Record{Claim: c, Beacon: beacon})
 	}
 }

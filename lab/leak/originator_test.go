@@ -77,7 +77,7 @@ func TestOriginatorsSendWhatForwardersDo(t *testing.T) {
 	network, key := claim.NetworkNamed(sim.NetworkName), claim.ServingKey{1}
 	c := claim.BlockKey{1}.Sign(network, 1, key)
 	offer := func(_ time.Duration, n *node.Node) {
-		n.Directory().Offer(&claim.Record{Claim: c, Beacon: key.Announce(&c, nil, claim.Salt{1}, []claim.Address{{1}})})
+		n.Directory().Offer(&claim.Record{Claim: c, Beacon: key.Announce(&c, nil, claim.Salt{1}, []claim.Address{{1}}, "")})
 	}
 	originate := func(higher int) func(time.Duration, *node.Node) {
 		return func(now time.Duration, n *node.Node) {

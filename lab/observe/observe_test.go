@@ -39,7 +39,7 @@ var (
 func recordOf(seed byte) *claim.Record {
 	key := claim.ServingKey{seed}
 	c := claim.BlockKey{seed}.Sign(network, 1, key)
-	return &claim.Record{Claim: c, Beacon: key.Announce(&c, nil, claim.Salt{}, []claim.Address{herald.Address})}
+	return &claim.Record{Claim: c, Beacon: key.Announce(&c, nil, claim.Salt{}, []claim.Address{herald.Address}, "")}
 }
 
 func news(list ...directory.Message) []byte {

@@ -89,5 +89,5 @@ func (m *machine) firstRecord(block int, doors []int, addresses []claim.Address)
 		}
 	}
 	held := m.keys.firstClaim(block, 0)
-	return &claim.Record{Claim: held.Claim, Beacon: held.Key.Announce(&held.Claim, nil, claim.Salt(seed[:]), heralds)}
+	return &claim.Record{Claim: held.Claim, Beacon: held.Key.Announce(&held.Claim, nil, claim.Salt(seed[:]), heralds, "")}
 }

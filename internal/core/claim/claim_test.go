@@ -45,19 +45,19 @@ func TestHostNamesAsPeopleTypeThem(t *testing.T) {
 }
 
 func TestEveryBitOfClaimAndBeaconIsSigned(t *testing.T) {
-	beacon := serving.Announce(&sample, nil, claim.Salt{}, nil)
-	if !sample.Verify(network) || !beacon.Verify(&sample) || sample.Address(network) != key.Address(network) || !serving.Serves(&sample) {
+	beacon := serving.Announce(&sample, nil, claim.Salt{}, nil, "")
+	if !sample.Verify(network) || !beacon.Verify(&sample, "") || sample.Address(network) != key.Address(network) || !serving.Serves(&sample) {
 		t.Fatal("the originals do not verify")
 	}
 	for i := range claim.BeaconSize {
 		c, b := sample, beacon
 		c[i%claim.ClaimSize] ^= 1 << (i % 8)
 		b[i] ^= 1 << (i % 8)
-		if c.Verify(network) || b.Verify(&sample) {
+		if c.Verify(network) || b.Verify(&sample, "") {
 			t.Errorf("a change to byte %d goes unnoticed", i)
 		}
 	}
-	if newer := key.Sign(network, 2, serving); beacon.Verify(&newer) || sample.Verify(claim.NetworkNamed("other")) {
+	if newer := key.Sign(network, 2, serving); beacon.Verify(&newer, "") || sample.Verify(claim.NetworkNamed("other")) {
 		t.Error("a signature holds for another claim or network")
 	}
 }
@@ -102,12 +102,12 @@ func TestTokensProveOnlyTheirMetric(t *testing.T) {
 
 func TestBeaconNamesHeraldsAndFollowsAnyOther(t *testing.T) {
 	old := serving.Originate(&sample, 900).Beacon // laid out like a block's in release 0.1
-	first := serving.Announce(&sample, &old, claim.Salt{1}, []claim.Address{{3}, {1}, {2}, {1}})
-	second := serving.Announce(&sample, &first, first.Salt(), nil)
+	first := serving.Announce(&sample, &old, claim.Salt{1}, []claim.Address{{3}, {1}, {2}, {1}}, "")
+	second := serving.Announce(&sample, &first, first.Salt(), nil, "")
 	if !reflect.DeepEqual(first.Heralds(), []claim.Address{{1}, {2}, {3}}) || second.Heralds() != nil || second.Salt() != (claim.Salt{1}) {
 		t.Error(first.Heralds(), second.Heralds(), second.Salt())
 	}
-	if unaware := serving.Announce(&sample, nil, claim.Salt{}, nil); !unaware.Beats(&old) || !second.Beats(&first) {
+	if unaware := serving.Announce(&sample, nil, claim.Salt{}, nil, ""); !unaware.Beats(&old) || !second.Beats(&first) {
 		t.Error("a later beacon loses")
 	}
 }

@@ -19,7 +19,7 @@ type Signatures struct{}
 
 // Signed reports whether both signatures of r hold.
 func (Signatures) Signed(n Network, r *Record) bool {
-	return r.Claim.Verify(n) && r.Beacon.Verify(&r.Claim)
+	return r.Claim.Verify(n) && r.Beacon.Verify(&r.Claim, r.DayKeys)
 }
 
 // Proves reports whether token is b's token for metric.
@@ -32,7 +32,7 @@ func Signed(v Verifier, n Network, records []*Record) []bool {
 	if _, computes := v.(Signatures); computes && len(records) > 1 {
 		batch := NewBatch(len(records))
 		for _, r := range records {
-			batch.Add(n, &r.Claim, &r.Beacon)
+			batch.Add(n, r)
 		}
 		all = batch.Verify()
 	}
@@ -56,11 +56,12 @@ func NewBatch(size int) *Batch {
 	return &Batch{signatures: signatures}
 }
 
-// Add includes a claim and its beacon.
-func (batch *Batch) Add(n Network, c *Claim, b *Beacon) {
+// Add includes a record.
+func (batch *Batch) Add(n Network, r *Record) {
+	c, b := &r.Claim, &r.Beacon
 	batch.malformed = batch.malformed || !c.knownKind()
 	batch.signatures.Add(c.blockKey(), c.signed(n), c[claimSignature:])
-	batch.signatures.Add(c.servingKey(), b.signed(c), b[beaconSignature:])
+	batch.signatures.Add(c.servingKey(), b.signed(c, r.DayKeys), b[beaconSignature:])
 }
 
 // Verify reports whether everything added would pass its own Verify. It uses

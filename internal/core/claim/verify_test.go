@@ -13,17 +13,17 @@ import (
 func verifyTogether(n Network, c Claim, b Beacon) bool {
 	other, serving := BlockKey{7}, ServingKey{8}
 	good := other.Sign(n, 1, serving)
-	beacon := serving.Announce(&good, nil, Salt{}, nil)
+	beacon := serving.Announce(&good, nil, Salt{}, nil, "")
 	batch := NewBatch(2)
-	batch.Add(n, &good, &beacon)
-	batch.Add(n, &c, &b)
+	batch.Add(n, &Record{Claim: good, Beacon: beacon})
+	batch.Add(n, &Record{Claim: c, Beacon: b})
 	return batch.Verify()
 }
 
 func TestBatchCatchesEveryChange(t *testing.T) {
 	n, serving := NetworkNamed("test"), ServingKey{2}
 	claim := BlockKey{1}.Sign(n, 1, serving)
-	beacon := serving.Announce(&claim, nil, Salt{}, nil)
+	beacon := serving.Announce(&claim, nil, Salt{}, nil, "")
 	if !verifyTogether(n, claim, beacon) {
 		t.Fatal("the originals do not verify")
 	}
@@ -36,7 +36,7 @@ func TestBatchCatchesEveryChange(t *testing.T) {
 		}
 	}
 	strange := BlockKey{1}.sign(n, 0xff, 1, serving)
-	if verifyTogether(n, strange, serving.Announce(&strange, nil, Salt{}, nil)) {
+	if verifyTogether(n, strange, serving.Announce(&strange, nil, Salt{}, nil, "")) {
 		t.Error("a claim of an unknown kind passes")
 	}
 }
@@ -63,7 +63,7 @@ func TestCraftedSignatureIsJudgedTheSameWayInABatch(t *testing.T) {
 	if ed25519.Verify(c.blockKey(), c.signed(n), c[claimSignature:]) {
 		t.Fatal("the signature is an ordinary one")
 	}
-	beacon := serving.Announce(&c, nil, Salt{}, nil)
+	beacon := serving.Announce(&c, nil, Salt{}, nil, "")
 	for range 32 {
 		if !c.Verify(n) || !verifyTogether(n, c, beacon) {
 			t.Fatal("rejected")
@@ -86,7 +86,7 @@ func FuzzRecord(f *testing.F) {
 		copy(c[:], rawClaim)
 		copy(b[:], rawBeacon)
 		copy(token[:], rawToken)
-		alone := c.Verify(n) && b.Verify(&c)
+		alone := c.Verify(n) && b.Verify(&c, "")
 		if alone != verifyTogether(n, c, b) || alone != (c == genuine && b == signed) {
 			t.Errorf("alone it verifies: %v", alone)
 		}

@@ -53,7 +53,11 @@ var bodySize = map[Kind]int{
 
 // Append encodes m.
 func (m *Message) Append(to []byte) []byte {
-	to = binary.BigEndian.AppendUint16(append(to, byte(m.Kind)), uint16(bodySize[m.Kind]))
+	size := bodySize[m.Kind]
+	if m.Kind == KindPush || m.Kind == KindAnswer {
+		size += len(m.Record.DayKeys)
+	}
+	to = binary.BigEndian.AppendUint16(append(to, byte(m.Kind)), uint16(size))
 	switch m.Kind {
 	case KindNews, KindListed:
 		return append(to, m.Name[:]...)

@@ -52,7 +52,7 @@ func newRig(t *testing.T) *rig {
 	r.reader = New(Config{Dialer: dialer, Census: r.Census, DoorSets: sets, Holds: func(claim.Address) bool { return false }, Moved: func() {}})
 	serving := claim.ServingKey{2}
 	r.record.Claim = claim.BlockKey{1}.Sign(solo.Network, 1, serving)
-	r.record.Beacon = serving.Announce(&r.record.Claim, nil, claim.Salt{}, []claim.Address{doors[4].Address, doors[5].Address, doors[6].Address})
+	r.record.Beacon = serving.Announce(&r.record.Claim, nil, claim.Salt{}, []claim.Address{doors[4].Address, doors[5].Address, doors[6].Address}, "")
 	r.link.Block = r.record.Claim.Address(solo.Network)
 	r.Pass(time.Second)
 	return r

@@ -46,7 +46,7 @@ func (r *router) hangDisk() func() {
 func (r *router) give(notice home.Notice) {
 	b := notice.Block(testNetwork)
 	r.With(func(_ time.Duration, n *node.Node) {
-		n.Directory().Offer(&claim.Record{Claim: b.Claim, Beacon: b.Key.Announce(&b.Claim, nil, claim.Salt{}, nil)})
+		n.Directory().Offer(&claim.Record{Claim: b.Claim, Beacon: b.Key.Announce(&b.Claim, nil, claim.Salt{}, nil, "")})
 	})
 }
 

@@ -7,19 +7,20 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// The file is a header page and then pages of cells. A cell is a record and its
+// The file is a header page and then pages of cells. A cell is a record, zeros if that has no day keys, and a
 // checksum; one with a wrong checksum is empty. No cell spans two pages.
 const (
 	pageSize     = 4096
-	cellSize     = claim.RecordSize + crc32.Size
+	cellSize     = claim.MaxRecordSize + crc32.Size
 	cellsPerPage = pageSize / cellSize
 
 	magic   = "wick claims\n"
-	version = 1
+	version = 2
 )
 
 // Errors from Open.
@@ -68,24 +69,34 @@ func checkHeader(found []byte, size int64) (whole bool, err error) {
 }
 
 func appendCell(to []byte, r *claim.Record) []byte {
-	to = r.Append(to)
-	return binary.BigEndian.AppendUint32(to, crc32.Checksum(to[len(to)-claim.RecordSize:], castagnoli))
+	to = append(r.Append(to), make([]byte, claim.DayKeysSize-len(r.DayKeys))...)
+	return binary.BigEndian.AppendUint32(to, crc32.Checksum(to[len(to)-claim.MaxRecordSize:], castagnoli))
 }
 
-func decodeCell(cell []byte, into *claim.Record) bool {
-	if crc32.Checksum(cell[:claim.RecordSize], castagnoli) != binary.BigEndian.Uint32(cell[claim.RecordSize:]) {
+func decodeCell(cell []byte, into *claim.Record) bool { return decodeSummed(cell[:cellSize], into) }
+
+// decodeSummed reads a record that ends with its checksum.
+func decodeSummed(cell []byte, into *claim.Record) bool {
+	record := cell[:len(cell)-crc32.Size]
+	if crc32.Checksum(record, castagnoli) != binary.BigEndian.Uint32(cell[len(record):]) {
 		return false
 	}
-	into.Decode(cell)
+	into.Decode(record)
 	return true
 }
 
-// Records yields every whole record in the content of a store, which need not be closed. A block may have several.
+// Records yields every whole record in the content of a store of any version, which need not be closed. A block may have several.
 func Records(content []byte) iter.Seq[*claim.Record] {
+	size := cellSize
+	if isVersion1(bytes.NewReader(content)) {
+		size = cellSize1
+	}
 	return func(yield func(*claim.Record) bool) {
-		for p := position(1); p <= cellsIn(int64(len(content))); p++ {
-			if record := new(claim.Record); decodeCell(content[p.offset():], record) && !yield(record) {
-				return
+		for page := range slices.Chunk(content[min(pageSize, len(content)):], pageSize) {
+			for cell := range slices.Chunk(page, size) {
+				if record := new(claim.Record); len(cell) == size && decodeSummed(cell, record) && !yield(record) {
+					return
+				}
 			}
 		}
 	}

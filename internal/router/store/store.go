@@ -62,6 +62,9 @@ var _ directory.Store = (*File)(nil)
 // Open opens or creates a store. It calls finished, on one of the store's
 // goroutines, whenever Done has something new.
 func Open(path string, finished func()) (*File, error) {
+	if err := migrate(path); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err

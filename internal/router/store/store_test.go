@@ -331,7 +331,7 @@ func TestADamagedCellIsNoticedAndCostsOnlyItself(t *testing.T) {
 }
 
 func TestOtherFilesAreRefusedAndLeftAlone(t *testing.T) {
-	for content, want := range map[string]error{"my diary": ErrNotStore, magic + "\x00\x00\x00\x02": ErrVersion} {
+	for content, want := range map[string]error{"my diary": ErrNotStore, magic + "\x00\x00\x00\x03": ErrVersion} {
 		path := filepath.Join(t.TempDir(), "claims")
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
@@ -391,6 +391,13 @@ func TestTheStoredSampleLoads(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	path := filepath.Join(t.TempDir(), "claims")
+	if err := errors.Join(os.WriteFile(path, sample, 0o600), Check(path), migrate(path), migrate(path)); err != nil {
+		t.Fatal(err)
+	}
+	if sample, err = os.ReadFile(path); err != nil {
+		t.Fatal(err)
+	}
 	synctest.Test(t, func(t *testing.T) {
 		u := use(mustOpen(t, diskWith(sample)))
 		for block, version := range map[byte]uint64{1: 2, 2: 1} {
@@ -398,7 +405,7 @@ func TestTheStoredSampleLoads(t *testing.T) {
 			u.Get(want.Address(claim.Network{}))
 			u.wait(0)
 			r, ok := u.Get(want.Address(claim.Network{}))
-			if !ok || r.Claim != want || !r.Beacon.Verify(&want) || r.Beacon.Heralds() != nil || u.Len() != 2 {
+			if !ok || r.Claim != want || !r.Beacon.Verify(&want, "") || r.Beacon.Heralds() != nil || u.Len() != 2 {
 				t.Errorf("block %d of %d: %v", block, u.Len(), r)
 			}
 		}
