@@ -29,7 +29,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(reportCommand(), compareCommand())
-	root.AddCommand(simCommand(), hostileCommand(), departureCommand(), leaksCommand())
+	root.AddCommand(simCommand(), hostileCommand(), departureCommand(), upkeepCommand(), leaksCommand())
 	root.AddCommand(runCommand(), placeCommand(), benchCommand(), generateCommand(), foldCommand(), labRouter())
 	return root
 }

@@ -20,6 +20,8 @@ type variation struct {
 	reading                  workload.Reading
 	ramp, laterAfter         time.Duration
 	sleepers                 workload.Sleepers
+	notices, blackout        int
+	blackoutAt, blackoutFor  time.Duration
 	sleep, cutOver           time.Duration
 }
 
@@ -42,7 +44,11 @@ func (v *variation) register(cmd *cobra.Command) {
 	flags.DurationVar(&v.laterAfter, "later-after", 10*time.Second, "mean time from one of a reader's pages to the next")
 	flags.IntVar(&v.sleepers.Percent, "sleepers", 0, "the percentage of routers that sleep and wake by turns")
 	flags.DurationVar(&v.sleep, "sleep", 6*time.Hour, "mean length of a sleep, and of the time awake")
-	flags.IntVar(&v.sleepers.StalePercent, "stale-percent", 40, "the percentage of beacons that changed during a sleep which began before the run")
+	flags.IntVar(&v.sleepers.StalePercent, "stale-percent", 7, "the percentage of beacons that are out of date after a sleep which began before the run, or on a blackout's old disks")
+	flags.IntVar(&v.notices, "notices", 0, "add this many records, which nobody serves, to every router's directory")
+	flags.IntVar(&v.blackout, "blackout", 0, "the percentage of routers that lose power together")
+	flags.DurationVar(&v.blackoutAt, "blackout-at", 20*time.Second, "when they do")
+	flags.DurationVar(&v.blackoutFor, "blackout-for", 20*time.Second, "how long they stay off")
 	flags.DurationVar(&v.cutOver, "cut-over", 0, "have the links of each partition fail one by one, over this long before it")
 }
 
@@ -62,8 +68,10 @@ func (v *variation) apply(w *workload.Workload) error {
 	switch {
 	case v.until < 0 || v.delay < 0 || v.mixBytes < 0 || v.cutOver < 0:
 		return errors.New("--until, --delay, --mix and --cut-over cannot be negative")
-	case min(v.mixPercent, v.sleepers.Percent) < 0 || max(v.mixPercent, v.sleepers.Percent) > 100:
-		return errors.New("--mix-percent and --sleepers must be from 0 to 100")
+	case min(v.mixPercent, v.sleepers.Percent, v.blackout) < 0 || max(v.mixPercent, v.sleepers.Percent, v.blackout) > 100:
+		return errors.New("--mix-percent, --sleepers and --blackout must be from 0 to 100")
+	case v.blackout > 0 && min(v.blackoutAt, v.blackoutFor) < time.Second:
+		return errors.New("--blackout-at and --blackout-for must be at least 1s")
 	case v.sleepers.Percent > 0 && v.sleep < time.Second:
 		return errors.New("--sleep must be at least 1s")
 	}
@@ -89,6 +97,12 @@ func (v *variation) apply(w *workload.Workload) error {
 		v.sleepers.Sleep = workload.ToMillis(v.sleep)
 		w.AddSleepers(v.sleepers)
 	}
+	if v.blackout > 0 {
+		w.AddBlackout(workload.Blackout{
+			Percent: v.blackout, At: workload.ToMillis(v.blackoutAt), Back: workload.ToMillis(v.blackoutAt + v.blackoutFor), StalePercent: v.sleepers.StalePercent,
+		})
+	}
+	w.Notices += v.notices
 	return w.Validate()
 }
 

@@ -40,6 +40,7 @@ type Journal struct {
 	Censuses   []Census
 	Startups   []Startup
 	Restarts   []Restart
+	Returns    []Return
 	Named      []Named
 	Notes      []Note
 	Ends       []End // empty if the machine stopped early
@@ -153,6 +154,8 @@ func (j *Journal) add(line []byte) error {
 		return appendEntry(&j.Startups, data)
 	case Restart{}.kind():
 		return appendEntry(&j.Restarts, data)
+	case Return{}.kind():
+		return appendEntry(&j.Returns, data)
 	case Named{}.kind():
 		return appendEntry(&j.Named, data)
 	case Note{}.kind():

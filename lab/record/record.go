@@ -239,6 +239,24 @@ type Restart struct {
 	DirectoryBytes int64    `json:"directory_bytes"`
 }
 
+// Return says what it cost a router to come back with a disk that was behind.
+// Its bytes count from the restart until ReturnTail after its first page.
+type Return struct {
+	At           Millis        `json:"at"`
+	Router       int           `json:"router"`
+	Disk         workload.Disk `json:"disk"`
+	FirstPage    Millis        `json:"first_page"` // from its start to the page's last byte, or Never
+	In           int64         `json:"in"`         // on all its links
+	Out          int64         `json:"out"`
+	DirectoryIn  int64         `json:"directory_in"`
+	DirectoryOut int64         `json:"directory_out"`
+	// Dirtied is the bytes of the kernel's cache that a real router had marked for writing.
+	Dirtied int64 `json:"dirtied,omitempty"`
+}
+
+// ReturnTail lets a returning router's friends finish comparing their directories with it.
+const ReturnTail Millis = 5000
+
 // Named is the success of one attack by the observers.
 type Named struct {
 	Attack string  `json:"attack"` // "blind", or beginning with "routing-", "flows-" or "traffic-"
@@ -274,6 +292,7 @@ func (View) kind() string     { return "view" }
 func (Census) kind() string   { return "census" }
 func (Startup) kind() string  { return "startup" }
 func (Restart) kind() string  { return "restart" }
+func (Return) kind() string   { return "return" }
 func (Named) kind() string    { return "named" }
 func (Note) kind() string     { return "note" }
 func (End) kind() string      { return "end" }

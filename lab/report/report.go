@@ -40,6 +40,8 @@ type Report struct {
 	Loads    map[string]*LoadSummary   `json:"loads"`
 	BigOwner *BigOwner                 `json:"big_owner"`
 	Splits   []Split                   `json:"splits"`
+	Blackout *Blackout                 `json:"blackout"`
+	Returns  map[workload.Disk]Returns `json:"returns"`
 
 	Misdelivered  int         `json:"misdelivered"`
 	WrongBytes    int         `json:"wrong_bytes"`
@@ -128,6 +130,8 @@ func Build(run *record.Run) *Report {
 	j.explainEpisodes()
 	j.explainBigOwner()
 	j.explainSplits()
+	j.explainBlackout()
+	j.sumReturns()
 	j.explainSlowFetches()
 	return r
 }

@@ -20,10 +20,7 @@ func (j *judge) sumRestarts() {
 	for _, r := range restarts {
 		all.Launched, all.Updates, all.DirectoryBytes = max(all.Launched, r.Launched), all.Updates+r.Updates, all.DirectoryBytes+r.DirectoryBytes
 		for _, wait := range r.Answered {
-			if wait == record.Never {
-				wait = infinite
-			}
-			waits = append(waits, wait)
+			waits = append(waits, orInfinite(wait))
 		}
 	}
 	all.Answered, j.Restart = summarize(waits), all

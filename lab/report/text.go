@@ -126,6 +126,23 @@ func (r *Report) figures() (figures []figure) {
 		pages("  after that", s.After)
 		pages("  its backlog, from the heal", s.Backlog)
 	}
+	if b := r.Blackout; b != nil {
+		pages(fmt.Sprintf("pages before %d routers died at %d s", b.Routers, b.At/1000), b.Before)
+		pages(fmt.Sprintf("  until they returned at %d s", b.Back/1000), b.During)
+		pages(fmt.Sprintf("  in the next %d s", recovery/1000), b.Recovering)
+		pages("  after that", b.After)
+		pages(fmt.Sprintf("  apart: of empty disks, for %d s", emptyRecovery/1000), b.Emptied)
+	}
+	for _, disk := range slices.Sorted(maps.Keys(r.Returns)) {
+		all, mb := r.Returns[disk], func(bytes int64) string { return fmt.Sprintf("%.1f", float64(bytes)/1e6) }
+		cost := func(name string, c record.Return) {
+			list(name, "directory %s MB in and %s out, of %s and %s; %s MB dirtied on disk", mb(c.DirectoryIn), mb(c.DirectoryOut), mb(c.In), mb(c.Out), mb(c.Dirtied))
+		}
+		w := all.FirstPage
+		list(fmt.Sprintf("first pages, %s disk behind", disk), "%s of %s failed, median %s ms, longest %s ms", w.Failed, w.Scored, w.P50, w.Max)
+		cost("  median catch-up", all.Median)
+		cost("  largest", all.Most)
+	}
 	if b := r.BigOwner; b != nil {
 		pages(fmt.Sprintf("pages of router %d's %d blocks", b.Router, b.Blocks), b.Own)
 		list("  arrived in each 10 s", "%s", b.Arrived)

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"sync"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
@@ -22,18 +21,13 @@ type keys struct {
 	root      [32]byte
 	network   claim.Network
 	public    bool
-	addresses []claim.Address        // by block
-	earliest  []func() *claim.Record // likewise; see warm.Earliest
+	addresses []claim.Address // by block
 }
 
 func newKeys(seed uint64, blocks int, public bool) *keys {
 	k := &keys{root: sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed)), network: claim.NetworkNamed(networkName), public: public}
 	for block := range blocks {
 		k.addresses = append(k.addresses, k.blockKey(block).Address(k.network))
-		k.earliest = append(k.earliest, sync.OnceValue(func() *claim.Record {
-			held := k.firstClaim(block, 0)
-			return warm.Earliest(&held.Claim, held.Key)
-		}))
 	}
 	return k
 }
@@ -69,6 +63,15 @@ func (k *keys) firstClaim(block, legs int) home.Block {
 	}
 	b.Claim = k.blockKey(block).Sign(k.network, version, serving)
 	return b
+}
+
+// earliest is warm.Earliest for a block, or for a notice, which are numbered after them.
+func (k *keys) earliest(block int) *claim.Record {
+	if block >= len(k.addresses) {
+		return warm.EarliestNotice(k.network, block-len(k.addresses))
+	}
+	held := k.firstClaim(block, 0)
+	return warm.Earliest(&held.Claim, held.Key)
 }
 
 func blockNumber(name string) (block int, ok bool) {

@@ -55,8 +55,8 @@ func (m *machine) restartAll(ctx context.Context) error {
 	_, err = meet(meetPinged) // others may still need our routers
 	for _, r := range m.routers {
 		if p := r.running(); p != nil && p.health.Load() != nil {
-			h := p.health.Load()
-			restart.Updates, restart.DirectoryBytes = restart.Updates+h.updates, restart.DirectoryBytes+h.directoryBytes
+			c := p.health.Load().counters
+			restart.Updates, restart.DirectoryBytes = restart.Updates+int64(c.Updates), restart.DirectoryBytes+int64(c.DirectoryBytes)
 		}
 	}
 	m.journal.Add(restart)

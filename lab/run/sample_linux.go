@@ -68,7 +68,7 @@ func (s *sampler) take(at workload.Millis) record.Sample {
 		now := p.billed
 		now.cpuSeconds = max(now.cpuSeconds, s.cpuSeconds(p.PID()))
 		if h := p.health.Load(); h != nil {
-			now.updates, now.routingBytes, now.directoryBytes = h.updates, h.routingBytes, h.directoryBytes
+			now.updates, now.routingBytes, now.directoryBytes = int64(h.counters.Updates), int64(h.counters.RoutingBytes), int64(h.counters.DirectoryBytes)
 			unreachable += h.unreachable
 			missingRoutes += h.missingRoutes
 		}

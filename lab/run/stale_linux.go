@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/router/store"
 )
 
@@ -16,7 +15,7 @@ func (r *router) makeStale(blocks []int) error {
 		return nil
 	}
 	path, keys := filepath.Join(r.dir, storeName), r.m.keys
-	kept, err := readRecords(path)
+	kept, err := os.ReadFile(path)
 	if err = errors.Join(err, os.Remove(path)); err != nil {
 		return err
 	}
@@ -26,45 +25,15 @@ func (r *router) makeStale(blocks []int) error {
 	}
 	stale := map[claim.Address]bool{}
 	for _, block := range blocks {
-		stale[keys.addresses[block]] = true
-		file.Write(keys.addresses[block], keys.earliest[block](), 0)
+		record := keys.earliest(block)
+		address := record.Claim.Address(keys.network)
+		stale[address] = true
+		file.Write(address, record, 0)
 	}
-	for _, record := range kept {
+	for record := range store.Records(kept) {
 		if block := record.Claim.Address(keys.network); !stale[block] {
 			file.Write(block, record, 0)
 		}
 	}
 	return file.Close()
-}
-
-// readRecords returns all that a store holds, with any that have been replaced.
-func readRecords(path string) (records []*claim.Record, err error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	news := make(chan struct{}, 1)
-	file, err := store.Open(path, func() {
-		select {
-		case news <- struct{}{}:
-		default:
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	places := int(info.Size()) / claim.RecordSize // or fewer, and the rest give nothing
-	for place := range places {
-		file.Read(claim.Address{}, directory.Place(1+place))
-	}
-	for places > 0 {
-		<-news
-		for _, result := range file.Done() {
-			if result.Record != nil {
-				records = append(records, result.Record)
-			}
-			places--
-		}
-	}
-	return records, file.Close()
 }

@@ -102,6 +102,7 @@ func (p *player) step(ctx context.Context, e workload.Event) {
 		if err := r.apply(ctx, e); err != nil && ctx.Err() == nil {
 			p.trouble("%v: %v", e, err)
 		}
+		p.pending.Go(func() { r.watchReturn(ctx, e) })
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/member/store"
 	archive "lanternwick.org/wick/internal/router/store"
 	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/warm"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -24,7 +25,7 @@ const (
 )
 
 // fillDirectories gives every router of a large mesh the records that the owners
-// would have spread, which spares it minutes of checking signatures.
+// would have spread, which spares it minutes of checking signatures. Any mesh gets the notices.
 func (m *machine) fillDirectories() error {
 	var doors []int
 	for id := range m.w.Routers {
@@ -32,12 +33,16 @@ func (m *machine) fillDirectories() error {
 			doors = append(doors, id)
 		}
 	}
-	if m.Cold || len(doors) < warmFrom {
+	blocks := 0
+	if !m.Cold && len(doors) >= warmFrom {
+		blocks = len(m.w.Blocks)
+		m.journal.Add(record.Note{At: record.Never, Text: "routers started from disks that held every block, with heralds that the lab drew"})
+	}
+	if blocks+m.w.Notices == 0 {
 		return nil
 	}
-	m.journal.Add(record.Note{At: record.Never, Text: "routers started from disks that held every block, with heralds that the lab drew"})
 	path := filepath.Join(m.Disks, storeName)
-	if err := m.writeStore(path, doors); err != nil {
+	if err := m.writeStore(path, blocks, doors); err != nil {
 		return err
 	}
 	content, err := os.ReadFile(path)
@@ -47,16 +52,20 @@ func (m *machine) fillDirectories() error {
 	return m.eachRouter(func(r *router) error { return store.WriteFile(filepath.Join(r.dir, storeName), content) })
 }
 
-func (m *machine) writeStore(path string, doors []int) error {
+// writeStore writes the notices, and the first so many blocks.
+func (m *machine) writeStore(path string, blocks int, doors []int) error {
 	file, err := archive.Open(path, nil)
 	if err != nil {
 		return err
+	}
+	for _, notice := range warm.Notices(m.keys.network, m.w.Notices) {
+		file.Write(notice.Claim.Address(m.keys.network), notice, 0)
 	}
 	addresses := m.doorAddresses()
 	var signing sync.WaitGroup
 	for worker := range runtime.NumCPU() {
 		signing.Go(func() {
-			for block := worker; block < len(m.w.Blocks); block += runtime.NumCPU() {
+			for block := worker; block < blocks; block += runtime.NumCPU() {
 				if len(m.w.Blocks[block].Holders) > 0 {
 					file.Write(m.keys.addresses[block], m.firstRecord(block, doors, addresses), 0)
 				}

@@ -3,6 +3,7 @@ package run
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -19,7 +20,7 @@ func TestAllMachinesFillDirectoriesAlike(t *testing.T) {
 		m.w.Routers = make([]int, 20)
 		m.keys = newKeys(m.Seed, len(m.w.Blocks), false)
 		path, doors := filepath.Join(t.TempDir(), storeName), []int{0, 1, 2, 10, 11, 12, 13, 14, 15}
-		if err := m.writeStore(path, doors); err != nil {
+		if err := m.writeStore(path, len(m.w.Blocks), doors); err != nil {
 			t.Fatal(err)
 		}
 		file, err := store.Open(path, nil)
@@ -45,10 +46,11 @@ func TestAStaleDiskHasEarlierBeaconsAndLosesNoBlock(t *testing.T) {
 	m.keys = newKeys(m.Seed, len(m.w.Blocks), false)
 	r := &router{m: m, dir: m.Disks}
 	path := filepath.Join(r.dir, storeName)
-	if err := errors.Join(m.writeStore(path, nil), r.makeStale([]int{1, 3})); err != nil {
+	if err := errors.Join(m.writeStore(path, len(m.w.Blocks), nil), r.makeStale([]int{1, 3})); err != nil {
 		t.Fatal(err)
 	}
-	records, err := readRecords(path)
+	content, err := os.ReadFile(path)
+	records := slices.Collect(store.Records(content))
 	if err != nil || len(records) != 4 {
 		t.Fatalf("%d records, and %v", len(records), err)
 	}

@@ -18,11 +18,11 @@ const (
 
 // health is the gist of a router's latest status.
 type health struct {
-	friendsUp, doors                      int
-	routes                                int // blocks that it can ask for
-	served, unreachable                   int // of its own blocks
-	missingRoutes                         int
-	updates, routingBytes, directoryBytes int64
+	friendsUp, doors    int
+	routes              int // blocks that it can ask for
+	served, unreachable int // of its own blocks
+	missingRoutes       int
+	counters            control.Counters
 }
 
 // watcher turns one process's statuses into its health and into outages.
@@ -60,11 +60,7 @@ func (w *watcher) digest(status control.Status) *health {
 		w.last = status
 	}
 	now := w.m.now()
-	c := status.Counters
-	h := &health{
-		routes: status.Routes, doors: status.Doors,
-		updates: int64(c.Updates), routingBytes: int64(c.RoutingBytes), directoryBytes: int64(c.DirectoryBytes),
-	}
+	h := &health{routes: status.Routes, doors: status.Doors, counters: status.Counters}
 	for _, f := range status.Friends {
 		if f.Up {
 			h.friendsUp++

@@ -90,6 +90,7 @@ func (s *Sim) Play(ctx context.Context, dir string, script Script) error {
 	}
 	s.Schedule(w.Steps())
 	p.watchOutages()
+	p.watchReturns()
 	for _, at := range record.Checkpoints(w) {
 		s.At(s.Time(at), func() { p.recordViews(at) })
 	}

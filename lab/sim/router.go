@@ -82,7 +82,7 @@ func (s *Sim) newRouter(number int) *Router {
 	r := &Router{
 		Number: number, sim: s, secret: s.secret("router", number),
 		random: rand.New(rand.NewChaCha8(s.secret("machine", number))),
-		disk:   &disk{store: s.emptyStore.Clone()},
+		disk:   &disk{store: s.firstStore.Clone()},
 		copied: map[int]int{},
 	}
 	r.door = door.AddressOf(s.Network, r.secret)
@@ -247,10 +247,10 @@ func (r *Router) kill() {
 }
 
 // traffic counts what routers have told their friends.
-type traffic struct{ updates, routingBytes, directoryMessages, directoryBytes int64 }
+type traffic struct{ updates, routingBytes, directoryMessages, directoryBytes, bytes int64 }
 
 func (t traffic) plus(u traffic) traffic {
-	return traffic{t.updates + u.updates, t.routingBytes + u.routingBytes, t.directoryMessages + u.directoryMessages, t.directoryBytes + u.directoryBytes}
+	return traffic{t.updates + u.updates, t.routingBytes + u.routingBytes, t.directoryMessages + u.directoryMessages, t.directoryBytes + u.directoryBytes, t.bytes + u.bytes}
 }
 
 // sent covers all of the router's processes.
@@ -259,7 +259,8 @@ func (r *Router) sent() traffic {
 		return r.ended
 	}
 	routes, records := r.node.Table().Stats(), r.node.Directory().Stats()
-	return r.ended.plus(traffic{int64(routes.UpdatesSent), int64(routes.BytesSent), int64(records.Sent), int64(records.SentBytes)})
+	_, bytes := r.linkBytes()
+	return r.ended.plus(traffic{int64(routes.UpdatesSent), int64(routes.BytesSent), int64(records.Sent), int64(records.SentBytes), bytes})
 }
 
 func (r *Router) resume(now time.Duration) {

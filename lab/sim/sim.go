@@ -82,6 +82,8 @@ type Sim struct {
 
 	launched   time.Duration // when the routers started for the warm-up
 	emptyStore *directory.MemoryStore
+	notices    []*claim.Record
+	firstStore *directory.MemoryStore // holds those
 	doors      map[claim.Address]*Router
 	engine     *engine.Engine
 	state      *workload.State
@@ -116,6 +118,8 @@ func New(w *workload.Workload, o Options) *Sim {
 	o.Workers = cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
 	s := &Sim{Options: o, Workload: w, Network: claim.NetworkNamed(NetworkName), state: workload.NewState(w)}
 	s.emptyStore = warm.NewStore()
+	s.notices, s.firstStore = warm.Notices(s.Network, w.Notices), s.emptyStore.Clone()
+	s.firstStore.Preload(s.Network, s.notices...)
 
 	delays := make([]engine.Link, len(w.Links))
 	for i, l := range w.Links {

@@ -51,8 +51,8 @@ func Parse(data []byte) (*Workload, error) {
 	err := unmarshalObject(data, map[string]any{
 		"format": &w.Format, "name": &w.Name, "duration_ms": &w.Duration, "routers": &w.Routers,
 		"observers": &w.Observers, "links": &w.Links, "blocks": &w.Blocks, "loads": &w.Loads, "events": &w.Events,
-		"spikes": &w.Spikes,
-	}, "spikes")
+		"spikes": &w.Spikes, "notices": &w.Notices,
+	}, "spikes", "notices")
 	if err != nil {
 		return nil, err
 	}

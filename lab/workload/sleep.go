@@ -16,11 +16,8 @@ type Sleepers struct {
 // AddSleepers makes sleepers of routers that have no event of their own. Half of them are asleep when the run
 // begins. They leave at time 0, and so all else is put off until the mesh has got over that.
 func (w *Workload) AddSleepers(s Sleepers) {
-	busy := make([]bool, len(w.Routers))
 	for i := range w.Events {
-		e := &w.Events[i]
-		e.At += RepairLimit
-		busy[e.Router] = busy[e.Router] || e.fields()["router"] != nil
+		w.Events[i].At += RepairLimit
 	}
 	for i := range w.Loads {
 		w.Loads[i].Start += RepairLimit
@@ -29,9 +26,8 @@ func (w *Workload) AddSleepers(s Sleepers) {
 	w.Duration += RepairLimit
 
 	random := rand.New(rand.NewPCG(uint64(len(w.Routers)), uint64(len(w.Links))))
-	free := slices.DeleteFunc(random.Perm(len(w.Routers)), func(r int) bool { return busy[r] })
 	length := func() Millis { return s.Sleep/2 + 1 + Millis(random.IntN(int(s.Sleep))) }
-	for i, r := range free[:min(len(free), len(w.Routers)*s.Percent/100)] {
+	for i, r := range w.idleRouters(random, s.Percent) {
 		asleep, next := i%2 == 0, Event{Do: Pause, Router: r}
 		if asleep {
 			w.Events = append(w.Events, Event{Do: Kill, Router: r})
@@ -45,17 +41,30 @@ func (w *Workload) AddSleepers(s Sleepers) {
 	w.sortEvents()
 }
 
+// idleRouters draws a percentage of all routers, as far as it can, from those that have no event.
+func (w *Workload) idleRouters(random *rand.Rand, percent int) []int {
+	busy := make([]bool, len(w.Routers))
+	for _, e := range w.Events {
+		busy[e.Router] = busy[e.Router] || e.fields()["router"] != nil
+	}
+	idle := slices.DeleteFunc(random.Perm(len(w.Routers)), func(r int) bool { return busy[r] })
+	return idle[:min(len(idle), len(w.Routers)*percent/100)]
+}
+
 // StaleBlocks lists the blocks whose beacons a restart's StalePercent makes out of date on the router's disk.
-// It spares the router's own blocks, and those that change hands.
+// It spares the router's own blocks, and those that change hands. Notices are numbered after the blocks.
 func (w *Workload) StaleBlocks(restart Event) (stale []int) {
 	if restart.StalePercent == 0 {
 		return nil
 	}
 	watched := w.WatchedBlocks()
-	for number, b := range w.Blocks {
+	spared := func(number int) bool {
 		_, changes := slices.BinarySearch(watched, number)
+		return changes || len(w.Blocks[number].Holders) == 0 || slices.Contains(w.Blocks[number].Holders, restart.Router)
+	}
+	for number := range len(w.Blocks) + w.Notices {
 		random := splitMix64(number)
-		if random.happens(restart.StalePercent) && len(b.Holders) > 0 && !changes && !slices.Contains(b.Holders, restart.Router) {
+		if random.happens(restart.StalePercent) && (number >= len(w.Blocks) || !spared(number)) {
 			stale = append(stale, number)
 		}
 	}

@@ -35,6 +35,8 @@ func (w *Workload) Validate() error {
 		return errors.New("routers must list a member, numbered from 0, for each router")
 	case len(w.Blocks) > maxBlocks:
 		return fmt.Errorf("more than %d blocks", maxBlocks)
+	case !within(w.Notices, 0, maxBlocks):
+		return fmt.Errorf("notices must be from 0 to %d", maxBlocks)
 	}
 	if err := w.validateRouterList(w.Observers); err != nil {
 		return fmt.Errorf("observers: %w", err)
@@ -215,8 +217,8 @@ func (w *Workload) validateEvent(e Event, state *State, owners map[int]int) erro
 		return errors.New("from is not an end of the link")
 	case e.Do == Restart && !slices.Contains([]Disk{DiskKept, DiskOld, DiskEmpty}, e.Disk):
 		return errors.New("disk must be kept, old or empty")
-	case !within(e.StalePercent, 0, 100) || e.StalePercent > 0 && e.Disk != DiskKept:
-		return errors.New("stale_percent must be from 0 to 100, and goes only with a kept disk")
+	case !within(e.StalePercent, 0, 100) || e.StalePercent > 0 && e.Disk == DiskEmpty:
+		return errors.New("stale_percent must be from 0 to 100, and does not go with an empty disk")
 	case e.Do == Restart && !state.killed[e.Router]:
 		return errors.New("the router has not been killed")
 	case e.Do == Partition && state.side != nil:

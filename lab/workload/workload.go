@@ -32,6 +32,7 @@ type Workload struct {
 	Loads     []Load  `json:"loads"`
 	Events    []Event `json:"events"`
 	Spikes    *Spikes `json:"spikes,omitempty"`
+	Notices   int     `json:"notices,omitempty"` // records that every router has at time 0, and that none serves
 }
 
 // Link joins routers A < B.

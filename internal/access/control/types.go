@@ -256,11 +256,12 @@ const (
 
 // Counters are totals since the router started.
 type Counters struct {
-	Updates           uint64 `json:"updates"`         // route updates sent
-	RoutingBytes      uint64 `json:"routing_bytes"`   // all routing messages sent
-	DirectoryBytes    uint64 `json:"directory_bytes"` // all messages about claims and beacons sent
-	Rejected          uint64 `json:"rejected"`        // routing messages that failed a check
-	SentBytes         uint64 `json:"sent_bytes"`      // UDP payload, to all friends
+	Updates           uint64 `json:"updates"`            // route updates sent
+	RoutingBytes      uint64 `json:"routing_bytes"`      // all routing messages sent
+	DirectoryBytes    uint64 `json:"directory_bytes"`    // all messages about claims and beacons sent
+	DirectoryReceived uint64 `json:"directory_received"` // and the bytes of those received
+	Rejected          uint64 `json:"rejected"`           // routing messages that failed a check
+	SentBytes         uint64 `json:"sent_bytes"`         // UDP payload, to all friends
 	ReceivedBytes     uint64 `json:"received_bytes"`
 	SentDatagrams     uint64 `json:"sent_datagrams"`
 	ReceivedDatagrams uint64 `json:"received_datagrams"`

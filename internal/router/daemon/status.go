@@ -68,7 +68,7 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 	c.Dialled, c.Accepted = counts.Dialled, counts.Accepted
 	c.UnreadMicros, c.DiskMicros = uint64(counts.Unread.Microseconds()), uint64(d.diskWait.Microseconds())
 	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected+routing.Directory.Rejected
-	c.DirectoryBytes = routing.Directory.SentBytes
+	c.DirectoryBytes, c.DirectoryReceived = routing.Directory.SentBytes, routing.Directory.ReceivedBytes
 	c.SentBytes, c.SentDatagrams = counts.Sent.Bytes, counts.Sent.Datagrams
 	c.ReceivedBytes, c.ReceivedDatagrams = counts.Received.Bytes, counts.Received.Datagrams
 	c.StarvedMicros = uint64((d.node.HeldBack() + counts.HeldBack).Microseconds())
