@@ -6,6 +6,8 @@ import (
 	"context"
 	"net"
 	"net/netip"
+
+	"lanternwick.org/wick/internal/access/sockets"
 )
 
 // Network opens sockets. The kinds are those of package net: "tcp", "udp" and "unix".
@@ -13,9 +15,19 @@ type Network interface {
 	Listen(ctx context.Context, config net.ListenConfig, kind, address string) (net.Listener, error)
 	ListenUDP(address string) (UDPConn, error)
 	Dial(ctx context.Context, dialer net.Dialer, kind, address string) (net.Conn, error)
-	// Listens reports whether some program is known to listen at a local address. Unlike a connection, this leaves it undisturbed.
-	Listens(kind string, at netip.AddrPort) bool
+	// Listener returns the socket that would get what is sent to a local address. Unlike a connection, this leaves its program undisturbed.
+	Listener(kind string, at netip.AddrPort) (sockets.Socket, Presence)
 }
+
+// Presence is what the system says of a listener.
+type Presence int
+
+// Not every system can tell.
+const (
+	Unknown Presence = iota
+	Absent
+	Present
+)
 
 // UDPConn is the part of a net.UDPConn that needs no system call of our own.
 type UDPConn interface {

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -44,10 +42,8 @@ func (v Visit) FilterRequests(browser net.Conn) net.Conn {
 
 // A question is a request that awaits its answer.
 type question struct {
-	method    string
-	old       bool // it is HTTP/1.0
-	holdsBack bool // it said Expect, and none of its body has come
-	continued bool // it has been asked for that
+	method string
+	message.Expectation
 }
 
 // requests edits what a program sends. Only those bytes decide, so nothing that a site says can switch it off.
@@ -120,7 +116,7 @@ func (r *requests) judgeBody() error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.awaited.holdsBack, r.awaited = false, nil
+	r.awaited.Open, r.awaited = false, nil
 	return nil
 }
 
@@ -136,14 +132,14 @@ func (r *requests) edit(part *message.Part) error {
 	if host, _ := message.SplitTarget(head.Target); host != "" {
 		head.Target = strings.Replace(head.Target, host, r.visit.Field("Host", host), 1)
 	}
-	q := &question{method: head.Method, old: head.Minor == 0, holdsBack: head.Has("Expect") && head.Length != 0}
+	q := &question{method: head.Method, Expectation: head.Expectation()}
 	r.mu.Lock()
 	if len(r.questions) < maxUnanswered {
 		r.questions = append(r.questions, q)
 	}
 	r.mu.Unlock()
 	r.spoke = true
-	if head.Has("Expect") && head.Length != 0 {
+	if q.Open {
 		r.awaited = q
 	}
 	if r.awaited != nil && r.In.Buffered() > 0 {
@@ -167,11 +163,11 @@ func (v Visit) edit(name, value string) (string, bool) {
 func (r *requests) unreadable(held []byte, cause error) ([]byte, error) {
 	switch {
 	case errors.Is(cause, message.ErrNotHTTP):
-		r.other = &otherProtocol{in: io.MultiReader(bytes.NewReader(held), r.In), lenient: !r.spoke}
-		r.other.isRequest(bytes.TrimSuffix(r.Held(), held))
+		r.other = &otherProtocol{in: io.MultiReader(bytes.NewReader(held), r.In), line: message.OddLine{Binary: !r.spoke}}
+		r.other.line.EndsAsRequest(bytes.TrimSuffix(r.Held(), held))
 	case errors.Is(cause, io.ErrUnexpectedEOF) && len(held) == 0:
 		return nil, io.EOF
-	case errors.Is(cause, io.ErrUnexpectedEOF) && !r.spoke && !bytes.Contains(r.Held(), []byte(" HTTP/")) && !r.hasNickname(held):
+	case errors.Is(cause, io.ErrUnexpectedEOF) && !r.spoke && !r.InHead() && !r.hasNickname(held):
 		return held, message.ErrPassRest // it only began like a request
 	}
 	return nil, errCannotHide
@@ -179,32 +175,16 @@ func (r *requests) unreadable(held []byte, cause error) ([]byte, error) {
 
 // otherProtocol passes on a stream whose first line the parser has refused, unless that ends like a request's all the same, as in HTTP/2.
 type otherProtocol struct {
-	in      io.Reader
-	lenient bool // a zero byte excuses the line, since an archive may have a request behind one
-	excused bool
-	lineEnd []byte
+	in   io.Reader
+	line message.OddLine
 }
-
-var requestEnd = regexp.MustCompile(` HTTP/\d\.\d\r?\n$`)
 
 func (o *otherProtocol) Read(p []byte) (int, error) {
 	n, err := o.in.Read(p)
-	if o.isRequest(p[:n]) {
+	if o.line.EndsAsRequest(p[:n]) {
 		return 0, errCannotHide
 	}
 	return n, err
-}
-
-func (o *otherProtocol) isRequest(data []byte) bool {
-	for ; len(data) > 0 && !o.excused; data = data[1:] {
-		o.lineEnd = append(o.lineEnd[max(0, len(o.lineEnd)-len(" HTTP/1.1\r")):], data[0])
-		ended := data[0] == '\n' && len(bytes.TrimSpace(o.lineEnd)) > 0
-		if ended && requestEnd.Match(o.lineEnd) {
-			return true
-		}
-		o.excused = ended || data[0] == 0 && o.lenient
-	}
-	return false
 }
 
 // answers edits what a site sends, for as long as that is HTTP/1.
@@ -237,15 +217,12 @@ func (r *requests) editAnswer(part *message.Part) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	q := r.questions[0]
-	switch {
-	case head.Interim():
-		q.continued = q.continued || head.Status == http.StatusContinue
-		return nil
-	case head.Switches(q.method):
+	if head.Switches(q.method) {
 		return message.ErrPassRest
-	case q.holdsBack:
-		part.SettleExpect(q.continued, q.old)
 	}
-	r.questions = r.questions[1:]
+	q.Settle(part)
+	if !head.Interim() {
+		r.questions = r.questions[1:]
+	}
 	return nil
 }

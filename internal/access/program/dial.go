@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/access/sockets"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/network"
 )
 
 // acceptWait is how long a program may take to accept.
@@ -23,21 +25,6 @@ const acceptWait = 20 * time.Second
 
 // localhost is either of these: a program that is told to listen there takes whichever its resolver names first.
 var localhost = []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()}
-
-// A socket is one that a program listens on.
-type socket struct {
-	bound       netip.Addr
-	user, inode uint32
-}
-
-// presence is what the system says of a listener.
-type presence int
-
-const (
-	unknown presence = iota
-	absent
-	present
-)
 
 // loopbacks returns the addresses to try for a target on this machine's loopback interface, and none for any other.
 func loopbacks(target string) (addresses []netip.AddrPort) {
@@ -56,7 +43,7 @@ func loopbacks(target string) (addresses []netip.AddrPort) {
 	return addresses
 }
 
-func (p *Program) network() string {
+func (p *Program) kind() string {
 	if p.service.UDP {
 		return "udp"
 	}
@@ -64,9 +51,9 @@ func (p *Program) network() string {
 }
 
 // listeners returns the sockets that the system knows at the target's addresses.
-func (p *Program) listeners() (found []socket) {
+func (p *Program) listeners() (found []sockets.Socket) {
 	for _, address := range loopbacks(p.service.Target) {
-		if s, listens := listenerAt(p.network(), address); listens == present {
+		if s, listens := p.Network.Listener(p.kind(), address); listens == network.Present {
 			found = append(found, s)
 		}
 	}
@@ -94,12 +81,12 @@ func (p *Program) dialTarget(ctx context.Context) (conn net.Conn, err error) {
 	}
 	addresses := loopbacks(p.service.Target)
 	if addresses == nil {
-		return p.Network.Dial(ctx, dialer, p.network(), p.service.Target)
+		return p.Network.Dial(ctx, dialer, p.kind(), p.service.Target)
 	}
 	dialer.Control, err = keepBuffersSmall, ErrAbsent
 	for _, to := range addresses {
 		if p.service.UDP {
-			if _, listens := listenerAt("udp", to); listens == absent && !p.Network.Listens("udp", to) { // dialling would succeed all the same
+			if _, listens := p.Network.Listener("udp", to); listens == network.Absent { // dialling would succeed all the same
 				continue
 			}
 		}
@@ -117,7 +104,7 @@ func (p *Program) dialLoopback(ctx context.Context, dialer net.Dialer, to netip.
 		if dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0)); p.service.UDP {
 			dialer.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
 		}
-		conn, err := p.Network.Dial(ctx, dialer, p.network(), to.String())
+		conn, err := p.Network.Dial(ctx, dialer, p.kind(), to.String())
 		noPort := errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL)
 		if !noPort || usual != stranger || p.service.From.IsValid() || !strangers.Contains(from.Next()) {
 			return conn, err

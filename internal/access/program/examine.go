@@ -8,6 +8,9 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/network"
 )
 
 // greetingWait is how long a program that speaks first may take to do so.
@@ -43,13 +46,13 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	if f.Absent = p.checkThere(ctx) != nil; f.Absent {
 		return f, nil
 	}
-	sockets := p.listeners()
-	if len(sockets) == len(localhost) && (sockets[0].user != sockets[1].user || sockets[0].holder() != sockets[1].holder()) {
+	listeners := p.listeners()
+	if len(listeners) == len(localhost) && (listeners[0].User != listeners[1].User || holderOf(listeners[0]) != holderOf(listeners[1])) {
 		return f, ErrTwoPrograms
 	}
 	f.Everywhere = p.listensEverywhere()
 	for _, to := range loopbacks(p.service.Target) {
-		if _, listens := listenerAt(p.network(), to); listens == present || sockets == nil {
+		if _, listens := p.Network.Listener(p.kind(), to); listens == network.Present || listeners == nil {
 			from := p.source(to)
 			f.AsLocalhost = from == netip.Addr{} || from == localhost[0]
 			break
@@ -89,20 +92,20 @@ func (p *Program) checkGreeting(ctx context.Context) error {
 
 func (p *Program) listensEverywhere() bool {
 	targets := loopbacks(p.service.Target)
-	return slices.ContainsFunc(p.listeners(), func(s socket) bool { return s.bound.IsUnspecified() }) ||
-		len(targets) > 0 && listensOutside(p.network(), targets[0].Port())
+	return slices.ContainsFunc(p.listeners(), func(s sockets.Socket) bool { return s.Bound.IsUnspecified() }) ||
+		len(targets) > 0 && p.listensOutside(p.kind(), targets[0].Port())
 }
 
 // listensOutside reports whether something has a port on one of the addresses by which other machines reach this one.
-func listensOutside(network string, port uint16) bool {
+func (p *Program) listensOutside(kind string, port uint16) bool {
 	addresses, _ := net.InterfaceAddrs() // then there is none to ask about
 	return slices.ContainsFunc(addresses, func(address net.Addr) bool {
 		prefix, err := netip.ParsePrefix(address.String())
 		if err != nil || prefix.Addr().IsLoopback() {
 			return false
 		}
-		_, listens := listenerAt(network, netip.AddrPortFrom(prefix.Addr(), port))
-		return listens == present
+		_, listens := p.Network.Listener(kind, netip.AddrPortFrom(prefix.Addr(), port))
+		return listens == network.Present
 	})
 }
 

@@ -7,8 +7,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,7 +114,7 @@ func (p *Program) Check(ctx context.Context) error {
 }
 
 func (p *Program) checkThere(ctx context.Context) error {
-	if slices.ContainsFunc(loopbacks(p.service.Target), func(at netip.AddrPort) bool { return p.Network.Listens(p.network(), at) }) {
+	if p.listeners() != nil {
 		return nil
 	}
 	conn, err := p.dial(ctx, "")

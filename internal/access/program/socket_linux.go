@@ -1,10 +1,15 @@
 package program
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/internal/access/sockets"
 )
 
 // Linux sizes a socket's buffers by its segments, which on loopback are 64 KiB.
@@ -25,4 +30,16 @@ func keepBuffersSmall(network, _ string, raw syscall.RawConn) error {
 			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 		}
 	})
+}
+
+// holderOf returns the name of the program that has a socket, or "" if this user may not know.
+func holderOf(s sockets.Socket) string {
+	processes, _ := procfs.AllProcs() // without /proc there are none
+	for _, process := range processes {
+		if files, _ := process.FileDescriptorTargets(); slices.Contains(files, fmt.Sprintf("socket:[%d]", s.Inode)) {
+			name, _ := process.Comm()
+			return name
+		}
+	}
+	return ""
 }

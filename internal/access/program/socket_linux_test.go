@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/network"
 )
 
 func TestAProgramKeepsLittleInTheKernelForAVisitor(t *testing.T) {
@@ -34,7 +35,7 @@ func TestAProgramKeepsLittleInTheKernelForAVisitor(t *testing.T) {
 
 func TestCheckLeavesAProgramUndisturbed(t *testing.T) {
 	listener := listen(t, "tcp", "127.0.0.1:0")
-	if _, listens := listenerAt("tcp", netip.MustParseAddrPort(listener.Addr().String())); listens != present {
+	if _, listens := network.Machine.Listener("tcp", netip.MustParseAddrPort(listener.Addr().String())); listens != network.Present {
 		t.Skip("this kernel tells nothing of its sockets")
 	}
 	p := New(home.Service{Target: listener.Addr().String()})
@@ -52,7 +53,7 @@ func TestCheckLeavesAProgramUndisturbed(t *testing.T) {
 func TestUDPOnEitherLocalhost(t *testing.T) {
 	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
 		socket, err := net.ListenPacket("udp", address)
-		if err != nil || !tellsOfUDP() {
+		if _, listens := network.Machine.Listener("udp", netip.MustParseAddrPort(address)); err != nil || listens == network.Unknown {
 			t.Skip("no IPv6, or this kernel tells nothing of its sockets")
 		}
 		p := New(home.Service{UDP: true, Target: onLocalhost(socket.LocalAddr())})

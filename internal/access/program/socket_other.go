@@ -3,12 +3,11 @@
 package program
 
 import (
-	"net/netip"
 	"syscall"
+
+	"lanternwick.org/wick/internal/access/sockets"
 )
 
 func keepBuffersSmall(string, string, syscall.RawConn) error { return nil }
 
-func listenerAt(string, netip.AddrPort) (socket, presence) { return socket{}, unknown }
-
-func (socket) holder() string { return "" }
+func holderOf(sockets.Socket) string { return "" }

@@ -18,7 +18,7 @@ var machinesKeys = "/etc/ssh/ssh_host_*_key.pub"
 const usualSSHPort = 22
 
 func (p *Program) mayBeMachinesSSH() bool {
-	return p.listensEverywhere() || p.isRemote() || listensOutside("tcp", usualSSHPort)
+	return p.listensEverywhere() || p.isRemote() || p.listensOutside("tcp", usualSSHPort)
 }
 
 // judgeSSH is for a program that has greeted as an ssh server does, on whatever port.
@@ -29,7 +29,7 @@ func (p *Program) judgeSSH(ctx context.Context) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if listensOutside("tcp", usualSSHPort) && p.keyVerdict.refuses(func() (bool, error) { return p.showsMachinesKey(ctx) }) {
+	if p.listensOutside("tcp", usualSSHPort) && p.keyVerdict.refuses(func() (bool, error) { return p.showsMachinesKey(ctx) }) {
 		return ErrMachinesSSH
 	}
 	return nil

@@ -10,6 +10,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/network"
 )
 
 // firstFreePort is where the ports for address ":0" begin.
@@ -67,14 +70,14 @@ func (p *Process) Sockets() int {
 	return len(p.open)
 }
 
-// Listens implements network.Network.
-func (p *Process) Listens(kind string, at netip.AddrPort) bool {
+// Listener implements network.Network.
+func (p *Process) Listener(kind string, at netip.AddrPort) (sockets.Socket, network.Presence) {
 	p.machine.mu.Lock()
 	defer p.machine.mu.Unlock()
-	if kind == "udp" {
-		return find(p.machine.sockets, at) != nil
+	if kind == "udp" && find(p.machine.sockets, at) == nil || kind != "udp" && find(p.machine.listeners, at) == nil {
+		return sockets.Socket{}, network.Absent
 	}
-	return find(p.machine.listeners, at) != nil
+	return sockets.Socket{Bound: at.Addr()}, network.Present
 }
 
 var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})

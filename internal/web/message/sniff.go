@@ -1,6 +1,11 @@
 package message
 
-import "golang.org/x/net/http/httpguts"
+import (
+	"bytes"
+	"regexp"
+
+	"golang.org/x/net/http/httpguts"
+)
 
 // maxEmptyLines may come before a first line (RFC 9112, 2.2).
 const maxEmptyLines = 4
@@ -24,7 +29,7 @@ func Sniff(first []byte) (isRequest, decided bool) {
 type requestLine struct {
 	blanks, letters int
 	inTarget, ended bool // the second after a carriage return
-	last            [len("/ HTTP/1.1")]byte
+	last            lineEnd
 }
 
 func (l *requestLine) takes(c byte) bool {
@@ -39,10 +44,51 @@ func (l *requestLine) takes(c byte) bool {
 		return c == '\n'
 	case endsLine:
 		l.ended = true
-		minor := l.last[len(l.last)-1]
-		return l.last[0] != 0 && string(l.last[1:len(l.last)-1]) == " HTTP/1." && '0' <= minor && minor <= '9'
+		return l.last[0] != 0 && l.last.major() == '1'
 	}
-	copy(l.last[:], l.last[1:])
-	l.last[len(l.last)-1] = c
+	l.last.add(c)
 	return c >= ' ' && c != 0x7f
+}
+
+// lineEnd holds the last bytes of a line.
+type lineEnd [len("/ HTTP/1.1")]byte
+
+func (e *lineEnd) add(c byte) {
+	copy(e[:], e[1:])
+	e[len(e)-1] = c
+}
+
+var version = regexp.MustCompile(`^ HTTP/\d\.\d$`)
+
+// major returns the first digit of the version with which a request's line ends, or 0 for any other line.
+func (e *lineEnd) major() byte {
+	if !version.Match(e[1:]) {
+		return 0
+	}
+	return e[len("/ HTTP/")]
+}
+
+// An OddLine follows a first line that a Parser has refused. Some server may take it for a request's all the same, as in HTTP/2.
+type OddLine struct {
+	// Binary lets a zero byte excuse the line, since an archive may have a request behind one.
+	Binary bool
+
+	begun, excused bool
+	last           lineEnd
+}
+
+// EndsAsRequest takes the next bytes of the stream, and reports whether they end that line in a version of HTTP.
+func (l *OddLine) EndsAsRequest(data []byte) bool {
+	for ; len(data) > 0 && !l.excused; data = data[1:] {
+		switch c := data[0]; {
+		case c == '\n' && l.last.major() != 0:
+			return true
+		case c == '\n' && l.begun, c == 0 && l.Binary:
+			l.excused = true
+		case c != '\r':
+			l.last.add(c)
+			l.begun = l.begun || len(bytes.TrimSpace(data[:1])) > 0
+		}
+	}
+	return false
 }

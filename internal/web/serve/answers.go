@@ -153,7 +153,7 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 	defer v.mu.Unlock()
 	v.web = true
 	if head.Interim() {
-		x.continued = x.continued || head.Status == http.StatusContinue
+		x.expectation.Settle(part)
 		return nil
 	}
 	if head.Switches(x.method) {
@@ -171,9 +171,8 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 	success, closes := head.Status < http.StatusMultipleChoices, head.Closes()
 	v.answer.to, v.answer.confirms = x, success || head.Status == http.StatusFound || head.Status == http.StatusSeeOther
 	x.accepted = head.ReadsOn()
-	if x.expects && !x.begun && !x.whole {
-		part.SettleExpect(x.continued, x.old)
-		x.continued = x.continued || part.Head == nil
+	if x.expectation.Open {
+		x.expectation.Settle(part)
 	} else if v.over && x.whole && len(v.waiting) == 1 && !closes {
 		head.Set("Connection", "close")
 	}

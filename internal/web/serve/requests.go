@@ -114,7 +114,7 @@ func (v *visit) editRequest(part *message.Part) error {
 	// The program may ignore the body, and answer the request in it.
 	v.over = v.over || quotes && !v.site.Insist
 	*part = message.Part{Frame: passing, Last: part.Last}
-	x.begun, x.whole = true, part.Last
+	x.begun, x.whole, x.expectation.Open = true, part.Last, false
 	return nil
 }
 
@@ -139,8 +139,8 @@ func (v *visit) beginRequest(head *message.Head) error {
 		head.DelTokens("Upgrade", carriesRequests.MatchString)
 	}
 	x := &exchange{
-		method: brief(head.Method), host: brief(head.Get("Host")), old: head.Minor == 0,
-		expects: head.Has("Expect"), whole: head.Length == 0, chunked: head.Length == message.Chunked,
+		method: brief(head.Method), host: brief(head.Get("Host")),
+		expectation: head.Expectation(), whole: head.Length == 0, chunked: head.Length == message.Chunked,
 	}
 	if v.site.TellReader {
 		x.offers, x.closes = head.Tokens("Upgrade"), head.Get("Connection") == "close"

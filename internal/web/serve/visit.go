@@ -41,19 +41,18 @@ type visit struct {
 // An exchange is a request and what has come of it. The visit's lock guards the fields that change.
 type exchange struct {
 	method, host string
-	old          bool          // it is HTTP/1.0, which has no interim answers
 	chunked      bool          // its body is
 	offers       []string      // upgrades
 	pages        []page        // the private ones that it may lead to
 	request      *message.Head // only if there are some
 
-	expects   bool // its client may wait to be asked for the body
-	continued bool // it has been asked
-	begun     bool // some of the body has come
-	whole     bool // the body has ended
-	closes    bool // the program has been told to take no further request
-	accepted  bool // the final answer is a success that still wants the body
-	answered  bool // some of the final answer has left
+	expectation message.Expectation
+
+	begun    bool // some of the body has come
+	whole    bool // the body has ended
+	closes   bool // the program has been told to take no further request
+	accepted bool // the final answer is a success that still wants the body
+	answered bool // some of the final answer has left
 }
 
 // An end is one of a visit's two connections, as relay.Join sees it.

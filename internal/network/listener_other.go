@@ -1,0 +1,13 @@
+//go:build !linux
+
+package network
+
+import (
+	"net/netip"
+
+	"lanternwick.org/wick/internal/access/sockets"
+)
+
+func (machine) Listener(string, netip.AddrPort) (sockets.Socket, Presence) {
+	return sockets.Socket{}, Unknown
+}
