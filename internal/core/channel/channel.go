@@ -35,6 +35,8 @@ type Channel struct {
 	Notified bool
 	// Proof is known to the two sides alone, once the reply has passed. It tells nothing of their keys.
 	Proof [8]byte
+	// Secret is like Proof, but is never sent. Unlike a secret in the hello, the holder's key does not give it.
+	Secret [32]byte
 
 	handshake  *noise.HandshakeState // nil once complete
 	send, open *noise.CipherState
@@ -136,6 +138,7 @@ func (c *Channel) complete(holders *noise.CipherState) {
 	if c.handshake = nil; holders != nil {
 		proof := claim.Derive(holders.UnsafeKey(), "wick channel proof 1")
 		c.Proof = [8]byte(proof[:])
+		c.Secret = claim.Derive(holders.UnsafeKey(), "wick channel secret 1")
 	}
 }
 

@@ -24,8 +24,7 @@ type Client struct {
 	role    Role
 	arrival uint64
 	via     route.Friend
-	run     [8]byte
-	count   uint32
+	ticket  ID // of its last leg
 
 	leg      *serverEnd
 	rtt      sched.Estimator
@@ -259,6 +258,7 @@ func (c *Client) forget() {
 	c.hangUp()
 	c.dropAll(func(*kept) bool { return true })
 	delete(c.h.clients, c.name)
+	delete(c.h.tickets, c.ticket)
 	c.h.Loop.At(&c.task, sched.Never)
 }
 

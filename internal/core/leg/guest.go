@@ -61,9 +61,11 @@ type Guest struct {
 	d     *Dialer
 	door  claim.Address
 	index int // in the dialer's list for that door
-	hello hello
+	name  ID
 
 	end    *clientEnd
+	legs   int // that it has opened
+	ticket ID
 	ledger ledger
 	rtt    sched.Estimator
 	lag    time.Duration // of the last leg that was timed

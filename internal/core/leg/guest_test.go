@@ -13,7 +13,7 @@ func TestASilentBranchIsClosedAsLateAsAnyOther(t *testing.T) {
 	r.radius = 200 * time.Millisecond
 	g := r.guest(1)
 	r.pass(time.Second)
-	branch, began := r.host.clients[g.hello.Guest].leg.channel.End.Branch(), r.Loop.Now()
+	branch, began := r.host.clients[g.name].leg.channel.End.Branch(), r.Loop.Now()
 	if virtual.Until(r.Loop, time.Minute, branch.Closed); r.Loop.Now()-began != MaxSilence+g.lag {
 		t.Errorf("it is closed after %v, on a leg that is padded by %v", r.Loop.Now()-began, g.lag)
 	}
@@ -24,10 +24,11 @@ func TestTheAnswerToAFirstWelcomeIsPadded(t *testing.T) {
 	for _, delay := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond} {
 		r := newRig(t)
 		r.radius, r.delay = 200*time.Millisecond, delay
-		g := r.guest(1)
+		var welcomed time.Duration
+		r.greeted = func(*flow.End) { welcomed = r.Loop.Now() }
+		r.guest(1)
 		virtual.Until(r.Loop, time.Second, func() bool { return r.host.Guests() == 1 })
-		welcomed, b := r.Loop.Now(), r.host.clients[g.hello.Guest].leg
-		if virtual.Until(r.Loop, time.Second, func() bool { return b.heard }); (r.Loop.Now() - welcomed - r.radius).Abs() > 2*time.Millisecond {
+		if (r.Loop.Now() - welcomed - r.radius).Abs() > 2*time.Millisecond {
 			t.Errorf("a guest %v away answers in %v", delay, r.Loop.Now()-welcomed)
 		}
 	}
@@ -38,11 +39,12 @@ func TestALateProbeCountsThoughItComesWithThePong(t *testing.T) {
 	r.radius = 200 * time.Millisecond
 	g := r.guest(1)
 	g.score.strays, g.lag = 1, time.Millisecond
-	virtual.Until(r.Loop, time.Second, func() bool { return r.host.Guests() == 1 })
 	// The path stalls, and then lets all go at once.
-	far := r.host.clients[g.hello.Guest].leg.channel.End
-	accept, stalled := far.OnBranch, []*flow.End{}
-	far.OnBranch = func(end *flow.End) { stalled = append(stalled, end) }
+	var accept func(*flow.End)
+	var stalled []*flow.End
+	r.greeted = func(far *flow.End) {
+		accept, far.OnBranch = far.OnBranch, func(end *flow.End) { stalled = append(stalled, end) }
+	}
 	if !virtual.Until(r.Loop, 10*time.Second, func() bool { return g.Late() }) {
 		t.Fatal("the probe is never late")
 	}
@@ -57,7 +59,7 @@ func TestNeedlessSweepsCostNothing(t *testing.T) {
 	r := newRig(t)
 	g := r.guest(1, 1, 2, 3)
 	r.pass(time.Second)
-	c := r.host.clients[g.hello.Guest]
+	c := r.host.clients[g.name]
 	if sorts := testing.AllocsPerRun(10, func() { c.obey(opSweep, nil) }); sorts > 0 || len(r.held) != 3 {
 		t.Errorf("a sweep allocates %v times, and leaves %d tethers", sorts, len(r.held))
 	}
@@ -70,7 +72,7 @@ func TestAnHonestLegThatIsReopenedInASlowSpellIsNotCondemned(t *testing.T) {
 		r.delay = 20 * time.Millisecond
 		g := r.guest(1, 1)
 		r.pass(time.Second)
-		c := r.host.clients[g.hello.Guest]
+		c := r.host.clients[g.name]
 		c.Leg().Probe()
 		r.pass(time.Second)
 		old := c.leg
@@ -93,7 +95,7 @@ func TestADoorProbesALegOnlyWhenAVisitIsLate(t *testing.T) {
 			}
 		}})
 		r.pass(time.Second)
-		r.host.clients[g.hello.Guest].Visit(nil)
+		r.host.clients[g.name].Visit(nil)
 		if r.pass(10 * time.Second); (r.Counts.Probes == 0) != answers || r.Counts.Probes > 1 {
 			t.Errorf("%d probes; the visit was answered: %v", r.Counts.Probes, answers)
 		}
@@ -114,7 +116,7 @@ func TestAVisitRightBehindTheFirstWelcomeIsPadded(t *testing.T) {
 	vanish(g)
 	g = r.guest(1, 1)
 	g.Visit = func(*flow.End, *Leg, []byte) { came = r.Loop.Now() }
-	g.hello.Run, g.hello.Count = r.host.clients[g.hello.Guest].run, 9 // the door need not wait for a first word
+	g.ticket = r.host.clients[g.name].ticket // the door need not wait for a first word
 	if r.pass(time.Second); came-sent < r.radius-2*time.Millisecond {
 		t.Errorf("a visit that was sent at %v is taken at %v", sent, came)
 	}

@@ -23,8 +23,10 @@ type rig struct {
 	held   map[ID]bool
 	puts   int
 	hellos [][]byte
-	radius time.Duration
-	delay  time.Duration // of all that reaches the door
+	// greeted, if not nil, is given the door's end of each leg once it has been welcomed.
+	greeted func(*flow.End)
+	radius  time.Duration
+	delay   time.Duration // of all that reaches the door
 }
 
 func newRig(t testing.TB) *rig {
@@ -44,6 +46,8 @@ func newRig(t testing.TB) *rig {
 				r.hellos = append(r.hellos, slices.Clone(record))
 				if c, message, err := channel.Answer(end, source, key, record); err != nil || !r.host.Welcome(c, message) {
 					end.Close()
+				} else if r.greeted != nil {
+					r.greeted(end)
 				}
 			})
 		},
@@ -198,7 +202,7 @@ func TestAFloodOfTethersKeepsNoOwnerOut(t *testing.T) {
 				vanish(g)
 			}
 		}
-		undisturbed := recentIsKept() && recent.hello.Count == 1 || stays // among those that are present, it takes its turn
+		undisturbed := recentIsKept() && recent.legs == 1 || stays // among those that are present, it takes its turn
 		_, newIsKept := visit(20)
 		if !awayIsKept() || !undisturbed || !newIsKept() || r.host.Guests()+len(r.held) > r.room {
 			t.Errorf("stays %v: away %v, recent %v, new %v, of %d", stays, awayIsKept(), undisturbed, newIsKept(), len(r.held))
@@ -222,8 +226,8 @@ func TestADoorCannotTellThatTwoGuestsShareARouter(t *testing.T) {
 	r := newRig(t)
 	a, b := r.guest(1), r.guest(2)
 	a.HangUp()
-	if r.pass(time.Second); a.hello.Run == b.hello.Run || a.hello.Secret == b.hello.Secret || b.hello.Count != 1 {
-		t.Errorf("%+v and %+v", a.hello, b.hello)
+	if r.pass(time.Second); a.ticket == b.ticket || a.end.channel.Secret == b.end.channel.Secret || b.legs != 1 {
+		t.Errorf("tickets %x and %x", a.ticket, b.ticket)
 	}
 }
 

@@ -18,6 +18,7 @@ type ledger struct {
 	theirs ID // what the door said on the newest leg
 	// compared is false from a welcome until theirs has been acted on.
 	compared bool
+	waiting  bool // the door has yet to say
 	again    bool // the door has asked for them all once more
 	orders   []order
 }
@@ -100,7 +101,7 @@ func (g *Guest) Drop(id ID) {
 // Settled reports whether a leg is up, and the door has been told of every tether.
 func (g *Guest) Settled() bool { return g.ledger.compared && len(g.ledger.orders) == 0 && g.Up() }
 
-func (l *ledger) resume(theirs ID) { l.theirs, l.compared = theirs, false }
+func (l *ledger) resume(theirs ID) { l.theirs, l.compared, l.waiting = theirs, false, false }
 
 func (l *ledger) restate() {
 	l.orders = []order{{op: opMark}}
@@ -116,6 +117,9 @@ func sortedIDs[V any](m map[ID]V) []ID {
 }
 
 func (l *ledger) send(over *Leg) {
+	if l.waiting {
+		return
+	}
 	if !l.compared {
 		l.compared = true
 		switch {

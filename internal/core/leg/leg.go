@@ -31,7 +31,6 @@ type Leg struct {
 	loop    *sched.Loop
 	source  *rand.ChaCha8
 	channel *channel.Channel
-	secret  [32]byte
 	task    *sched.Task // its keeper's
 	rtt     *sched.Estimator
 
@@ -50,12 +49,18 @@ type Leg struct {
 var headerNonce [chacha20poly1305.NonceSize]byte
 
 func (l *Leg) keys(nonce []byte) (header cipher.AEAD, mask [32]byte) {
-	key := claim.Derive(l.secret, "wick branch key 1", nonce)
+	key := claim.Derive(l.channel.Secret, "wick branch key 1", nonce)
 	header, err := chacha20poly1305.New(key[:])
 	if err != nil {
 		panic(err) // only for a key of the wrong length
 	}
-	return header, claim.Derive(l.secret, "wick branch mask 1", nonce)
+	return header, claim.Derive(l.channel.Secret, "wick branch mask 1", nonce)
+}
+
+// ticket returns what the guest's next hello shows.
+func (l *Leg) ticket() ID {
+	ticket := claim.Derive(l.channel.Secret, "wick leg ticket 1")
+	return ID(ticket[:])
 }
 
 func (l *Leg) branch(kind byte, header []byte) *flow.End {
@@ -84,7 +89,7 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 	l.channel.End.OnBranch = func(end *flow.End) {
 		end.Lag(l.channel.End.Lagging())
 		Await(l.loop, end, func(record []byte) {
-			if len(record) < nonceSize {
+			if len(record) < nonceSize || l.channel.Secret == [32]byte{} { // before the welcome, anyone could seal one
 				end.Close()
 				return
 			}

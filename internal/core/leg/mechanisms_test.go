@@ -11,7 +11,7 @@ import (
 )
 
 // farEnd returns the door's end of a guest's leg.
-func (r *rig) farEnd(g *Guest) *flow.End { return r.host.clients[g.hello.Guest].leg.channel.End }
+func (r *rig) farEnd(g *Guest) *flow.End { return r.host.clients[g.name].leg.channel.End }
 
 // settled returns a guest whose leg has a round trip of 100 ms, and is not under test.
 func (r *rig) settled() *Guest {
@@ -55,10 +55,10 @@ func TestALegThatSwallowsEverythingIsLeftAfterHalfAMinute(t *testing.T) {
 	far.OnBranch = swallow
 	far.Watch(&sched.Task{Run: func() {}})
 	g.Probe()
-	if r.pass(MaxSilence - time.Second); g.hello.Count != 1 {
+	if r.pass(MaxSilence - time.Second); g.legs != 1 {
 		t.Error("time alone has condemned it early")
 	}
-	if r.pass(5 * time.Second); g.hello.Count != 2 || !g.Up() {
+	if r.pass(5 * time.Second); g.legs != 2 || !g.Up() {
 		t.Error("no new leg has taken its place")
 	}
 }
@@ -115,13 +115,13 @@ func TestSwallowedLegsAreTriedBrisklyAndRefusedOnesEverMoreRarely(t *testing.T) 
 	r := newRig(t)
 	r.Accept = swallow
 	swallowed := r.guest(1)
-	if r.pass(12 * time.Second); swallowed.hello.Count < briskTries {
-		t.Errorf("%d paths were tried in 12 s", swallowed.hello.Count)
+	if r.pass(12 * time.Second); swallowed.legs < briskTries {
+		t.Errorf("%d paths were tried in 12 s", swallowed.legs)
 	}
 	r.Accept = (*flow.End).Close
 	refused := r.guest(2)
-	if r.pass(2 * time.Minute); refused.hello.Count > 60 {
-		t.Errorf("%d legs were refused in two minutes", refused.hello.Count)
+	if r.pass(2 * time.Minute); refused.legs > 60 {
+		t.Errorf("%d legs were refused in two minutes", refused.legs)
 	}
 }
 
@@ -131,14 +131,10 @@ func TestALegThatFollowsACondemnedOneIsNotUsedUntilItPassesAProbe(t *testing.T) 
 	g := r.settled()
 	r.farEnd(g).OnBranch = swallow
 	g.Probe()
-	used := virtual.Until(r.Loop, 20*time.Second, func() bool {
-		if c := r.host.clients[g.hello.Guest]; c != nil && c.leg != nil {
-			r.farEnd(g).OnBranch = swallow
-		}
-		return g.hello.Count > 1 && g.Up()
-	})
-	if used || g.hello.Count < 3 {
-		t.Errorf("leg %d is used: %v", g.hello.Count, used)
+	r.greeted = func(far *flow.End) { far.OnBranch = swallow }
+	used := virtual.Until(r.Loop, 20*time.Second, func() bool { return g.legs > 1 && g.Up() })
+	if used || g.legs < 3 {
+		t.Errorf("leg %d is used: %v", g.legs, used)
 	}
 }
 
@@ -195,7 +191,7 @@ func TestAnIdleLegThatLosesBranchesIsFoundOut(t *testing.T) {
 	g := r.guest(1)
 	r.pass(time.Second)
 	r.farEnd(g).OnBranch = swallow
-	if r.pass(3 * g.Keepalive); g.hello.Count == 1 {
+	if r.pass(3 * g.Keepalive); g.legs == 1 {
 		t.Error("it is still in use")
 	}
 }

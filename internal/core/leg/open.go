@@ -46,7 +46,7 @@ func (g *Guest) wanted(r route.Route, options flow.Options) (wanted, spare bool)
 		// While many legs wait, each block gets one before any gets a second.
 		return true, g.failures > refusalsAllowed || !g.Urgent(1)
 	case l == nil:
-		return true, g.hello.Count > 0 && g.Urgent != nil && (g.failures > refusalsAllowed || !g.Urgent(2))
+		return true, g.legs > 0 && g.Urgent != nil && (g.failures > refusalsAllowed || !g.Urgent(2))
 	}
 	// A leg that was opened in an outage would keep its long way for good.
 	better := MuchShorter(r.Metric, l.metric) || options.Path < l.options.Path || !slices.Equal(options.Via, l.options.Via)
@@ -72,18 +72,16 @@ func (g *Guest) open() time.Duration {
 	}
 
 	g.drop()
-	h := &g.hello
-	h.Count++
-	_, _ = d.Source.Read(h.Secret[:])
+	g.legs++
 	end := d.Open(g.door, options)
 	end.Lag(g.lag)
-	c, err := channel.Dial(end, d.Source, &doorClaim, TagLeg, fixed.Append(nil, h))
+	c, err := channel.Dial(end, d.Source, &doorClaim, TagLeg, fixed.Append(nil, &hello{g.Role, g.ticket}))
 	if err != nil {
 		end.Close()
 		return sched.Never
 	}
 	l := &clientEnd{
-		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, secret: h.Secret, task: &g.task, rtt: &g.rtt, counts: &d.Counts},
+		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, task: &g.task, rtt: &g.rtt, counts: &d.Counts},
 		opened: g.now(), metric: r.Metric, options: options, unusual: g.Unusual != nil && g.Unusual(r, options),
 	}
 	g.end = l

@@ -176,7 +176,7 @@ func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
 
 func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {
 	t.Parallel()
-	m, narrow := newMesh(t, 48, 2), map[claim.Address]bool{}
+	m := newMesh(t, 48, 2)
 	for _, r := range m.routers {
 		r.adjust = func(c *node.Config) {
 			c.Hiding.ForceDoor, c.UplinkKbit = true, 50_000
@@ -186,19 +186,18 @@ func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {
 		}
 	}
 	m.start()
+	unequal := 0
 	for _, r := range m.routers {
-		narrow[r.node.Door().Address()] = r.number%6 == 0
-	}
-	var chosen [2]int
-	for _, r := range m.routers {
-		for i, guard := range r.node.Guards()[:2] {
-			if narrow[guard] && !narrow[r.node.Door().Address()] {
-				chosen[i]++
-			}
+		first, second := r.node.DoorSets().Guards.Members()[0], r.node.DoorSets().Guards.Members()[1]
+		if first.Width() < second.Width() {
+			t.Errorf("router %d has legs of %d and %d Mbit/s", r.number, first.Width(), second.Width())
+		}
+		if first.Width() != second.Width() {
+			unequal++
 		}
 	}
-	if t.Log(chosen); chosen[1] < 2*chosen[0]+2 {
-		t.Errorf("%d first guards are narrow, and %d second ones", chosen[0], chosen[1])
+	if unequal < 5 {
+		t.Errorf("only %d routers had a choice", unequal)
 	}
 }
 

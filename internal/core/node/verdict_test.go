@@ -119,15 +119,18 @@ func TestDroppersBesideTheStandbysConvictNoSoundGuard(t *testing.T) {
 		return f.Kind == flow.KindOpen && slices.Contains(standbys, from) && slices.Contains(heralds, f.Address)
 	})
 	owner := m.routers[0].node
-	holding := m.holding(m.secret(), 1, 2)
-	holding.Admits = func(claim.Link) bool { return false }
-	block := m.routers[0].hold(holding)
-	heralds = owner.Block(block).Heralds
 	guards := owner.Guards()
+	var block claim.Address
+	for hasHerald := true; hasHerald; { // a standby needs no flow to be its own herald
+		owner.Release(m.loop.Now(), block)
+		holding := m.holding(m.secret(), 1, 2)
+		holding.Admits = func(claim.Link) bool { return false }
+		block = m.routers[0].hold(holding)
+		hasHerald = slices.ContainsFunc(owner.Block(block).Heralds, func(h claim.Address) bool { return slices.Contains(guards[1:], h) })
+	}
+	heralds = owner.Block(block).Heralds
 	for _, standby := range guards[1:] {
-		if standbys = append(standbys, m.doorOwner(standby)); slices.Contains(heralds, standby) {
-			t.Fatal("a standby is a herald, and needs no flow to reach one")
-		}
+		standbys = append(standbys, m.doorOwner(standby))
 	}
 	m.routers[12].fetch(block, 1) // it is refused, and its retries keep the tethers troubled
 	m.must("a test begins", 2*time.Minute, func() bool { return owner.Status().Streams > 0 })
