@@ -92,10 +92,10 @@ so such a path seems silent for a moment.
 | Siblings get a page probe | `leg.TestASiblingOfALegThatLosesPagesIsTestedWithOne` | |
 | New members inherit the page proof | `leg.TestADoorThatIsDrawnAfterPagesWereLostMustPassOne` | |
 | Wider guard first | `node.TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst` | |
-| Prune long-gone members | `leg.TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn` | new |
-| Prune idle extras | `leg.TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn` | new |
-| Prune outgrown members | `leg.TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn` | new |
-| Prune the own door | `leg.TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn` | new |
+| Prune long-gone members | `leg.TestAGuardIsLetGoWhenItIsGoneNeedlessOrOurOwn` | new |
+| Prune idle extras | `leg.TestAGuardIsLetGoWhenItIsGoneNeedlessOrOurOwn` | new |
+| Prune outgrown members | `node.TestOutgrownGuardsAreReplacedHoursLaterBehindTheSameFriend` | new |
+| Prune the own door | `leg.TestAGuardIsLetGoWhenItIsGoneNeedlessOrOurOwn` | new |
 | Rescue draws | `node.TestFetch` | |
 | Draw behind another friend | `node.TestAReaderDrawsAnEntryBehindAFriendThatIsTheBestWayToNone` | new |
 | Replayed hello takes no seat | `leg.TestAReplayedHelloDoesNotTakeALegOver` | |

@@ -201,6 +201,9 @@ func (t *Set) draw(doors []route.Door) bool {
 	if len(t.members) == 0 && t.Role == leg.Guard && t.First == (claim.Address{}) {
 		t.chooseBy = t.t.d.Loop.Now() + 2*drawGap
 	}
+	if t.Role == leg.Guard && len(t.Stored()) == 0 {
+		t.t.provisionalUntil = t.t.d.Loop.Now() + provisionalFor
+	}
 	t.add(Choice{d.Address, d.Via, t.t.census.Doors()})
 	t.t.stored()
 	return true

@@ -13,7 +13,7 @@ import (
 )
 
 // Each door that a router keeps is one more chance for observers.
-func TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn(t *testing.T) {
+func TestAGuardIsLetGoWhenItIsGoneNeedlessOrOurOwn(t *testing.T) {
 	for name, c := range map[string]struct {
 		doomed      int
 		change      func(*solo.Mesh, *doorset.Member)
@@ -25,11 +25,6 @@ func TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn(t *testing.T) {
 			m.Table.Withdraw(m.Loop.Now(), guard.Door())
 			guard.HangUp()
 		}, 23 * time.Hour, 25 * time.Hour},
-		"outgrown": {0, func(m *solo.Mesh, _ *doorset.Member) {
-			for range 200 {
-				m.Stub()
-			}
-		}, 0, time.Minute},
 	} {
 		m := solo.New(t)
 		var seats []doorset.Choice

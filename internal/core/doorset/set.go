@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
@@ -13,12 +12,8 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
-const (
-	// MaxMembers bounds a set. Each door that a router uses is one more chance for observers.
-	MaxMembers = 6
-	// A door that was drawn when the mesh was this many times smaller is drawn again.
-	outgrown = 4
-)
+// MaxMembers bounds a set. Each door that a router uses is one more chance for observers.
+const MaxMembers = 6
 
 // Choice is what is stored of a set's member.
 type Choice struct {
@@ -34,6 +29,7 @@ type Member struct {
 	forced   bool // Via was chosen to get round a dropper, however much longer its route is
 	scout    bool // it was drawn as a control for silent members, and is one of them only if they fail
 	pool     int
+	renewAt  time.Duration // 0 unless it is outgrown
 	lastUp   time.Duration
 	lastDown time.Duration
 	usual    int // the least metric of its legs
@@ -266,7 +262,7 @@ func (t *Set) compare() time.Duration {
 	return next
 }
 
-// prune lets go of members that are long gone, outgrown, or no longer needed.
+// prune lets go of members that are long gone, drawn too soon, or no longer needed.
 func (t *Set) prune() {
 	c, now := t.t.census, t.t.d.Loop.Now()
 	steady, sound := len(t.members) > 0, false
@@ -292,6 +288,6 @@ func (t *Set) prune() {
 		}
 		gone := now-m.lastUp >= leg.Absence && c.OnlineFor(leg.Absence)
 		idle := steady && len(t.members) > 2 && now-m.lastDown >= 3*leg.FaultMemory && slices.Contains(extra, m)
-		return gone || idle || c.Settled() && c.Doors() > outgrown*max(m.pool, census.MinPool)
+		return gone || idle || now < t.t.provisionalUntil && t.outgrown(m)
 	})
 }

@@ -32,6 +32,8 @@ type Sets struct {
 	only   []route.Friend
 	task   sched.Task
 
+	provisionalUntil time.Duration
+
 	// The other friends' handicap, when it was set, and since when it has been too small; see makeWay.
 	handicap             int
 	handicapAt, barredAt time.Duration
@@ -102,7 +104,7 @@ func (t *Sets) run() {
 		}
 		for _, set := range t.both() {
 			set.prune()
-			next = min(next, set.stay(), set.rescue())
+			next = min(next, set.renew(), set.stay(), set.rescue())
 			set.sort()
 			next = min(next, set.choose(), set.compare())
 		}
