@@ -70,7 +70,9 @@ func TestFilesAreServedAsFirstHoldersComeAndGo(t *testing.T) {
 	if !*followers {
 		t.Skip("needs -followers")
 	}
-	knownbug.Unsteady(t, "follower-refuses-page-as-first-returns", audit(t, "followers", "9", "served"))
+	if err := audit(t, "followers", "9", "served"); err != nil {
+		t.Error(err)
+	}
 }
 
 // audit plays a plan, and returns the breaches of one check.

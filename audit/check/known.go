@@ -17,7 +17,6 @@ const (
 	uploadsCrawl      = "uploads-crawl-on-overloaded-links"
 	starvedRouters    = "starved-routers-refuse-and-reset"
 	followerAlone     = "follower-alone-serves-old-files"
-	refusedAtReturn   = "follower-refuses-page-as-first-returns"
 )
 
 // searchLimit is the 5 s for which a follower that returns looks for others, less a second by which the record may note its start late.
@@ -89,23 +88,16 @@ func (h *history) refusedBy(g record.Reading) string {
 		return ""
 	}
 	first := h.holdings[g.Host][0].Router
-	s, returned := h.lastAbsence(first, g.End)
 	versions := h.versions[[2]string{g.Host, g.File}]
-	// No follower ever gets a version that is held back, but a list has it until it has been examined.
-	named := slices.ContainsFunc(versions, func(v version) bool { return v.Named && s.from < v.End && v.Begin < s.until && v.replaced >= s.until })
 	for _, holder := range h.mayHaveAnswered(g) {
 		lacks := func(stood record.Time) bool {
 			return h.lacks(copiedFile{holder, g.Host, g.File}, versions, stood, g.Begin)
 		}
-		// Neither bug explains the lack of an edit that the follower has had its time to copy.
+		// That does not explain the lack of an edit that the follower has had its time to copy.
 		overdue := slices.ContainsFunc(versions, func(v version) bool {
 			return h.joinedFor(followLimit+copyLimit, holder, first, h.offeredAt(first, v.End)) < g.Begin && lacks(v.End+1)
 		})
-		switch {
-		case holder == first || overdue:
-		case returned && g.Begin < s.until+followLimit && (named || lacks(s.until)):
-			return refusedAtReturn
-		case h.searchedInVain(holder, g) && lacks(g.Begin):
+		if holder != first && !overdue && h.searchedInVain(holder, g) && lacks(g.Begin) {
 			return followerAlone
 		}
 	}

@@ -106,45 +106,27 @@ func TestAReturningFollowerIsExpectedToStandInOnlyAfterItsSearchMetAFault(t *tes
 	}
 }
 
-func TestARefusalIsExpectedOnlyOfAFileThatChangedBeforeItsFirstHolderReturned(t *testing.T) {
+func TestARefusalAsAFirstHolderReturnsIsNotExpected(t *testing.T) {
 	const s = time.Second
-	for _, c := range []struct {
-		what, failure      string
-		back, copied, read time.Duration
-		named, expected    bool
-	}{
-		{"it has just returned", "503 Service Unavailable", 55 * s, 85 * s, 62 * s, false, true},
-		{"the change is held back", "503 Service Unavailable", 55 * s, 85 * s, 62 * s, true, true},
-		{"it returned long ago", "503 Service Unavailable", 55 * s, 85 * s, 71 * s, false, false},
-		{"the follower has the file", "503 Service Unavailable", 55 * s, 58 * s, 62 * s, false, false},
-		{"the file changed afterwards", "503 Service Unavailable", 48 * s, 85 * s, 55 * s, false, false},
-		{"it is no refusal", "502 Bad Gateway", 55 * s, 85 * s, 62 * s, false, false},
-	} {
-		r := sample(t)
-		g, _ := addFolder(r)
-		moveTo(g, int(c.read/s))
-		g.Answered, g.Body, r.Copies = 0, record.Body{Error: c.failure}, nil
-		glimpse(r, c.copied)
-		r.Edits[1].Named = c.named
-		pause(r, 0, 45*s, c.back)
-		for _, state := range []string{"open", "fixed"} {
-			expectOnly(t, c.what, r, state, refusedAtReturn, c.expected && state == "open")
-		}
-	}
+	r := sample(t)
+	g, _ := addFolder(r)
+	moveTo(g, 62)
+	g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503 Service Unavailable"}, nil
+	glimpse(r, 85*s)
+	pause(r, 0, 45*s, 55*s)
+	expectOnly(t, "it has just returned", r, "open", followerAlone, false)
 }
 
 func TestARefusalIsNotExpectedOfAFollowerThatHasStoppedCopying(t *testing.T) {
 	const s = time.Second
-	for bug, router := range map[string]int{refusedAtReturn: 0, followerAlone: 2} {
-		r := sample(t)
-		g, _ := addFolder(r)
-		moveTo(g, 86)
-		g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503 Service Unavailable"}, nil
-		glimpse(r, 200*s)
-		pause(r, router, 76*s, 80*s)
-		cutElsewhere(r, 81*s)
-		expectOnly(t, "the edit was 26 s old when a holder left", r, "open", bug, false)
-	}
+	r := sample(t)
+	g, _ := addFolder(r)
+	moveTo(g, 86)
+	g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503 Service Unavailable"}, nil
+	glimpse(r, 200*s)
+	pause(r, 2, 76*s, 80*s)
+	cutElsewhere(r, 81*s)
+	expectOnly(t, "the edit was 26 s old when a holder left", r, "open", followerAlone, false)
 }
 
 // cutElsewhere records a fault that parts no routers.
@@ -154,7 +136,7 @@ func cutElsewhere(r *record.Record, at time.Duration) {
 
 func plants(all ...func(*record.Record)) []func(*record.Record) { return all }
 
-var expectable = []string{uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, refusedAtReturn}
+var expectable = []string{uploadsCrawl, starvedRouters, otherHolderResets, followerAlone}
 
 // expectOnly wants a record to have a breach, which passes under a bug's name or not at all, while all bugs are in one state.
 func expectOnly(t *testing.T, what string, r *record.Record, state, bug string, expected bool) {

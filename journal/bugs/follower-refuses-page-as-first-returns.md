@@ -1,6 +1,6 @@
 # follower-refuses-page-as-first-returns
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 Around the time at which the first router fails or returns, a second router can answer 503 for a file that has just changed. Asking again gets the file.
 
@@ -8,12 +8,9 @@ Around the time at which the first router fails or returns, a second router can 
 
 **Cause.** From reading the code: the follower takes the visitor while it stands in, and has the new list by the time that the request comes. It dates the change to the start of the absence, and so [keeps its version back](../floors.md).
 
-**Tried and failed.** Nothing was built. Serving that version would give out a page which is known to be replaced, and a request that has been read cannot be sent on to another holder. On six idle routers, 14 returns gave no 503 in 2,183 requests.
+**Tried and failed.** Serving the version before would give out a page which is known to be replaced. With [the new exchange](../holders-that-meet.md), the follower relayed the page on a new connection.
+The plan `followers` then still gave one such 503 in 2,051 readings on eight cores. Six further runs, on starved routers, had 0, 0, 1, 2, 2 and 3 in about 2,000 readings each.
 
-**Fix.** In part. With [the new exchange](../holders-that-meet.md), the follower relays the page from the first holder.
+**Fix.** [Relayed bytes travel within the meeting](../bytes-in-meetings.md), every holder that is met is asked, and a holder that falls behind during a request sends its reader on.
 
-**What is left.** The plan `followers` still gave one such 503 in 2,051 readings on eight cores, 6.5 s after the return. By reading, the follower had the news a moment before its meeting counted, and so found nobody to ask. It now waits then, but no test shows that this was the cause.
-Six further runs, on starved routers, had 0, 0, 1, 2, 2 and 3 refusals in about 2,000 readings each. They are not traced. One guess is that a signpost puts a follower behind while it relays, and another that its call reaches the wrong holder.
-The general mend would be to send such a reader on to another holder, as a holder that stops does, since the reader's router can ask any of them for a folder's file. That was not built.
-
-**Test.** `internal.TestFilesAreServedAsFirstHoldersComeAndGo` plays that plan, and may fail. The mended part has `holders.TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns`. It used to hold the copy back by a first holder that did not send the file, which would now stop the relay too, so it locks the copy instead.
+**Test.** `holders.TestAFollowerRelaysAndCopiesThoughEveryPickLeadsBackToItself`, `holders.TestARelayOutlastsTheFirstHolder`, `holders.TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns` and `daemon.TestAHolderThatFallsBehindDuringARequestSendsItsReaderOn`.

@@ -31,6 +31,9 @@ const ListHeader = "Wick-List"
 // Until all are done the status is 202, and the mirror asks again with the value that this field has in that reply.
 const VerifyHeader = "Wick-Verify"
 
+// VersionHeader tells the versions of a file apart while it has no hash. Only another holder gets it, with each part.
+const VersionHeader = "Wick-Version"
+
 // PieceSize is how much of a file each of the hashes at PiecesURL covers.
 const PieceSize = 1 << 20
 

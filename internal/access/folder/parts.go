@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"hash/maphash"
 	"io"
 	"io/fs"
 	"net/http"
@@ -80,6 +81,9 @@ func (v *view) servePart(w http.ResponseWriter, r *http.Request, name string) {
 	clear(w.Header())
 	if w.Header()["Content-Type"] = nil; r.Header.Get("Accept") != "" { // a browser, which would guess one
 		w.Header().Set("Content-Type", "application/octet-stream")
+	}
+	if own, is := file.ReaderAt.(*version); is && v.peer && part.Whole >= 0 {
+		w.Header().Set(filelist.VersionHeader, strconv.FormatUint(maphash.Comparable(pieceSeed, own.stamp), 16))
 	}
 	sendBytes(w, io.NewSectionReader(file, part.From, part.Size), part.Size)
 }

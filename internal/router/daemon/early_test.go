@@ -3,6 +3,7 @@ package daemon
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
@@ -152,6 +154,30 @@ func TestAFolderGoesByWhatChangedDuringALongHandshake(t *testing.T) {
 		serve(v)
 		if got, _ := io.ReadAll(near); strings.HasSuffix(string(got), "text") != (name == "nothing") {
 			t.Errorf("%s: the answer is %q", name, got)
+		}
+		near.Abort()
+	}
+}
+
+func TestAHolderThatFallsBehindDuringARequestSendsItsReaderOn(t *testing.T) {
+	owner, reader := pair(t, Options{})
+	host := owner.hold(0, folderOn(t, 80))
+	listener, err := owner.Listen(t.Context(), "tcp", "library", 7)
+	check(t, err)
+	unable := &service{files: &folder.Handler{Path: t.TempDir(), Admit: func() error { return io.EOF }}}
+	for _, current := range []*service{unable, nil} {
+		near, err := reader.Dial(t.Context(), "tcp", host, 7)
+		check(t, err)
+		_, err = io.WriteString(near, "GET /a.txt HTTP/1.0\r\n\r\n")
+		check(t, err)
+		far, err := listener.Accept()
+		check(t, err)
+		v := far.(visit)
+		v.came = time.Now().Add(time.Hour)
+		check(t, unable.serveFolder(v, func() *service { return current }))
+		got, err := io.ReadAll(near) // there is no other holder
+		if strings.Contains(string(got), "503") != (current != nil) || errors.Is(err, session.ErrGone) != (current == nil) {
+			t.Errorf("the answer is %q, %v", got, err)
 		}
 		near.Abort()
 	}

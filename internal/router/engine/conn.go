@@ -261,6 +261,9 @@ func (c *Conn) Close() error {
 // Refuse ends a visit of which nothing has been read, which sends the reader on to any other holder.
 func (c *Conn) Refuse() { c.end(net.ErrClosed, (*session.Stream).Refuse) }
 
+// SendOn ends the stream as a holder that stops would, so that its reader may ask another.
+func (c *Conn) SendOn() { c.end(net.ErrClosed, (*session.Stream).SendOn) }
+
 // Abort resets the stream at once.
 func (c *Conn) Abort() { c.end(net.ErrClosed, (*session.Stream).Abort) }
 

@@ -54,7 +54,7 @@ func (s *Site) Answer(conn net.Conn, link claim.Link) {
 			raise(s.called)
 		}
 	default:
-		s.meet(p, &meeting{conn: conn, key: g.Key, period: g.Period, under: under})
+		s.meet(p, newMeeting(&meeting{conn: conn, key: g.Key, period: g.Period, under: under}))
 	}
 }
 

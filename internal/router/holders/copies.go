@@ -116,12 +116,18 @@ func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
 	if p == nil {
 		return nil
 	}
-	for _, m := range p.met() {
+	for _, m := range p.heard() {
 		source := mirror.Source{Name: fmt.Sprintf("%x", m.key), Epoch: fmt.Sprint(m.period, m.heard().Gained, m.heard().Away)}
 		if s.first() {
 			source.Name = s.nameFor(m.key)
 		}
-		source.Dial = func(ctx context.Context) (net.Conn, error) { return s.dialFiles(ctx, m.key, port) }
+		source.Dial = func(ctx context.Context) (net.Conn, error) {
+			conn, err := s.dialFiles(ctx, m.key, port)
+			if err != nil && ctx.Err() == nil && m.fresh() && !s.first() { // for a while, every pick may lead to another holder
+				return m.dialWithin(port), nil
+			}
+			return conn, err
+		}
 		sources = append(sources, source)
 	}
 	return sources

@@ -23,6 +23,9 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	if !s.lasts(m, s.block()) {
 		return errNoHolder
 	}
+	if got.Ask != nil || got.Gift != nil {
+		return s.hearAsking(p, m, &got)
+	}
 	defer s.Notify()
 	m.heardAt.Store(new(time.Now()))
 	if m.withFirst {

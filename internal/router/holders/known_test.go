@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/harness/knownbug"
 )

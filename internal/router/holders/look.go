@@ -177,7 +177,7 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 				outcomes <- err
 				return
 			}
-			m := &meeting{conn: to.Conn, key: to.Key, period: to.Period, under: to.under, visiting: true, withFirst: to.fromFirst()}
+			m := newMeeting(&meeting{conn: to.Conn, key: to.Key, period: to.Period, under: to.under, visiting: true, withFirst: to.fromFirst()})
 			wanted := to.Key != s.key(s.view()) && p.begin(m)
 			outcomes <- nil
 			if wanted {

@@ -33,6 +33,8 @@ type meeting struct {
 	missed    time.Duration // for how long before its first message a follower had not heard the first holder
 	foreign   bool          // what the follower has may be another router's, or of a folder that is no longer published
 
+	asking
+
 	told     atomic.Pointer[position] // nil until the other holder's first message has been taken in
 	heardAt  atomic.Pointer[time.Time]
 	merged   atomic.Bool              // this holder has had all that the other has told of
@@ -62,8 +64,17 @@ func (p *period) meetingsThat(pass func(*meeting) bool) (found []*meeting) {
 }
 
 // met returns one meeting for each holder with which this one has merged, the first holder's first.
-func (p *period) met() (met []*meeting) {
-	for _, m := range p.meetingsThat(func(m *meeting) bool { return m.merged.Load() }) {
+func (p *period) met() []*meeting {
+	return oneEach(p.meetingsThat(func(m *meeting) bool { return m.merged.Load() }))
+}
+
+// heard is met, but has each holder before the edition has its news. So there is always somebody to ask for their bytes.
+func (p *period) heard() []*meeting {
+	return oneEach(p.meetingsThat(func(m *meeting) bool { return m.heardAt.Load() != nil }))
+}
+
+func oneEach(meetings []*meeting) (met []*meeting) {
+	for _, m := range meetings {
 		if m.withFirst {
 			met = slices.Insert(met, 0, m)
 		} else if !slices.ContainsFunc(met, func(other *meeting) bool { return other.key == m.key }) {
@@ -133,7 +144,7 @@ func (s *Site) meet(p *period, m *meeting) {
 	}
 	context.AfterFunc(ctx, func() {
 		p.end(func(other *meeting) bool { return other == m })
-		s.relay.CloseIdleConnections()
+		close(m.over)
 		s.Notify()
 		if m.withFirst && m.merged.Load() {
 			raise(s.called)

@@ -112,7 +112,7 @@ func (f *published) Scan(ctx context.Context) error {
 }
 
 func (f *published) ServeHolder(w http.ResponseWriter, r *http.Request) {
-	if stuck := f.of.stuck.Load(); strings.HasSuffix(r.URL.Path, endless) || stuck != nil && strings.HasSuffix(r.URL.Path, *stuck) {
+	if stuck := f.of.stuck.Load(); f.of.noFiles.Load() || strings.HasSuffix(r.URL.Path, endless) || stuck != nil && strings.HasSuffix(r.URL.Path, *stuck) {
 		select {
 		case <-r.Context().Done():
 		case <-f.Stop:

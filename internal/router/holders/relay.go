@@ -2,63 +2,45 @@ package holders
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/web/server"
 )
 
-// relayWait is how long a request waits for a file that the holders which are there have refused. They may have replaced it, which they will soon tell.
-const relayWait = 5 * time.Second
+const (
+	// askEvery is how long a holder has before the next one is asked too, and before it is asked again if it has refused.
+	askEvery = time.Second
+	// relayWait is how long a request waits for a file that the holders which are there have refused. They may have replaced it, which they will soon tell.
+	relayWait = 5 * time.Second
+	// longestRelay outlasts a failed holder's meeting, and the search for the others.
+	longestRelay = 25 * time.Second
+)
 
-// Relay returns bytes that this holder lacks, from the first other holder that has them.
+// Relay returns bytes that this holder lacks, from whichever other holder has them.
 func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
 	path := edition.Path{Folder: folderAt(p.id.Port), Name: file.Name}
 	replaced := func() bool {
 		now, _ := p.view().Answer(path)
-		return !now.IsFile() || now.Sum != file.Sum || p.hasCopied(file)
+		return from == 0 && (!now.IsFile() || now.Sum != file.Sum || p.hasCopied(file))
 	}
-	for began := time.Now(); ; {
-		bytes, asked := p.askUnless(ctx, file, from, size, func() bool { return from == 0 && replaced() })
-		switch {
-		case bytes != nil:
-			return bytes, nil
-		case from == 0 && asked && p.await(ctx, time.Second, replaced):
-			return nil, folder.ErrReplaced
-		case from > 0 || !asked || ctx.Err() != nil || time.Since(began) > relayWait:
-			return nil, errOutOfReach
-		}
+	head, giver, err := p.seek(ctx, file, from, min(size, maxGift), nil, replaced)
+	if err != nil {
+		return nil, err
 	}
-}
-
-// askUnless is ask, but gives up as soon as the answer is needless. Finding a holder may take long, while one is failing or returning.
-func (p *Part) askUnless(ctx context.Context, file filelist.Entry, from, size int64, needless func() bool) (io.ReadCloser, bool) {
-	asking, giveUp := context.WithCancel(ctx)
-	watching, answered := context.WithCancel(ctx)
-	var watch sync.WaitGroup
-	watch.Go(func() {
-		p.onNews(watching, func() {
-			if needless() {
-				giveUp()
-			}
-		})
-	})
-	bytes, asked := p.ask(asking, file, from, size)
-	answered()
-	watch.Wait()
-	if bytes == nil || asking.Err() != nil {
-		giveUp()
-		return nil, asked
-	}
-	return watchedBody{bytes, giveUp}, true
+	return readGifts(ctx, head, from, size, func(ctx context.Context, from, size int64) *gift {
+		g, _, _ := p.seek(ctx, file, from, size, giver, func() bool { return false }) // its status tells of a failure
+		return g
+	}), nil
 }
 
 func (p *Part) hasCopied(file filelist.Entry) bool {
@@ -70,57 +52,133 @@ func (p *Part) hasCopied(file filelist.Entry) bool {
 	return has == file
 }
 
-// ask tries each holder that is there, and reports whether there was any.
-func (p *Part) ask(ctx context.Context, file filelist.Entry, from, size int64) (_ io.ReadCloser, asked bool) {
-	now := p.present()
-	if now == nil {
-		return nil, false
+// seek asks one holder after another for a part of a file, the likeliest first, and any that is met meanwhile.
+func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, likeliest *meeting, replaced func() bool) (*gift, *meeting, error) {
+	ctx, cancel := context.WithTimeout(ctx, longestRelay)
+	defer cancel()
+	type answer struct {
+		*gift
+		from *meeting
 	}
-	// The first holder's news is in the edition a moment before its meeting counts.
-	asked = len(now.meetingsThat(func(m *meeting) bool { return m.withFirst && m.fresh() && m.heardAt.Load() != nil })) > 0
-	for _, m := range now.met() {
-		if !m.fresh() || file.Pending() && !m.withFirst { // without a hash, only the folder itself has the right bytes
-			continue
+	answers, open, asked := make(chan answer), map[*meeting]bool{}, map[*meeting]time.Time{}
+	for began, last := time.Now(), (time.Time{}); ctx.Err() == nil; {
+		news, now := p.news.rung(), p.present()
+		if now == nil {
+			break
 		}
-		// The client keeps its connections by their host.
-		address := fmt.Sprintf("http://%x.%d.%d%s", m.key, p.id.Port.Port, p.id.Port.Host, filelist.ContentURL(file, from, size))
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
-		if err != nil {
-			return nil, false
+		// Without a hash, only the folder itself has the right bytes.
+		there := slices.DeleteFunc(now.heard(), func(m *meeting) bool { return file.Pending() && !m.withFirst })
+		sought := len(there) > 0 && time.Since(began) < relayWait || now.isRegrouping()
+		if replaced() {
+			return &gift{}, nil, folder.ErrReplaced
+		} else if len(open) == 0 && !sought {
+			break
 		}
-		request.Header["User-Agent"], asked = nil, true
-		reply, err := p.relay.RoundTrip(request)
-		if err == nil && reply.StatusCode == http.StatusOK {
-			return reply.Body, true
-		} else if err == nil {
-			reply.Body.Close()
+		there = slices.DeleteFunc(there, func(m *meeting) bool {
+			at, before := asked[m]
+			return open[m] || before && (!sought || time.Since(at) < askEvery)
+		})
+		if len(there) > 0 && (len(open) == 0 || time.Since(last) >= askEvery) {
+			m := there[max(slices.Index(there, likeliest), 0)]
+			open[m], asked[m], last = true, time.Now(), time.Now()
+			go func() {
+				select {
+				case answers <- answer{m.ask(ctx, p.id.Port, filelist.ContentURL(file, from, size), size), m}:
+				case <-ctx.Done():
+				}
+			}()
+		}
+		select {
+		case a := <-answers:
+			if a.Status == http.StatusOK {
+				return a.gift, a.from, nil
+			}
+			delete(open, a.from)
+			asked[a.from] = time.Now()
+		case <-news:
+		case <-time.After(askEvery / 4):
+		case <-ctx.Done():
 		}
 	}
-	return nil, asked
+	return &gift{}, nil, errOutOfReach
 }
 
-func (s *Site) dialRelay(ctx context.Context, _, address string) (net.Conn, error) {
-	var key []byte
-	var port home.Port
-	host, _, _ := strings.Cut(address, ":")
-	if _, err := fmt.Sscanf(host, "%x.%d.%d", &key, &port.Port, &port.Host); err != nil {
-		return nil, err
+// isRegrouping reports whether a follower has only just lost its first holder, and may yet meet the others.
+func (p *period) isRegrouping() (lately bool) {
+	p.note(func() { lately = time.Since(p.heardFirst) < longestRelay })
+	return lately && p.find(func(m *meeting) bool { return m.withFirst && m.heardAt.Load() != nil && m.fresh() }) == nil
+}
+
+// A giftReader gives a part of a file, and asks for as much ahead as a meeting carries.
+type giftReader struct {
+	*gift
+	coming []chan *gift
+	more   func() // asks for the next, if any is left
+	end    func()
+}
+
+// readGifts returns the part that begins with head.
+func readGifts(ctx context.Context, head *gift, from, size int64, get func(ctx context.Context, from, size int64) *gift) *giftReader {
+	ctx, end := context.WithCancel(ctx)
+	r, next := &giftReader{gift: head, end: end}, from+int64(len(head.bytes))
+	r.more = func() {
+		for ; next < from+size && len(r.coming) < maxAsked/maxGift; next += maxGift {
+			at, given := next, make(chan *gift, 1)
+			r.coming = append(r.coming, given)
+			go func() { given <- get(ctx, at, min(maxGift, from+size-at)) }()
+		}
 	}
-	return s.dialFiles(ctx, home.Key(key), port)
+	return r
 }
 
-// A watchedBody fails if its holder falls silent.
-type watchedBody struct {
-	io.ReadCloser
-	end context.CancelFunc
+func (r *giftReader) Read(p []byte) (int, error) {
+	if len(r.bytes) == 0 {
+		r.more()
+		if len(r.coming) == 0 {
+			return 0, io.EOF
+		}
+		next := <-r.coming[0]
+		if next.Status != http.StatusOK || next.Version != r.Version {
+			r.coming[0] <- next
+			return 0, errOutOfReach
+		}
+		r.gift, r.coming = next, r.coming[1:]
+	}
+	n := copy(p, r.bytes)
+	r.bytes = r.bytes[n:]
+	return n, nil
 }
 
-func (b watchedBody) Close() error {
-	defer b.end()
-	return b.ReadCloser.Close()
+func (r *giftReader) Close() error {
+	r.end()
+	return nil
 }
 
-func (b watchedBody) Read(p []byte) (int, error) {
-	defer time.AfterFunc(silentAfter, func() { b.Close() }).Stop()
-	return b.ReadCloser.Read(p)
+// dialWithin returns a connection whose requests for parts are answered within the meeting. That is slow for much, so it soon ends.
+func (m *meeting) dialWithin(port home.Port) net.Conn {
+	ours, theirs := net.Pipe()
+	began := time.Now()
+	go server.ServeVisitor(theirs, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name, isPart := strings.CutPrefix(r.URL.Path, filelist.PartPrefix)
+		part, ok := filelist.ParsePart(r.URL.RawQuery)
+		if !isPart || !ok {
+			panic(http.ErrAbortHandler)
+		}
+		get := func(ctx context.Context, from, size int64) *gift {
+			return m.ask(ctx, port, filelist.ContentURL(filelist.Entry{Name: name, Size: part.Whole, Sum: part.Sum}, from, size), size)
+		}
+		head := get(r.Context(), part.From, min(part.Size, maxGift))
+		if time.Since(began) > answerWait {
+			w.Header().Set("Connection", "close")
+		}
+		if head.Status != http.StatusOK {
+			w.WriteHeader(min(max(head.Status, http.StatusBadRequest), http.StatusServiceUnavailable))
+			return
+		}
+		content := readGifts(r.Context(), head, part.From, part.Size, get)
+		defer content.Close()
+		w.Header().Set("Content-Length", strconv.FormatInt(part.Size, 10))
+		_, _ = io.Copy(w, content) // a short reply ends the connection
+	}))
+	return ours
 }

@@ -1,9 +1,19 @@
 package holders
 
 import (
+	"context"
+	"io"
+	"math"
 	"net/http"
+	"path/filepath"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/gofrs/flock"
+
+	"lanternwick.org/wick/internal/access/filelist"
 )
 
 func TestARelayEndsAsSoonAsItsFileIsWithdrawn(t *testing.T) {
@@ -22,4 +32,79 @@ func TestARelayEndsAsSoonAsItsFileIsWithdrawn(t *testing.T) {
 		}
 		time.Sleep(time.Second) // for the copy to finish writing
 	})
+}
+
+// copiesNothing locks a follower's copy.
+func (h *holder) copiesNothing() {
+	lock := flock.New(filepath.Join(h.folder, filelist.MirrorFolder, "lock"))
+	must(0, lock.Lock())
+	h.m.Cleanup(func() { lock.Close() })
+}
+
+// mislead has all further visits of a holder lead back to itself.
+func (h *holder) mislead() {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	h.misled = math.MaxInt
+}
+
+func TestAFollowerRelaysAndCopiesThoughEveryPickLeadsBackToItself(t *testing.T) {
+	long := strings.Repeat("a long text, ", 100_000)
+	for _, copies := range []bool{false, true} {
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			second.mislead()
+			if !copies {
+				second.copiesNothing()
+			}
+			first.put(long)
+			for range 40 {
+				time.Sleep(time.Second / 2)
+				if problem := second.describe().Problem; copies && problem != "" {
+					t.Fatalf("it says %q", problem)
+				}
+			}
+			if second.shows("a.txt") != long || (second.read("a.txt") == long) != copies {
+				t.Errorf("it shows %.20q and has %.20q", second.shows("a.txt"), second.read("a.txt"))
+			}
+		})
+	}
+}
+
+func TestARelayOutlastsTheFirstHolder(t *testing.T) {
+	for name, fail := range map[string]func(first, second *holder){
+		"falls silent": func(first, _ *holder) { first.silent.Store(true) },
+		"hangs up": func(first, second *holder) {
+			first.stop()
+			second.present().end(func(*meeting) bool { return true })
+		},
+	} {
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			second, third := first.invite(), first.invite()
+			second.serves("one")
+			second.copiesNothing()
+			first.write("b.txt", "new")
+			for ; third.read("b.txt") == ""; time.Sleep(100 * time.Millisecond) {
+				synctest.Wait()
+			}
+			fail(first, second)
+			if reply := second.get("/b.txt"); reply.Body.String() != "new" {
+				t.Errorf("the first holder %s, and a reader gets %d %q", name, reply.Code, reply.Body)
+			}
+		})
+	}
+}
+
+func TestGiftsOfTwoVersionsAreNeverJoined(t *testing.T) {
+	head := &gift{Status: http.StatusOK, Version: "first", bytes: make([]byte, maxGift)}
+	content := readGifts(t.Context(), head, 0, 3*maxGift, func(_ context.Context, from, size int64) *gift {
+		return &gift{Status: http.StatusOK, Version: map[bool]string{true: "first", false: "second"}[from == maxGift], bytes: make([]byte, size)}
+	})
+	defer content.Close()
+	if got, err := io.ReadAll(content); len(got) != 2*maxGift || err == nil {
+		t.Errorf("it gives %d bytes and %v", len(got), err)
+	}
 }

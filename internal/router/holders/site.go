@@ -9,7 +9,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,7 +67,6 @@ type Site struct {
 	now, saved atomic.Pointer[view]
 	period     atomic.Pointer[period]
 	copies     atomic.Pointer[map[home.Port]*replica]
-	relay      http.Transport
 	reading    singleflight.Group // of the copies for a status, so that a stalled disk holds one thread
 
 	sharing sync.Mutex // guards links, and comes before changing
@@ -90,7 +88,6 @@ func New(ctx context.Context, config Config) *Site {
 		called: make(chan struct{}, 1), reposted: make(chan struct{}, 1),
 	}
 	s.copies.Store(&map[home.Port]*replica{})
-	s.relay = http.Transport{DialContext: s.dialRelay, DisableCompression: true, ResponseHeaderTimeout: answerWait, IdleConnTimeout: answerWait}
 	return s
 }
 
@@ -131,7 +128,6 @@ type period struct {
 func (s *Site) runPeriod(inTouch context.Context) {
 	ctx, end := context.WithCancel(s.running)
 	defer context.AfterFunc(inTouch, end)()
-	defer s.relay.CloseIdleConnections()
 	defer s.Notify()
 	s.change(func(v *view) {
 		if s.first() {

@@ -1,7 +1,6 @@
 package holders
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
@@ -99,9 +97,6 @@ func TestAFirstCopyNamesNoProblem(t *testing.T) {
 		first.invite().serves("one")
 		third := first.invite()
 		for f := third.describe(); !f.InStep; f = third.describe() {
-			if strings.HasSuffix(f.Problem, "no other holder is within reach") {
-				knownbug.Unsteady(t, "first-copy-says-nobody-is-in-reach", errors.New(f.Problem))
-			}
 			if f.Problem != "" || f.Copied && len(siteIn(third.folder)) < 41 {
 				t.Fatalf("it is %+v", f)
 			}

@@ -34,7 +34,7 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 				return
 			} else if next.Position != nil || due {
 				next.Ping = ping && m.visiting
-				if next.write(m.conn) != nil {
+				if m.send(next) != nil {
 					return
 				}
 				pause(ctx, tellEvery, nil)

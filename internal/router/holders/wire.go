@@ -68,6 +68,9 @@ type message struct {
 	Shared *home.Shared `json:"shared,omitempty"`
 	// Ping asks for a message in return.
 	Ping bool `json:"ping,omitempty"`
+	// A message with either of these has nothing else.
+	Ask  *ask  `json:"ask,omitempty"`
+	Gift *gift `json:"gift,omitempty"`
 }
 
 // A position is what one holder tells another of itself.
@@ -154,7 +157,9 @@ func receive(r io.Reader, limit uint32, message any) error {
 
 func (m *message) write(w io.Writer) error {
 	text := frame(m)
-	if m.Differs {
+	if m.Gift != nil {
+		text = appendFrame(text, m.Gift.bytes)
+	} else if m.Differs {
 		difference, err := m.difference.MarshalBinary()
 		if err != nil {
 			return err
@@ -166,7 +171,11 @@ func (m *message) write(w io.Writer) error {
 }
 
 func (m *message) read(r io.Reader) error {
-	if err := receive(r, maxMessage, m); err != nil || !m.Differs {
+	err := receive(r, maxMessage, m)
+	if err == nil && m.Gift != nil {
+		m.Gift.bytes, err = readFrame(r, maxGift)
+	}
+	if err != nil || !m.Differs {
 		return err
 	}
 	difference, err := readFrame(r, maxDifference)
