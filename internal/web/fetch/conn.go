@@ -64,7 +64,8 @@ type Conn struct {
 	heardAt time.Time
 	outage  *outage
 
-	writing sync.Mutex // keeps the order of what goes to the stream
+	// writing keeps the order of what goes to the stream. Its holder may wait for the mesh, so a mutex would stop virtual time.
+	writing chan struct{}
 
 	mu           sync.Mutex // guards the rest
 	stream       Stream     // only Read changes it
@@ -80,7 +81,7 @@ type Conn struct {
 
 // Follow takes over a TCP stream on which nothing has been written.
 func Follow(stream Stream) *Conn {
-	c := &Conn{stream: stream, interrupt: func() {}}
+	c := &Conn{stream: stream, writing: make(chan struct{}, 1), interrupt: func() {}}
 	c.from = &source{stream: stream, parser: message.Parser{Asked: c.asked}}
 	return c
 }
@@ -94,8 +95,8 @@ func FollowDatagrams(stream Stream) *Conn {
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
-	c.writing.Lock()
-	defer c.writing.Unlock()
+	c.writing <- struct{}{}
+	defer func() { <-c.writing }()
 	c.mu.Lock()
 	stream, unsent := c.stream, c.unsent
 	c.unsent = nil
@@ -125,8 +126,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 
 // flush gives a new stream what the last one had been given beyond the request that moved.
 func (c *Conn) flush() error {
-	c.writing.Lock()
-	defer c.writing.Unlock()
+	c.writing <- struct{}{}
+	defer func() { <-c.writing }()
 	c.mu.Lock()
 	stream, unsent, ended := c.stream, c.unsent, c.ended
 	c.unsent = nil
