@@ -119,7 +119,7 @@ func blockResumeCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.soundOut(a.path)
-			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return act.Resume(s, b, b, a.checkPublishable) })
+			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return act.Resume(s, b, b, a.checkFolderOf) })
 		},
 	}
 }
@@ -161,6 +161,9 @@ func blockForgetCommand(a *app) *cobra.Command {
 			name, err := naming.Clean("block", args[0])
 			if err != nil {
 				return err
+			}
+			if state, err := a.state(); err == nil && state.Block(name) != nil && state.Following(state.Block(name).Address) != nil {
+				a.sayUncollected(state.Following(state.Block(name).Address))
 			}
 			return a.changeBlocks(cmd.Context(), func(owner home.Owner) error { return owner.Forget(name) })
 		},

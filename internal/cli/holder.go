@@ -63,7 +63,9 @@ func holderInviteCommand(a *app) *cobra.Command {
 			a.sayf("Send this privately. The first router to run \"wick holder join INVITATION FOLDER\" with it becomes\n"+
 				"the holder %q of %s. It gets the files, and every link with its reader's name.", holder.Name, block.Name)
 			for _, service := range block.Services {
-				if service.Folder == "" {
+				if service.IsInbox() {
+					a.sayf("It takes deliveries while this router is off. It gets nothing from your inbox, and cannot read what \"wick send\" brings, but it sees what comes by the form.")
+				} else if service.Folder == "" {
 					a.sayf("Port %s is not copied. The holder passes those visitors on to this router, unless its member publishes the same there with \"wick serve\".", describe(service))
 				}
 			}

@@ -135,6 +135,9 @@ func (a *app) prepareCopy(state *home.State, name, folder string) error {
 	if dir, err := os.UserHomeDir(); err == nil && within(dir, folder) {
 		return fmt.Errorf("%s holds all your files, and the site's owner could replace any of them: name a new folder", folder)
 	}
+	if err := checkNoInbox(state, folder); err != nil {
+		return err
+	}
 	return os.MkdirAll(folder, 0o700)
 }
 

@@ -137,7 +137,7 @@ func soundOut(state *home.State, path string) {
 	var all sync.WaitGroup
 	for _, b := range state.Blocks {
 		for _, s := range slices.Concat(b.Services, b.Paused) {
-			all.Go(func() { locateWithin(s.Folder, awakeTime) })
+			all.Go(func() { locateWithin(s.Folder+string(s.Inbox.Folder), awakeTime) })
 		}
 	}
 	for _, f := range state.Follows {

@@ -20,6 +20,7 @@ Join    init, card, friend, run    make a router, swap cards with a friend, star
 Host    publish, unpublish, allow  put a folder on the mesh or take it off; release a held-back file
         claim, serve, unserve      make a block for a site, and publish a program there
         block, link, holder        manage blocks; give readers links; add a second router
+Files   inbox, send, outbox        receive files; send one; see which are still waiting
 Read    browse, nickname           a browser for the mesh; a short name for a long link
         mirror                     make a verified copy of a published folder
         forward, connect, tun      reach a site with ssh, git or any other program
@@ -70,6 +71,7 @@ func rootCommand(a *app) *cobra.Command {
 	root.AddCommand(
 		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
 		publishCommand(a), unpublishCommand(a), allowCommand(a), confirmCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a),
+		inboxCommand(a), sendCommand(a), outboxCommand(a),
 		blockCommand(a), linkCommand(a), holderCommand(a), historyCommand(a),
 		browseCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),

@@ -66,16 +66,24 @@ func publishCommand(a *app) *cobra.Command {
 
 // confirmReadable asks a running router, which as a system service sees less than this command does.
 func (a *app) confirmReadable(ctx context.Context, service home.Service) error {
+	if name := a.outOfReach(ctx, service); name != "" {
+		return fmt.Errorf("the router cannot read %s, so nobody can visit it. As a system service it sees only ~/Public of your home: "+
+			"move it there, and run \"wick publish NEW-PATH --as %s\". If it lies there already, restart the service", service.Folder, naming.Quote(name))
+	}
+	return nil
+}
+
+// outOfReach names a block on which the router cannot use a service's folder, if there is one.
+func (a *app) outOfReach(ctx context.Context, service home.Service) string {
 	status, _ := a.status(ctx) // a router that starts later tells in its status
 	for _, b := range status.Blocks {
 		if slices.ContainsFunc(b.Services, func(s control.Service) bool {
-			return s.Source == string([]rune(service.Folder)) && s.OutOfReach() // as JSON spells a path that is not UTF-8
+			return s.Source == string([]rune(service.Source())) && s.OutOfReach() // as JSON spells a path that is not UTF-8
 		}) {
-			return fmt.Errorf("the router cannot read %s, so nobody can visit it. As a system service it sees only ~/Public of your home: "+
-				"move it there, and run \"wick publish NEW-PATH --as %s\". If it lies there already, restart the service", service.Folder, naming.Quote(b.Name))
+			return b.Name
 		}
 	}
-	return nil
+	return ""
 }
 
 func unpublishCommand(a *app) *cobra.Command {
@@ -121,7 +129,7 @@ func unpublish(state *home.State, path string) (name, outer string) {
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
 		for _, s := range slices.Concat(b.Services, b.Paused) {
-			if sameFolder(s.Folder, path) {
+			if s.Target == "" && sameFolder(s.Source(), path) {
 				b.Unpublish(s)
 				name = b.Name
 			} else if locate(path).named && b.Standing == home.Held && slices.Contains(b.Services, s) && within(path, s.Folder) {
@@ -144,7 +152,7 @@ func blockMeant(state *home.State, typed string) *home.Block {
 
 func unpublishFiles(b *home.Block) (found bool) {
 	for _, s := range slices.Concat(b.Services, b.Paused) {
-		if s.Folder != "" {
+		if s.Target == "" {
 			b.Unpublish(s)
 			found = true
 		}
@@ -180,7 +188,7 @@ func blockFor(owner home.Owner, service home.Service) (name, taken string) {
 			return b.Name, ""
 		}
 	}
-	wanted := naming.After(service.Folder)
+	wanted := naming.After(service.Source())
 	if name = owner.UnusedName(wanted); name != wanted {
 		return name, wanted
 	}

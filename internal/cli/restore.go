@@ -49,7 +49,7 @@ func restoreCommand(a *app) *cobra.Command {
 		a.soundOut(a.path, chosen...)
 		var restored []backup.Restored
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) (err error) {
-			restored, err = act.Restore(owner, contents, resume, a.checkPublishable)
+			restored, err = act.Restore(owner, contents, resume, a.checkFolderOf)
 			return err
 		}); err != nil {
 			return err

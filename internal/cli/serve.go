@@ -89,7 +89,7 @@ func describe(s home.Service) string {
 
 // describeHere leaves out which of the block's addresses has the service.
 func describeHere(s home.Service) string {
-	text := fmt.Sprintf("%d%s -> %s", s.Port, either(s.UDP, "/udp", ""), s.Target+s.Folder)
+	text := fmt.Sprintf("%d%s -> %s", s.Port, either(s.UDP, "/udp", ""), s.Source()) + either(s.IsInbox(), " (inbox)", "")
 	if s.From.IsValid() {
 		text += " --from " + s.From.String()
 	}

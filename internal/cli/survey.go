@@ -16,6 +16,8 @@ import (
 // mostLeftOut is how many names are shown for each reason. Files that give something away are all named.
 const mostLeftOut = 10
 
+var errNoFolderName = errors.New("the name of the folder is empty")
+
 // chooseFiles makes a service of a folder or file, unless that would give away the router's keys or another site,
 // and tells the member what visitors will get. list is nil unless the member has said whether to list the files.
 func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error {
@@ -24,7 +26,7 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 		return err
 	}
 	if typed == "" { // as a script's unset variable gives, and not a wish to publish the working folder
-		return errors.New("the name of the folder is empty")
+		return errNoFolderName
 	}
 	path, err := filepath.Abs(typed)
 	if err != nil {
@@ -131,5 +133,13 @@ func (a *app) checkPublishable(state *home.State, path string) error {
 			return fmt.Errorf("%s holds the copy of %s, which is only for that site's readers", path, f.Name)
 		}
 	}
-	return nil
+	return checkNoInbox(state, path)
+}
+
+// checkFolderOf is an act.Publishable.
+func (a *app) checkFolderOf(state *home.State, service home.Service) error {
+	if service.IsInbox() {
+		return a.checkReceivable(state, service.Source())
+	}
+	return a.checkPublishable(state, service.Folder)
 }

@@ -131,6 +131,8 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		}
 	case opKeepers, opDialKeeper, opMending:
 		return s.answerHistorian(ctx, req)
+	case opDeliver, opCollect:
+		r, err = s.answerPostman(ctx, req)
 	case opListen:
 		err = s.listen(ctx, req, socket)
 	case opAccept:

@@ -213,8 +213,9 @@ const (
 type Service struct {
 	Port    uint16  `json:"port"`
 	UDP     bool    `json:"udp,omitempty"`
-	Address byte    `json:"address"` // which of the block's 256; its link leads to 1
-	Source  string  `json:"source"`  // a path, or a program's address
+	Address byte    `json:"address"`         // which of the block's 256; its link leads to 1
+	Source  string  `json:"source"`          // a path, or a program's address
+	Inbox   bool    `json:"inbox,omitempty"` // it is the member's own
 	Trouble Trouble `json:"trouble,omitempty"`
 	Detail  string  `json:"detail,omitempty"` // the page for PrivatePage, and the reason for GivesAway
 	// Inode is that of what the router sees at the path, which in a sandbox may not be what its member sees.
@@ -251,6 +252,7 @@ const (
 	NotListening Trouble = "not-listening" // the program
 	PrivatePage  Trouble = "private-page"  // the program would show a page that it keeps for its own machine
 	GivesAway    Trouble = "gives-away"    // the program is this machine's ssh or mail server, a web server under TLS, or the router's own port
+	Full         Trouble = "full"          // an inbox, or what a follower keeps for one, has no room
 	OutOfDate    Trouble = "out-of-date"   // the site has had later files than the folder, or may have, so its readers wait for those
 )
 

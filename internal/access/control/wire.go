@@ -25,6 +25,8 @@ const (
 	opKeepers      = "keepers"
 	opDialKeeper   = "dial-keeper"
 	opMending      = "mending"
+	opDeliver      = "deliver"
+	opCollect      = "collect"
 	opAccept       = "accept"
 
 	maxRequest = 16 << 10
@@ -37,6 +39,7 @@ type request struct {
 	Op       string   `json:"op"`
 	Network  string   `json:"network,omitempty"`
 	Name     string   `json:"name,omitempty"` // a host or a block
+	Holder   string   `json:"holder,omitempty"`
 	Port     uint16   `json:"port,omitempty"`
 	Receipt  bool     `json:"receipt,omitempty"`
 	Path     []byte   `json:"path,omitempty"` // it may not be UTF-8
@@ -57,6 +60,8 @@ type reply struct {
 	Listener uint64        `json:"listener,omitempty"`
 	Reader   string        `json:"reader,omitempty"`
 	Taken    uint64        `json:"taken,omitempty"` // in that: how many of the client's bytes it covers
+
+	Collection Collection `json:"collection,omitzero"`
 }
 
 // JSON spells a byte slice in base64, but a byte array as a list of numbers.

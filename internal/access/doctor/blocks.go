@@ -123,7 +123,16 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 func whyTurnedAway(s control.Service) (cause, remedy string) {
 	const sandbox = " The packaged service sees only ~/Public of your home, unless you add a BindReadOnlyPaths line to it."
 	const restart = " If you have replaced it, and the router runs as that service or in a container, restart the router."
+	if s.Inbox && s.OutOfReach() {
+		return "the router cannot receive files in " + s.Source,
+			fmt.Sprintf("Mount its disk, or run \"wick inbox %s\" again. The packaged service needs a BindPaths line for it.", naming.Quote(s.Source))
+	}
 	switch s.Trouble {
+	case control.Full:
+		if !s.Inbox {
+			return s.Source + " has no room for more deliveries", "Free some of its disk, or ask the inbox's owner to raise --room."
+		}
+		return "the inbox " + s.Source + " is full, or its disk is", "Move files out of it, or give it more with \"wick inbox FOLDER --room SIZE\"."
 	case control.Missing:
 		return "the router does not find " + s.Source, "Put it back, or mount its disk." + sandbox + restart
 	case control.Unreadable:

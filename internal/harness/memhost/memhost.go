@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/cli"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
@@ -33,6 +34,8 @@ func init() {
 type Host struct {
 	// Configure may change the configuration of the node in a directory, each time that it starts.
 	Configure func(dir string, config *node.Config)
+	// Disk may give the router in a directory one for its inboxes and outbox, each time that it starts.
+	Disk func(dir string) inbox.Disk
 
 	machine  *memnet.Machine
 	programs *memnet.Process
@@ -88,6 +91,9 @@ func (h *Host) Start(dir, logPath string) (localmesh.Process, error) {
 	options := daemon.Options{Log: slog.New(slog.NewTextHandler(log, nil)), Network: p.Process, Ready: func(d *daemon.Daemon) { ready <- d }}
 	if configure := h.Configure; configure != nil {
 		options.Configure = func(config *node.Config) { configure(dir, config) }
+	}
+	if h.Disk != nil {
+		options.Disk = h.Disk(dir)
 	}
 	go func() {
 		defer close(p.exited)

@@ -72,6 +72,11 @@ func (c *Claim) Write(owner home.Owner, names []string) (blocks []home.Block, _ 
 		if followed != nil && owner.State.Following(b.Address) == nil {
 			c.TakenOver(b, followed)
 		}
+		if c.Publishes != nil && c.Publishes.IsInbox() {
+			if err := openInbox(owner, b, c.Publishes.Service); err != nil {
+				return nil, err
+			}
+		}
 		if err := c.choose(owner.State, b); err != nil {
 			return nil, err
 		}

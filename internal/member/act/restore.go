@@ -8,15 +8,15 @@ import (
 	"lanternwick.org/wick/internal/member/naming"
 )
 
-// Publishable holds a folder to the rules of "wick publish", which a paused or restored one has not yet met on this router.
-type Publishable func(s *home.State, folder string) error
+// Publishable holds a service's folder to the rules of "wick publish" or "wick inbox", which a paused or restored one has not yet met on this router.
+type Publishable func(*home.State, home.Service) error
 
 func (publishable Publishable) check(s *home.State, b *home.Block, services []home.Service) error {
 	for _, service := range services {
-		if service.Folder == "" {
+		if service.Target != "" {
 			continue
 		}
-		if err := publishable(s, service.Folder); err != nil {
+		if err := publishable(s, service); err != nil {
 			return fmt.Errorf("%w: first run \"wick unserve %s %d\"", err, naming.Quote(b.Name), service.Port)
 		}
 	}

@@ -43,6 +43,7 @@ type Block struct {
 	Paused    []Service        `json:"paused_services,omitempty"` // came from a backup, and are not published until the member says so
 	Links     Links            `json:"links,omitzero"`
 	Holders   []Holder         `json:"holders,omitempty"`
+	InboxKeys InboxKeys        `json:"inbox_keys,omitzero"` // once it has had an inbox
 }
 
 // Supersede records that these claims have lost. A block that was rekeyed meanwhile is left alone.

@@ -119,7 +119,7 @@ func (o Owner) AddBlock(other Block) *Block {
 		b.Links.Public = b.Links.Public || other.Links.Public
 		tagKey = cmp.Or(tagKey, other.Links.KeptTagKey)
 	}
-	b.Links.KeptTagKey = tagKey
+	b.Links.KeptTagKey, b.InboxKeys = tagKey, cmp.Or(b.InboxKeys, other.InboxKeys)
 	for _, service := range slices.Concat(other.Services, other.Paused) {
 		if !slices.ContainsFunc(slices.Concat(b.Services, b.Paused), service.SamePort) {
 			b.Paused = append(b.Paused, service)

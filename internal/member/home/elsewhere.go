@@ -24,7 +24,7 @@ func (s *State) ServedElsewhere() Elsewhere {
 			}
 		}
 		for _, service := range b.Services {
-			if id := serviceID(b.Address, service); service.Folder != "" && s.hasFollowers(b) {
+			if id := serviceID(b.Address, service); service.Target == "" && s.hasFollowers(b) {
 				parts[id], parts[grantID(listOpening, id)] = true, service.Listed
 			}
 		}

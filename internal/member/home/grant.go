@@ -81,6 +81,9 @@ func blockID(block claim.Address) string { return grantID("block", block.Host())
 func invitationID(pass Pass) string { return grantID("invitation", hex.EncodeToString(pass[:])) }
 
 func serviceID(block claim.Address, s Service) string {
+	if s.IsInbox() {
+		return grantID("inbox", block.Host(), string(s.Inbox.Folder))
+	}
 	return grantID("port", block.Host(), s.Port, s.UDP, s.Host, s.Folder, s.Target)
 }
 
@@ -161,7 +164,7 @@ func (b *Block) pausing(g Grant, paused bool, pause func(*Block)) Grant {
 	return g
 }
 
-func describePort(s Service) string { return fmt.Sprintf("port %d -> %s", s.Port, s.Target+s.Folder) }
+func describePort(s Service) string { return fmt.Sprintf("port %d -> %s", s.Port, s.Source()) }
 
 func describeAgreement(folder string) string {
 	return "the files in " + folder + " that were allowed although they name an author or a place"

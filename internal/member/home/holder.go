@@ -66,7 +66,8 @@ type Offer struct {
 	Ports []Port `json:"ports,omitempty"`
 	// Folder is the one on the lowest port. It is zero if only programs are published.
 	Folder
-	More []Folder `json:"more,omitempty"`
+	More  []Folder   `json:"more,omitempty"`
+	Inbox InboxOffer `json:"inbox,omitzero"`
 	// GivenUp is where the notice will be when the first holder gives the block up.
 	GivenUp Link `json:"given_up,omitzero"`
 	// GivenUpEcho is where it will be if the first holder has been renewed by then.
@@ -110,7 +111,7 @@ func (f Folder) KnownBy(stored Link) bool {
 
 // Awaited returns the addresses at which a claim would stop a follower from serving something.
 func (o Offer) Awaited() []claim.Address {
-	addresses := []claim.Address{o.GivenUp.Block, o.GivenUpEcho.Block}
+	addresses := []claim.Address{o.GivenUp.Block, o.GivenUpEcho.Block, o.Inbox.Ending.Block, o.Inbox.Echo.Block}
 	for _, folder := range o.Folders() {
 		for _, at := range append(folder.endings(), folder.listEndings()...) {
 			addresses = append(addresses, at.Block)
@@ -317,6 +318,9 @@ func (f *Following) heed(b *Block, mesh Mesh) {
 	if f.Offer.More = slices.DeleteFunc(f.Offer.More, ended); ended(f.Offer.Folder) {
 		f.Offer.Folder = Folder{}
 	}
+	if has(f.Offer.Inbox.Ending) || has(f.Offer.Inbox.Echo) {
+		f.Offer.Inbox = InboxOffer{}
+	}
 	if givenUp {
 		if f.Offer = (Offer{}); b != nil && b.Standing == Held {
 			b.Standing = Superseded // to give it up would give a notice, which observers could pair with the first holder's
@@ -349,6 +353,7 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 	if f := o.State.Following(b.Address); f != nil {
 		return f.Offer
 	}
+	offer.Inbox = o.inboxOffer(b)
 	for _, service := range slices.SortedFunc(slices.Values(b.Services), func(x, y Service) int {
 		return cmp.Or(cmp.Compare(x.Host, y.Host), cmp.Compare(x.Port, y.Port))
 	}) {
@@ -421,8 +426,8 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 	}
 	old, served := f.Copies(), slices.Clone(b.Services)
 	if f.Pending { // it would otherwise go on serving files that nothing keeps in step
-		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Folder != "" })
-		b.Paused, old = nil, nil
+		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Target == "" })
+		b.Paused, b.InboxKeys, old = nil, InboxKeys{}, nil
 		if here != nil && here.Claim != b.Claim { // its programs may have been dropped under the newer claim
 			b.PausePorts()
 		}

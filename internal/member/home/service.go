@@ -10,7 +10,7 @@ import (
 	"lanternwick.org/wick/internal/member/store"
 )
 
-// A Service is one published port. It has a Target or a Folder, and a Folder is served over HTTP.
+// A Service is one published port. It has a Target, a Folder or an Inbox. The last two speak HTTP.
 type Service struct {
 	Port uint16 `json:"port"`
 	UDP  bool   `json:"udp,omitempty"`
@@ -21,6 +21,8 @@ type Service struct {
 	// Listed lets readers list and mirror all files, also those beside a front page. Folders that were published
 	// before there was such a list lack it, since their members may count on a file that nothing links to.
 	Listed bool `json:"listed,omitempty"`
+
+	Inbox Inbox `json:"inbox,omitzero"`
 
 	Target     string     `json:"target,omitempty"` // HOST:PORT, or SocketPrefix and an absolute path
 	From       netip.Addr `json:"from,omitzero"`    // where visitors seem to come from, if the member chose
@@ -52,12 +54,18 @@ func (t Telling) Known() bool { return t == "" || t == ByHeader || t == ByProxyP
 // Socket returns the path of a target that is a Unix socket.
 func (s Service) Socket() (path string, ok bool) { return strings.CutPrefix(s.Target, SocketPrefix) }
 
+// Source returns the folder or the address behind the port.
+func (s Service) Source() string { return s.Target + s.Folder + string(s.Inbox.Folder) }
+
 // SamePort reports whether two services would take each other's place.
 func (s Service) SamePort(other Service) bool {
 	return s.Port == other.Port && s.UDP == other.UDP && s.Host == other.Host
 }
 
 func (s Service) malformed() bool {
+	if s.IsInbox() {
+		return s != Service{Port: InboxPort, Inbox: s.Inbox} || s.Inbox.Folder == "" || !s.Inbox.Valid()
+	}
 	_, socket := s.Socket()
 	return s.Port == 0 || (s.Target == "") == (s.Folder == "") || !s.TellReader.Known() ||
 		s.UDP && (s.Folder != "" || socket || s.TellReader != "") || s.From.IsValid() && !s.From.IsLoopback()

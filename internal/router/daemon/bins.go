@@ -18,6 +18,7 @@ func (d *Daemon) keepBins() {
 		for _, f := range (siteRouter{d}).State().Follows {
 			expiring.DoChan(string(f.Folder), func() (any, error) {
 				expireBins(&f)
+				d.inboxes.spool(f.Folder).Expire()
 				return nil, nil
 			})
 		}

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/access/outbox"
 	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
@@ -47,6 +49,8 @@ type Options struct {
 	Log *slog.Logger // nil = no log
 	// Network has all of the router's sockets; nil = the machine's.
 	Network network.Network
+	// Disk takes the writes of inboxes and of the outbox; nil = the machine's.
+	Disk inbox.Disk
 	// Configure may change the node's configuration before it starts.
 	Configure func(*node.Config)
 	// Ready is called once the router listens on all its sockets.
@@ -74,6 +78,8 @@ type Daemon struct {
 	descriptors descriptors
 	stalls      program.Stalls
 	sealing     *sealing.Exchange
+	inboxes     inboxStores
+	courier     *outbox.Courier
 	hiding      *keeper
 	early       earlyMark
 	settled     atomic.Bool // see home.Mesh
@@ -183,6 +189,8 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	d.volume.wake = newSignal()
 	d.problems.log, d.problems.current = log, map[string]string{}
 	d.descriptors.log = log
+	d.inboxes.disk = cmp.Or(options.Disk, inbox.Machine)
+	d.courier = outbox.NewCourier(ctx, outbox.In(d.inboxes.disk, dir.Path("")), courierMesh{d})
 	d.engine = engine.New(ctx, engine.Options{BeforeFlush: d.meter, Contended: options.Contended})
 	return d
 }
@@ -202,6 +210,7 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	d.keepers.Go(d.keepReachable)
 	d.workers.Go(func() { control.Serve(d.running, present.socket, rationedRouter{d}) })
 	d.workers.Go(func() { d.sealing.Run(d.running) })
+	d.workers.Go(d.keepDelivering)
 	d.keepers.Go(d.watch)
 	d.keepers.Go(d.keepNotices)
 	d.keepers.Go(d.keepHeeded)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
@@ -39,7 +40,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 	found := health{}
 	for p, s := range services {
 		err := cmp.Or(program.CheckNotRouters(s.Service, config, forwards...), outcome(ctx, checks[p]))
-		state := control.Service{Port: s.Port, UDP: s.UDP, Address: claim.HostNumber(s.Host), Source: s.Target + s.Folder, Trouble: s.troubleOf(err)}
+		state := control.Service{Port: s.Port, UDP: s.UDP, Address: claim.HostNumber(s.Host), Source: s.Source(), Inbox: s.IsInbox() && s.receiver.standIn == nil, Trouble: s.troubleOf(err)}
 		if page, ok := errors.AsType[*serve.PrivatePageError](err); ok {
 			state.Detail = page.Path
 		} else if state.Trouble == control.GivesAway {
@@ -70,6 +71,9 @@ func outcome(ctx context.Context, check <-chan singleflight.Result) error {
 }
 
 func (s *service) check() error {
+	if s.receiver != nil {
+		return s.receiver.check()
+	}
 	if s.Folder != "" {
 		err := s.files.Check()
 		if err == nil && s.site != nil && s.site.Withholds() {
@@ -88,12 +92,14 @@ func (s *service) troubleOf(err error) control.Trouble {
 		return ""
 	case errors.Is(err, errOutOfDate):
 		return control.OutOfDate
+	case errors.Is(err, inbox.ErrFull):
+		return control.Full
 	case private:
 		return control.PrivatePage
 	case errors.Is(err, program.ErrRoutersOwn), errors.Is(err, program.ErrMachinesSSH), errors.Is(err, program.ErrMailServer),
 		errors.Is(err, program.ErrWebUnderTLS):
 		return control.GivesAway
-	case s.Folder == "" && !errors.Is(err, fs.ErrPermission):
+	case s.Target != "" && !errors.Is(err, fs.ErrPermission):
 		return control.NotListening
 	case errors.Is(err, fs.ErrNotExist):
 		return control.Missing
@@ -101,8 +107,8 @@ func (s *service) troubleOf(err error) control.Trouble {
 	return control.Unreadable
 }
 
-func (h health) addTo(status control.Block, b *home.Block) control.Block {
-	for _, s := range b.Services {
+func (h health) addTo(status control.Block, b *home.Block, services []home.Service) control.Block {
+	for _, s := range services {
 		if state, checked := h[portOf(b, s)]; checked {
 			status.Services = append(status.Services, state)
 		}

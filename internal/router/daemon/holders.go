@@ -77,7 +77,9 @@ func (d *Daemon) newSite(block claim.Address, following *home.Following, offer h
 	if following == nil {
 		c.Seal, c.Secret = d.dir.Seal(d.state, block, nil), claim.Derive(d.dir.Secret(), "wick first holder secret 1", block[:])
 	} else {
-		c.Router = followingRouter{siteRouter{d}, block}
+		spool := d.inboxes.spool(following.Folder)
+		spool.Reopen()
+		c.Router, c.Spool = followingRouter{siteRouter{d}, block}, spool.ForCollector()
 	}
 	running, stop := context.WithCancel(d.running)
 	return &site{Site: holders.New(running, c), stop: stop}
@@ -166,6 +168,8 @@ func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bo
 	p := d.servedAt(port{block, service})
 	if own := d.services[p]; own != nil && own.site != nil {
 		return !own.site.Serves(d.blocks[block], own.At(), d.versionOf)
+	} else if own != nil && own.receiver != nil && own.receiver.standIn != nil {
+		return !own.receiver.standIn.TakesDeliveries()
 	}
 	return d.state.Following(block) != nil && d.handlerAt(p) == nil
 }

@@ -24,7 +24,7 @@ func (d *Daemon) statusWith(health health) control.Status {
 	defer d.engine.Unlock()
 	status := d.pulse(func(status control.Block, b *home.Block) control.Block {
 		status.Host, status.BareHost = b.Host(), b.Address.Host()
-		return health.addTo(status, b)
+		return health.addTo(status, b, d.servicesOf(b))
 	})
 	status.Network, status.Listen, status.Proxy, status.PID = d.config.Network, d.engine.Addr().String(), d.proxy, os.Getpid()
 	status.Volume, status.Problems = d.volumeStatus(), d.problems.list()

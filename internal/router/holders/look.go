@@ -99,8 +99,12 @@ func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick byte,
 	return nil, err
 }
 
-// dialFiles connects to a folder of one holder. The pick that leads there changes as others come and go.
 func (s *Site) dialFiles(ctx context.Context, key home.Key, port home.Port) (net.Conn, error) {
+	return s.dial(ctx, key, greeting{Files: port})
+}
+
+// dial greets one holder. The pick that leads there changes as others come and go.
+func (s *Site) dial(ctx context.Context, key home.Key, g greeting) (net.Conn, error) {
 	p := s.present()
 	if p == nil {
 		return nil, errOutOfReach
@@ -108,7 +112,7 @@ func (s *Site) dialFiles(ctx context.Context, key home.Key, port home.Port) (net
 	var pick byte
 	p.note(func() { pick = p.picks[key] })
 	for next := range 3 * s.picks() { // a holder that uses all its guards has three
-		to, err := s.visit(ctx, p, s.link(false), pick+next, greeting{Files: port})
+		to, err := s.visit(ctx, p, s.link(false), pick+next, g)
 		switch {
 		case err == nil && to.Key == key:
 			return abrupt{to.Conn}, nil

@@ -9,6 +9,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,8 @@ type Config struct {
 	Following *home.Following
 	// Seal and Secret are a first holder's. It gives the Seal to its followers, and derives the signpost's key from the Secret.
 	Seal, Secret home.Key
+	// Spool gives the first holder the deliveries that a follower has taken. It may be nil.
+	Spool http.Handler
 }
 
 // A Site is one block, as one of its holders sees it.

@@ -40,6 +40,8 @@ type greeting struct {
 	Period uint64   `json:"period,omitempty"`
 	// Files is the port of a folder, if the connection is to go on as HTTP for that.
 	Files home.Port `json:"files,omitzero"`
+	// Collect says that it is to go on as HTTP for the deliveries that a follower has taken.
+	Collect bool `json:"collect,omitempty"`
 	// Call says that the first holder is there, and wants to be visited.
 	Call bool `json:"call,omitempty"`
 }

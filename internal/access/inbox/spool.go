@@ -1,0 +1,207 @@
+package inbox
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	spoolPlace = ".wick-deliveries"
+	// Kept is how long a spool keeps what has been collected, in case the first router's disk is lost.
+	Kept = 30 * 24 * time.Hour
+	// closedFor outlasts a retirement's last collection, and the spreading of the claim that follows it.
+	closedFor = 15 * time.Minute
+)
+
+var errClosed = errors.New("this router is being retired")
+
+// A Spool is where a follower keeps sealed deliveries. Each is a file named by its ID, and once it is collected also by the time of that.
+type Spool struct {
+	space
+	closedUntil atomic.Int64 // in Unix seconds
+}
+
+// NewSpool returns the one in a follower's folder, and does not touch the disk. A folder must have only one at a time.
+func NewSpool(on Disk, folder string) *Spool {
+	path := filepath.Join(folder, spoolPlace)
+	return &Spool{space: space{disk: on, arriving: path, counted: path}}
+}
+
+// Check makes the spool if need be, but never the folder that it lies in.
+func (s *Spool) Check() error {
+	if err := os.Mkdir(s.counted, 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// A Spooled is one delivery in a Spool.
+type Spooled struct {
+	ID        ID
+	Size      int64
+	Collected time.Time // zero until it is
+	path      string
+}
+
+// List returns all that the spool has.
+func (s *Spool) List() ([]Spooled, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.list("")
+}
+
+func (s *Spool) list(prefix string) (all []Spooled, _ error) {
+	entries, err := os.ReadDir(s.counted)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(filepath.Dir(s.counted))
+	}
+	for _, entry := range entries {
+		text, collected, _ := strings.Cut(entry.Name(), "-")
+		id, ok := ParseID(text)
+		if !ok || !strings.HasPrefix(text, prefix) {
+			continue
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		found := Spooled{ID: id, Size: info.Size(), path: filepath.Join(s.counted, entry.Name())}
+		if unix, err := strconv.ParseInt(collected, 10, 64); err == nil {
+			found.Collected = time.Unix(unix, 0)
+		}
+		all = append(all, found)
+	}
+	return all, err
+}
+
+func (s *Spool) has(id ID) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.durablyHas(id)
+}
+
+func (s *Spool) durablyHas(id ID) (bool, error) {
+	if found, err := s.list(id.String()); len(found) == 0 {
+		return false, err
+	}
+	err := s.disk.SyncDir(s.counted) // whoever stored it may have been killed before that
+	return err == nil, err
+}
+
+// take seals what has come by the form, so that it is no more open to a thief than the rest.
+func (s *Spool) take(d Delivery, terms Terms) error {
+	d.Content = &meter{space: &space{}, from: d.Content, most: terms.Largest, room: terms.Room}
+	d, id := d.Hashed()
+	sealed, err := d.seal(terms.Public)
+	if err != nil {
+		return err
+	}
+	return s.keep(id, sealed, terms)
+}
+
+func (s *Spool) takeSealed(id ID, sealed io.Reader, terms Terms) error {
+	return s.keep(func() ID { return id }, sealed, terms)
+}
+
+func (s *Spool) keep(id func() ID, sealed io.Reader, terms Terms) error {
+	return s.receive(sealed, sealedSize(terms.Largest), terms.InboxLimits, func(draft Draft) error {
+		if time.Now().Unix() < s.closedUntil.Load() {
+			return errClosed
+		}
+		if err := s.disk.SyncDir(filepath.Dir(s.counted)); err != nil { // for the spool's own name
+			return err
+		}
+		if repeat, err := s.durablyHas(id()); repeat || err != nil {
+			return err
+		}
+		return draft.Install(id().String())
+	})
+}
+
+// Expire removes what was collected longer ago than Kept. Nothing else is ever removed.
+func (s *Spool) Expire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all, _ := s.list("") // the next call tries again
+	for _, d := range all {
+		if !d.Collected.IsZero() && time.Since(d.Collected) > Kept {
+			_ = s.disk.Remove(d.path) // likewise
+		}
+	}
+}
+
+// ForCollector returns what answers the first holder's Collector. Nobody else may reach it.
+func (s *Spool) ForCollector() http.Handler {
+	mux := http.NewServeMux()
+	for pattern, answer := range map[string]func(http.ResponseWriter, *http.Request) error{
+		"GET /{$}": s.serveList, "GET /{id}": s.serveSealed, "POST /{id}/collected": s.markCollected, "POST /close": s.close,
+	} {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			if answer(w, r) != nil { // its text may name this machine's folders
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
+	}
+	return mux
+}
+
+func (s *Spool) serveList(w http.ResponseWriter, r *http.Request) error {
+	all, err := s.List()
+	if err != nil {
+		return err
+	}
+	var list []byte
+	for _, d := range all {
+		list = fmt.Appendf(list, "%s %d %t\n", d.ID, d.Size, !d.Collected.IsZero())
+	}
+	w.Header().Set("Etag", fmt.Sprintf(`"%x"`, sha256.Sum256(list)))
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(list))
+	return nil
+}
+
+// with calls do, under the lock, for the delivery that a request names.
+func (s *Spool) with(r *http.Request, do func(Spooled) error) error {
+	id, _ := ParseID(r.PathValue("id")) // a bad one matches nothing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	found, _ := s.list(id.String()) // the collector is told no reason
+	if len(found) == 0 {
+		return fs.ErrNotExist
+	}
+	return do(found[0])
+}
+
+func (s *Spool) serveSealed(w http.ResponseWriter, r *http.Request) error {
+	var file *os.File
+	if err := s.with(r, func(d Spooled) (err error) { file, err = os.Open(d.path); return err }); err != nil {
+		return err
+	}
+	defer file.Close()
+	http.ServeContent(w, r, "", time.Time{}, file)
+	return nil
+}
+
+func (s *Spool) markCollected(_ http.ResponseWriter, r *http.Request) error {
+	return s.with(r, func(d Spooled) error {
+		return s.disk.Rename(d.path, filepath.Join(s.counted, fmt.Sprintf("%s-%d", d.ID, time.Now().Unix())))
+	})
+}
+
+// Reopen is for a follower that has joined anew, perhaps just after its retirement.
+func (s *Spool) Reopen() { s.closedUntil.Store(0) }
+
+func (s *Spool) close(http.ResponseWriter, *http.Request) error {
+	s.closedUntil.Store(time.Now().Add(closedFor).Unix())
+	return nil
+}

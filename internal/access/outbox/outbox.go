@@ -1,0 +1,199 @@
+// Package outbox keeps what a member has sent until its inbox has it. Commands add to an Outbox, and the router's Courier delivers from it.
+package outbox
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+const (
+	version    = 1
+	noteSuffix = ".note"
+	// remembered is how long the member can look up a delivery that no command has seen succeed.
+	remembered = 7 * 24 * time.Hour
+)
+
+// An Outbox has a file for each delivery, named by its ID: a line of JSON, and the content. A note beside it says how that has fared.
+type Outbox struct {
+	disk inbox.Disk
+	path string
+}
+
+// In returns the outbox of a router's directory.
+func In(on inbox.Disk, dir string) Outbox { return Outbox{on, filepath.Join(dir, "outbox")} }
+
+// An Entry is one delivery.
+type Entry struct {
+	Label
+	Note
+	ID    inbox.ID
+	start int64 // of the content
+}
+
+// A Label never changes.
+type Label struct {
+	Version int       `json:"version"`
+	Host    string    `json:"host"`
+	Name    string    `json:"name"`
+	Size    int64     `json:"size"`
+	Nonce   home.Key  `json:"nonce"`
+	Queued  time.Time `json:"queued"`
+}
+
+// A Note may be lost, which costs one more attempt.
+type Note struct {
+	Reached   int       `json:"reached,omitempty"` // how many attempts the inbox has seen
+	Trouble   string    `json:"trouble,omitempty"` // with the last attempt
+	Delivered time.Time `json:"delivered,omitzero"`
+}
+
+func (o Outbox) pathOf(id inbox.ID) string { return filepath.Join(o.path, id.String()) }
+
+// Add stores a copy of a file durably. If the outbox has that file for that inbox already, it returns
+// that entry, so a command that is run again after a failure delivers nothing twice.
+// vet can refuse the copy, which unlike the file cannot change afterwards.
+func (o Outbox) Add(host, name string, content *io.SectionReader, vet func(*io.SectionReader) error) (Entry, error) {
+	e := Entry{Label: Label{version, host, inbox.SafeName(name), content.Size(), inbox.NewNonce(), time.Now()}}
+	hashed := func(nonce home.Key) (inbox.Delivery, func() inbox.ID) {
+		return inbox.Delivery{Nonce: nonce, Name: e.Name, Content: io.NewSectionReader(content, 0, e.Size)}.Hashed()
+	}
+	earlier, _ := o.List() // one that cannot be read is not delivered either
+	for _, other := range earlier {
+		if other.Host == host && other.Name == e.Name && other.Size == e.Size {
+			d, id := hashed(other.Nonce)
+			if _, err := io.Copy(io.Discard, d.Content); err != nil || id() == other.ID {
+				return other, err
+			}
+		}
+	}
+	label, err := json.Marshal(e.Label)
+	if err = cmp.Or(err, disk.MakeDir(o.path)); err != nil {
+		return e, err
+	}
+	d, id := hashed(e.Nonce)
+	left := &io.LimitedReader{R: d.Content, N: e.Size}
+	copied, err := inbox.WriteDraft(o.disk, o.path, io.MultiReader(bytes.NewReader(append(label, '\n')), left))
+	defer copied.Discard()
+	if err == nil && left.N > 0 {
+		err = errors.New("the file has changed while it was being read")
+	}
+	if err != nil {
+		return e, err
+	}
+	e.ID, e.start = id(), int64(len(label)+1)
+	if err := e.withContent(copied.Path, vet); err != nil {
+		return e, err
+	}
+	if err := copied.Install(e.ID.String()); err != nil {
+		return e, errors.Join(err, o.Remove(e.ID))
+	}
+	return e, nil
+}
+
+func (e Entry) withContent(path string, use func(*io.SectionReader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return use(io.NewSectionReader(file, e.start, e.Size))
+}
+
+// List returns the entries that can be read, oldest first, and says why any other cannot.
+func (o Outbox) List() (entries []Entry, failure error) {
+	files, err := os.ReadDir(o.path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		failure = err
+	}
+	for _, file := range files {
+		id, ok := inbox.ParseID(file.Name())
+		if !ok {
+			continue
+		}
+		if e, err := o.read(id); err == nil {
+			entries = append(entries, e)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			failure = errors.Join(failure, err)
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return a.Queued.Compare(b.Queued) })
+	return entries, failure
+}
+
+func (o Outbox) read(id inbox.ID) (Entry, error) {
+	file, err := os.Open(o.pathOf(id))
+	if err != nil {
+		return Entry{}, err
+	}
+	defer file.Close()
+	line, err := bufio.NewReader(file).ReadSlice('\n')
+	e := Entry{ID: id, start: int64(len(line))}
+	if err != nil || json.Unmarshal(line, &e.Label) != nil || e.Version != version {
+		return e, fmt.Errorf("%s is damaged or from a newer wick, so it is not sent", file.Name())
+	}
+	note, _ := os.ReadFile(o.pathOf(id) + noteSuffix) // see Note
+	_ = json.Unmarshal(note, &e.Note)
+	return e, nil
+}
+
+func (o Outbox) send(ctx context.Context, e Entry, to inbox.Target) error {
+	return e.withContent(o.pathOf(e.ID), func(content *io.SectionReader) error {
+		return inbox.Send(ctx, to, e.ID, inbox.Delivery{Nonce: e.Nonce, Name: e.Name, Content: content}, e.Size)
+	})
+}
+
+// note stores an entry's Note. Once that says it is delivered, the content goes.
+func (o Outbox) note(e Entry) {
+	// After a failure the inbox is asked again, and says that it has the file.
+	if o.replace(e.ID.String()+noteSuffix, e.Note) == nil && !e.Delivered.IsZero() {
+		_ = o.replace(e.ID.String(), e.Label) // or it goes with the entry
+	}
+}
+
+func (o Outbox) replace(name string, value any) error {
+	line, _ := json.Marshal(value) // it has no part that could fail
+	draft, err := inbox.WriteDraft(o.disk, o.path, bytes.NewReader(append(line, '\n')))
+	defer draft.Discard()
+	if err != nil {
+		return err
+	}
+	return draft.Install(name)
+}
+
+// Remove takes an entry out, whether or not it was delivered.
+func (o Outbox) Remove(id inbox.ID) error {
+	for _, path := range []string{o.pathOf(id), o.pathOf(id) + noteSuffix} {
+		if err := o.disk.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return o.disk.SyncDir(o.path)
+}
+
+// sweep removes notes that have lost their entries, and what killed commands have left.
+func (o Outbox) sweep() {
+	files, _ := os.ReadDir(o.path) // most routers have no outbox
+	for _, file := range files {
+		path := filepath.Join(o.path, file.Name())
+		info, err := os.Stat(strings.TrimSuffix(path, noteSuffix))
+		if errors.Is(err, fs.ErrNotExist) || err == nil && strings.HasPrefix(file.Name(), inbox.Partial) && time.Since(info.ModTime()) > time.Hour {
+			_ = o.disk.Remove(path) // the next sweep tries again
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/inboxtest"
+)
+
+func add(o Outbox, host, text string) (Entry, error) {
+	return o.Add(host, "a.txt", io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))), func(*io.SectionReader) error { return nil })
+}
+
+func TestAFullDiskLeavesAFileWhollyInTheOutboxOrOut(t *testing.T) {
+	for step, failed := 1, true; failed; step++ {
+		on := inboxtest.NewDisk(1)
+		on.FillAt(step)
+		o := In(on, t.TempDir())
+		_, err := add(o, "host", "text")
+		failed = on.Failed()
+		on.CutPower()
+		files, _ := os.ReadDir(o.path)
+		entries, unread := o.List()
+		if unread != nil || len(files) != len(entries) || (err == nil) != (len(entries) == 1) {
+			t.Errorf("full at step %d: %v, and the outbox has %v: %v", step, err, files, unread)
+		}
+	}
+}
+
+func TestOnlyTheSameFileForTheSameInboxIsARepeat(t *testing.T) {
+	o := In(inboxtest.NewDisk(1), t.TempDir())
+	for _, sent := range [][2]string{{"host", "text"}, {"host", "text"}, {"host", "test"}, {"other", "text"}} {
+		if _, err := add(o, sent[0], sent[1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if entries, err := o.List(); len(entries) != 3 {
+		t.Errorf("got %v, %v", entries, err)
+	}
+}
+
+// A hostileMesh leads to an inbox that hangs up on every attempt.
+type hostileMesh struct {
+	offline  atomic.Bool
+	attempts atomic.Int64
+}
+
+func (m *hostileMesh) Online() bool { return !m.offline.Load() }
+
+func (m *hostileMesh) Claim(context.Context, string) (claim.Claim, error) { return claim.Claim{}, nil }
+
+func (m *hostileMesh) Dial(context.Context, string) (net.Conn, error) {
+	m.attempts.Add(1)
+	near, far := net.Pipe()
+	return near, far.Close()
+}
+
+func TestAnInboxCannotWatchASenderByRefusing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, mesh := In(inboxtest.NewDisk(1), t.TempDir()), &hostileMesh{}
+		e, err := add(o, "host", "text")
+		if err != nil {
+			t.Fatal(err)
+		}
+		var reported atomic.Bool
+		mesh.offline.Store(true)
+		courier := NewCourier(t.Context(), o, mesh)
+		go courier.Run(rand.New(rand.NewPCG(1, 1)), func(err error) { reported.Store(errors.Is(err, errRefused)) })
+		time.Sleep(time.Hour)
+		if n := mesh.attempts.Load(); n > 0 {
+			t.Errorf("%d attempts wait for a friend to come up", n)
+		}
+		mesh.offline.Store(false)
+		time.Sleep(3 * 24 * time.Hour)
+		if n := mesh.attempts.Load(); n <= freeAttempts || n > 20 || !reported.Load() {
+			t.Errorf("the inbox has seen %d attempts in three days; reported: %t", n, reported.Load())
+		}
+		began := time.Now()
+		if err := courier.Deliver(t.Context(), e.ID); err == nil || time.Since(began) > Patience {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		if err := errors.Join(o.Remove(e.ID), os.Remove(o.path)); err != nil {
+			t.Errorf("a trace remains: %v", err)
+		}
+	})
+}
+
+func TestADamagedEntryIsKeptAndNamed(t *testing.T) {
+	o := In(inbox.Machine, t.TempDir())
+	e, _ := add(o, "host", "text")
+	_ = os.WriteFile(o.pathOf(e.ID), []byte(`{"version":2}`+"\n"), 0o600)
+	if entries, err := o.List(); len(entries) > 0 || err == nil || !strings.Contains(err.Error(), o.pathOf(e.ID)) {
+		t.Errorf("got %v, %v", entries, err)
+	}
+}
+
+// The wait from some moment until the next retry must not show whether the router has come online at that moment.
+func TestRetriesDoNotShowWhenARouterCameOnline(t *testing.T) {
+	const samples = 2000
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, age := range []time.Duration{10 * time.Minute, 2 * time.Hour, 48 * time.Hour} {
+		var e Entry
+		waits := func(start time.Duration, chance func(*rand.Rand) time.Duration) (all []time.Duration) {
+			for range samples {
+				at := start + chance(random)
+				for at < age || !e.due(e.Queued.Add(at), random) {
+					at += nextChance(random)
+				}
+				all = append(all, at-age)
+			}
+			slices.Sort(all)
+			return all
+		}
+		// distance is that of Kolmogorov and Smirnov. Equal distributions stay under 0.062 in 999 of 1,000 draws.
+		distance := func(a, b []time.Duration) (most float64) {
+			for i, wait := range a {
+				j, _ := slices.BinarySearch(b, wait)
+				most = max(most, math.Abs(float64(i-j))/samples)
+			}
+			return most
+		}
+		long := waits(age-10*time.Minute, nextChance)
+		if d := distance(waits(age, nextChance), long); d > 0.062 || long[samples/2] < min(age/16, 30*time.Minute) {
+			t.Errorf("at the age of %v: a distance of %.3f, and a median wait of %v", age, d, long[samples/2])
+		}
+		if atStart := waits(age, func(*rand.Rand) time.Duration { return 0 }); age < time.Hour && distance(atStart, long) <= 0.062 {
+			t.Error("a router that looks at its outbox when it starts passes too")
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/access/outbox"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// shortID is how many digits name an entry of the outbox.
+const shortID = 8
+
+func sendCommand(a *app) *cobra.Command {
+	var allow bool
+	cmd := &cobra.Command{
+		Use:   "send FILE LINK",
+		Short: "Send a file to somebody's inbox",
+		Long: "Send FILE, with its name, to the inbox at LINK. Only that inbox's owner can read it. A file\n" +
+			"that names an author or a place is not sent until you agree. If the inbox is away, a copy\n" +
+			"waits in \"wick outbox\", and your router delivers it later.",
+		Example: "wick send novel.odt LINK",
+		Args:    arguments(2, 2),
+	}
+	cmd.Flags().BoolVar(&allow, "allow", false, "send it although it names an author or a place")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		state, err := a.state()
+		if err != nil {
+			return err
+		}
+		to, err := findDestination(state, args[1])
+		if err != nil {
+			return err
+		}
+		box, err := a.outbox()
+		if err != nil {
+			return err
+		}
+		entry, err := enqueue(box, args[0], to.host, allow)
+		if err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		ctx, stop := untilStopped(cmd)
+		defer stop()
+		return a.deliver(ctx, box, entry)
+	}
+	return cmd
+}
+
+func (a *app) outbox() (outbox.Outbox, error) {
+	dir, err := a.open()
+	if err != nil {
+		return outbox.Outbox{}, err
+	}
+	return outbox.In(inbox.Machine, dir.Path("")), dir.CheckOwner()
+}
+
+// enqueue copies a file to the outbox, unless it would give the member away.
+func enqueue(box outbox.Outbox, path, host string, allow bool) (outbox.Entry, error) {
+	there := locate(path)
+	if there.err != nil {
+		return outbox.Entry{}, there.err
+	} else if !there.info.Mode().IsRegular() {
+		return outbox.Entry{}, fmt.Errorf("%s is not a file: to send a folder, pack it into one first", printable(path))
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return outbox.Entry{}, err
+	}
+	defer file.Close()
+	return box.Add(host, filepath.Base(path), io.NewSectionReader(file, 0, there.info.Size()), func(copied *io.SectionReader) error {
+		if traces := metadata.Find(filepath.Base(path), copied); !allow && traces != (metadata.Traces{}) {
+			return fmt.Errorf("%s names %s.\nClean it, for instance with mat2, or send it as it is with --allow", printable(path), traces)
+		}
+		return nil
+	})
+}
+
+func (a *app) deliver(ctx context.Context, box outbox.Outbox, entry outbox.Entry) error {
+	if entry.Delivered.IsZero() {
+		a.sayf("Sending %s (%s)...", entry.Name, folder.Size(entry.Size))
+		if err := a.router().Deliver(ctx, entry.ID.String()); err != nil {
+			if left, _ := box.List(); !slices.ContainsFunc(left, func(e outbox.Entry) bool { return e.ID == entry.ID }) {
+				return fmt.Errorf("%s was not delivered: %w", entry.Name, err)
+			}
+			return fmt.Errorf("%s is not delivered yet: %w.\nIt waits in the outbox, and your router keeps trying whenever it runs. \"wick outbox\" tells how that goes", entry.Name, withCause(ctx, err))
+		}
+	} else {
+		a.sayf("Your router has delivered this file meanwhile, so it is not sent again.")
+	}
+	a.printf("Delivered %s.", entry.Name)
+	_ = box.Remove(entry.ID) // or the router does
+	return nil
+}
+
+func outboxCommand(a *app) *cobra.Command {
+	var cancel string
+	cmd := &cobra.Command{
+		Use:   "outbox",
+		Short: "Show the files that wait to be delivered",
+		Long: "Show the files that \"wick send\" has left for your router to deliver, and for a week those\n" +
+			"that it has. It tries at random times, which do not show when you come online.\nTo try now, run the same \"wick send\" again: nothing arrives twice.",
+		Example: "wick outbox\nwick outbox --cancel 3fa85c10",
+		Args:    arguments(0, 0),
+	}
+	cmd.Flags().StringVar(&cancel, "cancel", "", "take out the file with this `NUMBER`, and erase its copy")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		box, err := a.outbox()
+		if err != nil {
+			return err
+		}
+		entries, unread := box.List()
+		if cmd.Flags().Changed("cancel") {
+			at := slices.IndexFunc(entries, func(e outbox.Entry) bool {
+				return strings.EqualFold(e.ID.String()[:shortID], strings.TrimSpace(cancel))
+			})
+			if at < 0 {
+				return errors.New("the outbox has no file with that number: \"wick outbox\" shows each one's first")
+			}
+			return box.Remove(entries[at].ID)
+		}
+		if len(entries) == 0 {
+			a.sayf("Nothing waits in the outbox.")
+		}
+		rows := newTable(a.out)
+		for _, e := range entries {
+			standing := either(e.Delivered.IsZero(), "waiting: "+cmp.Or(e.Trouble, "not tried yet"), "delivered on "+e.Delivered.Format("2 January"))
+			fmt.Fprintf(rows, "%s\t%s\t%s\tto %s\t%s\n", e.ID.String()[:shortID], e.Name, folder.Size(e.Size), home.Redact(e.Host), standing)
+		}
+		return errors.Join(rows.Flush(), unread)
+	}
+	return cmd
+}

@@ -1,0 +1,113 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// A follower takes deliveries only while it misses the first holder, but an upload may end after that has returned.
+// So it is asked as soon as they meet, and then after pauses that double up to collectEvery.
+const (
+	collectSoon  = 2 * time.Second
+	collectEvery = time.Minute
+)
+
+var _ control.Postman = (*Daemon)(nil)
+
+// spoolsOf returns the ways to the followers of a block that are there, by their names.
+func (d *Daemon) spoolsOf(block claim.Address) map[string]inbox.Dial {
+	d.engine.Lock()
+	s := d.sites[block]
+	d.engine.Unlock()
+	spools := map[string]inbox.Dial{}
+	if s != nil && s.Following == nil {
+		for name, dial := range s.Spools() {
+			spools[name] = dial
+		}
+	}
+	return spools
+}
+
+// keepCollecting looks after the member's own inbox for as long as that is published.
+func (d *Daemon) keepCollecting(s *service, block claim.Address) {
+	folder, collecting := d.inboxes.folder(s.Inbox.Folder), map[string]context.CancelFunc{}
+	for settled, more := (time.Time{}), true; more; more = newSignal().pause(s.published, collectSoon) {
+		if time.Since(settled) > collectEvery {
+			_ = folder.Settle() // the status tells what is wrong with it
+			settled = time.Now()
+		}
+		spools := d.spoolsOf(block)
+		for name, stop := range collecting {
+			if spools[name] == nil {
+				stop()
+				delete(collecting, name)
+			}
+		}
+		for name := range spools {
+			if collecting[name] == nil {
+				var meeting context.Context
+				meeting, collecting[name] = context.WithCancel(s.published)
+				d.workers.Go(func() { d.collectFrom(meeting, s, block, name) })
+			}
+		}
+	}
+}
+
+func (d *Daemon) collectFrom(meeting context.Context, s *service, block claim.Address, name string) {
+	var collector inbox.Collector
+	problem := fmt.Sprint("collecting", block, name)
+	defer func() { _ = d.problems.note(problem, nil) }()
+	for wait, more := collectSoon, true; more; wait = min(2*wait, collectEvery) {
+		if dial := d.spoolsOf(block)[name]; dial != nil {
+			result, err := collector.Collect(meeting, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms, false)
+			_ = d.problems.note(problem, problemOf(result, name, err))
+		}
+		more = newSignal().pause(meeting, wait/2+rand.N(wait))
+	}
+}
+
+func problemOf(result inbox.Collection, follower string, err error) error {
+	if len(result.Remaining) > 0 {
+		return fmt.Errorf("deliveries wait on the second router %q (%d in all): %w", follower, len(result.Remaining), err)
+	} else if result.Damaged > 0 {
+		return fmt.Errorf("the second router %q has deliveries that do not open (%d in all): a sender or its disk has damaged them", follower, result.Damaged)
+	}
+	return nil
+}
+
+// CollectLast implements control.Postman.
+func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (control.Collection, error) {
+	var s *service
+	d.engine.Lock()
+	b, err := d.heldBlock(block)
+	if err == nil {
+		published, _ := b.Inbox() // no service is on port 0
+		s = d.services[portOf(b, published)]
+	}
+	d.engine.Unlock()
+	if s == nil {
+		return control.Collection{}, errors.New("this router does not receive for that inbox just now")
+	}
+	dial := d.spoolsOf(b.Address)[follower]
+	for began := time.Now(); dial == nil; dial = d.spoolsOf(b.Address)[follower] {
+		if time.Since(began) > keeperWait || !newSignal().pause(ctx, askAgain) {
+			return control.Collection{}, errors.New("it does not answer")
+		}
+	}
+	result, err := new(inbox.Collector).Collect(ctx, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms, true)
+	told := control.Collection{Collected: result.Collected, Remaining: map[string]int64{}}
+	for _, left := range result.Remaining {
+		told.Remaining[left.ID.String()] = left.Size
+	}
+	if err != nil {
+		told.Trouble = err.Error()
+	}
+	return told, nil
+}

@@ -1,0 +1,90 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/holders"
+	"lanternwick.org/wick/internal/web/server"
+)
+
+// inboxStores has one store for each path, which outlasts changes to the services that write there. It needs no lock.
+type inboxStores struct {
+	disk            inbox.Disk
+	folders, spools sync.Map
+}
+
+func (s *inboxStores) folder(path home.Path) *inbox.Folder {
+	found, _ := s.folders.LoadOrStore(path, inbox.NewFolder(s.disk, string(path)))
+	return found.(*inbox.Folder)
+}
+
+func (s *inboxStores) spool(path home.Path) *inbox.Spool {
+	found, _ := s.spools.LoadOrStore(path, inbox.NewSpool(s.disk, string(path)))
+	return found.(*inbox.Spool)
+}
+
+// A receiver is the part of a service that takes deliveries.
+type receiver struct {
+	inbox.Handler
+	standIn *holders.Site // if the router only follows the inbox
+}
+
+// servicesOf returns what a block publishes here. A follower takes deliveries unless its member has used that port. It runs under the lock.
+func (d *Daemon) servicesOf(b *home.Block) []home.Service {
+	if f := d.state.Following(b.Address); f != nil && !f.Pending {
+		if offered, ok := f.Inbox(); ok && !slices.ContainsFunc(b.Services, offered.SamePort) {
+			return append(slices.Clip(b.Services), offered)
+		}
+	}
+	return b.Services
+}
+
+// inboxService is serviceFor for an inbox.
+func (d *Daemon) inboxService(b *home.Block, wanted home.Service, old *service) *service {
+	r := &receiver{Handler: inbox.Handler{Terms: inbox.Terms{InboxLimits: wanted.Inbox.InboxLimits}}}
+	if f := d.state.Following(b.Address); !slices.Contains(b.Services, wanted) {
+		r.Store, r.Terms.SealingKey, r.standIn = d.inboxes.spool(f.Folder), f.Offer.Inbox.Key, d.sites[b.Address].Site
+	} else {
+		r.Store, r.Terms.InboxKeys = d.inboxes.folder(wanted.Inbox.Folder), b.InboxKeys
+	}
+	if old != nil && old.receiver != nil && *old.receiver == *r {
+		return old
+	}
+	s := &service{Service: wanted, receiver: r}
+	s.published, s.withdraw = context.WithCancel(d.running)
+	if r.standIn == nil {
+		d.workers.Go(func() { d.keepCollecting(s, b.Address) })
+	}
+	return s
+}
+
+var errNoSealingKey = errors.New("the inbox has no key on this router")
+
+func (r *receiver) check() error {
+	if err := r.present(); err != nil {
+		return err
+	}
+	return r.Check()
+}
+
+func (r *receiver) present() error {
+	if r.Terms.SealingKey == (home.SealingKey{}) {
+		return errNoSealingKey
+	} else if r.standIn != nil && r.standIn.Loaded() {
+		return r.standIn.CheckFolder()
+	}
+	return nil
+}
+
+func (r *receiver) serve(v visit) error {
+	err := r.present()
+	if err == nil {
+		server.ServeVisitor(v, &r.Handler)
+	}
+	return err
+}

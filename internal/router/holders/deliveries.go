@@ -1,0 +1,38 @@
+package holders
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"lanternwick.org/wick/internal/web/server"
+)
+
+// TakesDeliveries reports whether a follower stands in for the block's inbox, which it does only while the
+// first holder is away. It waits for nothing, and does not call the Router.
+func (s *Site) TakesDeliveries() bool {
+	p := s.present()
+	return p != nil && p.hasSearched() && p.find(func(m *meeting) bool { return m.withFirst && m.fresh() }) == nil
+}
+
+// CheckFolder fails if the folder that a follower's member has named is not on its disk just now.
+func (s *Site) CheckFolder() error { return s.checkDisk() }
+
+// Spools returns a way to the deliveries of each follower that a first holder is meeting, by its name.
+func (s *Site) Spools() map[string]func(context.Context) (net.Conn, error) {
+	spools := map[string]func(context.Context) (net.Conn, error){}
+	if p := s.present(); p != nil {
+		for _, m := range p.met() {
+			spools[s.nameFor(m.key)] = func(ctx context.Context) (net.Conn, error) { return s.dial(ctx, m.key, greeting{Collect: true}) }
+		}
+	}
+	return spools
+}
+
+// serveSpool answers only the first holder, since whoever collects a delivery starts its time running out.
+func (s *Site) serveSpool(conn net.Conn, g *greeting) {
+	if s.Spool != nil && g.Key == s.view().Leader.Key && s.checkDisk() == nil {
+		_ = conn.SetDeadline(time.Time{}) // if that fails, so does the first read
+		server.ServeVisitor(conn, s.Spool)
+	}
+}
