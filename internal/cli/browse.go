@@ -47,13 +47,21 @@ func browseCommand(a *app) *cobra.Command {
 			args, b.args = args[:dash], args[dash:]
 		}
 		b.link = strings.Join(args, " ") // a link that mail has folded may come in pieces
-		ctx, stop := untilStopped(cmd)
-		defer stop()
-		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP) // a closed terminal must not leave the profile behind
+		ctx, stop := untilHungUp(cmd)
 		defer stop()
 		return a.browse(ctx, b)
 	}
 	return cmd
+}
+
+// untilHungUp is untilStopped for a command that starts a browser. A closed terminal must not leave the profile behind.
+func untilHungUp(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	ctx, stop := untilStopped(cmd)
+	ctx, stopHangUps := signal.NotifyContext(ctx, syscall.SIGHUP)
+	return ctx, func() {
+		stopHangUps()
+		stop()
+	}
 }
 
 func browserFlag(cmd *cobra.Command, choice *string) {

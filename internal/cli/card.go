@@ -32,17 +32,24 @@ func cardCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) printCard(at []string) error {
+// ownCard takes an --at flag.
+func (a *app) ownCard(at []string) (card.Card, error) {
 	dir, config, err := a.settings()
 	if err != nil {
-		return err
+		return card.Card{}, err
 	}
 	own := card.Card{Network: config.Network, Key: node.TunnelKey(dir.Secret()).Public()}
 	var found []string
 	if len(at) == 0 {
 		found = a.ownAddresses(config)
 	}
-	if own.Addresses, err = chooseAddresses(at, found); err != nil {
+	own.Addresses, err = chooseAddresses(at, found)
+	return own, err
+}
+
+func (a *app) printCard(at []string) error {
+	own, err := a.ownCard(at)
+	if err != nil {
 		return err
 	}
 	text, err := own.Encode()

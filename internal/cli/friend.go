@@ -1,9 +1,9 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -12,7 +12,6 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -24,7 +23,7 @@ func friendCommand(a *app) *cobra.Command {
 		Short:   "Add, remove and list friends",
 		Long:    "Friends are the routers that yours connects to. Each side must add the other.\nThree to eight make a steady connection.",
 		Example: "wick friend add ada wickcard1...",
-	}, friendAddCommand(a), friendRemoveCommand(a), friendResumeCommand(a), friendListCommand(a))
+	}, friendAddCommand(a), friendConfirmCommand(a), friendRemoveCommand(a), friendResumeCommand(a), friendListCommand(a))
 }
 
 func friendAddCommand(a *app) *cobra.Command {
@@ -51,7 +50,7 @@ func friendAddCommand(a *app) *cobra.Command {
 			return err
 		}
 		own := node.TunnelKey(dir.Secret()).Public()
-		theirs, err := a.readCard(strings.Join(args[1:], " "), own)
+		theirs, err := readLine(a, strings.Join(args[1:], " "), "your friend's card", func(text string) (card.Card, error) { return card.ParseReply(text, &own) })
 		switch {
 		case err != nil:
 			return err
@@ -77,42 +76,10 @@ func friendAddCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) readCard(text string, own tunnel.PublicKey) (card.Card, error) {
-	if text != "" && text != "-" {
-		return findCard(text, own)
-	}
-	text, err := a.readPasted("Paste your friend's card, and press Enter (twice to give up):", maxMail, func(text string) bool {
-		_, err := findCard(text, own)
-		return err == nil || errors.Is(err, card.ErrTypo)
-	})
-	if err != nil {
-		return card.Card{}, err
-	}
-	return findCard(text, own)
-}
-
-// findCard returns the first reading's card, or else the first reason that says more than that there is none.
-func findCard(text string, own tunnel.PublicKey) (card.Card, error) {
-	if len(text) > maxMail {
-		return card.Card{}, card.ErrTooLong
-	}
-	failure := card.ErrMissing
-	for _, reading := range readings(text) {
-		found, err := card.ParseReply(reading, &own)
-		if err == nil || errors.Is(err, card.ErrSeveral) {
-			return found, err
-		}
-		if errors.Is(failure, card.ErrMissing) {
-			failure = err
-		}
-	}
-	return card.Card{}, failure
-}
-
 func friendRemoveCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:               "remove NAME",
-		Short:             "Close the tunnel to a friend",
+		Short:             "Close the tunnel to a friend, or withdraw an invitation",
 		Example:           "wick friend remove ada",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, friendNames),
@@ -122,10 +89,10 @@ func friendRemoveCommand(a *app) *cobra.Command {
 				return err
 			}
 			return a.change(cmd.Context(), func(s *home.State) error {
-				if s.Friend(name) == nil {
+				if s.Friend(name) == nil && s.Invitation(name) == nil {
 					return noSuchFriend(s, name)
 				}
-				s.Friends = slices.DeleteFunc(s.Friends, func(f home.Friend) bool { return f.Name == name })
+				s.RemoveFriend(name)
 				return nil
 			})
 		},
@@ -142,30 +109,38 @@ func friendResumeCommand(a *app) *cobra.Command {
 		Args:              arguments(1, unlimited),
 		ValidArgsFunction: a.complete(0, 0, friendNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.change(cmd.Context(), func(s *home.State) error {
-				for _, typed := range args {
-					name, err := naming.Clean("friend", typed)
-					if err != nil {
-						return err
-					}
-					f := s.Friend(name)
-					if f == nil {
-						return noSuchFriend(s, name)
-					}
-					f.Paused = false
-				}
-				return nil
-			})
+			return a.changeFriends(cmd.Context(), args, func(f *home.Friend) { f.Paused = false })
 		},
 	}
 }
 
+func (a *app) changeFriends(ctx context.Context, names []string, change func(*home.Friend)) error {
+	return a.change(ctx, func(s *home.State) error {
+		for _, typed := range names {
+			name, err := naming.Clean("friend", typed)
+			if err != nil {
+				return err
+			}
+			f := s.Friend(name)
+			if f == nil {
+				return noSuchFriend(s, name)
+			}
+			change(f)
+		}
+		return nil
+	})
+}
+
 func noSuchFriend(s *home.State, name string) error {
+	if s.Invitation(name) != nil {
+		return fmt.Errorf("%s has not joined yet", name)
+	}
 	return fmt.Errorf("you have no friend named %q; your friends are: %s", name, orElse(friendNames(s), "none"))
 }
 
 func friendListCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var words bool
+	cmd := &cobra.Command{
 		Use:     "list",
 		Short:   "List friends, and whether each is up",
 		Example: "wick friend list",
@@ -176,19 +151,35 @@ func friendListCommand(a *app) *cobra.Command {
 				return err
 			}
 			status, _ := a.status(cmd.Context()) // with no router, every friend is down
-			return printFriends(a.out, "", state, status)
+			return a.printFriends("", state, status, words)
 		},
 	}
+	cmd.Flags().BoolVar(&words, "words", false, "show everybody's check words")
+	return cmd
 }
 
-func printFriends(w io.Writer, indent string, state *home.State, status control.Status) error {
-	rows := newTable(w)
+func (a *app) printFriends(indent string, state *home.State, status control.Status, words bool) error {
+	dir, err := a.open()
+	if err != nil {
+		return err
+	}
+	rows := newTable(a.out)
 	for _, friend := range state.Friends {
 		condition := either(friend.Paused, "paused", "down")
 		if i := slices.IndexFunc(status.Friends, func(f control.Friend) bool { return f.Name == friend.Name && f.Up }); i >= 0 {
 			condition = fmt.Sprintf("%s, %.0f ms", doctor.Tunnel(status.Friends[i]), status.Friends[i].RTTMillis)
 		}
 		fmt.Fprintf(rows, "%s%s\t%s\t%s\n", indent, friend.Name, condition, orElse(friend.Addresses, "no address: they call you"))
+		if friend.Unconfirmed {
+			fmt.Fprintf(rows, "\tunconfirmed\tif their check words are %q, run: wick friend confirm %s\n", checkWords(dir, friend.Key), naming.Quote(friend.Name))
+		} else if words {
+			fmt.Fprintf(rows, "\tcheck words\t%s\n", checkWords(dir, friend.Key))
+		}
+	}
+	for _, i := range state.Invitations {
+		if !i.Received {
+			fmt.Fprintf(rows, "%s%s\tinvited\tuntil %s\n", indent, i.Name, i.Expires.Local().Format(expiryLayout))
+		}
 	}
 	return rows.Flush()
 }

@@ -45,7 +45,7 @@ func holderJoinCommand(a *app) *cobra.Command {
 	cmd.Flags().DurationVar(&limit, "wait", joinPatience, "give up after this `TIME` with no progress")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		last := len(args) - 1
-		invitation, err := a.readInvitation(strings.Join(args[:last], " ")) // one that mail has folded comes in pieces
+		invitation, err := readLine(a, strings.Join(args[:last], " "), "the invitation", card.ParseInvitation) // one that mail has folded comes in pieces
 		if err != nil {
 			return err
 		}
@@ -95,23 +95,6 @@ func holderJoinCommand(a *app) *cobra.Command {
 		return nil
 	}
 	return cmd
-}
-
-func (a *app) readInvitation(text string) (_ card.Invitation, err error) {
-	if text == "-" {
-		if text, err = a.readPasted("Paste the invitation, and press Enter (twice to give up):", card.MaxText, func(text string) bool {
-			_, err := card.ParseInvitation(text)
-			return err == nil
-		}); err != nil {
-			return card.Invitation{}, err
-		}
-	}
-	for _, reading := range readings(text) {
-		if invitation, err := card.ParseInvitation(reading); err == nil {
-			return invitation, nil
-		}
-	}
-	return card.ParseInvitation(text)
 }
 
 // prepareCopy makes the folder, unless what another router writes there could reach keys or another site's readers.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/base64"
+	"errors"
 	"io"
 	"mime"
 	"mime/multipart"
@@ -11,10 +12,45 @@ import (
 	"strings"
 
 	"golang.org/x/net/html"
+
+	"lanternwick.org/wick/internal/member/card"
 )
 
 // maxMail is more than mail servers carry.
 const maxMail = 64 << 20
+
+// readLine finds a card or an invitation in a text, or in standard input if that is "" or "-".
+func readLine[T any](a *app, text, what string, parse func(string) (T, error)) (line T, err error) {
+	if text == "" || text == "-" {
+		text, err = a.readPasted("Paste "+what+", and press Enter (twice to give up):", maxMail, func(text string) bool {
+			_, err := findLine(text, parse)
+			return err == nil || errors.Is(err, card.ErrTypo)
+		})
+	}
+	if err != nil {
+		return line, err
+	}
+	return findLine(text, parse)
+}
+
+// findLine returns what the first reading holds, or else the first reason that says more than that there is nothing.
+func findLine[T any](text string, parse func(string) (T, error)) (none T, _ error) {
+	if len(text) > maxMail {
+		return parse(text) // which refuses it
+	}
+	_, missing := parse("")
+	failure := missing
+	for _, reading := range readings(text) {
+		found, err := parse(reading)
+		if err == nil || errors.Is(err, card.ErrSeveral) || errors.Is(err, card.ErrSeveralInvitations) {
+			return found, err
+		}
+		if errors.Is(failure, missing) {
+			failure = err
+		}
+	}
+	return none, failure
+}
 
 // readings returns the ways to read a pasted text: as a whole mail, as it is, and as a piece of a mail's source.
 func readings(text string) (all []string) {

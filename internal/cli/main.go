@@ -15,8 +15,8 @@ import (
 
 const rootHelp = `wick joins a private mesh of friends, in which members publish sites that do not lead back to them.
 
-Join    init, card, friend, run    make a router, swap cards with a friend, start it
-        service                    keep the router running in the background
+Join    join, invite, friend       join by a friend's invitation; invite; manage friends
+        init, card, run, service   make a router, swap cards, keep the router running
 Host    publish, unpublish, allow  put a folder on the mesh or take it off; release a held-back file
         claim, serve, unserve      make a block for a site, and publish a program there
         block, link, holder        manage blocks; give readers links; add a second router
@@ -69,7 +69,7 @@ func rootCommand(a *app) *cobra.Command {
 	root.PersistentFlags().StringVar(&a.path, "dir", "", "the router's `DIR`ectory")
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for an unknown flag
 	root.AddCommand(
-		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
+		inviteCommand(a), joinCommand(a), initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
 		publishCommand(a), unpublishCommand(a), allowCommand(a), confirmCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a),
 		inboxCommand(a), sendCommand(a), outboxCommand(a),
 		blockCommand(a), linkCommand(a), holderCommand(a), historyCommand(a),

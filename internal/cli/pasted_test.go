@@ -76,6 +76,10 @@ func TestMistypedLinksAreCaughtAndNotRepeated(t *testing.T) {
 	}
 }
 
+func findCard(text string, own tunnel.PublicKey) (card.Card, error) {
+	return findLine(text, func(text string) (card.Card, error) { return card.ParseReply(text, &own) })
+}
+
 func TestCardsAreFoundInMail(t *testing.T) {
 	own, friend := tunnel.PublicKey{1}, tunnel.PublicKey{2}
 	cardOf := func(key tunnel.PublicKey) string {

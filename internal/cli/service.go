@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -28,7 +29,7 @@ func serviceCommand(a *app) *cobra.Command {
 		Long:    "Start the router now and at every login, as a service of your own. It needs no root.\nRun it again to restart the router, or after you have moved the program.",
 		Example: "wick service install",
 		Args:    arguments(0, 0),
-		RunE:    a.installService,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return a.installService(cmd.Context()) },
 	}, &cobra.Command{
 		Use:     "remove",
 		Short:   "Stop the router, and no longer start it at login",
@@ -56,7 +57,7 @@ func (a *app) service() (autostart.Service, error) {
 	return autostart.For(runtime.GOOS, program, dir)
 }
 
-func (a *app) installService(cmd *cobra.Command, _ []string) error {
+func (a *app) installService(ctx context.Context) error {
 	if _, _, err := a.settings(); err != nil {
 		return err
 	}
@@ -64,13 +65,13 @@ func (a *app) installService(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	before, _ := a.status(cmd.Context()) // no router has the process number 0
+	before, _ := a.status(ctx) // no router has the process number 0
 	if err := service.Install(); err != nil {
 		return fmt.Errorf("%w\nThe service is written to %s, but has not started. Try again from your own login, without su or sudo. "+
 			"On a system without systemd, have it start \"wick run\" in its own way", err, service.File)
 	}
 	for giveUp := time.Now().Add(startWait); time.Now().Before(giveUp); time.Sleep(100 * time.Millisecond) {
-		switch now, err := a.status(cmd.Context()); {
+		switch now, err := a.status(ctx); {
 		case err != nil:
 			continue
 		case now.PID == before.PID:

@@ -55,9 +55,9 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 		}
 	}
 	var friendsErr, blocksErr error
-	if len(state.Friends) > 0 {
+	if len(state.Friends)+len(state.Invitations) > 0 {
 		a.printf("\nFriends")
-		friendsErr = printFriends(a.out, "  ", state, live)
+		friendsErr = a.printFriends("  ", state, live, false)
 	}
 	if len(state.Blocks) > 0 {
 		a.printf("\nBlocks")

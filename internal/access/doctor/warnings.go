@@ -48,7 +48,7 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 	if len(status.Friends) == 0 {
 		findings = append(findings, Finding{
 			Friends, true, "You have no friends yet, so this router is alone.",
-			"Send a member the output of \"wick card\", and add theirs with \"wick friend add NAME CARD\".",
+			"Give a member's invitation to \"wick join\", or make one with \"wick invite NAME\". \"wick friend add NAME CARD\" takes a card instead.",
 		})
 	}
 	connected := slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Up })
@@ -73,6 +73,7 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 	if connected && !status.CaughtUp {
 		findings = append(findings, Finding{Mesh, false, "The router is still learning the mesh from its friends.", "Wait a minute."})
 	}
+	findings = append(findings, invitationWarnings(status, state)...)
 	findings = append(findings, routelessWarnings(status)...)
 	findings = append(findings, carrierWarnings(status)...)
 	connected = connected && !status.CutOff()

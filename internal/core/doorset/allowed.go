@@ -40,9 +40,12 @@ func (t *Sets) allows(f route.Friend) bool { return len(t.only) == 0 || slices.C
 func (t *Sets) setHandicap(by int) {
 	t.handicap, t.handicapAt, t.barredAt = by, t.d.Loop.Now(), 0
 	for f := range route.Friend(route.MaxFriends) {
-		if t.allows(f) {
+		switch {
+		case t.Unconfirmed(f):
+			t.d.Table.SetHandicap(t.handicapAt, f, by+unconfirmedHandicap)
+		case t.allows(f):
 			t.d.Table.SetHandicap(t.handicapAt, f, 0)
-		} else {
+		default:
 			t.d.Table.SetHandicap(t.handicapAt, f, by)
 		}
 	}

@@ -188,7 +188,9 @@ func (t *Set) starts(m *Member) []route.Friend {
 }
 
 // may reports whether the set's legs may start at a friend.
-func (t *Set) may(f route.Friend) bool { return t.Role != leg.Guard || t.t.carries(f) }
+func (t *Set) may(f route.Friend) bool {
+	return t.t.carries(f) || t.Role != leg.Guard && !t.t.Unconfirmed(f)
+}
 
 func (t *Set) remove(doomed func(*Member) bool) {
 	t.members = slices.DeleteFunc(t.members, func(m *Member) bool {
@@ -284,7 +286,7 @@ func (t *Set) prune() {
 	}
 	t.remove(func(m *Member) bool {
 		if m.Door() == t.t.d.Self {
-			return sound && !t.Local
+			return (sound || t.shunsOwnDoor()) && !t.Local
 		}
 		gone := now-m.lastUp >= leg.Absence && c.OnlineFor(leg.Absence)
 		idle := steady && len(t.members) > 2 && now-m.lastDown >= 3*leg.FaultMemory && slices.Contains(extra, m)

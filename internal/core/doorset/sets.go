@@ -39,6 +39,8 @@ type Sets struct {
 	handicapAt, barredAt time.Duration
 	parts                parts
 	deadEnds             friends
+	unconfirmed          friends
+	founder              bool // see SetUnconfirmed
 }
 
 // New starts legs to the stored choices, and draws the others in time.
@@ -77,7 +79,7 @@ func (t *Sets) free(door claim.Address) bool {
 
 // carries reports whether a guard's leg may start at a friend now.
 func (t *Sets) carries(f route.Friend) bool {
-	return t.allows(f) && !(t.parts.cut | t.deadEnds).has(f)
+	return t.allows(f) && !(t.parts.cut | t.deadEnds | t.unconfirmed).has(f)
 }
 
 // hops returns the router's first and second hop.

@@ -80,9 +80,12 @@ func (p *peer) dial(now time.Duration) {
 
 func (p *peer) callBy(now time.Duration, carrier Carrier) {
 	for to := range p.targets(now) {
-		if p.leader {
+		switch {
+		case p.invited != nil:
+			p.introduce(now, Way{to, carrier})
+		case p.leader:
 			p.initiate(now, Way{to, carrier}, 0)
-		} else {
+		default:
 			p.sendHello(now, Way{to, carrier}, kindKnock, 0, nil)
 		}
 	}

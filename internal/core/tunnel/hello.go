@@ -24,13 +24,14 @@ type hello struct {
 type helloKind uint8
 
 const (
-	kindNotice   helloKind = iota // "we differ in version or network"; never answered
-	kindKnock                     // the follower asks the leader to initiate
-	kindInitiate                  // the first Noise message
-	kindRespond                   // the second
-	kindProbe                     // does a better carrier work?
-	kindEcho                      // it does
-	kindNote                      // the sender's addresses; only ever passed on by other friends
+	kindNotice    helloKind = iota // "we differ in version or network"; never answered
+	kindKnock                      // the follower asks the leader to initiate
+	kindInitiate                   // the first Noise message
+	kindRespond                    // the second
+	kindProbe                      // does a better carrier work?
+	kindEcho                       // it does
+	kindNote                       // the sender's addresses; only ever passed on by other friends
+	kindIntroduce                  // a newcomer's key, under an Invitation; never answered
 )
 
 const (
@@ -131,6 +132,8 @@ func (p *peer) receiveHello(now time.Duration, from Way, h hello) bool {
 	}
 	p.mismatchAt = longAgo
 	switch {
+	case p.invited != nil:
+		return p.receiveIntroduction(h)
 	case h.kind == kindKnock && p.leader:
 		return p.receiveKnock(now, from, h)
 	case h.kind == kindInitiate && !p.leader:

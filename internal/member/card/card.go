@@ -59,17 +59,25 @@ type Card struct {
 
 // Encode returns the card as one line of lower-case letters and digits.
 func (c Card) Encode() (string, error) {
+	raw, err := c.pack()
+	if err != nil {
+		return "", err
+	}
+	return cards.seal(raw), nil
+}
+
+func (c Card) pack() ([]byte, error) {
 	if len(c.Network) == 0 || len(c.Network) > MaxNetwork {
-		return "", fmt.Errorf("a network's name has 1 to %d characters", MaxNetwork)
+		return nil, fmt.Errorf("a network's name has 1 to %d characters", MaxNetwork)
 	}
 	if len(c.Addresses) > MaxAddresses {
-		return "", fmt.Errorf("a card holds at most %d addresses", MaxAddresses)
+		return nil, fmt.Errorf("a card holds at most %d addresses", MaxAddresses)
 	}
 	raw := append(append(c.Key[:], byte(len(c.Network))), c.Network...)
 	for _, address := range c.Addresses {
 		host, port, err := SplitAddress(address)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		switch ip, err := netip.ParseAddr(host); {
 		case err != nil:
@@ -81,7 +89,7 @@ func (c Card) Encode() (string, error) {
 		}
 		raw = binary.BigEndian.AppendUint16(raw, port)
 	}
-	return cards.seal(raw), nil
+	return raw, nil
 }
 
 // Parse finds the card in a text.

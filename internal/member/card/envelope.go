@@ -14,6 +14,7 @@ const (
 	alphabet     = "0123456789abcdefghjkmnpqrstvwxyz" // Crockford's: no i, l, o or u
 	groupSize    = 5                                  // bytes that fill 8 letters exactly
 	checksumSize = 5
+	maxContent   = 254*groupSize - 1 // one byte counts the groups
 )
 
 var encoding = base32.NewEncoding(alphabet).WithPadding(base32.NoPadding)

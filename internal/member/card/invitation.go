@@ -8,14 +8,21 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-var invitations = envelope{
-	prefix:  "wickinvite",
-	missing: errors.New(`this is not an invitation: one starts with "wickinvite", and the site's owner prints it with: wick holder invite NAME`),
-	cut:     errors.New("the invitation is cut short or a letter is missing: copy all of it again, and put it in quotes if it spans lines"),
-	typo:    errors.New("the invitation has a typo (its checksum does not match): copy it again"),
-	newer:   errors.New("the invitation has a typo in its first letters or comes from a newer wick: copy it again, or upgrade"),
-	several: errors.New("the text holds two different invitations: paste only one"),
-	tooLong: errors.New("the text is too long to be an invitation: paste only the invitation"),
+// ErrSeveralInvitations is ErrSeveral for either kind of invitation.
+var ErrSeveralInvitations = errors.New("the text holds two different invitations: paste only one")
+
+var invitations = invitationEnvelope("wickinvite", "the site's owner prints it with: wick holder invite NAME")
+
+func invitationEnvelope(prefix, source string) envelope {
+	return envelope{
+		prefix:  prefix,
+		missing: errors.New(`this is not an invitation: one starts with "` + prefix + `", and ` + source),
+		cut:     errors.New("the invitation is cut short or a letter is missing: copy all of it again, and put it in quotes if it spans lines"),
+		typo:    errors.New("the invitation has a typo (its checksum does not match): copy it again"),
+		newer:   errors.New("the invitation has a typo in its first letters or comes from a newer wick: copy it again, or upgrade"),
+		several: ErrSeveralInvitations,
+		tooLong: errors.New("the text is too long to be an invitation: paste only the invitation"),
+	}
 }
 
 // An Invitation lets one router become a holder of a block. It has no key, and says nothing of where the block is held.

@@ -26,6 +26,7 @@ type Grant struct {
 	agreement  string // the folder, if it is the agreement for one
 	batch      bool   // if it is only for a Batch of that
 	friend     bool
+	unshown    bool // its end is no Loss
 	stayDark   bool
 	series     *series // if it is a folder or a list that followers may have
 }
@@ -124,10 +125,9 @@ func (s *State) Grants() (grants []Grant) {
 	for _, f := range s.Friends {
 		grants = append(grants, Grant{id: friendID(f.Key), friend: true, what: "the friend " + f.Name, paused: f.Paused,
 			pause: func(s *State) { s.Friend(f.Name).Paused = true },
-			end: func(s *State) {
-				s.Friends = slices.DeleteFunc(s.Friends, func(other Friend) bool { return other.Key == f.Key })
-			}})
+			end:   func(s *State) { s.RemoveFriend(f.Name) }})
 	}
+	grants = append(grants, s.invitationGrants()...)
 	follows := map[claim.Address]*Following{}
 	for i := range s.Follows {
 		follows[s.Follows[i].Link.Block] = &s.Follows[i]

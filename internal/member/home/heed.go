@@ -35,7 +35,7 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 			heard = s.hear(&g, mesh)
 		}
 		pauses := heard == doubted && g.pause != nil
-		if heard != stands && !along {
+		if heard != stands && !along && !g.unshown {
 			s.lose(Loss{ID: g.id, Block: Link{claim.Link{Block: g.Block}}, What: g.what, Folder: Path(g.agreement), Paused: pauses})
 		}
 		if pauses {

@@ -38,10 +38,17 @@ func (d *Dir) stamped() bool {
 // stateToChange is State for a writer, which must keep what its write would hide.
 func (d *Dir) stateToChange() (*State, error) {
 	state, err := d.State()
-	if stamp, unread := os.ReadFile(d.Path(stampFile)); err == nil && unread == nil && string(stamp) != d.stateStamp() {
+	stamp, unread := os.ReadFile(d.Path(stampFile))
+	if err != nil || string(stamp) == d.stateStamp() {
+		return state, err
+	}
+	if len(state.Friends) == 0 {
+		state.Invitations = nil // nobody could say whether they have been used
+	}
+	if unread == nil {
 		state.PutBack, state.Replaced = true, state.Replaced || d.stateBornAfter(string(stamp))
 	}
-	return state, err
+	return state, nil
 }
 
 // stateBornAfter reports whether state.json is known to be another file than was stamped. A new mode or hard link does not make it so.

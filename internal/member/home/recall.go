@@ -223,16 +223,17 @@ func (s *State) remarkAbsent(block sealed.Item) {
 
 func (r *recollection) takeFriend(item sealed.Item) {
 	var key Key
-	var addresses []string
-	if json.Unmarshal([]byte(item.Data[copy(key[:], item.Data):]), &addresses) != nil || slices.ContainsFunc(r.Friends, func(f Friend) bool { return f.Key == key }) {
+	var details sealedFriend
+	if json.Unmarshal([]byte(item.Data[copy(key[:], item.Data):]), &details) != nil || r.friendWith(key) != nil {
 		return
 	}
-	name := naming.Unused(item.Name, func(name string) bool { return r.Friend(name) != nil })
-	if err := r.AddFriend(name, key, addresses); err != nil {
+	name := naming.Unused(item.Name, func(name string) bool { return r.Friend(name) != nil || r.Invitation(name) != nil })
+	if err := r.AddFriend(name, key, details.Addresses); err != nil {
 		r.remark(Remark{Text: fmt.Sprintf("The friend %s has not returned, since %v.", item.Name, err)})
 		return
 	}
-	r.Friend(name).Paused = true
+	f := r.Friend(name)
+	f.Paused, f.Unconfirmed = true, details.Unconfirmed
 }
 
 func (r *recollection) takePort(b *Block, item sealed.Item) {

@@ -114,6 +114,12 @@ func (s *State) settleRenewal(now Moment) {
 // part gives every grant a notice that no other router has, and gives the mesh none. The directory may also
 // be an old disk, so the notices that it had, and their echoes, still pause what was taken back before now.
 func (s *State) part(now Moment, seals map[string]Key) (invitations []string) {
+	s.DropInvitations(func(i Invitation) bool {
+		if i.given() {
+			invitations = append(invitations, i.Name)
+		}
+		return i.given()
+	})
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
 		b.Holders = slices.DeleteFunc(b.Holders, func(h Holder) bool {

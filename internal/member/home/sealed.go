@@ -15,8 +15,8 @@ import (
 func (s *State) Items(network claim.Network) (items []sealed.Item) {
 	ending := func(id string) claim.Address { return s.Granted[id].Address(network) }
 	for _, f := range s.Friends {
-		addresses, _ := json.Marshal(f.Addresses) // strings cannot fail
-		items = append(items, sealed.Item{Kind: sealed.Friend, Ending: ending(friendID(f.Key)), Name: f.Name, Data: string(f.Key[:]) + string(addresses)})
+		details, _ := json.Marshal(sealedFriend{f.Addresses, f.Unconfirmed}) // these cannot fail
+		items = append(items, sealed.Item{Kind: sealed.Friend, Ending: ending(friendID(f.Key)), Name: f.Name, Data: string(f.Key[:]) + string(details)})
 	}
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
@@ -54,6 +54,12 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 		}
 	}
 	return append(items, s.Recalled.Waiting...)
+}
+
+// sealedFriend follows the key in a friend's item.
+type sealedFriend struct {
+	Addresses   []string `json:"a,omitempty"`
+	Unconfirmed bool     `json:"u,omitempty"`
 }
 
 // followedBlock is the data of a block that the router serves by invitation.

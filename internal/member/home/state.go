@@ -14,13 +14,15 @@ import (
 
 // State is what the member has told the router to do. Commands change it; it holds no block key.
 type State struct {
-	Version   int         `json:"version"`
-	Friends   []Friend    `json:"friends,omitempty"`
-	Blocks    []Block     `json:"blocks,omitempty"`
-	Follows   []Following `json:"follows,omitempty"`
-	Forwards  []Forward   `json:"forwards,omitempty"`
-	Nicknames []Nickname  `json:"nicknames,omitempty"`
-	Batches   []Batch     `json:"batches,omitempty"`
+	Version       int            `json:"version"`
+	Friends       []Friend       `json:"friends,omitempty"`
+	Blocks        []Block        `json:"blocks,omitempty"`
+	Follows       []Following    `json:"follows,omitempty"`
+	Forwards      []Forward      `json:"forwards,omitempty"`
+	Nicknames     []Nickname     `json:"nicknames,omitempty"`
+	Batches       []Batch        `json:"batches,omitempty"`
+	Invitations   []Invitation   `json:"invitations,omitempty"`
+	Subscriptions []Subscription `json:"subscriptions,omitempty"`
 	// Shelved are the folders that have an agreement and are not published.
 	Shelved []Path `json:"shelved,omitempty"`
 	// Granted and Histories have the notices of each Grant, and Withdrawn those that the mesh should have. Update keeps all three.
@@ -57,6 +59,8 @@ type Friend struct {
 	Addresses []string      `json:"addresses,omitempty"` // HOST:PORT, where HOST may be a DNS name
 	// Paused says that the member may have removed the friend on another disk, so there is no tunnel until they say otherwise.
 	Paused bool `json:"paused,omitempty"`
+	// Unconfirmed says that the friend came by an invitation, and that the member has yet to compare their check words.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // A Forward passes TCP connections or UDP datagrams from a local address to a service in the mesh.
@@ -93,11 +97,11 @@ func (d *Dir) State() (*State, error) {
 
 func (s *State) check() error {
 	var taken [tunnel.MaxPeers]bool
-	for _, f := range s.Friends {
-		if f.ID < 0 || f.ID >= tunnel.MaxPeers || taken[f.ID] {
-			return fmt.Errorf("friend %q has the id %d, which is taken or out of range", f.Name, f.ID)
+	for _, id := range s.peerIDs() {
+		if id < 0 || id >= tunnel.MaxPeers || taken[id] {
+			return fmt.Errorf("a friend or an invitation has the id %d, which is taken or out of range", id)
 		}
-		taken[f.ID] = true
+		taken[id] = true
 	}
 	for i := range s.Blocks {
 		if err := s.Blocks[i].check(); err != nil {
@@ -141,9 +145,13 @@ func find[T any](items []T, matches func(*T) bool) *T {
 	return nil
 }
 
-// AddFriend adds a friend, or gives new addresses to the one with that name and key.
+func (s *State) friendWith(key Key) *Friend {
+	return find(s.Friends, func(f *Friend) bool { return f.Key == key })
+}
+
+// AddFriend adds a friend in place of any invitation for that name, or gives new addresses to the one with that name and key.
 func (s *State) AddFriend(name string, key Key, addresses []string) error {
-	if same := find(s.Friends, func(f *Friend) bool { return f.Key == key }); same != nil {
+	if same := s.friendWith(key); same != nil {
 		if same.Name != name {
 			return fmt.Errorf("that card is already your friend %q: use that name to update it", same.Name)
 		}
@@ -153,13 +161,12 @@ func (s *State) AddFriend(name string, key Key, addresses []string) error {
 	if s.Friend(name) != nil {
 		return fmt.Errorf("your friend %q has another key: choose another name, or first run: wick friend remove %s", name, naming.Quote(name))
 	}
-	for id := range tunnel.PeerID(tunnel.MaxPeers) {
-		if !slices.ContainsFunc(s.Friends, func(f Friend) bool { return f.ID == id }) {
-			s.Friends = append(s.Friends, Friend{Name: name, ID: id, Key: key, Addresses: addresses})
-			return nil
-		}
+	s.RemoveFriend(name)
+	id, err := s.freeID()
+	if err == nil {
+		s.Friends = append(s.Friends, Friend{Name: name, ID: id, Key: key, Addresses: addresses})
 	}
-	return fmt.Errorf("a router has at most %d friends: remove one first", tunnel.MaxPeers)
+	return err
 }
 
 // Resolve returns the link that a host name or NICKNAME.wick stands for.

@@ -122,6 +122,8 @@ type Daemon struct {
 	proxy     string
 	volume    volume
 	diskWait  time.Duration // how long visitors have waited for the early mark
+
+	invitations map[string]*invitation // nil until the state has been read
 }
 
 var _ control.Router = (*Daemon)(nil)

@@ -25,6 +25,7 @@ const (
 type friend struct {
 	home.Friend
 	up          bool // as last logged
+	dialled     []netip.AddrPort
 	lookupError string
 	wentDown    signal
 	forget      context.CancelFunc
@@ -32,6 +33,7 @@ type friend struct {
 
 // applyFriends runs under the lock.
 func (d *Daemon) applyFriends(now time.Duration, state *home.State) {
+	d.dropInvitations(now, state)
 	for name, f := range d.friends {
 		next := state.Friend(name)
 		same := next != nil && !next.Paused && next.ID == f.ID && next.Key == f.Key
@@ -50,6 +52,8 @@ func (d *Daemon) applyFriends(now time.Duration, state *home.State) {
 			d.addFriend(now, stored)
 		}
 	}
+	d.addInvitations(now, state)
+	d.applyUnconfirmed(state)
 }
 
 func (d *Daemon) addFriend(now time.Duration, stored home.Friend) {
@@ -65,7 +69,7 @@ func (d *Daemon) addFriend(now time.Duration, stored home.Friend) {
 			named = append(named, address)
 		}
 	}
-	d.node.SetFriend(now, f.ID, tunnel.PublicKey(f.Key), fixed)
+	d.dialAt(now, f, fixed)
 	d.prepareFriend(stored)
 	if len(named) > 0 {
 		d.workers.Go(func() { d.followNames(ctx, f, fixed, named) })
@@ -88,9 +92,9 @@ func (d *Daemon) followNames(ctx context.Context, f *friend, fixed []netip.AddrP
 			}
 		}
 		all := slices.Concat(fixed, slices.Concat(found...))
-		d.With(func(now time.Duration, n *node.Node) {
+		d.With(func(now time.Duration, _ *node.Node) {
 			if ctx.Err() == nil && !slices.Equal(all, last) {
-				n.SetFriend(now, f.ID, tunnel.PublicKey(f.Key), all)
+				d.dialAt(now, f, all)
 			}
 			f.lookupError, last = lookupError, all
 		})
@@ -169,6 +173,10 @@ const routesWait = 10 * time.Second
 
 func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 	info, waits := d.node.Tunnels().Info(now, f.ID), d.node.Waits(f.ID)
+	if i := d.invitations[f.Name]; i != nil && !info.Heard { // an inviter of another release answers only the invitation
+		introduction := d.node.Tunnels().Info(now, i.ID)
+		info.Problem, info.PeerVersion = introduction.Problem, introduction.PeerVersion
+	}
 	status := control.Friend{
 		Name:          f.Name,
 		Up:            info.Up,

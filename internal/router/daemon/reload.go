@@ -180,7 +180,7 @@ func (d *Daemon) bind(address string) error {
 func (d *Daemon) watch() {
 	for wait := never; d.changed.pause(d.running, wait); {
 		d.noticeFriends()
-		wait = retryAfter(d.recordSuperseded() && d.recordServed())
+		wait = min(d.settleInvitations(), retryAfter(d.recordSuperseded() && d.recordServed()))
 	}
 }
 

@@ -1,0 +1,141 @@
+package e2e
+
+import (
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/localmesh"
+)
+
+const unanswered = "does not answer"
+
+// joinAfresh has a command make the router that uses an invitation, and returns its check words.
+func (w *world) joinAfresh(r *localmesh.Router, invitation ...string) string {
+	w.Helper()
+	r.Kill()
+	w.check(os.RemoveAll(r.Dir))
+	out := w.run(r, append([]string{"join", "--listen", w.host.Address(), "--proxy", "127.0.0.1:0"}, invitation...)...)
+	w.check(r.Start(w.ctx))
+	return out[strings.Index(out, ": ")+2:]
+}
+
+func TestOneMessageLeadsToAFirstPage(t *testing.T) {
+	bothWays(t, func(t testing.TB) {
+		w := newWorld(t, 2, nil)
+		inviter, newcomer := w.mesh[0], w.mesh[1]
+		folder := t.TempDir()
+		w.write(folder+"/lamps.txt", "On lamps")
+		w.fails(inviter, "no friends", "claim", "essays")
+		w.run(inviter, "serve", "essays", "80", folder)
+		link := w.run(inviter, "link", "add", "essays", "ben")
+		line := w.run(inviter, "invite", "Ben", "--link", link)
+
+		words := w.joinAfresh(newcomer, "> "+line[:70]+"=\n>", line[70:]+".")
+		w.run(newcomer, "join", line)
+		w.check(inviter.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Reachable }))
+		w.reads(newcomer, link, "lamps.txt", "On lamps")
+		w.shows(inviter, "friend list", `ben +up`, `unconfirmed .*"`+words+`"`)
+		w.shows(newcomer, "friend list --words", words)
+		w.run(inviter, "friend", "confirm", "ben")
+		w.reads(inviter, w.publishEssays(newcomer).main, "lamps.txt", "On lamps")
+	})
+}
+
+func TestAnInvitationMakesOneFriendOfTwoWhoTry(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, nil)
+		inviter, line := w.mesh[0], w.run(w.mesh[0], "invite", "ben")
+		w.fails(inviter, "your own invitation", "join", line)
+		var both sync.WaitGroup
+		errs := make([]error, 2)
+		for i := range errs {
+			both.Go(func() { _, errs[i] = w.mesh[1+i].Wick(w.ctx, "join", line) })
+		}
+		both.Wait()
+		loser := 1 - slices.Index(errs, nil)
+		if loser > 1 || errs[loser] == nil || !strings.Contains(errs[loser].Error(), unanswered) || len(w.status(inviter).Friends) != 1 {
+			t.Fatalf("the two got %v", errs)
+		}
+		if got := w.status(w.mesh[1+loser]).Counters.ReceivedDatagrams; got > 0 {
+			t.Errorf("the second was sent %d datagrams", got)
+		}
+	})
+}
+
+func TestAnInvitationEnds(t *testing.T) {
+	for name, end := range map[string]func(w *world, inviter *localmesh.Router){
+		"withdrawn": func(w *world, inviter *localmesh.Router) { w.run(inviter, "friend", "remove", "ben") },
+		"replaced":  func(w *world, inviter *localmesh.Router) { w.run(inviter, "invite", "ben") },
+		"by the inviter's clock": func(w *world, inviter *localmesh.Router) {
+			state, err := os.ReadFile(inviter.Dir + "/state.json")
+			w.check(err)
+			soon := time.Now().Add(time.Second).UTC().Format(time.RFC3339)
+			w.write(inviter.Dir+"/state.json", regexp.MustCompile(`("expires": *")[^"]*`).ReplaceAllString(string(state), "${1}"+soon))
+			w.run(inviter, "reload")
+			time.Sleep(2 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(t testing.TB) {
+				w := newWorld(t, 3, [][2]int{{0, 1}})
+				line := w.run(w.mesh[0], "invite", "ben")
+				end(w, w.mesh[0])
+				w.fails(w.mesh[2], unanswered, "join", line)
+
+				w.mesh.Kill()
+				time.Sleep(7 * 24 * time.Hour)
+				w.ctx = t.Context()
+				w.fails(w.mesh[2], "expired on", "join", line)
+			})
+		})
+	}
+}
+
+func TestJoiningSurvivesAKillAtAnyMoment(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		for round := range 24 {
+			w := newWorld(t, 3, [][2]int{{0, 2}}[:round%2])
+			inviter, newcomer, killed := w.mesh[0], w.mesh[1], w.mesh[round/2%2]
+			words := w.joinAfresh(newcomer, w.run(inviter, "invite", "ben"))
+			time.Sleep(time.Duration([]int{0, 4, 6, 20, 150, 300}[round/4]) * time.Millisecond)
+			killed.Kill()
+			w.check(killed.Start(w.ctx))
+			if list := w.shows(inviter, "friend list", `ben +up`, words); strings.Contains(list, "invited") {
+				t.Errorf("the invitation is left:\n%s", list)
+			}
+			w.shows(newcomer, "friend list", `inviter +up`)
+			w.mesh.Kill()
+		}
+	})
+}
+
+func TestAnOldDiskRevivesNoInvitation(t *testing.T) {
+	for name, links := range map[string][][2]int{"with a friend": {{0, 1}}, "with none": nil} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(t testing.TB) {
+				w := newWorld(t, 4, links)
+				inviter, friend, newcomer, thief := w.mesh[0], w.mesh[1], w.mesh[2], w.mesh[3]
+				line := w.run(inviter, "invite", "ben")
+				putBack := w.snapshot(inviter)
+				w.run(newcomer, "join", line)
+				w.loseDisk(inviter)
+				friend.Kill()
+				putBack()
+				w.check(inviter.Start(w.ctx))
+				w.fails(thief, unanswered, "join", line)
+				w.check(friend.Start(w.ctx))
+				w.fails(thief, unanswered, "join", line)
+				if links != nil {
+					w.shows(inviter, "friend list", `ben +paused.*\n +unconfirmed`)
+				}
+				w.run(thief, "join", w.run(inviter, "invite", "cy"))
+			})
+		})
+	}
+}

@@ -1,0 +1,27 @@
+package doctor
+
+import (
+	"fmt"
+	"slices"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func invitationWarnings(status control.Status, state *home.State) []Finding {
+	up := friendsWho(status, func(f control.Friend) bool { return f.Up })
+	confirmed := func(name string) bool { return state.Friend(name) == nil || !state.Friend(name).Unconfirmed }
+	switch {
+	case len(up) > 0 && !slices.ContainsFunc(up, confirmed):
+		return []Finding{{
+			Friends, true, fmt.Sprintf("You can read no other member's site, since you have not confirmed %s, and no other friend is up.", list(up)),
+			"Compare the check words that \"wick friend list\" shows, then run \"wick friend confirm NAME\".",
+		}}
+	case len(up) == 0 && len(state.Friends) > 0 && slices.ContainsFunc(state.Invitations, func(i home.Invitation) bool { return !i.Received }):
+		return []Finding{{
+			Friends, false, "An invitation from before the router started works only once a friend has been up, to say that it is unused.",
+			"If somebody is waiting to join, invite them again.",
+		}}
+	}
+	return nil
+}

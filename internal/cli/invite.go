@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/card"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/member/phrase"
+)
+
+const (
+	usualInvitationDays = 7
+	mostInvitationDays  = 90
+	expiryLayout        = "2 January 2006 at 15:04"
+)
+
+func inviteCommand(a *app) *cobra.Command {
+	var at, links []string
+	var days int
+	cmd := &cobra.Command{
+		Use:   "invite NAME",
+		Short: "Print an invitation that makes one friend",
+		Long: "Print an invitation, which your friend gives to \"wick join\". It works once, and tells your\n" +
+			"real address. NAME is for you alone. To withdraw it, run \"wick friend remove NAME\".",
+		Example: "wick invite ben\nwick invite ben --link LINK",
+		Args:    arguments(1, 1),
+	}
+	cmd.Flags().StringArrayVar(&links, "link", nil, fmt.Sprintf("a `LINK` for their home page; up to %d times", card.MaxLinks))
+	cmd.Flags().IntVar(&days, "days", usualInvitationDays, "it expires after `N` days")
+	cmd.Flags().StringSliceVar(&at, "at", nil, "the `HOST:PORT` at which they can reach your router")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		name, err := naming.Clean("friend", args[0])
+		if err != nil {
+			return err
+		}
+		if days < 1 || days > mostInvitationDays {
+			return fmt.Errorf("an invitation lasts 1 to %d days", mostInvitationDays)
+		}
+		own, err := a.ownCard(at)
+		if err != nil {
+			return err
+		}
+		if len(own.Addresses) == 0 {
+			return errors.New(`an invitation needs an address at which your router can be reached: give --at HOST:PORT, or swap the output of "wick card"`)
+		}
+		var text string
+		expires := time.Now().AddDate(0, 0, days)
+		if err := a.change(cmd.Context(), func(s *home.State) (err error) {
+			text, err = invite(s, name, card.Welcome{Card: own, Expires: expires}, links)
+			return err
+		}); err != nil {
+			return err
+		}
+		if len(at) == 0 && !slices.ContainsFunc(own.Addresses, doctor.Public) {
+			a.sayf("Note: your router has no public address (%s), so this works only on your own network.\n"+
+				"For anybody else, open a port, run \"wick set public_addresses HOST:PORT\", and invite them again.", orElse(own.Addresses, ""))
+		}
+		a.sayf("Send this line to %s alone, who gives it to \"wick join\". It works once, until %s, while your router runs.\n"+
+			"Afterwards compare your check words, which \"wick friend list\" shows.", name, expires.Format(expiryLayout))
+		a.printf("%s", text)
+		return nil
+	}
+	return cmd
+}
+
+// invite completes an invitation with its secret and the pasted links.
+func invite(s *home.State, name string, welcome card.Welcome, links []string) (string, error) {
+	for _, typed := range links {
+		host, err := resolve(s, typed)
+		if err != nil {
+			return "", err
+		}
+		link, err := claim.ParseLink(host)
+		if err != nil {
+			return "", err
+		}
+		if b := s.BlockAt(link.Block); b != nil && !link.Bare() && link == b.Links.Main.Link {
+			return "", fmt.Errorf("that is the main link of %s, which cannot be revoked: give the one from \"wick link add %s %s\"", b.Name, naming.Quote(b.Name), naming.Quote(name))
+		}
+		welcome.Links = append(welcome.Links, link)
+	}
+	invitation, err := s.Invite(name, welcome.Expires)
+	if err != nil {
+		return "", err
+	}
+	welcome.Secret = tunnel.Invitation(invitation.Secret)
+	return welcome.Encode()
+}
+
+func checkWords(dir *home.Dir, friend home.Key) string {
+	return phrase.CheckWords(node.TunnelKey(dir.Secret()).Public(), friend)
+}
+
+func friendConfirmCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "confirm NAME",
+		Short: "Say that an invited friend has the same check words as you",
+		Long: "Say that an invited friend has the check words that \"wick friend list\" shows you. Ask by voice,\n" +
+			"or in another way than the invitation went. Until then they can use the mesh, but carry none\n" +
+			"of your own traffic. If the words differ, somebody else has used the invitation: remove them.",
+		Example:           "wick friend confirm ben",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, friendNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.changeFriends(cmd.Context(), args, func(f *home.Friend) { f.Unconfirmed = false })
+		},
+	}
+}

@@ -1,0 +1,15 @@
+package node
+
+import (
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/tunnel"
+)
+
+// SetUnconfirmed names the friends who must carry none of this router's own sessions; see doorset.Sets.SetUnconfirmed.
+func (n *Node) SetUnconfirmed(ids []tunnel.PeerID, founder bool) {
+	friends := make([]route.Friend, len(ids))
+	for i, id := range ids {
+		friends[i] = route.Friend(id)
+	}
+	n.sets.SetUnconfirmed(friends, founder)
+}

@@ -1,0 +1,38 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel"
+)
+
+func TestAnUnconfirmedFriendCarriesNoOwnSessionEvenAlone(t *testing.T) {
+	t.Parallel()
+	w := newTwoWays(t, 1)
+	site := w.routers[20]
+	theirs, newcomer := site.claim(2), w.carrier()
+	id := slices.IndexFunc(w.owner.friends, func(i int) bool { return w.routers[i] == newcomer })
+	w.owner.node.SetUnconfirmed([]tunnel.PeerID{tunnel.PeerID(id)}, false)
+	w.run(20 * time.Second)
+	confirmed := w.carrier()
+	w.owner.fetch(theirs, 50).from(site, promised)
+	if confirmed == newcomer || w.sent[newcomer] > 0 {
+		t.Fatalf("the unconfirmed friend was sent %d bytes", w.sent[newcomer])
+	}
+
+	confirmed.kill()
+	for range 4 {
+		w.owner.fetch(theirs, 1)
+		w.routers[12].fetch(w.block, 1)
+		w.run(15 * time.Second)
+	}
+	if w.sent[newcomer] > 0 {
+		t.Fatalf("once it was the last one up, it was sent %d bytes", w.sent[newcomer])
+	}
+
+	w.owner.node.SetUnconfirmed(nil, false)
+	w.owner.fetch(theirs, 1).from(site, promised)
+	w.routers[12].fetch(w.block, 1).from(w.owner, promised)
+}

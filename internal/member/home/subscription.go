@@ -1,0 +1,28 @@
+package home
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// MaxSubscriptions bounds the sites that one look at the home page asks.
+const MaxSubscriptions = 200
+
+// A Subscription has the home page show a site.
+type Subscription struct {
+	Host string `json:"host"`           // a full host name, with a port unless that is 80
+	Name string `json:"name,omitempty"` // the member's own, in place of the site's title
+}
+
+// Subscribe adds a subscription, or gives a name to the one with that host.
+func (s *State) Subscribe(wanted Subscription) error {
+	if known := find(s.Subscriptions, func(known *Subscription) bool { return known.Host == wanted.Host }); known != nil {
+		known.Name = cmp.Or(wanted.Name, known.Name)
+		return nil
+	}
+	if len(s.Subscriptions) >= MaxSubscriptions {
+		return fmt.Errorf("you can follow at most %d sites: first drop one with \"wick unfollow LINK\"", MaxSubscriptions)
+	}
+	s.Subscriptions = append(s.Subscriptions, wanted)
+	return nil
+}

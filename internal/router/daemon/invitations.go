@@ -1,0 +1,108 @@
+package daemon
+
+import (
+	"net/netip"
+	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// expiryGap bounds how late the end of an invitation is noticed, since timers stand still while a laptop sleeps.
+const expiryGap = time.Minute
+
+// An invitation is one that the tunnels know of.
+type invitation struct {
+	home.Invitation
+	// atStart says that it was on the disk when the router started, so a later disk may have seen it used.
+	atStart bool
+	key     home.Key // the first that came with it
+}
+
+// dropInvitations frees the places of those that have gone from a state. It runs under the lock.
+func (d *Daemon) dropInvitations(now time.Duration, state *home.State) {
+	for name, i := range d.invitations {
+		if next := state.Invitation(name); next == nil || next.ID != i.ID || next.Secret != i.Secret {
+			d.node.Tunnels().RemovePeer(now, i.ID)
+			d.reach.RemoveFriend(i.ID)
+			delete(d.invitations, name)
+		}
+	}
+}
+
+// addInvitations runs under the lock, after the friends are in place.
+func (d *Daemon) addInvitations(now time.Duration, state *home.State) {
+	atStart := d.invitations == nil
+	if atStart {
+		d.invitations = map[string]*invitation{}
+	}
+	for _, stored := range state.Invitations {
+		if d.invitations[stored.Name] != nil {
+			continue
+		}
+		i, secret := &invitation{Invitation: stored, atStart: atStart}, tunnel.Invitation(stored.Secret)
+		d.invitations[i.Name] = i
+		d.reach.SetFriend(i.ID, secret.StreamSecret())
+		if !i.Received {
+			d.node.Tunnels().Invite(now, i.ID, secret, func(key tunnel.PublicKey) { d.introduced(i, home.Key(key)) })
+		} else if f := d.friends[i.Name]; f != nil {
+			d.dialAt(now, f, f.dialled)
+		}
+	}
+}
+
+// dialAt gives the tunnels a friend's addresses. It runs under the lock.
+func (d *Daemon) dialAt(now time.Duration, f *friend, addresses []netip.AddrPort) {
+	f.dialled = addresses
+	d.node.SetFriend(now, f.ID, tunnel.PublicKey(f.Key), addresses)
+	if i := d.invitations[f.Name]; i != nil && i.Received {
+		d.node.Tunnels().Introduce(now, i.ID, tunnel.Invitation(i.Secret), addresses)
+	}
+}
+
+// introduced is called by the tunnels, under the lock. A key that is passed over comes again.
+func (d *Daemon) introduced(i *invitation, key home.Key) {
+	if current := !i.atStart || d.settled.Load() || len(d.state.Friends) == 0; current && i.key == (home.Key{}) {
+		i.key = key
+		d.changed.raise()
+	}
+}
+
+// settleInvitations stores what has become of each, and returns when to look again.
+func (d *Daemon) settleInvitations() time.Duration {
+	now, wait := time.Now(), never
+	var ended []invitation
+	d.engine.Lock()
+	for _, i := range d.invitations {
+		if f := d.friends[i.Name]; i.key != (home.Key{}) || f != nil && f.up || !now.Before(i.Expires) {
+			ended = append(ended, *i)
+		} else {
+			wait = min(wait, i.Expires.Sub(now), expiryGap)
+		}
+	}
+	d.engine.Unlock()
+	var err error
+	if len(ended) > 0 {
+		err = d.takeUp(d.dir.Update(func(s *home.State) error {
+			for _, i := range ended {
+				if i.key != (home.Key{}) {
+					s.Redeem(i.Secret, i.key, now)
+				}
+				s.DropInvitations(func(stored home.Invitation) bool { return stored.Secret == i.Secret })
+			}
+			return nil
+		}))
+	}
+	return min(wait, retryAfter(d.problems.note("invitations", err) == nil))
+}
+
+// applyUnconfirmed runs under the lock.
+func (d *Daemon) applyUnconfirmed(state *home.State) {
+	var ids []tunnel.PeerID
+	for _, f := range state.Friends {
+		if f.Unconfirmed {
+			ids = append(ids, f.ID)
+		}
+	}
+	d.node.SetUnconfirmed(ids, len(ids) > 0 && len(ids) == len(state.Friends))
+}
