@@ -37,7 +37,7 @@ func TestTheRecipesForAFolderAndItsMirror(t *testing.T) {
 
 	w.follow(bo, mirror[0])
 	expect(map[string]string{"index.html": "Welcome", "film.mp4": film, "old.txt": "old", "harbour.md": ""})
-	if got := w.follow(ada, allow[0]); !strings.HasSuffix(got, "harbour.md: an author; held back") {
+	if got := w.follow(ada, allow[0]); !strings.HasSuffix(got, `harbour.md: an author ("Ada"); held back`) {
 		t.Errorf("the list ends in %q", got)
 	}
 	w.follow(ada, allow[1])

@@ -12,6 +12,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -24,18 +25,22 @@ type scope struct {
 
 func allowCommand(a *app) *cobra.Command {
 	var always, undo, list bool
+	var names penNames
 	cmd := &cobra.Command{
 		Use:   "allow PATH...",
 		Short: "Publish files although they name an author or a place",
 		Long: "wick holds back a published file in which it finds an author or a place, as in a photograph\n" +
 			"or a text's front matter. This agrees to publish one such file, or all that are in a folder,\n" +
-			"as they are now. A file that you change or add later is judged anew.",
-		Example: "wick allow --list\nwick allow ~/essays/harbour.jpg\nwick allow ~/essays/signed --always",
+			"as they are now. A file that you change or add later is judged anew.\n" +
+			"With --name, a pen name holds back no file of that site, now or later. Other names and places do.",
+		Example: "wick allow --list\nwick allow ~/essays/harbour.jpg\nwick allow --name 'Ada Quill' ~/essays",
 	}
 	cmd.Flags().BoolVar(&list, "list", false, "only show the files that name an author or a place")
 	cmd.Flags().BoolVar(&always, "always", false, "also agree to whatever is changed or added there later")
 	cmd.Flags().BoolVar(&undo, "undo", false, "hold the files back again")
+	cmd.Flags().Var(&names, "name", "let this `PEN-NAME` through for good")
 	cmd.MarkFlagsMutuallyExclusive("list", "always", "undo")
+	cmd.MarkFlagsMutuallyExclusive("list", "always", "name")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 0 && !list {
 			return usageError(cmd, "name a file or a folder")
@@ -50,6 +55,10 @@ func allowCommand(a *app) *cobra.Command {
 			switch {
 			case list:
 				err = errors.Join(err, a.listTelling(dir, s))
+			case len(names) > 0 && undo:
+				err = errors.Join(err, a.disallowNames(dir, s, names))
+			case len(names) > 0:
+				err = errors.Join(err, a.allowNames(dir, s, names, a.news(cmd.Context())))
 			case undo:
 				err = errors.Join(err, a.disallow(dir, s))
 			default:
@@ -136,7 +145,7 @@ func findScopes(dir *home.Dir, paths []string, undoing bool) (scopes []scope, _ 
 
 // hasAny reports whether an agreement names anything in the scope.
 func (s scope) hasAny(a *home.Agreement) bool {
-	return slices.ContainsFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) }) ||
+	return s.place == "." && len(a.Names) > 0 || slices.ContainsFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) }) ||
 		slices.ContainsFunc(a.Files, func(f home.AllowedFile) bool { return s.place.Covers(string(f.Place)) })
 }
 
@@ -148,6 +157,7 @@ func handlerOf(dir *home.Dir, s home.Service) (*folder.Handler, *home.Agreement,
 	}
 	agreement := allowed.In(s.Folder)
 	files := &folder.Handler{Path: s.Folder, OneFile: s.OneFile, Private: dir.Path(""), Allowed: folder.Agreed(func() *home.Agreement { return agreement })}
+	files.PenNames = func() []string { return agreement.Names }
 	return files, agreement, nil
 }
 
@@ -248,14 +258,15 @@ func (a *app) disallow(dir *home.Dir, s scope) error {
 	found, unseen := handler.SurveyOf(string(s.place))
 	files, sums := s.only(found.Telling), map[home.Key]bool{}
 	for _, file := range files {
+		if s.place != "." && file.Traces.Within(agreement.Names) {
+			return fmt.Errorf("%s has only pen names that the whole site allows: first undo that, with --undo --name %s", s.path(file), naming.Quote(file.Traces.Authors()[0]))
+		}
 		sums[file.Version().Sum] = true
 	}
-	// The notice comes first: alone it only makes older copies of the directory hold more back.
-	if err := dir.Update(func(state *home.State) error { state.Reconsider(s.Folder); return nil }); err != nil {
-		return fmt.Errorf("the files are still allowed: %w", err)
-	}
-	err = dir.Agree(s.Folder, func(a *home.Agreement) {
-		a.Batches = nil
+	err = act.Disallow(dir, s.Folder, func(a *home.Agreement) {
+		if s.place == "." {
+			a.Names = nil
+		}
 		a.Always = slices.DeleteFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) })
 		a.Files = slices.DeleteFunc(a.Files, func(f home.AllowedFile) bool { return sums[f.Sum] || s.place.Covers(string(f.Place)) })
 	})

@@ -25,6 +25,7 @@ const shortID = 8
 
 func sendCommand(a *app) *cobra.Command {
 	var allow bool
+	var names penNames
 	cmd := &cobra.Command{
 		Use:   "send FILE LINK",
 		Short: "Send a file to somebody's inbox",
@@ -34,6 +35,7 @@ func sendCommand(a *app) *cobra.Command {
 		Example: "wick send novel.odt LINK",
 		Args:    arguments(2, 2),
 	}
+	cmd.Flags().Var(&names, "name", "let this `PEN-NAME` through")
 	cmd.Flags().BoolVar(&allow, "allow", false, "send it although it names an author or a place")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		state, err := a.state()
@@ -48,7 +50,7 @@ func sendCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		entry, err := enqueue(box, args[0], to.host, allow)
+		entry, err := enqueue(box, args[0], to.host, func(found metadata.Traces) bool { return allow || found.Within(names) })
 		if err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
@@ -68,7 +70,7 @@ func (a *app) outbox() (outbox.Outbox, error) {
 }
 
 // enqueue copies a file to the outbox, unless it would give the member away.
-func enqueue(box outbox.Outbox, path, host string, allow bool) (outbox.Entry, error) {
+func enqueue(box outbox.Outbox, path, host string, agreed func(metadata.Traces) bool) (outbox.Entry, error) {
 	there := locate(path)
 	if there.err != nil {
 		return outbox.Entry{}, there.err
@@ -81,10 +83,12 @@ func enqueue(box outbox.Outbox, path, host string, allow bool) (outbox.Entry, er
 	}
 	defer file.Close()
 	return box.Add(host, filepath.Base(path), io.NewSectionReader(file, 0, there.info.Size()), func(copied *io.SectionReader) error {
-		if traces := metadata.Find(filepath.Base(path), copied); !allow && traces != (metadata.Traces{}) {
-			return fmt.Errorf("%s names %s.\nClean it, for instance with mat2, or send it as it is with --allow", printable(path), traces)
+		found := metadata.Find(filepath.Base(path), copied)
+		if agreed(found) {
+			return nil
 		}
-		return nil
+		return fmt.Errorf("%s names %s.\nClean it, for instance with mat2, or %s", printable(path), found,
+			either(found.OnlyNames(), "let a pen name through with --name PEN-NAME", "send it as it is with --allow"))
 	})
 }
 

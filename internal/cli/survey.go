@@ -70,6 +70,9 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	if len(heldBack)+len(inherited) > 0 {
 		a.sayf("Clean them, for instance with mat2, or publish them as they are with \"wick allow %s\".", naming.Quote(path))
 	}
+	if slices.ContainsFunc(heldBack, func(file folder.Telling) bool { return file.Traces.OnlyNames() }) {
+		a.sayf("To let a pen name through for good, run \"wick allow --name PEN-NAME %s\".", naming.Quote(path))
+	}
 	return nil
 }
 
@@ -90,10 +93,10 @@ func takeUp(dir *home.Dir, service *home.Service) error {
 		return nil
 	}
 	allowed, err := dir.Allowed()
-	if len(allowed.In(service.Folder).Always) == 0 {
+	if a := allowed.In(service.Folder); len(a.Always)+len(a.Names) == 0 {
 		return err
 	}
-	return dir.Agree(service.Folder, func(a *home.Agreement) { a.Always = nil })
+	return dir.Agree(service.Folder, func(a *home.Agreement) { a.Always, a.Names = nil, nil })
 }
 
 func (a *app) nameTelling(heading string, files []folder.Telling) {

@@ -240,6 +240,9 @@ type Telling struct {
 type TellingFiles struct {
 	Count int      `json:"count"`
 	Names []string `json:"names"`
+	Finds []string `json:"finds,omitempty"` // what each of those gives away, in words
+	// Authors are the names in those that give away nothing else.
+	Authors []string `json:"authors,omitempty"`
 }
 
 // Trouble is the reason why a service turns visitors away.

@@ -20,6 +20,9 @@ func tellingWarnings(blocks []control.Block) (findings []Finding) {
 			}
 			told = append(told, s.Source)
 			remedy := fmt.Sprintf("Clean them, or run \"wick allow %s\" to publish them as they are.", naming.Quote(s.Source))
+			if authors := s.HeldBack.Authors; len(authors) > 0 {
+				remedy += fmt.Sprintf(" They name %s. To let a pen name through for good, add --name PEN-NAME.", quoted(authors))
+			}
 			if s.HeldBack.Count > 0 {
 				problem := fmt.Sprintf("Readers of %s do not get these files, which name an author or a place: %s.", b.Name, fileNames(s.HeldBack))
 				findings = append(findings, Finding{Blocks, false, problem, remedy})
@@ -33,14 +36,19 @@ func tellingWarnings(blocks []control.Block) (findings []Finding) {
 	return findings
 }
 
+const mostQuoted = 20
+
+func quoted(texts []string) string {
+	var some []string
+	for _, text := range texts[:min(mostQuoted, len(texts))] {
+		some = append(some, strconv.QuoteToGraphic(text))
+	}
+	return strings.Join(some, ", ")
+}
+
 func fileNames(files control.TellingFiles) string {
-	const most = 20
-	var names []string
-	for _, name := range files.Names[:min(most, len(files.Names))] {
-		names = append(names, strconv.QuoteToGraphic(name))
+	if more := files.Count - min(mostQuoted, len(files.Names)); more > 0 {
+		return fmt.Sprintf("%s, and %d more, which \"wick allow --list\" shows", quoted(files.Names), more)
 	}
-	if more := files.Count - len(names); more > 0 {
-		names = append(names, fmt.Sprintf("and %d more, which \"wick allow --list\" shows", more))
-	}
-	return strings.Join(names, ", ")
+	return quoted(files.Names)
 }

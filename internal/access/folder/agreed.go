@@ -25,7 +25,7 @@ func (s Survey) Unagreed(agreement *home.Agreement) (heldBack, inherited []Telli
 		allowed, inheritance := agreement.Find(file.Place, file.Size, func(sum home.Key) bool { return filelist.Sum(sum) == file.Sum })
 		if file.HeldBack {
 			heldBack = append(heldBack, file)
-		} else if inheritance || !allowed {
+		} else if (inheritance || !allowed) && !file.Traces.Within(agreement.Names) {
 			inherited = append(inherited, file)
 		}
 	}

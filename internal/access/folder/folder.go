@@ -35,6 +35,8 @@ type Handler struct {
 	// Allowed reports whether the member has agreed to publish a file that names an author or a place. The file has
 	// a place in the folder and a size, and is says whether it has a sum. If Allowed is nil, all such files are held back.
 	Allowed func(place string, size int64, is func(filelist.Sum) bool) bool
+	// PenNames returns the authors that any file may name. It may be nil.
+	PenNames func() []string
 	// Site has the edition by which all is answered. If it is nil, the folder is a site by itself.
 	Site Site
 	// Folder is this folder's part of that edition.

@@ -93,7 +93,12 @@ func (h *Handler) release(file *item, known *facts) error {
 }
 
 func (h *Handler) allows(place string, known facts, is func(filelist.Sum) bool) bool {
-	return known.Traces == metadata.Traces{} || h.Allowed != nil && h.Allowed(slashed(place), known.Stamp.Size, is)
+	return h.isClean(known.Traces) || h.Allowed != nil && h.Allowed(slashed(place), known.Stamp.Size, is)
+}
+
+// isClean reports whether a file needs no agreement of its own.
+func (h *Handler) isClean(traces metadata.Traces) bool {
+	return traces == metadata.Traces{} || h.PenNames != nil && traces.Within(h.PenNames())
 }
 
 // hash adds the sum to a file's facts.

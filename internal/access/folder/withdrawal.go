@@ -20,12 +20,30 @@ import (
 // searchWait bounds the search of one file that only another holder has.
 const searchWait = time.Minute
 
-// tellingMemo has a tellingKey for each published file that names an author or a place.
+// tellingMemo has a tellingKey for each published file that names an author or a place, and its namesSuffix.
 func tellingMemo(f edition.Folder) string { return "telling " + strconv.Itoa(int(f)) }
 
 func tellingKey(name string, c edition.Content) string {
 	sum := sha256.Sum256(append(c.Sum[:], name...))
 	return base64.RawStdEncoding.EncodeToString(sum[:9])
+}
+
+// namesSuffix has what it takes to tell whether pen names cover a file.
+func namesSuffix(traces metadata.Traces) string {
+	if !traces.OnlyNames() {
+		return ""
+	}
+	return base64.RawStdEncoding.EncodeToString([]byte(traces.Names))
+}
+
+// rememberedTraces looks for a key among those of a memo.
+func rememberedTraces(memo []string, key string) (_ metadata.Traces, telling bool) {
+	at, _ := slices.BinarySearch(memo, key)
+	if at == len(memo) || !strings.HasPrefix(memo[at], key) {
+		return metadata.Traces{}, false
+	}
+	names, _ := base64.RawStdEncoding.DecodeString(memo[at][len(key):]) // the edition's file has a checksum
+	return metadata.Traces{Author: true, Names: string(names)}, true
 }
 
 func (h *Handler) isAllowed(place string, c edition.Content) bool {
@@ -59,15 +77,15 @@ func (h *Handler) withdraw(s *sight) {
 	if s != nil {
 		for name, f := range s.found {
 			if f.Traces != (metadata.Traces{}) {
-				keys = append(keys, tellingKey(name, h.asKnown(holder, edition.Found{Name: name, Content: f.content()}).Content))
+				keys = append(keys, tellingKey(name, h.asKnown(holder, edition.Found{Name: name, Content: f.content()}).Content)+namesSuffix(f.Traces))
 			}
 		}
 	}
 	if len(was) > 0 {
 		for name, place := range h.unseen(e, s) {
 			c := e.At(h.pathOf(name)).Kept()
-			if _, telling := slices.BinarySearch(was, tellingKey(name, c)); telling && c.IsFile() && h.isAllowed(place, c) {
-				keys = append(keys, tellingKey(name, c))
+			if traces, telling := rememberedTraces(was, tellingKey(name, c)); telling && c.IsFile() && (h.isClean(traces) || h.isAllowed(place, c)) {
+				keys = append(keys, tellingKey(name, c)+namesSuffix(traces))
 			} else if telling && c.IsFile() {
 				withdrawn = append(withdrawn, name)
 			}
@@ -127,9 +145,9 @@ func (h *Handler) othersFiles() (unknown, telling []edition.Found) {
 			continue
 		}
 		f := edition.Found{Name: name, Content: c}
-		if tells, known := h.searched.Load(f); !known && h.site().Followed() {
+		if traces, known := h.searched.Load(f); !known && h.site().Followed() {
 			unknown = append(unknown, f)
-		} else if tells == true {
+		} else if known && !h.isClean(traces.(metadata.Traces)) {
 			telling = append(telling, f)
 		}
 	}
@@ -140,7 +158,7 @@ func (h *Handler) searchOthers(files *[]edition.Found) (rest time.Duration) {
 	for _, f := range *files {
 		if _, known := h.searched.Load(f); !known && giveWay(h.Stop) == nil {
 			if traces, err := h.searchRelayed(entryOf(f.Name, f.Content)); err == nil { // the next scan asks again
-				h.searched.Store(f, traces != metadata.Traces{})
+				h.searched.Store(f, traces)
 			}
 		}
 	}

@@ -57,8 +57,10 @@ func (s *search) properties(data []byte) {
 			data = blank().ReplaceAll(data, nil)
 		}
 	}
-	s.match(properties, data)
-	s.Perhaps = s.Perhaps || pdfComment().Match(data) && pdfTitle().Match(data)
+	s.match(properties, data, propertyNames)
+	if pdfComment().Match(data) && pdfTitle().Match(data) {
+		s.perhaps()
+	}
 	s.Unread = s.Unread || matchesAny(sealed, data)
 }
 
@@ -77,7 +79,9 @@ func (s *search) rtf(content *io.SectionReader) {
 func (s *search) djvu(content *io.SectionReader) {
 	for _, data := range windows(content) {
 		s.properties(data)
-		s.Author = s.Author || djvuAuthor().Match(data)
+		if djvuAuthor().Match(data) {
+			s.author()
+		}
 		s.Unread = s.Unread || bytes.Contains(data, []byte("ANTz\x00"))
 	}
 }

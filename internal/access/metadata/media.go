@@ -68,41 +68,49 @@ func (s *search) whole(content *io.SectionReader) {
 func (s *search) scan(data []byte) {
 	s.properties(data)
 	s.embeddedTags(data)
-	s.Author = s.Author || hasMark(data, authorMarks) || hasVorbisComment(data, vorbisAuthors)
-	s.Place = s.Place || hasMark(data, placeMarks) || hasVorbisComment(data, vorbisPlaces)
+	place := func(...string) { s.Place = true }
+	findMarks(data, authorMarks, s.author)
+	findMarks(data, placeMarks, place)
+	findVorbisComments(data, vorbisAuthors, s.author)
+	findVorbisComments(data, vorbisPlaces, place)
 	const authorLengthAt = 10
 	for rest := range after(data, asfDescription) {
-		s.Author = s.Author || len(rest) >= authorLengthAt+2 && binary.LittleEndian.Uint16(rest[authorLengthAt:]) > 2
+		if len(rest) >= authorLengthAt+2 && binary.LittleEndian.Uint16(rest[authorLengthAt:]) > 2 {
+			s.author()
+		}
 	}
-	s.Author = s.Author || has(data, 0, "caff") && bytes.Contains(data, []byte("artist\x00"))
+	if has(data, 0, "caff") && bytes.Contains(data, []byte("artist\x00")) {
+		s.author()
+	}
 	const id3v1Size, artistAt, artistSize = 128, 33, 30
 	if tag := data[max(0, len(data)-id3v1Size):]; len(tag) == id3v1Size && has(tag, 0, "TAG") {
-		s.Author = s.Author || len(bytes.Trim(tag[artistAt:][:artistSize], " \x00")) > 0
+		if artist := bytes.Trim(tag[artistAt:][:artistSize], " \x00"); len(artist) > 0 {
+			s.author(textOf(artist))
+		}
 	}
 }
 
-func hasMark(data []byte, marks []mark) bool {
+func findMarks(data []byte, marks []mark, found func(...string)) {
 	for _, m := range marks {
 		for rest := range after(data, m.name) {
 			if m.then().Match(rest[:min(len(rest), 32)]) {
-				return true
+				found(taggedName(m.name, rest))
 			}
 		}
 	}
-	return false
 }
 
-// hasVorbisComment looks for the end of a length, one of some keys, and a value.
-func hasVorbisComment(data []byte, keys []string) bool {
+// findVorbisComments looks for the end of a length, one of some keys, and a value.
+func findVorbisComments(data []byte, keys []string, found func(...string)) {
 	for rest := range after(data, "=") {
 		before := data[:len(data)-len(rest)-1]
 		for _, key := range keys {
 			if at := len(before) - len(key); at >= 2 && has(before, at-2, "\x00\x00") && bytes.EqualFold(before[at:], []byte(key)) {
-				return true
+				length := int(binary.LittleEndian.Uint16(before[max(0, at-4):])) - len(key+"=")
+				found(textOf(rest[:max(0, min(length, len(rest), valueReach))]))
 			}
 		}
 	}
-	return false
 }
 
 // id3 reads all of the tag with which a sound file starts, since its cover may come before the artist.

@@ -11,12 +11,15 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 6
+const Edition = 7
 
 const (
 	// reach bounds what is read of a file's start and of its end, in the kinds whose metadata lies at one end.
@@ -36,20 +39,46 @@ type Traces struct {
 	// Unread says that nothing was found, but a part could not be examined: it is cut off, damaged, encrypted,
 	// packed in an unknown way or too deeply, or too large.
 	Unread bool
+	// Names has those of the authors that could be read, one on each line.
+	Names string
+	// Unnamed says that they may not be all.
+	Unnamed bool
+}
+
+// Authors returns the Names.
+func (t Traces) Authors() []string {
+	return strings.FieldsFunc(t.Names, func(r rune) bool { return r == '\n' })
+}
+
+// OnlyNames reports whether the file gives away its Names and nothing else.
+func (t Traces) OnlyNames() bool { return t.Names != "" && !t.Unnamed && !t.Place }
+
+// Within reports whether the file gives away nothing but some names, however those are typed.
+func (t Traces) Within(names []string) bool {
+	return t == Traces{} || t.OnlyNames() && !slices.ContainsFunc(t.Authors(), func(found string) bool { return !naming.Among(names, found) })
 }
 
 func (t Traces) String() string {
 	if t.Unread {
 		return "perhaps an author or a place, in a part that wick cannot read"
 	}
-	var told []string
+	var told, quoted []string
+	for _, name := range t.Authors() {
+		quoted = append(quoted, strconv.QuoteToGraphic(name))
+	}
+	who := ""
+	if len(quoted) > 0 && t.Unnamed {
+		who = " (" + strings.Join(quoted, ", ") + ", and perhaps others)"
+	} else if len(quoted) > 0 {
+		who = " (" + strings.Join(quoted, ", ") + ")"
+	}
 	if t.Place {
 		told = append(told, "a place")
 	}
 	if t.Author {
-		told = slices.Insert(told, 0, "an author")
+		told = slices.Insert(told, 0, "an author"+who)
 	} else if t.Perhaps {
-		told = append(told, "perhaps an author")
+		told = append(told, "perhaps an author"+who)
 	}
 	return strings.Join(told, " and ")
 }
@@ -58,6 +87,7 @@ func (t Traces) String() string {
 func Find(name string, content *io.SectionReader) Traces {
 	s := search{left: budget}
 	s.file(name, content)
+	s.Names, s.Unnamed = strings.Join(s.names, "\n"), len(s.names) > 0 && (s.Unnamed || s.Unread)
 	s.Perhaps = s.Perhaps && !s.Author
 	s.Unread = s.Unread && !s.Author && !s.Place && !s.Perhaps
 	return s.Traces
@@ -65,6 +95,7 @@ func Find(name string, content *io.SectionReader) Traces {
 
 type search struct {
 	Traces
+	names       []string
 	left, depth int
 }
 
@@ -76,7 +107,7 @@ func (s *search) file(name string, content *io.SectionReader) {
 	case has(head, 0, "PK\x03\x04") && len(head) > zipHeader:
 		s.zip(head, content)
 	case has(head, 0, oldOffice...):
-		s.Perhaps = true
+		s.perhaps()
 		s.ends(content)
 	case has(head, 0, "\x1f\x8b\x08"):
 		if unpacker, err := gzip.NewReader(fromStart(content)); err != nil {
@@ -200,8 +231,8 @@ func anyOf(sources ...string) (compiled []func() *regexp.Regexp) {
 	return compiled
 }
 
-func (s *search) match(p patterns, data []byte) {
-	s.Author = s.Author || matchesAny(p.authors, data)
+func (s *search) match(p patterns, data []byte, read nameReader) {
+	s.authors(p.authors, data, read)
 	s.Place = s.Place || matchesAny(p.places, data)
 }
 

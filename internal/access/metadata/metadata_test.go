@@ -17,7 +17,14 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
+// find leaves out the names, which authors_test.go is about.
 func find(name, content string) Traces {
+	found := findNames(name, content)
+	found.Names, found.Unnamed = "", false
+	return found
+}
+
+func findNames(name, content string) Traces {
 	return Find(name, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))))
 }
 

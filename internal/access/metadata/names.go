@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"bytes"
 	_ "embed"
 	"strings"
 	"sync"
@@ -38,6 +37,8 @@ var (
 	nameInProse = append(anyOf(`(?:^|\PL)`+firstName+lastNames+`(?:\PL|$)`), nameAlone...)
 )
 
+var restOfName = lazily(`\A(?:-\pL+)?(?:,?` + lastNames + `)*`)
+
 // A namer looks for bare names in the comments of one text. It knows no names, so it takes a word with a capital
 // for one if it stands where a name would, and is neither a label nor found in small letters elsewhere in the text.
 type namer struct {
@@ -45,19 +46,20 @@ type namer struct {
 	ordinary map[string]bool
 }
 
-func (n *namer) in(comment []byte, prose bool) bool {
+// in gives found each likely name, with the capitalised words that follow it.
+func (n *namer) in(comment []byte, prose bool, found func(...string)) {
 	patterns := nameAlone
 	if prose {
 		patterns = nameInProse
 	}
 	for _, pattern := range patterns {
-		for _, match := range pattern().FindAllSubmatch(comment, -1) {
-			if word := strings.ToLower(string(match[1])); !labels()[word] && (bytes.Equal(match[1], []byte(word)) || !n.isOrdinary(word)) {
-				return true
+		for _, at := range pattern().FindAllSubmatchIndex(comment, -1) {
+			first := string(comment[at[2]:at[3]])
+			if word := strings.ToLower(first); !labels()[word] && (first == word || !n.isOrdinary(word)) {
+				found(first + string(restOfName().Find(comment[at[3]:])))
 			}
 		}
 	}
-	return false
 }
 
 func (n *namer) isOrdinary(word string) bool {

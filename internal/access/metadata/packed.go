@@ -92,7 +92,9 @@ func (s *search) tar(content io.Reader) {
 			s.Unread = s.Unread || !errors.Is(err, io.EOF) || len(bytes.Trim(s.unpack(bounded), "\x00")) > 0 || bounded.N == 0
 			return
 		}
-		s.Perhaps = s.Perhaps || header.Uname != "" && header.Uname != "root" // the account of whoever owned the file
+		if header.Uname != "" && header.Uname != "root" { // the account of whoever owned the file
+			s.perhaps(header.Uname)
+		}
 		s.inner(header.Name, archive)
 	}
 }

@@ -104,7 +104,11 @@ func (s *search) tags(content io.ReadSeeker, format imagemeta.ImageFormat) {
 			switch strings.ToLower(tag.Tag) {
 			case "artist", "xpauthor", "ownername", "cameraownername", "by-line", "creator", "copyright", "rights", "copyrightnotice", "credit", "photographer",
 				"contact", "writer-editor":
-				s.Author = s.Author || isSet(tag)
+				if several, ok := tag.Value.([]string); ok && isSet(tag) {
+					s.author(several...)
+				} else if isSet(tag) {
+					s.author(fmt.Sprint(tag.Value))
+				}
 			case "gpslatitude", "gpslongitude", "gpsdestlatitude", "city", "sub-location", "location":
 				s.Place = s.Place || isSet(tag)
 			}
@@ -143,7 +147,7 @@ func (s *search) embeddedTags(data []byte) {
 		for rest := range after(data, start) {
 			if !s.spent() {
 				s.left -= tagsSize
-				s.match(iptc, rest[:min(len(rest), tagsSize)])
+				s.match(iptc, rest[:min(len(rest), tagsSize)], iptcNames)
 			}
 		}
 	}
@@ -170,7 +174,7 @@ func (s *search) pngTexts(content *io.SectionReader) {
 			if words := bytes.Fields(text); has(keyword, 0, "Raw profile type") && len(words) > 2 { // a name, a length, and hexadecimal digits
 				text, _ = hex.AppendDecode(nil, bytes.Join(words[2:], nil))
 			}
-			s.fields(fmt.Appendf(nil, "%s: %.80s", keyword, text))
+			s.fields(fmt.Appendf(nil, "%s: %.*s", keyword, 2*MaxName, bytes.ReplaceAll(text[:min(len(text), headSize)], []byte("\n"), []byte("\n "))))
 			s.scan(text)
 		}
 		at += size + 12

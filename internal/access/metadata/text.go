@@ -52,7 +52,7 @@ var (
 		`%%((?s).*?)%%`, `\{>>((?s).*?)<<\}`, `\{/\*((?s).*?)\*/\}`, `\{%-? *comment *-?%\}((?s).*?)\{%`,
 	)
 	// headers are the other ways to start a text with its properties: those of Pandoc, Org, AsciiDoc and Pelican.
-	titleBlock = lazily(`\A%.*\n%[ \t]*\S`)
+	titleBlock = lazily(`\A%.*\n%[ \t]*(\S.*(?:\n[ \t]+\S.*)*)`)
 	keyword    = lazily(`(?m)^(?:#\+|:)[\w-]+:.*`)
 	headerLine = lazily(`\A(?:---\s*\n)?[\w -]+:.*(?:\n.*\S.*)*`)
 
@@ -104,7 +104,9 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 	s.fields(bytes.Join(keyword().FindAll(start, -1), []byte("\n")))
 	if markdown || matter != nil {
 		s.fields(headerLine().Find(start))
-		s.Author = s.Author || titleBlock().Match(start)
+		if block := titleBlock().FindSubmatch(start); block != nil {
+			s.author(strings.Split(string(block[1]), ";")...)
+		}
 		if before, _, closed := bytes.Cut(text, []byte("\n}")); has(start, 0, "{") && closed {
 			s.fields(before)
 		}
@@ -127,7 +129,9 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 		for _, comment := range kind().FindAllSubmatch(rest, -1) {
 			if markdown || page || len(comment[1]) < headSize { // in other text, marks that are far apart are no pair
 				s.comment(comment[1])
-				s.Perhaps = s.Perhaps || names.in(comment[1], markdown)
+				if !s.Perhaps || !s.Unnamed {
+					names.in(comment[1], markdown, s.perhaps)
+				}
 			}
 		}
 	}
@@ -157,12 +161,12 @@ func (s *search) encodedFiles(page []byte) {
 
 func (s *search) comment(text []byte) {
 	s.fields(text)
-	s.match(remarks, text)
+	s.match(remarks, text, remarkNames)
 }
 
 func (s *search) fields(text []byte) {
 	if len(text) > 0 {
-		s.match(fields, blanks().ReplaceAll(text, []byte("$1$2")))
+		s.match(fields, blanks().ReplaceAll(text, []byte("$1$2")), fieldNames)
 	}
 }
 
@@ -180,7 +184,7 @@ func (s *search) metaTags(page []byte) {
 			}
 		}
 		if value != "" {
-			s.fields(fmt.Appendf(nil, "%s: %.20q", name, strings.ReplaceAll(strings.TrimSpace(value), ":", " ")))
+			s.fields(fmt.Appendf(nil, "%s: %.*q", name, 2*MaxName, strings.ReplaceAll(strings.Join(strings.Fields(value), " "), ":", " ")))
 		}
 	}
 }

@@ -19,7 +19,7 @@ func (d *Dir) shelve(s *State, before ledger) {
 			continue
 		}
 		allowed, err := d.Allowed()
-		if a := allowed.In(g.agreement); err != nil || len(a.Always)+len(a.Files) > 0 {
+		if a := allowed.In(g.agreement); err != nil || a.size() > 0 {
 			s.Shelved = append(s.Shelved, Path(g.agreement))
 		}
 	}

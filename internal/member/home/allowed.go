@@ -41,6 +41,7 @@ type Agreement struct {
 	Folder Path          `json:"folder"`
 	Always []Path        `json:"always,omitempty"` // places in it where nothing is held back, whatever comes later
 	Files  []AllowedFile `json:"files,omitempty"`  // in the order of their sizes
+	Names  []string      `json:"names,omitempty"`  // pen names, which hold back no file
 	// Batches has those of them that a Batch stands for, by its ID.
 	Batches map[string]*Agreement `json:"batches,omitempty"`
 }
@@ -84,7 +85,7 @@ func (d *Dir) agree(folder string, change func(*Agreement)) error {
 	agreement := allowed.In(folder)
 	change(agreement)
 	allowed.Folders = slices.DeleteFunc(allowed.Folders, func(a *Agreement) bool { return a == agreement })
-	if len(agreement.Always)+len(agreement.Files) > 0 {
+	if agreement.size() > 0 {
 		allowed.Folders = append(allowed.Folders, agreement)
 	}
 	return d.ReplaceJSON(store.AllowedFile, allowed)
@@ -99,6 +100,8 @@ func (a *Allowed) In(folder string) *Agreement {
 	}
 	return &Agreement{Folder: Path(folder)}
 }
+
+func (a *Agreement) size() int { return len(a.Always) + len(a.Files) + len(a.Names) }
 
 // Add allows files. The member's word replaces an inheritance.
 func (a *Agreement) Add(files ...AllowedFile) {

@@ -3,6 +3,8 @@ package home
 import (
 	"encoding/hex"
 	"slices"
+
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A Batch is what the member allowed in a folder while the router could not tell whether its directory is an old copy.
@@ -14,9 +16,18 @@ type Batch struct {
 
 // Allow adds places and files to the agreement for a published folder.
 func (d *Dir) Allow(folder string, always []Path, files []AllowedFile, mesh Mesh) error {
-	random := randomKey()
+	return d.allow(&Agreement{Folder: Path(folder), Always: always, Files: files}, mesh)
+}
+
+// AllowNames adds pen names to it.
+func (d *Dir) AllowNames(folder string, names []string, mesh Mesh) error {
+	return d.allow(&Agreement{Folder: Path(folder), Names: names}, mesh)
+}
+
+func (d *Dir) allow(more *Agreement, mesh Mesh) error {
+	folder, random := string(more.Folder), randomKey()
 	batch, doubt := Batch{hex.EncodeToString(random[:8]), Path(folder)}, false
-	if len(always)+len(files) == 0 {
+	if more.size() == 0 {
 		return nil
 	}
 	// The batch comes first: alone it allows nothing.
@@ -29,23 +40,29 @@ func (d *Dir) Allow(folder string, always []Path, files []AllowedFile, mesh Mesh
 		return err
 	}
 	return d.Agree(folder, func(a *Agreement) {
-		if a.allow(always, files); !doubt {
+		a.allow(more)
+		if !doubt {
 			return
 		}
 		if a.Batches == nil {
 			a.Batches = map[string]*Agreement{}
 		}
-		a.Batches[batch.ID] = &Agreement{Folder: a.Folder, Always: always, Files: files}
+		a.Batches[batch.ID] = more
 	})
 }
 
-func (a *Agreement) allow(always []Path, files []AllowedFile) {
-	for _, place := range always {
+func (a *Agreement) allow(more *Agreement) {
+	for _, name := range more.Names {
+		if !naming.Among(a.Names, name) {
+			a.Names = append(a.Names, name)
+		}
+	}
+	for _, place := range more.Always {
 		if !slices.Contains(a.Always, place) {
 			a.Always = append(a.Always, place)
 		}
 	}
-	a.Add(files...)
+	a.Add(more.Files...)
 }
 
 // without returns the files that are not among others.
@@ -63,7 +80,8 @@ func (s *State) Left(a *Agreement) *Agreement {
 	for _, batch := range s.Batches {
 		if part := a.Batches[batch.ID]; part != nil {
 			always := slices.DeleteFunc(slices.Clone(part.Always), func(p Path) bool { return !slices.Contains(a.Always, p) })
-			left.allow(always, without(part.Files, without(part.Files, a.Files)))
+			names := slices.DeleteFunc(slices.Clone(part.Names), func(name string) bool { return !naming.Among(a.Names, name) })
+			left.allow(&Agreement{Always: always, Files: without(part.Files, without(part.Files, a.Files)), Names: names})
 			left.Batches[batch.ID] = part
 		}
 	}

@@ -155,7 +155,7 @@ func (d *Dir) Heed(mesh Mesh) error {
 		for _, folder := range slices.Compact(slices.Sorted(slices.Values(s.Heed(mesh)))) {
 			if err := d.agree(folder, func(a *Agreement) {
 				left := s.Left(a)
-				if len(a.Always)+len(a.Files) == len(left.Always)+len(left.Files) {
+				if a.size() == left.size() {
 					s.Losses = slices.DeleteFunc(s.Losses, func(l Loss) bool { return l.Folder == a.Folder && l.At == 0 })
 				}
 				*a = *left

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -41,6 +42,11 @@ func Visible(text string) string {
 func fold(typed string) string {
 	name := norm.NFKC.String(strings.ToLower(norm.NFKC.String(Visible(typed))))
 	return apostrophes.Replace(strings.Join(strings.Fields(name), " "))
+}
+
+// Among reports whether a person's name is one of some, whatever the case and spacing.
+func Among(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return other == name || fold(other) == fold(name) })
 }
 
 // Clean returns the one spelling of a name that a member gave to a kind of thing. Names are safe to print.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 // screen has a new service hold back the files that name an author or a place. It runs under the lock.
 func (d *Daemon) screen(s *service) {
 	s.files.Allowed = folder.Agreed(func() *home.Agreement { return d.allowed.Load().In(s.Folder) })
+	s.files.PenNames = func() []string { return d.allowed.Load().In(s.Folder).Names }
 }
 
 // A surveyor finds a folder's telling files for the status.
@@ -73,8 +75,12 @@ func (d *Daemon) survey(s *service) func(context.Context) control.Telling {
 
 func tellingFiles(files []folder.Telling) (told control.TellingFiles) {
 	for _, file := range files[:min(len(files), mostTelling)] {
-		told.Names = append(told.Names, file.Name)
+		told.Names, told.Finds = append(told.Names, file.Name), append(told.Finds, file.Traces.String())
+		if file.Traces.OnlyNames() {
+			told.Authors = append(told.Authors, file.Traces.Authors()...)
+		}
 	}
-	told.Count = len(files)
+	slices.Sort(told.Authors)
+	told.Count, told.Authors = len(files), slices.Compact(told.Authors)
 	return told
 }
