@@ -213,32 +213,46 @@ func TestAnOldBeaconIsServedByFallbacksAndThenSignedAnewAtARandomTime(t *testing
 
 func TestLostHeraldsAreReplacedLazily(t *testing.T) {
 	r := newRig(t)
-	lost, before := r.doors[9].Address, map[claim.Address][]claim.Address{}
-	for n := range byte(60) {
+	r.owner.Heralds = claim.MaxHeralds
+	gone := r.doors[9:19]
+	lost := func(a claim.Address) bool {
+		return slices.ContainsFunc(gone, func(door *solo.Stub) bool { return door.Address == a })
+	}
+	kept := map[claim.Address][]claim.Address{} // of the blocks that will lose half their heralds
+	spared := 0                                 // and the blocks that will lose just one fewer
+	for n := range byte(120) {
 		block, h := holding(n, 1, 2)
-		if r.hold(h); slices.Contains(r.owner.Block(block).Heralds, lost) {
-			before[block] = r.owner.Block(block).Heralds
-		} else {
+		r.hold(h)
+		switch left := slices.DeleteFunc(slices.Clone(r.owner.Block(block).Heralds), lost); {
+		case len(left) == 4:
+			kept[block] = left
+		case len(left) == 5 && spared < 5:
+			spared++
+		default:
 			r.owner.Release(block)
 		}
 	}
+	if len(kept) < 5 || spared < 5 {
+		t.Fatalf("only %d blocks lose four heralds, and %d lose three", len(kept), spared)
+	}
 	clear(r.signedAt)
 	failed := r.Loop.Now()
-	r.Table.Withdraw(failed, lost)
-	r.live(65 * time.Minute)
-	r.mustBeSignedApart(len(before), failed)
-	mended := 0
-	for block, old := range before {
-		now := r.owner.Block(block).Heralds
-		dropped := slices.DeleteFunc(slices.Clone(old), func(a claim.Address) bool { return slices.Contains(now, a) })
-		if len(now) != len(old) || slices.ContainsFunc(dropped, func(a claim.Address) bool { return a != lost }) {
-			t.Errorf("%v have become %v", old, now)
-		}
-		mended += len(dropped)
+	for _, door := range gone {
+		r.Table.Withdraw(failed, door.Address)
 	}
-	// The lost door is still remembered, so now and then it is drawn again.
-	if 4*mended < 3*len(before) {
-		t.Errorf("%d of %d blocks have replaced just that herald", mended, len(before))
+	r.live(65 * time.Minute)
+	r.mustBeSignedApart(len(kept), failed)
+	reached := 0
+	for block, old := range kept {
+		now := r.owner.Block(block).Heralds
+		if r.signedAt[block] == 0 || len(now) != claim.MaxHeralds || slices.ContainsFunc(old, func(a claim.Address) bool { return !slices.Contains(now, a) }) {
+			t.Errorf("%v were left, and the heralds are now %v", old, now)
+		}
+		reached += len(slices.DeleteFunc(slices.Clone(now), lost))
+	}
+	// The lost doors are still remembered, so a quarter of the new heralds are among them.
+	if 2*reached < 13*len(kept) {
+		t.Errorf("%d blocks reach %d heralds in all", len(kept), reached)
 	}
 }
 
