@@ -38,6 +38,7 @@ func serveCommand(a *app) *cobra.Command {
 	cmd.Flags().TextVar(&service.From, "from", netip.Addr{}, "the loopback `ADDRESS` that visitors seem to come from")
 	cmd.Flags().BoolVar(&service.ShowLink, "show-link", false, "let a web server see visitors' secret links")
 	cmd.Flags().BoolVar(&service.Insist, "insist", false, "publish even if it gives this machine away or misses a cut")
+	cmd.Flags().BoolVar(&service.AfterHandshake, "after-handshake", false, "never let two routers act on one request; slower")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		ctx := cmd.Context()
 		if err := readPort(&service, args[1]); err != nil {
@@ -94,7 +95,7 @@ func describeHere(s home.Service) string {
 		text += " --from " + s.From.String()
 	}
 	text += either(s.TellReader != "", " --tell-reader "+string(s.TellReader), "")
-	return text + either(s.ShowLink, " --show-link", "") + either(s.Insist, " --insist", "")
+	return text + either(s.ShowLink, " --show-link", "") + either(s.Insist, " --insist", "") + either(s.AfterHandshake, " --after-handshake", "")
 }
 
 func (a *app) chooseTarget(ctx context.Context, block string, service *home.Service, typed string) (err error) {
@@ -125,8 +126,8 @@ func (a *app) chooseTarget(ctx context.Context, block string, service *home.Serv
 		return a.examine(ctx, block, *service, false)
 	case missing != nil:
 		return fmt.Errorf("TARGET is neither a folder nor an address: %w", err)
-	case service.TellReader != "" || service.From.IsValid() || service.ShowLink || service.Insist:
-		return errors.New("--tell-reader, --from, --show-link and --insist are for programs, not for folders")
+	case service.TellReader != "" || service.From.IsValid() || service.ShowLink || service.Insist || service.AfterHandshake:
+		return errors.New("--tell-reader, --from, --after-handshake, --show-link and --insist are for programs, not for folders")
 	}
 	return a.chooseFiles(service, path, nil)
 }

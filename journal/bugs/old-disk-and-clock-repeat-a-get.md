@@ -10,14 +10,10 @@ If a holder restarted from an old disk with its clock set back, somebody who had
 
 **Cause.** The floor against replays rests on the clock and on one file, and both go back.
 
-**Fix.** Every port gets a visitor only once that has used the keys of the handshake. No recording can. This holds for readers of 0.3.1 too.
-A folder still counts the age of a first request from its hello, and serves nobody if it was unpublished during the handshake.
+**Fix.** [Witnesses](../one-round-trip.md) tell a holder when it started, and it takes no early data from before that. A recording is served again only if most of them are wrong in the same way as its clock.
+The port for holders gets a visitor only once that has used the keys of the handshake. A folder counts the age of a first request from its hello, and serves nobody if it was unpublished meanwhile.
 
-**Tried and failed.** Such a holder is in exactly the state in which it first accepted the hello, so no floor of its own can tell the two apart. [The journal](../requests-wait.md) has the ways of asking others.
+**Tried and failed.** Such a holder is in exactly the state in which it first accepted the hello, so no floor of its own can tell the two apart. 0.4.0 made [every request wait](../requests-wait.md) for the handshake, which cost each connection a round trip.
 
-**Elsewhere.** A recording still draws the handshake's reply, which only its first reader could read. The floor and its file now guard nothing that the wait does not. They stay, since removing them is a larger change.
-
-**Cost.** The first request of each connection takes [a round trip more](../requests-wait.md#cost). That includes a folder's front page, a mirror's first list, and a holder's first question to another.
-
-**Test.** `daemon.TestAHelloAloneReachesNoProgram` and `daemon.TestAHelloAloneIsNotAnsweredByTheRouter` fail without the fix. They stop a real reader as its hello arrives, so the holder has no more than a recording gives it.
-They replace the session's test, which asked of the floor what no floor can do. `daemon.TestAFolderGoesByWhatChangedDuringALongHandshake` guards the two rules for folders.
+**Test.** `node.TestAnOldDiskWithAWrongClockRepeatsNoRequest` replays a real hello, and sees it served when the witnesses' clocks are set back too.
+`daemon.TestAHelloAloneIsNotAnsweredByTheRouter` guards the port for holders, and `daemon.TestAFolderGoesByWhatChangedDuringALongHandshake` the two rules for folders.

@@ -1,18 +1,16 @@
 # seizure-reads-link-and-path
 
-State: open. Rank 2. Harm: exposure.
+State: limit. Rank 2. Harm: exposure.
 
-Whoever records a reader's first packet, and later seizes the site's serving key, can read which link was used. If the reader runs 0.3.1, they can also read the path of a plain GET.
+Whoever records a reader's first packet, and seizes the site's router on the same day, can read which link was used and the address of the visit's first page. Earlier days stay secret.
 
 **Found by.** The project's own notes on an earlier release.
 
-**Cause.** The hello is sealed only to the serving key. It carries the link so that a stranger gets no answer, and it carried the request to save a round trip.
+**Cause.** A hello is made from public data, and its holder must open it, so that a revoked reader gets no answer and a page takes one round trip. Whoever has the holder's state can do the same, until some key is erased.
+That key must be on disk, or restarts would show.
 
-**Fix.** Only for the path. A hello now carries no request but that for the front page, and no TLS or SSH opening. [All else waits](../requests-wait.md) for the handshake.
+**Fix.** [Day keys](../one-round-trip.md) bound it to one day. Until 0.4.0 the link could be read for ever. The setting `first_requests` keeps the address out of the hello.
 
-**Tried and failed.** The link cannot be hidden while a revoked reader gets no answer. A holder must then decide from the hello and its own state whether that one link is good. Whoever has that state can revoke each link in turn, and see which decision changes.
-So the state would have to be erased, and readers would need its fresh public key before their first word. Asking for it would tell a revoked reader that the site is up, and so would publishing it daily, which also needs a beacon that 0.3.1 cannot pass on.
+**Tried and failed.** 0.4.0 made [every request wait](../requests-wait.md), which hid the address and not the link, and made pages 1.8 times slower. Hourly keys would cost every router 19 to 192 MB a day, and show which sites are up.
 
-**Cost.** A page on a new connection took 1,050 ms in place of 576 ms in [the simulator](../requests-wait.md#cost).
-
-**Test.** `session.TestASeizedHolderCannotTellWhichLinkARecordedHelloUsed` is expected to fail. `hiding.TestNoPathIsEarlyData` shows the part that is fixed, and fails without it.
+**Test.** `session.TestAHolderThatIsSeizedOnTheSameDayOpensNoHello` is expected to fail. `session.TestASeizedHolderCannotTellWhichLinkARecordedHelloUsed` shows that the next day's disk opens nothing.

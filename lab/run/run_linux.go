@@ -29,6 +29,7 @@ const routersPerShard = 40
 
 // machine is this machine's share of a run.
 type machine struct {
+	date int64 // the Unix time of the warm start's beacons. Machines that start on two sides of midnight sign different ones
 	Options
 	w            *workload.Workload
 	history      *workload.History

@@ -8,8 +8,10 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/member/store"
 	archive "lanternwick.org/wick/internal/router/store"
@@ -19,7 +21,8 @@ import (
 )
 
 const (
-	storeName = "claims.db"
+	storeName   = "claims.db"
+	dayKeysName = "day-keys"
 	// From this many doors on, every block has all its heralds, and no router opens a door out of need.
 	warmFrom = 8 * claim.MaxHeralds
 )
@@ -41,6 +44,7 @@ func (m *machine) fillDirectories() error {
 	if blocks+m.w.Notices == 0 {
 		return nil
 	}
+	m.date = time.Now().Unix()
 	path := filepath.Join(m.Disks, storeName)
 	if err := m.writeStore(path, blocks, doors); err != nil {
 		return err
@@ -49,7 +53,13 @@ func (m *machine) fillDirectories() error {
 	if err = errors.Join(err, os.Remove(path)); err != nil {
 		return err
 	}
-	return m.eachRouter(func(r *router) error { return store.WriteFile(filepath.Join(r.dir, storeName), content) })
+	return m.eachRouter(func(r *router) error {
+		var keys []daykey.Keys
+		for _, block := range r.firstBlocks {
+			keys = append(keys, warm.DayKeys(m.keys.firstClaim(block, 0).Key, m.date))
+		}
+		return errors.Join(store.WriteFile(filepath.Join(r.dir, storeName), content), store.WriteFile(filepath.Join(r.dir, dayKeysName), daykey.Encode(keys...)))
+	})
 }
 
 // writeStore writes the notices, and the first so many blocks.
@@ -98,5 +108,5 @@ func (m *machine) firstRecord(block int, doors []int, addresses []claim.Address)
 		}
 	}
 	held := m.keys.firstClaim(block, 0)
-	return &claim.Record{Claim: held.Claim, Beacon: held.Key.Announce(&held.Claim, nil, claim.Salt(seed[:]), heralds, "")}
+	return warm.Record(&held.Claim, held.Key, claim.Salt(seed[:]), heralds, m.date)
 }

@@ -63,6 +63,7 @@ func (s *Sim) makeBlocks() {
 			b.link = b.key.MainLink(s.Network)
 		}
 		s.blocks[number], b.first = b, s.sign(b, 1, s.secret("serving", number))
+		b.first.Shared = len(b.holders) > 1
 		b.earliest = sync.OnceValue(func() *claim.Record { return warm.Earliest(&b.first.Claim, b.first.Key) })
 	})
 	for _, number := range follow {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
@@ -75,6 +76,7 @@ type disk struct {
 	store      *directory.MemoryStore
 	state      []byte
 	earlyFloor int64
+	dayKeys    daykey.Memory
 	holdings   []holding
 }
 
@@ -183,6 +185,7 @@ func (r *Router) boot(now time.Duration) {
 		UplinkKbit: r.uplinkKbit, Store: r.disk.store, Verifier: &s.verifier, Wire: &wire{router: r},
 		State: r.disk.state, Save: func(state []byte) { r.disk.state, r.stored = slices.Clone(state), true },
 		Unix: func() int64 { return wallClock + int64(r.now/time.Second) }, EarlyFloor: r.disk.earlyFloor,
+		DayKeys: r.disk.dayKeys.Content, DayKeyDisk: &r.disk.dayKeys,
 		Accept: r.accept, Changed: func() { r.changed = true }, Hiding: s.Hiding,
 	}
 	if s.Ideal {

@@ -24,6 +24,9 @@ const HelloOverhead = 1 + 32 + 16
 // NoticeSize is the length of the one record that may come before a reply.
 const NoticeSize = 2
 
+// TakenSize is the length of a record that tells doors not to wait for a reply, which is taking another way.
+const TakenSize = 1
+
 var suite = noise.NewCipherSuite(curve.X25519, noise.CipherChaChaPoly, noise.HashSHA256)
 
 var errEmpty = errors.New("empty hello")

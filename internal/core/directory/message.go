@@ -3,6 +3,7 @@ package directory
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -28,6 +29,8 @@ const (
 	KindPull    // Block: asks for an Answer
 	KindAnswer  // Record, Stored
 	KindMissing // Block: the sender cannot read the record
+
+	KindKeys // Keys: half the day keys of the next record, since a narrow path has no room for them beside it
 )
 
 // headerSize covers a message's kind and the length of its body.
@@ -43,21 +46,23 @@ type Message struct {
 	Digest claim.Hash
 	Name   Name
 	Record *claim.Record
+	Keys   string
 }
 
 var bodySize = map[Kind]int{
 	KindNews: NameSize, KindListed: NameSize, KindPush: 1 + claim.RecordSize, KindAnswer: 1 + claim.RecordSize,
 	KindLevel: 1, KindExpand: 1 + claim.AddressSize, KindDigest: len(claim.Hash{}),
-	KindPull: claim.AddressSize, KindMissing: claim.AddressSize,
+	KindPull: claim.AddressSize, KindMissing: claim.AddressSize, KindKeys: claim.DayKeysSize / 2,
 }
 
 // Append encodes m.
 func (m *Message) Append(to []byte) []byte {
-	size := bodySize[m.Kind]
 	if m.Kind == KindPush || m.Kind == KindAnswer {
-		size += len(m.Record.DayKeys)
+		for half := range slices.Chunk([]byte(m.Record.DayKeys), bodySize[KindKeys]) {
+			to = (&Message{Kind: KindKeys, Keys: string(half)}).Append(to)
+		}
 	}
-	to = binary.BigEndian.AppendUint16(append(to, byte(m.Kind)), uint16(size))
+	to = binary.BigEndian.AppendUint16(append(to, byte(m.Kind)), uint16(bodySize[m.Kind]))
 	switch m.Kind {
 	case KindNews, KindListed:
 		return append(to, m.Name[:]...)
@@ -66,7 +71,9 @@ func (m *Message) Append(to []byte) []byte {
 		if m.Stored {
 			flags = storedFlag
 		}
-		return m.Record.Append(append(to, flags))
+		return (&claim.Record{Claim: m.Record.Claim, Beacon: m.Record.Beacon}).Append(append(to, flags))
+	case KindKeys:
+		return append(to, m.Keys...)
 	case KindLevel:
 		return append(to, m.Level)
 	case KindExpand:
@@ -98,7 +105,9 @@ func (m *Message) Cut(batch []byte) (rest []byte, err error) {
 		m.Name = Name(body)
 	case KindPush, KindAnswer:
 		m.Stored, m.Record = body[0]&storedFlag != 0, new(claim.Record)
-		m.Record.Decode(body[1:])
+		m.Record.Decode(body[1:][:claim.RecordSize])
+	case KindKeys:
+		m.Keys = string(body[:bodySize[KindKeys]])
 	case KindLevel:
 		m.Level = body[0]
 	case KindExpand:

@@ -95,6 +95,10 @@ func (s *seat) doubt() int {
 	return s.failures
 }
 
+func (s *seat) late(now time.Duration) bool {
+	return s.askedAt != 0 && now >= s.askedAt+max(leastLate, 2*s.trip)
+}
+
 func (s *seat) gated() bool { return s.Gate != claim.PublicKey{} }
 
 func byDoubt(a, b *seat) int { return cmp.Compare(a.doubt(), b.doubt()) }
@@ -122,7 +126,7 @@ func (h *herald) order(wish *leg.Wish, seats []*seat) {
 	}
 	var holders [][4]byte
 	for _, s := range seats {
-		if s.askedAt != 0 && h.loop.Now() >= s.askedAt+max(leastLate, 2*s.trip) {
+		if s.late(h.loop.Now()) {
 			s.judge(false, h.loop.Now())
 		}
 		lately := !wish.Resumes && s.failures > 0 && h.loop.Now() < s.failedAt+holdFor
@@ -167,12 +171,13 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	h.noteTrouble(&wish, hello, seats)
 	var tried []*leg.Leg
 	var round round
-	h.join(end, &splice{width: 1, holds: &wish.Name, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
+	h.join(end, &splice{width: 1, holds: &wish.Name, ended: func() { round.withdraw(h.loop.Now()) }, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
 		seats := h.admitted(&wish, hello, gates)
 		h.order(&wish, seats)
 		for _, s := range seats {
 			if over := s.guest.Leg(); over != nil && !slices.Contains(tried, over) {
 				tried, s.askedAt = append(tried, over), cmp.Or(s.askedAt, h.loop.Now())
+				round.asked, round.askedAt = s, h.loop.Now()
 				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof}), hello...)
 				return &subflow{end: s.guest.Visit(header), judged: func(good bool) { round.judge(s, good, h.loop.Now()) }}
 			}
@@ -188,7 +193,9 @@ func (h *herald) answerControl(end *flow.End, hello []byte) {
 	if c, content, err := channel.Answer(end, h.Dialer.Source, h.key, hello); err == nil {
 		var poll leg.Poll
 		fixed.Cut(content, &poll)
-		c.Send(h.bulletin(&poll).Encode())
+		bulletin := h.bulletin(&poll)
+		bulletin.Unix = h.Unix()
+		c.Send(bulletin.Encode())
 	}
 }
 
@@ -209,6 +216,15 @@ func (s *seat) judge(good bool, now time.Duration) {
 type round struct {
 	doubted []*seat
 	acquit  func() // the first of them
+	asked   *seat  // the last to be given the hello
+	askedAt time.Duration
+}
+
+// withdraw ends a round. A hello whose reader has left before it was late counts against no seat.
+func (r *round) withdraw(now time.Duration) {
+	if s := r.asked; s != nil && s.askedAt == r.askedAt && !s.late(now) {
+		s.askedAt = 0
+	}
 }
 
 func (r *round) judge(s *seat, good bool, now time.Duration) {

@@ -44,6 +44,7 @@ func (r *rig) door() (d *Door) {
 	dialer := r.Open(origin, func(end *flow.End) { d.Accept(end) })
 	d, err := New(Config{
 		Policy: Policy{Race: 2}, Network: solo.Network, Secret: secret, Dialer: dialer, Census: r.Census, Directory: r,
+		Unix: func() int64 { return 0 },
 	}, origin, serving)
 	if err != nil {
 		r.Fatal(err)

@@ -38,7 +38,7 @@ type splice struct {
 	holds *leg.Name
 	// discreet keeps from a reader who gets no reply whether the holder refused it or is away; see withholds.
 	discreet bool
-	// straight, if not nil, opens the way back that a reply has asked for.
+	// straight, if not nil, is told of the reply, and may open the way back that it has asked for, if any.
 	straight func(*leg.Return) *flow.End
 	ended    func()
 
@@ -100,7 +100,7 @@ func (j *splice) answered(reply []byte) {
 	for _, back := range j.back.subflows {
 		back.end.WriteRecord(slices.Clone(j.reply))
 	}
-	if j.asks == nil {
+	if j.straight == nil {
 		return
 	}
 	if end := j.straight(j.asks); end != nil {

@@ -38,6 +38,8 @@ func (p *Poll) Mark(tether ID, troubled bool) Mark {
 
 // Bulletin is a herald's word on all its tethers, so that an owner can learn about one without saying which.
 type Bulletin struct {
+	// Unix is the door's agreed time. Its own clock would tell it from other routers, and so could name the owner of a site that shows its clock.
+	Unix  int64
 	Marks []Mark
 	// Partial says that there are more tethers than fit.
 	Partial bool
@@ -49,7 +51,8 @@ type Bulletin struct {
 type bulletinHead struct {
 	Partial bool
 	Marks   uint16
-	_       [ControlReplySize - 3]byte
+	Unix    int64
+	_       [ControlReplySize - 11]byte
 }
 
 // ShownSize returns how much of MaxShown a hello takes up.
@@ -59,7 +62,7 @@ func ShownSize(hello []byte) int { return 2 + len(hello) }
 func (b Bulletin) Encode() []byte {
 	slices.SortFunc(b.Marks, func(a, b Mark) int { return slices.Compare(a[:], b[:]) })
 	b.Marks = b.Marks[:min(len(b.Marks), MaxMarks)]
-	record := fixed.Append(nil, &bulletinHead{Partial: b.Partial, Marks: uint16(len(b.Marks))})
+	record := fixed.Append(nil, &bulletinHead{Unix: b.Unix, Partial: b.Partial, Marks: uint16(len(b.Marks))})
 	for _, mark := range b.Marks {
 		record = append(record, mark[:]...)
 	}
@@ -73,7 +76,7 @@ func (b Bulletin) Encode() []byte {
 func ReadBulletin(record []byte) Bulletin {
 	var head bulletinHead
 	rest, ok := fixed.Cut(record, &head)
-	b := Bulletin{Partial: head.Partial}
+	b := Bulletin{Unix: head.Unix, Partial: head.Partial}
 	for ; ok && len(rest) >= markSize && len(b.Marks) < int(head.Marks); rest = rest[markSize:] {
 		b.Marks = append(b.Marks, Mark(rest))
 	}

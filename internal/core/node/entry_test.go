@@ -24,6 +24,8 @@ func TestAPageOfDeadSitesShowsNoSecondEntry(t *testing.T) {
 	}).start()
 	author, readers := m.routers[0], m.routers[10:14]
 	live := author.claim(2)
+	m.run(5 * time.Second)
+	clear(guests) // all routers have asked their witnesses
 	for range 10 {
 		dead := author.claim(2)
 		author.node.Release(m.loop.Now(), dead)

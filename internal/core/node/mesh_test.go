@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/owner"
@@ -54,6 +55,7 @@ type router struct {
 	node    *node.Node
 	archive *directory.MemoryStore
 	state   []byte
+	dayKeys daykey.Memory
 	held    []Holding
 	skew    int64
 	adjust  func(*node.Config)
@@ -115,6 +117,7 @@ func (r *router) start() {
 		Unix:      func() int64 { return 1e9 + r.skew + int64(m.loop.Now()/time.Second) },
 		Published: func(_ claim.Address, s session.Service) bool { return s == web },
 		Accept:    r.serve,
+		DayKeys:   r.dayKeys.Content, DayKeyDisk: &r.dayKeys,
 	}
 	if r.adjust != nil {
 		r.adjust(&config)
@@ -234,6 +237,7 @@ func (m *mesh) startWithHolders(accept func(holder *router, s *session.Stream), 
 	}
 	m.start()
 	holding := m.holding(m.secret(), 1, 2)
+	holding.Shared = len(holders) > 1
 	for _, r := range holders {
 		block = r.hold(holding)
 	}

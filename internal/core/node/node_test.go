@@ -251,14 +251,14 @@ func TestEmptyDisksCatchUp(t *testing.T) {
 	}
 }
 
-func TestWrongClockCostsOneRoundTrip(t *testing.T) {
+func TestAWrongClockCostsNothing(t *testing.T) {
 	m := newMesh(t, 12, 12).start()
 	owner, reader := m.routers[0], m.routers[6]
 	block := owner.claim(2)
 	m.run(promised) // a holder takes no early data just after its start
 	right := reader.fetch(block, 1).from(owner, promised)
 	reader.skew = -3600
-	if wrong := reader.fetch(block, 1).from(owner, promised); wrong < right*3/2 || wrong > right*5/2 {
+	if wrong := reader.fetch(block, 1).from(owner, promised); wrong > right*11/10 {
 		t.Errorf("%v with the right clock, %v with a wrong one", right, wrong)
 	}
 }

@@ -69,7 +69,7 @@ func TestLostPostsMoveNoGuardThatPassesItsControls(t *testing.T) {
 }
 
 func posts(f *flow.Frame) bool {
-	const size = channel.HelloOverhead + claim.RecordSize
+	const size = channel.HelloOverhead + claim.MaxRecordSize
 	return size <= len(f.Data) && len(f.Data) <= size+4
 }
 

@@ -38,6 +38,7 @@ func (n *Node) review() {
 	n.door.Need(n.owner.NamesOwnDoor())
 	doorAt := n.door.Review()
 	n.sets.Review()
+	n.clock.Review()
 	stats := n.table.Stats()
 	if seen := (doorsSeen{n.caughtUp, n.census.Settled(), n.census.Partial(), n.table.Transit(), stats.Doors, len(n.census.Known), stats.Repairing}); seen != n.blocksSaw {
 		n.blocksSaw = seen

@@ -9,10 +9,12 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/witness"
 	"lanternwick.org/wick/internal/harness/solo"
 )
 
@@ -38,11 +40,16 @@ func newRigWithGuards(t testing.TB, guards int) *rig {
 	r.Settle()
 	dialer := r.Dialer()
 	sets := r.DoorSets(dialer, func(end *flow.End, over *leg.Leg, header []byte) { r.owner.Visit(end, over, header) }, r.doors[:guards], r.doors[guards:guards+2])
+	clock := witness.New(witness.Config{
+		Loop: r.Loop, Wall: func() int64 { return 1e9 + int64(r.Loop.Now()/time.Second) }, Doors: func() ([]claim.Address, int) { return nil, 0 },
+	})
+	ring, _ := daykey.Open(r.Loop, nil, new(daykey.Memory), clock.Unix)
 	r.owner = New(Config{
+		Ring:       ring,
 		DoubtGuard: func() {},
 		Policy:     Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, DoorSets: sets, Census: r.Census, Directory: r, Changed: func() {},
 		Sessions: session.New(session.Config{
-			Loop: r.Loop, Source: r.Source, Unix: func() int64 { return 0 }, Accept: func(*session.Stream) {},
+			Loop: r.Loop, Source: r.Source, Clock: clock, DayKeys: func(block claim.Address) claim.DayKeys { return r.records[block].DayKeys }, Accept: func(*session.Stream) {},
 			Published: func(claim.Address, session.Service) bool { return false },
 			Lookup:    func(block claim.Address) (*claim.Claim, bool) { return &r.records[block].Claim, true },
 		}),

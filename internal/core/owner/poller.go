@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -114,6 +115,9 @@ func (p *poller) start() {
 	}
 	p.poll.Wanted = true
 	call := &leg.Call{Heralds: [claim.MaxHeralds]claim.Address{herald}}
+	if p.misses > 0 {
+		call.Plan = leg.Plan{Detours: 4, Path: flow.Vary} // or a standby that also lies on the guard's way could drop both
+	}
 	for _, noise := range [][]byte{p.poll.Salt[:], call.Name[:], call.Proof[:]} {
 		_, _ = o.Dialer.Source.Read(noise)
 	}

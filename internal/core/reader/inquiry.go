@@ -155,19 +155,16 @@ func (q *inquiry) examine(s *suspect) (next time.Duration, over bool) {
 	}
 	q.loop.Wake(&q.task)
 	for range count {
-		if !q.sendControl(s) {
+		if !q.test(s) {
 			return next, true
 		}
 	}
 	return next, false
 }
 
-// sendControl reports whether there was a door to send one to.
-func (q *inquiry) sendControl(s *suspect) bool {
-	source, call := q.Dialer.Source, &leg.Call{Plan: fallbackPlan}
-	_, _ = source.Read(call.Name[:])
-	_, _ = source.Read(call.Proof[:])
-	call.Pick, call.Turn = byte(q.rand.Uint32()), byte(len(steps)-1)
+// test sends a control through a suspect, and reports whether there was a door to send one to.
+func (q *inquiry) test(s *suspect) bool {
+	call := q.controlCall()
 	copy(call.Heralds[:], q.fallbacks(call.Name))
 	q.shuffle(call.Doors())
 	// The entry's own door would know the hello for a control.
@@ -175,14 +172,32 @@ func (q *inquiry) sendControl(s *suspect) bool {
 	if i < 0 {
 		return false
 	}
-	door, known := q.Dialer.Claim(call.Heralds[i])
-	c, hello, err := channel.Begin(source, &door, call.Pick, make([]byte, max(q.helloSize-channel.HelloOverhead, 0)))
-	if !known || err != nil {
+	c := q.sendControl(s.entry, call, call.Heralds[i], q.helloSize)
+	if c == nil {
 		return false
 	}
 	q.Controls++
-	c.End = s.entry.Call(call, hello)
 	c.End.Watch(&q.task)
 	s.sent = append(s.sent, control{c, q.loop.Now()})
 	return true
+}
+
+// controlCall returns a call under a random name, with no heralds yet.
+func (r *Reader) controlCall() *leg.Call {
+	call := &leg.Call{Plan: fallbackPlan}
+	_, _ = r.Dialer.Source.Read(call.Name[:])
+	_, _ = r.Dialer.Source.Read(call.Proof[:])
+	call.Pick, call.Turn = byte(r.rand.Uint32()), byte(len(steps)-1)
+	return call
+}
+
+// sendControl sends a hello that is sealed to a door. It returns nil if that door is unknown.
+func (r *Reader) sendControl(via *doorset.Member, call *leg.Call, to claim.Address, size int) *channel.Channel {
+	door, known := r.Dialer.Claim(to)
+	c, hello, err := channel.Begin(r.Dialer.Source, &door, call.Pick, make([]byte, max(size-channel.HelloOverhead, 0)))
+	if !known || err != nil {
+		return nil
+	}
+	c.End = via.Call(call, hello)
+	return c
 }

@@ -170,6 +170,8 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 		return s.takeAck(body)
 	case recordRefuse, recordElsewhere:
 		s.turnedAway(kind == recordRefuse)
+	case recordVisitKey:
+		return s.takeVisitKey(a, body)
 	case recordFiller:
 	case recordWantReceipt:
 		s.wantsReceipt = s.wantsReceipt || s.visitor != nil

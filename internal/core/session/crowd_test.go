@@ -17,7 +17,7 @@ func (w *site) start(herald byte, note Note, request []byte) *channel.Channel {
 	h := hello{Attempt: 2, Note: note}
 	_, _ = w.reader.Source.Read(h.ID[:])
 	near, end := w.flows.Pipe()
-	c, _ := channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &h))
+	c, _ := channel.Dial(near, w.reader.Source, &current, 0, plain(&h))
 	record, _ := end.ReadRecord()
 	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald}, func(*Note, bool) {})
 	if _, ok := c.Next(); ok {
@@ -93,7 +93,7 @@ func TestANoteThatOnlyNamesAnEntryAsksForNoWayBack(t *testing.T) {
 	for note, want := range map[Note]bool{{}: false, named: false, whole: true} {
 		w, asked := newSite(), false
 		near, end := w.flows.Pipe()
-		_, _ = channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &hello{Attempt: 1, Note: note}))
+		_, _ = channel.Dial(near, w.reader.Source, &current, 0, plain(&hello{Attempt: 1, Note: note}))
 		record, _ := end.ReadRecord()
 		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(back *Note, _ bool) { asked = back != nil })
 		if asked != want {
@@ -107,7 +107,7 @@ func TestAnotherHoldersStreamIsSentElsewhereByItsHerald(t *testing.T) {
 	w, note := newSite(), NoteOf(claim.Address{1})
 	note[len(note)-1] = 1
 	near, end := w.flows.Pipe()
-	_, _ = channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &hello{Attempt: 2, Resume: ticket{Copy: [8]byte{1}}, Note: note}))
+	_, _ = channel.Dial(near, w.reader.Source, &current, 0, plain(&hello{Attempt: 2, Resume: ticket{Copy: [8]byte{1}}, Note: note}))
 	record, _ := end.ReadRecord()
 	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(back *Note, _ bool) {
 		if back != nil {

@@ -14,8 +14,8 @@ import (
 )
 
 func TestAHelloShowsTheClockOnlyWithEarlyDataAndOnlyRoughly(t *testing.T) {
-	for early, want := range map[string]int64{"": 0, "GET /": 1040} {
-		for clock := int64(1040); clock < 1040+stampStep; clock++ {
+	for early, want := range map[string]int64{"": 0, "GET /": someTime + 40} {
+		for clock := int64(someTime + 40); clock < someTime+40+stampStep; clock++ {
 			r := newRig()
 			r.clock = clock
 			r.reader.Dial(claim.Link{}, Service{}, []byte(early))

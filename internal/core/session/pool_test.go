@@ -9,7 +9,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -66,7 +65,7 @@ func (w *site) floodFrom(entry claim.Address, sessions int, herald byte, request
 		h := hello{Attempt: 1, Note: NoteOf(entry)}
 		_, _ = w.reader.Source.Read(h.ID[:])
 		near, end := w.flows.Pipe()
-		c, _ := channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &h))
+		c, _ := channel.Dial(near, w.reader.Source, &current, 0, plain(&h))
 		record, _ := end.ReadRecord()
 		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald}, func(*Note, bool) {})
 		if _, ok := c.Next(); ok {
@@ -238,7 +237,7 @@ func TestRacesAreNotAllAnsweredTwice(t *testing.T) {
 	for i := range readers * hellos {
 		h := hello{ID: streamID{byte(i / hellos)}, Attempt: uint32(i + 1), Stamp: w.clock}
 		near, end := w.flows.Pipe()
-		_, _ = channel.Dial(near, w.reader.Source, &current, 0, append(fixed.Append(nil, &h), page...))
+		_, _ = channel.Dial(near, w.reader.Source, &current, 0, plain(&h, page...))
 		record, _ := end.ReadRecord()
 		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(*Note, bool) {})
 		ends = append(ends, near)
@@ -332,7 +331,7 @@ func TestReadersInTheLobbyAreNotEvictedForWaiting(t *testing.T) {
 func (w *site) knock(h hello, early []byte) *channel.Channel {
 	_, _ = w.reader.Source.Read(h.ID[:])
 	near, end := w.flows.Pipe()
-	c, _ := channel.Dial(near, w.reader.Source, &current, 0, append(fixed.Append(nil, &h), early...))
+	c, _ := channel.Dial(near, w.reader.Source, &current, 0, plain(&h, early...))
 	record, _ := end.ReadRecord()
 	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(*Note, bool) {})
 	return c

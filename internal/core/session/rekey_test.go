@@ -15,7 +15,7 @@ import (
 func (r *rig) rekey(version byte) (newer *claim.Claim, tell func()) {
 	key := claim.ServingKey{version}
 	signed := claim.BlockKey{2}.Sign(claim.Network{}, uint64(version), key)
-	r.holder = Holder{Secret: r.holder.Secret}
+	r.holder = Holder{Secret: r.holder.Secret, Keys: r.holder.Keys, Published: r.holder.Published}
 	r.holder.Key, _ = channel.NewKey(&signed, key)
 	return &signed, func() {
 		r.reader.Lookup = func(claim.Address) (*claim.Claim, bool) { return &signed, true }
@@ -64,7 +64,7 @@ func TestARetiredHolderCannotResumeAStreamByWhatItHasRead(t *testing.T) {
 	r.server.Carry(&r.holder, false)
 	for _, seen := range []ticket{reader.ticket, {}, {Holder: reader.ticket.Holder}} {
 		near, end := r.flows.Pipe()
-		c, _ := channel.Dial(near, r.reader.Source, newer, 0, fixed.Append(nil, &hello{ID: reader.id, Attempt: 99, Resume: seen, Service: reader.service}))
+		c, _ := channel.Dial(near, r.reader.Source, newer, 0, plain(&hello{ID: reader.id, Attempt: 99, Resume: seen, Service: reader.service}))
 		record, _ := end.ReadRecord()
 		if r.server.Serve(end, bytes.Clone(record), &r.holder, claim.Address{}, func(*Note, bool) {}) != nil {
 			t.Errorf("the ticket %x was taken", seen)

@@ -31,6 +31,13 @@ func newReplayGuard(now, stored int64) replayGuard {
 	return replayGuard{floor: floor, oldUntil: floor, newest: floor}
 }
 
+// fresh reports whether a hello's early data may be acted on. No earlier run can have taken a stamp
+// from well after this one's start, and witnesses say when that was, whatever the disk and the clock say.
+func (m *Manager) fresh(h *hello) bool {
+	started, vouched := m.Clock.Started()
+	return vouched && h.Stamp > started+stampAhead && m.replays.fresh(h.ID, h.Stamp, m.Clock.Unix())
+}
+
 func (g *replayGuard) fresh(id streamID, stamp, now int64) bool {
 	if g.oldUntil < now-stampBehind {
 		g.rotate()

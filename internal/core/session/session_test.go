@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/sched"
@@ -45,11 +46,26 @@ func (p *path) End() *flow.End         { return p.end }
 func (p *path) LegTrip() time.Duration { return 0 }
 func (p *path) Answered()              { p.answered = true }
 
+// someTime is early in a day.
+const someTime = 20_000*claim.DaySeconds + 1000
+
+// clock stands for a router's own and its witnesses'.
+type clock struct {
+	now     *int64
+	wrongBy int64 // its own is
+	started int64 // 0 until witnesses have answered
+}
+
+func (c *clock) Unix() int64            { return *c.now }
+func (c *clock) Own() int64             { return *c.now + c.wrongBy }
+func (c *clock) Started() (int64, bool) { return c.started, c.started != 0 }
+
 func newRig() *rig {
-	r := &rig{clock: 1000}
+	r := &rig{clock: someTime}
 	r.flows = flow.New(flow.Config{Loop: &r.loop})
 	key, _ := channel.NewKey(&current, serving)
-	r.holder = Holder{Key: key}
+	keys := daykey.Keys{Serving: serving, Seeds: new(new(daykey.Seeds).Next(rand.NewChaCha8([32]byte{9}), claim.DayOf(r.clock)))}
+	r.holder = Holder{Key: key, Keys: keys, Published: keys.Public()}
 	r.reader, r.server = r.manager(0), r.manager(0)
 	r.clock += 30
 	return r
@@ -58,7 +74,8 @@ func newRig() *rig {
 func (r *rig) manager(floor int64) *Manager {
 	return New(Config{
 		Loop: &r.loop, Source: rand.NewChaCha8([32]byte{byte(len(r.hellos))}), EarlyFloor: floor,
-		Unix:      func() int64 { return r.clock },
+		Clock:     &clock{now: &r.clock, started: r.clock},
+		DayKeys:   func(claim.Address) claim.DayKeys { return r.holder.Published },
 		Lookup:    func(claim.Address) (*claim.Claim, bool) { return &current, true },
 		Published: func(claim.Address, Service) bool { return true },
 		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
@@ -71,6 +88,11 @@ func (r *rig) manager(floor int64) *Manager {
 			return p
 		},
 	})
+}
+
+// plain returns the text of a hello that has no box.
+func plain(h *hello, early ...byte) []byte {
+	return append(fixed.Append(fixed.Append(nil, h), &content{Early: uint16(len(early))}), early...)
 }
 
 func (r *rig) serve(hello []byte) *flow.End {
@@ -237,11 +259,11 @@ func TestARestartedHolderResetsAndNeverEndsCleanly(t *testing.T) {
 
 // Anyone can complete a handshake, so whatever follows it is hostile input.
 func FuzzHolder(f *testing.F) {
-	f.Add(fixed.Append(nil, &hello{Attempt: 1}), []byte{recordData, 1}, fixed.Append([]byte{recordAck}, &ack{Received: 1}))
-	f.Add(fixed.Append(nil, &hello{Resume: ticket{Copy: [8]byte{1}}, Received: 9}), []byte{recordEnd}, []byte{recordData, 1})
+	f.Add(plain(&hello{Attempt: 1}), []byte{recordData, 1}, fixed.Append([]byte{recordAck}, &ack{Received: 1}))
+	f.Add(plain(&hello{Resume: ticket{Copy: [8]byte{1}}, Received: 9}), []byte{recordEnd}, []byte{recordData, 1})
 	f.Fuzz(func(t *testing.T, greeting, first, second []byte) {
 		r := newRig()
-		for _, message := range [][]byte{fixed.Append(nil, &hello{}), greeting} {
+		for _, message := range [][]byte{plain(&hello{}), greeting} {
 			near, end := r.flows.Pipe()
 			c, _ := channel.Dial(near, r.reader.Source, &current, 0, message[:min(len(message), channel.MaxPayload)])
 			record, _ := end.ReadRecord()
@@ -291,7 +313,7 @@ func FuzzReader(f *testing.F) {
 // otherHolder makes the rig's flows lead to a second holder, until undone.
 func (r *rig) otherHolder() (undo func()) {
 	server, holder := r.server, r.holder
-	r.server, r.holder = r.manager(0), Holder{Key: holder.Key, Secret: [32]byte{9}}
+	r.server, r.holder = r.manager(0), Holder{Key: holder.Key, Keys: holder.Keys, Published: holder.Published, Secret: [32]byte{9}}
 	return func() { r.server, r.holder = server, holder }
 }
 
@@ -374,7 +396,7 @@ func (r *rig) forgetHellos() {
 
 func TestAHelloFromAFastClockCannotBeReplayedWhenItsTimeComes(t *testing.T) {
 	r := newRig()
-	r.reader.Unix = func() int64 { return r.clock + 600 }
+	r.reader.Clock = &clock{now: new(r.clock + 600)}
 	stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
 	r.step(10)
 	stream.Abort()

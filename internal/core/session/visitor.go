@@ -46,7 +46,7 @@ type origin struct {
 	source   group // the block, the link's pass and the entry
 }
 
-func originOf(h *hello, block, herald claim.Address) origin {
+func originOf(h *opened, block, herald claim.Address) origin {
 	from := origin{group{block: block, herald: herald}, group{block: block, entry: h.Note.entry(), pass: h.Pass}}
 	if from.source.entry == (claim.Address{}) {
 		return from.byEntrance()

@@ -36,8 +36,13 @@ type Config struct {
 	LimitMbit       float64  `toml:"limit_mbit"`
 	MonthlyGB       float64  `toml:"monthly_gb"`
 	FirstHopFriends []string `toml:"first_hop_friends"`
+	FirstRequests   string   `toml:"first_requests"`
 	Metrics         string   `toml:"metrics"`
 }
+
+// The values of FirstRequests. AfterHandshake keeps a reader's paths from whoever records hellos and seizes a holder on the
+// same day. It is off because it makes every page 1.8 times slower: journal/one-round-trip.md.
+const Early, AfterHandshake = "early", "after-handshake"
 
 // Default returns the settings that apply where config.toml is silent.
 func Default() Config {
@@ -46,6 +51,8 @@ func Default() Config {
 		Network: "lanternwick",
 		Listen:  ":7465",
 		Proxy:   "127.0.0.1:7466",
+
+		FirstRequests: Early,
 	}
 }
 

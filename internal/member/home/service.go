@@ -33,6 +33,9 @@ type Service struct {
 	// Insist publishes a program even if it shows visitors what it keeps for its own machine. It is for a page that
 	// the member has read and found harmless, and is off because most name the machine: journal/visitors-address.md.
 	Insist bool `json:"insist,omitempty"`
+	// AfterHandshake keeps a visitor from the program until it has shown that it is no recording. It is for a program with
+	// two holders whose GET requests change something, and is off because it costs a round trip: journal/one-round-trip.md.
+	AfterHandshake bool `json:"after_handshake,omitempty"`
 }
 
 // SocketPrefix marks a target that is a Unix socket.

@@ -20,7 +20,8 @@ func CheckFiles(dir *home.Dir, network string) error {
 		return errors.Join(checkMayLeave(dir, last, network), counts) // the start removes the rest
 	}
 	_, hiding := readHiding(dir)
-	return errors.Join(err, archive.Check(dir.Path(archiveFile)), hiding, counts)
+	_, dayKeys := readDayKeys(dir)
+	return errors.Join(err, archive.Check(dir.Path(archiveFile)), hiding, dayKeys, counts)
 }
 
 // loadCounts reads what the router has counted, on whatever network.

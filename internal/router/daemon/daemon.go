@@ -26,6 +26,7 @@ import (
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
+	files "lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/internal/router/gateway"
@@ -37,6 +38,7 @@ import (
 const (
 	archiveFile = "claims.db"
 	hidingFile  = "hiding.state"
+	dayKeysFile = "day-keys"
 	earlyFile   = "early.json"
 	volumeFile  = "volume.json"
 	networkFile = "network.json"
@@ -81,6 +83,7 @@ type Daemon struct {
 	inboxes     inboxStores
 	courier     *outbox.Courier
 	hiding      *keeper
+	dayKeys     *keeper
 	early       earlyMark
 	settled     atomic.Bool // see home.Mesh
 	changed     signal      // the node may have news about a friend or a block
@@ -224,6 +227,7 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	d.keepers.Go(d.keepBins)
 	d.keepers.Go(d.keepEarlyMark)
 	d.keepers.Go(func() { d.hiding.run(d.running) })
+	d.keepers.Go(func() { d.dayKeys.run(d.running) })
 
 	status, _ := d.Status(d.running)
 	d.log.Info("router started", "network", status.Network, "listen", status.Listen, "proxy", status.Proxy, "friends", len(status.Friends))
@@ -235,9 +239,11 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 
 func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) error {
 	d.sealing = d.newExchange()
-	d.hiding = newKeeper(d.dir.Path(hidingFile), &d.problems)
+	d.hiding = newKeeper(d.dir.Path(hidingFile), files.WriteFile, &d.problems)
+	d.dayKeys = newKeeper(d.dir.Path(dayKeysFile), overwrite, &d.problems)
+	dayKeys, unreadable := readDayKeys(d.dir)
 	hiding, err := readHiding(d.dir)
-	if err = errors.Join(err, d.loadCounts()); err != nil {
+	if err = errors.Join(err, unreadable, d.loadCounts()); err != nil {
 		return err
 	}
 	var seed [32]byte
@@ -249,7 +255,9 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 		UplinkKbit: chosen.UplinkKbit(),
 		Store:      d.archive,
 		State:      hiding,
-		Save:       d.hiding.save,
+		Save:       d.hiding.Save,
+		DayKeys:    dayKeys,
+		DayKeyDisk: d.dayKeys,
 		Unix:       func() int64 { return time.Now().Unix() },
 		EarlyFloor: d.early.stored.Load(),
 		Elsewhere: func(block claim.Address, service session.Service) bool {
@@ -300,6 +308,7 @@ func (d *Daemon) shutDown() {
 		return
 	}
 	d.hiding.write()
+	d.dayKeys.write()
 	d.early.settle()
 	d.saveVolume(true)
 	d.log.Info("router stopped")

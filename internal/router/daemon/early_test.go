@@ -22,7 +22,7 @@ import (
 )
 
 // The reader stands still once its hello has left, so the holder has no more than a recording would give it.
-func TestAHelloAloneReachesNoProgram(t *testing.T) {
+func TestAHelloAloneReachesNoProgramThatWaitsForTheHandshake(t *testing.T) {
 	const request = "GET / HTTP/1.0\r\n\r\n"
 	var paused atomic.Pointer[router]
 	early := make(chan bool, 1)
@@ -38,7 +38,7 @@ func TestAHelloAloneReachesNoProgram(t *testing.T) {
 	}})
 	paused.Store(reader)
 	requests := make(chan string, 1)
-	host := owner.hold(0, home.Service{Port: 80, Target: programAt(t, func(conn net.Conn) {
+	host := owner.hold(0, home.Service{Port: 80, AfterHandshake: true, Target: programAt(t, func(conn net.Conn) {
 		line, _ := bufio.NewReader(conn).ReadString('\n')
 		requests <- line
 	})})
@@ -64,17 +64,10 @@ func TestAHelloAloneReachesNoProgram(t *testing.T) {
 	})
 }
 
-// As above, for what the router answers itself. A recorded question would tell a holder of files that its follower no longer has.
+// As above, for the port of other holders. A recorded question would tell a holder of files that its follower no longer has.
 func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 	const request = "GET / HTTP/1.0\r\n\r\n"
 	for name, call := range map[string]func(t *testing.T, owner, reader *router, host string) (io.Closer, error){
-		"a folder": func(t *testing.T, _, reader *router, host string) (io.Closer, error) {
-			conn, err := reader.open(t.Context(), host, 80)
-			if err == nil {
-				_, err = io.WriteString(conn, request)
-			}
-			return conn, err
-		},
 		"the port for holders": func(t *testing.T, owner, reader *router, _ string) (io.Closer, error) {
 			b := &owner.enforced().Blocks[0]
 			link := claim.Link{Block: b.Address, Secret: b.Links.Main.Secret, Pass: b.HoldersPass()}
@@ -202,4 +195,30 @@ func TestAVisitToAHolderReturnsAfterItsHandshake(t *testing.T) {
 		}
 		visit.Close()
 	}
+}
+
+func TestAReadersSettingDecidesWhetherARequestIsEarly(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		early := make(chan bool, 1)
+		owner, reader := pair(t, Options{Configure: func(config *node.Config) {
+			accept := config.Accept
+			config.Accept = func(s *session.Stream) {
+				early <- s.EarlyStamp() != 0
+				accept(s)
+			}
+		}})
+		host := owner.hold(0, folderOn(t, 80))
+		time.Sleep(time.Minute)
+		for _, setting := range []string{"early", "after-handshake"} {
+			check(t, reader.configure(`first_requests = "`+setting+`"`))
+			conn, err := reader.open(t.Context(), host, 80)
+			check(t, err)
+			_, err = io.WriteString(conn, "GET /a.txt HTTP/1.0\r\n\r\n")
+			check(t, err)
+			if got, _ := io.ReadAll(conn); <-early != (setting == "early") || !strings.HasSuffix(string(got), "text") {
+				t.Errorf("with %s, the request went the other way, or the answer is wrong: %q", setting, got)
+			}
+			conn.Close()
+		}
+	})
 }

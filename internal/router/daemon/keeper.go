@@ -5,26 +5,32 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"lanternwick.org/wick/internal/member/store"
 )
 
 // A keeper writes the newest content of one file in the background.
 type keeper struct {
 	path     string
+	store    func(path string, content []byte) error
 	problems *problems
+	untried  atomic.Pointer[[]byte] // until its first write has ended
 	pending  atomic.Pointer[[]byte]
 	wake     signal
 }
 
-func newKeeper(path string, problems *problems) *keeper {
-	return &keeper{path: path, problems: problems, wake: newSignal()}
+func newKeeper(path string, store func(string, []byte) error, problems *problems) *keeper {
+	return &keeper{path: path, store: store, problems: problems, wake: newSignal()}
 }
 
-func (k *keeper) save(content []byte) {
-	k.pending.Store(new(slices.Clone(content)))
+// Save implements daykey.Disk.
+func (k *keeper) Save(content []byte) {
+	content = slices.Clone(content)
+	k.untried.Store(&content)
+	k.pending.Store(&content)
 	k.wake.raise()
 }
+
+// Saving implements daykey.Disk.
+func (k *keeper) Saving() bool { return k.untried.Load() != nil }
 
 func (k *keeper) run(ctx context.Context) {
 	for wait := never; k.wake.pause(ctx, wait); {
@@ -38,7 +44,8 @@ func (k *keeper) write() bool {
 	if content == nil {
 		return true
 	}
-	if k.problems.note(k.path, store.WriteFile(k.path, *content)) != nil {
+	defer k.untried.CompareAndSwap(content, nil)
+	if k.problems.note(k.path, k.store(k.path, *content)) != nil {
 		k.pending.CompareAndSwap(nil, content)
 		return false
 	}

@@ -19,6 +19,10 @@ import (
 
 // Conn is a net.Conn around a stream. The engine's lock guards its fields.
 type Conn struct {
+	// NothingEarly keeps all bytes out of the hello. It is set under the lock, before the first Write.
+	NothingEarly bool
+
+	user     string // see session.Opening
 	e        *Engine
 	block    claim.Address
 	link     claim.Link // what was dialled
@@ -142,7 +146,7 @@ func (c *Conn) read(p []byte, orMiss bool) (int, error) {
 	}
 }
 
-func (c *Conn) Write(p []byte) (int, error) { return c.Send(p, 0, false) }
+func (c *Conn) Write(p []byte) (int, error) { return c.Send(p, session.Opening{}, false) }
 
 // Answered implements fetch.Stream.
 func (c *Conn) Answered() {
@@ -153,7 +157,7 @@ func (c *Conn) Answered() {
 }
 
 // Send implements fetch.Stream.
-func (c *Conn) Send(p []byte, early int, page bool) (written int, err error) {
+func (c *Conn) Send(p []byte, opening session.Opening, page bool) (written int, err error) {
 	c.oneWriter.Lock()
 	defer c.oneWriter.Unlock()
 	c.e.mu.Lock()
@@ -163,7 +167,7 @@ func (c *Conn) Send(p []byte, early int, page bool) (written int, err error) {
 		if err := c.obstacle(&c.writing); err != nil || len(p) == 0 {
 			return written, err
 		}
-		taken := c.start(p[:min(early, len(p))])
+		taken := c.start(p, opening)
 		n, err := c.stream.Write(p[taken:])
 		n += taken
 		p, written = p[n:], written+n
@@ -245,7 +249,7 @@ func (c *Conn) CloseWrite() error {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
 	if c.failure == nil {
-		c.start(nil)
+		c.start(nil, session.Opening{})
 		c.stream.CloseWrite()
 		c.e.flushSoon()
 	}
@@ -342,7 +346,7 @@ func (c *Conn) Expect(n uint64) {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
 	if c.failure == nil {
-		c.start(nil)
+		c.start(nil, session.Opening{})
 		c.stream.Expect(n)
 	}
 }

@@ -35,12 +35,15 @@ func (e *Engine) Prepare(ctx context.Context, link claim.Link, service session.S
 	return c, nil
 }
 
-// start dials, if that is still to do, and returns how much of early it took along. It runs under the lock.
-func (c *Conn) start(early []byte) int {
+// start dials, if that is still to do, and returns how much of first it took along. It runs under the lock.
+func (c *Conn) start(first []byte, opening session.Opening) int {
 	if c.stream != nil {
 		return 0
 	}
-	c.attach(c.e.node.Dial(c.e.Now(), c.link, c.service, early))
+	if opening.User = c.user; c.NothingEarly {
+		opening.Early = 0
+	}
+	c.attach(c.e.node.Open(c.e.Now(), c.link, c.service, first, opening))
 	c.timer.Stop()
 	c.timer = time.AfterFunc(AnswerWait, func() {
 		c.e.mu.Lock()
@@ -50,14 +53,14 @@ func (c *Conn) start(early []byte) int {
 			c.end(control.ErrUnreachable, (*session.Stream).Abort)
 		}
 	})
-	return len(early)
+	return opening.Early
 }
 
 // Start dials now, if the connection has not started yet.
 func (c *Conn) Start() {
 	c.e.With(func(time.Duration, *node.Node) {
 		if c.failure == nil {
-			c.start(nil)
+			c.start(nil, session.Opening{})
 		}
 	})
 }
@@ -66,7 +69,7 @@ func (c *Conn) Start() {
 func (c *Conn) Ask(question []byte, pick byte) error {
 	c.e.With(func(time.Duration, *node.Node) {
 		if c.failure == nil {
-			question = question[c.start(question):]
+			question = question[c.start(question, session.Opening{Early: len(question)}):]
 			c.stream.Prefer(pick)
 		}
 	})

@@ -29,9 +29,9 @@ type Stream interface {
 
 	// Expect says that an upload will write n more bytes.
 	Expect(n uint64)
-	// Send is Write. If p is the stream's first bytes, so many of them travel with its hello.
+	// Send is Write. If p is the stream's first bytes, opening says how they travel.
 	// With page, the stream counts until Answered as a page that is being fetched.
-	Send(p []byte, early int, page bool) (int, error)
+	Send(p []byte, opening session.Opening, page bool) (int, error)
 	Answered()
 	// Taken returns how many bytes the holder is known to have read.
 	Taken() uint64
@@ -100,9 +100,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	stream, unsent := c.stream, c.unsent
 	c.unsent = nil
-	early := 0
+	var opening session.Opening
 	if c.requests.count == 0 && !c.requests.raw {
-		early = len(hiding.EarlyPart(p))
+		opening = hiding.Opening(p)
 	}
 	expected := c.requests.wrote(p, stream)
 	safe := c.requests.allSafe()
@@ -117,7 +117,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if expected > 0 {
 		stream.Expect(expected)
 	}
-	n, err := stream.Send(p, early, safe)
+	n, err := stream.Send(p, opening, safe)
 	if safe && (isLost(err) || err != nil && c.current() != stream) { // Read takes the request to another holder, or fails
 		return len(p), nil
 	}

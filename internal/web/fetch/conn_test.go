@@ -65,15 +65,15 @@ func (s *scripted) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (s *scripted) Send(p []byte, _ int, _ bool) (int, error) { return s.Write(p) }
-func (s *scripted) DialAnother(avoid ...Stream) Stream        { return s.dial(len(avoid)) }
-func (s *scripted) Taken() uint64                             { return uint64(len(s.heard)) }
-func (*scripted) AwaitHolder(context.Context, Patience) error { return nil }
-func (*scripted) SetReadDeadline(time.Time) error             { return nil }
-func (*scripted) SetWriteDeadline(time.Time) error            { return nil }
-func (s *scripted) Expect(n uint64)                           { s.expected = len(s.heard) + int(n) }
-func (*scripted) Answered()                                   {}
-func (*scripted) Abort()                                      {}
+func (s *scripted) Send(p []byte, _ session.Opening, _ bool) (int, error) { return s.Write(p) }
+func (s *scripted) DialAnother(avoid ...Stream) Stream                    { return s.dial(len(avoid)) }
+func (s *scripted) Taken() uint64                                         { return uint64(len(s.heard)) }
+func (*scripted) AwaitHolder(context.Context, Patience) error             { return nil }
+func (*scripted) SetReadDeadline(time.Time) error                         { return nil }
+func (*scripted) SetWriteDeadline(time.Time) error                        { return nil }
+func (s *scripted) Expect(n uint64)                                       { s.expected = len(s.heard) + int(n) }
+func (*scripted) Answered()                                               {}
+func (*scripted) Abort()                                                  {}
 
 const aGet, anEmptyAnswer = "GET /film HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"
 

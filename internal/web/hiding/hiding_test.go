@@ -1,27 +1,8 @@
 package hiding
 
 import (
-	"strings"
 	"testing"
 )
-
-func TestOnlyAPlainRequestForTheFrontPageTravelsWithTheHello(t *testing.T) {
-	const plain = "GET / HTTP/1.1\r\nhost: a.wick\r\nReferer: http://b.wick/\r\n\r\n"
-	for request, want := range map[string]string{
-		plain:                                                    plain,
-		plain + "POST / HTTP/1.1\r\n\r\n":                        plain,
-		"POST / HTTP/1.1\r\n\r\n":                                "",
-		"GET /diary HTTP/1.1\r\n\r\n":                            "",
-		"GET /?q=me HTTP/1.1\r\n\r\n":                            "",
-		"GET http://me@a.wick/ HTTP/1.1\r\n\r\n":                 "",
-		"GET / HTTP/1.1\r\nCookie: a=b\r\n\r\n":                  "",
-		"GET / HTTP/1.1\r\nReferer: http://b.wick/diary\r\n\r\n": "",
-	} {
-		if got := string(EarlyPart([]byte(request))); got != want {
-			t.Errorf("of %q: got %q, want %q", request, got, want)
-		}
-	}
-}
 
 func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
 	const start = "GET / HTTP/1.1\r\nHost: a\r\n"
@@ -32,12 +13,11 @@ func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
 		start + "user-agent: Mozilla/5.0\r\nAccept: */*\r\nAccept-Encoding: gzip\r\nSec-Fetch-Mode: navigate\r\n" +
 			"sec-ch-ua-mobile: ?0\r\nReferer: http://a/\r\nIf-None-Match: \"7\"\r\nConnection: keep-alive\r\n\r\n",
 	} {
-		if got := EarlyPart([]byte(request)); string(got) != request {
+		if got := inABox(request); got != request {
 			t.Errorf("of %q, only %q is early", request, got)
 		}
 	}
 	for _, request := range []string{
-		"SSH-2.0-OpenSSH_9.2\r\n",
 		"GET /?token=1 HTTP/1.1\r\nHost: a\r\n\r\n",
 		"GET http://a.wick?token=1 HTTP/1.1\r\n\r\n",
 		start + "referer: http://a/?token=1\r\n\r\n",
@@ -53,23 +33,60 @@ func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
 		"GET / HTTP/1.0\nCookie : s=1\n\n",
 		"GET http://anna:secret@a.wick/ HTTP/1.1\r\n\r\n",
 	} {
-		if got := EarlyPart([]byte(request)); len(got) > 0 {
+		if got := inABox(request); len(got) > 0 {
 			t.Errorf("of %q, %q is early", request, got)
 		}
 	}
 }
 
-func TestNoPathIsEarlyData(t *testing.T) {
-	site := "http://" + strings.Repeat("a2", 31) + "a.wick"
-	for path, early := range map[string]bool{
-		"/": true, "/invite/seven-lamps-on-the-quay": false, "/a": false, "//": false, "/?a": false, "/#a": false, "/ a": false, "/reset/4f9c2e71d0": false,
+// inABox returns what travels with the first hello of a visit.
+func inABox(first string) string {
+	if opening := Opening([]byte(first)); !opening.Private {
+		return first[:opening.Early]
+	}
+	return ""
+}
+
+func TestOnlyWhatIsSafeToRepeatTravelsEarly(t *testing.T) {
+	const get, tls = "GET /diary HTTP/1.1\r\nCookie: a=b\r\n\r\n", "\x16\x03\x01\x00\x02\x01x"
+	for first, want := range map[string]string{
+		get + "POST / HTTP/1.1\r\n\r\n": get,
+		"POST / HTTP/1.1\r\n\r\n":       "",
+		"DELETE /a HTTP/1.1\r\n\r\n":    "",
+		"GET / HTTP/1.1\r\n":            "",
+		"SSH-2.0-OpenSSH_9.2\r\nmore":   "SSH-2.0-OpenSSH_9.2\r\n",
+		tls + "\x17\x03\x03\x00\x01x":   tls,
+		"INCR counter\r\n":              "",
 	} {
-		for _, request := range []string{
-			"GET " + path + " HTTP/1.1\r\n\r\n", "HEAD " + site + path + " HTTP/1.1\r\n\r\n", "GET / HTTP/1.1\r\nreferer: " + site + path + "\r\n\r\n",
-		} {
-			if got := len(EarlyPart([]byte(request))) > 0; got != early {
-				t.Errorf("%q is early: %v", request, got)
-			}
+		if got := first[:Opening([]byte(first)).Early]; got != want {
+			t.Errorf("of %q: got %q, want %q", first, got, want)
 		}
 	}
+}
+
+func TestAnotherSitesPageCannotTimeAnEarlierVisit(t *testing.T) {
+	const browser = "User-Agent: Mozilla/5.0\r\n"
+	for fields, want := range map[string]bool{
+		"User-Agent: curl/8\r\n":                      true,
+		browser + "Referer: http://a.wick/essay\r\n":  true,
+		browser + "Sec-Fetch-Site: none\r\n":          true,
+		browser:                                       false,
+		browser + "Referer: http://b.wick/a.wick\r\n": false,
+		browser + "Sec-Fetch-Site: cross-site\r\n":    false,
+	} {
+		if got := Opening([]byte("GET / HTTP/1.1\r\nHost: a.wick\r\n" + fields + "\r\n")).Continues; got != want {
+			t.Errorf("with %q, it continues a visit: %v", fields, got)
+		}
+	}
+}
+
+func FuzzOpening(f *testing.F) {
+	for _, first := range []string{"GET / HTTP/1.1\r\n\r\n", "SSH-2\n", "\x16\x03\x01\xff\xff\x01"} {
+		f.Add([]byte(first))
+	}
+	f.Fuzz(func(t *testing.T, first []byte) {
+		if n := Opening(first).Early; n < 0 || n > len(first) {
+			t.Errorf("%d of %d bytes are early", n, len(first))
+		}
+	})
 }

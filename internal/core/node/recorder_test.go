@@ -1,0 +1,23 @@
+package node
+
+import (
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+// RecordHellos returns what sends the router's next hello again, as a door that had recorded it could.
+func (n *Node) RecordHellos() (replay func()) {
+	var again func()
+	n.sessions.Send = func(link claim.Link, try session.Try, seal func(session.Note) []byte) session.Way {
+		return n.send(link, try, func(note session.Note) []byte {
+			hello := seal(note)
+			if again == nil {
+				again = func() { n.send(link, try, func(session.Note) []byte { return slices.Clone(hello) }) }
+			}
+			return slices.Clone(hello)
+		})
+	}
+	return func() { again() }
+}

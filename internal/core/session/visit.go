@@ -1,0 +1,147 @@
+package session
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"maps"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// A visit is the streams that one user opens by one link within minutes of each other. They go to the same holder, by
+// a shortcut if there is one. That holder gives each a visit key, under which the next one's early data is encrypted.
+// It derives those from a secret that it keeps only in memory, so visitors cost it nothing.
+
+const (
+	// visitLasts is how long a visit outlasts its last handshake. A holder's secret gives keys for as long, and is kept for twice that.
+	visitLasts    = 5 * time.Minute
+	visitOverhead = chacha20poly1305.Overhead
+	maxVisits     = 1 << 12
+)
+
+// Opening says how a stream may begin.
+type Opening struct {
+	// Early is how many of its first bytes may travel with a hello.
+	Early int
+	// Private says that they may do so only under a visit key.
+	Private bool
+	// User keeps visits apart. Without one, the stream is part of no visit.
+	User string
+	// Continues lets the stream gain from the user's earlier ones. Whoever can time it then learns that there were some.
+	Continues bool
+}
+
+// VisitID names a visit to its entry. It is zero for none.
+type VisitID [8]byte
+
+type visitName struct {
+	link claim.Link
+	user string
+}
+
+// lastVisit is what a stream hands on to the next.
+type lastVisit struct {
+	id      VisitID
+	pick    byte
+	key     *visitKey
+	keyless bool // the holder has said that it cannot open a box
+	until   time.Duration
+}
+
+type keyID [8]byte
+
+type visitKey struct {
+	ID  keyID
+	Key [32]byte
+}
+
+// Each hello has its own key.
+var visitNonce [chacha20poly1305.NonceSize]byte
+
+func (k *visitKey) cipher(h *hello) cipher.AEAD {
+	key := claim.Derive(k.Key, "wick early data 1", h.ID[:], binary.BigEndian.AppendUint32(nil, h.Attempt))
+	aead, err := chacha20poly1305.New(key[:])
+	if err != nil {
+		panic(err) // only for a key of the wrong length
+	}
+	return aead
+}
+
+// visits is what a router remembers of them.
+type visits struct {
+	own     map[visitName]lastVisit
+	secrets [2][32]byte // as a holder, the newer first; zeros for none
+	aging   sched.Task
+}
+
+// Open is Dial for a stream that may be part of a visit. It takes the early part of first.
+func (m *Manager) Open(link claim.Link, service Service, first []byte, opening Opening) *Stream {
+	s := m.Dial(link, service, first[:opening.Early])
+	d := s.dialer
+	d.private, d.user = opening.Private, opening.User
+	if v := m.visits.own[visitName{link, d.user}]; opening.Continues && m.Loop.Now() < v.until {
+		d.visit, d.pick = v, v.pick
+	} else if d.user != "" {
+		_, _ = m.Source.Read(d.visit.id[:])
+	}
+	return s
+}
+
+// takeVisitKey has the next stream of the same user follow this one.
+func (s *Stream) takeVisitKey(a *attachment, body []byte) error {
+	m, d, key := s.m, s.dialer, new(visitKey)
+	if _, ok := fixed.Cut(body, key); !ok || d == nil {
+		return errRecord
+	}
+	name := visitName{s.link, d.user}
+	if _, known := m.visits.own[name]; d.user != "" && (known || len(m.visits.own) < maxVisits) {
+		// Only the stream that was told so hands on that there is no key, so the one after the next tries a box again.
+		m.visits.own[name] = lastVisit{d.visit.id, a.pick, key, d.toldNoKey, a.began + visitLasts}
+		m.Loop.By(&m.visits.aging, m.Loop.Now()+visitLasts)
+	}
+	return nil
+}
+
+// giveVisitKey returns the record that has a new one.
+func (m *Manager) giveVisitKey() []byte {
+	secret := &m.visits.secrets[0]
+	if *secret == [32]byte{} {
+		_, _ = m.Source.Read(secret[:])
+		m.Loop.By(&m.visits.aging, m.Loop.Now()+visitLasts)
+	}
+	var id keyID
+	_, _ = m.Source.Read(id[:])
+	return fixed.Append(append(m.buffer(), recordVisitKey), deriveVisitKey(*secret, id))
+}
+
+func deriveVisitKey(secret [32]byte, id keyID) *visitKey {
+	return &visitKey{id, claim.Derive(secret, "wick visit key 1", id[:])}
+}
+
+// earlyData returns a hello's, or nil if that is under a visit key which this holder does not have.
+func (m *Manager) earlyData(o *opened) []byte {
+	if o.Visit == (keyID{}) {
+		return o.early
+	}
+	for _, secret := range m.visits.secrets {
+		if early, err := deriveVisitKey(secret, o.Visit).cipher(&o.hello).Open(nil, visitNonce[:], o.early, nil); err == nil && secret != [32]byte{} {
+			return early
+		}
+	}
+	return nil
+}
+
+// ageVisits runs every visitLasts, while there is anything to forget.
+func (m *Manager) ageVisits() {
+	v, now := &m.visits, m.Loop.Now()
+	v.secrets = [2][32]byte{1: v.secrets[0]}
+	maps.DeleteFunc(v.own, func(_ visitName, old lastVisit) bool { return now >= old.until })
+	if len(v.own) > 0 || v.secrets[1] != [32]byte{} {
+		m.Loop.At(&v.aging, now+visitLasts)
+	}
+}

@@ -1,0 +1,70 @@
+package hiding
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/message"
+)
+
+// harmless matches the fields that are known to hold no credential. Sites invent
+// their own names for those, so no list of them could be complete.
+var harmless = regexp.MustCompile(`(?i)^(Host|User-Agent|Accept(-Charset|-Encoding|-Language)?|(Proxy-)?Connection|Keep-Alive|TE|Via|` +
+	`Cache-Control|Pragma|Priority|Range|If-(Range|Match|None-Match|Modified-Since|Unmodified-Since)|Origin|DNT|` +
+	`Git-Protocol|Upgrade-Insecure-Requests|Sec-(Fetch-[a-z]+|CH-[a-z-]+|GPC|Purpose))$`)
+
+// A TLS record starts with its type, a version of two bytes and a length of two.
+const tlsHandshake, tlsHeader, tlsClientHello = "\x16\x03", 5, 1
+
+// Opening says how a connection may begin, given its first bytes. Only what is safe to repeat travels early, since each of
+// a site's holders may act on it once. Whoever recorded a hello can read it if they seize a holder on the same day,
+// so a request that may hold a credential travels early only under a visit key.
+func Opening(first []byte) session.Opening {
+	switch {
+	case bytes.HasPrefix(first, []byte("SSH-")):
+		return session.Opening{Early: bytes.IndexByte(first, '\n') + 1, Continues: true}
+	case bytes.HasPrefix(first, []byte(tlsHandshake)) && len(first) > tlsHeader && first[tlsHeader] == tlsClientHello:
+		// Not the records after the hello, which would be TLS's own early data.
+		return session.Opening{Early: min(len(first), tlsHeader+int(binary.BigEndian.Uint16(first[3:])))}
+	}
+	var parser message.Parser
+	n, part, _, _ := parser.Parse(first) // there is no head after an error
+	head := part.Head
+	if head == nil || !bytes.Equal(head.Bytes(), first[:n]) { // a folded line could hide a field
+		return session.Opening{}
+	}
+	opening := session.Opening{Continues: !mayBeTimed(head)}
+	if head.Method == http.MethodGet || head.Method == http.MethodHead {
+		opening.Early, opening.Private = n, mayHoldCredential(head)
+	}
+	return opening
+}
+
+func mayHoldCredential(head *message.Head) bool {
+	return hasUserOrQuery(head.Target) || slices.ContainsFunc(head.Fields, func(f message.Field) bool {
+		return !harmless.MatchString(f.Name) && (f.Name != "Referer" || hasUserOrQuery(f.Value))
+	})
+}
+
+func hasUserOrQuery(address string) bool {
+	u, err := url.Parse(address)
+	return err != nil || u.User != nil || u.RawQuery != ""
+}
+
+// mayBeTimed reports whether another site's page may have made a browser send a request. Its time must not show an earlier visit.
+func mayBeTimed(head *message.Head) bool {
+	from, err := url.Parse(head.Get("Referer"))
+	own := err == nil && from.Host != "" && strings.EqualFold(from.Host, head.Get("Host"))
+	return strings.HasPrefix(head.Get("User-Agent"), "Mozilla/") && !own && !slices.Contains([]string{"same-origin", "none"}, head.Get("Sec-Fetch-Site"))
+}
+
+// MayServe reports whether a holder may act on what a visitor has sent. A hello alone may be a recording, unless its session has found it fresh.
+func MayServe(visitor *session.Stream) bool {
+	return visitor.Established() || visitor.EarlyStamp() != 0 && !visitor.Service().AmongHolders()
+}
