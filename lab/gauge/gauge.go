@@ -174,7 +174,7 @@ func (g *Gauge) Take(journal *record.Writer, at, spread record.Millis) {
 	g.changed, g.datagrams, g.unread = nil, 0, 0
 	for _, r := range g.routers {
 		second.Add(r.strain.Efforts)
-		r.strain.Hellos, r.strain.Probes = 0, 0 // routine
+		r.strain.Hellos, r.strain.Openings, r.strain.Probes = 0, 0, 0 // routine
 		if r.strain.Unread = atLeast(leastUnread, r.strain.Unread); routerWeight(r.strain) > 0 {
 			second.Routers = append(second.Routers, r.strain)
 		}

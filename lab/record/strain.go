@@ -45,6 +45,9 @@ type Efforts struct {
 	Probes    uint64 `json:"probes,omitempty"`
 	Condemned uint64 `json:"condemned,omitempty"`
 	Copies    uint64 `json:"copies,omitempty"`
+
+	Openings    uint64 `json:"openings,omitempty"`
+	SecondTrips uint64 `json:"second_trips,omitempty"`
 }
 
 // Add counts f as well.
@@ -55,6 +58,7 @@ func (e Efforts) Combine(f Efforts, with func(a, b uint64) uint64) Efforts {
 	return Efforts{
 		with(e.Hellos, f.Hellos), with(e.Retries, f.Retries), with(e.Stalls, f.Stalls), with(e.Controls, f.Controls),
 		with(e.Probes, f.Probes), with(e.Condemned, f.Condemned), with(e.Copies, f.Copies),
+		with(e.Openings, f.Openings), with(e.SecondTrips, f.SecondTrips),
 	}
 }
 

@@ -100,6 +100,7 @@ func (r *Report) figures() (figures []figure) {
 	if e := r.Explanation; e != nil {
 		c := e.Efforts
 		list("readers' efforts", "%s hellos, %s of them retries and %s after a stall; %s tests of entries", c.Hellos, c.Retries, c.Stalls, c.Controls)
+		list("second round trips", "%s of %s requests", c.SecondTrips, c.Openings)
 		list("legs", "%s probes, %s condemned; %s new guards or entries; %s answers copied", c.Probes, c.Condemned, e.NewDoors, c.Copies)
 	}
 	if l := r.Links; l != nil {

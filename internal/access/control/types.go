@@ -287,6 +287,9 @@ type Efforts struct {
 	Probes    uint64 `json:"probes"`    // tests of legs, keepalives included
 	Condemned uint64 `json:"condemned"` // legs that failed such a test
 	Copies    uint64 `json:"copies"`    // answers that it sent again by a herald, as a guard
+
+	Openings    uint64 `json:"openings"`     // its connections that began with a request which may travel in a hello
+	SecondTrips uint64 `json:"second_trips"` // those whose request had to follow the handshake
 }
 
 // Volume is the traffic of the calendar month (UTC) against the member's cap.

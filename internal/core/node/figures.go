@@ -24,12 +24,15 @@ type Counts struct {
 	Probes    uint64 // tests of legs, keepalives included
 	Condemned uint64 // legs that failed such a test
 	Copies    uint64 // answers that it has sent again by a herald, as a guard
+
+	Openings    uint64 // its streams that began with a request which may travel in a hello
+	SecondTrips uint64 // those whose request had to follow the handshake
 }
 
 // Counts is cheap.
 func (n *Node) Counts() Counts {
 	s, l := n.sessions.Counts, n.dialer.Counts
-	return Counts{s.Hellos, s.Retries, s.Stalls, n.reader.Controls, l.Probes, l.Condemned, n.door.Copies}
+	return Counts{s.Hellos, s.Retries, s.Stalls, n.reader.Controls, l.Probes, l.Condemned, n.door.Copies, s.Openings, s.SecondTrips}
 }
 
 // HeldBack returns how long the router's hellos have waited for their turn, in all.

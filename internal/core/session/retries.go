@@ -38,10 +38,12 @@ type tries struct {
 
 // Counts are the hellos that a router has sent as a reader.
 type Counts struct {
-	Hellos   uint64
-	Retries  uint64        // those that were not the first of their stream
-	Stalls   uint64        // retries of a stream that was answered and then fell silent, or nearly
-	HeldBack time.Duration // how long streams have waited for a place in a window
+	Hellos      uint64
+	Retries     uint64        // those that were not the first of their stream
+	Stalls      uint64        // retries of a stream that was answered and then fell silent, or nearly
+	Openings    uint64        // streams that had early data to send, and were answered
+	SecondTrips uint64        // those that had to send it after the handshake
+	HeldBack    time.Duration // how long streams have waited for a place in a window
 }
 
 // timeout is how long an answer may take before something else is tried. A router
