@@ -69,6 +69,7 @@ type findings struct {
 	sync.Mutex
 	all map[string]string
 
+	labels   sync.Map // of each connection to the sites, by its address
 	pictures atomic.Int32
 	release  chan struct{} // the pictures of an album wait for this
 }
@@ -180,7 +181,7 @@ func (f *findings) proxyTo(t *testing.T, server http.HandlerFunc) netip.AddrPort
 	must(t, err)
 	go proxy.Proxy{
 		Expand: expand,
-		Open: func(_ context.Context, host string, port uint16) (control.Stream, error) {
+		Open: func(ctx context.Context, host string, port uint16) (control.Stream, error) {
 			if !strings.HasSuffix(host, claim.Suffix) || port != 80 && port != 81 {
 				if strings.HasPrefix(host, "www.google.") || strings.Contains(host, "duckduckgo") {
 					f.note("search engine", "asked")
@@ -191,6 +192,7 @@ func (f *findings) proxyTo(t *testing.T, server http.HandlerFunc) netip.AddrPort
 			if err != nil {
 				return nil, err
 			}
+			f.labels.Store(conn.LocalAddr().String(), control.VisitOf(ctx))
 			return relay.Guard(conn).(control.Stream), nil
 		},
 	}.Serve(t.Context(), listener)

@@ -84,12 +84,12 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 	if err != nil {
 		return nil, err
 	}
-	proxies := chromiumProxies
+	marker, proxies := filepath.Join(profile, "marker"), chromiumProxies
 	if g.needsPassword() {
 		proxies = chromiumOneProxy
 	}
 	args := append([]string{
-		"--user-data-dir=" + profile,
+		"--user-data-dir=" + profile, "--load-extension=" + marker,
 		"--proxy-pac-url=data:application/x-ns-proxy-autoconfig;base64," + base64.StdEncoding.EncodeToString([]byte(proxies)),
 		// The last rule also stops connections to loopback and link-local addresses, which no proxy script is asked about.
 		fmt.Sprintf("--host-resolver-rules=MAP *.wick %s, MAP *.gate.invalid %s, MAP * ~NOTFOUND", greeter.address, g.address),
@@ -99,9 +99,25 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 		args = append(args, fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname()))
 	}
 	if args = append(args, s.Args...); s.Link != "" {
-		args = append(args, s.Link)
+		start, _ := writeStartPage(profile, s.Link)
+		args = append(args, start)
 	}
-	return args, errors.Join(mergePreferences(profile), merge(filepath.Join(profile, "Local State"), chromiumLocalState))
+	return args, errors.Join(writeMarker(marker), mergePreferences(profile), merge(filepath.Join(profile, "Local State"), chromiumLocalState))
+}
+
+// writeMarker writes an extension with no code, which has Chromium set the ownField. Google's own builds do not load it.
+func writeMarker(folder string) error {
+	const manifest = `{"manifest_version": 3, "name": "wick", "version": "1", "description": "Lets a site's later pages load sooner.",
+		"permissions": ["declarativeNetRequest"], "host_permissions": ["http://*/*"],
+		"declarative_net_request": {"rule_resources": [{"id": "own", "enabled": true, "path": "rules.json"}]}}`
+	rule := func(id int, party, operation string) string {
+		return fmt.Sprintf(`{"id": %d, "condition": {"urlFilter": "|http:", "domainType": %q, "excludedResourceTypes": ["websocket"]},
+			"action": {"type": "modifyHeaders", "requestHeaders": [{"header": %q, %s}]}}`, id, party, ownField, operation)
+	}
+	// A request keeps its fields when it is redirected to another site.
+	rules := "[" + rule(1, "firstParty", `"operation": "set", "value": "1"`) + "," + rule(2, "thirdParty", `"operation": "remove"`) + "]"
+	return errors.Join(os.MkdirAll(folder, 0o700),
+		os.WriteFile(filepath.Join(folder, "manifest.json"), []byte(manifest), 0o600), os.WriteFile(filepath.Join(folder, "rules.json"), []byte(rules), 0o600))
 }
 
 // readJSON starts afresh if a text is unreadable, as Chromium does.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
@@ -27,6 +28,7 @@ const proxyWait = 5 * time.Second
 type gate struct {
 	address netip.AddrPort
 	forms   *forms // if the browser needs that
+	visits  visits
 
 	router   netip.AddrPort
 	toRouter *http.Transport
@@ -108,6 +110,7 @@ func (g *gate) connect(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 		g.fail(w)
 		return
 	}
+	r.Header.Set(control.VisitField, "")
 	_ = r.WriteProxy(router) // a dead router shows in the relay too
 	relay.Join(visit.FilterRequests(relay.Through(browser, buffered)), router)
 }
@@ -118,8 +121,15 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) 
 		g.fail(w)
 		return
 	}
+	header := fetch.Onward(r)
+	header.Del(ownField)
+	header.Set(control.VisitField, "")
+	v := g.visits.of(r, g.isOwn(r))
+	if v != nil {
+		header.Set(control.VisitField, v.label)
+	}
 	fetch.Exchange{
-		Target: "http://" + r.Host + strings.TrimPrefix(fetch.PathAndQuery(r), "*"), Host: r.Host, Header: fetch.Onward(r),
+		Target: "http://" + r.Host + strings.TrimPrefix(fetch.PathAndQuery(r), "*"), Host: r.Host, Header: header,
 		ToProxy: true, FromBrowser: true,
 		EditAnswer: func(answer *fetch.Answer) { confine(answer, link) },
 		Explain:    func(error) (int, string) { return http.StatusBadGateway, noRouter },

@@ -22,7 +22,7 @@ func (g *gate) offerNickname(w http.ResponseWriter, r *http.Request, cause error
 	} {
 		w.Header().Set(name, value)
 	}
-	if r.Header.Get("Upgrade-Insecure-Requests") == "" { // the answer is not about to be shown
+	if !opensPage(r) {
 		w.WriteHeader(http.StatusForbidden)
 		return
 	}

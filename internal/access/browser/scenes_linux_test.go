@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/isolate"
 )
 
@@ -166,4 +167,41 @@ func TestNoKindOfWindowTellsASiteTheLinkOfTheLast(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A reader turns a page of one site, and goes on to another, which embeds the first in every way.
+func TestOnlyASitesOwnPagesShareItsVisit(t *testing.T) {
+	inEachBrowser(t, "http://"+typed+"/start", func(f *findings, w http.ResponseWriter, r *http.Request) {
+		label, _ := f.labels.Load(r.RemoteAddr)
+		f.note(r.URL.Path, fmt.Sprintf("[%s]", label))
+		f.note("told", r.Header.Get(ownField)+r.Header.Get(control.VisitField))
+		switch r.URL.Path {
+		case "/start": // Chromium may open its first page before it has loaded the extension
+			fmt.Fprintf(w, `<script type=module>while (!await (await fetch("/label")).text()); location = "http://%s/"</script>`, diary)
+		case "/label":
+			fmt.Fprint(w, label)
+		case "/":
+			fmt.Fprint(w, `<img src=/logo><script>onload = () => location = "/next"</script>`)
+		case "/next":
+			fmt.Fprintf(w, `<script>location = "http://%s/embeds"</script>`, other)
+		case "/bounce":
+			http.Redirect(w, r, "http://"+diary+"/redirected", http.StatusFound)
+		case "/embeds":
+			fmt.Fprintf(w, `<img src=//%[1]s/embedded><img src=/bounce><iframe src=//%[1]s/framed></iframe>
+				<script>onload = () => fetch("/tell?name=loaded&value=yes")</script>`, diary)
+		case "/framed":
+			fmt.Fprint(w, `<img src=/in-frame>`)
+		}
+	}, func(t *testing.T, f *findings) {
+		f.await(t, nil, "loaded")
+		got := f.snapshot()
+		for name, want := range map[string]string{"/logo": got["/"], "/next": got["/"], "/embedded": "[]", "/redirected": "[]", "/in-frame": got["/framed"], "told": ""} {
+			if got[name] != want {
+				t.Errorf("%s: got %s, not %s", name, got[name], want)
+			}
+		}
+		if got["/"] == "[]" || got["/"] == got["/framed"] {
+			t.Errorf("the page had the label %s, and the frame %s", got["/"], got["/framed"])
+		}
+	})
 }

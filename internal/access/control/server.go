@@ -2,6 +2,7 @@ package control
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,7 +123,7 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 	case opPing:
 		r.RTT, err = s.router.Ping(ctx, req.Name)
 	case opDial:
-		stream, err = s.router.Dial(ctx, req.Network, req.Name, req.Port)
+		stream, err = s.router.Dial(WithVisit(ctx, cmp.Or(req.Visit, "control")), req.Network, req.Name, req.Port)
 	case opConfirm:
 		if confirmer, ok := s.router.(Confirmer); ok {
 			r.WasHeld, err = confirmer.Confirm(ctx, string(req.Path))

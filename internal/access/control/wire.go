@@ -42,7 +42,8 @@ type request struct {
 	Holder   string   `json:"holder,omitempty"`
 	Port     uint16   `json:"port,omitempty"`
 	Receipt  bool     `json:"receipt,omitempty"`
-	Path     []byte   `json:"path,omitempty"` // it may not be UTF-8
+	Visit    string   `json:"visit,omitempty"` // see WithVisit
+	Path     []byte   `json:"path,omitempty"`  // it may not be UTF-8
 	Listener uint64   `json:"listener,omitempty"`
 	Blocks   [][]byte `json:"blocks,omitempty"`
 }

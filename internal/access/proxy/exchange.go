@@ -2,30 +2,32 @@ package proxy
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/web/fetch"
 	"lanternwick.org/wick/internal/web/message"
-	"lanternwick.org/wick/internal/web/server"
 )
 
-// forward opens a session for each request. That takes no longer than using an old one, and a site cannot link two.
-func (p Proxy) forward(w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
+// forward opens a session for each request. That takes no longer than using an old one.
+func (p Proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
 	host := visit.Field("Host", r.URL.Host)
 	if encoded, err := httpguts.PunycodeHostPort(host); err == nil {
 		host = encoded
 	}
-	site, err := p.dial(server.UntilBreak(r), visit.Host, cmp.Or(r.URL.Port(), "80"))
+	site, err := p.dial(ctx, visit.Host, cmp.Or(r.URL.Port(), "80"))
 	if err != nil {
 		showFailure(w, err)
 		return
 	}
 	header := fetch.Onward(r)
+	header.Del(control.VisitField)
 	// Told to send no referrers, Chromium does not name the site to its own forms, which sites then refuse.
 	own := "http://" + r.URL.Host
 	if origin := header.Get("Origin"); origin == own || origin == "null" && header.Get("Sec-Fetch-Site") == "same-origin" {

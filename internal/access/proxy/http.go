@@ -17,15 +17,17 @@ import (
 
 // ServeHTTP is the HTTP side: CONNECT, and requests for absolute http URIs.
 func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if _, password, _ := (&http.Request{Header: http.Header{"Authorization": r.Header["Proxy-Authorization"]}}).BasicAuth(); !p.admits(password) {
+	name, password, _ := (&http.Request{Header: http.Header{"Authorization": r.Header["Proxy-Authorization"]}}).BasicAuth()
+	if !p.admits(password) {
 		w.Header().Set("Proxy-Authenticate", `Basic realm="wick", charset="UTF-8"`)
 		w.Header().Set("Connection", "close")
 		http.Error(w, "wick: this proxy needs its password, with any user name. On its router, \"wick set proxy_password\" shows it.", http.StatusProxyAuthRequired)
 		return
 	}
+	ctx := labelled(r, name+":"+password)
 	visit := discreet.NewVisit(r.URL.Hostname(), p.Expand)
 	if r.Method == http.MethodConnect {
-		p.connect(w, r, visit)
+		p.connect(ctx, w, r, visit)
 		return
 	}
 	if mustClose(r) {
@@ -50,8 +52,17 @@ func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Location", link.String())
 		refuse(http.StatusTemporaryRedirect, "wick: this nickname stands for "+visit.Host)
 	default:
-		p.forward(w, r, visit)
+		p.forward(ctx, w, r, visit)
 	}
+}
+
+// labelled returns the context for a request's dial.
+func labelled(r *http.Request, credentials string) context.Context {
+	ctx, name := server.UntilBreak(r), r.Header.Get(control.VisitField)
+	if name == "" && r.Header[control.VisitField] != nil {
+		return control.WithVisit(ctx, "")
+	}
+	return control.WithinVisit(control.WithinVisit(ctx, credentials), name)
 }
 
 // opensPage reports whether a browser is about to show the answer. No other program sends this field.
@@ -77,8 +88,8 @@ func spendForward(r *http.Request) bool {
 	return left > 0
 }
 
-func (p Proxy) connect(w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
-	stream, err := p.dial(server.UntilBreak(r), visit.Host, r.URL.Port())
+func (p Proxy) connect(ctx context.Context, w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
+	stream, err := p.dial(ctx, visit.Host, r.URL.Port())
 	if err != nil {
 		w.Header().Set("Connection", "close") // bytes meant for the tunnel may follow
 		showFailure(w, err)

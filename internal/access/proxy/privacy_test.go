@@ -183,3 +183,35 @@ func TestASiteSeesAnOrderlyEndOnlyAfterAWholeExchange(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsWithOtherNamesShareNoVisit(t *testing.T) {
+	labels, listener := make(chan string, 1), listen(t)
+	background(t, func(ctx context.Context) {
+		proxyFor(func(ctx context.Context, _ string, _ uint16) (control.Stream, error) {
+			labels <- control.VisitOf(ctx)
+			return nil, control.ErrUnknown
+		}).Serve(ctx, listener)
+	})
+	labelOf := func(sent string) string {
+		defer send(t, listener.Addr().String(), sent).Close()
+		return <-labels
+	}
+	named := func(name string) string { return "\x05\x02\x00\x02\x01\x01" + name + "\x01x" + connectTo("a.wick")[3:] }
+	get := func(fields string) string { return "GET http://a.wick/ HTTP/1.1\r\nHost: a\r\n" + fields + "\r\n" }
+	seen := map[string]bool{"": true}
+	for _, sent := range []string{
+		connectTo("a.wick"), named("a"), named("b"), get(""), get("Wick-Visit: 1\r\n"), get("Wick-Visit: 2\r\n"),
+		get("Proxy-Authorization: Basic Yzp4\r\n"), get("Proxy-Authorization: Basic Yzp4\r\nWick-Visit: 1\r\n"),
+	} {
+		label := labelOf(sent)
+		if seen[label] || labelOf(sent) != label {
+			t.Errorf("%q has no label of its own, but %q", sent, label)
+		}
+		seen[label] = true
+	}
+	for _, sent := range []string{get("Wick-Visit:\r\n"), "CONNECT a.wick:80 HTTP/1.1\r\nHost: a\r\nWick-Visit:\r\n\r\n"} {
+		if label := labelOf(sent); label != "" {
+			t.Errorf("%q has the label %q", sent, label)
+		}
+	}
+}

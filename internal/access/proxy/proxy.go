@@ -40,6 +40,7 @@ func (p Proxy) serveClient(ctx context.Context, conn net.Conn) {
 	c := &readAhead{Conn: conn, in: bufio.NewReaderSize(conn, 512)}
 	_ = c.SetReadDeadline(time.Now().Add(handshakeWait))
 	first, err := c.in.Peek(1)
+	ctx = control.WithVisit(ctx, "proxy "+relay.Caller(conn))
 	switch {
 	case err != nil:
 	case first[0] == socksVersion:
@@ -62,6 +63,7 @@ type readAhead struct {
 }
 
 func (c *readAhead) Read(p []byte) (int, error) { return c.in.Read(p) }
+func (c *readAhead) NetConn() net.Conn          { return c.Conn }
 func (c *readAhead) CloseWrite() error          { return relay.CloseWrite(c.Conn) }
 func (c *readAhead) Abort()                     { relay.Abort(c.Conn) }
 func (c *readAhead) Break()                     { relay.Break(c.Conn) }

@@ -120,7 +120,7 @@ func socksAnswer(code byte) string {
 // Each client sends everything at once and half-closes.
 var conversations = []struct{ name, sent, want string }{
 	{"name", connectTo("echo.wick") + "hello", socksAnswer(0) + "hello"},
-	{"IPv6", "\x05\x02\x02\x00\x05\x01\x00\x04\xfd\x77" + strings.Repeat("\x00", 13) + "\x01\x00\x50hello", socksAnswer(0) + "hello"},
+	{"IPv6", "\x05\x02\x01\x00\x05\x01\x00\x04\xfd\x77" + strings.Repeat("\x00", 13) + "\x01\x00\x50hello", socksAnswer(0) + "hello"},
 	{"IPv4", "\x05\x01\x00\x05\x01\x00\x01\xc0\x00\x02\x01\x00\x50", socksAnswer(2)},
 	{"ordinary name", connectTo("example.org"), socksAnswer(2)},
 	{"empty name", connectTo(""), socksAnswer(2)},

@@ -59,7 +59,8 @@ func (r socksReply) message() []byte {
 }
 
 func (p Proxy) serveSOCKS(ctx context.Context, c *readAhead) {
-	if p.negotiate(c) != nil {
+	credentials, err := p.negotiate(c)
+	if err != nil {
 		return
 	}
 	var stream control.Stream
@@ -67,7 +68,7 @@ func (p Proxy) serveSOCKS(ctx context.Context, c *readAhead) {
 	visit := discreet.NewVisit(host, p.Expand)
 	if err == nil {
 		_ = c.SetReadDeadline(time.Time{})
-		stream, err = p.Open(ctx, visit.Host, port)
+		stream, err = p.Open(control.WithinVisit(ctx, credentials), visit.Host, port)
 	}
 	if err != nil {
 		c.refuse(replyFor(err).message())
@@ -77,46 +78,45 @@ func (p Proxy) serveSOCKS(ctx context.Context, c *readAhead) {
 	relay.Join(visit.Filter(c, stream))
 }
 
-func (p Proxy) negotiate(c *readAhead) error {
+func (p Proxy) negotiate(c *readAhead) (credentials string, _ error) {
 	if _, err := readBytes(c, 1); err != nil { // the version, already seen
-		return err
+		return "", err
 	}
 	methods, err := readCounted(c)
 	if err != nil {
-		return err
+		return "", err
 	}
+	// Programs send a made-up name or password to keep their visits apart, as they would for Tor.
 	switch {
-	case p.Password == "" && slices.Contains(methods, methodNoAuth):
-		_, err = c.Write([]byte{socksVersion, methodNoAuth})
-		return err
 	case slices.Contains(methods, methodPassword):
 		return p.checkPassword(c)
+	case p.Password == "" && slices.Contains(methods, methodNoAuth):
+		_, err = c.Write([]byte{socksVersion, methodNoAuth})
+		return "", err
 	}
 	c.refuse([]byte{socksVersion, methodNone})
-	return errNoMethod
+	return "", errNoMethod
 }
 
-// checkPassword also serves programs that send a made-up name to keep their connections apart, as
-// they would for Tor. Here every connection is apart already.
-func (p Proxy) checkPassword(c *readAhead) error {
+func (p Proxy) checkPassword(c *readAhead) (credentials string, _ error) {
 	_, _ = c.Write([]byte{socksVersion, methodPassword}) // a dead client shows in the read
-	password, err := readPassword(c)
+	name, password, err := readCredentials(c)
 	if err != nil || !p.admits(string(password)) {
 		c.refuse([]byte{passwordVersion, byte(replyFailure)})
-		return errPassword
+		return "", errPassword
 	}
 	_, err = c.Write([]byte{passwordVersion, byte(replySucceeded)})
-	return err
+	return string(name) + ":" + string(password), err
 }
 
-func readPassword(r io.Reader) ([]byte, error) {
+func readCredentials(r io.Reader) (name, password []byte, err error) {
 	if version, err := readBytes(r, 1); err != nil || version[0] != passwordVersion {
-		return nil, errVersion
+		return nil, nil, errVersion
 	}
-	if _, err := readCounted(r); err != nil { // the name
-		return nil, err
+	if name, err = readCounted(r); err == nil {
+		password, err = readCounted(r)
 	}
-	return readCounted(r)
+	return name, password, err
 }
 
 func readSOCKSRequest(r io.Reader) (host string, port uint16, err error) {

@@ -59,3 +59,9 @@ func KeepsUp(conn net.Conn) bool {
 	visitor, ok := within[interface{ KeepsUp() bool }](conn)
 	return ok && visitor.KeepsUp()
 }
+
+// Caller names the machine from which a connection has come, and on Linux also which of this machine's users made it.
+func Caller(conn net.Conn) string {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	return userOf(conn) + "@" + host
+}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"net"
 	"syscall"
 
@@ -80,11 +81,26 @@ func hasClosed(conn net.Conn) (closed bool) {
 		_, err := unix.Poll(state, 0)
 		closed = err == nil && state[0].Revents&unix.POLLHUP != 0
 	})
+	peer, found := peerOf(conn)
+	return closed || found && peer.Inode == 0 // no descriptor is left of it
+}
+
+// userOf returns the user who has the other end of a connection, or "" unless that is known.
+func userOf(conn net.Conn) string {
+	if peer, found := peerOf(conn); found {
+		return fmt.Sprint(peer.User)
+	}
+	return ""
+}
+
+// peerOf returns the other end of a TCP connection within this machine.
+func peerOf(conn net.Conn) (_ sockets.Socket, found bool) {
+	_, isSocket := within[syscall.Conn](conn)
 	local, _ := conn.LocalAddr().(*net.TCPAddr)
 	remote, isTCP := conn.RemoteAddr().(*net.TCPAddr)
-	if closed || !isTCP {
-		return closed
+	if !isSocket || !isTCP {
+		return sockets.Socket{}, false
 	}
 	peer, found := sockets.Find("tcp", remote.AddrPort(), local.AddrPort())
-	return found && !peer.Listens && peer.Inode == 0 // no descriptor is left of it
+	return peer, found && !peer.Listens
 }

@@ -12,3 +12,5 @@ func fateOf(net.Conn) func() fate { return func() fate { return taken } }
 
 // hasClosed cannot tell a close from a half-close here.
 func hasClosed(net.Conn) bool { return false }
+
+func userOf(net.Conn) string { return "" }

@@ -9,6 +9,7 @@ package tun
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -142,7 +143,8 @@ func (i *Interface) dial(ctx context.Context, network string, first packet) (str
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	if visit, secret, err = i.visitOf(first); err == nil {
-		stream, err = i.router.Dial(ctx, network, visit.Host, first.destination().Port())
+		socket, found := i.socketOf(first)
+		stream, err = i.router.Dial(control.WithVisit(ctx, fmt.Sprint("interface ", socket.User, found)), network, visit.Host, first.destination().Port())
 	}
 	if errors.Is(err, control.ErrRefused) {
 		i.write(first.unreachable(codeNoPort))

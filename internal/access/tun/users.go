@@ -25,13 +25,17 @@ func (i *Interface) visitOf(first packet) (_ discreet.Visit, secret bool, _ erro
 // anotherUsers reports whether a packet came from a socket of neither the router's user nor root.
 // A program may send a datagram and end at once. Such a socket is nobody's, and can get no answer.
 func (i *Interface) anotherUsers(p packet) bool {
+	s, found := i.socketOf(p)
+	if !found {
+		return p.protocol() != protocolUDP
+	}
+	return s.User != 0 && int(s.User) != os.Geteuid()
+}
+
+func (i *Interface) socketOf(p packet) (_ sockets.Socket, found bool) {
 	network, first, second := "tcp", p.source(), p.destination()
 	if p.protocol() == protocolUDP {
 		network, first, second = "udp", second, first
 	}
-	s, found := sockets.FindOn(i.index, network, first, second)
-	if !found {
-		return network == "tcp"
-	}
-	return s.User != 0 && int(s.User) != os.Geteuid()
+	return sockets.FindOn(i.index, network, first, second)
 }
