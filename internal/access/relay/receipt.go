@@ -98,3 +98,10 @@ func BreakIfClosed(source, program net.Conn, owes func() bool) {
 		}
 	}
 }
+
+// GiveUpIfClosed follows a client's end. While site only waits for pages, it is reset once that client is known to have closed.
+func GiveUpIfClosed(site, client net.Conn) {
+	if asking, ok := within[interface{ OnlyAsks() bool }](site); ok && asking.OnlyAsks() {
+		go BreakIfClosed(site, client, asking.OnlyAsks)
+	}
+}

@@ -75,6 +75,7 @@ func (s *side) fillFrom(source *side) {
 			stopProbing(s.Conn, source.Conn)
 			account(source.Conn, s.Conn)
 			s.complete.Store(CloseWrite(s.Conn) == nil)
+			GiveUpIfClosed(s.Conn, source.Conn)
 			// Nobody reads source any more, so a silent s would hide its failure for ever.
 			whenOver(source.Conn, func() { _ = s.SetReadDeadline(time.Now()) })
 			return

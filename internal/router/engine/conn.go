@@ -292,6 +292,7 @@ func (c *Conn) end(cause error, finish func(*session.Stream)) {
 			c.e.node.Leave() // this may come before Leave
 		}
 		finish(c.stream)
+		c.giveUpSoon()
 		c.e.flushSoon()
 	}
 	c.notify()

@@ -18,6 +18,8 @@ const (
 	openingWait = 100 * time.Millisecond
 	// AnswerWait outlasts the 30 s within which the mesh repairs a failure.
 	AnswerWait = 45 * time.Second
+	// leftWait lets a request arrive whose program has never meant to read the answer.
+	leftWait = 3 * time.Second
 )
 
 // Prepare returns a connection to a block whose claim is known. It starts with its first Write. A starved router waits first, or refuses.
@@ -54,6 +56,20 @@ func (c *Conn) start(first []byte, opening session.Opening) int {
 		}
 	})
 	return opening.Early
+}
+
+// giveUpSoon follows the program's close. If that has only asked for pages, an unanswered dial is not worth its retries. It runs under the lock.
+func (c *Conn) giveUpSoon() {
+	if !c.fetching || c.stream.Established() || c.stream.Err() != nil {
+		return
+	}
+	time.AfterFunc(leftWait, func() {
+		c.e.With(func(time.Duration, *node.Node) {
+			if !c.stream.Established() && c.stream.Err() == nil {
+				c.stream.Abort()
+			}
+		})
+	})
 }
 
 // Start dials now, if the connection has not started yet.

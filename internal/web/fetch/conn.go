@@ -317,6 +317,13 @@ func (c *Conn) Abort() { c.finish().Abort() }
 // Break resets the connection behind what was written.
 func (c *Conn) Break() { c.finish().Break() }
 
+// OnlyAsks reports whether the connection waits for pages, and has nothing else to deliver. See relay.GiveUpIfClosed.
+func (c *Conn) OnlyAsks() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.closed && c.requests.oldest(c.stream) != nil
+}
+
 // WhenOver is for relay.Join, which calls it once it has read the end.
 func (c *Conn) WhenOver(f func()) { c.current().WhenOver(f) }
 

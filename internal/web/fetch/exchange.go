@@ -188,6 +188,7 @@ func (e *exchange) watch() {
 	case ended:
 		e.halfClosed.Store(true)
 		_ = relay.CloseWrite(e.site)
+		relay.GiveUpIfClosed(e.site, e.client)
 	default:
 		relay.Abort(e.client)
 		e.breakSite()
