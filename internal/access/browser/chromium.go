@@ -89,7 +89,7 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 		proxies = chromiumOneProxy
 	}
 	args := append([]string{
-		"--user-data-dir=" + profile, "--load-extension=" + marker,
+		"--user-data-dir=" + profile,
 		"--proxy-pac-url=data:application/x-ns-proxy-autoconfig;base64," + base64.StdEncoding.EncodeToString([]byte(proxies)),
 		// The last rule also stops connections to loopback and link-local addresses, which no proxy script is asked about.
 		fmt.Sprintf("--host-resolver-rules=MAP *.wick %s, MAP *.gate.invalid %s, MAP * ~NOTFOUND", greeter.address, g.address),
@@ -98,11 +98,11 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 	if link, err := url.Parse(s.Link); err == nil && s.Secure {
 		args = append(args, fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname()))
 	}
-	if args = append(args, s.Args...); s.Link != "" {
-		start, _ := writeStartPage(profile, s.Link)
-		args = append(args, start)
+	if !s.showsOnePage() {
+		args = append(args, "--load-extension="+marker)
 	}
-	return args, errors.Join(writeMarker(marker), mergePreferences(profile), merge(filepath.Join(profile, "Local State"), chromiumLocalState))
+	start, err := s.startArgs(profile)
+	return append(args, start...), errors.Join(err, writeMarker(marker), mergePreferences(profile), merge(filepath.Join(profile, "Local State"), chromiumLocalState))
 }
 
 // writeMarker writes an extension with no code, which has Chromium set the ownField. Google's own builds do not load it.

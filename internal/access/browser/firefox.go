@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	_ "embed"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -13,7 +12,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 )
 
 //go:embed firefox.js
@@ -44,29 +42,8 @@ func prepareFirefox(_ context.Context, profile string, s Session, g *gate) ([]st
 	if runtime.GOOS == "windows" {
 		args = append(args, "--wait-for-browser") // or it ends as soon as the window is open
 	}
-	switch args = append(args, s.Args...); {
-	case s.Link == "":
-	case slices.ContainsFunc(s.Args, func(arg string) bool { return strings.Contains(arg, "-screenshot") }): // which would be of the start page
-		args = append(args, s.Link)
-	default:
-		start, err := writeStartPage(profile, s.Link)
-		if err != nil {
-			return nil, err
-		}
-		args = append(args, start)
-	}
-	return args, os.WriteFile(filepath.Join(profile, "user.js"), []byte(text), 0o600)
-}
-
-// writeStartPage returns a private file that leads to a link, since every user can read a program's arguments.
-func writeStartPage(profile, link string) (string, error) {
-	quoted, _ := json.Marshal(link) // which also escapes HTML
-	page, err := os.CreateTemp(profile, "start-*.html")
-	if err != nil {
-		return "", err
-	}
-	_, err = fmt.Fprintf(page, "<!doctype html><meta charset=utf-8><script>location.replace(%s)</script>\n", quoted)
-	return page.Name(), errors.Join(err, page.Close())
+	start, err := s.startArgs(profile)
+	return append(args, start...), errors.Join(err, os.WriteFile(filepath.Join(profile, "user.js"), []byte(text), 0o600))
 }
 
 func firefoxProxy(proxy netip.AddrPort) (text string) {
