@@ -58,11 +58,15 @@ func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // labelled returns the context for a request's dial.
 func labelled(r *http.Request, credentials string) context.Context {
-	ctx, name := server.UntilBreak(r), r.Header.Get(control.VisitField)
-	if name == "" && r.Header[control.VisitField] != nil {
+	ctx := control.WithinVisit(server.UntilBreak(r), credentials)
+	switch names := r.Header[control.VisitField]; {
+	case names == nil:
+		return ctx
+	case names[0] == "":
 		return control.WithVisit(ctx, "")
+	default:
+		return control.WithChosenVisit(ctx, names[0])
 	}
-	return control.WithinVisit(control.WithinVisit(ctx, credentials), name)
 }
 
 // opensPage reports whether a browser is about to show the answer. No other program sends this field.

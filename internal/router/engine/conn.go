@@ -23,6 +23,7 @@ type Conn struct {
 	NothingEarly bool
 
 	user     string // see session.Opening
+	chosen   bool   // see control.WithChosenVisit
 	e        *Engine
 	block    claim.Address
 	link     claim.Link // what was dialled

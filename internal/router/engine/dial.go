@@ -33,6 +33,7 @@ func (e *Engine) Prepare(ctx context.Context, link claim.Link, service session.S
 	e.counts.Dialled++
 	c := e.newConn(link.Block, service)
 	c.link, c.dialled, c.leavePlace = link, true, leave
+	c.user, c.chosen = control.VisitOf(ctx), control.VisitIsChosen(ctx)
 	c.timer = time.AfterFunc(openingWait, c.Start)
 	return c, nil
 }
@@ -42,7 +43,8 @@ func (c *Conn) start(first []byte, opening session.Opening) int {
 	if c.stream != nil {
 		return 0
 	}
-	if opening.User = c.user; c.NothingEarly {
+	opening.User, opening.Continues = c.user, opening.Continues || c.chosen
+	if c.NothingEarly {
 		opening.Early = 0
 	}
 	c.attach(c.e.node.Open(c.e.Now(), c.link, c.service, first, opening))
