@@ -2,6 +2,7 @@ package relay
 
 import (
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -101,7 +102,8 @@ func BreakIfClosed(source, program net.Conn, owes func() bool) {
 
 // GiveUpIfClosed follows a client's end. While site only waits for pages, it is reset once that client is known to have closed.
 func GiveUpIfClosed(site, client net.Conn) {
-	if asking, ok := within[interface{ OnlyAsks() bool }](site); ok && asking.OnlyAsks() {
+	_, canTell := within[syscall.Conn](client)
+	if asking, ok := within[interface{ OnlyAsks() bool }](site); ok && canTell && asking.OnlyAsks() {
 		go BreakIfClosed(site, client, asking.OnlyAsks)
 	}
 }
