@@ -176,19 +176,9 @@ func TestASecondRouterTakesSealedDeliveries(t *testing.T) {
 		o.expectFiles(time.Minute, both...)
 
 		// The editor's computer is lost, and only the seed of the phrase is left.
-		ring, err := dir.Keyring()
-		o.check(err)
 		o.editor.Kill()
 		o.check(os.RemoveAll(o.folder))
-		o.editor = o.mesh[2]
-		dir, err = home.Open(o.editor.Dir)
-		o.check(err)
-		o.check(dir.UpdateOwner(localmesh.Network, func(owner home.Owner) error {
-			key, _ := (&home.Keyring{Seeds: ring.Seeds}).Derives(owner.Network, &state.Blocks[0].Claim)
-			key.Name = "submissions"
-			owner.AddKey(key)
-			return nil
-		}))
+		o.recoverOn(o.mesh[2])
 		if link := o.run(o.editor, "inbox", o.folder, "--as", "submissions"); link != o.link {
 			t.Error("the link has changed")
 		}

@@ -33,13 +33,14 @@ type claiming struct {
 func newClaiming(a *app, cmd *cobra.Command) *claiming {
 	c := &claiming{app: a, cmd: cmd}
 	cmd.Flags().SortFlags = false
-	cmd.Flags().BoolVar(&c.public, "public", false, "let every member find and visit the block")
+	cmd.Flags().BoolVar(&c.public, "public", false, "let every member visit, with no secret link")
 	cmd.Flags().BoolVar(&c.unlisted, "unlisted", false, "let in only those who have its secret link, as for a new block")
 	cmd.MarkFlagsMutuallyExclusive("public", "unlisted")
 	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` steps hide you: 0 shows everyone that the block is yours")
 	cmd.Flags().BoolVar(&c.stayDark, "stay-dark", false, "do not serve while you are cut off with a few routers")
 	cmd.Flags().BoolVar(&c.allGuards, "all-guards", false, "carry more visitors, and be much easier to find")
 	c.patience, c.lender = newPatience(a, cmd), newLender(a, cmd)
+	forExperts(cmd, "legs", "stay-dark", "all-guards")
 	return c
 }
 
@@ -114,7 +115,7 @@ func (c *claiming) run(typed []string, format string) error {
 	if err := c.checkNetwork(ctx, config); err != nil {
 		return err
 	}
-	if owner.Lent, err = c.lender.lend(); err != nil {
+	if owner.Lent, err = c.borrowKeys(dir, config.Network, owner, names); err != nil {
 		return err
 	}
 	var idle []string
@@ -130,6 +131,9 @@ func (c *claiming) run(typed []string, format string) error {
 	c.collectLast(ctx, owner.State, names)
 	c.Newest = map[claim.Address]claim.Claim{}
 	if err := c.askClaims(ctx, toBeat); err != nil {
+		return err
+	}
+	if err := c.askAboutRekey(owner.State, names); err != nil {
 		return err
 	}
 	unasked := c.askClaims(ctx, c.ToUnlist(owner, names))
@@ -204,6 +208,9 @@ func (c *claiming) sayWhoVisits(before *home.State, b *home.Block) {
 			either(was.Copied, "every other holder, also the first", "any holder that was set up from a backup"))
 	}
 	c.sayListing(b)
+	if c.Publishes != nil && !b.Public() {
+		c.sayf("To revoke this link and get another, run \"wick link remove %s main\".", naming.Quote(b.Name))
+	}
 }
 
 // readFlags leaves out of the Claim what the member has not said.

@@ -53,7 +53,8 @@ func keysRemoveCommand(a *app) *cobra.Command {
 			return fmt.Errorf("the keys of %s are not on this router, so keep the paper or backup that has them. "+
 				"For a further phrase, which owns only blocks that you claim here later, add --new", orElse(unowned, ""))
 		case len(args) == 0:
-			return a.moveKeysToPaper(cmd, dir, config.Network, owner)
+			_, err := a.moveKeysToPaper(cmd, dir, config.Network, owner)
+			return err
 		}
 		if err := a.moveKeysToFile(dir, config.Network, args[0], key); err != nil {
 			return err
@@ -68,33 +69,36 @@ func keysRemoveCommand(a *app) *cobra.Command {
 
 var errOtherPhrase = errors.New("that is not the phrase of these keys")
 
+// notTypedError is the error of a member who has given up typing the phrase back.
+type notTypedError struct{ error }
+
 // moveKeysToPaper erases the keys once the member has shown that they have the phrase.
 // A router with no seed yet gets one, which is written here only if the member stops halfway.
-func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string, owner home.Owner) error {
+func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string, owner home.Owner) (seed phrase.Seed, _ error) {
 	ring := owner.Ring
 	unwritten := len(ring.Seeds) == 0
 	if unwritten && !a.interactive() {
-		return errors.New("there is no phrase yet: run this in a terminal, or name a FILE for the keys")
+		return seed, errors.New("there is no phrase yet: run this in a terminal, or name a FILE for the keys")
 	}
 	if unwritten && len(ring.Keys) == 0 {
 		switch seed, typed, err := a.askForShown(dir); {
 		case err != nil:
-			return err
+			return seed, err
 		case typed:
-			return a.eraseKeys(dir, network, seed)
+			return seed, a.eraseKeys(dir, network, seed)
 		}
 		ring.EnsureSeed()
 	}
 	if len(ring.Seeds) == 0 || !onePhraseCovers(owner.Network, ring, ring.Seeds[0]) {
-		return errors.New("one phrase cannot bring back all of these keys: name a FILE for them")
+		return seed, errors.New("one phrase cannot bring back all of these keys: name a FILE for them")
 	}
 	seed, beyond := ring.Seeds[0], owner.BeyondPhrases(ring.Seeds[0])
 	if err := a.disownShown(dir, seed); err != nil {
-		return err
+		return seed, err
 	}
 	if unwritten {
 		if err := noteShown(dir, seed); err != nil {
-			return err
+			return seed, err
 		}
 	}
 	stopped, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
@@ -104,16 +108,19 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 	var err error
 	select {
 	case err = <-typed:
+		if err != nil && a.interactive() {
+			err = notTypedError{err}
+		}
 	case <-stopped.Done():
 		err = errors.New("you stopped it")
 	}
 	if err == nil {
 		if err = a.eraseKeys(dir, network, seed); err == nil {
-			return nil
+			return seed, nil
 		}
 	}
 	if errors.Is(err, home.ErrKeysMayBeGone) {
-		return err
+		return seed, err
 	}
 	if unwritten {
 		if lost := dir.UpdateKeys(func(_ *home.State, ring *home.Keyring) error {
@@ -124,13 +131,13 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 			return nil
 		}); errors.Is(lost, errOtherPhrase) {
 			forgetShown(dir)
-			return errors.New("nothing was erased, since another command has added keys meanwhile.\n" +
+			return seed, errors.New("nothing was erased, since another command has added keys meanwhile.\n" +
 				"Unless you have claimed a block with the words that were shown, they are void: destroy that copy, and run this again")
 		} else if lost != nil { // the note that the words were shown is on the disk
-			return fmt.Errorf("%w, and %w. Keep your copy of the words: \"wick keys remove\" will ask for them", err, lost)
+			return seed, fmt.Errorf("%s, and %w. Keep your copy of the words: \"wick keys remove\" will ask for them", err.Error(), lost)
 		}
 	}
-	return fmt.Errorf("nothing was erased: %w. The phrase stays on this router, and \"wick keys remove\" shows the same words again", err)
+	return seed, fmt.Errorf("nothing was erased: %w. The phrase stays on this router, and \"wick keys remove\" shows the same words again", err)
 }
 
 // eraseKeys is for a member who has just typed the seed.
@@ -143,7 +150,7 @@ func (a *app) eraseKeys(dir *home.Dir, network string, seed phrase.Seed) error {
 	})
 	if err == nil {
 		forgetShown(dir)
-		a.sayf("The keys are now only on your paper. To publish a new site or to rekey, add --phrase.")
+		a.sayf("The keys are now only on your paper. You need it to publish a new site or to rekey.")
 	}
 	return err
 }

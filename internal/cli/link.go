@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,8 @@ func linkCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
 		Use:   "link",
 		Short: "Give each reader a link that you can revoke",
-		Long: "An unlisted block opens only to those who have one of its links. Its main link cannot be\n" +
-			"revoked alone, so keep that one, and give each reader a link of their own.",
+		Long: "An unlisted block opens only to those who have one of its links. You can revoke each: the\n" +
+			"main one, which \"wick publish\" prints, and those that you make for single readers.",
 		Example: "wick link add essays ada\nwick link remove essays ada",
 	}, linkAddCommand(a), linkRemoveCommand(a), linkListCommand(a))
 }
@@ -98,8 +99,9 @@ func linkRemoveCommand(a *app) *cobra.Command {
 		Use:   "remove NAME READER",
 		Short: "Revoke a reader's link, and end their connections",
 		Long: "Revoke a reader's link for good, and end their open connections. The mesh tells\n" +
-			"every other router that serves the block, also one that is off now.",
-		Example:           "wick link remove essays ada",
+			"every other router that serves the block, also one that is off now.\n" +
+			"With main as READER, it revokes the link that \"wick publish\" printed, and prints the next.",
+		Example:           "wick link remove essays ada\nwick link remove essays main",
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -109,13 +111,22 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			}
 			var block *home.Block
 			_, _, owner, keysErr := a.owner()
-			if err := a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error {
+			var mesh home.Mesh
+			main := reader == "main" || reader == "(main)"
+			if main {
+				mesh = a.newsWithin(cmd.Context(), friendGrace)
+			}
+			if err := a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error {
 				learnReaderKey(owner, keysErr, b)
-				if block = b; !b.RemoveReader(reader) {
-					readers := collect(b.Links.Readers, func(r home.Reader) string { return r.Name })
-					return fmt.Errorf("%s has no link for %q; it has links for: %s", b.Name, reader, orElse(readers, "nobody"))
+				block = b
+				if b.RemoveReader(reader) {
+					main = false
+					return nil
+				} else if main {
+					return cmp.Or(s.CheckFirst(b), b.ReplaceMain(mesh))
 				}
-				return nil
+				readers := collect(b.Links.Readers, func(r home.Reader) string { return r.Name })
+				return fmt.Errorf("%s has no link for %q; it has links for: %s", b.Name, reader, orElse(readers, "nobody"))
 			}); err != nil {
 				return err
 			}
@@ -125,6 +136,10 @@ func linkRemoveCommand(a *app) *cobra.Command {
 				a.sayf("Revoked here, but the mesh has not been told yet: %v.\nUntil this router has a friend up, any other that serves %s accepts the link.", err, block.Name)
 			} else {
 				a.sayf("Revoked, here and at any other router that serves %s.", block.Name)
+			}
+			if main {
+				a.sayf("The main link is now:")
+				a.printf("%s", block.Host())
 			}
 			return nil
 		},
@@ -200,7 +215,7 @@ func (a *app) sayListing(b *home.Block) {
 		return
 	}
 	if b.Public() {
-		a.sayf("%s is public: every member of the network can find it and visit it.", b.Name)
+		a.sayf("%s is public: any member of the network can visit it, and can work out its link.", b.Name)
 	} else {
 		a.sayf("%s is unlisted: its link is secret, and only those who have it can visit.", b.Name)
 	}

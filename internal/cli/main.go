@@ -13,32 +13,6 @@ import (
 	"lanternwick.org/wick/internal/network"
 )
 
-const rootHelp = `wick joins a private mesh of friends, in which members publish sites that do not lead back to them.
-
-Join    join, invite, friend       join by a friend's invitation; invite; manage friends
-        init, card, run, service   make a router, swap cards, keep the router running
-Host    publish, unpublish, allow  put a folder on the mesh or take it off; release a held-back file
-        claim, serve, unserve      make a block for a site, and publish a program there
-        block, link, holder        manage blocks; give readers links; add a second router
-Files   inbox, send, outbox        receive files; send one; see which are still waiting
-Read    browse, nickname           a browser for the mesh; a short name for a long link
-        mirror                     make a verified copy of a published folder
-        forward, connect, tun      reach a site with ssh, git or any other program
-Keys    backup, restore, keys      keep your blocks safe: in a file, on paper, off the router
-        rekey, renew               take a block back; give a copied router its own identity
-Check   status, page, doctor, ping what works, and what to do if not
-Other   set, reload, confirm, history, demo, version, completion, manual
-
-"wick help COMMAND" tells more. Each takes --dir DIR (default $WICK_DIR, or ~/.config/wick).
-
-Example:
-  wick init                        # prints your card: send it to a friend
-  wick friend add ada wickcard1... # their card
-  wick service install             # starts the router, now and at every login
-  wick keys remove                 # moves your keys onto paper
-  wick publish ~/essays --phrase   # prints your site's link
-`
-
 // Main runs the process's command, and exits.
 func Main() {
 	hideLinks()
@@ -85,6 +59,7 @@ func rootCommand(a *app) *cobra.Command {
 	}
 	root.SetVersionTemplate("{{.Version}}\n")
 	root.SetHelpFunc(func(cmd *cobra.Command, _ []string) { fmt.Fprint(a.out, help(cmd)) })
+	root.SetHelpCommand(helpCommand(a))
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, err.Error()) })
 	return root
 }

@@ -163,7 +163,7 @@ func TestEveryCommandIsExplained(t *testing.T) {
 		}
 		for _, sub := range cmd.Commands() {
 			name := strings.TrimPrefix(sub.CommandPath(), "wick ")
-			if !strings.Contains(text, sub.Name()) || !strings.Contains(string(page), "`"+name) {
+			if !strings.Contains(fullHelp(cmd), sub.Name()) || !strings.Contains(string(page), "`"+name) {
 				t.Errorf("%s is missing from the help or from docs/commands.md", name)
 			}
 			visit(sub)

@@ -58,7 +58,7 @@ func manualCommand(a *app) *cobra.Command {
 func manualSections(parent *cobra.Command) (text string) {
 	for _, cmd := range parent.Commands() {
 		if cmd.IsAvailableCommand() {
-			_, body, _ := strings.Cut(help(cmd), "\n\n")
+			_, body, _ := strings.Cut(fullHelp(cmd), "\n\n")
 			text += ".SS " + roffEscapes.Replace(usage(cmd)) + "\n" + verbatim(body)
 			if cmd.Name() != "completion" {
 				text += manualSections(cmd)

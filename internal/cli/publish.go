@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,15 +20,18 @@ import (
 
 const httpPort = 80
 
+// programAddress needs the colon, since a bare number may be a mistyped folder.
+var programAddress = regexp.MustCompile(`^unix:|^\s*(http://)?[^/\\]*:\d+/?\s*$`)
+
 func publishCommand(a *app) *cobra.Command {
 	var name string
+	service := home.Service{Port: httpPort}
 	cmd := &cobra.Command{
 		Use:   "publish FOLDER",
-		Short: "Put a folder or a file on the mesh, and print its link",
-		Long: "Put a folder or one file on the mesh as a web site, and print its link. The site gets a\n" +
-			"block of its own. Hidden files and editors' leftovers stay private, and files that name an\n" +
-			"author or a place are held back until you agree with \"wick allow\".",
-		Example: "wick publish ~/essays\nwick publish letter.pdf",
+		Short: "Put a folder, a file or a program on the mesh, and print its link",
+		Long: "Put a folder, one file or a web server on the mesh as a site, and print its link. Hidden files\n" +
+			"stay private, and those that name an author or a place wait until you run \"wick allow\".",
+		Example: "wick publish ~/essays\nwick publish localhost:8080",
 		Args:    arguments(1, 1),
 	}
 	cmd.Flags().StringVar(&name, "as", "", "the block's `NAME`, new or already yours")
@@ -34,12 +39,19 @@ func publishCommand(a *app) *cobra.Command {
 	noList := cmd.Flags().Bool("no-list", false, "give no list of files if a front page stands in its place")
 	cmd.MarkFlagsMutuallyExclusive("list", "no-list")
 	c := newClaiming(a, cmd)
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		service := home.Service{Port: httpPort}
+	insistFlag(cmd, &service)
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
 		if !*list && !*noList {
 			list = nil
 		}
-		err := a.chooseFiles(&service, args[0], list)
+		switch isProgram := programAddress.MatchString(args[0]) && !locate(args[0]).named; {
+		case isProgram && list != nil, !isProgram && service.Insist:
+			return errors.New("--list and --no-list are for folders, and --insist is for programs")
+		case isProgram:
+			err = a.chooseTarget(cmd.Context(), name, &service, args[0])
+		default:
+			err = a.chooseFiles(&service, args[0], list)
+		}
 		if err == nil && name == "" {
 			name, err = c.nameAfter(service)
 		}
@@ -66,7 +78,7 @@ func publishCommand(a *app) *cobra.Command {
 
 // confirmReadable asks a running router, which as a system service sees less than this command does.
 func (a *app) confirmReadable(ctx context.Context, service home.Service) error {
-	if name := a.outOfReach(ctx, service); name != "" {
+	if name := a.outOfReach(ctx, service); name != "" && service.Folder != "" {
 		return fmt.Errorf("the router cannot read %s, so nobody can visit it. As a system service it sees only ~/Public of your home: "+
 			"move it there, and run \"wick publish NEW-PATH --as %s\". If it lies there already, restart the service", service.Folder, naming.Quote(name))
 	}
@@ -101,7 +113,8 @@ func unpublishCommand(a *app) *cobra.Command {
 			var name, outer string
 			a.soundOut(path)
 			err = a.change(cmd.Context(), func(s *home.State) error {
-				if name, outer = unpublish(s, path); name != "" || outer != "" {
+				name, outer = unpublish(s, path, targetMeant(args[0]))
+				if name != "" || outer != "" {
 					return nil
 				}
 				b := blockMeant(s, args[0])
@@ -124,12 +137,12 @@ func unpublishCommand(a *app) *cobra.Command {
 	}
 }
 
-// unpublish removes a path's services. It returns a block that had one, and any published folder that holds the path.
-func unpublish(state *home.State, path string) (name, outer string) {
+// unpublish removes the services of a path or a program's address. It returns a block that had one, and any published folder that holds the path.
+func unpublish(state *home.State, path, target string) (name, outer string) {
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
 		for _, s := range slices.Concat(b.Services, b.Paused) {
-			if s.Target == "" && sameFolder(s.Source(), path) {
+			if s.Target == "" && sameFolder(s.Source(), path) || s.Target != "" && s.Target == target {
 				b.Unpublish(s)
 				name = b.Name
 			} else if locate(path).named && b.Standing == home.Held && slices.Contains(b.Services, s) && within(path, s.Folder) {
@@ -182,8 +195,7 @@ func (c *claiming) nameAfter(service home.Service) (string, error) {
 func blockFor(owner home.Owner, service home.Service) (name, taken string) {
 	for _, b := range owner.State.Blocks {
 		if b.Standing != home.GivenUp && slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool {
-			s.Listed = service.Listed
-			return s == service
+			return s.SamePort(service) && s.Source() == service.Source() && s.OneFile == service.OneFile
 		}) {
 			return b.Name, ""
 		}

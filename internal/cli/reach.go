@@ -65,6 +65,8 @@ func explainReach(host string, err error) error {
 	switch {
 	case errors.Is(err, control.ErrUnknown):
 		return fmt.Errorf("%s: %w. Check the link, and that \"wick doctor\" finds you joined to the mesh", host, err)
+	case errors.Is(err, control.ErrOffline):
+		return fmt.Errorf("%s: %w. \"wick doctor\" tells why", host, err)
 	case errors.Is(err, control.ErrUnreachable):
 		return fmt.Errorf("%s: %w. If \"wick doctor\" finds nothing here, the site's router is off or does not accept this link", host, err)
 	case errors.Is(err, control.ErrNotRunning):

@@ -37,8 +37,8 @@ func serveCommand(a *app) *cobra.Command {
 	cmd.Flags().StringVar((*string)(&service.TellReader), "tell-reader", "", "`HOW` to tell it whose link was used: header or proxy-protocol")
 	cmd.Flags().TextVar(&service.From, "from", netip.Addr{}, "the loopback `ADDRESS` that visitors seem to come from")
 	cmd.Flags().BoolVar(&service.ShowLink, "show-link", false, "let a web server see visitors' secret links")
-	cmd.Flags().BoolVar(&service.Insist, "insist", false, "publish even if it gives this machine away or misses a cut")
 	cmd.Flags().BoolVar(&service.AfterHandshake, "after-handshake", false, "never let two routers act on one request; slower")
+	insistFlag(cmd, &service)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		ctx := cmd.Context()
 		if err := readPort(&service, args[1]); err != nil {
@@ -73,6 +73,7 @@ func serveCommand(a *app) *cobra.Command {
 func portFlags(cmd *cobra.Command) func(*home.Service, string) error {
 	udp := udpFlag(cmd)
 	at := cmd.Flags().String("at", "1", "the block's address `N`, 0 to 255, reached as N.LINK")
+	forExperts(cmd, "at")
 	return func(s *home.Service, port string) error {
 		address, err := strconv.ParseUint(strings.TrimSpace(*at), 10, 8)
 		if err != nil {
@@ -95,7 +96,8 @@ func describeHere(s home.Service) string {
 		text += " --from " + s.From.String()
 	}
 	text += either(s.TellReader != "", " --tell-reader "+string(s.TellReader), "")
-	return text + either(s.ShowLink, " --show-link", "") + either(s.Insist, " --insist", "") + either(s.AfterHandshake, " --after-handshake", "")
+	return text + either(s.ShowLink, " --show-link", "") + either(s.Insist, " --insist"+either(s.InsistOn != "", "="+s.InsistOn, ""), "") +
+		either(s.AfterHandshake, " --after-handshake", "")
 }
 
 func (a *app) chooseTarget(ctx context.Context, block string, service *home.Service, typed string) (err error) {
@@ -105,13 +107,9 @@ func (a *app) chooseTarget(ctx context.Context, block string, service *home.Serv
 	case service.From.IsValid() && !service.From.IsLoopback():
 		return errors.New("--from is a loopback address, such as 127.0.0.1: a program might show any other to visitors")
 	}
-	address, web := strings.CutPrefix(strings.TrimSpace(typed), "http://")
-	if port, err := parsePort(strings.TrimPrefix(address, ":")); err == nil {
-		address = net.JoinHostPort("localhost", strconv.Itoa(int(port)))
-	}
 	path, socket := strings.CutPrefix(typed, home.SocketPrefix)
-	if service.Target, err = card.CleanAddress(strings.TrimSuffix(address, "/")); err == nil && !socket {
-		return a.examine(ctx, block, *service, web)
+	if service.Target, err = cleanTarget(typed); err == nil && !socket {
+		return a.examine(ctx, block, *service, strings.Contains(typed, "http://"))
 	}
 	there := locate(path)
 	missing := there.err
@@ -132,6 +130,23 @@ func (a *app) chooseTarget(ctx context.Context, block string, service *home.Serv
 	return a.chooseFiles(service, path, nil)
 }
 
+// cleanTarget reads a program's port or address.
+func cleanTarget(typed string) (string, error) {
+	address := strings.TrimPrefix(strings.TrimSpace(typed), "http://")
+	if port, err := parsePort(strings.TrimPrefix(address, ":")); err == nil {
+		address = net.JoinHostPort("localhost", strconv.Itoa(int(port)))
+	}
+	return card.CleanAddress(strings.TrimSuffix(address, "/"))
+}
+
+// targetMeant returns the Target of the program that a text names, if it does.
+func targetMeant(typed string) string {
+	if address, err := cleanTarget(typed); err == nil && programAddress.MatchString(typed) {
+		return address
+	}
+	return typed
+}
+
 // examine refuses a program that would give the machine away, and tells what else it finds.
 func (a *app) examine(ctx context.Context, block string, service home.Service, web bool) error {
 	if err := a.refuseRoutersOwn(service); err != nil {
@@ -139,7 +154,7 @@ func (a *app) examine(ctx context.Context, block string, service home.Service, w
 	}
 	if program.MayLackMarkedEnds(service) {
 		return errors.New("not published: on a Unix socket, an upload that is cut off ends just like a whole one.\n" +
-			"Have the program listen on 127.0.0.1, or publish a web server on port 80 or 8080. If its protocol marks its own ends, add --insist")
+			"Have the program listen on 127.0.0.1, or publish a web server on port 80 or 8080. If its protocol marks its own ends, add --insist=ends")
 	}
 	p := program.New(service)
 	p.Network = a.network()
@@ -152,25 +167,24 @@ func (a *app) examine(ctx context.Context, block string, service home.Service, w
 	if errors.Is(err, program.ErrTwoPrograms) {
 		return err
 	} else if err != nil {
-		remedy := "Turn that page off (for Apache: a2dismod status), or close it to localhost too"
+		check, remedy := home.PrivatePages, "Turn that page off (for Apache: a2dismod status), or close it to localhost too"
 		switch {
 		case errors.Is(err, program.ErrMachinesSSH):
-			remedy = "Run a second sshd on 127.0.0.1 with a host key of its own"
+			check, remedy = home.MachinesSSH, "Run a second sshd on 127.0.0.1 with a host key of its own"
 		case errors.Is(err, program.ErrMailServer):
-			remedy = "Make it relay nothing for 127.0.0.0/8"
+			check, remedy = home.MailServer, "Make it relay nothing for 127.0.0.0/8"
 		case errors.Is(err, program.ErrWebUnderTLS):
-			remedy = "Publish a port on which it speaks plain HTTP: the mesh encrypts every visit"
+			check, remedy = home.WebUnderTLS, "Publish a port on which it speaks plain HTTP: the mesh encrypts every visit"
+		case errors.Is(err, program.ErrEverywhere):
+			check, remedy = home.OtherAddresses, "Have it listen on 127.0.0.1 only"
 		}
-		return fmt.Errorf("not published: %w.\n%s. If it gives nothing away, add --insist", err, remedy)
+		return fmt.Errorf("not published: %w.\n%s. If it gives nothing away, add --insist=%s", err, remedy, check)
 	}
 	if found.Absent {
 		a.sayf("Nothing listens on %s yet.", service.Target)
 	}
 	if program.NeedsMarkedEnds(service) {
 		a.sayf("Only HTTP, TLS and ssh are passed to a Unix socket, since it cannot show that an upload was cut off.")
-	}
-	if found.Everywhere {
-		a.sayf("The program also listens on this machine's other addresses, where it can be recognised. Have it listen on 127.0.0.1 only.")
 	}
 	if found.AsLocalhost {
 		a.sayf("Visitors come from localhost, so the program must grant localhost nothing special.")

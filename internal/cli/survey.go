@@ -58,7 +58,10 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	}
 	a.sayf("Publishing %s (%s), and whatever %s.", plural(found.Files, "file"), folder.Size(found.Bytes),
 		either(service.OneFile, "it is changed to later", "is added later"))
-	if found.Fronted && service.Listed {
+	isNew := !slices.ContainsFunc(state.Folders(), func(s home.Service) bool { return s.Folder == path })
+	if found.Fronted && service.Listed && list == nil && isNew && a.attended() {
+		service.Listed = a.agrees("Readers get its front page. May they also list and mirror all files, even those that no page links to?")
+	} else if found.Fronted && service.Listed {
 		a.sayf("Readers can list and copy all of them, also those that no page links to. To prevent that, use \"wick publish --no-list\".")
 	}
 	for _, reason := range slices.Sorted(maps.Keys(found.LeftOut)) {

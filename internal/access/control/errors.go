@@ -13,6 +13,7 @@ var (
 	ErrUnknown     = errors.New("nobody on this network has claimed that link's block")
 	ErrUnreachable = errors.New("the site cannot be reached just now")
 	ErrOverloaded  = fmt.Errorf("%w: the site, the mesh or your router is overloaded", ErrUnreachable)
+	ErrOffline     = fmt.Errorf("%w: your router is offline, with no friend up", ErrUnreachable)
 	ErrRefused     = errors.New("nothing is published on that port")
 	ErrReset       = errors.New("the connection broke before its end")
 	ErrSuperseded  = errors.New("a newer claim on this block exists, so this router does not serve it")
@@ -23,6 +24,7 @@ var errorsByCode = map[string]error{
 	"bad-host":    ErrBadHost,
 	"unknown":     ErrUnknown,
 	"unreachable": ErrUnreachable,
+	"offline":     ErrOffline,
 	"refused":     ErrRefused,
 	"superseded":  ErrSuperseded,
 	"stale":       ErrStale,
@@ -37,7 +39,7 @@ type failure struct {
 func newFailure(err error) *failure {
 	f := &failure{Message: err.Error()}
 	for code, known := range errorsByCode {
-		if errors.Is(err, known) {
+		if errors.Is(err, known) && !errors.Is(errorsByCode[f.Code], known) { // the narrower one wins
 			f.Code = code
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
 )
 
@@ -29,6 +30,7 @@ var (
 var (
 	ErrTwoPrograms = errors.New("two programs have that port, one on 127.0.0.1 and one on [::1]: name the address of the one to publish")
 	ErrMachinesSSH = errors.New("that ssh server also answers outside the mesh, so its host key would lead visitors to this machine's address")
+	ErrEverywhere  = errors.New("the program also listens on this machine's other addresses, where a visitor could recognise it")
 	ErrRoutersOwn  = errors.New("belongs to the router itself, and is never published")
 	ErrMailServer  = errors.New("a mail server takes visitors for localhost, and mail that it sends for them shows this machine's address")
 )
@@ -36,7 +38,6 @@ var (
 // Findings are what a member should know of a program that may be published all the same.
 type Findings struct {
 	Absent      bool // nothing listens there now
-	Everywhere  bool // it also listens on the machine's other addresses
 	AsLocalhost bool // visitors come from 127.0.0.1 or ::1
 }
 
@@ -50,7 +51,6 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	if len(listeners) == len(localhost) && (listeners[0].User != listeners[1].User || holderOf(listeners[0]) != holderOf(listeners[1])) {
 		return f, ErrTwoPrograms
 	}
-	f.Everywhere = p.listensEverywhere()
 	for _, to := range loopbacks(p.service.Target) {
 		if _, listens := p.Network.Listener(p.kind(), to); listens == network.Present || listeners == nil {
 			from := p.source(to)
@@ -59,11 +59,16 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 		}
 	}
 	switch err = p.checkTLS(ctx); {
-	case p.service.UDP || p.service.Insist || err != nil:
+	case p.service.UDP || err != nil:
 	case web || p.onPort(webPorts) || p.onPort(tlsPorts):
-		err = p.site.Exposed(ctx)
+		if !p.service.Lifts(home.PrivatePages) {
+			err = p.site.Exposed(ctx)
+		}
 	default:
 		err = p.checkGreeting(ctx)
+	}
+	if err == nil && !p.service.Lifts(home.OtherAddresses) && p.listensEverywhere() {
+		err = ErrEverywhere
 	}
 	return f, err
 }
@@ -72,8 +77,9 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 // A program may start after it was published, so every visit's first words are judged too.
 func (p *Program) judgeGreeting(ctx context.Context, words []byte) error {
 	switch {
-	case bytes.HasPrefix(words, []byte("SSH-")):
+	case bytes.HasPrefix(words, []byte("SSH-")) && !p.service.Lifts(home.MachinesSSH):
 		return p.judgeSSH(ctx)
+	case p.service.Lifts(home.MailServer):
 	case bytes.HasPrefix(words, []byte("220")) && (p.onPort(mailPorts) || bytes.Contains(words, []byte("SMTP"))):
 		p.greetedAsMail.Store(true)
 		return ErrMailServer
@@ -84,7 +90,7 @@ func (p *Program) judgeGreeting(ctx context.Context, words []byte) error {
 // checkGreeting disturbs only a program that is likely to be refused.
 func (p *Program) checkGreeting(ctx context.Context) error {
 	asMail, inSSH := p.onPort(mailPorts) || p.greetedAsMail.Load(), p.onPort(sshPorts) || p.greetedInSSH.Load()
-	if !p.service.UDP && !p.service.Insist && (asMail || inSSH && p.mayBeMachinesSSH()) {
+	if !p.service.UDP && (asMail && !p.service.Lifts(home.MailServer) || inSSH && !p.service.Lifts(home.MachinesSSH) && p.mayBeMachinesSSH()) {
 		return p.judgeGreeting(ctx, p.greeting(ctx))
 	}
 	return nil

@@ -59,7 +59,7 @@ func New(service home.Service) *Program {
 	if _, socket := service.Socket(); !socket {
 		_, port, _ = net.SplitHostPort(service.Target)
 	}
-	p.site = serve.Site{Dial: p.dial, Port: port, ShowLink: service.ShowLink, TellReader: service.TellReader == home.ByHeader, Insist: service.Insist}
+	p.site = serve.Site{Dial: p.dial, Port: port, ShowLink: service.ShowLink, TellReader: service.TellReader == home.ByHeader, Insist: service.Lifts(home.PrivatePages)}
 	return p
 }
 
@@ -81,7 +81,7 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 	}
 	_ = p.stillUnderTLS(ctx) // the verdict is for visits in TLS alone
 	conn, err := p.dial(ctx, v.Reader)
-	if err != nil || p.service.UDP || p.service.Insist {
+	if err != nil || p.service.UDP || p.service.Insist && p.service.InsistOn == "" {
 		return conn, err
 	}
 	return &greeted{Wrapper: relay.Wrapper{Conn: conn}, program: p}, nil

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"net"
+
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // ErrWebUnderTLS is for a web server whose requests the router cannot read.
@@ -22,8 +24,10 @@ func startsTLS(answer []byte) bool {
 
 // judgeTLS is for a program that has answered a visitor in TLS.
 func (p *Program) judgeTLS(ctx context.Context) error {
-	if p.onPort(mailTLSPorts) {
+	if p.onPort(mailTLSPorts) && !p.service.Lifts(home.MailServer) {
 		return ErrMailServer
+	} else if p.service.Lifts(home.WebUnderTLS) {
+		return nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -56,7 +60,8 @@ func (p *Program) forgetTLS() {
 
 // checkTLS disturbs only a program on a usual port for TLS, or one that has been refused for it.
 func (p *Program) checkTLS(ctx context.Context) error {
-	if p.service.UDP || p.service.Insist || !p.onPort(tlsPorts) && !p.onPort(mailTLSPorts) {
+	web, mail := p.onPort(tlsPorts) && !p.service.Lifts(home.WebUnderTLS), p.onPort(mailTLSPorts) && !p.service.Lifts(home.MailServer)
+	if p.service.UDP || !web && !mail {
 		return p.stillUnderTLS(ctx)
 	}
 	if _, err := p.shakeHands(ctx, "localhost"); err == nil {

@@ -32,7 +32,7 @@ var errEndsUnmarked = errors.New("the visitor's protocol is not known to mark it
 // NeedsMarkedEnds reports whether a service resets the visitors who speak none of HTTP, TLS and ssh.
 func NeedsMarkedEnds(s home.Service) bool {
 	_, socket := s.Socket()
-	return socket && !s.Insist && s.TellReader != home.ByHeader
+	return socket && !s.Lifts(home.UnmarkedEnds) && s.TellReader != home.ByHeader
 }
 
 // MayLackMarkedEnds reports whether a service NeedsMarkedEnds, and its port suggests none of those protocols.

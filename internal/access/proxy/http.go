@@ -139,6 +139,9 @@ func explain(err error) (status int, text string) {
 		advice = "Check the link, and that it is for the same network as you. If \"wick status\" shows no friend up, run \"wick doctor\"."
 	case errors.Is(err, control.ErrRefused):
 		err, advice = control.ErrRefused, "The site's router answered, so the link is right. Check the port, or try later: the program behind it may be stopped."
+	case errors.Is(err, control.ErrOffline):
+		status, err = http.StatusGatewayTimeout, control.ErrOffline
+		advice = "Check this computer's network. If that works, your friends' routers may be off, and \"wick doctor\" tells more."
 	case errors.Is(err, control.ErrOverloaded):
 		status, advice = http.StatusGatewayTimeout, "Try again in a moment, with fewer pages at once."
 	case errors.Is(err, control.ErrUnreachable):

@@ -39,6 +39,9 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 		if b := &s.Blocks[i]; b.Standing == GivenUp {
 			b.Key = claim.ServingKey{} // as it is stored; an old claim's notices derive from it
 		}
+		if b := &s.Blocks[i]; len(b.Links.Revoked) > 0 {
+			b.advanceMain(Mesh{}) // a backup may have brought the revocation
+		}
 	}
 	for i := range s.Follows {
 		s.Follows[i].noteDeclined(s.BlockAt(s.Follows[i].Link.Block))

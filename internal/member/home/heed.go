@@ -56,8 +56,11 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 	}
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
-		readers := slices.Clone(b.Links.Readers)
+		readers, main := slices.Clone(b.Links.Readers), b.Links.main()
 		b.Heed(mesh)
+		if b.Links.main() != main && s.Following(b.Address) == nil {
+			s.lose(Loss{ID: readerID(b.Address, ""), Block: Link{claim.Link{Block: b.Address}}, What: "the main link, which is now another"})
+		}
 		s.revokeSpares(b, readers)
 		for _, r := range readers {
 			if b.Links.readerWith(r.Link) == nil && s.Following(b.Address) == nil { // a follower hears of every revocation so

@@ -25,6 +25,8 @@ type Links struct {
 	Public  bool     `json:"public,omitempty"` // the bare host name works too
 	Readers []Reader `json:"readers,omitempty"`
 	Revoked []Link   `json:"revoked,omitempty"`
+	// Successor stands in for Main once that is revoked.
+	Successor Link `json:"successor,omitzero"`
 	// KeptTagKey is the Block.TagKey from before the claim, if that was signed to retire a holder or keeps the followers.
 	KeptTagKey Key `json:"tag_key,omitzero"`
 
@@ -77,7 +79,7 @@ func (b *Block) Link() claim.Link {
 	if b.Public() {
 		return claim.Link{Block: b.Address}
 	}
-	return b.Links.Main.Link
+	return b.Links.main().Link
 }
 
 // Host returns Link as a reader types it.
@@ -89,7 +91,7 @@ func (b *Block) Secret() claim.Secret { return b.Link().Secret }
 // Admits reports whether a visitor with this link is let in. Its time does not depend on how near a guess is.
 func (b *Block) Admits(link claim.Link) bool {
 	isReader := b.ReaderOf(link) != ""
-	isMain := b.Links.Main.same(link)
+	isMain := b.Links.main().same(link) && !slices.Contains(b.Links.Revoked, b.Links.main())
 	return link.Block == b.Address && (b.Public() || isMain || isReader)
 }
 
@@ -185,8 +187,8 @@ func (b *Block) AdoptReader(name string, link claim.Link, mesh Mesh) error {
 		return b.errPublic()
 	case link.Block != b.Address || link.Secret != l.Main.Secret:
 		return fmt.Errorf("that is no link to %s, or its links have been replaced since: leave out --link to make one", b.Name)
-	case given == l.Main:
-		return fmt.Errorf("that is the main link of %s, which always works: leave out --link to make one that you can revoke", b.Name)
+	case given == l.main():
+		return fmt.Errorf("that is the main link of %s, which works already: leave out --link to make one for this reader alone", b.Name)
 	case slices.Contains(l.Revoked, given) || b.revokedIn(mesh, given):
 		return errors.New("that link was revoked, and never works again: leave out --link to make another")
 	case owner != nil && owner.Name == name:
@@ -235,6 +237,7 @@ func (k *BlockKey) derive(label string, network claim.Network, renewals int) Key
 
 // relink takes up the links that go with a new claim. If they are others, each reader gets a new one.
 func (b *Block) relink(links Links, mesh Mesh) {
+	defer b.advanceMain(mesh)
 	old := b.Links
 	links.Left = slices.Concat(old.Left, slices.DeleteFunc(links.Left, func(n Notice) bool { return slices.Contains(old.Left, n) }))
 	if b.Links = links; old.Main == links.Main {

@@ -124,6 +124,7 @@ func (b *Block) AdmitsIn(mesh Mesh, link claim.Link) bool {
 // Heed takes in the notices that the mesh has. A block whose links were all replaced
 // elsewhere is superseded, even if its claim happens to be the better one.
 func (b *Block) Heed(mesh Mesh) {
+	b.advanceMain(mesh)
 	for _, r := range slices.Clone(b.Links.Readers) {
 		if b.revokedIn(mesh, r.Link) {
 			b.Links.revokeWithSpares(r)

@@ -36,6 +36,29 @@ type Service struct {
 	// AfterHandshake keeps a visitor from the program until it has shown that it is no recording. It is for a program with
 	// two holders whose GET requests change something, and is off because it costs a round trip: journal/one-round-trip.md.
 	AfterHandshake bool `json:"after_handshake,omitempty"`
+	// InsistOn limits that to some Checks, with commas between them.
+	InsistOn string `json:"insist_on,omitempty"`
+}
+
+// A Check is one reason to refuse a program.
+type Check string
+
+// The checks, by what they refuse.
+const (
+	PrivatePages   Check = "pages" // which a web server keeps for its own machine
+	WebUnderTLS    Check = "tls"
+	MailServer     Check = "mail"
+	MachinesSSH    Check = "ssh"
+	UnmarkedEnds   Check = "ends"      // on a Unix socket
+	OtherAddresses Check = "addresses" // on which the program listens too
+)
+
+// Checks has all of them.
+var Checks = []Check{PrivatePages, WebUnderTLS, MailServer, MachinesSSH, UnmarkedEnds, OtherAddresses}
+
+// Lifts reports whether the member has insisted on the program in spite of a check.
+func (s Service) Lifts(check Check) bool {
+	return s.Insist && (s.InsistOn == "" || slices.Contains(strings.Split(s.InsistOn, ","), string(check)))
 }
 
 // SocketPrefix marks a target that is a Unix socket.

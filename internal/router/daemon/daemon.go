@@ -126,6 +126,8 @@ type Daemon struct {
 	volume    volume
 	diskWait  time.Duration // how long visitors have waited for the early mark
 
+	friendsChanged time.Duration // when one was last added, came up or went down
+
 	invitations map[string]*invitation // nil until the state has been read
 }
 
@@ -196,7 +198,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	d.descriptors.log = log
 	d.inboxes.disk = cmp.Or(options.Disk, inbox.Machine)
 	d.courier = outbox.NewCourier(ctx, outbox.In(d.inboxes.disk, dir.Path("")), courierMesh{d})
-	d.engine = engine.New(ctx, engine.Options{BeforeFlush: d.meter, Contended: options.Contended})
+	d.engine = engine.New(ctx, engine.Options{BeforeFlush: d.meter, Offline: d.offline, Contended: options.Contended})
 	return d
 }
 

@@ -59,7 +59,7 @@ func (d *Daemon) applyFriends(now time.Duration, state *home.State) {
 func (d *Daemon) addFriend(now time.Duration, stored home.Friend) {
 	ctx, forget := context.WithCancel(d.running)
 	f := &friend{Friend: stored, wentDown: newSignal(), forget: forget}
-	d.friends[f.Name] = f
+	d.friends[f.Name], d.friendsChanged = f, now
 	var fixed []netip.AddrPort
 	var named []string
 	for _, address := range f.Addresses {
@@ -136,7 +136,7 @@ func (d *Daemon) noticeFriends() {
 	d.engine.Lock()
 	for name, f := range d.friends {
 		if up := d.node.Tunnels().Info(d.engine.Now(), f.ID).Up; up != f.up {
-			f.up, changes[name] = up, up
+			f.up, changes[name], d.friendsChanged = up, up, d.engine.Now()
 			d.reach.wake.raise()
 			if !up {
 				f.wentDown.raise()

@@ -58,6 +58,9 @@ func (ns *notices) next(network claim.Network, state *home.State) *notices {
 		for _, n := range b.Notices() {
 			ns.owed = append(ns.owed, owedNotice{home.Withdrawal{Notice: n, StayDark: b.StayDark}, b.Address, addressOf(n)})
 		}
+		if n, ok := b.MainNotice(); ok { // as a grant, so that a hello with that link costs no key operation
+			ns.grants[b.Address] = append(ns.grants[b.Address], addressOf(n))
+		}
 		if awaited := b.Awaited(network); len(awaited) > 0 {
 			ns.awaited[b.Address] = awaited
 		}

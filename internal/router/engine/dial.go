@@ -49,15 +49,30 @@ func (c *Conn) start(first []byte, opening session.Opening) int {
 	}
 	c.attach(c.e.node.Open(c.e.Now(), c.link, c.service, first, opening))
 	c.timer.Stop()
-	c.timer = time.AfterFunc(AnswerWait, func() {
+	c.expectAnswer(AnswerWait)
+	return opening.Early
+}
+
+// expectAnswer ends the connection unless it is answered in time, and sooner if the router is offline. It runs under the lock.
+func (c *Conn) expectAnswer(within time.Duration) {
+	const step = AnswerWait / 5
+	c.timer = time.AfterFunc(step, func() {
+		var cause error
 		c.e.mu.Lock()
-		answered := c.stream.Established()
+		switch {
+		case c.stream.Established() || c.failure != nil:
+		case c.e.options.Offline != nil && c.e.options.Offline():
+			cause = control.ErrOffline
+		case within <= step:
+			cause = control.ErrUnreachable
+		default:
+			c.expectAnswer(within - step)
+		}
 		c.e.mu.Unlock()
-		if !answered {
-			c.end(control.ErrUnreachable, (*session.Stream).Abort)
+		if cause != nil {
+			c.end(cause, (*session.Stream).Abort)
 		}
 	})
-	return opening.Early
 }
 
 // giveUpSoon follows the program's close. If that has only asked for pages, an unanswered dial is not worth its retries. It runs under the lock.

@@ -15,6 +15,8 @@ import (
 
 // Options are an engine's ties to the rest of the router.
 type Options struct {
+	// Offline reports, under the lock, whether readers should stop waiting for a friend to come up.
+	Offline func() bool
 	// BeforeFlush runs under the lock each time that the node is about to send.
 	BeforeFlush func(now time.Duration)
 	// Contended is told when the processor becomes scarce, and when that ends. It may be nil.

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/term"
+
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/phrase"
+)
+
+// Some safe choices need the member. A command asks for them before it acts, unless a script runs it.
+
+// attended reports whether somebody reads the command's result, and can answer.
+func (a *app) attended() bool {
+	out, ok := a.out.(*os.File)
+	return a.typed != nil || ok && term.IsTerminal(int(out.Fd())) && a.interactive()
+}
+
+// agrees asks a question, to which anything but yes is no.
+func (a *app) agrees(question string) bool {
+	answer, _ := a.readPasted(question+" [y/N]", 100, func(string) bool { return true }) // a terminal gives no error
+	return slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.Trim(answer, " .!\r\n")))
+}
+
+// borrowKeys returns the keys that are to sign without being stored, or nil. At a terminal, a router's
+// first phrase goes onto paper and never onto the disk, and one that is on paper is asked for.
+func (c *claiming) borrowKeys(dir *home.Dir, network string, owner home.Owner, names []string) (*home.Keyring, error) {
+	if c.lender.paper || c.lender.file != "" || !c.attended() {
+		return c.lender.lend()
+	}
+	mints := !c.Rekey && len(owner.Ring.Seeds) == 0 && slices.ContainsFunc(names, func(name string) bool { _, exists := owner.Find(name); return !exists })
+	if mints && !owner.Ring.Removed && len(owner.Names()) == 0 {
+		c.sayf("Your sites belong to whoever has these words, so they go onto paper and not onto this computer.")
+		seed, err := c.moveKeysToPaper(c.cmd, dir, network, owner)
+		if _, gaveUp := errors.AsType[notTypedError](err); gaveUp {
+			return c.lender.lend() // the router has stored the phrase
+		}
+		return &home.Keyring{Seeds: []phrase.Seed{seed}}, err
+	}
+	_, err := c.ToBeat(owner, names)
+	c.lender.paper = owner.Ring.Removed && (mints || c.all || errors.Is(err, home.ErrNoKey))
+	return c.lender.lend()
+}
+
+// askAboutRekey comes before anything is signed, since neither a thief's links nor what other members have seen can be mended afterwards.
+func (c *claiming) askAboutRekey(state *home.State, names []string) error {
+	if !c.Rekey || c.Retiring != "" || c.cmd.Flags().Changed("new-links") || !c.attended() {
+		return nil
+	}
+	if slices.ContainsFunc(names, func(name string) bool {
+		b := state.Block(name)
+		return b == nil || b.Copied || new(c.Newest[b.Address]).Beats(&b.Claim)
+	}) {
+		c.NewLinks = c.agrees("Was the other router seized or stolen? Whoever has it knows every link, so yes replaces them all.")
+	}
+	if len(names) > 1 && !c.NewLinks && !c.agrees("Other members can see which sites are rekeyed together, and guess that they share an owner. Rekey all now?") {
+		return errors.New("nothing was signed. Run \"wick rekey NAME\" for one a day of these: " + orElse(names, ""))
+	}
+	return nil
+}

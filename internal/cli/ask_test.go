@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"lanternwick.org/wick/internal/member/config"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// An answerer answers each question with the next of their answers.
+type answerer struct {
+	typist
+	answers []string
+}
+
+func (m *answerer) Write(p []byte) (int, error) {
+	if strings.HasSuffix(string(p), "[y/N]\n") {
+		m.lines <- m.answers[0]
+		m.answers = m.answers[1:]
+	}
+	return m.typist.Write(p)
+}
+
+func atTerminal(answers []string, ways ...func([]string) string) (*answerer, *app) {
+	m := &answerer{typist{ways: ways, lines: make(chan string, 1)}, answers}
+	return m, &app{out: m, progress: m, typed: m.lines}
+}
+
+func TestAtATerminalKeysGoOntoPaperAndListsStayHidden(t *testing.T) {
+	right, giveUp := func(words []string) string { return strings.Join(words, " ") }, func([]string) string { return "" }
+	for keptHere, ways := range map[bool][]func([]string) string{false: {right, right}, true: {giveUp}} {
+		dir, err := home.Create(t.TempDir(), config.Default())
+		if err != nil {
+			t.Fatal(err)
+		}
+		m, a := atTerminal([]string{"", " Yes."}, ways...)
+		first := t.TempDir()
+		for _, site := range []string{first, first, t.TempDir()} {
+			_ = os.WriteFile(filepath.Join(site, "index.html"), []byte("front"), 0o600)
+			cmd := rootCommand(a)
+			cmd.SetArgs([]string{"--dir", dir.Path(""), "publish", site, "--wait", "1ms"})
+			if err := cmd.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "not yet saved") {
+				t.Fatalf("%v\n%s", err, &m.screen)
+			}
+		}
+		owner, _ := dir.Owner(config.Default().Network)
+		if len(owner.Ring.Seeds)+len(owner.Ring.Keys) > 0 != keptHere || len(m.ways) > 0 {
+			t.Errorf("the router has %d keys:\n%s", len(owner.Ring.Keys), &m.screen)
+		}
+		if sites := owner.State.Blocks; sites[0].Services[0].Listed || !sites[1].Services[0].Listed {
+			t.Errorf("the lists are not as the member said:\n%s", &m.screen)
+		}
+	}
+}
+
+func TestARekeyAsksBeforeItSigns(t *testing.T) {
+	state := &home.State{Blocks: []home.Block{{Name: "own"}, {Name: "also"}, {Name: "restored", Copied: true}}}
+	for _, c := range []struct {
+		names, answers  string
+		newLinks, signs bool
+	}{
+		{"own", "", false, true},
+		{"restored", "n", false, true},
+		{"recovered", "y", true, true},
+		{"own restored", "y", true, true},
+		{"own restored", "n n", false, false},
+		{"own also", "y", false, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m, a := atTerminal(strings.Fields(c.answers))
+			rekey := &claiming{app: a, cmd: rekeyCommand(a)}
+			rekey.Rekey = true
+			if err := rekey.askAboutRekey(state, strings.Fields(c.names)); (err == nil) != c.signs || rekey.NewLinks != c.newLinks || len(m.answers) > 0 {
+				t.Errorf("%+v: %v\n%s", c, err, &m.screen)
+			}
+		})
+	}
+}
