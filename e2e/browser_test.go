@@ -124,7 +124,7 @@ func TestDoctorSuggestsASecondHolderForACrowdedSite(t *testing.T) {
 	s := w.publish(owner)
 	advised := func() bool {
 		said, _ := owner.Command(w.ctx, "doctor").Output()
-		return strings.Contains(strings.Join(strings.Fields(string(said)), " "), "wick holder invite library")
+		return strings.Contains(strings.Join(strings.Fields(string(said)), " "), "wick second-router invite library")
 	}
 	ask := func(host string, fetches int) {
 		for range fetches {

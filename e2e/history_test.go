@@ -58,13 +58,13 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		second, e := w.mesh[2], w.publishEssays(first)
 		e.put("drafts/novel.md", "Chapter one")
 		e.put("oil.txt", "On oil")
-		w.fails(first, "has no follower", "history", "essays")
+		w.fails(first, "has no second router", "history", "essays")
 		early := time.Now().Add(time.Second).Format(time.RFC3339)
 		w.reads(reader, e.main, "oil.txt", "On oil")
 		time.Sleep(5 * time.Second)
 		copied := e.invite(first, second)
 		w.settled(first, second)
-		time.Sleep(10 * time.Second) // a follower's own times are off by up to this
+		time.Sleep(10 * time.Second) // a second router's own times are off by up to this
 		then, had := w.settled(first, second), map[string]string{"lamps.txt": "On lamps", "drafts/novel.md": "Chapter one", "oil.txt": "On oil"}
 		time.Sleep(10 * time.Second)
 		just := w.settled(first, second)
@@ -79,7 +79,7 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		w.fails(first, "still to come", "history", "restore", "essays", t.TempDir(), "--at", "2999-01-01")
 		w.fails(first, "the history begins at", "history", "restore", "essays", t.TempDir(), "--at", "yesterday")
 		w.fails(first, "begins at", "history", "restore", "essays", t.TempDir(), "--at", early)
-		w.fails(reader, "Only a site's holders", "history", e.main)
+		w.fails(reader, "Only a site's own routers", "history", e.main)
 		w.reads(reader, e.main, ".wick/history/versions", "")
 
 		restore := func(r *localmesh.Router, then string) {

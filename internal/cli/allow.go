@@ -86,7 +86,7 @@ func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 	for _, b := range status.Blocks {
 		for _, service := range b.Services {
 			if len(b.Holders) > 0 && service.OutOfReach() && slices.ContainsFunc(scopes, func(s scope) bool { return s.OneFile && service.Source == string([]rune(s.Folder)) }) {
-				return fmt.Errorf("the router cannot read %s, so the followers of %s go on serving it until it can. To stop that now, run \"wick unpublish %s\"",
+				return fmt.Errorf("the router cannot read %s, so the second routers of %s go on serving it until it can. To stop that now, run \"wick unpublish %s\"",
 					printable(service.Source), b.Name, naming.Quote(b.Name))
 			}
 		}
@@ -94,7 +94,7 @@ func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 	for _, b := range status.Blocks {
 		for _, h := range b.Holders {
 			if h.Step != control.Invited && !h.IsUp() && slices.ContainsFunc(b.Services, func(s control.Service) bool { return inScope(s, scopes) }) {
-				a.sayf("Note: the holder %q of %s is not heard from, and has those files until \"wick holder list\" shows it in step.", h.Name, b.Name)
+				a.sayf("Note: the second router %q of %s is not heard from, and has those files until \"wick second-router list\" shows it in step.", h.Name, b.Name)
 			}
 		}
 	}
@@ -137,7 +137,7 @@ func findScopes(dir *home.Dir, paths []string, undoing bool) (scopes []scope, _ 
 		if len(scopes) == before && there.err != nil {
 			return nil, fmt.Errorf("cannot find that: %w; give the file's whole path", there.err)
 		} else if len(scopes) == before {
-			return nil, fmt.Errorf("%s is not in a published folder: \"wick block list\" shows those", printable(typed))
+			return nil, fmt.Errorf("%s is not in a published folder: \"wick site list\" shows those", printable(typed))
 		}
 	}
 	return scopes, nil

@@ -10,8 +10,8 @@ func backupCommand(a *app) *cobra.Command {
 	var recipients []string
 	cmd := &cobra.Command{
 		Use:   "backup FILE [NAME...]",
-		Short: "Write your blocks' keys and services to an encrypted file",
-		Long: "Write your blocks' keys, links and what they publish to an encrypted file: all blocks, or just\n" +
+		Short: "Write your sites' keys and services to an encrypted file",
+		Long: "Write your sites' keys, links and what they publish to an encrypted file: all sites, or just\n" +
 			"those named. The passphrase may come from $WICK_PASSPHRASE. The published files\nthemselves, your friends and this router's identity are not in it.",
 		Example:           "wick backup /media/stick/blocks.age",
 		Args:              arguments(1, unlimited),
@@ -40,9 +40,9 @@ func backupCommand(a *app) *cobra.Command {
 		if err := key.writeBackup(args[0], contents, len(names) > 0); err != nil {
 			return err
 		}
-		a.sayf("Wrote %s and %s to %s.", plural(len(contents.Blocks), "claim"), plural(len(contents.Keys), "block key"), args[0])
+		a.sayf("Wrote %s and %s to %s.", plural(len(contents.Blocks), "claim"), plural(len(contents.Keys), "site key"), args[0])
 		if len(contents.Seeds) > 0 {
-			a.sayf("It also holds this router's recovery phrase, which owns the blocks that you claim here later.")
+			a.sayf("It also holds this router's recovery phrase, which owns the sites that you claim here later.")
 		}
 		if unowned := contents.Keyring().Unowned(owner.Network, contents.Blocks); len(unowned) > 0 {
 			a.sayf("It lacks the keys of %s, which are not on this router. Keep the backup or phrase that has them.", orElse(unowned, ""))

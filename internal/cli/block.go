@@ -16,18 +16,19 @@ import (
 
 func blockCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
-		Use:     "block",
-		Short:   "List, rename and give up blocks",
-		Long:    "A block is where one of your sites lives: an address in the mesh that your key owns.\n\"wick publish\" and \"wick claim\" make one.",
-		Example: "wick block rename essays drafts",
+		Use:     "site",
+		Aliases: []string{"block"},
+		Short:   "List, rename and give up sites",
+		Long:    "A site has an address in the mesh that your key owns.\n\"wick publish\" and \"wick claim\" make one.",
+		Example: "wick site rename essays drafts",
 	}, blockListCommand(a), blockRenameCommand(a), blockResumeCommand(a), blockGiveUpCommand(a), blockForgetCommand(a))
 }
 
 func blockListCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
-		Short:   "List your blocks and what they publish",
-		Example: "wick block list",
+		Short:   "List your sites and what they publish",
+		Example: "wick site list",
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			_, _, owner, err := a.owner()
@@ -77,7 +78,7 @@ func condition(b *home.Block, running map[string]control.Block) string {
 		text += ", public"
 	}
 	if b.HasPaused() {
-		text += fmt.Sprintf(", paused until \"wick block resume %s\"", naming.Quote(b.Name))
+		text += fmt.Sprintf(", paused until \"wick site resume %s\"", naming.Quote(b.Name))
 	}
 	if b.Legs != home.DefaultLegs {
 		text += ", " + plural(b.Legs, "leg")
@@ -94,8 +95,8 @@ func condition(b *home.Block, running map[string]control.Block) string {
 func blockRenameCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:               "rename NAME NEW",
-		Short:             "Change a block's local name; its links stay",
-		Example:           "wick block rename essays drafts",
+		Short:             "Change a site's local name; its links stay",
+		Example:           "wick site rename essays drafts",
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -113,8 +114,8 @@ func blockResumeCommand(a *app) *cobra.Command {
 		Use:   "resume NAME",
 		Short: "Publish the ports, readers' links and invitations that are paused",
 		Long: "Publish the ports, readers' links and invitations that a restore, a rekey or an old disk\n" +
-			"has paused. First look at \"wick block list\" and \"wick link list\": you may have taken\nsome back, and here a port may belong to another program.",
-		Example:           "wick block resume essays",
+			"has paused. First look at \"wick site list\" and \"wick link list\": you may have taken\nsome back, and here a port may belong to another program.",
+		Example:           "wick site resume essays",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -127,19 +128,19 @@ func blockResumeCommand(a *app) *cobra.Command {
 func blockGiveUpCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "give-up NAME",
-		Short: "Stop serving a block, but keep it yours",
-		Long: "Stop serving a block. Nobody else can take its link, and \"wick claim NAME\" brings it\n" +
+		Short: "Stop serving a site, but keep it yours",
+		Long: "Stop serving a site. Nobody else can take its link, and \"wick claim NAME\" brings it\n" +
 			"back. If another router serves it too, rekey first.",
-		Example:           "wick block give-up essays",
+		Example:           "wick site give-up essays",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error {
 				if b.Standing == home.Held && s.Following(b.Address) == nil && slices.ContainsFunc(b.Holders, home.Holder.Joined) {
-					return fmt.Errorf("other holders would go on serving %s: first shut them off with \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
+					return fmt.Errorf("other routers would go on serving %s: first shut them off with \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
 				}
 				if b.Standing == home.Superseded {
-					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %s\" here", b.Name, naming.Quote(b.Name))
+					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick site forget %s\" here", b.Name, naming.Quote(b.Name))
 				}
 				s.GiveUp(b)
 				return nil
@@ -151,14 +152,14 @@ func blockGiveUpCommand(a *app) *cobra.Command {
 func blockForgetCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "forget NAME",
-		Short: "Remove a block from this router only",
-		Long: "Remove a block and its key from this router. Other routers that serve it carry on.\n" +
+		Short: "Remove a site from this router only",
+		Long: "Remove a site and its key from this router. Other routers that serve it carry on.\n" +
 			"Your backup or recovery phrase can bring it back.",
-		Example:           "wick block forget essays",
+		Example:           "wick site forget essays",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := naming.Clean("block", args[0])
+			name, err := naming.Clean("site", args[0])
 			if err != nil {
 				return err
 			}

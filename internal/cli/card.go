@@ -23,7 +23,7 @@ func cardCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "card",
 		Short:   "Print the line to give to a friend",
-		Long:    "Print the line to give to a friend: your router's public key and where to reach it.\nIt tells nothing about your blocks, but it does tell your real address.",
+		Long:    "Print the line to give to a friend: your router's public key and where to reach it.\nIt tells nothing about your sites, but it does tell your real address.",
 		Example: "wick card",
 		Args:    arguments(0, 0),
 		RunE:    func(*cobra.Command, []string) error { return a.printCard(at) },

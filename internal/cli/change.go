@@ -73,7 +73,7 @@ func (a *app) checkNewest(ctx context.Context, names []string) error {
 		b := state.Block(name)
 		if b != nil && b.Standing == home.Superseded || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }) {
 			return fmt.Errorf("that is done on this router only, which no longer serves %s. The router with the newer claim may go on as before:"+
-				" run this command there, or take the block back with \"wick rekey %s\"", name, naming.Quote(name))
+				" run this command there, or take the site back with \"wick rekey %s\"", name, naming.Quote(name))
 		}
 	}
 	return nil
@@ -105,7 +105,7 @@ func (a *app) applySince(ctx context.Context, before int, elsewhere ...string) e
 	}
 	for _, name := range elsewhere {
 		if err := a.awaitTold(ctx, name); err != nil {
-			return fmt.Errorf("that is written here, but the other holders of %s go on as before, since the mesh has not been told yet: %w.\n"+
+			return fmt.Errorf("that is written here, but the other routers of %s go on as before, since the mesh has not been told yet: %w.\n"+
 				"The router tells it as soon as it runs with a friend up, and you need not repeat the command", name, err)
 		}
 	}
@@ -114,7 +114,7 @@ func (a *app) applySince(ctx context.Context, before int, elsewhere ...string) e
 	}
 	if err := a.awaitWithdrawals(ctx); err != nil {
 		a.sayf("Note: no friend has stored this change yet: %v.\n"+
-			"Until one has, a second holder does not know of it, and an older copy of this directory would undo it.", err)
+			"Until one has, a second router does not know of it, and an older copy of this directory would undo it.", err)
 	}
 	return nil
 }
@@ -184,7 +184,7 @@ func (a *app) changeBlock(ctx context.Context, typed string, change func(*home.B
 }
 
 func (a *app) changeNamed(ctx context.Context, typed string, change func(*home.State, *home.Block) error) error {
-	name, err := naming.Clean("block", typed)
+	name, err := naming.Clean("site", typed)
 	if err != nil {
 		return err
 	}

@@ -34,9 +34,9 @@ func newClaiming(a *app, cmd *cobra.Command) *claiming {
 	c := &claiming{app: a, cmd: cmd}
 	cmd.Flags().SortFlags = false
 	cmd.Flags().BoolVar(&c.public, "public", false, "let every member visit, with no secret link")
-	cmd.Flags().BoolVar(&c.unlisted, "unlisted", false, "let in only those who have its secret link, as for a new block")
+	cmd.Flags().BoolVar(&c.unlisted, "unlisted", false, "let in only those who have its secret link, as for a new site")
 	cmd.MarkFlagsMutuallyExclusive("public", "unlisted")
-	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` steps hide you: 0 shows everyone that the block is yours")
+	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` steps hide you: 0 shows everyone that the site is yours")
 	cmd.Flags().BoolVar(&c.stayDark, "stay-dark", false, "do not serve while you are cut off with a few routers")
 	cmd.Flags().BoolVar(&c.allGuards, "all-guards", false, "carry more visitors, and be much easier to find")
 	c.patience, c.lender = newPatience(a, cmd), newLender(a, cmd)
@@ -47,10 +47,10 @@ func newClaiming(a *app, cmd *cobra.Command) *claiming {
 func claimCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "claim NAME...",
-		Short: "Claim a block for a site, and print its link",
-		Long: "Claim a block, which is the address at which a site lives, or look at the one already\n" +
+		Short: "Claim an address for a site, and print its link",
+		Long: "Claim the address at which a site lives, or look at the one already\n" +
 			"there. Only you see its NAME. wick waits until a friend has saved the claim, then prints\n" +
-			"the block's link. A new block is unlisted: its link is a secret that readers need.",
+			"the site's link. A new site is unlisted: its link is a secret that readers need.",
 		Example:           "wick claim essays\nwick serve essays 80 127.0.0.1:8080",
 		Args:              arguments(1, unlimited),
 		ValidArgsFunction: a.complete(0, unlimited, blockNames),
@@ -63,17 +63,17 @@ func claimCommand(a *app) *cobra.Command {
 func rekeyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rekey NAME...",
-		Short: "Sign a newer claim, so that only this router serves a block",
-		Long: "Sign a newer claim, so that only this router serves the block. Its links stay, which\n" +
+		Short: "Sign a newer claim, so that only this router serves a site",
+		Long: "Sign a newer claim, so that only this router serves the site. Its links stay, which\n" +
 			"suits a router that was lost. One that was seized shows them all, so then add --new-links.\n" +
 			"It signs nothing until a friend has told this router of the claim to beat.\n" +
-			"Members can see which blocks are rekeyed together, and guess that they share an owner.",
+			"Members can see which sites are rekeyed together, and guess that they share an owner.",
 		Example:           "wick restore blocks.age\nwick rekey --all",
 		ValidArgsFunction: a.complete(0, unlimited, blockNames),
 	}
 	c := newClaiming(a, cmd)
 	c.Rekey = true
-	cmd.Flags().BoolVar(&c.all, "all", false, "every block here; one that you have given up stays so")
+	cmd.Flags().BoolVar(&c.all, "all", false, "every site here; one that you have given up stays so")
 	cmd.Flags().BoolVar(&c.NewLinks, "new-links", false, "also replace the main link and every reader's")
 	cmd.Args = func(cmd *cobra.Command, names []string) error {
 		if c.all {
@@ -87,7 +87,7 @@ func rekeyCommand(a *app) *cobra.Command {
 
 func cleanBlockNames(typed []string) (names []string, err error) {
 	for _, name := range typed {
-		if name, err = naming.Clean("block", name); err != nil {
+		if name, err = naming.Clean("site", name); err != nil {
 			return nil, err
 		}
 		if !slices.Contains(names, name) {
@@ -179,7 +179,7 @@ func (c *claiming) run(typed []string, format string) error {
 	}
 	err = errors.Join(err, c.giveUpAgain(ctx, awake, err == nil), unasked)
 	if firstEver {
-		c.sayf("Only this disk proves that the block is yours. If it is lost or seized, so is the block.\nMove the keys onto paper with \"wick keys remove\".")
+		c.sayf("Only this disk proves that the site is yours. If it is lost or seized, so is the site.\nMove the keys onto paper with \"wick keys remove\".")
 		c.sayBeyond(owner.Names())
 	} else if c.lender.paper && !c.Rekey {
 		c.sayBeyond(owner.BeyondPhrases(owner.Lent.Seeds...))
@@ -199,13 +199,13 @@ func (c *claiming) run(typed []string, format string) error {
 // sayWhoVisits is sayListing that promises no more than an unlisting has done.
 func (c *claiming) sayWhoVisits(before *home.State, b *home.Block) {
 	if slices.Contains(c.Unsigned, b.Name) || c.Listing == home.Unlisted && b.Standing == home.Superseded {
-		c.sayf("%s needs a secret link at this router, as before. Another holder may have made it public:\n"+
-			"to end that, run this on its first holder while a friend is up, with --phrase or --keys FILE if the keys are not there.", b.Name)
+		c.sayf("%s needs a secret link at this router, as before. Another router may have made it public:\n"+
+			"to end that, run this on its first router while a friend is up, with --phrase or --keys FILE if the keys are not there.", b.Name)
 		return
 	}
 	if was := before.BlockAt(b.Address); was != nil && was.Claim != b.Claim && !c.Rekey && c.Listing == home.Unlisted {
 		c.sayf("%s has a newer claim, so that no copy of it stays public. That shuts off %s.", b.Name,
-			either(was.Copied, "every other holder, also the first", "any holder that was set up from a backup"))
+			either(was.Copied, "every other router, also the first", "any router that was set up from a backup"))
 	}
 	c.sayListing(b)
 	if c.Publishes != nil && !b.Public() {

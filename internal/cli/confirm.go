@@ -17,8 +17,8 @@ func confirmCommand(a *app) *cobra.Command {
 		Use:   "confirm FOLDER",
 		Short: "Go on with a published folder as it is, though files seem lost",
 		Long: "Say that a published folder is as you want it. When it seems to have lost its disk, or to have\n" +
-			"come back from an old one, followers and mirrors keep their files, and \"wick status\" says so.\n" +
-			"After this they take the folder as it is now. A block's name or link stands for all its folders.\n" +
+			"come back from an old one, second routers and mirrors keep their files, and \"wick status\" says so.\n" +
+			"After this they take the folder as it is now. A site's name or link stands for all its folders.\n" +
 			"On a second router whose copy is out of date, it has that copy served all the same.",
 		Example: "wick confirm ~/essays",
 		Args:    arguments(1, 1),
@@ -42,7 +42,7 @@ func confirmCommand(a *app) *cobra.Command {
 				case err != nil:
 					return fmt.Errorf("%s is not confirmed: %w", folder, err)
 				case wasHeld:
-					a.sayf("Followers and mirrors now take %s as it is.", folder)
+					a.sayf("Second routers and mirrors now take %s as it is.", folder)
 				default:
 					a.sayf("The router knows of nothing that %s has lost, so nothing has changed.", folder)
 				}
@@ -86,7 +86,7 @@ func (a *app) confirmCopies(ctx context.Context, state *home.State, typed string
 				return served, fmt.Errorf("%s is not confirmed: %w", s.Folder, err)
 			} else if wasHeld {
 				served = true
-				a.sayf("%s now takes the files of the first holder, and is served as it is while no holder with later ones is within reach.", s.Folder)
+				a.sayf("%s now takes the files of the first router, and is served as it is while no router with later ones is within reach.", s.Folder)
 			}
 		}
 	}
@@ -119,7 +119,7 @@ func foldersMeant(state *home.State, typed string) ([]string, error) {
 		byPath = byName
 	}
 	if len(byPath) == 0 {
-		return nil, fmt.Errorf("%s is not published as a folder or file: \"wick block list\" shows what is", home.Redact(typed))
+		return nil, fmt.Errorf("%s is not published as a folder or file: \"wick site list\" shows what is", home.Redact(typed))
 	}
 	slices.Sort(byPath)
 	return slices.Compact(byPath), nil

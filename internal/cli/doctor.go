@@ -14,7 +14,7 @@ func doctorCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "doctor",
 		Short: "Find which step is failing, and what to do",
-		Long: "Check each thing that must work, in order: files, router, friends, mesh, blocks, keys.\n" +
+		Long: "Check each thing that must work, in order: files, router, friends, mesh, sites, keys.\n" +
 			"It fails if one does not work; a warning alone is no failure.",
 		Example: "wick doctor",
 		Args:    arguments(0, 0),

@@ -36,7 +36,7 @@ var (
 	tracedCall = regexp.MustCompile(`(?m)^(\w+)\(`)
 	meshLink   = regexp.MustCompile(`[a-z0-9.-]+\.wick`)
 	// admitsChange matches the errors of a command that has happened, or may have.
-	admitsChange = regexp.MustCompile(`(?m)^wick: DIR/(state\.json|allowed\.json|config\.toml) is changed|block is gone from this router|may no longer have them`)
+	admitsChange = regexp.MustCompile(`(?m)^wick: DIR/(state\.json|allowed\.json|config\.toml) is changed|site is gone from this router|may no longer have them`)
 )
 
 // A member has a router's directory to run commands in.

@@ -26,9 +26,9 @@ import (
 func historyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history NAME [PATH]",
-		Short: "List the earlier versions that a site's followers keep",
-		Long: "List the versions that a site's followers keep of its files, or of those at PATH. A follower\n" +
-			fmt.Sprintf("keeps what is replaced or deleted for %d days. Only the site's holders can see that. If a block\n", mirror.BinDays) +
+		Short: "List the earlier versions that a site's second routers keep",
+		Long: "List the versions that a site's second routers keep of its files, or of those at PATH. Each\n" +
+			fmt.Sprintf("keeps what is replaced or deleted for %d days. Only the site's own routers can see that. If a site\n", mirror.BinDays) +
 			"has several folders, give the one that you mean in place of NAME.",
 		Example:           "wick history essays\nwick history essays drafts/novel.md",
 		Args:              arguments(1, 2),
@@ -54,7 +54,7 @@ func historyRestoreCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore NAME FOLDER --at TIME",
 		Short: "Write a site as it was at some time into a folder",
-		Long: "Write a site as it was at TIME into FOLDER, from what its followers keep. TIME is a date, which\n" +
+		Long: "Write a site as it was at TIME into FOLDER, from what its second routers keep. TIME is a date, which\n" +
 			"means the end of that day, a date with a time, \"yesterday\" or \"2h ago\". What this replaces in\n" +
 			"FOLDER goes to " + mirror.BinFolder + " there, and other files stay.",
 		Example:           "wick history restore essays ~/essays-then --at yesterday\nwick history restore essays ~/essays --at \"2h ago\" --only novel.md",
@@ -89,15 +89,15 @@ func historyEraseCommand(a *app) *cobra.Command {
 	var cancel, now bool
 	cmd := &cobra.Command{
 		Use:   "erase NAME PATH",
-		Short: "Have a site's followers erase the earlier versions of a path",
-		Long: fmt.Sprintf("Have a site's followers erase what they keep of PATH, but for its present version. \"/\" stands\nfor all. They do so after %d days, ", mirror.ErasureDays) +
-			"unless the block is rekeyed first, so that a thief of this\nrouter cannot empty their bins. A follower's own member can cancel that, or erase at once.",
+		Short: "Have a site's second routers erase the earlier versions of a path",
+		Long: fmt.Sprintf("Have a site's second routers erase what they keep of PATH, but for its present version. \"/\" stands\nfor all. They do so after %d days, ", mirror.ErasureDays) +
+			"unless the site is rekeyed first, so that a thief of this\nrouter cannot empty their bins. A second router's own member can cancel that, or erase at once.",
 		Example:           "wick history erase essays diary.md\nwick history erase essays diary.md --cancel",
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 	}
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "cancel the erasures that wait for PATH, and for all under it")
-	cmd.Flags().BoolVar(&now, "now", false, "on a follower, erase from its own bin at once")
+	cmd.Flags().BoolVar(&now, "now", false, "on a second router, erase from its own bin at once")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "now")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		k, err := a.findKeepers(cmd.Context(), args[0])
@@ -111,9 +111,9 @@ func historyEraseCommand(a *app) *cobra.Command {
 		case path == "" && args[1] != "/" && !cancel: // as a script's unset variable gives
 			return fmt.Errorf(`%q would erase the history of the whole site: write "/" if you mean that`, args[1])
 		case now && !k.own:
-			return fmt.Errorf("only a follower's own member can erase at once: leave out --now, and the followers erase after %d days", mirror.ErasureDays)
+			return fmt.Errorf("only a second router's own member can erase at once: leave out --now, and the second routers erase after %d days", mirror.ErasureDays)
 		case k.own && !now && !cancel:
-			return errors.New("a follower erases from its own bin at once, and for good: add --now to do so")
+			return errors.New("a second router erases from its own bin at once, and for good: add --now to do so")
 		}
 		return a.eraseHistory(cmd.Context(), k, path, cancel)
 	}
@@ -160,7 +160,7 @@ func historyMeant(state *home.State, typed string) (*home.Block, home.Service, e
 			}
 		}
 	}
-	return nil, home.Service{}, fmt.Errorf("%s is no site of this router: \"wick block list\" shows them. Only a site's holders can see its history", home.Redact(typed))
+	return nil, home.Service{}, fmt.Errorf("%s is no site of this router: \"wick site list\" shows them. Only a site's own routers can see its history", home.Redact(typed))
 }
 
 // topOf returns the directory that has a service's names.
@@ -202,9 +202,9 @@ func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, s
 	case len(k.sources) > 0:
 		return k, nil
 	case len(k.absent) == 0:
-		return k, fmt.Errorf("%s has no follower, and only followers keep a site's files: \"wick holder invite\" adds one", b.Name)
+		return k, fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", b.Name)
 	}
-	return k, fmt.Errorf("no follower of %s is within reach (%s): start one, and run the same command again", b.Name, strings.Join(k.absent, ", "))
+	return k, fmt.Errorf("no second router of %s is within reach (%s): start one, and run the same command again", b.Name, strings.Join(k.absent, ", "))
 }
 
 // pathOf returns the site's name for a path, which may be typed from the site's top, as a path on this machine, or as a link.
@@ -379,10 +379,10 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 		a.sayf("The folder also has %s that the site did not have then: %s", plural(len(others), "file"), someNames(others))
 	}
 	if len(past.Unsure) > 0 {
-		a.sayf("No follower saw every change around then, so %s may have had other versions, or none: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
+		a.sayf("No second router saw every change around then, so %s may have had other versions, or none: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
 	}
 	for _, name := range past.Missing {
-		a.sayf("  %s: no follower within reach keeps that version", printable(name))
+		a.sayf("  %s: no second router within reach keeps that version", printable(name))
 	}
 	if past.Partial {
 		return fmt.Errorf("%s has %s from %s, but the site may have had more: the history within reach begins at %s", printable(typed), plural(result.Files, "file"), when, began)

@@ -19,28 +19,29 @@ import (
 
 func holderCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
-		Use:   "holder",
-		Short: "Have a second router serve a site too, and keep it in step",
-		Long: "A holder is a router that serves a block. One that you invite follows this router's files\n" +
+		Use:     "second-router",
+		Aliases: []string{"holder"},
+		Short:   "Have a second router serve a site too, and keep it in step",
+		Long: "A second router serves one of your sites too. It follows this router's files\n" +
 			"and links, and answers while this one is off. Neither learns where the other is.",
-		Example: "wick holder invite essays\nwick holder join INVITATION ~/essays-copy   # on the second router",
+		Example: "wick second-router invite essays\nwick second-router join INVITATION ~/essays-copy   # on the second router",
 	}, holderInviteCommand(a), holderJoinCommand(a), holderListCommand(a), holderRemoveCommand(a))
 }
 
 func holderInviteCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "invite NAME [HOLDER]",
+		Use:   "invite NAME [ROUTER]",
 		Short: "Print an invitation for one more router",
-		Long: "Print an invitation with which one more router can serve your block NAME. HOLDER is your\n" +
+		Long: "Print an invitation with which one more router can serve your site NAME. ROUTER is your\n" +
 			"name for that router. It gets the files, and every link with its reader's name, and it\n" +
-			"could show readers other pages. It never gets the key that owns the block.",
-		Example:           "wick holder invite essays attic",
+			"could show readers other pages. It never gets the key that owns the site.",
+		Example:           "wick second-router invite essays attic",
 		Args:              arguments(1, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var holder home.Holder
 			if len(args) > 1 {
-				if holder.Name, err = naming.Clean("holder", args[1]); err != nil {
+				if holder.Name, err = naming.Clean("second router", args[1]); err != nil {
 					return err
 				}
 			}
@@ -60,13 +61,13 @@ func holderInviteCommand(a *app) *cobra.Command {
 			}); err != nil {
 				return err
 			}
-			a.sayf("Send this privately. The first router to run \"wick holder join INVITATION FOLDER\" with it becomes\n"+
-				"the holder %q of %s. It gets the files, and every link with its reader's name.", holder.Name, block.Name)
+			a.sayf("Send this privately. Whoever first runs \"wick second-router join INVITATION FOLDER\" with it has\n"+
+				"the second router %q of %s. It gets the files, and every link with its reader's name.", holder.Name, block.Name)
 			for _, service := range block.Services {
 				if service.IsInbox() {
 					a.sayf("It takes deliveries while this router is off. It gets nothing from your inbox, and cannot read what \"wick send\" brings, but it sees what comes by the form.")
 				} else if service.Folder == "" {
-					a.sayf("Port %s is not copied. The holder passes those visitors on to this router, unless its member publishes the same there with \"wick serve\".", describe(service))
+					a.sayf("Port %s is not copied. The second router passes those visitors on to this router, unless its member publishes the same there with \"wick serve\".", describe(service))
 				}
 			}
 			a.printf("%s", invitation.Encode())
@@ -78,8 +79,8 @@ func holderInviteCommand(a *app) *cobra.Command {
 func holderListCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
-		Short:   "Show whether each holder is in step",
-		Example: "wick holder list",
+		Short:   "Show whether each second router is in step",
+		Example: "wick second-router list",
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			status, _ := a.status(cmd.Context()) // with no router, nobody is heard from
@@ -90,27 +91,27 @@ func holderListCommand(a *app) *cobra.Command {
 
 func holderRemoveCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "remove NAME HOLDER",
-		Short: "Retire a holder, or withdraw its invitation",
-		Long: "Retire a holder of your block NAME. That takes a newer claim, and so the block's key. Other\n" +
-			"invited holders carry on, but one that was set up from a backup is shut off too.\n" +
+		Use:   "remove NAME ROUTER",
+		Short: "Retire a second router, or withdraw its invitation",
+		Long: "Retire a second router of your site NAME. That takes a newer claim, and so the site's key. Other\n" +
+			"invited ones carry on, but one that was set up from a backup is shut off too.\n" +
 			"An invitation that has not been used is only withdrawn.",
-		Example:           "wick holder remove essays attic",
+		Example:           "wick second-router remove essays attic",
 		Aliases:           []string{"retire"},
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 	}
 	c := &claiming{app: a, cmd: cmd, Claim: act.Claim{Rekey: true}, patience: newPatience(a, cmd), lender: newLender(a, cmd)}
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
-		if c.Retiring, err = naming.Clean("holder", args[1]); err != nil {
+		if c.Retiring, err = naming.Clean("second router", args[1]); err != nil {
 			return err
 		}
-		errJoined := errors.New("the holder has the serving key")
+		errJoined := errors.New("the second router has the serving key")
 		err = a.changeOwnBlock(cmd.Context(), args[0], func(_ *home.State, b *home.Block) error {
 			i := slices.IndexFunc(b.Holders, func(h home.Holder) bool { return h.Name == c.Retiring })
 			switch {
 			case i < 0:
-				return fmt.Errorf("%s has no holder %q; it has: %s", b.Name, c.Retiring, orElse(collect(b.Holders, func(h home.Holder) string { return h.Name }), "none"))
+				return fmt.Errorf("%s has no second router %q; it has: %s", b.Name, c.Retiring, orElse(collect(b.Holders, func(h home.Holder) string { return h.Name }), "none"))
 			case b.Holders[i].Joined():
 				return errJoined
 			}
@@ -178,11 +179,11 @@ func (c *claiming) awaitFollowers(ctx context.Context, up map[follower]bool, bef
 			break
 		}
 		if turn == 0 {
-			c.sayf("Waiting for the followers to take up the claim...")
+			c.sayf("Waiting for the second routers to take up the claim...")
 		}
 		time.Sleep(checkInterval / 4)
 	}
 	for _, f := range lacking {
-		c.sayf("Note: the holder %q has not taken up the claim, and cannot serve %s until it has. Keep this router running until \"wick holder list\" shows it in step.", f.name, f.block)
+		c.sayf("Note: the second router %q has not taken up the claim, and cannot serve %s until it has. Keep this router running until \"wick second-router list\" shows it in step.", f.name, f.block)
 	}
 }

@@ -36,7 +36,7 @@ func inboxCommand(a *app) *cobra.Command {
 		Short: "Receive files in a folder, and print the link to send them to",
 		Long: "Receive files in FOLDER, and print the link for senders. They open it in \"wick browse\",\n" +
 			"or use \"wick send\". Nothing in FOLDER is ever served. To receive while this router is\n" +
-			"off, add a second one with \"wick holder\". \"wick unpublish FOLDER\" closes the inbox.",
+			"off, add a second one with \"wick second-router\". \"wick unpublish FOLDER\" closes the inbox.",
 		Example: "wick inbox ~/submissions\nwick inbox ~/submissions --max-size 500MB --room 20GB",
 		Args:    arguments(1, 1),
 	}
@@ -188,7 +188,7 @@ func (a *app) sayCollected(result control.Collection, block, follower string) {
 	for _, id := range slices.Sorted(maps.Keys(result.Remaining)) {
 		a.sayf("  %s (%s)", id, folder.Size(result.Remaining[id]))
 	}
-	a.sayf("They stay sealed on its disk. To collect them, run \"wick holder invite %s\", and have it join again with the same folder.", naming.Quote(block))
+	a.sayf("They stay sealed on its disk. To collect them, run \"wick second-router invite %s\", and have it join again with the same folder.", naming.Quote(block))
 }
 
 // sayUncollected is for a follower that is about to forget a block.

@@ -34,14 +34,14 @@ func holderJoinCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join INVITATION FOLDER",
 		Short: "Serve another router's site from a copy in FOLDER",
-		Long: "Serve the block that INVITATION is for, from a copy in FOLDER which the router keeps in\n" +
+		Long: "Serve the site that INVITATION is for, from a copy in FOLDER which the router keeps in\n" +
 			"step. It returns once the copy is whole and served, and prints the site's link. Only the\n" +
 			"site's files are served. One that you change there is set aside, and \"wick status\" names it.\n" +
-			"To stop, run \"wick block forget NAME\". With - as INVITATION, it reads standard input.",
-		Example: "wick holder join wickinvite1... ~/essays-copy",
+			"To stop, run \"wick site forget NAME\". With - as INVITATION, it reads standard input.",
+		Example: "wick second-router join wickinvite1... ~/essays-copy",
 		Args:    arguments(2, unlimited),
 	}
-	cmd.Flags().StringVar(&name, "as", "", "the block's `NAME` on this router; by default the folder's")
+	cmd.Flags().StringVar(&name, "as", "", "the site's `NAME` on this router; by default the folder's")
 	cmd.Flags().DurationVar(&limit, "wait", joinPatience, "give up after this `TIME` with no progress")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		last := len(args) - 1
@@ -60,7 +60,7 @@ func holderJoinCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if name, err = naming.Clean("block", cmp.Or(name, naming.After(folder))); err != nil {
+		if name, err = naming.Clean("site", cmp.Or(name, naming.After(folder))); err != nil {
 			return err
 		}
 		a.soundOut(folder)
@@ -85,7 +85,7 @@ func holderJoinCommand(a *app) *cobra.Command {
 				return nil
 			}))
 		} else if err != nil {
-			return fmt.Errorf("%s is not served here yet: %w.\nA running router keeps trying, and \"wick status\" tells how that goes. To stop it, run \"wick block forget %s\"", name, err, naming.Quote(name))
+			return fmt.Errorf("%s is not served here yet: %w.\nA running router keeps trying, and \"wick status\" tells how that goes. To stop it, run \"wick site forget %s\"", name, err, naming.Quote(name))
 		}
 		a.sayf("This router now serves %s too, and keeps %s in step.", name, folder)
 		if state, err := a.state(); err == nil && state.Block(name) != nil {

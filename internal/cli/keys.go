@@ -21,8 +21,8 @@ import (
 func keysCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
 		Use:   "keys",
-		Short: "Put block keys on paper, or take them off the router",
-		Long: "Whoever has a block's key owns the block. The router needs keys only to claim and rekey,\n" +
+		Short: "Put site keys on paper, or take them off the router",
+		Long: "Whoever has a site's key owns the site. The router needs keys only to claim and rekey,\n" +
 			"so you can keep them elsewhere. They all come from one recovery phrase.",
 		Example: "wick keys remove\nwick publish ~/essays --phrase",
 	}, phraseCommand(a), recoverCommand(a), keysRemoveCommand(a))
@@ -31,15 +31,15 @@ func keysCommand(a *app) *cobra.Command {
 func keysRemoveCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove [FILE]",
-		Short: "Move every block key off this router, onto paper or into a backup",
+		Short: "Move every site key off this router, onto paper or into a backup",
 		Long: "Show your recovery phrase and have you type it back from paper, or write a backup to FILE\n" +
 			"and read it back. Then erase the keys here. The router goes on serving.\n" +
-			"Whoever seizes it can pose as your blocks only until you rekey from another.\nTo claim or rekey later, add --phrase or --keys FILE.",
+			"Whoever seizes it can pose as your sites only until you rekey from another.\nTo claim or rekey later, add --phrase or --keys FILE.",
 		Example: "wick keys remove\nwick keys remove /media/stick/blocks.age",
 		Args:    arguments(0, 1),
 	}
 	key := writingSecret(a, cmd)
-	fresh := cmd.Flags().Bool("new", false, "make a phrase for your own blocks, on a router that holds others'")
+	fresh := cmd.Flags().Bool("new", false, "make a phrase for your own sites, on a router that holds others'")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir, config, owner, err := a.owner()
 		if err != nil {
@@ -51,7 +51,7 @@ func keysRemoveCommand(a *app) *cobra.Command {
 			return errors.New("the keys are already off this router; \"wick restore FILE\" would bring them back")
 		case len(unowned) > 0 && len(unowned) == len(owner.Names()) && !*fresh:
 			return fmt.Errorf("the keys of %s are not on this router, so keep the paper or backup that has them. "+
-				"For a further phrase, which owns only blocks that you claim here later, add --new", orElse(unowned, ""))
+				"For a further phrase, which owns only sites that you claim here later, add --new", orElse(unowned, ""))
 		case len(args) == 0:
 			_, err := a.moveKeysToPaper(cmd, dir, config.Network, owner)
 			return err
@@ -132,7 +132,7 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 		}); errors.Is(lost, errOtherPhrase) {
 			forgetShown(dir)
 			return seed, errors.New("nothing was erased, since another command has added keys meanwhile.\n" +
-				"Unless you have claimed a block with the words that were shown, they are void: destroy that copy, and run this again")
+				"Unless you have claimed a site with the words that were shown, they are void: destroy that copy, and run this again")
 		} else if lost != nil { // the note that the words were shown is on the disk
 			return seed, fmt.Errorf("%s, and %w. Keep your copy of the words: \"wick keys remove\" will ask for them", err.Error(), lost)
 		}

@@ -20,7 +20,7 @@ func linkCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
 		Use:   "link",
 		Short: "Give each reader a link that you can revoke",
-		Long: "An unlisted block opens only to those who have one of its links. You can revoke each: the\n" +
+		Long: "An unlisted site opens only to those who have one of its links. You can revoke each: the\n" +
 			"main one, which \"wick publish\" prints, and those that you make for single readers.",
 		Example: "wick link add essays ada\nwick link remove essays ada",
 	}, linkAddCommand(a), linkRemoveCommand(a), linkListCommand(a))
@@ -30,9 +30,9 @@ func linkAddCommand(a *app) *cobra.Command {
 	var old string
 	cmd := &cobra.Command{
 		Use:   "add NAME READER",
-		Short: "Print a reader's own link to a block",
-		Long: "Print a reader's own link to your block NAME, and make it if they have none. READER is\n" +
-			"a name that only the block's routers and the programs that they publish can see.\n" +
+		Short: "Print a reader's own link to a site",
+		Long: "Print a reader's own link to your site NAME, and make it if they have none. READER is\n" +
+			"a name that only the site's routers and the programs that they publish can see.\n" +
 			"After a recovery from paper, the same READER brings the same link back.",
 		Example:           "wick link add essays ada",
 		Args:              arguments(2, 2),
@@ -99,7 +99,7 @@ func linkRemoveCommand(a *app) *cobra.Command {
 		Use:   "remove NAME READER",
 		Short: "Revoke a reader's link, and end their connections",
 		Long: "Revoke a reader's link for good, and end their open connections. The mesh tells\n" +
-			"every other router that serves the block, also one that is off now.\n" +
+			"every other router that serves the site, also one that is off now.\n" +
 			"With main as READER, it revokes the link that \"wick publish\" printed, and prints the next.",
 		Example:           "wick link remove essays ada\nwick link remove essays main",
 		Args:              arguments(2, 2),
@@ -156,7 +156,7 @@ func (a *app) awaitTold(ctx context.Context, name string) error {
 		case err != nil:
 			return withCause(ctx, err)
 		case !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name }):
-			return errors.New("the block is given up")
+			return errors.New("the site is given up")
 		case slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }):
 			return control.ErrSuperseded
 		case status.Untold == 0 && !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Untold > 0 }):
@@ -170,7 +170,7 @@ func (a *app) awaitTold(ctx context.Context, name string) error {
 func linkListCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:               "list [NAME]",
-		Short:             "List the links to a block, or to all of yours",
+		Short:             "List the links to a site, or to all of yours",
 		Example:           "wick link list essays",
 		Args:              arguments(0, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
@@ -235,5 +235,5 @@ func (a *app) sayPaused(b *home.Block) {
 			a.sayf("  the link of %s", r.Name)
 		}
 	}
-	a.sayf("Drop those that you do not want with \"wick unserve\" or \"wick link remove\", then run \"wick block resume %s\".", naming.Quote(b.Name))
+	a.sayf("Drop those that you do not want with \"wick unserve\" or \"wick link remove\", then run \"wick site resume %s\".", naming.Quote(b.Name))
 }

@@ -56,7 +56,7 @@ func mirrorCommand(a *app) *cobra.Command {
 			return a.mirrorFailure(ctx, err, result)
 		}
 		if result.Ahead {
-			a.sayf("The holder that answers has older files than this copy. If the site has lost its later ones for good, --older takes what it has.")
+			a.sayf("The router that answers has older files than this copy. If the site has lost its later ones for good, --older takes what it has.")
 		}
 		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), either(result.Ahead, "newer than the site", "up to date"), plural(result.Files, "file"), folder.Size(result.Bytes),
 			plural(result.Fetched, "file"), folder.Size(result.Received))

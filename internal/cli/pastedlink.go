@@ -110,7 +110,7 @@ func findShortName(state *home.State, text string) (found destination, _ error) 
 		return found, nil
 	}
 	host, err := expand(state, name)
-	blockName, _ := naming.Clean("block", name) // no block's name is empty
+	blockName, _ := naming.Clean("site", name) // no block's name is empty
 	switch own := state.Block(blockName); {
 	case err == nil:
 		found.host = host

@@ -17,9 +17,9 @@ func phraseCommand(a *app) *cobra.Command {
 	var from string
 	cmd := &cobra.Command{
 		Use:   "phrase",
-		Short: "Print the words that bring back every block",
-		Long: "Print the recovery phrase, to copy onto paper. It brings back every block that you have\n" +
-			"claimed or will claim here, and gives them to anyone who reads it. Blocks that you\nrestored from another router may have a phrase of their own.",
+		Short: "Print the words that bring back every site",
+		Long: "Print the recovery phrase, to copy onto paper. It brings back every site that you have\n" +
+			"claimed or will claim here, and gives them to anyone who reads it. Sites that you\nrestored from another router may have a phrase of their own.",
 		Example: "wick keys phrase",
 		Args:    arguments(0, 0),
 	}
@@ -53,9 +53,9 @@ func (a *app) printPhrases(network string, owner home.Owner) error {
 	beyond := owner.BeyondPhrases(seeds...)
 	switch {
 	case len(beyond) > 0 && len(beyond) == len(owner.Names()):
-		return fmt.Errorf("the phrase that owns %s is not here: use your paper, run this where you first claimed it, or name a backup of all your blocks with --keys FILE", orElse(beyond, ""))
+		return fmt.Errorf("the phrase that owns %s is not here: use your paper, run this where you first claimed it, or name a backup of all your sites with --keys FILE", orElse(beyond, ""))
 	case len(seeds) == 0:
-		return errors.New("the phrase is not on this router: use your paper, or name a backup of all your blocks with --keys FILE")
+		return errors.New("the phrase is not on this router: use your paper, or name a backup of all your sites with --keys FILE")
 	}
 	return a.showWords(network, seeds, beyond)
 }
@@ -64,9 +64,9 @@ func (a *app) printPhrases(network string, owner home.Owner) error {
 func (a *app) showWords(network string, seeds []phrase.Seed, beyond []string) error {
 	const perLine = 4
 	a.sayf("Copy this onto paper, with the network's name, %q. Whoever reads it owns %s.", network,
-		either(len(beyond) == 0, "your blocks", "the blocks that you claim with it"))
+		either(len(beyond) == 0, "your sites", "the sites that you claim with it"))
 	if len(seeds) > 1 {
-		a.sayf("Your blocks come from %d routers, so you need all %[1]d phrases.", len(seeds))
+		a.sayf("Your sites come from %d routers, so you need all %[1]d phrases.", len(seeds))
 	}
 	rows := newTable(a.out)
 	for n, seed := range seeds {
@@ -93,21 +93,21 @@ func recoverCommand(a *app) *cobra.Command {
 	var check bool
 	cmd := &cobra.Command{
 		Use:   "recover",
-		Short: "Bring back every block from the recovery phrase",
-		Long: "Read the recovery phrase from standard input, and find its blocks in the mesh. The router\n" +
+		Short: "Bring back every site from the recovery phrase",
+		Long: "Read the recovery phrase from standard input, and find its sites in the mesh. The router\n" +
 			"must be running, with a friend up. Their keys are stored here, but nothing changes in\nthe mesh until you rekey.",
 		Example: "wick keys recover\nwick rekey --all",
 		Args:    arguments(0, 0),
 	}
 	wait := newPatience(a, cmd)
-	cmd.Flags().BoolVar(&check, "check", false, "only list the blocks, to test your paper copy; store nothing")
+	cmd.Flags().BoolVar(&check, "check", false, "only list the sites, to test your paper copy; store nothing")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, config, owner, err := a.owner()
 		if err != nil {
 			return err
 		}
 		if err := wait.forNews(cmd.Context()); err != nil {
-			return fmt.Errorf("your blocks are found through the mesh, but %w", err)
+			return fmt.Errorf("your sites are found through the mesh, but %w", err)
 		}
 		seed, err := a.readPhrase(nil)
 		if err != nil {
@@ -118,10 +118,10 @@ func recoverCommand(a *app) *cobra.Command {
 			return err
 		}
 		if len(keys) == 0 {
-			return fmt.Errorf("the phrase is valid, but owns no block that this router has heard of on the network %q: "+
+			return fmt.Errorf("the phrase is valid, but owns no site that this router has heard of on the network %q: "+
 				"check the network's name, and that your friends are joined to the rest", config.Network)
 		}
-		a.sayf("The phrase owns %s.", plural(len(keys), "block"))
+		a.sayf("The phrase owns %s.", plural(len(keys), "site"))
 		if a.sayBeyond(owner.BeyondPhrases(seed)); !check {
 			return a.keepRecovered(cmd.Context(), seed, keys)
 		}
@@ -177,8 +177,8 @@ func (a *app) keepRecovered(ctx context.Context, seed phrase.Seed, keys []home.B
 		return err
 	}
 	a.sayf("Next: \"wick rekey --all\" moves them to this router; after a seizure, add --new-links.\n" +
-		"Paper holds no names or services, so tell the blocks by their links, and use\n" +
-		"\"wick block rename\" and \"wick publish FOLDER --as NAME\".\n" +
+		"Paper holds no names or services, so tell the sites by their links, and use\n" +
+		"\"wick site rename\" and \"wick publish FOLDER --as NAME\".\n" +
 		"It lists no readers either, so wick cannot know who they were, or who was revoked.\n" +
 		"\"wick link add NAME READER\" gives the same link as before for the same READER. It makes\n" +
 		"a new one only if the mesh was told that the old one was revoked.\n" +

@@ -34,7 +34,7 @@ func publishCommand(a *app) *cobra.Command {
 		Example: "wick publish ~/essays\nwick publish localhost:8080",
 		Args:    arguments(1, 1),
 	}
-	cmd.Flags().StringVar(&name, "as", "", "the block's `NAME`, new or already yours")
+	cmd.Flags().StringVar(&name, "as", "", "the site's `NAME`, new or already yours")
 	list := cmd.Flags().Bool("list", false, "let readers list and mirror all files, as a newly published folder does")
 	noList := cmd.Flags().Bool("no-list", false, "give no list of files if a front page stands in its place")
 	cmd.MarkFlagsMutuallyExclusive("list", "no-list")
@@ -101,8 +101,8 @@ func (a *app) outOfReach(ctx context.Context, service home.Service) string {
 func unpublishCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "unpublish FOLDER",
-		Short:   "Take a folder or a file off the mesh",
-		Long:    "Take a folder or a file off the mesh, and end its visits. Its block, and so its link, stays\nyours. A block's name or link in place of FOLDER takes off all the files that it publishes.",
+		Short:   "Take a folder, a file or a program off the mesh",
+		Long:    "Take a folder, a file or a program off the mesh, and end its visits. Its link stays yours.\nA site's name or link in place of FOLDER takes off all the files that it publishes.",
 		Example: "wick unpublish ~/essays",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -119,7 +119,7 @@ func unpublishCommand(a *app) *cobra.Command {
 				}
 				b := blockMeant(s, args[0])
 				if b == nil || !unpublishFiles(b) {
-					return fmt.Errorf("%s is not published as a folder or file: \"wick block list\" shows what is, and \"wick unserve\" takes off a program", home.Redact(args[0]))
+					return fmt.Errorf("%s is not published as a folder or file: \"wick site list\" shows what is, and \"wick unserve\" takes off a program", home.Redact(args[0]))
 				}
 				if name = b.Name; len(b.Services) > 0 {
 					a.sayf("%s still publishes: %s.", name, orElse(collect(b.Services, describe), ""))
@@ -155,7 +155,7 @@ func unpublish(state *home.State, path, target string) (name, outer string) {
 
 // blockMeant finds one of the member's blocks by its name or a link to it.
 func blockMeant(state *home.State, typed string) *home.Block {
-	if name, err := naming.Clean("block", typed); err == nil && state.Block(name) != nil {
+	if name, err := naming.Clean("site", typed); err == nil && state.Block(name) != nil {
 		return state.Block(name)
 	}
 	host, _ := resolve(state, typed)
@@ -182,7 +182,7 @@ func (c *claiming) nameAfter(service home.Service) (string, error) {
 	c.choose = func(locked home.Owner) string {
 		name, taken := blockFor(locked, service)
 		if taken != "" {
-			c.sayf("You already have a block named %s, so this is %s, with a new link. To use the old link, add --as %[1]s.", taken, name)
+			c.sayf("You already have a site named %s, so this is %s, with a new link. To use the old link, add --as %[1]s.", taken, name)
 		}
 		return name
 	}

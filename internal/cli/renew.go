@@ -15,7 +15,7 @@ func renewCommand(a *app) *cobra.Command {
 		Use:   "renew",
 		Short: "Give the router a new identity",
 		Long: "Give a stopped router a new identity, and print its new card. Do this in a copied\n" +
-			"directory, or if somebody else may have a copy. Blocks and friends stay, but each\nfriend must replace your card.",
+			"directory, or if somebody else may have a copy. Sites and friends stay, but each\nfriend must replace your card.",
 		Example: "cp -r ~/.config/wick second && wick --dir second renew",
 		Args:    arguments(0, 0),
 		RunE: func(*cobra.Command, []string) error {
@@ -38,7 +38,7 @@ func renewCommand(a *app) *cobra.Command {
 				return err
 			}
 			if len(left) > 0 {
-				a.sayf("An invitation works once, so this router no longer accepts these unused ones: %s. \"wick holder invite\" makes new ones.", orElse(left, ""))
+				a.sayf("An invitation works once, so this router no longer accepts these unused ones: %s. \"wick second-router invite\" makes new ones.", orElse(left, ""))
 			}
 			a.sayf("The router has a new identity. No friend knows it until they add this card:")
 			return a.printCard(nil)

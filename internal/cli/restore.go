@@ -18,16 +18,16 @@ func restoreCommand(a *app) *cobra.Command {
 	var noKeys, resume bool
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
-		Short: "Bring the blocks in a backup to this router",
-		Long: "Bring the blocks in a backup to this router, new or old; nothing here is lost. If the\n" +
+		Short: "Bring the sites in a backup to this router",
+		Long: "Bring the sites in a backup to this router, new or old; nothing here is lost. If the\n" +
 			"first router still runs, both now serve them, and either covers for the other.\nTo shut the first out, follow with \"wick rekey --all\".\n" +
-			"Ports and readers' links stay paused until \"wick block resume\", unless the first router\nis on this machine and still publishes them.",
+			"Ports and readers' links stay paused until \"wick site resume\", unless the first router\nis on this machine and still publishes them.",
 		Example: "wick restore /media/stick/blocks.age",
 		Args:    arguments(1, 1),
 	}
 	key := readingSecret(a, cmd)
 	cmd.Flags().StringVar(&key.keyFile, "identity", "", "age's name for --key-file `FILE`")
-	cmd.Flags().BoolVar(&noKeys, "no-keys", false, "serve the blocks, but keep the keys that own them off this router")
+	cmd.Flags().BoolVar(&noKeys, "no-keys", false, "serve the sites, but keep the keys that own them off this router")
 	cmd.Flags().BoolVar(&resume, "resume", false, "pause nothing: the backup is up to date, and fits this machine")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		contents, err := key.openBackup(args[0])
@@ -54,7 +54,7 @@ func restoreCommand(a *app) *cobra.Command {
 		}); err != nil {
 			return err
 		}
-		a.sayf("Restored %s.", plural(len(restored), "block"))
+		a.sayf("Restored %s.", plural(len(restored), "site"))
 		if len(contents.Keys) > 0 {
 			a.sayf("Their keys are now on this router: \"wick keys remove\" takes them off.")
 		}
@@ -128,7 +128,7 @@ func (a *app) sayHidden(chosen []home.Block, restored []backup.Restored) {
 func (a *app) sayOtherHolders(contents *backup.Backup) {
 	for _, b := range contents.Blocks {
 		if len(b.Holders) > 0 {
-			a.sayf("These holders of %s follow the router that made the backup: %s. If that is gone, they fall behind until you rekey and invite them again.",
+			a.sayf("These second routers of %s follow the router that made the backup: %s. If that is gone, they fall behind until you rekey and invite them again.",
 				b.Name, orElse(collect(b.Holders, func(h home.Holder) string { return h.Name }), ""))
 		}
 	}

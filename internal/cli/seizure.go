@@ -11,12 +11,12 @@ import (
 // sayShutOff tells which routers the new claims have shut off.
 func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 	if c.Retiring != "" {
-		c.sayf("The holder %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.Retiring, naming.Quote(blocks[0].Name))
+		c.sayf("The second router %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.Retiring, naming.Quote(blocks[0].Name))
 		return
 	}
 	for i := range blocks {
 		if was := before.BlockAt(blocks[i].Address); was != nil && len(was.Holders) > len(blocks[i].Holders) {
-			c.sayf("These holders of %s are now shut off: %s.", was.Name, orElse(collect(was.Holders, func(h home.Holder) string { return h.Name }), ""))
+			c.sayf("These second routers of %s are now shut off: %s.", was.Name, orElse(collect(was.Holders, func(h home.Holder) string { return h.Name }), ""))
 		}
 	}
 	relinked := slices.ContainsFunc(blocks, func(b home.Block) bool {
@@ -33,7 +33,7 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 	if len(blocks) == 1 {
 		name = naming.Quote(blocks[0].Name)
 	}
-	c.sayf("Any second router is now shut off. To bring it back, run \"wick holder invite %s\".", name)
+	c.sayf("Any second router is now shut off. To bring it back, run \"wick second-router invite %s\".", name)
 	switch {
 	case c.NewLinks:
 		c.saySeized(before, blocks)
@@ -49,7 +49,7 @@ func (c *claiming) saySeized(state *home.State, blocks []home.Block) {
 	for i := range blocks {
 		b := &blocks[i]
 		if b.Public() {
-			c.sayf("%s keeps its name, as a public block has no secret link.", b.Name)
+			c.sayf("%s keeps its name, as a public site has no secret link.", b.Name)
 			continue
 		}
 		c.sayf("Every old link to %s is dead. Send these readers their new ones, from \"wick link list %s\": %s.",

@@ -25,8 +25,8 @@ func serveCommand(a *app) *cobra.Command {
 	var service home.Service
 	cmd := &cobra.Command{
 		Use:   "serve NAME PORT TARGET",
-		Short: "Publish a program or a folder on a block's port",
-		Long: "Publish TARGET on a port of your block NAME. TARGET is a program's HOST:PORT or Unix\n" +
+		Short: "Publish a program or a folder on a site's port",
+		Long: "Publish TARGET on a port of your site NAME. TARGET is a program's HOST:PORT or Unix\n" +
 			"socket, or a folder or file. wick hides where the program runs, but cannot hide what\n" +
 			"the program itself tells.",
 		Example:           "wick serve essays 80 127.0.0.1:8080\nwick serve essays 80 unix:/run/wiki.sock --at 2\nwick serve essays 8000 ./drafts",
@@ -72,7 +72,7 @@ func serveCommand(a *app) *cobra.Command {
 // portFlags adds the flags that choose one of a block's ports, and returns what reads them along with PORT.
 func portFlags(cmd *cobra.Command) func(*home.Service, string) error {
 	udp := udpFlag(cmd)
-	at := cmd.Flags().String("at", "1", "the block's address `N`, 0 to 255, reached as N.LINK")
+	at := cmd.Flags().String("at", "1", "the site's address `N`, 0 to 255, reached as N.LINK")
 	forExperts(cmd, "at")
 	return func(s *home.Service, port string) error {
 		address, err := strconv.ParseUint(strings.TrimSpace(*at), 10, 8)
@@ -160,7 +160,7 @@ func (a *app) examine(ctx context.Context, block string, service home.Service, w
 	p.Network = a.network()
 	if state, err := a.state(); err != nil {
 		return err
-	} else if name, _ := naming.Clean("block", block); state.Block(name) != nil { // a wrong name fails the change
+	} else if name, _ := naming.Clean("site", block); state.Block(name) != nil { // a wrong name fails the change
 		p.ServesAt(state.Block(name).Link())
 	}
 	found, err := p.Examine(ctx, web || service.TellReader == home.ByHeader)

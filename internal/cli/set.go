@@ -88,7 +88,7 @@ func checkSetting(dir *home.Dir, setting config.Setting, value string) error {
 		return err
 	}
 	if wanted.Network != "" && owner.Verify() != nil {
-		return fmt.Errorf("your blocks belong to another network than %q: for that one, make a second router with \"wick init --dir DIR --network %s\"", wanted.Network, wanted.Network)
+		return fmt.Errorf("your sites belong to another network than %q: for that one, make a second router with \"wick init --dir DIR --network %s\"", wanted.Network, wanted.Network)
 	}
 	return nil
 }

@@ -58,7 +58,7 @@ func (a *app) disownShown(dir *home.Dir, seeds ...phrase.Seed) error {
 		}
 	}
 	if mark != nil {
-		a.sayf("These are other words than an earlier run showed before it was cut off. Unless you have claimed a block with those, they are void: destroy that copy.")
+		a.sayf("These are other words than an earlier run showed before it was cut off. Unless you have claimed a site with those, they are void: destroy that copy.")
 	}
 	return err
 }

@@ -17,8 +17,8 @@ func statusCommand(a *app) *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:     "status",
-		Short:   "Show friends, blocks and warnings",
-		Long:    "Show friends, blocks and warnings. It fails if the router is not running.",
+		Short:   "Show friends, sites and warnings",
+		Long:    "Show friends, sites and warnings. It fails if the router is not running.",
 		Example: "wick status --json | jq .warnings",
 		Args:    arguments(0, 0),
 	}
@@ -43,7 +43,7 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 	live := control.Status{}
 	if r.Running {
 		live = r.Status
-		a.printf("Running on the network %q as process %d. It knows of %s.", r.Network, r.PID, plural(r.Claims, "block"))
+		a.printf("Running on the network %q as process %d. It knows of %s.", r.Network, r.PID, plural(r.Claims, "site"))
 		if r.Proxy != "" {
 			a.printf("Read with \"wick browse LINK\", or with: curl -x socks5h://%s LINK", r.Proxy)
 		}
@@ -65,7 +65,7 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 		shown := &home.State{Blocks: state.Blocks[:min(most, len(state.Blocks))]}
 		blocksErr = printBlocks(a.out, "  ", home.Owner{State: shown, Ring: &home.Keyring{}}, live)
 		if more := len(state.Blocks) - most; more > 0 {
-			a.printf("  and %d more: see \"wick block list\"", more)
+			a.printf("  and %d more: see \"wick site list\"", more)
 		}
 	}
 	if rows := doctor.HolderRows(state, live); len(rows) > 0 {

@@ -77,7 +77,7 @@ func (a *app) readWelcome(text string) (card.Welcome, error) {
 		return welcome, errors.New(`that is a card, and not an invitation: give it to "wick friend add NAME", or ask for the output of "wick invite NAME"`)
 	}
 	if _, other := card.ParseInvitation(text); err != nil && other == nil {
-		return welcome, errors.New(`that invitation is for a site's second router: give it to "wick holder join"`)
+		return welcome, errors.New(`that invitation is for a site's second router: give it to "wick second-router join"`)
 	}
 	return welcome, err
 }

@@ -69,17 +69,17 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 		}
 	}
 	about(superseded, true, "A newer claim has replaced this router's on %s, which it no longer serves.",
-		"If you moved the block, run \"wick block forget NAME\". To take it back, run \"wick rekey NAME\".")
+		"If you moved the site, run \"wick site forget NAME\". To take it back, run \"wick rekey NAME\".")
 	about(retired, true, "The owner of %s has signed a newer claim, which this router has not been given.",
-		"Unless the first holder is only off, ask for a new invitation, or run \"wick block forget NAME\".")
+		"Unless the first router is only off, ask for a new invitation, or run \"wick site forget NAME\".")
 	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
 	about(untold, false, "The mesh has yet to hear of a revoked link to %s, so another router that serves it would accept the link.", "Keep the router running, with a friend up.")
 	about(unreachable, true, "Readers cannot reach %s just now.",
 		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
 	about(crowded, false, "Within the last hour, visitors have asked more of %s than its one hidden path can carry, so some waited or were turned away.",
-		"A second router would share them: its first holder runs \"wick holder invite NAME\". Smaller pages and pictures help too, and so does a faster line or a higher limit_mbit.")
+		"A second router would share them: its first router runs \"wick second-router invite NAME\". Smaller pages and pictures help too, and so does a faster line or a higher limit_mbit.")
 	about(paused, false, "Ports, readers' links or invitations of %s are paused, as they may have been taken back elsewhere.",
-		"Check them with \"wick block list\", \"wick link list\" and \"wick holder list\", then run \"wick block resume NAME\".")
+		"Check them with \"wick site list\", \"wick link list\" and \"wick second-router list\", then run \"wick site resume NAME\".")
 	var friends []string
 	for _, f := range state.Friends {
 		if f.Paused {
@@ -100,9 +100,9 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 				told[s.Source] = true
 				cause, remedy := whyTurnedAway(s)
 				if s.Trouble == control.OutOfDate && slices.ContainsFunc(b.Holders, control.Holder.IsUp) {
-					cause = "the site has had later files than " + s.Source + ", so this router leaves its readers to a follower"
-					remedy = fmt.Sprintf("Bring those files back with \"wick mirror %s %s\", or from the follower's copy if this is one file or readers may not list it. "+
-						"Only if no holder has them, run \"wick confirm %[2]s\" to go on without them.", linkTo(s), naming.Quote(s.Source))
+					cause = "the site has had later files than " + s.Source + ", so this router leaves its readers to a second router"
+					remedy = fmt.Sprintf("Bring those files back with \"wick mirror %s %s\", or from the second router's copy if this is one file or readers may not list it. "+
+						"Only if no router has them, run \"wick confirm %[2]s\" to go on without them.", linkTo(s), naming.Quote(s.Source))
 				}
 				findings = append(findings, Finding{
 					Blocks, true, fmt.Sprintf("Port %d of %s leads nowhere: %s.", s.Port, b.Name, cause),
@@ -139,7 +139,7 @@ func whyTurnedAway(s control.Service) (cause, remedy string) {
 		return "the router cannot read " + s.Source, "Let the router's user read it, and check its disk." + sandbox
 	case control.OutOfDate:
 		return "the site may have had later files than " + s.Source + ", so readers wait for those",
-			fmt.Sprintf("Bring back a holder that has them, or run \"wick confirm %s\" to serve the folder as it is.", naming.Quote(s.Source))
+			fmt.Sprintf("Bring back a router that has them, or run \"wick confirm %s\" to serve the folder as it is.", naming.Quote(s.Source))
 	case control.GivesAway:
 		return s.Detail, "Publish another program there: \"wick serve\" says what is needed."
 	case control.PrivatePage:

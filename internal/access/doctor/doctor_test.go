@@ -66,7 +66,7 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 		{func(s *control.Status) { s.CaughtUp = false }, Mesh, false, "learning"},
 		{func(s *control.Status) { s.Doors = smallMesh - 1 }, Mesh, false, "too small to hide in"},
 		{func(s *control.Status) { s.Blocks[0].Superseded = true }, Blocks, true, "wick rekey essays"},
-		{func(s *control.Status) { s.Blocks[0].Crowded = true }, Blocks, false, "wick holder invite essays"},
+		{func(s *control.Status) { s.Blocks[0].Crowded = true }, Blocks, false, "wick second-router invite essays"},
 		{func(s *control.Status) { s.Blocks[0].Saved = false }, Blocks, false, "saved the claim on essays"},
 		{func(s *control.Status) { s.Blocks = slices.Repeat([]control.Block{{Name: "b", Saved: true}}, 300) }, Blocks, true, "b, b, b and 297 more"},
 	} {

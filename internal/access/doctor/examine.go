@@ -211,7 +211,7 @@ func checkSettings(settings config.Config, state *home.State) (findings []Findin
 }
 
 func checkKeys(network claim.Network, state *home.State, ring *home.Keyring) (findings []Finding) {
-	const remedy = "If you changed the network, change it back. Otherwise run \"wick block forget %s\", then \"wick restore FILE\"."
+	const remedy = "If you changed the network, change it back. Otherwise run \"wick site forget %s\", then \"wick restore FILE\"."
 	for _, b := range state.Blocks {
 		if err := b.Verify(network); err != nil {
 			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, naming.Quote(b.Name))})

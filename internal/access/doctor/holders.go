@@ -32,9 +32,9 @@ func DescribeFollowing(f control.Following) string {
 	case f.Step == control.Behind:
 		return "catching up"
 	case f.Step == control.Away && f.Serving:
-		return "out of touch with the first holder, and serves what it has"
+		return "out of touch with the first router, and serves what it has"
 	}
-	return "looking for the first holder"
+	return "looking for the first router"
 }
 
 // HolderRows has a row of tab-separated cells for each router that follows this one, and each block that it follows.
@@ -98,7 +98,7 @@ func binWarnings(b control.Block) (findings []Finding) {
 
 func erasureWarning(holder, block string, at time.Time) Finding {
 	return Finding{
-		Blocks, false, fmt.Sprintf("At %s, %s begins to erase earlier versions of %s, as the first holder has ordered.", at.Local().Format(time.RFC3339), holder, block),
+		Blocks, false, fmt.Sprintf("At %s, %s begins to erase earlier versions of %s, as the first router has ordered.", at.Local().Format(time.RFC3339), holder, block),
 		fmt.Sprintf("\"wick history %[1]s\" shows which, and \"wick history erase %[1]s / --cancel\" keeps them.", naming.Quote(block)),
 	}
 }
@@ -112,7 +112,7 @@ func holderWarnings(status control.Status) (findings []Finding) {
 			remedy := fmt.Sprintf("The router keeps trying. Check that it can write to %s, and that the disk has room. "+
 				"The packaged service needs a BindPaths line for that folder.", f.Folder)
 			if f.OutOfDate {
-				remedy = fmt.Sprintf("It catches up once a holder with the later files is back. If none will be, run \"wick confirm %s\" to serve the copy as it is.", naming.Quote(f.Name))
+				remedy = fmt.Sprintf("It catches up once a router with the later files is back. If none will be, run \"wick confirm %s\" to serve the copy as it is.", naming.Quote(f.Name))
 			}
 			findings = append(findings, Finding{Blocks, false, fmt.Sprintf("The copy of %s is not in step: %s.", f.Name, f.Problem), remedy})
 		}
@@ -126,7 +126,7 @@ func holderWarnings(status control.Status) (findings []Finding) {
 			}
 			findings = append(findings, Finding{
 				Blocks, false, fmt.Sprintf("Files were changed in the copy of %s. The site's own are served, and the changed ones are kept as %s.", f.Name, list(paths)),
-				"Make changes on the first holder. Move or delete these once you have what you want of them.",
+				"Make changes on the first router. Move or delete these once you have what you want of them.",
 			})
 		}
 	}

@@ -24,6 +24,14 @@ type Finding struct {
 // A Step is one of the things that must work, each of which needs those before it.
 type Step string
 
+// String is the member's word. Scripts get the value itself.
+func (s Step) String() string {
+	if s == Blocks {
+		return "sites"
+	}
+	return string(s)
+}
+
 // The steps.
 const (
 	Files   Step = "files"
@@ -80,7 +88,7 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 	if connected && status.CaughtUp && status.Doors < smallMesh {
 		findings = append(findings, Finding{
 			Mesh, false, fmt.Sprintf("The mesh is too small to hide in: it has fewer than %d routers.", smallMesh),
-			"Until more members join, assume that others can tell which blocks are yours.",
+			"Until more members join, assume that others can tell which sites are yours.",
 		})
 	}
 	return append(findings, blockWarnings(status, state, connected)...)

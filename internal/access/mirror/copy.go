@@ -38,7 +38,7 @@ var (
 	errNotServed      = errors.New("the site lists it, but does not send it")
 	errSiteCannotRead = errors.New("the site cannot read it from its disk, or does not know which version is right")
 	errMismatch       = errors.New("what the site sends does not match its list; the file may be changing")
-	errNoSource       = errors.New("no other holder is within reach")
+	errNoSource       = errors.New("no other router is within reach")
 	errAhead          = errors.New("the copy has had a later change of it than this router knows of")
 	errUnwanted       = errors.New("it is no longer wanted")
 )

@@ -27,12 +27,12 @@ import (
 // A mirror keeps the list that it last followed, and that list's edition. Holders whose files are older refuse it.
 
 // ErrOlder is the error for a holder whose files are older than the copy's.
-var ErrOlder = errors.New("the holder that answers has older files than this copy")
+var ErrOlder = errors.New("the router that answers has older files than this copy")
 
 // ErrUnordered is the error for a holder that would replace or remove files, and cannot show that its own are newer.
 var ErrUnordered = errors.New("the router that answers is not the one that this copy has followed, and its files may be older")
 
-var errCatchingUp = errors.New("the holder that answers is catching up")
+var errCatchingUp = errors.New("the router that answers is catching up")
 
 var errVerifying = errors.New("the site is reading its files again")
 

@@ -183,7 +183,7 @@ func (c *Claim) unlist(owner home.Owner, b *home.Block, newest *claim.Claim, ask
 func (c *Claim) retire(owner home.Owner, name string, newest *claim.Claim) error {
 	b := owner.State.Block(name)
 	if b == nil || b.Standing != home.Held || newest.Beats(&b.Claim) {
-		return fmt.Errorf("this router no longer has the newest claim on %s: \"wick rekey %s\" takes it back, and retires every holder", name, naming.Quote(name))
+		return fmt.Errorf("this router no longer has the newest claim on %s: \"wick rekey %s\" takes it back, and retires every second router", name, naming.Quote(name))
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return h.Name == c.Retiring })
 	tagKey := b.TagKey()

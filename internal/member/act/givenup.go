@@ -26,11 +26,11 @@ func (c *Claim) EveryBlock(owner home.Owner) (names, idle []string, _ error) {
 		case err == nil:
 			idle = append(idle, name)
 		case c.NewLinks:
-			return nil, nil, fmt.Errorf("%w. If you will never serve it again, run \"wick block forget %s\"", err, naming.Quote(name))
+			return nil, nil, fmt.Errorf("%w. If you will never serve it again, run \"wick site forget %s\"", err, naming.Quote(name))
 		}
 	}
 	if len(names)+len(idle) == 0 {
-		return nil, nil, errors.New("no block of yours is here: bring them back with \"wick restore FILE\" or \"wick keys recover\", or add --phrase to take over one that this router follows")
+		return nil, nil, errors.New("no site of yours is here: bring them back with \"wick restore FILE\" or \"wick keys recover\", or add --phrase to take over one that this router follows")
 	}
 	return names, idle, nil
 }

@@ -176,13 +176,13 @@ func (b *Backup) verify() error {
 	network := claim.NetworkNamed(b.Network)
 	problems := []error{naming.Check("network", b.Network)}
 	for _, key := range b.Keys {
-		problems = append(problems, naming.Check("block", key.Name), key.Verify(network))
+		problems = append(problems, naming.Check("site", key.Name), key.Verify(network))
 	}
 	for _, block := range b.Blocks {
-		problems = append(problems, naming.Check("block", block.Name), block.Verify(network))
+		problems = append(problems, naming.Check("site", block.Name), block.Verify(network))
 	}
 	for _, name := range b.Followed {
-		problems = append(problems, naming.Check("block", name))
+		problems = append(problems, naming.Check("site", name))
 	}
 	for _, nickname := range b.Nicknames {
 		_, hostErr := claim.ParseLink(nickname.Host)

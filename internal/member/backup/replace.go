@@ -40,7 +40,7 @@ func (b *Backup) Lacks(old *Backup, named bool) (lost, ended []string) {
 func lostOf(was, now *home.Block, sameRouter bool) (lost, ended []string) {
 	name := naming.Quote(was.Name)
 	if now == nil {
-		return []string{"the block " + name}, nil
+		return []string{"the site " + name}, nil
 	}
 	if was.Claim.Beats(&now.Claim) {
 		lost = append(lost, "a newer claim on "+name)

@@ -11,7 +11,7 @@ import (
 // ErrSeveralInvitations is ErrSeveral for either kind of invitation.
 var ErrSeveralInvitations = errors.New("the text holds two different invitations: paste only one")
 
-var invitations = invitationEnvelope("wickinvite", "the site's owner prints it with: wick holder invite NAME")
+var invitations = invitationEnvelope("wickinvite", "the site's owner prints it with: wick second-router invite NAME")
 
 func invitationEnvelope(prefix, source string) envelope {
 	return envelope{
@@ -46,7 +46,7 @@ func ParseInvitation(text string) (i Invitation, _ error) {
 		raw = raw[copy(field, raw):]
 	}
 	if i.Network = string(bytes.TrimRight(raw, "\x00")); i.Network == "" || len(i.Network) > MaxNetwork {
-		return Invitation{}, errors.New("the invitation was not made by wick: ask for the output of: wick holder invite NAME")
+		return Invitation{}, errors.New("the invitation was not made by wick: ask for the output of: wick second-router invite NAME")
 	}
 	return i, nil
 }

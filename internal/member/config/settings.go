@@ -25,7 +25,7 @@ type Setting struct {
 // Settings lists the keys of config.toml, in the order in which Create writes them.
 var Settings = []Setting{
 	{
-		"network", "The mesh to join. Friends must use the same name. Blocks belong to it, so it\ncannot change once you have claimed one. A change needs a restart, and a new card.",
+		"network", "The mesh to join. Friends must use the same name. Sites belong to it, so it\ncannot change once you have claimed one. A change needs a restart, and a new card.",
 		`"lanternwick"`, func(c *Config) any { return &c.Network },
 		func(c *Config) (err error) { c.Network, err = naming.CleanNetwork(c.Network); return err },
 	}, {

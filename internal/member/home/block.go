@@ -68,14 +68,14 @@ func (b *Block) Verify(network claim.Network) error {
 
 func (b *Block) check() error {
 	if b.Standing != Held && b.Standing != Superseded && b.Standing != GivenUp {
-		return fmt.Errorf("block %q has the unknown standing %q", b.Name, b.Standing)
+		return fmt.Errorf("site %q has the unknown standing %q", b.Name, b.Standing)
 	}
 	if b.Legs < 0 || b.Legs > MaxLegs {
-		return fmt.Errorf("block %q has %d legs, not 0 to %d", b.Name, b.Legs, MaxLegs)
+		return fmt.Errorf("site %q has %d legs, not 0 to %d", b.Name, b.Legs, MaxLegs)
 	}
 	for _, s := range slices.Concat(b.Services, b.Paused) {
 		if s.malformed() {
-			return fmt.Errorf("block %q has a malformed service on port %d", b.Name, s.Port)
+			return fmt.Errorf("site %q has a malformed service on port %d", b.Name, s.Port)
 		}
 	}
 	return cmp.Or(b.checkLinks(), b.checkHolders())

@@ -106,7 +106,7 @@ func (d *Dir) UpdateKeys(change func(*State, *Keyring) error) error {
 		}
 		// Whatever else the keyring fails to gain here, its seeds and the state bring back.
 		if err := d.replaceKeys(safe, ring); err != nil && slices.ContainsFunc(safe.Keys, func(k BlockKey) bool { return ring.At(k.Host) == nil }) {
-			return fmt.Errorf("the block is gone from this router, but its key is still here: %w. Run the command again", err)
+			return fmt.Errorf("the site is gone from this router, but its key is still here: %w. Run the command again", err)
 		}
 		return nil
 	})

@@ -192,7 +192,7 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 		grants = append(grants, b.grant(g, end))
 		return g.id
 	}
-	whole := b.pausing(Grant{id: blockID(address), what: "the block"}, b.HasPaused(), func(b *Block) {
+	whole := b.pausing(Grant{id: blockID(address), what: "the site"}, b.HasPaused(), func(b *Block) {
 		b.PausePorts()
 		for i := range b.Holders {
 			b.Holders[i].Paused = !b.Holders[i].Joined()

@@ -197,11 +197,11 @@ func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 	case b.Standing != Held:
 		return Holder{}, claim.Link{}, fmt.Errorf("this router does not serve %s: first run \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
 	case h != nil && h.Joined():
-		return Holder{}, claim.Link{}, fmt.Errorf("%q already holds %s: choose another name, or first run \"wick holder remove %s %s\"", name, b.Name, naming.Quote(b.Name), naming.Quote(name))
+		return Holder{}, claim.Link{}, fmt.Errorf("%q already holds %s: choose another name, or first run \"wick second-router remove %s %s\"", name, b.Name, naming.Quote(b.Name), naming.Quote(name))
 	case h != nil:
 		h.Paused = false
 	case len(b.Holders) >= MaxHolders:
-		return Holder{}, claim.Link{}, fmt.Errorf("a block has at most %d further holders, counting unused invitations: see \"wick holder list\" and \"wick holder remove\"", MaxHolders)
+		return Holder{}, claim.Link{}, fmt.Errorf("a site has at most %d second routers, counting unused invitations: see \"wick second-router list\" and \"wick second-router remove\"", MaxHolders)
 	default:
 		random := randomKey()
 		b.Holders = append(b.Holders, Holder{Name: name, Pass: Pass(random[:])})
@@ -216,7 +216,7 @@ func (o Owner) Join(invitation claim.Link, name, folder string) (string, error) 
 	f := Following{Link: Link{claim.Link{Block: block, Secret: invitation.Secret}}, Pass: Pass(invitation.Pass), Key: randomKey(), Folder: Path(folder), Pending: true}
 	b, before := s.BlockAt(block), s.Following(block)
 	if b != nil && before == nil && b.Standing == Held && (!b.Copied || len(b.Holders) > 0) {
-		return "", fmt.Errorf("this router is the first holder of %s: use the invitation on another", b.Name)
+		return "", fmt.Errorf("this is the first router of %s: use the invitation on another", b.Name)
 	}
 	if before != nil {
 		if name = before.Name; before.Pass == f.Pass {
@@ -402,14 +402,14 @@ func (o Owner) Share(b *Block) Shared {
 	return Shared{c.Claim[:], Key(c.Key), c.Links, slices.DeleteFunc(c.Holders, func(h Holder) bool { return !h.Joined() }), offer}
 }
 
-var errShared = errors.New("another holder has sent something that is not valid")
+var errShared = errors.New("another router has sent something that is not valid")
 
 // Take brings a followed block into step. Whatever the other holder says, it publishes nothing but
 // the copies, takes no older claim, and lets in no link that this router knows to be revoked.
 func (o Owner) Take(block claim.Address, shared Shared) error {
 	f, here := o.State.Following(block), o.State.BlockAt(block)
 	if f == nil || here != nil && here.Standing == GivenUp {
-		return errors.New("this router no longer follows the block")
+		return errors.New("this router no longer follows the site")
 	}
 	b := Block{Name: f.Name, Address: block, Legs: DefaultLegs}
 	if here != nil {
@@ -459,7 +459,7 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 func (o Offer) check() error {
 	folders := o.Folders()
 	if len(folders) > MaxFolders {
-		return fmt.Errorf("a follower copies at most %d folders", MaxFolders)
+		return fmt.Errorf("a second router copies at most %d folders", MaxFolders)
 	}
 	for i, f := range folders {
 		if f.File != "" && (!filepath.IsLocal(f.File) || filepath.Base(f.File) != f.File || f.File[0] == '.') || f.Files.UDP ||
@@ -472,14 +472,14 @@ func (o Offer) check() error {
 
 func (b *Block) checkHolders() error {
 	if len(b.Holders) > MaxHolders {
-		return fmt.Errorf("block %q has more than %d holders", b.Name, MaxHolders)
+		return fmt.Errorf("site %q has more than %d second routers", b.Name, MaxHolders)
 	}
 	for _, h := range b.Holders {
-		if err := naming.Check("holder", h.Name); err != nil {
+		if err := naming.Check("second router", h.Name); err != nil {
 			return err
 		}
 		if h.Pass == (Pass{}) {
-			return fmt.Errorf("holder %q has no pass", h.Name)
+			return fmt.Errorf("second router %q has no pass", h.Name)
 		}
 	}
 	return nil
@@ -487,7 +487,7 @@ func (b *Block) checkHolders() error {
 
 func (f *Following) check() error {
 	if !filepath.IsAbs(string(f.Folder)) || f.Key == (Key{}) {
-		return fmt.Errorf("the followed block %q lacks its folder or key", f.Name)
+		return fmt.Errorf("the followed site %q lacks its folder or key", f.Name)
 	}
 	return f.Offer.check()
 }

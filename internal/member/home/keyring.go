@@ -55,7 +55,7 @@ func (k *BlockKey) Link(network claim.Network) claim.Link {
 // Verify checks that the key owns the host it is filed under.
 func (k *BlockKey) Verify(network claim.Network) error {
 	if claim.BlockKey(k.Key).Address(network).Host() != k.Host || k.Serial>>serialBits != 0 || k.Renewals < 0 || k.Renewals > lastCount {
-		return fmt.Errorf("the block key of %q is damaged or belongs to another network", k.Name)
+		return fmt.Errorf("the site key of %q is damaged or belongs to another network", k.Name)
 	}
 	return nil
 }
@@ -69,7 +69,7 @@ func (d *Dir) Keyring() (*Keyring, error) {
 	ring.Version = keysVersion // version 1 only lacks a field
 	for _, key := range ring.Keys {
 		if _, err := claim.ParseHost(key.Host); err != nil {
-			return nil, fmt.Errorf("%s is damaged: block %q: %w", d.Path(store.KeysFile), key.Name, err)
+			return nil, fmt.Errorf("%s is damaged: site %q: %w", d.Path(store.KeysFile), key.Name, err)
 		}
 	}
 	return ring, nil

@@ -317,17 +317,17 @@ func (l *Links) merge(other Links) {
 func (b *Block) checkLinks() error {
 	main := b.Links.Main
 	if l := &b.Links; l.Era < 0 || l.Era >= lastCount/countsPerEra || l.Leap < 0 || l.Leap >= countsPerEra {
-		return fmt.Errorf("the links of block %q are of the era %d and the leap %d, which is out of range", b.Name, l.Era, l.Leap)
+		return fmt.Errorf("the links of site %q are of the era %d and the leap %d, which is out of range", b.Name, l.Era, l.Leap)
 	}
 	if main.Bare() && (WasUnlisted(&b.Claim) || len(b.Links.Readers) > 0) || !main.Bare() && main.Block != b.Address {
-		return fmt.Errorf("block %q lacks its main link", b.Name)
+		return fmt.Errorf("site %q lacks its main link", b.Name)
 	}
 	for _, r := range b.Links.Readers {
 		if err := naming.Check("reader", r.Name); err != nil {
 			return err
 		}
 		if r.Link.Block != b.Address || r.Link.Secret != main.Secret || slices.Contains(b.Links.Revoked, r.Link) {
-			return fmt.Errorf("the link of %q is revoked, or does not lead to block %q", r.Name, b.Name)
+			return fmt.Errorf("the link of %q is revoked, or does not lead to site %q", r.Name, b.Name)
 		}
 	}
 	return nil

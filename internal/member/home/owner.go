@@ -87,7 +87,7 @@ func (o Owner) OwnNames() []string {
 
 // NoSuchBlock is the error for a name that is not in use.
 func NoSuchBlock(name string) error {
-	return fmt.Errorf("you have no block named %q: \"wick block list\" shows yours, and \"wick claim %s\" makes it", name, naming.Quote(name))
+	return fmt.Errorf("you have no site named %q: \"wick site list\" shows yours, and \"wick claim %s\" makes it", name, naming.Quote(name))
 }
 
 // Listing is the member's choice of who may visit a block.
@@ -103,7 +103,7 @@ const (
 // Mint makes a new block under an unused name, and signs its first claim.
 func (o Owner) Mint(name string, listing Listing) error {
 	if o.joining(name) != nil {
-		return fmt.Errorf("this router is still joining a block named %q: choose another name", name)
+		return fmt.Errorf("this router is still joining a site named %q: choose another name", name)
 	}
 	source := o.Lent
 	if source == nil {
@@ -111,7 +111,7 @@ func (o Owner) Mint(name string, listing Listing) error {
 		source.EnsureSeed()
 	}
 	if len(source.Seeds) == 0 {
-		return fmt.Errorf("a new block needs your keys, which are not on this router: %w", ErrNoKey)
+		return fmt.Errorf("a new site needs your keys, which are not on this router: %w", ErrNoKey)
 	}
 	key := source.mint(o.Network)
 	if key.Name, key.Unlisted = name, listing != Public; o.Lent == nil {
@@ -165,7 +165,7 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	}
 	next, ok := key.placeAfter(placeOf(&best), takeover, now)
 	if !ok {
-		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block on a new router, and tell your readers", key.Name)
+		return fmt.Errorf("somebody with the site key of %q has signed the last possible claim: claim a new site on a new router, and tell your readers", key.Name)
 	}
 	left, err := o.countRenewals(&key, next, renew) // also for a public block, which a claim that nobody here has seen may have unlisted
 	if err != nil {
@@ -213,7 +213,7 @@ func (o Owner) Key(name string) (BlockKey, error) {
 		}
 	}
 	if !ok {
-		return BlockKey{}, fmt.Errorf("the block key of %q is not on this router: %w", name, ErrNoKey)
+		return BlockKey{}, fmt.Errorf("the site key of %q is not on this router: %w", name, ErrNoKey)
 	}
 	key.Name = name
 	return key, nil
@@ -278,7 +278,7 @@ func (o Owner) Rename(name, to string) error {
 		return NoSuchBlock(name)
 	}
 	if _, taken := o.Find(to); taken || o.joining(to) != nil {
-		return fmt.Errorf("you already have a block named %q: choose another name", to)
+		return fmt.Errorf("you already have a site named %q: choose another name", to)
 	}
 	if b := o.State.BlockAt(address); b != nil {
 		b.Name = to

@@ -214,9 +214,9 @@ func (s *State) keepRemarks(now time.Time) {
 }
 
 func (s *State) remarkAbsent(block sealed.Item) {
-	text := fmt.Sprintf("The block %s is not on this router. \"wick keys recover\" and \"wick rekey %s\" bring it back with its ports and readers.", block.Name, naming.Quote(block.Name))
+	text := fmt.Sprintf("The site %s is not on this router. \"wick keys recover\" and \"wick rekey %s\" bring it back with its ports and readers.", block.Name, naming.Quote(block.Name))
 	if block.Data == followedBlock {
-		text = fmt.Sprintf("This router no longer follows %s. Ask its first holder to invite it again.", block.Name)
+		text = fmt.Sprintf("This router no longer follows %s. Ask its first router to invite it again.", block.Name)
 	}
 	s.remark(Remark{Text: text, Absent: Link{claim.Link{Block: block.Block}}})
 }
@@ -283,7 +283,7 @@ func (r *recollection) takeReader(b *Block, item sealed.Item, waited bool) fate 
 // takeHolder pauses no follower that has joined, since it has the serving key whatever this router says.
 func (r *recollection) takeHolder(b *Block, item sealed.Item) fate {
 	secret, same := sealed.Unwrap(b.Key[:], item.Ending, item.Data)
-	if !same || len(secret) != len(Pass{})+len(Key{}) || naming.Check("holder", item.Name) != nil {
+	if !same || len(secret) != len(Pass{})+len(Key{}) || naming.Check("second router", item.Name) != nil {
 		return outdated
 	}
 	h := Holder{Pass: Pass(secret), Key: Key(secret[len(Pass{}):])}
@@ -292,7 +292,7 @@ func (r *recollection) takeHolder(b *Block, item sealed.Item) fate {
 		here.Key = cmp.Or(here.Key, h.Key)
 		here.Paused = here.Paused && !here.Joined()
 	case len(b.Holders) >= MaxHolders:
-		r.remark(Remark{Text: fmt.Sprintf("The holder %s of %s has not returned, since a block has at most %d.", item.Name, b.Name, MaxHolders)})
+		r.remark(Remark{Text: fmt.Sprintf("The second router %s of %s has not returned, since a site has at most %d.", item.Name, b.Name, MaxHolders)})
 	default:
 		h.Name = naming.Unused(item.Name, func(name string) bool {
 			return slices.ContainsFunc(b.Holders, func(other Holder) bool { return other.Name == name })

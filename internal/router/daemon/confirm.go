@@ -81,7 +81,7 @@ func (f publishedFolder) awayProblems() (problems []string) {
 		if loss.Confirmable() {
 			remedy += ", or " + f.confirm() + " to go on without those files"
 		}
-		problems = append(problems, fmt.Sprintf("%q %s, so followers and mirrors of %s keep what they have of it: %s",
+		problems = append(problems, fmt.Sprintf("%q %s, so second routers and mirrors of %s keep what they have of it: %s",
 			filepath.Join(f.Folder, loss.Place), loss.Cause, f.block, remedy))
 	}
 	return problems
@@ -95,18 +95,18 @@ func (f publishedFolder) editionProblems() (problems []string) {
 	older := fmt.Sprintf("files of %s on port %d are older than those that it has served before, as on a disk that was put back", f.block, f.Port)
 	switch names, count := f.unsettled(); {
 	case h.Behind():
-		problems = append(problems, "the "+older+", so this router serves only what has changed since: bring back a follower that has the later ones"+orConfirm)
+		problems = append(problems, "the "+older+", so this router serves only what has changed since: bring back a second router that has the later ones"+orConfirm)
 	case count > 0:
 		if count > len(names) {
 			names = append(names, fmt.Sprintf("and %d more", count-len(names)))
 		}
-		problems = append(problems, fmt.Sprintf("some %s, so followers and mirrors keep theirs, and readers get the later version or none (%s): fetch those back with \"wick mirror LINK %s\"%s",
+		problems = append(problems, fmt.Sprintf("some %s, so second routers and mirrors keep theirs, and readers get the later version or none (%s): fetch those back with \"wick mirror LINK %s\"%s",
 			older, strings.Join(names, ", "), naming.Quote(f.Folder), orConfirm))
 	case f.site.MirrorIsAhead():
 		problems = append(problems, "the "+older+", so a mirror keeps its own: bring the later ones back from there"+orConfirm)
 	}
 	if h.Displaced() {
-		problems = append(problems, fmt.Sprintf("another router is the first holder of %s too, as when a copy of this directory runs, so followers that were away may serve old files: stop one of the two", f.block))
+		problems = append(problems, fmt.Sprintf("another router is the first one of %s too, as when a copy of this directory runs, so second routers that were away may serve old files: stop one of the two", f.block))
 	}
 	return problems
 }

@@ -114,7 +114,7 @@ func chooseFirstHops(settings config.Config, state *home.State) (ids []tunnel.Pe
 	}
 	if len(ids) == 0 && len(settings.FirstHopFriends) > 0 {
 		const nobody = tunnel.MaxPeers
-		return []tunnel.PeerID{nobody}, errors.New("none of first_hop_friends is a friend, so your blocks are not served: change it with \"wick set\"")
+		return []tunnel.PeerID{nobody}, errors.New("none of first_hop_friends is a friend, so your sites are not served: change it with \"wick set\"")
 	}
 	return ids, nil
 }

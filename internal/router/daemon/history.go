@@ -104,7 +104,7 @@ func (d *Daemon) DialKeeper(ctx context.Context, path, name string) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	err = fmt.Errorf("the follower %s is out of reach", name)
+	err = fmt.Errorf("the second router %s is out of reach", name)
 	for began := time.Now(); time.Since(began) < keeperWait; { // one that has just restarted is soon met again
 		sources := f.keepers()
 		if at := slices.IndexFunc(sources, func(s mirror.Source) bool { return s.Name == name }); at >= 0 {
@@ -142,7 +142,7 @@ func (d *Daemon) Mending(ctx context.Context, path string) (m control.Mending, _
 	}
 	h := f.site.Holder()
 	if h.Behind() {
-		return m, errors.New("the site has had later changes than this router knows of: start a follower that has them, and run the same command again")
+		return m, errors.New("the site has had later changes than this router knows of: start a second router that has them, and run the same command again")
 	}
 	e, names := h.Edition(), slices.Collect(h.Unsettled(f.files.Folder))
 	for _, loss := range f.files.Away() {

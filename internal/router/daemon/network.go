@@ -33,7 +33,7 @@ func leaveOtherNetwork(dir *home.Dir, network string) error {
 func checkMayLeave(dir *home.Dir, last, network string) error {
 	state, err := dir.State()
 	if err == nil && len(state.Blocks) > 0 && state.Blocks[0].Verify(claim.NetworkNamed(network)) != nil {
-		return fmt.Errorf("your blocks belong to the network %q, not %q: run \"wick set network %[1]s\"", last, network)
+		return fmt.Errorf("your sites belong to the network %q, not %q: run \"wick set network %[1]s\"", last, network)
 	}
 	return err
 }

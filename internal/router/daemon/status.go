@@ -125,7 +125,7 @@ func (d *Daemon) heldBlock(name string) (*home.Block, error) {
 	b := d.state.Block(name)
 	switch {
 	case b == nil || b.Standing == home.GivenUp:
-		return nil, fmt.Errorf("this router has no block named %q: see \"wick status\"", name)
+		return nil, fmt.Errorf("this router has no site named %q: see \"wick status\"", name)
 	case b.Standing == home.Superseded || d.node.Block(b.Address).Superseded:
 		return nil, control.ErrSuperseded
 	}

@@ -168,7 +168,7 @@ func (s *Site) checkDisk() error {
 		return err
 	}
 	if under, _ := filepath.Rel(now, was); filepath.IsLocal(under) && (&mirror.Copy{Folder: named}).Check() != nil {
-		return fmt.Errorf("the copy was on a disk that is not mounted at %s now: mount that, or run \"wick holder join\" again to copy the site anew", was)
+		return fmt.Errorf("the copy was on a disk that is not mounted at %s now: mount that, or run \"wick second-router join\" again to copy the site anew", was)
 	}
 	if again, err := disk.MountPointOf(there); err != nil || again != now {
 		return cmp.Or(err, errors.New("the disk of the copy is being mounted"))

@@ -125,7 +125,7 @@ func (s *Site) dial(ctx context.Context, key home.Key, g greeting) (net.Conn, er
 	return nil, errOutOfReach
 }
 
-var errOutOfReach = errors.New("no holder that has the file is within reach")
+var errOutOfReach = errors.New("no router that has the file is within reach")
 
 // anyPick leaves room for the picks of leastLooks looks.
 func anyPick() byte { return rand.N[byte](255 - leastLooks*(home.MaxHolders+2)) }

@@ -86,7 +86,7 @@ func (s *Site) noteFound(port home.Port) {
 func (p *Part) Token(e edition.Edition, after, list string) (string, error) {
 	v := p.view()
 	if v.Leader.Seal == (home.Key{}) {
-		return "", errors.New("the follower has yet to meet its first holder")
+		return "", errors.New("the second router has yet to meet its first router")
 	}
 	token := p.lasting(e).Token(v.Leader.Seal)
 	had, known := edition.OpenToken(v.Leader.Seal, after)

@@ -48,7 +48,7 @@ func TestAFollowerWritesNothingUnderAnEmptyMountPoint(t *testing.T) {
 			unmount()
 			first.start()
 			time.Sleep(time.Minute)
-			if within != "sites/copy" && !strings.Contains(second.describe().Problem, "holder join") {
+			if within != "sites/copy" && !strings.Contains(second.describe().Problem, "second-router join") {
 				t.Errorf("%s: it is %+v", within, second.describe())
 			}
 			must(0, os.MkdirAll(copied, 0o700))

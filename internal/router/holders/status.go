@@ -146,9 +146,9 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	}
 	switch {
 	case f.Step == control.Away && v.Upgraded:
-		f.OutOfDate, f.Problem = !v.Serving(), "it has met no other holder since its upgrade, and they must be upgraded too"
+		f.OutOfDate, f.Problem = !v.Serving(), "it has met no other router since its upgrade, and they must be upgraded too"
 	case s.Withholds():
-		f.OutOfDate, f.Problem = true, "the site has changed since it was copied, or may have, so readers wait for a holder with the later files"
+		f.OutOfDate, f.Problem = true, "the site has changed since it was copied, or may have, so readers wait for a router with the later files"
 	case problem != nil:
 		f.Problem = problem.Error()
 	case f.Step == control.Away && f.Lacking > 0:
