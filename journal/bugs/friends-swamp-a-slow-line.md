@@ -2,13 +2,13 @@
 
 State: open. Rank 2. Harm: crash or hang.
 
-When many friends all send at once into a slow line, they take one another's tunnels down. It takes three friends at 64 kbit/s, eight at 256 kbit/s, or sixteen at 1 Mbit/s.
+When many friends all send at once into a slow line, one of their tunnels can go down for a moment. It takes three friends at 64 kbit/s, or sixteen at 1 Mbit/s.
 
 **Found by.** The project's own measurements of an earlier release.
 
 **How it showed.** We played 18 simulated lines for two minutes each: 64 to 1,000 kbit/s, with 3 to 16 friends and buffers of 0.1 to 3 s. A tunnel went down on every one, mostly within 10 s. Their tunnels also count as lossy.
 
-**Cause.** A tunnel never sends under 64 kbit/s, so together they keep the buffer overflowing. One friend's packets are then all lost for longer than a tunnel may be silent. Pings and repeated packets, which are not paced, add to the load.
+**Cause.** A tunnel never sent under 64 kbit/s, so together they kept the buffer overflowing. One friend's packets were then all lost for longer than a tunnel may be silent. Pings and repeated packets, which were not paced, added to the load.
 
 **Tried and failed.** Each row adds to the one before. None was kept. A lower least rate would also let any download on the member's line starve the tunnels, and five seconds of patience would slow every repair.
 
@@ -30,6 +30,9 @@ Real routers that each sent a large file for a minute showed the bug only mildly
 | 256 kbit/s, 8 friends, a buffer of 0.5 s | 3 of 272 | 0 of 273 |
 | 1 Mbit/s, 16 friends, 0.1 s | 0 of 273 | 0 of 273 |
 
-**What to try.** Give shares only once a friend has been silent for seconds and come back, and end them after some seconds with no loss.
+**Fix.** For the most part: [the senders back off together, and patience follows the whole line](../crowded-lines.md). In 90 simulated cases of two minutes, tunnels went down 36 times, against 2,609.
+14 of the cases still have one, against all 90.
 
-**Test.** `tunnel.TestFriendsWhoAllSendIntoASlowLineStayUp`, which is expected to fail.
+**What to try.** A sender whose first probe was lost takes the line for 20 Mbit/s, and its first flight floods it. The receiver could tell its friends the rate that it has measured.
+
+**Test.** `tunnel.TestFriendsWhoAllSendIntoASlowLineStayUp` plays five lines, which must pass. `tunnel.TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws` plays harder ones until one fails, which is expected to fail.

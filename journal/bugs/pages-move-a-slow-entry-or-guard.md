@@ -25,6 +25,8 @@ A leg that is silent for over 30 s is given up, as it must be if the site is to 
 
 **Fix.** In part: the table's rules. An excuse by sessions lasts 16 s at most, since a dropper could pass one session of its own. The two waits rest on what the router measures itself.
 
+The tunnel now [finds a line's new rate within a second](../crowded-lines.md#a-line-that-has-just-become-slow), and a probe also waits for four of the link's longest recent round trips. Of 48 cases with 96 pictures, the guard moved in one, against three.
+
 **Tried and failed.**
 
 | Change | Result |

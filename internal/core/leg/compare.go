@@ -39,7 +39,8 @@ func (g *Guest) ComparableAt(via route.Friend, then time.Duration) time.Duration
 	if !remote || via == friend {
 		return 0
 	}
-	return then + fullLinkTrips*g.d.Flows.Health(friend).RTT + fullLinkRounds*g.d.Flows.Round(friend)
+	health := g.d.Flows.Health(friend) // its queue may have held a probe for seconds, and be gone by now
+	return then + max(fullLinkTrips*health.RTT, fullLinkRounds*health.WorstRTT) + fullLinkRounds*g.d.Flows.Round(friend)
 }
 
 // HopeEnds returns when the guest stops being a reason not to draw another door. Only a control can condemn

@@ -15,8 +15,6 @@ const (
 	slowDialInterval = DialledWithin / 3
 	// On a line slower than slowLine, in bytes a second, dialling on every tick would crowd out the answers.
 	slowLine = 500e3 / 8
-	// redialAfter of silence, the friend may have restarted or moved.
-	redialAfter = 600 * time.Millisecond
 	// learnedAddressLifetime ends dialling to an address that the friend only used, and never called its own.
 	learnedAddressLifetime = time.Hour
 	maxAddresses           = 16
@@ -25,7 +23,7 @@ const (
 // dialOnTick sends hellos if a new session is needed.
 func (p *peer) dialOnTick(now time.Duration) {
 	s := p.current
-	if s == nil || now-s.began >= settleTime && (now-p.silentSince() >= redialAfter || p.theirFlags&flagDeaf != 0) {
+	if s == nil || now >= s.settledAt && (now-p.silentSince() >= p.redialAfter() || p.theirFlags&flagDeaf != 0) {
 		if now-p.lastDial >= p.dialGap(now) {
 			p.dial(now)
 		}
@@ -35,11 +33,8 @@ func (p *peer) dialOnTick(now time.Duration) {
 		p.judgeCarrier(now)
 		p.reviewCarrier(now)
 	}
-	switch { // these name the friend's incarnation, so that a recording is of no use once it has restarted
-	case p.leader && (now-s.began >= rekeyAfter || s.packets >= rekeyAfterPackets || s.ours != p.endpoint.settings()):
-		p.initiate(now, p.way, s.theirs.incarnation)
-	case s.ours != p.endpoint.settings():
-		p.sendHello(now, p.way, kindKnock, s.theirs.incarnation, nil)
+	if s.ours != p.endpoint.settings() || p.leader && (now-s.began >= rekeyAfter || s.packets >= rekeyAfterPackets) {
+		p.sendKnock(now, p.way, s.theirs.incarnation) // so a recording is of no use once the friend has restarted
 	}
 }
 
@@ -53,7 +48,7 @@ func (p *peer) dialGap(now time.Duration) time.Duration {
 	case hopeless || p.endpoint.onSlowLine():
 		return slowDialInterval
 	case max(p.lastHeard, p.lastHello) > p.dialSince:
-		return min((now-p.dialSince)/4, slowDialInterval)
+		return min((now-max(p.dialSince, p.metAt))/4, slowDialInterval)
 	}
 	return 0
 }
@@ -72,21 +67,26 @@ func (e *Endpoint) onSlowLine() bool {
 
 // dial tries every address of the friend, the best carrier first.
 func (p *peer) dial(now time.Duration) {
-	p.lastDial, p.dialNow, p.dialSince = now, false, min(p.dialSince, now)
+	p.lastDial, p.dialSince = now, min(p.dialSince, now)
 	p.dials++
 	p.callBy(now, MainPort)
+	p.dialNow = false
 	p.tryFallbacks(now)
 }
 
+// callBy risks an initiation only on new addresses. It can be as large as a dozen knocks, and the friend may be off.
 func (p *peer) callBy(now time.Duration, carrier Carrier) {
-	for to := range p.targets(now) {
-		switch {
+	for address := range p.targets(now) {
+		switch to := (Way{address, carrier}); {
 		case p.invited != nil:
-			p.introduce(now, Way{to, carrier})
-		case p.leader:
-			p.initiate(now, Way{to, carrier}, 0)
-		default:
-			p.sendHello(now, Way{to, carrier}, kindKnock, 0, nil)
+			p.introduce(now, to)
+		case p.leader && p.dialNow:
+			initiation := p.initiation(now, p.secret().attempt)
+			if initiation != nil {
+				p.sendParts(now, to, 0, initiation, allParts)
+			}
+		case p.leader || !p.justKnocked(now, to):
+			p.sendKnock(now, to, 0)
 		}
 	}
 }
@@ -129,3 +129,8 @@ func (p *peer) setAddresses(addresses []netip.AddrPort) {
 func (p *peer) redial() { p.dialNow, p.lastFallback = !p.up && p.pairKey != nil, longAgo }
 
 func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
+
+// redialAfter of silence, the friend may have restarted or moved.
+func (p *peer) redialAfter() time.Duration {
+	return 2 * min(max(p.slowness(p.lastHeard), downAfter), longestStall) / 3
+}

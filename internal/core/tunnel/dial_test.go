@@ -8,7 +8,11 @@ import (
 
 // star returns a router whose friends all share its line, in both directions.
 func star(t *testing.T, l line, friends int) (n *network, home *router, allUp func() bool) {
-	n = newNetwork(t, 1)
+	return seededStar(t, 1, l, friends)
+}
+
+func seededStar(t *testing.T, seed uint64, l line, friends int) (n *network, home *router, allUp func() bool) {
+	n = newNetwork(t, seed)
 	home = n.addRouter(l, 0).onMachine()
 	home.downlink = &l
 	for id := range PeerID(friends) {

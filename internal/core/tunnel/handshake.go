@@ -3,6 +3,7 @@ package tunnel
 import (
 	"bytes"
 	"crypto/cipher"
+	"crypto/mlkem"
 	"encoding/binary"
 	"math"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 // Of two friends, the one with the greater key leads: only it initiates Noise
-// handshakes, and the other dials by knocking. So dialling from both ends at
+// handshakes, and the other asks for one by knocking. So dialling from both ends at
 // once, or to several addresses, still yields one session.
 
 func (e *Endpoint) leads(friend PublicKey) bool {
@@ -75,8 +76,9 @@ func decodeTerms(b [termsSize]byte) terms {
 // attempt is the leader's half-done handshake.
 type attempt struct {
 	state   *noise.HandshakeState
+	kem     *mlkem.DecapsulationKey768 // nil if the secret stays
 	ours    terms
-	message []byte
+	message handshakeMessage
 	began   time.Duration
 }
 
@@ -88,21 +90,24 @@ type session struct {
 	theirs                  terms
 	ours                    settings // as the friend was told
 	began                   time.Duration
+	settledAt               time.Duration // by when it has had the chance to work
 	packets                 int
-	confirmed               bool   // a packet has arrived under it
-	response                []byte // the follower's: the attempt's name, then the second message
+	confirmed               bool // a packet has arrived under it
+	secret                  kemSecret
+	response                handshakeMessage // the follower's
 }
 
 func (p *peer) newHandshake() (*noise.HandshakeState, error) {
 	e := p.endpoint
 	return noise.NewHandshakeState(noise.Config{
-		CipherSuite:   cipherSuite,
-		Random:        e.config.Rand,
-		Pattern:       noise.HandshakeKK,
-		Initiator:     p.leader,
-		Prologue:      append(append([]byte("wick tunnel"), e.version), e.config.Network...),
-		StaticKeypair: noise.DHKey{Private: e.config.Key.secret[:], Public: e.config.Key.public[:]},
-		PeerStatic:    p.key[:],
+		CipherSuite:           cipherSuite,
+		Random:                e.config.Rand,
+		Pattern:               noise.HandshakeKK,
+		PresharedKeyPlacement: 2,
+		Initiator:             p.leader,
+		Prologue:              append(append([]byte("wick tunnel"), e.version), e.config.Network...),
+		StaticKeypair:         noise.DHKey{Private: e.config.Key.secret[:], Public: e.config.Key.public[:]},
+		PeerStatic:            p.key[:],
 	})
 }
 
@@ -124,41 +129,59 @@ func (p *peer) mayExchange(now time.Duration) bool {
 	return p.exchanges.Admits(now, exchangesPerSecond, exchangeBurst)
 }
 
-func (p *peer) initiate(now time.Duration, to Way, answers uint64) bool {
-	if p.attempt == nil {
-		if !p.mayExchange(now) {
-			return false
-		}
-		state, err := p.newHandshake()
-		if err != nil {
-			return false
-		}
-		ours := p.ourTerms()
-		message, _, _, err := state.WriteMessage(nil, ours.encode())
-		if err != nil {
-			return false
-		}
-		p.attempt = &attempt{state, ours, message, now}
+// initiation returns the leader's message, or nil. It asks for a new secret, unless the friend holds ours and that is young.
+func (p *peer) initiation(now time.Duration, theirSecret attemptName) *handshakeMessage {
+	secret := p.secret()
+	renews := secret.key == nil || secret.attempt != theirSecret || now-secret.made >= renewSecretAfter
+	if p.attempt == nil || renews && p.attempt.kem == nil {
+		p.attempt = p.newAttempt(now, renews)
 	}
-	p.sendHello(now, to, kindInitiate, answers, p.attempt.message)
-	return true
+	if p.attempt == nil {
+		return nil
+	}
+	return &p.attempt.message
 }
 
-func (p *peer) receiveKnock(now time.Duration, from Way, h hello) bool {
-	if p.current != nil && p.current.theirs.incarnation == h.incarnation && now-p.current.began < settleTime {
-		return true // it crossed our own hello
+func (p *peer) newAttempt(now time.Duration, renews bool) *attempt {
+	if !p.mayExchange(now) {
+		return nil
 	}
-	return p.initiate(now, from, h.incarnation)
+	state, err := p.newHandshake()
+	if err != nil {
+		return nil
+	}
+	a := &attempt{state: state, ours: p.ourTerms(), began: now}
+	payload := a.ours.encode()
+	if renews {
+		a.kem = p.endpoint.newKEMKey()
+		payload = append(payload, a.kem.EncapsulationKey().Bytes()...)
+	}
+	message, _, _, err := state.WriteMessage(nil, payload)
+	if err != nil {
+		return nil
+	}
+	a.message = handshakeMessage{kind: kindInitiate, attempt: attemptName(message), bytes: message}
+	return a
+}
+
+// responseTo returns the follower's message in a handshake that no packet has confirmed yet, or nil.
+func (p *peer) responseTo(attempt attemptName) *handshakeMessage {
+	for _, s := range [...]*session{p.offer, p.offerToOther} {
+		if s != nil && s.response.attempt == attempt {
+			return &s.response
+		}
+	}
+	return nil
 }
 
 // receiveInitiation answers, but changes nothing until a packet confirms the
 // session: only that shows the initiation to be no replay.
 func (p *peer) receiveInitiation(now time.Duration, from Way, h hello) bool {
-	if len(h.body) != noiseMessageSize {
+	t, ok := h.part()
+	if !ok {
 		return false
 	}
-	name := [attemptSize]byte(h.body)
-	answered := func(s *session) bool { return s != nil && [attemptSize]byte(s.response) == name }
+	answered := func(s *session) bool { return s != nil && s.response.attempt == t.attempt }
 	if answered(p.current) {
 		return true
 	}
@@ -168,17 +191,21 @@ func (p *peer) receiveInitiation(now time.Duration, from Way, h hello) bool {
 		offer = &p.offer
 	}
 	if !answered(*offer) {
-		s := p.respond(now, h)
+		message := p.assembly.add(t)
+		if message == nil {
+			return true
+		}
+		s := p.respond(now, h.incarnation, message)
 		if s == nil {
 			return false
 		}
 		*offer = s
 	}
-	p.sendHello(now, from, kindRespond, h.incarnation, (*offer).response)
+	p.answer(now, from, h, &(*offer).response, knock{})
 	return true
 }
 
-func (p *peer) respond(now time.Duration, h hello) *session {
+func (p *peer) respond(now time.Duration, incarnation uint64, initiation []byte) *session {
 	if !p.mayExchange(now) {
 		return nil
 	}
@@ -186,36 +213,50 @@ func (p *peer) respond(now time.Duration, h hello) *session {
 	if err != nil {
 		return nil
 	}
-	payload, _, _, err := state.ReadMessage(nil, h.body)
-	if err != nil {
+	payload, _, _, err := state.ReadMessage(nil, initiation)
+	if err != nil || len(payload) < termsSize {
+		return nil
+	}
+	secret, ciphertext := p.followersSecret(now, attemptName(initiation), payload[termsSize:])
+	if state.SetPresharedKey(secret.key) != nil {
 		return nil
 	}
 	ours, theirs := p.ourTerms(), decodeTerms([termsSize]byte(payload))
-	name := append([]byte(nil), h.body[:attemptSize]...)
-	response, fromLeader, toLeader, err := state.WriteMessage(name, ours.encode())
-	if err != nil || theirs.incarnation != h.incarnation {
+	response, fromLeader, toLeader, err := state.WriteMessage(ciphertext, ours.encode())
+	if err != nil || theirs.incarnation != incarnation {
 		return nil
 	}
 	s := newSession(now, state, toLeader, fromLeader, ours, theirs)
-	s.response = response
+	s.secret, s.response = secret, handshakeMessage{kind: kindRespond, attempt: attemptName(initiation), bytes: response}
 	return s
 }
 
 func (p *peer) receiveResponse(now time.Duration, from Way, h hello) bool {
 	a := p.attempt
-	if a == nil || len(h.body) != attemptSize+noiseMessageSize || [attemptSize]byte(h.body) != [attemptSize]byte(a.message) {
+	t, ok := h.part()
+	if !ok || a == nil || t.attempt != a.message.attempt {
 		return false
 	}
 	if p.shuns(now, from) {
 		return true
 	}
+	message := p.assembly.add(t)
+	if len(message) < noiseMessageSize {
+		return message == nil
+	}
 	p.attempt = nil // Noise forbids going on after a failure, too
-	payload, toFollower, fromFollower, err := a.state.ReadMessage(nil, h.body[attemptSize:])
+	split := len(message) - noiseMessageSize
+	secret := p.leadersSecret(now, a, message[:split])
+	if a.state.SetPresharedKey(secret.key) != nil {
+		return false
+	}
+	payload, toFollower, fromFollower, err := a.state.ReadMessage(nil, message[split:])
 	if err != nil {
 		return false
 	}
-	theirs := decodeTerms([termsSize]byte(payload))
-	if theirs.incarnation != h.incarnation || !p.adopt(now, newSession(now, a.state, toFollower, fromFollower, a.ours, theirs), from) {
+	s := newSession(now, a.state, toFollower, fromFollower, a.ours, decodeTerms([termsSize]byte(payload)))
+	s.secret, s.settledAt = secret, a.message.settledAt(now)
+	if s.theirs.incarnation != h.incarnation || !p.adopt(now, s, from) {
 		return false
 	}
 	p.ping(now)
@@ -239,6 +280,9 @@ func newSession(now time.Duration, state *noise.HandshakeState, send, receive *n
 // one it replaced then turns out to be alive too, the key has been copied, and
 // the tunnel stays where it is.
 func (p *peer) adopt(now time.Duration, s *session, from Way) bool {
+	if !p.leader {
+		s.response.bytes, s.settledAt = nil, s.response.settledAt(now)
+	}
 	switch s {
 	case p.offer:
 		p.offer = nil
@@ -257,7 +301,7 @@ func (p *peer) adopt(now time.Duration, s *session, from Way) bool {
 	if s.sequence != p.sequence {
 		p.endSequence(now)
 		p.sequence = s.sequence
-		p.lastHeard, p.deaf, p.stalls.resumedAt = now, false, now
+		p.lastHeard, p.deaf, p.stalls.resumedAt, p.hearingSince = now, false, now, now
 		p.moveTo(now, from)
 		p.forgetPath(now)
 	}

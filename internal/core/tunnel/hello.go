@@ -25,7 +25,7 @@ type helloKind uint8
 
 const (
 	kindNotice    helloKind = iota // "we differ in version or network"; never answered
-	kindKnock                      // the follower asks the leader to initiate
+	kindKnock                      // asks for one of the next two
 	kindInitiate                   // the first Noise message
 	kindRespond                    // the second
 	kindProbe                      // does a better carrier work?
@@ -77,22 +77,29 @@ func parseHello(b []byte) (hello, bool) {
 }
 
 func (p *peer) sendHello(now time.Duration, to Way, kind helloKind, answers uint64, body []byte) {
-	b := p.sealHello(now, append(p.endpoint.wire.Buffer()[:0], typeHello), kind, answers, body, nil)
+	p.transmitHello(to, p.nextHello(now, kind, answers, body))
+}
+
+func (p *peer) transmitHello(to Way, h hello) {
+	b := p.sealHello(append(p.endpoint.wire.Buffer()[:0], typeHello), h, nil)
 	p.transmit(to, b)
 	p.sentBytes += uint64(len(b) + ipOverhead(to.Address))
 }
 
-// sealHello appends a nonce and a sealed hello to b. Only the same label opens it.
-func (p *peer) sealHello(now time.Duration, b []byte, kind helloKind, answers uint64, body, label []byte) []byte {
+func (p *peer) nextHello(now time.Duration, kind helloKind, answers uint64, body []byte) hello {
 	e := p.endpoint
 	p.hellos++
-	h := hello{
+	return hello{
 		version: e.version, kind: kind, fromLeader: p.leader, copied: now-p.duplicateAt < duplicateMemory,
 		network: e.networkHash, incarnation: p.incarnation, counter: p.hellos, answers: answers, body: body,
 	}
+}
+
+// sealHello appends a nonce and a sealed hello to b. Only the same label opens it.
+func (p *peer) sealHello(b []byte, h hello, label []byte) []byte {
 	start := len(b) + nonceSize
 	b = append(b, make([]byte, nonceSize)...)
-	_, _ = e.config.Rand.Read(b[start-nonceSize:]) // cannot fail
+	_, _ = p.endpoint.config.Rand.Read(b[start-nonceSize:]) // cannot fail
 	b = h.append(b)
 	return p.pairKey.Seal(b[:start], b[start-nonceSize:start], b[start:], label)
 }
@@ -112,10 +119,16 @@ func (p *peer) openHello(sealed, label []byte) (hello, bool) {
 
 // receiveHello reports whether the hello was of any use.
 func (p *peer) receiveHello(now time.Duration, from Way, h hello) bool {
-	if h.answers != 0 && h.answers != p.incarnation || !p.acquaintances.admit(h.incarnation, h.counter, p.theirIncarnation()) {
+	if h.answers != 0 && h.answers != p.incarnation {
 		return false
 	}
-	p.lastHello = now
+	if p.acquaintances.find(h.incarnation) == nil {
+		p.metAt = now
+	}
+	if !p.acquaintances.admit(h.incarnation, h.counter, p.theirIncarnation()) && !p.assembly.lacks(h) {
+		return false
+	}
+	p.lastHello, p.lastCounter = now, h.counter
 	if from.Carrier.Stream() {
 		p.streamHeard = now
 	}
@@ -134,7 +147,7 @@ func (p *peer) receiveHello(now time.Duration, from Way, h hello) bool {
 	switch {
 	case p.invited != nil:
 		return p.receiveIntroduction(h)
-	case h.kind == kindKnock && p.leader:
+	case h.kind == kindKnock:
 		return p.receiveKnock(now, from, h)
 	case h.kind == kindInitiate && !p.leader:
 		return p.receiveInitiation(now, from, h)

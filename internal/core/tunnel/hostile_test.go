@@ -40,7 +40,7 @@ func FuzzFriendsPackets(f *testing.F) {
 			n.run(20 * ms)
 		}
 		n.run(time.Second)
-		if p := a.byID[0]; p.inFlight < 0 || p.incoming.len() > sequenceWindow || !(p.congestion.Rate() >= rate.Min) || p.path.datagram > MaxDatagram {
+		if p := a.byID[0]; p.inFlight < 0 || p.incoming.len() > sequenceWindow || !(p.congestion.Rate() >= rate.Least) || p.path.datagram > MaxDatagram {
 			t.Errorf("%+v", a.info())
 		}
 	})
@@ -48,8 +48,10 @@ func FuzzFriendsPackets(f *testing.F) {
 
 func FuzzFriendsHellos(f *testing.F) {
 	for kind := range byte(5) {
-		f.Add(kind, uint64(7), make([]byte, noiseMessageSize), true)
-		f.Add(kind, uint64(0), bytes.Repeat([]byte{9}, attemptSize+noiseMessageSize), false)
+		f.Add(kind, uint64(0), make([]byte, knockSize), true)
+		for count := range byte(maxParts + 1) {
+			f.Add(kind, uint64(0), append([]byte{attemptSize + 1: count}, bytes.Repeat([]byte{9}, noiseMessageSize)...), kind&1 != 0)
+		}
 	}
 	f.Fuzz(func(t *testing.T, kind byte, answers uint64, body []byte, swap bool) {
 		n, a, b := connect(t, 1, homeLine, 10)

@@ -32,6 +32,7 @@ type liveness struct {
 	askedAt             time.Duration // when the first packet since lastHeard left that needs an answer
 	theirFlags          flags         // of the friend's newest packet
 	deaf                bool          // we have heard nothing for longer than a stall lasts
+	hearingSince        time.Duration // neither side has been deaf since then
 	stalls              stalls
 	lossIn, lossOut     lossGauge
 
@@ -70,6 +71,9 @@ func (p *peer) hear(now, at time.Duration, f flags) {
 		p.stalls.note(at, at-p.lastHeard) // it may have begun during a rest
 	} else {
 		p.stalls.note(at, at-p.silentSince())
+	}
+	if p.eitherDeaf() {
+		p.hearingSince = now
 	}
 	p.lastHeard, p.theirFlags, p.deaf = max(p.lastHeard, at), f, false
 	if f&flagCopied != 0 {
@@ -137,10 +141,12 @@ func (p *peer) deafAt() time.Duration {
 	return min(max(at, p.endpoint.graceUntil), at+downAfter)
 }
 
+func (p *peer) eitherDeaf() bool { return p.deaf || p.theirFlags&flagDeaf != 0 }
+
 // pingAt is when the next ping is due, apart from heartbeats.
 func (p *peer) pingAt() time.Duration {
 	switch {
-	case p.deaf || p.theirFlags&flagDeaf != 0:
+	case p.eitherDeaf():
 		return Never
 	case p.proven:
 		return max(p.silentSince()+suspectAfter, p.lastPing+p.pingGap())
@@ -154,10 +160,14 @@ func (p *peer) pingAt() time.Duration {
 // pingGap grows while answers are overdue, since on a slow or stalled line more pings only lengthen the queue.
 func (p *peer) pingGap() time.Duration {
 	overdue := p.rtt.smoothed
-	if p.sent.len() > 0 {
-		overdue = max(overdue, p.lastPing-max(p.sent.front().at, p.lastHeard-overdue))
+	from := p.lastHeard - overdue
+	if !p.proven {
+		from = p.hearingSince
 	}
-	return max(pingInterval, (overdue-p.rtt.steady)/4)
+	if p.sent.len() > 0 {
+		overdue = max(overdue, p.lastPing-max(p.sent.front().at, from))
+	}
+	return max(pingInterval, 2*p.congestion.TimeFor(MaxDatagram), (overdue-p.rtt.steady)/4)
 }
 
 func (p *peer) ping(now time.Duration) {
@@ -193,7 +203,7 @@ func (p *peer) heartbeat(now time.Duration) {
 		p.lastWish = now
 		p.sendControlFrame(now, controlWish, nil)
 	case now-p.lastSent < rest+heartbeatSlack:
-	case !p.proven, p.lossOut.inDoubt():
+	case p.eitherDeaf(), p.lossOut.inDoubt():
 		p.ping(now)
 	default:
 		p.sendControl(now, 0, 0)

@@ -173,8 +173,12 @@ func TestAFloodOfNotesIsRationed(t *testing.T) {
 		a.byID[1].sendControlFrame(a.now(), locate.Relay+byte(n.rand.IntN(2)), append([]byte{byte(n.rand.IntN(locate.SpreadHops + 2))}, junk[:]...))
 		n.run(6 * ms)
 	}
-	if len(*passed) == 0 || len(*passed) > 60+MaxPeers {
-		t.Errorf("%d notes were passed on in a minute", len(*passed))
+	notes := map[locate.Note]bool{} // the routers form a ring, so one note may also come from the other side
+	for _, control := range *passed {
+		notes[locate.Note(control[1:])] = true
+	}
+	if len(notes) == 0 || len(notes) > 60+MaxPeers {
+		t.Errorf("%d notes were passed on in a minute", len(notes))
 	}
 }
 

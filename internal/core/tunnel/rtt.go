@@ -15,6 +15,7 @@ const (
 // roundTrips estimates the delay of a path.
 type roundTrips struct {
 	smoothed, variation time.Duration
+	worst               rate.WindowedMin // of the smoothed ones, negated
 	recent, long        rate.WindowedMin
 	// steady is the least round trip as shown to routing. It is measured before
 	// the tunnel carries anything, and then moves only in large steps: traffic
@@ -40,6 +41,7 @@ func (r *roundTrips) add(now, sample, ackDelay time.Duration) {
 	}
 	r.variation += ((r.smoothed - sample).Abs() - r.variation) / 4
 	r.smoothed += (sample - r.smoothed) / 8
+	r.worst.Add(now, rate.RecentWindow, -r.smoothed)
 	r.samples = min(r.samples+1, samplesBeforeUp)
 }
 

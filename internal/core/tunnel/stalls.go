@@ -69,9 +69,9 @@ func (p *peer) patience(began time.Duration) time.Duration {
 }
 
 // slowness is the silence that a link can have while it works. On a slow line, the
-// packets of another tunnel or two can keep ours waiting for longer than downAfter.
+// packets of other tunnels can keep ours waiting for longer than downAfter.
 func (p *peer) slowness(began time.Duration) time.Duration {
-	return max(p.stalls.lateness(began)*latePatience, 2*p.congestion.TimeFor(rate.LeastWindow), downAfter)
+	return max(p.stalls.lateness(began)*latePatience, 2*p.congestion.TimeFor(rate.LeastWindow), p.endpoint.round, downAfter)
 }
 
 // stalling reports whether the tunnel is up only because its link has stalled before.
@@ -99,3 +99,17 @@ func (e *Endpoint) Stalling(now time.Duration) (friends uint32) {
 
 // forget is for a change of address at either end, which explains the silence and brings another line.
 func (s *stalls) forget(now time.Duration) { *s = stalls{resumedAt: now} }
+
+// measureRound finds how long our line needs for a window of each friend. It is at least as fast as the fastest tunnel.
+func (e *Endpoint) measureRound() {
+	fastest, friends := 0.0, 0
+	for _, p := range e.peers {
+		if p.current != nil {
+			fastest, friends = max(fastest, p.congestion.Measured()), friends+1
+		}
+	}
+	e.round = 0
+	if fastest > 0 {
+		e.round = rate.SendingTime(friends*rate.LeastWindow, fastest)
+	}
+}

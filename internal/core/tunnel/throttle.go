@@ -49,7 +49,7 @@ func (p *peer) judgeCarrier(now time.Duration) {
 	} else if c.Uplink() > 0 {
 		limit = min(limit, c.Uplink()/streamGain)
 	}
-	stuck := p.outgoing.len() > 0 && p.outgoing.front().losses >= blackHoleLosses
+	stuck := p.outgoing.len() > 0 && p.outgoing.front().losses >= blackHoleLosses && !c.Crowded()
 	slow := c.Full(now) && c.Rate() < limit && (p.woken || p.resend.len() > 0)
 	switch {
 	case p.endpoint.host == nil || !p.up || !stuck && !slow:

@@ -93,7 +93,8 @@ type Info struct {
 	Thrifty           bool // either side has asked for that
 
 	MinRTT, RTT    time.Duration
-	Rate           int // estimate of what the path carries, in bytes a second
+	WorstRTT       time.Duration // the most that RTT has lately been
+	Rate           int           // estimate of what the path carries, in bytes a second
 	PeerUplinkKbit int
 	PeerVersion    int            // wire version; 0 until heard from
 	Address        netip.AddrPort // where packets are sent

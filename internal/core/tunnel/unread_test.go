@@ -61,7 +61,9 @@ func TestAFriendThatIsShortOfProcessorTimeIsKeptBusyAndQuick(t *testing.T) {
 					used, urgent := starve(n, a, b, shape, 15*time.Second)
 					b.reading = nil
 					saturate(n, a, b, 1500*ms)
-					median, after := quantile(urgent, 0.5), saturate(n, a, b, 500*ms)
+					before := b.friends[0].received + b.held*maxPayload // a round trip's worth may wait for a lost payload
+					saturate(n, a, b, 500*ms)
+					median, after := quantile(urgent, 0.5), float64(b.friends[0].received+b.held*maxPayload-before)*8/0.5/(l.mbit*1e6*payloadShare)
 					t.Logf("used %.2f; urgent: median %v, 99%% %v; then %.2f of the line", used, median, quantile(urgent, 0.99), after)
 					// A long round trip needs more in flight than can wait through a long pause.
 					leastUsed := 0.8

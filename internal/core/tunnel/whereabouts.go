@@ -67,7 +67,7 @@ func (t locatable) Send(now time.Duration, kind byte, body []byte) {
 }
 
 func (t locatable) Seal(now time.Duration, addresses []byte) *locate.Note {
-	return (*locate.Note)(t.p.sealHello(now, make([]byte, 0, locate.NoteSize), kindNote, 0, addresses, noteLabel))
+	return (*locate.Note)(t.p.sealHello(make([]byte, 0, locate.NoteSize), t.p.nextHello(now, kindNote, 0, addresses), noteLabel))
 }
 
 func (t locatable) Open(n *locate.Note) ([]byte, bool) {

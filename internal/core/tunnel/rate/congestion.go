@@ -22,7 +22,7 @@ const longAgo = -time.Duration(math.MaxInt64) / 4
 
 const (
 	defaultRate = 20e6 / 8 // bytes a second, when the uplink is unknown
-	// Min is the least rate.
+	// Min is the least rate that delay alone brings about, or any download on the same line would starve a tunnel.
 	Min     = 64e3 / 8
 	maxRate = 100e9 / 8
 
@@ -80,6 +80,7 @@ type Controller struct {
 	burst  time.Duration
 	window int // bytes in flight; only a safeguard
 
+	probed     float64       // see guessRate
 	hint       float64       // the configured uplink, or 0
 	resting    float64       // the part of the hint that the path has not disproved
 	hintProved time.Duration // when going above the hint last ended in a cut to it
@@ -94,6 +95,7 @@ type Controller struct {
 	overflowAt  time.Duration
 	beforeCrawl float64 // the rate to return to, or 0; see Crawl
 
+	ceiling    ceiling
 	tolerance  tolerance
 	holdups    holdups
 	unread     unread
@@ -141,8 +143,11 @@ func (c *Controller) setRate(rate float64, roundTrip time.Duration) {
 	if c.rate = min(max(rate, Min), maxRate); c.beforeCrawl != 0 {
 		c.rate = Min
 	}
+	if c.ceiling.rate != 0 {
+		c.rate = min(c.rate, c.ceiling.rate)
+	}
 	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit)
-	c.window = int(min(c.rate*(2*roundTrip+4*MaxAckDelay).Seconds(), MaxPackets*MaxDatagram)) + LeastWindow
+	c.window = int(min(c.rate*(2*roundTrip+4*MaxAckDelay).Seconds(), MaxPackets*MaxDatagram)) + min(max(int(c.rate/4), MaxDatagram), LeastWindow)
 }
 
 // Crawl keeps the rate at Min for as long as that is wanted, and then gives it back.
@@ -195,6 +200,11 @@ func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duratio
 		c.tolerance.allow(now, cushion-c.TimeFor(LeastWindow)) // a slow line has one in its last few packets
 	}
 	c.unread.observe(now, s, c.acked, roundTrip, c.ownLoss)
+	if c.ceiling.observe(now, s, c.acked, c.rate) {
+		c.step, c.cutTo = 1, 0
+	} else if c.Crowded() {
+		c.resting = min(c.resting, max(c.ceiling.rate, Min))
+	}
 	c.acked = tally{}
 	gap := s.Sent - c.lastSampled
 	outage := c.news.lostPackets > 0 && gap > outageGap && s.queue < highQueue && c.holdups.excuses(now, gap)
@@ -229,8 +239,13 @@ func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duratio
 // behind another. A slow line would otherwise be given seconds of data at once.
 func (c *Controller) guessRate(s Sample, roundTrip time.Duration) {
 	before := c.holdups.previous
-	if took := s.arrivedAfter(before); c.carried == 0 && s.Probe > 0 && s.Number == before.Number+1 && s.Sent == before.Sent && took > highQueue {
-		c.setRate(min(c.rate, float64(s.Probe)/took.Seconds()), roundTrip)
+	if c.carried != 0 || s.Probe == 0 || s.Number != before.Number+1 || s.Sent != before.Sent {
+		return
+	}
+	took := max(s.arrivedAfter(before), 1)
+	c.probed = float64(s.Probe) / took.Seconds()
+	if took > highQueue { // less may be jitter
+		c.setRate(min(c.rate, c.probed), roundTrip)
 		c.resting = min(c.resting, c.rate)
 	}
 }
@@ -313,6 +328,9 @@ func (c *Controller) cut(now time.Duration, over *stretch, overflowed bool, roun
 		c.beforeDip, c.dipAt = max(c.usualRate(now), min(carried, c.rate)), now
 	}
 	c.step, c.cutTo, c.afterCut = firstStep, rate, true
+	if last.queue < highQueue && last.Unread > lowQueue && !c.unread.late(now-unreadMemory) {
+		c.cutTo = 0 // the friend's socket overflowed before its answers were late, so the line's rate need not be near
+	}
 	if last.Sent < c.holdups.longAt { // the window has been draining it since
 		c.drain(now, c.stillQueued(last, roundTrip))
 	} else {

@@ -11,6 +11,8 @@ type Sample struct {
 	Arrival      uint32        // on the friend's clock
 	Unread       time.Duration // from then until the friend answered
 	NextWaited   time.Duration // the age of the oldest packet that is still in flight
+	Trip         time.Duration // its round trip, less the time that it or the answer lay unread
+	LeastTrip    time.Duration // of the last minutes
 	queue        time.Duration // the delay that neither the path nor our burst explains
 	heldUp       bool          // a holdup came between the sample before and this one
 	Probe        int           // its size on the wire, if it was padded to try the path

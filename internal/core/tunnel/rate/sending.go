@@ -1,6 +1,9 @@
 package rate
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Rate is in bytes a second, with all headers.
 func (c *Controller) Rate() float64 { return c.rate }
@@ -11,10 +14,14 @@ func (c *Controller) Uplink() float64 { return c.hint }
 // Window is how many bytes may be in flight.
 func (c *Controller) Window() int { return c.window }
 
-// Load is the rate of a tunnel that its rate holds back, and otherwise 0. It counts only as far as the path has carried it: a newcomer's is a guess.
+// Load is the rate of a tunnel that its rate holds back, and otherwise 0. It counts only as far as the path has carried it.
+// A newcomer's is unknown, and so infinite, until its search has met a queue.
 func (c *Controller) Load(now time.Duration) float64 {
 	if !c.Full(now) {
 		return 0
+	}
+	if c.carried == 0 || c.step == 1 {
+		return math.Inf(1)
 	}
 	return min(c.rate, max(c.carried, Min))
 }
@@ -64,6 +71,17 @@ func (c *Controller) Scale(factor float64, roundTrip time.Duration) {
 
 // ForgetPath takes the packets from next on to travel another way.
 func (c *Controller) ForgetPath(next uint64) {
-	c.delay = oneWayDelay{}
+	c.delay, c.ceiling, c.unread.from = oneWayDelay{}, ceiling{rate: c.ceiling.rate}, next
 	c.RestartMeasuring(next)
 }
+
+// Measured is the rate as far as the path has borne it out, or 0 if it is a mere guess.
+func (c *Controller) Measured() float64 {
+	if c.carried == 0 {
+		return min(c.probed, c.rate)
+	}
+	return c.rate
+}
+
+// Crowded reports whether the tunnel is backing off from a slow line that overflows.
+func (c *Controller) Crowded() bool { return c.ceiling.rate != 0 }

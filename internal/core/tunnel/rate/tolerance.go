@@ -1,6 +1,9 @@
 package rate
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// So many cuts bring any rate down to the line's.
@@ -65,6 +68,8 @@ func (t *tolerance) review(now time.Duration, old, rate, total float64, queue ti
 		futile = futileShareAlone
 	}
 	switch t.cuts++; {
+	case math.IsInf(total, 1): // a newcomer takes what we give up
+		t.cuts = 0
 	case t.cuts <= settlingCuts:
 		t.settled, t.settledTotal = rate, total
 	case total < (1-futile)*t.settledTotal:
