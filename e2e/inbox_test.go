@@ -104,6 +104,9 @@ func TestAnInboxOnOneRouter(t *testing.T) {
 			}
 		}
 		o.says(o.writer, 1, "takes up to 1.0 kB", "send", o.write("large.txt", strings.Repeat("x", 1001)), o.link)
+		film := o.write("film.mp4", "")
+		o.check(os.Truncate(film, 60e6))
+		o.says(o.writer, 1, "nothing was sent: the file is too large", "send", film, o.link)
 		o.says(o.writer, 1, "nothing was sent", "send", o.write("signed.md", "---\nauthor: Ada Quill\n---\n"), o.link)
 		o.says(o.writer, 1, "no inbox", "send", o.write("a.txt", "one"), o.run(o.second, "publish", o.write("page.txt", "a page")))
 		o.says(o.writer, 0, "Nothing waits", "outbox")

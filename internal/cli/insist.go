@@ -13,17 +13,15 @@ import (
 // insistence is the flag that lifts a program's checks.
 type insistence struct{ *home.Service }
 
-const allChecks = "all"
-
 func insistFlag(cmd *cobra.Command, service *home.Service) {
-	cmd.Flags().VarPF(insistence{service}, "insist", "", "lift the `CHECK` that has refused a program").NoOptDefVal = allChecks
+	cmd.Flags().VarPF(insistence{service}, "insist", "", "with =CHECK, lift the check that has refused a program").NoOptDefVal = "true"
 }
 
 func (i insistence) String() string { return i.InsistOn }
-func (i insistence) Type() string   { return "check" }
+func (i insistence) Type() string   { return "bool" }
 
 func (i insistence) Set(typed string) error {
-	if typed == allChecks || typed == "true" || typed == "false" {
+	if typed == "true" || typed == "false" {
 		i.Insist, i.InsistOn = typed != "false", ""
 		return nil
 	}

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,8 +22,13 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// shortID is how many digits name an entry of the outbox.
-const shortID = 8
+const (
+	// shortID is how many digits name an entry of the outbox.
+	shortID = 8
+	// A file over slowCopy takes longer to copy than to ask about. The inbox gets sizeWait to answer.
+	slowCopy = 50e6
+	sizeWait = 5 * time.Second
+)
 
 func sendCommand(a *app) *cobra.Command {
 	var allow bool
@@ -50,6 +57,9 @@ func sendCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := a.checkSize(cmd.Context(), args[0], to.host); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
 		entry, err := enqueue(box, args[0], to.host, func(found metadata.Traces) bool { return allow || found.Within(names) })
 		if err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
@@ -67,6 +77,16 @@ func (a *app) outbox() (outbox.Outbox, error) {
 		return outbox.Outbox{}, err
 	}
 	return outbox.In(inbox.Machine, dir.Path("")), dir.CheckOwner()
+}
+
+func (a *app) checkSize(ctx context.Context, path, host string) error {
+	info := locate(path).info
+	if info == nil || info.Size() <= slowCopy {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sizeWait)
+	defer cancel()
+	return inbox.CheckSize(ctx, func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", host, home.InboxPort) }, info.Size())
 }
 
 // enqueue copies a file to the outbox, unless it would give the member away.

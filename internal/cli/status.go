@@ -60,7 +60,7 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 		friendsErr = a.printFriends("  ", state, live, false)
 	}
 	if len(state.Blocks) > 0 {
-		a.printf("\nBlocks")
+		a.printf("\nSites")
 		const most = 10
 		shown := &home.State{Blocks: state.Blocks[:min(most, len(state.Blocks))]}
 		blocksErr = printBlocks(a.out, "  ", home.Owner{State: shown, Ring: &home.Keyring{}}, live)
@@ -69,7 +69,7 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 		}
 	}
 	if rows := doctor.HolderRows(state, live); len(rows) > 0 {
-		a.printf("\nHolders")
+		a.printf("\nSecond routers")
 		table := newTable(a.out)
 		fmt.Fprintln(table, "  "+strings.Join(rows, "\n  "))
 		blocksErr = errors.Join(blocksErr, table.Flush())

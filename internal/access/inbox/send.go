@@ -44,7 +44,7 @@ func Send(ctx context.Context, to Target, id ID, d Delivery, size int64) error {
 	case inbox.Delivered:
 		return nil
 	case size > inbox.Largest:
-		return fmt.Errorf("%w, which takes up to %s", ErrTooLarge, folder.Size(inbox.Largest))
+		return inbox.tooLarge()
 	case inbox.Full:
 		return ErrFull
 	}
@@ -59,6 +59,21 @@ func Send(ctx context.Context, to Target, id ID, d Delivery, size int64) error {
 		}
 		return err
 	})
+}
+
+// CheckSize returns ErrTooLarge if an inbox answers, and would refuse a file of this size.
+func CheckSize(ctx context.Context, dial Dial, size int64) error {
+	c, done := newClient(ctx, dial, func() {})
+	defer done()
+	var inbox description
+	if c.do(http.MethodGet, deliveriesPath+ID{}.String(), nil, nil, inbox.read) == nil && size > inbox.Largest {
+		return inbox.tooLarge()
+	}
+	return nil
+}
+
+func (d *description) tooLarge() error {
+	return fmt.Errorf("%w, which takes up to %s", ErrTooLarge, folder.Size(d.Largest))
 }
 
 func (d *description) read(answer *http.Response, body io.Reader) error {
