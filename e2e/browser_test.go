@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bufio"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -43,9 +42,9 @@ func TestChromiumReadsAFolderThroughTheProxy(t *testing.T) {
 	}
 }
 
-// servePage returns the link to a router's status page.
-func (w *world) servePage(r *localmesh.Router, flags ...string) string {
-	page := r.Command(w.ctx, append([]string{"page"}, flags...)...)
+// servePage returns the link to a router's home page.
+func (w *world) servePage(r *localmesh.Router) string {
+	page := r.Command(w.ctx, "page")
 	out, err := page.StdoutPipe()
 	w.check(err)
 	w.check(page.Start())
@@ -55,53 +54,24 @@ func (w *world) servePage(r *localmesh.Router, flags ...string) string {
 	return strings.TrimSpace(link)
 }
 
-func TestChromiumShowsARealRoutersPageAndFollowsItsLinks(t *testing.T) {
-	w, owner, reader := newPair(t)
-	_, host := w.publishFolder(owner, map[string]string{"index.html": `<body><script>document.body.append("at " + origin + " " + isSecureContext)</script>`})
-	w.run(owner, "nickname", "add", "bücher", host)
-	// The links start this browser, which writes down the page that it is shown.
-	browser, shown := filepath.Join(t.TempDir(), "chromium"), filepath.Join(t.TempDir(), "shown")
-	flags := strings.Join(browsertest.Headless(), " ")
-	w.check(os.WriteFile(browser, fmt.Appendf(nil, "#!/bin/sh\nchromium %s \"$@\" >%[2]s.new && mv %[2]s.new %[2]s\n", flags, shown), 0o700))
-	link := w.servePage(owner, "--browser", browser)
-
-	document := browsertest.Load(t, link)
-	for _, want := range []string{"is working", reader.Name, host, ">saved, reachable<"} {
-		if !strings.Contains(document, want) {
-			t.Errorf("no %q in\n%s", want, document)
-		}
-	}
-	links := regexp.MustCompile(`href="([^"]*)"`).FindAllStringSubmatch(document, -1)
-	if len(links) != 2 {
-		t.Fatalf("the links are %q", links)
-	}
-	for _, href := range links {
-		if after := browsertest.Load(t, link+href[1]); !strings.Contains(after, "is working") {
-			t.Fatalf("%s led to\n%s", href[1], after)
-		}
-		site, err := os.ReadFile(shown)
-		for ; err != nil && w.ctx.Err() == nil; site, err = os.ReadFile(shown) {
-			time.Sleep(50 * time.Millisecond)
-		}
-		if !strings.Contains(string(site), "at http://"+host+" true") {
-			t.Errorf("%s showed\n%s", href[1], site)
-		}
-		w.check(os.Remove(shown))
-		// "wick browse" outlives its browser, to store the bookmarks. Its last step removes this file.
-		open := filepath.Join(owner.Dir, "browser", "chromium.open")
-		for _, err := os.Stat(open); err == nil; _, err = os.Stat(open) {
-			w.check(w.ctx.Err())
-			time.Sleep(50 * time.Millisecond)
+func TestThePageOnAPortGivesAnOrdinaryBrowserNoLinkToClick(t *testing.T) {
+	w, owner, _ := newPair(t)
+	_, host := w.publishFolder(owner, map[string]string{"lamps.txt": "On lamps"})
+	w.run(owner, "follow", host)
+	link := w.servePage(owner)
+	for page, want := range map[string]string{"": "lamps.txt", "sites": "saved, reachable"} {
+		if document := browsertest.Load(t, link+page); !strings.Contains(document, want) || regexp.MustCompile(`href="[^"]*\.wick`).MatchString(document) {
+			t.Errorf("no %q, or a link to click, in\n%s", want, document)
 		}
 	}
 }
 
-func TestStatusPageAndDoctorTellTheSamePresentTruth(t *testing.T) {
+func TestHomePageAndDoctorTellTheSamePresentTruth(t *testing.T) {
 	w, owner, _ := newPair(t)
 	folder, _ := w.publishFolder(owner, nil)
 	link := w.servePage(owner)
 	check := func(missing bool) {
-		page, err := http.Get(link)
+		page, err := http.Get(link + "router")
 		w.check(err)
 		defer page.Body.Close()
 		html, _ := io.ReadAll(page.Body)

@@ -1,5 +1,7 @@
 # The status page is a command, not a port of the router
 
+The [home page](home-page.md) has replaced it.
+
 The page names the member's blocks. As a port that is always open, every router would pay for a listener, a history and
 a timer, and every one would have a door to its main secret. As `wick page` it exists only while somebody is looking,
 and can also say that the router is down. The price is that its plots start when the command does; those who want

@@ -35,7 +35,7 @@ func browseCommand(a *app) *cobra.Command {
 		Use:   "browse [LINK]",
 		Short: "Start a browser that can reach only the mesh",
 		Long: "Start Chromium or Firefox with a profile of its own, which reaches only the mesh and does\n" +
-			"not tell sites who you are. Arguments after -- go to the browser.",
+			"not tell sites who you are. Without LINK it opens your home page.\nArguments after -- go to the browser.",
 		Example:           "wick browse LINK\nwick browse --browser firefox library",
 		ValidArgsFunction: a.complete(0, 0, nicknames),
 	}
@@ -80,6 +80,9 @@ func (a *app) browse(ctx context.Context, b browsing) error {
 	}
 	if err != nil {
 		return err
+	}
+	if dir, err := a.open(); err == nil && b.proxy == "" {
+		session.Home = a.homePage(dir)
 	}
 	if b.link != "" {
 		found, err := findDestination(state, b.link)

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -171,9 +172,9 @@ func (a *app) printFriends(indent string, state *home.State, status control.Stat
 		}
 		fmt.Fprintf(rows, "%s%s\t%s\t%s\n", indent, friend.Name, condition, orElse(friend.Addresses, "no address: they call you"))
 		if friend.Unconfirmed {
-			fmt.Fprintf(rows, "\tunconfirmed\tif their check words are %q, run: wick friend confirm %s\n", checkWords(dir, friend.Key), naming.Quote(friend.Name))
+			fmt.Fprintf(rows, "\tunconfirmed\tif their check words are %q, run: wick friend confirm %s\n", act.CheckWords(dir, friend.Key), naming.Quote(friend.Name))
 		} else if words {
-			fmt.Fprintf(rows, "\tcheck words\t%s\n", checkWords(dir, friend.Key))
+			fmt.Fprintf(rows, "\tcheck words\t%s\n", act.CheckWords(dir, friend.Key))
 		}
 	}
 	for _, i := range state.Invitations {

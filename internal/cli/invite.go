@@ -10,12 +10,10 @@ import (
 
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
-	"lanternwick.org/wick/internal/member/phrase"
 )
 
 const (
@@ -62,10 +60,10 @@ func inviteCommand(a *app) *cobra.Command {
 			return err
 		}
 		if len(at) == 0 && !slices.ContainsFunc(own.Addresses, doctor.Public) {
-			a.sayf("Note: your router has no public address (%s), so this works only on your own network.\n"+
+			a.sayf("Note: your router has no public address (%s), so this works only on your own network. "+
 				"For anybody else, open a port, run \"wick set public_addresses HOST:PORT\", and invite them again.", orElse(own.Addresses, ""))
 		}
-		a.sayf("Send this line to %s alone, who gives it to \"wick join\". It works once, until %s, while your router runs.\n"+
+		a.sayf("Send this line to %s alone, who gives it to \"wick join\". It works once, until %s, while your router runs. "+
 			"Afterwards compare your check words, which \"wick friend list\" shows.", name, expires.Format(expiryLayout))
 		a.printf("%s", text)
 		return nil
@@ -95,10 +93,6 @@ func invite(s *home.State, name string, welcome card.Welcome, links []string) (s
 	}
 	welcome.Secret = tunnel.Invitation(invitation.Secret)
 	return welcome.Encode()
-}
-
-func checkWords(dir *home.Dir, friend home.Key) string {
-	return phrase.CheckWords(node.TunnelKey(dir.Secret()).Public(), friend)
 }
 
 func friendConfirmCommand(a *app) *cobra.Command {

@@ -47,7 +47,7 @@ func rootCommand(a *app) *cobra.Command {
 		publishCommand(a), unpublishCommand(a), allowCommand(a), confirmCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a),
 		inboxCommand(a), sendCommand(a), outboxCommand(a),
 		blockCommand(a), linkCommand(a), holderCommand(a), historyCommand(a),
-		browseCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
+		browseCommand(a), followCommand(a), unfollowCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),
 		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a), manualCommand(a),

@@ -2,67 +2,86 @@ package cli
 
 import (
 	"context"
-	"errors"
+	"crypto/rand"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
-	"os/exec"
-	"time"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/doctor"
-	"lanternwick.org/wick/internal/access/statuspage"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/homepage"
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 func pageCommand(a *app) *cobra.Command {
 	var port uint16
-	var choice string
 	cmd := &cobra.Command{
-		Use:     "page",
-		Short:   "Show the router's status in your browser",
-		Long:    "Print a private link to a page with warnings, traffic plots, friends, your sites and your\nnicknames. Its links open in \"wick browse\". The page is on this machine only, and lasts\nuntil Ctrl-C.",
-		Example: "wick page",
+		Use:   "page",
+		Short: "Serve your home page on a port, for a router with no screen",
+		Long: "Print a private link to your home page on a port of this machine, until Ctrl-C. That is for a\n" +
+			"router with no screen. The page has all its buttons, but sites open only in \"wick browse\".",
+		Example: "ssh -tL 7467:127.0.0.1:7467 box wick page --port 7467",
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dir, err := a.open()
 			if err != nil {
 				return err
 			}
-			page, err := statuspage.Listen(port,
-				func(ctx context.Context) doctor.Report { return doctor.Examine(ctx, dir, a.router(), doctor.Look) },
-				func(_ context.Context, host string) error { return a.startBrowser(choice, host) })
+			ctx, stop := untilStopped(cmd)
+			defer stop()
+			listener, err := a.network().Listen(ctx, net.ListenConfig{}, "tcp", fmt.Sprint("127.0.0.1:", port))
 			if err != nil {
 				return fmt.Errorf("%w; choose another --port, or leave it out", err)
 			}
-			ctx, stop := untilStopped(cmd)
-			defer stop()
-			a.sayf("Open this link in your browser. It works until you press Ctrl-C.")
-			a.printf("%s", page.URL())
-			page.Serve(ctx)
+			member, secret := a.member(dir), rand.Text()
+			member.OrdinaryBrowser = true
+			page := homepage.New(member, secret)
+			a.sayf("Paste this link into your browser. It works until you press Ctrl-C.")
+			a.printf("http://%s/%s/", listener.Addr(), secret)
+			relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) { server.ServeHTTP(ctx, conn, page) })
 			return nil
 		},
 	}
 	cmd.Flags().Uint16Var(&port, "port", 0, "the `PORT` on 127.0.0.1 (default: any free one)")
-	browserFlag(cmd, &choice)
 	return cmd
 }
 
-// startBrowser leaves "wick browse" running, unless it fails at once.
-func (a *app) startBrowser(choice, link string) error {
-	self, err := os.Executable()
+func (a *app) homePage(dir *home.Dir) func(secret string) http.Handler {
+	return func(secret string) http.Handler { return homepage.New(a.member(dir), secret) }
+}
+
+func (a *app) member(dir *home.Dir) homepage.Member {
+	return homepage.Member{
+		Dir: dir, News: a.newsReader(dir), Run: a.runAnother,
+		Examine: func(ctx context.Context) doctor.Report { return doctor.Examine(ctx, dir, a.router(), doctor.Look) },
+		HeldBack: func(s home.Service) []folder.Telling {
+			found, _, _ := survey(dir, s, nil) // a warning tells of a folder that cannot be read
+			return slices.DeleteFunc(found.Telling, func(file folder.Telling) bool { return !file.HeldBack })
+		},
+	}
+}
+
+// runAnother runs a command on the same router, with no terminal.
+func (a *app) runAnother(ctx context.Context, input string, args ...string) (_, _ string, _ error) {
+	var out, said strings.Builder
+	in, feed, err := os.Pipe()
 	if err != nil {
-		return err
+		return "", "", err
 	}
-	browse := exec.Command(self, "browse", "--dir", a.path, "--browser", choice, link)
-	browse.Stderr = a.progress
-	ended := make(chan error, 1)
-	go func() { ended <- browse.Run() }()
-	select {
-	case err := <-ended:
-		if err != nil {
-			return errors.New("\"wick browse\" failed, and says why in your terminal")
-		}
-	case <-time.After(time.Second):
-	}
-	return nil
+	defer in.Close()
+	go func() {
+		_, _ = feed.WriteString(input) // most commands read nothing
+		feed.Close()
+	}()
+	root := rootCommand(&app{in: in, out: &out, progress: &said, sockets: a.sockets})
+	root.SetArgs(append([]string{"--dir", a.path}, args...))
+	err = root.ExecuteContext(ctx)
+	return out.String(), said.String(), err
 }

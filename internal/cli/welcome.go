@@ -15,6 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
@@ -54,7 +55,7 @@ func joinCommand(a *app) *cobra.Command {
 		if name, err = a.accept(ctx, name, welcome); err != nil {
 			return err
 		}
-		a.printf("Your check words are: %s", checkWords(dir, home.Key(welcome.Key)))
+		a.printf("Your check words are: %s", act.CheckWords(dir, home.Key(welcome.Key)))
 		a.sayf("Read them to your friend, who must see the same.")
 		if out, ok := a.out.(*os.File); ok && term.IsTerminal(int(out.Fd())) {
 			return a.settleIn(ctx, name, b)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -25,6 +26,10 @@ type Session struct {
 	Args           []string // the user's own
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
+	// Home makes the page at /secret/ where the browser starts if there is no Link, and where words are searched for. It may be nil.
+	Home func(secret string) http.Handler
+
+	home string // its address
 }
 
 // A kind is a family of browsers that share their settings.
@@ -94,6 +99,9 @@ func (b Browser) Run(ctx context.Context, s Session) (err error) {
 		return fmt.Errorf("cannot set up the browser's profile: %w", err)
 	}
 	defer func() { err = errors.Join(err, p.close()) }()
+	if s.home, err = g.openHome(p, s); err != nil {
+		return fmt.Errorf("cannot set up the home page: %w", err)
+	}
 	args, err := b.kind.prepare(ctx, p.live, s, g)
 	if err != nil {
 		return fmt.Errorf("cannot set up the browser's profile: %w", err)

@@ -252,10 +252,7 @@ func browse(t *testing.T, b Browser, guarded bool, runBrowser func(context.Conte
 	delete(f.all, "search engine") // so far only the browser's own errands
 	f.Unlock()
 	// A busy browser may miss keys, and nothing says when it is ready for them.
-	f.await(t, func() {
-		run(t, "xdotool", "mousemove", "400", "400", "click", "1", "sleep", "1", "key", "ctrl+l", "sleep", "1", "type", typed)
-		run(t, "xdotool", "sleep", "1", "key", "Return")
-	}, "typed", "search engine")
+	f.await(t, func() { typeAddress(t, typed) }, "typed", "search engine")
 	time.Sleep(time.Second)
 	stop()
 	for _, text := range []string{"unmistakable-essay-text", diary[:63], typed[:63]} {
@@ -268,6 +265,11 @@ func browse(t *testing.T, b Browser, guarded bool, runBrowser func(context.Conte
 	}
 	t.Log(f.snapshot())
 	return f.snapshot()
+}
+
+func typeAddress(t *testing.T, text string) {
+	run(t, "xdotool", "mousemove", "400", "400", "click", "1", "sleep", "1", "key", "ctrl+l", "sleep", "1", "type", text)
+	run(t, "xdotool", "sleep", "1", "key", "Return")
 }
 
 func (f *findings) noteFilesWith(t *testing.T, text string) {

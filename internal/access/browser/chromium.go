@@ -102,7 +102,7 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 		args = append(args, "--load-extension="+marker)
 	}
 	start, err := s.startArgs(profile)
-	return append(args, start...), errors.Join(err, writeMarker(marker), mergePreferences(profile), merge(filepath.Join(profile, "Local State"), chromiumLocalState))
+	return append(args, start...), errors.Join(err, writeMarker(marker), mergePreferences(profile, s), merge(filepath.Join(profile, "Local State"), chromiumLocalState))
 }
 
 // writeMarker writes an extension with no code, which has Chromium set the ownField. Google's own builds do not load it.
@@ -146,10 +146,11 @@ func dropSites(object map[string]any) {
 	}
 }
 
-func mergePreferences(profile string) error {
+func mergePreferences(profile string, s Session) error {
 	// A download starts in this folder while the question is open. The question offers another, savefile.default_directory.
 	unasked, preferences := filepath.Join(profile, "unasked"), maps.Clone(chromiumPreferences)
 	preferences["download.default_directory"] = unasked
+	maps.Copy(preferences, s.chromiumHome())
 	return errors.Join(os.MkdirAll(unasked, 0o700), merge(filepath.Join(profile, "Default", "Preferences"), preferences))
 }
 

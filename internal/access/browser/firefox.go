@@ -37,7 +37,7 @@ func prepareFirefox(_ context.Context, profile string, s Session, g *gate) ([]st
 	if link, err := url.Parse(s.Link); err == nil && s.Secure {
 		secure = link.Hostname()
 	}
-	text := firefoxPreferences + firefoxProxy(g.address) + fmt.Sprintf("user_pref(\"dom.securecontext.allowlist\", %q);\n", secure)
+	text := firefoxPreferences + firefoxProxy(g.address) + s.firefoxHome() + fmt.Sprintf("user_pref(\"dom.securecontext.allowlist\", %q);\n", secure)
 	args := []string{"--profile", profile, "--allow-downgrade"}
 	if runtime.GOOS == "windows" {
 		args = append(args, "--wait-for-browser") // or it ends as soon as the window is open

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -29,6 +30,7 @@ type gate struct {
 	address netip.AddrPort
 	forms   *forms // if the browser needs that
 	visits  visits
+	home    atomic.Pointer[http.Handler]
 
 	router   netip.AddrPort
 	toRouter *http.Transport
@@ -87,7 +89,9 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil && g.forms != nil {
 		g.forms.name(r, link.Block)
 	}
-	switch {
+	switch home := g.home.Load(); {
+	case home != nil && r.Host == homeHost:
+		(*home).ServeHTTP(w, r)
 	case err != nil && !errors.Is(err, claim.ErrNotMesh):
 		g.offerNickname(w, r, err)
 	case r.Method == http.MethodConnect:

@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,7 +12,7 @@ import (
 
 // startArgs returns the user's own arguments, and the page to open.
 func (s Session) startArgs(profile string) (args []string, err error) {
-	start := s.Link
+	start := cmp.Or(s.Link, s.home)
 	if start == "" {
 		return s.Args, nil
 	}

@@ -54,7 +54,7 @@ const (
 	Probe Depth = true
 )
 
-// Examine is the one source of what "wick status", the status page and "wick doctor" say.
+// Examine is the one source of what "wick status", the home page and "wick doctor" say.
 func Examine(ctx context.Context, dir *home.Dir, router control.Router, depth Depth) Report {
 	config, configErr := dir.Config()
 	state, stateErr := dir.State()

@@ -9,10 +9,14 @@ import (
 // The paths that a published folder answers. No file can have them, since names that start with a dot are not served.
 const (
 	ListPath     = "/.wick/list"
+	FeedPath     = "/.wick/feed"
 	PartPrefix   = "/.wick/part/"
 	PiecesPrefix = "/.wick/pieces/"
 	WholePrefix  = "/.wick/whole/"
 )
+
+// MaxFeedEntries bounds a feed. That of a larger folder has one entry, for all of it.
+const MaxFeedEntries = 50_000
 
 // EditionHeader has a list's edition in a reply, and the mirror's in a request for a part.
 // A request for the list has that as its query, so that it can travel with a hello.

@@ -108,8 +108,12 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 	}
 	v, done := h.newView(r.Context(), e, holder)
 	defer done()
-	if r.URL.Path == filelist.ListPath {
+	switch r.URL.Path {
+	case filelist.ListPath:
 		v.serveList(w, r)
+		return
+	case filelist.FeedPath:
+		v.serveFeed(w, r)
 		return
 	}
 	if after := r.Header.Get(filelist.EditionHeader); after != "" {

@@ -78,20 +78,28 @@ func (v *view) reviewList(o outcome) (stuck int, fronted bool) {
 	return stuck, fronted
 }
 
-// serveList answers with the names, sizes and hashes of all that is published.
-func (v *view) serveList(w http.ResponseWriter, r *http.Request) {
-	o, ok := v.scanForList(w, r)
+// mayList answers the request itself unless the visitor can have all names now.
+func (v *view) mayList(w http.ResponseWriter, r *http.Request) (o outcome, stuck int, ok bool) {
+	o, ok = v.scanForList(w, r)
 	if !ok {
-		return
+		return o, 0, false
 	} else if !v.holder.Serving() && !v.peer {
 		catchingUp(w)
-		return
+		return o, 0, false
 	}
-	var stuck int
 	var fronted bool
 	v.errand.aside(elsewhere, func() { stuck, fronted = v.reviewList(o) })
 	if fronted && !v.peer {
 		http.Error(w, "This site does not list its files.", http.StatusForbidden)
+		return o, 0, false
+	}
+	return o, stuck, true
+}
+
+// serveList answers with the names, sizes and hashes of all that is published.
+func (v *view) serveList(w http.ResponseWriter, r *http.Request) {
+	o, stuck, ok := v.mayList(w, r)
+	if !ok {
 		return
 	}
 	after, withFirst := strings.CutPrefix(r.URL.RawQuery, filelist.FirstQuery)
@@ -114,6 +122,7 @@ func (v *view) serveList(w http.ResponseWriter, r *http.Request) {
 	if stuck > 0 {
 		w.Header().Set(filelist.FaultHeader, strconv.Itoa(stuck))
 	}
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	v.sendList(w, r, list, withFirst && !o.away)
 }
 
@@ -135,7 +144,6 @@ func (v *view) token(w http.ResponseWriter, r *http.Request, after string) (toke
 
 func (v *view) sendList(w http.ResponseWriter, r *http.Request, list *body, withFirst bool) {
 	tag := v.tag(list.sum).header()
-	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	w.Header().Set("Cache-Control", "no-cache")
 	w.Header().Set("Vary", "Accept-Encoding")
 	w.Header().Set("ETag", "W/"+tag)

@@ -16,7 +16,7 @@ type Subscription struct {
 
 // Subscribe adds a subscription, or gives a name to the one with that host.
 func (s *State) Subscribe(wanted Subscription) error {
-	if known := find(s.Subscriptions, func(known *Subscription) bool { return known.Host == wanted.Host }); known != nil {
+	if known := s.Subscription(wanted.Host); known != nil {
 		known.Name = cmp.Or(wanted.Name, known.Name)
 		return nil
 	}
@@ -25,4 +25,20 @@ func (s *State) Subscribe(wanted Subscription) error {
 	}
 	s.Subscriptions = append(s.Subscriptions, wanted)
 	return nil
+}
+
+// Subscription returns the one with a host, or nil.
+func (s *State) Subscription(host string) *Subscription {
+	return find(s.Subscriptions, func(known *Subscription) bool { return known.Host == host })
+}
+
+// Label returns what to call a followed site. The member's own names come before the title that it gives itself.
+func (s *State) Label(host, title string) string {
+	if nickname := find(s.Nicknames, func(n *Nickname) bool { return n.Host == host }); nickname != nil {
+		title = nickname.Name
+	}
+	if followed := s.Subscription(host); followed != nil {
+		title = cmp.Or(followed.Name, title)
+	}
+	return cmp.Or(title, fmt.Sprintf("The site %.6s…", host))
 }

@@ -1,0 +1,55 @@
+//go:build unix
+
+package folder
+
+import (
+	"encoding/xml"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+func feedOf(t *testing.T, h *Handler) (feed atomFeed) {
+	t.Helper()
+	must(t, xml.Unmarshal(get(h, filelist.FeedPath).Body.Bytes(), &feed))
+	return feed
+}
+
+func TestAFeedShowsNeitherTimesNorOrder(t *testing.T) {
+	a, b := folderOf(t, map[string]string{"x": "1"}), folderOf(t, map[string]string{"d/y": "2"})
+	first, _ := feedOf(t, a), feedOf(t, b)
+	put(t, a, "d/y", "2")
+	put(t, b, "x", "1")
+	must(t, os.Chtimes(filepath.Join(b.Path, "x"), time.Unix(1e9, 0), time.Unix(1e9, 0)))
+	if one, other := get(a, filelist.FeedPath).Body.String(), get(b, filelist.FeedPath).Body.String(); one != other || strings.Count(one, "<updated>1980-") != 3 {
+		t.Errorf("the same files have the feeds\n%s\n%s", one, other)
+	}
+	put(t, a, "x", "edited")
+	if was, is := first.Entries[0], feedOf(t, a).Entries[1]; is.ID != was.ID || is.Updated.Equal(was.Updated) {
+		t.Errorf("an edit made %v of %v", is, was)
+	}
+}
+
+func TestAFeedHasOnlyWhatReadersMayList(t *testing.T) {
+	h := folderOf(t, map[string]string{
+		"on-<lamps>.md": "1", "v1.2/index.html": "2", "look.css": "3", ".draft": "4", "signed.md": "---\nauthor: Ada\n---\n",
+	})
+	h.Listed = true
+	var got []string
+	for _, e := range feedOf(t, h).Entries {
+		got = append(got, e.Title, e.Link.Href)
+	}
+	if !slices.Equal(got, []string{"on <lamps>", "/on-%3Clamps%3E.md", "v1.2", "/v1.2/"}) {
+		t.Errorf("got %q", got)
+	}
+	h.Listed = false
+	if reply := get(h, filelist.FeedPath); reply.Code != http.StatusForbidden {
+		t.Errorf("a site that lists no files gave %d %q", reply.Code, reply.Body)
+	}
+}

@@ -1,0 +1,107 @@
+package homepage
+
+import (
+	"iter"
+	"net/url"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/news"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// Of a site's entries, the first are shown, and further ones are folded away. A search finds the rest.
+const shownEntries, shownResults, foldedEntries = 6, 24, 300
+
+// A shelf is a followed site, with the entries to show of it.
+type shelf struct {
+	Host, Label   string
+	Shown, Folded []entry
+	Count, Beyond int
+	Quiet         bool // it has nothing that the member is looking for
+}
+
+type entry struct {
+	news.Entry
+	Unfollowed bool // it is another site, which the member could follow
+}
+
+// Followed needs no answer from any site.
+func (v *view) Followed() (all []shelf) {
+	for _, s := range v.Report.State.Subscriptions {
+		all = append(all, v.shelf(news.Site{Host: s.Host, Title: v.member.News.Title(s.Host)}, nil, 0))
+	}
+	return all
+}
+
+func (v *view) shelf(site news.Site, entries []news.Entry, shown int) shelf {
+	state := v.Report.State
+	s := shelf{Host: site.Host, Label: state.Label(site.Host, site.Title), Count: len(entries), Beyond: max(len(entries)-shown-foldedEntries, 0)}
+	for _, e := range entries[:s.Count-s.Beyond] {
+		s.Folded = append(s.Folded, entry{e, e.Other != "" && state.Subscription(e.Other) == nil})
+	}
+	shown = min(shown, len(s.Folded))
+	s.Shown, s.Folded = s.Folded[:shown], s.Folded[shown:]
+	return s
+}
+
+// News yields each site with what is unread there, or else with all that it has.
+func (v *view) News() iter.Seq[shelf] {
+	return v.found(func(site news.Site) shelf {
+		if unread := site.Unread(); len(unread) > 0 {
+			return v.shelf(site, unread, shownEntries)
+		}
+		s := v.shelf(site, site.Entries, 0)
+		s.Quiet = true
+		return s
+	})
+}
+
+// Results yields each site with the entries that match the search.
+func (v *view) Results() iter.Seq[shelf] {
+	query := news.ParseQuery(v.Field("q"))
+	return v.found(func(site news.Site) shelf {
+		s := v.shelf(site, site.Search(query), shownResults)
+		s.Quiet = s.Count == 0 && !query.Matches(s.Label)
+		return s
+	})
+}
+
+// found asks the followed sites. The browser is sent each as it answers, so one that is off holds up no other.
+func (v *view) found(pick func(news.Site) shelf) iter.Seq[shelf] {
+	return func(yield func(shelf) bool) {
+		var hosts []string
+		for _, s := range v.Report.State.Subscriptions {
+			hosts = append(hosts, s.Host)
+		}
+		_ = v.flush() // a browser that has left also ends the context
+		for site := range v.member.News.LookAll(v.request.Context(), hosts) {
+			if site.Err != nil {
+				v.Silent = append(v.Silent, v.shelf(site, nil, 0))
+				continue
+			}
+			s := pick(site)
+			v.Answered, v.Found = true, v.Found || !s.Quiet
+			if !yield(s) || v.flush() != nil {
+				return
+			}
+		}
+	}
+}
+
+// Nicknames returns those of sites that are not followed.
+func (v *view) Nicknames() []home.Nickname {
+	state := v.Report.State
+	return slices.DeleteFunc(slices.Clone(state.Nicknames), func(n home.Nickname) bool { return state.Subscription(n.Host) != nil })
+}
+
+// typedLink tells an address from words to search for. Chromium cannot, since it does not know that ending.
+func typedLink(typed string) (link string, ok bool) {
+	link = strings.TrimSpace(typed)
+	if !strings.HasPrefix(link, "http://") {
+		link = "http://" + link
+	}
+	address, err := url.Parse(link)
+	return link, err == nil && strings.HasSuffix(strings.TrimSuffix(strings.ToLower(address.Hostname()), "."), claim.Suffix)
+}

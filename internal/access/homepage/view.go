@@ -1,0 +1,81 @@
+package homepage
+
+import (
+	"html/template"
+	"net/http"
+	"slices"
+
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/access/folder"
+)
+
+// pages are the templates and titles, by their paths.
+var pages = map[string]struct{ file, title string }{
+	"":        {"reading.html", "Reading"},
+	"search":  {"search.html", "Search"},
+	"sites":   {"sites.html", "Your sites"},
+	"choose":  {"choose.html", "Choose a folder"},
+	"inbox":   {"inbox.html", "Inbox"},
+	"friends": {"friends.html", "Friends"},
+	"router":  {"router.html", "Router"},
+}
+
+// A view is what the templates see of one request.
+type view struct {
+	Name, Title string
+	Report      doctor.Report
+	Outcome     *outcome
+	// These are known once the followed sites have been asked.
+	Silent          []shelf
+	Answered, Found bool
+
+	member  Member
+	request *http.Request
+	flush   func() error
+}
+
+func (p *Page) show(w http.ResponseWriter, r *http.Request, name string) {
+	page, known := pages[name]
+	if !known {
+		http.NotFound(w, r)
+		return
+	}
+	if link, typed := typedLink(r.FormValue("q")); typed && !p.member.OrdinaryBrowser {
+		http.Redirect(w, r, link, http.StatusSeeOther)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	v := &view{
+		Name: name, Title: page.title, Report: p.member.Examine(r.Context()), Outcome: p.recall(r.Form),
+		member: p.member, request: r, flush: http.NewResponseController(w).Flush,
+	}
+	if p.templates.ExecuteTemplate(w, page.file, v) != nil {
+		panic(http.ErrAbortHandler) // half a page must not look whole
+	}
+}
+
+func (p *Page) functions() template.FuncMap {
+	return template.FuncMap{
+		"token":     func() string { return p.token },
+		"clickable": func() bool { return !p.member.OrdinaryBrowser },
+		"list":      func(items ...any) []any { return items },
+		"size":      folder.Size,
+		"volume":    func(bytes uint64) string { return folder.Size(int64(bytes)) },
+		"tunnel":    doctor.Tunnel,
+	}
+}
+
+// Field returns one of the query's.
+func (v *view) Field(name string) string { return v.request.FormValue(name) }
+
+// Trouble returns the first thing that does not work, or nil.
+func (v *view) Trouble() *doctor.Finding {
+	return first(v.Report.Warnings, func(f doctor.Finding) bool { return f.Severe })
+}
+
+func first[T any](items []T, matches func(T) bool) *T {
+	if i := slices.IndexFunc(items, matches); i >= 0 {
+		return &items[i]
+	}
+	return nil
+}

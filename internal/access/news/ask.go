@@ -1,0 +1,144 @@
+package news
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+const (
+	answerWait = 30 * time.Second // for the start of an answer; the mesh repairs a failure within that
+	wholeWait  = 2 * time.Minute
+	maxHeader  = 64 << 10
+	maxPage    = 2 << 20
+	maxFeed    = 32 << 20
+	redirects  = 3
+
+	// catalogueFile is read like a front page, in a folder that has it.
+	catalogueFile = "/catalogue.txt"
+)
+
+var (
+	errUnavailable = errors.New("the site is not available just now")
+	textual        = regexp.MustCompile(`(?i)^(text/|application/([a-z]+\+)?xml\b)`)
+)
+
+// A visit is the requests of one look. They carry no cookie, tag or name of this program, and stay on the site.
+type visit struct {
+	client *http.Client
+	top    *url.URL
+}
+
+// A document is empty if the site has none at that address, or one that is no text.
+type document struct {
+	at   *url.URL
+	html bool
+	text []byte
+}
+
+func (r *Reader) ask(ctx context.Context, host string) Site {
+	ctx, cancel := context.WithTimeout(ctx, wholeWait)
+	defer cancel()
+	transport := &http.Transport{
+		DisableKeepAlives: true, ResponseHeaderTimeout: answerWait, MaxResponseHeaderBytes: maxHeader,
+		DialContext: func(_ context.Context, _, address string) (net.Conn, error) { // its own context outlasts the request
+			host, port, _ := net.SplitHostPort(address)
+			number, err := strconv.ParseUint(port, 10, 16)
+			if err != nil {
+				return nil, err
+			}
+			ctx, cancel := context.WithTimeout(ctx, answerWait)
+			defer cancel()
+			return r.Dial(ctx, host, uint16(number))
+		},
+	}
+	client := &http.Client{Transport: transport, CheckRedirect: func(next *http.Request, before []*http.Request) error {
+		if next.URL.Scheme != "http" || next.URL.Host != host || len(before) > redirects {
+			return http.ErrUseLastResponse
+		}
+		return nil
+	}}
+	site := Site{Host: host}
+	site.Title, site.Entries, site.Err = visit{client, &url.URL{Scheme: "http", Host: host, Path: "/"}}.read(ctx)
+	return site
+}
+
+// read prefers the feed that the front page names to a folder's own. With neither, the front page is the one entry.
+func (v visit) read(ctx context.Context) (title string, _ []Entry, _ error) {
+	var frontPage, feed document
+	var frontErr, feedErr error
+	var both sync.WaitGroup
+	both.Go(func() { frontPage, frontErr = v.get(ctx, v.top.String(), maxPage) })
+	both.Go(func() { feed, feedErr = v.get(ctx, v.top.JoinPath(filelist.FeedPath).String(), maxFeed) })
+	both.Wait()
+	if err := cmp.Or(frontErr, feedErr); err != nil {
+		return "", nil, err
+	}
+	front := readPage(frontPage)
+	_, entries := readFeed(feed)
+	if list := v.top.JoinPath(catalogueFile).String(); slices.ContainsFunc(entries, func(e Entry) bool { return e.Link == list }) {
+		catalogue, err := v.get(ctx, list, maxPage)
+		if err != nil {
+			return "", nil, err
+		}
+		listing := readPage(catalogue)
+		front.title, front.listed = cmp.Or(front.title, listing.title), append(listing.listed, front.listed...)
+	}
+	if strings.HasPrefix(front.feed, v.top.String()) {
+		named, err := v.get(ctx, front.feed, maxFeed)
+		if err != nil {
+			return "", nil, err
+		}
+		if title, own := readFeed(named); len(own) > 0 {
+			front.title, entries = cmp.Or(title, front.title), own
+		}
+	}
+	if len(entries) == 0 && len(frontPage.text) > 0 {
+		entries = []Entry{{Title: "Front page", Link: v.top.String(), id: "/", version: shortHash(string(frontPage.text))}}
+	}
+	return front.title, distinct(append(front.listed, entries...)), nil
+}
+
+func distinct(entries []Entry) []Entry {
+	met := map[string]bool{}
+	return slices.DeleteFunc(entries, func(e Entry) bool {
+		again := met[e.id]
+		met[e.id] = true
+		return again
+	})
+}
+
+// get reads the start of a document.
+func (v visit) get(ctx context.Context, address string, limit int64) (document, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return document{}, err
+	}
+	request.Header.Set("User-Agent", "")
+	reply, err := v.client.Do(request)
+	if err != nil {
+		return document{}, errors.Unwrap(err) // which leaves out the link
+	}
+	defer reply.Body.Close()
+	kind := reply.Header.Get("Content-Type")
+	d := document{at: reply.Request.URL, html: strings.Contains(kind, "html")}
+	switch {
+	case reply.StatusCode >= http.StatusInternalServerError, reply.StatusCode == http.StatusTooEarly:
+		err = errUnavailable
+	case reply.StatusCode == http.StatusOK && textual.MatchString(kind):
+		d.text, err = io.ReadAll(io.LimitReader(reply.Body, limit))
+	}
+	return d, err
+}

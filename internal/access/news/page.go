@@ -1,0 +1,146 @@
+package news
+
+import (
+	"bytes"
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/net/html"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/naming"
+)
+
+const (
+	maxTitle = 240 // letters
+	maxLink  = 8 << 10
+	// separators stand between a catalogue's titles and links, in plain text or in Markdown.
+	separators = " \t\r\n\ufeff*-–—•·:|,<>[]#"
+)
+
+var (
+	linkInText   = regexp.MustCompile(`(?i)(?:\]?\(|<)?((?:https?://)?[a-z0-9.-]{24,}\.wick\b(?::\d+)?(?:/[^\s<>")|]*)?)[)>]?\.?`)
+	lineElements = strings.Fields("p div li tr br dt h1 h2 h3 h4 h5 h6 ul ol table pre section article nav footer blockquote")
+)
+
+// A page is what a front page or a catalogue says of its site.
+type page struct {
+	title  string
+	feed   string
+	listed []Entry
+}
+
+// readPage lists each line that has a link to another site, under the rest of that line. A plain text's first line is its title.
+func readPage(d document) (p page) {
+	text := string(d.text)
+	if d.html {
+		p, text = readHTML(d)
+	} else if first, _, _ := strings.Cut(strings.TrimSpace(text), "\n"); !linkInText.MatchString(first) {
+		p.title = tidy(strings.Trim(first, separators))
+	}
+	for line := range strings.Lines(text) {
+		matches, from := linkInText.FindAllStringSubmatchIndex(line, -1), 0
+		for _, match := range matches {
+			title := line[from:match[0]]
+			if from = match[1]; len(matches) == 1 {
+				title += line[from:]
+			}
+			if e, _ := d.entryFor(withScheme(strings.TrimRight(line[match[2]:match[3]], ".,;"))); e.Other != "" {
+				e.Title, e.id = cmp.Or(tidy(strings.Trim(title, separators)), "Untitled"), e.Link
+				p.listed = append(p.listed, e)
+			}
+		}
+	}
+	return p
+}
+
+func withScheme(link string) string {
+	if strings.Contains(link[:len("https://")], "://") {
+		return link
+	}
+	return "http://" + link
+}
+
+// readHTML also returns the page as lines of text, with each link after its words.
+func readHTML(d document) (p page, _ string) {
+	var text, heading strings.Builder
+	var opened, href string
+	headingTags := 0
+	for tokens := html.NewTokenizer(bytes.NewReader(d.text)); tokens.Next() != html.ErrorToken; {
+		token := tokens.Token()
+		switch isText := token.Type == html.TextToken; {
+		case isText && opened == "title":
+			p.title = cmp.Or(p.title, token.Data)
+		case isText && (opened == "script" || opened == "style"), token.Type == html.CommentToken:
+		case isText:
+			if headingTags == 1 {
+				heading.WriteString(token.Data)
+			}
+			if linkInText.MatchString(token.Data) { // a plain list, whose own lines count
+				text.WriteString(token.Data)
+				href = ""
+			} else {
+				text.WriteString(strings.ReplaceAll(token.Data, "\n", " "))
+			}
+		case token.Data == "a":
+			if linkInText.MatchString(href) {
+				text.WriteString("<" + href + ">")
+			}
+			href = attribute(token, "href")
+		case token.Data == "link" && attribute(token, "rel") == "alternate" && strings.HasSuffix(attribute(token, "type"), "+xml"):
+			feed, _ := d.entryFor(attribute(token, "href"))
+			p.feed = cmp.Or(p.feed, feed.Link)
+		case slices.Contains(lineElements, token.Data):
+			text.WriteString("\n")
+			if token.Data == "h1" {
+				headingTags++
+			}
+		}
+		opened = ""
+		if token.Type == html.StartTagToken {
+			opened = token.Data
+		}
+	}
+	if p.title = tidy(p.title); p.title == "" || fileTitle.MatchString(p.title) {
+		p.title = strings.TrimPrefix(tidy(heading.String()), "/")
+	}
+	return p, text.String()
+}
+
+// fileTitle matches the titles that a published folder gives its own pages.
+var fileTitle = regexp.MustCompile(`(?i)^/$|\.(md|markdown)$`)
+
+func attribute(token html.Token, name string) string {
+	if i := slices.IndexFunc(token.Attr, func(a html.Attribute) bool { return a.Key == name }); i >= 0 {
+		return token.Attr[i].Val
+	}
+	return ""
+}
+
+// entryFor refuses all but a page of the mesh. A nickname would let a site find out what the member calls it.
+func (d document) entryFor(href string) (e Entry, inMesh bool) {
+	address, err := d.at.Parse(href)
+	if err != nil || len(href) > maxLink || address.Scheme != "http" && address.Scheme != "https" || address.User != nil {
+		return e, false
+	}
+	address.Host, address.Path = strings.ToLower(address.Host), cmp.Or(address.Path, "/")
+	if address.Host != d.at.Host {
+		if _, err := claim.ParseLink(address.Hostname()); err != nil || !strings.HasSuffix(address.Hostname(), claim.Suffix) {
+			return e, false
+		}
+		e.Other = address.Host
+	}
+	e.Link = address.String()
+	return e, true
+}
+
+// tidy makes one short line, which is safe to print and cannot turn the text around it.
+func tidy(text string) string {
+	words := strings.FieldsFunc(text[:min(len(text), 16*maxTitle)], func(r rune) bool {
+		return unicode.IsSpace(r) || unicode.In(r, unicode.Cc, unicode.Bidi_Control)
+	})
+	return naming.Shorten(strings.Join(words, " "), maxTitle)
+}

@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/news"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
+)
+
+func followCommand(a *app) *cobra.Command {
+	var wanted home.Subscription
+	cmd := &cobra.Command{
+		Use:   "follow [LINK]",
+		Short: "Show a site, and what is new there, on your home page",
+		Long: "Show a site, and what is new there, on the page where \"wick browse\" starts. The site is\n" +
+			"asked now, and then only when you open that page. Without LINK, list what you follow.",
+		Example:           "wick follow LINK\nwick follow LINK --as 'The library'",
+		ValidArgsFunction: a.complete(0, 0, nicknames),
+	}
+	cmd.Flags().StringVar(&wanted.Name, "as", "", "your own `NAME` for it, in place of its title")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dir, err := a.open()
+		if err != nil {
+			return err
+		}
+		reader := a.newsReader(dir)
+		if len(args) == 0 {
+			return a.list(func(s *home.State) []string {
+				return collect(s.Subscriptions, func(f home.Subscription) string { return s.Label(f.Host, reader.Title(f.Host)) + "\t" + f.Host })
+			})(cmd, nil)
+		}
+		if _, err := naming.Clean("site", wanted.Name); wanted.Name != "" && err != nil {
+			return err
+		}
+		wanted.Name = strings.Join(strings.Fields(naming.Visible(wanted.Name)), " ")
+		known := false
+		if err := a.change(cmd.Context(), func(s *home.State) (err error) {
+			if wanted.Host, err = followedHost(s, strings.Join(args, " ")); err != nil { // a link that mail has folded may come in pieces
+				return err
+			}
+			known = s.Subscription(wanted.Host) != nil
+			return s.Subscribe(wanted)
+		}); err != nil || known {
+			return err
+		}
+		a.sayf("It is on your home page. Asking what it has...")
+		if site := reader.Look(cmd.Context(), wanted.Host); site.Err != nil {
+			a.sayf("The site could not be asked just now, so all that it has will show as new.")
+			return nil
+		}
+		a.sayf("What it adds from now on will show as new.")
+		return reader.MarkRead(wanted.Host)
+	}
+	return cmd
+}
+
+func unfollowCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "unfollow LINK",
+		Short:   "Take a site off your home page",
+		Long:    "Take a site off your home page, and forget its link. The name that \"wick follow\" lists works too.",
+		Example: "wick unfollow 'The library'",
+		Args:    arguments(1, unlimited),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			dir, err := a.open()
+			if err != nil {
+				return err
+			}
+			reader, typed := a.newsReader(dir), strings.Join(args, " ")
+			return a.change(cmd.Context(), func(s *home.State) error {
+				host, _ := followedHost(s, typed) // it may be a name
+				meant := slices.DeleteFunc(slices.Clone(s.Subscriptions), func(f home.Subscription) bool {
+					return f.Host != host && (s.Subscription(host) != nil || !strings.EqualFold(typed, s.Label(f.Host, reader.Title(f.Host))))
+				})
+				if len(meant) != 1 {
+					return errors.New(either(len(meant) == 0, "you follow no such site", "several sites have that name") + `: give one of the links that "wick follow" lists`)
+				}
+				s.Subscriptions = slices.DeleteFunc(s.Subscriptions, func(f home.Subscription) bool { return f == meant[0] })
+				return reader.Forget(meant[0].Host)
+			})
+		},
+	}
+}
+
+// followedHost returns the site of a pasted link, whichever of its pages that leads to.
+func followedHost(s *home.State, typed string) (string, error) {
+	found, err := findDestination(s, typed)
+	if found.port == "" || found.port == "80" || !strings.Contains(typed, ":"+found.port) {
+		return found.host, err
+	}
+	if _, err := parsePort(found.port); err != nil {
+		return "", err
+	}
+	return net.JoinHostPort(found.host, found.port), err
+}
+
+func (a *app) newsReader(dir *home.Dir) *news.Reader {
+	return &news.Reader{Dir: dir.Dir, Dial: func(ctx context.Context, host string, port uint16) (net.Conn, error) {
+		return a.router().Dial(ctx, "tcp", host, port)
+	}}
+}
