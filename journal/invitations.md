@@ -30,9 +30,10 @@ A snapshot of the whole file system of a router with no friends cannot be told f
 
 ## Unconfirmed friends
 
-`first_hop_friends` would not do: it binds only guards, and gives every block two legs. Ignoring the friend's routes would cut their own door off, which a small mesh needs.
+`first_hop_friends` would not do: it binds only guards, and not entries. Ignoring the friend's routes would cut their own door off, which a small mesh needs.
 So no leg starts at such a friend, and their routes have a handicap, so that they cannot make the others infeasible.
 Legs alone were not enough either: with no other friend up, the router fell back on its own door, and sent the unconfirmed one 14 kB in a minute. It now does without.
+The first version also forgot blocks with fewer legs, which sent it 12 kB. They have two while any friend is unconfirmed.
 
 Two cases remain. A mesh's first member serves its sites at its own door until it has confirmed somebody, or the first invitation could lead to no page.
 And a router falls back on its own door while a confirmed friend is up, if no other door is free, which is in a mesh of a handful.

@@ -32,6 +32,9 @@ func (t *Sets) SetUnconfirmed(list []route.Friend, founder bool) {
 // Unconfirmed reports whether SetUnconfirmed has named a friend.
 func (t *Sets) Unconfirmed(f route.Friend) bool { return t.unconfirmed.has(f) }
 
+// AnyUnconfirmed reports whether it has named any.
+func (t *Sets) AnyUnconfirmed() bool { return t.unconfirmed != 0 }
+
 // shunsOwnDoor reports whether all that passed the router's own door would go on by an unconfirmed friend.
 func (t *Set) shunsOwnDoor() bool {
 	if t.t.unconfirmed == 0 || t.Role == leg.Guard && t.t.founder {

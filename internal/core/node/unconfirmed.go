@@ -11,5 +11,5 @@ func (n *Node) SetUnconfirmed(ids []tunnel.PeerID, founder bool) {
 	for i, id := range ids {
 		friends[i] = route.Friend(id)
 	}
-	n.sets.SetUnconfirmed(friends, founder)
+	n.owner.SetUnconfirmed(friends, founder)
 }

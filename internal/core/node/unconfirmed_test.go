@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
 
@@ -13,6 +14,7 @@ func TestAnUnconfirmedFriendCarriesNoOwnSessionEvenAlone(t *testing.T) {
 	w := newTwoWays(t, 1)
 	site := w.routers[20]
 	theirs, newcomer := site.claim(2), w.carrier()
+	direct := []claim.Address{w.owner.claim(0), w.owner.claim(1)}
 	id := slices.IndexFunc(w.owner.friends, func(i int) bool { return w.routers[i] == newcomer })
 	w.owner.node.SetUnconfirmed([]tunnel.PeerID{tunnel.PeerID(id)}, false)
 	w.run(20 * time.Second)
@@ -23,7 +25,8 @@ func TestAnUnconfirmedFriendCarriesNoOwnSessionEvenAlone(t *testing.T) {
 	}
 
 	confirmed.kill()
-	for range 4 {
+	for i := range 4 {
+		w.routers[12].fetch(direct[i%2], 1)
 		w.owner.fetch(theirs, 1)
 		w.routers[12].fetch(w.block, 1)
 		w.run(15 * time.Second)
