@@ -18,6 +18,7 @@ The page shares a browser with hostile pages, and its port with the machine's ot
 | **A secret path, new at each start** | A request that another page causes has no authority at all. Bookmarks do not last, so the Home button is set |
 
 The browser starts at a private file that leads there, since all users can read its arguments. Writers share pictures of their screens, so forms have a second secret.
+A browser that only takes a picture of one page is given the address itself, so on Linux the socket's owner is checked as well.
 
 ## Buttons
 

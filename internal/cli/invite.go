@@ -82,9 +82,6 @@ func invite(s *home.State, name string, welcome card.Welcome, links []string) (s
 		if err != nil {
 			return "", err
 		}
-		if b := s.BlockAt(link.Block); b != nil && !link.Bare() && link == b.Links.Main.Link {
-			return "", fmt.Errorf("that is the main link of %s, which cannot be revoked: give the one from \"wick link add %s %s\"", b.Name, naming.Quote(b.Name), naming.Quote(name))
-		}
 		welcome.Links = append(welcome.Links, link)
 	}
 	invitation, err := s.Invite(name, welcome.Expires)

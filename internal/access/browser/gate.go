@@ -90,6 +90,8 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		g.forms.name(r, link.Block)
 	}
 	switch home := g.home.Load(); {
+	case r.Host == homeHost && g.anotherUsers(r):
+		w.WriteHeader(http.StatusForbidden)
 	case home != nil && r.Host == homeHost:
 		(*home).ServeHTTP(w, r)
 	case err != nil && !errors.Is(err, claim.ErrNotMesh):

@@ -1,10 +1,18 @@
 package browser
 
 import (
+	"bufio"
 	"context"
+	"fmt"
+	"net"
 	"net/http"
+	"net/netip"
+	"os"
+	"runtime"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"lanternwick.org/wick/internal/harness/isolate"
 )
@@ -39,4 +47,27 @@ func TestChromiumsAddressBarSearchesAtTheHomePage(t *testing.T) {
 	f.await(t, func() { run(t, "xdotool", "key", "alt+Home") }, "/SECRET/")
 	stop()
 	must(t, <-ended)
+}
+
+func TestAnotherUserIsRefusedEvenWithTheAddress(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root, to be another user")
+	}
+	g, err := openGate(netip.AddrPort{}, false)
+	must(t, err)
+	defer g.close()
+	g.home.Store(new(http.RedirectHandler("/", http.StatusFound)))
+	for user, want := range map[int]string{0: " 302 ", 65534: " 403 "} {
+		runtime.LockOSThread() // a socket belongs to the user of the thread that makes it
+		_ = unix.Setfsuid(user)
+		conn, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(g.address))
+		_ = unix.Setfsuid(0)
+		runtime.UnlockOSThread()
+		must(t, err)
+		fmt.Fprintf(conn, "GET http://%s/ HTTP/1.0\r\n\r\n", homeHost)
+		if status, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(status, want) {
+			t.Errorf("user %d got %q, %v", user, status, err)
+		}
+		conn.Close()
+	}
 }

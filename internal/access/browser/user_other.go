@@ -1,0 +1,7 @@
+//go:build !linux
+
+package browser
+
+import "net/http"
+
+func (*gate) anotherUsers(*http.Request) bool { return false }
