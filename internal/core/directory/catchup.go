@@ -134,6 +134,8 @@ func (d *Directory) review() {
 	c.filled = c.filled || c.done() || most == topLevel
 }
 
+func (f *friend) caughtUp() bool { return f.standing.told == topLevel }
+
 func (f *friend) reached() uint8 {
 	if !f.up {
 		return 0

@@ -284,3 +284,28 @@ func BenchmarkAllBlocksAreClaimedAtOnce(b *testing.B) {
 		b.ReportMetric(float64(received)/routers/1e6, "MB/router")
 	}
 }
+
+func TestAStaleRouterSendsLittleButItsOwnNewsAtOnce(t *testing.T) {
+	const blocks = 5000
+	m, current, stale := newMesh(t, 1), filled(blocks), filled(blocks)
+	for i := range blocks / 2 {
+		current.Preload(network, record(i, 1, 2, 0))
+	}
+	rekey, fresh, beacon := record(1, 2, 1, 0), record(blocks, 1, 1, 0), record(2, 1, 3, 0)
+	stale.Preload(network, rekey, fresh, beacon)
+	friends, r := m.line(4, current), m.add(stale)
+	m.befriend(r, nil, step) // it waits for this one in vain
+	for _, friend := range friends {
+		m.join(r, friend, 4*step)
+	}
+	m.within(expectedWait/2, "its claims spread", func() bool { return friends[0].holds(rekey) && friends[0].holds(fresh) })
+	if r.CaughtUp() {
+		t.Error("it has caught up already")
+	}
+	if m.settle(); !friends[0].holds(beacon) {
+		t.Error("its beacon is lost")
+	}
+	if s := r.Stats(); s.SentBytes > s.ReceivedBytes/10 {
+		t.Errorf("it received %d bytes, and sent %d", s.ReceivedBytes, s.SentBytes)
+	}
+}

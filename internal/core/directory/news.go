@@ -107,7 +107,7 @@ func (d *Directory) hearNews(f *friend, name Name, r *claim.Record) {
 	// A friend that spreads a beaten claim may have had to turn the better one
 	// away while it did not know the block. Now that it does, it will take it.
 	if e, known := d.index.find(name.Block()); known && name.compareClaim(&e.name) < 0 {
-		d.correct(f, e.name)
+		f.correct(e.name)
 	}
 	if len(f.arrived) >= 2*pullWindow {
 		r = nil
@@ -119,8 +119,11 @@ func (d *Directory) hearNews(f *friend, name Name, r *claim.Record) {
 	d.hear(f, name, r)
 }
 
-func (d *Directory) correct(f *friend, better Name) {
-	if len(f.out) < leafSize*NameSize {
-		f.send(Message{Kind: KindNews, Name: better})
+// correct names a record to f, and reports whether there was room for that beside a window of Pulls.
+func (f *friend) correct(better Name) bool {
+	if len(f.out) >= pullWindow*NameSize {
+		return false
 	}
+	f.send(Message{Kind: KindNews, Name: better})
+	return true
 }

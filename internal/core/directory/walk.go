@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -41,7 +42,8 @@ func (w *walk) behind() bool { return w.state == walking || w.missed }
 // advanceWalk asks for more, while there is room for the offers that it brings.
 func (d *Directory) advanceWalk(f *friend) {
 	w := &f.walk
-	if !f.up {
+	// A friend that is catching up may differ nearly everywhere, by what it lacks, and soon will not.
+	if !f.up || d.catchUp.done() && !f.caughtUp() {
 		return
 	}
 	for len(w.todo) > 0 && len(w.expanded) < expandWindow && f.open < maxOffers/2 {
@@ -124,6 +126,7 @@ func (d *Directory) compare(f *friend, r Range) {
 	w := &f.walk
 	if len(w.digests) == 0 {
 		d.vet(r, w.names)
+		d.volunteer(f, r, w.names)
 	}
 	for _, name := range w.names {
 		d.hear(f, name, nil)
@@ -133,5 +136,18 @@ func (d *Directory) compare(f *friend, r Range) {
 	}
 	for _, i := range d.rand.Perm(len(w.digests)) {
 		w.todo = append(w.todo, theirRange{r.Part(i), w.digests[i]})
+	}
+}
+
+// volunteer names our claims in r that beat those in a friend's list, while that friend does not walk our index.
+func (d *Directory) volunteer(f *friend, r Range, theirs []Name) {
+	if d.catchUp.done() || !f.caughtUp() {
+		return
+	}
+	for ours := range d.index.at(r).names {
+		known := slices.ContainsFunc(theirs, func(n Name) bool { return n.Block() == ours.Block() && n.compareClaim(ours) >= 0 })
+		if !known && !f.correct(*ours) {
+			return
+		}
 	}
 }
