@@ -42,6 +42,9 @@ func (d *Directory) tell(news item, kind change) {
 			return
 		}
 	}
+	if kind == newBeacon { // these are nearly all news, and nobody waits for one
+		news.record = nil
+	}
 	n.queue = append(n.queue, news)
 }
 

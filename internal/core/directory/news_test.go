@@ -173,3 +173,22 @@ func TestDigestsAreThoseOfTheProtocol(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterReceivesANewBeaconOnce(t *testing.T) {
+	m := newMesh(t, 1)
+	all := m.line(6, filled(100))
+	for i, r := range all {
+		for _, other := range all[min(i+2, len(all)):] {
+			m.join(r, other, 10*time.Millisecond)
+		}
+	}
+	m.run(time.Second)
+	beacon := record(1, 1, 2, 0)
+	all[0].Offer(beacon)
+	m.run(2 * pullPatience)
+	for i, r := range all[1:] {
+		if copies := r.Stats().Records; copies != 1 || !r.holds(beacon) {
+			t.Errorf("router %d has had %d copies", 1+i, copies)
+		}
+	}
+}
