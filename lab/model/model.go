@@ -27,6 +27,7 @@ type design struct {
 // role says how a router draws a guard or an entry, and pads its leg.
 type role struct {
 	Pool   float64 // the door is among this nearest share of all; 0 for no door
+	Most   int     // but among no more than this many,
 	Least  int     // or among this many behind the first hop, if that is more
 	Radius float64 // the leg is padded to the door's distance to this share of doors,
 	MostMS int     // or to this round trip if that is less
@@ -35,7 +36,8 @@ type role struct {
 
 var defaults = design{
 	Heralds: 8, Race: 2, Penalty: 20, Doors: [3]float64{0, 0, 1}, Friends: 5,
-	Guard: role{Pool: 0.035, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64}, Entry: role{Pool: 0.035, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64},
+	Guard: role{Pool: 0.035, Most: 32, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64},
+	Entry: role{Pool: 0.035, Most: 32, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64},
 }
 
 // mesh is a design laid out on a workload's graph. Doors are numbered by their place in doors.
@@ -105,11 +107,11 @@ func (x *mesh) nearest(router int) (doors []int) {
 // fixes the first hop, and an entry from those behind the same friend.
 func (x *mesh) draw(router int) {
 	near := x.nearest(router)
-	pool := func(share float64) int { return max(1, int(share*float64(len(near)))) }
-	guards := near[:pool(x.Guard.Pool)]
+	pool := func(r role) int { return max(1, min(r.Most, int(r.Pool*float64(len(near))))) }
+	guards := near[:pool(x.Guard)]
 	entries := map[int32][]int{} // by first hop
 	for rank, door := range near {
-		if hop := x.trees[door].Next[router]; rank < pool(x.Entry.Pool) || len(entries[hop]) < max(1, x.Entry.Least) {
+		if hop := x.trees[door].Next[router]; rank < pool(x.Entry) || len(entries[hop]) < max(1, x.Entry.Least) {
 			entries[hop] = append(entries[hop], door)
 		}
 	}

@@ -12,7 +12,7 @@ func TestModelAgreesWithArithmetic(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	bare := role{Pool: 1, Least: 1}
+	bare := role{Pool: 1, Most: math.MaxInt, Least: 1}
 	plain := design{Heralds: 1, Race: 1, ByHerald: true, Penalty: 40, Doors: [3]float64{0.1, 0.1, 0.1}, Guard: bare, Entry: bare}
 	padded, direct := plain, plain
 	padded.Guard.WaitMS, direct.Guard.Pool, direct.Entry.Pool = 20_000, 0, 0

@@ -13,10 +13,11 @@ const (
 	// Cuts move traffic, so it is estimated at this many moments, spread evenly over the workload.
 	moments = 4
 	// A document travels a leg from its holder, a path across the mesh, and a leg to its reader. Each is
-	// estimated from so many sources. A leg ends among the nearest legShare of all routers.
+	// estimated from so many sources. A leg ends among the nearest legShare of all routers, up to legReach.
 	pathSources = 256
 	legSources  = 1024
 	legShare    = 0.035
+	legReach    = 430
 	// overhead is a link's bytes for each byte of documents: headers, acknowledgements and copies.
 	overhead = 1.2
 	// leastMbit is about what an idle link carries.
@@ -36,7 +37,7 @@ func estimate(w *workload.Workload) [][]float64 {
 	for i := range phases {
 		estimating.Go(func() {
 			f := &flooding{ends: ends, state: stateAt(w, w.Duration*workload.Millis(i)/moments), traffic: make([]float64, len(w.Links))}
-			near := max(int(legShare*float64(len(ends))), 2)
+			near := min(max(int(legShare*float64(len(ends))), 2), legReach)
 			f.spreadFrom(served, legSources, near, offered)
 			f.spreadFrom(served, pathSources, len(ends), offered)
 			f.spreadFrom(everyone, legSources, near, offered)

@@ -207,17 +207,15 @@ func (c *Census) Pool() []route.Door {
 	return c.pool
 }
 
-// Near returns the nearest share of the Pool.
-func (c *Census) Near(share float64) []route.Door {
+// Near returns the part of the Pool from which guards and entries are drawn.
+func (c *Census) Near() []route.Door {
 	pool := c.Pool()
-	return pool[:NearAmong(len(pool), share)]
+	return pool[:NearAmong(len(pool))]
 }
 
-// NearAmong returns how many of so many doors are near. In a mesh of a thousand routers
-// the share alone would leave so few that a router's guard nearly names it.
-func NearAmong(doors int, share float64) int {
-	return min(doors, max(MinPool, min(doors/4, 2*MinPool), int(share*float64(doors))))
-}
+// NearAmong returns how many of so many doors are near. With fewer, a router's guard
+// would nearly name it. With more, legs would outrun their padding in a large mesh.
+func NearAmong(doors int) int { return min(doors, max(MinPool, min(doors/4, 2*MinPool))) }
 
 // Closest returns the n reachable doors whose addresses are closest to target,
 // so two routers in one island find the same ones.

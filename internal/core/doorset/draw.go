@@ -176,7 +176,7 @@ func (t *Set) behind(friend route.Friend) []route.Door {
 
 // choice returns the near doors that suit, or the nearest few if those are too few.
 func (t *Set) choice(suits func(route.Door) bool) []route.Door {
-	near := t.t.census.Near(t.Share)
+	near := t.t.census.Near()
 	doors := slices.DeleteFunc(t.unused(), func(d route.Door) bool { return !suits(d) })
 	// A friend's own door would see both who we are and what we do.
 	if strangers := slices.DeleteFunc(slices.Clone(doors), t.t.d.MayBeAFriends); len(strangers) > 0 {

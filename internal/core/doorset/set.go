@@ -38,8 +38,7 @@ type Member struct {
 
 // Config describes one set.
 type Config struct {
-	leg.Options         // of every member; the set sets FirstHop and Changed
-	Share       float64 // its doors come from this nearest share of all
+	leg.Options // of every member; the set sets FirstHop and Changed
 	// Local makes the router's own door the only member. It is for the lab's controls.
 	Local bool
 	// First stands in for the first draw, for the lab.

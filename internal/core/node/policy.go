@@ -17,8 +17,6 @@ type Policy struct {
 	ForceDoor bool    // open a door in any case
 	MinDoors  int     // more routers open doors until there are this many
 
-	GuardPool float64 // guards come from this nearest share of doors
-	EntryPool float64 // and entries from this one
 	// NoEntry sends hellos straight to the heralds. It is quicker, and off
 	// because friends and sites can then tell who reads what.
 	NoEntry bool
@@ -52,8 +50,6 @@ type Policy struct {
 
 func (p Policy) withDefaults() Policy {
 	p.MinDoors = cmp.Or(p.MinDoors, 128)
-	p.GuardPool = cmp.Or(p.GuardPool, 0.035)
-	p.EntryPool = cmp.Or(p.EntryPool, 0.035)
 	p.Race = cmp.Or(p.Race, 2)
 	p.Wait = cmp.Or(p.Wait, 64*time.Millisecond)
 	p.Keepalive = cmp.Or(p.Keepalive, 30*time.Second)

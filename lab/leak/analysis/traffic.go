@@ -310,7 +310,6 @@ func (e *Evidence) ifGuest(fits clock) clock {
 
 // findRadii works out the round trip that each door's guests pad to, and how far off they can be.
 func (e *Evidence) findRadii() {
-	const pool = 0.035
 	placed := slices.DeleteFunc(slices.Clone(e.doors), func(s *subject) bool { return s.router == Nobody })
 	e.radii, e.reach = map[int]time.Duration{}, make([]int32, e.m.Routers())
 	each(placed, func(s *subject) *friendmap.Tree { return e.tree(s.router) })
@@ -326,6 +325,6 @@ func (e *Evidence) findRadii() {
 		e.radii[s.router] = door.Radius(len(placed), func(nth int) int { return int(metrics(s.router)[nth]) + claim.MaxHeight/2 })
 	}
 	for router := 0; router < len(e.reach) && len(placed) > 0; router++ {
-		e.reach[router] = metrics(router)[min(census.NearAmong(len(placed), pool), len(placed)-1)]
+		e.reach[router] = metrics(router)[min(census.NearAmong(len(placed)), len(placed)-1)]
 	}
 }
