@@ -46,13 +46,15 @@ func (h *herald) bulletin(poll *leg.Poll) (b leg.Bulletin) {
 	if !poll.Wanted {
 		return b
 	}
-	// Anyone can fill a herald with tethers. That may delay a test, and must not bring one about.
-	b.Partial = h.tethers > leg.MaxMarks
+	b.Present = leg.NewFilter(h.tethers)
 	for _, seats := range h.names {
 		for _, s := range seats {
-			troubled := h.loop.Now() < s.troubledUntil
-			if s.guest.Leg() != nil && (troubled || !b.Partial) {
-				b.Marks = append(b.Marks, poll.Mark(s.id, troubled))
+			if s.guest.Leg() == nil {
+				continue
+			}
+			b.Present.Add(poll, s.id)
+			if h.loop.Now() < s.troubledUntil {
+				b.Marks = append(b.Marks, poll.Mark(s.id))
 			}
 		}
 	}

@@ -135,19 +135,19 @@ func TestARefusedReaderCannotTellWhetherTheHolderIsUp(t *testing.T) {
 	}
 }
 
-func TestAFullHeraldListsOnlyTroubleAndSaysSo(t *testing.T) {
+func TestAFullHeraldStillShowsTethersAndTrouble(t *testing.T) {
 	r := newRig(t)
 	r.secret = claim.Secret{3}
 	r.owner()
 	h, poll := &r.herald.herald, &leg.Poll{Wanted: true}
-	h.tethers += leg.MaxMarks
-	if b := h.bulletin(poll); !b.Partial || len(b.Marks) > 0 {
+	h.tethers += 100_000
+	if b := h.bulletin(poll); b.Present.Lacks(poll, r.tether(0).ID()) || len(b.Marks) > 0 || len(b.Encode()) > leg.MaxShown {
 		t.Errorf("calm: %v", b)
 	}
 	r.knockInTurn("one", troubleAfter)
 	r.knockInTurn("two", troubleAfter)
 	r.knockInTurn(strings.Repeat("long", leg.MaxShown/4), troubleAfter)
-	if b := h.bulletin(poll); !b.Lists(poll.Mark(r.tether(0).ID(), true)) || len(b.Hellos) != 1 || string(b.Hellos[0]) != "two" {
+	if b := h.bulletin(poll); !b.Lists(poll.Mark(r.tether(0).ID())) || len(b.Hellos) != 1 || string(b.Hellos[0]) != "two" {
 		t.Errorf("troubled: %v", b)
 	}
 }

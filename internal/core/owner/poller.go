@@ -79,12 +79,12 @@ func (p *poller) conclude(bulletin leg.Bulletin) {
 	p.channel.End.Close()
 	p.channel = nil
 	switch {
-	case p.o.tethers[t.id] != t, bulletin.Lists(p.poll.Mark(t.id, false)):
-	case bulletin.Lists(p.poll.Mark(t.id, true)):
+	case p.o.tethers[t.id] != t:
+	case bulletin.Lists(p.poll.Mark(t.id)):
 		if t.block.believes(bulletin) {
 			p.o.tester.test(t.block)
 		}
-	case bulletin.Partial:
+	case !bulletin.Present.Lacks(&p.poll, t.id):
 	case p.misses >= missesAllowed:
 		p.o.tester.test(t.block)
 	default:
