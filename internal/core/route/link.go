@@ -87,7 +87,8 @@ type sequence struct {
 	syncAt, lag                 time.Duration // when we last sent Sync, and how long the last Synced took
 	syncOpen, syncAsked         bool
 	toSync, toSynced, toList    bool
-	price, meshSize             int // as its last Listed said
+	toRecall, byName            bool // byName lasts from the friend's Recall to our next Listed
+	price, meshSize             int  // as its last Listed said
 	heardListed, friendCaughtUp bool
 
 	pulls      slotSet // the friend's IDs that we are to send a Pull for
@@ -136,7 +137,7 @@ func linkCost(cost int) metric { return metric(min(max(cost, 1), MaxCost)) }
 
 // restart begins a new sequence by listing every door that we have a route to.
 func (t *Table) restart(l *link) {
-	l.sequence, l.usable = sequence{toList: true}, true
+	l.sequence, l.usable = sequence{toList: true, toRecall: t.catchUp.ever}, true
 	l.cells.growTo(t.doors.len())
 	// Friends start at different places, so together they cover the table sooner.
 	l.queues[naming].cursor = slot(t.rand.IntN(int(t.doors.len()) + 1))

@@ -18,6 +18,7 @@ const (
 	Sync               // send what you owe me, then Synced with this Number, then Listed
 	Synced             // you now have every change from before your Sync
 	Listed             // you have now heard of every door I have a route to; Number is a listing
+	Recall             // I have had the mesh's doors, so list yours by name
 
 	// This kind and all above it are for later versions. Number bytes follow, and are skipped.
 	firstUnknown
@@ -176,7 +177,7 @@ func (d *Decoder) control(m *Message, kind Kind) {
 	switch kind {
 	case Pull:
 		m.ID = d.id()
-	case Sync, Synced, Listed:
+	case Sync, Synced, Listed, Recall:
 		m.Number = uint32(d.number(math.MaxUint32))
 	default:
 		size := d.number(uint64(len(d.Rest)))

@@ -34,6 +34,8 @@ func (t *Table) receive(now time.Duration, l *link, m *Message) {
 			l.owesRecord(s)
 			t.wake(l)
 		}
+	case Recall:
+		l.byName = l.toList
 	case Sync:
 		l.theirSync, l.syncAsked, l.toSynced = m.Number, true, false
 		t.scheduleTick(now)

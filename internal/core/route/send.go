@@ -28,6 +28,7 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 		return 0
 	}
 	out := batch{bytes: buf[:0:len(buf)]}
+	out.control(&l.toRecall, Recall, 0)
 	out.control(&l.toSync, Sync, l.ourSync)
 	t.drain(now, l, &out, overdue)
 	if l.queues[overdue].len == 0 {
@@ -42,6 +43,7 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 	t.drain(now, l, &out, naming)
 	if !l.syncAsked && !l.toSynced && l.queues[naming].len == 0 {
 		out.control(&l.toList, Listed, t.listing())
+		l.byName = false
 	}
 	t.drain(now, l, &out, improving)
 	t.stats.BytesSent += uint64(len(out.bytes))
@@ -55,7 +57,7 @@ func (l *link) owes() bool {
 			return true
 		}
 	}
-	return l.toSync || l.toSynced || l.toList || l.pulls.len > 0
+	return l.toRecall || l.toSync || l.toSynced || l.toList || l.pulls.len > 0
 }
 
 func (t *Table) wake(l *link) {
@@ -93,12 +95,12 @@ func (t *Table) drain(now time.Duration, l *link, out *batch, q queue) {
 
 // update returns our present state of slot s for one friend, without its token.
 // It names the door if the friend has not heard of it from us, and brings the
-// record unless the friend has shown that it has it.
+// record unless the friend has shown that it has it, or is likely to.
 func (t *Table) update(l *link, s slot) Message {
 	d, c := t.doors.at(s), l.cells.at(s)
 	m := Message{ID: uint32(s), Routed: t.transit && d.is(advertised), Metric: d.metric}
 	if c.is(wantsRecord) || !c.is(named) {
-		if record := d.record.Value(); c.is(wantsRecord) || m.Routed && !c.is(holds) {
+		if record := d.record.Value(); c.is(wantsRecord) || m.Routed && !c.is(holds) && !l.byName {
 			m.Record = new(record)
 		} else {
 			m.Named, m.Name = true, nameOf(d.address, &record)
