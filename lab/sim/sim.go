@@ -134,12 +134,15 @@ func New(w *workload.Workload, o Options) *Sim {
 	}
 	s.connect()
 	s.makeBlocks()
-	if o.Warm {
+	switch sure := s.sureDoors(); {
+	case o.Warm && len(sure) >= preludeDoors:
+		s.startWarm(sure)
+	case o.Warm:
 		s.launched = preludeTime
 		s.Warmup += preludeTime
 		s.launch()
-		s.At(preludeTime, s.restartWarm)
-	} else {
+		s.At(preludeTime, func() { s.startWarm(s.OpenDoors()) })
+	default:
 		s.handOutClaims()
 		s.watchAndLaunch()
 	}
