@@ -52,6 +52,7 @@ func leaksCommand() *cobra.Command {
 	flags.DurationVar(&f.Length, "length", 0, "replace the workload's loads and events with this much churn")
 	flags.DurationVar(&f.Uptime, "uptime", 0, "with --length: a router's mean time between failures; 0 for none")
 	flags.DurationVar(&f.Downtime, "downtime", 30*time.Minute, "with --length: how long a failure lasts on average")
+	flags.IntVar(&f.Sleepers, "sleepers", 0, "with --uptime: the percentage of routers that sleep and wake for a quarter of --length each")
 	flags.BoolVar(&f.ClaimLate, "claim-late", false, "claim the blocks one by one during the run, not at the mesh's start")
 	flags.BoolVar(&f.OwnVisit, "own-visit", false, "with --claim-late: each holder is its new block's first visitor")
 	flags.BoolVar(&f.AllBlocks, "all", false, "the other blocks exist and are read too, and all disks hold them from the start")
@@ -93,6 +94,8 @@ func (f *leaksFlags) check() error {
 		return errors.New("--coalitions must be at least 1, and they must fit in the mesh")
 	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Flood, f.Lured, f.Paired, f.Followed, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
 		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
+	case f.Sleepers < 0 || f.Sleepers > 100 || f.Sleepers > 0 && f.Uptime == 0:
+		return errors.New("--sleepers is a percentage, and needs --uptime")
 	case f.OwnVisit && !f.ClaimLate:
 		return errors.New("--own-visit needs --claim-late")
 	case f.Followed == 0 && (f.Relay || f.Unmet) || f.Relay && f.Unmet:

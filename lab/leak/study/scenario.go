@@ -55,8 +55,12 @@ func (s *Study) churn(w *workload.Workload, random *rand.Rand) (events []workloa
 		if s.Uptime == 0 || slices.Contains(w.Observers, router) {
 			continue
 		}
-		for at := draw(s.Uptime); at < w.Duration; at += draw(s.Uptime) {
-			back := at + draw(s.Downtime)
+		up, down := s.Uptime, s.Downtime
+		if s.Sleepers > 0 && random.IntN(100) < s.Sleepers {
+			up, down = s.Length/4, s.Length/4
+		}
+		for at := draw(up); at < w.Duration; at += draw(up) {
+			back := at + draw(down)
 			events = append(events, outage(router, at, back, w.Duration)...)
 			at = back
 		}

@@ -50,6 +50,8 @@ type Study struct {
 	// Length, if set, replaces the workload's loads and events with churn: each
 	// router but the observers fails after Uptime and is back after Downtime, on average.
 	Length, Uptime, Downtime time.Duration
+	// Sleepers is the percentage of those that are away for half of the Length instead, in two spells on average.
+	Sleepers int
 	// Pages is how many pages the mesh's members fetch each second meanwhile, of any of the workload's blocks.
 	Pages int
 	// PageSizes gives each block's page a size of its own, as real sites have.
