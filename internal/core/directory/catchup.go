@@ -22,12 +22,14 @@ type catchUp struct {
 	shrunk bool
 	askAt  time.Duration
 	filled bool // since the start, we have had all the blocks of a router that had caught up
+	empty  bool // we had none at the start
 }
 
 func (c *catchUp) done() bool { return c.level == topLevel }
 
 // standing is how far we have caught up with one friend.
 type standing struct {
+	blocks        int   // how many it had when it last told its level
 	told, reached uint8 // its level, and the highest for which we have all its records
 	// We have reached barrier.level once its offers up to barrier.serial are settled.
 	barrier struct {
@@ -39,8 +41,8 @@ type standing struct {
 	lastUp       time.Duration
 }
 
-func (s *standing) hear(level uint8) {
-	s.told = min(level, topLevel)
+func (s *standing) hear(level uint8, blocks int) {
+	s.told, s.blocks = min(level, topLevel), blocks
 	s.reached, s.barrier.level = min(s.reached, s.told), min(s.barrier.level, s.told)
 }
 
@@ -150,7 +152,11 @@ func (d *Directory) awaits(f *friend) bool {
 	if f.up {
 		s.awaitedUntil, s.lastUp = cmp.Or(s.awaitedUntil, now+friendPatience), now
 	}
-	until := min(cmp.Or(s.awaitedUntil, sched.Never), d.catchUp.began+longestCatchUp)
+	longest := longestCatchUp
+	if c := &d.catchUp; !c.filled && (c.empty || f.caughtUp()) {
+		longest = longestFill
+	}
+	until := min(cmp.Or(s.awaitedUntil, sched.Never), d.catchUp.began+longest)
 	if !f.up {
 		if d.config.Incompatible != nil && d.config.Incompatible(f.id) {
 			return false

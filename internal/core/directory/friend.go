@@ -76,6 +76,7 @@ func (d *Directory) Down(id route.Friend) {
 func (d *Directory) Remove(id route.Friend) {
 	d.dropOffers(d.friend(id))
 	d.friends[id] = nil
+	d.countCommon()
 	d.checkAlone()
 }
 
@@ -113,7 +114,8 @@ func (d *Directory) handle(f *friend, m *Message) error {
 	case KindMissed:
 		f.walk.missed = true
 	case KindLevel:
-		f.standing.hear(m.Level)
+		f.standing.hear(m.Level, int(m.Blocks))
+		d.countCommon()
 	case KindListed, KindDigest, KindEnd:
 		return d.hearExpansion(f, m)
 	case KindAnswer, KindMissing:
@@ -181,7 +183,7 @@ func (d *Directory) compose(f *friend) {
 	switch {
 	case d.levelDue(f):
 		f.levelSent = d.news.level
-		f.send(Message{Kind: KindLevel, Level: f.levelSent})
+		f.send(Message{Kind: KindLevel, Level: f.levelSent, Blocks: int32(d.Len())})
 	case hasNews && f.newsTurn:
 		d.sendNews(f)
 	case len(f.answers) > 0:

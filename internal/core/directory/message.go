@@ -19,7 +19,7 @@ const (
 	KindNews   Kind = 1 + iota // Name: the sender has this record now, or has stored its claim
 	KindPush                   // Record: the same, with the record itself
 	KindMissed                 // the sender has left news out
-	KindLevel                  // Level: how far the sender has caught up
+	KindLevel                  // Level, Blocks: how far the sender has caught up, and how many it knows
 
 	KindExpand // Range: asks for Listed or Digest messages, and then End
 	KindListed // Name: a record in the range, if that has few
@@ -40,6 +40,7 @@ const headerSize = 3
 type Message struct {
 	Kind   Kind
 	Level  uint8
+	Blocks int32
 	Stored bool
 	Block  claim.Address
 	Range  Range
@@ -51,7 +52,7 @@ type Message struct {
 
 var bodySize = map[Kind]int{
 	KindNews: NameSize, KindListed: NameSize, KindPush: 1 + claim.RecordSize, KindAnswer: 1 + claim.RecordSize,
-	KindLevel: 1, KindExpand: 1 + claim.AddressSize, KindDigest: len(claim.Hash{}),
+	KindLevel: 1 + 4, KindExpand: 1 + claim.AddressSize, KindDigest: len(claim.Hash{}),
 	KindPull: claim.AddressSize, KindMissing: claim.AddressSize, KindKeys: claim.DayKeysSize / 2,
 }
 
@@ -75,7 +76,7 @@ func (m *Message) Append(to []byte) []byte {
 	case KindKeys:
 		return append(to, m.Keys...)
 	case KindLevel:
-		return append(to, m.Level)
+		return binary.BigEndian.AppendUint32(append(to, m.Level), uint32(m.Blocks))
 	case KindExpand:
 		return append(append(to, m.Range.Digits), m.Range.Prefix[:]...)
 	case KindDigest:
@@ -109,7 +110,7 @@ func (m *Message) Cut(batch []byte) (rest []byte, err error) {
 	case KindKeys:
 		m.Keys = string(body[:bodySize[KindKeys]])
 	case KindLevel:
-		m.Level = body[0]
+		m.Level, m.Blocks = body[0], int32(binary.BigEndian.Uint32(body[1:]))
 	case KindExpand:
 		if m.Range = (Range{body[0], claim.Address(body[1:])}); m.Range.Digits > maxDigits {
 			return nil, ErrMalformed

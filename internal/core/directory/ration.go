@@ -49,6 +49,8 @@ type rations struct {
 	// The latest new blocks, from which Price is estimated.
 	sales [32]sale
 	sold  int
+	// common is how many blocks most friends have said that they know. Their own rations let those in.
+	common int
 }
 
 type sale struct {
@@ -106,12 +108,22 @@ func (d *Directory) rateOf(kind change) rate {
 
 // rationed reports whether a change from f has to take its turn. A router that
 // is catching up needs every better claim, and at its start every block too,
-// until it has all those of one friend that has caught up.
+// until it has all those of one friend that has caught up, and as many as most have.
 func (d *Directory) rationed(f *friend, kind change) bool {
 	if kind == newBlock {
-		return d.Len() >= freeBlocks && (f == &d.door || d.catchUp.filled)
+		return d.Len() >= freeBlocks && (f == &d.door || d.catchUp.filled && d.Len() >= d.rations.common)
 	}
 	return f == &d.door || d.catchUp.done()
+}
+
+func (d *Directory) countCommon() {
+	var counts []int
+	for f := range d.each {
+		counts = append(counts, f.standing.blocks)
+	}
+	counts = append(counts, 0) // so that half of them are too few
+	slices.Sort(counts)
+	d.rations.common = counts[len(counts)/2]
 }
 
 // hasRoom reports whether a record is worth fetching now. If not, we come back for it.
