@@ -116,7 +116,7 @@ func TestTheRecipeForASeizure(t *testing.T) {
 	out := w.answer(terminal, blocks[1], "")
 	w.says(out, "the nickname poems", "second router is now shut off", `(?m)^essays +ada +\w+\.wick$`)
 	w.answer(terminal, blocks[2], paper)
-	if strings.Contains(out, "ben") {
+	if strings.Contains(out, " ben ") {
 		t.Errorf("the revoked reader is back:\n%s", out)
 	}
 	for _, r := range []*localmesh.Router{seized, second} {

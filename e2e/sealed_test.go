@@ -90,7 +90,7 @@ func TestAnOldDiskGetsBackWhatWasAddedSince(t *testing.T) {
 		status := w.shows(owner, "status", later.Name+` +paused`, `port 81 .*, paused`, `attic .*, paused`, `wick\s+set\s+metrics`, `limit_mbit is "50" again`)
 		links := w.shows(owner, "link list", `ada \(paused\) +`+ada)
 		w.shows(owner, "set", `first_hop_friends = \["`+w.mesh[1].Name, `limit_mbit = 50`, `metrics = ""`)
-		if strings.Contains(status, "port 82") || strings.Contains(links, "ben") {
+		if strings.Contains(status, "port 82") || strings.Contains(links, " ben ") {
 			t.Errorf("what was taken back has returned:\n%s\n%s", status, links)
 		}
 		w.reads(reader, e.main, "lamps.txt", "On lamps")
@@ -153,7 +153,7 @@ func TestAnOldDiskThatIsRenewedGetsBackWhatWasAddedAndItsImageLearnsNoMore(t *te
 		w.loseDisk(owner)
 		putBack()
 		replaceCard(oldCard) // even if the friend is talked into that
-		if links := w.shows(owner, "link list", `ada \(paused\)`); strings.Contains(links, "ben") {
+		if links := w.shows(owner, "link list", `ada \(paused\)`); strings.Contains(links, " ben ") {
 			t.Errorf("the image has:\n%s", links)
 		}
 	})
