@@ -42,7 +42,7 @@ func TestAFollowerThatLacksFilesAnswersOnlyWhileItCanRelay(t *testing.T) {
 	s := followedMesh(t, sim.Followed{Lacking: true}, workload.Event{At: 30_000, Do: workload.Kill, Router: firstHolder})
 	relayed := map[bool]int{} // by whether the first holder was on
 	for at := workload.Millis(10_000); at < 50_000; at += 500 {
-		s.Fetch(workload.Fetch{At: at, Client: 1, Bytes: 3000}, 5*time.Second, func(f record.Fetch) {
+		s.Fetch(workload.Fetch{At: at, Client: int(at) / 500 % len(s.Routers()), Bytes: 3000}, 5*time.Second, func(f record.Fetch) {
 			if f.Wait != record.Never && f.Router == follower {
 				relayed[at < 30_000]++
 			}
