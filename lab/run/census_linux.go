@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	censusLimit = time.Minute
+	// A machine's routers have censusLimit to answer, and as long again for every censusBlocks.
+	censusLimit  = time.Minute
+	censusBlocks = 25_000
 	// A router is asked only if it has been up for this long, and stays up as long again.
 	censusMargin workload.Millis = 2000
 )
@@ -50,7 +52,7 @@ func (m *machine) askAll(ctx context.Context, at workload.Millis, blocks []int, 
 	for i, block := range blocks {
 		addresses[i] = m.keys.addresses[block]
 	}
-	limited, cancel := context.WithTimeout(ctx, censusLimit)
+	limited, cancel := context.WithTimeout(ctx, censusLimit*time.Duration(1+len(blocks)/censusBlocks))
 	defer cancel()
 	var mu sync.Mutex
 	err := m.eachRouter(func(r *router) error {

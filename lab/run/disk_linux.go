@@ -112,10 +112,24 @@ func copyFiles(from, to string) error {
 		case !entry.Type().IsRegular():
 			return nil
 		}
-		data, err := os.ReadFile(filepath.Join(from, name))
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
+		if err := copyFile(filepath.Join(from, name), filepath.Join(to, name)); !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
-		return cmp.Or(err, os.WriteFile(filepath.Join(to, name), data, 0o600))
+		return nil
 	})
+}
+
+// copyFile leaves the copying to the kernel, so on XFS and Btrfs a copy takes no room until it is changed.
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = target.ReadFrom(source)
+	return errors.Join(err, target.Sync(), target.Close())
 }

@@ -49,16 +49,13 @@ func (m *machine) fillDirectories() error {
 	if err := m.writeStore(path, blocks, doors); err != nil {
 		return err
 	}
-	content, err := os.ReadFile(path)
-	if err = errors.Join(err, os.Remove(path)); err != nil {
-		return err
-	}
+	defer os.Remove(path)
 	return m.eachRouter(func(r *router) error {
 		var keys []daykey.Keys
 		for _, block := range r.firstBlocks {
 			keys = append(keys, warm.DayKeys(m.keys.firstClaim(block, 0).Key, m.date))
 		}
-		return errors.Join(store.WriteFile(filepath.Join(r.dir, storeName), content), store.WriteFile(filepath.Join(r.dir, dayKeysName), daykey.Encode(keys...)))
+		return errors.Join(copyFile(path, filepath.Join(r.dir, storeName)), store.WriteFile(filepath.Join(r.dir, dayKeysName), daykey.Encode(keys...)))
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// preparationLimit is how long machines wait for each other when no start time is given.
+	// preparationLimit is how long machines wait for each other at least, when no start time is given.
 	preparationLimit = 90 * time.Second
 	// launchLead gives all machines time to hear when routers start.
 	launchLead    = 500 * time.Millisecond
@@ -54,7 +54,7 @@ func (m *machine) readiness(held int) readiness {
 func (m *machine) warmUp(ctx context.Context) error {
 	launch := m.Start
 	if launch.IsZero() {
-		launch = m.peers.agree(ctx, meetPrepared, time.Now().Add(preparationLimit), launchLead)
+		launch = m.peers.agree(ctx, meetPrepared, time.Now().Add(max(preparationLimit, m.Warmup)), launchLead)
 	} else if late := time.Since(launch); late > 0 {
 		m.say("the start time passed %v ago; starting now", late.Round(time.Second))
 	}
