@@ -121,3 +121,18 @@ func TestAnOldDiskWithAWrongClockRepeatsNoRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnersVisitIsNotAsSlowAsTheMeshOnceWas(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 12, 1)
+	owner := m.routers[0]
+	owner.delay = 400 * time.Millisecond
+	m.start().run(20 * time.Second)
+	owner.delay = 0
+	m.run(2 * time.Minute)
+	block := owner.claim(2)
+	own, others := owner.fetch(block, 1).from(owner, promised), m.routers[6].fetch(block, 1).from(owner, promised)
+	if own > 2*others {
+		t.Errorf("the owner waits %v for its new site, and others %v", own, others)
+	}
+}
