@@ -1,6 +1,6 @@
 # big-owner-returns-to-a-backlog
 
-State: open. Rank 2. Harm: availability.
+State: fixed. Rank 2. Harm: availability.
 
 When a much-read router comes back after a minute or more, the readers who were waiting can swamp its one path into the mesh. Many of its pages are then late or fail, until the backlog has cleared.
 
@@ -20,7 +20,9 @@ So the stall of other sites did not show again. The owner's failures did, and th
 
 The same collapse shows in virtual time on links of 1 Mbit/s. A waiting reader retries, each new flow sends its first 5 KiB ahead of all pages, and those starts fill the link. With some 200 waiting, trickles also come so far apart that readers take them for silence, and retry more.
 
-**Fix.** In part: a [swamped link](../../docs/protocol/flows.md) halves that head start, and spreads its trickles more thinly. Pages finish again, but a backlog still takes its time. The table has the pages finished in 80 s, of about 190 that fit.
+**Fix.** The backlog now [waits at the holder, behind fresh pages](../admission.md), and the leg carries only what it can finish. Readers who ask for more than the leg carries are [another matter](crowd-exceeds-one-leg.md).
+
+An earlier fix stays, for links that many owners fill: a [swamped link](../../docs/protocol/flows.md) halves that head start, and spreads its trickles more thinly. Pages finish again, but a backlog still takes its time. The table has the pages finished in 80 s, of about 190 that fit.
 The first figure is with the owner's links slow, and the second with its friends' other links slow too. It was not played again with real routers.
 
 | Rule on a swamped link | 2 new pages a second | 3 a second |
@@ -43,4 +45,5 @@ Most of the remaining waste is from readers who leave a flow that only trickles,
 
 Neither was kept. At best half of the new pages come at 3 a second, and those retries are how a reader gets round a router that lets its pages only drip.
 
-**Test.** `node.TestTheRetriesOfABacklogLeaveRoomToFinishPages` gets 60 of 120 new pages in a minute, and 5 without the fix. `node.TestAnOwnerThatReturnsToABacklogServesItsNewReaders` wants each within 30 s, and is expected to fail.
+**Test.** `node.TestAnOwnerThatReturnsToABacklogServesItsNewReaders` wants each new page within 30 s, where the leg has room. It used to ask for more than the leg carries.
+That load is now in `node.TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages`, which wants 70% of the leg. Some of its pages still take over 30 s, which is marked as [the other bug](crowd-exceeds-one-leg.md).

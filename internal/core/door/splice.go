@@ -42,18 +42,21 @@ type splice struct {
 	straight func(*leg.Return) *flow.End
 	ended    func()
 
-	began   time.Duration
-	back    side // towards the reader
-	ahead   side
-	reply   []byte
-	asks    *leg.Return
-	asked   bool // the hello has been passed on
-	stalled bool // the subflows back have been told that the hello is waiting
-	away    bool // they have been told that a holder is out of reach
-	held    bool // see Door.held
-	taken   bool // the reply is taking another way
-	over    bool
-	task    sched.Task
+	began    time.Duration
+	back     side // towards the reader
+	ahead    side
+	reply    []byte
+	asks     *leg.Return
+	asked    bool // the hello has been passed on
+	stalled  bool // the subflows back have been told that the hello is waiting
+	away     bool // they have been told that a holder is out of reach
+	held     bool // see Door.held
+	taken    bool // the reply is taking another way
+	over     bool
+	queue    *admission // at which the hello waits for its turn
+	queuedAt time.Duration
+	landed   func(answered bool) // see land
+	task     sched.Task
 }
 
 func (p *part) join(from *flow.End, j *splice) *splice {
@@ -158,6 +161,8 @@ func (j *splice) listen(s *subflow) {
 		case len(record) == leg.AwaySize:
 			if j.straight == nil {
 				j.outOfReach()
+			} else if j.reply == nil {
+				j.turnAway() // the holder has no room
 			}
 			continue
 		case len(record) == leg.TakenSize:
@@ -218,6 +223,11 @@ func (j *splice) ask() (next time.Duration, alive bool) {
 	}
 	switch {
 	case hopeful > 0 || j.taken:
+	case j.queue != nil && now < j.queuedAt+turnWithin:
+		return j.queuedAt + turnWithin, true
+	case j.queue != nil:
+		j.turnAway()
+		return 0, false
 	case j.holds != nil && now < j.began+holdFor:
 		j.stall()
 		return j.began + holdFor, true
@@ -308,6 +318,7 @@ func (j *splice) pass(from, to *side) {
 
 func (j *splice) finish() {
 	j.over = true
+	j.land(false)
 	j.back.stopLogging()
 	for _, s := range slices.Concat(j.back.subflows, j.ahead.subflows) {
 		s.end.Close()

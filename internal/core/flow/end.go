@@ -32,6 +32,7 @@ type End struct {
 	task     *sched.Task
 	masks    []mask
 	lag      *lag
+	bundled  *bundled
 	record   int32 // length of the record being waited for, plus one
 	arrivals int   // bytes
 	blocked  bool  // Room has been found short
@@ -118,6 +119,7 @@ func (e *End) Closed() bool { return e.port.closed && (e.lag == nil || len(e.lag
 // Close ends the flow. Bytes still on their way may be lost, unless they are few.
 func (e *End) Close() {
 	e.task, e.OnBranch = nil, nil
+	e.unbundle()
 	if e.lag != nil {
 		e.lag.arrivals, e.lag.hidden = nil, 0
 	}
@@ -155,6 +157,7 @@ func (e *End) Write(p []byte) {
 	if e.port.other.closed {
 		return
 	}
+	e.count(len(p))
 	e.applyMasks(e.port.other, p)
 	e.s.enqueue(e.port.other, p)
 }

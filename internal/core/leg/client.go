@@ -49,6 +49,8 @@ type serverEnd struct {
 	// watched is a session that must have brought something by lateAt, or the leg is probed.
 	watched *flow.End
 	lateAt  time.Duration
+
+	reporter *reporter // nil before the first visit
 }
 
 type kept struct {
@@ -85,7 +87,7 @@ func (c *Client) AwayFor(d time.Duration) bool { return c.leg == nil && c.h.Loop
 // Visit starts a session on the guest's Leg. The guest gets the header first.
 func (c *Client) Visit(header []byte) *flow.End {
 	b := c.leg
-	end := b.Branch(header)
+	end := b.visit(header)
 	if b.watched == nil {
 		b.watched, b.lateAt = end, c.h.Loop.Now()+b.rtt.Timeout(0, 0)+leastTimeout
 		c.h.Loop.By(&c.task, b.lateAt)
@@ -185,6 +187,10 @@ func (c *Client) obey(op byte, body []byte) {
 	case opDrop:
 		if len(body) >= len(ID{}) {
 			c.drop(ID(body))
+		}
+	case opReport:
+		if c.leg != nil {
+			c.leg.askedForReports()
 		}
 	case opMark:
 		c.marks++

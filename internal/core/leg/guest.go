@@ -78,6 +78,8 @@ type Guest struct {
 	probeAt  time.Duration
 	closed   bool
 	task     sched.Task
+
+	fullUntil time.Duration // see FullSince
 }
 
 // score is what has lately gone wrong with a guest.

@@ -36,6 +36,12 @@ type Leg struct {
 
 	counts *Counts
 
+	visits  int // since the door was last believed to be holding hellos back
+	isGuest bool
+	askedAt time.Duration // for reports; 0 once the door has agreed
+	trip    time.Duration // that this took. It passes the pages that wait, and so shows the path without their queue
+	bundle  *flow.Bundle  // of its visits
+
 	probe     *probe // at most one is under way
 	pings     byte   // numbers them
 	answer    answer
@@ -64,17 +70,23 @@ func (l *Leg) ticket() ID {
 }
 
 func (l *Leg) branch(kind byte, header []byte) *flow.End {
+	end, _ := l.namedBranch(kind, header)
+	return end
+}
+
+func (l *Leg) namedBranch(kind byte, header []byte) (*flow.End, uint32) {
 	plain := append(binary.BigEndian.AppendUint16([]byte{kind}, uint16(len(header))), header...)
 	plain = append(plain, make([]byte, -len(plain)&(headerUnit-1))...)
 	record := make([]byte, nonceSize, nonceSize+len(plain)+chacha20poly1305.Overhead)
 	_, _ = l.source.Read(record)
 	key, mask := l.keys(record)
+	id := branchID(record)
 
 	end := l.channel.End.Branch()
 	end.Lag(l.channel.End.Lagging())
 	end.WriteRecord(key.Seal(record, headerNonce[:], plain, nil))
 	end.Mask(mask)
-	return end
+	return end, id
 }
 
 // Branch starts a session. The other end gets the header first.
@@ -101,7 +113,11 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 				end.Close()
 			case plain[0] == branchSession:
 				end.OnArrival = l.carried
+				l.bundleVisit(end, branchID(record))
 				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
+			case plain[0] == branchReport:
+				end.Close()
+				l.hearReports(plain[3:][:binary.BigEndian.Uint16(plain[1:])])
 			default:
 				l.echo(end)
 			}
@@ -156,6 +172,9 @@ func (l *Leg) closed() bool { return l.channel.End.Closed() }
 // close ends the leg. Its sessions go on.
 func (l *Leg) close() {
 	l.channel.End.Close()
+	if l.bundle != nil {
+		l.bundle.Close()
+	}
 	if l.probe != nil {
 		l.probe.end.Close()
 	}

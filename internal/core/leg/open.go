@@ -84,7 +84,7 @@ func (g *Guest) open() time.Duration {
 		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, task: &g.task, rtt: &g.rtt, counts: &d.Counts},
 		opened: g.now(), metric: r.Metric, options: options, unusual: g.Unusual != nil && g.Unusual(r, options),
 	}
-	g.end = l
+	g.end, l.isGuest = l, true
 	l.listen(func(end *flow.End, header []byte) {
 		if g.Visit == nil || g.closed {
 			end.Close()

@@ -3,11 +3,13 @@ package node_test
 import (
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 // returnToABacklog starts an owner again whose links carry 1 Mbit/s, after a minute in which a page was asked for in every gap.
 // The crowd goes on asking for a while, and returns those pages.
-func returnToABacklog(t *testing.T, gap time.Duration) (crowd func(time.Duration) []*fetch) {
+func returnToABacklog(t *testing.T, gap time.Duration) (crowd func(time.Duration) []*fetch, backlog []*fetch) {
 	m := newMesh(t, 20, 1).start()
 	owner := m.routers[0]
 	block := owner.claim(2)
@@ -23,20 +25,55 @@ func returnToABacklog(t *testing.T, gap time.Duration) (crowd func(time.Duration
 		return pages
 	}
 	owner.kill()
-	crowd(time.Minute)
+	backlog = crowd(time.Minute)
 	owner.start()
-	return crowd
+	return crowd, backlog
 }
 
 func TestTheRetriesOfABacklogLeaveRoomToFinishPages(t *testing.T) {
 	t.Parallel()
-	pages, whole := returnToABacklog(t, time.Second/2)(time.Minute), 0
+	crowd, _ := returnToABacklog(t, time.Second/2)
+	pages, whole := crowd(time.Minute), 0
 	for _, page := range pages {
 		if page.body.Len() == 50<<10 {
 			whole++
 		}
 	}
-	if t.Log(whole); whole < len(pages)/4 {
+	if t.Log(whole); whole < len(pages)/2 {
 		t.Errorf("%d of %d new pages have come", whole, len(pages))
 	}
+}
+
+// The readers ask for two thirds of what the leg carries.
+func TestAnOwnerThatReturnsToABacklogServesItsNewReaders(t *testing.T) {
+	t.Parallel()
+	crowd, _ := returnToABacklog(t, 2*time.Second/3)
+	for i, page := range crowd(40 * time.Second) {
+		if err := page.late(); err != nil {
+			t.Errorf("page %d: %v", i, err)
+		}
+	}
+}
+
+// The readers ask for a fifth more than one of the owner's four links carries.
+func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T) {
+	t.Parallel()
+	const rate, seconds = 125_000, 40
+	crowd, backlog := returnToABacklog(t, time.Second/3)
+	pages, finished := crowd(seconds*time.Second), 0
+	for _, page := range append(backlog, pages...) {
+		if page.body.Len() == 50<<10 {
+			finished += page.body.Len()
+		}
+	}
+	if share := 100 * finished / rate / seconds; share < 70 {
+		t.Fatalf("%d%% of the leg is finished pages", share)
+	}
+	var breach error
+	for _, page := range pages {
+		if breach = page.late(); breach != nil {
+			break
+		}
+	}
+	knownbug.Expect(t, "crowd-exceeds-one-leg", breach)
 }

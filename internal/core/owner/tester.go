@@ -76,6 +76,8 @@ func (t *tester) run() {
 		t.stop()
 	case now < t.dueAt:
 		t.o.loop.At(&t.task, t.dueAt)
+	case t.tested.FullSince(t.sent):
+		t.stop()
 	case !t.second:
 		t.ping.Abort()
 		t.via.Probe()

@@ -132,10 +132,7 @@ func (s *Stream) hear(a *attachment) {
 	if s.dialer != nil {
 		s.dialer.tries, s.dialer.pick = tries{last: s.dialer.last}, a.pick
 		s.land()
-	} else if !s.established && s.visitor.timed {
-		s.m.pool.roundTrips.Observe(min(s.m.Loop.Now()-a.began, freshFor))
-	}
-	if s.visitor != nil {
+	} else {
 		s.visitor.offered = nil
 	}
 	s.heard, s.established, s.proof, s.carryUntil = s.m.Loop.Now(), true, a.channel.Proof, 0
@@ -204,6 +201,9 @@ func (s *Stream) take(a *attachment, data []byte) error {
 	}
 	s.received += uint64(len(data))
 	s.active = s.heard
+	if v := s.visitor; v != nil && len(data) > 0 && v.begun && s.sent == s.written() {
+		v.askedAt = s.heard // a further request
+	}
 	if !s.closed {
 		s.in.Write(data)
 		s.hold(len(data))
@@ -272,7 +272,8 @@ func (s *Stream) send() {
 		if a.sent < a.resumedAt+tinyFor && a.announced > a.sent+pageSize {
 			size = tinyRecord
 		}
-		if !s.fill(a, int(min(uint64(size), s.written()-a.sent))) {
+		size = int(min(uint64(size), s.written()-a.sent))
+		if s.awaitsTurn(a.channel.End, size) || !s.fill(a, size) {
 			break
 		}
 		record := append(s.m.buffer(), recordData)

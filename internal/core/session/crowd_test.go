@@ -16,7 +16,7 @@ const heralds = 8
 func (w *site) start(herald byte, note Note, request []byte) *channel.Channel {
 	h := hello{Attempt: 2, Note: note}
 	_, _ = w.reader.Source.Read(h.ID[:])
-	near, end := w.flows.Pipe()
+	near, end := w.branch()
 	c, _ := channel.Dial(near, w.reader.Source, &current, 0, plain(&h))
 	record, _ := end.ReadRecord()
 	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald}, func(*Note, bool) {})
@@ -58,6 +58,13 @@ func TestSlowlyAcknowledgedPagesHoldUpNobody(t *testing.T) {
 	}
 }
 
+func TestManySlowlyAcknowledgedPagesHoldUpNobody(t *testing.T) {
+	t.Parallel()
+	for _, v := range pagesAmongSlowReaders(60, slowestRate/2) {
+		v.expect(t, "a page", 50, 2*time.Second)
+	}
+}
+
 // pagesAmongSlowReaders returns ordinary visits to a site at which so many slow ones begin in each second.
 func pagesAmongSlowReaders(rate int, perAck uint64) (pages []*visit) {
 	w, slow := newSite(), map[*channel.Channel]uint64{}
@@ -92,7 +99,7 @@ func TestANoteThatOnlyNamesAnEntryAsksForNoWayBack(t *testing.T) {
 	whole[len(whole)-1] = 1
 	for note, want := range map[Note]bool{{}: false, named: false, whole: true} {
 		w, asked := newSite(), false
-		near, end := w.flows.Pipe()
+		near, end := w.branch()
 		_, _ = channel.Dial(near, w.reader.Source, &current, 0, plain(&hello{Attempt: 1, Note: note}))
 		record, _ := end.ReadRecord()
 		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(back *Note, _ bool) { asked = back != nil })
@@ -106,7 +113,7 @@ func TestANoteThatOnlyNamesAnEntryAsksForNoWayBack(t *testing.T) {
 func TestAnotherHoldersStreamIsSentElsewhereByItsHerald(t *testing.T) {
 	w, note := newSite(), NoteOf(claim.Address{1})
 	note[len(note)-1] = 1
-	near, end := w.flows.Pipe()
+	near, end := w.branch()
 	_, _ = channel.Dial(near, w.reader.Source, &current, 0, plain(&hello{Attempt: 2, Resume: ticket{Copy: [8]byte{1}}, Note: note}))
 	record, _ := end.ReadRecord()
 	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(back *Note, _ bool) {

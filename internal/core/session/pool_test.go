@@ -33,6 +33,7 @@ type site struct {
 
 func newSite() *site {
 	w := &site{rig: newRig()}
+	w.leg = newModelLeg(&w.loop)
 	w.server.Accept = func(s *Stream) {
 		w.open++
 		left := -1
@@ -64,7 +65,7 @@ func (w *site) floodFrom(entry claim.Address, sessions int, herald byte, request
 	for range sessions {
 		h := hello{Attempt: 1, Note: NoteOf(entry)}
 		_, _ = w.reader.Source.Read(h.ID[:])
-		near, end := w.flows.Pipe()
+		near, end := w.branch()
 		c, _ := channel.Dial(near, w.reader.Source, &current, 0, plain(&h))
 		record, _ := end.ReadRecord()
 		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald}, func(*Note, bool) {})
@@ -79,7 +80,9 @@ func (w *site) floodFrom(entry claim.Address, sessions int, herald byte, request
 func (w *site) memory() int {
 	total := w.server.buffered + w.open*(24<<10)
 	for _, end := range w.ends {
-		total += end.Unsent()
+		if !end.Closed() { // a link drops what a closed flow had left, whereas a pipe keeps it for its reader
+			total += end.Unsent()
+		}
 	}
 	return total
 }
@@ -236,7 +239,7 @@ func TestRacesAreNotAllAnsweredTwice(t *testing.T) {
 	var ends []*flow.End
 	for i := range readers * hellos {
 		h := hello{ID: streamID{byte(i / hellos)}, Attempt: uint32(i + 1), Stamp: w.clock}
-		near, end := w.flows.Pipe()
+		near, end := w.branch()
 		_, _ = channel.Dial(near, w.reader.Source, &current, 0, plain(&h, page...))
 		record, _ := end.ReadRecord()
 		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(*Note, bool) {})
@@ -310,7 +313,6 @@ func TestReadersInTheLobbyAreNotEvictedForWaiting(t *testing.T) {
 	w := newSite()
 	var readers []*Stream
 	for range 10 * second {
-		w.server.pool.carried = maxMemory // a fast line, so that memory is the limit
 		w.flood(floodStep, 0, download)
 		readers = append(readers, w.dial())
 		for _, s := range w.server.pool.visitors { // the crowd reads, for now
@@ -330,7 +332,7 @@ func TestReadersInTheLobbyAreNotEvictedForWaiting(t *testing.T) {
 // knock sends a hello and never confirms it.
 func (w *site) knock(h hello, early []byte) *channel.Channel {
 	_, _ = w.reader.Source.Read(h.ID[:])
-	near, end := w.flows.Pipe()
+	near, end := w.branch()
 	c, _ := channel.Dial(near, w.reader.Source, &current, 0, plain(&h, early...))
 	record, _ := end.ReadRecord()
 	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(*Note, bool) {})
@@ -361,8 +363,9 @@ func TestUnconfirmedHellosCannotLockReadersOut(t *testing.T) {
 
 func TestAReaderThatIsTurnedAwayTriesTheNextHolder(t *testing.T) {
 	w := newSite()
-	w.flood(512, 0, download)
-	w.step(second)
+	w.leg.mbit, w.holder.Shared = 10, true
+	w.flood(200, 0, page)
+	w.step(4 * second)
 	stream := w.reader.Dial(claim.Link{}, Service{}, page)
 	w.loop.Run()
 	first := w.paths[0].try
@@ -374,6 +377,7 @@ func TestAReaderThatIsTurnedAwayTriesTheNextHolder(t *testing.T) {
 
 func TestFreshPagesGoBeforeABacklog(t *testing.T) {
 	w := newSite()
+	w.leg.mbit = 10
 	for range 1500 {
 		w.knock(hello{Attempt: 9, Waited: 200, Stamp: w.clock}, page)
 	}
@@ -411,33 +415,5 @@ func TestSlowSteadyDownloadsAreNeverEvicted(t *testing.T) {
 	}
 	if w.server.buffered > len(streams)*ackEvery || w.reader.buffered > readerStock {
 		t.Errorf("the holder keeps %d KiB and the reader %d", w.server.buffered>>10, w.reader.buffered>>10)
-	}
-}
-
-func TestInALastingOverloadTheNewestVisitorGoesFirst(t *testing.T) {
-	for _, c := range []struct {
-		overload       time.Duration
-		backlog, first int
-	}{{time.Second, 1, 0}, {2 * longestWait, 1, 1}, {time.Second, 1000, 1}} {
-		w := newSite()
-		p := &w.server.pool
-		visitor := func() *Stream {
-			s := &Stream{established: true, attachments: []*attachment{{}}}
-			p.enter(s, origin{}, 0)
-			return s
-		}
-		for range c.backlog {
-			visitor().visitor.dialled -= time.Minute
-		}
-		w.loop.Advance(w.loop.Now() + c.overload)
-		earlier := visitor()
-		w.loop.Advance(w.loop.Now() + time.Second)
-		if fresh, _ := p.queues(); len(fresh) != 1 {
-			t.Fatal("the backlog counts as fresh")
-		}
-		visitors := []*Stream{earlier, visitor()}
-		if fresh, _ := p.queues(); fresh[0] != visitors[c.first] {
-			t.Errorf("%+v: the wrong one goes first", c)
-		}
 	}
 }

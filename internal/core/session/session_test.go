@@ -29,6 +29,7 @@ type rig struct {
 	reader, server *Manager
 	holder         Holder
 	clock          int64
+	leg            *modelLeg // may be nil
 	paths          []*path
 	hellos         [][]byte
 	accepted       []*Stream
@@ -96,7 +97,7 @@ func plain(h *hello, early ...byte) []byte {
 }
 
 func (r *rig) serve(hello []byte) *flow.End {
-	far, end := r.flows.Pipe()
+	far, end := r.branch()
 	r.server.Serve(end, slices.Clone(hello), &r.holder, claim.Address{}, func(*Note, bool) {})
 	return far
 }
@@ -104,6 +105,7 @@ func (r *rig) serve(hello []byte) *flow.End {
 func (r *rig) step(times int) {
 	for range times {
 		r.loop.Advance(r.loop.Now() + 50*time.Millisecond)
+		r.leg.step()
 		r.loop.Run()
 		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool {
 			if p.stalled || r.blocked != nil && r.blocked(p) {

@@ -254,7 +254,7 @@ func (s *Stream) run() {
 		s.receive()
 	}
 	if s.err == nil && s.dialer == nil {
-		s.m.pool.admit(s)
+		s.m.pool.admit(s, false)
 	}
 	if s.err == nil && s.carryUntil != 0 {
 		s.tendCarry()

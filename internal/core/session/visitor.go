@@ -14,8 +14,7 @@ const (
 	datagramCost = 128 << 10 // buffers for the largest datagram, both ways
 
 	// pageSize is the part of an answer that links send first.
-	pageSize   = 80 << 10
-	likelyPage = pageSize / 2
+	pageSize = 80 << 10
 
 	// slowestRate is the least that counts as progress, in bytes a second.
 	slowestRate = 4 << 10
@@ -61,16 +60,20 @@ func (o origin) byEntrance() origin { return origin{o.entrance, o.entrance} }
 type visitor struct {
 	state   visitState
 	from    origin
-	dialled time.Duration // by its reader's word
+	askedAt time.Duration // for its latest answer; for the first, by its reader's word
 	since   time.Duration // when it entered its state
-	ackedAt time.Duration // when its reader last acknowledged new bytes
 	paidTo  time.Duration // how long its progress would have taken at slowestRate
 	earned  int           // buffer, since it last stalled
+
+	pacer    *pacer        // at which its answer waits
+	queuedAt time.Duration // in the accept queue, or once it has begun, there
+	rank     rank          // as of the last sorting
+	cameLate bool
+	begun    bool // some of its answers' bytes have left
 
 	offered [][8]byte // the proofs of the latest replies, which its reader has not been heard on yet
 
 	read       bool   // the program has had some of it
-	timed      bool   // its first round trip is a fair sample
 	stamp      int64  // the highest of any hello
 	earlyStamp int64  // of the hello whose early data was taken
 	cramped    bool   // the program has more to write than was taken
@@ -78,7 +81,7 @@ type visitor struct {
 }
 
 func (v *visitor) become(state visitState, now time.Duration) {
-	v.state, v.since, v.ackedAt, v.paidTo = state, now, now, now
+	v.state, v.since, v.paidTo = state, now, now
 }
 
 // OutOfTouch reports whether a visitor's reader may have sent bytes that an outage holds up: it has missed a ping, or only just resumed.
@@ -111,7 +114,15 @@ func (s *Stream) load() load {
 	if s.waiting() {
 		return load{places: 1}
 	}
-	return load{memory: s.memory(), line: s.opening()}
+	l, v := load{memory: s.memory()}, s.visitor
+	switch {
+	case s.err != nil:
+	case v.pacer != nil:
+		l[backlog] = l[memory]
+	case s.written() == 0 && s.received > 0 && s.m.Loop.Now() < v.since+2*reviewGap:
+		l[backlog] = pageSize // the program has only just been given the request
+	}
+	return l
 }
 
 // memory estimates the bytes that a visitor takes, here and in the daemon.
@@ -135,30 +146,10 @@ func (s *Stream) memory() int {
 	return cost
 }
 
-// opening returns how much of a visitor's first page is on its way. A silent
-// reader's counts for less and less, since it may have left. A request that the
-// program has only just been given counts as a likelyPage.
-func (s *Stream) opening() int {
-	now, fade := s.m.Loop.Now(), longestWait
-	if s.acked == 0 {
-		fade /= 2 // links send the very first bytes ahead of any queue
-	}
-	switch age := now - s.visitor.since; {
-	case s.err != nil || age >= confirmWait:
-		return 0
-	case s.foreseen() > pageSize && age >= quiet:
-		return 0 // links know it for a download, so it is in no page's way. Its first second paces a flood
-	case s.written() == 0 && s.received > 0 && age < 2*reviewGap:
-		return likelyPage
-	}
-	unacked := min(s.written(), pageSize) - min(s.acked, pageSize)
-	return int(time.Duration(unacked) * max(0, s.visitor.ackedAt+fade-now) / fade)
-}
-
 // wantsAck reports whether the holder is held up by fewer bytes than a reader
 // acknowledges unasked.
 func (s *Stream) wantsAck() bool {
-	return s.visitor.cramped && s.room() <= 0 || s.opening() > 0 && s.m.pool.used.total[line] > leastLine/4
+	return s.visitor.cramped && s.room() <= 0
 }
 
 // lag is how far a visitor is behind slowestRate.

@@ -1,0 +1,139 @@
+package flow
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// The first window is what 10 Mbit/s carry in two round trips of a leg.
+	firstBundleWindow, leastBundleWindow = 1 << 20, 16 << 10
+	// ReportAfter is how many bytes of a bundle may arrive before a report is owed. It is well under the least window.
+	ReportAfter = leastBundleWindow / 4
+	// Bytes that no report has named for this long were swallowed, or the report was.
+	reportsLostAfter = 16 * time.Second
+)
+
+// A Bundle is the branches of one flow, as seen by the End that answers on them. They share its path, and each has credit of
+// its own, so together they could queue any amount there. The bundle counts what they have on the way, by the far end's
+// reports, so that their writers can keep to one window. Downloads do not count, since links send them last anyway.
+type Bundle struct {
+	// Ask is called while reports are needed.
+	Ask func()
+
+	loop    *sched.Loop
+	window  sched.Window
+	flying  map[uint32]*End // those that have bytes in the window
+	sweptAt time.Duration
+	task    *sched.Task
+	closed  bool
+}
+
+// bundled is an End's part in a Bundle.
+type bundled struct {
+	*Bundle
+	id        uint32
+	written   int // bytes in all
+	upTo      int // the last of those that count
+	pending   int // how many of them are in the window
+	writtenAt time.Duration
+}
+
+// A Report says how many bytes of a branch have reached the far end.
+type Report struct{ ID, Arrived uint32 }
+
+// NewBundle returns a bundle with no branches.
+func NewBundle(loop *sched.Loop) *Bundle {
+	return &Bundle{loop: loop, window: sched.Window{First: firstBundleWindow, Least: leastBundleWindow}, flying: map[uint32]*End{}}
+}
+
+// Add takes in a branch to which nothing has been written. Reports know it by id.
+func (b *Bundle) Add(e *End, id uint32) { e.bundled = &bundled{Bundle: b, id: id} }
+
+// Bundle returns the bundle that e is in, or nil.
+func (e *End) Bundle() *Bundle {
+	if e.bundled == nil {
+		return nil
+	}
+	return e.bundled.Bundle
+}
+
+// Paced reports whether e's next bytes count in a bundle's window.
+func (e *End) Paced() bool {
+	return e.bundled != nil && (e.Announced() < download || e.bundled.written < int(sizeLimits[request]))
+}
+
+// Watch has t woken when there may be room, and when the bundle closes.
+func (b *Bundle) Watch(t *sched.Task) { b.task = t }
+
+// Close says that no more reports will come.
+func (b *Bundle) Close() {
+	b.closed = true
+	b.loop.Wake(b.task)
+}
+
+// Closed reports whether Close was called.
+func (b *Bundle) Closed() bool { return b.closed }
+
+// Full reports whether writers should wait.
+func (b *Bundle) Full() bool {
+	now := b.loop.Now()
+	if now >= b.sweptAt+time.Second {
+		b.sweptAt = now
+		for _, e := range b.flying {
+			if now >= e.bundled.writtenAt+reportsLostAfter {
+				e.unbundle()
+			}
+		}
+	}
+	if b.window.Flying >= b.window.Size(now)/4 {
+		b.Ask()
+	}
+	return b.window.Full(now)
+}
+
+// Distrust comes before bytes that are in no hurry. They may fill only a window that has been measured.
+func (b *Bundle) Distrust() { b.window.Distrust(b.loop.Now()) }
+
+// Hear takes reports from the far end of a path whose round trip, with no queue, is trip.
+func (b *Bundle) Hear(reports []Report, trip time.Duration) {
+	arrived := 0
+	for _, r := range reports {
+		if e := b.flying[r.ID]; e != nil {
+			arrived += e.bundled.settle(int(max(0, int64(e.bundled.upTo)-int64(r.Arrived))))
+		}
+	}
+	b.window.Arrived(b.loop.Now(), arrived, trip)
+	b.loop.Wake(b.task)
+}
+
+// settle leaves at most so many bytes pending, and returns how many it took off.
+func (m *bundled) settle(left int) int {
+	n := max(0, m.pending-left)
+	if m.pending -= n; n > 0 && m.pending == 0 {
+		delete(m.flying, m.id)
+	}
+	return n
+}
+
+// count notes that n bytes are being written to e.
+func (e *End) count(n int) {
+	m, paced := e.bundled, e.Paced()
+	if m == nil || n == 0 {
+		return
+	}
+	m.written += n
+	if other := m.flying[m.id]; paced && (other == nil || other == e) {
+		m.flying[m.id], m.upTo, m.writtenAt = e, m.written, m.loop.Now()
+		m.pending, m.window.Flying = m.pending+n, m.window.Flying+n
+	}
+}
+
+// unbundle takes e's bytes out of the window, as lost.
+func (e *End) unbundle() {
+	if m := e.bundled; m != nil && m.pending > 0 {
+		m.window.Flying -= m.settle(0)
+		m.loop.Wake(m.task)
+	}
+}

@@ -1,0 +1,193 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// A visitor belongs to the backlog if its reader had waited for cameLate when it sent the hello, or once it has waited here for lateAfter.
+	cameLate, lateAfter = 2 * time.Second, 5 * time.Second
+	// After this many turns, one goes to the visitor that has waited longest, so that none waits for ever.
+	oldestTurn = 31
+	// A new visitor's reply and acks cost a leg about 300 bytes, whether or not it is ever served. So while
+	// answers wait, each takes visitorPrice of credit, which only answers earn. That keeps replies under a tenth of the leg.
+	visitorPrice = 4 << 10
+	mostCredit   = 256 * visitorPrice
+)
+
+// pacer keeps the answers that one leg has no room for. On the leg's links they would all be begun and few finished.
+// Here they can be put in order, and that shows on the leg only as the time at which each leaves.
+type pacer struct {
+	pool    *pool
+	bundle  *flow.Bundle
+	waiting []*Stream
+	order   order
+	credit  int
+	task    sched.Task
+}
+
+// order decides whose turn it is among visitors that wait for the same thing.
+type order struct {
+	served int // since the oldest had its turn
+	// overloadedAt is when a visitor that came fresh last joined the backlog, or 0.
+	overloadedAt time.Duration
+	// busyUntil follows the sight of a fresh visitor that has waited for longer than it takes to ask another holder.
+	busyUntil time.Duration
+}
+
+func (o *order) overloaded(now time.Duration) bool {
+	return o.overloadedAt != 0 && now < o.overloadedAt+freshFor
+}
+
+// late reports whether a visitor belongs to the backlog.
+func (v *visitor) late(now time.Duration) bool {
+	return !v.begun && (v.cameLate || now >= v.askedAt+lateAfter)
+}
+
+func last(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// sort puts fresh visitors before the backlog, whose readers are late anyway and may have left. The fresh go in
+// the order of asking, which makes the longest wait least. But in an overload that would make every page late, so
+// then the newest go first, as they do in the backlog. A flood goes behind others, and long answers behind short ones.
+func (o *order) sort(p *pool, queue []*Stream) {
+	now := p.loop.Now()
+	for _, s := range queue {
+		if v := s.visitor; v.late(now) && !v.cameLate && v.queuedAt < v.askedAt+freshFor {
+			o.overloadedAt = max(o.overloadedAt, v.askedAt+lateAfter)
+		}
+	}
+	for _, s := range queue {
+		v := s.visitor
+		late, at := v.late(now), v.askedAt
+		if !late && !v.begun && now >= v.queuedAt+quiet {
+			o.busyUntil = now + quiet/2
+		}
+		if late || !v.begun && o.overloaded(now) {
+			at = -at
+		}
+		v.rank = rank{last(late)<<16 | last(p.floods(v.from))<<15 | int(s.attachments[0].channel.End.Announced())<<1 | last(!v.begun), at}
+	}
+	slices.SortStableFunc(queue, func(a, b *Stream) int {
+		return cmp.Or(cmp.Compare(a.visitor.rank.class, b.visitor.rank.class), cmp.Compare(a.visitor.rank.at, b.visitor.rank.at))
+	})
+}
+
+type rank struct {
+	class int
+	at    time.Duration
+}
+
+// next takes the visitor whose turn it is from a sorted queue.
+func (o *order) next(sorted *[]*Stream) (s *Stream, oldest bool) {
+	queue := *sorted
+	s, oldest, *sorted = queue[0], o.served >= oldestTurn, queue[1:]
+	if oldest {
+		s, o.served = slices.MinFunc(queue, func(a, b *Stream) int { return cmp.Compare(a.visitor.queuedAt, b.visitor.queuedAt) }), 0
+		copy(queue[1:], queue[:slices.Index(queue, s)])
+	}
+	return s, oldest
+}
+
+// awaitsTurn reports whether a stream's next record must wait for room on its leg. It is then sent when there is some.
+func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
+	v, p := s.visitor, &s.m.pool
+	if v == nil {
+		return false
+	}
+	b := end.Bundle()
+	q := p.pacers[b]
+	if b != nil && v.late(p.loop.Now()) {
+		b.Distrust()
+	}
+	switch {
+	case !end.Paced() || b.Closed():
+	case q == nil && !b.Full():
+	case q != nil && p.sending == s && !b.Full():
+		q.credit = min(q.credit+size, mostCredit)
+	default:
+		if q == nil {
+			q = &pacer{pool: p, bundle: b, credit: mostCredit}
+			q.task.Run, p.pacers[b] = q.run, q
+			b.Watch(&q.task)
+			p.loop.At(&q.task, p.loop.Now()+quiet)
+		}
+		if v.pacer != q {
+			if v.begun {
+				v.queuedAt = p.loop.Now()
+			}
+			v.pacer, q.waiting = q, append(q.waiting, s)
+			p.reviewSoon()
+		}
+		return true
+	}
+	v.pacer, v.begun = nil, true
+	return false
+}
+
+func (q *pacer) run() {
+	p := q.pool
+	q.waiting = slices.DeleteFunc(q.waiting, func(s *Stream) bool {
+		if s.visitor.pacer == q && (s.err != nil || !s.attached() || s.attachments[0].channel.End.Bundle() != q.bundle) {
+			s.visitor.pacer = nil
+		}
+		return s.visitor.pacer != q
+	})
+	if q.bundle.Closed() {
+		for _, s := range q.waiting { // they resume by the next leg
+			s.visitor.pacer = nil
+			s.detach(func(a *attachment) bool { return a.channel.End.Bundle() == q.bundle })
+			p.loop.Wake(&s.task)
+		}
+		q.waiting = nil
+	}
+	if !q.bundle.Full() {
+		q.order.sort(p, q.waiting)
+	}
+	for len(q.waiting) > 0 && !q.bundle.Full() {
+		p.sending, _ = q.order.next(&q.waiting)
+		p.sending.visitor.pacer = nil
+		p.sending.run()
+		if p.sending.visitor.pacer == nil {
+			q.order.served++
+		}
+	}
+	p.sending = nil
+	p.reviewSoon()
+	if len(q.waiting) > 0 {
+		p.loop.At(&q.task, p.loop.Now()+quiet)
+		return
+	}
+	delete(p.pacers, q.bundle)
+	q.bundle.Watch(nil)
+	q.task.Run = func() {} // it may have been woken again
+	p.loop.At(&q.task, sched.Never)
+}
+
+// affords reports whether the leg that a new visitor has come by can spare it a reply.
+func (p *pool) affords(end *flow.End) bool {
+	q := p.pacers[end.Bundle()]
+	if q == nil {
+		return true
+	}
+	if q.credit < visitorPrice {
+		return false
+	}
+	q.credit -= visitorPrice
+	return true
+}
+
+// busy reports whether a newcomer by a leg had better ask another holder.
+func (p *pool) busy(end *flow.End, from origin) bool {
+	now, q := p.loop.Now(), p.pacers[end.Bundle()]
+	return q != nil && now < q.order.busyUntil || now < p.order.busyUntil && !p.hasRoom(from)
+}
