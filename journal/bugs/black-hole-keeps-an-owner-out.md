@@ -1,6 +1,6 @@
 # black-hole-keeps-an-owner-out
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 A friend who offers the best route to everything and drops all traffic keeps a router's sites down, although another friend is sound.
 
@@ -17,6 +17,6 @@ That brought the site back after 18 to 43 s, in eight simulated meshes. But read
 | 256 kbit/s | 1 |
 | 1 Mbit/s | 0 |
 
-**What a member can do.** Remove that friend, or name the sound one in `first_hop_friends`, which [moves the routes](../allowed-friends.md#the-handicap).
+**Fix.** A friend that loses eleven controls is shunned, but only once all that the router's own sessions may have queued beyond it has had time to drain. [Controls](../controls.md) has the figures.
 
-**Test.** `node.TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor`, in virtual time, which is expected to fail.
+**Test.** `node.TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor`, and `node.TestNoCrowdHasAFriendShunnedWhoseOwnWayOnIsSlow` for the leak.

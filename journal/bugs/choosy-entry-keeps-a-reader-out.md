@@ -1,6 +1,6 @@
 # choosy-entry-keeps-a-reader-out
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 A hostile entry that passes its reader's tests, and drops the requests for real sites, keeps that reader from those sites for as long as it likes.
 
@@ -20,4 +20,8 @@ A reader that left the entry in the first case would leave it in the second, and
 | Change entries by the clock | No site has a part in it, but every reader then meets a hostile entry sooner or later |
 | Heralds sign for each hello | It changes the wire, and a herald that works with the site can withhold its receipt. The entry can also pass the hello and drop the answer, as it does in the test |
 
-**Test.** `node.TestAReaderLeavesAnEntryThatPassesControlsAndDropsItsHellos`, which is expected to fail.
+**Fix.** The reader keeps its entry, and hides the name from it. Its eighth hello, and every third after that, is sealed to a random door as a [control](../controls.md). An entry that drops those, or cuts what follows them, fails its tests.
+
+**Cost.** Each such page takes about 13 s. An entry that studies the lengths and times of records could still tell a page from a test.
+
+**Test.** `node.TestAReaderGetsPastAnEntryThatPassesControlsAndDropsItsHellos`.

@@ -19,6 +19,8 @@ So a hello has a ticket, which derives from the last leg's secret and works once
     wick-lab generate c.json.gz --routers 600 --seed N --churn 10 --blocks-each 1 --duration 60s --deadline 20s --load 1.5 --observers 0
     wick-lab sim c.json.gz --out out --seed N --sizes 51200 --warmup 15s --warm --observe=false
 
+Three more runs of the first workload, with `--ideal` and seeds 4 to 6, gave 3.44, 3.32 and 3.30 s before, and 3.54, 2.78 and 4.44 s after. The two versions draw other guards, and a few failures decide that figure.
+
 **Cost.** A guard's new or restarted guest puts its tethers one round trip of the leg later. Visits wait as long if a leg breaks between its hello and its welcome.
 
 **Elsewhere.** A knock is still sealed to its herald's lasting key, since it gets no handshake. It shows a block's name and no reader.

@@ -76,6 +76,7 @@ type Friend struct {
 	Duplicate     bool    `json:"duplicate,omitempty"`        // two running routers seem to share its key
 	Copied        bool    `json:"copied,omitempty"`           // it says the same of ours
 	Routeless     bool    `json:"routeless,omitempty"`        // it is up and offers no route, as past its monthly cap
+	Drops         bool    `json:"drops,omitempty"`            // it has lately dropped all that it should pass on
 	DeadEnd       bool    `json:"dead_end,omitempty"`         // it is in first_hop_friends, and reaches the mesh only through this router
 	Apart         bool    `json:"apart,omitempty"`            // this router is past its cap, and serves no site to that friend's part of the mesh
 }

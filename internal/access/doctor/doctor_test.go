@@ -60,6 +60,7 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 			s.Friends = append(s.Friends, control.Friend{Name: "ben", Up: true, Routeless: true})
 		}, Mesh, false, "through ben"},
 		{func(s *control.Status) { s.Friends[0].DeadEnd = true }, Mesh, false, "do not go by ada"},
+		{func(s *control.Status) { s.Friends[0].Drops = true }, Mesh, false, "by way of ada arrived"},
 		{func(s *control.Status) {
 			s.Friends[0].Apart, s.Blocks[0].Reachable, s.Blocks[0].InPart = true, false, true
 		}, Mesh, true, "only through ada"},

@@ -103,10 +103,16 @@ func friendsWho(status control.Status, are func(control.Friend) bool) (names []s
 	return names
 }
 
-// carrierWarnings names the friends who are up, and by whom the member's sites cannot go.
+// carrierWarnings names the friends who are up, and by whom the member's visits or sites cannot go.
 func carrierWarnings(status control.Status) (findings []Finding) {
+	if names := friendsWho(status, func(f control.Friend) bool { return f.Drops }); len(names) > 0 {
+		findings = append(findings, Finding{
+			Mesh, false, fmt.Sprintf("Nothing that your router lately sent by way of %s arrived, so it uses your other friends.", list(names)),
+			"Ask them to run \"wick doctor\".",
+		})
+	}
 	if len(status.Blocks) == 0 {
-		return nil
+		return findings
 	}
 	if names := friendsWho(status, func(f control.Friend) bool { return f.DeadEnd }); len(names) > 0 {
 		findings = append(findings, Finding{

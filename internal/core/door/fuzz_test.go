@@ -51,13 +51,11 @@ func FuzzFirstRecord(f *testing.F) {
 	})
 }
 
-// Anyone can seal a hello to a door: a leg's, a Knock or a record to post.
+// Anyone can seal a hello to a door: a leg's, or a Knock.
 func FuzzSealedHello(f *testing.F) {
 	f.Add(leg.TagKnock, message(&leg.Knock{Wish: newRig(f).call("").Wish}, "hello"))
 	f.Add(leg.TagKnock, []byte{1})
 	f.Add(leg.TagLeg, slices.Repeat([]byte{3}, 100))
-	f.Add(leg.TagPost, make([]byte, claim.RecordSize))
-	f.Add(leg.TagPost, []byte{1})
 	f.Fuzz(func(t *testing.T, tag byte, hello []byte) {
 		survive(t, func(r *rig, _ *guest) []*flow.End {
 			sealed, err := channel.Seal(r.Source, &r.herald.origin.Claim, tag, clip(hello))
@@ -69,13 +67,26 @@ func FuzzSealedHello(f *testing.F) {
 	})
 }
 
+func FuzzControl(f *testing.F) {
+	call := newRig(f).call("")
+	f.Add(append([]byte{byte(leg.Post)}, make([]byte, claim.RecordSize)...))
+	f.Add(append([]byte{byte(leg.PassOn)}, message(&leg.HiddenCall{Wish: call.Wish, Heralds: call.Heralds, HelloSize: 5}, "hello")...))
+	for errand := range byte(leg.PassOn) + 2 {
+		f.Add([]byte{errand})
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		survive(t, func(r *rig, _ *guest) []*flow.End {
+			return []*flow.End{r.reader.Call(r.control(content[:min(len(content), 8<<10)]))}
+		})
+	})
+}
+
 func FuzzCall(f *testing.F) {
 	r := newRig(f)
 	call := r.call("")
 	call.Return, call.Plan = leg.ReturnSecret{1}, leg.Plan{More: 200, Detours: 200, Listed: true, Path: 200}
 	f.Add(message(call, "hello"))
-	f.Add(message(&leg.Call{Kind: leg.CallPost, Heralds: call.Heralds}, "record"))
-	f.Add(message(&leg.Call{Kind: 9}, ""))
+	f.Add(message(&leg.Call{}, ""))
 	f.Fuzz(func(t *testing.T, header []byte) {
 		survive(t, func(r *rig, _ *guest) []*flow.End { return []*flow.End{r.reader.Leg().Branch(clip(header))} })
 	})

@@ -99,7 +99,7 @@ func TestAnUnlistedBlocksHeraldWithNoLegSendsTheEntryOnAtOnce(t *testing.T) {
 	guard := r.traveller(r.herald, leg.Herald)
 	guard.Put(r.tether(0).ID(), r.tether(0))
 	r.leave(guard)
-	entry := r.herald.entry.knock(way{door: r.herald.Address()}, leg.TagKnock, r.call("hello"), []byte("hello"))
+	entry := r.herald.entry.knock(way{door: r.herald.Address()}, r.call("hello"), []byte("hello"))
 	r.Pass(time.Millisecond)
 	if record, ok := entry.ReadRecord(); !ok || len(record) != leg.WaitingSize {
 		t.Errorf("the entry has %q, %v", record, ok)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/fixed"
@@ -164,8 +163,7 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	seats := h.admitted(&wish, hello, gates)
 	end.Mask(knock.Mask)
 	if len(seats) == 0 {
-		h.answerControl(end, hello)
-		return false
+		return h.control(end, &wish, hello)
 	}
 	h.Note(end, func() Fact { return Fact{Kind: HeraldVisit, Block: seats[0].block} })
 	h.noteTrouble(&wish, hello, seats)
@@ -185,18 +183,6 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 		return nil
 	}})
 	return true
-}
-
-// answerControl replies to a hello that is sealed to this door itself. That is how a
-// reader tests its entry, and how an owner polls.
-func (h *herald) answerControl(end *flow.End, hello []byte) {
-	if c, content, err := channel.Answer(end, h.Dialer.Source, h.key, hello); err == nil {
-		var poll leg.Poll
-		fixed.Cut(content, &poll)
-		bulletin := h.bulletin(&poll)
-		bulletin.Unix = h.Unix()
-		c.Send(bulletin.Encode())
-	}
 }
 
 func (s *seat) judge(good bool, now time.Duration) {

@@ -114,7 +114,7 @@ func TestARefusedReaderCannotTellWhetherTheHolderIsUp(t *testing.T) {
 		for range 2 { // the second is a replay
 			r.Pass(time.Minute)
 			// The reader is its own entry, and so hears all that the herald says.
-			began, reader := r.Loop.Now(), r.herald.entry.knock(way{door: r.herald.Address()}, leg.TagKnock, r.call("hello"), []byte("hello"))
+			began, reader := r.Loop.Now(), r.herald.entry.knock(way{door: r.herald.Address()}, r.call("hello"), []byte("hello"))
 			for !reader.Closed() && r.Loop.Now() < began+time.Minute {
 				if r.Pass(time.Millisecond); len(owner.visits) > 0 && r.Loop.Now() == began+333*time.Millisecond {
 					owner.visits[len(owner.visits)-1].Close()

@@ -40,14 +40,17 @@ func (t *Sets) allows(f route.Friend) bool { return len(t.only) == 0 || slices.C
 func (t *Sets) setHandicap(by int) {
 	t.handicap, t.handicapAt, t.barredAt = by, t.d.Loop.Now(), 0
 	for f := range route.Friend(route.MaxFriends) {
+		sum := 0
 		switch {
 		case t.Unconfirmed(f):
-			t.d.Table.SetHandicap(t.handicapAt, f, by+unconfirmedHandicap)
-		case t.allows(f):
-			t.d.Table.SetHandicap(t.handicapAt, f, 0)
-		default:
-			t.d.Table.SetHandicap(t.handicapAt, f, by)
+			sum = by + unconfirmedHandicap
+		case !t.allows(f):
+			sum = by
 		}
+		if t.Shunned(f) {
+			sum += shunHandicap
+		}
+		t.d.Table.SetHandicap(t.handicapAt, f, sum)
 	}
 }
 

@@ -25,10 +25,15 @@ type Choice struct {
 // Member is one of a set's doors.
 type Member struct {
 	*leg.Guest
-	Via      route.Friend
+	Via route.Friend
+	// CutsPages says that it is held down for cutting pages off.
+	CutsPages bool
+
 	forced   bool // Via was chosen to get round a dropper, however much longer its route is
 	scout    bool // it was drawn as a control for silent members, and is one of them only if they fail
 	pool     int
+	record   []byte        // what its controls post
+	pageAt   time.Duration // when it last passed a control's page
 	renewAt  time.Duration // 0 unless it is outgrown
 	lastUp   time.Duration
 	lastDown time.Duration
@@ -57,6 +62,7 @@ type Set struct {
 	t        *Sets
 	members  []*Member
 	usable   bool
+	quickAt  time.Duration // when a control last came back quickly
 	draws    int           // since a member was last sound
 	drawAt   time.Duration // 0 while there is hope
 	chooseBy time.Duration // until then, the first two members are on trial; see choose
@@ -273,7 +279,7 @@ func (t *Set) prune() {
 			m.Wake()
 		}
 		if m.Sound() {
-			m.lastUp, sound = now, sound || m.Door() != t.t.d.Self
+			m.lastUp, m.CutsPages, sound = now, false, sound || m.Door() != t.t.d.Self
 		} else {
 			m.lastDown = now
 		}

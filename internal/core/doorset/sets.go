@@ -34,6 +34,10 @@ type Sets struct {
 
 	provisionalUntil time.Duration
 
+	inquiries []*inquiry
+	judging   sched.Task
+	standings [route.MaxFriends]standing
+
 	// The other friends' handicap, when it was set, and since when it has been too small; see makeWay.
 	handicap             int
 	handicapAt, barredAt time.Duration
@@ -46,7 +50,7 @@ type Sets struct {
 // New starts legs to the stored choices, and draws the others in time.
 func New(d *leg.Dialer, c *census.Census, secret [32]byte, guards, entries Config, stored func()) *Sets {
 	t := &Sets{Guards: Set{Config: guards}, Entries: Set{Config: entries}, d: d, census: c, secret: secret, stored: stored}
-	t.task.Run = t.run
+	t.task.Run, t.judging.Run = t.run, t.judge
 	for _, set := range t.both() {
 		set.t, set.OnChange = t, func() {}
 		if set.Local {
@@ -98,7 +102,7 @@ func (t *Sets) hops() (first, second route.Friend) {
 func (t *Sets) run() {
 	next := sched.Never
 	if t.census.OnlineFor(0) {
-		next = min(t.reviewParts(), t.makeWay())
+		next = min(t.reviewParts(), t.makeWay(), t.reviewFriends())
 		// In turns, so that a small mesh's few doors are shared out.
 		for drew := t.census.Settled(); drew; {
 			guard, entry := t.Guards.fill(), t.Entries.fill()
@@ -117,6 +121,7 @@ func (t *Sets) run() {
 		t.barredAt, t.parts.since = 0, 0
 	}
 	t.d.Loop.At(&t.task, next)
+	t.d.Loop.Wake(&t.judging)
 	for _, set := range t.both() {
 		set.OnChange()
 		usable := len(set.Usable()) > 0

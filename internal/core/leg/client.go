@@ -192,6 +192,10 @@ func (c *Client) obey(op byte, body []byte) {
 		if c.leg != nil {
 			c.leg.askedForReports()
 		}
+	case opLend:
+		if b := c.leg; b != nil && b.pages.Take(c.h.Loop.Now(), pageEvery, 4) {
+			Echo(c.h.Loop, b.branch(branchLent, nil))
+		}
 	case opMark:
 		c.marks++
 	case opSweep:

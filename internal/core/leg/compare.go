@@ -39,8 +39,13 @@ func (g *Guest) ComparableAt(via route.Friend, then time.Duration) time.Duration
 	if !remote || via == friend {
 		return 0
 	}
-	health := g.d.Flows.Health(friend) // its queue may have held a probe for seconds, and be gone by now
-	return then + max(fullLinkTrips*health.RTT, fullLinkRounds*health.WorstRTT) + fullLinkRounds*g.d.Flows.Round(friend)
+	return then + g.d.FullLinkDelay(friend)
+}
+
+// FullLinkDelay returns the most that the link to a friend can delay a request by being full.
+func (d *Dialer) FullLinkDelay(friend route.Friend) time.Duration {
+	health := d.Flows.Health(friend) // its queue may have held a probe for seconds, and be gone by now
+	return max(fullLinkTrips*health.RTT, fullLinkRounds*health.WorstRTT) + fullLinkRounds*d.Flows.Round(friend)
 }
 
 // HopeEnds returns when the guest stops being a reason not to draw another door. Only a control can condemn

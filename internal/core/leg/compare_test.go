@@ -37,7 +37,7 @@ func stalledPair(t *testing.T) (r *rig, first, second *Guest) {
 func TestASiblingOfALegThatLosesPagesIsTestedWithOne(t *testing.T) {
 	_, first, second := stalledPair(t)
 	first.CompareWith(second, Anyone)
-	if probe := second.end.probe; probe == nil || probe.size < pageProbe {
+	if probe := second.end.probe; probe == nil || probe.size < PageSize {
 		t.Errorf("its probe is %+v", probe)
 	}
 }

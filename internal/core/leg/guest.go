@@ -171,7 +171,7 @@ func (g *Guest) Vouches(then time.Duration) (damning bool, next time.Duration) {
 	case l.answer.at >= then && g.now() < due:
 		return false, due
 	}
-	l.start(shortProbe)
+	l.start()
 	return false, sched.Never
 }
 
@@ -181,6 +181,14 @@ func (g *Guest) ExcusedUntil(then time.Duration) time.Duration {
 		return then
 	}
 	return min(max(then, g.end.carriedAt), then+longestExcuse)
+}
+
+// HeardAt returns when the leg last brought a probe back, or bytes of a session.
+func (g *Guest) HeardAt() time.Duration {
+	if g.end == nil {
+		return 0
+	}
+	return max(g.end.answer.at, g.end.carriedAt)
 }
 
 // Hopeful reports whether nothing yet speaks against the guest: it has a leg,

@@ -41,12 +41,15 @@ type Leg struct {
 	askedAt time.Duration // for reports; 0 once the door has agreed
 	trip    time.Duration // that this took. It passes the pages that wait, and so shows the path without their queue
 	bundle  *flow.Bundle  // of its visits
+	backlog *backlog      // nil unless it is one of the router's own
 
 	probe     *probe // at most one is under way
 	pings     byte   // numbers them
 	answer    answer
 	failed    bool          // it loses branches
 	pages     sched.Budget  // for ProbePage
+	pageDue   bool          // the next probe is a page
+	visited   bool          // it is a guest's end, and the door starts its sessions
 	carriedAt time.Duration // when bytes of a session last arrived
 	heard     bool          // an authentic record has come
 }
@@ -82,6 +85,7 @@ func (l *Leg) namedBranch(kind byte, header []byte) (*flow.End, uint32) {
 	key, mask := l.keys(record)
 	id := branchID(record)
 
+	l.branched()
 	end := l.channel.End.Branch()
 	end.Lag(l.channel.End.Lagging())
 	end.WriteRecord(key.Seal(record, headerNonce[:], plain, nil))
@@ -108,6 +112,9 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 			key, mask := l.keys(record[:nonceSize])
 			plain, err := key.Open(nil, headerNonce[:], record[nonceSize:], nil)
 			end.Mask(mask)
+			if len(plain) == 0 || plain[0] != branchReport {
+				l.branched()
+			}
 			switch {
 			case err != nil || len(plain) < 3 || len(plain) < 3+int(binary.BigEndian.Uint16(plain[1:])):
 				end.Close()
@@ -118,8 +125,10 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 			case plain[0] == branchReport:
 				end.Close()
 				l.hearReports(plain[3:][:binary.BigEndian.Uint16(plain[1:])])
+			case plain[0] == branchLent:
+				l.probeOn(end)
 			default:
-				l.echo(end)
+				Echo(l.loop, end)
 			}
 		})
 	}
@@ -175,7 +184,7 @@ func (l *Leg) close() {
 	if l.bundle != nil {
 		l.bundle.Close()
 	}
-	if l.probe != nil {
+	if l.probe != nil && l.probe.end != nil {
 		l.probe.end.Close()
 	}
 }

@@ -81,8 +81,11 @@ func (g *Guest) open() time.Duration {
 		return sched.Never
 	}
 	l := &clientEnd{
-		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, task: &g.task, rtt: &g.rtt, counts: &d.Counts},
+		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, task: &g.task, rtt: &g.rtt, counts: &d.Counts, visited: g.Visit != nil},
 		opened: g.now(), metric: r.Metric, options: options, unusual: g.Unusual != nil && g.Unusual(r, options),
+	}
+	if friend, _, remote := end.Link(); remote && g.FirstHop != nil {
+		l.backlog = &d.backlogs[friend]
 	}
 	g.end, l.isGuest = l, true
 	l.listen(func(end *flow.End, header []byte) {

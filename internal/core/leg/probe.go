@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// A probe is as long as a request, or as a page.
-	shortProbe = headerUnit
-	pageProbe  = 56 << 10
+	shortProbe = headerUnit // as long as a request
+	// PageSize is the length of a probe or a control that stands for a page.
+	PageSize  = 56 << 10
+	pageEvery = MaxSilence / 2
 	// A page may stand in a queue for this long between two pieces of its trickle.
 	pageQueue = 1500 * time.Millisecond
 	// A late probe is lost once this many pings, one after another, have overtaken it.
@@ -25,7 +26,7 @@ const (
 // test of a path. Under the mask it looks like a session and cannot be forged,
 // so a router cannot pass it and drop those.
 type probe struct {
-	end       *flow.End
+	end       *flow.End // nil until the door has lent it
 	size, got int
 	sent      time.Duration
 	moved     time.Duration // when it was sent, or more of it came back
@@ -45,6 +46,8 @@ func (l *Leg) carried(total int) {
 	}
 }
 
+func (p *probe) readable() bool { return p.end != nil && p.end.Buffered() > 0 }
+
 // silentSince returns since when nothing has excused the probe.
 func (p *probe) silentSince() time.Duration { return max(p.moved, p.queuedAt) }
 
@@ -53,48 +56,75 @@ type answer struct {
 	at, trip time.Duration // trip leaves out the padding
 }
 
-// Counts are the tests that a router has made of legs, at either end.
-type Counts struct{ Probes, Condemned uint64 }
+// Counts are the tests that a router has made of legs at either end, and of its doors and friends.
+type Counts struct{ Probes, Condemned, Controls uint64 }
 
 // Probe tests the leg, unless a test is under way or has just been passed.
 func (l *Leg) Probe() {
 	if l.answer.at == 0 || l.loop.Now() >= l.answer.at+max(leastTimeout, 4*l.answer.trip) {
-		l.start(shortProbe)
+		l.start()
 	}
 }
 
 // ProbePage tests whether the leg carries a whole page. Call it when a session was answered and then fell silent.
 func (l *Leg) ProbePage() {
-	if allowed := l.pages.Take(l.loop.Now(), MaxSilence/2, 1); allowed {
-		if p := l.probe; p != nil && p.size == shortProbe {
-			p.size += pageProbe
-			p.end.Write(make([]byte, pageProbe))
-		}
-		l.start(pageProbe)
+	allowed := l.pages.Take(l.loop.Now(), pageEvery, 1)
+	if allowed {
+		l.pageDue = true
+		l.start()
 	}
 }
 
-func (l *Leg) start(size int) {
-	if l.probe == nil && !l.closed() {
-		l.counts.Probes++
-		l.probe = &probe{end: l.branch(branchProbe, nil), size: size, sent: l.loop.Now(), moved: l.loop.Now()}
-		l.probe.end.Write(make([]byte, size))
-		l.probe.end.Watch(l.task)
+// start begins a probe, unless one is under way.
+func (l *Leg) start() {
+	if l.probe != nil || l.closed() {
+		return
 	}
+	l.counts.Probes++
+	l.probe = &probe{size: shortProbe, moved: l.loop.Now()}
+	if l.pageDue {
+		l.probe.size = PageSize
+	}
+	// A router on the way sees which end has started a branch, so a page goes on one that starts as sessions do.
+	if l.pageDue && l.visited {
+		l.send(opLend, nil)
+		l.loop.Wake(l.task)
+	} else {
+		l.probeOn(l.branch(branchProbe, nil))
+	}
+	l.pageDue = false
 }
 
-// echo answers the other end's probe.
-func (l *Leg) echo(end *flow.End) {
-	task, expires := &sched.Task{}, l.loop.Now()+4*MaxSilence
+func (l *Leg) probeOn(end *flow.End) {
+	p := l.probe
+	if p == nil || p.end != nil || l.closed() {
+		end.Close()
+		return
+	}
+	p.end, p.sent, p.moved, p.pings = end, l.loop.Now(), l.loop.Now(), 0
+	end.Write(make([]byte, p.size))
+	end.Watch(l.task)
+}
+
+// Echo sends back all that comes on a flow.
+func Echo(loop *sched.Loop, end *flow.End) {
+	task, expires := &sched.Task{}, loop.Now()+4*MaxSilence
 	task.Run = func() {
 		end.Pass(end)
-		l.loop.At(task, expires)
-		if end.Closed() || l.loop.Now() >= expires {
+		loop.At(task, expires)
+		if end.Closed() || loop.Now() >= expires {
 			end.Close()
-			l.loop.At(task, sched.Never)
+			loop.At(task, sched.Never)
 		}
 	}
 	end.Watch(task)
+}
+
+// ReadEcho takes what has come back of some zeros, and reports whether that is all zeros still.
+func ReadEcho(end *flow.End) (n int, sound bool) {
+	back := make([]byte, end.Buffered())
+	n = end.Read(back)
+	return n, n == 0 || slices.Max(back) == 0
 }
 
 func (l *Leg) timeout() time.Duration { return l.rtt.Timeout(leastTimeout, 2*leastTimeout) }
@@ -122,7 +152,7 @@ func (l *Leg) ping() {
 // keeps things in order, and a dropper does not.
 func (l *Leg) ponged(number []byte) {
 	switch {
-	case !l.late() || !slices.Equal(number, []byte{l.pings}) || l.probe.end.Buffered() > 0:
+	case !l.late() || !slices.Equal(number, []byte{l.pings}) || l.probe.readable():
 	case l.probe.pings < overtakers:
 		l.ping()
 	default:
@@ -136,21 +166,23 @@ func (l *Leg) judge() (answered bool, next time.Duration) {
 	if p == nil || l.failed {
 		return false, sched.Never
 	}
-	if p.end.Buffered() > 0 {
-		back := make([]byte, p.end.Buffered())
-		p.end.Read(back)
-		if slices.Max(back) != 0 {
+	if p.readable() {
+		n, sound := ReadEcho(p.end)
+		if !sound {
 			l.condemn()
 			return false, sched.Never
 		}
-		if answered = p.got < shortProbe && p.got+len(back) >= shortProbe; answered {
+		if answered = p.got < shortProbe && p.got+n >= shortProbe; answered {
 			l.answer = answer{at: now, trip: max(now-p.sent-p.end.Lagging(), 1)}
 			l.rtt.Observe(now - p.sent)
 		}
-		p.got, p.moved, p.pings = p.got+len(back), now, 0
+		p.got, p.moved, p.pings = p.got+n, now, 0
 		if p.got >= p.size || p.got >= shortProbe && now >= p.sent+MaxSilence {
 			p.end.Close()
 			l.probe = nil
+			if l.pageDue {
+				l.start()
+			}
 			return answered, sched.Never
 		}
 	}

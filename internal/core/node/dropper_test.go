@@ -96,6 +96,20 @@ func watched(t *testing.T, swallows func(from *router, f *flow.Frame) bool) *mes
 	return m.start()
 }
 
+// claimApart holds a block none of whose heralds is one of the router's guards. A guard needs no flow to be its own herald.
+func (r *router) claimApart(admits func(claim.Link) bool) claim.Address {
+	for {
+		holding := r.m.holding(r.m.secret(), 1, 2)
+		holding.Admits = admits
+		block := r.hold(holding)
+		if !slices.ContainsFunc(r.node.Block(block).Heralds, func(h claim.Address) bool { return slices.Contains(r.node.Guards(), h) }) {
+			return block
+		}
+		r.held = r.held[:len(r.held)-1]
+		r.node.Release(r.m.loop.Now(), block)
+	}
+}
+
 func TestASwallowedSecondLegStraysBriskly(t *testing.T) {
 	t.Parallel()
 	var guard *router

@@ -11,7 +11,6 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAPageOfDeadSitesShowsNoSecondEntry(t *testing.T) {
@@ -75,7 +74,7 @@ func TestASilentSiteAndDoorsThatSwallowControlsMoveNoEntry(t *testing.T) {
 	}
 }
 
-func TestAReaderLeavesAnEntryThatPassesControlsAndDropsItsHellos(t *testing.T) {
+func TestAReaderGetsPastAnEntryThatPassesControlsAndDropsItsHellos(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, 24, 1)
 	var entry *router
@@ -101,5 +100,5 @@ func TestAReaderLeavesAnEntryThatPassesControlsAndDropsItsHellos(t *testing.T) {
 	entry, wanted = m.doorOwner(reader.node.Entries()[0]), leg.OpenName(&owner.held[0].Claim)
 	reader.fetch(block, 1)
 	m.run(2 * time.Minute)
-	knownbug.Expect(t, "choosy-entry-keeps-a-reader-out", reader.fetch(block, 1).late())
+	reader.fetch(block, 1).from(owner, promised)
 }

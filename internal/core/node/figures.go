@@ -32,7 +32,7 @@ type Counts struct {
 // Counts is cheap.
 func (n *Node) Counts() Counts {
 	s, l := n.sessions.Counts, n.dialer.Counts
-	return Counts{s.Hellos, s.Retries, s.Stalls, n.reader.Controls, l.Probes, l.Condemned, n.door.Copies, s.Openings, s.SecondTrips}
+	return Counts{s.Hellos, s.Retries, s.Stalls, l.Controls, l.Probes, l.Condemned, n.door.Copies, s.Openings, s.SecondTrips}
 }
 
 // HeldBack returns how long the router's hellos have waited for their turn, in all.

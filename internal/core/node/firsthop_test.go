@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
@@ -18,13 +19,14 @@ type twoWays struct {
 	block claim.Address
 
 	sent     map[*router]int // bytes from the owner to each friend
+	legs     map[*router]int // that it has opened by each
 	visited  time.Duration   // when the owner was last brought a session
 	reaction time.Duration   // from then until a friend had its first bytes
 }
 
 func newTwoWays(t *testing.T, seed uint64) *twoWays {
 	const ring = 48
-	w := &twoWays{mesh: newMesh(t, ring+3, seed), sent: map[*router]int{}}
+	w := &twoWays{mesh: newMesh(t, ring+3, seed), sent: map[*router]int{}, legs: map[*router]int{}}
 	w.owner = w.routers[ring+2]
 	join := func(a, b int) {
 		w.routers[a].friends, w.routers[b].friends = append(w.routers[a].friends, b), append(w.routers[b].friends, a)
@@ -56,6 +58,9 @@ func (w *twoWays) hear(at, from *router, f *flow.Frame) {
 	case at == w.owner && f.Kind == flow.KindBranch && w.visited == 0:
 		w.visited = w.loop.Now()
 	case from == w.owner && f.Kind == flow.KindData:
+		if len(f.Data) > 2 && f.Data[2] == leg.TagLeg && f.Label%2 == 0 {
+			w.legs[at]++
+		}
 		if w.sent[at] += len(f.Data); w.visited != 0 && w.reaction == 0 {
 			w.reaction = w.loop.Now() - w.visited
 		}
@@ -114,7 +119,7 @@ func TestAStandbyThatDropsPollsBringsAboutNoTest(t *testing.T) {
 		return drops
 	})
 	owner := m.routers[0].node
-	heralds = owner.Block(m.routers[0].claim(2)).Heralds
+	heralds = owner.Block(m.routers[0].claimApart(nil)).Heralds
 	standby = m.doorOwner(owner.Guards()[1])
 	if m.until(2*time.Minute, func() bool { return owner.Status().Streams > 0 }) || dropped == 0 {
 		t.Errorf("the owner has %d streams after %d flows were dropped", owner.Status().Streams, dropped)
@@ -128,14 +133,12 @@ func TestAnOwnerReadsItsBlockThoughItsFirstGuardsPassNoCallOn(t *testing.T) {
 		return f.Kind == flow.KindOpen && slices.Contains(droppers, from)
 	})
 	owner := m.routers[0]
-	block := owner.claim(2)
+	block := owner.claimApart(nil)
 	owner.kill() // after a restart its block is not new
 	owner.start()
 	m.run(20 * time.Second)
 	for _, guard := range owner.node.Guards()[:2] {
-		if droppers = append(droppers, m.doorOwner(guard)); slices.Contains(owner.node.Block(block).Heralds, guard) {
-			t.Fatal("a guard is a herald, and needs no flow to reach one")
-		}
+		droppers = append(droppers, m.doorOwner(guard))
 	}
 	owner.fetch(block, 1).from(owner, promised)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/harness/knownbug"
@@ -62,29 +63,35 @@ func TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks(t *testing.T) {
 func TestAClaimIsSavedThoughEveryGuardDropsPostsAndNothingElse(t *testing.T) {
 	owner, drop := withDroppingGuards(t, posts)
 	drop()
-	var breach error
-	if !owner.saves(5 * time.Minute) {
-		breach = errors.New("the claim is not saved after five minutes, with four friends up")
+	if !owner.saves(2 * time.Minute) {
+		t.Error("the claim is not saved after two minutes, with four friends up")
 	}
-	knownbug.Expect(t, "saving-a-claim-has-no-bound", breach)
+	if owner.node.Counts().Controls == 0 {
+		t.Error("no post was dropped")
+	}
 }
 
-func TestASiteLeavesAGuardThatPassesTestsAndCutsPagesShort(t *testing.T) {
+// afterAGuardCutsPages returns an owner and a fetch, two minutes after its guard began to drop long frames.
+func afterAGuardCutsPages(t *testing.T, sparesCalls bool) (*router, *fetch) {
 	m := newMesh(t, 24, 1)
 	var guard *router
 	cutting, onward := false, map[[3]int]bool{} // the flows that routers have opened and their branches, by opener, friend and label
+	fresh := map[[3]int]bool{}
 	for _, r := range m.routers {
 		r.adjust = func(c *node.Config) {
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 				return sieve{h, func(p tunnel.PeerID, f *flow.Frame) bool {
 					from := r.friends[p]
+					at := [3]int{from, r.number, int(f.Label)}
 					switch {
 					case f.Kind == flow.KindOpen:
-						onward[[3]int{from, r.number, int(f.Label)}] = true
+						onward[at], fresh[at] = true, true
+					case f.Kind == flow.KindData && fresh[at]:
+						onward[at], fresh[at] = !sparesCalls || len(f.Data) < 3 || f.Data[2] != leg.TagKnock, false
 					case f.Kind == flow.KindBranch && onward[[3]int{r.number, from, int(f.Parent ^ 1)}]:
 						onward[[3]int{r.number, from, int(f.Label ^ 1)}] = true
 					}
-					return cutting && from == guard.number && len(f.Data) > 1000 && onward[[3]int{from, r.number, int(f.Label)}]
+					return cutting && from == guard.number && len(f.Data) > 1000 && onward[at]
 				}}
 			}
 		}
@@ -94,7 +101,17 @@ func TestASiteLeavesAGuardThatPassesTestsAndCutsPagesShort(t *testing.T) {
 	guard, cutting = m.doorOwner(owner.node.Guards()[0]), true
 	m.routers[12].fetch(block, 50)
 	m.run(2 * time.Minute)
-	knownbug.Expect(t, "hostile-guards-keep-a-site-down", m.routers[12].fetch(block, 50).late())
+	return owner, m.routers[12].fetch(block, 50)
+}
+
+func TestASiteLeavesAGuardThatPassesTestsAndCutsPagesShort(t *testing.T) {
+	owner, page := afterAGuardCutsPages(t, false)
+	page.from(owner, promised)
+}
+
+func TestASiteLeavesAGuardThatCutsOnlyItsVisitorsPagesShort(t *testing.T) {
+	_, page := afterAGuardCutsPages(t, true)
+	knownbug.Expect(t, "hostile-guards-keep-a-site-down", page.late())
 }
 
 func TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor(t *testing.T) {
@@ -115,7 +132,12 @@ func TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor(t *testing.T) {
 	m.routers[10].fetch(block, 1).from(owner, promised)
 	dropping = true
 	m.run(promised)
-	knownbug.Expect(t, "black-hole-keeps-an-owner-out", m.routers[1].fetch(block, 1).late())
+	m.routers[1].fetch(block, 1).from(owner, promised)
+	if !owner.node.Drops(0) || owner.node.Drops(1) {
+		t.Error("the owner does not know which friend drops")
+	}
+	dropping = false
+	m.must("the friend gets another chance", 11*time.Minute, func() bool { return !owner.node.Drops(0) })
 }
 
 func TestNoPageComesBackFromAGuardThatHasOtherWaysToMostDoors(t *testing.T) {

@@ -137,6 +137,7 @@ func TestOwnSessionsKeepToOneFriendAndApartFromTheEntry(t *testing.T) {
 		member.node.SetTransit(m.loop.Now(), false)
 		member.flush()
 		m.run(promised)
+		clear(friends) // of what it passed on for others
 		own, other := member.claim(2), m.routers[20].claim(2)
 		for range 10 {
 			member.fetch(own, 50).from(member, promised)

@@ -1,13 +1,14 @@
 package node_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/channel"
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
@@ -61,25 +62,26 @@ func TestAClaimIsSavedThoughNoGuardPassesAnythingOn(t *testing.T) {
 
 // Whoever can keep a record from coming back must not be able to try one guard after another.
 func TestLostPostsMoveNoGuardThatPassesItsControls(t *testing.T) {
-	owner, drop := withDroppingGuards(t, posts)
+	m := newMesh(t, 24, 1).start()
+	owner, holding := m.routers[0], m.holding(m.secret(), 1, 2)
 	guards := owner.node.Guards()
-	if drop(); owner.saves(5*time.Minute) || !slices.Equal(owner.node.Guards(), guards) {
-		t.Errorf("the guards were %v, and are %v", guards, owner.node.Guards())
+	holding.Claim[len(holding.Claim)-2]++ // in its signature, so every door drops the record
+	owner.node.Hold(m.loop.Now(), holding)
+	owner.flush()
+	m.run(5 * time.Minute)
+	if owner.node.Block(holding.Claim.Address(network)).Saved || owner.node.Counts().Controls < 5 || !slices.Equal(owner.node.Guards(), guards) {
+		t.Errorf("the guards were %v, and after %d controls are %v", guards, owner.node.Counts().Controls, owner.node.Guards())
 	}
 }
 
+// posts knows a post by all that a guard can see of it, which is its length.
 func posts(f *flow.Frame) bool {
-	const size = channel.HelloOverhead + claim.MaxRecordSize
-	return size <= len(f.Data) && len(f.Data) <= size+4
+	return len(f.Data) > 2 && int(binary.BigEndian.Uint16(f.Data)) == 2*channel.HelloOverhead+binary.Size(leg.Knock{})+leg.ControlUnit
 }
 
 func TestAnOwnerReadsItsSiteThoughItsGuardsDropItsCalls(t *testing.T) {
 	owner, drop := withDroppingGuards(t, opens)
-	var block claim.Address
-	for hasHerald := true; hasHerald; { // a guard needs no flow to be its own herald
-		block = owner.claim(2)
-		hasHerald = slices.ContainsFunc(owner.node.Block(block).Heralds, func(h claim.Address) bool { return slices.Contains(owner.node.Guards(), h) })
-	}
+	block := owner.claimApart(nil)
 	for range 20 { // until then, its own visits stay at home
 		owner.m.routers[12].fetch(block, 1).from(owner, promised)
 	}

@@ -22,5 +22,8 @@ func (n *Node) Routeless(id tunnel.PeerID) bool {
 // DeadEnd reports whether a friend in SetFirstHops carries no site, because it reaches the mesh only through this router.
 func (n *Node) DeadEnd(id tunnel.PeerID) bool { return n.sets.DeadEnd(route.Friend(id)) }
 
+// Drops reports whether a friend has been found to drop all that it should pass on.
+func (n *Node) Drops(id tunnel.PeerID) bool { return n.sets.Shunned(route.Friend(id)) }
+
 // Apart reports whether the router, having no transit, serves no site to a friend's part of the mesh.
 func (n *Node) Apart(id tunnel.PeerID) bool { return n.sets.Apart(route.Friend(id)) }

@@ -25,14 +25,20 @@ func TestAnUnconfirmedFriendCarriesNoOwnSessionEvenAlone(t *testing.T) {
 	}
 
 	confirmed.kill()
+	clear(w.legs)
+	before, requests := w.owner.node.Counts(), w.owner.requests
 	for i := range 4 {
 		w.routers[12].fetch(direct[i%2], 1)
 		w.owner.fetch(theirs, 1)
 		w.routers[12].fetch(w.block, 1)
 		w.run(15 * time.Second)
+		if i == 0 {
+			before = w.owner.node.Counts() // the first hellos left by the friend who had died
+		}
 	}
-	if w.sent[newcomer] > 0 {
-		t.Fatalf("once it was the last one up, it was sent %d bytes", w.sent[newcomer])
+	// The owner's door is open, so others' detours and controls may pass it.
+	if after := w.owner.node.Counts(); w.legs[newcomer] > 0 || after != before || w.owner.requests > requests {
+		t.Fatalf("once it was the last one up, it was sent %d legs and %d answers, and %+v became %+v", w.legs[newcomer], w.owner.requests-requests, before, after)
 	}
 
 	w.owner.node.SetUnconfirmed(nil, false)

@@ -120,14 +120,7 @@ func TestDroppersBesideTheStandbysConvictNoSoundGuard(t *testing.T) {
 	})
 	owner := m.routers[0].node
 	guards := owner.Guards()
-	var block claim.Address
-	for hasHerald := true; hasHerald; { // a standby needs no flow to be its own herald
-		owner.Release(m.loop.Now(), block)
-		holding := m.holding(m.secret(), 1, 2)
-		holding.Admits = func(claim.Link) bool { return false }
-		block = m.routers[0].hold(holding)
-		hasHerald = slices.ContainsFunc(owner.Block(block).Heralds, func(h claim.Address) bool { return slices.Contains(guards[1:], h) })
-	}
+	block := m.routers[0].claimApart(func(claim.Link) bool { return false })
 	heralds = owner.Block(block).Heralds
 	for _, standby := range guards[1:] {
 		standbys = append(standbys, m.doorOwner(standby))

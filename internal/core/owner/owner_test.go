@@ -45,9 +45,8 @@ func newRigWithGuards(t testing.TB, guards int) *rig {
 	})
 	ring, _ := daykey.Open(r.Loop, nil, new(daykey.Memory), clock.Unix)
 	r.owner = New(Config{
-		Ring:       ring,
-		DoubtGuard: func() {},
-		Policy:     Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, DoorSets: sets, Census: r.Census, Directory: r, Changed: func() {},
+		Ring:   ring,
+		Policy: Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, DoorSets: sets, Census: r.Census, Directory: r, Changed: func() {},
 		Sessions: session.New(session.Config{
 			Loop: r.Loop, Source: r.Source, Clock: clock, DayKeys: func(block claim.Address) claim.DayKeys { return r.records[block].DayKeys }, Accept: func(*session.Stream) {},
 			Published: func(claim.Address, session.Service) bool { return false },
@@ -71,9 +70,8 @@ func (r *rig) Outranks(block claim.Address, c *claim.Claim) bool {
 }
 
 // post takes a record straight into the directory.
-func (r *rig) post(_ *leg.Client, _ *flow.End, header []byte) {
-	var call leg.Call
-	if body, _ := fixed.Cut(header, &call); call.Kind == leg.CallPost {
+func (r *rig) post(_ *leg.Client, end *flow.End, header []byte) {
+	if _, errand, body := r.OpenControl(end, header); errand == leg.Post {
 		record := new(claim.Record)
 		record.Decode(body)
 		block := record.Claim.Address(solo.Network)

@@ -185,11 +185,11 @@ type carriers struct {
 	task       sched.Task
 }
 
-// passedOver reports whether a guard's leg has failed its probes and another has taken over. Its
+// passedOver reports whether a guard has failed its probes or cuts pages off, and another has taken over. Its
 // tethers stay, and heralds would go on choosing them if they brought replies. A guard that is
 // only held down still serves, since the verdict may be wrong and its successor worse.
 func (c *carriers) passedOver(guard *doorset.Member) bool {
-	return guard != nil && !guard.Up() && slices.ContainsFunc(c.guards, (*doorset.Member).Sound)
+	return guard != nil && (!guard.Up() || guard.CutsPages) && slices.ContainsFunc(c.guards, (*doorset.Member).Sound)
 }
 
 // allHeldDown reports whether it is no use waiting for one of the guards to be sound again.

@@ -20,6 +20,18 @@ func (r *rig) follow() (moves *int) {
 	return moves
 }
 
+// wide is a retry with the widest plan.
+const wide = repeatFrom + 1
+
+// passControl has the entry bring one control back at once, which is not counted.
+func (r *rig) passControl() {
+	entries := &r.reader.DoorSets.Entries
+	r.answers = true
+	entries.Doubt(entries.Usable()[0], 0)
+	r.Pass(time.Millisecond)
+	r.answers, r.reader.Dialer.Counts.Controls = false, 0
+}
+
 func TestRetriesBeginWithEachHeraldInTurn(t *testing.T) {
 	r, first := newRig(t), map[claim.Address]bool{}
 	for range 30 {
@@ -32,10 +44,10 @@ func TestRetriesBeginWithEachHeraldInTurn(t *testing.T) {
 
 func TestRetriesRaceWidelyOnlyWhileTheMeshIsKnownToBeQuick(t *testing.T) {
 	r := newRig(t)
-	r.reader.inquiry.quickAt = r.Loop.Now()
-	quick := r.send(repeatFrom)
-	r.Pass(quickFor)
-	if later := r.send(repeatFrom); quick.More <= later.More || quick.Detours <= later.Detours {
+	r.passControl()
+	quick := r.send(wide)
+	r.Pass(doorset.QuickFor)
+	if later := r.send(wide); quick.More <= later.More || quick.Detours <= later.Detours {
 		t.Errorf("the plans are %+v and then %+v", quick.Plan, later.Plan)
 	}
 }
@@ -45,8 +57,8 @@ func TestAnEntryThatBringsAnAnswerIsKeptThoughNoControlCameBack(t *testing.T) {
 	r.follow()
 	retry := r.send(1)
 	retry.way.Answered()
-	if r.Pass(time.Minute); r.send(0).entry != retry.entry || r.reader.Controls > 1 {
-		t.Errorf("it was passed over, or tested with %d controls", r.reader.Controls)
+	if r.Pass(time.Minute); r.send(0).entry != retry.entry || r.reader.Dialer.Counts.Controls > 1 {
+		t.Errorf("it was passed over, or tested with %d controls", r.reader.Dialer.Counts.Controls)
 	}
 }
 
@@ -74,19 +86,19 @@ func TestAnOwnersRetryToItsOwnBlockTakesItsOtherGuard(t *testing.T) {
 func TestRetriesForAHolderThatIsAwayAreNarrowAndSeldomTestTheEntry(t *testing.T) {
 	r := newRig(t)
 	send := func() {
-		r.reader.Send(r.link, &r.record, session.Try{Retry: repeatFrom, Away: true, Service: session.Service{Port: 80}}, func(session.Note) []byte { return hello })
+		r.reader.Send(r.link, &r.record, session.Try{Retry: wide, Away: true, Service: session.Service{Port: 80}}, func(session.Note) []byte { return hello })
 		r.Pass(time.Millisecond)
 	}
-	r.reader.inquiry.quickAt = r.Loop.Now()
+	r.passControl()
 	if send(); r.last.More > 0 || r.last.Detours > 1 {
 		t.Errorf("the plan is %+v", r.last.Plan)
 	}
 	r.Pass(leg.MaxSilence / 2)
-	if send(); r.reader.Controls > 0 {
+	if send(); r.reader.Dialer.Counts.Controls > 0 {
 		t.Error("the entry is tested again")
 	}
 	r.Pass(leg.MaxSilence / 2)
-	if send(); r.reader.Controls == 0 {
+	if send(); r.reader.Dialer.Counts.Controls == 0 {
 		t.Error("an entry can end its tests by forging the notice")
 	}
 }

@@ -17,10 +17,11 @@ import (
 // rig is a reader with two entries, and a block with three heralds.
 type rig struct {
 	*solo.Mesh
-	reader *Reader
-	link   claim.Link
-	record claim.Record
-	last   sent
+	reader  *Reader
+	link    claim.Link
+	record  claim.Record
+	last    sent
+	answers bool // to controls
 }
 
 // sent is what became of one hello.
@@ -38,9 +39,18 @@ func newRig(t *testing.T) *rig {
 	var doors []*solo.Stub
 	for range 20 {
 		door := r.Stub()
-		door.Called = func(_ *leg.Client, _ *flow.End, header []byte) {
+		door.Called = func(_ *leg.Client, end *flow.End, header []byte) {
 			var call leg.Call
-			if body, _ := fixed.Cut(header, &call); bytes.Equal(body, hello) {
+			body, _ := fixed.Cut(header, &call)
+			switch c, errand, content := r.OpenControl(end, header); {
+			case errand == leg.PassOn:
+				var hidden leg.HiddenCall
+				body, _ = fixed.Cut(content, &hidden)
+				call.Wish, call.Heralds, call.Listed, body = hidden.Wish, hidden.Heralds, true, body[:hidden.HelloSize]
+			case c != nil && r.answers:
+				c.Send(nil)
+			}
+			if bytes.Equal(body, hello) {
 				r.last.Call, r.last.entry = call, door.Address
 			}
 		}

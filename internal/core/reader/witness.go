@@ -3,9 +3,9 @@ package reader
 import (
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
-	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/witness"
 )
 
@@ -28,9 +28,7 @@ func (r *Reader) Witnesses() (reachable []claim.Address, known int) {
 
 // AskTime sends a control to a door, through the entry in use.
 func (r *Reader) AskTime(door claim.Address, task *sched.Task) witness.Question {
-	call := r.controlCall()
-	call.Heralds[0], call.Path = door, 0
-	c := r.sendControl(r.DoorSets.Entries.Usable()[0], call, door, session.HelloSize)
+	c := r.DoorSets.Entries.Usable()[0].Control(door, flow.Best, leg.AskReply, nil)
 	if c == nil {
 		return nil
 	}

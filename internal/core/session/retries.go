@@ -177,7 +177,7 @@ func (s *Stream) nextHello() time.Duration {
 // A flow that was closed in use, or is merely queued, has met no dropper, so the first to follow is like a first try.
 func (s *Stream) retry() int {
 	d := s.dialer
-	switch retry := max(0, d.hellos-d.misled) + d.stalls; {
+	switch retry := max(0, d.hellos-d.misled) + max(d.stalls, d.breaks.count-1); {
 	case s.silent():
 		return retry + 1
 	case s.attached():

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/doorset"
+	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
@@ -31,11 +32,12 @@ type Mesh struct {
 	Census *census.Census
 
 	doors map[claim.Address]func(*flow.End)
+	keys  map[claim.Address]channel.Key // of stubs
 }
 
 // New returns a mesh with no doors.
 func New(t testing.TB) *Mesh {
-	m := &Mesh{TB: t, Loop: new(sched.Loop), Source: rand.NewChaCha8([32]byte{}), doors: map[claim.Address]func(*flow.End){}}
+	m := &Mesh{TB: t, Loop: new(sched.Loop), Source: rand.NewChaCha8([32]byte{}), doors: map[claim.Address]func(*flow.End){}, keys: map[claim.Address]channel.Key{}}
 	m.Table = route.New(route.Config{Network: Network, Rand: m.Source, Changed: func(claim.Address) {}})
 	m.Flows = flow.New(flow.Config{Loop: m.Loop, Routes: m.Table, Accept: func(door claim.Address, end *flow.End) { m.doors[door](end) }})
 	m.Census = census.New(m.Loop, m.Table, m.Source, func() {})
@@ -102,6 +104,21 @@ type Kept struct {
 	Guest *leg.Client
 }
 
+// OpenControl opens a call as the stub that it is sealed to would. The channel is nil unless it is a control.
+func (m *Mesh) OpenControl(end *flow.End, header []byte) (*channel.Channel, leg.Errand, []byte) {
+	var call leg.Call
+	hello, _ := fixed.Cut(header, &call)
+	key, known := m.keys[call.Heralds[0]]
+	if !known {
+		return nil, 0, nil
+	}
+	c, content, err := channel.Answer(end, m.Source, key, hello)
+	if err != nil {
+		return nil, 0, nil
+	}
+	return c, leg.Errand(content[0]), content[1:]
+}
+
 // Stub opens another door.
 func (m *Mesh) Stub() *Stub {
 	origin, serving := claim.NewDoor(Network, [32]byte{0xff, byte(len(m.doors))})
@@ -117,6 +134,7 @@ func (m *Mesh) Stub() *Stub {
 			}
 		})
 	})
+	m.keys[d.Self] = key
 	s := &Stub{Address: d.Self, Tethers: map[leg.ID]Kept{}}
 	host = leg.NewHost(leg.HostConfig{
 		Loop: m.Loop, Source: m.Source, Work: d.Work, Counts: &d.Counts, Room: func() int { return 1 << 14 }, Radius: func(leg.Role) time.Duration { return 0 },

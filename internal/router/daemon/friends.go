@@ -199,6 +199,7 @@ func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 		Copied:        info.Copied,
 		Carrier:       carriers[info.Carrier],
 		Routeless:     info.Up && now-info.Since > routesWait && d.node.Routeless(f.ID),
+		Drops:         d.node.Drops(f.ID),
 		DeadEnd:       d.node.DeadEnd(f.ID),
 		Apart:         info.Up && d.node.Apart(f.ID),
 	}

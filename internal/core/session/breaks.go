@@ -1,0 +1,23 @@
+package session
+
+import "time"
+
+// breaks counts the flows in a row that were answered, and soon lost with less than a page.
+// One is an accident. More may be the doing of a router on the way that closes or spoils them.
+type breaks struct {
+	count    int
+	until    time.Duration
+	received uint64
+}
+
+// note takes in that a flow has been answered.
+func (b *breaks) note(now time.Duration, received uint64) {
+	b.count++
+	if now >= b.until || received >= b.received+pageSize {
+		b.count = 0
+	}
+	b.until, b.received = now+2*longestWait, received
+}
+
+// cutOff reports whether something on the way may be cutting the stream's pages off.
+func (s *Stream) cutOff() bool { return s.silent() || s.dialer.breaks.count > 1 }
