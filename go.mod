@@ -14,6 +14,7 @@ require (
 	github.com/huin/goupnp v1.3.1
 	github.com/jackpal/gateway v1.2.5
 	github.com/jackpal/go-nat-pmp v1.1.1
+	github.com/klauspost/compress v1.20.5
 	github.com/maruel/natural v1.3.0
 	github.com/moby/sys/mountinfo v0.7.3
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a

@@ -33,11 +33,11 @@ func newPage(title string) *bytes.Buffer {
 }
 
 // servePage sends a page of our own making. It runs no script, and loads nothing from another site.
-func (h *Handler) servePage(w http.ResponseWriter, r *http.Request, page *body) {
+func (v *view) servePage(w http.ResponseWriter, r *http.Request, page *body) {
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src 'self' data:")
 	w.Header().Set("Referrer-Policy", "same-origin") // the site's link may be a secret
-	h.send(w, r, page.sum, bytes.NewReader(page.bytes))
+	v.sendFile(w, r, &content{ReaderAt: bytes.NewReader(page.bytes), size: int64(len(page.bytes)), sum: page.sum, utf8: true})
 }
 
 func asText(text string) string { return html.EscapeString(strings.ToValidUTF8(text, "\uFFFD")) }

@@ -117,5 +117,5 @@ func (v *view) serveFile(w http.ResponseWriter, r *http.Request, t target, asPag
 		}
 	}
 	w.Header().Set("Content-Type", contentType(file.name, file))
-	v.send(w, r, file.sum, file.reader())
+	v.sendFile(w, r, file)
 }

@@ -70,7 +70,7 @@ func spanOf(head *message.Head) (s span, ok bool) {
 
 // rest returns the range that is still due, if it can be asked for alone.
 func (a *answer) rest() (s span, ok bool) {
-	if !ofFolder(a.head) || a.whole {
+	if !ofFolder(a.head) || a.whole || a.head.Has("Content-Encoding") { // a folder gives ranges only of the plain file
 		return span{}, false
 	}
 	s, ok = spanOf(a.head)

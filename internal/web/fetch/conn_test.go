@@ -188,7 +188,7 @@ func without(last int, text string) string { return text[:len(text)-last] }
 
 func TestTheProgramGetsOneWholeAnswerOrABreak(t *testing.T) {
 	edited := strings.Replace(film, "so", "no", 1)
-	file, page := fileFields(film), "ETag: 1\r\n"
+	file, page, gzip := fileFields(film), "ETag: 1\r\n", "Content-Encoding: gzip\r\n"
 	notYet := reply{end: errors.Join(control.ErrUnreachable, session.ErrNotYet)}
 	for name, c := range map[string]struct {
 		first  string // whose last 10 bytes its holder does not send
@@ -206,16 +206,19 @@ func TestTheProgramGetsOneWholeAnswerOrABreak(t *testing.T) {
 		"a feed":                   {sized("Content-Type: Text/Event-Stream; x=y\r\n", film), nil, "", true},
 		"a program's digest":       {sized(file[len("Wick-Resumable: yes\r\n"):], film), nil, "-", true},
 
-		"a file":               {sized(file, film), []reply{whole(partOf(file, film, 16, 26))}, "16-25", false},
-		"a file, twice":        {sized(file, film), []reply{gone(without(4, partOf(file, film, 16, 26))), whole(partOf(file, film, 22, 26))}, "16-25 22-25", false},
-		"a part of a file":     {partOf(file, film, 2, 20), []reply{whole(partOf(file, film, 10, 20))}, "10-19", false},
-		"a file in doubt":      {sized(file, film), []reply{whole("HTTP/1.1 503 Wait\r\n\r\n"), whole(partOf(file, film, 16, 26))}, "16-25 16-25", false},
-		"a file with no hash":  {sized(file+page, film), []reply{whole(partOf("", film, 16, 26)), whole(sized("", film))}, "16-25 -", false},
-		"another range":        {sized(file, film), []reply{whole(partOf(file, film, 15, 26)), whole(sized(file, film))}, "16-25 -", false},
-		"an edited file":       {sized(file, film), []reply{whole(partOf(fileFields(edited), edited, 16, 26))}, "16-25", true},
-		"a stale digest":       {sized(file, film), []reply{whole(partOf(file, edited, 16, 26))}, "16-25", true},
-		"an edit with no hash": {sized(file, film), []reply{whole(partOf("", edited, 16, 26)), whole(sized("", edited))}, "16-25 -", true},
-		"a deleted file":       {sized(file, film), []reply{whole("HTTP/1.1 404 No\r\n\r\n")}, "16-25", true},
+		"a file":                  {sized(file, film), []reply{whole(partOf(file, film, 16, 26))}, "16-25", false},
+		"a file, twice":           {sized(file, film), []reply{gone(without(4, partOf(file, film, 16, 26))), whole(partOf(file, film, 22, 26))}, "16-25 22-25", false},
+		"a part of a file":        {partOf(file, film, 2, 20), []reply{whole(partOf(file, film, 10, 20))}, "10-19", false},
+		"a file in doubt":         {sized(file, film), []reply{whole("HTTP/1.1 503 Wait\r\n\r\n"), whole(partOf(file, film, 16, 26))}, "16-25 16-25", false},
+		"a file with no hash":     {sized(file+page, film), []reply{whole(partOf("", film, 16, 26)), whole(sized("", film))}, "16-25 -", false},
+		"another range":           {sized(file, film), []reply{whole(partOf(file, film, 15, 26)), whole(sized(file, film))}, "16-25 -", false},
+		"an edited file":          {sized(file, film), []reply{whole(partOf(fileFields(edited), edited, 16, 26))}, "16-25", true},
+		"a stale digest":          {sized(file, film), []reply{whole(partOf(file, edited, 16, 26))}, "16-25", true},
+		"an edit with no hash":    {sized(file, film), []reply{whole(partOf("", edited, 16, 26)), whole(sized("", edited))}, "16-25 -", true},
+		"a compressed file":       {sized(file+gzip, film), []reply{whole(sized(file+gzip, film))}, "-", false},
+		"one that is plain there": {sized(file+gzip, film), []reply{whole(sized(file, film))}, "-", true},
+		"another compressor":      {sized(file+gzip, film), []reply{whole(sized(fileFields(edited)+gzip, edited))}, "-", true},
+		"a deleted file":          {sized(file, film), []reply{whole("HTTP/1.1 404 No\r\n\r\n")}, "16-25", true},
 	} {
 		for _, piece := range pieces {
 			synctest.Test(t, func(t *testing.T) {

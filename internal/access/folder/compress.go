@@ -1,0 +1,147 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+const (
+	// A smaller text fits in a packet, and a larger one would keep its reader waiting for the first byte.
+	leastPacked, mostPacked = 1 << 10, 4 << 20
+	// packedRoom bounds the compressed texts of all folders, also those that slow readers hold.
+	packedRoom = 16 << 20
+	// packedWeight is what an entry counts beside its bytes.
+	packedWeight = 256
+)
+
+var (
+	acceptsGzip = regexp.MustCompile(`(?i)(^|,)\s*gzip\s*(;\s*q=(1|0\.0*[1-9])[\d.]*\s*)?(,|$)`)
+	packing     = make(chan struct{}, 1) // a compressor takes a megabyte
+	compressors = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+	packed      packedTexts
+)
+
+// sendFile is send, in gzip if that suits the content and its reader. The compressed text is a content of its own, with its
+// own length, tag and digest, so no condition joins it to the plain one. A range is always of the plain one.
+func (v *view) sendFile(w http.ResponseWriter, r *http.Request, file *content) {
+	if file.utf8 && file.sum != [sha256.Size]byte{} && file.size >= leastPacked && file.size <= mostPacked {
+		w.Header().Add("Vary", "Accept-Encoding")
+		if r.Header.Get("Range") == "" && acceptsGzip.MatchString(strings.Join(r.Header["Accept-Encoding"], ",")) && v.sendPacked(w, r, file) {
+			return
+		}
+	}
+	v.send(w, r, file.sum, file.reader())
+}
+
+// sendPacked reports whether it has answered.
+func (v *view) sendPacked(w http.ResponseWriter, r *http.Request, file *content) bool {
+	key := string(v.tag(file.sum)) // or a quick answer would show that another site with this text has the same router
+	text := packed.hold(key, nil)
+	if text == nil {
+		text = v.pack(key, file)
+	}
+	if text == nil {
+		return false
+	}
+	defer packed.release(text)
+	if text.bytes != nil {
+		v.send(inGzip{w}, r, text.sum, bytes.NewReader(text.bytes))
+	}
+	return text.bytes != nil
+}
+
+// pack returns nil if the file cannot be read, or there is no room.
+func (v *view) pack(key string, file *content) *packedText {
+	giveBack, err := v.errand.borrow(packing)
+	if err != nil {
+		return nil
+	}
+	defer giveBack()
+	text := packed.hold(key, nil) // the request before this one may have made it
+	if text != nil {
+		return text
+	}
+	var out bytes.Buffer
+	compressor := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(compressor)
+	compressor.Reset(&out)
+	for at := int64(0); at < file.size && err == nil; at += pieceSize {
+		_, err = io.CopyN(compressor, io.NewSectionReader(file, at, pieceSize), min(pieceSize, file.size-at))
+		err = cmp.Or(err, v.errand.giveWay())
+	}
+	if err != nil || compressor.Close() != nil {
+		return nil
+	}
+	text = &packedText{}
+	if int64(out.Len()) < file.size*9/10 {
+		text.body = body{bytes.Clone(out.Bytes()), sha256.Sum256(out.Bytes())}
+	}
+	return packed.hold(key, text)
+}
+
+// inGzip names the coding only once the head is complete. Otherwise net/http states no length, by which an answer is queued and its size hidden.
+type inGzip struct{ http.ResponseWriter }
+
+func (w inGzip) WriteHeader(status int) {
+	if status == http.StatusOK {
+		w.Header().Set("Content-Encoding", "gzip")
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// A packedText has no bytes if compressing it gains too little.
+type packedText struct {
+	body
+	readers int
+}
+
+func (t *packedText) weight() int { return len(t.bytes) + packedWeight }
+
+type packedTexts struct {
+	sync.Mutex
+	byTag  map[string]*packedText
+	weight int
+}
+
+// hold returns a text, which stays until it is released. If there is none it takes the fresh one, and makes room by dropping others at random.
+func (c *packedTexts) hold(key string, fresh *packedText) *packedText {
+	c.Lock()
+	defer c.Unlock()
+	if c.byTag == nil {
+		c.byTag = map[string]*packedText{}
+	}
+	if c.byTag[key] == nil && fresh != nil && c.makeRoom(fresh.weight()) {
+		c.byTag[key], c.weight = fresh, c.weight+fresh.weight()
+	}
+	text := c.byTag[key]
+	if text != nil {
+		text.readers++
+	}
+	return text
+}
+
+func (c *packedTexts) makeRoom(weight int) bool {
+	for key, text := range c.byTag {
+		if c.weight+weight <= packedRoom {
+			break
+		} else if text.readers == 0 {
+			delete(c.byTag, key)
+			c.weight -= text.weight()
+		}
+	}
+	return c.weight+weight <= packedRoom
+}
+
+func (c *packedTexts) release(text *packedText) {
+	c.Lock()
+	defer c.Unlock()
+	text.readers--
+}

@@ -1,0 +1,107 @@
+//go:build unix
+
+package folder
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func withEssay(t *testing.T, h *Handler, name, line string) string {
+	text := strings.Repeat(line, 5000)
+	must(t, os.WriteFile(filepath.Join(h.Path, name), []byte(text), 0o600))
+	return text
+}
+
+func unpacked(t *testing.T, reply *httptest.ResponseRecorder) string {
+	t.Helper()
+	sum, header := sha256.Sum256(reply.Body.Bytes()), reply.Header()
+	if header.Get("Content-Encoding") != "gzip" || header.Get("Content-Length") != fmt.Sprint(reply.Body.Len()) ||
+		!strings.Contains(header.Get("Repr-Digest"), base64.StdEncoding.EncodeToString(sum[:])) || !slices.Contains(header["Vary"], "Accept-Encoding") {
+		t.Fatalf("%d bytes came with %v", reply.Body.Len(), header)
+	}
+	in, err := gzip.NewReader(bytes.NewReader(reply.Body.Bytes()))
+	must(t, err)
+	text, err := io.ReadAll(in)
+	must(t, err)
+	if in.Name != "" || !in.ModTime.IsZero() || in.OS != 255 {
+		t.Errorf("it tells %v", in.Header)
+	}
+	return string(text)
+}
+
+func TestTextIsCompressedForThoseWhoAcceptIt(t *testing.T) {
+	h := site(t)
+	for _, line := range []string{"the first line\n", "an edited line\n"} {
+		text := withEssay(t, h, "essay.txt", line)
+		for accepted, packs := range map[string]bool{
+			"gzip": true, "deflate, GZIP;q=0.05, br": true, "gzip; q=1.0": true, "": false, "identity": false, "gzip;q=0": false, "br, gzip;q=0.000": false,
+		} {
+			reply := get(h, "/essay.txt", "Accept-Encoding", accepted)
+			got := reply.Body.String()
+			if packs {
+				got = unpacked(t, reply)
+			}
+			if got != text {
+				t.Errorf("%q got %.20q", accepted, got)
+			}
+		}
+	}
+	if binary := withEssay(t, h, "film", "\xff\x00"); get(h, "/film", "Accept-Encoding", "gzip").Body.String() != binary {
+		t.Error("a file that is no text was compressed")
+	}
+}
+
+func TestNoConditionJoinsACompressedTextToThePlainOne(t *testing.T) {
+	h := site(t)
+	text := withEssay(t, h, "essay.txt", "a line\n")
+	plain, small := get(h, "/essay.txt").Header(), get(h, "/essay.txt", "Accept-Encoding", "gzip").Header()
+	for _, c := range []struct {
+		fields []string
+		want   string
+	}{
+		{[]string{"Accept-Encoding", "gzip", "Range", "bytes=9-"}, text[9:]},
+		{[]string{"Accept-Encoding", "gzip", "Range", "bytes=9-", "If-Range", plain.Get("ETag")}, text[9:]},
+		{[]string{"Accept-Encoding", "gzip", "Range", "bytes=9-", "If-Range", small.Get("ETag")}, text},
+		{[]string{"Range", "bytes=9-", "If-Range", small.Get("Last-Modified")}, text},
+		{[]string{"If-None-Match", small.Get("ETag")}, text},
+		{[]string{"Accept-Encoding", "gzip", "If-None-Match", small.Get("ETag")}, ""},
+	} {
+		if reply := get(h, "/essay.txt", c.fields...); reply.Body.String() != c.want || reply.Header().Get("Content-Encoding") != "" {
+			t.Errorf("%q got %d, with %d bytes", c.fields, reply.Code, reply.Body.Len())
+		}
+	}
+}
+
+func TestSlowReadersHoldNoMoreThanTheRoomForCompressedTexts(t *testing.T) {
+	var texts packedTexts
+	third := func() *packedText { return &packedText{body: body{bytes: make([]byte, packedRoom/3)}} }
+	first, second := texts.hold("a", third()), texts.hold("b", third())
+	if texts.hold("c", third()) != nil {
+		t.Fatal("there was room for three")
+	}
+	texts.release(first)
+	if texts.hold("c", third()) == nil || texts.hold("a", nil) != nil || texts.hold("b", nil) != second {
+		t.Error("the text that nobody reads has not made room")
+	}
+}
+
+func TestOnlyThePartsOfAPageMayBeKeptUnasked(t *testing.T) {
+	h := site(t)
+	for name, want := range map[string]string{"a.html": "no-cache", "a.md": "no-cache", "a.pdf": "no-cache", "a.json": "no-cache", "a.css": "max-age=60", "a.woff2": "max-age=60", "a.ico": "max-age=60"} {
+		must(t, os.WriteFile(filepath.Join(h.Path, name), nil, 0o600))
+		if got := get(h, "/"+name).Header().Get("Cache-Control"); got != want {
+			t.Errorf("%s has %q", name, got)
+		}
+	}
+}
