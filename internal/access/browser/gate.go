@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -21,7 +22,7 @@ import (
 	"lanternwick.org/wick/internal/web/server"
 )
 
-// proxyWait is how long the router's proxy may take to give an answer of its own.
+// proxyWait is how long the router's proxy may take over a request of the gate's own.
 const proxyWait = 5 * time.Second
 
 // A gate is the proxy that the browser is given. It passes requests on to the router's proxy, and holds the
@@ -63,13 +64,18 @@ func listen() (net.Listener, netip.AddrPort, error) {
 
 // askRouter returns what the router's proxy says to a browser that opens an address which is no link. No site is visited.
 func (g *gate) askRouter(address string, credentials []string) (status int, header http.Header, err error) {
+	return g.head(address, http.Header{"Upgrade-Insecure-Requests": {"1"}, "Proxy-Authorization": credentials})
+}
+
+// head makes a request of the gate's own.
+func (g *gate) head(address string, fields http.Header) (status int, header http.Header, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), proxyWait)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, address, nil)
 	if err != nil {
 		return 0, nil, err
 	}
-	request.Header = http.Header{"Upgrade-Insecure-Requests": {"1"}, "Proxy-Authorization": credentials}
+	request.Header = fields
 	answer, err := g.toRouter.RoundTrip(request)
 	if err != nil {
 		return 0, nil, err
@@ -122,22 +128,31 @@ func (g *gate) connect(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 }
 
 func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) {
+	target, header := "http://"+r.Host+strings.TrimPrefix(fetch.PathAndQuery(r), "*"), fetch.Onward(r)
+	v, note := g.visits.of(r, g.isOwn(r)), func(*fetch.Answer) {}
+	header.Del(ownField)
+	header.Set(control.VisitField, v.label)
+	if opensPage(r) {
+		v.parts.checkAll(g.head)
+	} else if r.Method == http.MethodGet {
+		fields := v.parts.unchanged(target, header)
+		if fields != nil {
+			maps.Copy(w.Header(), fields)
+			w.Header().Set("Connection", "close")
+			confine(&fetch.Answer{Status: http.StatusNotModified, Header: w.Header()}, link)
+			w.WriteHeader(http.StatusNotModified)
+			return
+		}
+		note = v.parts.watch(target, header)
+	}
 	router, err := g.dialRouter(r)
 	if err != nil {
 		g.fail(w)
 		return
 	}
-	header := fetch.Onward(r)
-	header.Del(ownField)
-	header.Set(control.VisitField, "")
-	v := g.visits.of(r, g.isOwn(r))
-	if v != nil {
-		header.Set(control.VisitField, v.label)
-	}
 	fetch.Exchange{
-		Target: "http://" + r.Host + strings.TrimPrefix(fetch.PathAndQuery(r), "*"), Host: r.Host, Header: header,
-		ToProxy: true, FromBrowser: true,
-		EditAnswer: func(answer *fetch.Answer) { confine(answer, link) },
+		Target: target, Host: r.Host, Header: header, ToProxy: true, FromBrowser: true,
+		EditAnswer: func(answer *fetch.Answer) { confine(answer, link); note(answer) },
 		Explain:    func(error) (int, string) { return http.StatusBadGateway, noRouter },
 	}.Run(w, r, router)
 }

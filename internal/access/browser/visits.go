@@ -18,6 +18,11 @@ const (
 // What another site embeds belongs to none, so no page can time whether its reader has been elsewhere. See journal/later-pages.md.
 type visit struct {
 	label string // see control.WithVisit
+	parts parts
+}
+
+func newVisit(label string) *visit {
+	return &visit{label: label, parts: parts{byTarget: map[string]*part{}}}
 }
 
 // visits has the latest visit to each host.
@@ -26,10 +31,10 @@ type visits struct {
 	latest map[string]*visit
 }
 
-// of returns the visit of a request, or nil. Own says that the site's own page has made it.
+// of returns the visit of a request, which has no label if it belongs to none. Own says that the site's own page has made it.
 func (vs *visits) of(r *http.Request, own bool) *visit {
 	if !own && !opensPage(r) {
-		return nil
+		return newVisit("")
 	}
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
@@ -37,7 +42,7 @@ func (vs *visits) of(r *http.Request, own bool) *visit {
 		vs.latest = map[string]*visit{}
 	}
 	if !own || vs.latest[r.Host] == nil {
-		vs.latest[r.Host] = &visit{label: rand.Text()}
+		vs.latest[r.Host] = newVisit(rand.Text())
 	}
 	return vs.latest[r.Host]
 }

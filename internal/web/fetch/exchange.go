@@ -41,6 +41,9 @@ type Answer struct {
 	Header http.Header
 }
 
+// OfFolder reports whether the answer is about a file that a router publishes itself.
+func (a *Answer) OfFolder() bool { return a.Header.Get(resumable) != "" }
+
 func (a *Answer) text() []byte {
 	return (&message.Head{Start: message.Start{Status: a.Status, Minor: 1}, Fields: fieldsOf(a.Header)}).Bytes()
 }

@@ -1,0 +1,105 @@
+package browser
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/web/fetch"
+)
+
+const (
+	// partLasts is how long a folder lets a browser keep a style or a picture unasked.
+	partLasts = time.Minute
+	// checkLasts is how long a page may take from its request to those for its parts.
+	checkLasts = 10 * time.Second
+	mostParts  = 12
+	// Of a visit's pictures, only those among its first requests are taken for logos.
+	firstRequests = 6
+	// mostUnused is how many pages in a row may do without a part before it is forgotten.
+	mostUnused = 2
+)
+
+// parts are the styles, scripts, fonts and logos that a folder's pages seem to share. A reader takes over a minute for
+// a page, so the browser would ask about them once the next one has come, and wait a second round trip. The gate asks
+// along with that page, and has the answers ready. See journal/later-pages.md.
+type parts struct {
+	mu       sync.Mutex
+	byTarget map[string]*part
+	requests int
+}
+
+type part struct {
+	request http.Header // which asks whether the browser's copy is current
+	got     time.Time   // when the browser last asked
+	check   *check
+	unused  int
+}
+
+type check struct {
+	began  time.Time
+	tag    string
+	answer func() http.Header // waits, and is nil unless the copy is current
+}
+
+// watch takes a request of the visit, and returns a function for its answer.
+func (ps *parts) watch(target string, request http.Header) func(*fetch.Answer) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.requests++
+	early, asked := ps.requests <= firstRequests, time.Now()
+	return func(a *fetch.Answer) {
+		ps.mu.Lock()
+		defer ps.mu.Unlock()
+		shared := ps.byTarget[target] != nil || early || !strings.HasPrefix(a.Header.Get("Content-Type"), "image/") // a 304 has no type
+		delete(ps.byTarget, target)
+		if shared && len(ps.byTarget) < mostParts && a.OfFolder() && a.Header.Get("Cache-Control") == fmt.Sprint("max-age=", partLasts.Seconds()) {
+			p := &part{request: request.Clone(), got: asked}
+			p.request.Set("If-None-Match", a.Header.Get("Etag"))
+			ps.byTarget[target] = p
+		}
+	}
+}
+
+// checkAll asks about the parts that will be stale when a page has come.
+func (ps *parts) checkAll(ask func(target string, request http.Header) (int, http.Header, error)) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for target, p := range ps.byTarget {
+		if time.Since(p.got) < partLasts-checkLasts || p.check.isRecent() {
+			continue
+		} else if p.unused == mostUnused {
+			delete(ps.byTarget, target)
+			continue
+		}
+		p.unused++
+		p.check = &check{time.Now(), p.request.Get("If-None-Match"), sync.OnceValue(func() http.Header {
+			if status, answer, _ := ask(target, p.request); status == http.StatusNotModified {
+				return answer
+			}
+			return nil
+		})}
+		go p.check.answer()
+	}
+}
+
+func (c *check) isRecent() bool { return c != nil && time.Since(c.began) < checkLasts }
+
+// unchanged returns the fields of a 304 for a request, if a check has given one.
+func (ps *parts) unchanged(target string, request http.Header) http.Header {
+	ps.mu.Lock()
+	var c *check
+	// A reload has Cache-Control, and wants the site's own word.
+	if p := ps.byTarget[target]; p != nil && p.check.isRecent() && p.check.tag == request.Get("If-None-Match") && request.Get("Cache-Control") == "" {
+		c, p.check, p.got, p.unused = p.check, nil, p.check.began, 0
+	}
+	ps.mu.Unlock()
+	if c == nil || c.answer() == nil {
+		return nil
+	}
+	c.answer().Set("Age", fmt.Sprint(math.Ceil(time.Since(c.began).Seconds())))
+	return c.answer()
+}
