@@ -12,8 +12,8 @@ import (
 )
 
 // An HTTP client that reaches the mesh and nothing else.
-func ExampleDial() {
-	client := http.Client{Transport: &http.Transport{DialContext: mesh.Dial}}
+func ExampleOpen() {
+	client := http.Client{Transport: &http.Transport{DialContext: mesh.Open}}
 	reply, err := client.Get("http://library.wick/")
 	if err != nil {
 		log.Fatal(err)

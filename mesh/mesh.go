@@ -39,6 +39,11 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return Router{}.Dial(ctx, network, address)
 }
 
+// Open is [Router.Open] on the default router.
+func Open(ctx context.Context, network, address string) (net.Conn, error) {
+	return Router{}.Open(ctx, network, address)
+}
+
 // Listen is [Router.Listen] on the default router.
 func Listen(ctx context.Context, network, address string) (net.Listener, error) {
 	return Router{}.Listen(ctx, network, address)
@@ -48,10 +53,22 @@ func Listen(ctx context.Context, network, address string) (net.Listener, error) 
 // Ordinary DNS is never asked. The network is "tcp" or "udp"; on "udp", each Write sends one datagram and
 // each Read returns one. The context limits only the dialling.
 func (r Router) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return r.dial(ctx, network, address, false)
+}
+
+// Open is [Router.Dial], but on "tcp" it does not wait for the site. That saves a round trip if the first Write comes within 100 ms, and
+// is an HTTP GET or HEAD, a TLS hello or an SSH banner. [ErrRefused] and [ErrUnreachable] may then come from the first Read.
+func (r Router) Open(ctx context.Context, network, address string) (net.Conn, error) {
+	return r.dial(ctx, network, address, network == "tcp")
+}
+
+func (r Router) dial(ctx context.Context, network, address string, early bool) (net.Conn, error) {
 	remote := Addr{network, address}.redacted()
 	client, host, port, err := r.prepare(Addr{network, address})
 	var stream control.Stream
-	if err == nil {
+	if err == nil && early {
+		stream, err = client.Open(ctx, host, port)
+	} else if err == nil {
 		stream, err = client.Dial(ctx, network, host, port)
 	}
 	if err != nil {

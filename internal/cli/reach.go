@@ -94,11 +94,15 @@ func connectCommand(a *app) *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeoutCause(cmd.Context(), reachWait, control.ErrUnreachable)
 			defer cancel()
-			stream, receipt, err := a.router().DialWithReceipt(ctx, host, port)
+			stream, receipt, err := a.router().OpenWithReceipt(ctx, host, port)
 			if err != nil {
 				return explainReach(host, withCause(ctx, err))
 			}
-			return a.joinStandard(stream, receipt)
+			err = a.joinStandard(stream, receipt)
+			if errors.Is(err, control.ErrRefused) || errors.Is(err, control.ErrUnreachable) {
+				return explainReach(host, err)
+			}
+			return err
 		},
 	}
 }

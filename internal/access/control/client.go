@@ -148,6 +148,7 @@ func (c Client) open(ctx context.Context, req request) (*Conn, reply, error) {
 		return nil, reply{}, err
 	}
 	conn := newConn(socket, bufio.NewReader(socket))
+	conn.unreported = req.Op == opOpen
 	stop := context.AfterFunc(ctx, conn.Abort)
 	r, err := exchange(conn, req)
 	if !stop() {

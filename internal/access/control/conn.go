@@ -28,6 +28,9 @@ type Conn struct {
 	ended   bool
 	read    atomic.Uint64
 
+	unreported bool  // it is from Open, and its second reply is still to come
+	failure    error // in that
+
 	writing  sync.Mutex
 	header   []byte // what a timed-out Write left of the chunk's length
 	unsent   int    // and of its bytes
@@ -55,6 +58,9 @@ func ReaderOf(conn net.Conn) string {
 func (c *Conn) Read(p []byte) (int, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
+	if err := c.awaitReport(); err != nil {
+		return 0, err
+	}
 	if c.unread == 0 && !c.ended {
 		header, err := c.in.Peek(2)
 		if err != nil {

@@ -2,8 +2,6 @@ package control
 
 import (
 	"context"
-
-	"lanternwick.org/wick/internal/access/relay"
 )
 
 // A break after a site's end has no direction left to show in. So a client can ask for a receipt behind that end.
@@ -19,7 +17,7 @@ type Receipted interface {
 // joinWithReceipt is relay.Join, and then sends the receipt unless that has aborted the program's socket.
 func (s *server) joinWithReceipt(req request, program *afterPeek, site Stream, receipted Receipted) {
 	receipted.WantReceipt()
-	relay.Join(s.withoutNickname(req, keptOpen{program}, site))
+	s.join(req, program.Conn.Conn, keptOpen{program}, site)
 	if receipted.Receipt(program.ctx) == nil {
 		_ = writeLine(program.Conn.Conn, reply{Taken: program.read.Load()}) // the client may have left
 	}
@@ -29,10 +27,10 @@ type keptOpen struct{ *afterPeek }
 
 func (keptOpen) Close() error { return nil }
 
-// DialWithReceipt is Dial for TCP. Once both directions have ended, receipt waits until the site has taken all that was
+// OpenWithReceipt is Open. Once both directions have ended, receipt waits until the site has taken all that was
 // written, and fails if it never will.
-func (c Client) DialWithReceipt(ctx context.Context, host string, port uint16) (_ Stream, receipt func() error, _ error) {
-	conn, _, err := c.open(ctx, request{Op: opDial, Network: "tcp", Name: host, Port: port, Receipt: true})
+func (c Client) OpenWithReceipt(ctx context.Context, host string, port uint16) (_ Stream, receipt func() error, _ error) {
+	conn, _, err := c.open(ctx, request{Op: opOpen, Network: "tcp", Name: host, Port: port, Receipt: true})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -28,7 +28,7 @@ type oneSite struct {
 	site Stream
 }
 
-func (r oneSite) Dial(context.Context, string, string, uint16) (Stream, error) { return r.site, nil }
+func (r oneSite) Open(context.Context, string, uint16) (Stream, error) { return r.site, nil }
 
 func TestAReceiptDoesNotCoverWhatTheRouterNeverRead(t *testing.T) {
 	for _, late := range []string{"", "upload"} {
@@ -40,7 +40,7 @@ func TestAReceiptDoesNotCoverWhatTheRouterNeverRead(t *testing.T) {
 			t.Fatal(err)
 		}
 		go Serve(t.Context(), socket, oneSite{site: site})
-		stream, receipt, err := NewClient(dir).DialWithReceipt(t.Context(), "site", 7)
+		stream, receipt, err := NewClient(dir).OpenWithReceipt(t.Context(), "site", 7)
 		if err != nil {
 			t.Fatal(err)
 		}

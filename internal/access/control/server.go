@@ -60,7 +60,7 @@ func (s *server) handle(ctx context.Context, socket net.Conn) {
 		hungUp()
 	}()
 
-	r, stream, err := s.answer(waiting, req, socket)
+	r, stream, err := s.answer(WithVisit(waiting, cmp.Or(req.Visit, "control")), req, socket)
 	if err != nil {
 		r = reply{Error: newFailure(err)}
 	}
@@ -69,17 +69,19 @@ func (s *server) handle(ctx context.Context, socket net.Conn) {
 	if program := (&afterPeek{conn, waiting.Done(), ctx}); req.Receipt && canTell {
 		s.joinWithReceipt(req, program, stream, receipted)
 	} else if stream != nil {
-		relay.Join(s.withoutNickname(req, program, stream))
+		s.join(req, socket, program, stream)
 	}
 }
 
-// withoutNickname keeps the nickname that a program has dialled out of its requests.
-func (s *server) withoutNickname(req request, program, site net.Conn) (_, _ net.Conn) {
-	names, ok := s.router.(interface{ Expand(host string) string })
-	if !ok || req.Op != opDial || req.Network != "tcp" {
-		return program, site
+// join relays a stream, and keeps the nickname that a program has dialled out of its requests.
+func (s *server) join(req request, socket, program, site net.Conn) {
+	if req.Op == opOpen {
+		site = &reporting{relay.Wrapper{Conn: site}, socket}
 	}
-	return discreet.NewVisit(req.Name, names.Expand).Filter(program, site)
+	if names, ok := s.router.(interface{ Expand(host string) string }); ok && req.Network == "tcp" {
+		program, site = discreet.NewVisit(req.Name, names.Expand).Filter(program, site)
+	}
+	relay.Join(program, site)
 }
 
 // afterPeek holds reads back until the hang-up watcher has let go of the reader.
@@ -123,7 +125,13 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 	case opPing:
 		r.RTT, err = s.router.Ping(ctx, req.Name)
 	case opDial:
-		stream, err = s.router.Dial(WithVisit(ctx, cmp.Or(req.Visit, "control")), req.Network, req.Name, req.Port)
+		stream, err = s.router.Dial(ctx, req.Network, req.Name, req.Port)
+	case opOpen:
+		if opener, ok := s.router.(Opener); ok {
+			stream, err = opener.Open(ctx, req.Name, req.Port)
+		} else {
+			err = errors.ErrUnsupported
+		}
 	case opConfirm:
 		if confirmer, ok := s.router.(Confirmer); ok {
 			r.WasHeld, err = confirmer.Confirm(ctx, string(req.Path))

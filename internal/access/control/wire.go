@@ -20,6 +20,7 @@ const (
 	opClaims       = "claims"
 	opPing         = "ping"
 	opDial         = "dial"
+	opOpen         = "open"
 	opListen       = "listen"
 	opConfirm      = "confirm"
 	opKeepers      = "keepers"

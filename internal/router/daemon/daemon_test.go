@@ -234,7 +234,7 @@ func TestRequestTravelsWithTheHello(t *testing.T) {
 	service, visitor := localProgram(t)
 	host := owner.hold(0, service)
 	send := func(text string) arrival {
-		conn, err := reader.open(t.Context(), host, 80)
+		conn, err := reader.Open(t.Context(), host, 80)
 		check(t, err)
 		_, err = io.WriteString(conn, text)
 		check(t, err)

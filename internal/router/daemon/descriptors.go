@@ -76,3 +76,10 @@ func (r rationedRouter) Dial(ctx context.Context, network, host string, port uin
 	}
 	return r.Daemon.Dial(ctx, network, host, port)
 }
+
+func (r rationedRouter) Open(ctx context.Context, host string, port uint16) (control.Stream, error) {
+	if err := r.descriptors.admit(); err != nil {
+		return nil, err
+	}
+	return r.Daemon.Open(ctx, host, port)
+}

@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
@@ -29,7 +31,7 @@ func TestNoProgramCanDialTheHoldersPort(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		owner, reader := pair(t, Options{})
 		host := owner.hold(0)
-		if stream, err := reader.open(t.Context(), host, 0); err == nil {
+		if stream, err := reader.Open(t.Context(), host, 0); err == nil {
 			stream.Abort()
 			t.Error("port 0 was opened")
 		}
@@ -78,5 +80,36 @@ func TestAnAnswerBeforeAResetIsDelivered(t *testing.T) {
 				t.Fatalf("got %q, and then %v", got, err)
 			}
 		}
+	})
+}
+
+func TestOpenSavesARoundTripAndStillTellsWhyItFails(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		owner, reader := pair(t, Options{})
+		host := owner.hold(0, home.Service{Port: 9, Target: programAt(t, func(conn net.Conn) {
+			_, _ = conn.Read(make([]byte, 1000))
+			_, _ = io.WriteString(conn, emptyReply)
+		})})
+		client := clientOf(t, reader.dir)
+		timeOf := func(want error, dial func() (control.Stream, error)) time.Duration {
+			time.Sleep(time.Minute)
+			began := time.Now()
+			stream, err := dial()
+			check(t, err)
+			defer stream.Abort()
+			_, _ = io.WriteString(stream, "GET / HTTP/1.1\r\n\r\n")
+			if _, err := io.ReadFull(stream, make([]byte, len(emptyReply))); !errors.Is(err, want) {
+				t.Errorf("got %v, not %v", err, want)
+			}
+			return time.Since(began)
+		}
+		open := func(port uint16) func() (control.Stream, error) {
+			return func() (control.Stream, error) { return client.Open(t.Context(), host, port) }
+		}
+		dialled := timeOf(nil, func() (control.Stream, error) { return client.Dial(t.Context(), "tcp", host, 9) })
+		if opened := timeOf(nil, open(9)); opened >= dialled {
+			t.Errorf("a page took %v, and %v with Dial", opened, dialled)
+		}
+		timeOf(control.ErrRefused, open(10))
 	})
 }

@@ -44,7 +44,7 @@ func TestAHelloAloneReachesNoProgramThatWaitsForTheHandshake(t *testing.T) {
 	})})
 	eventually(t, "early data, a few seconds after the start", func() bool {
 		time.Sleep(200 * time.Millisecond)
-		conn, err := reader.open(t.Context(), host, 80)
+		conn, err := reader.Open(t.Context(), host, 80)
 		check(t, err)
 		defer conn.Abort()
 		_, err = io.WriteString(conn, request)
@@ -211,7 +211,7 @@ func TestAReadersSettingDecidesWhetherARequestIsEarly(t *testing.T) {
 		time.Sleep(time.Minute)
 		for _, setting := range []string{"early", "after-handshake"} {
 			check(t, reader.configure(`first_requests = "`+setting+`"`))
-			conn, err := reader.open(t.Context(), host, 80)
+			conn, err := reader.Open(t.Context(), host, 80)
 			check(t, err)
 			_, err = io.WriteString(conn, "GET /a.txt HTTP/1.0\r\n\r\n")
 			check(t, err)

@@ -30,7 +30,7 @@ func (d *Daemon) openForward(f home.Forward) opener {
 
 func (d *Daemon) forwardConnections(ctx context.Context, listener net.Listener, f home.Forward) {
 	relay.Accept(ctx, listener, func(ctx context.Context, local net.Conn) {
-		remote, err := d.open(control.WithVisit(ctx, f.Listen+" "+relay.Caller(local)), f.Host, f.Port)
+		remote, err := d.Open(control.WithVisit(ctx, f.Listen+" "+relay.Caller(local)), f.Host, f.Port)
 		if err != nil {
 			relay.Abort(local)
 			return

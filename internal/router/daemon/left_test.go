@@ -30,7 +30,7 @@ func TestOnlyAPageThatNobodyWaitsForIsGivenUp(t *testing.T) {
 						arrived <- struct{}{}
 					}
 				})})
-				stream, err := reader.open(t.Context(), host, 9)
+				stream, err := reader.Open(t.Context(), host, 9)
 				check(t, err)
 				owner.sockets.(*memnet.Process).CutOff(true)
 				_, _ = io.WriteString(stream, c.sent)

@@ -43,7 +43,7 @@ func TestAReceiptSaysWhetherAProgramReadAllOfTheUpload(t *testing.T) {
 		return conn, err
 	}
 	upload := func(t *testing.T, port uint16, size, read int, halfCloses bool) error {
-		near, receipt, err := control.NewClient(reader.dir.Path("")).DialWithReceipt(t.Context(), host, port)
+		near, receipt, err := control.NewClient(reader.dir.Path("")).OpenWithReceipt(t.Context(), host, port)
 		check(t, err)
 		defer near.Abort()
 		_, err = io.WriteString(near, "!")

@@ -12,7 +12,7 @@ func TestAReceiptSaysWhetherASilentSiteTookTheUpload(t *testing.T) {
 		listener, err := owner.Listen(t.Context(), "tcp", "library", 7)
 		check(t, err)
 		for _, reads := range []bool{true, false} {
-			near, receipt, err := clientOf(t, reader.dir).DialWithReceipt(t.Context(), host, 7)
+			near, receipt, err := clientOf(t, reader.dir).OpenWithReceipt(t.Context(), host, 7)
 			check(t, err)
 			far, err := listener.Accept()
 			check(t, err)

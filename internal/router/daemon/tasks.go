@@ -66,7 +66,7 @@ func (d *Daemon) Expand(host string) string {
 func (d *Daemon) applyTasks(settings config.Config, state *home.State) (err error) {
 	err = d.problems.note("proxy password", settings.CheckProxy())
 	wanted := map[task]opener{
-		proxyTask(settings): d.overTCP(proxy.Proxy{Open: d.open, Expand: d.Expand, Password: settings.ProxyPassword}.Serve),
+		proxyTask(settings): d.overTCP(proxy.Proxy{Open: d.Open, Expand: d.Expand, Password: settings.ProxyPassword}.Serve),
 		{kind: "metrics port", listen: settings.Metrics}: d.overTCP(func(ctx context.Context, l net.Listener) { metrics.Serve(ctx, l, d) }),
 	}
 	for _, f := range state.Forwards {

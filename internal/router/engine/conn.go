@@ -37,7 +37,8 @@ type Conn struct {
 	oneWriter        sync.Mutex  // keeps each Write in one piece
 	timer            *time.Timer // starts a dialled conn, and later gives up on it
 	failure          error       // why it was closed from this side
-	leavePlace       func()      // set until a dialled conn has its first answer
+	wantsReceipt     bool
+	leavePlace       func() // set until a dialled conn has its first answer
 	whenOver         func()
 	whenEvicted      func()
 	unwatch          func() bool

@@ -48,6 +48,9 @@ func (c *Conn) start(first []byte, opening session.Opening) int {
 		opening.Early = 0
 	}
 	c.attach(c.e.node.Open(c.e.Now(), c.link, c.service, first, opening))
+	if c.wantsReceipt {
+		c.stream.WantReceipt()
+	}
 	c.timer.Stop()
 	c.expectAnswer(AnswerWait)
 	return opening.Early

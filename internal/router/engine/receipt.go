@@ -12,12 +12,15 @@ var (
 	_ relay.Accountable = (*Conn)(nil)
 )
 
-// WantReceipt implements control.Receipted, for a conn that has been answered.
+// WantReceipt implements control.Receipted.
 func (c *Conn) WantReceipt() {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
-	c.stream.WantReceipt()
-	c.e.flushSoon()
+	c.wantsReceipt = true
+	if c.stream != nil {
+		c.stream.WantReceipt()
+		c.e.flushSoon()
+	}
 }
 
 // OwesReceipt implements relay.Accountable.
@@ -41,10 +44,10 @@ func (c *Conn) Receipt(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.wake)()
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
-	for c.stream.Err() == nil && ctx.Err() == nil {
+	for c.stream != nil && c.stream.Err() == nil && ctx.Err() == nil {
 		c.changed.Wait()
 	}
-	if !c.stream.Delivered() {
+	if c.stream == nil || !c.stream.Delivered() {
 		return control.ErrReset
 	}
 	return nil
