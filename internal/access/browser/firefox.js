@@ -40,9 +40,10 @@ user_pref("security.mixed_content.block_display_content", false);
 user_pref("security.mixed_content.block_active_content", false);
 user_pref("network.websocket.allowInsecureFromHTTPS", true);
 
-// A round trip takes about a second, so a page's pictures are all asked for at once.
+// A round trip takes about a second, so a page's pictures are all asked for at once, and along with its styles.
 user_pref("network.http.max-persistent-connections-per-proxy", 100);
 user_pref("network.http.pacing.requests.enabled", false);
+user_pref("network.http.rendering-critical-requests-prioritization", false);
 
 // Sites learn neither where a reader came from, nor their language or time zone.
 user_pref("network.http.referer.XOriginPolicy", 2);

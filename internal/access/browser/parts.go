@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -17,8 +18,8 @@ const (
 	// checkLasts is how long a page may take from its request to those for its parts.
 	checkLasts = 10 * time.Second
 	mostParts  = 12
-	// Of a visit's pictures, only those among its first requests are taken for logos.
-	firstRequests = 6
+	// A picture is taken for a logo if it is small, or among a visit's first requests. Some room is left for other parts.
+	logoSize, firstRequests, logoRoom = 10 << 10, 4, 8
 	// mostUnused is how many pages in a row may do without a part before it is forgotten.
 	mostUnused = 2
 )
@@ -54,7 +55,9 @@ func (ps *parts) watch(target string, request http.Header) func(*fetch.Answer) {
 	return func(a *fetch.Answer) {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
-		shared := ps.byTarget[target] != nil || early || !strings.HasPrefix(a.Header.Get("Content-Type"), "image/") // a 304 has no type
+		size, _ := strconv.Atoi(a.Header.Get("Content-Length")) // a 304 has none, nor a type
+		isLogo := (early || size <= logoSize) && len(ps.byTarget) < logoRoom
+		shared := ps.byTarget[target] != nil || isLogo || !strings.HasPrefix(a.Header.Get("Content-Type"), "image/")
 		delete(ps.byTarget, target)
 		if shared && len(ps.byTarget) < mostParts && a.OfFolder() && a.Header.Get("Cache-Control") == fmt.Sprint("max-age=", partLasts.Seconds()) {
 			p := &part{request: request.Clone(), got: asked}

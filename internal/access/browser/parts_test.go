@@ -15,7 +15,7 @@ func TestTheGateAsksAboutSharedPartsAlongWithAPage(t *testing.T) {
 		ps := &newVisit("").parts
 		load := func(target, kind, folder string) {
 			ps.watch(target, http.Header{})(&fetch.Answer{Header: http.Header{
-				"Content-Type": {kind}, "Wick-Resumable": {folder}, "Cache-Control": {"max-age=60"}, "Etag": {"1"},
+				"Content-Type": {kind}, "Wick-Resumable": {folder}, "Cache-Control": {"max-age=60"}, "Etag": {"1"}, "Content-Length": {"20000"},
 			}})
 		}
 		turnAfter := func(wait time.Duration, want ...string) {
