@@ -150,7 +150,7 @@ func (x *Explainer) slowLines(p *phase) (suspects []Share) {
 func (x *Explainer) silentTunnels(p *phase) (suspects []Share) {
 	for _, line := range p.crossed {
 		silent := func(s timed[record.LineStrain]) bool {
-			return s.figure.Silent && x.routes.outage(line/2, s.from-silenceCost, s.to) == nil
+			return s.figure.Silent && !x.Faulted(line, s.from, s.to)
 		}
 		if slices.ContainsFunc(during(x.lines[line], p.from, p.to), silent) || slices.ContainsFunc(during(x.lines[line^1], p.from, p.to), silent) {
 			suspects = append(suspects, Share{Tunnel, min(silenceCost, p.silence), x.lineName(line)})
@@ -293,4 +293,9 @@ func (x *Explainer) retries(p *phase) []Share {
 		return []Share{{Retry, p.silence, fmt.Sprintf("guard %d, by a herald", p.of.Guard)}}
 	}
 	return nil
+}
+
+// Faulted reports whether the workload gives a router reason to give up a line between two times.
+func (x *Explainer) Faulted(line int, from, to Millis) bool {
+	return x.routes.outage(line/2, from-silenceCost, to) != nil
 }

@@ -40,6 +40,7 @@ type Reading struct {
 // Friend is the state of a tunnel.
 type Friend struct {
 	Up, Suspect bool
+	Outages     uint64
 	flow.Waits
 }
 
@@ -57,6 +58,7 @@ type Gauge struct {
 	routers   []*router
 	byNumber  map[int]*router
 	changed   []record.Doors
+	outages   []int
 	datagrams uint64
 	unread    time.Duration
 }
@@ -107,6 +109,9 @@ func (g *Gauge) Read(number int, now Reading) {
 			s.Download = max(s.Download, timeFor(mibFrames, was.Downloads, is.Downloads))
 		}
 		s.Silent = s.Silent || was.Up && (!is.Up || is.Suspect)
+		for range growth(was.Outages, is.Outages) {
+			s.Silent, g.outages = true, append(g.outages, s.Line)
+		}
 	}
 }
 
@@ -170,8 +175,8 @@ func (g *Gauge) Take(journal *record.Writer, at, spread record.Millis) {
 		doors.At = at
 		journal.Add(doors)
 	}
-	second := record.Strains{At: at, Spread: spread, UnreadUS: g.unread.Microseconds() / int64(max(g.datagrams, 1))}
-	g.changed, g.datagrams, g.unread = nil, 0, 0
+	second := record.Strains{At: at, Spread: spread, Outages: g.outages, UnreadUS: g.unread.Microseconds() / int64(max(g.datagrams, 1))}
+	g.changed, g.outages, g.datagrams, g.unread = nil, nil, 0, 0
 	for _, r := range g.routers {
 		second.Add(r.strain.Efforts)
 		r.strain.Hellos, r.strain.Openings, r.strain.Probes = 0, 0, 0 // routine

@@ -8,6 +8,7 @@ type Strains struct {
 	Spread   Millis         `json:"spread,omitempty"`
 	Lines    []LineStrain   `json:"lines,omitempty"`
 	Routers  []RouterStrain `json:"routers,omitempty"`
+	Outages  []int          `json:"outages,omitempty"`   // every line that its router stopped using, once for each time
 	UnreadUS int64          `json:"unread_us,omitempty"` // the mean wait of a datagram for its router
 	Efforts                 // of all its routers
 }

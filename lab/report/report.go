@@ -63,7 +63,8 @@ type Report struct {
 	DirectoryBytes *int64 `json:"directory_bytes"`
 	DeliveredBytes int64  `json:"delivered_bytes"`
 
-	Links *LinkUse `json:"links"`
+	Links  *LinkUse `json:"links"`
+	Alarms *Alarms  `json:"alarms"`
 
 	Named   map[string]float64 `json:"named"`
 	Attacks []record.Named     `json:"attacks"`
@@ -126,6 +127,7 @@ func Build(run *record.Run) *Report {
 	j.sumSamples()
 	j.explainCauses()
 	j.sumLinks()
+	j.countAlarms()
 	j.sumRestarts()
 	j.explainEpisodes()
 	j.explainBigOwner()

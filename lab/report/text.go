@@ -109,6 +109,12 @@ func (r *Report) figures() (figures []figure) {
 			list("busiest link", "%s from router %s to %s, %s Mbit/s: carried %s MB, useful share %s", b.Link, b.From, b.To, b.RateKbit/1000, b.Bytes/1e6, b.Useful)
 		}
 	}
+	if a := r.Alarms; a != nil {
+		list("links given up", "%s times by one end, %s of them with no fault behind it, on %s links", a.All, a.False, a.FalseLinks)
+		if a.False > 0 {
+			list("  with no fault, in each 10 s", "%s", fmt.Sprint(a.FalseEvery10s))
+		}
+	}
 	list("routing", "%s updates, %s bytes; directory %s bytes", r.Updates, r.RoutingBytes, r.DirectoryBytes)
 	for _, e := range r.Episodes {
 		list(fmt.Sprintf("  from %d s", e.At/1000), "%s: %s updates within 30 s, %s later; directory %s bytes", e.Events, e.Updates, e.Later, e.DirectoryBytes)

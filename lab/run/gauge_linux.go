@@ -82,7 +82,7 @@ func (w *watcher) readGauge(status control.Status) {
 	}
 	for _, f := range status.Friends {
 		waits := flow.Waits{Requests: flow.Wait(f.Queue.Requests), Pages: flow.Wait(f.Queue.Pages), Downloads: flow.Wait(f.Queue.Downloads)}
-		reading.Friends = append(reading.Friends, gauge.Friend{Up: f.Up, Suspect: f.Suspect, Waits: waits})
+		reading.Friends = append(reading.Friends, gauge.Friend{Up: f.Up, Suspect: f.Suspect, Outages: f.Outages, Waits: waits})
 	}
 	w.m.gauge.Read(w.id, reading)
 	path := filepath.Join(w.dir, hidingFile)

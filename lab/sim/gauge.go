@@ -23,7 +23,7 @@ func (p *player) takeStrains(at workload.Millis) {
 		for i := range r.ports {
 			id := r.ports[i].id
 			info := r.node.Link(id)
-			reading.Friends = append(reading.Friends, gauge.Friend{Up: info.Up, Suspect: info.Suspect, Waits: r.node.Waits(id)})
+			reading.Friends = append(reading.Friends, gauge.Friend{Up: info.Up, Suspect: info.Suspect, Outages: r.node.Outages(id), Waits: r.node.Waits(id)})
 		}
 		p.gauge.Read(r.Number, reading)
 		if r.stored {

@@ -66,6 +66,7 @@ type Friend struct {
 	ReceivedBytes uint64  `json:"received_bytes"`
 	SentPackets   uint64  `json:"sent_packets"`
 	LostPackets   uint64  `json:"lost_packets"`
+	Outages       uint64  `json:"outages"` // the times that traffic had to leave this link
 	Queue         Queue   `json:"queue"`
 	LookupError   string  `json:"lookup_error,omitempty"` // its host name does not resolve
 	Problem       Problem `json:"problem,omitempty"`

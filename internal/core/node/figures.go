@@ -12,6 +12,14 @@ import (
 // Link returns the state of a friend's tunnel.
 func (n *Node) Link(p tunnel.PeerID) tunnel.Info { return n.links.Info(n.loop.Now(), p) }
 
+// Outages counts the times that routes have left a friend because its tunnel went down or was stalling.
+func (n *Node) Outages(p tunnel.PeerID) uint64 {
+	if int(p) >= len(n.friends) {
+		return 0
+	}
+	return n.friends[p].outages
+}
+
 // Waits returns how long flows have waited for a friend's link.
 func (n *Node) Waits(p tunnel.PeerID) flow.Waits { return n.flows.Waits(route.Friend(p)) }
 

@@ -188,6 +188,7 @@ func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 		ReceivedBytes: info.ReceivedBytes,
 		SentPackets:   info.SentPackets,
 		LostPackets:   info.LostPackets,
+		Outages:       d.node.Outages(f.ID),
 		Queue:         control.Queue{Requests: control.Wait(waits.Requests), Pages: control.Wait(waits.Pages), Downloads: control.Wait(waits.Downloads)},
 		LookupError:   f.lookupError,
 		Problem:       tunnelProblems[info.Problem],
