@@ -177,8 +177,8 @@ func TestAFloodOfNotesIsRationed(t *testing.T) {
 	for _, control := range *passed {
 		notes[locate.Note(control[1:])] = true
 	}
-	if len(notes) == 0 || len(notes) > 60+MaxPeers {
-		t.Errorf("%d notes were passed on in a minute", len(notes))
+	if len(notes) == 0 || len(notes) > 60+MaxPeers || len(*passed) > 2*len(notes) {
+		t.Errorf("%d notes were passed on in a minute, in %d frames", len(notes), len(*passed))
 	}
 }
 

@@ -62,7 +62,7 @@ func TestAFriendThatIsShortOfProcessorTimeIsKeptBusyAndQuick(t *testing.T) {
 					b.reading = nil
 					saturate(n, a, b, 1500*ms)
 					before := b.friends[0].received + b.held*maxPayload // a round trip's worth may wait for a lost payload
-					saturate(n, a, b, 500*ms)
+					delivered := saturate(n, a, b, 500*ms)
 					median, after := quantile(urgent, 0.5), float64(b.friends[0].received+b.held*maxPayload-before)*8/0.5/(l.mbit*1e6*payloadShare)
 					t.Logf("used %.2f; urgent: median %v, 99%% %v; then %.2f of the line", used, median, quantile(urgent, 0.99), after)
 					// A long round trip needs more in flight than can wait through a long pause.
@@ -70,7 +70,7 @@ func TestAFriendThatIsShortOfProcessorTimeIsKeptBusyAndQuick(t *testing.T) {
 					if name == "collects" && i == 1 {
 						leastUsed = 0.45
 					}
-					if used < leastUsed || median > 150*ms+7*l.delay || after < 0.9 || a.friends[0].downs > 0 {
+					if used < leastUsed || median > 150*ms+7*l.delay || after < 0.9 || delivered == 0 || a.friends[0].downs > 0 {
 						t.Fail()
 					}
 				})
