@@ -33,6 +33,7 @@ type liveness struct {
 	theirFlags          flags         // of the friend's newest packet
 	deaf                bool          // we have heard nothing for longer than a stall lasts
 	hearingSince        time.Duration // neither side has been deaf since then
+	missed              bool          // the present silence has reached missedAt
 	stalls              stalls
 	lossIn, lossOut     lossGauge
 
@@ -66,7 +67,9 @@ func (p *peer) stateFlags(now time.Duration) (f flags) {
 }
 
 // hear takes note of the friend's newest packet, which came at some time before now.
-func (p *peer) hear(now, at time.Duration, f flags) {
+func (p *peer) hear(now, at time.Duration, f flags, afterLoss bool) {
+	p.judgeSteadiness(at, at-p.lastHeard, afterLoss)
+	p.missed = false
 	if p.deaf {
 		p.stalls.note(at, at-p.lastHeard) // it may have begun during a rest
 	} else {
@@ -148,6 +151,8 @@ func (p *peer) pingAt() time.Duration {
 	switch {
 	case p.eitherDeaf():
 		return Never
+	case p.steady() && p.lastPing < p.lastHeard+lastSteadyPing:
+		return max(p.lastHeard+suspectAfter, p.lastPing+pingInterval)
 	case p.proven:
 		return max(p.silentSince()+suspectAfter, p.lastPing+p.pingGap())
 	case p.pings < openingPings:
@@ -177,7 +182,11 @@ func (p *peer) ping(now time.Duration) {
 
 // watch runs the timers that take a tunnel up and down.
 func (p *peer) watch(now time.Duration) {
-	if now >= p.deafAt() {
+	if now-p.lastHeard >= suspectAfter {
+		p.excuseOwnStall(now)
+		p.missed = now >= p.missedAt() && zMode != "off"
+	}
+	if now >= p.deafAt() || p.missed && zMode == "down" {
 		p.deaf = true
 		p.fail(now)
 		p.ping(now) // if only our side is deaf, this is how the friend finds out

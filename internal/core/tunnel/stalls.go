@@ -21,9 +21,10 @@ const (
 // stalls tells a line that falls silent now and then, as a radio does, from a dead one.
 // Going down breaks every flow on a link, so only a link with no such history goes down at downAfter.
 type stalls struct {
-	resumedAt time.Duration // the end of the last stall
-	longest   time.Duration
-	longestAt time.Duration
+	resumedAt   time.Duration // the end of the last stall
+	longest     time.Duration
+	longestAt   time.Duration
+	unevenUntil time.Duration // silences that begin earlier are not those of a steady link
 	// latest is the longest that a packet has lately been held up, at either end or between.
 	latest, latestAt time.Duration
 }
@@ -65,21 +66,24 @@ func (s *stalls) remembered(now time.Duration) time.Duration {
 
 // patience is how long a silence that began at some time may last.
 func (p *peer) patience(began time.Duration) time.Duration {
-	return min(max(p.stalls.remembered(began)*3/2, p.slowness(began)), longestStall)
+	return min(max(p.stalls.remembered(began)*3/2, p.slowness(began), downAfter), longestStall)
 }
 
 // slowness is the silence that a link can have while it works. On a slow line, the
 // packets of other tunnels can keep ours waiting for longer than downAfter.
 func (p *peer) slowness(began time.Duration) time.Duration {
-	return max(p.stalls.lateness(began)*latePatience, 2*p.congestion.TimeFor(rate.LeastWindow), p.endpoint.round, downAfter)
+	return max(p.stalls.lateness(began)*latePatience, 2*p.congestion.TimeFor(rate.LeastWindow), p.endpoint.round)
 }
 
-// stalling reports whether the tunnel is up only because its link has stalled before.
+// stalling reports whether the tunnel is up, but has been silent for longer than its link is while it works.
 func (p *peer) stalling(now time.Duration) bool {
+	if p.missed && p.up {
+		return true
+	}
 	if !p.up || now-p.lastHeard < downAfter || now < p.endpoint.graceUntil {
 		return false
 	}
-	return now-p.silentSince() >= p.slowness(p.lastHeard) && now < p.deafAt()
+	return now-p.silentSince() >= max(p.slowness(p.lastHeard), downAfter) && now < p.deafAt()
 }
 
 // Stalling has a bit for each friend whose tunnel is kept up through a silence, while others are heard.
