@@ -184,9 +184,9 @@ func (p *peer) ping(now time.Duration) {
 func (p *peer) watch(now time.Duration) {
 	if now-p.lastHeard >= suspectAfter {
 		p.excuseOwnStall(now)
-		p.missed = now >= p.missedAt() && zMode != "off"
+		p.missed = now >= p.missedAt()
 	}
-	if now >= p.deafAt() || p.missed && zMode == "down" {
+	if now >= p.deafAt() {
 		p.deaf = true
 		p.fail(now)
 		p.ping(now) // if only our side is deaf, this is how the friend finds out

@@ -87,7 +87,7 @@ func (p *peer) stalling(now time.Duration) bool {
 }
 
 // Stalling has a bit for each friend whose tunnel is kept up through a silence, while others are heard.
-// Routes must leave it as soon as they would a steady link: it may be dead, and if the ways to some
+// Routes must leave it as soon as they would any other: it may be dead, and if the ways to some
 // place fail seconds apart, the whole mesh tries each in turn. See journal/the-split.md.
 func (e *Endpoint) Stalling(now time.Duration) (friends uint32) {
 	for _, p := range e.peers {

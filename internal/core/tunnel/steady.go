@@ -1,11 +1,6 @@
 package tunnel
 
-import (
-	"os"
-	"time"
-)
-
-var zMode = os.Getenv("ZMODE")
+import "time"
 
 // Most links never keep a heartbeat waiting, so a short silence already shows that one is dead. A link earns that trust,
 // since routes that left every uneven line so soon would never settle. See journal/earned-patience.md.
