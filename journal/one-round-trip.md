@@ -81,3 +81,11 @@ That commit also has [the leg's new secret](../docs/protocol/hiding.md#legs). It
     wick-lab sim workloads/lanternwick-steady.json.gz --ideal --sizes 51200 --warmup 30s --warm --blocks 3000 --observe=false --until 220s
 
 One run of that, on 9,000 simulated routers, gave 907 and 1,229 ms, and 19 of 53,162 requests took a second trip. Release 0.3 gave 900 and 1,235 ms in a like run, and the prototype 910 and 1,326.
+
+## At full size
+
+One machine holds about 1,500 real routers, and the simulator has no processor, disk or kernel. These questions need more machines:
+
+1. Do the slowest 1% of pages stay within 1.4 s on 9,000 real routers, with the downloads that fill links, and with each holder's wait for its disk?
+2. How many pages take a second trip there, with all 25,000 blocks and their second holders?
+3. With that trip gone, what is the largest cause among the slowest 1% and 0.1%, in the steady run, the split and the big owner's return?
