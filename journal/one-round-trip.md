@@ -55,7 +55,7 @@ A query counts as a credential, as it did in 0.4.0, so a first page with a query
 | `TestAStandbyThatDropsPollsBringsAboutNoTest` | Not the prototype's. The code before it fails on 2 of 15 other seeds, when the standby also lies on the guard's way to a herald, and so drops both polls | The repeated poll takes four detours. It passes on 20 seeds. Two detours were not enough |
 | `TestPicturesMoveNoEntryOrGuardWhateverTheDraws` | Any change of the random draws moves [a known bug](bugs/pages-move-a-slow-entry-or-guard.md) to other seeds | See that entry |
 | `TestRandomFaults/7` | Not traced in the prototype | It has passed since this build first ran it whole |
-| Two owners' visits to their own new blocks timed out | Such a visit is delayed by three times the *mean* round trip to the guard, which keeps a slow start for minutes. Two minutes after a slow spell, the owner waited 1.54 s, and others 0.33 s | It goes by the last probe |
+| Two owners' visits to their own new blocks timed out | Such a visit is delayed by three times the *mean* round trip to the guard, which keeps a slow start for minutes. Two minutes after a slow spell, the owner waited 1.54 s, and others 0.33 s | It goes by the last probe, up to twice what the route's metric stands for. The probe alone was not enough: 18 s after an overloaded start of 900 real routers, two such visits took 14 s or more |
 
 ## A bug that it brought out
 

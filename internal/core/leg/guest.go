@@ -144,8 +144,13 @@ func (g *Guest) RoundTrip() time.Duration { return g.rtt.Mean() }
 // LastTrip returns how long the leg's last probe took, without the padding. The guest must be Up.
 func (g *Guest) LastTrip() time.Duration { return g.end.answer.trip }
 
-// PaddedTrip returns what a round trip on the leg takes now, with the padding. Unlike the mean, it forgets a slow spell at the next probe. The guest must be Up.
-func (g *Guest) PaddedTrip() time.Duration { return max(g.end.answer.trip, g.end.shortest) + g.lag }
+// PaddedTrip returns what a round trip on the leg takes, with the padding. The guest must be Up.
+// The last probe may date from a slow spell, so it counts only up to twice what the route's metric stands for.
+func (g *Guest) PaddedTrip() time.Duration {
+	l := g.end
+	trip := min(max(l.answer.trip, l.shortest), 4*time.Duration(l.metric+1)*MetricUnit)
+	return max(trip+g.lag, min(time.Duration(l.radiusMS)*time.Millisecond, maxRadius))
+}
 
 // Width returns the narrowest uplink on the last leg in Mbit/s, or 0.
 func (g *Guest) Width() int { return g.width }
