@@ -83,8 +83,9 @@ func TestAFaultPlantedInTheMeshIsBlamedForTheSlowestPage(t *testing.T) {
 		{[]explain.Cause{explain.Loss, explain.SlowTunnel}, uplink, func(w *workload.Workload) {
 			changeUplinks(w, func(d *workload.Direction) { d.LossPPM, d.DelayUS = 100_000, 80_000 })
 		}},
+		// One spike adds less than pages differ by distance, so they must lie on the way whichever guard is drawn.
 		{[]explain.Cause{explain.Spike}, "link", func(w *workload.Workload) {
-			w.Spikes = &workload.Spikes{Percent: 30, Every: 4000, Shortest: 300, Longest: 300}
+			w.Spikes = &workload.Spikes{Percent: 100, Every: 4000, Shortest: 300, Longest: 300}
 		}},
 		{[]explain.Cause{explain.Failure}, fmt.Sprintf("kill router %d at 4 s", guard), func(w *workload.Workload) {
 			w.Events = []workload.Event{{At: 4000, Do: workload.Kill, Router: guard}}
