@@ -36,6 +36,8 @@ type Channel struct {
 	End *flow.End
 	// Notified says that a router on the way has sent a record before the reply. Anyone can.
 	Notified bool
+	// NoReply, if not nil, is given a record that has come in the reply's place. The flow is then closed.
+	NoReply func(record []byte)
 	// Proof is known to the two sides alone, once the reply has passed. It tells nothing of their keys.
 	Proof [8]byte
 	// Secret is like Proof, but is never sent. Unlike a secret in the hello, the holder's key does not give it.
@@ -160,6 +162,9 @@ func (c *Channel) Next() (payload []byte, ok bool) {
 	if c.handshake != nil {
 		payload, c.send, c.open, err = c.handshake.ReadMessage(nil, record)
 		c.complete(c.open)
+		if err != nil && c.NoReply != nil {
+			c.NoReply(record)
+		}
 	} else {
 		payload, err = c.open.Decrypt(record[:0], nil, record)
 	}

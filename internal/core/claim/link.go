@@ -12,7 +12,7 @@ import (
 type Secret [16]byte
 
 // Pass is the part of a secret link that only the holder checks. Each link has
-// its own, so that one can be revoked. It can only be guessed online.
+// its own, so that one can be revoked. Only a key list lets it be guessed offline, and slowly.
 type Pass [8]byte
 
 // Link is what a reader knows of a block. A bare link has only the address.

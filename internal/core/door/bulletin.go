@@ -27,6 +27,7 @@ func (h *herald) noteTrouble(wish *leg.Wish, hello []byte, seats []*seat) {
 		return
 	}
 	until := h.loop.Now() + troubleLasts
+	hello = leg.BareHello(wish.Inner, hello)
 	for _, s := range seats {
 		s.troubledUntil = until
 	}

@@ -166,7 +166,8 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 		return h.control(end, &wish, hello)
 	}
 	h.Note(end, func() Fact { return Fact{Kind: HeraldVisit, Block: seats[0].block} })
-	h.noteTrouble(&wish, hello, seats)
+	inner := innerGates{}
+	h.noteTrouble(&wish, hello, slices.DeleteFunc(slices.Clone(seats), func(s *seat) bool { return !inner.pass(s, &wish, hello) }))
 	var tried []*leg.Leg
 	var round round
 	h.join(end, &splice{width: 1, holds: &wish.Name, ended: func() { round.withdraw(h.loop.Now()) }, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
@@ -174,9 +175,12 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 		h.order(&wish, seats)
 		for _, s := range seats {
 			if over := s.guest.Leg(); over != nil && !slices.Contains(tried, over) {
+				if !inner.pass(s, &wish, hello) {
+					return h.offerKeyList(s)
+				}
 				tried, s.askedAt = append(tried, over), cmp.Or(s.askedAt, h.loop.Now())
 				round.asked, round.askedAt = s, h.loop.Now()
-				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof}), hello...)
+				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof, Inner: wish.Inner}), hello...)
 				return &subflow{end: s.guest.Visit(header), judged: func(good bool) { round.judge(s, good, h.loop.Now()) }}
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
@@ -30,6 +29,7 @@ type Client struct {
 	rtt      sched.Estimator
 	tethers  map[ID]*kept
 	sum      ID
+	weight   int           // of its tethers
 	put      *Tether       // read, and waiting for its turn
 	askAt    time.Duration // when to ask again for the tethers that had no room
 	asked    int
@@ -180,10 +180,7 @@ func (c *Client) read(b *serverEnd) bool {
 func (c *Client) obey(op byte, body []byte) {
 	switch op {
 	case opPut:
-		t := new(Tether)
-		if _, ok := fixed.Cut(body, t); ok {
-			c.put = t
-		}
+		c.put = readTether(body)
 	case opDrop:
 		if len(body) >= len(ID{}) {
 			c.drop(ID(body))
@@ -216,7 +213,7 @@ func (c *Client) keep(t *Tether) {
 	if h.clients[c.name] != c {
 		return
 	}
-	if len(c.tethers) >= h.Room()/2 {
+	if c.weight >= h.Room()/2 {
 		// The room grows with the directory, which a big owner's tethers can outrun.
 		if c.askAt == 0 {
 			c.askAt, c.asked = h.Loop.Now()+sched.Doubled(holdDown/3, c.asked, Absence), c.asked+1
@@ -229,7 +226,7 @@ func (c *Client) keep(t *Tether) {
 		}
 		c.tethers[id] = &kept{tether: t, drop: drop, putAt: c.marks}
 		c.sum.toggle(id)
-		h.tethers++
+		h.tethers, c.weight = h.tethers+t.weight(), c.weight+t.weight()
 		if h.Noted != nil {
 			h.Noted(c, t)
 		}
@@ -251,7 +248,7 @@ func (c *Client) drop(id ID) {
 	if k := c.tethers[id]; k != nil {
 		delete(c.tethers, id)
 		c.sum.toggle(id)
-		c.h.tethers--
+		c.h.tethers, c.weight = c.h.tethers-k.tether.weight(), c.weight-k.tether.weight()
 		k.drop()
 	}
 }
@@ -272,4 +269,4 @@ func (c *Client) forget() {
 	c.h.Loop.At(&c.task, sched.Never)
 }
 
-func (c *Client) size() int { return 1 + len(c.tethers) }
+func (c *Client) size() int { return 1 + c.weight }

@@ -8,7 +8,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
@@ -255,7 +254,7 @@ func TestOnlyTheKeyBehindANameCanTetherIt(t *testing.T) {
 
 // Anyone can be a guest, so its orders and branches are hostile input.
 func FuzzOrders(f *testing.F) {
-	f.Add(fixed.Append([]byte{opPut}, numbered(1)), []byte{opMark}, []byte{opSweep})
+	f.Add(append([]byte{opPut}, numbered(1).encode()...), []byte{opMark}, []byte{opSweep})
 	f.Add([]byte{opDrop}, []byte{opPing}, []byte{})
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		r := newRig(t)

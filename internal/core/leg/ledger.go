@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-
-	"lanternwick.org/wick/internal/core/fixed"
 )
 
 // ledger brings a door's copy of a guest's tethers up to date. A door keeps
@@ -140,7 +138,7 @@ func (l *ledger) send(over *Leg) {
 		case o.op != opPut:
 			over.send(o.op, nil)
 		case l.wanted.get(o.id) != nil:
-			over.send(opPut, fixed.Append(nil, l.wanted.get(o.id)))
+			over.send(opPut, l.wanted.get(o.id).encode())
 		}
 		l.orders = l.orders[1:]
 	}

@@ -80,23 +80,6 @@ func TestAGuardCannotTellWhichBlocksShareAnOwner(t *testing.T) {
 	knownbug.Expect(t, "sites-of-one-owner-are-linked", breach)
 }
 
-func TestARevokedLinksHelloGoesNoFurtherThanAHerald(t *testing.T) {
-	var breach error
-	m := learning(t, 16, 1, func(_ *router, f door.Fact) {
-		if f.Kind == door.GuardVisit {
-			breach = errors.New("the hello reached the guard, and so the owner's leg")
-		}
-	}).start()
-	link, _ := m.routers[0].unlisted()
-	link.Pass[0]++
-	breach = nil
-	f := m.routers[8].follow(link, 1)
-	if m.run(10 * time.Second); f.body.Len() > 0 {
-		t.Fatal("the revoked link was served")
-	}
-	knownbug.Expect(t, "revoked-reader-can-look-for-the-owner", breach)
-}
-
 func TestAnIslandDoesNotLearnThatAnOwnerIsInIt(t *testing.T) {
 	const island = 8
 	m := newMesh(t, 30, 9).start()

@@ -144,6 +144,7 @@ func (t *tester) start() {
 		}
 		copy(call.Heralds[:], heralds)
 		if !link.Bare() {
+			hello = call.SignInner(hello, b.inner.signers(leg.GateKey, current)...)
 			call.Proof = leg.SignHello(link.Secret.Signer(leg.GateKey, current), hello)
 		}
 		return testWay{via.Call(call, hello), via}

@@ -26,6 +26,7 @@ type post struct {
 	herald  claim.Address
 	guard   *doorset.Member // nil for a leg straight to the herald
 	secret  claim.Secret
+	inner   innerGate
 	blinded bool
 	shared  bool // see Holding.AllGuards
 }
@@ -44,7 +45,7 @@ func (b *block) wantedPosts() (posts []post) {
 	o := b.o
 	reached := 0
 	for _, herald := range b.heralds {
-		posts = append(posts, post{herald: herald, secret: b.Secret})
+		posts = append(posts, post{herald: herald, secret: b.Secret, inner: b.inner})
 		if o.DoorSets.Serves(herald) {
 			reached++
 		}
@@ -58,7 +59,7 @@ func (b *block) wantedPosts() (posts []post) {
 		}
 		for _, herald := range o.Census.ClosestOf(name.Target(), leg.Fallbacks, o.DoorSets.Serves) {
 			if blinded || !slices.Contains(b.heralds, herald) {
-				posts = append(posts, post{herald: herald, secret: b.Secret, blinded: blinded})
+				posts = append(posts, post{herald: herald, secret: b.Secret, inner: b.inner, blinded: blinded})
 			}
 		}
 	}
@@ -88,6 +89,10 @@ func (b *block) tether() time.Duration {
 	if now < b.fallBackUntil {
 		next = b.fallBackUntil
 	}
+	gated := b.gate()
+	if !gated {
+		return next
+	}
 	posts := b.wantedPosts()
 	b.retether(func(t *tether) bool {
 		i := slices.Index(posts, t.post)
@@ -95,7 +100,7 @@ func (b *block) tether() time.Duration {
 		case i >= 0:
 			t.expires, posts = 0, slices.Delete(posts, i, i+1)
 			return true
-		case t.secret != b.Secret, t.guard != nil && t.shared != b.AllGuards, (t.guard != nil) != (b.legs() == 2), t.guard != nil && !slices.Contains(b.guards(), t.guard):
+		case t.secret != b.Secret, t.inner.key != b.inner.key, t.guard != nil && t.shared != b.AllGuards, (t.guard != nil) != (b.legs() == 2), t.guard != nil && !slices.Contains(b.guards(), t.guard):
 			return false
 		case t.expires == 0:
 			t.expires = now + linger
@@ -153,6 +158,7 @@ func (b *block) add(posts []post) {
 			holder = claim.Derive(holder, "wick guard mark 1", guard[:]) // heralds share readers among marks
 		}
 		wire.Holder, wire.Seat = [4]byte(holder[:]), [8]byte(seat[:])
+		p.inner.fit(wire, &b.Claim)
 		wire.Sign(key)
 
 		t := &tether{post: p, block: b, id: wire.ID()}

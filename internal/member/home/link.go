@@ -95,6 +95,28 @@ func (b *Block) Admits(link claim.Link) bool {
 	return link.Block == b.Address && (b.Public() || isMain || isReader)
 }
 
+// Passes returns those of every link that lets a reader or a holder in, and of those that have been revoked.
+func (b *Block) Passes() (good, revoked []claim.Pass) {
+	good = []claim.Pass{b.HoldersPass()}
+	if main := b.Links.main(); b.Admits(main.Link) {
+		good = append(good, main.Pass)
+	}
+	for _, r := range b.Links.Readers {
+		if !r.Paused {
+			good = append(good, r.Link.Pass)
+		}
+	}
+	for _, h := range b.Holders {
+		if !h.Paused {
+			good = append(good, claim.Pass(h.Pass))
+		}
+	}
+	for _, link := range b.Links.Revoked {
+		revoked = append(revoked, link.Pass)
+	}
+	return good, revoked
+}
+
 // ReaderOf returns the name of the reader who was given a link, or "" for any other link.
 func (b *Block) ReaderOf(link claim.Link) (name string) {
 	for _, r := range b.Links.Readers {

@@ -146,7 +146,9 @@ func (d *Daemon) holding(b *home.Block) owner.Holding {
 	b = new(*b) // the node keeps admits, which would keep all the blocks of this state
 	mesh, follows := d.mesh(), d.state.Following(b.Address) != nil
 	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.AdmitsHolder(link) }
+	passes, revoked := b.Passes()
 	return owner.Holding{
+		Passes: passes, Revoked: revoked,
 		Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, AllGuards: b.AllGuards, Secret: b.Secret(), Admits: admits,
 		Shared: b.Copied || len(b.Holders) > 0 || follows, Follows: follows,
 	}

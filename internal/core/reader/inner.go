@@ -1,0 +1,53 @@
+package reader
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/keylist"
+	"lanternwick.org/wick/internal/core/leg"
+)
+
+const (
+	// An old key shows a herald when its reader last came, so none is kept for long.
+	keyLasts = time.Hour
+	// maxKeyed bounds the links that have keys, since a page can name any number.
+	maxKeyed = 4096
+)
+
+// innerKey is one that a link has found in a key list.
+type innerKey struct {
+	keylist.Key
+	until time.Duration
+}
+
+// innerGates returns those that a link has lately found keys for.
+func (r *Reader) innerGates(link claim.Link, purpose string, current *claim.Claim) (gates []claim.Signer) {
+	for _, k := range r.keys[link] {
+		if r.loop.Now() < k.until {
+			gates = append(gates, k.Signer(purpose, current))
+		}
+	}
+	return gates
+}
+
+// TakeKeyList reads what may be a herald's key list. It reports whether it is one, and whether it has a key for the link.
+func (r *Reader) TakeKeyList(link claim.Link, current *claim.Claim, record []byte) (isList, listed bool) {
+	if !keylist.Signed(record, current, link.Secret) {
+		return false, false
+	}
+	key, listed := keylist.OpenerOf(link).Open(record)
+	if !listed {
+		return true, false
+	}
+	now := r.loop.Now()
+	maps.DeleteFunc(r.keys, func(_ claim.Link, keys []innerKey) bool { return now >= keys[0].until })
+	if len(r.keys) >= maxKeyed {
+		clear(r.keys)
+	}
+	keys := slices.Insert(slices.DeleteFunc(r.keys[link], func(k innerKey) bool { return k.Key == key }), 0, innerKey{key, now + keyLasts})
+	r.keys[link] = keys[:min(len(keys), leg.MaxInner)]
+	return true, true
+}
