@@ -4,7 +4,7 @@ package edition
 // It is for a first holder that has no follower yet, so that the first learns no name that the site has ceased to have.
 // The holder goes on knowing them by itself, since a restore may bring them back.
 func (h *Holder) Conceal(published func(Folder) bool) {
-	all := h.edition.paths.from(&Change{})
+	all := h.edition.from(Path{})
 	h.edition.fork()
 	h.concealed.fork()
 	for c := range all {

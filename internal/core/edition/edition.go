@@ -10,13 +10,15 @@ import (
 	"errors"
 	"iter"
 	"slices"
+
+	"lanternwick.org/wick/internal/core/packed"
 )
 
 // An Edition has the entries of all the folders of one block, and the signposts that it covers.
 // A deleted path keeps its entry. The zero Edition is empty.
 type Edition struct {
-	paths  tree[*Change]
-	stamps tree[stamped]
+	paths  packed.Map // their entries
+	stamps packed.Map // the path that bears each, to find what a vector lacks
 	seen   Vector
 	latest []Stamp
 }
@@ -29,14 +31,6 @@ type Change struct {
 
 func (c *Change) before(o *Change) bool { return comparePaths(c.Path, o.Path) < 0 }
 
-// A stamped is an item of the index that finds what a vector lacks.
-type stamped struct {
-	stamp *Stamp
-	at    *Change
-}
-
-func (s stamped) before(o stamped) bool { return compareStamps(*s.stamp, *o.stamp) < 0 }
-
 // Vector returns the changes that the edition has seen. Two editions with equal vectors are equal.
 func (e Edition) Vector() Vector { return e.seen }
 
@@ -47,18 +41,10 @@ func (e Edition) Latest() []Stamp { return e.latest }
 // Covers reports whether the edition has seen all these changes.
 func (e Edition) Covers(stamps ...Stamp) bool { return e.seen.Covers(stamps...) }
 
-// At returns a path's entries.
-func (e Edition) At(p Path) Entries {
-	if c, found := e.paths.get(&Change{Path: p}); found {
-		return c.Entries
-	}
-	return nil
-}
-
 // Under goes through the paths whose names begin with top's, deleted ones too, in the order of their bytes.
 func (e Edition) Under(top Path) iter.Seq2[Path, Entries] {
 	return func(yield func(Path, Entries) bool) {
-		for c := range e.paths.from(&Change{Path: top}) {
+		for c := range e.from(top) {
 			if !c.Path.under(top) || !yield(c.Path, c.Entries) {
 				return
 			}
@@ -77,19 +63,17 @@ func (e Edition) ChangedSince(v Vector) iter.Seq2[Path, Entries] {
 	}
 }
 
-func (e Edition) lackedBy(v Vector) iter.Seq[*Change] {
-	return func(yield func(*Change) bool) {
+func (e Edition) lackedBy(v Vector) iter.Seq[Change] {
+	return func(yield func(Change) bool) {
 		for _, last := range e.seen {
 			had := v.count(last.Run)
 			if had >= last.Count {
 				continue
 			}
-			for s := range e.stamps.from(stamped{stamp: &Stamp{last.Run, had + 1}}) {
-				if s.stamp.Run != last.Run {
-					break
-				}
-				first := slices.IndexFunc(s.at.Entries, func(e Entry) bool { return !v.Covers(e.Stamp) })
-				if s.at.Entries[first].Stamp == *s.stamp && !yield(s.at) {
+			for stamp, p := range e.stampedAfter(Stamp{last.Run, had}) {
+				entries := e.At(p)
+				first := slices.IndexFunc(entries, func(e Entry) bool { return !v.Covers(e.Stamp) })
+				if entries[first].Stamp == stamp && !yield(Change{p, entries}) {
 					return
 				}
 			}
@@ -109,7 +93,7 @@ type Difference struct {
 func (e Edition) Since(v Vector) Difference {
 	d := Difference{Base: v, Seen: e.seen, Latest: e.latest}
 	for c := range e.lackedBy(v) {
-		d.Changes = append(d.Changes, *c)
+		d.Changes = append(d.Changes, c)
 	}
 	return d
 }
@@ -135,33 +119,6 @@ func (e Edition) Merge(d Difference) (Edition, error) {
 	e.latest = survivors(e.latest, d.Latest, e.seen, d.Seen, func(s Stamp) Stamp { return s })
 	e.seen = e.seen.With(d.Seen...)
 	return e, nil
-}
-
-func (e *Edition) fork() {
-	e.paths.fork()
-	e.stamps.fork()
-}
-
-// remove and set need a fork.
-func (e *Edition) remove(p Path) {
-	e.unindex(p)
-	e.paths.remove(&Change{Path: p})
-}
-
-func (e *Edition) unindex(p Path) {
-	old := e.At(p)
-	for i := range old {
-		e.stamps.remove(stamped{stamp: &old[i].Stamp})
-	}
-}
-
-func (e *Edition) set(p Path, entries Entries) {
-	e.unindex(p)
-	c := &Change{p, entries}
-	e.paths.put(c)
-	for i := range entries {
-		e.stamps.put(stamped{&entries[i].Stamp, c})
-	}
 }
 
 // A draft adds the stamps of one run to an edition, which is whole again after finish.

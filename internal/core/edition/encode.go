@@ -134,23 +134,29 @@ func (d Difference) appendChanges(b []byte) []byte {
 func appendChange(b []byte, c Change, seen Vector) []byte {
 	b = appendNumber(appendPath(b, c.Path), len(c.Entries))
 	for _, e := range c.Entries {
-		b = binary.AppendVarint(appendStamp(b, e.Stamp, seen), e.At)
-		b = appendNumber(appendContent(b, e.Content, e.Doubt), len(e.Earlier))
-		for _, short := range e.Earlier {
-			b = binary.BigEndian.AppendUint64(b, uint64(short))
-		}
+		b = appendEntry(appendStamp(b, e.Stamp, seen), e)
+	}
+	return b
+}
+
+// appendEntry leaves out the stamp.
+func appendEntry(b []byte, e Entry) []byte {
+	b = appendNumber(appendContent(binary.AppendVarint(b, e.At), e.Content, e.Doubt), len(e.Earlier))
+	for _, short := range e.Earlier {
+		b = binary.BigEndian.AppendUint64(b, uint64(short))
 	}
 	return b
 }
 
 // A reader gives zeros once it has met a fault.
 type reader struct {
-	data []byte
-	err  error
+	data     []byte
+	err      error
+	trusting bool // the bytes have never left this process
 }
 
 func (r *reader) need(ok bool, what string) bool {
-	if !ok && r.err == nil {
+	if !ok && r.err == nil && !r.trusting {
 		r.data, r.err = nil, fmt.Errorf("%w: %s", ErrMalformed, what)
 	}
 	return r.err == nil
@@ -264,8 +270,8 @@ func (r *reader) content(p Path) (c Content, flag bool) {
 	return c, flag
 }
 
-func (r *reader) entry(p Path, seen Vector) Entry {
-	e := Entry{Stamp: r.stampFrom(seen, 1), At: r.signed()}
+func (r *reader) entry(p Path, stamp Stamp) Entry {
+	e := Entry{Stamp: stamp, At: r.signed()}
 	e.Content, e.Doubt = r.content(p)
 	e.Earlier = readList(r, 8, func() ShortHash { return ShortHash(binary.BigEndian.Uint64(r.bytes(8))) })
 	r.need(len(e.Earlier) <= MaxEarlier, "an entry has too many earlier contents")
@@ -278,7 +284,7 @@ func (d *Difference) readChanges(r *reader) {
 	d.Latest = readList(r, 2, func() Stamp { return r.stampFrom(d.Seen, 1) })
 	d.Changes = readList(r, leastChange, func() Change {
 		p := r.path()
-		entries := readList(r, leastEntry, func() Entry { return r.entry(p, d.Seen) })
+		entries := readList(r, leastEntry, func() Entry { return r.entry(p, r.stampFrom(d.Seen, 1)) })
 		r.need(len(entries) > 0 && ascends(entries, func(a, b Entry) int { return compareStamps(a.Stamp, b.Stamp) }), "entries are missing or out of order")
 		return Change{p, entries}
 	})

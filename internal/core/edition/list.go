@@ -55,9 +55,9 @@ func (e Edition) listsFile(p Path) bool {
 func (e Edition) Children(dir Path) iter.Seq2[string, Content] {
 	return func(yield func(string, Content) bool) {
 		for next := dir.Name + "\x00"; next != ""; {
-			from := &Change{Path: Path{dir.Folder, next}}
+			from := Path{dir.Folder, next}
 			next = ""
-			for c := range e.paths.from(from) {
+			for c := range e.from(from) {
 				if !c.Path.under(dir) {
 					return
 				}
@@ -81,7 +81,7 @@ func (e Edition) Children(dir Path) iter.Seq2[string, Content] {
 // ListHash returns a hash of what the edition gives readers in all its folders, whatever its stamps. It reads every path.
 func (e Edition) ListHash() Sum {
 	hash, line := sha256.New(), []byte(nil)
-	for c := range e.paths.from(&Change{}) {
+	for c := range e.from(Path{}) {
 		if content, _ := c.Entries.Sure(); c.Path.Folder < reserved && content.Kind != Absent {
 			line = binary.BigEndian.AppendUint32(line[:0], uint32(c.Path.Folder))
 			line = binary.BigEndian.AppendUint64(line, uint64(len(c.Path.Name)))

@@ -10,8 +10,8 @@ import (
 // Digest returns a hash of all entries, which is the same for two editions with equal vectors. It reads every path.
 func (e Edition) Digest() Sum {
 	hash, line := sha256.New(), []byte(nil)
-	for c := range e.paths.from(&Change{}) {
-		line = appendChange(line[:0], *c, e.seen)
+	for c := range e.from(Path{}) {
+		line = appendChange(line[:0], c, e.seen)
 		hash.Write(line)
 	}
 	return Sum(hash.Sum(nil))
@@ -30,7 +30,7 @@ func (h *Holder) Repair(whole Difference) error {
 	ours := h.edition
 	h.change(func(d *draft) {
 		for _, side := range []Edition{ours, theirs} {
-			for c := range side.paths.from(&Change{}) {
+			for c := range side.from(Path{}) {
 				entries := d.At(c.Path)
 				spell := func(r Entries) []byte { return appendChange(nil, Change{c.Path, r}, ours.seen) }
 				if _, sure := entries.Sure(); theirs.seen.coversAll(entries) && !bytes.Equal(spell(entries), spell(theirs.At(c.Path))) {

@@ -74,11 +74,8 @@ func (h *Holder) keepRuns() {
 }
 
 func (e Edition) hasNewFile(run Run) bool {
-	for s := range e.stamps.from(stamped{stamp: &Stamp{Run: run}}) {
-		if s.stamp.Run != run {
-			break
-		}
-		if slices.ContainsFunc(s.at.Entries, func(e Entry) bool { return e.Stamp.Run == run && e.isNew() }) {
+	for _, p := range e.stampedAfter(Stamp{Run: run}) {
+		if slices.ContainsFunc(e.At(p), func(e Entry) bool { return e.Stamp.Run == run && e.isNew() }) {
 			return true
 		}
 	}
