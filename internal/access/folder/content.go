@@ -156,6 +156,7 @@ func (v *view) exactIn(file *item, e filelist.Entry) (*version, error) {
 	case err == nil && own.sum == filelist.Sum{} && !e.Pending() && mayBe(v.holder.Edition().At(v.pathOf(e.Name)).Kept(), contentOf(own.size, own.sum)):
 		return nil, errChanged // it may turn out the same
 	}
+	v.hints.add(e.Name)
 	if v.peer && v.watchers.Load() > 0 && v.holder.Matched(v.pathOf(e.Name)) {
 		v.snapshots.markRestless(place)
 	}

@@ -24,6 +24,7 @@ type findings struct {
 	mounts   map[string]Place
 	// unchanged has the files that found lacks.
 	unchanged *unchanged
+	scope     scope
 }
 
 // A finding is a published file or directory.
@@ -40,15 +41,21 @@ func (f *finding) content() edition.Content {
 }
 
 func newFindings() *findings {
-	return &findings{map[string]*finding{}, map[string]bool{}, map[string]error{}, map[string]string{}, map[string]Place{}, nil}
+	return &findings{map[string]*finding{}, map[string]bool{}, map[string]error{}, map[string]string{}, map[string]Place{}, nil, nil}
 }
 
 // walk adds what is there now.
 func (f *findings) walk(t *tree) error {
+	if len(f.scope) == 0 {
+		return nil
+	}
 	fronted := map[string]string{} // the place of each directory that has a front page, until one is found that can be shown
 	var failed error
 	err := walk{
-		Handler: t.host, tree: t, throughLinks: true, unchanged: f.unchanged,
+		Handler: t.host, tree: t, throughLinks: true, unchanged: f.unchanged, opened: t.host.hints.watch,
+		only: func(directory, name string) bool {
+			return f.scope["."] || f.scope.reaches(directory+name) || IsFrontPage(name)
+		},
 		enter: func(name string, directory *item, names []string) {
 			if hasFrontPage(directory, names) {
 				fronted[name] = slashed(directory.place)
@@ -127,13 +134,27 @@ func (f *findings) missing(holder *edition.Holder, folder edition.Folder) []stri
 			names[name] = true
 		}
 	}
-	for p, entries := range holder.Edition().Under(edition.Path{Folder: folder}) {
-		if !entries.Is(edition.Content{}) {
-			miss(p.Name)
+	missUnder := func(prefix string, further bool) {
+		for p, entries := range holder.Edition().Under(edition.Path{Folder: folder, Name: prefix}) {
+			if !further && p.Name != prefix {
+				return
+			} else if !entries.Is(edition.Content{}) {
+				miss(p.Name)
+			}
+		}
+	}
+	for name, whole := range f.scope {
+		if whole || name != "." && f.found[name+"/"] == nil {
+			missUnder(name, false)
+			missUnder(prefixOf(name), true)
+		} else {
+			missUnder(prefixOf(name)+filelist.WithheldFront, true)
 		}
 	}
 	for name := range holder.Unmatched(folder) {
-		miss(name)
+		if f.scope.reaches(path.Clean(name)) {
+			miss(name)
+		}
 	}
 	return sortedKeys(names)
 }

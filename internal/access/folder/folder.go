@@ -64,8 +64,9 @@ type Handler struct {
 	pieces     pieceLists
 
 	scans       rounds[scan]
-	baseline    atomic.Pointer[baseline]
-	scanDue     atomic.Bool // a timer will start one
+	hints       hints
+	walkTime    atomic.Int64 // that a whole walk usually takes
+	scanDue     atomic.Bool  // a timer will start one
 	watch       watch
 	watchers    atomic.Int32
 	stuckWalks  atomic.Int32
@@ -77,8 +78,9 @@ type Handler struct {
 	bodies    turns[string, madeBody]
 	tooCostly sync.Map // by a text's sum, when it could not be made a page
 
-	came     func(*item) bool // for Strangers
-	hashWait time.Duration    // for tests
+	came        func(*item) bool // for Strangers
+	hashWait    time.Duration    // for tests
+	restPerFile time.Duration    // likewise
 }
 
 func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait) }

@@ -5,7 +5,6 @@ package folder
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/gob"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -38,7 +37,10 @@ func FuzzPart(f *testing.F) {
 
 func FuzzSavedMemory(f *testing.F) {
 	var saved bytes.Buffer
-	must(f, gob.NewEncoder(&saved).Encode(savedMemory{metadata.Edition, map[string]facts{"poem.txt": {Sum: filelist.Sum{1}, Traces: metadata.Traces{Author: true}}}}))
+	var m memory
+	m.put("poem.txt", facts{Sum: filelist.Sum{1}, Traces: metadata.Traces{Author: true}})
+	writeFacts(&saved, m.known)
+	saved.Truncate(saved.Len() - sha256.Size)
 	f.Add(saved.Bytes())
 	path := site(f).Path
 	f.Fuzz(func(t *testing.T, data []byte) {

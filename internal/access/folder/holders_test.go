@@ -120,9 +120,7 @@ func onOldDisk(t *testing.T, prepare func(*Handler)) (first, follower *Handler) 
 
 func meetOldDisk(t *testing.T, old, follower *Handler) {
 	time.Sleep(disk.FineTick)
-	for range 2 { // the second makes the baseline
-		scanned(t, old)
-	}
+	scanned(t, old)
 	siteOf(follower).other = old
 	old.Site.Change(func(h *edition.Holder) {
 		must(t, h.Merge(follower.Site.Holder().Edition().Since(h.Edition().Vector())))
@@ -278,7 +276,7 @@ func editUnseen(t *testing.T, h *Handler, name string) filelist.Sum {
 	must(t, err)
 	h.memory.Lock()
 	defer h.memory.Unlock()
-	h.memory.known[name] = known
+	h.memory.set(name, known)
 	return sha256.Sum256([]byte(text))
 }
 

@@ -114,7 +114,7 @@ func TestFactsOutlastARestartButNotAChange(t *testing.T) {
 	saved[len(saved)/2] ^= 1
 	must(t, os.WriteFile(first.memoryPath(), saved, 0o600))
 	third := &Handler{Path: first.Path, Private: first.Private}
-	if must(t, third.Check()); third.memory.known != nil {
+	if must(t, third.Check()); third.memory.count() > 0 {
 		t.Error("a damaged file was believed")
 	}
 }

@@ -46,11 +46,11 @@ func (v *view) scanForList(w http.ResponseWriter, r *http.Request) (o outcome, o
 			return o, false
 		}
 	}
-	if v.Copy != nil {
-		return o, true
-	}
 	v.errand.aside(elsewhere, func() { o = v.awaitScan(v.ctx, withHashes) })
 	v.refresh()
+	if v.Copy != nil {
+		return outcome{}, true
+	}
 	for name := range o.pending {
 		o.filling = o.filling || len(v.holder.Edition().At(v.pathOf(name))) == 0
 	}

@@ -1,19 +1,24 @@
 package folder
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha256"
-	"encoding/gob"
-	"maps"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/access/spelling"
+	"lanternwick.org/wick/internal/core/packed"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -22,7 +27,9 @@ const (
 	memoryFolder = "folder-cache"
 	// worthSaving is how much reading it takes before the facts are written down again.
 	worthSaving     = 5 * time.Second
-	worthSavingEach = 200 * time.Microsecond // more for each file, since all are written
+	worthSavingEach = 20 * time.Microsecond // more for each file, since all are written
+	// openingTime is what each file counts for besides, on a disk that has not been read since it was switched on.
+	openingTime = 200 * time.Microsecond
 )
 
 // facts are what is known of a file's content at one stamp.
@@ -36,45 +43,86 @@ type facts struct {
 
 func (f facts) hashed() bool { return f.Sum != filelist.Sum{} }
 
+func (f facts) pack(b []byte) []byte {
+	s := f.Stamp
+	b = binary.BigEndian.AppendUint64(b, uint64(s.Changed)) // whose first bytes neighbours share
+	b = packed.AppendNumbers(append(b, f.Sum[:]...), int64(s.Type), int64(s.Links), int64(s.File), s.Size, s.Modified-s.Changed, f.Again)
+	if f.Traces != (metadata.Traces{}) {
+		text, _ := json.Marshal(f.Traces) // all its fields can be
+		b = append(b, text...)
+	}
+	return b
+}
+
+func unpackFacts(value []byte) (f facts) {
+	if len(value) < 8+len(f.Sum) {
+		return f
+	}
+	var kind, links, file int64
+	s := &f.Stamp
+	s.Changed, f.Sum = int64(binary.BigEndian.Uint64(value)), filelist.Sum(value[8:])
+	text := packed.CutNumbers(value[8+len(f.Sum):], &kind, &links, &file, &s.Size, &s.Modified, &f.Again)
+	s.Type, s.Links, s.File, s.Modified = fs.FileMode(kind), uint32(links), uint64(file), s.Modified+s.Changed
+	if len(text) > 0 {
+		var traces metadata.Traces
+		_ = json.Unmarshal(bytes.Clone(text), &traces) // pack has written it
+		f.Traces = traces
+	}
+	return f
+}
+
 // memory has the facts of each place, so that no file is read twice, even after a restart.
 type memory struct {
 	sync.Mutex
-	known       map[string]facts
-	corrections int           // how often a hash has turned out wrong
-	pruned      int           // how many were known after the last pruning
-	unsaved     time.Duration // of reading
-	urgent      bool          // a saved hash has turned out wrong
-	savedAt     time.Time
-	written     time.Time // the saved file's time, when it was last read
+	known   packed.Map
+	pruned  int           // how many were known after the last pruning
+	unsaved time.Duration // of reading
+	urgent  bool          // a saved hash has turned out wrong
+	savedAt time.Time
+	written time.Time // the saved file's time, when it was last read
 
 	spellings spelling.Index // has its own lock
 }
 
-type savedMemory struct {
-	Edition int
-	Known   map[string]facts
-}
+// memoryHeading begins the saved file.
+var memoryHeading = fmt.Sprintf("wick folder cache 2 %d\n", metadata.Edition)
 
 func (m *memory) get(place string) facts {
 	m.Lock()
 	defer m.Unlock()
-	return m.known[place]
+	return m.at(place)
+}
+
+// at and set run under the lock.
+func (m *memory) at(place string) facts {
+	value, _ := m.known.Get(make([]byte, 0, 96), place)
+	return unpackFacts(value)
+}
+
+func (m *memory) set(place string, f facts) { m.known.Put(place, f.pack(make([]byte, 0, 96))) }
+
+// snapshot returns all that is known now.
+func (m *memory) snapshot() packed.Map {
+	m.Lock()
+	defer m.Unlock()
+	defer m.known.Fork()
+	return m.known
 }
 
 func (m *memory) put(place string, f facts) {
 	m.Lock()
 	defer m.Unlock()
-	if m.known == nil {
-		m.known = map[string]facts{}
-	}
-	old := m.known[place]
+	old := m.at(place)
 	if f.Again = 0; old.Stamp.File == f.Stamp.File && old.Stamp != f.Stamp {
 		f.Again = time.Now().Add(writtenOut).UnixNano()
 	} else if old.Stamp == f.Stamp || old.Stamp == (disk.Stamp{}) {
 		f.Again = old.Again
 	}
-	if f.hashed() || old.Stamp != f.Stamp {
-		m.known[place] = f
+	if f != old && (f.hashed() || old.Stamp != f.Stamp) {
+		m.set(place, f)
+	}
+	if f.hashed() && !old.hashed() {
+		m.unsaved += openingTime
 	}
 }
 
@@ -82,36 +130,34 @@ func (m *memory) put(place string, f facts) {
 func (m *memory) recheck(place string, sum filelist.Sum, began time.Time) bool {
 	m.Lock()
 	defer m.Unlock()
-	f := m.known[place]
+	f := m.at(place)
 	if f.Sum != sum {
-		m.known[place], m.urgent = facts{Again: f.Again}, true
-		m.corrections++
+		m.set(place, facts{Again: f.Again})
+		m.urgent = true
 		return false
 	}
 	if began.UnixNano() > f.Again {
 		f.Again = 0
-		m.known[place] = f
+		m.set(place, f)
 	}
 	return true
 }
 
-func (m *memory) corrected() int {
+func (m *memory) count() int {
 	m.Lock()
 	defer m.Unlock()
-	return m.corrections
+	return m.known.Len()
 }
 
-// places returns those that are hashed, in order.
-func (m *memory) places() (places []string) {
-	m.Lock()
-	for place, f := range m.known {
-		if f.hashed() {
-			places = append(places, place)
+// hashedFrom goes in order through the places from one on that are hashed.
+func (m *memory) hashedFrom(from string) iter.Seq2[string, facts] {
+	return func(yield func(string, facts) bool) {
+		for place, value := range m.snapshot().From(from) {
+			if f := unpackFacts(value); f.hashed() && !yield(string(place), f) {
+				return
+			}
 		}
 	}
-	m.Unlock()
-	slices.Sort(places)
-	return places
 }
 
 func (m *memory) spent(since time.Time) {
@@ -142,65 +188,94 @@ func (h *Handler) recall() {
 	m.written = info.ModTime()
 	data, _ := os.ReadFile(h.memoryPath()) // what cannot be read is worked out again
 	split := max(0, len(data)-sha256.Size)
-	var saved savedMemory
-	if sum := sha256.Sum256(data[:split]); !bytes.Equal(sum[:], data[split:]) ||
-		gob.NewDecoder(bytes.NewReader(data)).Decode(&saved) != nil || saved.Edition != metadata.Edition || saved.Known == nil {
+	records, ours := bytes.CutPrefix(data[:split], []byte(memoryHeading))
+	if sum := sha256.Sum256(data[:split]); !bytes.Equal(sum[:], data[split:]) || !ours {
 		return
 	}
-	for place, own := range m.known {
-		if other, both := saved.Known[place]; !both || own.Stamp.Changed > other.Stamp.Changed || own.Stamp == other.Stamp && own.hashed() {
-			saved.Known[place] = own
+	saved := readFacts(records)
+	for place, value := range m.known.From("") {
+		theirs, both := saved.Get(nil, string(place))
+		if own, other := unpackFacts(value), unpackFacts(theirs); !both || own.Stamp.Changed > other.Stamp.Changed || own.Stamp == other.Stamp && own.hashed() {
+			saved.Put(string(place), value)
 		}
 	}
-	m.known = saved.Known
+	m.known, m.pruned = saved, saved.Len()
 }
 
-// due returns the known places if it is time to tidy them, which is then the caller's job.
-func (m *memory) due(saves bool) (places []string, save bool) {
+// writeFacts writes each place and its facts after their lengths, and then a hash of all.
+func writeFacts(file io.Writer, known packed.Map) {
+	sum, record := sha256.New(), []byte(nil)
+	w := bufio.NewWriterSize(io.MultiWriter(sum, file), 1<<16)
+	_, _ = w.WriteString(memoryHeading)
+	for place, value := range known.From("") {
+		record = append(append(packed.AppendNumbers(record[:0], int64(len(place)), int64(len(value))), place...), value...)
+		_, _ = w.Write(record)
+	}
+	if w.Flush() == nil {
+		_, _ = file.Write(sum.Sum(nil))
+	}
+}
+
+func readFacts(records []byte) (known packed.Map) {
+	for {
+		var place, value int64
+		records = packed.CutNumbers(records, &place, &value)
+		if left := int64(len(records)); place <= 0 || value < 0 || value > left-place {
+			return known
+		}
+		known.Put(string(records[:place]), records[place:place+value])
+		records = records[place+value:]
+	}
+}
+
+// due reports whether it is time to tidy, which is then the caller's job.
+func (m *memory) due(saves bool) (due, save bool) {
 	m.Lock()
 	defer m.Unlock()
-	cost := time.Duration(len(m.known)) * worthSavingEach
-	if save = saves && (m.unsaved > worthSaving+cost || m.urgent && time.Since(m.savedAt) > cost); save {
+	cost := time.Duration(m.known.Len()) * worthSavingEach
+	save = saves && (m.unsaved > worthSaving+cost || m.urgent && time.Since(m.savedAt) > cost)
+	if save {
 		m.unsaved, m.urgent, m.savedAt = 0, false, time.Now()
-	} else if len(m.known) < 2*m.pruned+1000 {
-		return nil, false
+	} else if m.known.Len() < 2*m.pruned+1000 {
+		return false, false
 	}
-	m.pruned = len(m.known)
-	return slices.Collect(maps.Keys(m.known)), save
+	m.pruned = m.known.Len()
+	return true, save
 }
 
 // tidy forgets files that have gone, once there may be many, and saves the rest if they were costly to learn.
 func (h *Handler) tidy(t *tree) {
 	m := &h.memory
-	places, save := m.due(h.saves())
-	if len(places) == 0 {
+	due, save := m.due(h.saves())
+	if !due {
 		return
 	}
+	var gone []string
 	e := h.site().Holder().Edition()
-	gone := slices.DeleteFunc(places, func(place string) bool { // away from the lock, since the disk may stall
-		if t.shunned.cover(slashed(place)) || h.hasAnyAt(e, slashed(place)) {
-			return false
+	for key := range m.snapshot().From("") { // away from the lock, since the disk may stall
+		if place := string(key); !t.shunned.cover(slashed(place)) && !h.hasAnyAt(e, slashed(place)) {
+			t.errand.turnTo(place)
+			if _, err := os.Lstat(filepath.Join(t.top, place)); disk.Absent(err) {
+				gone = append(gone, place)
+			}
 		}
-		t.errand.turnTo(place)
-		defer t.errand.progress()
-		_, err := os.Lstat(filepath.Join(t.top, place))
-		return !disk.Absent(err)
-	})
+		t.errand.progress()
+	}
 	m.Lock()
 	defer m.Unlock()
 	for _, place := range gone {
-		delete(m.known, place)
+		m.known.Delete(place)
 	}
-	if m.pruned = len(m.known); !save {
+	m.pruned = m.known.Len()
+	if !save {
 		return
 	}
-	var data bytes.Buffer
-	_ = gob.NewEncoder(&data).Encode(savedMemory{metadata.Edition, m.known}) // a buffer cannot fail
-	sum := sha256.Sum256(data.Bytes())
-	data.Write(sum[:])
 	// A failure costs only time, and the sum shows a write that was cut short.
 	_ = os.Mkdir(filepath.Dir(h.memoryPath()), 0o700)
-	_ = os.WriteFile(h.memoryPath(), data.Bytes(), 0o600)
+	if file, err := os.OpenFile(h.memoryPath(), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
+		writeFacts(file, m.known)
+		file.Close()
+	}
 	if info, err := os.Stat(h.memoryPath()); err == nil {
 		m.written = info.ModTime()
 	}

@@ -18,8 +18,7 @@ import (
 	"lanternwick.org/wick/internal/disk"
 )
 
-// A request, a scan and a follower work out each answer in their own ways.
-func TestAfterAnyEditsTheFirstHolderAnswersAsItsFollowerWill(t *testing.T) {
+func editedNames() []string {
 	steps := []string{"a", "b", "index.md", "index.php"}
 	var names []string
 	for _, outer := range steps {
@@ -28,32 +27,44 @@ func TestAfterAnyEditsTheFirstHolderAnswersAsItsFollowerWill(t *testing.T) {
 			names = append(names, outer+"/"+inner)
 		}
 	}
+	return names
+}
+
+func editAtRandom(random *rand.Rand, top string) (story string) {
+	names := editedNames()
+	pick := func(from ...string) string { return from[random.IntN(len(from))] }
+	for range 1 + random.IntN(3) {
+		name, other := pick(names...), pick(names...)
+		act, at := pick("write", "write", "sign", "delete", "move", "link", "mkdir"), filepath.Join(top, name)
+		story += fmt.Sprintf("%s %s (%s)\n", act, name, other)
+		_ = os.MkdirAll(filepath.Dir(at), 0o700) // what the folder's shape rules out just fails
+		switch act {
+		case "write":
+			_ = os.WriteFile(at, []byte(pick("one", "two", "three")), 0o600)
+		case "sign":
+			_ = os.WriteFile(at, []byte(signed), 0o600)
+		case "delete":
+			_ = os.RemoveAll(at)
+		case "move":
+			_ = os.Rename(at, filepath.Join(top, other))
+		case "link":
+			_ = os.Symlink(filepath.Join(top, other), at)
+		case "mkdir":
+			_ = os.Mkdir(at, 0o700)
+		}
+	}
+	return story
+}
+
+// A request, a scan and a follower work out each answer in their own ways.
+func TestAfterAnyEditsTheFirstHolderAnswersAsItsFollowerWill(t *testing.T) {
+	names := editedNames()
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		pick := func(from ...string) string { return from[random.IntN(len(from))] }
 		first := published(t, t.TempDir())
 		follower, story := followerOf(t, first), ""
 		for range 25 {
-			for range 1 + random.IntN(3) {
-				name, other := pick(names...), pick(names...)
-				act, at := pick("write", "write", "sign", "delete", "move", "link", "mkdir"), filepath.Join(first.Path, name)
-				story += fmt.Sprintf("%s %s (%s)\n", act, name, other)
-				_ = os.MkdirAll(filepath.Dir(at), 0o700) // what the folder's shape rules out just fails
-				switch act {
-				case "write":
-					_ = os.WriteFile(at, []byte(pick("one", "two", "three")), 0o600)
-				case "sign":
-					_ = os.WriteFile(at, []byte(signed), 0o600)
-				case "delete":
-					_ = os.RemoveAll(at)
-				case "move":
-					_ = os.Rename(at, filepath.Join(first.Path, other))
-				case "link":
-					_ = os.Symlink(filepath.Join(first.Path, other), at)
-				case "mkdir":
-					_ = os.Mkdir(at, 0o700)
-				}
-			}
+			story += editAtRandom(random, first.Path)
 			unlisted := hasUnlistedLink(first.Path)
 			answers := func(h *Handler) (all []string) {
 				for _, name := range append(slices.Clone(names), "") {

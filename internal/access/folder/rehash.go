@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lanternwick.org/wick/internal/core/edition"
 )
 
 // A stamp only hints that a file is as it was. Some disks let programs set all its times, and an edit through a memory
@@ -52,6 +54,7 @@ func (h *Handler) rehash(t *tree, place string) (facts, error) {
 		}
 		h.digests.forget(reading{place, file.stamp, file.stamp.Size})
 	}
+	h.hints.add(slashed(place))
 	return h.hashAt(t, place)
 }
 
@@ -125,18 +128,45 @@ func (h *Handler) verify(ticket string) *round[string] {
 		if *ticket == "" {
 			*ticket = rand.Text()
 		}
-	}, func(*string) time.Duration { return h.rehashAll(h.memory.places()) })
+	}, func(*string) time.Duration {
+		if h.Copy != nil {
+			return h.verifyCopy()
+		}
+		var places []string
+		for place := range h.memory.hashedFrom("") {
+			places = append(places, place)
+		}
+		return h.rehashAll(places)
+	})
 	if !slices.Contains(v.recent, next) {
 		v.recent = append(v.recent[max(0, len(v.recent)-mostTickets+1):], next)
 	}
 	return next
 }
 
+// verifyCopy reads a follower's files, which takes about as long as it does the first holder.
+func (h *Handler) verifyCopy() (rest time.Duration) {
+	began := time.Now()
+	for name, c := range h.site().Holder().Edition().List(h.Folder) {
+		if c.Kind != edition.File || giveWay(h.Stop) != nil {
+			continue
+		}
+		if file, err := h.Copy.Open(name, c.Sum); err == nil {
+			if d, err := digestOf(io.NewSectionReader(file, 0, c.Size), func() error { return giveWay(h.Stop) }); err != nil || d.sum != c.Sum {
+				h.Copy.Recheck(name)
+			}
+			file.Close()
+		}
+	}
+	return max(askedRest*time.Since(began), leastAskedRest)
+}
+
 // slowHashing belongs to whoever has set busy.
 type slowHashing struct {
 	busy atomic.Bool
 	due  time.Time
-	left []string
+	next string // the place to go on from
+	left int    // files in this pass
 }
 
 // rehashSlowly starts the next burst if that is due. Each pass begins at a random file, so that a router which is often restarted gets to all.
@@ -151,16 +181,26 @@ func (h *Handler) rehashSlowly() {
 	}
 	go func() {
 		defer s.busy.Store(false)
-		if len(s.left) == 0 {
-			all := h.memory.places()
-			first := mathrand.IntN(len(all) + 1)
-			s.left = slices.Concat(all[first:], all[:first])
+		skipped := 0
+		if s.left <= 0 {
+			s.left, s.next = h.memory.count(), ""
+			skipped = mathrand.IntN(s.left + 1)
 		}
-		count, weight := 0, int64(0)
-		for ; count < len(s.left) && weight < slowBurst; count++ {
-			weight += fileWeight + h.memory.get(s.left[count]).Stamp.Size
+		var places []string
+		var weight int64
+		for _, from := range []string{s.next, ""} {
+			for place, known := range h.memory.hashedFrom(from) {
+				if weight >= slowBurst || s.left <= 0 {
+					break
+				} else if skipped > 0 {
+					skipped--
+					continue
+				}
+				places, weight = append(places, place), weight+fileWeight+known.Stamp.Size
+				s.left, s.next = s.left-1, place+"\x00"
+			}
 		}
-		h.rehashAll(s.left[:count])
-		s.left, s.due = s.left[count:], time.Now().Add(max(time.Duration(weight/slowRate)*time.Second, leastSlowRest))
+		h.rehashAll(places)
+		s.due = time.Now().Add(max(time.Duration(weight/slowRate)*time.Second, leastSlowRest))
 	}()
 }

@@ -15,21 +15,15 @@ import (
 
 // Only a scan stamps, and scans come one after another, so no older sight of a file can follow a newer one.
 
-const (
-	// Watch rests for scanRest times as long as a scan has taken, but within these bounds.
-	scanRest      = 4
-	leastScanRest = time.Second
-	mostScanRest  = 5 * time.Second
-)
-
 // ErrUnfinished says that the edition lacks something that a scan has seen, since a file is still being hashed or a place is filling.
 var ErrUnfinished = errors.New("the folder is still being read")
 
 var errNotFirst = errors.New("this router is not the folder's first holder")
 
-// A scan is one look at the whole folder.
+// A scan is one look at the folder.
 type scan struct {
 	// These are asked of it.
+	whole   bool // and not only where there are hints
 	hashes  bool // of all files, and not only of those that cannot be judged without
 	confirm bool
 
@@ -48,6 +42,13 @@ type outcome struct {
 }
 
 func (h *Handler) nextScan(ask func(*scan)) *round[scan] {
+	return h.joinScan(func(s *scan) {
+		s.whole = true
+		ask(s)
+	})
+}
+
+func (h *Handler) joinScan(ask func(*scan)) *round[scan] {
 	return h.scans.join(h.Stop, ask, func(s *scan) time.Duration {
 		s.outcome = h.scan(*s)
 		if s.hashes && s.err == nil {
@@ -103,23 +104,11 @@ func (h *Handler) Confirm(ctx context.Context) (changed bool, _ error) {
 	return o.err == nil && (o.changed || before.away || before.filling), o.err
 }
 
-// Watch keeps the edition up with the folder until ctx ends. It is for a first holder with followers.
-func (h *Handler) Watch(ctx context.Context) {
-	h.watchers.Add(1)
-	defer h.watchers.Add(-1)
-	for {
-		began := time.Now()
-		h.awaitScan(ctx, withHashes) // Away tells what is wrong
-		if !pause(ctx.Done(), min(max(scanRest*time.Since(began), leastScanRest), mostScanRest)) {
-			return
-		}
-	}
-}
-
 // A sight is all that a scan learns from the disk.
 type sight struct {
 	*findings
 	began     time.Time
+	walkTime  time.Duration
 	holder    *edition.Holder
 	records   records
 	standings map[string]standing
@@ -129,12 +118,17 @@ type sight struct {
 
 func (h *Handler) scan(asked scan) outcome {
 	if h.Copy != nil || !h.site().Holder().First() {
+		h.keepPace()
 		return outcome{err: errNotFirst}
 	}
 	look := func(t *tree) (*sight, error) { return t.look(asked) }
 	s, err := goThrough(h, look)
 	if loss, is := errors.AsType[*LossError](err); is && loss.Cause == Stalled && loss.Place != "." {
+		h.hints.add(".")
 		s, err = goThrough(h, look) // which goes around that place
+	}
+	if err != nil {
+		h.hints.add(".")
 	}
 	if errors.Is(err, errStopped) || err != nil && asked.confirm {
 		return outcome{err: err}
@@ -145,7 +139,10 @@ func (h *Handler) scan(asked scan) outcome {
 	}
 	o := h.judgeSight(s, asked.confirm)
 	h.withdraw(s)
-	h.keepBaseline(s)
+	h.hints.add(h.unsettled(s)...)
+	if s.scope["."] && !s.records.chosen && s.standings["."].trust == watched {
+		h.notePace(s.walkTime)
+	}
 	o.lagging = !h.screenOthers() || o.lagging
 	return o
 }
@@ -164,11 +161,13 @@ func (t *tree) look(asked scan) (*sight, error) {
 	if top := s.standings["."]; top.trust == away {
 		return nil, top.loss
 	}
-	s.unchanged = h.newUnchanged(s.holder, !s.records.chosen && !slices.ContainsFunc(slices.Collect(maps.Values(s.standings)), func(place standing) bool {
-		return place.trust != watched && place.trust != away
-	}))
+	whole := asked.whole || s.records.chosen
+	for place, now := range s.standings {
+		whole = whole || now.trust != away && (now.trust != watched || now.now.Footing != s.records.places[place].Footing)
+	}
+	s.scope, s.unchanged = h.hints.take(t.top, whole), &unchanged{s, map[string][][]string{}, map[string]int{}}
 	// A walk is no snapshot: it can miss both names of a file that is moved meanwhile. The next one then finds it.
-	for range 2 {
+	for again := true; ; again = false {
 		if err := s.walk(t); err != nil {
 			return nil, err
 		}
@@ -176,14 +175,23 @@ func (t *tree) look(asked scan) (*sight, error) {
 			maps.DeleteFunc(s.unread, func(_ string, err error) bool { return errors.Is(err, fs.ErrPermission) })
 		}
 		s.missing = s.findings.missing(s.holder, h.Folder)
-		if !slices.ContainsFunc(s.missing, func(name string) bool { return s.trustAt(name) != away }) {
+		s.walkTime = cmp.Or(s.walkTime, time.Since(s.began))
+		if !again || !slices.ContainsFunc(s.missing, func(name string) bool { return s.trustAt(name) != away }) {
 			break
+		} else if !s.scope["."] {
+			t.errand.sleep(hintCalm / 10)
+			for name, hinted := range h.hints.take(t.top, false) {
+				s.scope[name] = s.scope[name] || hinted
+			}
 		}
 	}
 	h.addSums(t, s, asked.hashes)
 	for place, before := range s.standings { // a disk may have come or gone during the walk
 		if after := t.standingOf(s.holder, s.records, place); after.trust == away || after.now != before.now {
 			s.standings[place], s.lagging = standing{trust: away}, s.lagging || after.trust != away
+			if before.trust != away {
+				h.hints.add(place)
+			}
 		}
 	}
 	s.addMounts()

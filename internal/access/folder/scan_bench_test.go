@@ -21,9 +21,7 @@ func BenchmarkScan(b *testing.B) {
 		must(b, os.WriteFile(name(n), fmt.Append(nil, n), 0o600))
 	}
 	time.Sleep(time.Second)
-	for range 2 { // the second makes the baseline
-		must(b, h.Scan(b.Context()))
-	}
+	must(b, h.Scan(b.Context()))
 	b.Run("unchanged", func(b *testing.B) {
 		for b.Loop() {
 			must(b, h.Scan(b.Context()))

@@ -69,7 +69,10 @@ func (h *Handler) surveyTree(t *tree, place string, wanted func(entry) bool) (Su
 	s := Survey{LeftOut: map[LeftOutError][]string{}}
 	t.shunned = h.stalls()
 	err := walk{
-		Handler: h, tree: t, only: place,
+		Handler: h, tree: t,
+		only: func(directory, name string) bool {
+			return covers(place, directory+name) || covers(directory+name, place)
+		},
 		enter: func(path string, directory *item, names []string) {
 			if !hasFrontPage(directory, names) {
 				return

@@ -249,7 +249,7 @@ func isASCII(text string) bool {
 func (t *tree) open(place string) (*item, error) {
 	t.errand.turnTo(place)
 	defer t.errand.progress()
-	if slices.ContainsFunc(t.displaced, func(point string) bool { return inside(filepath.Join(t.top, place), point) }) {
+	if t.isDisplaced(place) {
 		return nil, &LossError{slashed(place), Displaced}
 	}
 	if err := t.outsideRouters(place); err != nil {
@@ -261,7 +261,40 @@ func (t *tree) open(place string) (*item, error) {
 	} else if !t.serves(info.Mode().Type()) {
 		return nil, ErrSpecial
 	}
-	file, err := disk.OpenIn(t.Root, place, os.O_RDONLY|syscall.O_NONBLOCK)
+	return t.openIn(t.Root, place, place)
+}
+
+func (t *tree) isDisplaced(place string) bool {
+	return slices.ContainsFunc(t.displaced, func(point string) bool { return inside(filepath.Join(t.top, place), point) })
+}
+
+// directoryFiles opens the plain files of a published directory, and spares each the way there.
+type directoryFiles struct {
+	tree  *tree
+	place string
+	root  *os.Root
+}
+
+func (d *directoryFiles) open(name string) (_ *item, err error) {
+	t, place := d.tree, filepath.Join(d.place, name)
+	if d.root == nil {
+		d.root, err = t.OpenRoot(d.place)
+	}
+	if err != nil || t.isDisplaced(place) {
+		return t.open(place)
+	}
+	defer t.errand.progress()
+	return t.openIn(d.root, name, place)
+}
+
+func (d *directoryFiles) close() {
+	if d.root != nil {
+		d.root.Close()
+	}
+}
+
+func (t *tree) openIn(root *os.Root, name, place string) (*item, error) {
+	file, err := disk.OpenIn(root, name, os.O_RDONLY|syscall.O_NONBLOCK)
 	if err != nil {
 		return nil, err
 	}

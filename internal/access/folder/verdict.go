@@ -97,7 +97,7 @@ func (h *Handler) judgeSight(s *sight, confirm bool) outcome {
 func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 	reports, e := map[string]*report{}, s.holder.Edition()
 	for place, standing := range s.standings {
-		reports[place] = &report{Scan: edition.Scan{Folder: h.Folder}, standing: standing}
+		reports[place] = &report{Scan: edition.Scan{Folder: h.Folder, Unchanged: s.unchanged.counts[place]}, standing: standing}
 		if standing.trust == watched && standing.now.Born == 0 {
 			reports[place].now.Newest = s.records.places[place].Newest
 		}
@@ -206,7 +206,7 @@ func (h *Handler) noteJudged(s *sight, judged map[string]*report, places map[str
 		}
 	}
 	w.unread = unread
-	maps.DeleteFunc(w.misreads, func(place string, _ misread) bool { return !s.has(place) })
+	maps.DeleteFunc(w.misreads, func(place string, _ misread) bool { return s.scope.reaches(place) && !s.has(place) })
 	w.Unlock()
 	return !slices.EqualFunc(before, h.Away(), func(a, b *LossError) bool { return *a == *b })
 }

@@ -105,6 +105,7 @@ func (v *view) note(sightings ...sighting) {
 		if !v.isNews(&v.holder, s.Found) {
 			continue
 		}
+		v.hints.add(s.Name)
 		trust, entries := v.trustAt(s.place), v.holder.Edition().At(v.pathOf(s.Name))
 		// In a place that is filling, a new content may be half of a file that a follower has whole.
 		isNew := len(entries) == 0 || !entries.LeftBehind(s.Content) && (trust == unwatched || !v.site().Followed())

@@ -23,6 +23,8 @@ func (e entry) isDir() bool { return e.Stamp.Type == fs.ModeDir }
 
 // entries goes through names in a directory. It opens only the files that have changed since they were last judged.
 func (h *Handler) entries(t *tree, directory *item, names []string, yield func(entry)) error {
+	files := &directoryFiles{tree: t, place: directory.place}
+	defer files.close()
 	for i, name := range names {
 		if i%64 == 0 {
 			if err := t.errand.giveWay(); err != nil {
@@ -47,6 +49,8 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 				e.facts = known
 			case e.linked:
 				h.examine(&e, func() (*item, error) { return t.child(directory.place, name) })
+			case err == nil && stamp.Type.IsRegular():
+				h.examine(&e, func() (*item, error) { return files.open(name) })
 			default:
 				h.examine(&e, func() (*item, error) { return t.open(e.place) })
 			}
@@ -81,8 +85,10 @@ type walk struct {
 	unchanged *unchanged
 	// throughLinks also goes into a directory that a link leads to, but not into further ones from there.
 	throughLinks bool
-	// only, unless it is empty, is the one place that it goes to.
-	only string
+	// only picks the names that it goes to.
+	only func(directory, name string) bool
+	// opened, if it is set, is shown each directory before that is read.
+	opened func(*item)
 }
 
 // goThrough has a walk made by an errand of its own, which is given up if a disk stalls.
@@ -135,12 +141,13 @@ func (w walk) into(path, place string, throughLinks bool) error {
 	if err != nil {
 		return err
 	}
+	if w.opened != nil {
+		w.opened(directory)
+	}
 	names, err := directory.Readdirnames(-1)
 	var inner []entry
 	if err == nil {
-		if w.only != "" && !covers(w.only, slashed(place)) {
-			names = slices.DeleteFunc(names, func(name string) bool { return !covers(slashed(filepath.Join(place, name)), w.only) })
-		}
+		names = slices.DeleteFunc(names, func(name string) bool { return !w.only(path, name) })
 		if slices.Sort(names); w.unchanged != nil {
 			names, err = w.unchanged.sift(w.tree, path, directory, names)
 		}

@@ -71,6 +71,9 @@ func (h *Handler) unseen(e edition.Edition, s *sight) map[string]string {
 
 // withdraw follows each scan. It stamps a deletion of each unseen file that was telling, and is no longer allowed.
 func (h *Handler) withdraw(s *sight) {
+	if s != nil && len(s.scope) == 0 {
+		return
+	}
 	holder := h.site().Holder()
 	e, memo := holder.Edition(), holder.Memo(tellingMemo(h.Folder))
 	was, keys, withdrawn := strings.Fields(memo), []string{}, []string{}
@@ -91,8 +94,11 @@ func (h *Handler) withdraw(s *sight) {
 			}
 		}
 	}
+	if s != nil && !s.scope["."] { // the next whole scan drops those that are left over
+		keys = append(keys, was...)
+	}
 	slices.Sort(keys)
-	if next := strings.Join(keys, " "); next != memo {
+	if next := strings.Join(slices.Compact(keys), " "); next != memo || len(withdrawn) > 0 {
 		h.site().Change(func(holder *edition.Holder) {
 			if holder.First() {
 				holder.SetMemo(tellingMemo(h.Folder), next)

@@ -11,9 +11,10 @@ type Scan struct {
 	Folder Folder
 	Found  []Found // in any order, and each name once; a missing or held-back file is Absent, and other paths are left alone
 
-	// With either of these, Found has every path of the place: also those that only the edition has, and the Unmatched ones.
+	// With either of these, Found has every path of the place but the Unchanged: also those that only the edition has, and the Unmatched ones.
 	Replaced  bool // the place is another directory than at its last scan
 	Unwatched bool // it is the place's first scan since the router started, or since the place was away
+	Unchanged int  // how many further files are Matched, and as the edition has them
 }
 
 // Found is the state of one path in the folder.
@@ -113,7 +114,7 @@ func (h *Holder) sightings(f Folder, wanted func(*sighting) bool) iter.Seq[strin
 
 // lostMost reports whether over half of the files that the place had at its last scan are missing.
 func (h *Holder) lostMost(s Scan) bool {
-	had, lost := 0, 0
+	had, lost := s.Unchanged, 0
 	for _, f := range s.Found {
 		p := Path{s.Folder, f.Name}
 		if last, _ := h.lastSeen(p, h.edition.At(p)); last.content.IsFile() {

@@ -44,9 +44,7 @@ func (d *Daemon) enforce(read *stored) error {
 	if d.problems.note("heeding", err) != nil {
 		return err
 	}
-	if !reflect.DeepEqual(left.allowed, d.allowed.Load()) {
-		d.allowed.Store(left.allowed)
-	}
+	d.allow(left.allowed)
 	firstHops, err := chooseFirstHops(config, left.state)
 	offers := offersOf(home.Owner{Network: network, State: left.state})
 	d.With(func(now time.Duration, n *node.Node) {

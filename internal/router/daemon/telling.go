@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,19 @@ const (
 func (d *Daemon) screen(s *service) {
 	s.files.Allowed = folder.Agreed(func() *home.Agreement { return d.allowed.Load().In(s.Folder) })
 	s.files.PenNames = func() []string { return d.allowed.Load().In(s.Folder).Names }
+}
+
+// allow takes the member's present agreements.
+func (d *Daemon) allow(allowed *home.Allowed) {
+	if reflect.DeepEqual(allowed, d.allowed.Load()) {
+		return
+	}
+	d.allowed.Store(allowed)
+	d.engine.Lock()
+	defer d.engine.Unlock()
+	for _, s := range d.services {
+		s.files.Rejudge()
+	}
 }
 
 // A surveyor finds a folder's telling files for the status.

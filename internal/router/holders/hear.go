@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/upgrade"
@@ -134,6 +135,7 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	}
 	if m.withFirst {
 		v.Scanned, v.Mirrors, v.mounts = theirs.Scanned, theirs.Mirrors, theirs.Mounts
+		v.SetMemo(folder.PacesMemo, theirs.Paces)
 	} else {
 		v.Scanned = slices.Concat(v.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), func(id FolderID) bool { return slices.Contains(v.Scanned, id) }))
 	}

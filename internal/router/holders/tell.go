@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"time"
 
+	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -91,6 +92,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.Serving(), Links: v.Links, Mirrors: v.Mirrors, Gained: s.gained()}
 	if s.first() {
 		ours.Mounts, ours.Away = s.places()
+		ours.Paces = v.Memo(folder.PacesMemo)
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
 		if scanned != nil {
 			ours.Check, ours.Whole = scanned.Check, scanned.Whole

@@ -84,6 +84,8 @@ type position struct {
 	Mirrors mirrors        `json:"mirrors,omitzero"`
 	// Mounts are the mount points in each of a first holder's folders, by which a follower judges how large a loss is.
 	Mounts []place `json:"mounts,omitempty"`
+	// Paces is the first holder's folder.PacesMemo.
+	Paces string `json:"paces,omitempty"`
 	// A holder may have bytes that it has lacked when other places are Away, or it has Gained more files.
 	Away   []place `json:"away,omitempty"`
 	Gained int64   `json:"gained,omitempty"`

@@ -1,0 +1,250 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fsnotify/fsnotify"
+
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/disk"
+)
+
+// A large folder is scanned where the system says that it has changed, and whole only now and then. That is a hint and no
+// more: whoever asks for a scan gets a whole one. See journal/large-folders.md.
+const (
+	// Watch rests for scanRest times as long as a scan has taken, but within these bounds.
+	scanRest      = 4
+	leastScanRest = time.Second
+	mostScanRest  = 5 * time.Second
+
+	// A folder of manyFiles is worth notifications. With them it is scanned whole once in restPerFile for each.
+	manyFiles   = 1000
+	restPerFile = time.Millisecond
+	// A hint is taken up once no other has come for hintCalm, so that a file is seldom seen half written.
+	hintCalm = 200 * time.Millisecond
+	// mostHints is where a whole scan is about as cheap.
+	mostHints = 50_000
+)
+
+// A scope has names without a final slash: true for those that a scan looks at with all that is in them, and false for the directories on the way.
+type scope map[string]bool
+
+func everything() scope { return scope{".": true} }
+
+func (s scope) add(name string) {
+	if name = path.Clean(name); len(s) >= mostHints {
+		name = "."
+	}
+	for s[name] = true; name != "."; {
+		name = path.Dir(name)
+		if _, has := s[name]; !has {
+			s[name] = false
+		}
+	}
+}
+
+func (s scope) reaches(name string) bool {
+	_, reaches := s[name]
+	for ; !reaches && !s["."] && name != "."; name = path.Dir(name) {
+		reaches = s[name]
+	}
+	return reaches || s["."]
+}
+
+// hints are the names that may have changed since a scan last looked at them.
+type hints struct {
+	sync.Mutex
+	names    scope
+	came     chan struct{}
+	wanted   bool
+	notifier *notifier // nil unless every directory is being watched, or will be by the end of the present scan
+	failedAt time.Time
+}
+
+type notifier struct {
+	*fsnotify.Watcher
+	top     string
+	watched sync.Map // by place
+}
+
+func (h *hints) add(names ...string) {
+	h.Lock()
+	defer h.Unlock()
+	for _, name := range names {
+		if h.notifier != nil {
+			h.names.add(name)
+		}
+	}
+}
+
+// take returns the scope of a scan that begins now.
+func (h *hints) take(top string, whole bool) scope {
+	h.Lock()
+	defer h.Unlock()
+	names := h.names
+	if h.names = (scope{}); h.notifier != nil && h.notifier.top != top {
+		h.drop()
+	}
+	if whole || h.notifier == nil {
+		names = everything()
+	}
+	if h.notifier == nil && h.wanted && time.Since(h.failedAt) > time.Hour {
+		if watcher, err := fsnotify.NewWatcher(); err == nil {
+			h.notifier = &notifier{Watcher: watcher, top: top}
+			go h.listen(h.notifier, h.came)
+		}
+	}
+	return names
+}
+
+// drop runs under the lock.
+func (h *hints) drop() {
+	if h.notifier != nil {
+		go h.notifier.Close() // which waits for any call that a disk holds up
+	}
+	h.notifier = nil
+}
+
+func (h *hints) listen(n *notifier, came chan struct{}) {
+	for open := true; open; {
+		var event fsnotify.Event
+		select {
+		case event, open = <-n.Events:
+		case <-n.Errors: // some events were lost, and so the paths of the watched directories may be wrong
+			open = false
+		}
+		if place, err := filepath.Rel(n.top, event.Name); open && err == nil && (place == "." || !leftOut(filepath.Base(place))) {
+			if event.Has(fsnotify.Rename | fsnotify.Remove) {
+				n.forget(place, event.Has(fsnotify.Rename))
+			}
+			h.add(slashed(place))
+			select {
+			case came <- struct{}{}:
+			default:
+			}
+		}
+	}
+	h.Lock()
+	defer h.Unlock()
+	if h.notifier == n {
+		h.drop()
+	}
+}
+
+// forget is for a name that has gone. The directories in one that was moved would go on telling of their old paths.
+func (n *notifier) forget(place string, moved bool) {
+	if _, was := n.watched.LoadAndDelete(place); !was || !moved {
+		return
+	}
+	_ = n.Remove(filepath.Join(n.top, place)) // it may have ended by itself
+	for inner := range n.watched.Range {
+		if inside(inner.(string), place) {
+			n.watched.Delete(inner)
+			_ = n.Remove(filepath.Join(n.top, inner.(string)))
+		}
+	}
+}
+
+// watch comes before a directory is read. Only Linux is asked: macOS takes a descriptor for each file, and Windows lets nobody rename a watched folder.
+func (h *hints) watch(directory *item) {
+	h.Lock()
+	n := h.notifier
+	h.Unlock()
+	if n == nil {
+		return
+	}
+	n.watched.Store(directory.place, nil)
+	err := fs.ErrInvalid
+	if disk.Local(directory.File) {
+		err = n.Add(filepath.Join(n.top, directory.place))
+	}
+	if err != nil && !disk.Absent(err) { // as when the system's limit is reached
+		h.Lock()
+		defer h.Unlock()
+		h.drop()
+		h.failedAt = time.Now()
+	}
+}
+
+// want reports whether there are notifications already.
+func (h *hints) want(wanted bool, came chan struct{}) bool {
+	h.Lock()
+	defer h.Unlock()
+	if !wanted || came != h.came {
+		h.drop()
+	}
+	h.wanted, h.came = wanted, came
+	return h.notifier != nil
+}
+
+// Rejudge says that Allowed may answer otherwise from now on. It waits for nothing.
+func (h *Handler) Rejudge() { h.hints.add(".") }
+
+// Watch keeps the edition up with the folder until ctx ends. It is for a first holder with followers.
+func (h *Handler) Watch(ctx context.Context) {
+	h.watchers.Add(1)
+	defer h.watchers.Add(-1)
+	defer h.hints.want(false, nil)
+	came := make(chan struct{}, 1)
+	for swept := (time.Time{}); ; {
+		began, files := time.Now(), h.memory.count()
+		// Virtual time stands still meanwhile, and would never go on while anything waits for the system.
+		notified := h.hints.want(h.isLarge() && time.Since(began) > 0, came)
+		whole := !notified || began.Sub(swept) >= time.Duration(files)*cmp.Or(h.restPerFile, restPerFile)
+		h.joinScan(func(s *scan) { s.hashes, s.whole = true, s.whole || whole }).await(ctx) // Away tells what is wrong
+		if whole {
+			swept = time.Now()
+		}
+		rest := min(scanRest*time.Since(began), mostScanRest)
+		if whole && notified {
+			rest = 0
+		}
+		if !pause(ctx.Done(), rest) || !awaitHint(ctx, came, leastScanRest-rest) {
+			return
+		}
+	}
+}
+
+func (h *Handler) isLarge() bool { return h.memory.count() >= manyFiles || h.restPerFile > 0 }
+
+// awaitHint waits until hints have come and ceased, or else for about a time. It reports false if ctx has ended.
+func awaitHint(ctx context.Context, came <-chan struct{}, wait time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(wait):
+	case <-came:
+		for range leastScanRest / hintCalm {
+			if !pause(ctx.Done(), hintCalm) || len(came) == 0 {
+				break
+			}
+			<-came
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// unsettled returns the names that the next scan must look at again, since no notification may come for them.
+func (h *Handler) unsettled(s *sight) (names []string) {
+	holder := h.site().Holder()
+	for name, f := range s.found {
+		isFile := !strings.HasSuffix(name, "/") && !entryOf(name, f.content()).IsWithheldFront()
+		if s.trustAt(name) != away && h.isNews(holder, edition.Found{Name: name, Content: f.content()}) ||
+			isFile && (!f.hashed() || f.Again != 0 || h.memory.get(filepath.FromSlash(f.place)) != f.facts || h.snapshots.isRestless(f.place)) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range s.missing {
+		if s.trustAt(name) != away && h.isNews(holder, edition.Found{Name: name}) {
+			names = append(names, name)
+		}
+	}
+	return slices.Concat(names, sortedKeys(s.links), sortedKeys(s.unread))
+}

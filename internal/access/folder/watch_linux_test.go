@@ -1,0 +1,147 @@
+package folder
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fsnotify/fsnotify"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
+)
+
+// notified returns a first holder, and what has it scan by the hints for all that has happened so far.
+func notified(t *testing.T) (h *Handler, scanHinted func()) {
+	h, came, marks := published(t, t.TempDir()), make(chan struct{}, 1), 0
+	h.hints.want(true, came)
+	t.Cleanup(func() { h.hints.want(false, nil) })
+	scanned(t, h)
+	if !h.hints.want(true, came) {
+		t.Skip("this disk or account has no notifications")
+	}
+	awaits := func(mark string) bool {
+		h.hints.Lock()
+		defer h.hints.Unlock()
+		return h.hints.notifier != nil && !h.hints.names[mark]
+	}
+	return h, func() {
+		marks++
+		mark := fmt.Sprint("mark", marks)
+		must(t, os.Symlink("nowhere", filepath.Join(h.Path, mark)))
+		for awaits(mark) { // events come in order
+			time.Sleep(time.Millisecond)
+		}
+		must(t, os.Remove(filepath.Join(h.Path, mark)))
+		h.joinScan(withHashes).await(t.Context())
+	}
+}
+
+func isAsOnDisk(h *Handler) bool {
+	return string(listText(h.Site.Holder().Edition(), 0, nil)) == get(&Handler{Path: h.Path, Listed: true, Allowed: h.Allowed}, filelist.ListPath).Body.String()
+}
+
+func TestHintsAloneKeepTheEditionAsAWholeScanWould(t *testing.T) {
+	for seed := range uint64(8) {
+		random, story := rand.New(rand.NewPCG(seed, 0)), ""
+		h, scanHinted := notified(t)
+		for range 40 {
+			story += editAtRandom(random, h.Path) + "\n"
+			time.Sleep(time.Duration(random.IntN(2)) * disk.FineTick)
+			scanHinted()
+			if !isAsOnDisk(h) {
+				t.Fatalf("seed %d: the list is\n%safter\n%s", seed, listText(h.Site.Holder().Edition(), 0, nil), story)
+			}
+		}
+	}
+}
+
+func TestAChangeArrivesWithoutItsHint(t *testing.T) {
+	for name, mend := range map[string]func(h *Handler){
+		"a scan is asked for": func(h *Handler) { scanned(t, h) },
+		"a reader finds it":   func(h *Handler) { get(h, "/scans/c.txt") },
+		"the queue overflows": func(h *Handler) { h.hints.notifier.Errors <- fsnotify.ErrEventOverflow },
+		"there are none":      func(h *Handler) { h.hints.want(false, nil) },
+	} {
+		h, scanHinted := notified(t)
+		outside := filepath.Join(t.TempDir(), "link")
+		must(t, os.Link(filepath.Join(h.Path, "scans/c.txt"), outside))
+		h.memory = memory{} // so that the link passes for no edit
+		for range 3 {
+			time.Sleep(2 * disk.FineTick)
+			scanned(t, h)
+		}
+		must(t, os.WriteFile(outside, []byte("unseen"), 0o600))
+		h.hints.take(h.hints.notifier.top, false)
+		scanHinted()
+		if isAsOnDisk(h) {
+			t.Errorf("%s: a scan has looked where it had no hint", name)
+		}
+		mend(h)
+		scanHinted()
+		if !isAsOnDisk(h) {
+			t.Errorf("%s: the edit has not arrived", name)
+		}
+	}
+}
+
+func TestWatchSweepsForWhatNoHintTells(t *testing.T) {
+	h, outside := published(t, t.TempDir()), filepath.Join(t.TempDir(), "link")
+	h.restPerFile = time.Millisecond
+	must(t, os.Link(filepath.Join(h.Path, "a.txt"), outside))
+	h.memory = memory{}
+	time.Sleep(2 * disk.FineTick)
+	ended := make(chan struct{})
+	t.Cleanup(func() { <-ended })
+	go func() {
+		defer close(ended)
+		h.Watch(t.Context())
+	}()
+	for h.memory.count() < len(archived) {
+		time.Sleep(time.Millisecond)
+	}
+	must(t, os.WriteFile(outside, []byte("unseen"), 0o600))
+	for !isAsOnDisk(h) {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func TestAnAgreementThatIsTakenBackNeedsNoHint(t *testing.T) {
+	h, scanHinted := notified(t)
+	allowed := true
+	h.Allowed = func(string, int64, func(filelist.Sum) bool) bool { return allowed }
+	put(t, h, "scans/signed", signed)
+	time.Sleep(2 * disk.FineTick)
+	scanHinted()
+	allowed = false
+	if isAsOnDisk(h) {
+		t.Fatal("the file was never published")
+	}
+	h.Rejudge()
+	scanHinted()
+	if !isAsOnDisk(h) {
+		t.Error("the file is still published")
+	}
+}
+
+func TestAFollowerTakesAsLongForAListAsTheFirstHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const walk = 3 * time.Second
+		first := published(t, t.TempDir())
+		follower := followerOf(t, first)
+		first.restPerFile = time.Second
+		first.notePace(walk)
+		siteOf(follower).holder.SetMemo(PacesMemo, first.Site.Holder().Memo(PacesMemo))
+		began := time.Now()
+		for range 100 {
+			listOf(t, follower)
+		}
+		if took := time.Since(began) / 100; (took - walk).Abs() > walk/8 {
+			t.Errorf("a list takes it %v", took)
+		}
+	})
+}
