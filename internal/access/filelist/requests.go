@@ -81,3 +81,35 @@ func ParsePart(query string) (p Part, ok bool) {
 	p.From, p.Size, p.Whole = numbers[0], numbers[1], numbers[2]
 	return p, len(fields) >= 2
 }
+
+// A bundle is several small files in one reply. Each has the byte Given and its content, or else any other byte.
+const (
+	BundlePath = "/.wick/bundle"
+	Given      = '+'
+	// MaxBundle bounds the bytes of its files, and MaxBundled their number.
+	MaxBundle  = 256 << 10
+	MaxBundled = 64
+)
+
+// BundleURL returns the path and query that ask for a bundle.
+func BundleURL(files []Entry) string {
+	lines := make([]string, len(files))
+	for i, e := range files {
+		lines[i] = strings.ReplaceAll(e.String(), " ", ",")
+	}
+	return BundlePath + "?" + strings.Join(lines, ";")
+}
+
+// ParseBundle reads a query.
+func ParseBundle(query string) (files []Entry, ok bool) {
+	var size int64
+	for line := range strings.SplitSeq(query, ";") {
+		e, err := ParseEntry(strings.ReplaceAll(line, ",", " "))
+		size += e.Size
+		if err != nil || size > MaxBundle || len(files) == MaxBundled {
+			return nil, false
+		}
+		files = append(files, e)
+	}
+	return files, true
+}

@@ -134,21 +134,15 @@ func (f *findings) missing(holder *edition.Holder, folder edition.Folder) []stri
 			names[name] = true
 		}
 	}
-	missUnder := func(prefix string, further bool) {
-		for p, entries := range holder.Edition().Under(edition.Path{Folder: folder, Name: prefix}) {
-			if !further && p.Name != prefix {
-				return
-			} else if !entries.Is(edition.Content{}) {
-				miss(p.Name)
-			}
-		}
-	}
 	for name, whole := range f.scope {
-		if whole || name != "." && f.found[name+"/"] == nil {
-			missUnder(name, false)
-			missUnder(prefixOf(name), true)
-		} else {
-			missUnder(prefixOf(name)+filelist.WithheldFront, true)
+		top := edition.Path{Folder: folder, Name: prefixOf(name)}
+		if !whole && (name == "." || f.found[top.Name] != nil) {
+			top.Name += filelist.WithheldFront
+		} else if !holder.Edition().At(edition.Path{Folder: folder, Name: name}).Is(edition.Content{}) {
+			miss(name)
+		}
+		for name := range holder.Edition().Present(top) {
+			miss(name)
 		}
 	}
 	for name := range holder.Unmatched(folder) {

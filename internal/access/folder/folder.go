@@ -130,6 +130,8 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 		v.servePieces(w, r, clean(name))
 	} else if name, is := strings.CutPrefix(r.URL.Path, filelist.WholePrefix); is {
 		v.serveWhole(w, clean(name))
+	} else if r.URL.Path == filelist.BundlePath {
+		v.serveBundle(w, r)
 	} else {
 		v.servePath(w, r, clean(r.URL.Path))
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/access/metadata"
-	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/core/packed"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -28,7 +28,9 @@ func (u *unchanged) sift(t *tree, prefix string, directory *item, names []string
 		slices.ContainsFunc(t.shunned, func(loss *LossError) bool { return path.Dir(loss.Place) == slashed(directory.place) }) {
 		return names, nil
 	}
-	same := make([]string, 0, len(names))
+	same, memory, matches := make([]string, 0, len(names)), h.memory.snapshot(), u.holder.Matcher()
+	var finger packed.Finger
+	var value []byte
 	for i, inner := range names {
 		if i%256 == 255 {
 			if err := t.errand.giveWay(); err != nil {
@@ -36,9 +38,10 @@ func (u *unchanged) sift(t *tree, prefix string, directory *item, names []string
 			}
 		}
 		name := prefix + inner
-		known := h.memory.get(filepath.FromSlash(name))
+		value, _ = memory.GetNext(&finger, value[:0], filepath.FromSlash(name))
+		known := unpackFacts(value)
 		plain := known.hashed() && known.Traces == metadata.Traces{} && known.Again == 0 && (dated || known.Stamp.Changed <= newest) && !IsFrontPage(inner)
-		if plain && !h.isNews(u.holder, edition.Found{Name: name, Content: contentOf(known.Stamp.Size, known.Sum)}) {
+		if plain && matches(h.pathOf(name), contentOf(known.Stamp.Size, known.Sum)) {
 			t.errand.turnToIn(directory.place, inner)
 			if stamp, err := disk.StampIn(directory.File, inner); err == nil && stamp == known.Stamp {
 				same = append(same, inner)

@@ -235,7 +235,9 @@ func (p *pass) finish(ctx context.Context, c *content) {
 	if c.err != nil {
 		return
 	}
-	c.err = p.seal(ctx, c)
+	if !c.verified {
+		c.err = p.seal(ctx, c)
+	}
 	if c.err == nil {
 		c.old, _ = p.recorded(ctx, c.name) // here, since it reads the whole file
 	}

@@ -73,12 +73,13 @@ type Copy struct {
 	// Only the goroutine that writes the folder uses these.
 	shortage shortage
 	owners   map[string]string // on a disk that ignores case, the name that has each folded one
-	unswept  []string
+	unswept  string            // the name that the next sweep begins with
 
 	mu      sync.Mutex // guards the rest, and is never held while the disk is used
 	goal    goal
 	noted   followed // the goal up to which the history has the missed versions
 	lacks   map[string]*lack
+	failed  map[string]bool   // has every name whose lack has an error, and may have more
 	dirty   map[string]bool   // names to compare with the goal
 	whole   bool              // all names are to be compared
 	changed bool              // the goal has, since the last sweep
@@ -155,10 +156,8 @@ func (c *Copy) Status() Status {
 			s.Ahead = s.Ahead.With(change.Stamp)
 		}
 	}
-	for name, l := range c.lacks {
-		if l.err == nil {
-			continue
-		} else if isUnfit(l.err) {
+	for name, l := range c.failures {
+		if isUnfit(l.err) {
 			s.Unfit++
 		}
 		if s.Failed == nil {
@@ -169,6 +168,17 @@ func (c *Copy) Status() Status {
 		}
 	}
 	return s
+}
+
+// failures goes through the lacks that have an error. The caller holds mu.
+func (c *Copy) failures(yield func(string, *lack) bool) {
+	for name := range c.failed {
+		if l := c.lacks[name]; l == nil || l.err == nil {
+			delete(c.failed, name)
+		} else if !yield(name, l) {
+			return
+		}
+	}
 }
 
 func isUnfit(err error) bool {
@@ -217,7 +227,7 @@ func (c *Copy) shortestRest() time.Duration { return cmp.Or(c.poll, defaultPoll)
 func (c *Copy) lock() {
 	c.mu.Lock()
 	if c.woken == nil {
-		c.lacks, c.dirty, c.woken = map[string]*lack{}, map[string]bool{}, make(chan struct{}, 1)
+		c.lacks, c.failed, c.dirty, c.woken = map[string]*lack{}, map[string]bool{}, map[string]bool{}, make(chan struct{}, 1)
 	}
 }
 
@@ -267,7 +277,7 @@ func (c *Copy) Sources(sources []Source) {
 		if slices.ContainsFunc(last, func(had Source) bool { return same(had, s) }) {
 			continue
 		}
-		for name, l := range c.lacks {
+		for name, l := range c.failures {
 			delete(l.refused, s.Name)
 			if isSourceFault(l.err) {
 				c.dirty[name] = true
@@ -301,8 +311,8 @@ func (c *Copy) Recheck(name string) {
 func (c *Copy) retry(pick func(*lack) bool) (some bool) {
 	c.lock()
 	defer c.mu.Unlock()
-	for name, l := range c.lacks {
-		if l.err != nil && !l.until.IsZero() && pick(l) {
+	for name, l := range c.failures {
+		if !l.until.IsZero() && pick(l) {
 			l.refused, c.dirty[name], some = nil, true, true
 		}
 	}

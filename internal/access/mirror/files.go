@@ -153,8 +153,11 @@ func (p *pass) duplicate(ctx context.Context, from, to string, e filelist.Entry)
 // file whatever the record says, since a mistake here would lose a member's work.
 func (p *pass) recorded(ctx context.Context, name string) (disk.Stamp, error) {
 	was := p.record.get(name)
+	if was.Name == "" {
+		return disk.Stamp{}, nil
+	}
 	stamp, err := p.stampAt(name)
-	if err != nil || was.Name == "" || !stamp.Type.IsRegular() {
+	if err != nil || !stamp.Type.IsRegular() {
 		return disk.Stamp{}, nil //nolint:nilerr // it is not, and vacate tells why
 	}
 	if same, _ := p.holds(ctx, name, was.Entry); !same {

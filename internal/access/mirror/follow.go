@@ -210,15 +210,16 @@ func (c *Copy) sweep() {
 		c.mu.Unlock()
 		return
 	}
-	if len(c.unswept) == 0 {
-		c.unswept = c.record.names()
-	}
-	some := c.unswept[:min(len(c.unswept), cmp.Or(c.swept, sweptAtOnce))]
-	c.unswept = c.unswept[len(some):]
-	p := &pass{Copy: c, root: root}
-	for _, name := range some {
-		was := c.record.get(name)
-		if was.Name == "" || c.wantAt(name).leave {
+	p, left, some := &pass{Copy: c, root: root}, cmp.Or(c.swept, sweptAtOnce), c.record.from(c.unswept)
+	c.unswept = ""
+	for was := range some {
+		name := was.Name
+		if left == 0 {
+			c.unswept = name
+			break
+		}
+		left--
+		if c.wantAt(name).leave {
 			continue
 		}
 		stamp, err := p.stampOfKnown(path.Clean(name))

@@ -313,7 +313,7 @@ func (c *Copy) readDay(day time.Time, yield func(Version) bool) bool {
 // readHistory goes with reading a record.
 func (c *Copy) readHistory(found *record) {
 	read := &history{orders: readOrders(c.Folder)}
-	for _, had := range found.files {
+	for had := range found.from("") {
 		read.latest = max(read.latest, had.since.Time)
 	}
 	for v := range c.endedOn(c.historyDays()...) {

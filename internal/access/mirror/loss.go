@@ -101,7 +101,7 @@ func (p *pass) noteBeginning(o *orders) bool {
 	if _, err := p.root.Stat(BinFolder); err != nil {
 		return true
 	}
-	for _, had := range p.record.files { // only this goroutine changes it
+	for had := range p.record.from("") {
 		o.Began = min(o.Began, cmp.Or(had.since.Time, o.Began))
 	}
 	return true
@@ -127,9 +127,9 @@ func placeAmong(places []string, name string) (place string) {
 // census counts the copy's files in each of those.
 func (p *pass) census(places []string) map[string]int {
 	counts := map[string]int{}
-	for name, had := range p.record.files { // only this goroutine changes it
+	for had := range p.record.from("") {
 		if !had.IsFolder() {
-			counts[placeAmong(places, name)]++
+			counts[placeAmong(places, had.Name)]++
 		}
 	}
 	return counts

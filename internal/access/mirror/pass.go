@@ -74,6 +74,7 @@ type pass struct {
 	settled  map[string]*lack    // names that are right once the disk has been synced
 	transfer transfer
 	finished inbox
+	written  batch
 	workers  workers
 
 	reckon   bool  // the disk has lately been full
@@ -104,7 +105,7 @@ func (p *pass) run(ctx context.Context) (err error) {
 		counter.Store(0)
 	}
 	working, stop := context.WithCancel(ctx)
-	p.finishing = func(c *content) { p.workers.add(c, func() { p.finish(working, c) }) }
+	p.finishing = func(c *content) { p.finishSoon(working, c) }
 	err = p.work(working)
 	stop()
 	p.workers.Wait()
@@ -155,6 +156,7 @@ func (p *pass) work(ctx context.Context) error {
 				return err
 			}
 		}
+		p.transfer.findHelp(p)
 		if p.hasWork() {
 			continue
 		} else if len(p.contents) == 0 {
@@ -220,7 +222,7 @@ func (p *pass) takeDirty() map[string]*lack {
 		p.unnoted, p.noted = p.noted, next
 	}
 	round := make(map[string]*lack, len(p.dirty))
-	for name, l := range p.lacks {
+	for name, l := range p.failures {
 		if len(p.dirty) == 0 || !p.lasting {
 			break
 		} else if errors.Is(l.err, errSameName) { // the other may have gone
@@ -257,6 +259,7 @@ func (p *pass) outcome(name string, l *lack, err error) {
 	if p.lacks[name] == nil {
 		p.lacks[name] = l
 	}
+	p.failed[name] = true
 	l.err, l.rest = err, min(max(2*l.rest, p.shortestRest()), longestRest)
 	if disk.Full(err) { // another program may make room at any time
 		l.rest = p.shortestRest()

@@ -9,10 +9,9 @@ import (
 	"hash/fnv"
 	"io"
 	"io/fs"
-	"maps"
+	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,6 +19,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/core/packed"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -102,8 +103,8 @@ type record struct {
 	unfit    bool // no line can be added to the file as it is
 
 	mu    sync.Mutex // guards the rest, and is never held while the disk is used
-	files map[string]copied
-	bySum map[filelist.Sum][]string // but for empty files
+	files packed.Map
+	bySum packed.Map // has a sumKey for each file that is not empty
 }
 
 // id tells the sites, and the parts of a site, that are copied into one folder apart.
@@ -174,7 +175,7 @@ func (c *Copy) load() (anew bool, _ error) {
 	if !known && strings.HasPrefix(text, "wick-mirror ") && !strings.HasPrefix(text, firstHeading) && !strings.HasPrefix(text, recordHeading) {
 		return false, fmt.Errorf("%s is a copy that a newer wick made: upgrade wick", c.Folder)
 	}
-	found := &record{files: map[string]copied{}, bySum: map[filelist.Sum][]string{}}
+	found := &record{}
 	r.read, r.lines, r.unfit = info, 0, id != c.id() || !strings.HasPrefix(text, recordHeading) || !strings.HasSuffix(text, "\n")
 	for line := range strings.Lines(text) {
 		line, whole := strings.CutSuffix(line, "\n")
@@ -269,7 +270,7 @@ func (c *Copy) closeRecord(root *os.Root) error {
 }
 
 // outdated reports whether most of the record's lines are.
-func (r *record) outdated() bool { return r.lines > 2*len(r.files)+100 }
+func (r *record) outdated() bool { return r.lines > 2*r.files.Len()+100 }
 
 // rewrite leaves one line for each file, if the record needs that.
 func (c *Copy) rewrite(root *os.Root) error {
@@ -278,12 +279,12 @@ func (c *Copy) rewrite(root *os.Root) error {
 		return nil
 	}
 	text := bytes.NewBufferString(recordHeading + c.id() + "\n")
-	for _, name := range r.names() {
-		text.WriteString(r.files[name].line())
+	for had := range r.from("") {
+		text.WriteString(had.line())
 	}
 	err := replace(root, r.name, text)
 	if err == nil {
-		r.unfit, r.lines = false, len(r.files)
+		r.unfit, r.lines = false, r.files.Len()
 		r.read, err = root.Stat(r.name)
 	}
 	return err
@@ -303,46 +304,89 @@ func replace(root *os.Root, name string, text *bytes.Buffer) error {
 	return root.Rename(name+".new", name)
 }
 
+func (c copied) pack(b []byte) []byte {
+	b = packed.AppendNumbers(append(b, c.since.Stamp.Run[:]...), c.since.Time, int64(c.since.Stamp.Count), c.Size, int64(c.stamp))
+	return append(b, c.Sum[:]...)
+}
+
+func unpack(name string, value []byte) (c copied) {
+	var count, stamp int64
+	run := edition.Run(value)
+	c.Sum = filelist.Sum(packed.CutNumbers(value[len(run):], &c.since.Time, &count, &c.Size, &stamp))
+	c.Name, c.stamp, c.since.Stamp = name, uint64(stamp), edition.Stamp{Run: run, Count: uint64(count)}
+	return c
+}
+
+// shortSum is how much of a hash a sumKey has.
+const shortSum = 4
+
+func sumKey(sum filelist.Sum, name string) string { return string(sum[:shortSum]) + name }
+
 func (r *record) get(name string) copied {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.files[name]
+	return r.at(name)
+}
+
+// at runs under mu.
+func (r *record) at(name string) copied {
+	if value, found := r.files.Get(make([]byte, 0, 96), name); found {
+		return unpack(name, value)
+	}
+	return copied{}
+}
+
+// from goes in order through all that is recorded now, from a name on.
+func (r *record) from(first string) iter.Seq[copied] {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	files := r.files
+	r.files.Fork()
+	return func(yield func(copied) bool) {
+		for name, value := range files.From(first) {
+			if !yield(unpack(string(name), value)) {
+				return
+			}
+		}
+	}
 }
 
 // names returns all names in order.
-func (r *record) names() []string {
-	r.mu.Lock()
-	names := slices.Collect(maps.Keys(r.files))
-	r.mu.Unlock()
-	slices.Sort(names)
+func (r *record) names() (names []string) {
+	for had := range r.from("") {
+		names = append(names, had.Name)
+	}
 	return names
 }
 
 // namesOf returns a few of the names that have a hash.
-func (r *record) namesOf(sum filelist.Sum) []string {
+func (r *record) namesOf(sum filelist.Sum) (names []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	names := r.bySum[sum]
-	return slices.Clone(names[:min(len(names), 3)])
+	for key := range r.bySum.From(sumKey(sum, "")) {
+		if !bytes.HasPrefix(key, sum[:shortSum]) || len(names) == 3 {
+			break
+		} else if had := r.at(string(key[shortSum:])); had.Sum == sum {
+			names = append(names, had.Name)
+		}
+	}
+	return names
 }
 
 // set forgets a name if it is given nothing.
 func (r *record) set(name string, now copied) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if old := r.files[name]; old.Size > 0 {
-		r.bySum[old.Sum] = slices.DeleteFunc(r.bySum[old.Sum], func(other string) bool { return other == name })
-		if len(r.bySum[old.Sum]) == 0 {
-			delete(r.bySum, old.Sum)
-		}
+	if old := r.at(name); old.Size > 0 {
+		r.bySum.Delete(sumKey(old.Sum, name))
 	}
 	if now.Name == "" {
-		delete(r.files, name)
+		r.files.Delete(name)
 		return
 	}
-	r.files[name] = now
+	r.files.Put(name, now.pack(make([]byte, 0, 96)))
 	if now.Size > 0 {
-		r.bySum[now.Sum] = append(r.bySum[now.Sum], name)
+		r.bySum.Put(sumKey(now.Sum, name), nil)
 	}
 }
 

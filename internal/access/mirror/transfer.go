@@ -4,12 +4,8 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
-	"errors"
-	"io"
-	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -20,6 +16,10 @@ import (
 const (
 	lanes     = 4
 	laneAhead = 8 << 20 // the bytes that one lane has asked for and not yet got
+	// On a slow line it asks only for what comes within aheadTime.
+	aheadTime   = 4 * time.Second
+	firstWindow = 2*partSize + chunkSize
+	leastWindow = partSize + chunkSize
 	// requestWeight is what a request counts for at least, which bounds their number.
 	requestWeight = 2 << 10
 	// Each change's small files have a queue of their own, so that they wait for no earlier file. A source has up to this many.
@@ -30,9 +30,10 @@ const (
 
 // A transfer fetches parts. Each queue has one source and up to four connections, called lanes.
 type transfer struct {
-	mu     sync.Mutex
-	queues []*queue
-	added  int
+	mu      sync.Mutex
+	queues  []*queue
+	added   int
+	sources []Source
 }
 
 type queue struct {
@@ -46,6 +47,9 @@ type queue struct {
 	weight  int64 // of what waits or is on its way
 	lanes   int
 	ahead   int64 // what one lane may have asked for
+
+	helpers map[string]*helper
+	lent    int // parts that their lanes have asked for
 }
 
 // fetching is how far the transfer has come with one content.
@@ -57,6 +61,8 @@ type fetching struct {
 	out      int    // parts that lanes have asked for
 	waits    bool   // it is in its queue's heap
 	over     bool   // it has been handed on
+	single   bool   // a bundle has not brought it
+	verified bool   // one has, and its file has yet to be synced
 	err      error
 }
 
@@ -124,7 +130,10 @@ func (t *transfer) add(ctx context.Context, p *pass, contents []*content, conn *
 			count, q.ahead = min(lanes, 1+q.weight/laneAhead), laneAhead
 		}
 		for ; int64(q.lanes) < count; q.lanes++ {
-			l := &lane{pass: p, queue: q, conn: conn, unasked: unasked, stall: firstStall}
+			l := &lane{pass: p, queue: q, conn: conn, unasked: unasked, stall: firstStall, window: laneAhead}
+			if q.weight > worthHelp {
+				l.window = firstWindow
+			}
 			p.workers.Go(l.run)
 			conn = nil
 		}
@@ -186,17 +195,25 @@ func (t *transfer) giveUp(p *pass, c *content, why error) {
 func (t *transfer) keepOnly(sources []Source) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	isGone := func(name string) bool {
+		return !slices.ContainsFunc(sources, func(s Source) bool { return s.Name == name })
+	}
+	t.sources = sources
 	t.queues = slices.DeleteFunc(t.queues, func(q *queue) bool {
-		gone := !slices.ContainsFunc(sources, func(s Source) bool { return s.Name == q.source.Name })
-		if gone {
+		for name, h := range q.helpers {
+			if isGone(name) {
+				h.stop()
+			}
+		}
+		if isGone(q.source.Name) {
 			q.stop()
 		}
-		return gone
+		return isGone(q.source.Name)
 	})
 }
 
-// take returns the next part to ask for. The caller holds the transfer's lock.
-func (q *queue) take() (part, bool) {
+// take returns the next part to ask for, if its content fits. The caller holds the transfer's lock.
+func (q *queue) take(fits func(*content) bool) (part, bool) {
 	for len(q.waiting) > 0 {
 		c := q.waiting[0]
 		var s part
@@ -205,6 +222,8 @@ func (q *queue) take() (part, bool) {
 			heap.Pop(&q.waiting)
 			c.waits = false
 			continue
+		case !fits(c):
+			return part{}, false
 		case len(c.returned) > 0:
 			s, c.returned = c.returned[0], c.returned[1:]
 		default:
@@ -217,258 +236,4 @@ func (q *queue) take() (part, bool) {
 		}
 	}
 	return part{}, false
-}
-
-// A lane is one connection of a queue at a time.
-type lane struct {
-	*pass
-	queue   *queue
-	conn    *connection
-	unasked map[filelist.Entry]*content
-	stall   time.Duration
-
-	// The transfer's lock guards these.
-	ahead   int64 // the weight of what it has asked for
-	stopped bool  // its connection is of no more use
-	left    bool  // it has found nothing more to do, and its queue no longer counts it
-}
-
-// run fetches parts until none is left. It dials again after a break for as long as that brings anything.
-// A break that brings nothing is blamed on the file that was due, and a second one on the source.
-func (l *lane) run() {
-	var err error
-	for fruitless := 0; fruitless < 2; l.conn = nil {
-		if l.conn == nil {
-			l.conn, err = l.connect(l.queue.ctx, l.queue.source)
-			if err != nil {
-				break
-			}
-		}
-		var gained bool
-		gained, err = l.pipeline()
-		if err == nil {
-			return
-		}
-		fruitless++
-		if gained {
-			fruitless = 0
-		}
-	}
-	t, q := &l.transfer, l.queue
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	l.leave()
-	if q.lanes > 0 {
-		return
-	}
-	for _, c := range q.waiting {
-		if !c.over {
-			c.err = cmp.Or(c.err, err)
-			l.handOn(c)
-		}
-	}
-}
-
-// leave takes the lane from its queue, and the queue from the transfer if that was its last. The caller holds the transfer's lock.
-func (l *lane) leave() {
-	t, q := &l.transfer, l.queue
-	if l.left {
-		return
-	}
-	l.left = true
-	q.lanes--
-	if q.lanes == 0 {
-		t.queues = slices.DeleteFunc(t.queues, func(other *queue) bool { return other == q })
-		q.stop()
-	}
-}
-
-// pipeline uses one connection until it breaks, or until the lane has left its queue.
-func (l *lane) pipeline() (gained bool, err error) {
-	t, conn := &l.transfer, l.conn
-	stop := sync.OnceFunc(func() {
-		conn.Close()
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		l.stopped = true
-		l.queue.change.Broadcast()
-	})
-	t.mu.Lock()
-	l.stopped = false
-	t.mu.Unlock()
-	ctx, cancel := context.WithCancel(l.queue.ctx)
-	stopped := make(chan struct{})
-	context.AfterFunc(ctx, func() { stop(); close(stopped) })
-	defer func() { cancel(); <-stopped }()
-
-	asked := make(chan part, laneAhead/requestWeight)
-	go l.askAll(asked)
-	buffer := make([]byte, chunkSize)
-	take := func(s part, weight int64, receive func(*part) (refusal, broke error)) {
-		var refusal error
-		from := s.from
-		if err == nil {
-			refusal, err = receive(&s)
-			l.meter.received.Add(s.from - from)
-			gained = gained || s.from > from || refusal != nil
-			if err != nil {
-				stop()
-			}
-			if err != nil && (!gained || !isBroken(err)) {
-				refusal = err
-			}
-		}
-		l.done(s, s.from-from, weight, refusal)
-	}
-	for _, e := range conn.first {
-		if c := l.unasked[contentKey(e)]; c != nil {
-			delete(l.unasked, contentKey(e))
-			gained = true
-			take(c.part(0), 0, func(s *part) (_, _ error) { return nil, l.store(s, conn.unasked, buffer) })
-		} else if err == nil {
-			_, _ = io.CopyN(io.Discard, conn.unasked, e.Size) // the next read tells of a failure
-		}
-	}
-	if conn.unasked != nil {
-		gained = true
-		if err == nil { // the connection has served the list
-			err = drain(conn.unasked)
-		}
-		if err != nil {
-			stop()
-		}
-		t.mu.Lock()
-		conn.unasked = nil
-		l.queue.change.Broadcast()
-		t.mu.Unlock()
-	}
-	for s := range asked {
-		take(s, s.weight(), func(s *part) (_, _ error) { return l.receive(s, buffer, func() bool { return len(asked) > 0 }) })
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if l.left {
-		return gained, nil
-	}
-	return gained, cmp.Or(err, error(&brokenError{errNoSource}))
-}
-
-func (s part) weight() int64 { return max(s.to-s.from, requestWeight) }
-
-// done takes back a part that the lane has asked for, whatever has become of it.
-func (l *lane) done(s part, got, weight int64, refusal error) {
-	t, q := &l.transfer, l.queue
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s.out--
-	l.ahead, q.weight = l.ahead-weight, max(0, q.weight-max(got, requestWeight))
-	s.err = cmp.Or(s.err, refusal)
-	if s.err == nil && s.from < s.to {
-		s.returned = append(s.returned, s)
-		q.push(s.content)
-	}
-	l.handOn(s.content)
-	q.change.Broadcast()
-}
-
-// askAll sends requests while there is room. A failure to write shows when the reply is read.
-func (l *lane) askAll(asked chan<- part) {
-	defer close(asked)
-	for first := true; ; first = false {
-		s, ok := l.next()
-		if !ok {
-			return
-		}
-		asked <- s
-		l.conn.ask(l.requestFor(s, first))
-	}
-}
-
-func (p *pass) requestFor(s part, first bool) string {
-	var fields string
-	if s.suspect {
-		fields = filelist.VerifyHeader + ": 1\r\n"
-	}
-	if first && p.list != nil && p.list.edition != "" { // which makes sure that this holder has the list's files
-		fields += filelist.EditionHeader + ": " + p.list.edition + "\r\n"
-	}
-	if p.mending != nil && p.mending.fromHistory {
-		return request(historyPrefix+filelist.ContentURL(p.atSite(s.content), s.from, s.to-s.from), fields)
-	}
-	return request(filelist.ContentURL(p.atSite(s.content), s.from, s.to-s.from), fields)
-}
-
-// atSite returns a content with a name that the site has for it.
-func (p *pass) atSite(c *content) filelist.Entry {
-	return filelist.Entry{Name: cmp.Or(p.list, &listing{}).prefix + c.name, Size: c.Size, Sum: c.Sum}
-}
-
-// next waits for a part and the room for it. It reports false once the connection has stopped, or the lane has nothing left.
-func (l *lane) next() (part, bool) {
-	t, q := &l.transfer, l.queue
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	// Room for the largest part comes first, so that none waits here while another lane is idle.
-	for need := int64(partSize); !l.stopped; need = partSize + chunkSize { // waiting for more lets small files' requests go out together
-		if l.ahead+need <= q.ahead {
-			if s, ok := q.take(); ok {
-				l.ahead += s.weight()
-				return s, true
-			} else if l.ahead == 0 && l.conn.unasked == nil {
-				l.leave()
-				break
-			}
-		}
-		if l.conn.requests.Buffered() == 0 {
-			q.change.Wait()
-			continue
-		}
-		t.mu.Unlock()
-		if l.conn.requests.Flush() != nil {
-			l.conn.requests.Reset(io.Discard)
-		}
-		t.mu.Lock()
-	}
-	return part{}, false
-}
-
-// receive reads the reply for a part. A refusal concerns only that file.
-func (l *lane) receive(s *part, buffer []byte, othersWait func() bool) (refusal, broke error) {
-	conn, small, stalled := l.conn, !s.large(), new(atomic.Bool)
-	timer := time.AfterFunc(l.stall, func() {
-		if small && othersWait() {
-			stalled.Store(true)
-			conn.Close()
-		}
-	})
-	status, _, body, err := conn.reply()
-	timer.Stop()
-	switch fault := passingFault(status); {
-	case err != nil && stalled.Load():
-		l.stall *= 2
-		return &brokenError{errUnavailable}, err
-	case err != nil:
-		return nil, err
-	case isBehind(fault):
-		return nil, fault
-	case fault != nil:
-		refusal = fault
-	case status == http.StatusFailedDependency:
-		refusal = errSiteCannotRead
-	case status != http.StatusOK:
-		refusal = errNotServed
-	default:
-		if err := l.store(s, body, buffer); err != nil {
-			return nil, err
-		}
-	}
-	return refusal, drain(body)
-}
-
-// drain reads the short rest of a reply.
-func drain(body io.Reader) error {
-	if _, err := io.CopyN(io.Discard, body, maxHeader); !errors.Is(err, io.EOF) {
-		return &brokenError{errors.New("the site sends more than it was asked for")}
-	}
-	return nil
 }

@@ -3,6 +3,8 @@ package edition
 import (
 	"encoding/binary"
 	"iter"
+
+	"lanternwick.org/wick/internal/core/packed"
 )
 
 // An edition keeps its paths packed, under keys whose bytes are in the order of the paths or of the stamps.
@@ -28,7 +30,9 @@ func (r Entries) pack(b []byte) []byte {
 	return b
 }
 
-func unpack(value []byte) (entries Entries) {
+func unpack(value []byte) Entries { return appendUnpacked(nil, value) }
+
+func appendUnpacked(entries Entries, value []byte) Entries {
 	for r := (reader{data: value, trusting: true}); len(r.data) > 0; {
 		entries = append(entries, r.entry(Path{Folder: reserved}, Stamp{r.run(), r.number(maxCount)}))
 	}
@@ -39,6 +43,32 @@ func unpack(value []byte) (entries Entries) {
 func (e Edition) At(p Path) Entries {
 	value, _ := e.paths.Get(make([]byte, 0, 96), p.key())
 	return unpack(value)
+}
+
+// Matcher returns a test of whether a path is Matched and surely has a content. It is quickest for paths in their order.
+func (h *Holder) Matcher() func(Path, Content) bool {
+	var finger packed.Finger
+	var value []byte
+	var entries Entries
+	return func(p Path, c Content) bool {
+		value, _ = h.edition.paths.GetNext(&finger, value[:0], p.key())
+		entries = appendUnpacked(entries[:0], value)
+		return entries.Is(c) && h.Matched(p)
+	}
+}
+
+// Present goes in order through the names that begin with top's, but for those that are surely deleted.
+func (e Edition) Present(top Path) iter.Seq2[string, Content] {
+	return func(yield func(string, Content) bool) {
+		var entries Entries
+		for key, value := range e.paths.From(top.key()) {
+			entries = appendUnpacked(entries[:0], value)
+			content, _ := entries.Sure()
+			if p := pathBy(key); !p.under(top) || content.Kind != Absent && !yield(p.Name, content) {
+				return
+			}
+		}
+	}
 }
 
 // from goes through the paths from one on, also those of later folders.

@@ -84,6 +84,9 @@ func (h *Holder) Withdraw(paths ...Path) {
 // Matched reports whether the last scan of a path found it just as the edition has it now.
 // Only then is the folder's file the one that an Unhashed entry stands for.
 func (h *Holder) Matched(p Path) bool {
+	if h.unmatched.isEmpty() {
+		return true
+	}
 	_, unmatched := h.unmatched.get(&sighting{path: p})
 	return !unmatched
 }

@@ -22,6 +22,8 @@ func (t *tree[T]) fork() {
 	t.nodes = shallow.Clone()
 }
 
+func (t tree[T]) isEmpty() bool { return t.nodes == nil || t.nodes.Len() == 0 }
+
 func (t tree[T]) put(item T) { t.nodes.ReplaceOrInsert(item) }
 
 func (t tree[T]) remove(item T) { t.nodes.Delete(item) }

@@ -61,17 +61,34 @@ func (m Map) slotOf(key string) (found slot) {
 
 // Get appends a key's value to a buffer.
 func (m Map) Get(buffer []byte, key string) (_ []byte, found bool) {
-	s := m.slotOf(key)
-	if s.page == nil {
-		return buffer, false
+	return m.GetNext(&Finger{}, buffer, key)
+}
+
+// A Finger is where the last key was found. It is only for one snapshot.
+type Finger struct {
+	*page
+	after int
+}
+
+// GetNext is Get, and several times as quick if the key is the one after the last.
+func (m Map) GetNext(f *Finger, buffer []byte, key string) (_ []byte, found bool) {
+	var from, to int
+	if f.page != nil {
+		from, to = f.find(f.after, key)
 	}
-	from, to := s.find(key)
+	if from == to {
+		*f = Finger{page: m.slotOf(key).page}
+		if f.page != nil {
+			from, to = f.find(0, key)
+		}
+	}
+	f.after = to
 	if from == to {
 		return buffer, false
 	}
-	_, rest := cutText(s.items[from:])
+	_, rest := cutText(f.items[from:])
 	value, _ := cutText(rest)
-	return value.appendTo(buffer, s.value), true
+	return value.appendTo(buffer, f.value), true
 }
 
 // From goes in order through the keys from one on, with their values. Both hold only until the next.
@@ -81,7 +98,7 @@ func (m Map) From(from string) iter.Seq2[[]byte, []byte] {
 		if first.page == nil {
 			return
 		}
-		at, _ := first.find(from)
+		at, _ := first.find(0, from)
 		var c cursor
 		m.pages.AscendGreaterOrEqual(first, func(s slot) bool {
 			for c.rest, at = s.items[at:], 0; c.next(s.page); {
@@ -101,7 +118,7 @@ func (m *Map) Put(key string, value []byte) {
 		m.pages.ReplaceOrInsert(slot{"", &page{owner: m.owner}})
 	}
 	s := m.slotOf(key)
-	from, to := s.find(key)
+	from, to := s.find(0, key)
 	var room [256]byte
 	s = m.splice(s, from, to, s.appendItem(room[:0], key, value))
 	if from == to {
@@ -119,7 +136,7 @@ func (m *Map) Delete(key string) {
 	if s.page == nil {
 		return
 	}
-	from, to := s.find(key)
+	from, to := s.find(0, key)
 	if from == to {
 		return
 	}
@@ -166,8 +183,8 @@ func (m *Map) split(s slot) {
 	}
 }
 
-// find returns where a key's item lies in the page. If it has none, that is the empty place where it would.
-func (p *page) find(key string) (from, to int) {
+// find returns where a key's item lies in the page, from an item on. If it has none, that is the empty place where it would.
+func (p *page) find(from int, key string) (_, to int) {
 	common := sharedBy(key, p.key)
 	for from < len(p.items) {
 		own, rest := cutText(p.items[from:])
@@ -211,6 +228,9 @@ func appendText[T string | []byte](b []byte, whole T, base string) []byte {
 }
 
 func cutText(b []byte) (_ text, after []byte) {
+	if b[0]|b[1] < 0x80 {
+		return text{int(b[0]), b[2 : 2+int(b[1])]}, b[2+int(b[1]):]
+	}
 	shared, n := binary.Uvarint(b)
 	size, more := binary.Uvarint(b[n:])
 	b = b[n+more:]

@@ -143,6 +143,11 @@ func (s *Site) lacking(v *view) bool {
 	return false
 }
 
+// lacksMuch reports whether a copy would gain by asking several holders at once.
+func (s *Site) lacksMuch() bool {
+	return slices.ContainsFunc(s.replicas(), func(c *replica) bool { return c.Progress().IsMuch() })
+}
+
 func (s *Site) gained() (files int64) {
 	for _, c := range *s.copies.Load() {
 		files += c.reached.Load().Gained

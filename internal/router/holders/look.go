@@ -138,7 +138,7 @@ func (s *Site) keepLooking(p *period) {
 	defer meetings.Wait()
 	from, byInvitation, lastMet, gained := anyPick(), false, time.Now(), s.gained()
 	for looks := 0; p.Err() == nil; {
-		first, stuck := p.first(), s.lacking(s.view()) && s.gained() == gained
+		first, stuck := p.first(), s.lacking(s.view()) && (s.gained() == gained || s.lacksMuch())
 		gained = s.gained()
 		if first == nil || !first.fresh() || stuck && len(p.met())+1 < int(s.picks()) {
 			byInvitation = s.look(p, &meetings, from, s.link(byInvitation)) && !byInvitation

@@ -162,7 +162,8 @@ func (m *meeting) dialWithin(port home.Port) net.Conn {
 		name, isPart := strings.CutPrefix(r.URL.Path, filelist.PartPrefix)
 		part, ok := filelist.ParsePart(r.URL.RawQuery)
 		if !isPart || !ok {
-			panic(http.ErrAbortHandler)
+			http.NotFound(w, r)
+			return
 		}
 		get := func(ctx context.Context, from, size int64) *gift {
 			return m.ask(ctx, port, filelist.ContentURL(filelist.Entry{Name: name, Size: part.Whole, Sum: part.Sum}, from, size), size)

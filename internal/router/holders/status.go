@@ -128,8 +128,8 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	problem := v.untaken
 	f.Copied = v.taken
 	for _, c := range s.replicas() {
-		for _, entries := range v.Edition().Under(edition.Path{Folder: folderAt(c.id.Port)}) {
-			if content, sure := entries.Sure(); !sure {
+		for _, content := range v.Edition().Present(edition.Path{Folder: folderAt(c.id.Port)}) {
+			if content.Kind == edition.Unknown {
 				f.InDoubt++
 			} else if content.Kind == edition.Unhashed {
 				f.Pending++
