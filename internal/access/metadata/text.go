@@ -101,7 +101,9 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 	matter, rest := FrontMatter(text)
 	s.fields(matter)
 	start := bytes.TrimSpace(text[:min(len(text), 4*headSize)])
-	s.fields(bytes.Join(keyword().FindAll(start, -1), []byte("\n")))
+	if has(start, 0, ":") || bytes.Contains(start, []byte("\n:")) || bytes.Contains(start, []byte("#+")) { // the pattern alone took half of a large folder's first scan
+		s.fields(bytes.Join(keyword().FindAll(start, -1), []byte("\n")))
+	}
 	if markdown || matter != nil {
 		s.fields(headerLine().Find(start))
 		if block := titleBlock().FindSubmatch(start); block != nil {

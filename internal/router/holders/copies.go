@@ -26,6 +26,7 @@ type replica struct {
 	further bool // it lies within the main folder's copy
 	moved   chan struct{}
 	reached atomic.Pointer[reached]
+	unsure  atomic.Pointer[unsure]
 }
 
 // reached is how far a copy has come towards an edition.

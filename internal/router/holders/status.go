@@ -128,13 +128,8 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	problem := v.untaken
 	f.Copied = v.taken
 	for _, c := range s.replicas() {
-		for _, content := range v.Edition().Present(edition.Path{Folder: folderAt(c.id.Port)}) {
-			if content.Kind == edition.Unknown {
-				f.InDoubt++
-			} else if content.Kind == edition.Unhashed {
-				f.Pending++
-			}
-		}
+		unsure := c.countUnsure(v.Edition())
+		f.InDoubt, f.Pending = f.InDoubt+unsure.inDoubt, f.Pending+unsure.pending
 		reached, copied := c.reached.Load(), c.Progress()
 		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id) && !s.mayBeAhead(c), f.Copied && reached.copied
 		f.BytesLeft, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Lacking+reached.Lacking
@@ -166,6 +161,30 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	}
 	f.InStep = f.Step == control.InStep
 	return f
+}
+
+// unsure counts the files of which one edition does not know the content.
+type unsure struct {
+	of               edition.Vector
+	inDoubt, pending int
+}
+
+// countUnsure goes through each edition only once, since "wick holder join" keeps asking.
+func (c *replica) countUnsure(e edition.Edition) *unsure {
+	if last := c.unsure.Load(); last != nil && slices.Equal(last.of, e.Vector()) {
+		return last
+	}
+	counts := &unsure{of: e.Vector()}
+	for _, content := range e.Present(edition.Path{Folder: folderAt(c.id.Port)}) {
+		if content.Kind == edition.Unknown {
+			counts.inDoubt++
+		}
+		if content.Kind == edition.Unhashed {
+			counts.pending++
+		}
+	}
+	c.unsure.Store(counts)
+	return counts
 }
 
 // step has the first holder scan, if the follower has all that it knows of.
