@@ -88,6 +88,7 @@ func (a *app) mend(ctx context.Context, b *home.Block, service home.Service, m *
 		if err != nil {
 			return err
 		}
+		_, _ = a.router().Keepers(ctx, service.Folder) // waits until they too serve what is mended
 	}
 	for _, left := range []struct {
 		entries []filelist.Entry

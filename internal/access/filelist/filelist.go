@@ -57,7 +57,7 @@ func IsEdition(text string) bool {
 
 // The limits of a list. They bound what a site can make a mirror hold.
 const (
-	MaxEntries = 1_000_000
+	MaxEntries = 2_000_000
 	MaxBytes   = 256 << 20
 	MaxName    = edition.MaxName
 	MaxSize    = 1 << 44

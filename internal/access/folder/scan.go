@@ -28,6 +28,7 @@ type scan struct {
 	confirm bool
 
 	outcome
+	took time.Duration
 }
 
 // An outcome says what the edition may lack after a scan.
@@ -50,7 +51,9 @@ func (h *Handler) nextScan(ask func(*scan)) *round[scan] {
 
 func (h *Handler) joinScan(ask func(*scan)) *round[scan] {
 	return h.scans.join(h.Stop, ask, func(s *scan) time.Duration {
+		began := time.Now()
 		s.outcome = h.scan(*s)
+		s.took = time.Since(began)
 		if s.hashes && s.err == nil {
 			h.rehashSlowly()
 		}

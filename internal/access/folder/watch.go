@@ -27,7 +27,7 @@ const (
 
 	// A folder of manyFiles is worth notifications. With them it is scanned whole once in restPerFile for each.
 	manyFiles   = 1000
-	restPerFile = time.Millisecond
+	restPerFile = 3 * time.Millisecond
 	// A hint is taken up once no other has come for hintCalm, so that a file is seldom seen half written.
 	hintCalm = 200 * time.Millisecond
 	// mostHints is where a whole scan is about as cheap.
@@ -199,12 +199,14 @@ func (h *Handler) Watch(ctx context.Context) {
 		// Virtual time stands still meanwhile, and would never go on while anything waits for the system.
 		notified := h.hints.want(h.isLarge() && time.Since(began) > 0, came)
 		whole := !notified || began.Sub(swept) >= time.Duration(files)*cmp.Or(h.restPerFile, restPerFile)
-		h.joinScan(func(s *scan) { s.hashes, s.whole = true, s.whole || whole }).await(ctx) // Away tells what is wrong
-		if whole {
+		next := h.joinScan(func(s *scan) { s.hashes, s.whole = true, s.whole || whole })
+		if !next.await(ctx) { // Away tells of all else that is wrong
+			return
+		} else if next.value.whole {
 			swept = time.Now()
 		}
-		rest := min(scanRest*time.Since(began), mostScanRest)
-		if whole && notified {
+		rest := min(scanRest*next.value.took, mostScanRest)
+		if next.value.whole && notified {
 			rest = 0
 		}
 		if !pause(ctx.Done(), rest) || !awaitHint(ctx, came, leastScanRest-rest) {

@@ -9,7 +9,9 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"sync"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
@@ -18,6 +20,7 @@ import (
 // Many small files are asked for in bundles, and reach the disk together. See journal/large-folders.md.
 const (
 	leastBundled = 32
+	syncEvery    = 200 * time.Millisecond
 	// bundledNames keeps a request within what any server reads.
 	bundledNames = 4 << 10
 )
@@ -38,6 +41,8 @@ func (l *lane) receiveBundle(files []part, buffer []byte) error {
 	if fault := passingFault(status); err != nil || isBehind(fault) {
 		return cmp.Or(err, fault)
 	}
+	parts := &opener{root: l.root}
+	defer parts.close()
 	for i := 0; i < len(files) && status == http.StatusOK; i++ {
 		s, content := &files[i], buffer[:files[i].Size]
 		_, err := io.ReadFull(body, buffer[:1])
@@ -48,7 +53,7 @@ func (l *lane) receiveBundle(files []part, buffer []byte) error {
 		if err != nil {
 			return &brokenError{fmt.Errorf("a file broke off: %w", err)}
 		}
-		if given && sha256.Sum256(content) == s.Sum && l.write(s.path(), content) == nil { // or else the next try tells why
+		if given && sha256.Sum256(content) == s.Sum && writeIn(parts, s.path(), content) == nil { // or else the next try tells why
 			s.from, s.verified = s.to, true
 			s.missing.Store(0)
 			l.meter.bytes.Add(s.Size)
@@ -58,8 +63,11 @@ func (l *lane) receiveBundle(files []part, buffer []byte) error {
 	return drain(body)
 }
 
-func (p *pass) write(name string, content []byte) error {
-	file, err := disk.OpenIn(p.root, name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+func writeIn(parts *opener, name string, content []byte) error {
+	if folder, err := parts.folderOf(name); err == nil && disk.WriteIn(folder, path.Base(name), content) == nil {
+		return nil
+	}
+	file, err := disk.OpenIn(parts.root, name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
@@ -91,6 +99,10 @@ func (p *pass) finishSoon(ctx context.Context, c *content) {
 		p.workers.Go(func() {
 			for all := b.take(c.place); len(all) > 0; all = b.take(c.place) {
 				p.finishAll(ctx, c.place, all)
+				select {
+				case <-ctx.Done():
+				case <-time.After(syncEvery):
+				}
 			}
 		})
 	}

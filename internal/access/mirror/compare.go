@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -21,14 +22,13 @@ func (p *pass) related(round map[string]*lack) []string {
 	for name := range round {
 		all[name] = true
 		for bare := strings.TrimSuffix(name, "/"); bare != "."; bare = path.Dir(bare) {
-			seen := all[bare+"/"] && bare+"/" != name
+			if all[bare+"/"] && bare+"/" != name {
+				break
+			}
 			for _, other := range []string{bare, bare + "/"} {
 				if other != name && !all[other] && (p.record.get(other).Name != "" && p.Delete || p.aimed.at(other).live()) {
 					all[other] = true
 				}
-			}
-			if seen {
-				break
 			}
 		}
 	}
@@ -92,7 +92,7 @@ func (p *pass) lackAt(name string) *lack {
 
 // differences returns the folders to make sure of, and the files that the copy lacks.
 func (p *pass) differences(ctx context.Context, live []want, round map[string]*lack) (folders, files []want, _ error) {
-	unfit := p.nameCheck()
+	unfit, absent := p.nameCheck(), map[string]bool{}
 	for _, w := range live {
 		if ctx.Err() != nil {
 			return nil, nil, ctx.Err()
@@ -100,10 +100,11 @@ func (p *pass) differences(ctx context.Context, live []want, round map[string]*l
 		err := unfit(w.Name)
 		if err == nil && w.IsFolder() {
 			folders = append(folders, w)
+			absent[path.Clean(w.Name)] = p.found == nil && errors.Is(p.enter(path.Clean(w.Name)), fs.ErrNotExist)
 			continue
 		}
 		var has bool
-		if err == nil {
+		if err == nil && !absent[path.Dir(w.Name)] {
 			has, err = p.inStep(ctx, w)
 		}
 		switch c := p.coming[w.Name]; {

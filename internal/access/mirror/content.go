@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -36,6 +37,7 @@ type content struct {
 	source  Source          // has no Dial if there is none
 	suspect bool            // what came last time did not match
 	round   int
+	urgency int    // small contents share a queue if they share this
 	got     []byte // the note, as the pass found it
 	missing atomic.Int64
 	old     disk.Stamp // of what has the first name, if that is expendable
@@ -54,7 +56,7 @@ func contentKey(e filelist.Entry) filelist.Entry { return filelist.Entry{Size: e
 func (id contentID) parts() int64 { return max(1, (id.Size+partSize-1)/partSize) }
 func (id contentID) large() bool  { return id.Size > partSize }
 func (id contentID) path() string {
-	return fmt.Sprintf("%s%s/%s-%d", id.place, partsFolder, id.Sum, id.Size)
+	return id.place + partsFolder + "/" + id.Sum.String() + "-" + strconv.FormatInt(id.Size, 10)
 }
 
 // A part is a stretch of a content that is still to come.
@@ -125,8 +127,14 @@ func (p *pass) fetch(ctx context.Context, files []want, round map[string]*lack) 
 
 // newContent finds how much of a content is here from an attempt that was cut short.
 func (p *pass) newContent(id contentID, name string, l *lack) *content {
-	c := &content{contentID: id, name: name, wants: map[string]want{}, round: p.rounds}
+	c := &content{contentID: id, name: name, wants: map[string]want{}, round: p.rounds, urgency: p.rounds}
+	if p.fromBacklog {
+		c.urgency = 1
+	}
 	p.contents[id] = c
+	if !c.large() {
+		p.smallComing++
+	}
 	p.lock()
 	c.source, _ = p.sourceFor(l)
 	c.suspect = l.suspect
@@ -140,6 +148,13 @@ func (p *pass) newContent(id contentID, name string, l *lack) *content {
 	}
 	c.count()
 	return c
+}
+
+func (p *pass) dropContent(c *content) {
+	delete(p.contents, c.contentID)
+	if !c.large() {
+		p.smallComing--
+	}
 }
 
 // detach takes a name from the content that is on its way to it, and gives that up if no other name is left.
@@ -262,7 +277,7 @@ func (p *pass) seal(ctx context.Context, c *content) error {
 
 // conclude gives a content its names, or notes why it has not come. It fails only if the pass cannot go on.
 func (p *pass) conclude(ctx context.Context, c *content) error {
-	delete(p.contents, c.contentID)
+	p.dropContent(c)
 	names, stillWanted := slices.Sorted(maps.Keys(c.wants)), false
 	for i, name := range names {
 		delete(p.coming, name)

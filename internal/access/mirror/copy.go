@@ -85,6 +85,8 @@ type Copy struct {
 	changed bool              // the goal has, since the last sweep
 	known   bool              // they have been
 	ahead   map[string]Moment // the last changes of paths, where the goal lacks them
+	backlog backlog           // which only a pass changes
+	resumes bool              // a pass has left that to the next
 	sources []Source
 	err     error // of the last pass
 	woken   chan struct{}
@@ -150,7 +152,7 @@ type Status struct {
 func (c *Copy) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := Status{Read: c.known && !c.whole, Lacking: len(c.lacks), Gained: c.meter.gained.Load(), Err: c.err}
+	s := Status{Read: c.known && !c.whole, Lacking: len(c.lacks) + len(c.backlog.files), Gained: c.meter.gained.Load(), Err: c.err}
 	for _, change := range c.ahead {
 		if !s.Ahead.Covers(change.Stamp) {
 			s.Ahead = s.Ahead.With(change.Stamp)
@@ -216,8 +218,10 @@ type meter struct{ files, allFiles, bytes, allBytes, received, pending, gained a
 
 // Progress may be called at any time.
 func (c *Copy) Progress() Progress {
+	c.lock()
+	defer c.mu.Unlock()
 	m := &c.meter
-	return Progress{int(m.files.Load()), int(m.allFiles.Load()), m.bytes.Load(), m.allBytes.Load(), m.received.Load(), int(m.pending.Load())}
+	return Progress{int(m.files.Load()), int(m.allFiles.Load()) + len(c.backlog.files), m.bytes.Load(), m.allBytes.Load() + c.backlog.bytes, m.received.Load(), int(m.pending.Load())}
 }
 
 func (c *Copy) patience() time.Duration     { return cmp.Or(c.Patience, defaultPatience) }
@@ -322,7 +326,7 @@ func (c *Copy) retry(pick func(*lack) bool) (some bool) {
 func (c *Copy) hasWork() bool {
 	c.lock()
 	defer c.mu.Unlock()
-	return c.whole || len(c.dirty) > 0
+	return c.whole || c.resumes || len(c.dirty) > 0
 }
 
 func (c *Copy) wantAt(name string) want {

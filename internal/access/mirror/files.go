@@ -169,6 +169,7 @@ func (p *pass) recorded(ctx context.Context, name string) (disk.Stamp, error) {
 // vacate takes a name from whatever has it, and gives it to the successor unless that is "". The site's file goes to the bin, at the place
 // that vacate returns. Anything else is the member's, and goes to ChangedFolder. If known is the file's stamp, it need not be read.
 func (p *pass) vacate(ctx context.Context, name string, known disk.Stamp, successor string) (binned string, _ error) {
+	p.closeFolders()
 	if err := cmp.Or(p.enter(path.Dir(name)), p.adopted()); err != nil {
 		return "", err
 	}
@@ -235,7 +236,14 @@ func (p *pass) install(ctx context.Context, from string, w want, known disk.Stam
 		end = SetBack
 	}
 	return p.record.put(w.Entry, w.since.orNow(), func() (disk.Stamp, error) {
-		binned, err := p.vacate(ctx, w.Name, known, from)
+		stamp, isNew := p.stampOfKnown, was.Name == "" && p.takesFreeName(from, w.Name)
+		var binned string
+		var err error
+		if isNew {
+			stamp = p.into.stamp
+		} else {
+			binned, err = p.vacate(ctx, w.Name, known, from)
+		}
 		if err != nil {
 			return disk.Stamp{}, err
 		} else if binned != "" {
@@ -247,8 +255,25 @@ func (p *pass) install(ctx context.Context, from string, w want, known disk.Stam
 		p.result.Fetched++
 		p.meter.files.Add(1)
 		p.meter.gained.Add(1)
-		return p.stampOfKnown(w.Name)
+		return stamp(w.Name)
 	})
+}
+
+// takesFreeName is the short way for a name that nothing has, with one call to the system in place of twenty.
+func (p *pass) takesFreeName(from, name string) bool {
+	if p.enter(path.Dir(name)) != nil || p.adopted() != nil {
+		return false
+	}
+	old, err := p.outOf.folderOf(from)
+	folder, failed := p.into.folderOf(name)
+	p.touched[path.Dir(name)] = true
+	return err == nil && failed == nil && disk.RenameIfFree(old, path.Base(from), folder, path.Base(name)) == nil
+}
+
+// closeFolders comes before any folder may lose its name.
+func (p *pass) closeFolders() {
+	p.outOf.close()
+	p.into.close()
 }
 
 func (p *pass) makeFolder(ctx context.Context, w want) error {
@@ -277,6 +302,7 @@ func (p *pass) remove(ctx context.Context, w want, among int) (err error) {
 	name, binned := strings.TrimSuffix(w.Name, "/"), ""
 	p.touched[path.Dir(name)] = true
 	if w.IsFolder() {
+		p.closeFolders()
 		_ = p.root.Remove(name) // only an empty one goes
 		p.entered.Delete(name)
 	} else if binned, err = p.vacate(ctx, name, disk.Stamp{}, ""); err != nil {

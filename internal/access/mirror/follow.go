@@ -9,7 +9,6 @@ import (
 	"iter"
 	"maps"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -121,8 +120,7 @@ func (c *Copy) findAhead(g goal) map[string]Moment {
 			note(v.Entry, v.Until)
 		}
 	}
-	for _, name := range c.record.names() {
-		had := c.record.get(name)
+	for had := range c.record.from("") {
 		note(had.Entry, had.since)
 	}
 	return ahead
@@ -210,21 +208,18 @@ func (c *Copy) sweep() {
 		c.mu.Unlock()
 		return
 	}
-	p, left, some := &pass{Copy: c, root: root}, cmp.Or(c.swept, sweptAtOnce), c.record.from(c.unswept)
+	there := opener{root: root}
+	defer there.close()
+	left, some := cmp.Or(c.swept, sweptAtOnce), c.record.from(c.unswept)
 	c.unswept = ""
 	for was := range some {
-		name := was.Name
 		if left == 0 {
-			c.unswept = name
+			c.unswept = was.Name
 			break
 		}
 		left--
-		if c.wantAt(name).leave {
-			continue
-		}
-		stamp, err := p.stampOfKnown(path.Clean(name))
-		if err != nil || stamp.Type.IsDir() != was.IsFolder() || !was.IsFolder() && checksum(stamp) != was.stamp {
-			c.Recheck(name)
+		if !there.finds(was) && !c.wantAt(was.Name).leave {
+			c.Recheck(was.Name)
 		}
 	}
 }
@@ -295,8 +290,8 @@ func (c *Copy) Held() (held []filelist.Entry, _ error) {
 	if err := c.loadOnce(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	for _, name := range c.record.names() {
-		held = append(held, c.record.get(name).Entry)
+	for had := range c.record.from("") {
+		held = append(held, had.Entry)
 	}
 	return held, nil
 }

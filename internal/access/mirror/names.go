@@ -36,12 +36,45 @@ func (p *pass) stampAt(name string) (disk.Stamp, error) {
 
 // stampOfKnown is stampAt for a name that the pass has just given.
 func (p *pass) stampOfKnown(name string) (disk.Stamp, error) {
-	directory, err := disk.OpenIn(p.root, path.Dir(name), os.O_RDONLY|syscall.O_NONBLOCK)
+	s := opener{root: p.root}
+	defer s.close()
+	return s.stamp(name)
+}
+
+// An opener keeps a folder open for as long as the names lie in it.
+type opener struct {
+	root   *os.Root
+	folder string
+	open   *os.File
+	err    error
+}
+
+func (s *opener) folderOf(name string) (*os.File, error) {
+	if folder := path.Dir(name); folder != s.folder {
+		s.close()
+		s.folder = folder
+		s.open, s.err = disk.OpenIn(s.root, folder, os.O_RDONLY|syscall.O_NONBLOCK)
+	}
+	return s.open, s.err
+}
+
+func (s *opener) stamp(name string) (disk.Stamp, error) {
+	folder, err := s.folderOf(name)
 	if err != nil {
 		return disk.Stamp{}, err
 	}
-	defer directory.Close()
-	return disk.StampIn(directory, path.Base(name))
+	return disk.StampIn(folder, path.Base(name))
+}
+
+// finds reports whether a file or folder is still as it was recorded.
+func (s *opener) finds(was copied) bool {
+	stamp, err := s.stamp(path.Clean(was.Name))
+	return err == nil && stamp.Type.IsDir() == was.IsFolder() && (was.IsFolder() || checksum(stamp) == was.stamp)
+}
+
+func (s *opener) close() {
+	s.open.Close()
+	*s = opener{root: s.root}
 }
 
 // enter returns nil if a name is that of a real folder.

@@ -52,20 +52,23 @@ type pass struct {
 	// found goes with mending. It has the stamp of each file when it was found to differ, and such a file goes to the bin.
 	found map[string]disk.Stamp
 
-	finishing func(*content) // has a whole content verified
-	root      *os.Root
-	spellings spelling.Index
-	entered   sync.Map          // the names that are known to be real folders
-	places    map[string]string // of folders
-	used      map[string]bool   // the places that are ready
-	touched   map[string]bool   // directories whose names have changed
-	unsynced  map[string]bool   // own files that have new lines
-	aside     map[string]string // for each place, where files are set aside
-	batch     map[string]string // and where they are put in the bin
-	batchTime time.Time
-	unjudged  []Version // have ended since the last flush
-	rounds    int
-	asked     time.Time // when it began to fetch
+	finishing   func(*content) // has a whole content verified
+	root        *os.Root
+	outOf, into opener // the folders of the last rename
+	spellings   spelling.Index
+	entered     sync.Map          // the names that are known to be real folders
+	places      map[string]string // of folders
+	used        map[string]bool   // the places that are ready
+	touched     map[string]bool   // directories whose names have changed
+	unsynced    map[string]bool   // own files that have new lines
+	aside       map[string]string // for each place, where files are set aside
+	batch       map[string]string // and where they are put in the bin
+	batchTime   time.Time
+	unjudged    []Version // have ended since the last flush
+	rounds      int
+	fromBacklog bool      // this round is
+	smallComing int       // contents
+	asked       time.Time // when it began to fetch
 
 	aimed    goal
 	unnoted  followed // the goal before that, on a follower
@@ -104,6 +107,7 @@ func (p *pass) run(ctx context.Context) (err error) {
 	for _, counter := range []*atomic.Int64{&p.meter.files, &p.meter.allFiles, &p.meter.bytes, &p.meter.allBytes} {
 		counter.Store(0)
 	}
+	p.outOf.root, p.into.root = p.root, p.root
 	working, stop := context.WithCancel(ctx)
 	p.finishing = func(c *content) { p.finishSoon(working, c) }
 	err = p.work(working)
@@ -157,7 +161,7 @@ func (p *pass) work(ctx context.Context) error {
 			}
 		}
 		p.transfer.findHelp(p)
-		if p.hasWork() {
+		if p.hasWork() || p.wantsMore() {
 			continue
 		} else if len(p.contents) == 0 {
 			return nil
@@ -187,6 +191,7 @@ func (p *pass) isInPlace() bool {
 func (p *pass) giveBack() {
 	p.lock()
 	defer p.mu.Unlock()
+	p.resumes = len(p.backlog.files) > 0
 	for name, l := range p.lacks {
 		if l.until.IsZero() || disk.Full(l.err) {
 			p.dirty[name] = true
@@ -201,9 +206,11 @@ func (p *pass) takeDirty() map[string]*lack {
 	p.mu.Unlock()
 	p.transfer.keepOnly(sources)
 	var all []string
+	var later backlog
 	var ahead map[string]Moment
 	if whole {
-		all, ahead = slices.AppendSeq(p.record.names(), aimed.names()), p.findAhead(aimed)
+		all, later = p.survey(aimed)
+		ahead = p.findAhead(aimed)
 		all = slices.AppendSeq(all, maps.Keys(ahead))
 	}
 	p.lock()
@@ -213,11 +220,16 @@ func (p *pass) takeDirty() map[string]*lack {
 			maps.DeleteFunc(ahead, func(_ string, change Moment) bool { return now.known.Covers(change.Stamp) })
 		}
 		p.whole, p.known, p.ahead = false, true, ahead
+		p.backlog, all = later, slices.AppendSeq(all, maps.Keys(p.lacks))
+	}
+	p.fromBacklog = whole || len(p.dirty) == 0 && p.wantsMore()
+	if p.fromBacklog {
+		all = append(all, p.backlog.take()...)
 	}
 	for _, name := range all {
 		p.dirty[name] = true
 	}
-	p.aimed = p.goal
+	p.aimed, p.resumes = p.goal, false
 	if next, follows := p.goal.(followed); follows {
 		p.unnoted, p.noted = p.noted, next
 	}
@@ -278,6 +290,7 @@ func (p *pass) wait(l *lack) {
 
 // flush makes the changes of names durable, and only then counts them as done.
 func (p *pass) flush() error {
+	p.closeFolders()
 	if len(p.batch) > 0 && len(p.touched) > 0 {
 		p.keepSlack()
 	}

@@ -26,7 +26,7 @@ const (
 	// historyPatience is long, since a follower first has to hash what an earlier release has put in its bin.
 	historyPatience = 30 * time.Minute
 	// mostVersions bounds what a follower can make its first holder's machine hold.
-	mostVersions = 4 * filelist.MaxEntries
+	mostVersions = 2 * filelist.MaxEntries
 )
 
 // A Recollection is what one follower knows of a site's past.

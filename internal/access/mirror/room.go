@@ -125,7 +125,7 @@ func (p *pass) fit(begun []*content, round map[string]*lack) []*content {
 			return false
 		}
 		p.leftOut = true
-		delete(p.contents, c.contentID)
+		p.dropContent(c)
 		for name := range c.wants {
 			delete(p.coming, name)
 			p.outcome(name, round[name], errNoRoom)

@@ -145,7 +145,7 @@ func (t *transfer) add(ctx context.Context, p *pass, contents []*content, conn *
 }
 
 func (t *transfer) queueFor(ctx context.Context, c *content, shared bool) *queue {
-	round, small := c.round, []*queue(nil)
+	round, small := c.urgency, []*queue(nil)
 	if c.large() || shared {
 		round = 0
 	}

@@ -44,8 +44,9 @@ func (e Edition) Covers(stamps ...Stamp) bool { return e.seen.Covers(stamps...) 
 // Under goes through the paths whose names begin with top's, deleted ones too, in the order of their bytes.
 func (e Edition) Under(top Path) iter.Seq2[Path, Entries] {
 	return func(yield func(Path, Entries) bool) {
-		for c := range e.from(top) {
-			if !c.Path.under(top) || !yield(c.Path, c.Entries) {
+		prefix := top.key()
+		for key, value := range e.paths.From(prefix) {
+			if string(key[:min(len(key), len(prefix))]) != prefix || !yield(pathBy(key), unpack(value)) {
 				return
 			}
 		}

@@ -9,25 +9,53 @@ import (
 	"iter"
 	"slices"
 	"strings"
-
-	"github.com/google/btree"
 )
 
-// mostItems is where a page is split. A look-up goes through half of one.
-const mostItems = 48
+const (
+	// mostItems is where a page is split. A look-up goes through half of one.
+	mostItems = 48
+	// mostPages is where a chapter is. The first change after a fork copies the list of chapters, and one of them.
+	mostPages = 256
+)
 
 // A Map is cheap to copy, and a copy is a snapshot that any goroutine may read. Once it has been copied,
 // Fork must come before the next change. The zero Map is empty.
 type Map struct {
-	pages *btree.BTreeG[slot]
-	owner *byte // of the pages that no copy shares
-	size  int
+	chapters *index[*index[*page]]
+	owner    *byte // of all that no copy shares
+	size     int
 }
 
-// A slot has the keys from its own up to the next one's. The first has the empty key.
-type slot struct {
-	from string
-	*page
+// An index has parts, each with the keys from its own up to the next one's. The first also has all before it.
+type index[T any] struct {
+	from  []string
+	parts []T
+	owner *byte
+}
+
+func (x *index[T]) find(key string) int {
+	at, found := slices.BinarySearch(x.from[1:], key)
+	if found {
+		at++
+	}
+	return at
+}
+
+func (x *index[T]) ownedBy(owner *byte) *index[T] {
+	if x.owner == owner {
+		return x
+	}
+	return &index[T]{slices.Clone(x.from), slices.Clone(x.parts), owner}
+}
+
+func (x *index[T]) insert(at int, from string, part T) {
+	x.from, x.parts = slices.Insert(x.from, at, from), slices.Insert(x.parts, at, part)
+}
+
+// remove reports whether the index is empty then.
+func (x *index[T]) remove(at int) bool {
+	x.from, x.parts = slices.Delete(x.from, at, at+1), slices.Delete(x.parts, at, at+1)
+	return len(x.parts) == 0
 }
 
 type page struct {
@@ -38,25 +66,18 @@ type page struct {
 }
 
 // Fork has later changes leave all copies alone.
-func (m *Map) Fork() {
-	m.owner = new(byte)
-	if m.pages != nil {
-		shallow := *m.pages // Clone writes to its receiver, which other goroutines may be reading
-		m.pages = shallow.Clone()
-	}
-}
+func (m *Map) Fork() { m.owner = new(byte) }
 
 // Len returns the number of keys.
 func (m Map) Len() int { return m.size }
 
-func (m Map) slotOf(key string) (found slot) {
-	if m.pages != nil {
-		m.pages.DescendLessOrEqual(slot{from: key}, func(s slot) bool {
-			found = s
-			return false
-		})
+// pageOf returns nil if the map is empty.
+func (m Map) pageOf(key string) *page {
+	if m.size == 0 {
+		return nil
 	}
-	return found
+	chapter := m.chapters.parts[m.chapters.find(key)]
+	return chapter.parts[chapter.find(key)]
 }
 
 // Get appends a key's value to a buffer.
@@ -77,7 +98,7 @@ func (m Map) GetNext(f *Finger, buffer []byte, key string) (_ []byte, found bool
 		from, to = f.find(f.after, key)
 	}
 	if from == to {
-		*f = Finger{page: m.slotOf(key).page}
+		*f = Finger{page: m.pageOf(key)}
 		if f.page != nil {
 			from, to = f.find(0, key)
 		}
@@ -94,93 +115,105 @@ func (m Map) GetNext(f *Finger, buffer []byte, key string) (_ []byte, found bool
 // From goes in order through the keys from one on, with their values. Both hold only until the next.
 func (m Map) From(from string) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		first := m.slotOf(from)
-		if first.page == nil {
+		if m.size == 0 {
 			return
 		}
-		at, _ := first.find(0, from)
-		var c cursor
-		m.pages.AscendGreaterOrEqual(first, func(s slot) bool {
-			for c.rest, at = s.items[at:], 0; c.next(s.page); {
-				if !yield(c.key, c.value) {
-					return false
+		chapters := m.chapters.parts[m.chapters.find(from):]
+		pagesBefore := chapters[0].find(from)
+		bytesBefore, _ := chapters[0].parts[pagesBefore].find(0, from)
+		room := make([]byte, 160)
+		c := cursor{key: room[:0:64], value: room[64:]}
+		for _, chapter := range chapters {
+			for _, p := range chapter.parts[pagesBefore:] {
+				for c.rest, bytesBefore = p.items[bytesBefore:], 0; c.next(p); {
+					if !yield(c.key, c.value) {
+						return
+					}
 				}
 			}
-			return true
-		})
+			pagesBefore = 0
+		}
 	}
+}
+
+// own returns where a key's page is, once no copy shares that or the way to it.
+func (m *Map) own(key string) (chapter *index[*page], chapterAt, pageAt int) {
+	m.chapters = m.chapters.ownedBy(m.owner)
+	chapterAt = m.chapters.find(key)
+	chapter = m.chapters.parts[chapterAt].ownedBy(m.owner)
+	m.chapters.parts[chapterAt], pageAt = chapter, chapter.find(key)
+	if p := chapter.parts[pageAt]; p.owner != m.owner {
+		chapter.parts[pageAt] = &page{p.key, p.value, slices.Clone(p.items), p.count, m.owner}
+	}
+	return chapter, chapterAt, pageAt
 }
 
 // Put sets a key's value.
 func (m *Map) Put(key string, value []byte) {
-	if m.pages == nil {
-		m.pages = btree.NewG(16, func(a, b slot) bool { return a.from < b.from })
-		m.pages.ReplaceOrInsert(slot{"", &page{owner: m.owner}})
+	if m.size == 0 {
+		m.chapters = &index[*index[*page]]{owner: m.owner}
+		m.chapters.insert(0, "", &index[*page]{[]string{""}, []*page{{owner: m.owner}}, m.owner})
 	}
-	s := m.slotOf(key)
-	from, to := s.find(0, key)
-	var room [256]byte
-	s = m.splice(s, from, to, s.appendItem(room[:0], key, value))
+	chapter, chapterAt, pageAt := m.own(key)
+	p := chapter.parts[pageAt]
+	from, to := p.find(0, key)
+	p.splice(from, to, p.appendItem(make([]byte, 0, 256), key, value))
 	if from == to {
-		s.count++
+		p.count++
 		m.size++
 	}
-	if s.count > mostItems {
-		m.split(s)
+	if p.count > mostItems {
+		first, second := p.halves()
+		chapter.parts[pageAt] = first
+		chapter.insert(pageAt+1, second.key, second)
+	}
+	if len(chapter.parts) > mostPages {
+		const half = mostPages / 2
+		m.chapters.parts[chapterAt] = &index[*page]{slices.Clone(chapter.from[:half]), slices.Clone(chapter.parts[:half]), m.owner}
+		m.chapters.insert(chapterAt+1, chapter.from[half], &index[*page]{slices.Clone(chapter.from[half:]), slices.Clone(chapter.parts[half:]), m.owner})
 	}
 }
 
 // Delete removes a key, if it is there.
 func (m *Map) Delete(key string) {
-	s := m.slotOf(key)
-	if s.page == nil {
+	if m.size == 0 {
 		return
 	}
-	from, to := s.find(0, key)
-	if from == to {
-		return
+	chapter, chapterAt, pageAt := m.own(key)
+	p := chapter.parts[pageAt]
+	if from, to := p.find(0, key); from < to {
+		p.splice(from, to, nil)
+		p.count--
+		m.size--
 	}
-	s = m.splice(s, from, to, nil)
-	s.count--
-	m.size--
-	if s.count == 0 && s.from != "" {
-		m.pages.Delete(s)
+	if p.count == 0 && chapter.remove(pageAt) {
+		m.chapters.remove(chapterAt)
 	}
 }
 
-// splice replaces some bytes of a page, or of a copy if that is shared.
-func (m *Map) splice(s slot, from, to int, item []byte) slot {
-	size := len(s.items) - (to - from) + len(item)
-	if s.owner != m.owner {
-		s.page = &page{s.key, s.value, slices.Concat(s.items[:from], item, s.items[to:]), s.count, m.owner}
-		m.pages.ReplaceOrInsert(s)
-		return s
+func (p *page) splice(from, to int, item []byte) {
+	if size := len(p.items) - (to - from) + len(item); size > cap(p.items) {
+		p.items = append(make([]byte, 0, size+size/4), p.items...)
 	}
-	if size > cap(s.items) {
-		s.items = append(make([]byte, 0, size+size/4), s.items...)
-	}
-	s.items = slices.Replace(s.items, from, to, item...)
-	return s
+	p.items = slices.Replace(p.items, from, to, item...)
 }
 
-func (m *Map) split(s slot) {
-	c, scratch := cursor{rest: s.items}, make([]byte, 0, len(s.items))
-	for half, count := range []int{s.count / 2, s.count - s.count/2} {
-		next := slot{s.from, &page{count: count, owner: m.owner}}
+func (p *page) halves() (first, second *page) {
+	c, scratch := cursor{rest: p.items}, make([]byte, 0, 4<<10)
+	next := func(count int) *page {
+		half := &page{count: count, owner: p.owner}
 		scratch = scratch[:0]
 		for i := range count {
-			c.next(s.page)
+			c.next(p)
 			if i == 0 {
-				next.key, next.value = string(c.key), string(c.value)
+				half.key, half.value = string(c.key), string(c.value)
 			}
-			scratch = appendText(appendText(scratch, c.key, next.key), c.value, next.value)
+			scratch = appendText(appendText(scratch, c.key, half.key), c.value, half.value)
 		}
-		next.items = slices.Clone(scratch)
-		if half == 1 {
-			next.from = next.key
-		}
-		m.pages.ReplaceOrInsert(next)
+		half.items = slices.Clone(scratch)
+		return half
 	}
+	return next(p.count / 2), next(p.count - p.count/2)
 }
 
 // find returns where a key's item lies in the page, from an item on. If it has none, that is the empty place where it would.

@@ -9,23 +9,24 @@ import (
 )
 
 func TestAMapAndItsSnapshotsAgreeWithPlainOnes(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		word := func() (text string) {
-			for range random.IntN(6) {
+			for range random.IntN(4 + 2*int(seed)) {
 				text += []string{"a", "b", "/", "\xff", strings.Repeat("long", 40)}[random.IntN(5)]
 			}
 			return text
 		}
 		var m Map
 		plain, snapshots := map[string]string{}, map[*Map]map[string]string{}
-		for step := range 4000 {
-			if random.IntN(300) == 0 {
+		steps := 2000 << seed
+		for step := range steps {
+			if random.IntN(steps/8) == 0 {
 				snapshots[new(m)] = maps.Clone(plain)
 				m.Fork()
 			}
 			key, value := word(), word()
-			if random.IntN(4000) < step {
+			if random.IntN(steps*7/8) < step {
 				for next := range m.From(key) {
 					key = string(next)
 					break

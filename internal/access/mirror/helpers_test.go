@@ -1,0 +1,96 @@
+//go:build unix
+
+package mirror
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+// narrow gives an origin a line on which each part takes a time.
+func (o *origin) narrow(each time.Duration) *origin {
+	line := make(chan struct{}, 1)
+	o.answer("", func(http.ResponseWriter, *http.Request) bool {
+		line <- struct{}{}
+		time.Sleep(each)
+		<-line
+		return false
+	})
+	return o
+}
+
+func TestAnotherHolderHelpsAsMuchAsItCan(t *testing.T) {
+	const parts = 40
+	film := noise(1, parts*partSize)
+	for name, c := range map[string]struct {
+		prepare func(*stage, *origin)
+		most    time.Duration
+	}{
+		"is as quick":  {func(_ *stage, o *origin) { o.narrow(time.Second) }, parts * time.Second * 10 / 16},
+		"is slow":      {func(_ *stage, o *origin) { o.narrow(10 * time.Second) }, (parts + 10) * time.Second},
+		"has nothing":  {func(_ *stage, o *origin) { o.contents.Clear() }, (parts + 1) * time.Second},
+		"falls silent": {func(s *stage, o *origin) { o.answer("", s.silence) }, (parts + 1) * time.Second},
+		"lies": {func(_ *stage, o *origin) {
+			o.answer("", func(w http.ResponseWriter, _ *http.Request) bool { _, _ = w.Write(make([]byte, partSize)); return true })
+		}, 2 * parts * time.Second},
+	} {
+		onStage(t, func(s *stage) {
+			f, second := s.follower(""), s.origin("second")
+			second.keep(film)
+			c.prepare(s, second)
+			f.Sources([]Source{s.first.narrow(time.Second).Source, second.Source})
+			s.putNow(files{"film": film})
+			time.Sleep(c.most)
+			synctest.Wait()
+			if read(s, f.Folder)["film"] != film {
+				s.Errorf("the other %s, and after %v the copy is at %+v", name, c.most, f.Progress())
+			}
+		})
+	}
+}
+
+// bundles has an origin answer them. It leaves some files out, spoils some, and breaks off once.
+func (o *origin) bundles() {
+	var files atomic.Int64
+	o.answer(filelist.BundlePath, func(w http.ResponseWriter, r *http.Request) bool {
+		wanted, _ := filelist.ParseBundle(r.URL.RawQuery)
+		for _, e := range wanted {
+			text, _ := o.contents.Load(e.Sum.String())
+			switch n := files.Add(1); {
+			case n == 1000:
+				panic(http.ErrAbortHandler)
+			case n%301 == 0:
+				fmt.Fprint(w, "-")
+			case n%302 == 0:
+				fmt.Fprint(w, "+", strings.Repeat("?", int(e.Size)))
+			default:
+				fmt.Fprint(w, "+", text)
+			}
+		}
+		return true
+	})
+}
+
+func TestAFirstCopyOfManyFilesComesInBundles(t *testing.T) {
+	onStage(t, func(s *stage) {
+		site := files{}
+		for i := range atOnce + 500 {
+			site[fmt.Sprint(i%40, "/a,b;c ", i)] = fmt.Sprint(i)
+		}
+		s.first.bundles()
+		s.put(site)
+		f := s.follower("")
+		time.Sleep(time.Second)
+		f.expect(site)
+		if asked, p := s.first.requests.Load(), f.Progress(); asked > int64(len(site)/8) || f.Status().Lacking > 0 || p.Files != len(site) || p.AllBytes != p.Bytes {
+			s.Errorf("after %d requests it is %+v, at %+v", asked, f.Status(), p)
+		}
+	})
+}
