@@ -81,6 +81,7 @@ type visit struct {
 	hear    func(message)
 	ended   func() // may be nil
 	over    bool
+	relayed []func() // wait for the files that were asked for within a meeting
 }
 
 // Meet has the holders of these blocks meet from the workload's start. Call it before the mesh runs.
@@ -184,8 +185,14 @@ func (p *part) begin(v *visit, met int, pick byte) {
 		old.end()
 	}
 	v.hear = func(m message) {
-		if p.lastMet = p.router.now; m.kind == difference {
+		p.lastMet = p.router.now
+		if m.kind == difference {
 			p.copy(m.number)
+		}
+		if m.kind == file {
+			done := v.relayed[0]
+			v.relayed = v.relayed[1:]
+			done()
 		}
 	}
 	v.ended = func() {
@@ -196,6 +203,11 @@ func (p *part) begin(v *visit, met int, pick byte) {
 	}
 	v.send(message{position, p.asked})
 	v.keepPinging()
+}
+
+func (v *visit) relay(size int, done func()) {
+	v.relayed = append(v.relayed, done)
+	v.send(message{askForFile, size})
 }
 
 func (v *visit) keepPinging() {

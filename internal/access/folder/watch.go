@@ -118,7 +118,7 @@ func (h *hints) listen(n *notifier, came chan struct{}) {
 		var event fsnotify.Event
 		select {
 		case event, open = <-n.Events:
-		case <-n.Errors: // some events were lost, and so the paths of the watched directories may be wrong
+		case <-n.Errors: //nolint:errcheck // some events were lost, and so the paths of the watched directories may be wrong
 			open = false
 		}
 		if place, err := filepath.Rel(n.top, event.Name); open && err == nil && (place == "." || !leftOut(filepath.Base(place))) {

@@ -36,7 +36,9 @@ func (d *Daemon) allow(allowed *home.Allowed) {
 	d.engine.Lock()
 	defer d.engine.Unlock()
 	for _, s := range d.services {
-		s.files.Rejudge()
+		if s.files != nil {
+			s.files.Rejudge()
+		}
 	}
 }
 
