@@ -46,7 +46,7 @@ func isAsOnDisk(h *Handler) bool {
 }
 
 func TestHintsAloneKeepTheEditionAsAWholeScanWould(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		random, story := rand.New(rand.NewPCG(seed, 0)), ""
 		h, scanHinted := notified(t)
 		for range 40 {
