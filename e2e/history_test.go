@@ -140,7 +140,7 @@ func TestAnErasureWaitsAndARekeyOrTheFollowerCancelsIt(t *testing.T) {
 			w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Follows[0].ErasesAt.IsZero() != want }))
 			w.tells(second, "replaced 8 B this router", "history", "essays")
 		}
-		w.fails(first, "only a follower's own member", "history", "erase", "essays", "lamps.txt", "--now")
+		w.fails(first, "only a second router's own member", "history", "erase", "essays", "lamps.txt", "--now")
 		for _, cancel := range []func(){
 			func() { w.run(second, "history", "erase", "essays", "/", "--cancel") },
 			func() { w.run(first, "history", "erase", "essays", "lamps.txt", "--cancel") },
