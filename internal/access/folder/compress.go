@@ -26,7 +26,7 @@ var (
 	acceptsGzip = regexp.MustCompile(`(?i)(^|,)\s*gzip\s*(;\s*q=(1|0\.0*[1-9])[\d.]*\s*)?(,|$)`)
 	packing     = make(chan struct{}, 1) // a compressor takes a megabyte
 	compressors = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
-	packed      packedTexts
+	gzipped     packedTexts
 )
 
 // sendFile is send, in gzip if that suits the content and its reader. The compressed text is a content of its own, with its
@@ -44,14 +44,14 @@ func (v *view) sendFile(w http.ResponseWriter, r *http.Request, file *content) {
 // sendPacked reports whether it has answered.
 func (v *view) sendPacked(w http.ResponseWriter, r *http.Request, file *content) bool {
 	key := string(v.tag(file.sum)) // or a quick answer would show that another site with this text has the same router
-	text := packed.hold(key, nil)
+	text := gzipped.hold(key, nil)
 	if text == nil {
 		text = v.pack(key, file)
 	}
 	if text == nil {
 		return false
 	}
-	defer packed.release(text)
+	defer gzipped.release(text)
 	if text.bytes != nil {
 		v.send(inGzip{w}, r, text.sum, bytes.NewReader(text.bytes))
 	}
@@ -65,7 +65,7 @@ func (v *view) pack(key string, file *content) *packedText {
 		return nil
 	}
 	defer giveBack()
-	text := packed.hold(key, nil) // the request before this one may have made it
+	text := gzipped.hold(key, nil) // the request before this one may have made it
 	if text != nil {
 		return text
 	}
@@ -84,7 +84,7 @@ func (v *view) pack(key string, file *content) *packedText {
 	if int64(out.Len()) < file.size*9/10 {
 		text.body = body{bytes.Clone(out.Bytes()), sha256.Sum256(out.Bytes())}
 	}
-	return packed.hold(key, text)
+	return gzipped.hold(key, text)
 }
 
 // inGzip names the coding only once the head is complete. Otherwise net/http states no length, by which an answer is queued and its size hidden.
