@@ -16,6 +16,9 @@ const (
 	pageBytes = 80 << 10
 	// A queue in which a page waits this long holds some up from one second into the next.
 	jammed Millis = 300
+	// A holder keeps the queue on its full leg about this short, and its other pages wait before that.
+	pacedQueue   Millis = 100
+	pacedPercent        = 75
 	// A line counts as full if this much of a second's rate was used, since a queue need not last the whole second.
 	fullPercent = 50
 	// A failure or a retry costs at least a timer's time, so it is not blamed for less.
@@ -94,7 +97,8 @@ func (x *Explainer) queues(p *phase) (suspects []Share) {
 				continue // flows wait for a dead link until its tunnel is given up
 			}
 			wait := p.waitIn(s.figure)
-			if longest = max(longest, wait); wait >= jammed {
+			longest = max(longest, wait)
+			if wait >= jammed || wait >= pacedQueue && s.figure.Busy >= pacedPercent {
 				lasting += second
 			}
 			weight := int(min(wait, second))
