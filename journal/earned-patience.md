@@ -45,4 +45,18 @@ A friend that stands still for a quarter of a second can raise one. Its links th
 ## The split's updates
 
 Steady links and others are now left up to 0.4 s apart, and [such a gap once doubled the updates](the-split.md). We played `lanternwick-split` on routing alone, with 24 doors scaled to 900.
-It took 202.6 million updates, and 202.3 million when nine in ten of the links that had been up for 10 s were left sooner.
+The same runs suggest why 9,000 real routers of 0.4.0 took 355 million. Their excess lay in the split itself, at 206 million against 0.2's 86, and not in the flapping or the heal. Each row is one run.
+
+| Conditions | Updates, millions |
+| --- | --- |
+| All links are left after about 0.9 s | 203 |
+| Nine in ten of those that had been up for 10 s are left sooner | 202 |
+| 2,000 false alarms | 233 |
+| Each hop is about 20 ms late; 60 ms | 265; 292 |
+| 20 ms late, and steady links are left sooner | 260 |
+| 2% of links are left up to 4 s late | 287 |
+| That, and 20 ms late | 313 |
+
+So the short patience adds nothing, and starved machines could explain most of the rest. A link that has read a packet late is trusted through four times that delay, up to 5 s, and is not stalling meanwhile. A few such links across a split are enough.
+That run had 37 saturated machines of 80, but did not record when links were left, so this is an inference. Pages asked as the split began had a slowest 1% of 5.4 s, against 4.6 before and 4.4 after, so the storm cost them a second at most.
+We did not try leaving such links at 0.9 s. It would take routes off every starved router at each of its stalls.

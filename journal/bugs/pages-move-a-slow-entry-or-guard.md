@@ -21,11 +21,12 @@ In one more case of 32 pictures, under each rule, they had not all come after fo
 
 **Cause.** A probe or a test waited behind the pages, while a leg on an idle link was quick, and a sound guard was condemned. In the two cases that are left, the tunnel put 35 s and 100 s of data into the line's buffer.
 A bound on the buffer does not end that. Of 45 cases with a line that has just fallen, the guard moved in one with a buffer of 3 s and in two with 10 s. The buffer stayed full, and a probe or a test got no answer for 30 s.
-A leg that is silent for over 30 s is given up, as it must be if the site is to come back in time. So what is left is the tunnel's to mend.
+A leg that is silent for over 30 s is given up, as it must be if the site is to come back in time. So that part was the tunnel's to mend.
 
 **Fix.** In part: the table's rules. An excuse by sessions lasts 16 s at most, since a dropper could pass one session of its own. The two waits rest on what the router measures itself.
 
-The tunnel now [finds a line's new rate within a second](../crowded-lines.md#a-line-that-has-just-become-slow), and a probe also waits for four of the link's longest recent round trips. Of 48 cases with 96 pictures, the guard moved in one, against three.
+The tunnel now [finds a line's new rate within a second](../crowded-lines.md#a-line-that-has-just-become-slow), and a probe also waits for four of the link's longest recent round trips. Of 48 cases with 96 pictures, the guard moved in one, against three. With other changes of the same hour it moved in five, and in none of 88 cases with 32 pictures.
+In the two of those that we traced, the line's buffer was empty again. The guard itself condemned the leg, since two pings had overtaken a probe whose echo was 9 to 13 s late. We suppose that it waited among the owner's pages. Left to try: answer no ping while an echo is unsent.
 
 **Tried and failed.**
 

@@ -36,7 +36,9 @@ func TestALineThatHasJustBecomeSlowIsFloodedOnlyOnce(t *testing.T) {
 		n, a, b := connect(t, seed, line{mbit: 20, delay: 10 * ms, queue: time.Hour}, 20)
 		n.transfer(a, b, 1<<20, time.Second)
 		a.line.mbit = 0.256
-		n.transfer(a, b, 300_000, 15*time.Second)
+		a.send(300_000)
+		n.expect("the line's rate is found", 3*time.Second, func() bool { return a.info().Rate < 48_000 })
+		n.drain(a, b, 12*time.Second)
 		for range 3 {
 			n.run(time.Duration(seed) * 500 * ms)
 			a.line.waits = nil
