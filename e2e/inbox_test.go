@@ -150,6 +150,7 @@ func (o *office) awaitOutboxes(routers ...*localmesh.Router) {
 func TestASecondRouterTakesSealedDeliveries(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
+		o.run(o.editor, "serve", "submissions", "8080", o.write("guidelines.txt", "guidelines")) // whose copy lies beside the deliveries
 		o.addSecond()
 		for _, name := range []string{"1", "2", "3"} { // none goes to the second router while the first is there
 			o.run(o.writer, "send", o.write(name, "direct"), o.link)

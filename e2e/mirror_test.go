@@ -33,7 +33,7 @@ func TestTheRecipesForAFolderAndItsMirror(t *testing.T) {
 	link := w.follow(ada, w.recipe("hosting.md", "A folder or a file", 1)[0])
 	w.check(owner.AwaitReachable(w.ctx, strings.Trim(strings.TrimPrefix(link, "http:"), "/")))
 	bo.Words["LINK"] = link
-	allow, mirror := w.recipe("hosting.md", "Authors and places", 2), w.recipe("hosting.md", "Copying a site", 3)
+	allow, mirror := w.recipe("hosting.md", "Authors and places", 3), w.recipe("hosting.md", "Copying a site", 3)
 
 	w.follow(bo, mirror[0])
 	expect(map[string]string{"index.html": "Welcome", "film.mp4": film, "old.txt": "old", "harbour.md": ""})
@@ -47,8 +47,12 @@ func TestTheRecipesForAFolderAndItsMirror(t *testing.T) {
 	}
 	expect(map[string]string{"harbour.md": signed, "old.txt": "old"})
 
+	w.follow(ada, allow[2])
+	const penned = "---\nauthor: Ada Quill\n---\nThe tides"
+	write(essays, "tides.md", penned)
 	write(archive, "notes.txt", "mine")
 	w.follow(bo, mirror[1])
+	expect(map[string]string{"tides.md": penned})
 	write(archive, "index.html", "Changed")
 	w.follow(bo, mirror[2])
 	expect(map[string]string{"old.txt": "", "notes.txt": "mine", "index.html": "Welcome", ".wick-mirror/changed/1/index.html": "Changed"})
