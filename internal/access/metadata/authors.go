@@ -202,7 +202,7 @@ func taggedName(tag string, rest []byte) string {
 	case tag[0] == 'T' && rest[2] == 0:
 		start, end = 7, 6+int(rest[3])
 	}
-	if start >= end || end > len(rest) {
+	if start >= end || end > min(len(rest), valueReach) {
 		return ""
 	}
 	return textOf(rest[start:end])
