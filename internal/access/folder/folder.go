@@ -138,7 +138,7 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 }
 
 func catchingUp(w http.ResponseWriter) {
-	http.Error(w, "This holder is catching up.", http.StatusTooEarly)
+	http.Error(w, "This router is catching up.", http.StatusTooEarly)
 }
 
 func unavailable(w http.ResponseWriter) {

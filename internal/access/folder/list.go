@@ -135,7 +135,7 @@ func (v *view) token(w http.ResponseWriter, r *http.Request, after string) (toke
 		w.Header().Set(filelist.UnorderedHeader, "1")
 		return token, true
 	case errors.Is(err, ErrOlder):
-		http.Error(w, "Your copy is newer than this holder's.", http.StatusConflict)
+		http.Error(w, "Your copy is newer than this router's.", http.StatusConflict)
 	case err != nil:
 		catchingUp(w)
 	}
