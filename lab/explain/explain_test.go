@@ -42,8 +42,14 @@ func play(t *testing.T, w *workload.Workload) *record.Run {
 
 func playOver(t *testing.T, w *workload.Workload, ideal bool) *record.Run {
 	t.Helper()
+	return playWith(t, w, sim.Options{Ideal: ideal})
+}
+
+func playWith(t *testing.T, w *workload.Workload, o sim.Options) *record.Run {
+	t.Helper()
+	o.Seed, o.WatchRoutes, o.Warmup, o.Workers = 1, true, 20*time.Second, 1
 	dir := t.TempDir()
-	if err := sim.New(w, sim.Options{Seed: 1, Ideal: ideal, WatchRoutes: true, Warmup: 20 * time.Second, Workers: 1}).Play(t.Context(), dir, sim.Script{}); err != nil {
+	if err := sim.New(w, o).Play(t.Context(), dir, sim.Script{}); err != nil {
 		t.Fatal(err)
 	}
 	run, err := record.Read(dir)
@@ -202,21 +208,12 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 }
 
 func TestTheSecondRoundTripIsCalledTheHandshake(t *testing.T) {
-	run := play(t, calm(t))
-	two := report.Build(run).Explanation.Bands[0]
+	two := report.Build(playWith(t, calm(t), sim.Options{AfterHandshake: true})).Explanation.Bands[0]
 	trip := 2 * two.FirstByte
 	if got := two.Causes[explain.Handshake]; got < trip/2 || got > trip || two.Causes[explain.Padding] > two.Wait/4 {
 		t.Errorf("a round trip takes about %d ms with its padding: %+v", trip, two)
 	}
-	// These would be the records if requests travelled with their hellos.
-	j := run.Journals[0]
-	for i := range j.Fetches {
-		j.Fetches[i].FirstByte, j.Fetches[i].Wait = j.Fetches[i].FirstByte-trip, j.Fetches[i].Wait-trip
-	}
-	for i := range j.Deliveries {
-		j.Deliveries[i].At -= trip
-	}
-	if one := report.Build(run).Explanation.Bands[0]; one.Causes[explain.Handshake] != 0 {
+	if one := report.Build(play(t, calm(t))).Explanation.Bands[0]; one.Causes[explain.Handshake] != 0 {
 		t.Errorf("with one round trip: %+v", one)
 	}
 }

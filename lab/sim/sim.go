@@ -43,6 +43,8 @@ type Options struct {
 	Public bool
 	// AllGuards sets owner.Holding.AllGuards on every block.
 	AllGuards bool
+	// AfterHandshake has readers send nothing early, as their setting first_requests can.
+	AfterHandshake bool
 	// Strangers lists, in ascending order, the routers that know no secret link.
 	Strangers []int
 	// Unfilled, if set, picks answers that get no filler, although real routers give it to all. Studies of leaks
