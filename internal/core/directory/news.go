@@ -31,18 +31,17 @@ type news struct {
 
 func (n *news) end() int { return n.first + len(n.queue) }
 
-// tell queues news for the next tick. A trickle goes out as whole records, which
-// saves each hop a round trip, and a flood as names. But friends already have
-// nearly all of what we get while catching up, so a flood of that is left out.
+// tell queues news for the next tick. A trickle of claims goes out as whole records, which saves
+// each hop a round trip. Nobody waits for a later beacon, and friends already have nearly all of
+// what we get while catching up, so those go out as names, and a flood of the last is left out.
 func (d *Directory) tell(news item, kind change) {
 	n := &d.news
-	if !d.take(&n.pushes[kind], pushRate) {
-		if news.record = nil; !d.catchUp.done() {
-			n.leftOut = true
-			return
-		}
+	trickle, done := d.take(&n.pushes[kind], pushRate), d.catchUp.done()
+	if !trickle && !done {
+		n.leftOut = true
+		return
 	}
-	if kind == newBeacon { // these are nearly all news, and nobody waits for one
+	if !trickle || !done || kind == newBeacon {
 		news.record = nil
 	}
 	n.queue = append(n.queue, news)
