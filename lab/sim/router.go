@@ -286,7 +286,9 @@ func (s *Sim) keepOldDisks() {
 }
 
 func (d *disk) clone() *disk {
-	return &disk{store: d.store.Clone(), state: d.state, earlyFloor: d.earlyFloor, holdings: slices.Clone(d.holdings)}
+	copied := *d
+	copied.store, copied.holdings, copied.dayKeys.Content = d.store.Clone(), slices.Clone(d.holdings), slices.Clone(d.dayKeys.Content)
+	return &copied
 }
 
 func (r *Router) diskAfter(kind workload.Disk) *disk {
