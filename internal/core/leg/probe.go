@@ -15,6 +15,8 @@ const (
 	pageEvery = MaxSilence / 2
 	// A page may stand in a queue for this long between two pieces of its trickle.
 	pageQueue = 1500 * time.Millisecond
+	// No ping overtakes this much of a page. So sessions that get no further, as when they are being cut off too, do not keep a probe from being late.
+	pageStart = 2560
 	// A late probe is lost once this many pings, one after another, have overtaken it.
 	overtakers = 2
 	// A probe may be waiting behind the leg's own sessions, whose number a site or a reader chooses. While those get
@@ -31,6 +33,7 @@ type probe struct {
 	sent      time.Duration
 	moved     time.Duration // when it was sent, or more of it came back
 	queuedAt  time.Duration // when a session last got further since then
+	passedAt  time.Duration // when one did that was past its start
 	pings     int           // sent after it since then; 0 unless it is late
 }
 
@@ -40,7 +43,12 @@ func (l *Leg) carried(total int) {
 	if l.carriedAt = now; p == nil || total <= p.got || now > p.moved+longestExcuse {
 		return
 	}
-	if p.queuedAt = now; l.stalled() { // pings overtake any page that waits
+	p.queuedAt = now
+	if total <= pageStart {
+		return
+	}
+	p.passedAt = now
+	if l.stalled() { // pings overtake any page that waits
 		p.pings = 0
 		l.loop.Wake(l.task)
 	}
@@ -188,7 +196,7 @@ func (l *Leg) judge() (answered bool, next time.Duration) {
 	}
 	overdue := p.moved + l.timeout()
 	if p.got >= shortProbe {
-		overdue = p.silentSince() + l.timeout() + pageQueue
+		overdue = max(p.moved, p.passedAt) + l.timeout() + pageQueue
 	}
 	switch {
 	case now < overdue:
