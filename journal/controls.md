@@ -21,7 +21,8 @@ An owner's honest friend has one slow way on, and a crowd asks for 100 or 1,000 
 | --- | --- | --- | --- |
 | After 8 s of silent legs (an earlier try, on another mesh) | 3 | 1 | 0 |
 | After eleven controls are lost in 30 s | 1 | 1 | 0 |
-| **The same, once the router's own backlog must have drained** | 0 | 0 | Not run |
+| The same, once the router's own backlog must have drained | 0 | 0 | Not run |
+| **The same in 20 s,** beside [a window on the leg](admission.md) | 0 | 0 | 0 |
 
 We had expected half a minute to be enough. But the first bytes of every page go ahead of a control, and stay queued after their flows have closed.
 So a router counts 1.25 s for each branch of its own legs, which is 5 KiB at 32 kbit/s. An echo clears that count whenever it passes 20 s, or a busy site would never leave a black hole.

@@ -28,6 +28,8 @@ A leg that is silent for over 30 s is given up, as it must be if the site is to 
 The tunnel now [finds a line's new rate within a second](../crowded-lines.md#a-line-that-has-just-become-slow), and a probe also waits for four of the link's longest recent round trips. Of 48 cases with 96 pictures, the guard moved in one, against three. With other changes of the same hour it moved in five, and in none of 88 cases with 32 pictures.
 In the two of those that we traced, the line's buffer was empty again. The guard itself condemned the leg, since two pings had overtaken a probe whose echo was 9 to 13 s late. We suppose that it waited among the owner's pages. Left to try: answer no ping while an echo is unsent.
 
+Pings could also overtake a guard's probe on a full link, and condemn the leg. They no longer count once a session has got further. With 96 pictures on a line that has just fallen, the guard had moved in 2 of 32 draws, and now does in 1 of 112.
+
 **Tried and failed.**
 
 | Change | Result |

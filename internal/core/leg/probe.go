@@ -163,6 +163,7 @@ func (l *Leg) ponged(number []byte) {
 	case !l.late() || !slices.Equal(number, []byte{l.pings}) || l.probe.readable():
 	case l.probe.pings < overtakers:
 		l.ping()
+	case l.probe.got == 0 && l.probe.queuedAt > l.probe.moved: // a full link starts the newest flow first
 	default:
 		l.condemn()
 	}
