@@ -20,6 +20,8 @@ The page shares a browser with hostile pages, and its port with the machine's ot
 The browser starts at a private file that leads there, since all users can read its arguments. Writers share pictures of their screens, so forms have a second secret.
 A browser that only takes a picture of one page is given the address itself, so on Linux the socket's owner is checked as well.
 
+The test in real browsers failed when we took out the forms' secret, the resource policy, the private start file or the check of links. It passed with a referrer policy of `unsafe-url`, since the browsers' own settings send none.
+
 ## Buttons
 
 A button runs its command in the same process, with `--` before the arguments. Moving the commands' bodies to `member/act` would not have done:
@@ -28,6 +30,7 @@ they wait for the router and survey folders, which that package may not import. 
 ## News
 
 The page has no script. It is sent in pieces, each site as it answers, so a site that is off holds up no other, and closing the page ends all requests.
+At first the sites with nothing new came last, so one that was off hid them all. They are now sent at once, and the style sheet moves them down.
 
 | A folder's feed | Verdict |
 | --- | --- |
@@ -36,6 +39,7 @@ The page has no script. It is sent in pieces, each site as it answers, so a site
 | **All files by name, with dates made from their contents** | Two folders with the same files have the same feed. The reader works out what is new |
 
 The reader sends no entity tag, with which a public site could recognise it from day to day. So it fetches whole feeds.
+That of 20,000 files with random names was 484 kB packed, and their list 880 kB. On loopback the page showed the one new file after 2.05, 1.96 and 2.04 s, and a search then took 0.1 s.
 
 ## The address bar
 
