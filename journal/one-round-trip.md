@@ -80,7 +80,10 @@ That commit also has [the leg's new secret](../docs/protocol/hiding.md#legs). It
 
     wick-lab sim workloads/lanternwick-steady.json.gz --ideal --sizes 51200 --warmup 30s --warm --blocks 3000 --observe=false --until 220s
 
-One run of that, on 9,000 simulated routers, gave 907 and 1,229 ms, and 19 of 53,162 requests took a second trip. Release 0.3 gave 900 and 1,235 ms in a like run, and the prototype 910 and 1,326.
+One run of that, on 9,000 simulated routers, gave 907 and 1,229 ms, and 19 of 53,162 requests took a second trip.
+
+Over the whole workload, the prototype's slowest 1% was 1,326 ms against 1,235 for release 0.3, and 70 ms of that gap had no known cause. Played again, it gave the same figure. Of its 305 slowest pages, 112 were of one block, the second busiest,
+nearly all after 240 s. The report blames a link of 10 Mbit/s for 86. Without that holder's pages, the figure falls by 78 ms. So the gap is one busy site on a narrow path, which filler loads a quarter more, and not a cost of day keys. The run above ends before that time.
 
 ## At full size
 

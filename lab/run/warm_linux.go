@@ -49,7 +49,7 @@ func (m *machine) fillDirectories() error {
 	if err := m.writeStore(path, blocks, doors); err != nil {
 		return err
 	}
-	defer os.Remove(path)
+	defer func() { _ = os.Remove(path) }() // the disks go with the run anyway
 	return m.eachRouter(func(r *router) error {
 		var keys []daykey.Keys
 		for _, block := range r.firstBlocks {

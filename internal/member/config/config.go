@@ -42,7 +42,10 @@ type Config struct {
 
 // The values of FirstRequests. AfterHandshake keeps a reader's paths from whoever records hellos and seizes a holder on the
 // same day. It is off because it makes every page 1.8 times slower: journal/one-round-trip.md.
-const Early, AfterHandshake = "early", "after-handshake"
+const (
+	Early          = "early"
+	AfterHandshake = "after-handshake"
+)
 
 // Default returns the settings that apply where config.toml is silent.
 func Default() Config {
