@@ -92,3 +92,25 @@ One machine holds about 1,500 real routers, and the simulator has no processor, 
 1. Do the slowest 1% of pages stay within 1.4 s on 9,000 real routers, with the downloads that fill links, and with each holder's wait for its disk?
 2. How many pages take a second trip there, with all 25,000 blocks and their second holders?
 3. With that trip gone, what is the largest cause among the slowest 1% and 0.1%, in the steady run, the split and the big owner's return?
+
+Each workload was played once at commit 4a5025d8, which also has [admission](admission.md) and [the short patience](earned-patience.md). The 86 machines had 8 shared cores each, and their speeds may differ twofold.
+
+    wick-lab run WORKLOAD --hosts HOSTS --index N --warmup 100s --settle 15s --spares 6 --until 220s   # 230s for the split, 180s for the big owner
+
+| 50 KiB pages | 0.4.0 | 4a5025d8 | Target |
+| --- | --- | --- | --- |
+| [Steady](reports/one-trip-steady.txt), under churn: median; 99%; 99.9% | 1.80; 2.44; 4.17 s | 1.04; 1.82; 4.27 s | 1.03; 1.4; 2.3 s |
+| Second trips there | All | 158 of 193,550 | 0.3% |
+| [The split](reports/one-trip-split.txt): 99%; failed | 8.2 s; 0 | 14.4 s; 549 of 108,076 | 4 s; 0 |
+| [The big owner](reports/one-trip-big.txt): failed | 104 of 2,237 | 756 of 2,237 | None, or 70% of its leg is finished pages |
+| Time stolen by the machines' hosts in the steady run: mean; worst | 10%; 43% | 15%; 44% | |
+| Routers' cores in the steady run | 105 | 122 | No more |
+
+**The steady run's tail is the lab's.** Late or stalled machines are the largest cause for 664 of the 1,185 slowest pages under churn, and one machine for 414. It had the third busiest site.
+Links were given up 665 times, 19 of them with no fault behind it. The report's last count is of the machines stopping.
+
+**The split and the big owner are worse than in 0.4.0.** Both have one cause: a leg over a link of 10 Mbit/s, which carries 17 filled pages a second. The split's busiest site is asked for about 23, and has 846 of the 1,109 slowest pages. The second busiest has 148.
+The big owner is asked for about 30, and finished 17.0 a second, which is 69.6% of that link. Their pages wait in the holder's queue until their minute is over.
+Any change to the code draws other guards, so one run cannot say how much of the difference from 0.4.0 is luck and how much is admission. The next thing to try is to choose a leg by the rates of its links. Today's width is that of its routers' whole uplinks.
+
+That leaves one more question for many machines: what is the steady run's tail if the worst third of them is left out?

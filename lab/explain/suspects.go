@@ -17,8 +17,9 @@ const (
 	// A queue in which a page waits this long holds some up from one second into the next.
 	jammed Millis = 300
 	// A holder keeps the queue on its full leg about this short, and its other pages wait before that.
-	pacedQueue   Millis = 100
-	pacedPercent        = 75
+	pacedQueue Millis = 100
+	// It then uses at least this much of the line.
+	pacedPercent = 75
 	// A line counts as full if this much of a second's rate was used, since a queue need not last the whole second.
 	fullPercent = 50
 	// A failure or a retry costs at least a timer's time, so it is not blamed for less.

@@ -17,11 +17,14 @@ func (j *judge) countAlarms() {
 	}
 	a, links := &Alarms{FalseEvery10s: make([]int, j.w.Duration/10_000+1)}, map[int]bool{}
 	for _, s := range gather(j.run, func(r *record.Journal) []record.Strains { return r.Strains }) {
+		if s.At > j.w.Duration {
+			continue // each machine stops its routers when it has finished
+		}
 		for _, line := range s.Outages {
 			a.All++
 			if !j.explainer.Faulted(line, s.At-1000-s.Spread, s.At) {
 				a.False++
-				a.FalseEvery10s[min(s.At, j.w.Duration)/10_000]++
+				a.FalseEvery10s[s.At/10_000]++
 				links[line/2] = true
 			}
 		}
