@@ -23,6 +23,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Leaving a lossy link](lossy-links.md) | In use |
 | [Shares of a slow line](shares.md) | **Gone.** They slowed pages more than they helped |
 | [Splitting the tunnel and the legs](smaller-types.md) | In use |
+| [Many senders, one slow line](crowded-lines.md) | In use |
+| [Routes leave a steady link sooner](earned-patience.md) | In use |
 
 ## Routes and the directory
 
@@ -48,8 +50,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Flows are reliable byte pipes](flows-as-byte-pipes.md) | In use |
 | [Sending the shortest transfer first, by announced size](shortest-first.md) | In use |
 | [Connections without TCP](direct-streams.md) | In use |
-| [Early data without replay, and without trusting clocks](early-data.md) | Partly gone: [requests now wait for the handshake](requests-wait.md) |
-| [Requests wait for the handshake](requests-wait.md) | In use |
+| [Early data without replay, and without trusting clocks](early-data.md) | In use, with [day keys and witnesses](one-round-trip.md) besides |
+| [Requests wait for the handshake](requests-wait.md) | **Gone.** [Day keys](one-round-trip.md) replaced it |
 | [Filler that rounds an answer's size](filler.md) | In use, with a record of its own |
 | [Racing heralds, and answering straight to the entry](races.md) | In use |
 | [Three rules for calm pages](calm-pages.md) | In use |
@@ -60,6 +62,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A busy owner's replies choose their own leg](busy-owners.md) | **Gone.** By default a site has [one guard](crowded-sites.md) |
 | [Stand-ins that do no harm](stand-ins.md) | **Gone** |
 | [A takeover is a retry above the session](takeover-by-retry.md) | In use |
+| [A page in one round trip](one-round-trip.md) | In use |
+| [Admission: one window at each end of a leg](admission.md) | In use |
 
 ## Legs, and routers that drop
 
@@ -76,6 +80,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Who leaves a full door](full-doors.md) | In use |
 | [Polls in place of self-tests](polls.md) | In use |
 | [Making way for an allowed friend](allowed-friends.md) | In use |
+| [One kind of inquiry for entries, guards and friends](controls.md) | In use |
 
 ## Hiding owners and readers
 
@@ -89,6 +94,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A public site over a day](second-friends.md) | In use |
 | [What an island can learn](islands-and-beacons.md) | In use |
 | [An owner's first visit](first-visits.md) | In use |
+| [Stopping a revoked link at the herald](inner-gates.md) | In use |
 
 ## The running router
 
@@ -103,8 +109,11 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Stopping without leaving anyone waiting](stopping.md) | In use |
 | [How commands change a router](router-directory.md) | In use |
 | [Who ends a program's TCP connection on the network interface](interface-tcp.md) | In use |
-| [The status page is a command, not a port of the router](status-page.md) | In use |
+| [The status page is a command, not a port of the router](status-page.md) | **Gone.** [The home page](home-page.md) replaced it |
 | [What a router enforces](enforcing.md) | In use |
+| [Joining with one message](invitations.md) | In use |
+| [A home page in place of the status page](home-page.md) | In use |
+| [Less to learn, and safer defaults](safe-defaults.md) | In use |
 
 ## Keys and holders
 
@@ -128,6 +137,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Copies that follow a goal, path by path](copies.md) | In use |
 | [History](history.md) | In use |
 | [What passes between holders, and what it shows](leaks-between-holders.md) | In use |
+| [Bytes within a meeting](bytes-in-meetings.md) | In use |
+| [Large folders](large-folders.md) | In use |
 
 ## Publishing and reading
 
@@ -148,6 +159,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [One exchange for three HTTP hops](one-exchange.md) | Partly gone: holders no longer use it |
 | [The holder's side of the web](holders-web-side.md) | In use |
 | [Lesser finds in the web layer](web-layer-lesser-finds.md) | A list of what is left |
+| [An inbox](inbox.md) | In use |
+| [Later pages](later-pages.md) | In use |
 
 ## The lab, tests and whole runs
 
@@ -237,7 +250,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connect-shuts-shared-output](bugs/connect-shuts-shared-output.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
-| [late-upload-is-refused-after-success](bugs/late-upload-is-refused-after-success.md) | lost data | 2 | open |
+| [late-upload-is-refused-after-success](bugs/late-upload-is-refused-after-success.md) | lost data | 2 | fixed |
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | lost data | 2 | fixed |
 | [new-router-sets-follower-back](bugs/new-router-sets-follower-back.md) | lost data | 2 | fixed |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | fixed |
@@ -307,6 +320,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | exposure | 2 | fixed |
 | [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | exposure | 2 | fixed |
 | [disk-from-before-renew-misses-withdrawals](bugs/disk-from-before-renew-misses-withdrawals.md) | exposure | 2 | fixed |
+| [door-key-opens-recorded-legs](bugs/door-key-opens-recorded-legs.md) | exposure | 2 | fixed |
 | [emptied-hiding-state-draws-new-guards](bugs/emptied-hiding-state-draws-new-guards.md) | exposure | 2 | fixed |
 | [emptied-settings-lift-the-caps](bugs/emptied-settings-lift-the-caps.md) | exposure | 2 | fixed |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | exposure | 2 | fixed |
@@ -318,6 +332,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [git-pull-tells-the-provider](bugs/git-pull-tells-the-provider.md) | exposure | 2 | fixed |
 | [h2c-upgrade-takes-other-sites-requests](bugs/h2c-upgrade-takes-other-sites-requests.md) | exposure | 2 | fixed |
 | [half-written-file-served](bugs/half-written-file-served.md) | exposure | 2 | fixed |
+| [heal-changes-first-hops](bugs/heal-changes-first-hops.md) | exposure | 2 | fixed |
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
 | [link-leaves-by-the-readers-machine](bugs/link-leaves-by-the-readers-machine.md) | exposure | 2 | open |
@@ -336,6 +351,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [private-page-served-for-a-minute](bugs/private-page-served-for-a-minute.md) | exposure | 2 | fixed |
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | fixed |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
+| [refused-own-visit-leaves-home](bugs/refused-own-visit-leaves-home.md) | exposure | 2 | fixed |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
 | [rekey-on-restored-router-revives-dropped-port](bugs/rekey-on-restored-router-revives-dropped-port.md) | exposure | 2 | fixed |
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | exposure | 2 | open |
@@ -344,7 +360,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
-| [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | open |
+| [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | limit |
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
 | [spare-link-outlives-revocation](bugs/spare-link-outlives-revocation.md) | exposure | 2 | fixed |
@@ -385,7 +401,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
 | [restore-publishes-inside-the-routers-directory](bugs/restore-publishes-inside-the-routers-directory.md) | exposure | 3 | fixed |
 | [resume-gives-away-a-followed-site](bugs/resume-gives-away-a-followed-site.md) | exposure | 3 | fixed |
-| [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | open |
+| [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | fixed |
 | [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 3 | open |
 | [sites-of-one-owner-are-linked](bugs/sites-of-one-owner-are-linked.md) | exposure | 3 | open |
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | exposure | 3 | open |
@@ -483,6 +499,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doctor-advises-mirror-of-wrong-port](bugs/doctor-advises-mirror-of-wrong-port.md) | wrong answer | 3 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [doctor-says-readers-wait-beside-a-follower](bugs/doctor-says-readers-wait-beside-a-follower.md) | wrong answer | 3 | fixed |
+| [empty-neighbours-end-catching-up](bugs/empty-neighbours-end-catching-up.md) | wrong answer | 3 | fixed |
 | [follower-calls-stale-mirror-newer](bugs/follower-calls-stale-mirror-newer.md) | wrong answer | 3 | fixed |
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | fixed |
 | [further-folder-misses-passed-floor](bugs/further-folder-misses-passed-floor.md) | wrong answer | 3 | fixed |
@@ -539,7 +556,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [all-guards-refuses-beside-second-holder](bugs/all-guards-refuses-beside-second-holder.md) | availability | 2 | fixed |
 | [apache-keep-alive-spoils-takeover](bugs/apache-keep-alive-spoils-takeover.md) | availability | 2 | fixed |
 | [backup-blocks-rescue-by-mirror](bugs/backup-blocks-rescue-by-mirror.md) | availability | 2 | fixed |
-| [big-owner-returns-to-a-backlog](bugs/big-owner-returns-to-a-backlog.md) | availability | 2 | open |
+| [big-owner-returns-to-a-backlog](bugs/big-owner-returns-to-a-backlog.md) | availability | 2 | fixed |
 | [blank-lines-count-as-requests](bugs/blank-lines-count-as-requests.md) | availability | 2 | fixed |
 | [cap-takes-down-site-with-no-legs](bugs/cap-takes-down-site-with-no-legs.md) | availability | 2 | fixed |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | availability | 2 | open |
@@ -580,7 +597,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retirement-changes-tags](bugs/retirement-changes-tags.md) | availability | 2 | fixed |
 | [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | fixed |
 | [returning-follower-takes-the-site-down](bugs/returning-follower-takes-the-site-down.md) | availability | 2 | fixed |
-| [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | open |
+| [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | fixed |
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
@@ -602,9 +619,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [visitor-changes-address-and-is-logged-out](bugs/visitor-changes-address-and-is-logged-out.md) | availability | 2 | fixed |
 | [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
 | [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | availability | 3 | fixed |
-| [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
+| [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | fixed |
 | [busy-site-resets-its-console-page](bugs/busy-site-resets-its-console-page.md) | availability | 3 | fixed |
-| [choosy-entry-keeps-a-reader-out](bugs/choosy-entry-keeps-a-reader-out.md) | availability | 3 | open |
+| [choosy-entry-keeps-a-reader-out](bugs/choosy-entry-keeps-a-reader-out.md) | availability | 3 | fixed |
 | [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | availability | 3 | open |
 | [claim-goes-to-the-old-network](bugs/claim-goes-to-the-old-network.md) | availability | 3 | fixed |
 | [closed-listener-resets-next-visitor](bugs/closed-listener-resets-next-visitor.md) | availability | 3 | fixed |
@@ -615,9 +632,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | availability | 3 | fixed |
-| [first-copy-says-nobody-is-in-reach](bugs/first-copy-says-nobody-is-in-reach.md) | availability | 3 | open |
+| [first-copy-says-nobody-is-in-reach](bugs/first-copy-says-nobody-is-in-reach.md) | availability | 3 | fixed |
+| [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | availability | 3 | open |
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
-| [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | open |
+| [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | fixed |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
@@ -661,7 +679,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | availability | 3 | fixed |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
-| [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
+| [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | fixed |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | availability | 3 | fixed |
 | [stop-leaves-busy-feed-hanging](bugs/stop-leaves-busy-feed-hanging.md) | availability | 3 | fixed |
 | [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | availability | 3 | fixed |

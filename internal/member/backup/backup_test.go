@@ -88,9 +88,9 @@ func TestContentIsChecked(t *testing.T) {
 		"upgrade wick":     func(b *Backup) { b.Version = version + 1 },
 		"not a file made":  func(b *Backup) { b.Kind = "" },
 		"claim on":         func(b *Backup) { b.Blocks[0].Key[0]++ },
-		"block key of":     func(b *Backup) { b.Keys[0].Key[0]++ },
+		"site key of":      func(b *Backup) { b.Keys[0].Key[0]++ },
 		"another network":  func(b *Backup) { b.Network = "other" },
-		"a block's name":   func(b *Backup) { b.Blocks[0].Name = "\x1b[2J" },
+		"a site's name":    func(b *Backup) { b.Blocks[0].Name = "\x1b[2J" },
 		"unknown standing": func(b *Backup) { b.Blocks[0].Standing = "" },
 	} {
 		b := of(router(t, "essays"))
