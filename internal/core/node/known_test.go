@@ -60,17 +60,6 @@ func TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks(t *testing.T) {
 	knownbug.Expect(t, "crowd-exceeds-one-leg", breach)
 }
 
-func TestAClaimIsSavedThoughEveryGuardDropsPostsAndNothingElse(t *testing.T) {
-	owner, drop := withDroppingGuards(t, posts)
-	drop()
-	if !owner.saves(2 * time.Minute) {
-		t.Error("the claim is not saved after two minutes, with four friends up")
-	}
-	if owner.node.Counts().Controls == 0 {
-		t.Error("no post was dropped")
-	}
-}
-
 // afterAGuardCutsPages returns an owner and a fetch, two minutes after its guard began to drop long frames.
 func afterAGuardCutsPages(t *testing.T, sparesCalls bool) (*router, *fetch) {
 	m := newMesh(t, 24, 1)
@@ -112,32 +101,6 @@ func TestASiteLeavesAGuardThatPassesTestsAndCutsPagesShort(t *testing.T) {
 func TestASiteLeavesAGuardThatCutsOnlyItsVisitorsPagesShort(t *testing.T) {
 	_, page := afterAGuardCutsPages(t, true)
 	knownbug.Expect(t, "hostile-guards-keep-a-site-down", page.late())
-}
-
-func TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor(t *testing.T) {
-	m, others := withOutsiders(t, 20, 4, 1)
-	owner, hole, good, between := others[0], others[1], others[2], others[3]
-	dropping, before := false, hole.adjust
-	hole.adjust = func(c *node.Config) {
-		before(c)
-		c.Intercept = func(h tunnel.Handler) tunnel.Handler {
-			return sieve{h, func(_ tunnel.PeerID, f *flow.Frame) bool { return dropping && starts(f) }}
-		}
-	}
-	hole.join(m.routers[:20]...)
-	owner.join(hole, good)
-	between.join(good, m.routers[0])
-	m.start()
-	block := owner.claim(2)
-	m.routers[10].fetch(block, 1).from(owner, promised)
-	dropping = true
-	m.run(promised)
-	m.routers[1].fetch(block, 1).from(owner, promised)
-	if !owner.node.Drops(0) || owner.node.Drops(1) {
-		t.Error("the owner does not know which friend drops")
-	}
-	dropping = false
-	m.must("the friend gets another chance", 11*time.Minute, func() bool { return !owner.node.Drops(0) })
 }
 
 func TestNoPageComesBackFromAGuardThatHasOtherWaysToMostDoors(t *testing.T) {

@@ -89,3 +89,14 @@ func TestAnOwnerReadsItsSiteThoughItsGuardsDropItsCalls(t *testing.T) {
 	owner.m.routers[12].fetch(block, 1).from(owner, promised)
 	owner.fetch(block, 1).from(owner, promised)
 }
+
+func TestAClaimIsSavedThoughEveryGuardDropsPostsAndNothingElse(t *testing.T) {
+	owner, drop := withDroppingGuards(t, posts)
+	drop()
+	if !owner.saves(2 * time.Minute) {
+		t.Error("the claim is not saved after two minutes, with four friends up")
+	}
+	if owner.node.Counts().Controls == 0 {
+		t.Error("no post was dropped")
+	}
+}
