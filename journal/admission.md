@@ -48,6 +48,9 @@ Four sites on 10 Mbit/s are each asked for 14 pages a second, which with filler 
 | Late after 5 s | 13.3, 16.8 | 43%, 42% |
 | **Late on arrival after 2 s, or after 5 s in all; the backlog may take a quarter of the memory for waiting answers** | **3.4, 4.7** | 49%, 49% |
 
+With 600 real routers and one round trip a page, the slowest 1% took 4.3 and 7.0 s on the first mesh and 13.9 s on the second, against 27.4 s on the first for 0.4.0, and none failed. The aim was 5 s.
+That build also had a first version of shelves, which wasted some of the leg on these unique bodies.
+
 With one threshold, the slow pages were those asked in the 5 s after the heal, and they waited in the accept queue. We found two causes by reading, and mended both at once.
 Pages from just before the heal counted as fresh and then aged, which looked like an overload and turned the order round. And old answers held the memory that fresh requests needed.
 
@@ -58,6 +61,8 @@ Pages from just before the heal counted as fresh and then aged, which looked lik
 - **A window was measured only when full.** On 256 kbit/s that came after half a minute's worth of bytes. It now also shrinks when less than half of what is on its way arrives in a round trip.
 - **The window used the leg's least round trip.** When every link grew a second longer, it fell to its floor and pages took minutes. The request for reports now times the leg.
 - **The guard turned the owner's own test away.** A test was excused only if 64 visits came meanwhile, and on a line that had just become slow, fewer did. The guard moved in 7 of 24 such cases, against 1 before. It now says when it is full.
+- **A long, lossy line kept the window at its floor.** Behind 1.2 s and 5% loss, the slowest page of a backlog took 92 to 161 s on eight seeds, against 16 to 26 s with no window. Each loss stalls a small window for seconds.
+  A floor of 16 KiB for each 100 ms gave 34 to 49 s, and remembering slow round trips little more. With a steeper floor at the holder alone, real routers still had 2 of 360 pages late. Both floors now grow steeply beyond 400 ms, so a line that is both long and narrow is hardly paced.
 - **We blamed the floors** when small answers got only 38 to 40% of 256 kbit/s, and lowered them for nothing. The owner was also a door and a thoroughfare in that mesh of twelve. With no door and a longer delay it finished 77%, so we take it that the rest was the crowd's own retries passing through.
 
 ## Costs

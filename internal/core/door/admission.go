@@ -1,6 +1,7 @@
 package door
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,6 +52,7 @@ func (a *admission) admit(j *splice) *subflow {
 			if trip := a.loop.Now() - sent; alone || a.trip == 0 || trip < a.trip {
 				a.trip = trip
 			}
+			a.window.Length = min(cmp.Or(a.window.Length, a.trip), a.trip)
 			a.window.Arrived(a.loop.Now(), 1, a.trip)
 		} else {
 			a.window.Flying--

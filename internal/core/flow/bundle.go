@@ -48,6 +48,9 @@ func NewBundle(loop *sched.Loop) *Bundle {
 	return &Bundle{loop: loop, window: sched.Window{First: firstBundleWindow, Least: leastBundleWindow}, flying: map[uint32]*End{}}
 }
 
+// SetLength takes the path's least round trip.
+func (b *Bundle) SetLength(trip time.Duration) { b.window.Length = trip }
+
 // Add takes in a branch to which nothing has been written. Reports know it by id.
 func (b *Bundle) Add(e *End, id uint32) { e.bundled = &bundled{Bundle: b, id: id} }
 

@@ -36,12 +36,12 @@ type Leg struct {
 
 	counts *Counts
 
-	visits  int // since the door was last believed to be holding hellos back
-	isGuest bool
-	askedAt time.Duration // for reports; 0 once the door has agreed
-	trip    time.Duration // that this took. It passes the pages that wait, and so shows the path without their queue
-	bundle  *flow.Bundle  // of its visits
-	backlog *backlog      // nil unless it is one of the router's own
+	visits    int                  // since the door was last believed to be holding hellos back
+	leastTrip func() time.Duration // nil at a door
+	askedAt   time.Duration        // for reports; 0 once the door has agreed
+	trip      time.Duration        // that this took. It passes the pages that wait, and so shows the path without their queue
+	bundle    *flow.Bundle         // of its visits
+	backlog   *backlog             // nil unless it is one of the router's own
 
 	probe     *probe // at most one is under way
 	pings     byte   // numbers them

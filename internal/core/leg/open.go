@@ -87,7 +87,7 @@ func (g *Guest) open() time.Duration {
 	if friend, _, remote := end.Link(); remote && g.FirstHop != nil {
 		l.backlog = &d.backlogs[friend]
 	}
-	g.end, l.isGuest = l, true
+	g.end, l.leastTrip = l, func() time.Duration { return l.shortest }
 	l.listen(func(end *flow.End, header []byte) {
 		if g.Visit == nil || g.closed {
 			end.Close()

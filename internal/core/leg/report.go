@@ -101,7 +101,7 @@ func (b *serverEnd) report() {
 
 // bundleVisit puts a visit into the bundle of a guest's leg.
 func (l *Leg) bundleVisit(end *flow.End, id uint32) {
-	if !l.isGuest {
+	if l.leastTrip == nil {
 		return
 	}
 	if l.bundle == nil {
@@ -114,6 +114,7 @@ func (l *Leg) bundleVisit(end *flow.End, id uint32) {
 			}
 		}
 	}
+	l.bundle.SetLength(l.leastTrip())
 	l.bundle.Add(end, id)
 	l.visits++
 	if l.closed() {

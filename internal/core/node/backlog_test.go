@@ -77,3 +77,35 @@ func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T
 	}
 	knownbug.Expect(t, "crowd-exceeds-one-leg", breach)
 }
+
+func TestAnOwnerThatReturnsBehindALongLossyLineAnswersItsBacklog(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		m := newMesh(t, 10, seed)
+		owner := m.routers[0]
+		owner.delay, m.loss = 600*time.Millisecond, map[[2]int]float64{}
+		for _, friend := range owner.friends {
+			m.loss[[2]int{0, friend}], m.loss[[2]int{friend, 0}] = 0.05, 0.05
+		}
+		owner.held = []Holding{m.holding(m.secret(), 1, 2)}
+		block := owner.held[0].Claim.Address(network)
+		m.start().routers[5].fetch(block, 32).from(owner, 2*time.Minute)
+		owner.kill()
+		var pages []*fetch
+		back, slowest := m.loop.Now()+15*time.Second, time.Duration(0)
+		for i := range 90 {
+			if i == 30 {
+				owner.start()
+			}
+			pages = append(pages, m.routers[1+i%9].fetch(block, 32))
+			m.run(time.Second / 2)
+		}
+		for _, page := range pages {
+			slowest = max(slowest, page.from(owner, 3*time.Minute)-max(0, back-page.began))
+		}
+		t.Log(seed, slowest)
+		if slowest > time.Minute {
+			t.Fail()
+		}
+	}
+}

@@ -5,6 +5,9 @@ import "time"
 const (
 	// A shorter round trip says more about batching than about the path.
 	leastTrip = 150 * time.Millisecond
+	// On a long path each lost packet stalls a small window for seconds, which looks like a narrow line and would keep
+	// it small. So beyond usualLength of round trip, the least size is added again for each lengthStep.
+	usualLength, lengthStep = 400 * time.Millisecond, 25 * time.Millisecond
 	// What a window has learnt lasts this long after it was last full.
 	windowMemory = time.Minute
 )
@@ -14,6 +17,8 @@ const (
 type Window struct {
 	// First is the size until the path has been filled, and Least bounds it afterwards.
 	First, Least int
+	// Length is the path's least round trip, if that is known.
+	Length time.Duration
 	// Flying is how much is on the path. The user adds what it sends, and takes off what is lost.
 	Flying int
 
@@ -28,17 +33,19 @@ type Window struct {
 // Size returns how much may be on the path.
 func (w *Window) Size(now time.Duration) int {
 	if !w.measured(now) {
-		return w.First
+		return max(w.First, w.least())
 	}
 	return w.size
 }
 
 // Distrust replaces a First size by what is on the path already, once that is twice the least.
 func (w *Window) Distrust(now time.Duration) {
-	if !w.measured(now) && w.Flying >= 2*w.Least {
-		w.size, w.fullAt = min(w.Flying, w.First), now
+	if !w.measured(now) && w.Flying >= 2*w.least() {
+		w.size, w.fullAt = min(w.Flying, w.Size(now)), now
 	}
 }
+
+func (w *Window) least() int { return w.Least * int(1+max(0, w.Length-usualLength)/lengthStep) }
 
 func (w *Window) measured(now time.Duration) bool { return w.size != 0 && now < w.fullAt+windowMemory }
 
@@ -51,7 +58,7 @@ func (w *Window) Arrived(now time.Duration, n int, trip time.Duration) {
 	w.Flying, w.carried, w.busy, trip = w.Flying-n, w.carried+n, w.busy && full, max(trip, leastTrip)
 	if elapsed >= trip {
 		// A period shows what the path carries if the window was full, or if the path had a queue all the same.
-		fit := max(int(int64(w.carried)*int64(2*trip)/int64(elapsed)), w.Least)
+		fit := max(int(int64(w.carried)*int64(2*trip)/int64(elapsed)), w.least())
 		if w.busy || fit < min(w.before, w.Flying) {
 			w.size, w.fullAt = max(fit, size/2), now // one stall, as for a lost packet, must not empty it
 		}
