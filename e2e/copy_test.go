@@ -27,7 +27,7 @@ func TestATakeoverPublishesNoFileOfTheFollowersMember(t *testing.T) {
 	phrase := w.keysToPaper(first)
 	first.Kill()
 
-	w.says(w.answer(w.terminal(second), "wick rekey essays --phrase", phrase), "diary.txt", "block resume")
+	w.says(w.answer(w.terminal(second), "wick rekey essays --phrase", phrase), "diary.txt", "site resume")
 	w.reads(reader, e.main+":81", "lamps.txt", "On port 81")
 	if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/diary.txt"); err == nil {
 		t.Fatalf("readers get %q", got)
@@ -51,7 +51,7 @@ func TestATakeoverPublishesNoCopyThatIsOutOfDate(t *testing.T) {
 	first.Kill()
 
 	w.check(second.Start(w.ctx))
-	w.says(w.answer(w.terminal(second), "wick rekey essays --phrase", phrase), "out of date", "block resume")
+	w.says(w.answer(w.terminal(second), "wick rekey essays --phrase", phrase), "out of date", "site resume")
 	if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
 		t.Fatalf("readers get %q", got)
 	}

@@ -33,3 +33,8 @@ One refusal remains by design: a first holder that tells of a change made in its
 ## Measured
 
 One run of the plan on three cores, where routers were starved, had no 503 in 1,983 readings. One reading got a 504 from its own router after 2.3 s, while dozens by a revoked link waited there for the same block.
+
+## An analysis that has gone
+
+`traffic-relayed` looked for a new flow that carried the observers' own sizes just after their fetches. A relay now opens no flow, and in the analysis's own test it named 18.5% of holders, against 19.4% without it.
+So it was removed with that test; both are at commit f7d04735. This does not show that the leak is gone. The same sizes now cross the meeting's flow, and the observers' logs keep no flow's rhythm.

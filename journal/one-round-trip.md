@@ -114,3 +114,17 @@ The big owner is asked for about 30, and finished 17.0 a second, which is 69.6% 
 Any change to the code draws other guards, so one run cannot say how much of the difference from 0.4.0 is luck and how much is admission. The next thing to try is to choose a leg by the rates of its links. Today's width is that of its routers' whole uplinks.
 
 That leaves one more question for many machines: what is the steady run's tail if the worst third of them is left out?
+
+[One run](reports/one-trip-steady-quiet.txt) at commit d31d978e used the best 84 of 120 machines. Their hosts stole 7% of their time, and 42% of the worst one's.
+Pages under churn took **1.01 s at the median, 1.55 s at 99% and 2.67 s at 99.9%**, and none failed. With lone failures only, the 99% was 1.37 s. Routers used 103 cores, against 105 for 0.4.0, whose machines lost 10%.
+Of 193,557 requests 159 took a second trip, and 4 of 640 links were given up with no fault behind it.
+
+| Largest cause, among the pages under churn | Of the slowest 1,262 | Of the slowest 160 |
+| --- | --- | --- |
+| Unexplained, mostly about 0.4 s in the answer | 466 | 3 |
+| Late or stalled machines | 417 | 6 |
+| Failures and retries | 315 | 150 |
+| Full links | 50 | 1 |
+
+The unexplained pages are at many sites of middling popularity. An untested guess is that they wait for a leg's window that downloads have filled.
+One failure has 32 of the slowest 160: router 2699 was killed beside the owner of a busy site.

@@ -91,8 +91,6 @@ type Run struct {
 	Pairs [2][]workload.Fetch
 	// Pages, if set, gives by block the size of its one page with its filler, which observers have fetched too.
 	Pages []int
-	// Relayed says that followers relay what the observers fetch.
-	Relayed bool
 	// Sought, if set, lists in ascending order the only blocks whose holders are guessed.
 	Sought []int
 }
@@ -119,9 +117,6 @@ func (s *Scorer) Add(run Run) {
 	maps.Copy(named, e.Flows())
 	maps.Copy(named, traffic.Guesses())
 	named["traffic-guards"] = traffic.Guards()
-	if run.Relayed {
-		named["traffic-relayed"] = traffic.Relayed()
-	}
 	named["traffic-and-uptime"] = traffic.WithUptime()
 	named["traffic-uptime"] = e.Uptime(nil)
 	// The one analysis that is told more than the logs: a bound for observers who see every outage.

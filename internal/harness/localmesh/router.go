@@ -2,6 +2,7 @@ package localmesh
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -113,9 +114,11 @@ func (r *Router) Kill() {
 }
 
 // Browser returns an HTTP client that goes through the router's proxy, with a
-// new connection for each request. The scheme is "socks5h" or "http".
+// new connection and a new visit for each request, so that each may reach any holder. The scheme is "socks5h" or "http".
 func (r *Router) Browser(scheme string) *http.Client {
-	proxy := http.ProxyURL(&url.URL{Scheme: scheme, Host: r.Proxy})
+	proxy := func(*http.Request) (*url.URL, error) {
+		return &url.URL{Scheme: scheme, Host: r.Proxy, User: url.UserPassword(rand.Text(), "any")}, nil
+	}
 	return &http.Client{Transport: &http.Transport{Proxy: proxy, DialContext: r.DialLocal, DisableKeepAlives: true}}
 }
 

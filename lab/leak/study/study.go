@@ -323,7 +323,6 @@ func (p *plan) seenBy(coalition []int, manifest observe.Manifest, logs []*observ
 	w := *p.w
 	w.Observers = coalition
 	run := leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Demand: p.fetches, Sought: p.sought}
-	run.Relayed = len(p.followed) > 0 && p.followed[0].Lacking
 	for _, size := range p.pages {
 		if p.filled {
 			size = sim.FilledSize(size)

@@ -121,15 +121,6 @@ func TestHoldersArePairedOnlyWhereBothCanBeNamed(t *testing.T) {
 	}
 }
 
-func TestAReaderFindsAFollowerByWhatItRelays(t *testing.T) {
-	_, r := studytest.Run(t, 2, func(s *study.Study) {
-		s.Followed, s.Relay, s.Each, s.Largest, s.Length, s.Options.Warm = 1, true, 1, 1, time.Minute, true
-	})
-	if relayed, other := r.Naming["traffic-relayed"].All, r.Naming["traffic-padded"].All; relayed.Value <= other.Value {
-		t.Errorf("with what was relayed the observers named %v, and without it %v", relayed, other)
-	}
-}
-
 func TestStrangersCannotTraceAnUnlistedBlock(t *testing.T) {
 	_, r := studytest.Run(t, 2, func(s *study.Study) { s.Options.Public = false })
 	for name, n := range r.Naming {
