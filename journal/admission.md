@@ -63,6 +63,8 @@ Pages from just before the heal counted as fresh and then aged, which looked lik
 - **The guard turned the owner's own test away.** A test was excused only if 64 visits came meanwhile, and on a line that had just become slow, fewer did. The guard moved in 7 of 24 such cases, against 1 before. It now says when it is full.
 - **A long, lossy line kept the window at its floor.** Behind 1.2 s and 5% loss, the slowest page of a backlog took 92 to 161 s on eight seeds, against 16 to 26 s with no window. Each loss stalls a small window for seconds.
   A floor of 16 KiB for each 100 ms gave 34 to 49 s, and remembering slow round trips little more. With a steeper floor at the holder alone, real routers still had 2 of 360 pages late. Both floors now grow steeply beyond 400 ms, so a line that is both long and narrow is hardly paced.
+- **A window could only shrink under light load.** With 9,000 real routers, 656 of the slowest 1,634 pages lost about a leg's round trip at sites that were far from full, and we suppose that this was why. One late page, or a pause between reports, was enough to shrink it.
+  It now doubles whenever it has been full and then runs dry. In `sched`'s model of such a site, 17 of 845 pages waited, and now none does. Round trips under 250 ms count as that, since shorter ones left the leg idle between reports.
 - **We blamed the floors** when small answers got only 38 to 40% of 256 kbit/s, and lowered them for nothing. The owner was also a door and a thoroughfare in that mesh of twelve. With no door and a longer delay it finished 77%, so we take it that the rest was the crowd's own retries passing through.
 
 ## Costs

@@ -66,8 +66,10 @@ func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T
 			finished += page.body.Len()
 		}
 	}
-	if share := 100 * finished / rate / seconds; share < 70 {
-		t.Fatalf("%d%% of the leg is finished pages", share)
+	share := 100 * finished / rate / seconds
+	t.Logf("%d%% of the leg is finished pages", share)
+	if share < 70 {
+		t.FailNow()
 	}
 	var breach error
 	for _, page := range pages {

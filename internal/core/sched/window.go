@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A shorter round trip says more about batching than about the path.
-	leastTrip = 150 * time.Millisecond
+	leastTrip = 250 * time.Millisecond
 	// On a long path each lost packet stalls a small window for seconds, which looks like a narrow line and would keep
 	// it small. So beyond usualLength of round trip, the least size is added again for each lengthStep.
 	usualLength, lengthStep = 400 * time.Millisecond, 25 * time.Millisecond
@@ -27,6 +27,7 @@ type Window struct {
 	periodAt time.Duration
 	fullAt   time.Duration
 	busy     bool // it has been full since periodAt
+	filled   bool // it has been full since it last ran dry
 	before   int  // what was on the path then
 }
 
@@ -56,12 +57,17 @@ func (w *Window) Full(now time.Duration) bool { return w.Flying >= w.Size(now) }
 func (w *Window) Arrived(now time.Duration, n int, trip time.Duration) {
 	elapsed, size, full := now-w.periodAt, w.Size(now), w.Full(now)
 	w.Flying, w.carried, w.busy, trip = w.Flying-n, w.carried+n, w.busy && full, max(trip, leastTrip)
+	w.filled = w.filled || full
 	if elapsed >= trip {
 		// A period shows what the path carries if the window was full, or if the path had a queue all the same.
 		fit := max(int(int64(w.carried)*int64(2*trip)/int64(elapsed)), w.least())
-		if w.busy || fit < min(w.before, w.Flying) {
+		if w.busy || 2*w.carried < w.before && fit < w.Flying {
 			w.size, w.fullAt = max(fit, size/2), now // one stall, as for a lost packet, must not empty it
 		}
+	}
+	// One that has held work back and has then run dry was never measured at its best, and the next burst should not wait for it again.
+	if w.filled && w.Flying < size/4 && w.measured(now) {
+		w.size, w.filled = max(w.size, min(2*size, w.First)), false
 	}
 	if elapsed >= trip || full && !w.busy {
 		w.periodAt, w.carried, w.before, w.busy = now, 0, w.Flying, full

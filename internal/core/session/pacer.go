@@ -106,7 +106,7 @@ func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
 	}
 	b := end.Bundle()
 	q := p.pacers[b]
-	if b != nil && v.late(p.loop.Now()) {
+	if b != nil && v.late(p.loop.Now()) && !p.stragglers.Take(p.loop.Now(), quiet, 2) {
 		b.Distrust()
 	}
 	switch {

@@ -55,8 +55,9 @@ type pool struct {
 	stalled  int       // those of them that stalled visitors held at the last review
 	order    order     // of the accept queue
 
-	pacers  map[*flow.Bundle]*pacer // of the legs for which answers wait
-	sending *Stream                 // whose turn it is on its leg
+	pacers     map[*flow.Bundle]*pacer // of the legs for which answers wait
+	stragglers sched.Budget            // a few late visitors are no backlog
+	sending    *Stream                 // whose turn it is on its leg
 
 	crowdedAt map[claim.Address]time.Duration
 
