@@ -28,6 +28,11 @@ func (s *Seeds) seed(day claim.Day) (seed [32]byte) {
 	return seed
 }
 
+// Erased reports whether a day is among these, and its seed is gone.
+func (s *Seeds) Erased(day claim.Day) bool {
+	return day-s.First < claim.Days && s.seed(day) == [32]byte{}
+}
+
 // Next draws the seeds of a new beacon, which begin yesterday. Those up to tomorrow stay as they
 // are, so that readers and the block's other holders have time to hear of the rest.
 func (s *Seeds) Next(random io.Reader, today claim.Day) Seeds {
@@ -83,4 +88,9 @@ func (k Keys) Lack(published claim.DayKeys, day claim.Day) bool {
 // Fit reports whether these are the published keys, but for those that have been erased.
 func (k Keys) Fit(published claim.DayKeys) bool {
 	return published != "" && !k.Lack(published, published.First()+claim.Days-1)
+}
+
+// FitFrom is Fit for keys of which none has been erased before its day, as a clock that was ahead would have done.
+func (k Keys) FitFrom(published claim.DayKeys, today claim.Day) bool {
+	return !k.Erased(today) && k.Fit(published)
 }

@@ -151,17 +151,24 @@ func (r *Ring) save() {
 	r.disk.Save(r.encode())
 }
 
+// Expire erases the keys whose days have ended. The ring also does so by itself, but not in its first minute, in which witnesses may correct the date.
+func (r *Ring) Expire() {
+	today := claim.DayOf(r.unix() - Grace + int64(lookEvery/time.Second))
+	for _, s := range r.slots {
+		if s.erase(today) {
+			r.changed()
+		}
+	}
+}
+
 // erase also frees the slots of blocks that were given up while the router was stopped.
 func (r *Ring) erase() {
-	today := claim.DayOf(r.unix() - Grace + int64(lookEvery/time.Second))
+	r.Expire()
 	for _, s := range r.slots {
 		if s.held {
 			r.loop.By(&r.erasing, r.loop.Now()+lookEvery)
 		} else if s.stored != (stored{}) {
 			s.stored = stored{}
-			r.changed()
-		}
-		if s.erase(today) {
 			r.changed()
 		}
 	}

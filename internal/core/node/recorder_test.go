@@ -21,3 +21,14 @@ func (n *Node) RecordHellos() (replay func()) {
 	}
 	return func() { again() }
 }
+
+// OnHello shows each hello that the router sends from now on.
+func (n *Node) OnHello(see func(sealed []byte)) {
+	n.sessions.Send = func(link claim.Link, try session.Try, seal func(session.Note) []byte) session.Way {
+		return n.send(link, try, func(note session.Note) []byte {
+			hello := seal(note)
+			see(slices.Clone(hello))
+			return hello
+		})
+	}
+}

@@ -29,6 +29,11 @@ type rig struct {
 	signedAt map[claim.Address]time.Duration
 }
 
+// vouched is a clock whose witnesses have answered.
+type vouched struct{ *witness.Clock }
+
+func (vouched) Started() (int64, bool) { return 1e9, true }
+
 func newRig(t testing.TB) *rig { return newRigWithGuards(t, 2) }
 
 func newRigWithGuards(t testing.TB, guards int) *rig {
@@ -48,7 +53,7 @@ func newRigWithGuards(t testing.TB, guards int) *rig {
 		Ring:   ring,
 		Policy: Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, DoorSets: sets, Census: r.Census, Directory: r, Changed: func() {},
 		Sessions: session.New(session.Config{
-			Loop: r.Loop, Source: r.Source, Clock: clock, DayKeys: func(block claim.Address) claim.DayKeys { return r.records[block].DayKeys }, Accept: func(*session.Stream) {},
+			Loop: r.Loop, Source: r.Source, Clock: vouched{clock}, DayKeys: func(block claim.Address) claim.DayKeys { return r.records[block].DayKeys }, Accept: func(*session.Stream) {},
 			Published: func(claim.Address, session.Service) bool { return false },
 			Lookup:    func(block claim.Address) (*claim.Claim, bool) { return &r.records[block].Claim, true },
 		}),

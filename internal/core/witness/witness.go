@@ -13,6 +13,9 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
+// Patience is how long anything that needs the date waits for a router's first witnesses. There may be none.
+const Patience = 2 * firstWait
+
 const (
 	witnesses = 5
 	// slack is how far two clocks may differ, and still agree.
@@ -41,6 +44,8 @@ type Config struct {
 	Doors func() (reachable []claim.Address, known int)
 	// Ask returns nil if there is no way just now. Otherwise it wakes the task when the answer comes.
 	Ask func(door claim.Address, task *sched.Task) Question
+	// Agreed, if it is set, is called when a majority has answered.
+	Agreed func()
 }
 
 // Clock is a router's agreed time.
@@ -123,6 +128,9 @@ func (c *Clock) run() {
 		c.zero, c.vouched, c.failures, c.dueAt = zero, true, 0, now+sched.Between(c.Rand, askEvery/2, askEvery*3/2)
 		if zero.latest-zero.earliest > 2*slack { // they were held up on the way, and bound the time too loosely
 			c.dueAt = now + sched.Around(c.Rand, time.Minute)
+		}
+		if c.Agreed != nil {
+			c.Agreed()
 		}
 	}
 	if now >= c.dueAt {

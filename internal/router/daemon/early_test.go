@@ -222,3 +222,19 @@ func TestAReadersSettingDecidesWhetherARequestIsEarly(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberIsToldOfAWrongDate(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		var skew atomic.Int64
+		owner, _ := pair(t, Options{Configure: func(config *node.Config) {
+			config.Unix = func() int64 { return time.Now().Unix() + skew.Load() }
+		}})
+		time.Sleep(time.Minute)
+		for _, days := range []int64{0, 2, -2, 0} {
+			skew.Store(days * claim.DaySeconds)
+			if problems := owner.status().Problems; (len(problems) > 0) != (days != 0) {
+				t.Errorf("with a clock that is wrong by %d days: %q", days, problems)
+			}
+		}
+	})
+}

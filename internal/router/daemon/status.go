@@ -34,6 +34,9 @@ func (d *Daemon) statusWith(health health) control.Status {
 	if err := d.descriptors.problem(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
+	if !d.node.Status().KnowsDate {
+		status.Problems = append(status.Problems, "this machine's date is a day or more from other routers', so a seizure could show which links were used: set its clock")
+	}
 	d.describeReach(&status)
 	status.Untold = d.untold(claim.Address{})
 	return status

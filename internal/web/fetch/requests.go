@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"net/http"
 	"slices"
 
 	"lanternwick.org/wick/internal/web/message"
@@ -21,12 +20,6 @@ type request struct {
 	size   int           // of what is kept
 	head   *message.Head // nil unless it is safe to repeat
 	had    []Stream      // those that it was written to
-}
-
-// isSafe reports whether a request does no harm if it reaches two holders. What follows
-// an upgrade is a conversation with one program, even while the client has said nothing.
-func isSafe(head *message.Head) bool {
-	return (head.Method == http.MethodGet || head.Method == http.MethodHead) && head.Length == 0 && !head.Has("Upgrade")
 }
 
 // upload is the latest request that was not safe to repeat, until the answer to a later one has begun.
@@ -78,7 +71,7 @@ func (rs *requests) wrote(p []byte, to Stream) (expected uint64) {
 func (rs *requests) add(head *message.Head, to Stream) {
 	rs.count++
 	r := &request{method: head.Method, serial: rs.count, had: []Stream{to}}
-	if isSafe(head) {
+	if head.IsSafe() {
 		r.head, r.size = head, int(rs.written-rs.ended)
 	} else {
 		rs.upload = upload{serial: rs.count, start: rs.ended}

@@ -3,7 +3,6 @@ package hiding
 import (
 	"bytes"
 	"encoding/binary"
-	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
@@ -40,7 +39,7 @@ func Opening(first []byte) session.Opening {
 		return session.Opening{}
 	}
 	opening := session.Opening{Continues: !mayBeTimed(head)}
-	if head.Method == http.MethodGet || head.Method == http.MethodHead {
+	if head.IsSafe() {
 		opening.Early, opening.Private = n, mayHoldCredential(head)
 	}
 	return opening

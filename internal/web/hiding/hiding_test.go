@@ -57,6 +57,10 @@ func TestOnlyWhatIsSafeToRepeatTravelsEarly(t *testing.T) {
 		"SSH-2.0-OpenSSH_9.2\r\nmore":   "SSH-2.0-OpenSSH_9.2\r\n",
 		tls + "\x17\x03\x03\x00\x01x":   tls,
 		"INCR counter\r\n":              "",
+
+		"GET / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx":         "",
+		"GET / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n": "",
+		"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n":         "",
 	} {
 		if got := first[:Opening([]byte(first)).Early]; got != want {
 			t.Errorf("of %q: got %q, want %q", first, got, want)

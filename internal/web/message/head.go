@@ -108,6 +108,12 @@ func parseStart(line string, ofAnswer bool) (Start, error) {
 	return Start{Status: status, Minor: int(match[1][0] - '0')}, nil
 }
 
+// IsSafe reports whether a request does no harm if it reaches two holders. What follows
+// an upgrade is a conversation with one program, even while the client has said nothing.
+func (h *Head) IsSafe() bool {
+	return (h.Method == http.MethodGet || h.Method == http.MethodHead) && h.Length == 0 && !h.Has("Upgrade")
+}
+
 // findLength follows RFC 9112, 6.3. Of two fields that could each frame the body, it leaves one.
 func (h *Head) findLength(method string) error {
 	isAnswer := h.Status != 0
