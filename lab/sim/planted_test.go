@@ -81,8 +81,8 @@ func TestASavedClaimThatIsLostShows(t *testing.T) {
 }
 
 func TestSlowRepairShows(t *testing.T) {
-	// An owner's self-test would replace the dead herald, and so mend the planted fault.
-	o := sim.Options{Detect: 40 * time.Second, Hiding: node.Policy{SelfTest: -1}}
+	// An owner's self-test would replace the dead herald, and so mend the planted fault. The legs' probes sometimes do too.
+	o := sim.Options{Detect: 40 * time.Second, Hiding: node.Policy{SelfTest: -1, Keepalive: time.Hour}}
 	r := planted(t, o, workload.Event{At: 5000, Do: workload.Kill, Router: 7})
 	if r.Err() == nil || *r.Repairs[0].Routed <= workload.RepairLimit {
 		t.Errorf("the longest outage was %d ms", *r.Repairs[0].Routed)
