@@ -64,10 +64,17 @@ func TestAHelloAloneReachesNoProgramThatWaitsForTheHandshake(t *testing.T) {
 	})
 }
 
-// As above, for the port of other holders. A recorded question would tell a holder of files that its follower no longer has.
+// As above, for a folder that waits, and for the port of other holders. A recorded question would tell a holder of files that its follower no longer has.
 func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 	const request = "GET / HTTP/1.0\r\n\r\n"
 	for name, call := range map[string]func(t *testing.T, owner, reader *router, host string) (io.Closer, error){
+		"a folder": func(t *testing.T, _, reader *router, host string) (io.Closer, error) {
+			conn, err := reader.Open(t.Context(), host, 80)
+			if err == nil {
+				_, err = io.WriteString(conn, request)
+			}
+			return conn, err
+		},
 		"the port for holders": func(t *testing.T, owner, reader *router, _ string) (io.Closer, error) {
 			b := &owner.enforced().Blocks[0]
 			link := claim.Link{Block: b.Address, Secret: b.Links.Main.Secret, Pass: b.HoldersPass()}
@@ -106,7 +113,9 @@ func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 				}
 			}})
 			paused.Store(reader)
-			host := owner.hold(0, folderOn(t, 80))
+			waiting := folderOn(t, 80)
+			waiting.AfterHandshake = true
+			host := owner.hold(0, waiting)
 			eventually(t, "early data", func() bool {
 				conn, err := call(t, owner, reader, host)
 				if err == nil {
