@@ -2,8 +2,8 @@
 
 A model that wrote none of [that design](one-round-trip.md) tried to break it, with whole routers in virtual time. Days passed by moving all clocks at a restart.
 
-Three bugs were fixed: [hellos that outlived their day](bugs/hellos-outlive-their-day.md), [a first beacon's wrong date](bugs/first-beacon-shows-a-wrong-date.md) and [an unsafe `GET`](bugs/unsafe-get-travels-early.md).
-Three are open: [witnesses repeat a wrong time](bugs/witnesses-repeat-a-wrong-time.md), [a wrong date keeps links readable](bugs/wrong-date-keeps-links-readable.md), and [a wrong clock can lock a reader out](bugs/wrong-clock-locks-out-without-witnesses.md).
+Four bugs were fixed: [witnesses who repeated a wrong time](bugs/witnesses-repeat-a-wrong-time.md), [hellos that outlived their day](bugs/hellos-outlive-their-day.md), [a first beacon's wrong date](bugs/first-beacon-shows-a-wrong-date.md) and [an unsafe `GET`](bugs/unsafe-get-travels-early.md).
+Two are open: [a wrong date keeps links readable](bugs/wrong-date-keeps-links-readable.md), and [a wrong clock can lock a reader out](bugs/wrong-clock-locks-out-without-witnesses.md).
 
 ## What held
 

@@ -1,17 +1,19 @@
 # witnesses-repeat-a-wrong-time
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 2. Harm: wrong answer.
 
-A mesh whose first routers had a wrong date keeps it after every clock has been set right, and its sites then get no day keys. In a mesh of two, a router with an old disk and a clock that was set back can serve a recorded `GET` again.
+In a mesh of two, a router with an old disk and a clock that was set back served a recorded `GET` again. A mesh whose first routers had a wrong date kept it after every clock had been set right, and its sites got no day keys. No release had this.
 
 **Found by.** An independent test of day keys and witnesses, by a model.
 
-**How it showed.** Two routers that were three days slow were joined by ten right ones. After all twelve had been set right and restarted in turn, all were still three days slow. A pair served a recording again on six seeds of six.
+**How it showed.** A pair served a recording again on six seeds of six. Two routers that were three days slow were joined by ten right ones. After all twelve had been set right and restarted in turn, all were still three days slow.
 
-**Cause.** A door gives its agreed time, and not its own. So nothing draws the mesh back to its clocks, and a router's only witness repeats what that router has just told it.
+**Cause.** A door gave its agreed time, and not its own. So nothing drew the mesh back to its clocks, and a router's only witness repeated what that router had just told it.
 
-**Fix.** None yet. Stopping all routers together clears the agreed time.
+**Fix.** A door that remembers few others gives its own clock, since such a mesh hides nobody.
 
-**Tried and failed.** Two ways were considered and not built. A door that gave its own clock could be matched with a site that shows one. A door that kept silent while its witnesses contradict it could be matched with the blocks that have [no day keys](wrong-date-keeps-links-readable.md).
+**Tried and failed.** Considered and not built: a door that kept silent while its witnesses contradict it could be matched with the blocks that have [no day keys](wrong-date-keeps-links-readable.md).
 
-**Test.** `node.TestAMeshOfRightClocksAgreesOnTheRightTime` and `node.TestAFriendWithARightClockVouchesForNoWrongOne` are expected to fail.
+**What is left.** A larger mesh would keep a wrong time that most of its doors had once agreed on, until they were stopped together.
+
+**Test.** `node.TestAFriendWithARightClockVouchesForNoWrongOne` and `node.TestAMeshOfRightClocksAgreesOnTheRightTime`.

@@ -154,11 +154,9 @@ func TestAFriendWithARightClockVouchesForNoWrongOne(t *testing.T) {
 	replay()
 	reader.flush()
 	m.run(5 * time.Second)
-	var breach error
 	if owner.requests > 1 {
-		breach = errors.New("a recorded request was served again")
+		t.Error("a recorded request was served again")
 	}
-	knownbug.Expect(t, "witnesses-repeat-a-wrong-time", breach)
 }
 
 func TestAMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
@@ -173,9 +171,7 @@ func TestAMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
 		r.rebootWith(0)
 		m.run(time.Minute)
 	}
-	var breach error
 	if clock := m.routers[7].node.Clock(); clock.Unix() != clock.Own() {
-		breach = fmt.Errorf("the agreed time is still wrong by %d s", clock.Unix()-clock.Own())
+		t.Errorf("the agreed time is still wrong by %d s", clock.Unix()-clock.Own())
 	}
-	knownbug.Expect(t, "witnesses-repeat-a-wrong-time", breach)
 }
