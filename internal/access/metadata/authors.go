@@ -98,7 +98,7 @@ func fieldNames(before, _, from []byte) (names []string) {
 	} else {
 		value = linesUnder(indentOf(slices.Concat(before, key)), has(key, 0, "["), value)
 	}
-	if len(value) > valueReach/2 { // it may go on
+	if len(value) > valueReach/2 || unclosed(value) { // it may go on
 		return nil
 	}
 	if has(value, 0, "[") && !bytes.ContainsAny(value, `"'`) {
@@ -108,6 +108,11 @@ func fieldNames(before, _, from []byte) (names []string) {
 		names = append(names, syntax().ReplaceAllString(part, ""))
 	}
 	return names
+}
+
+func unclosed(value []byte) bool {
+	count := func(mark string) int { return bytes.Count(value, []byte(mark)) }
+	return count("[") > count("]") || count("{") > count("}") || count(`"`)%2 == 1 || count("'''")%2 == 1
 }
 
 func indentOf(line []byte) int { return len(line) - len(bytes.TrimLeft(line, " \t")) }
@@ -169,6 +174,28 @@ func propertyNames(_, match, from []byte) (names []string) {
 		}
 	}
 	return names
+}
+
+var (
+	creatorID = lazily(`<dc:creator\s[^>]*?\bid=["']([^"']+)`)
+	// refinement has an element's attributes, the ID among them, and its text.
+	refinement = lazily(`meta(\s[^>]*?\brefines=["']#([^"']+)[^>]*)>([^<]+)`)
+)
+
+// sortNames records the names under which EPUB 3 files its authors. Editors leave those as they were when an author is renamed.
+func (s *search) sortNames(data []byte) {
+	creators := map[string]bool{}
+	for _, found := range creatorID().FindAllSubmatch(data, maxFinds) {
+		creators[string(found[1])] = true
+	}
+	if len(creators) == 0 {
+		return
+	}
+	for _, found := range refinement().FindAllSubmatch(data, maxFinds) {
+		if creators[string(found[2])] && bytes.Contains(found[1], []byte("file-as")) {
+			s.author(html.UnescapeString(string(found[3])))
+		}
+	}
 }
 
 func unescapePDF(escape []byte) []byte {

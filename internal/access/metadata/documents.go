@@ -58,6 +58,7 @@ func (s *search) properties(data []byte) {
 		}
 	}
 	s.match(properties, data, propertyNames)
+	s.sortNames(data)
 	if pdfComment().Match(data) && pdfTitle().Match(data) {
 		s.perhaps()
 	}
