@@ -15,6 +15,7 @@ type button struct {
 	back                      string // the page that shows the outcome
 	done                      string
 	prints                    string // what the command's last line is, if that is to be copied
+	prepare                   func(context.Context, Member, url.Values) error
 }
 
 var buttons = map[string]button{
@@ -24,8 +25,8 @@ var buttons = map[string]button{
 	"unpublish": {command: "unpublish", arguments: "path", back: "sites", done: "That is off the mesh"},
 	"give":      {command: "link add", arguments: "site reader", back: "sites", done: "Send this link to that reader alone", prints: "Their link"},
 	"revoke":    {command: "link remove", arguments: "site reader", back: "sites", done: "The link is revoked"},
-	"release":   {command: "allow", flags: "name", arguments: "path", back: "sites", done: "The file is released"},
-	"receive":   {command: "inbox", arguments: "path", back: "inbox", done: "Your inbox is open", prints: "The link for senders"},
+	"release":   {command: "allow", flags: "name", arguments: "path", back: "sites", done: "The file is released", prepare: checkShown},
+	"receive":   {command: "inbox", arguments: "path", back: "inbox", done: "Your inbox is open", prints: "The link for senders", prepare: completePath},
 	"invite":    {command: "invite", flags: "link", arguments: "name", back: "friends", done: "Your invitation is ready", prints: "The invitation"},
 	"confirm":   {command: "friend confirm", arguments: "name", back: "friends", done: "Your friend is confirmed"},
 	"remove":    {command: "friend remove", arguments: "name", back: "friends", done: "Removed"},
@@ -62,6 +63,11 @@ func (p *Page) act(w http.ResponseWriter, r *http.Request, name string) {
 }
 
 func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
+	if b.prepare != nil {
+		if err := b.prepare(ctx, p.member, form); err != nil {
+			return failure("", err)
+		}
+	}
 	args := strings.Fields(b.command)
 	for flag := range strings.FieldsSeq(b.flags) {
 		for _, value := range form[flag] {

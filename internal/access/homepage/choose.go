@@ -2,6 +2,8 @@ package homepage
 
 import (
 	"cmp"
+	"context"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,14 +20,24 @@ type choice struct {
 
 type subfolder struct{ Name, Path string }
 
+// typedPath starts from the member's home folder, since no shell has read it.
+func typedPath(typed string) string {
+	typed = strings.Trim(typed, ` "`)
+	if filepath.IsAbs(typed) {
+		return typed
+	}
+	own, _ := os.UserHomeDir() // without one it starts in the working folder
+	return filepath.Join(own, strings.TrimPrefix(typed, "~"))
+}
+
+func completePath(_ context.Context, _ Member, form url.Values) error {
+	form.Set("path", typedPath(form.Get("path")))
+	return nil
+}
+
 // Choice starts at the member's home folder.
 func (v *view) Choice() choice {
-	own, _ := os.UserHomeDir() // without one it starts in the working folder
-	typed := strings.Trim(v.Field("at"), ` "`)
-	if !filepath.IsAbs(typed) {
-		typed = filepath.Join(own, strings.TrimPrefix(typed, "~"))
-	}
-	path, pathErr := filepath.Abs(typed)
+	path, pathErr := filepath.Abs(typedPath(v.Field("at")))
 	entries, err := os.ReadDir(path)
 	c := choice{Path: path, Parent: filepath.Dir(path), Err: cmp.Or(pathErr, err)}
 	for _, entry := range entries {

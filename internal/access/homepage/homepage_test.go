@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,6 +17,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/access/news"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/config"
@@ -120,4 +124,32 @@ func TestATypedAddressIsOpenedAndAllElseSearchedFor(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestReleaseLetsOutNoMoreThanThePageHasShown(t *testing.T) {
+	s, top := newScene(t), t.TempDir()
+	now := metadata.Traces{Author: true, Names: "Jo Real"}
+	s.member.HeldBack = func(home.Service) []folder.Telling {
+		var file folder.Telling
+		file.Name, file.Traces = "a.md", now
+		return []folder.Telling{file}
+	}
+	s.member.Examine(t.Context()).State.Blocks = []home.Block{{Standing: home.Held, Services: []home.Service{{Folder: top}}}}
+	for _, shown := range []metadata.Traces{{Author: true, Names: "Ada Quill"}, now} {
+		s.ask(http.MethodPost, "/SECRET/release", url.Values{"token": {s.token}, "path": {filepath.Join(top, "a.md")}, "shown": {shown.String()}}.Encode())
+		if (s.ran != nil) != (shown == now) {
+			t.Errorf("having shown %s, it ran %q", shown, s.ran)
+		}
+	}
+}
+
+func TestATypedInboxStartsFromTheHomeFolder(t *testing.T) {
+	own, _ := os.UserHomeDir()
+	for _, typed := range []string{"~/letters", "letters "} {
+		s := newScene(t)
+		s.ask(http.MethodPost, "/SECRET/receive", url.Values{"token": {s.token}, "path": {typed}}.Encode())
+		if !slices.Contains(s.ran, filepath.Join(own, "letters")) {
+			t.Errorf("for %q it ran %q", typed, s.ran)
+		}
+	}
 }

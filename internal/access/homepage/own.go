@@ -2,8 +2,12 @@ package homepage
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"io/fs"
+	"net/url"
 	"path/filepath"
+	"strings"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
@@ -40,7 +44,7 @@ func (v *view) Sites() (sites []site) {
 		s := site{Block: b, Condition: doctor.Condition(status, v.Report.Running), Healthy: doctor.Healthy(status)}
 		for _, service := range b.Services {
 			if service.Folder != "" && heldBackIn(status) > 0 {
-				s.HeldBack = append(s.HeldBack, v.heldFiles(service)...)
+				s.HeldBack = append(s.HeldBack, v.member.heldFiles(service)...)
 			}
 		}
 		s.HeldBack, s.Beyond = firstFiles(s.HeldBack)
@@ -49,8 +53,8 @@ func (v *view) Sites() (sites []site) {
 	return sites
 }
 
-func (v *view) heldFiles(service home.Service) (files []heldFile) {
-	for _, file := range v.member.HeldBack(service) {
+func (m Member) heldFiles(service home.Service) (files []heldFile) {
+	for _, file := range m.HeldBack(service) {
 		path := service.Folder
 		if !service.OneFile {
 			path = filepath.Join(path, file.Name)
@@ -58,6 +62,21 @@ func (v *view) heldFiles(service home.Service) (files []heldFile) {
 		files = append(files, heldFile{file.Name, path, service.Folder, file.Traces})
 	}
 	return files
+}
+
+// checkShown keeps a page that was loaded before an edit from releasing more than it shows.
+func checkShown(ctx context.Context, m Member, form url.Values) error {
+	for _, service := range m.Examine(ctx).State.Folders() {
+		if !form.Has("shown") || !strings.HasPrefix(form.Get("path"), service.Folder) {
+			continue
+		}
+		for _, file := range m.heldFiles(service) {
+			if file.Path == form.Get("path") && file.Traces.String() != form.Get("shown") {
+				return fmt.Errorf("%s has changed, and now names %s, so it is still held back", file.Name, file.Traces)
+			}
+		}
+	}
+	return nil
 }
 
 func firstFiles[T any](files []T) (_ []T, beyond int) {
