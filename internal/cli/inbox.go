@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/member/act"
@@ -24,8 +21,6 @@ import (
 const (
 	defaultLargest = 100e6
 	defaultRoom    = 2e9
-	// collectWait bounds how long a second router, which may have been seized, can put off its retirement.
-	collectWait = 3 * time.Minute
 )
 
 func inboxCommand(a *app) *cobra.Command {
@@ -55,6 +50,7 @@ func inboxCommand(a *app) *cobra.Command {
 		c.Publishes = &act.Publication{Service: service}
 		c.Notes = append(c.Notes, fmt.Sprintf("Receiving files of up to %s in %s, which has room for %s.\nThey come from strangers, and one that you open may call a server: open them with the network off.",
 			folder.Size(service.Inbox.Largest), printable(string(service.Inbox.Folder)), folder.Size(service.Inbox.Room)))
+		c.noteEarlierInbox(name)
 		if err := c.run([]string{name}, "http://%s/"); err != nil {
 			return err
 		}
@@ -155,49 +151,4 @@ func (a *app) confirmWritable(ctx context.Context, service home.Service) error {
 		return fmt.Errorf("the router cannot write to %s, so nothing can be delivered. As a system service it needs a BindPaths line for that folder, and a restart", service.Source())
 	}
 	return nil
-}
-
-// collectLast fetches what waits on the followers that a new claim is about to shut off, and names what remains there.
-func (c *claiming) collectLast(ctx context.Context, state *home.State, names []string) {
-	for _, name := range names {
-		b := state.Block(name)
-		if !c.Rekey || b == nil || b.InboxKeys == (home.InboxKeys{}) || state.Following(b.Address) != nil {
-			continue
-		}
-		for _, h := range b.Holders {
-			if h.Joined() && (c.Retiring == "" || c.Retiring == h.Name) {
-				c.sayf("Collecting deliveries from the second router %q...", h.Name)
-				collecting, cancel := context.WithTimeoutCause(ctx, collectWait, errors.New("it takes too long"))
-				result, err := c.router().CollectLast(collecting, name, h.Name)
-				if err = withCause(collecting, err); err != nil {
-					result.Trouble = err.Error()
-				}
-				cancel()
-				c.sayCollected(result, name, h.Name)
-			}
-		}
-	}
-}
-
-func (a *app) sayCollected(result control.Collection, block, follower string) {
-	if result.Trouble == "" {
-		a.sayf("Collected %s. Nothing remains there.", plural(result.Collected, "new file"))
-		return
-	}
-	a.sayf("Deliveries %s on the second router %q, since %s.", either(len(result.Remaining) > 0, "remain", "may remain"), follower, result.Trouble)
-	for _, id := range slices.Sorted(maps.Keys(result.Remaining)) {
-		a.sayf("  %s (%s)", id, folder.Size(result.Remaining[id]))
-	}
-	a.sayf("They stay sealed on its disk. To collect them, run \"wick second-router invite %s\", and have it join again with the same folder.", naming.Quote(block))
-}
-
-// sayUncollected is for a follower that is about to forget a block.
-func (a *app) sayUncollected(f *home.Following) {
-	if locateWithin(string(f.Folder), awakeTime).err != nil {
-		return
-	}
-	spooled, _ := inbox.NewSpool(inbox.Machine, string(f.Folder)).List() // whatever it has stays
-	if n := len(slices.DeleteFunc(spooled, func(d inbox.Spooled) bool { return !d.Collected.IsZero() })); n > 0 {
-		a.sayf("Keep %s: it has %s that the inbox's owner has yet to collect. They can once this router has joined again.", printable(string(f.Folder)), plural(n, "sealed file"))
-	}
 }

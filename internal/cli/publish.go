@@ -112,6 +112,13 @@ func unpublishCommand(a *app) *cobra.Command {
 			}
 			var name, outer string
 			a.soundOut(path)
+			again := "publish"
+			if state, err := a.state(); err == nil {
+				if b := inboxMeant(state, path, args[0]); b != nil {
+					a.collectBeforeClosing(cmd.Context(), b)
+					again = "inbox"
+				}
+			}
 			err = a.change(cmd.Context(), func(s *home.State) error {
 				name, outer = unpublish(s, path, targetMeant(args[0]))
 				if name != "" || outer != "" {
@@ -127,7 +134,7 @@ func unpublishCommand(a *app) *cobra.Command {
 				return nil
 			})
 			if err == nil && name != "" {
-				a.sayf("Unpublished. For the same link again, run \"wick publish FOLDER --as %s\".", naming.Quote(name))
+				a.sayf("Unpublished. For the same link again, run \"wick %s FOLDER --as %s\".", again, naming.Quote(name))
 			}
 			if err == nil && outer != "" {
 				return fmt.Errorf("%s is still inside %s, which is published: move it out, or unpublish that", path, outer)

@@ -153,7 +153,12 @@ func outboxCommand(a *app) *cobra.Command {
 			if at < 0 {
 				return errors.New("the outbox has no file with that number: \"wick outbox\" shows each one's first")
 			}
-			return box.Remove(entries[at].ID)
+			if err := box.Remove(entries[at].ID); err != nil {
+				return err
+			}
+			a.sayf("%s", either(entries[at].Delivered.IsZero(), "No more of it is sent. The inbox has it only if an earlier try has got all of it through.",
+				"It had been delivered already, and cannot be taken back."))
+			return nil
 		}
 		if len(entries) == 0 {
 			a.sayf("Nothing waits in the outbox.")

@@ -223,6 +223,12 @@ func unserveCommand(a *app) *cobra.Command {
 		if err := readPort(&port, args[1]); err != nil {
 			return err
 		}
+		if state, err := a.state(); err == nil && blockMeant(state, args[0]) != nil {
+			b := blockMeant(state, args[0])
+			if s, ok := b.Inbox(); ok && s.SamePort(port) {
+				a.collectBeforeClosing(cmd.Context(), b)
+			}
+		}
 		return a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error {
 			if !b.Unpublish(port) {
 				return fmt.Errorf("%s does not publish port %s; it publishes: %s", b.Name, args[1], orElse(collect(b.Services, describe), "nothing"))

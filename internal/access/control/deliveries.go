@@ -15,6 +15,7 @@ type Postman interface {
 
 // A Collection is what came of CollectLast.
 type Collection struct {
+	Damaged   int `json:"damaged,omitempty"`
 	Collected int `json:"collected,omitempty"`
 	// Remaining has the sizes of the deliveries that are known to be left, by their IDs.
 	Remaining map[string]int64 `json:"remaining,omitempty"`

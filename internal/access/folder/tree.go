@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/spelling"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // A LeftOutError says why something in a published folder is not served.
@@ -29,6 +30,7 @@ const (
 	ErrSpecial     LeftOutError = "neither a file nor a folder"
 	ErrUnreadable  LeftOutError = "cannot be read"
 	ErrRoutersOwn  LeftOutError = "a router's directory, or a copy of one"
+	ErrReceived    LeftOutError = "an inbox's folder, whose files are only for you"
 	ErrHeldBack    LeftOutError = "held back, since it names an author or a place"
 	ErrNotCopied   LeftOutError = "not as it came from the site's other router"
 	ErrNoFrontPage LeftOutError = "a folder whose front page cannot be shown, and which therefore shows no list either"
@@ -306,12 +308,15 @@ func (t *tree) openIn(root *os.Root, name, place string) (*item, error) {
 }
 
 // outsideRouters returns ErrRoutersOwn for a place in a router's directory. It also knows a copy, as a member makes
-// before an upgrade, by the two files that every one has.
+// before an upgrade, by the two files that every one has. It returns ErrReceived for a place in an inbox, open or closed.
 func (t *tree) outsideRouters(place string) error {
 	if t.private != "" && inside(filepath.Join(t.top, place), t.private) {
 		return ErrRoutersOwn
 	}
 	for ; ; place = filepath.Dir(place) {
+		if _, err := t.Lstat(filepath.Join(place, home.InboxPlace)); !disk.Absent(err) {
+			return cmp.Or[error](err, ErrReceived)
+		}
 		_, err := t.Lstat(filepath.Join(place, "identity.json"))
 		if err == nil {
 			_, err = t.Lstat(filepath.Join(place, "config.toml"))

@@ -10,10 +10,11 @@ import (
 	"syscall"
 
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 const (
-	ownPlace     = ".wick-inbox"
+	ownPlace     = home.InboxPlace
 	receiptPlace = "receipts"
 )
 

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -167,7 +168,7 @@ func (c *Courier) try(ctx context.Context, id inbox.ID, asked bool, moved func()
 	var reached atomic.Bool
 	to := inbox.Target{Moved: moved, Dial: func(ctx context.Context) (net.Conn, error) {
 		conn, err := c.mesh.Dial(ctx, e.Host)
-		reached.CompareAndSwap(false, err == nil)
+		reached.CompareAndSwap(false, err == nil || errors.Is(err, control.ErrRefused))
 		return conn, err
 	}}
 	before := e.Note

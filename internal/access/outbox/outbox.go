@@ -154,8 +154,21 @@ func (o Outbox) read(id inbox.ID) (Entry, error) {
 
 func (o Outbox) send(ctx context.Context, e Entry, to inbox.Target) error {
 	return e.withContent(o.pathOf(e.ID), func(content *io.SectionReader) error {
-		return inbox.Send(ctx, to, e.ID, inbox.Delivery{Nonce: e.Nonce, Name: e.Name, Content: content}, e.Size)
+		return inbox.Send(ctx, to, e.ID, inbox.Delivery{Nonce: e.Nonce, Name: e.Name, Content: whileKept{content, o.pathOf(e.ID)}}, e.Size)
 	})
+}
+
+// whileKept reads an entry's content until the member takes that out. An open file alone would outlast its name.
+type whileKept struct {
+	content io.Reader
+	path    string
+}
+
+func (w whileKept) Read(p []byte) (int, error) {
+	if _, err := os.Lstat(w.path); err != nil {
+		return 0, err
+	}
+	return w.content.Read(p)
 }
 
 // note stores an entry's Note. Once that says it is delivered, the content goes.

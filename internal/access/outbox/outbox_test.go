@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,6 +19,8 @@ import (
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/inboxtest"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 func add(o Outbox, host, text string) (Entry, error) {
@@ -139,5 +142,31 @@ func TestRetriesDoNotShowWhenARouterCameOnline(t *testing.T) {
 		if atStart := waits(age, func(*rand.Rand) time.Duration { return 0 }); age < time.Hour && distance(atStart, long) <= 0.062 {
 			t.Error("a router that looks at its outbox when it starts passes too")
 		}
+	}
+}
+
+func TestAnAttemptUnderWayDeliversNothingOnceItsEntryIsTakenOut(t *testing.T) {
+	for _, cancelled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			o, received, key := In(inboxtest.NewDisk(1), t.TempDir()), t.TempDir(), home.BlockKey{Key: home.Key{1}}
+			e, err := add(o, "host", "text")
+			if err = errors.Join(err, inbox.Prepare(received)); err != nil {
+				t.Fatal(err)
+			}
+			terms := inbox.Terms{InboxLimits: home.InboxLimits{Largest: 100, Room: 1000}, InboxKeys: key.InboxKeys()}
+			var unremoved error
+			err = o.send(t.Context(), e, inbox.Target{Claim: claim.BlockKey(key.Key).Sign(claim.Network{}, 1, claim.ServingKey{2}), Moved: func() {}, Dial: func(ctx context.Context) (net.Conn, error) {
+				if cancelled {
+					unremoved = o.Remove(e.ID) // which Windows refuses while it is open
+				}
+				near, far := net.Pipe()
+				go server.ServeHTTP(ctx, far, &inbox.Handler{Store: inbox.NewFolder(inboxtest.NewDisk(1), received), Terms: terms})
+				return near, nil
+			}})
+			synctest.Wait()
+			if _, absent := os.Stat(filepath.Join(received, "a.txt")); unremoved == nil && ((err != nil) != cancelled || (absent != nil) != cancelled) {
+				t.Errorf("cancelled: %t; got %v, and at the inbox %v", cancelled, err, absent)
+			}
+		})
 	}
 }

@@ -11,6 +11,9 @@ import (
 // InboxPort is where a block's inbox is, if it has one.
 const InboxPort = 80
 
+// InboxPlace is the hidden folder that every inbox has, and keeps when it is closed or moved.
+const InboxPlace = ".wick-inbox"
+
 // An Inbox is a folder that receives files, and from which nothing is served.
 type Inbox struct {
 	Folder Path `json:"folder"`

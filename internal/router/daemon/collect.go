@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/server"
 )
 
 // A follower takes deliveries only while it misses the first holder, but an upload may end after that has returned.
@@ -38,9 +40,12 @@ func (d *Daemon) spoolsOf(block claim.Address) map[string]inbox.Dial {
 // keepCollecting looks after the member's own inbox for as long as that is published.
 func (d *Daemon) keepCollecting(s *service, block claim.Address) {
 	folder, collecting := d.inboxes.folder(s.Inbox.Folder), map[string]context.CancelFunc{}
+	own := d.inboxes.spool(s.Inbox.Folder)
+	d.workers.Go(func() { d.collectOwn(s, own) })
 	for settled, more := (time.Time{}), true; more; more = newSignal().pause(s.published, collectSoon) {
 		if time.Since(settled) > collectEvery {
 			_ = folder.Settle() // the status tells what is wrong with it
+			own.Expire()
 			settled = time.Now()
 		}
 		spools := d.spoolsOf(block)
@@ -54,18 +59,29 @@ func (d *Daemon) keepCollecting(s *service, block claim.Address) {
 			if collecting[name] == nil {
 				var meeting context.Context
 				meeting, collecting[name] = context.WithCancel(s.published)
-				d.workers.Go(func() { d.collectFrom(meeting, s, block, name) })
+				d.workers.Go(func() { d.collectFrom(meeting, s, name, func() inbox.Dial { return d.spoolsOf(block)[name] }) })
 			}
 		}
 	}
 }
 
-func (d *Daemon) collectFrom(meeting context.Context, s *service, block claim.Address, name string) {
+// collectOwn opens what lies sealed in the inbox's own folder, as that of a follower which has taken the inbox over.
+func (d *Daemon) collectOwn(s *service, spool *inbox.Spool) {
+	dial := func(ctx context.Context) (net.Conn, error) {
+		near, far := net.Pipe()
+		go server.ServeHTTP(ctx, far, spool.ForCollector())
+		return near, nil
+	}
+	d.collectFrom(s.published, s, string(s.Inbox.Folder), func() inbox.Dial { return dial })
+}
+
+// collectFrom keeps collecting from one spool. way returns nil while that is away.
+func (d *Daemon) collectFrom(meeting context.Context, s *service, name string, way func() inbox.Dial) {
 	var collector inbox.Collector
-	problem := fmt.Sprint("collecting", block, name)
+	problem := fmt.Sprintln("collecting", s.Inbox.Folder, name)
 	defer func() { _ = d.problems.note(problem, nil) }()
 	for wait, more := collectSoon, true; more; wait = min(2*wait, collectEvery) {
-		if dial := d.spoolsOf(block)[name]; dial != nil {
+		if dial := way(); dial != nil {
 			result, err := collector.Collect(meeting, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms, false)
 			_ = d.problems.note(problem, problemOf(result, name, err))
 		}
@@ -102,7 +118,7 @@ func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (contr
 		}
 	}
 	result, err := new(inbox.Collector).Collect(ctx, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms, true)
-	told := control.Collection{Collected: result.Collected, Remaining: map[string]int64{}}
+	told := control.Collection{Collected: result.Collected, Damaged: result.Damaged, Remaining: map[string]int64{}}
 	for _, left := range result.Remaining {
 		told.Remaining[left.ID.String()] = left.Size
 	}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
+)
+
+// A command that parts an inbox from its second routers collects what they have first, or says where that remains.
+
+// collectWait bounds how long a second router, which may have been seized, can put off its retirement.
+const collectWait = 3 * time.Minute
+
+// collectLast is for the followers that a new claim is about to shut off.
+func (c *claiming) collectLast(ctx context.Context, state *home.State, names []string) {
+	for _, name := range names {
+		switch b := state.Block(name); {
+		case !c.Rekey || b == nil:
+		case state.Following(b.Address) != nil:
+			kept := string(state.Following(b.Address).Folder)
+			if n := len(spooledIn(kept)); n > 0 {
+				c.Notes = append(c.Notes, fmt.Sprintf("This router has kept %s for that inbox. To open what it has, run \"wick inbox %s --as %s\".",
+					plural(n, "sealed file"), naming.Quote(kept), naming.Quote(name)))
+			}
+		case b.InboxKeys == (home.InboxKeys{}):
+		case b.Copied:
+			c.Notes = append(c.Notes, unknownSpools(name))
+		default:
+			c.collectFrom(ctx, b, c.Retiring, joinAgain(name))
+		}
+	}
+}
+
+// noteEarlierInbox is for a block that may have been an inbox on another router, as one that the phrase has brought back.
+func (c *claiming) noteEarlierInbox(typed string) {
+	name, _ := naming.Clean("site", typed) // the claim reports a failure of either
+	_, _, owner, err := c.owner()
+	if err != nil || !slices.Contains(owner.Names(), name) {
+		return
+	}
+	if b := owner.State.Block(name); b == nil || b.InboxKeys == (home.InboxKeys{}) && len(b.Holders) == 0 {
+		c.Notes = append(c.Notes, unknownSpools(name))
+	}
+}
+
+func unknownSpools(block string) string {
+	return "If this inbox has had a second router, deliveries may remain there. To collect them, " + joinAgain(block) + "."
+}
+
+func joinAgain(block string) string {
+	return fmt.Sprintf("run \"wick second-router invite %s\", and have it join again with the same folder", naming.Quote(block))
+}
+
+// inboxMeant returns the block whose inbox "wick unpublish" would close, if there is one.
+func inboxMeant(state *home.State, path, typed string) *home.Block {
+	named := blockMeant(state, typed)
+	if slices.ContainsFunc(state.Folders(), func(s home.Service) bool { return locate(path).named && within(path, s.Folder) }) {
+		named = nil
+	}
+	for i := range state.Blocks {
+		b := &state.Blocks[i]
+		if s, ok := b.Inbox(); ok && (b == named || sameFolder(s.Source(), path)) {
+			return b
+		}
+	}
+	return nil
+}
+
+func (a *app) collectBeforeClosing(ctx context.Context, b *home.Block) {
+	a.collectFrom(ctx, b, "", "open the inbox again while both routers run")
+}
+
+// collectFrom fetches what waits on one follower of a block, or on all, and names what remains there.
+func (a *app) collectFrom(ctx context.Context, b *home.Block, only, remedy string) {
+	for _, h := range b.Holders {
+		if h.Joined() && (only == "" || only == h.Name) {
+			a.sayf("Collecting deliveries from the second router %q...", h.Name)
+			collecting, cancel := context.WithTimeoutCause(ctx, collectWait, errors.New("it takes too long"))
+			result, err := a.router().CollectLast(collecting, b.Name, h.Name)
+			if err = withCause(collecting, err); err != nil {
+				result.Trouble = err.Error()
+			}
+			cancel()
+			a.sayCollected(result, h.Name, remedy)
+		}
+	}
+}
+
+func (a *app) sayCollected(result control.Collection, follower, remedy string) {
+	if result.Damaged > 0 {
+		a.sayf("The second router %q has %s that cannot be opened, through damage by a sender or its disk.", follower, plural(result.Damaged, "sealed file"))
+	}
+	if result.Trouble == "" {
+		a.sayf("Collected %s. Nothing %sremains there.", plural(result.Collected, "new file"), either(result.Damaged > 0, "else ", ""))
+		return
+	}
+	a.sayf("Deliveries %s on the second router %q, since %s.", either(len(result.Remaining) > 0, "remain", "may remain"), follower, result.Trouble)
+	for _, id := range slices.Sorted(maps.Keys(result.Remaining)) {
+		a.sayf("  %s (%s)", id, folder.Size(result.Remaining[id]))
+	}
+	a.sayf("They stay sealed on its disk. To collect them, %s.", remedy)
+}
+
+// sayUncollected is for a follower that is about to forget a block.
+func (a *app) sayUncollected(f *home.Following) {
+	if n := len(slices.DeleteFunc(spooledIn(string(f.Folder)), func(d inbox.Spooled) bool { return !d.Collected.IsZero() })); n > 0 {
+		a.sayf("Keep %s: it has %s that the inbox's owner has yet to collect. They can once this router has joined again.", printable(string(f.Folder)), plural(n, "sealed file"))
+	}
+}
+
+func spooledIn(path string) []inbox.Spooled {
+	if locateWithin(path, awakeTime).err != nil {
+		return nil
+	}
+	spooled, _ := inbox.NewSpool(inbox.Machine, path).List() // whatever it has stays
+	return spooled
+}
