@@ -67,12 +67,17 @@ func TestASecondRouterThatTakesAnInboxOverOpensWhatItHasKept(t *testing.T) {
 	})
 }
 
-func TestAnInboxOnANewRouterTellsOfItsOldSecondRouter(t *testing.T) {
+func TestARestoredInboxTellsOfItsOldSecondRouter(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOfficeWithADeliveryWaiting(t)
 		o.copyBlocks(o.editor, o.mesh[4])
 		o.says(o.mesh[4], 0, "deliveries may remain there", "rekey", "submissions")
-		o.mesh[4].Kill()
+	})
+}
+
+func TestARecoveredInboxTellsOfItsOldSecondRouter(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOfficeWithADeliveryWaiting(t)
 		o.recoverOn(o.mesh[2])
 		o.says(o.editor, 0, "deliveries may remain there", "inbox", o.folder, "--as", "submissions")
 	})

@@ -12,6 +12,8 @@ Seven finds have entries: [a closed inbox is published](bugs/closed-inbox-is-pub
 
 The home page took `~/letters` for an inbox literally, and made a folder named `~`. Such a path now starts from the home folder.
 
+The last collection gave up on a second router that had just restarted, in 2 of 20 runs, and said that deliveries may remain. It now dials for the whole of its 20 s.
+
 ## Not mended
 
 | Find | Why it is lesser |
@@ -20,6 +22,7 @@ The home page took `~/letters` for an inbox literally, and made a folder named `
 | An inbox that is given a new, empty folder collects the second router's last 30 days again | That is how a lost disk is mended. Receipts lie in the folder |
 | A file for a revoked link waits for good, as "cannot be reached just now" | A router is silent to such a link by design. `wick outbox` shows the file |
 | `wick publish FOLDER --as INBOX` replaces the inbox without a word and without collecting, and all its senders can read the site | It takes the inbox's name, typed on purpose. The reverse is refused |
+| A recovery at the very moment after another router's rekey lost to that claim, in 1 of 20 runs. The cause was not examined | It says so, and names `wick rekey` |
 | `wick mirror` writes into an inbox's folder | It left the received file alone |
 | One junk delivery at a second router gives the owner a warning, which by the code stays for 30 days | Nothing is lost |
 | A form that is cut short is told that the inbox cannot store files | Nothing is stored |

@@ -13,4 +13,4 @@ After the takeover, nothing on that router could open it. Retiring a second rout
 
 **Fix.** An inbox also collects what lies sealed in its own folder, and a takeover names the command for that. Closing collects first. A router that cannot know the earlier followers says that deliveries may remain. Damaged ones are counted aloud.
 
-**Test.** These fail without the fix: `e2e.TestASecondRouterThatTakesAnInboxOverOpensWhatItHasKept`, `e2e.TestClosingAnInboxCollectsFirstOrSaysWhatMayRemain` and `e2e.TestAnInboxOnANewRouterTellsOfItsOldSecondRouter`.
+**Test.** These fail without the fix: `e2e.TestASecondRouterThatTakesAnInboxOverOpensWhatItHasKept`, `e2e.TestClosingAnInboxCollectsFirstOrSaysWhatMayRemain`, `e2e.TestARestoredInboxTellsOfItsOldSecondRouter` and `e2e.TestARecoveredInboxTellsOfItsOldSecondRouter`.

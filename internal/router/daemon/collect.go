@@ -111,12 +111,7 @@ func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (contr
 	if s == nil {
 		return control.Collection{}, errors.New("this router does not receive for that inbox just now")
 	}
-	dial := d.spoolsOf(b.Address)[follower]
-	for began := time.Now(); dial == nil; dial = d.spoolsOf(b.Address)[follower] {
-		if time.Since(began) > keeperWait || !newSignal().pause(ctx, askAgain) {
-			return control.Collection{}, errors.New("it does not answer")
-		}
-	}
+	dial := func(ctx context.Context) (net.Conn, error) { return d.awaitSpool(ctx, b.Address, follower) }
 	result, err := new(inbox.Collector).Collect(ctx, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms, true)
 	told := control.Collection{Collected: result.Collected, Damaged: result.Damaged, Remaining: map[string]int64{}}
 	for _, left := range result.Remaining {
@@ -126,4 +121,16 @@ func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (contr
 		told.Trouble = err.Error()
 	}
 	return told, nil
+}
+
+// awaitSpool keeps dialling, since a follower that has just started is heard from before it can be reached.
+func (d *Daemon) awaitSpool(ctx context.Context, block claim.Address, follower string) (net.Conn, error) {
+	for began, more := time.Now(), true; more; more = time.Since(began) <= keeperWait && newSignal().pause(ctx, askAgain) {
+		if dial := d.spoolsOf(block)[follower]; dial != nil {
+			if conn, err := dial(ctx); err == nil {
+				return conn, nil
+			}
+		}
+	}
+	return nil, errors.New("it does not answer")
 }
