@@ -325,6 +325,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [emptied-settings-lift-the-caps](bugs/emptied-settings-lift-the-caps.md) | exposure | 2 | fixed |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | exposure | 2 | fixed |
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |
+| [first-beacon-shows-a-wrong-date](bugs/first-beacon-shows-a-wrong-date.md) | exposure | 2 | fixed |
 | [first-follower-learns-deleted-names](bugs/first-follower-learns-deleted-names.md) | exposure | 2 | fixed |
 | [floors-show-a-followers-absences](bugs/floors-show-a-followers-absences.md) | exposure | 2 | open |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
@@ -333,6 +334,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [h2c-upgrade-takes-other-sites-requests](bugs/h2c-upgrade-takes-other-sites-requests.md) | exposure | 2 | fixed |
 | [half-written-file-served](bugs/half-written-file-served.md) | exposure | 2 | fixed |
 | [heal-changes-first-hops](bugs/heal-changes-first-hops.md) | exposure | 2 | fixed |
+| [hellos-outlive-their-day](bugs/hellos-outlive-their-day.md) | exposure | 2 | fixed |
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
 | [link-leaves-by-the-readers-machine](bugs/link-leaves-by-the-readers-machine.md) | exposure | 2 | open |
@@ -412,6 +414,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | exposure | 3 | open |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
 | [whole-address-tells-nickname](bugs/whole-address-tells-nickname.md) | exposure | 3 | fixed |
+| [wrong-date-keeps-links-readable](bugs/wrong-date-keeps-links-readable.md) | exposure | 3 | open |
 | [added-close-hides-cut-download](bugs/added-close-hides-cut-download.md) | wrong answer | 1 | fixed |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | wrong answer | 1 | fixed |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | limit |
@@ -491,6 +494,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [two-retirements-hide-the-floor](bugs/two-retirements-hide-the-floor.md) | wrong answer | 2 | fixed |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
+| [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
 | [backup-refuses-after-a-seizure](bugs/backup-refuses-after-a-seizure.md) | wrong answer | 3 | fixed |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |
 | [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | wrong answer | 3 | fixed |
@@ -531,6 +535,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | limit |
+| [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
@@ -617,6 +622,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgraded-follower-forgets-its-copy](bugs/upgraded-follower-forgets-its-copy.md) | availability | 2 | fixed |
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
 | [visitor-changes-address-and-is-logged-out](bugs/visitor-changes-address-and-is-logged-out.md) | availability | 2 | fixed |
+| [wrong-clock-locks-out-without-witnesses](bugs/wrong-clock-locks-out-without-witnesses.md) | availability | 2 | open |
 | [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
 | [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | availability | 3 | fixed |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | fixed |

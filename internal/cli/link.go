@@ -48,7 +48,7 @@ func linkAddCommand(a *app) *cobra.Command {
 		if owner.State == nil {
 			return keysErr
 		}
-		mesh := a.newsWithin(cmd.Context(), friendGrace)
+		mesh := a.newsWithin(cmd.Context(), linkGrace)
 		var link claim.Link
 		if old != "" {
 			if old, err = resolve(owner.State, old); err != nil {
@@ -114,7 +114,7 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			var mesh home.Mesh
 			main := reader == "main" || reader == "(main)"
 			if main {
-				mesh = a.newsWithin(cmd.Context(), friendGrace)
+				mesh = a.newsWithin(cmd.Context(), linkGrace)
 			}
 			if err := a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error {
 				learnReaderKey(owner, keysErr, b)

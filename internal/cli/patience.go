@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	friendGrace   = 5 * time.Second // enough for a router that has just started to reach its friends
-	startGrace    = time.Second     // enough for "wick run &" to start
+	friendGrace   = 10 * time.Second // enough for a router that has just started to reach a distant friend, even by TCP
+	linkGrace     = 5 * time.Second  // how long a command that can do without friends waits for their news
+	startGrace    = time.Second      // enough for "wick run &" to start
 	longestWait   = 5 * time.Minute
 	checkInterval = time.Second
 	startInterval = 50 * time.Millisecond
