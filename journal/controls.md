@@ -49,6 +49,40 @@ Claims were saved within two minutes in all 20 draws, and a page got past the ch
 
 Hiding the fifth hello, and not the eighth, got past that entry in 6.9 s. But the fifth is often the first through a new entry, and the slowest 1% of `drop-entry` rose by 0.5 s on each of three seeds.
 
+## Hostile trials and leaks
+
+These are the slowest 1% in seconds, on seeds 1 to 3 of [the hostile trials](../docs/performance/hostile.md). The middle column differs from the first only by an early form of this change. The last also has the other changes of those hours.
+
+| Misdeed | 8bde635 | With inquiries | ad1d428 |
+| --- | --- | --- | --- |
+| `drop-guard` | 3.9, 6.2, 4.4 | 5.0, 5.5, 4.3 | 6.3, 6.3, 5.6 |
+| `drop-entry` | 7.4, 7.2, 7.5 | 7.3, 7.1, 7.4 | 7.2, 7.0, 7.4 |
+| `black-hole` | 31.1, 7.4, 5.4; 10 failed | 6.1, 6.4, 4.3; 9 failed | 7.4, 5.9, 4.9; 9 failed |
+| `drop-bulk` | 31.3, 29.0, 11.9 | 35.9, 29.7, 14.1 | 11.2, 11.2, 9.1 |
+| `drop-sessions` | 6.3, 4.8, 4.1 | 5.2, 4.6, 4.6 | 6.1, 4.1, 4.4 |
+| `drop-transit` | 5.5, 5.5, 4.4 | 4.0, 4.0, 4.7 | 4.7, 4.0, 4.0 |
+| `deaf` | 9.5, 8.6, 7.3; 2 failed | 7.8, 7.6, 6.9; 2 failed | 8.7, 7.7, 6.5; 5 failed |
+| `drop-herald` | 1.8, 0.9, 1.1 | 1.9, 0.9, 1.0 | 1.8, 1.0, 1.0 |
+| `swallow-reply` | 0.9, 0.9, 0.9 | 0.9, 0.9, 0.9 | 0.9, 0.9, 1.0 |
+| `lie` | 3.9, 3.9, 3.9 | 3.8, 3.7, 3.7 | 4.1, 3.7, 3.9 |
+
+Just before inquiries were merged, `drop-guard` gave 5.2, 6.4 and 5.4 s, and `deaf` 10.3 and 17.9 s on two seeds, also with 5 failed.
+
+Inquiries made `drop-bulk` a little worse, and showed how bad it already was. Sessions that were cut at 2 kB got just further than the leg's probe, and so excused it for 16 s. Now only bytes past a page's start do.
+
+The nine pages that `black-hole` still loses are of one seed. Two of its owners kept losing their legs behind all their friends, while most of those friends passed a control now and then.
+We infer that their near doors lie behind black holes further on. An inquiry finds only a friend that drops everything.
+
+| [Leak study](../docs/leaks.md#runs), seed 1: named, in % | 8bde635 | With inquiries |
+| --- | --- | --- |
+| I: an owner by fetching; by flows; by routing | 4.3; 0.06; 0.12 | 4.4; 0.08; 0.12 |
+| I: a reader by its site | 5.6 | 5.7 |
+| N: an owner; a busy one | 4.3; 3.7 | 3.9; 3.5 |
+| D: by traffic; by uptime | 0; 1.0 | 0; 1.1 |
+| E: by flows | 1.2 | 1.1 |
+
+Each difference lies within the 95% intervals.
+
 ## What was not replaced
 
 - **Polls and tests** find a guard that passes calls and drops visits. A guard can always tell a control from a visit, and [visits at fixed times named owners](polls.md).

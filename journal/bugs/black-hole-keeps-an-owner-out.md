@@ -19,4 +19,6 @@ That brought the site back after 18 to 43 s, in eight simulated meshes. But read
 
 **Fix.** A friend that loses eleven controls is shunned, but only once all that the router's own sessions may have queued beyond it has had time to drain. [Controls](../controls.md) has the figures.
 
+**Elsewhere.** Black holes that lie beyond honest friends are still only got round path by path, and cost nine pages in one of three hostile trials, as before.
+
 **Test.** `node.TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor`, and `node.TestNoCrowdHasAFriendShunnedWhoseOwnWayOnIsSlow` for the leak.
