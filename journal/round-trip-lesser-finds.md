@@ -11,7 +11,7 @@ Two are open: [a wrong date keeps links readable](bugs/wrong-date-keeps-links-re
 | --- | --- |
 | No earlier day's seed is on the disk | After the fixes, every file of two holders and a backup was searched for every seed, raw, in hex and in base64, over six days and two rekeys. None was found after its day, or outside `day-keys` |
 | A lost key file costs only time | One that was deleted or cut short was fetched from the other holder within 50 s. With both garbled, every page still came |
-| A recording is not served again | A holder restarted a minute slow and without its floor, and the recording was sent each second for 40 s. That failed in all 72 runs, with 3 to 12 routers, and with up to two other slow clocks among six or more |
+| A recording is not served again | A holder restarted a minute slow and without its floor, and the recording was sent each second for 40 s. It was served again in none of 72 runs, with 3 to 12 routers, and with up to two other slow clocks among six or more. After the fixes, the same went for 48 runs with 2 to 20 routers, and for 20 with a pause, an island, a slow line or clocks that were set back |
 | Nothing unsafe is early, and no credential without a visit key | Through both proxies: `POST`, `DELETE`, cookies, queries and `Authorization` |
 | Visits are kept apart | Another proxy name, and a browser's request from another site, got no visit key |
 | A revoked link gets nothing | Not even a second after its last page, with a shortcut and a visit key |
