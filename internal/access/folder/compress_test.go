@@ -4,6 +4,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"crypto/sha256"
 	"encoding/base64"
@@ -102,6 +103,25 @@ func TestOnlyThePartsOfAPageMayBeKeptUnasked(t *testing.T) {
 		must(t, os.WriteFile(filepath.Join(h.Path, name), nil, 0o600))
 		if got := get(h, "/"+name).Header().Get("Cache-Control"); got != want {
 			t.Errorf("%s has %q", name, got)
+		}
+	}
+}
+
+// Otherwise no holder could finish another's answer.
+func TestATextIsCompressedToTheSameBytesEachTime(t *testing.T) {
+	source, err := os.ReadFile("types.go")
+	must(t, err)
+	var first string
+	for i := range 4 {
+		h := site(t)
+		h.TagKey = []byte(h.Path) // so that nothing is remembered
+		must(t, os.WriteFile(filepath.Join(h.Path, "essay.txt"), bytes.Repeat(source, 20), 0o600))
+		must(t, os.WriteFile(filepath.Join(h.Path, "other.txt"), source[100*i:], 0o600))
+		unpacked(t, get(h, "/other.txt", "Accept-Encoding", "gzip"))
+		got := get(h, "/essay.txt", "Accept-Encoding", "gzip").Body.String()
+		first = cmp.Or(first, got)
+		if got != first || len(got) > len(source) {
+			t.Errorf("it has %d bytes, and had %d others", len(got), len(first))
 		}
 	}
 }
