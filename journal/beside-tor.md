@@ -1,0 +1,47 @@
+# Beside Tor
+
+## With shortcuts
+
+Tor was ahead on later pages, and shortcuts were to close that gap. [They close little of it](../docs/performance/tor.md). Among 100 routers a second page took 0.47 s for a first one's 0.49 on near links, and 0.93 for 1.03 on far ones.
+
+For one pair of routers on near links, 100 bytes took 0.48 s and 50 KiB 0.55 s. So nearly all of the time is the path. By those links' mean delay it has about 13 of them, where Tor's circuit has 7.
+What is left to cut is the two legs, which hide the reader and the owner, or the rule that only friends see a router's address. Neither was tried.
+
+A form's `POST` takes wick two round trips on a new connection, since it must not be repeated. Tor's kept circuit should need one, which was not measured. Failures were not compared again.
+The first near Tor network gave up before a fetch, when one of its services had not published; the figures are of the second. Both far runs shared their four cores for part of the time.
+
+## The earlier comparison, as 0.4.0 described it
+
+**Tor is ahead once a reader is on a site.** A second page takes wick 1.2 to 1.5 times as long, and a second page with images up to 1.1 times.
+wick is ahead on a first visit and after a failure. This compares speed alone, and not what each hides.
+
+Times are in seconds, as the median and the slowest tenth. *Near* links take a median of 14 ms one way, and *far* ones 53 ms. The clear winner is in bold.
+
+| Fetch | wick, near | Tor, near | wick, far | Tor, far |
+| --- | --- | --- | --- | --- |
+| 50 KiB, first visit | **0.48, 0.55** | 1.34, 1.81 | **0.99, 1.21** | 4.06, 5.06 |
+| 50 KiB, second page | 0.48, 0.55 | **0.31, 0.42** | 0.97, 1.17 | **0.82, 1.04** |
+| The same, on a connection kept alive | 0.48, 0.54 | **0.38, 0.48** | 0.94, 1.10 | 0.89, 1.12 |
+| A page with 50 images, first visit | 4.6, 5.2 | 5.3, 7.0 | **9.2, 10.4** | 12.6, 15.9 |
+| A second such page | 4.5, 5.0 | 4.1, 5.1 | 9.0, 10.2 | 8.9, 11.6 |
+| 1 MiB, first visit | **1.4, 2.1** | 3.0, 4.2 | **2.0, 2.7** | 7.5, 10.2 |
+| 1 MiB, second fetch | 1.4, 2.0 | 1.4, 1.9 | 2.1, 2.8 | 2.4, 3.5 |
+| 50 KiB, first visit, while routers fail | **0.62, 0.76** | 1.35, 41 | **1.13, 1.52** | 3.97, 21 |
+| Of those, not done in 60 s | 0 of 996 | 5 of 125 | 0 of 1,007 | 5 of 88 |
+
+The other rows have 67 to 146 fetches a cell, and none failed. When the link to a site's first hop died silently, no wick reader waited over 2.2 s (near) or 3.6 s (far).
+Of 12 Tor sites, 5 (near) and 3 (far) stayed out of reach for all 4 minutes, and the others first answered within 22 s.
+
+### Method
+
+These figures are of an earlier release of wick, which needed one round trip less on a new connection, and loaded six images at a time; `wick browse` now asks for all at once. Both ran on one busy machine with 32 AMD EPYC cores and a load of 30 to 250 (briefly 540 during wick's failures), with delay, jitter and loss drawn from the links of `lanternwick-steady`.
+wick had 100 routers under `wick-lab run`. Tor 0.4.9.11 had a private network of 3 authorities and 30 relays, with a public consensus's parameters.
+On each, 12 readers fetched from 12 sites through SOCKS, and sent requests without waiting for its reply, as Tor Browser does. Images were 20 KiB each, over
+six connections kept alive. Routers were killed or frozen for 5 to 90 s, at five times that workload's rate. Each cell is one run;
+wick's medians were up to 30% higher in runs of slightly earlier builds. The program that drove them is not in this repository.
+
+- In Tor's favour, its relays were idle and had 1 Gbit/s, while wick's routers had home lines. Its links had no TCP slow start. A client that waits for the
+  SOCKS reply, as curl does, needs 0.54 and 1.54 s for Tor's second page, and no longer than before for wick's.
+- In wick's favour, the mesh was small: at 9,000 routers a page takes about twice as long. wick can also route around slow links.
+  Tor's relays failed as often as home routers, and its link stayed dead, while each of a wick site's three links died in turn for 35 s.
+  Fetches from or to a dead wick router are not counted; Tor's readers and sites never failed.
