@@ -15,7 +15,7 @@ import (
 func (r *router) watchReturn(ctx context.Context, e workload.Event) {
 	m, p := r.m, r.running()
 	f, ok := m.history.FirstPage(e, func(int) bool { return true })
-	if !ok || p == nil {
+	if !ok || p == nil || m.inquiry != nil { // a trial would take these pages, which share an ID, for replays
 		return
 	}
 	// The lab may have taken a while to change the disk, which is not the router's doing.
