@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
@@ -152,4 +153,28 @@ func BenchmarkFullTable(b *testing.B) {
 		r.table.Route(addresses[i*7919%doors].Address, hops)
 	}
 	b.ReportMetric(float64(r.tableBytes())/(1<<10), "KiB")
+}
+
+func TestARouterThatWakesHasItsDoorsListedByName(t *testing.T) {
+	const doors, friends = 1000, 4
+	m := star(t, friends, doors)
+	r := m.routers[0]
+	for _, e := range r.ends {
+		m.setCut(e.wire, true)
+	}
+	m.run(time.Minute)
+	unknown := m.routers[friends].mustOriginate(fakeDoor(doors))
+	m.run(time.Minute)
+	before := r.table.Stats()
+	for _, e := range r.ends {
+		e.wire.sequence++
+		m.setCut(e.wire, false)
+	}
+	m.run(3 * time.Second)
+	after := r.table.Stats()
+	bytes := after.BytesReceived + after.BytesSent - before.BytesReceived - before.BytesSent
+	// A few records leave before the Recall comes.
+	if after.Doors != doors+1 || r.reaches(unknown) == nil || bytes > doors*friends*claim.RecordSize/2 {
+		t.Errorf("it has %d doors, for %d bytes", after.Doors, bytes)
+	}
 }

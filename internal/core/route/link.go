@@ -87,7 +87,7 @@ type sequence struct {
 	syncAt, lag                 time.Duration // when we last sent Sync, and how long the last Synced took
 	syncOpen, syncAsked         bool
 	toSync, toSynced, toList    bool
-	toRecall, byName            bool // byName lasts from the friend's Recall to our next Listed
+	toRecall, byName            bool // byName lasts from the friend's Recall until we have caught up, and listed all
 	price, meshSize             int  // as its last Listed said
 	heardListed, friendCaughtUp bool
 

@@ -35,7 +35,7 @@ func (t *Table) receive(now time.Duration, l *link, m *Message) {
 			t.wake(l)
 		}
 	case Recall:
-		l.byName = l.toList
+		l.byName = l.toList || !t.catchUp.done
 	case Sync:
 		l.theirSync, l.syncAsked, l.toSynced = m.Number, true, false
 		t.scheduleTick(now)

@@ -43,7 +43,7 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 	t.drain(now, l, &out, naming)
 	if !l.syncAsked && !l.toSynced && l.queues[naming].len == 0 {
 		out.control(&l.toList, Listed, t.listing())
-		l.byName = false
+		l.byName = l.byName && !t.catchUp.done
 	}
 	t.drain(now, l, &out, improving)
 	t.stats.BytesSent += uint64(len(out.bytes))
