@@ -33,7 +33,8 @@ Each hop then takes three trips, so an owner waits three times as long before it
 **Bulletins.** The plan was to ask for the whole list in one poll of ten. That averages 2.4 bits a tether, and finds a missing one ten times later. A salted filter of 4 bits a tether shows it in six polls of seven, and all polls stay alike.
 Listing no tether at all gave 2.3 and 17 kB/s in the study, so little is left to gain. Asking for a slice of the list by a prefix was rejected, since it tells the herald which owners are up.
 
-**Doors by name.** A router that has been caught up now asks its friends to list doors by name, which takes 29 bytes for each in place of 329. That covers waking and long outages. It was not measured in a mesh.
+**Doors by name.** A router that has been caught up now asks its friends to list doors by name, which takes 29 bytes for each in place of 329. That covers waking and long outages. With 1,000 doors and four friends, the bytes both ways fell from 1.90 to 0.62 MB.
+Our first version gave 1.29: it ended at the first listing, which a waking router sends before it has any route.
 We did not put door records on disk. That is a new file for about 1.5 MB at each restart, beside 200 MB of idle traffic a day.
 
 Reading the rules with this size in mind also found [a bug](bugs/empty-neighbours-end-catching-up.md).
@@ -108,7 +109,8 @@ The run needs 500 machines of four cores, 16 GiB and 20 GB of free disk. That is
 We expect three minutes to prepare, two to start, five to play and two to count. With the machines' own start that is about 600 core-hours. No machine should send over 200 Mbit/s. The journals will come to about 100 MiB.
 The workload is `generate --routers 30000 --load 0.3 --notices 166667 --sleepers 30 --stale-percent 3`.
 
-SIM30K
+The simulator now starts such a mesh once, and not twice. With the blocks [folded](../docs/workloads.md#folding-one) to 1,300, ideal links and the check for loops, all 30,000 routers were ready with 2,233 doors and 26 GiB of heap.
+That took 430 million updates and two processor-hours, which is spent waiting for memory. With all blocks it had reached its limit of 40 GiB before the routes had spread, when we stopped it. We estimate that it needs 64.
 
 ## What breaks next
 
