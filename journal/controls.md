@@ -78,6 +78,7 @@ We infer that their near doors lie behind black holes further on. An inquiry fin
 | I: an owner by fetching; by flows; by routing | 4.3; 0.06; 0.12 | 4.4; 0.08; 0.12 |
 | I: a reader by its site | 5.6 | 5.7 |
 | N: an owner; a busy one | 4.3; 3.7 | 3.9; 3.5 |
+| C: by fetching; also by polling | 7.6; 12.0 | 7.3; 12.1 |
 | D: by traffic; by uptime | 0; 1.0 | 0; 1.1 |
 | E: by flows | 1.2 | 1.1 |
 
