@@ -249,6 +249,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connect-loses-second-request](bugs/connect-loses-second-request.md) | lost data | 2 | fixed |
 | [connect-shuts-shared-output](bugs/connect-shuts-shared-output.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
+| [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
 | [late-upload-is-refused-after-success](bugs/late-upload-is-refused-after-success.md) | lost data | 2 | fixed |
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | lost data | 2 | fixed |
@@ -267,6 +268,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
 | [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | lost data | 3 | limit |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
+| [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | exposure | 1 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [folded-line-opens-private-page](bugs/folded-line-opens-private-page.md) | exposure | 1 | fixed |
 | [follower-republishes-unpublished-copy](bugs/follower-republishes-unpublished-copy.md) | exposure | 1 | fixed |
@@ -316,6 +318,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [withdrawal-is-unstored-without-a-word](bugs/withdrawal-is-unstored-without-a-word.md) | exposure | 1 | fixed |
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | exposure | 2 | fixed |
 | [busy-tls-server-is-let-through](bugs/busy-tls-server-is-let-through.md) | exposure | 2 | fixed |
+| [cancelled-file-is-delivered](bugs/cancelled-file-is-delivered.md) | exposure | 2 | fixed |
 | [comment-authors-served](bugs/comment-authors-served.md) | exposure | 2 | fixed |
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | exposure | 2 | fixed |
 | [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | exposure | 2 | fixed |
@@ -349,6 +352,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-saves-files-unasked](bugs/page-saves-files-unasked.md) | exposure | 2 | fixed |
 | [pages-move-a-slow-entry-or-guard](bugs/pages-move-a-slow-entry-or-guard.md) | exposure | 2 | open |
 | [pdf-attachment-is-not-read](bugs/pdf-attachment-is-not-read.md) | exposure | 2 | fixed |
+| [pen-name-covers-a-second-name](bugs/pen-name-covers-a-second-name.md) | exposure | 2 | fixed |
 | [policy-report-carries-the-link](bugs/policy-report-carries-the-link.md) | exposure | 2 | fixed |
 | [private-page-served-for-a-minute](bugs/private-page-served-for-a-minute.md) | exposure | 2 | fixed |
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | fixed |
@@ -357,6 +361,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
 | [rekey-on-restored-router-revives-dropped-port](bugs/rekey-on-restored-router-revives-dropped-port.md) | exposure | 2 | fixed |
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | exposure | 2 | open |
+| [release-button-lets-out-a-later-edit](bugs/release-button-lets-out-a-later-edit.md) | exposure | 2 | fixed |
 | [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | exposure | 2 | fixed |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
@@ -382,6 +387,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
 | [answer-without-length-has-odd-size](bugs/answer-without-length-has-odd-size.md) | exposure | 3 | fixed |
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
+| [closed-inbox-is-retried-at-full-pace](bugs/closed-inbox-is-retried-at-full-pace.md) | exposure | 3 | fixed |
 | [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | fixed |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
 | [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | exposure | 3 | fixed |
@@ -390,6 +396,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | exposure | 3 | open |
+| [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | exposure | 3 | open |
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 3 | open |
 | [lan-address-publishes-the-routers-ports](bugs/lan-address-publishes-the-routers-ports.md) | exposure | 3 | fixed |
 | [link-in-an-address-stays-in-arguments](bugs/link-in-an-address-stays-in-arguments.md) | exposure | 3 | fixed |
@@ -535,6 +542,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | limit |
+| [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
@@ -557,6 +565,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | availability | 1 | fixed |
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | availability | 1 | fixed |
 | [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | availability | 1 | fixed |
+| [revocation-shuts-a-site-without-a-guard](bugs/revocation-shuts-a-site-without-a-guard.md) | availability | 1 | fixed |
 | [revoked-reader-hides-first-holder](bugs/revoked-reader-hides-first-holder.md) | availability | 1 | fixed |
 | [all-guards-refuses-beside-second-holder](bugs/all-guards-refuses-beside-second-holder.md) | availability | 2 | fixed |
 | [apache-keep-alive-spoils-takeover](bugs/apache-keep-alive-spoils-takeover.md) | availability | 2 | fixed |

@@ -120,3 +120,12 @@ func TestAnInnerGateStandsAtFallbackHeraldsToo(t *testing.T) {
 	}
 	m.routers[8].follow(numberedLink(block, 1), 1).from(owner, 3*time.Second)
 }
+
+func TestASiteWithoutAGuardServesAfterARevocation(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 12, 1).start()
+	for legs := range 2 {
+		block := m.routers[0].hold(linked(m.holding(m.secret(), 1, legs), []byte{1}, 2))
+		m.routers[6].follow(numberedLink(block, 1), 1).from(m.routers[0], promised)
+	}
+}

@@ -16,6 +16,11 @@ func (r *recent) add(id streamID, now time.Duration) {
 	r.young[id] = now + maxSilence
 }
 
+func (r *recent) remove(id streamID) {
+	delete(r.young, id)
+	delete(r.old, id)
+}
+
 func (r *recent) has(id streamID, now time.Duration) bool {
 	r.age(now)
 	return now < max(r.young[id], r.old[id])
