@@ -109,8 +109,8 @@ The run needs 500 machines of four cores, 16 GiB and 20 GB of free disk. That is
 We expect three minutes to prepare, two to start, five to play and two to count. With the machines' own start that is about 600 core-hours. No machine should send over 200 Mbit/s. The journals will come to about 100 MiB.
 The workload is `generate --routers 30000 --load 0.3 --notices 166667 --sleepers 30 --stale-percent 3`.
 
-The simulator now starts such a mesh once, and not twice. With the blocks [folded](../docs/workloads.md#folding-one) to 1,300, ideal links and the check for loops, all 30,000 routers were ready with 2,233 doors and 26 GiB of heap.
-That took 430 million updates and two processor-hours, which is spent waiting for memory. With all blocks it had reached its limit of 40 GiB before the routes had spread, when we stopped it. We estimate that it needs 64.
+The simulator now starts such a mesh once, and not twice. With the blocks [folded](../docs/workloads.md#folding-one) to 1,300, ideal links and the check for loops, all 30,000 routers were ready with 2,233 doors and 168,000 records, in 26 GiB of heap and 38 of memory.
+That took 430 million updates and two processor-hours, most of which seems to go to waiting for memory. We stopped it just after the sleepers had left, before any page. With all blocks it had taken 39 GiB before the routes had spread, when we stopped it. We estimate that it needs 64.
 
 ## What breaks next
 
