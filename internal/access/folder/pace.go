@@ -15,7 +15,8 @@ const PacesMemo = "paces"
 
 const slowestPace = time.Minute
 
-func pacesOf(holder *edition.Holder) map[edition.Folder]time.Duration {
+// Paces returns how long the first holder takes to walk each large folder.
+func Paces(holder *edition.Holder) map[edition.Folder]time.Duration {
 	paces := map[edition.Folder]time.Duration{}
 	_ = json.Unmarshal([]byte(holder.Memo(PacesMemo)), &paces) // small folders have none
 	return paces
@@ -31,9 +32,9 @@ func (h *Handler) notePace(took time.Duration) {
 	if !h.isLarge() {
 		usual = 0
 	}
-	if told := pacesOf(h.site().Holder())[h.Folder]; (usual - told).Abs() > told/8+10*time.Millisecond {
+	if told := Paces(h.site().Holder())[h.Folder]; (usual - told).Abs() > told/8+10*time.Millisecond {
 		h.site().Change(func(holder *edition.Holder) {
-			paces := pacesOf(holder)
+			paces := Paces(holder)
 			paces[h.Folder] = usual.Round(time.Millisecond)
 			text, _ := json.Marshal(paces) // numbers cannot fail
 			holder.SetMemo(PacesMemo, string(text))
@@ -43,7 +44,7 @@ func (h *Handler) notePace(took time.Duration) {
 
 // keepPace is a follower's scan.
 func (h *Handler) keepPace() {
-	if pace := min(pacesOf(h.site().Holder())[h.Folder], slowestPace); pace > 0 {
+	if pace := min(Paces(h.site().Holder())[h.Folder], slowestPace); pace > 0 {
 		pause(h.Stop, pace*7/8+time.Duration(rand.ExpFloat64()*float64(pace/8)))
 	}
 }

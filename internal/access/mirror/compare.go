@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"lanternwick.org/wick/internal/access/spelling"
@@ -100,7 +103,7 @@ func (p *pass) differences(ctx context.Context, live []want, round map[string]*l
 		err := unfit(w.Name)
 		if err == nil && w.IsFolder() {
 			folders = append(folders, w)
-			absent[path.Clean(w.Name)] = p.found == nil && errors.Is(p.enter(path.Clean(w.Name)), fs.ErrNotExist)
+			absent[path.Clean(w.Name)] = p.found == nil && p.hasNothingIn(path.Clean(w.Name))
 			continue
 		}
 		var has bool
@@ -122,6 +125,19 @@ func (p *pass) differences(ctx context.Context, live []want, round map[string]*l
 		}
 	}
 	return folders, files, nil
+}
+
+// hasNothingIn reports whether a folder is surely missing or empty.
+func (p *pass) hasNothingIn(folder string) bool {
+	if err := p.enter(folder); err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	open, err := disk.OpenIn(p.root, folder, os.O_RDONLY|syscall.O_NONBLOCK)
+	if err == nil {
+		_, err = open.Readdirnames(1)
+		open.Close()
+	}
+	return errors.Is(err, io.EOF)
 }
 
 // inStep reports whether the copy has a file as it is wanted, whoever put it there. It fails if the name leads to another.

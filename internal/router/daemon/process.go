@@ -25,6 +25,8 @@ const (
 	// mostRoom bounds that, so that the guard of 10,000 blocks stays within 128 MiB.
 	mostRoom     = 25 << 20
 	leastPercent = 8
+	// A heap beyond largestGuard is at work on a large folder, and gets all that it is beyond as room.
+	largestGuard = 100 << 20
 	// leastHeap is the size below which Go's percentage counts from this instead.
 	leastHeap = 4 << 20
 )
@@ -75,7 +77,7 @@ func collectorPercent(live, scanned uint64, busy bool) int {
 	if scanned < busyRoom {
 		return percent // a collection is over in a few milliseconds
 	}
-	return max(percent, int(100*min(scannedShare*float64(min(scanned, live)), mostRoom)/float64(live)))
+	return max(percent, int(100*min(scannedShare*float64(min(scanned, live)), max(mostRoom, float64(live)-largestGuard))/float64(live)))
 }
 
 // nextCollection returns a channel that is closed once the garbage collector has run.

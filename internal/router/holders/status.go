@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
@@ -19,7 +20,8 @@ import (
 
 const (
 	// scanWait is how long a status waits for the scan that shows whether a follower is in step.
-	scanWait = 5 * time.Second
+	scanWait     = 5 * time.Second
+	longestCheck = 25 * time.Second
 	// diskWait is how long a command waits for a disk.
 	diskWait = 2 * time.Second
 )
@@ -65,6 +67,17 @@ func (s *Site) nameFor(key home.Key) string {
 // Loaded reports whether the site has read what it had stored. Until then, Holder and Change wait.
 func (s *Site) Loaded() bool { return s.now.Load() != nil }
 
+// checkWait is scanWait, and longer for a large folder: its scan may wait for another, and for the rest of the status.
+func (s *Site) checkWait() time.Duration {
+	wait := scanWait
+	if v := s.now.Load(); v != nil {
+		for _, pace := range folder.Paces(&v.Holder) {
+			wait += 4 * pace
+		}
+	}
+	return min(wait, longestCheck)
+}
+
 // Followers returns how each of a first holder's followers is doing.
 func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 	b, p := s.block(), s.present()
@@ -86,7 +99,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 		return hasLinks(m) && !theirs.Lacking && theirs.Stored.Covers(v.vector()...) && slices.Equal(theirs.Scanned, v.Scanned)
 	}
 	// A member who is told that a change has arrived may switch this router off.
-	ctx, cancel := context.WithTimeout(ctx, scanWait)
+	ctx, cancel := context.WithTimeout(ctx, s.checkWait())
 	defer cancel()
 	scanned := slices.ContainsFunc(p.met(), hasAll) && s.scan(ctx)
 	for _, h := range holders {
@@ -214,7 +227,7 @@ func (s *Site) step(ctx context.Context) control.Step {
 	}
 	asked := s.checks.Add(1)
 	s.Notify()
-	if !s.await(ctx, scanWait, func() bool { return m.heard().Check >= asked || p.first() != m }) {
+	if !s.await(ctx, s.checkWait(), func() bool { return m.heard().Check >= asked || p.first() != m }) {
 		return control.Checking
 	} else if m.heard().Check >= asked && m.heard().Whole && hasAll() {
 		return control.InStep
