@@ -3,7 +3,9 @@
 package mirror
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -91,6 +93,47 @@ func TestAFirstCopyOfManyFilesComesInBundles(t *testing.T) {
 		f.expect(site)
 		if asked, p := s.first.requests.Load(), f.Progress(); asked > int64(len(site)/8) || f.Status().Lacking > 0 || p.Files != len(site) || p.AllBytes != p.Bytes {
 			s.Errorf("after %d requests it is %+v, at %+v", asked, f.Status(), p)
+		}
+	})
+}
+
+type slowToClose struct{ net.Conn }
+
+func (c slowToClose) Close() error {
+	time.AfterFunc(time.Second/2, func() { c.Conn.Close() })
+	return nil
+}
+
+func TestAHelperFinishesWhatALostHolderHasBegun(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f, second, film := s.follower(""), s.origin("second"), noise(1, 20*partSize)
+		second.keep(film)
+		dial := second.Dial
+		second.Dial = func(ctx context.Context) (net.Conn, error) {
+			conn, err := dial(ctx)
+			return slowToClose{conn}, err
+		}
+		f.Sources([]Source{s.first.Source, second.narrow(5 * time.Second).Source})
+		s.first.narrow(100 * time.Millisecond)
+		s.putNow(files{"film": film})
+		time.Sleep(3 * time.Second) // only the helper's parts are still to come
+		f.Sources([]Source{second.Source})
+		time.Sleep(time.Minute)
+		f.expect(files{"film": film})
+	})
+}
+
+func TestBytesThatAreInsertedOrRemovedCostOnlyTheirPiece(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f, film := s.follower(""), noise(1, 12*partSize+9)
+		s.put(files{"film": film})
+		for _, next := range []string{film[:3*partSize+5] + "!" + film[3*partSize+5:], film, film[2*partSize+7:]} {
+			before := f.Progress().Received
+			s.put(files{"film": next})
+			f.expect(files{"film": next})
+			if got := f.Progress().Received - before; got > partSize {
+				s.Errorf("%d bytes were sent for a change of %d", got, len(next)-len(film))
+			}
 		}
 	})
 }

@@ -181,6 +181,9 @@ func (l *lane) done(s part, got, weight int64, refusal error) {
 	} else {
 		q.lent--
 		l.helper.failed = l.helper.failed || refusal != nil
+		if q.lanes == 0 && s.from < s.to { // none is left to take it back
+			s.err = cmp.Or(s.err, error(&brokenError{errNoSource}))
+		}
 	}
 	if s.err == nil && s.from < s.to {
 		s.returned = append(s.returned, s)

@@ -72,7 +72,11 @@ func (p *pass) reuse(ctx context.Context, c *content, n nearby) {
 		}
 	}
 	for _, name := range n.similar {
-		p.takePieces(ctx, c, name, wanted)
+		p.takePieces(ctx, c, name, 0, wanted)
+	}
+	// Bytes that were inserted or removed in one place have shifted all that follows by the change of size.
+	if old, err := p.stampOfKnown(n.similar[0]); err == nil && len(wanted) > 1 && (old.Size-c.Size)%partSize != 0 {
+		p.takePieces(ctx, c, n.similar[0], ((old.Size-c.Size)%partSize+partSize)%partSize, wanted)
 	}
 	c.got, _ = p.root.ReadFile(c.path() + gotSuffix)
 	c.count()
@@ -107,16 +111,16 @@ func (p *pass) askForPieces(ctx context.Context, c *content) []byte {
 	return sums
 }
 
-// takePieces copies the wanted pieces that a file has, at whichever multiple of their size.
-func (p *pass) takePieces(ctx context.Context, c *content, name string, wanted map[filelist.Sum][]int64) {
+// takePieces copies the wanted pieces that a file has, at whichever multiple of their size after an offset.
+func (p *pass) takePieces(ctx context.Context, c *content, name string, offset int64, wanted map[filelist.Sum][]int64) {
 	file, err := disk.OpenIn(p.root, name, os.O_RDONLY|syscall.O_NONBLOCK)
 	if err != nil {
 		return
 	}
 	defer file.Close()
 	piece, buffer := make([]byte, partSize), make([]byte, chunkSize)
-	for len(wanted) > 0 && ctx.Err() == nil {
-		n, _ := io.ReadFull(file, piece)
+	for ; len(wanted) > 0 && ctx.Err() == nil; offset += partSize {
+		n, _ := file.ReadAt(piece, offset)
 		if n == 0 {
 			return
 		}
