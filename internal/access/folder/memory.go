@@ -28,6 +28,7 @@ const (
 	// worthSaving is how much reading it takes before the facts are written down again.
 	worthSaving     = 5 * time.Second
 	worthSavingEach = 20 * time.Microsecond // more for each file, since all are written
+	recalledAtOnce  = 4 << 20
 	// openingTime is what each file counts for besides, on a disk that has not been read since it was switched on.
 	openingTime = 200 * time.Microsecond
 )
@@ -79,7 +80,8 @@ type memory struct {
 	unsaved time.Duration // of reading
 	urgent  bool          // a saved hash has turned out wrong
 	savedAt time.Time
-	written time.Time // the saved file's time, when it was last read
+	written time.Time     // the saved file's time, when it was last read
+	busy    chan struct{} // while that is being read or written
 
 	spellings spelling.Index // has its own lock
 }
@@ -174,6 +176,7 @@ func (h *Handler) memoryPath() string {
 }
 
 // recall takes up what an earlier run or a command has saved. Facts hold only for their stamp, so old ones do no harm.
+// A million take seconds, for which no visitor waits.
 func (h *Handler) recall() {
 	if !h.saves() {
 		return
@@ -181,11 +184,38 @@ func (h *Handler) recall() {
 	info, err := os.Stat(h.memoryPath())
 	m := &h.memory
 	m.Lock()
-	defer m.Unlock()
-	if err != nil || info.ModTime().Equal(m.written) {
-		return
+	due := err == nil && m.busy == nil && !info.ModTime().Equal(m.written)
+	if due {
+		m.written, m.busy = info.ModTime(), make(chan struct{})
 	}
-	m.written = info.ModTime()
+	m.Unlock()
+	if due && info.Size() > recalledAtOnce {
+		go h.readMemory()
+	} else if due {
+		h.readMemory()
+	}
+}
+
+// awaitRecall is for a walk, which would otherwise read the files again.
+func (m *memory) awaitRecall(e *errand) {
+	m.Lock()
+	busy := m.busy
+	m.Unlock()
+	if busy != nil {
+		e.aside(elsewhere, func() { <-busy })
+	}
+}
+
+func (m *memory) endBusy() {
+	m.Lock()
+	defer m.Unlock()
+	close(m.busy)
+	m.busy = nil
+}
+
+func (h *Handler) readMemory() {
+	m := &h.memory
+	defer m.endBusy()
 	data, _ := os.ReadFile(h.memoryPath()) // what cannot be read is worked out again
 	split := max(0, len(data)-sha256.Size)
 	records, ours := bytes.CutPrefix(data[:split], []byte(memoryHeading))
@@ -193,6 +223,8 @@ func (h *Handler) recall() {
 		return
 	}
 	saved := readFacts(records)
+	m.Lock()
+	defer m.Unlock()
 	for place, value := range m.known.From("") {
 		theirs, both := saved.Get(nil, string(place))
 		if own, other := unpackFacts(value), unpackFacts(theirs); !both || own.Stamp.Changed > other.Stamp.Changed || own.Stamp == other.Stamp && own.hashed() {
@@ -233,9 +265,9 @@ func (m *memory) due(saves bool) (due, save bool) {
 	m.Lock()
 	defer m.Unlock()
 	cost := time.Duration(m.known.Len()) * worthSavingEach
-	save = saves && (m.unsaved > worthSaving+cost || m.urgent && time.Since(m.savedAt) > cost)
+	save = saves && m.busy == nil && (m.unsaved > worthSaving+cost || m.urgent && time.Since(m.savedAt) > cost)
 	if save {
-		m.unsaved, m.urgent, m.savedAt = 0, false, time.Now()
+		m.unsaved, m.urgent, m.savedAt, m.busy = 0, false, time.Now(), make(chan struct{})
 	} else if m.known.Len() < 2*m.pruned+1000 {
 		return false, false
 	}
@@ -262,21 +294,28 @@ func (h *Handler) tidy(t *tree) {
 		t.errand.progress()
 	}
 	m.Lock()
-	defer m.Unlock()
 	for _, place := range gone {
 		m.known.Delete(place)
 	}
 	m.pruned = m.known.Len()
-	if !save {
-		return
+	m.Unlock()
+	if save {
+		t.errand.aside(elsewhere, h.saveMemory)
 	}
+}
+
+func (h *Handler) saveMemory() {
+	m := &h.memory
+	defer m.endBusy()
 	// A failure costs only time, and the sum shows a write that was cut short.
 	_ = os.Mkdir(filepath.Dir(h.memoryPath()), 0o700)
 	if file, err := os.OpenFile(h.memoryPath(), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
-		writeFacts(file, m.known)
+		writeFacts(file, m.snapshot())
 		file.Close()
 	}
 	if info, err := os.Stat(h.memoryPath()); err == nil {
+		m.Lock()
+		defer m.Unlock()
 		m.written = info.ModTime()
 	}
 }

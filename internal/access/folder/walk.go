@@ -108,6 +108,7 @@ func goThrough[T any](h *Handler, work func(*tree) (T, error)) (none T, err erro
 			return err
 		}
 		defer t.Close()
+		h.memory.awaitRecall(e)
 		result, err := work(t)
 		found <- result
 		return err
