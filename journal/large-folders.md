@@ -4,3 +4,86 @@
 
 With 100,000 files and one follower, the first holder used 21% of a core at rest, a first copy took 124 s, and the first edit after a restart 40 s.
 Editions already travelled and were stored as differences. But scans, memory and copies still cost by the folder's size.
+
+## What was changed, step by step
+
+Eight real routers shared three cores of a busy machine, on which `cp -a` of the folder took 7.6 s. Files had 4 kB. Each column is one run, and pairs are for the first holder and the follower.
+
+| 100,000 files | Before | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| `wick publish`, s | 28 | 27 | 13 | 11 | 11 |
+| The first list after that, s | 38 | 7 | 7 | 6 | 5 |
+| First copy, files a second | 806 | 613 | 2,123 | 2,435 | 2,933 |
+| The follower's peak, MiB | 289 | 276 | 260 | 104 | 107 |
+| At rest, % of a core | 21; 1.1 | 1.7; 1.4 | | | 0.59; 0.62 |
+| At rest, MiB | 113; 78 | 46; 68 | | | 41; 43 |
+| Three edits, s | 3.9, 1.6, 3.8 | 0.9, 5.5, 2.3 | | | 1.0, 0.8, 0.8 |
+| kB that the follower gets for one | 9 to 14 | 6 to 10 | | | 6 |
+| An edit just after a restart, s | 40 | 3.0 | | | 3.7 |
+
+1. **Packed maps and hints.** The edition and the facts of files lie in pages of bytes. A scan looks only at the names that notifications, requests or the last scan have pointed to. The facts are saved for small files too. Its first copy ran beside tests.
+2. **Bundles.** Up to 64 small files share a request, are hashed as they come, and share one sync of the disk. The copy's record is packed, and its status no longer goes through all that it lacks. One pattern for authors had taken half of `publish`.
+3. **A backlog.** A first copy takes up 4,096 files at a time. The pages' B-tree gave way to two levels of sorted slices, since its look-ups took a fifth of the follower's first 15 s. The edit of 5.5 s had rested after a status's whole scan, which no longer counts.
+4. **Fewer calls.** A new name takes one rename between two open directories.
+
+On an idle machine, the first and the last version took turns with 50,000 files: 1,562, 1,108 and 1,307 files a second, against **5,118, 4,181 and 4,177**. The aim was 5,000. The follower's one thread was 62 to 76% busy.
+
+| Larger, one run each on the busy machine | 400,000 files of 400 bytes | 1,000,000 of 100 |
+| --- | --- | --- |
+| `wick publish`; the first list after that, s | 25; 40 | 74; 139 |
+| First copy, s | 117 | About 350 |
+| At rest, MiB | 122; 126 | 289; 320 |
+| Peak, MiB | 542; 349 | 1,528; 763 |
+| Three edits, s | 0.8, 0.9, 0.8 | 2.8, 3.1, 2.0, all during the first copy |
+| "In step" after a further, s | 20, 5, 6 | 40, after a restart |
+| An edit just after a restart, s | 8.7 | 22 |
+
+The million showed two faults: `publish` said that the router could not read the folder while that loaded its cache, and `join` gave up during the 45 s in which the edition came and was compared. Both were mended, and that run was not repeated.
+
+One changed byte in 5 GB cost the follower 1.3 MB and 50 s, and an appended one 0.6 MB and 28 s. Bytes that are inserted in one place are found by trying the pieces once more, shifted by the change of size. A rolling hash would find several places, and was not built.
+
+## Notifications
+
+| Option | Verdict |
+| --- | --- |
+| Believe them for lists and "in step" | Not built. Linux tells nothing of an edit through a mapping or an outside hard link, nor of a mount |
+| Ask every system | Not built. The library takes a descriptor for each file on macOS, and holds each folder open on Windows |
+| **Hints on Linux's local disks, and a whole scan for whoever asks, or once in 3 ms for each file** | A change that is not told takes up to 5 minutes among 100,000 files, where it took 6 s. With 1 ms, the first holder used 1.7% of a core |
+
+## The time of a list
+
+The first holder walks its folder for a list, and a follower did not, so timing showed which had answered. Answering without a walk would have shown which sites have followers, or given up that a list has every change.
+So the first holder tells its followers how long its walks take, and they wait about as long. That is only tested in virtual time. A reader who times very many lists may still tell the two spreads apart.
+
+## Several holders at once
+
+Each content is still due from one holder, and the others take parts off its queue. A connection asks only for what it gets within 4 s, so a slow holder is not left with the last megabytes.
+A reader cannot choose a holder, so a mirror opens six connections, of which all lead to the same one of two in 3% of copies.
+
+| 80 MiB, holders on 20 Mbit/s | From one | From two |
+| --- | --- | --- |
+| A mirror, among 32 routers | 39.6 s | 19.8, 19.9 and 19.9 s |
+| A new follower there | 39.7 s | 22.6 s |
+| A mirror; a follower, among 8 routers | 76; 75 s | 57, 42 and 54; 53 s |
+| A mirror, among 10 | 38 s | 38 s, three times |
+
+The last two rows were a wrong set-up: in so small a mesh every router is a door, and among 10 all the first holder's bytes were seen to cross the second's line.
+
+## Idle traffic
+
+Nothing was changed for this, since [meetings](holders-that-meet.md) had ended the polling. Over four minutes among eight routers, a follower added 34 MB a day at the first holder, 79 at its own router, and 8 to 65 at the others. The aim was 40.
+Paths in that mesh cross most routers twice, so one crossing is probably about 30 MB. The pings that cost it also bound how stale a follower can be.
+
+## Beside Syncthing
+
+Version 2.0.15 had the same 100,000 files on the same cores, over plain TCP. An edit took 58, 11 and 7 s with its default delay, while it was still reconciling two equal copies after 14 minutes, and then 1.1 to 1.2 s with a delay of 0.2 s. It counted about 265 bytes for one, without TLS and TCP.
+
+## Leak studies
+
+They were repeated with relays inside the meeting, one run each. Either holder is named in 0.68% of M unlisted, 6.77% of M public and 3.08% of O, and P names 10.4% of followers. None has moved beyond its interval. The simulator plays neither bundles nor helpers.
+
+## What is left
+
+- A folder's first scan holds 1.5 kB for each file. It could stamp in slices, as the copy now takes them.
+- Renaming the top of 100,000 files took 106 s, since each file is read and moved by itself. Large heaps have since got more room for garbage, which was not measured alone.
+- A scan by hints waits for any whole one that is under way.

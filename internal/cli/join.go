@@ -148,7 +148,7 @@ func (a *app) awaitServing(ctx context.Context, name string, limit time.Duration
 			return control.Block{}, errors.New("the router does not follow it")
 		}
 		f, j := status.Follows[i], slices.IndexFunc(status.Blocks, func(b control.Block) bool { return b.Name == name })
-		if f.BytesLeft != last.BytesLeft && f.BytesLeft > 0 || f.Lacking != last.Lacking || f.Pending > 0 {
+		if f.BytesLeft != last.BytesLeft && f.BytesLeft > 0 || f.Lacking != last.Lacking || f.Pending > 0 || f.Preparing {
 			moved = time.Now()
 		}
 		if !f.Serving || !f.Copied || f.Step == control.Away || j < 0 || !status.Blocks[j].Serves() {

@@ -173,7 +173,8 @@ type Following struct {
 	Folder    string   `json:"folder"`
 	Step      Step     `json:"state"`
 	InStep    bool     `json:"in_step"`
-	Serving   bool     `json:"serving"` // it takes readers, and relays what it lacks
+	Serving   bool     `json:"serving"`             // it takes readers, and relays what it lacks
+	Preparing bool     `json:"preparing,omitempty"` // it is getting the list of files, or comparing its copy with that
 	BytesLeft int64    `json:"bytes_left,omitempty"`
 	Pending   int      `json:"pending,omitempty"`  // files that the first holder has yet to hash
 	Lacking   int      `json:"lacking,omitempty"`  // names that the copy does not have as the site has them

@@ -140,12 +140,16 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	f.Serving = b != nil && b.Standing == home.Held && s.standsIn(v)
 	problem := v.untaken
 	f.Copied = v.taken
+	if p := s.present(); p != nil {
+		f.Preparing = p.find(func(m *meeting) bool { return m.withFirst && m.told.Load() == nil }) != nil
+	}
 	for _, c := range s.replicas() {
 		unsure := c.countUnsure(v.Edition())
 		f.InDoubt, f.Pending = f.InDoubt+unsure.inDoubt, f.Pending+unsure.pending
 		reached, copied := c.reached.Load(), c.Progress()
 		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id) && !s.mayBeAhead(c), f.Copied && reached.copied
 		f.BytesLeft, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Lacking+reached.Lacking
+		f.Preparing = f.Preparing || v.hasScanned(c.id) && !v.Foreign && !reached.Read && reached.Err == nil
 		f.ErasesAt = cmp.Or(f.ErasesAt, reached.report.ErasesAt)
 		problem = cmp.Or(problem, reached.Err)
 		if problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {

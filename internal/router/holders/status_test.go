@@ -104,3 +104,17 @@ func TestAFirstCopyNamesNoProblem(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerSaysThatItPreparesOnlyUntilItHasComparedItsCopy(t *testing.T) {
+	play(t, func(t *testing.T) {
+		second, prepared := newFirst(t).invite(), false
+		for range 100 {
+			time.Sleep(50 * time.Millisecond)
+			prepared = prepared || second.describe().Preparing
+		}
+		second.serves("one")
+		if f := second.describe(); !prepared || f.Preparing {
+			t.Errorf("it has said so: %v, and is %+v", prepared, f)
+		}
+	})
+}
