@@ -98,7 +98,7 @@ func (p *pass) fetch(ctx context.Context, files []want, round map[string]*lack) 
 		id := contentID{contentKey(w.Entry), place}
 		c := p.contents[id]
 		if c == nil {
-			c = p.newContent(id, w.Name, round[w.Name])
+			c = p.newContent(ctx, id, w.Name, round[w.Name])
 			begun = append(begun, c)
 		}
 		c.wants[w.Name], p.coming[w.Name] = w, c
@@ -126,7 +126,7 @@ func (p *pass) fetch(ctx context.Context, files []want, round map[string]*lack) 
 }
 
 // newContent finds how much of a content is here from an attempt that was cut short.
-func (p *pass) newContent(id contentID, name string, l *lack) *content {
+func (p *pass) newContent(ctx context.Context, id contentID, name string, l *lack) *content {
 	c := &content{contentID: id, name: name, wants: map[string]want{}, round: p.rounds, urgency: p.rounds}
 	if p.fromBacklog {
 		c.urgency = 1
@@ -147,6 +147,11 @@ func (p *pass) newContent(id contentID, name string, l *lack) *content {
 		}
 	}
 	c.count()
+	if c.Size <= chunkSize && p.leftOver[c.path()] { // it may have waited for the disk
+		if whole, _ := p.holds(ctx, c.path(), c.Entry); whole {
+			c.missing.Store(0)
+		}
+	}
 	return c
 }
 
@@ -179,6 +184,7 @@ func (p *pass) tidy() error {
 			left[place+partsFolder+"/"+file.Name()] = true
 		}
 	}
+	p.leftOver = left
 	if len(left) == 0 {
 		return nil
 	}

@@ -75,6 +75,7 @@ type pass struct {
 	contents map[contentID]*content
 	coming   map[string]*content // by name
 	settled  map[string]*lack    // names that are right once the disk has been synced
+	leftOver map[string]bool     // the unfinished files that it found
 	transfer transfer
 	finished inbox
 	written  batch
