@@ -77,10 +77,15 @@ Paths in that mesh cross most routers twice, so one crossing is probably about 3
 ## Beside Syncthing
 
 Version 2.0.15 had the same 100,000 files on the same cores, over plain TCP. An edit took 58, 11 and 7 s with its default delay, while it was still reconciling two equal copies after 14 minutes, and then 1.1 to 1.2 s with a delay of 0.2 s. It counted about 265 bytes for one, without TLS and TCP.
+At rest, with the folder on one of two connected devices, it used 0.03% of a core and 54 MiB. So it rests far better: a router with no folder at all uses 0.25%.
 
 ## Leak studies
 
-They were repeated with relays inside the meeting, one run each. Either holder is named in 0.68% of M unlisted, 6.77% of M public and 3.08% of O, and P names 10.4% of followers. None has moved beyond its interval. The simulator plays neither bundles nor helpers.
+They were repeated with relays inside the meeting, one run each. Either holder is named in 0.68% of M unlisted, 6.77% of M public, also with `--relay`, and 3.08% of O, and P names 10.4% of followers. None has moved beyond its interval. The simulator plays neither bundles nor helpers.
+
+## What failed
+
+Bundled files wait longer for their sync, so a run that was cut short fetched more again. A test of that failed once on a busy disk, with 1.3 MB too much. Such files are now kept, and 30 runs had at most 12 kB.
 
 ## What is left
 
