@@ -42,6 +42,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A minter who waits](patient-minting.md) | In use |
 | [Owners that keep a flood going](beacon-storm.md) | **Gone.** Failures [no longer need a beacon](legs-and-junctions.md) |
 | [An overload that fed itself](overload.md) | Partly gone: the rules for beacons |
+| [Growing to 30,000 routers](growth.md) | In use |
 
 ## Flows and sessions
 
