@@ -191,6 +191,9 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [What the fixes of 0.4 cost in speed](cost-of-0.4.md) | In use |
 
 The folder [reports](reports) has the summaries of runs that these entries cite.
+| [Beside Tor](beside-tor.md) | In use |
+| [An independent test of the one round trip](round-trip-lesser-finds.md) | In use |
+| [Lesser finds in the writer's features](writers-features-lesser-finds.md) | In use |
 
 ## Bugs
 
