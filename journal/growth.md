@@ -110,7 +110,8 @@ We expect three minutes to prepare, two to start, five to play and two to count.
 The workload is `generate --routers 30000 --load 0.3 --notices 166667 --sleepers 30 --stale-percent 3`.
 
 The simulator now starts such a mesh once, and not twice. With the blocks [folded](../docs/workloads.md#folding-one) to 1,300, ideal links and the check for loops, all 30,000 routers were ready with 2,233 doors and 168,000 records, in 26 GiB of heap and 38 of memory.
-That took 430 million updates and two processor-hours, most of which seems to go to waiting for memory. We stopped it just after the sleepers had left, before any page. With all blocks it had taken 39 GiB before the routes had spread, when we stopped it. We estimate that it needs 64.
+That took 430 million updates and two processor-hours, most of which seems to go to waiting for memory. When 4,500 sleepers left at once, routing took 228 million updates, and all sites on the mainland were back in 6 s.
+We stopped the run by mistake, 3 s into its load. By then 881 pages had arrived. None had reached its deadline, so that gives no figure for waits or failures. With all blocks it had taken 39 GiB before the routes had spread, when we stopped it. We estimate that it needs 64.
 
 ## What breaks next
 
