@@ -35,7 +35,7 @@ One site in the simulated `medium` mesh is asked for 30 s, with a deadline of 10
 | 10 up | 180,000 bytes | 9 | 66% | 80% | 5.3; 3.5 |
 | 10 up | 1 MiB | 10 | 83% | 80% | 2.8; 2.7 |
 
-The guard moved in none of these, before or after.
+The guard moved in none of these, before or after. The mesh of 1,500 in which it had moved was not played again.
 
 ## The backlog
 
@@ -49,7 +49,7 @@ Four sites on 10 Mbit/s are each asked for 14 pages a second, which with filler 
 | **Late on arrival after 2 s, or after 5 s in all; the backlog may take a quarter of the memory for waiting answers** | **3.4, 4.7** | 49%, 49% |
 
 With 600 real routers and one round trip a page, the slowest 1% took 4.3 and 7.0 s on the first mesh and 13.9 s on the second, against 27.4 s on the first for 0.4.0, and none failed. The aim was 5 s.
-That build also had a first version of shelves, which wasted some of the leg on these unique bodies.
+That build also had a first version of shelves, which may have wasted some of the leg on these unique bodies.
 
 With one threshold, the slow pages were those asked in the 5 s after the heal, and they waited in the accept queue. We found two causes by reading, and mended both at once.
 Pages from just before the heal counted as fresh and then aged, which looked like an overload and turned the order round. And old answers held the memory that fresh requests needed.
@@ -63,12 +63,17 @@ Pages from just before the heal counted as fresh and then aged, which looked lik
 - **The guard turned the owner's own test away.** A test was excused only if 64 visits came meanwhile, and on a line that had just become slow, fewer did. The guard moved in 7 of 24 such cases, against 1 before. It now says when it is full.
 - **A long, lossy line kept the window at its floor.** Behind 1.2 s and 5% loss, the slowest page of a backlog took 92 to 161 s on eight seeds, against 16 to 26 s with no window. Each loss stalls a small window for seconds.
   A floor of 16 KiB for each 100 ms gave 34 to 49 s, and remembering slow round trips little more. With a steeper floor at the holder alone, real routers still had 2 of 360 pages late. Both floors now grow steeply beyond 400 ms, so a line that is both long and narrow is hardly paced.
+  Real routers then had 2 late on an overloaded machine, and none on a quiet one after the next change.
 - **A window could only shrink under light load.** With 9,000 real routers, 656 of the slowest 1,634 pages lost about a leg's round trip at sites that were far from full, and we suppose that this was why. One late page, or a pause between reports, was enough to shrink it.
   It now doubles whenever it has been full and then runs dry. In `sched`'s model of such a site, 17 of 845 pages waited, and now none does. Round trips under 250 ms count as that, since shorter ones left the leg idle between reports.
 - **We blamed the floors** when small answers got only 38 to 40% of 256 kbit/s, and lowered them for nothing. The owner was also a door and a thoroughfare in that mesh of twelve. With no door and a longer delay it finished 77%, so we take it that the rest was the crowd's own retries passing through.
 
 ## Costs
 
+- **Observers who crowd a site name its owner more often.** In leak study N, with one build and seed 1, they named 3.1% (2.0 to 4.7) with the windows turned off, and 4.6% (3.2 to 6.5) with them. The limit is 6%.
+  The analysis that uses no timing rose alike, from 2.5 to 4.5%, and a calm owner is named 4.5% of the time. So we infer that a collapsed leg used to drown the observers' own fetches. Studies C and J were not run.
+- Beyond a tenfold overload, retries still wear a site down. Among 300 real routers at 17 times, three runs finished 574, 472 and 764 pages in 50 s, and two of them were down to 1 Mbit/s at the end.
+- A real holder took 1.5 ms of processor time for each connection, in one run of 24 routers at 300 small answers a second. That includes what it passed on for others, for which the next busiest router took 0.5 ms.
 - Replies and acks cost a leg about 300 bytes a visitor, which at a tenfold overload of small answers is most of it. So the holder turns visitors away with four bytes.
 - A test that meets a crowd has no verdict. A hostile guard can therefore avoid one by saying that its leg is full and making up a hello every 2 s, as it can by [passing only pings](bugs/hostile-guards-keep-a-site-down.md).
 - A queue beyond the guard is left to the links, as it is when many owners share one.
