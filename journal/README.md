@@ -64,6 +64,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A takeover is a retry above the session](takeover-by-retry.md) | In use |
 | [A page in one round trip](one-round-trip.md) | In use |
 | [Admission: one window at each end of a leg](admission.md) | In use |
+| [Which late page goes first](late-pages.md) | In use |
 
 ## Legs, and routers that drop
 

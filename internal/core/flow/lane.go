@@ -13,7 +13,7 @@ const (
 // lane is a queue of ports of one size. Transfers are finished one by one: that
 // ends most of them sooner than sharing would, and in an overload it ends some
 // instead of none. So those that have begun come first, in the order that they began.
-type lane struct{ first, last *port; turns uint8 }
+type lane struct{ first, last *port }
 
 // place is where a port stands in its lane.
 type place struct {
@@ -68,7 +68,7 @@ func (l *lane) choose(now time.Duration) *port {
 	}
 	// Requests are too short to need an order, and bulk may never finish. Both take turns.
 	if p.laneSize != request && p.laneSize != bulk {
-		if l.turns++; now-p.since >= lastingWait && now-l.last.since < lastingWait && l.turns%4 != 0 {
+		if now-p.since >= lastingWait && now-l.last.since < lastingWait {
 			p = l.last
 		}
 		p.begun, p.since = true, now
