@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// Once a flow has waited this long the overload is lasting, and the newest go
-	// first. Some are then quick, where all would have been late.
+	// first. Some are then quick, where all would have been late. Among those that are late already, the oldest still does.
 	lastingWait = 5 * time.Second
 	// maxPassed bounds the work of finding a flow's place.
 	maxPassed = 32
@@ -68,7 +68,7 @@ func (l *lane) choose(now time.Duration) *port {
 	}
 	// Requests are too short to need an order, and bulk may never finish. Both take turns.
 	if p.laneSize != request && p.laneSize != bulk {
-		if now-p.since >= lastingWait {
+		if now-p.since >= lastingWait && now-l.last.since < lastingWait {
 			p = l.last
 		}
 		p.begun, p.since = true, now
