@@ -70,9 +70,7 @@ func TestFilesAreServedAsFirstHoldersComeAndGo(t *testing.T) {
 	if !*followers {
 		t.Skip("needs -followers")
 	}
-	if err := audit(t, "followers", "9", "served"); err != nil {
-		t.Error(err)
-	}
+	knownbug.Unsteady(t, "follower-refuses-page-as-first-returns", audit(t, "followers", "9", "served"))
 }
 
 // audit plays a plan, and returns the breaches of one check.

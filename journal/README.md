@@ -655,7 +655,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [first-copy-says-nobody-is-in-reach](bugs/first-copy-says-nobody-is-in-reach.md) | availability | 3 | fixed |
 | [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | availability | 3 | open |
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
-| [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | fixed |
+| [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | open |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |

@@ -9,8 +9,8 @@ The oldest pages starved, since even a moment with no fresh page went to the new
 | The slowest 1% of each load, in s | Seed 0 | Seed 1 | Seed 5 | Seed 9 |
 | --- | --- | --- | --- | --- |
 | Always the newest | 12.0, 13.9, 20.1 | 2.2, 6.2, 11.4 | 11.4, 12.6, 5.8 | 3.1, 7.4, 3.0 |
-| **The newest if it is fresh, or else the oldest** | 10.9, 10.1, 13.0 | 2.2, 7.2, 10.9 | 11.0, 12.6, 6.0 | 3.1, 8.3, 3.1 |
-| That, and every fourth turn to the oldest (commit 5909364c) | 10.6, 9.4, 12.4 | 2.2, 7.1, 12.4 | 9.2, 12.5, 5.8 | 3.1, 5.3, 4.0 |
+| The newest if it is fresh, or else the oldest | 10.9, 10.1, 13.0 | 2.2, 7.2, 10.9 | 11.0, 12.6, 6.0 | 3.1, 8.3, 3.1 |
+| **That, and every fourth turn to the oldest** | 10.6, 9.4, 12.4 | 2.2, 7.1, 12.4 | 9.2, 12.5, 5.8 | 3.1, 5.3, 4.0 |
 
 Five more seeds were the same under all three. On seed 3, the last rule raised one load's figure from 5.9 to 12.1 s. No page failed in any of these runs, so the evidence is slight.
-The second rule was chosen because it takes nothing from fresh pages. A page can still starve while fresh ones never stop coming.
+The second rule takes nothing from fresh pages, but the test still failed with it: a page starves while fresh ones never stop coming. The third bounds that wait, and was chosen. The test passes with it.

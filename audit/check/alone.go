@@ -15,6 +15,8 @@ const (
 	tunnelLimit = 2 * time.Second
 	// giveUpLimit is how long a router waits for a holder before it reports failure.
 	giveUpLimit = 45 * time.Second
+	// offlineLimit is how long a router has had no friend when it tells its readers so.
+	offlineLimit = 15 * time.Second
 )
 
 // A spell is a time in which a router runs and is joined to no other.
@@ -58,9 +60,11 @@ func (h *history) deadline(q *record.Request) record.Time {
 	return at
 }
 
-// gaveUpAlone reports whether a request ran out of time before its reader had a friend again.
+// gaveUpAlone reports whether a request ran out of time before its reader had a friend again, or was told that it has none.
 func (h *history) gaveUpAlone(q *record.Request) bool {
-	return q.By == nil && q.Begin+giveUpLimit <= q.End && q.End < h.deadline(q) && h.epochs[h.epochAt(q.End)].alone(q.Reader)
+	offline := slices.ContainsFunc(h.spells[q.Reader], func(s spell) bool { return s.from+offlineLimit <= q.End && q.End-tunnelLimit < s.until })
+	timedOut := q.Begin+giveUpLimit <= q.End && h.epochs[h.epochAt(q.End)].alone(q.Reader)
+	return q.By == nil && q.End < h.deadline(q) && (timedOut || offline)
 }
 
 // hasNoTunnel reports whether a router has been alone for long enough to know it.

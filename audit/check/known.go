@@ -16,6 +16,7 @@ const (
 	otherHolderResets = "other-holder-resets-an-answer"
 	uploadsCrawl      = "uploads-crawl-on-overloaded-links"
 	starvedRouters    = "starved-routers-refuse-and-reset"
+	refusedAtLoss     = "follower-refuses-page-as-first-returns"
 	followerAlone     = "follower-alone-serves-old-files"
 )
 
@@ -89,6 +90,9 @@ func (h *history) refusedBy(g record.Reading) string {
 	}
 	first := h.holdings[g.Host][0].Router
 	versions := h.versions[[2]string{g.Host, g.File}]
+	if h.leftWithItsFirstHolder(g, versions) {
+		return refusedAtLoss
+	}
 	for _, holder := range h.mayHaveAnswered(g) {
 		lacks := func(stood record.Time) bool {
 			return h.lacks(copiedFile{holder, g.Host, g.File}, versions, stood, g.Begin)
@@ -102,6 +106,19 @@ func (h *history) refusedBy(g record.Reading) string {
 		}
 	}
 	return ""
+}
+
+// leftWithItsFirstHolder reports whether a reading met an absence of the first holder, which began just after an edit that no follower had copied.
+func (h *history) leftWithItsFirstHolder(g record.Reading, versions []version) bool {
+	first := h.holdings[g.Host][0].Router
+	return slices.ContainsFunc([]record.Time{g.Begin - awayLimit, g.Begin, g.End}, func(at record.Time) bool {
+		lost := h.lastJoined(g.Reader, first, at)
+		fresh := func(v version) bool { return v.Begin < lost && lost < v.End+followLimit }
+		hasIt := func(holder int) bool {
+			return holder != first && !h.lacks(copiedFile{holder, g.Host, g.File}, versions, lost, max(g.Begin, lost))
+		}
+		return lost < at && slices.ContainsFunc(versions, fresh) && !slices.ContainsFunc(h.mayHaveAnswered(g), hasIt)
+	})
 }
 
 // searchedInVain reports whether a follower had just returned and looked for its first holder, while

@@ -106,6 +106,29 @@ func TestAReturningFollowerIsExpectedToStandInOnlyAfterItsSearchMetAFault(t *tes
 	}
 }
 
+func TestARefusalIsExpectedOnlyOfAnEditThatLeftWithItsFirstHolder(t *testing.T) {
+	const s = time.Second
+	for what, c := range map[string]struct {
+		lost, copied time.Duration
+		expected     bool
+	}{
+		"no follower has the edit":        {52 * s, 200 * s, true},
+		"the follower has it":             {52 * s, 51 * s, false},
+		"the edit came after the loss":    {45 * s, 200 * s, false},
+		"the first holder is still there": {70 * s, 200 * s, false},
+	} {
+		r := sample(t)
+		g, _ := addFolder(r)
+		moveTo(g, 62)
+		g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503 Service Unavailable"}, nil
+		glimpse(r, c.copied)
+		pause(r, 0, c.lost, 80*s)
+		for _, state := range []string{"open", "fixed"} {
+			expectOnly(t, what, r, state, refusedAtLoss, c.expected && state == "open")
+		}
+	}
+}
+
 func TestARefusalAsAFirstHolderReturnsIsNotExpected(t *testing.T) {
 	const s = time.Second
 	r := sample(t)
@@ -136,7 +159,7 @@ func cutElsewhere(r *record.Record, at time.Duration) {
 
 func plants(all ...func(*record.Record)) []func(*record.Record) { return all }
 
-var expectable = []string{uploadsCrawl, starvedRouters, otherHolderResets, followerAlone}
+var expectable = []string{refusedAtLoss, uploadsCrawl, starvedRouters, otherHolderResets, followerAlone}
 
 // expectOnly wants a record to have a breach, which passes under a bug's name or not at all, while all bugs are in one state.
 func expectOnly(t *testing.T, what string, r *record.Record, state, bug string, expected bool) {

@@ -6,6 +6,8 @@ const (
 	// Once a flow has waited this long the overload is lasting, and the newest go
 	// first. Some are then quick, where all would have been late. Among those that are late already, the oldest still does.
 	lastingWait = 5 * time.Second
+	// The oldest has one turn in this many even so, or it would wait for as long as new ones came.
+	oldestEvery = 4
 	// maxPassed bounds the work of finding a flow's place.
 	maxPassed = 32
 )
@@ -13,7 +15,10 @@ const (
 // lane is a queue of ports of one size. Transfers are finished one by one: that
 // ends most of them sooner than sharing would, and in an overload it ends some
 // instead of none. So those that have begun come first, in the order that they began.
-type lane struct{ first, last *port }
+type lane struct {
+	first, last *port
+	turns       uint8 // counts the transfers that have begun
+}
 
 // place is where a port stands in its lane.
 type place struct {
@@ -68,7 +73,8 @@ func (l *lane) choose(now time.Duration) *port {
 	}
 	// Requests are too short to need an order, and bulk may never finish. Both take turns.
 	if p.laneSize != request && p.laneSize != bulk {
-		if now-p.since >= lastingWait && now-l.last.since < lastingWait {
+		l.turns++
+		if now-p.since >= lastingWait && now-l.last.since < lastingWait && l.turns%oldestEvery != 0 {
 			p = l.last
 		}
 		p.begun, p.since = true, now
