@@ -13,4 +13,5 @@ The oldest pages starved, since even a moment with no fresh page went to the new
 | **That, and every fourth turn to the oldest** | 10.6, 9.4, 12.4 | 2.2, 7.1, 12.4 | 9.2, 12.5, 5.8 | 3.1, 5.3, 4.0 |
 
 Five more seeds were the same under all three. On seed 3, the last rule raised one load's figure from 5.9 to 12.1 s. No page failed in any of these runs, so the evidence is slight.
-The second rule takes nothing from fresh pages, but the test still failed with it: a page starves while fresh ones never stop coming. The third bounds that wait, and was chosen. The test passes with it.
+The second rule takes nothing from fresh pages, but the test still failed with it: a page starves while fresh ones never stop coming. The third shortens that wait, and was chosen. A rescued page is a new flow, and still loses its place.
+The test passes with it on eleven seeds, of which only the first had shown the fault. Its slowest page there takes 28.5 s. Waiting 15 s and not 5 before the newest go first also passed, with 9.7 s, but was not tried on crowds.

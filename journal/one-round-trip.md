@@ -78,6 +78,15 @@ Each figure is the median and the slowest 1% of 50 KiB pages under churn, in ms.
 
 That commit also has [the leg's new secret](../docs/protocol/hiding.md#legs). Its second holders did not yet ask for keys.
 
+| The same, on three other seeds | 0.4.0 | 24f587b5, with all later changes | Routers' cores | Second trips |
+| --- | --- | --- | --- | --- |
+| Seed 82401 | 1,464, 2,873 | 841, 1,194 | 4.94; 5.24 | 1 of 3,443 |
+| Seed 82402 | 1,409, 2,904 | 842, 2,369 | 4.81; 5.12 | 14 of 3,480 |
+| Seed 82403 | 1,351, 2,743 | 761, 1,500 | 4.44; 4.80 | 15 of 3,493 |
+| Pooled | 1,405, 2,800 | 812, 1,994 | | |
+
+That is 0.58 of the median, against a target of 0.6, and 0.71 of the slowest 1%, against 0.65. Routers use 7% more processor time. Neither miss has been traced.
+
     wick-lab sim workloads/lanternwick-steady.json.gz --ideal --sizes 51200 --warmup 30s --warm --blocks 3000 --observe=false --until 220s
 
 One run of that, on 9,000 simulated routers, gave 907 and 1,229 ms, and 19 of 53,162 requests took a second trip.
