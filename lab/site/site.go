@@ -26,15 +26,23 @@ const (
 	fetchField = "Lab-Fetch"
 )
 
-// Request returns the request that makes a fetch.
-func Request(f workload.Fetch, host string) (*http.Request, error) {
-	path, header := fmt.Sprintf(uniquePath, f.ID, f.Bytes), http.Header{}
+// Path returns the path of a fetch's document.
+func Path(f workload.Fetch) string {
+	path := fmt.Sprintf(uniquePath, f.ID, f.Bytes)
 	if f.Document > 0 {
 		path = fmt.Sprintf(sharedPath, f.Document, f.Bytes)
-		header.Set(fetchField, strconv.Itoa(f.ID))
 	}
 	if f.Text {
 		path += textSuffix
+	}
+	return path
+}
+
+// Request returns the request that makes a fetch.
+func Request(f workload.Fetch, host string) (*http.Request, error) {
+	path, header := Path(f), http.Header{}
+	if f.Document > 0 {
+		header.Set(fetchField, strconv.Itoa(f.ID))
 	}
 	request, err := http.NewRequest(http.MethodGet, "http://"+net.JoinHostPort(host, strconv.Itoa(FirstPort+f.Service))+path, nil)
 	if err == nil {

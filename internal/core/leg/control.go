@@ -21,6 +21,7 @@ const (
 	AskEcho            // after the reply, the door sends back all that comes, under the channel's secret as a mask
 	Post               // a claim.Record follows, for the directory
 	PassOn             // a HiddenCall and its hello follow, and the door does with them what an entry would
+	Shelf              // the rest is for the door's shelf
 )
 
 // ControlUnit is what controls are padded to a multiple of. It holds a record or an ordinary hello.
@@ -59,11 +60,16 @@ func (g *Guest) Control(door claim.Address, path flow.Path, errand Errand, conte
 
 // ControlVia asks a door for a reply by way of a feasible friend, with the knock that any entry would send.
 func (d *Dialer) ControlVia(friend route.Friend, door claim.Address) *channel.Channel {
-	c, wish, hello := d.sealControl(door, AskReply, nil, ControlUnit)
+	return d.Control(door, flow.Options{Path: flow.Stray, Via: []route.Friend{friend}, NoReturn: true}, AskReply, nil)
+}
+
+// Control sends one from this router itself.
+func (d *Dialer) Control(door claim.Address, options flow.Options, errand Errand, content []byte) *channel.Channel {
+	c, wish, hello := d.sealControl(door, errand, content, ControlUnit)
 	if c == nil {
 		return nil
 	}
-	c.End = d.Knock(door, flow.Options{Path: flow.Stray, Via: []route.Friend{friend}, NoReturn: true}, Knock{Wish: wish}, hello)
+	c.End = d.Knock(door, options, Knock{Wish: wish}, hello)
 	if c.End == nil {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/shelf"
 )
 
 // The reader sees none of a record until all of it is there, so records are
@@ -44,6 +45,7 @@ type attachment struct {
 	resumedAt uint64 // the offset that its hello gave
 
 	// At the reader.
+	pieces       pieces
 	askedReceipt bool
 	partial      int           // bytes that have come of the next record
 	partialAt    time.Duration // when the first of them came
@@ -54,6 +56,9 @@ func (s *Stream) detach(unwanted func(*attachment) bool) {
 	s.attachments = slices.DeleteFunc(s.attachments, func(a *attachment) bool {
 		if unwanted(a) {
 			a.channel.End.Close()
+			for len(a.pieces.queue) > 0 {
+				s.forgetPiece(&a.pieces)
+			}
 			return true
 		}
 		return false
@@ -93,6 +98,9 @@ func (s *Stream) receive() {
 			if a.partial = 0; s.handle(a, record) != nil {
 				s.leave(recordReset, ErrReset)
 			}
+		}
+		if err := s.takePieces(a); err != nil {
+			s.leave(recordReset, ErrReset)
 		}
 		if s.dialer != nil && a.channel.End.Closed() {
 			s.abandon(a)
@@ -152,16 +160,10 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 	}
 	s.hear(a)
 	switch kind, body := record[0], record[1:]; kind {
-	case recordData:
-		return s.take(a, body)
-	case recordEnd:
-		if !s.inEnded && a.arrived != s.received {
-			return errRecord
-		}
-		if !s.inEnded {
-			s.received++
-		}
-		s.inEnded, s.ackOwed, s.endedAt = true, true, s.m.Loop.Now()
+	case recordData, recordEnd:
+		return s.inOrder(a, record)
+	case recordOrder:
+		return s.takeOrder(a, body)
 	case recordAck, recordPing:
 		s.ackOwed = s.ackOwed || kind == recordPing
 		return s.takeAck(body)
@@ -177,6 +179,21 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 	default:
 		s.finish(ErrReset)
 	}
+	return nil
+}
+
+// takeContent takes a record of data, or the end.
+func (s *Stream) takeContent(a *attachment, record []byte) error {
+	if record[0] == recordData {
+		return s.take(a, record[1:])
+	}
+	if !s.inEnded && a.arrived != s.received {
+		return errRecord
+	}
+	if !s.inEnded {
+		s.received++
+	}
+	s.inEnded, s.ackOwed, s.endedAt = true, true, s.m.Loop.Now()
 	return nil
 }
 
@@ -224,9 +241,8 @@ func (s *Stream) acknowledged(offset uint64) error {
 	s.endAcked = s.endAcked || offset > s.written()
 	if offset = min(offset, s.written()); offset > s.acked {
 		n := int(offset - s.acked)
-		s.out.Drop(n)
+		s.release(n, shelf.Received)
 		s.acked = offset
-		s.hold(-n)
 		if s.dialer == nil {
 			s.m.pool.delivered(s, n)
 		}
@@ -260,11 +276,12 @@ func (s *Stream) send() {
 		return
 	}
 	a := s.attachments[0]
-	if foreseen := s.foreseen(); foreseen != a.announced {
+	upTo := s.sendOrders(a)
+	if foreseen := s.foreseen(); foreseen != a.announced && (upTo > a.sent || !s.shelves()) {
 		a.channel.End.Expect(s.announcement(a, foreseen))
 		a.announced = foreseen
 	}
-	for gathers := s.gathers(a); !gathers && a.sent < s.written() && a.channel.End.Room() > largeRecord; {
+	for gathers := s.gathers(a); !gathers && a.sent < upTo && a.channel.End.Room() > largeRecord; {
 		size := smallRecord
 		if a.sent >= bulkAfter {
 			size = largeRecord
@@ -272,7 +289,7 @@ func (s *Stream) send() {
 		if a.sent < a.resumedAt+tinyFor && a.announced > a.sent+pageSize {
 			size = tinyRecord
 		}
-		size = int(min(uint64(size), s.written()-a.sent))
+		size = int(min(uint64(size), upTo-a.sent))
 		if s.awaitsTurn(a.channel.End, size) || !s.fill(a, size) {
 			break
 		}
@@ -281,6 +298,9 @@ func (s *Stream) send() {
 		a.channel.Send(record[:1+n])
 		s.active = s.m.Loop.Now()
 		a.sent += uint64(n)
+		if a.sent == upTo && upTo < s.written() {
+			s.m.Loop.Wake(&s.task) // an order may be next
+		}
 	}
 	if s.outEnded && a.sent == s.written() && s.fill(a, 0) {
 		a.channel.Send(append(s.m.buffer(), recordEnd))

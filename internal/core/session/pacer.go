@@ -23,12 +23,13 @@ const (
 // pacer keeps the answers that one leg has no room for. On the leg's links they would all be begun and few finished.
 // Here they can be put in order, and that shows on the leg only as the time at which each leaves.
 type pacer struct {
-	pool    *pool
-	bundle  *flow.Bundle
-	waiting []*Stream
-	order   order
-	credit  int
-	task    sched.Task
+	pool      *pool
+	bundle    *flow.Bundle
+	waiting   []*Stream
+	order     order
+	credit    int
+	offeredAt time.Duration
+	task      sched.Task
 }
 
 // order decides whose turn it is among visitors that wait for the same thing.
@@ -113,7 +114,7 @@ func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
 	case !end.Paced() || b.Closed():
 	case q == nil && !b.Full():
 	case q != nil && p.sending == s && !b.Full():
-		q.credit = min(q.credit+size, mostCredit)
+		q.earn(size)
 	default:
 		if q == nil {
 			q = &pacer{pool: p, bundle: b, credit: mostCredit}
@@ -136,6 +137,14 @@ func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
 
 func (q *pacer) run() {
 	p := q.pool
+	if p.loop.Now() >= q.offeredAt+reviewGap {
+		q.offeredAt = p.loop.Now()
+		for _, s := range slices.Backward(q.waiting) {
+			if s.shelves() && p.shelves[s.visitor.holder] != nil {
+				p.loop.Wake(&s.task) // its piece may have reached a door
+			}
+		}
+	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(s *Stream) bool {
 		if s.visitor.pacer == q && (s.err != nil || !s.attached() || s.attachments[0].channel.End.Bundle() != q.bundle) {
 			s.visitor.pacer = nil
@@ -172,6 +181,11 @@ func (q *pacer) run() {
 	q.task.Run = func() {} // it may have been woken again
 	p.loop.At(&q.task, sched.Never)
 }
+
+func (q *pacer) earn(bytes int) { q.credit = min(q.credit+bytes, mostCredit) }
+
+// full reports whether a new answer would have to wait for a leg, which may be nil.
+func (p *pool) full(b *flow.Bundle) bool { return b != nil && (p.pacers[b] != nil || b.Full()) }
 
 // affords reports whether the leg that a new visitor has come by can spare it a reply.
 func (p *pool) affords(end *flow.End) bool {

@@ -60,6 +60,7 @@ type pool struct {
 	sending    *Stream                 // whose turn it is on its leg
 
 	crowdedAt map[claim.Address]time.Duration
+	shelves   map[*Holder]*shelves // those that are open
 
 	reviewed time.Duration
 	task     sched.Task
@@ -95,7 +96,7 @@ func (t *tally) allows(from origin, resource, limit int) bool {
 
 func (p *pool) init(loop *sched.Loop) {
 	p.loop, p.task.Run, p.crowdedAt = loop, p.review, map[claim.Address]time.Duration{}
-	p.pacers = map[*flow.Bundle]*pacer{}
+	p.pacers, p.shelves = map[*flow.Bundle]*pacer{}, map[*Holder]*shelves{}
 }
 
 func (p *pool) reviewSoon() { p.loop.By(&p.task, p.reviewed+reviewGap) }
@@ -143,6 +144,7 @@ func (p *pool) admit(s *Stream, oldest bool) bool {
 		return false
 	}
 	v.become(served, now)
+	v.reserved = true
 	p.used.add(v.from, load{memory: programCost + pageSize, backlog: pageSize})
 	p.order.served++
 	s.m.Accept(s)
@@ -152,6 +154,7 @@ func (p *pool) admit(s *Stream, oldest bool) bool {
 func (p *pool) review() {
 	p.reviewed = p.loop.Now()
 	p.count()
+	p.noteLate()
 	if p.used.total[places] > maxPlaces || p.used.total[memory] > evictAbove {
 		p.shedPlaces()
 		p.shedMemory()
@@ -162,19 +165,44 @@ func (p *pool) review() {
 	}
 }
 
+// crowdCount counts visitors by block, and each reader's only up to readersShare.
+type crowdCount struct {
+	sources map[group]int
+	blocks  map[claim.Address]int
+}
+
+// add returns the count of a visitor's block, or 0 if it does not count.
+func (c *crowdCount) add(s *Stream) int {
+	if c.sources == nil {
+		c.sources, c.blocks = map[group]int{}, map[claim.Address]int{}
+	}
+	source := group{block: s.link.Block, entry: s.visitor.from.source.entry, pass: s.link.Pass} // one reader comes by every herald
+	if c.sources[source] >= readersShare {
+		return 0
+	}
+	c.sources[source]++
+	c.blocks[s.link.Block]++
+	return c.blocks[s.link.Block]
+}
+
+// settle gives back the room that was kept for an answer, once that has left.
+func (p *pool) settle(s *Stream) {
+	if v := s.visitor; v != nil && v.reserved && v.begun && v.pacer == nil {
+		v.reserved = false
+		p.used.add(v.from, load{backlog: -pageSize})
+	}
+}
+
 func (p *pool) count() {
 	p.visitors = slices.DeleteFunc(p.visitors, (*Stream).gone)
 	p.used, p.stalled = tally{}, 0
 	const share = maxBacklog*shareGain/(shareGain+1) + 1
-	behind, bySource := map[claim.Address]int{}, map[group]int{}
+	var behind crowdCount
 	for _, s := range p.visitors {
-		source := group{block: s.link.Block, entry: s.visitor.from.source.entry, pass: s.link.Pass} // one reader comes by every herald
-		if s.stalled() && (s.queued() || s.written() > s.acked) && bySource[source] < readersShare {
-			bySource[source]++
-			if behind[s.link.Block]++; behind[s.link.Block] == crowd {
-				p.crowdedAt[s.link.Block] = p.loop.Now()
-			}
+		if s.stalled() && (s.queued() || s.written() > s.acked) && behind.add(s) == crowd {
+			p.crowdedAt[s.link.Block] = p.loop.Now()
 		}
+		s.visitor.reserved = s.visitor.reserved && s.received > 0 && p.loop.Now() < s.visitor.since+2*reviewGap
 		l, from := s.load(), s.visitor.from
 		// A group that has overshot its share must not use up the others'.
 		l[backlog] = min(l[backlog], share-p.used.own(from, backlog))

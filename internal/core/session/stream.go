@@ -7,6 +7,7 @@ import (
 	"lanternwick.org/wick/internal/core/bytequeue"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/shelf"
 )
 
 // Stream is one connection. Its methods never block.
@@ -32,11 +33,11 @@ type Stream struct {
 	heard, spoke time.Duration // when anything last came, and when the last ack went
 	active       time.Duration // when data last came or went
 
-	out          bytequeue.Queue // written and not yet acknowledged
-	acked        uint64          // offset of out's first byte
-	sent         uint64          // the most that any attachment has sent
-	expected     uint64          // offset that the program will write up to, by its own word or by a guess
-	answerEnd    uint64          // see EndMessage
+	out          outbox
+	acked        uint64 // offset of out's first byte
+	sent         uint64 // the most that any attachment has sent
+	expected     uint64 // offset that the program will write up to, by its own word or by a guess
+	answerEnd    uint64 // see EndMessage
 	peerConsumed uint64
 	peerWindow   int
 	outEnded     bool
@@ -237,8 +238,7 @@ func (s *Stream) finish(err error) {
 		s.stopReading()
 	}
 	s.stranded = s.out.Len() > 0
-	s.hold(-s.out.Len())
-	s.out.Reset()
+	s.release(s.out.Len(), shelf.Unknown)
 	s.detachAll()
 	s.m.forget(s)
 	s.m.Loop.At(&s.task, sched.Never)
@@ -264,6 +264,7 @@ func (s *Stream) run() {
 	}
 	if s.err == nil {
 		s.send()
+		s.m.pool.settle(s)
 		s.watch()
 	}
 	if s.err == nil && s.breaking != nil {

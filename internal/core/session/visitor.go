@@ -60,6 +60,7 @@ func (o origin) byEntrance() origin { return origin{o.entrance, o.entrance} }
 type visitor struct {
 	state   visitState
 	from    origin
+	holder  *Holder
 	askedAt time.Duration // for its latest answer; for the first, by its reader's word
 	since   time.Duration // when it entered its state
 	paidTo  time.Duration // how long its progress would have taken at slowestRate
@@ -68,8 +69,11 @@ type visitor struct {
 	pacer    *pacer        // at which its answer waits
 	queuedAt time.Duration // in the accept queue, or once it has begun, there
 	rank     rank          // as of the last sorting
+	reserved bool          // room in the backlog is kept for it, since its program has only just been given the request
 	cameLate bool
 	begun    bool // some of its answers' bytes have left
+
+	shelving *shelving // nil until it has an answer that may go by shelves
 
 	offered [][8]byte // the proofs of the latest replies, which its reader has not been heard on yet
 
@@ -119,15 +123,15 @@ func (s *Stream) load() load {
 	case s.err != nil:
 	case v.pacer != nil:
 		l[backlog] = l[memory]
-	case s.written() == 0 && s.received > 0 && s.m.Loop.Now() < v.since+2*reviewGap:
-		l[backlog] = pageSize // the program has only just been given the request
+	case v.reserved:
+		l[backlog] = pageSize
 	}
 	return l
 }
 
 // memory estimates the bytes that a visitor takes, here and in the daemon.
 func (s *Stream) memory() int {
-	cost := stateCost + s.in.Len() + s.out.Len()
+	cost := stateCost + s.in.Len() + s.out.own()
 	for _, a := range s.attachments {
 		cost += stateCost + a.channel.End.Unsent()
 	}

@@ -37,6 +37,7 @@ type Config struct {
 	MonthlyGB       float64  `toml:"monthly_gb"`
 	FirstHopFriends []string `toml:"first_hop_friends"`
 	FirstRequests   string   `toml:"first_requests"`
+	Shelves         string   `toml:"shelves"`
 	Metrics         string   `toml:"metrics"`
 }
 
@@ -54,10 +55,17 @@ func Default() Config {
 		Network: "lanternwick",
 		Listen:  ":7465",
 		Proxy:   "127.0.0.1:7466",
+		Shelves: "both",
 
 		FirstRequests: Early,
 	}
 }
+
+// UsesShelves reports whether the router's crowded sites may leave pieces at doors.
+func (c Config) UsesShelves() bool { return c.Shelves == "both" || c.Shelves == "use" }
+
+// KeepsShelf reports whether the router's door keeps such pieces for others.
+func (c Config) KeepsShelf() bool { return c.Shelves == "both" || c.Shelves == "keep" }
 
 // UplinkKbit is the configured upload speed; 0 means unknown.
 func (c Config) UplinkKbit() int { return int(math.Ceil(c.UplinkMbit * 1e3)) }

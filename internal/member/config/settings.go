@@ -75,6 +75,16 @@ var Settings = []Setting{
 			return nil
 		},
 	}, {
+		"shelves", "Crowded sites leave encrypted pieces of their pages in strangers' memory. \"use\" lets\nyours do so, \"keep\" holds some for others, and there are \"both\" and \"none\".",
+		`"both"`, func(c *Config) any { return &c.Shelves },
+		func(c *Config) error {
+			c.Shelves = strings.ToLower(strings.TrimSpace(c.Shelves))
+			if !c.UsesShelves() && !c.KeepsShelf() && c.Shelves != "none" {
+				return fmt.Errorf("%q is not one of both, use, keep and none", c.Shelves)
+			}
+			return nil
+		},
+	}, {
 		"metrics", "Where to offer Prometheus metrics. \"\" turns them off.",
 		`"127.0.0.1:7468"`, func(c *Config) any { return &c.Metrics },
 		func(c *Config) error { return cleanLocal(&c.Metrics) },
@@ -212,6 +222,11 @@ func (s Setting) Restricted(here Config, value string) string {
 	here.UplinkMbit, here.LimitMbit, here.MonthlyGB = later.UplinkMbit, lower(here.LimitMbit, later.LimitMbit), lower(here.MonthlyGB, later.MonthlyGB)
 	if later.Proxy == "" {
 		here.Proxy = ""
+	}
+	if here.Shelves == "both" {
+		here.Shelves = later.Shelves
+	} else if later.Shelves != "both" && later.Shelves != here.Shelves {
+		here.Shelves = "none"
 	}
 	if later.Metrics == "" {
 		here.Metrics = ""

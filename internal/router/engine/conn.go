@@ -360,3 +360,10 @@ func (c *Conn) EndMessage(n uint64) {
 	defer c.e.mu.Unlock()
 	c.stream.EndMessage(n)
 }
+
+// Shelvable is session.Stream.Shelvable.
+func (c *Conn) Shelvable(name string, skip, n uint64) {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	c.stream.Shelvable(name, skip, n)
+}

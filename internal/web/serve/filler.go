@@ -21,19 +21,25 @@ type Stream interface {
 // A Filler tells a stream where each HTTP/1 answer on it ends, so that filler hides the answer's size. It changes no byte,
 // and so serves folders, programs and Go listeners alike. It follows the requests too, since an answer to HEAD has no body.
 type Filler struct {
+	// Shelvable, if not nil, is told of each body that other readers may get too; see session.Stream.Shelvable.
+	Shelvable func(name string, skip, n uint64)
+
 	stream Stream
 
 	reading  sync.Mutex
 	requests *message.Parser // nil once they are no HTTP/1
 
-	mu      sync.Mutex
-	methods []string // of the requests that await an answer
+	mu    sync.Mutex
+	asked []asked // the requests that await an answer
 
 	writing sync.Mutex
 	answers *message.Parser // likewise
 	method  string          // to which the last head has answered
 	unsized atomic.Bool     // an answer is under way, and its end has not been told
 }
+
+// asked is what is kept of a request. Its path is empty unless the answer may be shelved.
+type asked struct{ method, path string }
 
 // NewFiller returns what to read and write in the place of a stream.
 func NewFiller(stream Stream) *Filler {
@@ -42,8 +48,8 @@ func NewFiller(stream Stream) *Filler {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.method = ""
-		if len(f.methods) > 0 {
-			f.method = f.methods[0]
+		if len(f.asked) > 0 {
+			f.method = f.asked[0].method
 		}
 		return f.method
 	}}
@@ -58,10 +64,10 @@ func (f *Filler) Read(p []byte) (int, error) {
 		taken, part, _, unreadable := f.requests.Parse(rest)
 		rest = rest[taken:]
 		f.mu.Lock()
-		if unreadable != nil || len(f.methods) == mostWaiting || len(f.requests.Held()) > longestFollowed {
+		if unreadable != nil || len(f.asked) == mostWaiting || len(f.requests.Held()) > longestFollowed {
 			f.requests = nil
 		} else if part.Head != nil {
-			f.methods = append(f.methods, brief(part.Head.Method))
+			f.asked = append(f.asked, asked{brief(part.Head.Method), brief(hiding.SharedPath(part.Head))})
 		}
 		f.mu.Unlock()
 	}
@@ -112,8 +118,14 @@ func (f *Filler) beginAnswer(head *message.Head, n int) {
 	}
 	f.unsized.Store(head.Length < 0)
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.methods = f.methods[min(1, len(f.methods)):]
+	name := ""
+	if len(f.asked) > 0 {
+		name, f.asked = hiding.ShelfName(f.asked[0].path, head), f.asked[1:]
+	}
+	f.mu.Unlock()
+	if name != "" && f.Shelvable != nil {
+		f.Shelvable(name, uint64(n), uint64(head.Length))
+	}
 }
 
 // End comes before the stream is closed or half-closed, which ends an answer that nothing else has.

@@ -1,0 +1,169 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/shelf"
+)
+
+// crowdedSite has holders whose lines carry 2 Mbit/s, or under five pages a second.
+type crowdedSite struct {
+	*mesh
+	holding  Holding
+	block    claim.Address
+	unique   bool // each answer differs in its first bytes
+	requests int
+}
+
+func newCrowdedSite(t *testing.T, holders int) *crowdedSite {
+	t.Parallel()
+	c := &crowdedSite{mesh: newMesh(t, 16, 1)}
+	for _, r := range c.routers[:holders] {
+		r.delay = 30 * time.Millisecond // with no door either, it carries nothing for others
+		r.adjust = func(config *node.Config) {
+			config.Hiding, config.Accept = node.Policy{DoorShare: 1e-9, MinDoors: -1}, c.serve
+		}
+	}
+	c.holding = c.start().holding(c.secret(), 1, 2)
+	c.holding.Shared = holders > 1
+	for _, r := range c.routers[:holders] {
+		c.block, r.byteTime = r.hold(c.holding), 4*time.Microsecond
+	}
+	return c
+}
+
+func (c *crowdedSite) serve(s *session.Stream) {
+	var body []byte
+	s.Notify = func() {
+		var request [2]byte
+		if n, _ := s.Read(request[:]); n > 0 {
+			c.requests++
+			body = document(0, int(request[0])<<8|int(request[1]))
+			if c.unique {
+				body[1], body[2] = byte(c.requests>>8), byte(c.requests)
+			}
+			s.Expect(uint64(len(body)))
+			s.Shelvable("/", 1, uint64(len(body)-1))
+		}
+		n, _ := s.Write(body)
+		if body = body[n:]; n > 0 && len(body) == 0 {
+			s.Close()
+		}
+	}
+}
+
+func (c *crowdedSite) crowd(kib, perSecond, seconds int) (all []*fetch) {
+	for i := range perSecond * seconds {
+		all = append(all, c.routers[8+i%8].fetch(c.block, kib))
+		c.run(time.Second / time.Duration(perSecond))
+	}
+	return all
+}
+
+// keepers returns the routers whose shelves hold something.
+func (c *crowdedSite) keepers() []*router {
+	return slices.DeleteFunc(slices.Clone(c.routers), func(r *router) bool { return r.node == nil || r.node.Door().Shelf.Bytes() == 0 })
+}
+
+func (c *crowdedSite) allCome(all []*fetch, within time.Duration) {
+	c.t.Helper()
+	var longest time.Duration
+	for _, f := range all {
+		longest = max(longest, f.from(c.routers[0], time.Minute))
+	}
+	c.t.Logf("the slowest took %v", longest)
+	if longest > within {
+		c.t.Fail()
+	}
+}
+
+func TestShelvesServeACrowdThatOneLegCannot(t *testing.T) {
+	c := newCrowdedSite(t, 1)
+	c.allCome(c.crowd(50, 2, 5), 2*time.Second)
+	if len(c.keepers()) > 0 {
+		t.Error("a calm site uses shelves")
+	}
+	cold, warm := c.crowd(50, 25, 8), c.crowd(50, 25, 6)
+	c.allCome(cold, 15*time.Second)
+	c.allCome(warm, 3*time.Second)
+	if c.requests != 10+len(cold)+len(warm) {
+		t.Errorf("the holder has had %d requests", c.requests)
+	}
+	c.allCome(c.crowd(1024, 2, 6), 30*time.Second) // the leg would take 50 s
+}
+
+func TestShelvesThatFailAtThePeakCostOnlyTime(t *testing.T) {
+	for name, fail := range map[string]func(*router){
+		"refusing": func(r *router) { r.node.SetShelves(true, false) },
+		"dead": func(r *router) {
+			if r.number < 8 && r.number%2 == 0 { // the readers and a way to the holder are left
+				r.kill()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowdedSite(t, 1)
+			all := c.crowd(50, 25, 8)
+			for _, r := range c.keepers() {
+				fail(r)
+			}
+			c.allCome(append(all, c.crowd(50, 25, 5)...), 30*time.Second)
+		})
+	}
+}
+
+func TestOneOfTwoHoldersServesTheCrowdWhenTheOtherDiesAtItsPeak(t *testing.T) {
+	c := newCrowdedSite(t, 2)
+	before := c.crowd(50, 25, 10)
+	c.routers[1].kill()
+	c.allCome(c.crowd(50, 25, 5), 30*time.Second)
+	for _, f := range before {
+		if !bytes.HasPrefix(document(0, 50), f.body.Bytes()) || errors.Is(f.err, io.EOF) && f.body.Len() < 50<<10 {
+			t.Fatal("a page has a wrong byte, or a wrong end")
+		}
+	}
+}
+
+func TestAnswersOfOneNameThatDifferAreNeverMixedUp(t *testing.T) {
+	c := newCrowdedSite(t, 1)
+	c.unique = true
+	seen := map[string]bool{}
+	for _, f := range c.crowd(50, 15, 6) {
+		c.must("the page comes", time.Minute, f.done)
+		body := f.body.Bytes()
+		if len(body) != 50<<10 || seen[string(body[:3])] || !bytes.Equal(body[3:], document(0, 50)[3:]) {
+			t.Fatalf("a reader got %d bytes that are not its own", len(body))
+		}
+		seen[string(body[:3])] = true
+	}
+	if len(c.keepers()) == 0 {
+		t.Error("no shelf was used")
+	}
+}
+
+func TestARevokedLinkGetsNothingFromWarmShelves(t *testing.T) {
+	c := newCrowdedSite(t, 1)
+	c.allCome(c.crowd(50, 25, 4), 30*time.Second)
+	c.holding.Admits = func(claim.Link) bool { return false }
+	c.routers[0].hold(c.holding)
+	if slices.ContainsFunc(c.crowd(50, 2, 5), func(f *fetch) bool { return f.body.Len() > 0 }) || len(c.keepers()) == 0 {
+		t.Errorf("it got bytes, or only %d shelves are warm", len(c.keepers()))
+	}
+}
+
+func TestASiteThatOptsOutUsesNoShelf(t *testing.T) {
+	c := newCrowdedSite(t, 1)
+	c.routers[0].node.SetShelves(false, true)
+	c.crowd(shelf.MaxPiece>>10, 25, 4)
+	if len(c.keepers()) > 0 {
+		t.Error("it uses one")
+	}
+}

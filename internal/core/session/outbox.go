@@ -1,0 +1,91 @@
+package session
+
+import (
+	"lanternwick.org/wick/internal/core/bytequeue"
+	"lanternwick.org/wick/internal/core/shelf"
+)
+
+// outbox holds what was written and is not yet acknowledged. A piece for which an order was
+// sent may be needed again like any other bytes, but all its streams share one copy of it.
+type outbox struct {
+	parts []part // up to the end of the last such piece
+	rest  bytequeue.Queue
+
+	behind int // bytes in parts
+	lent   int // those of them that are shared
+	loans  int
+}
+
+type part struct {
+	bytes []byte
+	loan  *shelf.Loan // nil if they are the stream's own
+}
+
+func (o *outbox) Len() int       { return o.behind + o.rest.Len() }
+func (o *outbox) Write(p []byte) { o.rest.Write(p) }
+
+// Peek is for bytes that follow the parts.
+func (o *outbox) Peek(p []byte, offset int) int { return o.rest.Peek(p, offset-o.behind) }
+
+// own returns how many of the bytes take memory of the stream's own.
+func (o *outbox) own() int { return o.Len() - o.lent }
+
+// lend swaps the piece at an offset of the outbox for a loan's copy.
+func (s *Stream) lend(offset int, loan *shelf.Loan) {
+	o := &s.out
+	if offset > o.behind {
+		before := make([]byte, offset-o.behind)
+		o.rest.Read(before)
+		o.parts = append(o.parts, part{bytes: before})
+	}
+	o.rest.Drop(len(loan.Body))
+	o.parts = append(o.parts, part{loan.Body, loan})
+	o.behind, o.lent, o.loans = offset+len(loan.Body), o.lent+len(loan.Body), o.loans+1
+	s.hold(-len(loan.Body))
+}
+
+// release drops the outbox's first n bytes, and ends their loans.
+func (s *Stream) release(n int, outcome shelf.Outcome) {
+	o := &s.out
+	before := o.own()
+	for n > 0 && len(o.parts) > 0 {
+		p := &o.parts[0]
+		taken := min(n, len(p.bytes))
+		n, p.bytes, o.behind = n-taken, p.bytes[taken:], o.behind-taken
+		if p.loan != nil {
+			o.lent -= taken
+		}
+		if len(p.bytes) > 0 {
+			break
+		}
+		if p.loan != nil {
+			o.loans--
+			p.loan.End(outcome)
+			if outcome == shelf.Received {
+				s.visitor.shelving.misses = 0
+			} else {
+				outcome = shelf.Unknown // the reader never came to the later ones
+			}
+		}
+		o.parts[0], o.parts = part{}, o.parts[1:]
+	}
+	o.rest.Drop(n)
+	s.hold(o.own() - before)
+}
+
+// recall makes all of the outbox the stream's own again, for a reader who has resumed. It returns the first loan that was outstanding.
+func (s *Stream) recall() (missed *shelf.Loan) {
+	o := &s.out
+	all := make([]byte, 0, o.Len())
+	for _, p := range o.parts {
+		all = append(all, p.bytes...)
+		if missed == nil {
+			missed = p.loan
+		}
+	}
+	o.rest.Peek(all[len(all):cap(all)], 0)
+	s.release(o.Len(), shelf.Missed)
+	o.Write(all[:cap(all)])
+	s.hold(cap(all))
+	return missed
+}

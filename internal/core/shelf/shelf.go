@@ -1,0 +1,152 @@
+// Package shelf lets a crowded site keep encrypted pieces of its answers at doors, so that repeated bytes stop crossing its leg.
+//
+//	reader ──▶ entry ──get──▶ door ◀──put── guard ◀── holder
+//
+// Every request still reaches the holder. In place of a piece it then sends an Order, which tells the reader
+// where that is and how to open it. A piece is named by its hash, so a door can withhold it but not change it.
+// Doors are told neither the block nor the key. Store is a door's part, Set a holder's and Fetch a reader's.
+package shelf
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+)
+
+const (
+	// MaxPiece is the most bytes in a piece, with its padding.
+	MaxPiece = 64 << 10
+	// Life is how long a door keeps a piece. Use does not prolong that, so an old order shows nothing of later readers.
+	Life = 10 * time.Minute
+
+	recordSize = 8 << 10
+	// bulkSize is announced for a piece of a long answer, which links should send behind pages.
+	bulkSize = 2 * MaxPiece
+)
+
+// ErrMissed says that a door has not given the piece.
+var ErrMissed = errors.New("a shelf has not given its piece")
+
+// Name is the hash of a piece as doors have it.
+type Name [sha256.Size]byte
+
+// Place is all that a door is told of a piece that is wanted.
+type Place struct {
+	Name Name
+	From claim.Address // a door to copy it from if need be, or zeros
+	Bulk bool          // it is part of a long answer
+}
+
+// An Order stands for a piece in a stream.
+type Order struct {
+	Door claim.Address
+	Place
+	Key    [32]byte
+	Length uint32 // without the padding
+}
+
+// request is the content of a control for a door's shelf.
+type request struct {
+	Kind byte
+	Place
+}
+
+const (
+	kindGet byte = iota
+	kindPut
+)
+
+// Call seals a hello to a door and sends it there. It returns nil if there is no way.
+type Call func(door claim.Address, hello []byte) *channel.Channel
+
+// crypt encrypts or decrypts a piece in place. Each key is for one piece, and its Name authenticates it.
+func crypt(key [32]byte, piece []byte) {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // only for a key of the wrong length
+	}
+	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(piece, piece)
+}
+
+// send writes a piece as records. A short one is the last.
+func send(c *channel.Channel, piece []byte, bulk bool) {
+	if bulk {
+		c.End.Expect(bulkSize)
+	} else {
+		c.End.Expect(uint64(len(piece)))
+	}
+	record := make([]byte, recordSize, channel.MaxPayload)
+	for n := recordSize; n == recordSize; piece = piece[n:] {
+		n = copy(record, piece)
+		c.Send(record[:n])
+	}
+}
+
+// arrival is a piece on its way here.
+type arrival struct {
+	channel *channel.Channel
+	name    Name
+	replied bool // the handshake is done
+	piece   []byte
+}
+
+// receive reports whether the piece is whole and true to its name.
+func (a *arrival) receive() (whole bool, err error) {
+	for record, ok := a.channel.Next(); ok; record, ok = a.channel.Next() {
+		if !a.replied {
+			a.replied = true
+			continue
+		}
+		a.piece = append(slices.Grow(a.piece, MaxPiece-len(a.piece)), record...)
+		switch {
+		case len(a.piece) > MaxPiece:
+			return false, ErrMissed
+		case len(record) == recordSize:
+		case sha256.Sum256(a.piece) != a.name:
+			return false, ErrMissed
+		default:
+			return true, nil
+		}
+	}
+	if a.channel.End.Closed() {
+		return false, ErrMissed
+	}
+	return false, nil
+}
+
+// A Fetch is a reader's request for the piece of one order.
+type Fetch struct {
+	order Order
+	arrival
+}
+
+// Get starts a Fetch, or returns nil if there is no way.
+func Get(order Order, call Call) *Fetch {
+	c := call(order.Door, fixed.Append(nil, &request{kindGet, order.Place}))
+	if c == nil {
+		return nil
+	}
+	return &Fetch{order, arrival{channel: c, name: order.Name}}
+}
+
+// Channel returns the channel that the piece comes by, for the caller to watch and close.
+func (f *Fetch) Channel() *channel.Channel { return f.channel }
+
+// Open returns the bytes that the order stands for, or nil while they are on their way.
+func (f *Fetch) Open() ([]byte, error) {
+	if whole, err := f.receive(); !whole {
+		return nil, err
+	}
+	if f.order.Length == 0 || f.order.Length > uint32(len(f.piece)) {
+		return nil, ErrMissed
+	}
+	crypt(f.order.Key, f.piece[:f.order.Length])
+	return f.piece[:f.order.Length], nil
+}

@@ -1,0 +1,161 @@
+package shelf
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// A door keeps this much in memory, and the oldest pieces make way. Each counts as leastCost at least.
+	maxStored, leastCost = 32 << 20, 4 << 10
+	// These bound the pieces that are being asked for, and those that are arriving.
+	maxGets, maxArrivals = 512, 64
+	// transferWithin is how long a flow with a piece is kept open.
+	transferWithin = 15 * time.Second
+)
+
+// Store is a door's shelf.
+type Store struct {
+	loop *sched.Loop
+	call Call // to other doors
+
+	closed         bool
+	pieces         map[Name][]byte
+	ages           []stored // oldest first
+	bytes          int
+	waiting        map[Name][]*sched.Task // gets of pieces that are not here
+	copying        map[Name]bool
+	gets, arrivals int
+	task           sched.Task
+}
+
+type stored struct {
+	name  Name
+	until time.Duration
+}
+
+// NewStore returns an empty shelf.
+func NewStore(loop *sched.Loop, call Call) *Store {
+	s := &Store{loop: loop, call: call, pieces: map[Name][]byte{}, waiting: map[Name][]*sched.Task{}, copying: map[Name]bool{}}
+	s.task.Run = s.expire
+	return s
+}
+
+// SetOpen says whether the shelf keeps anything.
+func (s *Store) SetOpen(open bool) {
+	s.closed = !open
+	s.expire()
+}
+
+// Bytes returns how much the shelf holds.
+func (s *Store) Bytes() int { return s.bytes }
+
+func (s *Store) expire() {
+	for len(s.ages) > 0 && (s.closed || s.bytes > maxStored || s.loop.Now() >= s.ages[0].until) {
+		s.bytes -= max(len(s.pieces[s.ages[0].name]), leastCost)
+		delete(s.pieces, s.ages[0].name)
+		s.ages = s.ages[1:]
+	}
+	if len(s.ages) > 0 {
+		s.loop.At(&s.task, s.ages[0].until)
+	}
+}
+
+// Serve answers a request, and reports whether its flow goes on.
+func (s *Store) Serve(c *channel.Channel, hello []byte) bool {
+	var r request
+	_, ok := fixed.Cut(hello, &r)
+	switch {
+	case !ok || s.closed:
+		return false
+	case r.Kind == kindGet && s.gets < maxGets:
+		s.get(c, r.Place)
+	case r.Kind == kindPut && s.arrivals < maxArrivals:
+		c.Send(nil)
+		s.take(&arrival{channel: c, name: r.Name, replied: true}, func(whole bool) {
+			if whole {
+				c.Send(nil)
+			}
+		})
+	default:
+		return false
+	}
+	return true
+}
+
+// follow runs step whenever a flow has news, until it reports the end or the time is up. It then calls ended, and closes the flow.
+func follow(loop *sched.Loop, end *flow.End, step func() (over bool), ended func()) *sched.Task {
+	task, until := &sched.Task{}, loop.Now()+transferWithin
+	task.Run = func() {
+		if over := step(); !over && !end.Closed() && loop.Now() < until {
+			loop.At(task, until)
+			return
+		}
+		task.Run = func() {} // it may have been woken again
+		loop.At(task, sched.Never)
+		ended()
+		end.Close()
+	}
+	end.Watch(task)
+	return task
+}
+
+// get sends a piece, and waits for one that is not here: its order may have overtaken it.
+func (s *Store) get(c *channel.Channel, p Place) {
+	var task *sched.Task
+	sent := false
+	s.gets++
+	task = follow(s.loop, c.End, func() bool {
+		if piece, here := s.pieces[p.Name]; here && !sent {
+			sent = true
+			c.Send(nil)
+			send(c, piece, p.Bulk)
+		}
+		return !sent && p.From != claim.Address{} && !s.copying[p.Name]
+	}, func() {
+		s.gets--
+		s.waiting[p.Name] = slices.DeleteFunc(s.waiting[p.Name], func(other *sched.Task) bool { return other == task })
+		if len(s.waiting[p.Name]) == 0 {
+			delete(s.waiting, p.Name)
+		}
+	})
+	if _, here := s.pieces[p.Name]; here {
+		return
+	}
+	s.waiting[p.Name] = append(s.waiting[p.Name], task)
+	if p.From == (claim.Address{}) || s.copying[p.Name] || s.arrivals >= maxArrivals {
+		return
+	}
+	if f := Get(Order{Door: p.From, Place: Place{Name: p.Name, Bulk: p.Bulk}}, s.call); f != nil {
+		s.copying[p.Name] = true
+		s.take(&f.arrival, func(bool) { delete(s.copying, p.Name) })
+	}
+}
+
+// take keeps a piece once it has arrived.
+func (s *Store) take(a *arrival, ended func(whole bool)) {
+	whole := false
+	s.arrivals++
+	follow(s.loop, a.channel.End, func() bool {
+		var err error
+		whole, err = a.receive()
+		return whole || err != nil
+	}, func() {
+		s.arrivals--
+		if _, here := s.pieces[a.name]; whole && !here {
+			s.pieces[a.name], s.bytes = slices.Clone(a.piece), s.bytes+max(len(a.piece), leastCost)
+			s.ages = append(s.ages, stored{a.name, s.loop.Now() + Life})
+			s.expire()
+		}
+		for _, task := range s.waiting[a.name] {
+			s.loop.Wake(task)
+		}
+		ended(whole)
+	})
+}
