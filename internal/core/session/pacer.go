@@ -17,7 +17,7 @@ const (
 	// A new visitor's reply and acks cost a leg about 300 bytes, whether or not it is ever served. So while
 	// answers wait, each takes visitorPrice of credit, which only answers earn. That keeps replies under a tenth of the leg.
 	visitorPrice = 4 << 10
-	mostCredit   = 256 * visitorPrice
+	mostCredit   = 512 * visitorPrice
 )
 
 // pacer keeps the answers that one leg has no room for. On the leg's links they would all be begun and few finished.
@@ -187,13 +187,13 @@ func (q *pacer) earn(bytes int) { q.credit = min(q.credit+bytes, mostCredit) }
 // full reports whether a new answer would have to wait for a leg, which may be nil.
 func (p *pool) full(b *flow.Bundle) bool { return b != nil && (p.pacers[b] != nil || b.Full()) }
 
-// affords reports whether the leg that a new visitor has come by can spare it a reply.
-func (p *pool) affords(end *flow.End) bool {
+// affords reports whether the leg that a new visitor has come by can spare it a reply. Retries leave half the credit to fresh readers.
+func (p *pool) affords(end *flow.End, waited time.Duration) bool {
 	q := p.pacers[end.Bundle()]
 	if q == nil {
 		return true
 	}
-	if q.credit < visitorPrice {
+	if q.credit < visitorPrice || waited >= cameLate && q.credit < mostCredit/2 {
 		return false
 	}
 	q.credit -= visitorPrice
