@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -19,7 +20,7 @@ type crowdedSite struct {
 	*mesh
 	holding  Holding
 	block    claim.Address
-	unique   bool // each answer differs in its first bytes
+	edition  func() byte // if not nil, gives each answer's second byte
 	requests int
 }
 
@@ -47,8 +48,8 @@ func (c *crowdedSite) serve(s *session.Stream) {
 		if n, _ := s.Read(request[:]); n > 0 {
 			c.requests++
 			body = document(0, int(request[0])<<8|int(request[1]))
-			if c.unique {
-				body[1], body[2] = byte(c.requests>>8), byte(c.requests)
+			if c.edition != nil {
+				body[1] = c.edition()
 			}
 			s.Expect(uint64(len(body)))
 			s.Shelvable("/", 1, uint64(len(body)-1))
@@ -91,7 +92,7 @@ func TestShelvesServeACrowdThatOneLegCannot(t *testing.T) {
 	if len(c.keepers()) > 0 {
 		t.Error("a calm site uses shelves")
 	}
-	cold, warm := c.crowd(50, 25, 8), c.crowd(50, 25, 6)
+	cold, warm := c.crowd(50, 15, 8), c.crowd(50, 15, 6)
 	c.allCome(cold, 15*time.Second)
 	c.allCome(warm, 3*time.Second)
 	if c.requests != 10+len(cold)+len(warm) {
@@ -111,20 +112,20 @@ func TestShelvesThatFailAtThePeakCostOnlyTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowdedSite(t, 1)
-			all := c.crowd(50, 25, 8)
+			all := c.crowd(50, 15, 8)
 			for _, r := range c.keepers() {
 				fail(r)
 			}
-			c.allCome(append(all, c.crowd(50, 25, 5)...), 30*time.Second)
+			c.allCome(append(all, c.crowd(50, 15, 5)...), 30*time.Second)
 		})
 	}
 }
 
 func TestOneOfTwoHoldersServesTheCrowdWhenTheOtherDiesAtItsPeak(t *testing.T) {
 	c := newCrowdedSite(t, 2)
-	before := c.crowd(50, 25, 10)
+	before := c.crowd(50, 15, 10)
 	c.routers[1].kill()
-	c.allCome(c.crowd(50, 25, 5), 30*time.Second)
+	c.allCome(c.crowd(50, 15, 5), 30*time.Second)
 	for _, f := range before {
 		if !bytes.HasPrefix(document(0, 50), f.body.Bytes()) || errors.Is(f.err, io.EOF) && f.body.Len() < 50<<10 {
 			t.Fatal("a page has a wrong byte, or a wrong end")
@@ -132,26 +133,29 @@ func TestOneOfTwoHoldersServesTheCrowdWhenTheOtherDiesAtItsPeak(t *testing.T) {
 	}
 }
 
-func TestAnswersOfOneNameThatDifferAreNeverMixedUp(t *testing.T) {
-	c := newCrowdedSite(t, 1)
-	c.unique = true
-	seen := map[string]bool{}
-	for _, f := range c.crowd(50, 15, 6) {
-		c.must("the page comes", time.Minute, f.done)
-		body := f.body.Bytes()
-		if len(body) != 50<<10 || seen[string(body[:3])] || !bytes.Equal(body[3:], document(0, 50)[3:]) {
-			t.Fatalf("a reader got %d bytes that are not its own", len(body))
-		}
-		seen[string(body[:3])] = true
-	}
-	if len(c.keepers()) == 0 {
-		t.Error("no shelf was used")
+func TestAnswersOfOneNameShareAPieceOnlyIfTheyAreEqual(t *testing.T) {
+	for _, readers := range []int{1, 5} { // of each edition
+		t.Run(fmt.Sprint(readers), func(t *testing.T) {
+			c, seen := newCrowdedSite(t, 1), map[byte]int{}
+			c.edition = func() byte { return byte((c.requests - 1) / readers) }
+			for _, f := range c.crowd(50, 15, 4) {
+				c.must("the page comes", time.Minute, f.done)
+				body := f.body.Bytes()
+				if len(body) != 50<<10 || seen[body[1]] == readers || !bytes.Equal(body[2:], document(0, 50)[2:]) {
+					t.Fatalf("a reader got %d bytes that are not its own", len(body))
+				}
+				seen[body[1]]++
+			}
+			if used := len(c.keepers()); (used > 0) != (readers > 1) {
+				t.Errorf("%d shelves were used", used)
+			}
+		})
 	}
 }
 
 func TestARevokedLinkGetsNothingFromWarmShelves(t *testing.T) {
 	c := newCrowdedSite(t, 1)
-	c.allCome(c.crowd(50, 25, 4), 30*time.Second)
+	c.allCome(c.crowd(50, 15, 4), 30*time.Second)
 	c.holding.Admits = func(claim.Link) bool { return false }
 	c.routers[0].hold(c.holding)
 	if slices.ContainsFunc(c.crowd(50, 2, 5), func(f *fetch) bool { return f.body.Len() > 0 }) || len(c.keepers()) == 0 {
@@ -162,7 +166,7 @@ func TestARevokedLinkGetsNothingFromWarmShelves(t *testing.T) {
 func TestASiteThatOptsOutUsesNoShelf(t *testing.T) {
 	c := newCrowdedSite(t, 1)
 	c.routers[0].node.SetShelves(false, true)
-	c.crowd(shelf.MaxPiece>>10, 25, 4)
+	c.crowd(shelf.MaxPiece>>10, 15, 4)
 	if len(c.keepers()) > 0 {
 		t.Error("it uses one")
 	}

@@ -53,7 +53,7 @@ type shelving struct {
 type body struct {
 	answer     [sha256.Size]byte
 	start, end uint64
-	counted    bool
+	counted    shelf.ID // the piece that it was counted by
 }
 
 // noteLate opens the shelves of blocks whose visitors are late, and forgets those that have not been needed.
@@ -101,13 +101,13 @@ func (s *Stream) Shelvable(name string, skip, n uint64) {
 	}
 }
 
-// popular counts the request for a body once, and reports whether it is worth shelving.
+// popular counts a body once, by its bytes, and reports whether it is worth shelving.
 func (h *shelving) popular(b *body) bool {
-	if !b.counted {
-		b.counted = true
-		h.Count(b.answer)
+	if b.counted == (shelf.ID{}) {
+		b.counted = h.id
+		h.Count(h.id)
 	}
-	return h.Popular(b.answer)
+	return h.Popular(b.counted)
 }
 
 func (s *Stream) shelves() bool { return s.visitor != nil && s.visitor.shelving != nil }
@@ -144,8 +144,6 @@ func (s *Stream) sendOrders(a *attachment) uint64 {
 			return s.written()
 		case start > a.sent+smallRecord:
 			return min(start, s.written())
-		case !h.popular(b):
-			return min(end, s.written())
 		case b.end-b.start <= pageSize && now >= h.pagesLateUntil && !s.m.pool.full(flow.Bundle()):
 			return min(end, s.written()) // a page that need not wait is quicker without
 		case h.start != start || h.since == 0:
@@ -180,6 +178,9 @@ func (s *Stream) borrow(b *body, start, end uint64) *shelf.Loan {
 			sum.Write(part)
 		}
 		sum.Sum(h.id[:0])
+	}
+	if popular := h.popular(b); !popular {
+		return nil
 	}
 	padded := shelf.MaxPiece
 	if start == b.start {

@@ -20,8 +20,8 @@ const (
 	trustedLoad = 32
 	// A door that readers have missed at so many times in a row is passed over for shunFor.
 	missesAllowed, shunFor = 1, time.Minute
-	// An answer is shelved at a secret count of requests, from 1 to mostAsks.
-	mostAsks = 3
+	// An answer is shelved at a secret count of requests, from leastAsks to mostAsks.
+	leastAsks, mostAsks = 2, 3
 
 	firstPuts, mostPuts = 8, 24
 	putWithin           = 1500 * time.Millisecond
@@ -70,7 +70,7 @@ func (c *Common) putsFor(w *Want) (p *puts, within time.Duration) {
 type Set struct {
 	*Common
 	mesh    Mesh
-	asks    map[[sha256.Size]byte]int // how many more requests each answer needs
+	asks    map[ID]int // how many more requests each answer needs
 	pieces  map[ID]*piece
 	doors   map[claim.Address]*door
 	sweptAt time.Duration
@@ -106,15 +106,15 @@ type door struct {
 func NewSet(common *Common, mesh Mesh) *Set {
 	return &Set{
 		Common: common, mesh: mesh, sweptAt: common.Loop.Now(),
-		asks: map[[sha256.Size]byte]int{}, pieces: map[ID]*piece{}, doors: map[claim.Address]*door{},
+		asks: map[ID]int{}, pieces: map[ID]*piece{}, doors: map[claim.Address]*door{},
 	}
 }
 
 // Popular reports whether an answer that has been counted is worth shelving.
-func (s *Set) Popular(answer [sha256.Size]byte) bool { return s.asks[answer] == 0 }
+func (s *Set) Popular(answer ID) bool { return s.asks[answer] == 0 }
 
-// Count notes a request for an answer.
-func (s *Set) Count(answer [sha256.Size]byte) {
+// Count notes a request for an answer, which one of its pieces stands for.
+func (s *Set) Count(answer ID) {
 	if now := s.Loop.Now(); now >= s.sweptAt+Life || len(s.asks) >= maxKnown {
 		s.sweptAt = now
 		clear(s.asks)
@@ -123,7 +123,7 @@ func (s *Set) Count(answer [sha256.Size]byte) {
 	}
 	left, known := s.asks[answer]
 	if !known {
-		left = 1 + rand.New(s.Source).IntN(mostAsks)
+		left = leastAsks + rand.New(s.Source).IntN(mostAsks-leastAsks+1)
 	}
 	s.asks[answer] = max(0, left-1)
 }
