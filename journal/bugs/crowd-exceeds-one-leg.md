@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-When a crowd asks a site for more than its one path into the mesh carries, pages wait for a minute or fail, although its router has room on other links. Large downloads at the busiest sites suffer first.
+When a crowd asks a site for more different answers than its one path into the mesh carries, pages wait for a minute or fail, although its router has room on other links. Large downloads at the busiest sites suffer first.
 
 **Found by.** The project's own measurements of an earlier release.
 
@@ -10,6 +10,8 @@ When a crowd asks a site for more than its one path into the mesh carries, pages
 
 **Cause.** A site has one leg, which is as wide as its narrowest router.
 
-**Tried and failed.** [Nine wider designs](../crowded-sites.md) named more owners, or slowed pages. No new one was tried.
+**Fix.** In part: answers that repeat now go by [shelves](../shelves.md).
+
+**Tried and failed.** [Nine wider designs](../crowded-sites.md) named more owners, or slowed pages.
 
 **Test.** `node.TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks`, in virtual time, which is expected to fail.
