@@ -33,8 +33,12 @@ Pages have 50 KiB, and the site's links carry 10 Mbit/s. Shelves start cold. Eac
 | The same | With 10% unique | 100 | 0 of 5,010 | 2.3 |
 | 9,000 simulated with ideal links, first version | 50, Zipf 1 | 1,250 | **24,371 of 62,522** | Never |
 | `crowd-300`, simulated, second version, five seeds | 1,000, Zipf 1.5 | 65 | 0 in each | **4.6, 4.5, 4.7, 4.5, 4.9** |
-MORE
-The run with 9,000 routers held 2.8 s at about 460 pages a second, and broke down beyond 550. Its busiest link had 4 Mbit/s, and we suppose that it was on the leg. Retries then filled the ways to the heralds.
+| 300 simulated, a ramp of 60 s, third version | 1,000, Zipf 1.5 | 300 | 0 of 15,047 | 3.3 |
+| The same | With 10% unique | 100 | 0 of 5,010 | 2.2 |
+| 9,000 simulated with ideal links, third version, another seed | 50, Zipf 1 | 1,250 | **55,468 of 62,522** | Never |
+
+The last run broke down after 8 s, at about 170 pages a second. Most requests never reached the program, and we have not traced why.
+The first run with 9,000 routers held 2.8 s at about 460 pages a second, and broke down beyond 550. Its busiest link had 4 Mbit/s, and we suppose that it was on the leg. Retries then filled the ways to the heralds.
 In `crowd-300` the slow pages are those around the deaths of a central router and of a holder.
 
 ## What was wrong at first
@@ -44,4 +48,4 @@ In `crowd-300` the slow pages are those around the deaths of a central router an
 
 ## Not done
 
-No leak study has an analysis that uses what a shelf or an entry learns from orders. Answers with no stated length are never shelved. A revocation does not change the pieces' keys.
+Study N named 4.6% of busy owners both with the second version and without shelves. No leak study has an analysis that uses what a shelf or an entry learns from orders. Answers with no stated length are never shelved. A revocation does not change the pieces' keys.
