@@ -17,18 +17,19 @@ const (
 	// A new visitor's reply and acks cost a leg about 300 bytes, whether or not it is ever served. So while
 	// answers wait, each takes visitorPrice of credit, which only answers earn. That keeps replies under a tenth of the leg.
 	visitorPrice = 4 << 10
-	mostCredit   = 256 * visitorPrice
+	mostCredit   = 512 * visitorPrice
 )
 
 // pacer keeps the answers that one leg has no room for. On the leg's links they would all be begun and few finished.
 // Here they can be put in order, and that shows on the leg only as the time at which each leaves.
 type pacer struct {
-	pool    *pool
-	bundle  *flow.Bundle
-	waiting []*Stream
-	order   order
-	credit  int
-	task    sched.Task
+	pool      *pool
+	bundle    *flow.Bundle
+	waiting   []*Stream
+	order     order
+	credit    int
+	offeredAt time.Duration
+	task      sched.Task
 }
 
 // order decides whose turn it is among visitors that wait for the same thing.
@@ -113,7 +114,7 @@ func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
 	case !end.Paced() || b.Closed():
 	case q == nil && !b.Full():
 	case q != nil && p.sending == s && !b.Full():
-		q.credit = min(q.credit+size, mostCredit)
+		q.earn(size)
 	default:
 		if q == nil {
 			q = &pacer{pool: p, bundle: b, credit: mostCredit}
@@ -136,6 +137,14 @@ func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
 
 func (q *pacer) run() {
 	p := q.pool
+	if p.loop.Now() >= q.offeredAt+reviewGap {
+		q.offeredAt = p.loop.Now()
+		for _, s := range slices.Backward(q.waiting) {
+			if s.shelves() && p.shelves[s.visitor.holder] != nil {
+				p.loop.Wake(&s.task) // its piece may have reached a door
+			}
+		}
+	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(s *Stream) bool {
 		if s.visitor.pacer == q && (s.err != nil || !s.attached() || s.attachments[0].channel.End.Bundle() != q.bundle) {
 			s.visitor.pacer = nil
@@ -173,13 +182,18 @@ func (q *pacer) run() {
 	p.loop.At(&q.task, sched.Never)
 }
 
-// affords reports whether the leg that a new visitor has come by can spare it a reply.
-func (p *pool) affords(end *flow.End) bool {
+func (q *pacer) earn(bytes int) { q.credit = min(q.credit+bytes, mostCredit) }
+
+// full reports whether a new answer would have to wait for a leg, which may be nil.
+func (p *pool) full(b *flow.Bundle) bool { return b != nil && (p.pacers[b] != nil || b.Full()) }
+
+// affords reports whether the leg that a new visitor has come by can spare it a reply. Retries leave half the credit to fresh readers.
+func (p *pool) affords(end *flow.End, waited time.Duration) bool {
 	q := p.pacers[end.Bundle()]
 	if q == nil {
 		return true
 	}
-	if q.credit < visitorPrice {
+	if q.credit < visitorPrice || waited >= cameLate && q.credit < mostCredit/2 {
 		return false
 	}
 	q.credit -= visitorPrice
