@@ -36,12 +36,13 @@ type Leg struct {
 
 	counts *Counts
 
-	visits    int                  // since the door was last believed to be holding hellos back
-	leastTrip func() time.Duration // nil at a door
-	askedAt   time.Duration        // for reports; 0 once the door has agreed
-	trip      time.Duration        // that this took. It passes the pages that wait, and so shows the path without their queue
-	bundle    *flow.Bundle         // of its visits
-	backlog   *backlog             // nil unless it is one of the router's own
+	visits    int                     // since the door was last believed to be holding hellos back
+	leastTrip func() time.Duration    // nil at a door
+	askedAt   time.Duration           // for reports; 0 once the door has agreed
+	trip      time.Duration           // that this took. It passes the pages that wait, and so shows the path without their queue
+	bundle    *flow.Bundle            // of its visits
+	uploading func(*flow.End, uint32) // is told of each branchUpload; nil at a guest
+	backlog   *backlog                // nil unless it is one of the router's own
 
 	probe     *probe // at most one is under way
 	pings     byte   // numbers them
@@ -88,14 +89,17 @@ func (l *Leg) namedBranch(kind byte, header []byte) (*flow.End, uint32) {
 	l.branched()
 	end := l.channel.End.Branch()
 	end.Lag(l.channel.End.Lagging())
+	if kind == branchUpload {
+		l.bundle.Add(end, id)
+	}
 	end.WriteRecord(key.Seal(record, headerNonce[:], plain, nil))
 	end.Mask(mask)
 	return end, id
 }
 
-// Branch starts a session. The other end gets the header first.
-func (l *Leg) Branch(header []byte) *flow.End {
-	end := l.branch(branchSession, header)
+// session starts one. The other end gets the header first.
+func (l *Leg) session(kind byte, header []byte) *flow.End {
+	end := l.branch(kind, header)
 	end.OnArrival = l.carried
 	return end
 }
@@ -121,6 +125,9 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 			case plain[0] == branchSession:
 				end.OnArrival = l.carried
 				l.bundleVisit(end, branchID(record))
+				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
+			case plain[0] == branchUpload && l.uploading != nil:
+				l.uploading(end, branchID(record))
 				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
 			case plain[0] == branchReport:
 				end.Close()

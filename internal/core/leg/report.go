@@ -36,18 +36,29 @@ type visit struct {
 	flow.Report
 	end    *flow.End
 	listed bool
+	upload bool
 }
 
 func branchID(nonce []byte) uint32 { return binary.BigEndian.Uint32(nonce) }
 
 // visit starts a session whose arrivals can be reported.
 func (b *serverEnd) visit(header []byte) *flow.End {
+	v := &visit{}
+	v.end, v.ID = b.namedBranch(branchSession, header)
+	b.reportOn(v)
+	return v.end
+}
+
+func (b *serverEnd) upload(end *flow.End, id uint32) {
+	b.reportOn(&visit{Report: flow.Report{ID: id}, end: end, upload: true})
+}
+
+func (b *serverEnd) reportOn(v *visit) {
 	if b.reporter == nil {
 		b.reporter = &reporter{}
 		b.reporter.task.Run = b.report
 	}
-	r, v := b.reporter, &visit{}
-	v.end, v.ID = b.namedBranch(branchSession, header)
+	r := b.reporter
 	v.end.OnArrival = func(total int) {
 		b.carried(total)
 		r.unreported, v.Arrived = min(r.unreported+total-int(v.Arrived), flow.ReportAfter), uint32(total)
@@ -60,7 +71,6 @@ func (b *serverEnd) visit(header []byte) *flow.End {
 		}
 		b.planReport()
 	}
-	return v.end
 }
 
 func (r *reporter) dropClosed() {
@@ -89,7 +99,7 @@ func (b *serverEnd) report() {
 		var header []byte
 		for _, v := range visits {
 			report := v.Report
-			if v.end.Buffered() >= flow.ReportAfter { // the rest waits for its reader, and not for the leg
+			if !v.upload && v.end.Buffered() >= flow.ReportAfter { // the rest waits for its reader, and not for the leg
 				report.Arrived = math.MaxUint32
 			}
 			v.listed, header = false, fixed.Append(header, &report)

@@ -20,18 +20,20 @@ func (o *Owner) UseShelves(use bool) {
 func (b *block) planShelves() {
 	b.holder.Shelves = nil
 	if b.Legs == 2 && !b.o.noShelves {
-		b.holder.Shelves = &shelf.Mesh{Call: b.o.callShelf, Draw: b.o.drawShelf}
+		b.holder.Shelves = &shelf.Mesh{Upload: b.o.upload, Draw: b.o.drawShelf, Whole: b.o.meshIsWhole}
 	}
 }
 
-func (o *Owner) callShelf(door claim.Address, hello []byte) *channel.Channel {
+func (o *Owner) upload(by *flow.Bundle, door claim.Address, hello []byte) *channel.Channel {
 	for _, guard := range o.carriers.guards {
-		if guard.Sound() {
-			return guard.Control(door, flow.Clear, leg.Shelf, hello)
+		if c := guard.Upload(by, door, leg.Shelf, hello); c != nil {
+			return c
 		}
 	}
 	return nil
 }
+
+func (o *Owner) meshIsWhole() bool { return !o.Census.CutOff() && !o.Census.InIsland() }
 
 // drawShelf draws evenly from all doors that have a route, the router's own and its guard included. Readers
 // see thousands of draws, so any door that was left out, or that only this router remembers, would point to it.

@@ -7,7 +7,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/fixed"
-	"lanternwick.org/wick/internal/core/shelf"
 )
 
 // The reader sees none of a record until all of it is there, so records are
@@ -170,6 +169,8 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 	case recordAck, recordPing:
 		s.ackOwed = s.ackOwed || kind == recordPing
 		return s.takeAck(body)
+	case recordMissed:
+		return s.takeMiss(body)
 	case recordRefuse, recordElsewhere:
 		s.turnedAway(kind == recordRefuse)
 	case recordVisitKey:
@@ -244,7 +245,7 @@ func (s *Stream) acknowledged(offset uint64) error {
 	s.endAcked = s.endAcked || offset > s.written()
 	if offset = min(offset, s.written()); offset > s.acked {
 		n := int(offset - s.acked)
-		s.release(n, shelf.Received)
+		s.release(n, true)
 		s.acked = offset
 		if s.dialer == nil {
 			s.m.pool.delivered(s, n)

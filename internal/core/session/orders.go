@@ -101,13 +101,22 @@ func (s *Stream) Shelvable(name string, skip, n uint64) {
 	}
 }
 
-// popular counts a body once, by its bytes, and reports whether it is worth shelving.
-func (h *shelving) popular(b *body) bool {
+// count counts a body once, by its bytes.
+func (h *shelving) count(b *body) {
 	if b.counted == (shelf.ID{}) {
 		b.counted = h.id
 		h.Count(h.id)
 	}
-	return h.Popular(b.counted)
+}
+
+// takeMiss hears that a reader has given up on a piece. A flow that merely breaks says nothing against a door.
+func (s *Stream) takeMiss(ack []byte) error {
+	err := s.takeAck(ack)
+	if loan := s.out.firstLoan(); loan != nil {
+		s.visitor.shelving.missed = loan.Door
+		loan.Miss()
+	}
+	return err
 }
 
 func (s *Stream) shelves() bool { return s.visitor != nil && s.visitor.shelving != nil }
@@ -131,16 +140,15 @@ func (s *Stream) sendOrders(a *attachment) uint64 {
 	}
 	h, now, flow := s.visitor.shelving, s.m.Loop.Now(), a.channel.End
 	if a.sent < s.acked+uint64(s.out.behind) {
-		if missed := s.recall(); missed != nil {
-			h.misses, h.missed = h.misses+1, missed.Door
-		}
+		s.recall()
+		h.misses++
 	}
 	h.shelves = s.m.pool.shelves[s.visitor.holder]
 	h.bodies = slices.DeleteFunc(h.bodies, func(b body) bool { return b.end <= s.acked })
 	for {
 		start, end, b := h.nextPiece(a.sent)
 		switch {
-		case b == nil || h.shelves == nil || h.misses >= mostMisses || s.visitor.holder.Shelves == nil:
+		case b == nil || h.shelves == nil || h.misses >= mostMisses || s.visitor.holder.Shelves == nil || !s.visitor.holder.Shelves.Whole():
 			return s.written()
 		case start > a.sent+smallRecord:
 			return min(start, s.written())
@@ -159,7 +167,19 @@ func (s *Stream) sendOrders(a *attachment) uint64 {
 		case end > s.written():
 			return s.written()
 		}
-		loan := s.borrow(b, start, end)
+		want := s.want(a, b, start, end)
+		h.count(b)
+		if !h.Popular(b.counted) {
+			return end
+		}
+		if !h.Has(want) { // its bytes cross the leg in the turn that the answer would have had
+			flow.Expect(b.end - start)
+			a.announced = 0
+			if s.awaitsRoom(want.By, 0) {
+				return a.sent
+			}
+		}
+		loan := h.Lend(want)
 		if loan == nil {
 			return end
 		}
@@ -167,7 +187,7 @@ func (s *Stream) sendOrders(a *attachment) uint64 {
 	}
 }
 
-func (s *Stream) borrow(b *body, start, end uint64) *shelf.Loan {
+func (s *Stream) want(a *attachment, b *body, start, end uint64) *shelf.Want {
 	h, size, bulk := s.visitor.shelving, int(end-start), b.end-b.start > pageSize
 	if h.id == (shelf.ID{}) {
 		sum := sha256.New()
@@ -179,21 +199,18 @@ func (s *Stream) borrow(b *body, start, end uint64) *shelf.Loan {
 		}
 		sum.Sum(h.id[:0])
 	}
-	if popular := h.popular(b); !popular {
-		return nil
-	}
 	padded := shelf.MaxPiece
 	if start == b.start {
 		padded = min(int(filledSize(uint64(size))), padded)
 	}
-	return h.Lend(&shelf.Want{
-		ID: h.id, Padded: padded, Bulk: bulk, Avoid: [2]claim.Address{s.visitor.from.source.entry, h.missed},
+	return &shelf.Want{
+		ID: h.id, Padded: padded, Bulk: bulk, By: a.channel.End.Bundle(), Avoid: []claim.Address{s.visitor.from.source.entry, h.missed},
 		Body: func() []byte {
 			piece := make([]byte, size)
 			s.out.Peek(piece, int(start-s.acked))
 			return piece
 		},
-	})
+	}
 }
 
 // sendOrder sends the few bytes before a piece, and its order. They pass the answers that wait for the leg.

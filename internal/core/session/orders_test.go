@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/shelf"
 )
@@ -42,7 +43,11 @@ func (r *rig) openShelves(random *rand.Rand) {
 	r.reader.AskShelf = func(_ claim.Address, _ Service, door claim.Address, hello []byte) *channel.Channel {
 		return call(door, hello)
 	}
-	r.holder.Shelves = &shelf.Mesh{Call: call, Draw: func() (claim.Address, bool) { return claim.Address{byte(1 + random.IntN(200))}, true }}
+	r.holder.Shelves = &shelf.Mesh{
+		Upload: func(_ *flow.Bundle, door claim.Address, hello []byte) *channel.Channel { return call(door, hello) },
+		Whole:  func() bool { return true },
+		Draw:   func() (claim.Address, bool) { return claim.Address{byte(1 + random.IntN(200))}, true },
+	}
 	r.server.pool.shelves[&r.holder] = &shelves{Set: shelf.NewSet(&r.server.common, *r.holder.Shelves), pagesLateUntil: sched.Never}
 }
 

@@ -45,7 +45,7 @@ func (s *Stream) lend(offset int, loan *shelf.Loan) {
 }
 
 // release drops the outbox's first n bytes, and ends their loans.
-func (s *Stream) release(n int, outcome shelf.Outcome) {
+func (s *Stream) release(n int, received bool) {
 	o := &s.out
 	before := o.own()
 	for n > 0 && len(o.parts) > 0 {
@@ -60,11 +60,9 @@ func (s *Stream) release(n int, outcome shelf.Outcome) {
 		}
 		if p.loan != nil {
 			o.loans--
-			p.loan.End(outcome)
-			if outcome == shelf.Received {
+			p.loan.End(received)
+			if received {
 				s.visitor.shelving.misses = 0
-			} else {
-				outcome = shelf.Unknown // the reader never came to the later ones
 			}
 		}
 		o.parts[0], o.parts = part{}, o.parts[1:]
@@ -73,19 +71,25 @@ func (s *Stream) release(n int, outcome shelf.Outcome) {
 	s.hold(o.own() - before)
 }
 
-// recall makes all of the outbox the stream's own again, for a reader who has resumed. It returns the first loan that was outstanding.
-func (s *Stream) recall() (missed *shelf.Loan) {
+// firstLoan returns the one that the reader is waiting for, or nil.
+func (o *outbox) firstLoan() *shelf.Loan {
+	for _, p := range o.parts {
+		if p.loan != nil {
+			return p.loan
+		}
+	}
+	return nil
+}
+
+// recall makes all of the outbox the stream's own again, for a reader who has resumed.
+func (s *Stream) recall() {
 	o := &s.out
 	all := make([]byte, 0, o.Len())
 	for _, p := range o.parts {
 		all = append(all, p.bytes...)
-		if missed == nil {
-			missed = p.loan
-		}
 	}
 	o.rest.Peek(all[len(all):cap(all)], 0)
-	s.release(o.Len(), shelf.Missed)
+	s.release(o.Len(), false)
 	o.Write(all[:cap(all)])
 	s.hold(cap(all))
-	return missed
 }

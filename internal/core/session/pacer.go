@@ -106,12 +106,21 @@ func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
 		return false
 	}
 	b := end.Bundle()
-	q := p.pacers[b]
 	if b != nil && v.late(p.loop.Now()) && !p.stragglers.Take(p.loop.Now(), quiet, 2) {
 		b.Distrust()
 	}
+	if !end.Paced() {
+		b = nil
+	}
+	return s.awaitsRoom(b, size)
+}
+
+// awaitsRoom is awaitsTurn for bytes that count in a bundle, unless that is nil.
+func (s *Stream) awaitsRoom(b *flow.Bundle, size int) bool {
+	v, p := s.visitor, &s.m.pool
+	q := p.pacers[b]
 	switch {
-	case !end.Paced() || b.Closed():
+	case b == nil || b.Closed():
 	case q == nil && !b.Full():
 	case q != nil && p.sending == s && !b.Full():
 		q.earn(size)

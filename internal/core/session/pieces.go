@@ -18,7 +18,7 @@ const (
 )
 
 // pieces is what a reader's attachment has brought from its first open order on. If a piece does
-// not come, the reader drops the attachment and resumes, and the holder sees from the offset which it was.
+// not come, the reader says so, drops the attachment and resumes.
 type pieces struct {
 	queue  []held
 	bytes  int // that the queue is counted as
@@ -67,10 +67,10 @@ func (s *Stream) takeOrder(a *attachment, record []byte) error {
 		return s.m.AskShelf(s.link.Block, s.service, door, hello)
 	})
 	if f == nil {
-		s.drop(a)
+		s.miss(a)
 		return nil
 	}
-	f.Channel().End.Watch(&s.task)
+	f.End().Watch(&s.task)
 	a.pieces.orders++
 	return s.keep(a, held{fetch: f, bulk: o.Bulk})
 }
@@ -100,15 +100,21 @@ func (s *Stream) takePieces(a *attachment) (err error) {
 		switch {
 		case piece != nil:
 			s.forgetPiece(p)
+			s.heard = now
 			s.ackOwed, err = true, s.take(a, piece)
 		case missed == nil && now < until:
 			s.m.Loop.By(&s.task, until)
 			return nil
 		default:
-			s.drop(a)
+			s.miss(a)
 		}
 	}
 	return err
+}
+
+func (s *Stream) miss(a *attachment) {
+	a.channel.Send(s.ackRecord(recordMissed))
+	s.drop(a)
 }
 
 func (s *Stream) forgetPiece(p *pieces) {
@@ -117,6 +123,6 @@ func (s *Stream) forgetPiece(p *pieces) {
 	s.hold(-first.cost())
 	if first.fetch != nil {
 		p.orders--
-		first.fetch.Channel().End.Close()
+		first.fetch.End().Close()
 	}
 }

@@ -130,7 +130,7 @@ func (s *Stream) probeOnce() time.Duration {
 // nextPing comes soon after data, when more may be missing, and then ever later.
 func (s *Stream) nextPing() time.Duration {
 	switch {
-	case !s.attached():
+	case !s.attached(), s.attachments[0].pieces.orders > 0: // a piece has its own time limit
 		return sched.Never
 	case s.dialer.pinged > s.heard:
 		return s.dialer.pinged + longestWait

@@ -7,7 +7,6 @@ import (
 	"lanternwick.org/wick/internal/core/bytequeue"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
-	"lanternwick.org/wick/internal/core/shelf"
 )
 
 // Stream is one connection. Its methods never block.
@@ -247,7 +246,7 @@ func (s *Stream) finish(err error) {
 		s.stopReading()
 	}
 	s.stranded = s.out.Len() > 0
-	s.release(s.out.Len(), shelf.Unknown)
+	s.release(s.out.Len(), false)
 	s.detachAll()
 	s.m.forget(s)
 	s.m.Loop.At(&s.task, sched.Never)

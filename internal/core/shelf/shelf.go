@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
 )
 
 const (
@@ -56,6 +57,9 @@ type Order struct {
 type request struct {
 	Kind byte
 	Place
+	// A put is followed by so many bytes. They are encrypted once more, or a guard that has the link could tell the page.
+	Size uint32
+	Mask [32]byte
 }
 
 const (
@@ -75,13 +79,17 @@ func crypt(key [32]byte, piece []byte) {
 	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(piece, piece)
 }
 
+func announce(end *flow.End, piece []byte, bulk bool) {
+	if bulk {
+		end.Expect(bulkSize)
+	} else {
+		end.Expect(uint64(len(piece)))
+	}
+}
+
 // send writes a piece as records. A short one is the last.
 func send(c *channel.Channel, piece []byte, bulk bool) {
-	if bulk {
-		c.End.Expect(bulkSize)
-	} else {
-		c.End.Expect(uint64(len(piece)))
-	}
+	announce(c.End, piece, bulk)
 	record := make([]byte, recordSize, channel.MaxPayload)
 	for n := recordSize; n == recordSize; piece = piece[n:] {
 		n = copy(record, piece)
@@ -89,64 +97,60 @@ func send(c *channel.Channel, piece []byte, bulk bool) {
 	}
 }
 
-// arrival is a piece on its way here.
-type arrival struct {
+// A Fetch is a request for the piece of one order.
+type Fetch struct {
+	order   Order
 	channel *channel.Channel
-	name    Name
 	replied bool // the handshake is done
 	piece   []byte
 }
 
-// receive reports whether the piece is whole and true to its name.
-func (a *arrival) receive() (whole bool, err error) {
-	for record, ok := a.channel.Next(); ok; record, ok = a.channel.Next() {
-		if !a.replied {
-			a.replied = true
-			continue
-		}
-		a.piece = append(slices.Grow(a.piece, MaxPiece-len(a.piece)), record...)
-		switch {
-		case len(a.piece) > MaxPiece:
-			return false, ErrMissed
-		case len(record) == recordSize:
-		case sha256.Sum256(a.piece) != a.name:
-			return false, ErrMissed
-		default:
-			return true, nil
-		}
-	}
-	if a.channel.End.Closed() {
-		return false, ErrMissed
-	}
-	return false, nil
-}
-
-// A Fetch is a reader's request for the piece of one order.
-type Fetch struct {
-	order Order
-	arrival
-}
-
 // Get starts a Fetch, or returns nil if there is no way.
 func Get(order Order, call Call) *Fetch {
-	c := call(order.Door, fixed.Append(nil, &request{kindGet, order.Place}))
+	c := call(order.Door, fixed.Append(nil, &request{Kind: kindGet, Place: order.Place}))
 	if c == nil {
 		return nil
 	}
-	return &Fetch{order, arrival{channel: c, name: order.Name}}
+	return &Fetch{order: order, channel: c}
 }
 
-// Channel returns the channel that the piece comes by, for the caller to watch and close.
-func (f *Fetch) Channel() *channel.Channel { return f.channel }
+// End returns the flow that the piece comes by, for the caller to watch and close.
+func (f *Fetch) End() *flow.End { return f.channel.End }
+
+// receive returns the piece as doors have it, once it is whole and true to its name.
+func (f *Fetch) receive() ([]byte, error) {
+	for record, ok := f.channel.Next(); ok; record, ok = f.channel.Next() {
+		if !f.replied {
+			f.replied = true
+			continue
+		}
+		f.piece = append(slices.Grow(f.piece, MaxPiece-len(f.piece)), record...)
+		if len(record) != recordSize || len(f.piece) > MaxPiece {
+			return f.order.Name.check(f.piece)
+		}
+	}
+	if f.End().Closed() {
+		return nil, ErrMissed
+	}
+	return nil, nil
+}
+
+func (n Name) check(piece []byte) ([]byte, error) {
+	if len(piece) > MaxPiece || sha256.Sum256(piece) != n {
+		return nil, ErrMissed
+	}
+	return piece, nil
+}
 
 // Open returns the bytes that the order stands for, or nil while they are on their way.
 func (f *Fetch) Open() ([]byte, error) {
-	if whole, err := f.receive(); !whole {
+	piece, err := f.receive()
+	if piece == nil {
 		return nil, err
 	}
-	if f.order.Length == 0 || f.order.Length > uint32(len(f.piece)) {
+	if f.order.Length == 0 || f.order.Length > uint32(len(piece)) {
 		return nil, ErrMissed
 	}
-	crypt(f.order.Key, f.piece[:f.order.Length])
-	return f.piece[:f.order.Length], nil
+	crypt(f.order.Key, piece[:f.order.Length])
+	return piece[:f.order.Length], nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -19,9 +20,11 @@ import (
 // rig has one block's set, and doors that are numbered from 1.
 type rig struct {
 	*Set
-	loop   sched.Loop
-	flows  *flow.Switch
-	stores []*Store
+	loop    sched.Loop
+	flows   *flow.Switch
+	stores  []*Store
+	split   bool
+	uploads int
 }
 
 func newRig(doors int) *rig {
@@ -30,9 +33,14 @@ func newRig(doors int) *rig {
 	for range doors + 1 {
 		r.stores = append(r.stores, NewStore(&r.loop, r.call))
 	}
-	r.Set = NewSet(&Common{Loop: &r.loop, Source: source}, Mesh{r.call, func() (claim.Address, bool) {
-		return claim.Address{byte(1 + rand.New(source).IntN(doors))}, true
-	}})
+	r.Set = NewSet(&Common{Loop: &r.loop, Source: source}, Mesh{
+		Upload: func(_ *flow.Bundle, door claim.Address, hello []byte) *channel.Channel {
+			r.uploads++
+			return r.call(door, hello)
+		},
+		Draw:  func() (claim.Address, bool) { return claim.Address{byte(1 + rand.New(source).IntN(doors))}, true },
+		Whole: func() bool { return !r.split },
+	})
 	return r
 }
 
@@ -57,21 +65,23 @@ func (r *rig) call(door claim.Address, hello []byte) *channel.Channel {
 	return c
 }
 
-func (r *rig) lend(body string) *Loan {
-	return r.Lend(&Want{ID: sha256.Sum256([]byte(body)), Body: func() []byte { return []byte(body) }, Padded: MaxPiece})
+func want(body string) *Want {
+	return &Want{ID: sha256.Sum256([]byte(body)), Body: func() []byte { return []byte(body) }, Padded: MaxPiece}
 }
+
+func (r *rig) lend(body string) *Loan { return r.Lend(want(body)) }
 
 func (r *rig) get(o Order) string {
 	f := Get(o, r.call)
-	defer f.Channel().End.Close()
+	defer f.End().Close()
 	virtual.Pass(&r.loop, 10*time.Millisecond)
 	piece, _ := f.Open()
 	return string(piece)
 }
 
-func TestAPieceSpreadsToAsManyDoorsAsItsReadersNeed(t *testing.T) {
-	r, doors := newRig(100), map[claim.Address]bool{}
-	for range 10 * busyLoad {
+func TestAPieceCrossesTheLegOnceAndSpreadsToAsManyDoorsAsItsReadersNeed(t *testing.T) {
+	r, doors := newRig(200), map[claim.Address]bool{}
+	for range 10 * usualLoad {
 		l := r.lend("an essay")
 		if got := r.get(l.Order); got != "an essay" {
 			t.Fatalf("a reader got %q", got)
@@ -81,8 +91,67 @@ func TestAPieceSpreadsToAsManyDoorsAsItsReadersNeed(t *testing.T) {
 			t.Fatal("the door can read it")
 		}
 	}
-	if len(doors) != 10 {
-		t.Errorf("it is at %d doors", len(doors))
+	if len(doors) != leastDoors+9 || r.uploads != 1 {
+		t.Errorf("it is at %d doors after %d uploads", len(doors), r.uploads)
+	}
+}
+
+// An entry sees which door its guest calls.
+func TestTheDoorOfAnOrderDoesNotDependOnThePage(t *testing.T) {
+	doorsFor := func(page func(i int) string) (doors []claim.Address) {
+		r, draws := newRig(200), byte(0)
+		r.mesh.Draw = func() (claim.Address, bool) { draws++; return claim.Address{draws}, true }
+		var loans []*Loan
+		for i := range 100 {
+			l := r.lend(page(i))
+			if got := r.get(l.Order); got != page(i) {
+				t.Fatalf("a reader got %q", got)
+			}
+			doors, loans = append(doors, l.Door), append(loans, l)
+			if i >= 30 {
+				loans[i-30].End(true)
+			}
+		}
+		return doors
+	}
+	one, several := doorsFor(func(int) string { return "an essay" }), doorsFor(func(i int) string { return strconv.Itoa(i * i % 11) })
+	if !slices.Equal(one, several) {
+		t.Errorf("readers of one page are sent to %x, and those of several to %x", one, several)
+	}
+}
+
+func TestADoorThatIsToBeAvoidedIsNotAskedForACopyEither(t *testing.T) {
+	r := newRig(200)
+	for range leastDoors {
+		l := r.lend("an essay")
+		r.lend("another") // which keeps the next reader from the same door
+		r.get(l.Order)
+		l.End(true)
+	}
+	for _, entry := range r.list {
+		w := want("an essay")
+		w.Avoid = []claim.Address{entry.address}
+		if l := r.Lend(w); l != nil && (l.Door == entry.address || l.From == entry.address) {
+			t.Errorf("%x has a part in %+v", entry.address, l.Order)
+		}
+	}
+}
+
+func TestASplitLeavesTheDoorsAsTheyWere(t *testing.T) {
+	for _, split := range []bool{false, true} {
+		r := newRig(200)
+		r.get(r.lend("an essay").Order)
+		before := slices.Clone(r.list)
+		r.split = split
+		for range 2 * leastDoors {
+			l := r.lend("an essay")
+			r.get(l.Order)
+			l.Miss()
+			l.End(false)
+		}
+		if slices.Equal(before, r.list) != split {
+			t.Errorf("split: %v, and the doors %v became %v", split, before, r.list)
+		}
 	}
 }
 
@@ -93,21 +162,38 @@ func TestADoorThatChangesAPieceGivesNoByteAndIsPassedOver(t *testing.T) {
 		"longer":  func(p []byte) []byte { return slices.Concat(p, p) },
 		"empty":   func([]byte) []byte { return nil },
 	} {
-		r := newRig(10)
+		r := newRig(200)
 		first := r.lend("an essay")
-		r.get(first.Order)
-		pieces := r.stores[first.Door[0]].pieces
-		pieces[first.Name] = change(pieces[first.Name])
-		for range missesAllowed + 1 {
+		first.End(false)
+		for range 2 {
 			l := r.lend("an essay")
+			virtual.Pass(&r.loop, 10*time.Millisecond)
+			pieces := r.stores[first.Door[0]].pieces
+			pieces[l.Name] = change(pieces[l.Name])
 			if got := r.get(l.Order); got != "" {
 				t.Fatalf("%s: a reader got %q", name, got)
 			}
-			l.End(Missed)
+			l.Miss()
+			l.End(false)
 		}
 		if l := r.lend("an essay"); l.Door == first.Door || r.get(l.Order) != "an essay" {
 			t.Errorf("%s: the next reader is not served elsewhere", name)
 		}
+	}
+}
+
+// A revoked reader keeps the orders that it was given.
+func TestAnOrderOpensNothingAfterItsLifeHoweverPopularThePage(t *testing.T) {
+	r := newRig(200)
+	old := r.lend("an essay")
+	for range 2 * Life / time.Minute {
+		if got := r.get(r.lend("an essay").Order); got != "an essay" {
+			t.Fatalf("a reader got %q", got)
+		}
+		virtual.Pass(&r.loop, time.Minute)
+	}
+	if slices.ContainsFunc(r.stores, func(s *Store) bool { return s.pieces[old.Name] != nil }) {
+		t.Error("a door still has the old piece")
 	}
 }
 
@@ -117,7 +203,7 @@ func TestAShelfIsBoundedAndUseDoesNotProlongAPiece(t *testing.T) {
 	for i := range maxStored/MaxPiece + 10 {
 		last = r.lend(string(rune('a' + i)))
 		virtual.Pass(&r.loop, 2*time.Millisecond)
-		last.End(Unknown)
+		last.End(false)
 	}
 	virtual.Pass(&r.loop, Life-time.Minute)
 	if r.get(last.Order) == "" || r.stores[1].Bytes() != maxStored {
@@ -131,17 +217,16 @@ func TestAShelfIsBoundedAndUseDoesNotProlongAPiece(t *testing.T) {
 
 func FuzzAShelfKeepsOnlyWhatIsTrueToItsName(f *testing.F) {
 	piece := []byte("a piece")
+	name := sha256.Sum256(piece)
+	crypt([32]byte{}, piece)
 	for _, kind := range []byte{kindGet, kindPut} {
-		f.Add(fixed.Append(nil, &request{kind, Place{Name: sha256.Sum256(piece), From: claim.Address{1}}}), piece)
+		f.Add(fixed.Append(nil, &request{Kind: kind, Place: Place{Name: name, From: claim.Address{1}}, Size: uint32(len(piece))}), piece)
 		f.Add(fixed.Append(nil, &request{Kind: kind}), piece)
 	}
 	f.Fuzz(func(t *testing.T, hello, piece []byte) {
 		r := newRig(1)
 		c, s := r.call(claim.Address{1}, hello[:min(len(hello), recordSize)]), r.stores[1]
-		virtual.Pass(&r.loop, time.Second)
-		if _, replied := c.Next(); replied {
-			send(c, piece, false)
-		}
+		c.End.Write(slices.Clone(piece))
 		virtual.Pass(&r.loop, 2*transferWithin)
 		for name, kept := range s.pieces {
 			if sha256.Sum256(kept) != name {

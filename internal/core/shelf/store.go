@@ -76,13 +76,8 @@ func (s *Store) Serve(c *channel.Channel, hello []byte) bool {
 		return false
 	case r.Kind == kindGet && s.gets < maxGets:
 		s.get(c, r.Place)
-	case r.Kind == kindPut && s.arrivals < maxArrivals:
-		c.Send(nil)
-		s.take(&arrival{channel: c, name: r.Name, replied: true}, func(whole bool) {
-			if whole {
-				c.Send(nil)
-			}
-		})
+	case r.Kind == kindPut && s.arrivals < maxArrivals && r.Size <= MaxPiece:
+		s.put(c, &r)
 	default:
 		return false
 	}
@@ -134,28 +129,46 @@ func (s *Store) get(c *channel.Channel, p Place) {
 	}
 	if f := Get(Order{Door: p.From, Place: Place{Name: p.Name, Bulk: p.Bulk}}, s.call); f != nil {
 		s.copying[p.Name] = true
-		s.take(&f.arrival, func(bool) { delete(s.copying, p.Name) })
+		s.take(p.Name, f.End(), f.receive, func(bool) { delete(s.copying, p.Name) })
 	}
 }
 
-// take keeps a piece once it has arrived.
-func (s *Store) take(a *arrival, ended func(whole bool)) {
-	whole := false
+// put replies at once, since the guard holds the bytes back until then, and again once it has the piece.
+func (s *Store) put(c *channel.Channel, r *request) {
+	c.Send(nil)
+	piece, got := make([]byte, r.Size), 0
+	s.take(r.Name, c.End, func() ([]byte, error) {
+		got += c.End.Read(piece[got:])
+		if got < len(piece) {
+			return nil, nil
+		}
+		crypt(r.Mask, piece)
+		return r.Name.check(piece)
+	}, func(whole bool) {
+		if whole {
+			c.Send(nil)
+		}
+	})
+}
+
+// take keeps a piece once receive gives it.
+func (s *Store) take(name Name, end *flow.End, receive func() ([]byte, error), ended func(whole bool)) {
+	var piece []byte
 	s.arrivals++
-	follow(s.loop, a.channel.End, func() bool {
+	follow(s.loop, end, func() bool {
 		var err error
-		whole, err = a.receive()
-		return whole || err != nil
+		piece, err = receive()
+		return piece != nil || err != nil
 	}, func() {
 		s.arrivals--
-		if _, here := s.pieces[a.name]; whole && !here {
-			s.pieces[a.name], s.bytes = slices.Clone(a.piece), s.bytes+max(len(a.piece), leastCost)
-			s.ages = append(s.ages, stored{a.name, s.loop.Now() + Life})
+		if _, here := s.pieces[name]; piece != nil && !here {
+			s.pieces[name], s.bytes = slices.Clone(piece), s.bytes+max(len(piece), leastCost)
+			s.ages = append(s.ages, stored{name, s.loop.Now() + Life})
 			s.expire()
 		}
-		for _, task := range s.waiting[a.name] {
+		for _, task := range s.waiting[name] {
 			s.loop.Wake(task)
 		}
-		ended(whole)
+		ended(piece != nil)
 	})
 }
