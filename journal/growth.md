@@ -113,6 +113,11 @@ The simulator now starts such a mesh once, and not twice. With the blocks [folde
 That took 430 million updates and two processor-hours, most of which seems to go to waiting for memory. When 4,500 sleepers left at once, routing took 228 million updates, and all sites on the mainland were back in 6 s.
 We stopped the run by mistake, 3 s into its load. By then 881 pages had arrived. None had reached its deadline, so that gives no figure for waits or failures. With all blocks it had taken 39 GiB before the routes had spread, when we stopped it. We estimate that it needs 64.
 
+### The question for many machines
+
+One machine holds about 600 routers with this directory, and the simulator has no processor, disk or memory. So only many machines can say this: among 30,000 real routers, of which some sleep, do the slowest 1% of pages under churn stay within 1.6 s, with none failed, and the largest router within 128 MiB?
+A trial on four of those machines comes first, to learn how long each phase takes there.
+
 ## What breaks next
 
 This is arithmetic. At 90,000 routers, with 250,000 blocks and 750,000 records:

@@ -144,6 +144,7 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&f.Spares, "spares", 0, "test all hosts before the start, and leave out this many of the worst")
 	flags.DurationVar(&f.SpareTest, "spare-test", 8*time.Second, "how long that test lasts")
 	registerMachineMbit(cmd, &f.MachineMbit)
+	flags.UintVar(&f.Census, "census", 0, "at the end, ask routers about only this many of the blocks that never changed hands (default: all)")
 	flags.DurationVar(&deadline, "deadline", 0, "stop this long after the command began, and keep the records so far")
 	flags.StringVar(&start, "start", "", "when routers start, in Unix seconds or RFC 3339 (default: once all machines are prepared)")
 	flags.IntVar(&observed, "observe", 1500, "observers keep logs about this many blocks (with --hosts, none unless given)")

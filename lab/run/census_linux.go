@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -34,16 +35,25 @@ func (m *machine) watchClaims(ctx context.Context) {
 
 // closeBooks records the routers' claims on all other blocks. That is heavy work, so it waits for the last fetch.
 func (m *machine) closeBooks(ctx context.Context) {
+	m.takeCensus(ctx, m.otherBlocks())
+	if m.inquiry != nil {
+		m.inquiry.conclude(ctx, m)
+	}
+}
+
+// otherBlocks lists those that are not watched, or a sample of them that is the same on all machines.
+func (m *machine) otherBlocks() (others []int) {
 	watched := m.w.WatchedBlocks()
-	var others []int
 	for block := range m.w.Blocks {
 		if _, found := slices.BinarySearch(watched, block); !found {
 			others = append(others, block)
 		}
 	}
-	if m.takeCensus(ctx, others); m.inquiry != nil {
-		m.inquiry.conclude(ctx, m)
+	if m.Census == 0 || m.Census >= uint(len(others)) {
+		return others
 	}
+	rand.New(rand.NewPCG(m.Seed, 0)).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return slices.Sorted(slices.Values(others[:m.Census]))
 }
 
 // askAll calls take, one router at a time, with its best claims on the blocks.

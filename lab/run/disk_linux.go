@@ -88,17 +88,20 @@ func (r *router) keepOldDisk() error {
 	return copyFiles(r.dir, r.oldDisk())
 }
 
-func (r *router) changeDisk(ctx context.Context, disk workload.Disk) error {
-	if disk == workload.DiskKept {
+func (r *router) changeDisk(ctx context.Context, restart workload.Event) error {
+	if restart.Disk == workload.DiskKept {
 		return nil
 	}
 	if err := os.RemoveAll(r.dir); err != nil {
 		return err
 	}
-	if disk == workload.DiskOld {
-		return copyFiles(r.oldDisk(), r.dir)
+	if restart.Disk == workload.DiskEmpty {
+		return r.provision(ctx, false)
 	}
-	return r.provision(ctx, false)
+	if err := copyFiles(r.oldDisk(), r.dir); err != nil {
+		return err
+	}
+	return r.makeStale(r.m.w.StaleBlocks(restart))
 }
 
 // copyFiles copies a running router's folder, leaving out sockets and files that vanish meanwhile.

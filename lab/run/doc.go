@@ -31,6 +31,8 @@ type Options struct {
 	Cold bool
 	// Restart kills all routers after the end, starts them at once, and times a ping to every block.
 	Restart bool
+	// Census limits how many of the blocks that never change hands each router is asked about at the end; 0 is all.
+	Census uint
 
 	Hosts []string // HOST:PORT of each machine; none for a run on one
 	Index int      // this machine's place in Hosts

@@ -122,15 +122,13 @@ func (r *router) apply(ctx context.Context, e workload.Event) error {
 	case workload.Kill:
 		p.kill()
 		<-p.Exited()
+		return r.ageDisk(e.At)
 	case workload.Pause, workload.Resume:
 		p.paused.Store(e.Do == workload.Pause)
 		signal := map[workload.Action]syscall.Signal{workload.Pause: syscall.SIGSTOP, workload.Resume: syscall.SIGCONT}[e.Do]
 		_ = p.Signal(signal) // fails only if it has ended, which is reported elsewhere
 	case workload.Restart:
-		if err := r.changeDisk(ctx, e.Disk); err != nil {
-			return err
-		}
-		if err := r.makeStale(r.m.w.StaleBlocks(e)); err != nil {
+		if err := r.changeDisk(ctx, e); err != nil {
 			return err
 		}
 		if err := r.start(ctx); err != nil {

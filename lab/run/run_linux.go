@@ -130,6 +130,9 @@ func (m *machine) plan() {
 			m.routers[id] = newRouter(m, id)
 		}
 	}
+	if m.Census > 0 {
+		m.notes = append(m.notes, fmt.Sprintf("routers were asked about at most %d of the blocks that never changed hands", m.Census))
+	}
 	m.say("%s: %d of %d routers are on this machine", m.w.Name, len(m.routers), len(m.w.Routers))
 	if len(m.Hosts) > 1 {
 		note := placement.String()

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/router/store"
+	"lanternwick.org/wick/lab/workload"
 )
 
 func TestAllMachinesFillDirectoriesAlike(t *testing.T) {
@@ -60,5 +61,37 @@ func TestAStaleDiskHasEarlierBeaconsAndLosesNoBlock(t *testing.T) {
 		if stale := first.Beacon.Beats(&got.Beacon); stale != (block%2 == 1) || !(claim.Signatures{}).Signed(m.keys.network, got) {
 			t.Errorf("block %d: stale %v, or not signed", block, stale)
 		}
+	}
+}
+
+func TestADiskAgesOnlyInTheSleepBeforeAStaleReturn(t *testing.T) {
+	w := ring(1000,
+		workload.Event{At: 100, Do: workload.Kill, Router: 6}, workload.Event{At: 200, Do: workload.Restart, Router: 6, Disk: workload.DiskKept},
+		workload.Event{At: 300, Do: workload.Kill, Router: 6}, workload.Event{At: 400, Do: workload.Restart, Router: 6, Disk: workload.DiskKept, StalePercent: 100})
+	m := newMachine(Options{Workload: w, Seed: 1, Legs: new(0), Disks: t.TempDir()})
+	m.keys = newKeys(m.Seed, len(w.Blocks), false)
+	r, path := &router{m: m, id: 6, dir: m.Disks}, filepath.Join(m.Disks, storeName)
+	if err := m.writeStore(path, len(w.Blocks), nil); err != nil {
+		t.Fatal(err)
+	}
+	for _, killed := range []workload.Millis{100, 300} {
+		err := r.ageDisk(killed)
+		content, _ := os.ReadFile(path)
+		current := slices.ContainsFunc(slices.Collect(store.Records(content)), func(r *claim.Record) bool { return r.DayKeys != "" })
+		if err != nil || current != (killed == 100) {
+			t.Errorf("killed at %d: some beacon is current: %v; %v", killed, current, err)
+		}
+	}
+}
+
+func TestAllMachinesAskAboutOneSampleOfBlocks(t *testing.T) {
+	asked := func(index int, census uint) []int {
+		return newMachine(Options{Workload: ring(1000, workload.Event{Do: workload.Claim, Block: 4}), Index: index, Census: census}).otherBlocks()
+	}
+	if first := asked(0, 2); len(first) != 2 || slices.Contains(first, 4) || !slices.Equal(first, asked(1, 2)) {
+		t.Errorf("the samples are %v and %v", first, asked(1, 2))
+	}
+	if all := []int{0, 1, 2, 3}; !slices.Equal(asked(0, 0), all) || !slices.Equal(asked(0, 9), all) {
+		t.Errorf("%v with no limit, and %v with a high one", asked(0, 0), asked(0, 9))
 	}
 }
