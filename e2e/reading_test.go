@@ -17,7 +17,7 @@ import (
 	"lanternwick.org/wick/internal/harness/launch"
 )
 
-// BenchmarkReading has real browsers turn the pages of a published folder. Each has 25 kB of prose, a style and a logo.
+// BenchmarkReading has real browsers turn the pages of a published folder. Each has the threat model as its prose, a style and a logo.
 // The time is the browser's own, from the click to the load event.
 func BenchmarkReading(b *testing.B) {
 	steps := []struct {

@@ -52,7 +52,7 @@ func TestTheRunsAtFullSizeAreOfALaterRelease(t *testing.T) {
 	const old = "Commit 48179ff" // of 0.3.0
 	var breach error
 	for _, run := range []string{"steady", "split", "big-owner"} {
-		if strings.Contains(projectFile(t, "docs/performance/reports/run-"+run+".txt"), old) {
+		if strings.Contains(projectFile(t, "journal/figures/reports/run-"+run+".txt"), old) {
 			breach = errors.Join(breach, fmt.Errorf("%s was last played with 0.3.0", run))
 		}
 	}

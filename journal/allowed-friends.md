@@ -63,7 +63,7 @@ A friend counts as cut off when it offers routes to under half of the doors that
 
 ## What observers learn
 
-These are the percentages of first guesses that were right, by the best analysis of each kind, with 1,000 simulated routers of which 5% observe. The runs are those of [the leak studies](../docs/leaks.md#runs), with one seed, and for I with one coalition.
+These are the percentages of first guesses that were right, by the best analysis of each kind, with 1,000 simulated routers of which 5% observe. The runs are those of [the leak studies](figures/leaks.md#runs), with one seed, and for I with one coalition.
 *Before* is 4b6ce39. *After* also has the excuse for [probes behind pages](bugs/pages-move-a-slow-entry-or-guard.md), the tests of [guards that lose posts](bugs/saving-a-claim-has-no-bound.md), and the rule for [swamped links](bugs/big-owner-returns-to-a-backlog.md).
 
 | Run | Who is named | Before | After |

@@ -1,6 +1,6 @@
 # Timing 0.3 beside earlier releases, and the run on two cores
 
-The figures are in [the manual](../docs/performance/releases.md). They are of 48179ff, which lacks the last mends to stopping routers and to outages.
+The figures are in [the manual](figures/releases.md). They are of 48179ff, which lacks the last mends to stopping routers and to outages.
 
 **Which lab.** 0.3's lab cannot drive older routers: it writes version 3 of `state.json`, and they refuse to start. Giving each side its own lab would have mixed in the change of the shaper's tick,
 from 1 ms to 0.5. Since 0.3 opens older files, the older lab can drive both sides, and that is what was done.

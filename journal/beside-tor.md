@@ -2,13 +2,34 @@
 
 ## With shortcuts
 
-Tor was ahead on later pages, and shortcuts were to close that gap. [They close little of it](../docs/performance/tor.md). Among 100 routers a second page took 0.47 s for a first one's 0.49 on near links, and 0.93 for 1.03 on far ones.
+Tor was ahead on later pages, and shortcuts were to close that gap. [They close little of it](../docs/performance.md). Among 100 routers a second page took 0.47 s for a first one's 0.49 on near links, and 0.93 for 1.03 on far ones.
 
 For one pair of routers on near links, 100 bytes took 0.48 s and 50 KiB 0.55 s. So nearly all of the time is the path. By those links' mean delay it has about 13 of them, where Tor's circuit has 7.
 What is left to cut is the two legs, which hide the reader and the owner, or the rule that only friends see a router's address. Neither was tried.
 
 A form's `POST` takes wick two round trips on a new connection, since it must not be repeated. Tor's kept circuit should need one, which was not measured. Failures were not compared again.
 The first near Tor network gave up before a fetch, when one of its services had not published; the figures are of the second. Both far runs shared their four cores for part of the time.
+
+Times are in seconds, as the median and the slowest tenth. *Near* links take a median of 14 ms one way, and *far* ones 53 ms. The clear winner is in bold.
+
+| Fetch | wick, near | Tor, near | wick, far | Tor, far |
+| --- | --- | --- | --- | --- |
+| 50 KiB, first visit | **0.49, 0.60** | 1.41, 1.90 | **1.03, 1.21** | 4.33, 5.42 |
+| 50 KiB, second page, as Tor Browser asks | 0.47, 0.55 | **0.31, 0.44** | 0.93, 1.13 | 0.86, 1.15 |
+| The same after waiting for the SOCKS reply, as curl does | **0.47, 0.55** | 0.57, 0.76 | **0.93, 1.13** | 1.59, 2.16 |
+| 1 MiB, first visit | **1.5, 2.4** | 3.2, 4.1 | **2.2, 3.6** | 8.2, 10.4 |
+| 1 MiB, second fetch | 1.5, 2.2 | 1.5, 2.0 | 2.1, 3.8 | 2.6, 3.5 |
+
+Both need one round trip for a later page. wick's is longer, because it goes from friend to friend, where any two Tor relays connect directly.
+
+### Method
+
+wick had 100 real routers under `wick-lab run`. Tor 0.4.9.11 had a private network of 3 authorities and 30 relays, with a public consensus's parameters. Both ran on four cores of a busy AMD EPYC machine,
+with delay, jitter and loss drawn from the links of `lanternwick-steady`. On each, 12 readers fetched bodies that do not compress from 12 sites, through SOCKS and on new connections.
+wick replies to SOCKS at once, so its two rows for a second page are one measurement. Each cell is one run of 84 to 147 fetches, and none failed. The programs that drove them are not in this repository.
+
+In Tor's favour, its relays were idle and had 1 Gbit/s, while wick's routers had home lines, and its links had no TCP slow start.
+In wick's favour, the mesh was small: at 9,000 routers a page takes about twice as long.
 
 ## The earlier comparison, as 0.4.0 described it
 

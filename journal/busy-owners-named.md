@@ -6,7 +6,7 @@ it matched only small probes, and only on branches that a guard had started, whi
 The analysis `traffic-guards` was written against b888efe before anything was changed. Observers crowd a site with downloads that they know by their exact sizes. They find each guard from the leg, or from where its replies
 first meet an observer, and name the router that was likeliest to draw them all. Our first form matched sizes to within 160 bytes, drowned in false legs, and named 1.6% among 1,000 routers. Learning the exact overheads took that to 21%.
 
-These are runs J of [the manual](../docs/leaks.md#runs), at 9,000 routers. The run of b888efe had 150 owners.
+These are runs J of [the manual](figures/leaks.md#runs), at 9,000 routers. The run of b888efe had 150 owners.
 
 | Design | Busy owners named | Pages: median, 99% (ms) | 1 MiB failed, of 10,472 |
 | --- | --- | --- | --- |

@@ -51,7 +51,7 @@ Hiding the fifth hello, and not the eighth, got past that entry in 6.9 s. But th
 
 ## Hostile trials and leaks
 
-These are the slowest 1% in seconds, on seeds 1 to 3 of [the hostile trials](../docs/performance/hostile.md). The middle column differs from the first only by an early form of this change. The last also has the other changes of those hours.
+These are the slowest 1% in seconds, on seeds 1 to 3 of [the hostile trials](figures/hostile.md). The middle column differs from the first only by an early form of this change. The last also has the other changes of those hours.
 
 | Misdeed | 8bde635 | With inquiries | ad1d428 |
 | --- | --- | --- | --- |
@@ -73,7 +73,7 @@ Inquiries made `drop-bulk` a little worse, and showed how bad it already was. Se
 The nine pages that `black-hole` still loses are of one seed. Two of its owners kept losing their legs behind all their friends, while most of those friends passed a control now and then.
 We infer that their near doors lie behind black holes further on. An inquiry finds only a friend that drops everything.
 
-| [Leak study](../docs/leaks.md#runs), seed 1: named, in % | 8bde635 | With inquiries |
+| [Leak study](figures/leaks.md#runs), seed 1: named, in % | 8bde635 | With inquiries |
 | --- | --- | --- |
 | I: an owner by fetching; by flows; by routing | 4.3; 0.06; 0.12 | 4.4; 0.08; 0.12 |
 | I: a reader by its site | 5.6 | 5.7 |

@@ -1,6 +1,6 @@
 # Copies that follow a goal, path by path
 
-Followers, mirrors, mendings and restores now share one `mirror.Copy`. [The protocol](../docs/protocol/history.md#how-a-copy-is-written) says what it does.
+Followers, mirrors, mendings and restores now share one `mirror.Copy`. [The protocol](../docs/protocol/folders.md) says what it does.
 
 ## The problem
 

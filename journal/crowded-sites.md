@@ -34,7 +34,7 @@ A static model gave the chance that a busy owner's leg is wider than 10 Mbit/s, 
 Neither shows here. The choice swapped the guards of only one router in twenty, since the owner's own line or its first hop is usually the narrowest, and it changed nothing for the busiest site in these seeds.
 Its gain is the static model's, and was not confirmed by a run. Tracing this found that a router whose first guard was drawn alone made no choice at all, which was mended (da8f27f).
 
-`crowd-300` asks one site for 27 Mbit/s of pages, and one of its two holders dies. [The manual](../docs/performance/crowds.md) has five seeds. Where the leg that is left has 10 Mbit/s, a third of the pages fit, the link is 83 to 92% useful,
+`crowd-300` asks one site for 27 Mbit/s of pages, and one of its two holders dies. [The manual](figures/crowds.md) has five seeds. Where the leg that is left has 10 Mbit/s, a third of the pages fit, the link is 83 to 92% useful,
 and the others wait until their deadline. 0.2 took 2.8 to 7.9 s on this graph, and up to 52 s on like ones. **So this is a loss, and it is the price of the limit on naming.** With `--all-guards` no page failed, but two seeds still had a tail of over 20 s.
 We suppose that their two guards behind the first hop share the narrow router, since the choice takes their widths to be independent.
 
@@ -72,7 +72,7 @@ None was built. A site that needs more than one leg needs another holder.
 
 ## Slower downloads than 0.2's
 
-With 600 real routers, 0.3's downloads [were slower than 0.2's](../docs/performance/releases.md), and we had only supposed that the single guard was why. The simulator played two of those workloads, with 0.2 and with 4bccf13:
+With 600 real routers, 0.3's downloads [were slower than 0.2's](figures/releases.md), and we had only supposed that the single guard was why. The simulator played two of those workloads, with 0.2 and with 4bccf13:
 
 | Seed | Build | 1 MiB: failed, median | 5 MiB: failed, median | 5 MiB from all but the 30 busiest blocks: median |
 | --- | --- | --- | --- | --- |

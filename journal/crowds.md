@@ -10,7 +10,7 @@ Four findings had one cause: nothing limited the work that readers in trouble co
   copy of the page, and the first 5 KiB of every copy went ahead of the rest of any.
 - Each waiting stream sent three hellos every 3 s. On a starved machine, and in a split of 9,000 routers, those took most of the CPU.
 
-[sessions.md](../docs/protocol/sessions.md#a-crowded-holder) has the rules that came of it, and [crowds.md](../docs/performance/crowds.md) the figures for floods.
+[sessions.md](../docs/protocol/sessions.md#a-crowded-holder) has the rules that came of it, and [crowds.md](figures/crowds.md) the figures for floods.
 
 ## Admission
 

@@ -40,7 +40,7 @@ The retries did not fall. What each one costs did. To see each change alone, ten
 | All but the narrower plans | 2.50 | 2.54 |
 | All but the longer gap after a close | 2.14 | 2.18 |
 
-The last does nothing here, as expected: it is for a split. An unlisted block gains less from the stop, because its heralds now [keep "waiting" to themselves](../docs/protocol/hiding.md#a-fetch) once a guard has had the hello.
+The last does nothing here, as expected: it is for a split. An unlisted block gains less from the stop, because its heralds now [keep "waiting" to themselves](../docs/protocol/hiding.md) once a guard has had the hello.
 
 ## What we found on the way
 

@@ -3,7 +3,7 @@
 Nothing bounded how many requests used a folder at once. A network share that stopped answering held a thread for each visitor, even one who had left, and a crowd repeated costly work side by side.
 
 Each request now runs as an *errand*, which needs one of the folder's eight turns. It gives the turn up while its visitor reads, while it waits for work that it shares with others, and between pieces of long work.
-Whoever waits for an errand watches its progress, and gives it up after 10 s without any. The errand itself ends when the disk lets it. [The limits](../docs/protocol/folders.md#faults-and-crowds) are in the protocol's page.
+Whoever waits for an errand watches its progress, and gives it up after 10 s without any. The errand itself ends when the disk lets it. [The limits](../docs/protocol/folders.md) are in the protocol's page.
 
 ## Options
 

@@ -90,7 +90,7 @@ Near doors were the wrong guess: they are near the black hole too. An infeasible
 | That budget's burst doubled | 1.0% | 23 s |
 | And a race that is won quickly refunds its stream's retries | 0.8% | 23 s |
 
-Four other graphs, which none of this was tuned on, with `--seed` 9 to 12 in the [usual recipe](../docs/performance/reports/hostile.txt). The new code has that period's other changes too.
+Four other graphs, which none of this was tuned on, with `--seed` 9 to 12 in the [usual recipe](figures/reports/hostile.txt). The new code has that period's other changes too.
 
 | 5% of routers | Failed, before | Now | Slowest 1%, before | Now |
 | --- | --- | --- | --- | --- |

@@ -17,7 +17,7 @@ A reader's first hop counts the bytes of each answer. If it knows the sizes of t
 
 ## Results
 
-This is run H of [the leak studies](../docs/leaks.md#runs), with public blocks. The observers know the rule, and name the most popular site whose page has the size that they see.
+This is run H of [the leak studies](figures/leaks.md#runs), with public blocks. The observers know the rule, and name the most popular site whose page has the size that they see.
 
 | The first hop names the site | Without filler | With it |
 | --- | --- | --- |
@@ -28,4 +28,4 @@ This is run H of [the leak studies](../docs/leaks.md#runs), with public blocks. 
 ## Cost
 
 By the rule, the study's pages take about 40% more bytes, and the workloads' page of 50 KiB 27% more. A download grows by under 64 KiB, and a tiny answer to 4 KiB.
-The last bytes of an answer wait for its filler, which is 52 ms at most on a line of 10 Mbit/s. The figures in docs/performance were measured without filler.
+The last bytes of an answer wait for its filler, which is 52 ms at most on a line of 10 Mbit/s. The figures in journal/figures were measured without filler.

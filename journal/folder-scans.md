@@ -3,7 +3,7 @@
 ## The problem
 
 Until 0.4.0 a follower got whole lists. The first holder kept a *stock* of names, lengths and the last list, and [guessed from it](lost-folders.md) whether missing files were deleted or lost. One missing file froze a whole folder, and each further rule brought a further bug.
-With [holders that merge](../docs/protocol/holders.md), the edition judges each path. What remains for the folder is to say truly what it has, and to answer by the edition. [The protocol](../docs/protocol/folders.md#scans) has the rules.
+With [holders that merge](../docs/protocol/holders.md), the edition judges each path. What remains for the folder is to say truly what it has, and to answer by the edition. [The protocol](../docs/protocol/folders.md) has the rules.
 
 ## Who stamps
 

@@ -3,7 +3,7 @@
 In [0.2](full-size-0.2.md) pages starved on full links, and two runs broke promise 3. Since then links send [the shortest transfer first](shortest-first.md), [only the reader retries](only-the-reader-retries.md), and packets travel in [trains](trains.md).
 These runs, with 9,000 real routers, were to show what that had gained. **The main job's slowest 1% fell from 1.69 to 1.31 s. The same two workloads broke promise 3 again, and the big owner fared much worse.**
 
-Every figure is one run of 48179ff, and none was repeated. [The manual](../docs/performance/main-job.md) has the commands, the targets and the reports. The columns are not like for like.
+Every figure is one run of 48179ff, and none was repeated. [The manual](figures/main-job.md) has the commands, the targets and the reports. The columns are not like for like.
 0.2 had 112 machines of 8 cores, and none was left out. Here the steady run and the split had the best 92 of 104, and the ring and the big owner the best 62 of 68, to save machine time.
 
 ## The steady workload
@@ -51,7 +51,7 @@ The report's outage of 10.3 s after the death at 40 s is one of a second, from 4
 | | Longest silence after its first death | 38.9 s | 32.2 s |
 | | Largest router | 107 MiB | 374 MiB |
 
-[The manual](../docs/performance/failures.md) has what the records show of each. They have one thing in common, which is that retries were 42 to 75% of all hellos, against 9% in the steady run.
+[The manual](figures/failures.md) has what the records show of each. They have one thing in common, which is that retries were 42 to 75% of all hellos, against 9% in the steady run.
 
 ### A dead owner's readers
 
@@ -80,7 +80,7 @@ Flows cost it no simulated time, but they did cost real time: a simulated second
 
 After the mends for [starved routers](starved-routers.md) and [retries](dead-owners.md), the machine time that was left paid for one more run. We chose the ring, since its cause was the least certain, and gave it no more machines than before.
 
-| Figure | [48179ff, 62 machines](reports/run-islands-48179ff.txt) | [628fed3, 60 machines](../docs/performance/reports/run-islands.txt) |
+| Figure | [48179ff, 62 machines](reports/run-islands-48179ff.txt) | [628fed3, 60 machines](figures/reports/run-islands.txt) |
 | --- | --- | --- |
 | Pages: failed, median, 99% | 1; 2.0 s; 28.8 s | 0; 1.8 s; 4.8 s |
 | Downloads that failed | 547 | 2 |

@@ -5,7 +5,29 @@
 The aim is I2P's size: 30,000 routers, 83,000 blocks and 250,000 records, with 30% of routers asleep twice a day. A study of 0.4.0 found that routing holds there, and that four things do not.
 Beacons would cost the median router 200 MB a day. A router with 60% of its records stale sent 262 MB while it caught up. Polls were three quarters of idle flow bytes. And 48% of legs outran their padding.
 
-Each figure is one run, on a machine that other work kept over 90% busy. [The manual](../docs/performance/growth.md) has the commands.
+Each figure is one run, on a machine that other work kept over 90% busy.
+
+## The commands
+
+| Figure | Aim | Result | Trial |
+| --- | --- | --- | --- |
+| Directory bytes that the median router sends in a day | 40 MB | 22 MB | A, scaled to 83,000 blocks |
+| Catching up after 8 hours at 10 Mbit/s: bytes both ways; first page | 20 MB; 20 s | 14 MB; 14 s | B |
+| Written to the disk meanwhile, on ext4 | 10 times those fetched | 2.7 times | B |
+| The first page with an empty disk | 5 minutes | 199 s | B, with that disk |
+| Memory of an idle router | 64 MiB | 48 to 55 MiB | B |
+| Idle bytes sent each second: median; 99% | 2.5; 20 kB | 2.4; 19 kB | C |
+| Slowest 1% of pages, from a minute after 30% of routers regain power | | 0.98 s | D |
+| Owners named by fetching; readers named by a site | 6% | 5.98%; **6.15%** | E |
+
+    wick-lab generate a.json --routers 200 --churn 0 --load 0 --duration 72h --sleepers 30 --stale-percent 0
+    wick-lab upkeep a.json --until 48h --ideal --self-test -1s --keepalive 30m --warmup 20s   # A
+    wick-lab run workloads/waking-6.json --out out   # B
+    wick-lab generate c.json --routers 3000 --churn 0 --load 0 --duration 59s --deadline 1s
+    wick-lab upkeep c.json --warmup 30s   # C
+    wick-lab generate d.json --routers 100 --churn 0 --load 0.6 --duration 170s --deadline 30s --blackout 30
+    wick-lab run d.json --out out --observe 0   # D
+    go run ./lab/model workloads/lanternwick-30000.json.gz '{}'   # E
 
 ## What each change gained
 
@@ -109,7 +131,7 @@ The run needs 500 machines of four cores, 16 GiB and 20 GB of free disk. That is
 We expect three minutes to prepare, two to start, five to play and two to count. With the machines' own start that is about 600 core-hours. No machine should send over 200 Mbit/s. The journals will come to about 100 MiB.
 The workload is `generate --routers 30000 --load 0.3 --notices 166667 --sleepers 30 --stale-percent 3`.
 
-The simulator now starts such a mesh once, and not twice. With the blocks [folded](../docs/workloads.md#folding-one) to 1,300, ideal links and the check for loops, all 30,000 routers were ready with 2,233 doors and 168,000 records, in 26 GiB of heap and 38 of memory.
+The simulator now starts such a mesh once, and not twice. With the blocks [folded](../docs/lab.md) to 1,300, ideal links and the check for loops, all 30,000 routers were ready with 2,233 doors and 168,000 records, in 26 GiB of heap and 38 of memory.
 That took 430 million updates and two processor-hours, most of which seems to go to waiting for memory. When 4,500 sleepers left at once, routing took 228 million updates, and all sites on the mainland were back in 6 s.
 We stopped the run by mistake, 3 s into its load. By then 881 pages had arrived. None had reached its deadline, so that gives no figure for waits or failures. With all blocks it had taken 39 GiB before the routes had spread, when we stopped it. We estimate that it needs 64.
 

@@ -46,7 +46,7 @@ One model would need every switch of all six. It would also draw its random numb
 
 ## Beside Tor
 
-[The comparison](../docs/performance/tor.md) was also a check on 0.2, with 100 routers. Medians are in seconds, for near and far links, one run each.
+[The comparison](../docs/performance.md) was also a check on 0.2, with 100 routers. Medians are in seconds, for near and far links, one run each.
 
 | Build | 50 KiB | 1 MiB | A page with 50 images |
 | --- | --- | --- | --- |

@@ -57,7 +57,7 @@ At first a follower looked for an absent first holder every few seconds for ever
 
 ## What observers make of it
 
-The holders' visits carry no note, are padded like any reader's and come at random times, but they never stop. Observers can match them between two legs without a link or a door (runs M and O in [the manual](../docs/leaks.md#runs)).
+The holders' visits carry no note, are padded like any reader's and come at random times, but they never stop. Observers can match them between two legs without a link or a door (runs M and O in [the manual](figures/leaks.md#runs)).
 That pairs both holders for 0.14% of unlisted blocks, and finds the second for 0.54% if the first is known, while either is named for 0.82%. Pairing needs an observer beside each, and naming needs one beside either and one at a door.
 
 We had not expected the other result. Over a day, either holder is named for 2.4% of unlisted blocks, where a block that nobody reads shows nothing. A follower is a reader that never leaves.

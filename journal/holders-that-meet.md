@@ -1,6 +1,6 @@
 # How holders meet
 
-This entry is about the exchange between a site's holders: who talks to whom, when, and about what. [The protocol](../docs/protocol/meetings.md) has the messages.
+This entry is about the exchange between a site's holders: who talks to whom, when, and about what. [The protocol](../docs/protocol/holders.md) has the messages.
 
 ## The problem
 

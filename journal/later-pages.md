@@ -29,6 +29,7 @@ In 0.4.0 a later text page took Chromium four round trips, or 2.76 s: two for th
 keeping those for 60 s gave 1.43 s, keeping connections open the same, and both 0.77 s. A pool of idle streams was not built. Since a `GET` travels with its hello, a new stream is as quick, and no site's bytes can pass for the next answer.
 
 `BenchmarkReading` gave these seconds, in three visits for each browser. Each build had a mesh of its own, so compare them by its round trip.
+It joins 24 real routers in a ring of links with 10 Mbit/s, 22 ms and 0.05% loss, which shared four busy cores with the browsers. A page's prose was about 8 kB, and not the 25 that we had meant.
 
 | Build | Round trip | Browser | First page, 12 pictures | Later text | Later, 12 pictures | Text after 65 s |
 | --- | --- | --- | --- | --- | --- | --- |

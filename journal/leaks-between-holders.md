@@ -1,6 +1,6 @@
 # Leak studies with holders that meet
 
-**Problem.** Runs M and O of [the leak studies](../docs/leaks.md) played a follower as so many fetches of telling sizes. Holders now [meet](holders-that-meet.md) on one long connection, look more often when alone, and relay files for readers, and a signpost has replaced floors. Nobody knew what that shows.
+**Problem.** Runs M and O of [the leak studies](figures/leaks.md) played a follower as so many fetches of telling sizes. Holders now [meet](holders-that-meet.md) on one long connection, look more often when alone, and relay files for readers, and a signpost has replaced floors. Nobody knew what that shows.
 
 ## The model
 

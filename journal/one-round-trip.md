@@ -1,6 +1,6 @@
 # A page in one round trip
 
-[The protocol](../docs/protocol/sessions.md#the-box) has the messages. This entry has the reasons. It undoes [the wait for the handshake](requests-wait.md).
+[The protocol](../docs/protocol/sessions.md) has the messages. This entry has the reasons. It undoes [the wait for the handshake](requests-wait.md).
 
 ## The problem
 

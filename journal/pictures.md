@@ -36,7 +36,7 @@ proxy's password once for each name, so with a password the gate has one name an
 
 Two settings are enough: 100 connections to a proxy, and no pacing of requests. Against the mock it took 10.6 to 10.8 s before, and 2.4 to 2.7 s after.
 
-Its first page takes 0.2 to 0.75 s longer than a later one, and [misses the aim](../docs/performance/pictures.md) by up to 0.3 s. Against the mock, 0.15 to 0.4 s passed before the first request even left the browser. Five starts each:
+Its first page takes 0.2 to 0.75 s longer than a later one, and [misses the aim](../docs/performance.md) by up to 0.3 s. Against the mock, 0.15 to 0.4 s passed before the first request even left the browser. Five starts each:
 
 | | Median, ms | Worst, ms |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 **Problem.** An owner pinged one of its blocks every 12 s, through its standby guard and one herald, to find a guard that drops sessions. That told two more doors about the block, and the rhythm told them when its owner was up.
 The figures of 0.2 for a day had hidden this, since they were measured with one test an hour.
 
-All figures are for unlisted blocks that nobody reads, with 5% of 1,000 routers observing and a day's failures in one hour (run D in [the manual](../docs/leaks.md#runs)).
+All figures are for unlisted blocks that nobody reads, with 5% of 1,000 routers observing and a day's failures in one hour (run D in [the manual](figures/leaks.md#runs)).
 
 | Design | Seeds | Named by traffic | With uptime |
 | --- | --- | --- | --- |
@@ -29,7 +29,7 @@ Polls go round all of an owner's blocks, where the tests covered only its first.
 
 ## The price
 
-A dropper is now found only after a reader has met it. These are failed pages and the slowest 1% in seconds, for seeds 1 to 4 of the [hostile trials](../docs/performance/hostile.md), on b0bde41.
+A dropper is now found only after a reader has met it. These are failed pages and the slowest 1% in seconds, for seeds 1 to 4 of the [hostile trials](figures/hostile.md), on b0bde41.
 
 | Misdeed | Tests every 12 s | Polls, test at the second miss |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A public site over a day
 
-**Problem.** Observers who fetched a public site for a day named its owner 8.4% of the time, against a limit of 8% (run C in [the manual](../docs/leaks.md#runs)). With no failures it was 4.4%.
+**Problem.** Observers who fetched a public site for a day named its owner 8.4% of the time, against a limit of 8% (run C in [the manual](figures/leaks.md#runs)). With no failures it was 4.4%.
 An observer that is the owner's first hop blames the friend that the leg comes from, and is right. So each friend that ever carries the sessions adds about 4.4%.
 
 **Where it came from.** We logged which friend carried each of 742 owners' sessions, and split the hits of seed 1 by what the observers had seen. There were two causes that no failure made necessary.

@@ -11,7 +11,7 @@ One run of the history test under load (seed 404054) left a download silent for 
 ## Choice
 
 A stream never changes holders. It offers three things that need no HTTP: it says when its holder is missing, it dials a stream that avoids given holders, and it says how long a missing holder deserves.
-Package `web/fetch` wraps each dialled connection, follows it with the one parser, and swaps streams between two reads. [The rules](../docs/protocol/proxy.md#takeover) are in the manual.
+Package `web/fetch` wraps each dialled connection, follows it with the one parser, and swaps streams between two reads. [The rules](../docs/protocol/web.md#takeover) are in the manual.
 
 | Question | Choice | Other options |
 | --- | --- | --- |

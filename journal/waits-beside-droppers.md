@@ -11,7 +11,7 @@
 | An owner waited 0.5 s for a guard that it had just condemned, and went back to it after 15 s although it had failed again | It leaves at once, and each such failure doubles the hold-down |
 | An owner's own visits went only by its first two guards | From the fifth hello they go by any |
 
-These are the slowest 1% in seconds, on seed 1 of the [hostile trials](../docs/performance/hostile.md). We did not measure each change alone.
+These are the slowest 1% in seconds, on seed 1 of the [hostile trials](figures/hostile.md). We did not measure each change alone.
 
 | Design | `drop-entry` | `drop-guard` | `drop-sessions` | `deaf` |
 | --- | --- | --- | --- | --- |

@@ -19,7 +19,7 @@ import (
 	"lanternwick.org/wick/audit/record"
 )
 
-// Host names are laid out as in docs/protocol/claims.md.
+// Host names are laid out as in docs/stored-formats.md.
 const (
 	addressSize  = 13
 	secretSize   = 16

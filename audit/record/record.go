@@ -98,7 +98,7 @@ type Claim struct {
 // ClaimSize is the length of a signed claim.
 const ClaimSize = 137
 
-// ClaimOf reads a claim as docs/protocol/claims.md lays it out.
+// ClaimOf reads a claim as docs/stored-formats.md lays it out.
 func ClaimOf(signed [ClaimSize]byte) Claim {
 	hash := sha256.Sum256(signed[:])
 	return Claim{binary.BigEndian.Uint64(signed[33:]), hex.EncodeToString(hash[:8])}

@@ -1,6 +1,6 @@
 // Command bare measures what relaying costs without any protocol. Its forwarders use wick's
 // socket, and only open each packet and seal it again. A hub feeds them as the lab's links
-// would. No router can cost less; docs/performance/daemon.md has the figures.
+// would. No router can cost less; journal/figures/daemon.md has the figures.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Command router measures wick beside babeld and Yggdrasil, each router in its
-// own network namespace. It needs root; docs/performance/router.md has the method.
+// own network namespace. It needs root; journal/figures/router.md has the method.
 package main
 
 import (

@@ -32,7 +32,7 @@ func leaksCommand() *cobra.Command {
 		Use:   "leaks WORKLOAD --out DIR",
 		Short: "Measure in the simulator what observers learn about owners and readers",
 		Long: "Simulates the workload's mesh while observers keep logs and fetch from the followed blocks,\n" +
-			"then scores every analysis and leaves leaks.json in DIR. docs/leaks.md is the manual.",
+			"then scores every analysis and leaves leaks.json in DIR. docs/lab.md is the manual.",
 		Example: "  wick-lab leaks workloads/medium.json.gz --out out/leaks --legs 0\n" +
 			"  wick-lab leaks workloads/medium.json.gz --out out/day --length 24h --uptime 24h",
 		Args: cobra.ExactArgs(1),

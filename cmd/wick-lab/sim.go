@@ -43,7 +43,7 @@ func simCommand() *cobra.Command {
 		Use:   "sim WORKLOAD --out DIR",
 		Short: "Play a workload in virtual time, on the routers' own code",
 		Long: "Play a workload in virtual time. One seed gives one result, on any number of cores.\n" +
-			"A large mesh starts from disks that already hold every block. docs/simulator.md is the manual.",
+			"A large mesh starts from disks that already hold every block. docs/lab.md is the manual.",
 		Example: "  wick-lab sim workloads/medium.json.gz --out results\n" +
 			"  wick-lab sim workloads/lanternwick-steady.json.gz --out results --ideal",
 		Args: cobra.ExactArgs(1),

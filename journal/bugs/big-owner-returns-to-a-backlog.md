@@ -22,7 +22,7 @@ The same collapse shows in virtual time on links of 1 Mbit/s. A waiting reader r
 
 **Fix.** The backlog now [waits at the holder, behind fresh pages](../admission.md), and the leg carries only what it can finish. Readers who ask for more than the leg carries are [another matter](crowd-exceeds-one-leg.md).
 
-An earlier fix stays, for links that many owners fill: a [swamped link](../../docs/protocol/flows.md) halves that head start, and spreads its trickles more thinly. Pages finish again, but a backlog still takes its time. The table has the pages finished in 80 s, of about 190 that fit.
+An earlier fix stays, for links that many owners fill: a [swamped link](../../docs/protocol/routing.md) halves that head start, and spreads its trickles more thinly. Pages finish again, but a backlog still takes its time. The table has the pages finished in 80 s, of about 190 that fit.
 The first figure is with the owner's links slow, and the second with its friends' other links slow too. It was not played again with real routers.
 
 | Rule on a swamped link | 2 new pages a second | 3 a second |

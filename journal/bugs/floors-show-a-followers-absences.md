@@ -8,7 +8,7 @@ A second router that is often off while its folder changes can be picked out. Ob
 
 Signposts have since replaced floors. They are posted at nearly the same moments, once for each absence with a change. [On the same logs of a day](../leaks-between-holders.md), a signpost's times name 10.4% of followers (8.3 to 13.0) and a floor's 10.6%. The three days were not run again. What follows was written of floors, and holds for signposts.
 
-**How it showed.** In [run P](../../docs/leaks.md#runs), each of 1,000 routers is away for half an hour a day, and each site changes once in every absence of its follower. The analysis gets only the times of a floor's claims,
+**How it showed.** In [run P](../figures/leaks.md#runs), each of 1,000 routers is away for half an hour a day, and each site changes once in every absence of its follower. The analysis gets only the times of a floor's claims,
 and blames the router that the observers saw away at most of them. It was right for 10.6% of followers (8.5 to 13.2) after one day and for 26.1% (22.8 to 29.8) after three, against 0.1% blind.
 The times are modelled, since the simulator has no folders. A site that changes less often shows less, and so does a larger mesh at first.
 

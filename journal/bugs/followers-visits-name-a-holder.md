@@ -8,7 +8,7 @@ A second router makes a site easier to locate. Over a day, observers name one of
 
 **Cause.** A follower visits the first holder to meet it, and again for each change that it copies, with no filler. Observers at a herald or guard can match those visits with a leg by time and size. [Meetings in place of questions](../leaks-between-holders.md) have not mended that: the same run gives 2.2% (1.6 to 3.1) with the earlier model of a follower, and 3.1% (2.3 to 4.1) with today's. With a single change it is still 2.1% (1.5 to 3.0). Two routers are also two chances for everything else, which is all that the public figure shows.
 
-**Tried and failed.** Each design was put into the simulator's routers or its model of the follower of 0.4.0 and earlier, and played as [run O](../../docs/leaks.md#runs) with seed 1 and 1,398 trials. None was built into the real follower.
+**Tried and failed.** Each design was put into the simulator's routers or its model of the follower of 0.4.0 and earlier, and played as [run O](../figures/leaks.md#runs) with seed 1 and 1,398 trials. None was built into the real follower.
 
 | The follower's visits in a day | Named by traffic | By a guard, with uptime |
 | --- | --- | --- |

@@ -6,7 +6,7 @@ The main job, the split and the big owner were last played on 9,000 real routers
 
 **Found by.** A review of the project's history, by a model.
 
-**How it showed.** Each report in docs/performance/reports, and each run in docs/leaks.md, names its commit. The audit's results are single runs.
+**How it showed.** Each report in journal/figures/reports, and each run in journal/figures/leaks.md, names its commit. The audit's results are single runs.
 
 **Cause.** A run at full size takes 60 machines or more, and this release was tested on one.
 

@@ -8,7 +8,7 @@ With `--tell-reader header`, an upload can be refused after its sender has had t
 
 **How it showed.** Node.js answered 202 to a request's head, and the body `GET /a HTTP/1.1` followed 2 s later. Directly, and through real routers without the header, it was stored. With the header, the sender got the 202 and then a reset, and nothing was stored. Each was run once.
 
-**Cause.** The holder [refuses such a body](../../docs/protocol/programs.md#telling-the-reader), since a program that leaves it unread would take it for a request with a forged reader. It holds an early success back until the upload has passed. But a client may wait for the answer before it sends, so the success was let go if no upload had begun after 1 s.
+**Cause.** The holder [refuses such a body](../../docs/protocol/web.md), since a program that leaves it unread would take it for a request with a forged reader. It holds an early success back until the upload has passed. But a client may wait for the answer before it sends, so the success was let go if no upload had begun after 1 s.
 
 **Fix.** The end of such a success is never let go before the upload is whole. If none has begun after 30 s, the sender gets the router's refusal with the remedy, and the program a reset.
 

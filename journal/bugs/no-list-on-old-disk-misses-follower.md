@@ -10,7 +10,7 @@ State: fixed. Rank 2. Harm: exposure.
 
 **Cause.** The notice that ends a list was given only when a list's grant went, and the old disk had none.
 
-**Fix.** `--no-list` gives the next notice of [the port's series](../protocol/claims.md#notices) also if the folder has no list here, or is not published here yet.
+**Fix.** `--no-list` gives the next notice of [the port's series](../../docs/protocol/claims.md#notices) also if the folder has no list here, or is not published here yet.
 
 **Cost.** Each `--no-list` on an existing block leaves one more notice in the state and the mesh. A router that has not caught up cannot skip the notices that the lost time gave. So if the list was also ended in that time, the command must run with a friend up.
 

@@ -47,7 +47,7 @@ The tests of `lab/hostile` pass as before.
 
 | Simulated run | Before | After |
 | --- | --- | --- |
-| [Leak study](../../docs/leaks.md#runs) N: a busy owner is named | 3.5% (2.3 to 5.2) | 3.6% (2.5 to 5.3) |
+| [Leak study](../figures/leaks.md#runs) N: a busy owner is named | 3.5% (2.3 to 5.2) | 3.6% (2.5 to 5.3) |
 | Leak study I: an owner by fetching; a reader by its site | 4.5%; 5.3% | 4.5%; 5.3% |
 | `drop-entry`, `drop-guard`, `drop-sessions` and `black-hole` among 300 routers: fetches failed, of 2,729 each | 0 | 0 |
 | Their slowest hundredth, in seconds | 7.6, 6.3, 6.4, 7.6 | 8.5, 6.3, 6.5, 8.3 |

@@ -10,7 +10,7 @@ State: fixed. Rank 2. Harm: availability.
 
 **Cause.** A stream belonged to one claim. And a follower hears of the newer claim before it is given its key, so it took itself for replaced, and withdrew its services.
 
-**Fix.** Streams [resume under the new claim](../../docs/protocol/sessions.md#a-newer-claim), and no byte passes before that handshake. A follower keeps its visitors standing still for 30 s, in case it is given the key.
+**Fix.** Streams [resume under the new claim](../../docs/protocol/sessions.md), and no byte passes before that handshake. A follower keeps its visitors standing still for 30 s, in case it is given the key.
 A reader waits that long only if a holder of the new claim says that others may follow, and meanwhile asks another holder for a request that has had no answer.
 The retired holder may have read a stream's id and ticket, so the reader shows a proof from its last handshake's keys in their place. That is bound to the new claim, so two retirements in a row are safe too.
 

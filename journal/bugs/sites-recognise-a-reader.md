@@ -6,7 +6,7 @@ Two sites that compare notes can tell that they have the same reader, so one tha
 
 **Found by.** The project's own leak studies.
 
-**How it showed.** Among 100 other visitors, two sites pick the same reader 93% of the time by its entry, and every time with its round trips ([run L](../../docs/leaks.md#runs)). With observers, a site names its reader 1 time in 21 (run A).
+**How it showed.** Among 100 other visitors, two sites pick the same reader 93% of the time by its entry, and every time with its round trips ([run L](../figures/leaks.md#runs)). With observers, a site names its reader 1 time in 21 (run A).
 
 **Cause.** A reader keeps one entry, so that few routers ever get the chance to watch it, and every site learns that entry. An observer that is the reader's first hop also sees the site's answer pass.
 

@@ -3,7 +3,10 @@
 // No router tells which flow is whose, so this is an inference. A fetch's path is taken to be the
 // cheapest one through its entry, herald and guard. Whatever time that path's length
 // does not account for is shared among the troubles that were recorded on it just then, and none is
-// blamed for more than it can have cost. docs/explanations.md describes the causes and the limits.
+// blamed for more than it can have cost.
+//
+// Trouble on a path that a router took instead stays unexplained. Evidence covers a second or two, so a spike or stall may be
+// blamed for a fetch that it missed. Whatever slows the median page without other evidence counts as padding.
 package explain
 
 import (
@@ -23,7 +26,33 @@ type Millis = workload.Millis
 // Cause is a kind of thing that takes time.
 type Cause string
 
-// The causes.
+// The causes. They are tried in this order, and each gets what the earlier ones leave. A line is one direction of a link.
+//
+//   - distance: the delays of the path, and the time to send the document over its narrowest line.
+//   - handshake: the delays of one more round trip between the reader and the holder, if requests wait for the handshake.
+//   - late machines: the mean lateness of the shaper and the routers, on the machine at the end of each hop.
+//   - padding: what the run's median page takes beyond its distance, handshake, lateness and queues. Most of it is padding,
+//     which each round trip pays.
+//   - holder's disk: visitors waited for the holder to store the time of their requests, which keeps those from being
+//     replayed.
+//   - starved reader: the reader's router held fetches back, because earlier ones were answered late or it lacked processor
+//     time.
+//   - failure: an event of the workload broke the path just as the fetch fell silent. This takes 5 s at most.
+//   - stalled machine: a shaper or router on the path stood still for 200 ms or more.
+//   - full link: transfers of this size waited in a router's queue for a line, which was at least half used in those
+//     seconds.
+//   - slow tunnel: the same, but the line had room, so congestion control held them back.
+//   - failure: an event broke the path then, or up to 5 s before.
+//   - line's buffer, spike, lost packets: the line queued packets, held them in a spike, or lost 2% or more.
+//   - silent tunnel: a tunnel went down or its answers were overdue, although its link worked.
+//   - heralds cut off: one of the two nearest heralds could not be reached, then or just before.
+//   - forger: there was a retry, and the path passed a forger, or its friend, on the way to a herald of the forged block.
+//   - stalled machine: a shorter stall, of 30 ms or more.
+//   - failure: an event broke the path up to 15 s before, or the reader, the holder or one of their doors had just come
+//     back.
+//   - retry: the reader's router tried again, or the guard sent the answer again by a herald, for a reason that the lab did
+//     not see.
+//   - unexplained: the rest, of the request or of the answer.
 const (
 	Distance    Cause = "distance"
 	Handshake   Cause = "handshake"

@@ -16,7 +16,24 @@ import (
 // Misdeed is one way to misbehave.
 type Misdeed string
 
-// The misdeeds. docs/hostile.md describes each.
+// The misdeeds. Their targets are the 20 most fetched blocks.
+//
+//   - forge: signs claims and beacons for the targets with its own keys, and serves them.
+//   - replay: repeats replaced records, the first packets of flows, and datagrams.
+//   - lie, black-hole: advertises half its best metric, or the best that it can prove, and swallows flows.
+//   - lie-digests: says that its whole directory differs, and never sends a record.
+//   - drop-transit, drop-sessions, drop-bulk: swallows all flows for others, only sessions, or only their bytes after the
+//     first 2,000.
+//   - drop-entry, drop-herald, drop-guard: opens a door, answers probes, and swallows the sessions of that role.
+//   - swallow-reply: as a herald, keeps the replies.
+//   - seize-fallbacks: makes doors until it has the targets' fallback heralds.
+//   - mute, deaf: never answers a retraction, or reads nothing at all.
+//   - flap: retracts and restores all its routes every second.
+//   - flood-blocks, flood-doors, flood-claims, flood-beacons: spreads 400 valid ones a second. Judge the last two with
+//     --real.
+//   - flood-flows, flood-hellos, flood-handshakes: sends the targets' heralds thousands of silent or false ones a second.
+//     Hellos reach a holder only with --public.
+//   - garbage: sends random and damaged messages.
 const (
 	Forge           Misdeed = "forge"
 	Replay          Misdeed = "replay"

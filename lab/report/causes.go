@@ -22,7 +22,7 @@ const (
 	worstListed    = 25
 )
 
-// Explanation says where the time of fetches went. docs/explanations.md explains it.
+// Explanation says where the time of fetches went. Package explain infers that.
 type Explanation struct {
 	Bands    []Band             `json:"bands"`
 	Culprits []Culprit          `json:"culprits"`  // of slow and failed pages

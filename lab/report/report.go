@@ -20,7 +20,37 @@ import (
 // Millis is the workload's time.
 type Millis = workload.Millis
 
-// Report is the content of report.json. docs/lab.md explains each key.
+// Report is the content of report.json. A null is a figure that was not measured, or a percentile that falls on a failed fetch.
+//
+//   - broken, trouble, notes: broken promises, departures from the workload, and other remarks.
+//   - fetches, loads, big_owner: failed fetches, waits and throughput, also for a router with 100 blocks or more. A load's
+//     later pages stand apart, as NAME/later.
+//   - splits: for each partition, the waits of the pages asked for before it, during it, in the 15 s of healing and after
+//     those. Its backlog is the unscored pages that it kept waiting, timed from the heal.
+//   - blackout: the same around the death of a tenth or more of the routers at once. recovering is the minute after their
+//     return. Pages that a router with an empty disk read or held stand apart for five minutes, as emptied.
+//   - returns: for routers that restart with a stale, old or empty disk, the time until a first page, and the bytes of
+//     catching up.
+//   - explanation: Where the time went, for the median and for slow or failed fetches.
+//   - slow, errors: the waits of pages by their block's rank, their uplinks and the events near them, and the readers'
+//     errors.
+//   - links: the UDP bytes on all links for each page's worth of finished fetches, idle traffic included. For the link that
+//     was sending longest, the share of its bytes that were documents of finished fetches.
+//   - misdelivered, wrong_bytes: promise 1: fetches that reached a router with no genuine claim, or had a wrong byte.
+//   - lost_claims, disagreements: promise 2: saved claims that no router ends up with, and routers that keep a worse claim
+//     after being joined for 60 s.
+//   - agreement, last_loser_ms, claims_saved: who differs after 30 s, how long after a heal a losing rival was reached, and
+//     how long saving took.
+//   - worst_repair_ms, longest_loop_ms: promise 3: the longest outage after a failure that has no other within 30 s, and
+//     the longest loop.
+//   - named, readers_named, attacks: promise 4: the share of holders and readers that each attack names. No routing-…
+//     attack may beat blind by more than luck.
+//   - episodes: the routing updates for each group of events under 10 s apart, until 30 s after its last.
+//   - startup, restart: the times until every block is reachable, at first and after all routers have restarted.
+//   - memory_mib, host_cpu, cost: the largest router's private memory, the busiest machine's mean CPU share, the CPU for
+//     each packet, and each machine's stolen time.
+//   - saturated: some machine passed 85% CPU over 10 s, 95% of memory, 1% of packets over 5 ms late, or 0.1% dropped. The
+//     waits then describe the machine.
 type Report struct {
 	Workload string `json:"workload"`
 	Source   string `json:"source"`

@@ -1,5 +1,3 @@
-// Package workload reads the files that say what happens to a mesh: its routers, links and blocks,
-// the fetches made across it and the faults it suffers. docs/workloads.md describes the format.
 package workload
 
 import (

@@ -12,7 +12,7 @@ import (
 type Historian interface {
 	// Keepers names the followers that are within reach, and the others. A follower names only itself, as "", and only while it writes that copy.
 	Keepers(ctx context.Context, path string) (Keepers, error)
-	// DialKeeper opens a connection to one of them, which speaks HTTP as docs/protocol/history.md describes.
+	// DialKeeper opens a connection to one of them, which speaks HTTP as package mirror describes at HistoryPath.
 	DialKeeper(ctx context.Context, path, name string) (net.Conn, error)
 	// Mending scans a first holder's folder, and says where it is not as the site is.
 	Mending(ctx context.Context, path string) (Mending, error)

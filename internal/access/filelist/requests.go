@@ -7,6 +7,9 @@ import (
 )
 
 // The paths that a published folder answers. No file can have them, since names that start with a dot are not served.
+//
+// A request for the list gets 403 if the site hides it, 409 if the mirror has had later files, 425 if the holder
+// is behind or its folder is still filling, and 503 if a part of the folder cannot be read.
 const (
 	ListPath     = "/.wick/list"
 	FeedPath     = "/.wick/feed"

@@ -1,7 +1,7 @@
 // Package inbox receives files from strangers, and stores each durably and once.
 //
 // A Handler is the site that senders visit. Behind it is the member's Folder, or on a second router a Spool,
-// which keeps deliveries sealed until a Collector fetches them. Send is the sender's side. docs/protocol/inbox.md has the formats.
+// which keeps deliveries sealed until a Collector fetches them. Send is the sender's side. docs/stored-formats.md has the formats.
 package inbox
 
 import (

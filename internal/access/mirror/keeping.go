@@ -22,7 +22,11 @@ import (
 	"lanternwick.org/wick/internal/web/server"
 )
 
-// The requests by which a first holder reads and erases a follower's history. docs/protocol/history.md describes them.
+// The requests by which a first holder reads and erases a follower's history.
+//
+//	GET versions?path=PATH&at=TIME      a Version's line after "kept " or "lost " for each that stood then, and "end"
+//	GET .wick/part/NAME?FROM+SIZE+HASH  bytes of a version that the last such reply has named as kept
+//	POST erasures?path=PATH&at=TIME     orders those that had ended by then to be erased; GET lists orders, and DELETE cancels
 const (
 	// HistoryPath begins the path of each of them. Nobody but the first holder may be answered.
 	HistoryPath   = "/.wick/history/"

@@ -137,7 +137,7 @@ func TestADamagedRecordIsFetchedAgain(t *testing.T) {
 	})
 }
 
-// naiveDigest follows docs/protocol/directory.md.
+// naiveDigest is zeros for an empty range, H(0, its names in order) for one of up to 32, and otherwise H(1, its parts' digests).
 func naiveDigest(names []Name, r Range) claim.Hash {
 	names = slices.DeleteFunc(slices.Clone(names), func(n Name) bool { return !r.contains(n.Block()) })
 	if len(names) == 0 {

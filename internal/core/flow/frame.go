@@ -51,6 +51,9 @@ const dataLabelSize = 4
 var errFrame = errors.New("malformed flow frame")
 
 // Append encodes f after buf.
+//
+// A frame is its kind (1 byte), its label as a varint, and a body. Open has the path (1), the door and the rank (2).
+// Branch has the parent's label, and Credit a varint. Data has a length (2) and the bytes. Width and Size have one byte.
 func (f *Frame) Append(buf []byte) []byte {
 	buf = append(buf, byte(f.Kind))
 	label := uint64(f.Label)

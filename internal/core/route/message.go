@@ -104,6 +104,10 @@ func (m *Message) sizeAtMost() int {
 type Encoder struct{ lastID uint32 }
 
 // Append encodes m as the next message of the batch.
+//
+// An Update is a byte with its form and bits, and its ID's difference from the last as a zigzag varint. As those bits say,
+// a name or record follows, the two rounds (1 byte), the metric (2) and the token. Any other message is the byte
+// 4 * Kind + formControl, and a varint.
 func (e *Encoder) Append(to []byte, m *Message) []byte {
 	if m.Kind != Update {
 		to = append(to, byte(m.Kind)<<2|formControl)

@@ -1,6 +1,6 @@
 // Package route is wick's loop-free distance-vector protocol. It keeps, for
 // each door, the friends that lead strictly closer to it. It knows nothing of
-// blocks. docs/protocol/routing.md is the specification.
+// blocks. docs/protocol/routing.md explains it.
 //
 // A Table is a single-threaded state machine without sockets, clocks or
 // goroutines. Input changes what it knows at once (receive.go), but what it

@@ -46,6 +46,7 @@ type settings struct {
 }
 
 // terms is the payload of both Noise messages.
+// It has the index (4 bytes), the uplink in kbit/s (4), the incarnation (8), the sequence's name (8), and whether the sender is thrifty (1).
 type terms struct {
 	index uint32 // the sender's name for the session
 	settings

@@ -9,6 +9,9 @@ import (
 // the two friends can compute, so a stranger's datagram costs one AES-GCM check
 // a friend and gets no answer. Its head is the same in every version, so that
 // friends who cannot connect can still tell their members why.
+//
+// The datagram is typeHello, a nonce, and then sealed: the version, the kind, a byte with
+// the two flags, the next four fields (8 bytes each) and the body.
 type hello struct {
 	version     uint8
 	kind        helloKind

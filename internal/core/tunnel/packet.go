@@ -53,6 +53,7 @@ const (
 )
 
 // ack says which recent packets have arrived.
+// It is written as largest (4 bytes), arrival (4), the delay in ackDelayUnits (2), the number of runs (1), and each run as a varint.
 type ack struct {
 	largest   uint32
 	arrival   uint32 // of the largest, in microseconds on the receiver's clock
@@ -104,6 +105,10 @@ func (a *ack) parse(b []byte) (rest []byte, ok bool) {
 }
 
 // frame is the parsed plaintext of a packet.
+//
+// A packet's header is its type (1 byte), the receiver's session index (3) and the low bits of its number (4). That is the
+// associated data, and the whole number is the nonce. The plaintext is the flags, any ack, and then data or a control frame.
+// Data begins with the low bits of the payload's number (4), and a part adds the payload's size (2) and its own index (1).
 type frame struct {
 	flags    flags
 	ack      ack

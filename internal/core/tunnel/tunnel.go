@@ -7,7 +7,7 @@
 // again at Deadline. Payloads are asked for at the moment they can leave, so
 // the layer above decides all priorities and the tunnel holds no queue.
 //
-// The wire format is in docs/protocol/tunnel.md.
+// docs/protocol/tunnel.md explains the protocol. The types hello, terms and frame have its layouts.
 package tunnel
 
 import (

@@ -16,7 +16,8 @@ import (
 )
 
 // Each direction of a connection is a random salt and then sealed records, so
-// every byte looks random. The format is in docs/protocol/tunnel.md.
+// every byte looks random. A record is a length (2 bytes) and a content, each sealed
+// with AES-GCM. The content is datagrams, each after its length (2), and any zeros.
 const (
 	saltSize   = 32
 	tagSize    = 16

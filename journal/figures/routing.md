@@ -1,5 +1,7 @@
 # Routing performance
 
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
 These figures are for routing alone, in virtual time and without data traffic. Outages include up to 1 s for noticing the failure. [simulation.md](simulation.md) covers whole routers.
 Run each as `go test -run '^$' -bench NAME -benchtime 30x ./internal/core/route`, or with `-v -run NAME` for a test.
 

@@ -1,6 +1,8 @@
 # Service beside hostile routers
 
-[hostile.md](../hostile.md) describes the misdeeds. [reports/hostile.txt](reports/hostile.txt) has
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
+[hostile.md](../../docs/lab.md) describes the misdeeds. [reports/hostile.txt](reports/hostile.txt) has
 the commands and every column. No trial misdelivered a request, returned a wrong byte, cost a member a claim, or formed a loop.
 
 ## Lying and dropping
@@ -34,7 +36,7 @@ One of 150 routers opens 1,357 doors over eight hours, and answers at none. It g
 
     go test ./internal/core/census -run Week -v
 
-After a week its share is 35% among 130 honest doors, and 18% among 880. That is one router's [memory of doors](../protocol/hiding.md#choices) alone, on a virtual clock, so it does not show whether fetches fail by then.
+After a week its share is 35% among 130 honest doors, and 18% among 880. That is one router's [memory of doors](../../docs/protocol/hiding.md) alone, on a virtual clock, so it does not show whether fetches fail by then.
 
 ## Floods and garbage
 
@@ -50,11 +52,11 @@ The machine had 32 cores of AMD EPYC, and other work kept it 85 to 97% busy. Mem
 | `flood-hellos`, `flood-handshakes` | 1.3, 2.1 s | 8, 7 | 8%, 13% |
 | `flood-flows` | 1.1 s | 16 | 3% |
 
-These floods last 35 s, which is too short to use up [a ration](../protocol/directory.md#floods). [journal/minting.md](../../journal/minting.md) follows an hour of minting:
+These floods last 35 s, which is too short to use up [a ration](../../docs/protocol/claims.md#floods). [journal/minting.md](../../journal/minting.md) follows an hour of minting:
 the directory grows from 25,000 blocks to 69,000, and an honest claim is still saved within a second.
 
 ## Limits
 
-- **A hostile entry or guard costs a reader about five seconds, and several in a row cost more.** One that passes the tests and drops real traffic is not left. An owner tests its guard only once [a reader has failed](../protocol/hiding.md#polls-and-tests).
+- **A hostile entry or guard costs a reader about five seconds, and several in a row cost more.** One that passes the tests and drops real traffic is not left. An owner tests its guard only once [a reader has failed](../../docs/protocol/hiding.md).
 - **Black holes beyond an owner's friends can keep it out,** if they draw in the routes to its near doors. A router shuns only a friend that drops everything.
 - **Minted doors can catch a router in a young mesh.** One router's `seize-fallbacks` cost one reader 5 pages, of 1,744 in all, in a mesh that was 25 s old. That workload also splits the mesh, but the first page failed before the split.

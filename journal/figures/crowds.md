@@ -1,8 +1,10 @@
 # Crowds
 
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
 ## More readers than one path carries
 
-A site's visitors all come by one [leg](../architecture.md), which is as wide as the narrowest router on it. In `crowd-300` a crowd asks one site for 27 Mbit/s of pages, and one of its two holders dies.
+A site's visitors all come by one [leg](../../docs/architecture.md), which is as wide as the narrowest router on it. In `crowd-300` a crowd asks one site for 27 Mbit/s of pages, and one of its two holders dies.
 The target is a slowest 1% of 3.5 s with no page failed, and **default settings miss it**. These are five seeds in the simulator, at commit a95b014. The rows for `--all-guards` are of 0.3.0.
 The runs sent each request with its hello, so a page on a new connection now takes [one round trip more](../../journal/requests-wait.md).
 
@@ -18,11 +20,11 @@ The runs sent each request with its hello, so a page on a new connection now tak
 One run with real routers (`wick-lab run`, the same `--until`, at 4c16b84) failed 1,537 pages, on a leg of 10 Mbit/s.
 
 Where pages fail, the leg that is left is too narrow for them. The site stays up for as many as fit, and `wick doctor` suggests another holder. The rest wait for up to a minute, which the lab counts as a breach of promise 3.
-`--all-guards` shares a site's visitors among up to three guards. Observers then [name its owner more often](../threat-model.md), as they would with [any wider choice of guard that we know](../../journal/crowded-sites.md#another-search-for-a-wider-leg). So another holder is the safer cure.
+`--all-guards` shares a site's visitors among up to three guards. Observers then [name its owner more often](../../docs/threat-model.md), as they would with [any wider choice of guard that we know](../../journal/crowded-sites.md#another-search-for-a-wider-leg). So another holder is the safer cure.
 
 ## A flood of connections
 
-[sessions.md](../protocol/sessions.md#a-crowded-holder) has the limits.
+[sessions.md](../../docs/protocol/sessions.md#a-crowded-holder) has the limits.
 
     go test ./e2e -run '^$' -bench Crowd -benchtime 1x
 

@@ -1,6 +1,8 @@
 # Full, late and failing links
 
-These small [workloads](../workloads.md) overload or cut a link while pages of 50 KiB are fetched. They run in [the simulator](../simulator.md) with real tunnels and default settings,
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
+These small [workloads](../../docs/lab.md) overload or cut a link while pages of 50 KiB are fetched. They run in [the simulator](../simulator.md) with real tunnels and default settings,
 at commit a95b014. Each row has five seeds, or twelve for the last. No page failed. Misses are in bold. The runs sent each request with its hello, so a page on a new connection now takes [one round trip more](../../journal/requests-wait.md).
 
     wick-lab sim workloads/NAME.json.gz --out out --observe=false --seed N FLAGS
@@ -30,7 +32,7 @@ With a sudden 50, 250 or 1,000 ms more on each hop, 100 pages cost 1.00, 1.06 an
 
 ## A page whose holder dies
 
-If the site's other holder has the same bytes, or the reader has none yet, the page goes on from there. Otherwise it is [reset](../protocol/proxy.md#takeover), and must be asked for again.
+If the site's other holder has the same bytes, or the reader has none yet, the page goes on from there. Otherwise it is [reset](../../docs/protocol/web.md#takeover), and must be asked for again.
 It first waits for 9 s, in case its own holder returns, so **the target of 6 s is missed**. In a mesh of 24 routers the reset comes within 15 s of the death (`internal/core/node.TestAReaderWhoseHolderDiesFindsTheOtherAndWaitsNineSecondsMore`).
 [The journal](../../journal/bugs/slow-holder-is-taken-for-lost.md) says why it waits.
 

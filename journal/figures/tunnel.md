@@ -1,5 +1,7 @@
 # Tunnel performance
 
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
 These figures are for `internal/core/tunnel` alone, in virtual time: `go test -v ./internal/core/tunnel`. [router.md](router.md) has those of whole processes.
 
 A sender that always has data fills at least 99% of lines from 4 to 100 Mbit/s, with up to 10% loss or 185 ms of delay. If the uplink is set right, packets
@@ -22,7 +24,7 @@ The tests hold these limits on a line with a round trip of 30 ms:
 | Stalls of 0.9 to 4 s, again and again | Down once at most |
 | Silent cut, after a stall of 1.2 s | Down in 2.5 s |
 | A router stands still for 0.45 s, and then for 1.3 s | Stays up |
-| Idle tunnel, both ways, with headers | 700 B/s; 40 B/s if [thrifty](../protocol/tunnel.md#up-and-down), or 100 B/s by TCP |
+| Idle tunnel, both ways, with headers | 700 B/s; 40 B/s if [thrifty](../../docs/protocol/tunnel.md), or 100 B/s by TCP |
 | 5 MiB at 10 Mbit/s, with UDP throttled or cut to small packets | 16 s; 25 s if the throttle queues packets instead of dropping them |
 | Eight friends on a line of 64 kbit/s | All up in 15 s |
 
@@ -37,4 +39,4 @@ The tests hold these limits on a line with a round trip of 30 ms:
 - UDP that is throttled to 3 Mbit/s or more is taken for the line's speed.
 - A buffer of only a few milliseconds shows no delay, so up to a quarter of a full tunnel's packets are sent twice.
 - Tunnels that fill one uplink share it unevenly, and give way to other traffic that keeps its queue full.
-- To save processor time, each hop delays a download by up to 12 ms and a page by up to 2.5 ms, to send it in [trains](../protocol/tunnel.md#trains).
+- To save processor time, each hop delays a download by up to 12 ms and a page by up to 2.5 ms, to send it in [trains](../../docs/protocol/tunnel.md).

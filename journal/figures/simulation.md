@@ -1,5 +1,7 @@
 # Lanternwick in the simulator
 
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
 Each is one run, with 9,000 routers, 25,000 blocks and a [warm start](../simulator.md#cold-and-warm-starts). Computing takes no time. The links below give the commands and the commits. The ring and the spikes were played with 0.3.0, and the big owner with 1,800 of the blocks.
 The four runs had real tunnels and all sizes of document. None of them misdelivered anything, lost a claim, ended in disagreement or formed a loop.
 The runs sent each request with its hello, so a page on a new connection now takes [one round trip more](../../journal/requests-wait.md).
@@ -19,7 +21,7 @@ A simulated second takes about a processor-minute. Flows cost the simulator's ro
 
 ## Delay that comes in spikes
 
-In this run, a tenth of the links [hold their packets](../workloads.md#varying-one) for 20 to 300 ms, twice a second. The target is a slowest 1% of pages within 1.25 times that of the steady run.
+In this run, a tenth of the links [hold their packets](../../docs/lab.md) for 20 to 300 ms, twice a second. The target is a slowest 1% of pages within 1.25 times that of the steady run.
 It was 1.38 s, or 1.12 times 0.3.0's. The median was 0.96 s, no page failed, and no leg was condemned. One block was out for 7.2 s after a lone death, for a cause that has not been traced.
 
-[A mesh of 30,000 routers](growth.md) has a page of its own.
+[A mesh of 30,000 routers](../../docs/performance.md) has a page of its own.

@@ -1,11 +1,13 @@
 # Beside earlier releases
 
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
 These runs are of release 0.3.0. With 600 real routers on one machine, it fetches a page about as quickly as 0.2, and its routers use 26 to 37% less processor time. **Its large downloads are slower than 0.2's, and more of them fail.**
 Against the first working version, the *baseline*, it halves a page's wait.
 
 ## Method
 
-[The lab](../lab.md) plays 60 s of Lanternwick's load for each router, with five times its churn. A *page* is 50 KiB, and a fetch fails if it is not complete in 30 s. Routers have default settings.
+[The lab](../../docs/lab.md) plays 60 s of Lanternwick's load for each router, with five times its churn. A *page* is 50 KiB, and a fetch fails if it is not complete in 30 s. Routers have default settings.
 Each seed is another graph, load and set of faults, and none was tuned on. The old build played it first and the new one next. Every run is listed.
 
 The machine was a virtual one with 32 AMD EPYC cores that ran nothing else, and it peaked at 59% CPU. No run misdelivered, gave a wrong byte, lost a claim or disagreed on one.
@@ -44,7 +46,7 @@ Figures in which 0.3 is worse are in bold.
 
 The slowest 1% of pages lies within 0.2's range, so these runs show no gain in it. 0.3 delivered 2 to 7% fewer bytes, which accounts for a small part of the processor time that it saved.
 
-More downloads fail because a busy site now keeps to one guard, where 0.2 used up to four, so that it is [harder to find](../threat-model.md) and [carries less](crowds.md).
+More downloads fail because a busy site now keeps to one guard, where 0.2 used up to four, so that it is [harder to find](../../docs/threat-model.md) and [carries less](crowds.md).
 In the simulator, [`--all-guards` ends that](../../journal/crowded-sites.md#slower-downloads-than-02s), though large downloads stay slower in one seed. It also explains why failures swing with the draw of guards: with seed 8302, 0.3 failed 67 downloads of 1 MiB here and one below, and with 8303 none here and 35 below.
 
 ## Beside the baseline

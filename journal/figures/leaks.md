@@ -1,7 +1,9 @@
 # Measuring leaks
 
+This page was part of the manual. Most of its runs are of releases up to 0.4.0, and [its last section](#runs) gives their commits. [The threat model](../../docs/threat-model.md) has the current figures.
+
 Observers log what they really receive (`lab/observe`). The analyses get those logs and the map of friendships (`lab/leak/analysis`), and
-the truth only scores them. Each analysis has a test in which it finds a leak. The [threat model](threat-model.md) says what the results mean.
+the truth only scores them. Each analysis has a test in which it finds a leak. The [threat model](../../docs/threat-model.md) says what the results mean.
 
     wick-lab leaks workloads/medium.json.gz --out out/leaks --legs 0   # a control; --help lists the flags
     go run ./lab/model workloads/lanternwick-steady.json.gz '{}'       # the best possible guess, without packets
@@ -17,7 +19,7 @@ the truth only scores them. Each analysis has a test in which it finds a leak. T
 | `friend-…` | A fetch's first link, all of that friend's links, or all observers'. They are told when it began, and each block's popularity and guard |
 | `site-…` | 50 fetches of telling sizes, which one page causes |
 | `holders-…` | Sessions that leave by one leg and arrive by another, as between a block's two holders |
-| `signpost-absences` | The times at which a site's [signpost](protocol/holders.md#the-signpost) is posted, which are modelled, and who was seen to be away then |
+| `signpost-absences` | The times at which a site's [signpost](../../docs/protocol/holders.md#the-signpost) is posted, which are modelled, and who was seen to be away then |
 | `pair-…` | The entry and round trip of each visitor to two sites |
 
 ## Results
@@ -60,7 +62,7 @@ All are simulated with ideal links, 5% observers and default settings. A figure 
 | What an owner reads, as its guard and entry | B | 0 of 7,333 | |
 
 Bold figures miss their limits, or would if those covered them. Over a day, half of all owners must fail over to a second friend, who may be an observer. So C is only just under its limit, and single seeds pass it.
-In M and O the holders look, meet, ping and call [as real ones do](protocol/meetings.md), and the follower copies each change in a visit of its own. Files of 4 to 16 KiB and a fresh visit for each help the observers.
+In M and O the holders look, meet, ping and call [as real ones do](../../docs/protocol/holders.md), and the follower copies each change in a visit of its own. Files of 4 to 16 KiB and a fresh visit for each help the observers.
 But their logs keep a flow's start and volume and not its rhythm, so no analysis uses a meeting's pings, or the pages that are relayed within it. Real observers could.
 In D nobody reads the blocks, so H is the figure for a site that is in use. The model's best possible guess names 4.9% of owners by fetching, and 5.2% of readers.
 
@@ -75,7 +77,7 @@ In D nobody reads the blocks, so H is the figure for a site that is in use. The 
 These are rough: a site's figure is within 3 points. Real processes, and any time over a day, are not measured.
 
 More results are tests in `lab/hostile`. A site that is offline or silent is told of one entry, behind one friend. Revoked links and crowds bring in no fallback herald, and a revoked link sets off no test.
-And [a patient minter](performance/hostile.md#minted-doors) gets few heralds.
+And [a patient minter](hostile.md#minted-doors) gets few heralds.
 
 ## Runs
 

@@ -1,5 +1,7 @@
 # One router, beside babeld and Yggdrasil
 
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
 `bench/router` puts each router in a network namespace, joined by links with an MTU of 1,500 and no delay. It needs root, `ip`, `tc`, `nft`,
 `ethtool`, `taskset` and `iperf3`. The peers are babeld 1.12.1 and Yggdrasil 0.4.7, on a virtual machine with 32 AMD EPYC cores. **Bold figures miss their aim.**
 

@@ -1,5 +1,7 @@
 # What one router process costs
 
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
 These figures are for real processes on Linux, on virtual machines with AMD EPYC cores. Bold ones miss their aim.
 
 ## In a full-size mesh
@@ -19,7 +21,7 @@ Each is from one run with 9,000 routers. [The main job](main-job.md#method) give
 | `lanternwick-big-owner`: private memory of the largest router | 128 MiB | Not run | 374 MiB |
 
 Most of the time goes to waking up, and to running with cold caches afterwards. A router wakes about once for every three or four packets. Packets travel in
-[trains](../protocol/tunnel.md#trains) to keep that down, which costs a page about 13 ms.
+[trains](../../docs/protocol/tunnel.md) to keep that down, which costs a page about 13 ms.
 
 ## On one machine
 
@@ -59,7 +61,7 @@ So the aims need fewer wake-ups, and those would make pages or downloads wait. [
 
 ## Limits
 
-- [The limits on flows and queues](../protocol/flows.md) keep a flood that passes through a router to about 90 MiB, and up to 25 MiB of garbage. A flow that ends at a door takes up to 3 KB more,
+- [The limits on flows and queues](../../docs/protocol/routing.md) keep a flood that passes through a router to about 90 MiB, and up to 25 MiB of garbage. A flow that ends at a door takes up to 3 KB more,
   which only the door's own limits bound.
 - On Linux, a router whose timers run 8 ms late changes its scheduling policy to `SCHED_BATCH`, until they have been on time for 10 s. It then waits for its turn on the processor, and finds more packets each time.
   A router that was started under a policy other than the default keeps it.

@@ -1,5 +1,7 @@
 # The main job
 
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
 A member fetches a document from a hidden site while routers fail. With 9,000 real routers every page arrived, **the slowest 1% took 1.31 s**, and the lab found no promise broken.
 The rate delivered misses its target narrowly. **The real runs on this page are of release 0.3.0**. [Harder failures](failures.md) have a page of their own.
 
@@ -7,14 +9,14 @@ The rate delivered misses its target narrowly. **The real runs on this page are 
 
 ## Method
 
-[The lab](../lab.md) plays `lanternwick-steady`: 9,000 real routers with default settings and 25,000 blocks, on emulated home lines. Readers start 878 fetches a second, each on a new connection.
+[The lab](../../docs/lab.md) plays `lanternwick-steady`: 9,000 real routers with default settings and 25,000 blocks, on emulated home lines. Readers start 878 fetches a second, each on a new connection.
 Of those, 85% are *pages* of 50 KiB, and the rest are *downloads* of 1 or 5 MiB. A fetch fails if it is not complete in 60 s. Three lone failures come first.
 The table's waits and rates are from the second part, with about 1.5 faults a second. There, ten routers also forge the ten most fetched blocks, and swallow traffic for their heralds.
 
     wick-lab run workloads/lanternwick-steady.json.gz --out out --hosts HOSTS --index N --warmup 100s --settle 15s --spares 12 --restart
     wick-lab report DIR...
 
-It is [one run](reports/run-steady.txt) of commit 48179ff, on 92 shared virtual machines with 8 AMD EPYC cores each, whose speeds may differ twofold. Twelve more were [left out](../lab.md#spare-machines) before the start.
+It is [one run](reports/run-steady.txt) of commit 48179ff, on 92 shared virtual machines with 8 AMD EPYC cores each, whose speeds may differ twofold. Twelve more were [left out](../../docs/lab.md) before the start.
 Routers start from disks that hold every block's record. The machines averaged 39% CPU, four were saturated, and 0.5% of packets were over 5 ms late. The waits include that delay.
 
 [The simulator](simulation.md) ran 0.3.1, and played only the first 140 s, so its column covers 30 s of the second part's 190.
@@ -46,7 +48,7 @@ Misses are in bold.
 
 These causes come from [the report's explanation](../explanations.md), which infers each fetch's path.
 
-- **A page's time is nearly all round trip.** At the median, 0.70 s is the distance through [an entry, a herald and a guard](../architecture.md), and 0.19 s is [padding](../protocol/hiding.md#padding). Near 99%, the distance is 0.91 s and late machines add 0.09 s.
+- **A page's time is nearly all round trip.** At the median, 0.70 s is the distance through [an entry, a herald and a guard](../../docs/architecture.md), and 0.19 s is [padding](../../docs/protocol/hiding.md). Near 99%, the distance is 0.91 s and late machines add 0.09 s.
 - **The slowest 0.1% met a failure.** That was the largest cause for 194 of those 222 pages, counting both parts. The slowest of all took 6.0 s.
 - **The missing rate is downloads at a few busy sites.** Every failed download of the second part waited at a full link. The most fetched block is asked for about 60 Mbit/s, and its path crossed a line of 25. It had 362 of the 498 failed fetches of 1 MiB.
   An owner uses one guard, because [more would help to find it](../../journal/crowded-sites.md).

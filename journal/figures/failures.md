@@ -1,5 +1,7 @@
 # Harder failures, at full size
 
+This page was part of the manual. Unless it names another release or commit, its figures are of releases 0.3.0 to 0.4.0, which is what "now" and "this release" mean below. [The manual](../../docs/performance.md) has the current ones.
+
 These workloads have 9,000 routers, and were played by [the main job's method](main-job.md#method). Each report has its command. In no run was anything misdelivered, lost or disagreed on. A real run cannot see loops.
 
 **None has been played at full size with this release.** The ring met its targets with real routers of 0.3.1. The other two were last played so with 0.3.0, when both missed theirs, and the big owner broke promise 3.
