@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -157,7 +158,8 @@ func (c *client) message() *http.Request {
 func readResponse(in *bufio.Reader, request *http.Request) (*http.Response, error) {
 	response, err := http.ReadResponse(in, request)
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("the proxy says %s", response.Status)
+		cause, _ := bufio.NewReader(response.Body).ReadString('\n') // the status is the error
+		return nil, fmt.Errorf("the proxy says %s: %s", response.Status, strings.TrimSpace(cause))
 	}
 	return response, err
 }
