@@ -54,7 +54,7 @@ func TestTheRecipeForASecondRouter(t *testing.T) {
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
-	blocks := w.recipe("keys.md", "A second router", 3)
+	blocks := w.recipe("second-router.md", "Setting one up", 3)
 	here, there := w.terminal(first), w.terminal(second)
 	there.Words["INVITATION"] = w.follow(here, blocks[0])
 	if link := w.follow(there, blocks[1]); link != e.main {
@@ -68,7 +68,7 @@ func TestTheRecipeForASecondRouter(t *testing.T) {
 	first.Kill()
 	w.reads(reader, e.main, "lamps.txt", "On lamps")
 	w.check(first.Start(w.ctx))
-	w.follow(here, w.recipe("keys.md", "Retire a holder", 1)[0])
+	w.follow(here, w.recipe("second-router.md", "Retiring one", 1)[0])
 	w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Superseded }))
 	w.reads(reader, e.main, "lamps.txt", "On lamps")
 	first.Kill()
@@ -87,7 +87,7 @@ func TestTheRecipeForALostLaptop(t *testing.T) {
 	blocks, terminal := w.recipe("keys.md", "A lost laptop", 3), w.newMachine(w.mesh[4], "From the new laptop")
 	found := w.answer(terminal, blocks[0], paper)
 	w.says(found, "cannot know who they were, or who was revoked")
-	terminal.Words["BLOCK"] = regexp.MustCompile(`block-\w+`).FindString(found)
+	terminal.Words["SITE"] = regexp.MustCompile(`block-\w+`).FindString(found)
 	if again := w.follow(terminal, blocks[1]); again != ada {
 		t.Errorf("Ada's link was %s, and is %s", ada, again)
 	}
@@ -106,7 +106,7 @@ func TestTheRecipeForASeizure(t *testing.T) {
 	w.run(seized, "nickname", "add", "poems", w.run(reader, "claim", "poems"))
 	e.invite(seized, second)
 	old, terminal := w.newMachine(seized, ""), w.newMachine(heir, "A new essay")
-	w.follow(old, "wick backup "+filepath.Join(terminal.Home, "blocks.age"))
+	w.follow(old, "wick backup "+filepath.Join(terminal.Home, "sites.age"))
 	w.run(seized, "link", "remove", "essays", "ben")
 	later := launch.LastLine(w.answer(old, "wick claim letters --phrase", paper))
 

@@ -33,7 +33,7 @@ func TestTheRecipesForAFolderAndItsMirror(t *testing.T) {
 	link := w.follow(ada, w.recipe("hosting.md", "A folder or a file", 1)[0])
 	w.check(owner.AwaitReachable(w.ctx, strings.Trim(strings.TrimPrefix(link, "http:"), "/")))
 	bo.Words["LINK"] = link
-	allow, mirror := w.recipe("hosting.md", "Authors and places", 3), w.recipe("hosting.md", "Copying a site", 3)
+	allow, mirror := w.recipe("hosting.md", "Authors and places", 3), w.recipe("copies.md", "Copying a site", 3)
 
 	w.follow(bo, mirror[0])
 	expect(map[string]string{"index.html": "Welcome", "film.mp4": film, "old.txt": "old", "harbour.md": ""})

@@ -149,7 +149,7 @@ func (w *world) digest(path string) string {
 
 func TestTheManualsCloneRemembersTheProxy(t *testing.T) {
 	need(t, "git")
-	manual, err := os.ReadFile("../docs/proxy.md")
+	manual, err := os.ReadFile("../docs/reading.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -15,13 +16,10 @@ import (
 	"testing/fstest"
 )
 
-var update = flag.Bool("update", false, "write the lists of bugs in README.md and journal/README.md from the files in journal/bugs")
+var update = flag.Bool("update", false, "write the lists of bugs in README.md, docs/known-issues.md and journal/README.md from the files in journal/bugs")
 
-// harms are in the order of the lists, each with its heading in the README.
-var harms = [][2]string{
-	{"lost data", "Can lose data"}, {"exposure", "Can give somebody away, or let somebody in"}, {"wrong answer", "Can give a wrong answer"},
-	{"crash or hang", "Can crash, hang or stall a router"}, {"availability", "Can keep a site or a reader waiting"}, {"checks", "Gaps in the checks"},
-}
+// harms are in the order of the lists.
+var harms = []string{"lost data", "exposure", "wrong answer", "crash or hang", "availability", "checks"}
 
 type bug struct {
 	name, state, rank, sees string
@@ -39,7 +37,7 @@ func readBugs(project fs.FS) (bugs []bug, err error) {
 	for _, file := range files {
 		text, _ := fs.ReadFile(project, file)
 		m := opening.FindStringSubmatch(string(text))
-		harm := slices.IndexFunc(harms, func(h [2]string) bool { return m != nil && h[0] == m[4] })
+		harm := slices.IndexFunc(harms, func(h string) bool { return m != nil && h == m[4] })
 		if harm < 0 || m[1]+".md" != path.Base(file) {
 			err = errors.Join(err, fmt.Errorf("%s does not open with its name, its state, rank and harm, and what a member sees", file))
 			continue
@@ -50,9 +48,9 @@ func readBugs(project fs.FS) (bugs []bug, err error) {
 	return bugs, err
 }
 
-// checkMarks wants a test that is expected to fail for every open bug and every limit, and for no other.
-func checkMarks(project fs.FS, bugs []bug) error {
-	marked := map[string]bool{}
+// findTests returns the first file that marks each bug. It wants one for every open bug and every limit, and for no other.
+func findTests(project fs.FS, bugs []bug) (map[string]string, error) {
+	tests := map[string]string{}
 	err := fs.WalkDir(project, ".", func(file string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && (file == "out" || file == ".git" || file == "internal/harness/knownbug") {
 			return fs.SkipDir
@@ -60,74 +58,146 @@ func checkMarks(project fs.FS, bugs []bug) error {
 		if err == nil && strings.HasSuffix(file, "_test.go") {
 			text, _ := fs.ReadFile(project, file)
 			for _, m := range marker.FindAllSubmatch(text, -1) {
-				marked[string(m[1])] = true
+				tests[string(m[1])] = cmp.Or(tests[string(m[1])], file)
 			}
 		}
 		return nil // other tests make and remove files meanwhile
 	})
+	strays := maps.Clone(tests)
 	for _, b := range bugs {
-		if marked[b.name] != (b.state == "open" || b.state == "limit") {
-			err = errors.Join(err, fmt.Errorf("%s is %s, and has a test that is expected to fail: %v", b.name, b.state, marked[b.name]))
+		if marked := tests[b.name] != ""; marked != (b.state == "open" || b.state == "limit") {
+			err = errors.Join(err, fmt.Errorf("%s is %s, and has a test that is expected to fail: %v", b.name, b.state, marked))
 		}
-		delete(marked, b.name)
+		delete(strays, b.name)
 	}
-	for name := range marked {
+	for name := range strays {
 		err = errors.Join(err, fmt.Errorf("%s has no file in journal/bugs", name))
 	}
-	return err
+	return tests, err
 }
 
-// knownIssues lists the open bugs by their harm, and then the limits, which no design can remove.
-func knownIssues(bugs []bug) (list string) {
-	last, limits := -1, ""
-	for _, b := range bugs {
-		line := fmt.Sprintf("- %s ([%s](journal/bugs/%[2]s.md))\n", b.sees, b.name)
-		if b.state == "limit" {
-			limits += line
-		}
-		if b.state != "open" {
-			continue
-		}
-		if b.harm != last {
-			list, last = list+"\n### "+harms[b.harm][1]+"\n\n", b.harm
-		}
-		list += line
+func inState(bugs []bug, state string) []bug {
+	return slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return b.state != state })
+}
+
+// brief is the first sentence of what a member sees.
+func (b bug) brief() string {
+	first, _, _ := strings.Cut(b.sees, ". ")
+	return strings.TrimSuffix(first, ".") + "."
+}
+
+const (
+	beforeCause = "\n## "
+	otherCauses = beforeCause + "Other causes\n\n"
+)
+
+var issue = regexp.MustCompile(`(?m)^- (.+) \(\[entry\]\(\.\./journal/bugs/([^)]+)\.md\).*\n`)
+
+// knownIssues brings the manual's list up to date. An open bug keeps its wording and its place, and a new one goes to the end.
+func knownIssues(old string, bugs []bug, tests map[string]string) (list string) {
+	line := func(text, name string) string {
+		return fmt.Sprintf("- %s ([entry](../journal/bugs/%s.md), [test](../%s))\n", text, name, tests[name])
 	}
-	if limits != "" {
-		list += "\n### Limits that no design removes\n\n" + limits
+	unlisted := inState(bugs, "open")
+	kept := issue.ReplaceAllStringFunc(old, func(found string) string {
+		m := issue.FindStringSubmatch(found)
+		i := slices.IndexFunc(unlisted, func(b bug) bool { return b.name == m[2] })
+		if i < 0 {
+			return ""
+		}
+		unlisted = slices.Delete(unlisted, i, i+1)
+		return line(m[1], m[2])
+	})
+	if !strings.Contains(kept, otherCauses) {
+		kept += otherCauses
+	}
+	for _, b := range unlisted {
+		kept += line(b.brief(), b.name)
+	}
+	for cause := range strings.SplitSeq(kept, beforeCause) {
+		if issue.MatchString(cause) {
+			list += beforeCause + cause
+		}
 	}
 	return list
+}
+
+// summary counts the open bugs and the limits apart, and names the bugs that can lose data or answer wrongly.
+func summary(bugs []bug) string {
+	open, worst := inState(bugs, "open"), ""
+	for _, b := range open {
+		if harms[b.harm] == "lost data" || harms[b.harm] == "wrong answer" {
+			worst += fmt.Sprintf("- %s ([entry](journal/bugs/%s.md))\n", b.brief(), b.name)
+		}
+	}
+	verdict := "None of them loses data or gives a wrong answer.\n"
+	if worst != "" {
+		verdict = "These can lose data or give a wrong answer:\n\n" + worst
+	}
+	return fmt.Sprintf("\nThere are [%d open bugs](docs/known-issues.md). %s\n"+
+		"There are also %d limits that no design removes, which the threat model and the [promises](docs/promises.md) state.\n",
+		len(open), verdict, len(inState(bugs, "limit")))
 }
 
 func index(bugs []bug) string {
 	list := "\n| Bug | Harm | Rank | State |\n| --- | --- | --- | --- |\n"
 	for _, b := range bugs {
-		list += fmt.Sprintf("| [%s](bugs/%[1]s.md) | %s | %s | %s |\n", b.name, harms[b.harm][0], b.rank, b.state)
+		list += fmt.Sprintf("| [%s](bugs/%[1]s.md) | %s | %s | %s |\n", b.name, harms[b.harm], b.rank, b.state)
 	}
 	return list
 }
 
+const root = "../../../"
+
 var listed = regexp.MustCompile(`(?s)(<!-- From journal/bugs[^\n]*\n).*(\n<!-- End of the list\. -->)`)
 
 func TestEveryBugIsListedAndEveryOpenOneHasATest(t *testing.T) {
-	const root = "../../../"
-	bugs, err := readBugs(os.DirFS(root))
-	if err = errors.Join(err, checkMarks(os.DirFS(root), bugs)); err != nil || len(bugs) == 0 {
+	bugs, unread := readBugs(os.DirFS(root))
+	tests, unmarked := findTests(os.DirFS(root), bugs)
+	if err := errors.Join(unread, unmarked); err != nil || len(bugs) == 0 {
 		t.Errorf("of %d bugs: %v", len(bugs), err)
 	}
-	for file, list := range map[string]string{"README.md": knownIssues(bugs), "journal/README.md": index(bugs)} {
+	for file, renew := range map[string]func(old string) string{
+		"README.md":            func(string) string { return summary(bugs) },
+		"docs/known-issues.md": func(old string) string { return knownIssues(old, bugs, tests) },
+		"journal/README.md":    func(string) string { return index(bugs) },
+	} {
 		text, err := os.ReadFile(root + file)
 		at := listed.FindSubmatchIndex(text)
-		switch {
-		case at == nil:
+		if at == nil {
 			t.Fatalf("%s has no list of bugs: %v", file, err)
-		case *update:
-			if err := os.WriteFile(root+file, slices.Concat(text[:at[3]], []byte(list), text[at[4]:]), 0o600); err != nil {
-				t.Fatal(err)
-			}
-		case string(text[at[3]:at[4]]) != list:
-			t.Errorf("the list in %s is out of date: run this test with -update", file)
 		}
+		old := string(text[at[3]:at[4]])
+		if *update {
+			err = os.WriteFile(root+file, slices.Concat(text[:at[3]], []byte(renew(old)), text[at[4]:]), 0o600)
+		} else if old != renew(old) {
+			err = errors.New("the list is out of date: run this test with -update")
+		}
+		if err != nil {
+			t.Errorf("%s: %v", file, err)
+		}
+	}
+}
+
+func TestTheListsFollowTheBugs(t *testing.T) {
+	bugs := []bug{
+		{name: "kept", state: "open", sees: "It leaks.", harm: slices.Index(harms, "exposure")},
+		{name: "new", state: "open", sees: "It loses a file. That is rare."},
+		{name: "gone", state: "fixed"},
+		{name: "bound", state: "limit"},
+	}
+	line := func(text, name, test string) string {
+		return "- " + text + " ([entry](../journal/bugs/" + name + ".md), [test](../" + test + "))\n"
+	}
+	old := "\n## Clocks\n\nThey drift.\n\n" + line("It was late.", "gone", "a") + "\n## Sizes\n\n" + line("Sizes show.", "kept", "a")
+	want := "\n## Sizes\n\n" + line("Sizes show.", "kept", "b") + otherCauses + line("It loses a file.", "new", "c")
+	for _, from := range []string{old, want} {
+		if got := knownIssues(from, bugs, map[string]string{"kept": "b", "new": "c"}); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	if got := summary(bugs); !regexp.MustCompile(`(?s)2 open bugs.*It loses a file\. \(.* 1 limits`).MatchString(got) || strings.Contains(got, "leaks") {
+		t.Errorf("the summary is %q", got)
 	}
 }
 
@@ -143,8 +213,9 @@ func TestABugWithoutItsTestOrItsFileIsNoticed(t *testing.T) {
 		"fixed":       {"journal/bugs/leak.md": entry("fixed"), "a_test.go": test},
 		"a bad state": {"journal/bugs/leak.md": entry("mended")},
 	} {
-		bugs, err := readBugs(project)
-		if err = errors.Join(err, checkMarks(project, bugs)); (err == nil) != (name == "") {
+		bugs, unread := readBugs(project)
+		_, unmarked := findTests(project, bugs)
+		if err := errors.Join(unread, unmarked); (err == nil) != (name == "") {
 			t.Errorf("%q gives %v", name, err)
 		}
 	}
