@@ -96,6 +96,9 @@ func (b *Bundle) Full() bool {
 	return b.window.Full(now)
 }
 
+// Size returns that of the window.
+func (b *Bundle) Size() int { return b.window.Size(b.loop.Now()) }
+
 // Distrust comes before bytes that are in no hurry. They may fill only a window that has been measured.
 func (b *Bundle) Distrust() { b.window.Distrust(b.loop.Now()) }
 

@@ -152,7 +152,7 @@ func (s *Stream) sendOrders(a *attachment) uint64 {
 			return s.written()
 		case start > a.sent+smallRecord:
 			return min(start, s.written())
-		case b.end-b.start <= pageSize && now >= h.pagesLateUntil && !s.m.pool.full(flow.Bundle()):
+		case b.end-b.start <= pageSize && now >= h.pagesLateUntil && !s.m.pool.full(flow.Bundle(), h.PagesLent()):
 			return min(end, s.written()) // a page that need not wait is quicker without
 		case h.start != start || h.since == 0:
 			h.start, h.since, h.id = start, now, shelf.ID{}
@@ -204,7 +204,7 @@ func (s *Stream) want(a *attachment, b *body, start, end uint64) *shelf.Want {
 		padded = min(int(filledSize(uint64(size))), padded)
 	}
 	return &shelf.Want{
-		ID: h.id, Padded: padded, Bulk: bulk, By: a.channel.End.Bundle(), Avoid: []claim.Address{s.visitor.from.source.entry, h.missed},
+		ID: h.id, Padded: padded, Bulk: bulk, By: a.channel.End.Bundle(), Entry: s.visitor.from.source.entry, Missed: h.missed,
 		Body: func() []byte {
 			piece := make([]byte, size)
 			s.out.Peek(piece, int(start-s.acked))

@@ -193,8 +193,11 @@ func (q *pacer) run() {
 
 func (q *pacer) earn(bytes int) { q.credit = min(q.credit+bytes, mostCredit) }
 
-// full reports whether a new answer would have to wait for a leg, which may be nil.
-func (p *pool) full(b *flow.Bundle) bool { return b != nil && (p.pacers[b] != nil || b.Full()) }
+// full reports whether a new answer would have to wait for a leg, which may be nil, if that also carried the bytes that are lent.
+// Those are on their way for about twice as long as a window's.
+func (p *pool) full(b *flow.Bundle, lent int) bool {
+	return b != nil && (p.pacers[b] != nil || b.Full() || lent >= 2*b.Size())
+}
 
 // affords reports whether the leg that a new visitor has come by can spare it a reply. Retries leave half the credit to fresh readers.
 func (p *pool) affords(end *flow.End, waited time.Duration) bool {

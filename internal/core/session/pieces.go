@@ -40,6 +40,15 @@ func (h *held) cost() int {
 	return heldCost + len(h.record)
 }
 
+// patience grows as the piece arrives, since the slow link may be on the way from every door.
+func (h *held) patience(timeout time.Duration) time.Duration {
+	timeouts := float64(pieceTimeouts)
+	if h.bulk {
+		timeouts = bulkTimeouts
+	}
+	return time.Duration(float64(timeout) * timeouts * (1 + 2*h.fetch.Share()))
+}
+
 func (s *Stream) keep(a *attachment, h held) error {
 	p := &a.pieces
 	if len(p.queue) == 0 {
@@ -93,10 +102,7 @@ func (s *Stream) takePieces(a *attachment) (err error) {
 			continue
 		}
 		piece, missed := first.fetch.Open()
-		until := p.since + pieceTimeouts*s.m.timeout()
-		if first.bulk {
-			until = p.since + bulkTimeouts*s.m.timeout()
-		}
+		until := p.since + first.patience(s.m.timeout())
 		switch {
 		case piece != nil:
 			s.forgetPiece(p)

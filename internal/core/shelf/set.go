@@ -46,10 +46,11 @@ type Common struct {
 type Set struct {
 	*Common
 	doors
-	mesh    Mesh
-	asks    map[ID]int // how many more requests each answer needs
-	pieces  map[ID]*piece
-	sweptAt time.Duration
+	mesh      Mesh
+	asks      map[ID]int // how many more requests each answer needs
+	pieces    map[ID]*piece
+	sweptAt   time.Duration
+	pagesLent int
 }
 
 // ID is the hash of a piece's bytes, together with where they stand in which answer.
@@ -68,11 +69,11 @@ type piece struct {
 
 // NewSet returns a set with no pieces.
 func NewSet(common *Common, mesh Mesh) *Set {
-	return &Set{
-		Common: common, mesh: mesh, sweptAt: common.Loop.Now(),
-		asks: map[ID]int{}, pieces: map[ID]*piece{}, doors: doors{shunned: map[claim.Address]time.Duration{}},
-	}
+	return &Set{Common: common, mesh: mesh, sweptAt: common.Loop.Now(), asks: map[ID]int{}, pieces: map[ID]*piece{}}
 }
+
+// PagesLent returns how many bytes of pages are on their way to readers from shelves.
+func (s *Set) PagesLent() int { return s.pagesLent }
 
 // Popular reports whether an answer that has been counted is worth shelving.
 func (s *Set) Popular(answer ID) bool {
@@ -86,7 +87,6 @@ func (s *Set) Count(answer ID) {
 		s.sweptAt = now
 		clear(s.asks)
 		maps.DeleteFunc(s.pieces, func(_ ID, p *piece) bool { return now >= p.until })
-		maps.DeleteFunc(s.shunned, func(_ claim.Address, until time.Duration) bool { return now >= until })
 	}
 	left, known := s.asks[answer]
 	if !known {
@@ -121,8 +121,9 @@ type Want struct {
 	Body   func() []byte // returns a copy of its bytes
 	Padded int
 	Bulk   bool
-	By     *flow.Bundle    // of the stream's leg
-	Avoid  []claim.Address // doors that are to have no part in it
+	By     *flow.Bundle // of the stream's leg
+	// Entry is the reader's, and Missed the door at which it last missed. Neither is to have a part in the order.
+	Entry, Missed claim.Address
 }
 
 // Has reports whether Lend would send nothing across the leg.
@@ -139,35 +140,43 @@ type Loan struct {
 	set      *Set
 	piece    *piece
 	at, from *door
+	entry    claim.Address
 	early    bool // it was given out before any door had the piece
 	missed   bool
 }
 
 // Lend returns an order for a piece, or nil. It puts the piece at that door unless the set Has it.
 func (s *Set) Lend(w *Want) *Loan {
-	p, at := s.pieces[w.ID], s.choose(w.Avoid)
+	p, at := s.pieces[w.ID], s.choose(w.Entry, w.Missed)
 	switch {
 	case at == nil, s.shared >= maxShared && (p == nil || p.loans == 0), p == nil && len(s.pieces) >= maxKnown:
 		return nil
 	case !s.Has(w):
 		p = s.put(at, w)
 	}
-	if p == nil || p.source(w.Avoid...) == nil || p.putting && p.loans >= mostUnconfirmed {
+	if p == nil || p.source(w.Entry, w.Missed) == nil || p.putting && p.loans >= mostUnconfirmed {
 		return nil
 	}
 	if p.loans == 0 {
 		p.body = w.Body()
 		s.shared += len(p.body)
 	}
-	p.loans, at.load, s.load = p.loans+1, at.load+1, s.load+1
 	l := &Loan{
 		Order: Order{Door: at.address, Place: Place{Name: p.name, Bulk: w.Bulk}, Key: p.key, Length: uint32(len(p.body))},
-		Body:  p.body, set: s, piece: p, at: at, from: p.source(append(slices.Clip(w.Avoid), at.address)...), early: p.putting,
+		Body:  p.body, set: s, piece: p, at: at, from: p.source(w.Entry, w.Missed, at.address), entry: w.Entry, early: p.putting,
 	}
 	if l.from != nil {
 		l.From = l.from.address
 	}
+	l.count(1)
 	return l
+}
+
+func (l *Loan) count(n int) {
+	l.piece.loans, l.at.load, l.set.load = l.piece.loans+n, l.at.load+n, l.set.load+n
+	if !l.Bulk {
+		l.set.pagesLent += n * len(l.Body)
+	}
 }
 
 // put sends a new piece to its first door. The bytes follow the hello at once, so that they take their place in the leg's window.
@@ -181,7 +190,7 @@ func (s *Set) put(at *door, w *Want) *piece {
 	r.Name = sha256.Sum256(sealed)
 	c := s.mesh.Upload(w.By, at.address, fixed.Append(nil, &r))
 	if c == nil {
-		s.missedAt(at)
+		s.missedAt(at, claim.Address{})
 		return nil
 	}
 	p.name, s.pieces[w.ID] = r.Name, p
@@ -198,7 +207,7 @@ func (s *Set) put(at *door, w *Want) *piece {
 		p.putting = false
 		if !confirmed {
 			p.missedAt(at)
-			s.missedAt(at)
+			s.missedAt(at, claim.Address{})
 		}
 	})
 	return p
@@ -213,14 +222,14 @@ func (l *Loan) Miss() {
 	l.piece.missedAt(l.at)
 	l.piece.missedAt(l.from)
 	if l.from == nil || !l.early && !l.from.givenUp {
-		l.set.missedAt(l.at)
+		l.set.missedAt(l.at, l.entry)
 	}
 }
 
 // End ends a loan, and says whether the reader has the piece.
 func (l *Loan) End(received bool) {
 	s, p := l.set, l.piece
-	p.loans, l.at.load, s.load = p.loans-1, l.at.load-1, s.load-1
+	l.count(-1)
 	if p.loans == 0 {
 		s.shared, p.body = s.shared-len(p.body), nil
 	}

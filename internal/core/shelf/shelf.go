@@ -117,6 +117,9 @@ func Get(order Order, call Call) *Fetch {
 // End returns the flow that the piece comes by, for the caller to watch and close.
 func (f *Fetch) End() *flow.End { return f.channel.End }
 
+// Share returns how much of the piece has come, from 0 to 1.
+func (f *Fetch) Share() float64 { return min(1, float64(len(f.piece))/float64(max(f.order.Length, 1))) }
+
 // receive returns the piece as doors have it, once it is whole and true to its name.
 func (f *Fetch) receive() ([]byte, error) {
 	for record, ok := f.channel.Next(); ok; record, ok = f.channel.Next() {

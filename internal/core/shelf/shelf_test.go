@@ -130,7 +130,7 @@ func TestADoorThatIsToBeAvoidedIsNotAskedForACopyEither(t *testing.T) {
 	}
 	for _, entry := range r.list {
 		w := want("an essay")
-		w.Avoid = []claim.Address{entry.address}
+		w.Entry = entry.address
 		if l := r.Lend(w); l != nil && (l.Door == entry.address || l.From == entry.address) {
 			t.Errorf("%x has a part in %+v", entry.address, l.Order)
 		}
@@ -178,6 +178,24 @@ func TestADoorThatChangesAPieceGivesNoByteAndIsPassedOver(t *testing.T) {
 		}
 		if l := r.lend("an essay"); l.Door == first.Door || r.get(l.Order) != "an essay" {
 			t.Errorf("%s: the next reader is not served elsewhere", name)
+		}
+	}
+}
+
+func TestReadersWhoMissEverywhereCannotLeaveABlockWithoutDoors(t *testing.T) {
+	for _, entries := range []int{1, 100} {
+		r := newRig(12)
+		for i := range 100 {
+			w := want("an essay")
+			w.Entry = claim.Address{100, byte(i % entries)}
+			if l := r.Lend(w); l != nil {
+				r.get(l.Order)
+				l.Miss()
+				l.End(false)
+			}
+		}
+		if (len(r.shunned) > 0) != (entries > 1) || r.get(r.lend("an essay").Order) != "an essay" {
+			t.Errorf("after misses by %d entries, %d doors are shunned and %d are left", entries, len(r.shunned), len(r.list))
 		}
 	}
 }
