@@ -22,6 +22,19 @@ Only the chosen design was built. The others were ruled out by argument.
 
 An inbox can refuse a delivery on purpose, and each retry then tells it that the sender is online. At one an hour that is 720 samples in a month. So the gap doubles after eight such retries, and a test holds three days to at most 20.
 
+## Repeats
+
+An independent test [got duplicates in three ways](bugs/a-file-is-delivered-twice.md).
+
+| Option | Verdict |
+| --- | --- |
+| The inbox drops a file whose name and content it has had | It loses one of two equal votes, and a file that the editor asks for again. Its timing tells a sender what others have sent |
+| The outbox remembers a delivery for some minutes | It swallows a deliberate repeat, and leaves the name and link on a laptop that is shut at once |
+| **Commands that overlap share an entry, and the last one erases it** | It needs no clock. Two file locks do it |
+| A waiting file takes the link of the latest command | That may be the revoked one. So it keeps all, and tries the latest first |
+| The router's own receipts stop a collection | A folder on a lost disk would never be filled again |
+| **They only divert it into `received before`** | Nothing is lost, and nothing passes for new. A folder that is still there hands its receipts on instead |
+
 ## Faults
 
 Two tests keep a record of what senders were told, and of what an owner finds who empties the folder at every turn.

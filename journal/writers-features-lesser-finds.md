@@ -14,12 +14,12 @@ The home page took `~/letters` for an inbox literally, and made a folder named `
 
 The last collection gave up on a second router that had just restarted, in 2 of 20 runs, and said that deliveries may remain. It now dials for the whole of its 20 s.
 
+Three ways to [get a file twice](bugs/a-file-is-delivered-twice.md) are closed.
+
 ## Not mended
 
 | Find | Why it is lesser |
 | --- | --- |
-| A waiting file that is sent again by another link to the same inbox arrives twice. So does one from two equal commands that start together | Each is a delivery of its own, and the second is numbered |
-| An inbox that is given a new, empty folder collects the second router's last 30 days again | That is how a lost disk is mended. Receipts lie in the folder |
 | A file for a revoked link waits for good, as "cannot be reached just now" | A router is silent to such a link by design. `wick outbox` shows the file |
 | `wick publish FOLDER --as INBOX` replaces the inbox without a word and without collecting, and all its senders can read the site | It takes the inbox's name, typed on purpose. The reverse is refused |
 | A recovery at the very moment after another router's rekey lost to that claim, in 1 of 20 runs. The cause was not examined | It says so, and names `wick rekey` |

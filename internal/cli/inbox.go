@@ -74,27 +74,31 @@ func (a *app) chooseInbox(typed string, name *string, said home.InboxLimits) (se
 	}
 	soundOut(state, path)
 	wanted, _ := naming.Clean("site", *name) // a bad name fails the claim
-	var before home.InboxLimits
+	var before home.Inbox
 	for _, b := range state.Blocks {
 		for _, s := range slices.Concat(b.Services, b.Paused) {
 			switch same := s.IsInbox() && sameFolder(string(s.Inbox.Folder), path); {
 			case same && *name != "" && wanted != b.Name:
 				return service, fmt.Errorf("%s is already the inbox %s: choose another folder", printable(path), b.Name)
 			case same:
-				*name, path, before = b.Name, string(s.Inbox.Folder), s.Inbox.InboxLimits
+				*name, path, before = b.Name, string(s.Inbox.Folder), s.Inbox
 			case s.IsInbox() && wanted == b.Name:
-				before = s.Inbox.InboxLimits
+				before = s.Inbox
 			}
 		}
 	}
-	limits := chooseLimits(said, before)
+	limits := chooseLimits(said, before.InboxLimits)
 	if !limits.Valid() {
 		return service, errors.New("--room must be at least twice --max-size")
 	}
 	if err := a.checkReceivable(state, path); err != nil {
 		return service, fmt.Errorf("%w: name a folder that is only for the inbox", err)
 	}
-	return home.Service{Port: home.InboxPort, Inbox: home.Inbox{Folder: home.Path(path), InboxLimits: limits}}, inbox.Prepare(path)
+	err = inbox.Prepare(path)
+	if old := string(before.Folder); err == nil && old != "" && old != path && locate(old).err == nil {
+		err = inbox.CopyReceipts(old, path)
+	}
+	return home.Service{Port: home.InboxPort, Inbox: home.Inbox{Folder: home.Path(path), InboxLimits: limits}}, err
 }
 
 // chooseLimits fits a limit that is not said to the one that is.

@@ -57,16 +57,21 @@ func sendCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		sending, err := box.Begin()
+		if err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		defer sending.End()
 		if err := a.checkSize(cmd.Context(), args[0], to.host); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		entry, err := enqueue(box, args[0], to.host, func(found metadata.Traces) bool { return allow || found.Within(names) })
+		entry, err := enqueue(sending, args[0], to.host, func(found metadata.Traces) bool { return allow || found.Within(names) })
 		if err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 		ctx, stop := untilStopped(cmd)
 		defer stop()
-		return a.deliver(ctx, box, entry)
+		return a.deliver(ctx, sending, entry)
 	}
 	return cmd
 }
@@ -90,7 +95,7 @@ func (a *app) checkSize(ctx context.Context, path, host string) error {
 }
 
 // enqueue copies a file to the outbox, unless it would give the member away.
-func enqueue(box outbox.Outbox, path, host string, agreed func(metadata.Traces) bool) (outbox.Entry, error) {
+func enqueue(box *outbox.Sending, path, host string, agreed func(metadata.Traces) bool) (outbox.Entry, error) {
 	there := locate(path)
 	if there.err != nil {
 		return outbox.Entry{}, there.err
@@ -112,7 +117,7 @@ func enqueue(box outbox.Outbox, path, host string, agreed func(metadata.Traces) 
 	})
 }
 
-func (a *app) deliver(ctx context.Context, box outbox.Outbox, entry outbox.Entry) error {
+func (a *app) deliver(ctx context.Context, box *outbox.Sending, entry outbox.Entry) error {
 	if entry.Delivered.IsZero() {
 		a.sayf("Sending %s (%s)...", entry.Name, folder.Size(entry.Size))
 		if err := a.router().Deliver(ctx, entry.ID.String()); err != nil {
@@ -125,7 +130,7 @@ func (a *app) deliver(ctx context.Context, box outbox.Outbox, entry outbox.Entry
 		a.sayf("Your router has delivered this file meanwhile, so it is not sent again.")
 	}
 	a.printf("Delivered %s.", entry.Name)
-	_ = box.Remove(entry.ID) // or the router does
+	box.Told(entry)
 	return nil
 }
 
@@ -166,7 +171,7 @@ func outboxCommand(a *app) *cobra.Command {
 		rows := newTable(a.out)
 		for _, e := range entries {
 			standing := either(e.Delivered.IsZero(), "waiting: "+cmp.Or(e.Trouble, "not tried yet"), "delivered on "+e.Delivered.Format("2 January"))
-			fmt.Fprintf(rows, "%s\t%s\t%s\tto %s\t%s\n", e.ID.String()[:shortID], e.Name, folder.Size(e.Size), home.Redact(e.Host), standing)
+			fmt.Fprintf(rows, "%s\t%s\t%s\tto %s\t%s\n", e.ID.String()[:shortID], e.Name, folder.Size(e.Size), home.Redact(e.Hosts[0]), standing)
 		}
 		return errors.Join(rows.Flush(), unread)
 	}

@@ -23,7 +23,7 @@ func sweepFaults(t *testing.T, planted inboxtest.Fault, spooled bool) error {
 				if spooled {
 					return on, spoolHandler(NewSpool(on, second))
 				}
-				return on, &Handler{NewFolder(on, f.counted), terms}
+				return on, &Handler{NewFolder(on, f.counted, f.memory), terms}
 			}
 			on, h := start()
 			[]func(int){on.CutPowerAt, on.FillAt}[seed%2](step)
@@ -37,7 +37,7 @@ func sweepFaults(t *testing.T, planted inboxtest.Fault, spooled bool) error {
 				check(t, p.send(h))
 			}
 			record.Sent(p.text, []byte(p.text), inboxtest.Delivered)
-			_, err = new(Collector).Collect(t.Context(), dialTo(NewSpool(Machine, second).ForCollector()), NewFolder(inboxtest.NewDisk(0), f.counted), terms, false)
+			_, err = new(Collector).Collect(t.Context(), dialTo(NewSpool(Machine, second).ForCollector()), NewFolder(inboxtest.NewDisk(0), f.counted, f.memory), terms, false)
 			check(t, errors.Join(err, record.Empty(f.counted)))
 		}
 	}

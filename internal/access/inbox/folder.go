@@ -6,9 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -16,20 +18,45 @@ import (
 const (
 	ownPlace     = home.InboxPlace
 	receiptPlace = "receipts"
+	// EarlierPlace is for deliveries that the router once put in a folder which has since been lost or replaced.
+	EarlierPlace = "received before"
+	earlierMark  = "+" // starts the staged name of such a one
 )
 
 // A Folder is where the member finds what has been delivered, and may move or delete it at any time.
 //
 // A delivery takes three steps, each durable before the next. It is staged under its ID, it gets an empty receipt,
 // and it moves into the folder. The steps after the first are taken up again after any failure, and the receipt stops repeats.
-type Folder struct{ space }
+//
+// The router has a receipt of its own too. If only that remains, the member may or may not have the file still.
+// So it is taken again, and goes to EarlierPlace, where it cannot pass for a new one.
+type Folder struct {
+	space
+	memory string // the directory of the router's receipts
+}
 
 // Prepare makes a folder ready to receive. The router never does, so it writes nothing where a disk is not mounted.
 func Prepare(path string) error { return disk.MakeDir(filepath.Join(path, ownPlace, receiptPlace)) }
 
-// NewFolder does not touch the disk. A path must have only one Folder at a time.
-func NewFolder(on Disk, path string) *Folder {
-	return &Folder{space{disk: on, arriving: filepath.Join(path, ownPlace), counted: path}}
+// CopyReceipts lets a prepared folder go on where another has left off, if that is still there.
+func CopyReceipts(from, to string) error {
+	old, next := NewFolder(Machine, from, ""), NewFolder(Machine, to, "")
+	receipts, _ := os.ReadDir(old.receipts())
+	staged, _ := os.ReadDir(old.arriving)
+	for _, receipt := range receipts {
+		if slices.ContainsFunc(staged, func(unfinished fs.DirEntry) bool { return strings.Contains(unfinished.Name(), receipt.Name()) }) {
+			continue
+		}
+		if err := os.WriteFile(filepath.Join(next.receipts(), receipt.Name()), nil, 0o600); err != nil {
+			return err
+		}
+	}
+	return disk.SyncDir(next.receipts())
+}
+
+// NewFolder does not touch the disk. A path must have only one Folder at a time, but all may share a memory.
+func NewFolder(on Disk, path, memory string) *Folder {
+	return &Folder{space{disk: on, arriving: filepath.Join(path, ownPlace), counted: path}, memory}
 }
 
 // Check reports whether the folder is prepared and can be written.
@@ -70,11 +97,22 @@ func (f *Folder) take(d Delivery, terms Terms) error {
 		if repeat, err := f.settledHas(id()); repeat || err != nil {
 			return err
 		}
-		if err := draft.Install(id().String() + "-" + SafeName(d.Name)); err != nil {
+		staged, remembered := id().String()+"-"+SafeName(d.Name), f.memoryOf(id(), terms)
+		if earlier, _ := exists(remembered); earlier {
+			staged = earlierMark + staged
+		}
+		if err := draft.Install(staged); err != nil {
 			return err
 		}
+		// A router whose own disk is full still receives.
+		_ = errors.Join(disk.MakeDir(f.memory), f.disk.Write(remembered, strings.NewReader("")), f.disk.SyncDir(f.memory))
 		return f.settle()
 	})
+}
+
+// memoryOf returns the path of a router's receipt, which means nothing without the inbox's key.
+func (f *Folder) memoryOf(id ID, terms Terms) string {
+	return filepath.Join(f.memory, ID(claim.Derive(terms.Secret, "wick inbox receipt 1", id[:])).String())
 }
 
 func (f *Folder) takeSealed(id ID, sealed io.Reader, terms Terms) error {
@@ -95,21 +133,27 @@ func (f *Folder) Settle() error {
 func (f *Folder) settle() error {
 	staged, err := os.ReadDir(f.arriving)
 	for _, entry := range staged {
-		text, name, _ := strings.Cut(entry.Name(), "-")
+		unmarked, earlier := strings.CutPrefix(entry.Name(), earlierMark)
+		text, name, _ := strings.Cut(unmarked, "-")
+		into := f.counted
+		if earlier && err == nil {
+			into = filepath.Join(into, EarlierPlace)
+			err = disk.MakeDir(into)
+		}
 		if id, ok := ParseID(text); ok && err == nil {
-			err = f.finish(filepath.Join(f.arriving, entry.Name()), id, name)
+			err = f.finish(filepath.Join(f.arriving, entry.Name()), id, into, name)
 		}
 	}
 	return err
 }
 
-func (f *Folder) finish(staged string, id ID, name string) error {
+func (f *Folder) finish(staged string, id ID, into, name string) error {
 	for _, step := range []func() error{
 		func() error { return f.disk.SyncDir(f.arriving) }, // whoever staged it may have been killed before that
 		func() error { return f.disk.Write(filepath.Join(f.receipts(), id.String()), strings.NewReader("")) },
 		func() error { return f.disk.SyncDir(f.receipts()) },
-		func() error { return f.moveIn(staged, name) },
-		func() error { return f.disk.SyncDir(f.counted) },
+		func() error { return f.moveIn(staged, into, name) },
+		func() error { return f.disk.SyncDir(into) },
 		func() error { return f.disk.SyncDir(f.arriving) },
 	} {
 		if err := step(); err != nil {
@@ -119,12 +163,12 @@ func (f *Folder) finish(staged string, id ID, name string) error {
 	return nil
 }
 
-func (f *Folder) moveIn(staged, name string) error {
+func (f *Folder) moveIn(staged, into, name string) error {
 	for n := 1; ; n++ {
-		path := filepath.Join(f.counted, numbered(name, n))
+		path := filepath.Join(into, numbered(name, n))
 		if taken, err := exists(path); err != nil {
 			return err
-		} else if !taken {
+		} else if !taken && !strings.EqualFold(filepath.Base(path), EarlierPlace) {
 			return f.disk.Rename(staged, path)
 		}
 	}

@@ -49,7 +49,7 @@ func expect(t testing.TB, what string, got, want error) {
 }
 
 func newFolder(t testing.TB) (*Folder, *Handler) {
-	f := NewFolder(Machine, filepath.Join(t.TempDir(), "inbox"))
+	f := NewFolder(Machine, filepath.Join(t.TempDir(), "inbox"), t.TempDir())
 	check(t, Prepare(f.counted))
 	return f, &Handler{f, terms}
 }

@@ -166,9 +166,13 @@ func (c *Courier) try(ctx context.Context, id inbox.ID, asked bool, moved func()
 		return err
 	}
 	var reached atomic.Bool
-	to := inbox.Target{Moved: moved, Dial: func(ctx context.Context) (net.Conn, error) {
-		conn, err := c.mesh.Dial(ctx, e.Host)
-		reached.CompareAndSwap(false, err == nil || errors.Is(err, control.ErrRefused))
+	to := inbox.Target{Moved: moved, Dial: func(ctx context.Context) (conn net.Conn, err error) {
+		for _, host := range e.Hosts { // an inbox is silent to a link that is revoked
+			if conn, err = c.mesh.Dial(ctx, host); err == nil || errors.Is(err, control.ErrRefused) {
+				reached.Store(true)
+				break
+			}
+		}
 		return conn, err
 	}}
 	before := e.Note
@@ -186,7 +190,7 @@ func (c *Courier) try(ctx context.Context, id inbox.ID, asked bool, moved func()
 		e.Trouble = err.Error()
 	}
 	if e.Note != before {
-		c.outbox.note(e)
+		_ = c.outbox.note(e) // or it is sent again, and the inbox knows the repeat
 	}
 	return err
 }

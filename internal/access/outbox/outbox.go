@@ -4,7 +4,6 @@ package outbox
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,18 +17,19 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/inbox"
-	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 const (
-	version    = 1
-	noteSuffix = ".note"
+	version     = 1
+	noteSuffix  = ".note"
+	hostsSuffix = ".hosts"
 	// remembered is how long the member can look up a delivery that no command has seen succeed.
 	remembered = 7 * 24 * time.Hour
 )
 
-// An Outbox has a file for each delivery, named by its ID: a line of JSON, and the content. A note beside it says how that has fared.
+// An Outbox has a file for each delivery, named by its ID: a line of JSON, and the content.
+// A note beside it says how that has fared, and another file lists its links if it has several.
 type Outbox struct {
 	disk inbox.Disk
 	path string
@@ -43,7 +43,8 @@ type Entry struct {
 	Label
 	Note
 	ID    inbox.ID
-	start int64 // of the content
+	Hosts []string // all by which it was sent, the latest first
+	start int64    // of the content
 }
 
 // A Label never changes.
@@ -61,50 +62,10 @@ type Note struct {
 	Reached   int       `json:"reached,omitempty"` // how many attempts the inbox has seen
 	Trouble   string    `json:"trouble,omitempty"` // with the last attempt
 	Delivered time.Time `json:"delivered,omitzero"`
+	Told      bool      `json:"told,omitempty"` // see Sending
 }
 
 func (o Outbox) pathOf(id inbox.ID) string { return filepath.Join(o.path, id.String()) }
-
-// Add stores a copy of a file durably. If the outbox has that file for that inbox already, it returns
-// that entry, so a command that is run again after a failure delivers nothing twice.
-// vet can refuse the copy, which unlike the file cannot change afterwards.
-func (o Outbox) Add(host, name string, content *io.SectionReader, vet func(*io.SectionReader) error) (Entry, error) {
-	e := Entry{Label: Label{version, host, inbox.SafeName(name), content.Size(), inbox.NewNonce(), time.Now()}}
-	hashed := func(nonce home.Key) (inbox.Delivery, func() inbox.ID) {
-		return inbox.Delivery{Nonce: nonce, Name: e.Name, Content: io.NewSectionReader(content, 0, e.Size)}.Hashed()
-	}
-	earlier, _ := o.List() // one that cannot be read is not delivered either
-	for _, other := range earlier {
-		if other.Host == host && other.Name == e.Name && other.Size == e.Size {
-			d, id := hashed(other.Nonce)
-			if _, err := io.Copy(io.Discard, d.Content); err != nil || id() == other.ID {
-				return other, err
-			}
-		}
-	}
-	label, err := json.Marshal(e.Label)
-	if err = cmp.Or(err, disk.MakeDir(o.path)); err != nil {
-		return e, err
-	}
-	d, id := hashed(e.Nonce)
-	left := &io.LimitedReader{R: d.Content, N: e.Size}
-	copied, err := inbox.WriteDraft(o.disk, o.path, io.MultiReader(bytes.NewReader(append(label, '\n')), left))
-	defer copied.Discard()
-	if err == nil && left.N > 0 {
-		err = errors.New("the file has changed while it was being read")
-	}
-	if err != nil {
-		return e, err
-	}
-	e.ID, e.start = id(), int64(len(label)+1)
-	if err := e.withContent(copied.Path, vet); err != nil {
-		return e, err
-	}
-	if err := copied.Install(e.ID.String()); err != nil {
-		return e, errors.Join(err, o.Remove(e.ID))
-	}
-	return e, nil
-}
 
 func (e Entry) withContent(path string, use func(*io.SectionReader) error) error {
 	file, err := os.Open(path)
@@ -149,6 +110,9 @@ func (o Outbox) read(id inbox.ID) (Entry, error) {
 	}
 	note, _ := os.ReadFile(o.pathOf(id) + noteSuffix) // see Note
 	_ = json.Unmarshal(note, &e.Note)
+	if hosts, _ := os.ReadFile(o.pathOf(id) + hostsSuffix); json.Unmarshal(hosts, &e.Hosts) != nil || len(e.Hosts) == 0 {
+		e.Hosts = []string{e.Host}
+	}
 	return e, nil
 }
 
@@ -172,11 +136,12 @@ func (w whileKept) Read(p []byte) (int, error) {
 }
 
 // note stores an entry's Note. Once that says it is delivered, the content goes.
-func (o Outbox) note(e Entry) {
-	// After a failure the inbox is asked again, and says that it has the file.
-	if o.replace(e.ID.String()+noteSuffix, e.Note) == nil && !e.Delivered.IsZero() {
+func (o Outbox) note(e Entry) error {
+	err := o.replace(e.ID.String()+noteSuffix, e.Note)
+	if err == nil && !e.Delivered.IsZero() {
 		_ = o.replace(e.ID.String(), e.Label) // or it goes with the entry
 	}
+	return err
 }
 
 func (o Outbox) replace(name string, value any) error {
@@ -191,7 +156,7 @@ func (o Outbox) replace(name string, value any) error {
 
 // Remove takes an entry out, whether or not it was delivered.
 func (o Outbox) Remove(id inbox.ID) error {
-	for _, path := range []string{o.pathOf(id), o.pathOf(id) + noteSuffix} {
+	for _, path := range []string{o.pathOf(id), o.pathOf(id) + noteSuffix, o.pathOf(id) + hostsSuffix} {
 		if err := o.disk.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -204,7 +169,7 @@ func (o Outbox) sweep() {
 	files, _ := os.ReadDir(o.path) // most routers have no outbox
 	for _, file := range files {
 		path := filepath.Join(o.path, file.Name())
-		info, err := os.Stat(strings.TrimSuffix(path, noteSuffix))
+		info, err := os.Stat(strings.TrimSuffix(strings.TrimSuffix(path, noteSuffix), hostsSuffix))
 		if errors.Is(err, fs.ErrNotExist) || err == nil && strings.HasPrefix(file.Name(), inbox.Partial) && time.Since(info.ModTime()) > time.Hour {
 			_ = o.disk.Remove(path) // the next sweep tries again
 		}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -24,7 +25,16 @@ import (
 )
 
 func add(o Outbox, host, text string) (Entry, error) {
-	return o.Add(host, "a.txt", io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))), func(*io.SectionReader) error { return nil })
+	s, err := o.Begin()
+	if err != nil {
+		return Entry{}, err
+	}
+	defer s.End()
+	return addIn(s, host, text)
+}
+
+func addIn(s *Sending, host, text string) (Entry, error) {
+	return s.Add(host, "a.txt", io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))), func(*io.SectionReader) error { return nil })
 }
 
 func TestAFullDiskLeavesAFileWhollyInTheOutboxOrOut(t *testing.T) {
@@ -52,6 +62,31 @@ func TestOnlyTheSameFileForTheSameInboxIsARepeat(t *testing.T) {
 	}
 	if entries, err := o.List(); len(entries) != 3 {
 		t.Errorf("got %v, %v", entries, err)
+	}
+}
+
+func TestCommandsThatOverlapMakeOneDelivery(t *testing.T) {
+	o := In(inboxtest.NewDisk(1), t.TempDir())
+	var together sync.WaitGroup
+	for range 8 {
+		together.Go(func() { _, _ = add(o, "host", "text") })
+	}
+	together.Wait()
+	entries, err := o.List()
+	if len(entries) != 1 {
+		t.Fatalf("got %v, %v", entries, err)
+	}
+	quick, _ := o.Begin()
+	slow, _ := o.Begin()
+	quick.Told(entries[0])
+	quick.End()
+	if e, err := addIn(slow, "host", "text"); err != nil || e.ID != entries[0].ID {
+		t.Errorf("a command that began before the other ended sends anew: %v", err)
+	}
+	again, err := add(o, "host", "text")
+	slow.End()
+	if left, _ := o.List(); err != nil || again.ID == entries[0].ID || len(left) != 1 || left[0].ID != again.ID {
+		t.Errorf("a file that is sent again on purpose leaves %v: %v", left, err)
 	}
 }
 
@@ -160,7 +195,7 @@ func TestAnAttemptUnderWayDeliversNothingOnceItsEntryIsTakenOut(t *testing.T) {
 					unremoved = o.Remove(e.ID) // which Windows refuses while it is open
 				}
 				near, far := net.Pipe()
-				go server.ServeHTTP(ctx, far, &inbox.Handler{Store: inbox.NewFolder(inboxtest.NewDisk(1), received), Terms: terms})
+				go server.ServeHTTP(ctx, far, &inbox.Handler{Store: inbox.NewFolder(inboxtest.NewDisk(1), received, t.TempDir()), Terms: terms})
 				return near, nil
 			}})
 			synctest.Wait()

@@ -196,7 +196,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	d.volume.wake = newSignal()
 	d.problems.log, d.problems.current = log, map[string]string{}
 	d.descriptors.log = log
-	d.inboxes.disk = cmp.Or(options.Disk, inbox.Machine)
+	d.inboxes.disk, d.inboxes.memory = cmp.Or(options.Disk, inbox.Machine), dir.Path("received")
 	d.courier = outbox.NewCourier(ctx, outbox.In(d.inboxes.disk, dir.Path("")), courierMesh{d})
 	d.engine = engine.New(ctx, engine.Options{BeforeFlush: d.meter, Offline: d.offline, Contended: options.Contended})
 	return d

@@ -15,11 +15,12 @@ import (
 // inboxStores has one store for each path, which outlasts changes to the services that write there. It needs no lock.
 type inboxStores struct {
 	disk            inbox.Disk
+	memory          string // see inbox.NewFolder
 	folders, spools sync.Map
 }
 
 func (s *inboxStores) folder(path home.Path) *inbox.Folder {
-	found, _ := s.folders.LoadOrStore(path, inbox.NewFolder(s.disk, string(path)))
+	found, _ := s.folders.LoadOrStore(path, inbox.NewFolder(s.disk, string(path), s.memory))
 	return found.(*inbox.Folder)
 }
 
