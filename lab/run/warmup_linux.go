@@ -61,10 +61,10 @@ func (m *machine) warmUp(ctx context.Context) error {
 	if err := sleepUntil(ctx, launch); err != nil {
 		return err
 	}
-	if err := m.eachRouter(func(r *router) error { return r.start(ctx) }); err != nil {
+	limit := launch.Add(m.Warmup)
+	if err := m.startAll(ctx, limit); err != nil {
 		return err
 	}
-	limit := launch.Add(m.Warmup)
 	startup, err := m.awaitReadiness(ctx, launch, limit)
 	if err != nil {
 		return err
@@ -78,6 +78,27 @@ func (m *machine) warmUp(ctx context.Context) error {
 		return err
 	}
 	return m.eachRouter((*router).keepOldDisk)
+}
+
+// startAll starts the routers. If they have notices to load, which takes some far longer than others, their links
+// stay cut until all have done so. Otherwise the first would take their island for the mesh, and draw their guards from it.
+func (m *machine) startAll(ctx context.Context, limit time.Time) error {
+	start := func(r *router) error { return r.start(ctx) }
+	if m.w.Notices == 0 {
+		return m.eachRouter(start)
+	}
+	m.shaper.Follow(nil)
+	defer m.shaper.Follow(workload.NewState(m.w))
+	if err := m.eachRouter(start); err != nil {
+		return err
+	}
+	for _, r := range m.routers {
+		for p := r.process.Load(); p.health.Load() == nil && p.ctx.Err() == nil && time.Now().Before(limit); {
+			time.Sleep(readinessPoll)
+		}
+	}
+	m.say("the routers have loaded their directories")
+	return sleepUntil(ctx, m.peers.agree(ctx, meetLoaded, limit, launchLead))
 }
 
 func (m *machine) awaitReadiness(ctx context.Context, launch, limit time.Time) (record.Startup, error) {
@@ -107,7 +128,7 @@ func (m *machine) awaitReadiness(ctx context.Context, launch, limit time.Time) (
 			return startup, nil
 		case time.Now().After(nextWord):
 			m.say("warming up, %.0f s: %v", time.Since(launch).Seconds(), all)
-			nextWord = nextWord.Add(progressEvery)
+			nextWord = time.Now().Add(progressEvery)
 		}
 		if err := sleepUntil(ctx, time.Now().Add(readinessPoll)); err != nil {
 			return startup, err
