@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,6 +95,29 @@ func TestLaterPagesSkipTheHeraldsWhileTheShortcutLasts(t *testing.T) {
 	owner.hold(m.holding(key, 2, 2))
 	check("after a new claim", "a", false)
 	check("under that claim", "a", true)
+}
+
+func TestAShortcutToAHolderThatHasDiedCostsNoRetry(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 16, 1)
+	holders, reader := []*router{m.routers[3], m.routers[9]}, m.routers[14]
+	var served int
+	link := claim.Link{Block: m.startWithHolders(func(r *router, s *session.Stream) {
+		served = slices.Index(holders, r)
+		r.serve(s)
+	}, holders...)}
+	m.run(promised)
+	m.must("the first page ends", promised, reader.browse(link, "a").done)
+	m.run(time.Second)
+
+	left := holders[1-served]
+	holders[served].kill()
+	m.run(10 * time.Second)
+	before := reader.node.Counts().Retries
+	took := reader.browse(link, "a").from(left, promised)
+	if retries := reader.node.Counts().Retries - before; retries > 0 {
+		t.Errorf("the next page took %v and %d retries", took, retries)
+	}
 }
 
 func TestAnOldDiskWithAWrongClockRepeatsNoRequest(t *testing.T) {
