@@ -58,6 +58,7 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&f.AllBlocks, "all", false, "the other blocks exist and are read too, and all disks hold them from the start")
 	flags.IntVar(&f.Pages, "pages", 0, "with --length: pages that members fetch each second, of all the workload's blocks")
 	flags.BoolVar(&f.PageSizes, "page-sizes", false, "each block's page has a size of its own, from 10 to 60 KiB, which observers know")
+	flags.IntVar(&f.Shared, "shared", 0, "the percentage of --pages and of --flood that ask for a block's one shared document, which shelves may serve")
 	flags.IntVar(&f.Flood, "flood", 0, "observers crowd each block for 20 s, with this many downloads of about 120 KiB every 4 s")
 	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")
 	flags.IntVar(&f.Followed, "follower", 0, "each block has a second holder, which meets the first and copies this many changes")
@@ -92,7 +93,7 @@ func (f *leaksFlags) check() error {
 		return errors.New("--observers takes percentages above 0 and up to 50, such as 1,5,10")
 	case f.Coalitions < 1 || slices.Max(f.percents)*float64(f.Coalitions) > 100:
 		return errors.New("--coalitions must be at least 1, and they must fit in the mesh")
-	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Flood, f.Lured, f.Paired, f.Followed, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
+	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Flood, f.Shared, f.Lured, f.Paired, f.Followed, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
 		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
 	case f.Sleepers < 0 || f.Sleepers > 100 || f.Sleepers > 0 && f.Uptime == 0:
 		return errors.New("--sleepers is a percentage, and needs --uptime")

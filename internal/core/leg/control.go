@@ -47,7 +47,7 @@ func (d *Dialer) sealControl(door claim.Address, errand Errand, content []byte, 
 
 // Control sends one through the guest's door, and returns nil if the far door is unknown. The guest must be Up.
 func (g *Guest) Control(door claim.Address, path flow.Path, errand Errand, content []byte) *channel.Channel {
-	return g.control(branchSession, door, path, errand, content)
+	return g.control(g.end.Branch, door, path, errand, content)
 }
 
 // Upload is a Control whose bytes count in the window of a bundle. It returns nil unless that is the bundle of the guest's leg.
@@ -55,17 +55,17 @@ func (g *Guest) Upload(by *flow.Bundle, door claim.Address, errand Errand, conte
 	if l := g.Leg(); l == nil || by == nil || l.bundle != by {
 		return nil
 	}
-	return g.control(branchUpload, door, flow.Clear, errand, content)
+	return g.control(g.end.upload, door, flow.Clear, errand, content)
 }
 
-func (g *Guest) control(kind byte, door claim.Address, path flow.Path, errand Errand, content []byte) *channel.Channel {
+func (g *Guest) control(start func(header []byte) *flow.End, door claim.Address, path flow.Path, errand Errand, content []byte) *channel.Channel {
 	unit := ControlUnit
 	if errand == AskEcho && g.Role == Guard {
 		unit = headerUnit // a guard that passes only short exchanges must be seen to take it
 	}
 	c, wish, hello := g.d.sealControl(door, errand, content, unit)
 	if c != nil {
-		c.End = g.call(kind, &Call{Wish: wish, Plan: Plan{Path: path}, Heralds: [claim.MaxHeralds]claim.Address{door}}, hello)
+		c.End = start(append(fixed.Append(nil, &Call{Wish: wish, Plan: Plan{Path: path}, Heralds: [claim.MaxHeralds]claim.Address{door}}), hello...))
 	}
 	return c
 }

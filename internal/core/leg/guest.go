@@ -108,10 +108,8 @@ func (g *Guest) Leg() *Leg {
 }
 
 // Call has the door pass a hello or a record on. The guest must be Up.
-func (g *Guest) Call(call *Call, body []byte) *flow.End { return g.call(branchSession, call, body) }
-
-func (g *Guest) call(kind byte, call *Call, body []byte) *flow.End {
-	return g.end.session(kind, append(fixed.Append(nil, call), body...))
+func (g *Guest) Call(call *Call, body []byte) *flow.End {
+	return g.end.Branch(append(fixed.Append(nil, call), body...))
 }
 
 // Keeps reports whether l is or was one of the guest's legs.

@@ -97,7 +97,11 @@ func (l *Leg) namedBranch(kind byte, header []byte) (*flow.End, uint32) {
 	return end, id
 }
 
-// session starts one. The other end gets the header first.
+// Branch starts a session. The other end gets the header first.
+func (l *Leg) Branch(header []byte) *flow.End { return l.session(branchSession, header) }
+
+func (l *Leg) upload(header []byte) *flow.End { return l.session(branchUpload, header) }
+
 func (l *Leg) session(kind byte, header []byte) *flow.End {
 	end := l.branch(kind, header)
 	end.OnArrival = l.carried

@@ -49,7 +49,7 @@ func (b *serverEnd) visit(header []byte) *flow.End {
 	return v.end
 }
 
-func (b *serverEnd) upload(end *flow.End, id uint32) {
+func (b *serverEnd) reportOnUpload(end *flow.End, id uint32) {
 	b.reportOn(&visit{Report: flow.Report{ID: id}, end: end, upload: true})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/shelf"
 )
 
@@ -69,10 +70,7 @@ func (p *pool) noteLate() {
 		// A page that has been stalled for long has probably lost its reader.
 		stalled := v.pacer == nil && s.sent > s.acked && s.out.lent == 0 && s.stalled() && (!isPage || s.lag() < longestWait)
 		if (queued || stalled) && all.add(s) == lateVisitors {
-			if p.shelves[v.holder] == nil {
-				p.shelves[v.holder] = &shelves{Set: shelf.NewSet(&s.m.common, *v.holder.Shelves)}
-			}
-			p.shelves[v.holder].neededAt = now
+			s.m.openShelves(v.holder)
 		}
 		if open := p.shelves[v.holder]; stalled && isPage && pages.add(s) >= lateVisitors && open != nil && now >= open.pagesLateUntil {
 			if now >= open.pagesLateUntil+confirmWait {
@@ -85,12 +83,24 @@ func (p *pool) noteLate() {
 	maps.DeleteFunc(p.shelves, func(_ *Holder, open *shelves) bool { return now >= open.neededAt+shelf.Life })
 }
 
+func (m *Manager) openShelves(holder *Holder) *shelves {
+	if m.pool.shelves[holder] == nil {
+		m.pool.shelves[holder] = &shelves{Set: shelf.NewSet(&m.common, *holder.Shelves)}
+	}
+	open := m.pool.shelves[holder]
+	open.neededAt = m.Loop.Now()
+	return open
+}
+
 // Shelvable says that after skip more bytes comes a body of n that is the same for every reader who asks by that name.
 // Pieces are shared only between equal bodies of one name and service, so a wrong name costs only time.
 func (s *Stream) Shelvable(name string, skip, n uint64) {
 	v := s.visitor
 	if v == nil || n == 0 || v.holder.Shelves == nil || v.from.source.entry == (claim.Address{}) { // a reader with no entry would show itself to a shelf
 		return
+	}
+	if s.m.AlwaysShelve {
+		s.m.openShelves(v.holder).pagesLateUntil = sched.Never
 	}
 	if v.shelving == nil {
 		v.shelving = &shelving{}

@@ -8,7 +8,6 @@ import (
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/shelf"
 )
 
@@ -48,7 +47,7 @@ func (r *rig) openShelves(random *rand.Rand) {
 		Whole:  func() bool { return true },
 		Draw:   func() (claim.Address, bool) { return claim.Address{byte(1 + random.IntN(200))}, true },
 	}
-	r.server.pool.shelves[&r.holder] = &shelves{Set: shelf.NewSet(&r.server.common, *r.holder.Shelves), pagesLateUntil: sched.Never}
+	r.server.AlwaysShelve = true
 }
 
 // Each stream carries the same three answers one after another, with heads of its own.

@@ -34,6 +34,8 @@ type Study struct {
 	Probes                int // fetches of each block by each of the smallest coalitions
 	// Flood, if set, has observers begin so many downloads of each block at once, five times over. Its probes come meanwhile.
 	Flood int
+	// Shared is the percentage of those downloads, and of Pages, that ask for the same document of their block.
+	Shared int
 	// AllBlocks has the workload's other blocks exist and be read too, though their holders are not sought.
 	AllBlocks bool
 	// Lured is how many readers a hostile page makes fetch from many blocks at once.
@@ -138,6 +140,9 @@ func (s *Study) plan(base *workload.Workload) *plan {
 			Name: "pages", Start: firstProbe, End: lastProbe, PerS: s.Pages, Seed: s.Options.Seed,
 			Blocks: workload.BlockRange{Count: len(w.Blocks)}, Zipf: pageZipf, Sizes: []workload.Size{{Bytes: pageBytes, Weight: 1}},
 		}}
+		if s.Shared > 0 {
+			w.Loads[0].Documents, w.Loads[0].UniquePercent = 1, 100-s.Shared
+		}
 	}
 	if s.Followed > 0 {
 		p.addFollowers(s.Followed, s.Relay, firstProbe, lastProbe, random)
@@ -185,10 +190,14 @@ func (s *Study) flood(p *plan, from, to workload.Millis, random *rand.Rand) {
 	for i, block := range p.sought {
 		at := from + (to-from-bursts*gap)*workload.Millis(i)/workload.Millis(len(p.sought))
 		for n := range bursts * s.Flood {
-			p.fetches = append(p.fetches, workload.Fetch{
+			f := workload.Fetch{
 				At: at + workload.Millis(n/s.Flood*gap+random.IntN(gap/4)), Block: block,
 				Client: p.w.Observers[random.IntN(len(p.w.Observers))], Bytes: leastBytes + random.IntN(leastBytes),
-			})
+			}
+			if n*s.Shared%100 < s.Shared {
+				f.Document, f.Bytes = 1, leastBytes*3/2
+			}
+			p.fetches = append(p.fetches, f)
 		}
 		s.probe(p, []int{block}, at, at+bursts*gap, random.Uint64())
 	}
