@@ -507,6 +507,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
+| [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | wrong answer | 3 | fixed |
 | [backup-refuses-after-a-seizure](bugs/backup-refuses-after-a-seizure.md) | wrong answer | 3 | fixed |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |
 | [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | wrong answer | 3 | fixed |
@@ -696,6 +697,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | availability | 3 | fixed |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | fixed |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | fixed |
+| [shortcut-outlives-its-guard](bugs/shortcut-outlives-its-guard.md) | availability | 3 | fixed |
 | [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | availability | 3 | fixed |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |

@@ -179,6 +179,20 @@ func TestEveryBugIsListedAndEveryOpenOneHasATest(t *testing.T) {
 	}
 }
 
+func TestEveryLimitIsStatedInTheManual(t *testing.T) {
+	bugs, unread := readBugs(os.DirFS(root))
+	threats, noThreats := os.ReadFile(root + "docs/threat-model.md")
+	promises, noPromises := os.ReadFile(root + "docs/promises.md")
+	if err := errors.Join(unread, noThreats, noPromises); err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range inState(bugs, "limit") {
+		if !strings.Contains(string(threats)+string(promises), "/bugs/"+b.name+".md") {
+			t.Errorf("neither the threat model nor the promises link to the limit %s", b.name)
+		}
+	}
+}
+
 func TestTheListsFollowTheBugs(t *testing.T) {
 	bugs := []bug{
 		{name: "kept", state: "open", sees: "It leaks.", harm: slices.Index(harms, "exposure")},
