@@ -49,3 +49,7 @@ In `crowd-300` the slow pages are those around the deaths of a central router an
 ## Not done
 
 Study N named 4.6% of busy owners both with the second version and without shelves. No leak study has an analysis that uses what a shelf or an entry learns from orders. Answers with no stated length are never shelved. A revocation does not change the pieces' keys.
+
+## The question for more machines
+
+Half the warm-up of one run with 9,000 routers took 11 processor minutes, so one machine cannot play the dozen that are needed. Do shelves hold there as they do among 1,500, and do admission or shelves move leak studies C, H, J and N beyond their noise?
