@@ -106,7 +106,7 @@ func TestAnOwnerThatReturnsBehindALongLossyLineAnswersItsBacklog(t *testing.T) {
 			slowest = max(slowest, page.from(owner, 3*time.Minute)-max(0, back-page.began))
 		}
 		t.Log(seed, slowest)
-		if slowest > time.Minute {
+		if slowest > promised {
 			t.Fail()
 		}
 	}

@@ -1,0 +1,19 @@
+# Copies on long, lossy lines
+
+**Problem.** The audit's plan `return` sometimes had requests that took over 30 s. We suspected admission, and the order of late pages. Neither was the cause.
+A model of that plan in virtual time showed that the slowest request nearly always began or ended behind one link, with a round trip of 1.2 s and 5% loss. In the median run it took 21 s.
+
+A tunnel delivers in order. With 100 packets in flight, that link always had a loss among them, so each crossing took 1.8 s and not 0.6, and longer when the repair was lost too. Probes of legs took 3 to 4 s.
+A router that returns needs about ten crossings to catch up and open its legs, and a page needs four more, or up to sixteen if a guard or herald lies on the wrong side.
+
+| Rule | Seeds | Slowest request: median run; worst run, s |
+| --- | --- | --- |
+| One copy | 12 | 21.2; 31.3 |
+| A lost payload goes again twice | 32 | 19.2; 27.7 |
+| That, and every payload twice, with no limit | 24 | 12.8; 16.6 |
+| **The same, while under half of the path's rate is used** | 128 | 12.8; 21.1 |
+
+The last two rows had unlisted blocks among the public ones.
+
+**Limits.** Only paths with a round trip of 400 ms get copies, since [shorter ones gain little](tunnel-congestion.md#no-forward-error-correction). New payloads get them from 1% of loss.
+Such a path then sends twice the bytes until it is half full, unless either friend is thrifty. Parity packets would cost less, but need a new frame, and were not built. Nor was delivery out of order, which would end the stalls of other flows only.
