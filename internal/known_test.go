@@ -63,25 +63,26 @@ func TestRequestsAreAnsweredOnOverloadedLinks(t *testing.T) {
 	if !*rough {
 		t.Skip("needs -rough")
 	}
-	knownbug.Expect(t, "uploads-crawl-on-overloaded-links", audit(t, "rough", "4410982", "answered"))
+	knownbug.Expect(t, "uploads-crawl-on-overloaded-links", audit(t, "rough", "4410982", "answered", "uploads-crawl-on-overloaded-links"))
 }
 
 func TestFilesAreServedAsFirstHoldersComeAndGo(t *testing.T) {
 	if !*followers {
 		t.Skip("needs -followers")
 	}
-	knownbug.Unsteady(t, "follower-refuses-page-as-first-returns", audit(t, "followers", "9", "served"))
+	knownbug.Unsteady(t, "follower-refuses-page-as-first-returns", audit(t, "followers", "9", "served", "follower-refuses-page-as-first-returns"))
 }
 
-// audit plays a plan, and returns the breaches of one check.
-func audit(t *testing.T, plan, seed, check string) error {
-	out, _ := exec.CommandContext(t.Context(), "../audit/run", "--plan", plan, "--seed", seed, "--out", t.TempDir()).CombinedOutput()
-	verdict := regexp.MustCompile(`(?m)^` + check + ` +(\d+) +(\d+) `).FindSubmatch(out)
-	if verdict == nil {
-		t.Fatalf("the audit gave no verdict:\n%s", out)
+// audit plays a plan, and returns the breaches of one check that look like a bug's. One that looks like no open bug's fails the test.
+func audit(t *testing.T, plan, seed, check, bug string) error {
+	command := exec.CommandContext(t.Context(), "audit/run", "--plan", plan, "--seed", seed, "--out", t.TempDir(), "--known", "journal/bugs")
+	command.Dir = ".."
+	out, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v:\n%s", err, out)
 	}
-	if string(verdict[2]) != "0" {
-		return fmt.Errorf("%s of %s cases broke the check %s", verdict[2], verdict[1], check)
+	if breaches := regexp.MustCompile(`(?m)^known bug ` + bug + `: (\d+ of the breaches of ` + check + `)$`).FindSubmatch(out); breaches != nil {
+		return errors.New(string(breaches[1]))
 	}
 	return nil
 }

@@ -1,9 +1,9 @@
 // Command skips reads the output of `go test -json`. It prints what `go test` would have, and
 // then each test that was skipped, with the reason. With -strict, only a known bug is a good reason.
+// If the tests fall silent or are ended, it prints what those that are unfinished have said.
 package main
 
 import (
-	"bufio"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -11,15 +11,19 @@ import (
 	"io"
 	"maps"
 	"os"
+	"os/signal"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 )
 
 func main() {
 	strict := flag.Bool("strict", false, "fail if a test is skipped for want of something")
 	allow := flag.String("allow", "^$", "a pattern for reasons that pass even then")
 	flag.Parse()
+	signal.Ignore(os.Interrupt, syscall.SIGTERM) // the end of go test ends our input
 	lacking, err := report(os.Stdout, os.Stdin, regexp.MustCompile(*allow))
 	if err == nil && lacking > 0 && *strict {
 		err = fmt.Errorf("%d tests were skipped, on a machine that should run them all", lacking)
@@ -43,20 +47,32 @@ var (
 func report(w io.Writer, events io.Reader, allowed *regexp.Regexp) (lacking int, err error) {
 	outputs, failed := map[string]map[string]string{}, false // by package and test
 	var skips []string
-	for lines := json.NewDecoder(bufio.NewReader(events)); ; {
+	printUnfinished := func() {
+		for _, name := range slices.Sorted(maps.Keys(outputs)) {
+			for _, test := range slices.Sorted(maps.Keys(outputs[name])) {
+				fmt.Fprintf(w, "UNFINISHED %s %s\n%s", name, test, outputs[name][test])
+			}
+		}
+	}
+	for lines := json.NewDecoder(watched{events, printUnfinished}); ; {
 		var e event
-		if err := lines.Decode(&e); errors.Is(err, io.EOF) {
+		if err := lines.Decode(&e); errors.Is(err, io.EOF) && len(outputs) == 0 {
 			break
 		} else if err != nil {
-			return 0, err
+			printUnfinished()
+			return 0, fmt.Errorf("the tests did not finish: %w", err)
+		}
+		if e.Package == "" { // the compiler's
+			fmt.Fprint(w, e.Output)
+			continue
 		}
 		if outputs[e.Package] == nil {
 			outputs[e.Package] = map[string]string{}
 		}
 		tests := outputs[e.Package]
 		switch {
-		case e.Action == "build-output":
-			fmt.Fprint(w, e.Output)
+		case e.Action == "run":
+			tests[e.Test] += ""
 		case e.Action == "output" && !framing.MatchString(e.Output):
 			tests[e.Test] += e.Output
 		case e.Action != "pass" && e.Action != "skip" && e.Action != "fail":
@@ -64,6 +80,7 @@ func report(w io.Writer, events io.Reader, allowed *regexp.Regexp) (lacking int,
 			// What is left has failed, or was still running when the package did.
 			failed = failed || e.Action == "fail"
 			printLeft(w, tests)
+			delete(outputs, e.Package)
 		case e.Action != "fail":
 			for _, reason := range reasons(tests[e.Test]) {
 				skips = append(skips, fmt.Sprintf("skipped %s.%s: %s\n", e.Package, e.Test, reason))
@@ -99,4 +116,22 @@ func reasons(output string) (all []string) {
 		all = append(all, reason)
 	}
 	return all
+}
+
+const longSilence = 3 * time.Minute
+
+// watched is a reader that calls silent once a read has waited for longSilence.
+type watched struct {
+	io.Reader
+	silent func()
+}
+
+func (r watched) Read(p []byte) (int, error) {
+	done := make(chan struct{})
+	timer := time.AfterFunc(longSilence, func() { r.silent(); close(done) })
+	n, err := r.Reader.Read(p)
+	if !timer.Stop() {
+		<-done
+	}
+	return n, err
 }

@@ -2,12 +2,15 @@ package main
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestEverySkipIsNamedAndNoFailureIsLost(t *testing.T) {
@@ -41,4 +44,23 @@ func TestEverySkipIsNamedAndNoFailureIsLost(t *testing.T) {
 			t.Errorf("%s: %d lacking, error %v, and printed:\n%s", c.body, lacking, err, &printed)
 		}
 	}
+}
+
+func TestATestThatHangsIsShown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		events, tests := io.Pipe()
+		go func() {
+			_, _ = io.WriteString(tests, `{"Action":"run","Package":"sample","Test":"TestMute"}
+				{"Action":"output","Package":"sample","Test":"TestIt","Output":"last words"}`)
+			time.Sleep(2 * longSilence)
+			tests.Close()
+		}()
+		var printed strings.Builder
+		_, err := report(&printed, events, nil)
+		for _, want := range []string{"UNFINISHED sample TestMute", "last words"} {
+			if err == nil || strings.Count(printed.String(), want) != 2 { // in the silence, and at the end
+				t.Errorf("error %v, and printed:\n%s", err, &printed)
+			}
+		}
+	})
 }
