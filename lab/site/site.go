@@ -23,7 +23,8 @@ const (
 	sharedPath = "/document/%d/bytes/%d"
 	textSuffix = ".txt"
 	// fetchField tells a service which fetch wants a document that all readers ask for by one path.
-	fetchField = "Lab-Fetch"
+	// A field that browsers do not send might hold a credential, and would keep the request out of the hello.
+	fetchField, fetchPrefix = "User-Agent", "wick-lab-fetch/"
 )
 
 // Path returns the path of a fetch's document.
@@ -42,7 +43,7 @@ func Path(f workload.Fetch) string {
 func Request(f workload.Fetch, host string) (*http.Request, error) {
 	path, header := Path(f), http.Header{}
 	if f.Document > 0 {
-		header.Set(fetchField, strconv.Itoa(f.ID))
+		header.Set(fetchField, fetchPrefix+strconv.Itoa(f.ID))
 	}
 	request, err := http.NewRequest(http.MethodGet, "http://"+net.JoinHostPort(host, strconv.Itoa(FirstPort+f.Service))+path, nil)
 	if err == nil {
@@ -55,7 +56,7 @@ func Request(f workload.Fetch, host string) (*http.Request, error) {
 func Asked(request *http.Request, block, service int) (f workload.Fetch, err error) {
 	path, text := strings.CutSuffix(request.URL.Path, textSuffix)
 	f = workload.Fetch{Block: block, Service: service, Text: text}
-	if id := request.Header.Get(fetchField); id != "" {
+	if id, shared := strings.CutPrefix(request.Header.Get(fetchField), fetchPrefix); shared {
 		_, err = fmt.Sscanf(id+path, "%d"+sharedPath, &f.ID, &f.Document, &f.Bytes)
 	} else {
 		_, err = fmt.Sscanf(path, uniquePath, &f.ID, &f.Bytes)

@@ -121,6 +121,21 @@ func TestShelvesThatFailAtThePeakCostOnlyTime(t *testing.T) {
 	}
 }
 
+func TestHeraldsThatDieAtThePeakCostOnlyTime(t *testing.T) {
+	c := newCrowdedSite(t, 1)
+	all, record, dead := c.crowd(50, 15, 5), c.routers[0].record(c.block), 0
+	for _, herald := range record.Beacon.Heralds() {
+		if r := c.doorOwner(herald); r.number > 0 && r.number < 8 && dead < 2 { // the readers and a way to the holder are left
+			r.kill()
+			dead++
+		}
+	}
+	c.allCome(append(all, c.crowd(50, 15, 3)...), 15*time.Second) // the leg would take 25 s
+	if dead < 2 {
+		t.Errorf("only %d have died", dead)
+	}
+}
+
 func TestOneOfTwoHoldersServesTheCrowdWhenTheOtherDiesAtItsPeak(t *testing.T) {
 	c := newCrowdedSite(t, 2)
 	before := c.crowd(50, 15, 10)

@@ -235,7 +235,8 @@ func (s *Stream) sendOrder(a *attachment, start uint64, loan *shelf.Loan) {
 	if a.sent >= s.answerEnd {
 		a.answer = 0
 	}
-	v.pacer, v.begun, v.shelving.neededAt = nil, true, s.m.Loop.Now()
+	v.shelving.neededAt = s.m.Loop.Now()
+	s.goesAhead()
 	if q := s.m.pool.pacers[a.channel.End.Bundle()]; q != nil {
 		q.earn(int(loan.Length))
 	}

@@ -140,8 +140,16 @@ func (s *Stream) awaitsRoom(b *flow.Bundle, size int) bool {
 		}
 		return true
 	}
-	v.pacer, v.begun = nil, true
+	s.goesAhead()
 	return false
+}
+
+// goesAhead notes that a visitor's bytes are leaving, whether or not it had its turn.
+func (s *Stream) goesAhead() {
+	if q := s.visitor.pacer; q != nil {
+		q.waiting = slices.DeleteFunc(q.waiting, func(other *Stream) bool { return other == s })
+	}
+	s.visitor.pacer, s.visitor.begun = nil, true
 }
 
 func (q *pacer) run() {

@@ -30,12 +30,12 @@ type pieces struct {
 type held struct {
 	fetch  *shelf.Fetch
 	bulk   bool
-	record []byte
+	record []byte // or the piece's head. That waits too, so that any other holder can still give the whole answer
 }
 
 func (h *held) cost() int {
 	if h.fetch != nil {
-		return shelf.MaxPiece
+		return shelf.MaxPiece + len(h.record)
 	}
 	return heldCost + len(h.record)
 }
@@ -69,9 +69,6 @@ func (s *Stream) takeOrder(a *attachment, record []byte) error {
 	if !ok || s.dialer == nil || int(o.Head) > len(rest) || a.pieces.orders >= maxOrders {
 		return errRecord
 	}
-	if err := s.inOrder(a, append([]byte{recordData}, rest[:o.Head]...)); err != nil {
-		return err
-	}
 	f := shelf.Get(o.Order, func(door claim.Address, hello []byte) *channel.Channel {
 		return s.m.AskShelf(s.link.Block, s.service, door, hello)
 	})
@@ -81,7 +78,7 @@ func (s *Stream) takeOrder(a *attachment, record []byte) error {
 	}
 	f.End().Watch(&s.task)
 	a.pieces.orders++
-	return s.keep(a, held{fetch: f, bulk: o.Bulk})
+	return s.keep(a, held{fetch: f, bulk: o.Bulk, record: slices.Clone(rest[:o.Head])})
 }
 
 // inOrder takes data or an end, which wait for any piece before them.
@@ -107,7 +104,7 @@ func (s *Stream) takePieces(a *attachment) (err error) {
 		case piece != nil:
 			s.forgetPiece(p)
 			s.heard = now
-			s.ackOwed, err = true, s.take(a, piece)
+			s.ackOwed, err = true, s.take(a, append(first.record, piece...))
 		case missed == nil && now < until:
 			s.m.Loop.By(&s.task, until)
 			return nil

@@ -103,7 +103,7 @@ func (e *Evidence) firstHop(v Visit) (first passage, seen bool) {
 
 // withPiece returns the bytes that a flow brought back, or else those of the piece that its reader then fetched from a shelf.
 func (e *Evidence) withPiece(first passage) int64 {
-	const longestOrder, longestGap = 2 << 10, 500 * time.Millisecond
+	const longestOrder, longestGap = 2 << 10, 1500 * time.Millisecond
 	if replied := first.Start + first.Reply; 0 < first.Back && first.Back < longestOrder {
 		for _, p := range e.passagesBetween(replied, replied+longestGap) {
 			if p.crossing == first.crossing && p.Back >= longestOrder {
