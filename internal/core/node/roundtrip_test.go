@@ -20,28 +20,28 @@ func TestAPageTakesOneTripThroughWrongClocksRestartsAndSecondHolders(t *testing.
 		early = s.EarlyStamp() != 0
 		r.serve(s)
 	}, first, second)
-	check := func(when string, from *router, want bool) {
+	check := func(when string, from *router) {
 		t.Helper()
-		if took := reader.fetch(block, 50).from(from, promised); early != want {
-			t.Errorf("%s: served from the hello: %v, in %v", when, early, took)
+		if took := reader.fetch(block, 50).from(from, promised); !early {
+			t.Errorf("%s: not served from a hello, in %v", when, took)
 		}
 	}
 	m.run(promised)
 	first.kill()
 	m.run(10 * time.Second)
-	check("at the holder that signed no beacon", second, true)
+	check("at the holder that signed no beacon", second)
 
 	second.kill()
 	first.skew -= 600
 	first.start()
 	m.run(35 * time.Second)
-	check("after a restart with the clock set back", first, true)
+	check("after a restart with the clock set back", first)
 
 	first.kill()
 	first.dayKeys.Content = nil
 	first.start()
 	m.run(35 * time.Second)
-	check("without its keys", first, false)
+	check("without its keys", first)
 }
 
 // browse fetches a page as part of a user's visit.

@@ -107,8 +107,8 @@ func (s *Stream) takeVisitKey(a *attachment, body []byte) error {
 	return nil
 }
 
-// giveVisitKey returns the record that has a new one.
-func (m *Manager) giveVisitKey() []byte {
+// newVisitKey returns one that only encrypts. It admits nobody, so it may go to a reader whose pass has not been seen.
+func (m *Manager) newVisitKey() *visitKey {
 	secret := &m.visits.secrets[0]
 	if *secret == [32]byte{} {
 		_, _ = m.Source.Read(secret[:])
@@ -116,7 +116,7 @@ func (m *Manager) giveVisitKey() []byte {
 	}
 	var id keyID
 	_, _ = m.Source.Read(id[:])
-	return fixed.Append(append(m.buffer(), recordVisitKey), deriveVisitKey(*secret, id))
+	return deriveVisitKey(*secret, id)
 }
 
 func deriveVisitKey(secret [32]byte, id keyID) *visitKey {
