@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lanternwick.org/wick/audit/record"
@@ -62,9 +63,21 @@ func (h *history) deadline(q *record.Request) record.Time {
 
 // gaveUpAlone reports whether a request ran out of time before its reader had a friend again, or was told that it has none.
 func (h *history) gaveUpAlone(q *record.Request) bool {
-	offline := slices.ContainsFunc(h.spells[q.Reader], func(s spell) bool { return s.from+offlineLimit <= q.End && q.End-tunnelLimit < s.until })
+	offline := slices.ContainsFunc(h.spells[q.Reader], func(s spell) bool {
+		return s.from+offlineLimit <= q.End && q.End-tunnelLimit < s.until && toldOffline(q, s)
+	})
 	timedOut := q.Begin+giveUpLimit <= q.End && h.epochs[h.epochAt(q.End)].alone(q.Reader)
 	return q.By == nil && q.End < h.deadline(q) && (timedOut || offline)
+}
+
+// toldOffline reports whether a request ended with the answer that no friend is up, as far as its way in can say that.
+// SOCKS has only a code for it. A connection that the proxy granted before the router was offline can only be reset,
+// and Linux reports that once: if a write was told, the read sees an end.
+func toldOffline(q *record.Request, s spell) bool {
+	says := func(text string) bool { return strings.Contains(q.Error, text) }
+	granted := (q.Via == "socks" || q.Via == "connect") && q.Begin < s.from+offlineLimit
+	return says("no friend up") || q.Via == "socks" && says("host unreachable") ||
+		granted && (says("connection reset") || says("unexpected EOF") && !repeatable(q.Order))
 }
 
 // hasNoTunnel reports whether a router has been alone for long enough to know it.

@@ -225,10 +225,46 @@ func TestOnlyTheTimeAloneIsExcusedAndNothingIsAnsweredInIt(t *testing.T) {
 		at := func(seconds float64) record.Time { return q.Begin + time.Duration(seconds*float64(time.Second)) }
 		faults[0].At, faults[1].At, r.Arrivals[own].At, q.Answered, q.End = at(c.cut), at(c.mend), at(c.arrival), at(c.arrival), at(c.end)
 		if c.arrival == none {
-			q.By, r.Arrivals = nil, r.Arrivals[:own]
+			q.By, q.Error, r.Arrivals = nil, offline, r.Arrivals[:own]
 		}
 		if got := broken(t, r); !slices.Equal(got, c.broken) {
 			t.Errorf("%s: broken are %v, not %v", c.name, got, c.broken)
+		}
+	}
+}
+
+const offline = "the site cannot be reached just now: your router is offline, with no friend up"
+
+func TestAnOfflineReaderIsExcusedOnlyIfItWasToldSo(t *testing.T) {
+	const timeout, reset = "the proxy says 504 Gateway Timeout: wick: ", "read: connection reset by peer"
+	for _, c := range []struct {
+		via     string
+		kind    record.Kind
+		alone   time.Duration // for so many seconds when it asked
+		error   string
+		excused bool
+	}{
+		{"http", record.Get, 20, timeout + offline, true},
+		{"connect", record.Get, 20, timeout + offline, true},
+		{"control", record.Datagrams, 20, offline, true},
+		{"socks", record.Get, 20, "unknown error host unreachable", true},
+		{"socks", record.Get, 0, reset, true},
+		{"connect", record.Upload, 0, "unexpected EOF", true},
+
+		{"http", record.Get, 20, timeout + "the site cannot be reached just now", false},
+		{"http", record.Get, 20, "the proxy says 502 Bad Gateway: wick: nothing is published on that port", false},
+		{"http", record.Get, 0, reset, false},
+		{"control", record.Datagrams, 20, "nobody on this network has claimed that link's site", false},
+		{"socks", record.Get, 20, "unknown error connection refused", false},
+		{"socks", record.Get, 20, reset, false},
+		{"connect", record.Get, 0, "unexpected EOF", false},
+	} {
+		r := sample(t)
+		q, faults := &r.Requests[own], r.Faults[len(r.Faults)-2:]
+		faults[0].At, q.End = q.Begin-c.alone*time.Second, q.Begin+18*time.Second
+		q.Via, q.Kind, q.By, q.Error, r.Arrivals = c.via, c.kind, nil, c.error, r.Arrivals[:own]
+		if got := broken(t, r); slices.Contains(got, "answered") == c.excused {
+			t.Errorf("%+v: broken are %v", c, got)
 		}
 	}
 }
