@@ -86,7 +86,7 @@ func playCommand(known *string) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&name, "plan", "full", "full, short, uneven, rough, outside (load only: you cut the power, and run this again), or a scene: "+strings.Join(plan.Scenes(), ", "))
+	flags.StringVar(&name, "plan", "full", "full, short, uneven, rough, outside or outside-inboxes (load only: you cut the power, and run this again), or a scene: "+strings.Join(plan.Scenes(), ", "))
 	flags.Uint64Var(&seed, "seed", 0, "of the graph and the faults (default: a new one)")
 	flags.IntVar(&routers, "routers", 0, "in all (default: the plan's)")
 	flags.DurationVar(&length, "length", 0, "a shorter time for the same faults, such as 90s (default: the plan's)")

@@ -89,6 +89,15 @@ var checks = []struct {
 	{"mirror", "A mirror succeeds while its router runs and a holder is joined to it", mirrorsSucceed},
 	{"forward", "A mirror's file never goes back to an older version", mirrorsGoForward},
 	{"mounted", "Nothing is written in the place of a disk that is not mounted", mountPointsStayEmpty},
+	{"restored", "Files that come back from followers are those of the time asked for, to within 15 s, or wick names them", restoresAreTrue},
+	{"one-trip", "Over a quarter of the pages of visits travel with the hello, also those with a cookie", pagesTakeOneTrip},
+	{"shelved", "A crowd gets more bytes than its site sends", crowdsGetMoreThanTheLine},
+	{"delivered", "An inbox ends with each file that was called delivered, with none twice, and never shows any other or a part of one", deliveredIsStoredOnce},
+	{"queued", "A file that waits in an outbox stays there until it has arrived", queuedIsKept},
+	{"taken", "A file that is sent to an inbox within reach is delivered within 30 s", inboxesTakeFiles},
+	{"sealed", "An inbox's second router has no file's name or text on its disk", relayedIsSealed},
+	{"welcome", "An invitation makes one friend, and none once it is used, withdrawn or expired", invitationsWorkOnce},
+	{"silent", "A router sends no byte to a guest whose invitation is void", voidInvitationsGetSilence},
 	{"upgraded", "After an upgrade, all that a member had set up works as before", upgradeLosesNothing},
 	{"discreet", "A log names no block and no router but friends, and files are their owner's alone", tracesAreDiscreet},
 	{"runs", "No router crashes, or fails to start or stop", noCrashes},
@@ -161,6 +170,12 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if h.Edits != nil {
 		requests["file"], requests["mirror"] = len(h.Readings), len(h.Copies)
+	}
+	parcels, _ := h.parcels()
+	for kind, count := range map[record.Kind]int{"parcel": len(parcels), "join": len(h.Joinings), "restore": len(h.Restorations)} {
+		if count > 0 {
+			requests[kind] = count
+		}
 	}
 	fmt.Fprintf(w, "plan %s, seed %d: %d routers, %d links, %d machines\n", h.Plan, h.Seed, h.Routers, len(h.Links), h.Machines)
 	fmt.Fprintf(w, "faults: %s\nrequests: %s\n%s\n%s\n\n", tally(faults), tally(requests), h.waits(), h.usage(0, never))

@@ -171,6 +171,9 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 	for _, c := range folderCases {
 		planted[c.check] = true
 	}
+	for _, c := range featureCases {
+		planted[c.check] = true
+	}
 	for _, c := range checks {
 		if !planted[c.name] {
 			t.Errorf("no fault is planted for %s", c.name)

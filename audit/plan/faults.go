@@ -62,6 +62,27 @@ const (
 	Crowd   // another program takes all the room on that disk
 	Uncrowd // and gives it back
 	Rewrite // a file of its folder that otherwise never changes
+
+	Roam   // from page to page of block Other, until the plan ends
+	Throng // asks block Other for a few documents, as a crowd would, until the plan ends
+
+	Skim       // as Browse, with no two files in one visit, so that every holder is asked
+	CopyFolder // that it publishes
+	Settle     // stops editing, and waits until a follower is in step
+	OldFolder  // puts the copy back
+	Republish  // its folder on a new router, and invites the followers again
+	Rejoin     // Other's folder or inbox, by that invitation
+	FetchBack  // its folder's files from the followers, and goes on editing
+	Recall     // restores its site as of earlier times, until the plan ends
+
+	LoseInbox    // and all that it has received
+	RecoverInbox // from the phrase, and invites the second router again
+	RenewInbox   // rekeys it
+	RetireRelay  // Other, which is its inbox's second router
+
+	Invite   // a friend
+	Withdraw // that invitation
+	Join     // Other new routers try it at once
 )
 
 // Step is an action at a time. Each router takes its steps one after another.
@@ -255,7 +276,7 @@ func (p *Plan) badDisks(from, until float64) {
 
 // wrongClocks last until the rolling restart, which sets them right again.
 func (p *Plan) wrongClocks(from float64) {
-	const hour, year = 3600, 365 * 24 * 3600
+	const year = 365 * day
 	offsets := []int{-10, 2, hour, -hour, 10 * year, -30 * year, 10, -19}
 	for i, r := range p.rand.Perm(p.Routers)[:p.Routers/3] {
 		at := from + 4*p.rand.Float64()

@@ -34,6 +34,9 @@ type Plan struct {
 	Heirs     [][2]int // block and router, for each Rekey step
 	Steps     []Step   // in order of time
 	Length    time.Duration
+	// Inboxes has the second routers of each router with an inbox, to which the Senders keep sending files.
+	Inboxes map[int][]int
+	Senders []int
 	// Load is the GETs a second at each router, Claims the new blocks a second in all.
 	Load, Claims float64
 	// Strangers also try links that they were not given, and owners revoke one.
@@ -81,9 +84,11 @@ func New(name string, seed uint64, routers int) (*Plan, error) {
 		"rough":   {Routers: 24, Length: 200 * time.Second, Load: 1.5, Claims: 3},
 		"short":   {Routers: MinRouters, Length: 28 * time.Second, Load: 1.5, Claims: 3},
 		"outside": {Routers: 24, Length: 180 * time.Second, Load: 1.5, Claims: 12},
+
+		"outside-inboxes": {Routers: MinRouters, Length: 180 * time.Second, Load: 0.3, Claims: 1, Inboxes: map[int][]int{0: nil, 1: {5}, 2: {3}}, Senders: []int{6, 7, 8, 9, 10, 11}},
 	}[name]
 	if !ok {
-		return nil, fmt.Errorf("there is no plan %q: choose full, short, uneven, rough, outside, %s", name, strings.Join(Scenes(), ", "))
+		return nil, fmt.Errorf("there is no plan %q: choose full, short, uneven, rough, outside, outside-inboxes, %s", name, strings.Join(Scenes(), ", "))
 	}
 	if routers != 0 {
 		p.Routers = routers
@@ -110,7 +115,9 @@ func New(name string, seed uint64, routers int) (*Plan, error) {
 			p.addWith(64, (block+p.Routers/2)%p.Routers, Knock, block)
 		}
 	}
-	if name != "outside" {
+	if p.Inboxes != nil {
+		p.Aims = []string{"delivered"}
+	} else if name != "outside" {
 		p.drawFaults(cast)
 		p.Aims = append([]string{"alone", "informed", "rekey"}, everyAim...)
 	}

@@ -22,6 +22,13 @@ var scenes = map[string]func(*Plan){
 	"overload":      (*Plan).stageOverload,
 	"followers":     (*Plan).stageFollowers,
 	"upgrade-first": (*Plan).stageEstrangedUpgraders,
+
+	"visits":      (*Plan).stageVisits,
+	"crowds":      (*Plan).stageCrowds,
+	"inboxes":     (*Plan).stageInboxes,
+	"invitations": (*Plan).stageInvitations,
+	"merges":      (*Plan).stageMerges,
+	"histories":   (*Plan).stageHistories,
 }
 
 // Scenes lists the names of the staged plans.

@@ -123,11 +123,17 @@ func (c *client) connect(in *bufio.Reader) error {
 	ways := []string{"socks", "connect", "http"}
 	if c.Kind == record.Echo {
 		ways = ways[:2]
+	} else if c.Visit != "" { // a visit keeps to one way
+		ways = [][]string{{"socks"}, {"http"}}[c.Visit[0]%2]
 	}
 	target := net.JoinHostPort(c.typed, strconv.Itoa(servicePort))
 	switch c.Via = ways[rand.N(len(ways))]; c.Via {
 	case "socks":
-		socks, err := proxy.SOCKS5("tcp", c.proxy(), nil, c)
+		var visit *proxy.Auth
+		if c.Visit != "" {
+			visit = &proxy.Auth{User: c.Visit, Password: c.Visit}
+		}
+		socks, err := proxy.SOCKS5("tcp", c.proxy(), visit, c)
 		if err == nil {
 			_, err = socks.Dial("tcp", target)
 		}
@@ -141,8 +147,14 @@ func (c *client) connect(in *bufio.Reader) error {
 }
 
 func (c *client) message() *http.Request {
-	request, _ := http.NewRequest(http.MethodGet, "http://"+c.typed+"/", nil) // a host name parses
+	request, _ := http.NewRequest(http.MethodGet, "http://"+c.typed+c.Path(), nil) // a host name parses
 	request.Header.Set(orderHeader, string(asJSON(c.Order)))
+	if c.Visit != "" && c.Via == "http" {
+		request.Header.Set("Wick-Visit", c.Visit)
+	}
+	if c.Cookie {
+		request.Header.Set("Cookie", "visit="+c.Visit)
+	}
 	switch c.Kind {
 	case record.Upload:
 		request.Method, request.Body, request.ContentLength = http.MethodPost, io.NopCloser(c.Payload()), int64(c.Size)

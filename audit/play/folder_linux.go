@@ -11,9 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"lanternwick.org/wick/audit/plan"
 	"lanternwick.org/wick/audit/record"
 )
 
@@ -54,16 +56,23 @@ func (r *router) setUpFolders(ctx context.Context) error {
 		if !slices.Contains(followers, r.id) {
 			continue
 		}
-		invitation, err := r.notices.await(ctx, r.machineOf(block), "invitation-"+routerName(r.id))
-		if err = errors.Join(err, r.makeDisk()); err == nil {
-			_, err = r.wick(ctx, "holder", "join", string(invitation), r.holding("copy"), "--as", "new-copy")
-		}
-		if err != nil {
+		if err := errors.Join(r.makeDisk(), r.follow(ctx, block, "invitation-", r.holding("copy"))); err != nil {
 			return err
 		}
 		r.record.Add(record.Entry{Following: &record.Following{At: r.clock.now(), Router: r.id, Host: r.hosts[block]}})
 	}
 	return nil
+}
+
+// follow takes up the invitation that a first holder posts under a title.
+func (r *router) follow(ctx context.Context, first int, title, folder string) error {
+	waiting, cancel := context.WithTimeout(ctx, setUpLimit)
+	defer cancel()
+	invitation, err := r.notices.await(waiting, r.machineOf(first), title+routerName(r.id))
+	if err == nil {
+		_, err = r.wick(ctx, "holder", "join", string(invitation), folder, "--as", "new-copy")
+	}
+	return err
 }
 
 // watchCopies looks at a disk where it is always mounted.
@@ -81,8 +90,7 @@ func (r *router) watchCopies(ctx context.Context) (err error) {
 }
 
 func (r *router) publishFolder(ctx context.Context) error {
-	followers := r.plan.Followers[r.id]
-	if followers == nil {
+	if r.plan.Followers[r.id] == nil {
 		return nil
 	}
 	if err := r.makeDisk(); err != nil {
@@ -92,11 +100,19 @@ func (r *router) publishFolder(ctx context.Context) error {
 	for _, file := range folderFiles {
 		err = errors.Join(err, r.edit(record.Edit{File: file.name, Size: file.size}))
 	}
-	_, serveErr := r.wick(ctx, "serve", blockName(r.id), folderPort, r.holding("site"))
-	err = errors.Join(err, serveErr)
+	return errors.Join(err, r.serveFolder(ctx, "invitation-"))
+}
+
+func (r *router) serveFolder(ctx context.Context, title string) error {
+	_, err := r.wick(ctx, "serve", blockName(r.id), folderPort, r.holding("site"))
+	return errors.Join(err, r.inviteFollowers(ctx, blockName(r.id), title, r.plan.Followers[r.id]))
+}
+
+// inviteFollowers posts an invitation for each under a title.
+func (r *router) inviteFollowers(ctx context.Context, name, title string, followers []int) (err error) {
 	for _, follower := range followers {
-		invitation, inviteErr := r.wick(ctx, "holder", "invite", blockName(r.id), routerName(follower))
-		err = errors.Join(err, inviteErr, r.notices.post("invitation-"+routerName(follower), []byte(invitation)))
+		invitation, inviteErr := r.wick(ctx, "holder", "invite", name, routerName(follower))
+		err = errors.Join(err, inviteErr, r.notices.post(title+routerName(follower), []byte(invitation)))
 	}
 	return err
 }
@@ -113,7 +129,7 @@ func (r *router) editAny() {
 func (r *router) edit(e record.Edit) (err error) {
 	r.editing.Lock()
 	defer r.editing.Unlock()
-	if r.unmounted {
+	if r.unmounted || r.resting && e.File != folderFiles[changingFiles].name {
 		return nil
 	}
 	r.edits++
@@ -146,14 +162,21 @@ func (r *router) retire(ctx context.Context, follower int) error {
 }
 
 // browse may keep its connections alive. The client then asks again if one turns out to be closed, as browsers do.
-func (r *router) browse(ctx context.Context, block int, linger bool) {
+func (r *router) browse(ctx context.Context, block int, how plan.Action) {
 	client := newWebClient(&url.URL{Scheme: "http", Host: r.proxy()})
-	if linger {
+	gap := browseGap
+	if how == plan.Skim { // the proxy makes a visit for each name that it is given
+		gap *= 4
+		client.Transport.(*http.Transport).Proxy = func(*http.Request) (*url.URL, error) {
+			return &url.URL{Scheme: "http", Host: r.proxy(), User: url.UserPassword(strconv.Itoa(rand.Int()), "any")}, nil
+		}
+	}
+	if how == plan.Linger {
 		client.Transport = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "socks5h", Host: r.proxy()}), DisableCompression: true}
 	}
 	context.AfterFunc(ctx, client.CloseIdleConnections)
 	r.clients.Go(func() {
-		for r.running(ctx, browseGap) {
+		for r.running(ctx, gap) {
 			file := folderFiles[rand.N(len(folderFiles))]
 			if file.size <= pageSize || rand.N(3) == 0 {
 				link := []record.Link{record.Main, record.Kept, record.Revoked}[rand.N(3)]
@@ -200,18 +223,24 @@ func (r *router) keepMirroring(ctx context.Context, block int) {
 }
 
 func (r *router) mirror(ctx context.Context, block int) {
-	c := record.Copy{Begin: r.clock.now(), Reader: r.id, Host: r.hosts[block], Files: map[string]record.Body{}}
+	c := record.Copy{Begin: r.clock.now(), Reader: r.id, Host: r.hosts[block]}
 	folder := r.folder("mirror")
 	if _, err := r.wick(ctx, "mirror", r.folderAddress(block, record.Kept), folder, "--delete"); err != nil {
 		c.Error = err.Error()
 	}
 	c.End = r.clock.now()
+	c.Files = filesIn(folder)
+	r.record.Add(record.Entry{Copy: &c})
+}
+
+func filesIn(folder string) map[string]record.Body {
+	files := map[string]record.Body{}
 	entries, _ := os.ReadDir(folder) // a run that failed may have made none
 	for _, entry := range entries {
 		if entry.Name() != ".wick-mirror" {
 			content, _ := os.ReadFile(filepath.Join(folder, entry.Name())) // nothing matches no version
-			c.Files[entry.Name()] = record.Consume(strings.NewReader(string(content)))
+			files[entry.Name()] = record.Consume(strings.NewReader(string(content)))
 		}
 	}
-	r.record.Add(record.Entry{Copy: &c})
+	return files
 }

@@ -124,7 +124,9 @@ func (r *router) planRevocation(ctx context.Context) {
 }
 
 func (r *router) revoke(ctx context.Context) {
-	r.takeBack(ctx, record.Revocation{}, []string{"link", "remove", blockName(r.id), string(record.Revoked)})
+	if r.hasReaders(r.id) {
+		r.takeBack(ctx, record.Revocation{}, []string{"link", "remove", blockName(r.id), string(record.Revoked)})
+	}
 }
 
 // revokeAndAbort kills the command as soon as state.json has changed, which a slow disk leaves time for.

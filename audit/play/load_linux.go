@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/audit/record"
@@ -31,15 +32,18 @@ var mix = []struct {
 	{record.Datagrams, 0.07, 10 << 10, 100 << 10},
 }
 
+// atRandom calls f at random times until the plan ends.
+func (m *machine) atRandom(ctx context.Context, perSecond float64, f func()) {
+	m.clients.Go(func() {
+		for m.running(ctx, time.Duration(rand.ExpFloat64()/perSecond*float64(time.Second))) {
+			f()
+		}
+	})
+}
+
 // startLoad starts the router's clients, which do not wait for each other.
 func (r *router) startLoad(ctx context.Context) {
-	random := func(perSecond float64, f func()) {
-		r.clients.Go(func() {
-			for r.running(ctx, time.Duration(rand.ExpFloat64()/perSecond*float64(time.Second))) {
-				f()
-			}
-		})
-	}
+	random := func(perSecond float64, f func()) { r.atRandom(ctx, perSecond, f) }
 	shared := r.plan.Shared()
 	for _, m := range mix {
 		random(r.plan.Load*m.share, func() {
@@ -60,6 +64,12 @@ func (r *router) startLoad(ctx context.Context) {
 	}
 	if r.plan.Followers[r.id] != nil {
 		random(editRate, r.editAny)
+	}
+	if r.hasInbox() {
+		random(1, r.tidyInbox)
+	}
+	if slices.Contains(r.plan.Senders, r.id) {
+		random(sendRate, func() { r.clients.Go(func() { r.sendAny(ctx) }) })
 	}
 	random(r.plan.Claims/float64(r.plan.Routers), r.claimAnother)
 
@@ -92,12 +102,16 @@ func (r *router) burst(ctx context.Context, block int) {
 	})
 }
 
-func (r *router) request(ctx context.Context, order record.Order, block int) {
+// request returns a channel that is closed when the request has ended.
+func (r *router) request(ctx context.Context, order record.Order, block int) <-chan struct{} {
+	ended := make(chan struct{})
 	if r.current() == nil {
-		return
+		close(ended)
+		return ended
 	}
 	order.ID, order.Host = cryptorand.Text()[:16], r.hosts[block]
 	r.clients.Go(func() {
+		defer close(ended)
 		c := client{router: r, typed: r.links[block][order.Link], Request: record.Request{Order: order, Reader: r.id, Begin: r.clock.now()}}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -109,4 +123,5 @@ func (r *router) request(ctx context.Context, order record.Order, block int) {
 		c.End = r.clock.now()
 		r.record.Add(record.Entry{Request: &c.Request})
 	})
+	return ended
 }

@@ -81,7 +81,7 @@ func (r *router) becomeReady(ctx context.Context) error {
 			}
 		}
 	}
-	if err := r.setUpFolders(ctx); err != nil {
+	if err := errors.Join(r.setUpFolders(ctx), r.setUpInboxes(ctx)); err != nil {
 		return err
 	}
 	var pings errgroup.Group

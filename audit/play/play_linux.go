@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,6 +68,7 @@ type machine struct {
 	modern  map[string]bool  // by program: it knows secret links
 	zero    record.Time
 	clients sync.WaitGroup
+	guests  atomic.Int32 // started so far
 }
 
 // Run plays a plan. If Out holds a run that a loss of power cut short, it
@@ -272,6 +274,9 @@ func (m *machine) play(ctx context.Context) error {
 }
 
 func (m *machine) finish(ctx context.Context) error {
+	if err := m.drainInboxes(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, setUpLimit)
 	defer cancel()
 	drained, err := m.meet(ctx, "drained")
@@ -284,6 +289,7 @@ func (m *machine) finish(ctx context.Context) error {
 	}
 	for _, r := range m.routers {
 		r.noteCensus(record.Final, nil)
+		r.noteInboxes()
 		if err := r.noteTraces(); err != nil {
 			return err
 		}

@@ -35,6 +35,11 @@ type router struct {
 	editing   sync.Mutex
 	edits     int  // of its folder, so far
 	unmounted bool // its folder's disk is, so that nothing can be edited
+	resting   bool // its member makes no random edits
+
+	hosting    sync.Mutex // held while guests try the invitation
+	invitation string
+	sent       atomic.Int64
 
 	mu  sync.Mutex
 	run *run // nil while down
@@ -62,7 +67,7 @@ func (r *router) logPath() string         { return filepath.Join(r.Out, routerNa
 
 func (r *router) noteTraces() error {
 	log, err := os.ReadFile(r.logPath())
-	traces := &record.Traces{Router: r.id, Log: strings.ReplaceAll(string(log), r.dir, "DIR"), Modes: map[string]fs.FileMode{}}
+	traces := &record.Traces{Router: r.id, Log: strings.ReplaceAll(string(log), r.dir, "DIR"), Modes: map[string]fs.FileMode{}, Sent: r.sent.Load()}
 	entries, listErr := os.ReadDir(r.dir)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil { // temporary files come and go

@@ -100,7 +100,7 @@ func (s service) arrived(order record.Order) {
 	s.record.Add(record.Entry{Arrival: &record.Arrival{Order: order, Service: s.Service, At: s.clock.now()}})
 }
 
-// answer gives no length, so only the way a connection ends tells a whole
+// answer gives no length but a document's, so only the way a connection ends tells a whole
 // answer from part of one.
 func (s service) answer(conn *net.TCPConn) {
 	defer conn.Close()
@@ -143,11 +143,13 @@ func (s service) answer(conn *net.TCPConn) {
 	if order.Unsigned {
 		s.Holder = record.Anyone
 	}
-	var date string
+	var field string
 	if order.KeptAlive {
-		date = dateField()
+		field = dateField()
+	} else if order.Document != 0 {
+		field = fmt.Sprintf("Content-Length: %d\r\n", order.Size)
 	}
-	_, err = fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\n%sConnection: close\r\n%s: %s\r\n\r\n", date, serviceHeader, asJSON(s.Service))
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\n%sConnection: close\r\n%s: %s\r\n\r\n", field, serviceHeader, asJSON(s.Service))
 	switch order.Kind {
 	case record.Echo:
 		if !receive(io.TeeReader(in, conn)) {

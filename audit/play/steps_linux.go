@@ -69,8 +69,8 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		r.note(record.Cut, step.Other, "another release")
 	case plan.Reconcile:
 		r.note(record.Mend, step.Other, "")
-	case plan.Browse, plan.Linger:
-		r.browse(ctx, step.Other, step.Do == plan.Linger)
+	case plan.Browse, plan.Linger, plan.Skim:
+		r.browse(ctx, step.Other, step.Do)
 	case plan.Rewrite:
 		return r.edit(record.Edit{File: folderFiles[changingFiles].name, Size: folderFiles[changingFiles].size})
 	case plan.RevokeAbort:
@@ -85,7 +85,46 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		return r.retire(ctx, step.Other)
 	default:
 		r.read(ctx, step)
-		return r.harmDisk(ctx, step)
+		return errors.Join(r.useFeature(ctx, step), r.harmDisk(ctx, step))
+	}
+	return nil
+}
+
+// useFeature carries out the steps for restores, inboxes and invitations.
+func (r *router) useFeature(ctx context.Context, step plan.Step) error {
+	switch step.Do {
+	case plan.CopyFolder:
+		return r.copyFolder(ctx)
+	case plan.Settle:
+		return r.settle(ctx)
+	case plan.OldFolder:
+		return r.putFolderBack()
+	case plan.Republish:
+		return r.serveFolder(ctx, "new-invitation-")
+	case plan.Rejoin:
+		return r.follow(ctx, step.Other, "new-invitation-", r.holding("copy"))
+	case plan.FetchBack:
+		r.fetchBack(ctx)
+	case plan.Recall:
+		r.keepRecalling(ctx)
+	case plan.LoseInbox:
+		return r.loseInbox()
+	case plan.RecoverInbox:
+		return r.recoverInbox(ctx)
+	case plan.RenewInbox:
+		return r.insist(ctx, "rekey", inboxName)
+	case plan.RetireRelay:
+		return r.insist(ctx, "second-router", "remove", inboxName, routerName(step.Other))
+	case plan.Invite:
+		return r.invite(ctx)
+	case plan.Withdraw:
+		return r.withdraw(ctx)
+	case plan.Join:
+		r.clients.Go(func() {
+			if err := r.beJoined(ctx, step.Other); err != nil {
+				r.note(record.Crash, 0, "the audit cannot bring guests: "+err.Error())
+			}
+		})
 	}
 	return nil
 }
@@ -97,6 +136,10 @@ func (r *router) read(ctx context.Context, step plan.Step) {
 	switch step.Do {
 	case plan.Burst:
 		r.burst(ctx, step.Other)
+	case plan.Roam:
+		r.roam(ctx, step.Other)
+	case plan.Throng:
+		r.throng(ctx, step.Other)
 	case plan.Download:
 		orders = append(orders, record.Order{Kind: record.Download, Size: largestSize, Unsigned: true})
 	case plan.Visit:

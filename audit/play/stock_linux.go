@@ -115,7 +115,17 @@ func fetch(ctx context.Context, site string, proxy *url.URL) string {
 
 // recover takes a block over with nothing but its owner's phrase.
 func (r *router) recover(ctx context.Context, block int) error {
-	phrase, err := r.notices.await(ctx, r.machineOf(block), "phrase-"+routerName(block))
+	if err := r.recoverAs(ctx, block, r.links[block][record.Main], blockName(block)); err != nil {
+		return err
+	}
+	begin := r.clock.now()
+	r.rekey(ctx, block)
+	return errors.Join(r.serve(ctx, block), r.noteHolding(blockName(block), record.Holding{Begin: begin}))
+}
+
+// recoverAs finds the block with a link by its owner's phrase, and names it.
+func (r *router) recoverAs(ctx context.Context, owner int, link, name string) error {
+	phrase, err := r.notices.await(ctx, r.machineOf(owner), "phrase-"+routerName(owner))
 	if err != nil {
 		return err
 	}
@@ -124,14 +134,10 @@ func (r *router) recover(ctx context.Context, block int) error {
 		return err
 	}
 	words := strings.Fields(found)
-	i := slices.Index(words, r.links[block][record.Main])
+	i := slices.Index(words, link)
 	if i < 1 {
-		return fmt.Errorf("router %d: the phrase does not bring back %s: %s", r.id, r.hosts[block], found)
+		return fmt.Errorf("router %d: the phrase does not bring back %s: %s", r.id, name, found)
 	}
-	if _, err := r.wick(ctx, "block", "rename", words[i-1], blockName(block)); err != nil {
-		return err
-	}
-	begin := r.clock.now()
-	r.rekey(ctx, block)
-	return errors.Join(r.serve(ctx, block), r.noteHolding(blockName(block), record.Holding{Begin: begin}))
+	_, err = r.wick(ctx, "block", "rename", words[i-1], name)
+	return err
 }

@@ -21,8 +21,9 @@ type wire struct {
 	socket      *net.UDPConn
 	address     netip.AddrPort
 	router, far netip.AddrPort
-	plugged     *atomic.Bool // the router's switch for all its wires
-	cuts        atomic.Int32 // of what the router sends
+	plugged     *atomic.Bool  // the router's switch for all its wires
+	sent        *atomic.Int64 // the router's count of bytes
+	cuts        atomic.Int32  // of what the router sends
 }
 
 type datagram struct {
@@ -46,7 +47,7 @@ func (m *machine) openWires(ctx context.Context) error {
 			_ = socket.SetReadBuffer(4 << 20) // a smaller one only loses more
 			context.AfterFunc(ctx, func() { socket.Close() })
 			r := m.routers[id/len(m.Hosts)]
-			w := &wire{Link: link, socket: socket, address: end(i, side), router: r.tunnels(), far: end(i, 1-side), plugged: &r.plugged}
+			w := &wire{Link: link, socket: socket, address: end(i, side), router: r.tunnels(), far: end(i, 1-side), plugged: &r.plugged, sent: &r.sent}
 			m.wires[[2]int{id, link.Ends[1-side]}] = w
 			go w.run()
 			if link.TCPOnly {
@@ -79,6 +80,7 @@ func (w *wire) run() {
 			_, _ = w.socket.WriteToUDPAddrPort(buffer[:n], w.router)
 		case from == w.router && w.cuts.Load() == 0 && rand.Float64() >= w.Loss && len(delayed) < wireQueue:
 			if due, fits := path.carry(time.Now(), n); fits {
+				w.sent.Add(int64(n))
 				delayed <- datagram{due, bytes.Clone(buffer[:n])}
 			}
 		}

@@ -60,6 +60,12 @@ type Record struct {
 	Readings   []Reading
 	Copies     []Copy
 	Glimpses   []Glimpse
+
+	Sendings     []Sending
+	Finds        []Find
+	Invitations  []Invitation
+	Joinings     []Joining
+	Restorations []Restoration
 }
 
 // Read merges record files.
@@ -108,6 +114,11 @@ func (r *Record) readFile(path string) error {
 		collect(&r.Readings, e.Reading)
 		collect(&r.Copies, e.Copy)
 		collect(&r.Glimpses, e.Glimpse)
+		collect(&r.Sendings, e.Sending)
+		collect(&r.Finds, e.Find)
+		collect(&r.Invitations, e.Invitation)
+		collect(&r.Joinings, e.Joining)
+		collect(&r.Restorations, e.Restoration)
 	}
 }
 

@@ -5,10 +5,25 @@ import (
 	"encoding/hex"
 	"io"
 	"math/rand/v2"
+	"strconv"
 )
 
-// Payload returns the bytes that belong to an order, which no other order shares.
+// Paths is how many addresses a site's documents share. Those of one address differ in a few bytes only.
+const Paths = 4
+
+// Path is the address that an order asks for.
+func (o Order) Path() string {
+	if o.Document == 0 {
+		return "/"
+	}
+	return "/" + strconv.Itoa(o.Document%Paths)
+}
+
+// Payload returns the bytes that belong to an order, which only orders for the same Document share.
 func (o Order) Payload() io.Reader {
+	if o.Document != 0 {
+		return &marked{Reader: Order{ID: o.Host + o.Path(), Size: o.Size}.Payload(), mark: byte(o.Document / Paths)}
+	}
 	return io.LimitReader(rand.NewChaCha8(sha256.Sum256([]byte(o.ID))), int64(o.Size))
 }
 

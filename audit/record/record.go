@@ -36,6 +36,12 @@ type Entry struct {
 	Reading   *Reading   `json:",omitempty"`
 	Copy      *Copy      `json:",omitempty"`
 	Glimpse   *Glimpse   `json:",omitempty"`
+
+	Sending     *Sending     `json:",omitempty"`
+	Find        *Find        `json:",omitempty"`
+	Invitation  *Invitation  `json:",omitempty"`
+	Joining     *Joining     `json:",omitempty"`
+	Restoration *Restoration `json:",omitempty"`
 }
 
 // Setting opens one machine's record, once the mesh is ready.
@@ -69,6 +75,7 @@ const (
 	Mend       FaultKind = "mend"
 	OldDisk    FaultKind = "old disk"
 	EmptyDisk  FaultKind = "empty disk"
+	LostFolder FaultKind = "lost folder" // a published one is replaced by an old copy, or an inbox's by none
 	FullDisk   FaultKind = "full disk"
 	SlowDisk   FaultKind = "slow disk"
 	WrongClock FaultKind = "wrong clock"
@@ -224,6 +231,11 @@ type Order struct {
 	Early Early `json:",omitempty"`
 	// KeptAlive has the client fetch a small page first, on the same connection unless that is to the HTTP proxy. Both answers bear a date.
 	KeptAlive bool `json:",omitempty"`
+	// Visit labels the requests that belong together, and Cookie has this one bring a credential.
+	Visit  string `json:",omitempty"`
+	Cookie bool   `json:",omitempty"`
+	// Document, if not 0, asks for an answer with a length, which all orders for that document share.
+	Document int `json:",omitempty"`
 }
 
 // Early is what a service does with an upload that it has answered.
@@ -292,4 +304,5 @@ type Traces struct {
 	// block 7 b7, and later blocks new-something.
 	Log   string
 	Modes map[string]fs.FileMode // of the files in its directory
+	Sent  int64                  `json:",omitempty"` // bytes, in datagrams to its friends
 }
