@@ -27,14 +27,14 @@ func TestTheAuditSharesNoCodeWithWick(t *testing.T) {
 	}
 }
 
-func TestTheTableOfPromisesNamesTestsThatExist(t *testing.T) {
-	table, err := os.ReadFile("../docs/promises.md")
+func TestThePromisesLinkToTestsThatExist(t *testing.T) {
+	page, err := os.ReadFile("../docs/promises.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	named := regexp.MustCompile("`([a-z0-9/]+)\\.(Test\\w+)`").FindAllStringSubmatch(string(table), -1)
+	named := regexp.MustCompile(`\]\(\.\./(\S+) "(\w+)"\)`).FindAllStringSubmatch(string(page), -1)
 	if named == nil {
-		t.Fatal("the table names no tests")
+		t.Fatal("the page names no tests")
 	}
 	for _, name := range named {
 		files, _ := filepath.Glob(filepath.Join("..", name[1], "*_test.go"))
@@ -48,26 +48,26 @@ func TestTheTableOfPromisesNamesTestsThatExist(t *testing.T) {
 }
 
 func TestAPromiseEitherHoldsOrLinksToItsOpenBugs(t *testing.T) {
-	table, err := os.ReadFile("../docs/promises.md")
+	page, err := os.ReadFile("../docs/promises.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	bugs, hedge := regexp.MustCompile(`journal/bugs/[a-z0-9-]+\.md`), regexp.MustCompile(`\b(unless|but for|except)\b`)
-	unfixed := regexp.MustCompile(`\nState: (open|limit)\.`)
-	for line := range strings.Lines(string(table)) {
-		cells := strings.Split(line, " | ")
-		if len(cells) != 3 || cells[0] == "| Promise" || cells[0] == "| ---" {
-			continue
+	bugs := regexp.MustCompile(`journal/bugs/[a-z0-9-]+\.md`)
+	_, promises, _ := strings.Cut(string(page), "\n## ")
+	for _, sentence := range regexp.MustCompile(`\.\s`).Split(promises, -1) {
+		state := ""
+		if regexp.MustCompile(`\b(unless|but for|except)\b`).MatchString(sentence) {
+			state = "open"
+		} else if strings.HasPrefix(sentence, "The limit") {
+			state = "limit"
 		}
-		result := cells[2]
-		linked := bugs.FindAllString(result, -1)
-		holds := strings.HasPrefix(result, "Holds") && linked == nil && !hedge.MatchString(result)
-		if !holds && (!strings.HasPrefix(result, "Broken") || linked == nil) {
-			t.Errorf("this neither holds outright, nor is broken by a bug that it names: %s", line)
+		linked := bugs.FindAllString(sentence, -1)
+		if state != "" && linked == nil {
+			t.Errorf("this neither holds outright, nor names a bug: %s", sentence)
 		}
 		for _, bug := range linked {
-			if entry, _ := os.ReadFile("../" + bug); !unfixed.Match(entry) {
-				t.Errorf("docs/promises.md blames %s, which is neither an open bug nor a limit", bug)
+			if entry, _ := os.ReadFile("../" + bug); !strings.Contains(string(entry), "\nState: "+state+".") {
+				t.Errorf("docs/promises.md blames %s, whose state is not %q", bug, state)
 			}
 		}
 	}

@@ -1,6 +1,6 @@
 # The runs before 0.4.0
 
-All were on one shared machine of 32 cores, beside other work. [The audit's results](../docs/audit.md#results) have its latest long runs, and [another entry](cost-of-0.4.md) has the timings.
+All were on one shared machine of 32 cores, beside other work. [The audit's results](figures/audit.md#results) have its latest long runs, and [another entry](cost-of-0.4.md) has the timings.
 
 ## The scripts of the first independent tests
 

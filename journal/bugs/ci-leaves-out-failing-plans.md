@@ -10,7 +10,7 @@ CI played only the audit's shortest plan. Followers, mixed releases, overloaded 
 
 **Cause.** These plans take minutes each, and judge real routers by the clock. Some still fail by open bugs, and others fail when the machine is busy.
 
-**Fix.** The step `audit` plays those five side by side, with `steady` and the new plans [`clients` and `disks`](../audit-habits.md). `overload` and `return` are played whole, and the others with the same faults in less time. No check is left out. A breach that looks like one of a few open bugs is [printed under that bug's name](../../docs/audit.md#known-bugs), and fails the step as soon as the bug is closed.
+**Fix.** The step `audit` plays those five side by side, with `steady` and the new plans [`clients` and `disks`](../audit-habits.md). `overload` and `return` are played whole, and the others with the same faults in less time. No check is left out. A breach that looks like one of a few open bugs is [printed under that bug's name](../figures/audit.md#known-bugs), and fails the step as soon as the bug is closed.
 
 **Tried and failed.** In 100 s and in 145 s, the plans with followers gave **revoked** nothing to judge, since no holder had 15 s to hear. They have 170 s. Routers' waiting time divided by their running time was tried as the sign of a starved machine, but it is often above 1 on cores that are mostly idle.
 

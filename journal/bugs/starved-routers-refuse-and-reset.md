@@ -6,7 +6,7 @@ Routers that are short of processor time answer late, and may cut off slow downl
 
 **Found by.** The project's own tests and measurements, as a known issue of 0.3.1.
 
-**How it showed.** The audit's plans `uneven` and `steady` have failed on a starved machine. `return --seed 90031523` failed reliably with its 32 routers [on one core](../../docs/audit.md#too-little-cpu): three runs had 150, 142 and 208 failed requests of about 650. Those that were printed failed within 2 s, during the plan's bursts.
+**How it showed.** The audit's plans `uneven` and `steady` have failed on a starved machine. `return --seed 90031523` failed reliably with its 32 routers [on one core](../figures/audit.md#too-little-cpu): three runs had 150, 142 and 208 failed requests of about 650. Those that were printed failed within 2 s, during the plan's bursts.
 
 **Cause.** A starved router whose last answer was late refused every connection that had waited for half a second, but for the newest 32. It could not tell a burst that it would soon work off from a lasting overload.
 In an overload, its verdict also lapsed whenever it had been on time for 3 s, and each lapse let in all who came.
