@@ -243,7 +243,7 @@ func TestAnOfflineReaderIsExcusedOnlyIfItWasToldSo(t *testing.T) {
 	for _, c := range []struct {
 		via     string
 		kind    record.Kind
-		alone   time.Duration // for so many seconds when it asked
+		alone   int // for so many seconds when it asked
 		error   string
 		excused bool
 	}{
@@ -264,7 +264,7 @@ func TestAnOfflineReaderIsExcusedOnlyIfItWasToldSo(t *testing.T) {
 	} {
 		r := sample(t)
 		q, faults := &r.Requests[own], r.Faults[len(r.Faults)-2:]
-		faults[0].At, q.End = q.Begin-c.alone*time.Second, q.Begin+18*time.Second
+		faults[0].At, q.End = q.Begin-time.Duration(c.alone)*time.Second, q.Begin+18*time.Second
 		q.Via, q.Kind, q.By, q.Error, r.Arrivals = c.via, c.kind, nil, c.error, r.Arrivals[:own]
 		if got := broken(t, r); slices.Contains(got, "answered") == c.excused {
 			t.Errorf("%+v: broken are %v", c, got)

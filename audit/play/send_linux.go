@@ -64,7 +64,7 @@ func (r *router) byCommand(p record.Parcel, links ...string) sender {
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			return "", err
 		}
-		defer os.Remove(path)
+		defer func() { _ = os.Remove(path) }() // it only takes room
 		said, err := r.output(ctx, "", "send", path, links[rand.N(len(links))])
 		switch {
 		case strings.HasPrefix(said, "Delivered"):
