@@ -1,7 +1,7 @@
 package e2e
 
 import (
-	"fmt"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -102,7 +102,6 @@ func TestAClosedInboxCountsAsOneThatRefuses(t *testing.T) {
 }
 
 func TestASenderCannotTellWhetherTheFirstRouterIsOn(t *testing.T) {
-	var breach error
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -117,8 +116,22 @@ func TestASenderCannotTellWhetherTheFirstRouterIsOn(t *testing.T) {
 		o.editor.Kill()
 		o.run(o.writer, "send", o.write("a.txt", "one"), o.link)
 		if off := probe(); off != on {
-			breach = fmt.Errorf("junk gets %s while it is on, and %s while it is off", on, off)
+			t.Errorf("junk gets %s while it is on, and %s while it is off", on, off)
 		}
 	})
-	knownbug.Expect(t, "inbox-shows-which-router-answers", breach)
+}
+
+func TestAnInboxIsFullOnBothRoutersOrNeither(t *testing.T) {
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t, "--room", "4kB")
+		o.addSecond()
+		o.write("submissions/clutter", strings.Repeat("x", 4000))
+		o.says(o.writer, 1, "is full", "send", o.write("a.txt", "one"), o.link)
+		o.editor.Kill()
+		if _, err := o.writer.Wick(o.ctx, "send", o.write("a.txt", "one"), o.link); err == nil {
+			breach = errors.New("it is full only while the first router is on")
+		}
+	})
+	knownbug.Expect(t, "full-inbox-shows-which-router-answers", breach)
 }

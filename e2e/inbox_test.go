@@ -199,6 +199,10 @@ func TestRetiringASecondRouterCollectsFirstOrNamesWhatRemains(t *testing.T) {
 		o.run(o.writer, "send", o.write("a.txt", "one"), o.link)
 		clutter := o.write("submissions/clutter", strings.Repeat("x", 4000))
 		o.check(o.editor.Start(o.ctx))
+		o.shows(o.editor, "status", "(?i)deliveries wait")
+		if log := o.editor.Log(); strings.Contains(log, "second router") {
+			t.Errorf("the log tells of the inbox:\n%s", log)
+		}
 		o.says(o.editor, 0, "Deliveries remain on the second router \"second\", since the inbox is full.\n  ", "holder", "remove", "submissions", "second")
 		o.says(o.second, 0, "it has 1 sealed file", "block", "forget", "kept")
 

@@ -13,7 +13,7 @@ Only the chosen design was built. The others were ruled out by argument.
 | What makes a repeat harmless | The ID is the hash of a random nonce, the name and the content | A random ID lets a second router store other content under it, and so suppress the sender's retry. A nonce from the router's secret would let a seized router be matched with an editor's receipts, and a file that is asked for again would never arrive. |
 | Storing once, while the owner moves files away | Stage, write a receipt, move | With the receipt first, a crash loses the file. With the move first, it repeats it. |
 | Where receipts lie | In the folder | In the router's directory they would outlive a lost folder, and stop it from being collected again. |
-| When an inbox is full | When the largest file would not fit. Bytes are charged as they come | Comparing an announced size with the room left lets anybody measure the others' deliveries, in about 30 requests that send nothing. |
+| When an inbox is full | When the largest file would not fit, beside a secret margin. Uploads under way have a room of their own | Comparing an announced size with the room left lets anybody measure the others' deliveries, in about 30 requests that send nothing. The first version charged uploads to the same room, so ones that never ended measured it to the byte, and left no trace. Now the disk may briefly hold twice the room. |
 | Sealing | age, with the file key wrapped by HPKE | age has no public way to make its own identity from derived bytes. HPKE alone would need a stream format of ours. |
 | Who signs the sealing key | The block key | A second router has the serving key. |
 | How many sealing keys | One for good | One for each claim would keep the phrase from opening what waits after a loss, which is when it matters. The price is that a thief of the first router keeps it. |
@@ -66,7 +66,7 @@ These are three runs each, on four real routers that shared two busy cores over 
 
 ## What stays open
 
-- A broken upload starts again from its first byte.
-- A sender who fills an inbox learns how much room was left, and shuts others out. At a second router that lasts until the 30 days are over, or the room is raised.
+- A broken upload starts again from its first byte. A part that one router kept and told of would be a mark by which a sender [knows which router answers](bugs/inbox-shows-which-router-answers.md).
+- A sender who fills an inbox learns how much room was left, to within an eighth of all the room, and shuts others out. At a second router that lasts until the 30 days are over, or the room is raised.
 - A second router can drop a delivery, and its disk is the only copy until that is collected.
 - In its first minutes a delivery is retried every 30 s, which hides a start no better than sending by hand would.

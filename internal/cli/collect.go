@@ -17,9 +17,6 @@ import (
 
 // A command that parts an inbox from its second routers collects what they have first, or says where that remains.
 
-// collectWait bounds how long a second router, which may have been seized, can put off its retirement.
-const collectWait = 3 * time.Minute
-
 // collectLast is for the followers that a new claim is about to shut off.
 func (c *claiming) collectLast(ctx context.Context, state *home.State, names []string) {
 	for _, name := range names {
@@ -84,7 +81,7 @@ func (a *app) collectFrom(ctx context.Context, b *home.Block, only, remedy strin
 	for _, h := range b.Holders {
 		if h.Joined() && (only == "" || only == h.Name) {
 			a.sayf("Collecting deliveries from the second router %q...", h.Name)
-			collecting, cancel := context.WithTimeoutCause(ctx, collectWait, errors.New("it takes too long"))
+			collecting, cancel := context.WithTimeoutCause(ctx, control.CollectWait+time.Minute, errors.New("this router takes too long"))
 			result, err := a.router().CollectLast(collecting, b.Name, h.Name)
 			if err = withCause(collecting, err); err != nil {
 				result.Trouble = err.Error()

@@ -1,8 +1,8 @@
 # inbox-shows-which-router-answers
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-Anybody with an inbox's link can tell whether its first router or a second one answers, and so when its owner is online.
+One request told anybody with an inbox's link whether its first router or a second one answered, and so when its owner was online.
 
 **Found by.** An independent test of the writer's features, by a model.
 
@@ -10,6 +10,7 @@ Anybody with an inbox's link can tell whether its first router or a second one a
 
 **Cause.** Only the first router can open a delivery. By the code, each router also knows only its own receipts, so asking about an earlier delivery would tell the same and leave no trace.
 
-**Fix.** None yet. Answering junk alike is easy, but the routers would also have to share their receipts, and agree on when they are full.
+**Fix.** The first router refuses only what a second one can, and leaves its owner a note for what does not open. Neither says whether it has a delivery, unless it is full.
+So a sender who has missed the receipt uploads again. [A full inbox still tells](full-inbox-shows-which-router-answers.md).
 
-**Test.** `e2e.TestASenderCannotTellWhetherTheFirstRouterIsOn`, which is expected to fail.
+**Test.** `e2e.TestASenderCannotTellWhetherTheFirstRouterIsOn` and `inbox.TestAFolderAndASpoolAnswerAlike`.

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // A Postman moves deliveries for a member who waits.
@@ -12,6 +13,9 @@ type Postman interface {
 	// CollectLast has a follower of a block's inbox take no more deliveries, and fetches those that it has.
 	CollectLast(ctx context.Context, block, follower string) (Collection, error)
 }
+
+// CollectWait bounds CollectLast, and so how long a second router, which may have been seized, can put off its retirement.
+const CollectWait = 3 * time.Minute
 
 // A Collection is what came of CollectLast.
 type Collection struct {

@@ -27,7 +27,7 @@ func newClient(ctx context.Context, dial Dial, moved func()) (_ client, done fun
 	watchdog := time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
 	transport := &http.Transport{
 		DialContext:        func(context.Context, string, string) (net.Conn, error) { return dial(ctx) },
-		DisableCompression: true, MaxResponseHeaderBytes: maxAnswer,
+		DisableCompression: true, MaxResponseHeaderBytes: maxAnswer, MaxIdleConnsPerHost: atOnce,
 	}
 	return client{ctx, transport, func() { watchdog.Reset(silenceLimit); moved() }}, func() {
 		cancel(nil)

@@ -8,12 +8,22 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
 )
 
-// maxList is ample for a spool of MaxFiles.
-const maxList = 200 * MaxFiles
+const (
+	// maxList is ample for a spool of MaxFiles.
+	maxList = 200 * MaxFiles
+	// atOnce is how many deliveries are fetched together, since each takes two round trips. Each megabyte counts as one more.
+	atOnce = 16
+)
 
-var errSpool = errors.New("the second router cannot read what it has kept")
+var (
+	errSpool = errors.New("the second router cannot read what it has kept")
+	errHad   = errors.New("the folder has had that delivery")
+)
 
 // A Collector fetches into a Folder whatever one follower's Spool has and the folder has no receipt for.
 // So a folder that has lost its disk gets everything again. It is for one goroutine at a time.
@@ -49,42 +59,59 @@ func (c *Collector) Collect(ctx context.Context, from Dial, into *Folder, terms 
 	if unlisted == nil {
 		unlisted = client.do(http.MethodGet, "/", http.Header{"If-None-Match": {c.tag}}, nil, c.readList)
 	}
-	for _, d := range c.listed {
+	outcomes, turns := make([]error, len(c.listed)), semaphore.NewWeighted(atOnce)
+	var all sync.WaitGroup
+	for i, d := range c.listed {
 		has, err := into.has(d.id)
-		if !has && !c.damaged[d.id] && cmp.Or(unlisted, err) == nil {
-			err = c.fetch(client, d, into, terms)
-			has = err == nil && !c.damaged[d.id]
-			if has {
-				result.Collected++
-			}
+		switch {
+		case has:
+			outcomes[i] = errHad
+		case c.damaged[d.id]:
+			outcomes[i] = ErrDamaged
+		default:
+			outcomes[i] = cmp.Or(err, unlisted, context.Cause(client.ctx))
 		}
-		if !has && !c.damaged[d.id] {
-			result.Remaining, failure = append(result.Remaining, Spooled{ID: d.id, Size: d.size}), cmp.Or(failure, err)
+		if outcomes[i] != nil && (d.collected || unlisted != nil) {
 			continue
-		} else if !has {
-			result.Damaged++
 		}
-		if !d.collected && unlisted == nil {
-			_ = client.askSpool(http.MethodPost, "/"+d.id.String()+"/collected", nil) // or the next pass says so
+		weight := min(1+d.size/1e6, atOnce)
+		_ = turns.Acquire(context.WithoutCancel(ctx), weight) // those who have it end with ctx
+		all.Go(func() {
+			defer turns.Release(weight)
+			if outcomes[i] == nil {
+				outcomes[i] = client.fetch(d, into, terms)
+			}
+			if !d.collected && !remains(outcomes[i]) {
+				_ = client.askSpool(http.MethodPost, "/"+d.id.String()+"/collected", nil) // or the next pass says so
+			}
+		})
+	}
+	all.Wait()
+	c.damaged = map[ID]bool{}
+	for i, d := range c.listed {
+		switch err := outcomes[i]; {
+		case err == nil:
+			result.Collected++
+		case errors.Is(err, ErrDamaged):
+			c.damaged[d.id] = true
+			result.Damaged++
+		case remains(err):
+			result.Remaining, failure = append(result.Remaining, Spooled{ID: d.id, Size: d.size}), cmp.Or(failure, err)
 		}
 	}
 	return result, cmp.Or(unlisted, failure)
 }
 
-func (c *Collector) fetch(client client, d listing, into *Folder, terms Terms) error {
+func remains(outcome error) bool {
+	return outcome != nil && !errors.Is(outcome, errHad) && !errors.Is(outcome, ErrDamaged)
+}
+
+func (c client) fetch(d listing, into *Folder, terms Terms) error {
 	terms.Largest = d.size // its sender has been told that it is delivered, whatever the limit is now
 	if err := into.admit(terms.InboxLimits); err != nil {
 		return err
 	}
-	err := client.askSpool(http.MethodGet, "/"+d.id.String(), func(sealed io.Reader) error { return into.takeSealed(d.id, sealed, terms) })
-	if !errors.Is(err, ErrDamaged) {
-		return err
-	}
-	if c.damaged == nil {
-		c.damaged = map[ID]bool{}
-	}
-	c.damaged[d.id] = true
-	return nil
+	return c.askSpool(http.MethodGet, "/"+d.id.String(), func(sealed io.Reader) error { return into.open(d.id, sealed, d.size, terms) })
 }
 
 func (c *Collector) readList(answer *http.Response, body io.Reader) error {

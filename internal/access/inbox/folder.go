@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,7 +57,7 @@ func CopyReceipts(from, to string) error {
 
 // NewFolder does not touch the disk. A path must have only one Folder at a time, but all may share a memory.
 func NewFolder(on Disk, path, memory string) *Folder {
-	return &Folder{space{disk: on, arriving: filepath.Join(path, ownPlace), counted: path}, memory}
+	return &Folder{space{disk: on, arriving: filepath.Join(path, ownPlace), counted: path, margin: rand.Float64()}, memory}
 }
 
 // Check reports whether the folder is prepared and can be written.
@@ -91,9 +92,11 @@ func exists(path string) (bool, error) {
 	return err == nil, err
 }
 
-func (f *Folder) take(d Delivery, terms Terms) error {
+func (f *Folder) take(d Delivery, terms Terms) error { return f.keep(d, terms.Largest, terms) }
+
+func (f *Folder) keep(d Delivery, most int64, terms Terms) error {
 	d, id := d.Hashed()
-	return f.receive(d.Content, terms.Largest, terms.InboxLimits, func(draft Draft) error {
+	return f.receive(d.Content, most, terms.InboxLimits, func(draft Draft) error {
 		if repeat, err := f.settledHas(id()); repeat || err != nil {
 			return err
 		}
@@ -115,12 +118,28 @@ func (f *Folder) memoryOf(id ID, terms Terms) string {
 	return filepath.Join(f.memory, ID(claim.Derive(terms.Secret, "wick inbox receipt 1", id[:])).String())
 }
 
+// takeSealed refuses only what a Spool would, which cannot look inside. What does not open leaves a note in its place.
 func (f *Folder) takeSealed(id ID, sealed io.Reader, terms Terms) error {
+	if err := f.admit(terms.InboxLimits); err != nil {
+		return err
+	}
+	most := sealedSize(terms.Largest)
+	sealed = atMost(sealed, most)
+	if err := f.open(id, sealed, most, terms); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, sealed); err != nil {
+		return err
+	}
+	return f.take(Delivery{home.Key(id), "damaged delivery.txt", strings.NewReader("Somebody has sent a file that does not open.\n")}, terms)
+}
+
+func (f *Folder) open(id ID, sealed io.Reader, most int64, terms Terms) error {
 	d, err := unseal(id, sealed, terms.Secret)
 	if err != nil {
 		return err
 	}
-	return f.take(d, terms)
+	return f.keep(d, most, terms)
 }
 
 // Settle finishes the deliveries that a crash or a full disk has interrupted.

@@ -56,6 +56,9 @@ func (h *Handler) takeForm(w http.ResponseWriter, r *http.Request) {
 		_, parameters, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // with no boundary there is no part
 		delivered, err = h.takeParts(multipart.NewReader(body, parameters["boundary"]))
 	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = ErrDamaged
+	}
 	h.servePage(w, delivered, err)
 	if control.Flush() == nil && r.Header.Get("Expect") == "" {
 		_, _ = io.Copy(io.Discard, body) // a browser shows no answer until it has sent everything
@@ -113,6 +116,8 @@ func explain(status int, largest string) string {
 		return "Your file was refused, since it is too large. This inbox takes up to " + largest + "."
 	case http.StatusInsufficientStorage:
 		return "Your file was refused, since the inbox is full. Try again when its owner has made room."
+	case http.StatusUnprocessableEntity:
+		return "Only a part of your file has come, so it was not stored. Try again."
 	case http.StatusBadRequest:
 		return "No file has come. Choose one first."
 	}

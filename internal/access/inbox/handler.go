@@ -33,7 +33,7 @@ type Terms struct {
 	home.InboxKeys
 }
 
-// A Handler answers an inbox's visitors. No answer depends on another's delivery, but for saying that the inbox is full.
+// A Handler answers an inbox's visitors. Until the inbox is full, no answer depends on another delivery, or on which Store it has.
 type Handler struct {
 	Store Store
 	Terms Terms
@@ -68,16 +68,17 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // A description is what a sender learns before it sends anything.
 type description struct {
-	Key       home.SealingKey `json:"key"`
-	Largest   int64           `json:"largest"`
-	Full      bool            `json:"full,omitempty"`
-	Delivered bool            `json:"delivered,omitempty"`
+	Key     home.SealingKey `json:"key"`
+	Largest int64           `json:"largest"`
+	Full    bool            `json:"full,omitempty"`
+	// Delivered is said only by a full inbox, which would refuse the repeat. Each router knows only its own deliveries.
+	Delivered bool `json:"delivered,omitempty"`
 }
 
 func (h *Handler) describe(w http.ResponseWriter, id ID) {
 	err := h.Check()
 	d := description{Key: h.Terms.SealingKey, Largest: h.Terms.Largest, Full: errors.Is(err, ErrFull)}
-	if err == nil || d.Full {
+	if d.Full {
 		d.Delivered, err = h.Store.has(id)
 	}
 	if err != nil {

@@ -24,6 +24,7 @@ import (
 	"unicode/utf8"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/inboxtest"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/web/server"
 )
@@ -205,7 +206,7 @@ func TestTheForm(t *testing.T) {
 		{parcel{"huge.txt", strings.Repeat("x", 1e5)}.form(), 413, "too large"},
 		{parcel{"", ""}.form(), 400, "Choose one first"},
 		{httptest.NewRequest(http.MethodPost, "/", strings.NewReader("a=b")), 400, "Choose one first"},
-		{cut, 503, "Try again"},
+		{cut, 422, "Only a part of your file has come"},
 	} {
 		if status, page := ask(h, c.request); status != c.status || !strings.Contains(page, c.says) || strings.Contains(page, "<script") {
 			t.Errorf("got %d, want %d and %q:\n%s", status, c.status, c.says, page)
@@ -268,6 +269,7 @@ func TestLimits(t *testing.T) {
 func TestUploadsAtOnceShareTheRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := newFolder(t)
+		f.margin = 0
 		outcomes := make(chan error)
 		for n := range 5 {
 			content, w := io.Pipe()
@@ -280,6 +282,63 @@ func TestUploadsAtOnceShareTheRoom(t *testing.T) {
 			expect(t, "an upload", <-outcomes, want)
 		}
 	})
+}
+
+func TestAFolderAndASpoolAnswerAlike(t *testing.T) {
+	f, first := newFolder(t)
+	earlier, over := parcel{"earlier", "text"}, parcel{"over", strings.Repeat("x", 1001)}
+	check(t, earlier.send(first))
+	probe := func(h *Handler) string {
+		seen := fmt.Sprint(ask(h, httptest.NewRequest(http.MethodGet, deliveriesPath+earlier.id().String(), nil)))
+		for _, body := range [][]byte{nil, []byte("junk"), make([]byte, 2024), make([]byte, 2025), earlier.sealed(), over.sealed()[:500], over.sealed()} {
+			seen += fmt.Sprint(" ", put(h, over.id(), body))
+		}
+		return seen
+	}
+	if on, off := probe(first), probe(spoolHandler(NewSpool(Machine, t.TempDir()))); on != off {
+		t.Errorf("the folder answers %s\nand the spool %s", on, off)
+	}
+	expectFiles(t, f, "earlier=text", "over="+over.text, "damaged delivery.txt=Somebody has sent a file that does not open.\n")
+}
+
+func TestUnfinishedUploadsDoNotMeasureWhatIsStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newFolder(t)
+		measure := func() (taken int) {
+			for range 10 {
+				content, w := io.Pipe()
+				go func() { content.CloseWithError(f.take(Delivery{Content: content}, terms)) }()
+				defer synctest.Wait()
+				defer w.CloseWithError(io.ErrClosedPipe)
+				_, _ = w.Write(make([]byte, 399))
+				n, _ := w.Write([]byte{0})
+				taken += n
+			}
+			return taken
+		}
+		before := measure()
+		check(t, f.take(parcel{"other", strings.Repeat("x", 900)}.delivery(), terms))
+		if after := measure(); after != before || before != 7 {
+			t.Errorf("%d uploads fit before another's delivery, and %d after", before, after)
+		}
+	})
+}
+
+func TestFillingAnInboxDoesNotMeasureWhatIsStored(t *testing.T) {
+	f, _ := newFolder(t)
+	fullAt := map[int]bool{}
+	for range 40 { // one in 10^15 runs meets fewer than three of the five sizes
+		size := 1750
+		for ; os.WriteFile(filepath.Join(f.counted, "all"), make([]byte, size), 0o600) == nil && f.admit(terms.InboxLimits) == nil; size += 50 {
+			if size > 2000 {
+				t.Fatal("the inbox outgrows its room")
+			}
+		}
+		fullAt[size] = true
+	}
+	if len(fullAt) < 3 || fullAt[1750] {
+		t.Errorf("it is full at %v", fullAt)
+	}
 }
 
 func TestNothingIsSentToAKeyThatTheOwnerHasNotSigned(t *testing.T) {
@@ -355,6 +414,28 @@ func TestASpool(t *testing.T) {
 		_, err := new(Collector).Collect(t.Context(), dialTo(spool.ForCollector()), f, terms, true)
 		check(t, err)
 		expect(t, "after the last collection", parcel{"late", "late"}.send(second), ErrUnavailable)
+	})
+}
+
+func TestACollectionTakesFewRoundTripsAndNamesWhatItLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newFolder(t)
+		f.disk = inboxtest.NewDisk(1)
+		spool, roomy := NewSpool(f.disk, t.TempDir()), Terms{home.InboxLimits{Largest: 1000, Room: 1e6}, terms.InboxKeys}
+		check(t, spool.Check())
+		for n := range 40 {
+			check(t, spool.take(parcel{fmt.Sprint(n), "text"}.delivery(), roomy))
+		}
+		far := dialTo(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(time.Second)
+			spool.ForCollector().ServeHTTP(w, r)
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), 5500*time.Millisecond)
+		defer cancel()
+		if got, err := new(Collector).Collect(ctx, far, f, roomy, false); got.Collected != 32 || len(got.Remaining) != 8 || err == nil {
+			t.Errorf("five round trips collect %d, and leave %d: %v", got.Collected, len(got.Remaining), err)
+		}
+		time.Sleep(time.Minute)
 	})
 }
 

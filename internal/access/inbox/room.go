@@ -1,10 +1,10 @@
 package inbox
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,6 +27,8 @@ const (
 	MaxFiles = 10_000
 	// diskReserve is left free for the member's other files, but at most a twentieth of a disk.
 	diskReserve = 256 << 20
+	// widestMargin is the share of the room that may stay unused.
+	widestMargin = 1.0 / 8
 )
 
 // A space is where a Folder or a Spool writes, and keeps that within its limits.
@@ -37,14 +39,20 @@ type space struct {
 
 	mu       sync.Mutex // is held while files get or change their names
 	swept    bool
-	stored   atomic.Int64 // bytes, as last measured and added to since
+	stored   int64   // bytes, as last measured
+	margin   float64 // from 0 to 1; see admit
 	underway atomic.Int64
 }
 
-// admit refuses every file if the largest would not fit. So a sender cannot find out by trial how much the others have sent.
+// admit refuses every file unless the largest would fit, beside a secret margin that is drawn anew whenever room is made.
+// So the only way to learn how much others have sent is to fill the inbox, which gives one blurred figure.
 func (s *space) admit(limits home.InboxLimits) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.checkRoom(limits)
+}
+
+func (s *space) checkRoom(limits home.InboxLimits) error {
 	if err := s.sweep(); err != nil {
 		return err
 	}
@@ -58,8 +66,11 @@ func (s *space) admit(limits home.InboxLimits) error {
 			stored += info.Size()
 		}
 	}
-	s.stored.Store(stored)
-	if stored+limits.Largest > limits.Room || len(entries) >= MaxFiles {
+	if stored < s.stored {
+		s.margin = rand.Float64()
+	}
+	s.stored = stored
+	if float64(stored) > float64(limits.Room-limits.Largest)*(1-s.margin*widestMargin) || len(entries) >= MaxFiles {
 		return ErrFull
 	}
 	return s.checkReserve()
@@ -94,15 +105,15 @@ func (s *space) receive(content io.Reader, most int64, limits home.InboxLimits, 
 	if err := s.admit(limits); err != nil {
 		return err
 	}
-	m := &meter{space: s, from: content, most: most, room: limits.Room + max(0, most-limits.Largest)}
+	m := &meter{underway: &s.underway, from: content, most: most, room: max(limits.Room, most)}
 	defer m.release()
 	draft, err := WriteDraft(s.disk, s.arriving, m)
 	defer draft.Discard()
-	if err = cmp.Or(err, s.checkReserve()); err == nil {
+	if err == nil {
 		s.mu.Lock()
-		s.stored.Add(m.size)
-		m.release()
-		err = place(draft)
+		if err = s.checkRoom(limits); err == nil {
+			err = place(draft)
+		}
 		s.mu.Unlock()
 	}
 	if disk.Full(err) {
@@ -112,21 +123,24 @@ func (s *space) receive(content io.Reader, most int64, limits home.InboxLimits, 
 }
 
 // A meter charges for bytes as they come, so that a sender can hold no room by merely announcing a size.
+// Uploads under way have a room of their own, or ones that never end would measure what is stored.
 type meter struct {
-	*space
+	underway         *atomic.Int64
 	from             io.Reader
 	size, most, room int64
 }
 
-func (m *meter) release() {
-	m.underway.Add(-m.size)
-	m.size = 0
+// atMost fails with ErrTooLarge after so many bytes.
+func atMost(from io.Reader, most int64) io.Reader {
+	return &meter{underway: new(atomic.Int64), from: from, most: most, room: most}
 }
+
+func (m *meter) release() { m.underway.Add(-m.size) }
 
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.from.Read(p)
 	m.size += int64(n)
-	used := m.stored.Load() + m.underway.Add(int64(n))
+	used := m.underway.Add(int64(n))
 	switch {
 	case m.size > m.most:
 		return 0, ErrTooLarge

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -35,7 +36,7 @@ type Spool struct {
 // NewSpool returns the one in a follower's folder, and does not touch the disk. A folder must have only one at a time.
 func NewSpool(on Disk, folder string) *Spool {
 	path := filepath.Join(folder, spoolPlace)
-	return &Spool{space: space{disk: on, arriving: path, counted: path}}
+	return &Spool{space: space{disk: on, arriving: path, counted: path, margin: rand.Float64()}}
 }
 
 // Check makes the spool if need be, but never the folder that it lies in.
@@ -101,7 +102,7 @@ func (s *Spool) durablyHas(id ID) (bool, error) {
 
 // take seals what has come by the form, so that it is no more open to a thief than the rest.
 func (s *Spool) take(d Delivery, terms Terms) error {
-	d.Content = &meter{space: &space{}, from: d.Content, most: terms.Largest, room: terms.Room}
+	d.Content = atMost(d.Content, terms.Largest)
 	d, id := d.Hashed()
 	sealed, err := d.seal(terms.Public)
 	if err != nil {

@@ -79,11 +79,11 @@ func (d *Daemon) collectOwn(s *service, spool *inbox.Spool) {
 func (d *Daemon) collectFrom(meeting context.Context, s *service, name string, way func() inbox.Dial) {
 	var collector inbox.Collector
 	problem := fmt.Sprintln("collecting", s.Inbox.Folder, name)
-	defer func() { _ = d.problems.note(problem, nil) }()
+	defer d.problems.keep(problem, nil)
 	for wait, more := collectSoon, true; more; wait = min(2*wait, collectEvery) {
 		if dial := way(); dial != nil {
 			result, err := collector.Collect(meeting, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms, false)
-			_ = d.problems.note(problem, problemOf(result, name, err))
+			d.problems.keep(problem, problemOf(result, name, err))
 		}
 		more = newSignal().pause(meeting, wait/2+rand.N(wait))
 	}
@@ -111,6 +111,8 @@ func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (contr
 	if s == nil {
 		return control.Collection{}, errors.New("this router does not receive for that inbox just now")
 	}
+	ctx, cancel := context.WithTimeoutCause(ctx, control.CollectWait, errors.New("it takes too long"))
+	defer cancel()
 	dial := func(ctx context.Context) (net.Conn, error) { return d.awaitSpool(ctx, b.Address, follower) }
 	result, err := new(inbox.Collector).Collect(ctx, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms, true)
 	told := control.Collection{Collected: result.Collected, Damaged: result.Damaged, Remaining: map[string]int64{}}

@@ -16,18 +16,23 @@ type problems struct {
 
 // note records how an attempt went, logs a new failure, and returns err.
 func (p *problems) note(what string, err error) error {
+	if p.keep(what, err) {
+		p.log.Warn(err.Error())
+	}
+	return err
+}
+
+// keep is note for what only the status may tell. It reports whether the failure is new.
+func (p *problems) keep(what string, err error) bool {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	_, known := p.current[what]
 	if err == nil {
 		delete(p.current, what)
 	} else {
 		p.current[what] = err.Error()
 	}
-	p.mu.Unlock()
-	if err != nil && !known {
-		p.log.Warn(err.Error())
-	}
-	return err
+	return err != nil && !known
 }
 
 func (p *problems) list() []string {
