@@ -139,3 +139,18 @@ func TestAnOldDiskRevivesNoInvitation(t *testing.T) {
 		})
 	}
 }
+
+func TestAfterARestartAnInvitationWaitsForAFriend(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}})
+		inviter, friend, newcomer := w.mesh[0], w.mesh[1], w.mesh[2]
+		line := w.run(inviter, "invite", "ben")
+		friend.Kill()
+		inviter.Kill()
+		w.check(inviter.Start(w.ctx))
+		w.fails(newcomer, unanswered, "join", line)
+		w.shows(inviter, "status", "An invitation from before the router started")
+		w.check(friend.Start(w.ctx))
+		w.shows(inviter, "friend list", `ben +up`)
+	})
+}

@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAnUnconfirmedFriendCarriesNoOwnSessionEvenAlone(t *testing.T) {
@@ -44,4 +46,27 @@ func TestAnUnconfirmedFriendCarriesNoOwnSessionEvenAlone(t *testing.T) {
 	w.owner.node.SetUnconfirmed(nil, false)
 	w.owner.fetch(theirs, 1).from(site, promised)
 	w.routers[12].fetch(w.block, 1).from(w.owner, promised)
+}
+
+func TestAnUnconfirmedFriendCarriesNoOwnSessionInATinyMesh(t *testing.T) {
+	for name, size := range map[string]int{"of a first member": 2, "beside a confirmed one": 3} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, size, 1)
+			inviter, newcomer := m.routers[0], m.routers[m.routers[0].friends[0]]
+			for _, r := range m.routers[1:] {
+				r.friends = []int{0}
+			}
+			m.start()
+			block := inviter.claim(2)
+			inviter.node.SetUnconfirmed([]tunnel.PeerID{0}, size == 2)
+			m.run(30 * time.Second)
+			newcomer.fetch(block, 1)
+			m.run(30 * time.Second)
+			var breach error
+			if inviter.requests > 0 {
+				breach = fmt.Errorf("the inviter has answered %d requests that it brought", inviter.requests)
+			}
+			knownbug.Expect(t, "tiny-mesh-trusts-an-unconfirmed-friend", breach)
+		})
+	}
 }
