@@ -44,7 +44,18 @@ That of 20,000 files with random names was 484 kB packed, and their list 880 kB.
 ## The address bar
 
 Chromium takes its search engine from a preference. For Firefox we wrote a policy for one profile (`toolkit.policies.perUserDir`), and then found in its source
-that release 153 reads that only under automation. Its other policies change every profile on the machine, and it guards its search settings against other programs on purpose. So Firefox has only the page's own box.
+that release 153 reads that only under automation. Its other policies change every profile on the machine, and it guards its search settings against other programs on purpose.
+
+| Further means | Verdict |
+| --- | --- |
+| A search extension | By Firefox's source, ordinary releases need it signed, its address must be https or loopback, and it still asks. Not built |
+| Writing `search.json.mozlz4` | Firefox says that only it may do so. Not done |
+| The preferences for fixing up addresses | They only add to a host name, and do nothing for two words |
+| The gate turns an unknown one-word host into a search | Any page could then have all followed sites asked, and off Linux any user could learn the page's address |
+| **OpenSearch** | The member adds it and makes it the default, once. The search page says how |
+
+For that choice to last, the profile keeps that file and always has the same folder name, and the search has a lasting secret address that leads to the page's present one.
+With a mouse and keyboard in release 153, one word and two were searched after a restart, and a bare host name still opened. Firefox offers nothing on the first page after it starts.
 
 ## What went
 

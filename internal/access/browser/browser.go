@@ -42,16 +42,18 @@ type kind struct {
 	code    []keptFiles // see profile.saveCode
 	// unnamedForms says that it needs the gate's forms.
 	unnamedForms bool
+	// fixedName is that of the live profile's folder, for a browser that forgets the member's search engine if it changes.
+	fixedName string
 }
 
 var kinds = []kind{
 	{"chromium", []string{
 		"chromium", "chromium-browser", "google-chrome", "/Applications/Chromium.app/Contents/MacOS/Chromium",
 		"/Applications/Google Chrome.app/Contents/MacOS/Google Chrome", `C:\Program Files\Google\Chrome\Application\chrome.exe`,
-	}, prepareChromium, chromiumKept, nil, true},
+	}, prepareChromium, chromiumKept, nil, true, ""},
 	{"firefox", []string{
 		"firefox", "firefox-esr", "/Applications/Firefox.app/Contents/MacOS/firefox", `C:\Program Files\Mozilla Firefox\firefox.exe`,
-	}, prepareFirefox, firefoxKept, firefoxCode, false},
+	}, prepareFirefox, firefoxKept, firefoxCode, false, "profile"},
 }
 
 // A Browser is an installed program of a known kind.

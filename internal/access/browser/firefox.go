@@ -21,6 +21,7 @@ var firefoxKept = []keptFiles{
 	{"places.sqlite", nil}, {"places.sqlite-wal", nil}, // the bookmarks
 	{"cookies.sqlite", nil}, {"cookies.sqlite-wal", nil},
 	{"logins.*", nil}, {"key4.db", nil}, {"cert9.db", nil}, {"cert_override.txt", nil},
+	{"search.json.mozlz4", nil}, // the member's choice of a search engine
 	{"prefs.js", linesWithoutSites},
 }
 

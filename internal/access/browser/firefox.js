@@ -19,8 +19,8 @@ user_pref("media.peerconnection.enabled", false);
 user_pref("network.captive-portal-service.enabled", false);
 user_pref("network.connectivity-service.enabled", false);
 
-// What is typed is opened as it stands, and never searched for.
-user_pref("keyword.enabled", false);
+// A typed name is opened as it stands. Words are searched for, and only the home page's search can be reached.
+user_pref("keyword.enabled", true);
 user_pref("browser.fixup.domainsuffixwhitelist.wick", true);
 user_pref("browser.fixup.alternate.enabled", false);
 user_pref("browser.search.suggest.enabled", false);

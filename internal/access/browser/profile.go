@@ -100,6 +100,10 @@ func (p *profile) load() (err error) {
 	if p.live, err = os.MkdirTemp(parent, livePrefix); err != nil {
 		return err
 	}
+	p.live = filepath.Join(p.live, p.fixedName)
+	if err := os.MkdirAll(p.live, 0o700); err != nil {
+		return err
+	}
 	if err := store.WriteFile(p.pointer(), []byte(p.live)); err != nil {
 		return err
 	}
@@ -175,10 +179,11 @@ func (p *profile) keepSaving(wait func() error) error {
 
 // discard removes the live folder.
 func (p *profile) discard() error {
-	if !strings.HasPrefix(filepath.Base(p.live), livePrefix) {
+	top := strings.TrimSuffix(p.live, p.fixedName)
+	if !strings.HasPrefix(filepath.Base(top), livePrefix) {
 		return nil
 	}
-	return os.RemoveAll(p.live)
+	return os.RemoveAll(filepath.Clean(top))
 }
 
 func (p *profile) close() error {

@@ -69,7 +69,7 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	cut := strings.LastIndex(r.URL.Path, "/") + 1
 	switch top, name := r.URL.Path[:cut], r.URL.Path[cut:]; {
 	case !same(top, p.top):
-		http.Error(w, "Your home page has a new address each time that it starts. Press the browser's Home button, or run \"wick browse\".", http.StatusNotFound)
+		http.Error(w, "Your home page has a new address each time that it starts. Press the browser's Home button or Alt+Home, or run \"wick browse\".", http.StatusNotFound)
 	case r.Method == http.MethodPost:
 		p.act(w, r, name)
 	case name == "style.css", name == "flame.svg":

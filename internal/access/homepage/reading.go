@@ -3,8 +3,10 @@ package homepage
 import (
 	"iter"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"lanternwick.org/wick/internal/access/news"
 	"lanternwick.org/wick/internal/core/claim"
@@ -96,10 +98,19 @@ func (v *view) Nicknames() []home.Nickname {
 	return slices.DeleteFunc(slices.Clone(state.Nicknames), func(n home.Nickname) bool { return state.Subscription(n.Host) != nil })
 }
 
+// wrappedLink matches a host, which mail may have folded, and a path, amid quotes and stops.
+var wrappedLink = regexp.MustCompile(`(?i)^[^\pL\pN]*(?:http://)?([a-z0-9.\s>-]+\.wick(?::\d+)?)(/(?:\([^\s()]*\)|[^\s(])*?)?[\s>"'”’»)\].,;!]*$`)
+
 // typedLink tells an address from words to search for. Chromium cannot, since it does not know that ending.
 func typedLink(typed string) (link string, ok bool) {
 	link = strings.TrimSpace(typed)
-	if !strings.HasPrefix(link, "http://") {
+	if wrapped := wrappedLink.FindStringSubmatch(link); wrapped != nil {
+		host := strings.Join(strings.FieldsFunc(wrapped[1], func(r rune) bool { return r == '>' || unicode.IsSpace(r) }), "")
+		if _, err := claim.ParseLink(host); err == nil {
+			return "http://" + strings.ToLower(host) + wrapped[2], true
+		}
+	}
+	if !strings.HasPrefix(strings.ToLower(link), "http://") {
 		link = "http://" + link
 	}
 	address, err := url.Parse(link)

@@ -4,6 +4,7 @@ import (
 	"html/template"
 	"net/http"
 	"slices"
+	"strings"
 
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/folder"
@@ -67,6 +68,11 @@ func (p *Page) functions() template.FuncMap {
 
 // Field returns one of the query's.
 func (v *view) Field(name string) string { return v.request.FormValue(name) }
+
+// InFirefox reports whether the address bar searches only once the member has chosen that.
+func (v *view) InFirefox() bool {
+	return !v.member.OrdinaryBrowser && strings.Contains(v.request.UserAgent(), "Firefox/")
+}
 
 // Trouble returns the first thing that does not work, or nil.
 func (v *view) Trouble() *doctor.Finding {
