@@ -103,6 +103,12 @@ func TestPublishingAProgram(t *testing.T) {
 		defer exposed.Close()
 		o.says(o.editor, 1, "--insist=addresses", "serve", "submissions", "6000", "6000")
 		o.says(o.editor, 0, "--insist=addresses", "serve", "submissions", "6000", "6000", "--insist=addresses")
+		o.says(o.editor, 0, "--insist=addresses", "serve", "submissions", "6001", "6000", "--insist")
+
+		o.says(o.editor, 1, "is an inbox", "publish", "localhost:"+port, "--as", "submissions")
+		o.says(o.editor, 1, "is an inbox", "serve", "submissions", "80", port)
+		o.says(o.editor, 1, "overlaps the inbox", "mirror", link[:30]+"<wbr>"+link[30:], o.folder)
+		o.says(o.editor, 1, "main link", "link", "add", "submissions", "Main")
 	})
 }
 

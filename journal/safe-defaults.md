@@ -28,7 +28,7 @@ Instead the main link can be revoked, by the same notice as any other. Its succe
 | The program also listens outside | Refused | A program that starts later is not examined. |
 | After a takeover, run it again with `--new-links` | At a terminal it asks before signing | Only the member knows whether the router was lost or seized, and new links shut every reader out. |
 | Rekey on different days | At a terminal, several are rekeyed only after a yes, or a seizure | Spreading them unattended would keep the keys or signed claims on the disk, and lost sites down, for days. |
-| `--insist` lifts five checks | A refusal names its own check | The bare flag is documented, and still lifts all. |
+| `--insist` lifts five checks | A refusal names its own check, and the bare flag lifts only those that refuse the program | If none does, the bare flag lifts all, and says so. It is documented for refusals that only a visitor meets. |
 
 ## A reader with no friend up
 

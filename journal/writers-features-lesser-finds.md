@@ -16,19 +16,16 @@ The last collection gave up on a second router that had just restarted, in 2 of 
 
 Three ways to [get a file twice](bugs/a-file-is-delivered-twice.md) are closed.
 
+A site can no longer take an open inbox's place, a mirror cannot go into its folder, and no new reader can be called `main`.
+A form that is cut short is told so, `send` says that a silent link may be revoked, and pasted HTML may have `<wbr>` in it.
+
 ## Not mended
 
 | Find | Why it is lesser |
 | --- | --- |
-| A file for a revoked link waits for good, as "cannot be reached just now" | A router is silent to such a link by design. `wick outbox` shows the file |
-| `wick publish FOLDER --as INBOX` replaces the inbox without a word and without collecting, and all its senders can read the site | It takes the inbox's name, typed on purpose. The reverse is refused |
 | A recovery at the very moment after another router's rekey lost to that claim, in 1 of 20 runs. The cause was not examined | It says so, and names `wick rekey` |
-| `wick mirror` writes into an inbox's folder | It left the received file alone |
 | One junk delivery at a second router gives the owner a warning, which by the code stays for 30 days | Nothing is lost |
-| A form that is cut short is told that the inbox cannot store files | Nothing is stored |
 | `wick join` with a used invitation said "You have joined" just after the inviter had removed that friend | The tunnel had yet to time out |
-| A reader can be named `main` or `(main)`, and revoking `main` then took that reader's link | The page still shows the main link, unchanged |
-| An invitation that is pasted as HTML source with `<wbr>` in it is called a typo | The message says to copy it again |
 | Beside an allowed pen name, another name passes in a YAML comment after a quoted value, in a TOML subtable, on a stray line, under an unknown key (two cases), and on the second line of an HTML comment or a reStructuredText field | Alone, such a name is not looked for either. Before, the pen name held the file back by luck |
 
 ## What held

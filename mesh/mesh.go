@@ -107,7 +107,7 @@ func (r Router) listen(ctx context.Context, local Addr) (net.Listener, error) {
 			return listener{visitors, Addr{local.network, net.JoinHostPort(block.Host, strconv.Itoa(int(port)))}}, err
 		}
 	}
-	return nil, errors.New(`this router has no block of that name; make one with "wick claim"`)
+	return nil, errors.New(`this router has no site of that name; make one with "wick claim"`)
 }
 
 func (r Router) prepare(a Addr) (client control.Client, host string, port uint16, err error) {

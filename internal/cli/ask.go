@@ -26,6 +26,8 @@ func (a *app) agrees(question string) bool {
 	return slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.Trim(answer, " .!\r\n")))
 }
 
+const onlyThisDisk = "Only this disk proves that the site is yours. If it is lost or seized, so is the site.\nMove the keys onto paper with \"wick keys remove\"."
+
 // borrowKeys returns the keys that are to sign without being stored, or nil. At a terminal, a router's
 // first phrase goes onto paper and never onto the disk, and one that is on paper is asked for.
 func (c *claiming) borrowKeys(dir *home.Dir, network string, owner home.Owner, names []string) (*home.Keyring, error) {
@@ -37,12 +39,16 @@ func (c *claiming) borrowKeys(dir *home.Dir, network string, owner home.Owner, n
 		c.sayf("Your sites belong to whoever has these words, so they go onto paper and not onto this computer.")
 		seed, err := c.moveKeysToPaper(c.cmd, dir, network, owner)
 		if _, gaveUp := errors.AsType[notTypedError](err); gaveUp {
-			return c.lender.lend() // the router has stored the phrase
+			c.sayf("You did not type the words, so they are stored on this computer after all. " + onlyThisDisk)
+			return c.lender.lend()
 		}
 		return &home.Keyring{Seeds: []phrase.Seed{seed}}, err
 	}
 	_, err := c.ToBeat(owner, names)
-	c.lender.paper = owner.Ring.Removed && (mints || c.all || errors.Is(err, home.ErrNoKey))
+	lacksKey := errors.Is(err, home.ErrNoKey)
+	unlists := slices.ContainsFunc(names, func(name string) bool { return c.Unlists(owner, name) && owner.State.Block(name).Public() })
+	follows := slices.ContainsFunc(owner.State.Follows, func(f home.Following) bool { return slices.Contains(names, f.Name) })
+	c.lender.paper = owner.Ring.Removed && (mints || c.all || lacksKey || unlists) || lacksKey && follows
 	return c.lender.lend()
 }
 

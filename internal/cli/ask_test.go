@@ -48,7 +48,7 @@ func TestAtATerminalKeysGoOntoPaperAndListsStayHidden(t *testing.T) {
 			}
 		}
 		owner, _ := dir.Owner(config.Default().Network)
-		if len(owner.Ring.Seeds)+len(owner.Ring.Keys) > 0 != keptHere || len(m.ways) > 0 {
+		if len(owner.Ring.Seeds)+len(owner.Ring.Keys) > 0 != keptHere || strings.Contains(m.screen.String(), "stored on this computer after all") != keptHere || len(m.ways) > 0 {
 			t.Errorf("the router has %d keys:\n%s", len(owner.Ring.Keys), &m.screen)
 		}
 		if sites := owner.State.Blocks; sites[0].Services[0].Listed || !sites[1].Services[0].Listed {

@@ -13,7 +13,7 @@ func backupCommand(a *app) *cobra.Command {
 		Short: "Write your sites' keys and services to an encrypted file",
 		Long: "Write your sites' keys, links and what they publish to an encrypted file: all sites, or just\n" +
 			"those named. The passphrase may come from $WICK_PASSPHRASE. The published files\nthemselves, your friends and this router's identity are not in it.",
-		Example:           "wick backup /media/stick/blocks.age",
+		Example:           "wick backup /media/stick/sites.age",
 		Args:              arguments(1, unlimited),
 		ValidArgsFunction: a.complete(1, unlimited, blockNames),
 	}

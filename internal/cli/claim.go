@@ -68,7 +68,7 @@ func rekeyCommand(a *app) *cobra.Command {
 			"suits a router that was lost. One that was seized shows them all, so then add --new-links.\n" +
 			"It signs nothing until a friend has told this router of the claim to beat.\n" +
 			"Members can see which sites are rekeyed together, and guess that they share an owner.",
-		Example:           "wick restore blocks.age\nwick rekey --all",
+		Example:           "wick restore sites.age\nwick rekey --all",
 		ValidArgsFunction: a.complete(0, unlimited, blockNames),
 	}
 	c := newClaiming(a, cmd)
@@ -179,7 +179,7 @@ func (c *claiming) run(typed []string, format string) error {
 	}
 	err = errors.Join(err, c.giveUpAgain(ctx, awake, err == nil), unasked)
 	if firstEver {
-		c.sayf("Only this disk proves that the site is yours. If it is lost or seized, so is the site.\nMove the keys onto paper with \"wick keys remove\".")
+		c.sayf(onlyThisDisk)
 		c.sayBeyond(owner.Names())
 	} else if c.lender.paper && !c.Rekey {
 		c.sayBeyond(owner.BeyondPhrases(owner.Lent.Seeds...))

@@ -51,11 +51,12 @@ func followCommand(a *app) *cobra.Command {
 			return err
 		}
 		a.sayf("It is on your home page. Asking what it has...")
-		if site := reader.Look(cmd.Context(), wanted.Host); site.Err != nil {
+		site := reader.Look(cmd.Context(), wanted.Host)
+		if site.Err != nil {
 			a.sayf("The site could not be asked just now, so all that it has will show as new.")
 			return nil
 		}
-		a.sayf("What it adds from now on will show as new.")
+		a.sayf("%s", either(site.HasFeed(), "What it adds from now on will show as new.", "It has no feed and lists no files, so only changes to its front page will show."))
 		return reader.MarkRead(wanted.Host)
 	}
 	return cmd

@@ -25,12 +25,11 @@ func initCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		a.sayf("Made a router in %s. Send this card to a friend:", dir.Path(""))
+		a.sayf("Made a router in %s. This is its card:", dir.Path(""))
 		if err := a.printCard(nil); err != nil {
 			return err
 		}
-		a.sayf("Next: add theirs with \"wick friend add NAME CARD\", then start the router with \"wick service install\".")
-		a.sayf("If you will publish, first put your keys on paper and off this machine: \"wick keys remove\".")
+		a.sayf("Next: start the router with \"wick service install\". Then bring a friend in with \"wick invite NAME\", or add their card with \"wick friend add NAME CARD\".")
 		return nil
 	}
 	return cmd

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -32,4 +34,36 @@ func (i insistence) Set(typed string) error {
 	}
 	i.Insist, i.InsistOn = true, strings.TrimPrefix(i.InsistOn+","+typed, ",")
 	return nil
+}
+
+// A checkError is a refusal that --insist can lift.
+type checkError struct {
+	check  home.Check
+	cause  error
+	advice string
+}
+
+func (e checkError) Error() string {
+	return fmt.Sprintf("not published: %v.\n%s, add --insist=%s", e.cause, e.advice, e.check)
+}
+
+// vet examines a program, and narrows a bare --insist to the checks that refuse it, so that the others go on guarding.
+func (a *app) vet(ctx context.Context, block string, service *home.Service, web bool) error {
+	if !service.Insist || service.InsistOn != "" {
+		return a.examine(ctx, block, *service, web)
+	}
+	service.Insist = false
+	for {
+		err := a.examine(ctx, block, *service, web)
+		if refused, ok := errors.AsType[checkError](err); ok && !service.Lifts(refused.check) {
+			a.sayf("You insist, although %v.", refused.cause)
+			_ = insistence{service}.Set(string(refused.check)) // it is one of the checks
+			continue
+		}
+		if err == nil && !service.Insist {
+			service.Insist = true // the member may know of a refusal that only a visitor meets
+			a.sayf("No check refuses the program just now, so --insist lifts them all. To lift only one, use --insist=CHECK.")
+		}
+		return err
+	}
 }

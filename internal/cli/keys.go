@@ -35,7 +35,7 @@ func keysRemoveCommand(a *app) *cobra.Command {
 		Long: "Show your recovery phrase and have you type it back from paper, or write a backup to FILE\n" +
 			"and read it back. Then erase the keys here. The router goes on serving.\n" +
 			"Whoever seizes it can pose as your sites only until you rekey from another.\nTo claim or rekey later, add --phrase or --keys FILE.",
-		Example: "wick keys remove\nwick keys remove /media/stick/blocks.age",
+		Example: "wick keys remove\nwick keys remove /media/stick/sites.age",
 		Args:    arguments(0, 1),
 	}
 	key := writingSecret(a, cmd)

@@ -58,6 +58,9 @@ func linkAddCommand(a *app) *cobra.Command {
 		}
 		lasting, spare := true, false
 		if err := a.changeOwnBlock(cmd.Context(), args[0], func(s *home.State, b *home.Block) (err error) {
+			if meansMainLink(reader) && !slices.ContainsFunc(b.Links.Readers, func(r home.Reader) bool { return r.Name == reader }) {
+				return fmt.Errorf("%q stands for the site's main link: give the reader another name", reader)
+			}
 			if old != "" {
 				return b.AdoptReader(reader, link, mesh)
 			}
@@ -83,6 +86,8 @@ func linkAddCommand(a *app) *cobra.Command {
 	}
 	return cmd
 }
+
+func meansMainLink(reader string) bool { return reader == "main" || reader == "(main)" }
 
 // learnReaderKey lets the phrase find the links and revocations of a block that an older release claimed, if its key is here.
 func learnReaderKey(owner home.Owner, keysErr error, b *home.Block) {
@@ -112,7 +117,7 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			var block *home.Block
 			_, _, owner, keysErr := a.owner()
 			var mesh home.Mesh
-			main := reader == "main" || reader == "(main)"
+			main := meansMainLink(reader)
 			if main {
 				mesh = a.newsWithin(cmd.Context(), linkGrace)
 			}

@@ -86,7 +86,7 @@ func (a *app) placeForCopy(state *home.State, typed string) (string, error) {
 			return "", fmt.Errorf("%s overlaps the copy of %s, which only the router may write to: choose another folder", path, f.Name)
 		}
 	}
-	return path, nil
+	return path, checkNoInbox(state, path)
 }
 
 // aim points a mirror at a site and a folder, as the member typed them. If that folder publishes the site, it returns its block and service.

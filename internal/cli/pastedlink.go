@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -35,7 +36,7 @@ var (
 // findDestination reads a host as members paste it: a host name or a link in whatever
 // wraps it, a mesh IP address, a nickname or the name of one of their own blocks.
 func findDestination(state *home.State, typed string) (destination, error) {
-	text := unescaped.Replace(strings.ToLower(norm.NFKC.String(naming.Visible(strings.TrimSpace(typed)))))
+	text := unescaped.Replace(strings.ToLower(norm.NFKC.String(naming.Visible(strings.TrimSpace(card.FromHTML(typed))))))
 	var failure error
 	for _, reading := range []string{text, lineBreak.ReplaceAllString(text, "")} {
 		found, err := findMeshHost(state, reading)

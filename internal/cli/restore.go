@@ -22,7 +22,7 @@ func restoreCommand(a *app) *cobra.Command {
 		Long: "Bring the sites in a backup to this router, new or old; nothing here is lost. If the\n" +
 			"first router still runs, both now serve them, and either covers for the other.\nTo shut the first out, follow with \"wick rekey --all\".\n" +
 			"Ports and readers' links stay paused until \"wick site resume\", unless the first router\nis on this machine and still publishes them.",
-		Example: "wick restore /media/stick/blocks.age",
+		Example: "wick restore /media/stick/sites.age",
 		Args:    arguments(1, 1),
 	}
 	key := readingSecret(a, cmd)

@@ -228,7 +228,7 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 		return fmt.Errorf("%s cannot be both the backup and its key file", path)
 	}
 	if err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a file: name one, such as blocks.age", path)
+		return fmt.Errorf("%s is not a file: name one, such as sites.age", path)
 	}
 	if err == nil && info.Size() > 0 && !s.force {
 		if old, err := s.openBackup(path); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/access/metadata"
@@ -124,7 +125,8 @@ func (a *app) deliver(ctx context.Context, box *outbox.Sending, entry outbox.Ent
 			if left, _ := box.List(); !slices.ContainsFunc(left, func(e outbox.Entry) bool { return e.ID == entry.ID }) {
 				return fmt.Errorf("%s was not delivered: %w", entry.Name, err)
 			}
-			return fmt.Errorf("%s is not delivered yet: %w.\nIt waits in the outbox, and your router keeps trying whenever it runs. \"wick outbox\" tells how that goes", entry.Name, withCause(ctx, err))
+			why := either(errors.Is(err, control.ErrUnreachable) && !errors.Is(err, control.ErrOffline), " Its router may be off, or your link may have been revoked.", "")
+			return fmt.Errorf("%s is not delivered yet: %w.%s\nIt waits in the outbox, and your router keeps trying whenever it runs. \"wick outbox\" tells how that goes", entry.Name, withCause(ctx, err), why)
 		}
 	} else {
 		a.sayf("Your router has delivered this file meanwhile, so it is not sent again.")

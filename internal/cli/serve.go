@@ -50,7 +50,11 @@ func serveCommand(a *app) *cobra.Command {
 		var done string
 		mesh := a.news(ctx)
 		err := a.changeNamed(ctx, args[0], func(s *home.State, b *home.Block) error {
-			for _, note := range (act.Publication{Service: service}).On(s, b, mesh) {
+			notes, err := act.Publication{Service: service}.On(s, b, mesh)
+			if err != nil {
+				return err
+			}
+			for _, note := range notes {
 				a.sayf("%s", note)
 			}
 			if done = claim.HostLabel(service.Host) + b.Host() + ":" + describeHere(service); b.Standing != home.Held {
@@ -109,7 +113,7 @@ func (a *app) chooseTarget(ctx context.Context, block string, service *home.Serv
 	}
 	path, socket := strings.CutPrefix(typed, home.SocketPrefix)
 	if service.Target, err = cleanTarget(typed); err == nil && !socket {
-		return a.examine(ctx, block, *service, strings.Contains(typed, "http://"))
+		return a.vet(ctx, block, service, strings.Contains(typed, "http://"))
 	}
 	there := locate(path)
 	missing := there.err
@@ -121,7 +125,7 @@ func (a *app) chooseTarget(ctx context.Context, block string, service *home.Serv
 			return err
 		}
 		service.Target = home.SocketPrefix + path
-		return a.examine(ctx, block, *service, false)
+		return a.vet(ctx, block, service, false)
 	case missing != nil:
 		return fmt.Errorf("TARGET is neither a folder nor an address: %w", err)
 	case service.TellReader != "" || service.From.IsValid() || service.ShowLink || service.Insist || service.AfterHandshake:
@@ -153,8 +157,8 @@ func (a *app) examine(ctx context.Context, block string, service home.Service, w
 		return err
 	}
 	if program.MayLackMarkedEnds(service) {
-		return errors.New("not published: on a Unix socket, an upload that is cut off ends just like a whole one.\n" +
-			"Have the program listen on 127.0.0.1, or publish a web server on port 80 or 8080. If its protocol marks its own ends, add --insist=ends")
+		return checkError{home.UnmarkedEnds, errors.New("on a Unix socket, an upload that is cut off ends just like a whole one"),
+			"Have the program listen on 127.0.0.1, or publish a web server on port 80 or 8080. If its protocol marks its own ends"}
 	}
 	p := program.New(service)
 	p.Network = a.network()
@@ -178,7 +182,7 @@ func (a *app) examine(ctx context.Context, block string, service home.Service, w
 		case errors.Is(err, program.ErrEverywhere):
 			check, remedy = home.OtherAddresses, "Have it listen on 127.0.0.1 only"
 		}
-		return fmt.Errorf("not published: %w.\n%s. If it gives nothing away, add --insist=%s", err, remedy, check)
+		return checkError{check, err, remedy + ". If it gives nothing away"}
 	}
 	if found.Absent {
 		a.sayf("Nothing listens on %s yet.", service.Target)

@@ -112,7 +112,7 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 			if s.ResetsOthers {
 				findings = append(findings, Finding{
 					Blocks, false, fmt.Sprintf("Port %d of %s takes only HTTP, TLS and ssh, since %s cannot show that an upload was cut off.", s.Port, b.Name, s.Source),
-					"Have the program listen on 127.0.0.1. If its protocol marks its own ends, run your \"wick serve\" again with --insist.",
+					"Have the program listen on 127.0.0.1. If its protocol marks its own ends, run your \"wick serve\" again with --insist=ends.",
 				})
 			}
 		}
@@ -144,7 +144,7 @@ func whyTurnedAway(s control.Service) (cause, remedy string) {
 		return s.Detail, "Publish another program there: \"wick serve\" says what is needed."
 	case control.PrivatePage:
 		return fmt.Sprintf("the program at %s would show visitors %s, which is meant for its own machine", s.Source, s.Detail),
-			"Switch that page off in the program, or run your \"wick serve\" again with --insist."
+			"Switch that page off in the program, or run your \"wick serve\" again with --insist=pages."
 	}
 	return "nothing is listening at " + s.Source, "Start that program."
 }

@@ -18,7 +18,7 @@ import (
 // ErrUnfinished says that the edition lacks something that a scan has seen, since a file is still being hashed or a place is filling.
 var ErrUnfinished = errors.New("the folder is still being read")
 
-var errNotFirst = errors.New("this router is not the folder's first holder")
+var errNotFirst = errors.New("this is not the site's first router")
 
 // A scan is one look at the folder.
 type scan struct {

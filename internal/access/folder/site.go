@@ -33,7 +33,7 @@ type Site interface {
 var ErrReplaced = errors.New("the file has been replaced")
 
 // ErrOlder says that a mirror has had later files than this holder's.
-var ErrOlder = errors.New("this holder's files are older")
+var ErrOlder = errors.New("this router's files are older")
 
 // ErrUnordered says that a mirror has had another router's files, which may be older or later than this holder's.
 var ErrUnordered = errors.New("the mirror's files were numbered by another router")
@@ -54,7 +54,7 @@ type loneSite struct {
 	holder edition.Holder
 }
 
-var errAlone = errors.New("the site has no other holder")
+var errAlone = errors.New("the site has no other router")
 
 func (s *loneSite) Holder() (snapshot *edition.Holder) {
 	s.Change(func(h *edition.Holder) { snapshot = new(*h) })

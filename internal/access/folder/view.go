@@ -22,7 +22,7 @@ const scanWait = 5 * time.Second
 var (
 	errUnsure = errors.New("the path is in doubt")
 	errAway   = errors.New("the path's place is away")
-	errLacks  = errors.New("this holder lacks that content")
+	errLacks  = errors.New("this router lacks that content")
 )
 
 // A view is the edition as one request finds it. On the first holder it also has what a scan would make of the

@@ -28,6 +28,7 @@ const (
 
 	// catalogueFile is read like a front page, in a folder that has it.
 	catalogueFile = "/catalogue.txt"
+	frontPageID   = "/"
 )
 
 var (
@@ -106,7 +107,7 @@ func (v visit) read(ctx context.Context) (title string, _ []Entry, _ error) {
 		}
 	}
 	if len(entries) == 0 && len(frontPage.text) > 0 {
-		entries = []Entry{{Title: "Front page", Link: v.top.String(), id: "/", version: shortHash(string(frontPage.text))}}
+		entries = []Entry{{Title: "Front page", Link: v.top.String(), id: frontPageID, version: shortHash(string(frontPage.text))}}
 	}
 	return front.title, distinct(append(front.listed, entries...)), nil
 }

@@ -27,6 +27,11 @@ type Site struct {
 	Err         error
 }
 
+// HasFeed reports whether the site tells of more than changes to its front page.
+func (s Site) HasFeed() bool {
+	return !slices.ContainsFunc(s.Entries, func(e Entry) bool { return e.id == frontPageID })
+}
+
 // An Entry is one of a site's pages, or another site that it lists.
 type Entry struct {
 	Title string

@@ -105,7 +105,7 @@ func (s *show) tell(ctx context.Context, site net.Addr) error {
 	if err := s.mesh.AwaitFriends(ctx); err != nil {
 		return err
 	}
-	s.say("All tunnels are up. %s claims a block and publishes a page there.", s.owner.Name)
+	s.say("All tunnels are up. %s claims a site and publishes a page there.", s.owner.Name)
 	host, err := s.owner.Host(ctx, "demo", site)
 	if err != nil {
 		return err

@@ -127,10 +127,12 @@ func (c *Claim) choose(s *home.State, b *home.Block) error {
 	for _, exposure := range exposures {
 		s.ConfirmExposure(b, exposure, c.Mesh)
 	}
-	if c.Publishes != nil {
-		c.Notes = append(c.Notes, c.Publishes.On(s, b, c.Mesh)...)
+	if c.Publishes == nil {
+		return nil
 	}
-	return nil
+	notes, err := c.Publishes.On(s, b, c.Mesh)
+	c.Notes = append(c.Notes, notes...)
+	return err
 }
 
 func errChanged(name string) error {

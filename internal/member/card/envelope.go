@@ -6,6 +6,7 @@ import (
 	"encoding/base32"
 	"errors"
 	"html"
+	"regexp"
 	"strings"
 )
 
@@ -47,8 +48,7 @@ func (e envelope) find(text string, quoted func([]byte) bool) ([]byte, error) {
 	}
 	var found, ours []byte
 	failure := e.missing
-	// Mail copied from a web page may quote with "&gt;".
-	for _, candidate := range strings.Split(lettersAndDigits(html.UnescapeString(text)), e.prefix)[1:] {
+	for _, candidate := range strings.Split(lettersAndDigits(FromHTML(text)), e.prefix)[1:] {
 		raw, err := e.decode(candidate)
 		switch {
 		case err != nil && (errors.Is(failure, e.missing) || errors.Is(failure, e.newer)):
@@ -70,6 +70,11 @@ func (e envelope) find(text string, quoted func([]byte) bool) ([]byte, error) {
 	}
 	return found, nil
 }
+
+var htmlBreak = regexp.MustCompile(`(?i)</?w?br ?/?>`)
+
+// FromHTML undoes what the HTML source of a mail does to a long word, and to quoting.
+func FromHTML(text string) string { return html.UnescapeString(htmlBreak.ReplaceAllString(text, "\n")) }
 
 func lettersAndDigits(text string) string {
 	return strings.Map(func(r rune) rune {
