@@ -190,7 +190,7 @@ func (w *world) told() bool {
 func (w *world) prepare() bool {
 	f := w.first()
 	w.posts++
-	s, ok := f.Prepare(func(uint64, Sum) SignpostID { return SignpostID{w.posts} })
+	s, ok := f.Prepare(false, func(uint64, Sum) SignpostID { return SignpostID{w.posts} })
 	f.pending = s
 	return ok
 }
@@ -241,7 +241,7 @@ func (w *world) meet(i, j int) {
 	w.compare(j)
 	stored := w.r[j].onDisk()
 	has := stored.Edition().Vector()
-	w.first().Acknowledge(followerNames[j], has)
+	w.first().Acknowledge(followerNames[j], has, has)
 	if !w.first().full {
 		w.r[j].Trust(has)
 	}

@@ -123,8 +123,17 @@ func (h *Holder) Serving() bool {
 	case h.Behind():
 		return h.named && !h.putBack
 	}
-	return h.vouched || h.trusts && !h.putBack && h.edition.hasSignpost(h.mesh.ID, h.trusted)
+	return h.vouched || h.Acknowledged()
 }
+
+// Acknowledged reports whether the first holder has stored that a follower covers the signpost.
+func (h *Holder) Acknowledged() bool {
+	return h.trusts && !h.putBack && h.edition.hasSignpost(h.mesh.ID, h.trusted)
+}
+
+// ServesUnacknowledged reports whether a follower serves only because another holder has vouched for it.
+// The first holder may then take it to be Told of changes that it misses.
+func (h *Holder) ServesUnacknowledged() bool { return h.vouched && !h.Behind() && !h.Acknowledged() }
 
 // Answer returns what a reader may be told of a path, which is 404 if it is Absent. If it reports false, the answer is 503.
 // A first holder that is behind answers only with new files that it has stamped since.
@@ -149,11 +158,12 @@ func (h *Holder) Vouch() { h.vouched = true }
 func (h *Holder) LoseTouch() { h.vouched = false }
 
 // Acknowledge records, on the first holder, that a follower has an edition with this vector on its disk.
+// It still counts as lacking the changes beyond firm, since it may show what those have replaced.
 // What the follower has must have been merged first. Once the record is on the disk too, the follower may Trust that vector.
-func (h *Holder) Acknowledge(name string, has Vector) {
+func (h *Holder) Acknowledge(name string, has, firm Vector) {
 	old := h.followers[name]
-	f := follower{has: has, acked: old.acked || h.edition.hasSignpost(h.mine, has)}
-	if f.acked != old.acked || old.unheard || !slices.Equal(has, old.has) {
+	f := follower{has: has.within(firm), acked: old.acked || h.edition.hasSignpost(h.mine, has)}
+	if f.acked != old.acked || old.unheard || !slices.Equal(f.has, old.has) {
 		h.followers = with(h.followers, name, f)
 	}
 }
@@ -167,8 +177,13 @@ func (h *Holder) Trust(acknowledged Vector) {
 // Distrust records that a follower has another first holder from now on, which knows nothing of it.
 func (h *Holder) Distrust() { h.trusts, h.trusted, h.vouched, h.confirmed = false, nil, false, false }
 
+// AllHave reports whether each of these followers has acknowledged the changes of a vector.
+func (h *Holder) AllHave(followers []string, changes Vector) bool {
+	return !slices.ContainsFunc(followers, func(name string) bool { return !h.followers[name].has.Covers(changes...) })
+}
+
 // Told reports whether each of these followers has the changes of a vector, or will find that it may not serve alone.
-// The first holder asks with its vector of 15 s ago, and posts a signpost if not.
+// The first holder asks with the changes that they have had time for, and posts a signpost if not.
 func (h *Holder) Told(followers []string, changes Vector) bool {
 	stands := h.mine != SignpostID{} && h.mesh.ID == h.mine && (h.mesh.List == Sum{} || h.named)
 	return !slices.ContainsFunc(followers, func(name string) bool {
@@ -182,16 +197,16 @@ func (h *Holder) Told(followers []string, changes Vector) bool {
 func (h *Holder) Displaced() bool { return h.displaced >= 2 }
 
 // Prepare puts a new signpost into the edition. sign makes its record and returns the ID. The caller then stores
-// the edition, lets present followers merge it, and posts the record.
+// the edition, lets present followers merge it, and posts the record. A named one lets followers with the present list pass.
 //
 // A holder that is Displaced prepares none. Nor does one that is Behind, unless it AnswersSome. Its edition then
 // goes on awaiting the signpost that it posts over.
-func (h *Holder) Prepare(sign func(version uint64, list Sum) SignpostID) (Signpost, bool) {
+func (h *Holder) Prepare(named bool, sign func(version uint64, list Sum) SignpostID) (Signpost, bool) {
 	if h.Behind() && !h.AnswersSome() || h.Displaced() {
 		return Signpost{}, false
 	}
 	s := Signpost{Version: max(h.mesh.Version, h.posted.Version) + 1}
-	if h.putBack && !h.Behind() {
+	if (named || h.putBack) && !h.Behind() {
 		s.List, h.putBack = h.edition.ListHash(), false
 	}
 	s.ID = sign(s.Version, s.List)

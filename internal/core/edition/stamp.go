@@ -50,6 +50,16 @@ func (v Vector) With(stamps ...Stamp) Vector {
 	return slices.CompactFunc(all, func(a, b Stamp) bool { return a.Run == b.Run })
 }
 
+// within returns the greatest vector that both cover.
+func (v Vector) within(other Vector) (both Vector) {
+	for _, s := range v {
+		if count := min(s.Count, other.count(s.Run)); count > 0 {
+			both = append(both, Stamp{s.Run, count})
+		}
+	}
+	return both
+}
+
 // survivors is the rule of every merge: a thing stays if the other side has it too, or has never seen its stamp.
 func survivors[T any](ours, theirs []T, weSaw, theySaw Vector, stamp func(T) Stamp) (kept []T) {
 	for _, o := range ours {

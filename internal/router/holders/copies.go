@@ -94,6 +94,7 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 			now := &reached{c.Status(), v.vector(), c.Report(), last.copied}
 			now.copied = now.copied || now.Read && now.Lacking-now.Unfit <= v.changing()
 			c.reached.Store(now)
+			s.noteCopied()
 			if now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
 				s.Notify()
 			}

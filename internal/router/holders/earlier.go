@@ -1,15 +1,22 @@
 package holders
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/edition"
 )
 
-// A follower shows the state of a file from before a change while the new bytes are on their way, for longestLag at most. That time stands
-// still while the first holder is silent, or has lost the file's place: the follower is then as good as one that had missed the news.
+// A follower shows the state of a file from before a change while the new bytes are on their way, until the change is firm. It cannot time that
+// itself, since a stalled meeting looks just like a failed first holder. So the first holder says which changes are firm, and counts a follower
+// as having missed a change until that says the same. See journal/firm-changes.md.
+
+const (
+	// firmAfter is when a change becomes firm, unless a follower has its bytes before.
+	firmAfter = 9 * time.Second
+	// lateAfter is when a signpost is due for a follower that has not said so. That leaves time to post it within longestLag.
+	lateAfter = longestLag - 2*time.Second
+)
 
 // A version is one content of one file. The zero sum stands for no file.
 type version struct {
@@ -17,37 +24,77 @@ type version struct {
 	sum  edition.Sum
 }
 
-// mostWaited leaves time for the message that ends the wait.
-const mostWaited = longestLag - pingEvery
-
-// noteReplaced takes the changes that the first holder has just told of, which are at most so old.
-func (v *view) noteReplaced(before edition.Edition, age time.Duration) {
-	if age >= mostWaited {
-		return
-	}
-	replaced := map[version]time.Duration{}
-	maps.Copy(replaced, v.replaced)
-	for path := range v.Edition().ChangedSince(before.Vector()) {
-		scanned := slices.ContainsFunc(v.Scanned, func(id FolderID) bool { return folderAt(id.Port) == path.Folder })
-		if was, sure := before.At(path).Sure(); sure && scanned && (was.Kind == edition.File || was.Kind == edition.Absent) {
-			replaced[version{path, was.Sum}] = age
+// keepDated has a first holder's changes become firm, and then late. Those from before its absence are late once followers have had time to come.
+func (s *Site) keepDated(p *period) {
+	var dated edition.Vector
+	age := lateAfter - startWait
+	s.onNews(p, func() {
+		if changes := s.view().vector(); !dated.Covers(changes...) {
+			time.AfterFunc(firmAfter-age, func() {
+				p.note(func() { p.firm = p.firm.With(changes...) })
+				s.Notify()
+			})
+			time.AfterFunc(lateAfter-age, func() {
+				p.note(func() { p.late = p.late.With(changes...) })
+				raise(p.aged)
+			})
+			dated = changes
 		}
-	}
-	v.replaced, v.aged = replaced, time.Now()
+		age = 0
+	})
 }
 
-// age is for each message of the first holder.
-func (v *view) age(away []place) {
-	replaced := map[version]time.Duration{}
-	for old, waited := range v.replaced {
-		if !slices.ContainsFunc(away, func(p place) bool { return folderAt(p.Port) == old.path.Folder && p.Name.Covers(old.path.Name) }) {
-			waited += time.Since(v.aged)
-		}
-		if waited < mostWaited {
-			replaced[old] = waited
+func (p *period) dates() (firm, late edition.Vector) {
+	p.note(func() { firm, late = p.firm, p.late })
+	return firm, late
+}
+
+// firmHere returns the changes from before which a follower shows nothing.
+func (v *view) firmHere() edition.Vector {
+	if len(v.replaced) == 0 {
+		return v.vector()
+	}
+	return v.copied.With(v.firm...)
+}
+
+// showNoEarlier makes all changes firm that a follower knows of.
+func (v *view) showNoEarlier() { v.replaced, v.firm = nil, v.firm.With(v.vector()...) }
+
+// noteReplaced follows a merge. A follower goes on showing only what it has shown up to then.
+func (v *view) noteReplaced(before *view, firm edition.Vector) {
+	stood := before.vector()
+	v.firm, v.copied = v.firm.With(firm...), before.firmHere()
+	if !before.watching || !before.Serving() || before.Behind() {
+		v.showNoEarlier()
+		return
+	}
+	v.replaced = map[version]edition.Vector{}
+	for old, stood := range before.replaced {
+		if stood.Covers(v.firm...) || slices.ContainsFunc(v.away, func(p place) bool { return folderAt(p.Port) == old.path.Folder && p.Name.Covers(old.path.Name) }) {
+			v.replaced[old] = stood
 		}
 	}
-	v.replaced, v.aged = replaced, time.Now()
+	if !stood.Covers(v.firm...) { // a path's entry does not tell whether that change was to it too
+		return
+	}
+	for path := range v.Edition().ChangedSince(stood) {
+		scanned := slices.ContainsFunc(v.Scanned, func(id FolderID) bool { return folderAt(id.Port) == path.Folder })
+		if was, sure := before.Edition().At(path).Sure(); sure && scanned && (was.Kind == edition.File || was.Kind == edition.Absent) {
+			v.replaced[version{path, was.Sum}] = stood
+		}
+	}
+}
+
+// noteCopied follows a copy's progress.
+func (s *Site) noteCopied() {
+	if v := s.view(); len(v.replaced) == 0 || s.lacking(v) {
+		return
+	}
+	s.change(func(v *view) {
+		if !s.lacking(v) {
+			v.replaced = nil
+		}
+	})
 }
 
 // changing counts the files that have just been replaced by others.
@@ -72,5 +119,5 @@ func (p *Part) Earlier(name string) (earlier edition.Content, shown bool) {
 	}
 	now, sure := v.Answer(path)
 	_, replaced := v.replaced[version{path, earlier.Sum}]
-	return earlier, replaced && sure && now.IsFile() && now != earlier
+	return earlier, replaced && !v.Behind() && sure && now.IsFile() && now != earlier
 }

@@ -30,15 +30,10 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	defer s.Notify()
 	m.heardAt.Store(new(time.Now()))
 	if m.withFirst {
-		p.note(func() {
-			if m.told.Load() == nil {
-				m.missed = time.Since(p.heardFirst) // which is the longest duration if it never has
-			}
-			p.heardFirst = time.Now()
-		})
+		p.note(func() { p.heardFirst = time.Now() })
 	}
-	if m.withFirst && len(s.view().replaced) > 0 {
-		s.change(func(v *view) { v.age(cmp.Or(got.Position, m.heard()).Away) })
+	if m.withFirst || cmp.Or(got.Position, m.heard()).Trust {
+		p.note(func() { p.heardKnown = time.Now() })
 	}
 	if got.Ping {
 		m.pinged.Store(true)
@@ -75,7 +70,7 @@ func (s *Site) takeInAsFirst(m *meeting, got *message) (merged bool, err error) 
 		s.scan(ctx)
 	}
 	if merged {
-		s.change(func(v *view) { v.acknowledge(m.key, got.Position.Stored) })
+		s.change(func(v *view) { v.acknowledge(m.key, got.Position) })
 	}
 	return merged, err
 }
@@ -110,31 +105,31 @@ func (v *view) hearFollower(m *meeting, known bool, got *message) (err error) {
 	return err
 }
 
-func (v *view) acknowledge(key home.Key, stored edition.Vector) {
-	v.Acknowledge(nameOf(key), stored)
+func (v *view) acknowledge(key home.Key, theirs *position) {
+	v.Acknowledge(nameOf(key), theirs.Stored, theirs.Firm)
 	acks := map[home.Key]edition.Vector{}
 	maps.Copy(acks, v.acks)
-	acks[key] = stored
+	acks[key] = theirs.Stored
 	v.acks = acks
 }
 
 // hearHolder reports whether a follower now has all that another holder has.
 func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (merged bool, _ error) {
-	before := v.Edition()
+	before := *v
 	if err := v.Merge(d); err != nil {
 		return false, err
 	}
-	if m.merged.Load() {
-		m.missed = 0
+	if m.withFirst {
+		v.away = theirs.Away
 	}
-	if m.withFirst && !before.Covers(d.Seen...) {
-		v.noteReplaced(before, m.missed)
+	if m.withFirst || !before.vector().Covers(d.Seen...) { // a follower that has just returned calls all changes firm
+		v.noteReplaced(&before, theirs.Firm)
 	}
 	if !v.Edition().Covers(theirs.Seen...) {
 		return theirs.Foreign, nil // which gives other followers nothing
 	}
 	if m.withFirst {
-		v.Scanned, v.Mirrors, v.mounts = theirs.Scanned, theirs.Mirrors, theirs.Mounts
+		v.Scanned, v.Mirrors, v.mounts, v.watching = theirs.Scanned, theirs.Mirrors, theirs.Mounts, true
 		v.SetMemo(folder.PacesMemo, theirs.Paces)
 	} else {
 		v.Scanned = slices.Concat(v.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), func(id FolderID) bool { return slices.Contains(v.Scanned, id) }))

@@ -30,8 +30,7 @@ type meeting struct {
 	under     claim.Claim
 	visiting  bool // this holder has begun it
 	withFirst bool
-	missed    time.Duration // for how long before its first message a follower had not heard the first holder
-	foreign   bool          // what the follower has may be another router's, or of a folder that is no longer published
+	foreign   bool // what the follower has may be another router's, or of a folder that is no longer published
 
 	asking
 

@@ -73,6 +73,7 @@ type holder struct {
 	forgetful atomic.Bool            // nor can its edition
 	hung      atomic.Bool            // writes of its edition do not end
 	silent    atomic.Bool            // its connections hang, and heralds pass its visitors on
+	stalled   atomic.Bool            // what is on its way to it waits, though the mesh's records reach it
 	stuck     atomic.Pointer[string] // the name of a file that it does not send
 	visits    atomic.Int64
 	slowWalk  atomic.Int64 // how long a scan that the site asks for takes
@@ -330,8 +331,8 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, greeting [
 	}
 	ours, near := net.Pipe()
 	far, theirs := net.Pipe()
-	go carry(h.alive, far, io.MultiReader(bytes.NewReader(greeting), near), cut)
-	go carry(alive, near, far, cut)
+	go carry(h.alive, far, io.MultiReader(bytes.NewReader(greeting), near), cut, other)
+	go carry(alive, near, far, cut, h)
 	context.AfterFunc(h.m.Context(), func() { _ = errors.Join(near.Close(), far.Close()) })
 	go other.Answer(theirs, link)
 	return &stream{Conn: ours, linger: func() {
@@ -347,7 +348,7 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, greeting [
 const oneWay = 125 * time.Millisecond
 
 // carry is one direction of a stream. Once that is cut, or its sender has stopped, not even its end arrives.
-func carry(sender context.Context, to net.Conn, from io.Reader, cut func() bool) {
+func carry(sender context.Context, to net.Conn, from io.Reader, cut func() bool, receiver *holder) {
 	type piece struct {
 		bytes []byte
 		due   time.Time
@@ -357,6 +358,9 @@ func carry(sender context.Context, to net.Conn, from io.Reader, cut func() bool)
 		for lost := false; ; {
 			next := <-pieces
 			time.Sleep(time.Until(next.due))
+			for receiver.stalled.Load() && sender.Err() == nil {
+				time.Sleep(oneWay)
+			}
 			lost = lost || cut() || sender.Err() != nil
 			if next.bytes == nil {
 				if !lost {

@@ -70,7 +70,7 @@ func namesOf(keys []home.Key) (names []string) {
 
 func idOf(record *claim.Claim) [sha256.Size]byte { return sha256.Sum256(record[:]) }
 
-// passing is the notice of a follower that serves in spite of a signpost. The next change then needs another.
+// passing is the notice of a follower that serves, although the first holder may count on a signpost to stop it. The next change then needs another.
 func passing(seal, signpost home.Key) home.Notice {
 	return claim.Derive(seal, "wick signpost passed 1", signpost[:])
 }
@@ -79,9 +79,16 @@ func (s *Site) isPassed(v *view) bool {
 	return s.Version(passing(v.Leader.Seal, idOf(&v.signpost)).Address(s.Network)) != 0
 }
 
-// owesPassing reports whether a follower has yet to give that notice.
+// owesPassing reports whether a follower has yet to give that notice: its member has had it serve, or its acknowledgement may never arrive.
 func (s *Site) owesPassing(v *view) bool {
-	return v.signpost != claim.Claim{} && v.Passed == idOf(&v.signpost) && !s.isPassed(v)
+	p := s.present()
+	unknown := v.ServesUnacknowledged() && p != nil && p.isOnItsOwn()
+	return v.signpost != claim.Claim{} && (unknown || v.Passed == idOf(&v.signpost)) && !s.isPassed(v)
+}
+
+func (p *period) isOnItsOwn() (alone bool) {
+	p.note(func() { alone = min(time.Since(p.began), time.Since(p.heardKnown)) >= overdue })
+	return alone
 }
 
 // listKey is a signpost's serving key, which looks random. Whoever has the secret can tell whether it was posted for a list.
@@ -133,7 +140,7 @@ func (s *Site) watchSignpost(p *period) {
 			s.seeNow(p)
 		}
 		if b := s.block(); b != nil && s.owesPassing(v) {
-			notice := home.Withdrawal{Notice: passing(v.Leader.Seal, v.Passed), StayDark: b.StayDark}.Block(s.Network)
+			notice := home.Withdrawal{Notice: passing(v.Leader.Seal, idOf(&v.signpost)), StayDark: b.StayDark}.Block(s.Network)
 			_ = s.Announce(p, &notice) // which fails only if the period has ended
 			s.Notify()
 		}
@@ -152,18 +159,11 @@ func (s *Site) watchSignpost(p *period) {
 // keepTold has a first holder post a signpost whenever a follower would otherwise serve old files after an absence.
 // One that is there has time to catch up.
 func (s *Site) keepTold(p *period) {
-	type dated struct {
-		edition.Vector
-		at time.Time
-	}
-	recent, lastMet := []dated{{}}, map[home.Key]time.Time{}
-	for ; p.Err() == nil; pause(p, signpostEvery, nil) {
+	lastMet := map[home.Key]time.Time{}
+	for ; p.Err() == nil; pause(p, signpostEvery, p.aged) {
 		s.await(p, math.MaxInt64, func() bool { return len(s.followers(s.view())) > 0 })
 		v := s.current()
-		recent = append(recent, dated{v.vector(), time.Now()})
-		for time.Since(recent[1].at) >= longestLag {
-			recent = recent[1:]
-		}
+		_, late := p.dates()
 		followers := s.followers(v)
 		for _, key := range followers {
 			if _, known := lastMet[key]; p.with(key) != nil && p.with(key).fresh() || !known {
@@ -171,8 +171,9 @@ func (s *Site) keepTold(p *period) {
 			}
 		}
 		away := slices.DeleteFunc(slices.Clone(followers), func(key home.Key) bool { return time.Since(lastMet[key]) < startWait })
-		passed := len(away) > 0 && !v.Posted.Latest.Covers(v.Edition().Latest()...) && s.isPassed(v)
-		if passed || !v.Told(namesOf(followers), recent[0].Vector) || !v.Told(namesOf(away), v.vector()) {
+		lagging := len(away) > 0 || !v.AllHave(namesOf(followers), late)
+		passed := lagging && !v.Posted.Latest.Covers(v.Edition().Latest()...) && s.isPassed(v)
+		if passed || !v.Told(namesOf(followers), late) || !v.Told(namesOf(away), v.vector()) {
 			s.post(p)
 		}
 	}
@@ -184,13 +185,16 @@ func (s *Site) post(p *period) {
 		return
 	}
 	var b home.Block
+	followers := s.followers(s.view())
 	v := s.change(func(v *view) {
 		notice := home.Notice(v.SignpostKey)
 		var files edition.Sum
 		if !v.Behind() { // or else having these files would show nothing
 			files = v.Edition().ListHash()
 		}
-		_, prepared = v.Prepare(func(version uint64, list edition.Sum) edition.SignpostID {
+		// A follower that lacks only bytes need not stop serving the other files.
+		onlyBytes := !slices.ContainsFunc(followers, func(key home.Key) bool { return !v.acks[key].Covers(v.Edition().Latest()...) })
+		_, prepared = v.Prepare(onlyBytes, func(version uint64, list edition.Sum) edition.SignpostID {
 			b = notice.Block(s.Network)
 			b.StayDark = of.StayDark
 			version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
@@ -207,8 +211,11 @@ func (s *Site) post(p *period) {
 	if !prepared {
 		return
 	}
+	_, late := p.dates()
 	s.await(p, handOver, func() bool {
-		lacks := func(m *meeting) bool { return m.fresh() && !m.heard().Seen.Covers(v.vector()...) }
+		lacks := func(m *meeting) bool {
+			return m.fresh() && m.heard().Firm.Covers(late...) && !m.heard().Seen.Covers(v.vector()...)
+		}
 		return s.saved.Load().vector().Covers(v.vector()...) && p.find(lacks) == nil
 	})
 	_ = s.Announce(p, &b) // which fails only if the period has ended

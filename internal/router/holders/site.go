@@ -119,13 +119,16 @@ type period struct {
 	inTouch context.Context // ends at once, and not only soon
 	name    uint64
 	began   time.Time
+	aged    chan struct{} // further changes are late
 
 	mu         sync.Mutex
 	meetings   []*meeting
 	picks      map[home.Key]byte // that last led to each holder
 	searched   bool              // a follower has looked for the others, or one has vouched for it
 	heardFirst time.Time
+	heardKnown time.Time // the first holder, or a follower for which that will post
 	refusal    error
+	firm, late edition.Vector // a first holder's changes that are firmAfter and lateAfter old
 }
 
 func (s *Site) runPeriod(inTouch context.Context) {
@@ -137,16 +140,18 @@ func (s *Site) runPeriod(inTouch context.Context) {
 			v.Begin(newRun())
 		}
 		v.LoseTouch()
-		v.replaced = nil
+		v.showNoEarlier()
+		v.watching = false
 	})
 	s.seeNow(ctx)
-	p := &period{Context: ctx, inTouch: inTouch, name: rand.Uint64(), began: time.Now(), picks: map[home.Key]byte{}}
+	p := &period{Context: ctx, inTouch: inTouch, name: rand.Uint64(), began: time.Now(), aged: make(chan struct{}, 1), picks: map[home.Key]byte{}}
 	s.period.Store(p)
 	s.Notify()
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { s.watchSignpost(p) })
 	if s.first() {
+		work.Go(func() { s.keepDated(p) })
 		work.Go(func() { s.keepTold(p) })
 		s.keepCalling(p)
 	} else {

@@ -82,6 +82,9 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 	} else if m.diverged.Swap(false) {
 		next.Differs, next.Repair, next.difference = true, true, v.Edition().Since(nil)
 	}
+	if t.first() && t.last != nil && theirs.Firm.Covers(ours.Firm...) { // which is then worth no message of its own
+		t.last.Firm = ours.Firm
+	}
 	if next.Differs || next.Digest != (home.Key{}) || next.Shared != nil || !reflect.DeepEqual(ours, t.last) {
 		next.Position, t.last = ours, ours
 	}
@@ -89,8 +92,10 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 }
 
 func (s *Site) position(v *view, m *meeting, scanned *position) *position {
-	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.Serving(), Links: v.Links, Mirrors: v.Mirrors, Gained: s.gained()}
+	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.Serving(), Links: v.Links, Mirrors: v.Mirrors, Gained: s.gained(), Firm: v.firm}
+	p := s.period.Load()
 	if s.first() {
+		ours.Firm, _ = p.dates()
 		ours.Mounts, ours.Away = s.places()
 		ours.Paces = v.Memo(folder.PacesMemo)
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
@@ -99,12 +104,13 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		}
 		return ours
 	}
-	p, state := s.period.Load(), s.State()
-	ours.Imported = v.Imported
+	state := s.State()
+	ours.Imported, ours.Trust = v.Imported, !m.withFirst && v.Acknowledged()
 	ours.Serving = ours.Serving && p.hasSearched() && !v.Foreign
 	ours.Foreign, ours.Lacking, ours.Untaken, ours.Links = v.Foreign, s.lacking(v), v.untaken != nil, s.linksHad(v, state)
 	if f := state.Following(s.Block); m.withFirst && f != nil {
 		ours.Stored, ours.Check, ours.Forgotten, ours.Reports = s.saved.Load().vector(), s.checks.Load(), f.Forgotten, s.reports()
+		ours.Firm = v.firmHere()
 	}
 	return ours
 }

@@ -34,9 +34,12 @@ type view struct {
 	signpost   claim.Claim                 // the one that it has seen
 	signpostOf leader                      // whose that is
 	acks       map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
-	replaced   map[version]time.Duration   // how long a follower has shown each in place of a later one
-	aged       time.Time                   // up to when that is counted
+	replaced   map[version]edition.Vector  // what a follower may show in place of later versions, with the last edition that had each
+	firm       edition.Vector              // the changes that it knows to be firm, or cannot date
+	copied     edition.Vector              // and those whose bytes it has had before that
+	watching   bool                        // it has merged with the first holder in this period
 	mounts     []place                     // the first holder's, as a follower has last heard
+	away       []place                     // likewise
 	taken      bool                        // a follower has stored links since its start
 	untaken    error                       // why it could not store the last, as on a full disk
 }

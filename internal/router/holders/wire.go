@@ -90,8 +90,11 @@ type position struct {
 	Away   []place `json:"away,omitempty"`
 	Gained int64   `json:"gained,omitempty"`
 	// Stored is what a follower has on its disk. The first holder repeats it once it has stored that in turn, and then sets Trust.
+	// Between followers, Trust says that this has happened for the present signpost.
 	Stored edition.Vector `json:"stored,omitempty"`
 	Trust  bool           `json:"trust,omitempty"`
+	// Firm are the changes from before which no follower is to show anything. To the first holder, a follower names those from before which it does not.
+	Firm edition.Vector `json:"firm,omitempty"`
 	// A follower raises Check to ask for a scan. The first holder repeats it once Seen has that scan, and sets Whole if the scan was.
 	Check uint64 `json:"check,omitempty"`
 	Whole bool   `json:"whole,omitempty"`

@@ -1,0 +1,116 @@
+package holders
+
+import (
+	"net/http"
+	"testing"
+	"time"
+)
+
+// until lets time pass until something holds.
+func (h *holder) until(holds func() bool) {
+	h.m.Helper()
+	for began := time.Now(); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			h.m.Fatal("it has waited in vain")
+		}
+	}
+}
+
+func (h *holder) hearsAllOf(other *holder) {
+	h.m.Helper()
+	h.until(func() bool { return h.view().vector().Covers(other.view().vector()...) })
+}
+
+// edit returns when the edition has the change.
+func (h *holder) edit(text string) time.Time {
+	h.put(text)
+	must(0, h.files.Scan(h.alive))
+	return time.Now()
+}
+
+func (h *holder) hasGivenUp(old string, replaced time.Time) {
+	h.m.Helper()
+	time.Sleep(time.Until(replaced.Add(longestLag)))
+	for range 10 {
+		if age := time.Since(replaced); h.shows("a.txt") == old {
+			h.m.Fatalf("it serves a file that was replaced %v ago", age)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func TestAFollowerWhoseMeetingStallsAfterTheNewsServesNoOldFile(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		replaced := first.edit("later")
+		second.hearsAllOf(first)
+		second.stalled.Store(true)
+		second.hasGivenUp("one", replaced)
+		second.stalled.Store(false)
+		second.serves("later")
+	})
+}
+
+func TestNewsThatComesLateGivesAnOldFileNoMoreTime(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		second.stalled.Store(true)
+		replaced := first.edit("later")
+		time.Sleep(7 * time.Second)
+		second.stalled.Store(false)
+		second.hasGivenUp("one", replaced)
+	})
+}
+
+func TestAFollowerWhoseMeetingStallsAfterASignpostServesNoOldFile(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, _ := threeWithOneAway(t)
+		first.put("later")
+		first.until(func() bool { return len(first.view().Posted.Latest) > 0 })
+		second.hearsAllOf(first)
+		first.stalled.Store(true)
+		second.stalled.Store(true)
+		second.hasGivenUp("later", first.edit("the last"))
+	})
+}
+
+func TestFollowersThatTellEachOtherOfALostEditRefuseNoReader(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		third.stalled.Store(true)
+		first.edit("later")
+		second.hearsAllOf(first)
+		first.stop()
+		third.stalled.Store(false)
+		third.hearsAllOf(second)
+		time.Sleep(time.Minute)
+		for _, h := range []*holder{second, third} {
+			if reply := h.get("/a.txt"); reply.Code != http.StatusOK {
+				t.Errorf("a reader gets %d", reply.Code)
+			}
+		}
+	})
+}
+
+func TestASlowCopyTakesNoSignpost(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		for range 30 {
+			first.put(time.Now().String())
+			time.Sleep(time.Second)
+		}
+		if posted := first.m.records(); posted != 0 {
+			t.Errorf("the mesh has had %d records", posted)
+		}
+	})
+}
