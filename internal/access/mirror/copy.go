@@ -99,6 +99,8 @@ type Source struct {
 	Epoch string
 	// Dial opens a connection that speaks HTTP. It is called several times at once.
 	Dial func(context.Context) (net.Conn, error)
+	// Near, if it is set, is Dial for a few small files. It takes no handshake, but a round trip for each file.
+	Near func(context.Context) (net.Conn, error)
 }
 
 // A goal says what each name in a copy should be. Its names form a tree, and it never changes.

@@ -36,7 +36,7 @@ func (l *lane) run() {
 	var err error
 	for fruitless := 0; fruitless < 2; l.conn = nil {
 		if l.conn == nil {
-			l.conn, err = l.connect(l.queue.ctx, l.queue.source)
+			l.conn, err = l.connect(l.queue.ctx, l.source())
 			if err != nil {
 				break
 			}
@@ -64,6 +64,18 @@ func (l *lane) run() {
 			l.handOn(c)
 		}
 	}
+}
+
+// source returns the queue's, to be dialled in the way that suits what waits.
+func (l *lane) source() Source {
+	l.transfer.mu.Lock()
+	defer l.transfer.mu.Unlock()
+	q, source := l.queue, l.queue.source
+	few := q.round != 0 && len(q.waiting) <= nearFiles && q.weight <= nearBytes
+	if few && source.Near != nil && !slices.ContainsFunc(q.waiting, func(c *content) bool { return c.suspect }) {
+		source.Dial = source.Near
+	}
+	return source
 }
 
 // leave takes the lane from its queue, and the queue from the transfer if that was its last. The caller holds the transfer's lock.

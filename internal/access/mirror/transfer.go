@@ -26,6 +26,9 @@ const (
 	smallQueues = 4
 	// A small file whose reply has not begun by then is left for later if others wait behind it. Each time doubles that for its lane.
 	firstStall = 10 * time.Second
+	// So much takes no more round trips through Source.Near than a new connection does.
+	nearFiles = 4
+	nearBytes = 256 << 10
 )
 
 // A transfer fetches parts. Each queue has one source and up to four connections, called lanes.

@@ -123,6 +123,9 @@ func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
 		if s.first() {
 			source.Name = s.nameFor(m.key)
 		}
+		if !s.first() {
+			source.Near = func(context.Context) (net.Conn, error) { return m.dialWithin(port), nil }
+		}
 		source.Dial = func(ctx context.Context) (net.Conn, error) {
 			conn, err := s.dialFiles(ctx, m.key, port)
 			if err != nil && ctx.Err() == nil && m.fresh() && !s.first() { // for a while, every pick may lead to another holder

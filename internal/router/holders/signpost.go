@@ -19,7 +19,7 @@ const (
 	// signpostEvery is about how often a followed block's holders read the signpost, and the first one asks whether another is due.
 	signpostEvery = 500 * time.Millisecond
 	// handOver is how long followers that are there may take to merge a signpost before it is posted.
-	handOver = 3 * time.Second
+	handOver = time.Second
 )
 
 // posted is the last signpost that a first holder has prepared.
@@ -211,13 +211,9 @@ func (s *Site) post(p *period) {
 	if !prepared {
 		return
 	}
-	_, late := p.dates()
-	s.await(p, handOver, func() bool {
-		lacks := func(m *meeting) bool {
-			return m.fresh() && m.heard().Firm.Covers(late...) && !m.heard().Seen.Covers(v.vector()...)
-		}
-		return s.saved.Load().vector().Covers(v.vector()...) && p.find(lacks) == nil
-	})
+	lacks := func(m *meeting) bool { return m.fresh() && !m.heard().Seen.Covers(v.vector()...) }
+	s.await(p, handOver, func() bool { return p.find(lacks) == nil })
+	s.await(p, diskWait, func() bool { return s.saved.Load().vector().Covers(v.vector()...) })
 	_ = s.Announce(p, &b) // which fails only if the period has ended
 	s.seeNow(p)
 }
