@@ -23,6 +23,9 @@ const (
 // searchLimit is the 5 s for which a follower that returns looks for others, less a second by which the record may note its start late.
 const searchLimit = 4 * time.Second
 
+// firmLimit is for how long after an edit a follower that lacks it still shows the version before.
+const firmLimit = 9 * time.Second
+
 // checksOfTime fail when answers are late or missing. None of them fails for a wrong answer.
 var checksOfTime = strings.Fields("answered survives patient takeover served mirror")
 
@@ -90,9 +93,6 @@ func (h *history) refusedBy(g record.Reading) string {
 	}
 	first := h.holdings[g.Host][0].Router
 	versions := h.versions[[2]string{g.Host, g.File}]
-	if h.leftWithItsFirstHolder(g, versions) {
-		return refusedAtLoss
-	}
 	for _, holder := range h.mayHaveAnswered(g) {
 		lacks := func(stood record.Time) bool {
 			return h.lacks(copiedFile{holder, g.Host, g.File}, versions, stood, g.Begin)
@@ -101,23 +101,25 @@ func (h *history) refusedBy(g record.Reading) string {
 		overdue := slices.ContainsFunc(versions, func(v version) bool {
 			return h.joinedFor(followLimit+copyLimit, holder, first, h.offeredAt(first, v.End)) < g.Begin && lacks(v.End+1)
 		})
-		if holder != first && !overdue && h.searchedInVain(holder, g) && lacks(g.Begin) {
+		switch {
+		case holder == first || overdue:
+		case h.leftUncopied(g, versions):
+			return refusedAtLoss
+		case h.searchedInVain(holder, g) && lacks(g.Begin):
 			return followerAlone
 		}
 	}
 	return ""
 }
 
-// leftWithItsFirstHolder reports whether a reading met an absence of the first holder, which began just after an edit that no follower had copied.
-func (h *history) leftWithItsFirstHolder(g record.Reading, versions []version) bool {
+// leftUncopied reports whether a reading met an absence of the first holder, and every follower lacked an edit that was firm by then.
+func (h *history) leftUncopied(g record.Reading, versions []version) bool {
 	first := h.holdings[g.Host][0].Router
-	return slices.ContainsFunc([]record.Time{g.Begin - awayLimit, g.Begin, g.End}, func(at record.Time) bool {
+	return slices.ContainsFunc([]record.Time{g.Begin, g.End}, func(at record.Time) bool {
 		lost := h.lastJoined(g.Reader, first, at)
-		fresh := func(v version) bool { return v.Begin < lost && lost < v.End+followLimit }
-		hasIt := func(holder int) bool {
-			return holder != first && !h.lacks(copiedFile{holder, g.Host, g.File}, versions, lost, max(g.Begin, lost))
-		}
-		return lost < at && slices.ContainsFunc(versions, fresh) && !slices.ContainsFunc(h.mayHaveAnswered(g), hasIt)
+		return lost < at && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+			return holder != first && !h.lacks(copiedFile{holder, g.Host, g.File}, versions, lost-firmLimit, max(g.Begin, lost))
+		})
 	})
 }
 

@@ -110,16 +110,20 @@ func TestARefusalIsExpectedOnlyOfAnEditThatLeftWithItsFirstHolder(t *testing.T) 
 	const s = time.Second
 	for what, c := range map[string]struct {
 		lost, copied time.Duration
+		read         int
 		expected     bool
 	}{
-		"no follower has the edit":        {52 * s, 200 * s, true},
-		"the follower has it":             {52 * s, 51 * s, false},
-		"the edit came after the loss":    {45 * s, 200 * s, false},
-		"the first holder is still there": {70 * s, 200 * s, false},
+		"no follower has a firm edit":     {60 * s, 200 * s, 62, true},
+		"the edit is not yet firm":        {52 * s, 200 * s, 62, false},
+		"the follower has had its time":   {73 * s, 200 * s, 75, false},
+		"the follower has it":             {60 * s, 51 * s, 62, false},
+		"the edit came after the loss":    {45 * s, 200 * s, 62, false},
+		"the first holder is still there": {70 * s, 200 * s, 62, false},
+		"the first holder has returned":   {60 * s, 200 * s, 82, false},
 	} {
 		r := sample(t)
 		g, _ := addFolder(r)
-		moveTo(g, 62)
+		moveTo(g, c.read)
 		g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503 Service Unavailable"}, nil
 		glimpse(r, c.copied)
 		pause(r, 0, c.lost, 80*s)

@@ -234,3 +234,20 @@ func TestAMirrorFromALostTimeIsBroughtUpToDateIfTheFolderNeverWentBack(t *testin
 		}
 	})
 }
+
+func TestAFileStaysUpThoughItsEditWasFirmBeforeItWasCopied(t *testing.T) {
+	var breach error
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		first.edit("later")
+		time.Sleep(firmAfter + time.Second)
+		first.stop()
+		if code := second.get("/a.txt").Code; code != http.StatusOK {
+			breach = fmt.Errorf("a reader gets %d", code)
+		}
+	})
+	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
+}

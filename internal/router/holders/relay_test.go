@@ -108,3 +108,16 @@ func TestGiftsOfTwoVersionsAreNeverJoined(t *testing.T) {
 		t.Errorf("it gives %d bytes and %v", len(got), err)
 	}
 }
+
+func TestASmallEditIsCopiedWithoutANewConnection(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		before := second.visits.Load()
+		second.keepUp(first, 3)
+		if visits := second.visits.Load() - before; visits != 0 {
+			t.Errorf("it has made %d", visits)
+		}
+	})
+}

@@ -1,0 +1,37 @@
+# Firm changes
+
+## The problem
+
+A follower hears of an edit before it has the bytes, and meanwhile shows the version before. Its own clock limited that, and stood still while the first holder was silent, so that a file did not go down with its first holder.
+On starved routers, meetings stall while both holders are up, and readers [got files that were 54 s out of date](bugs/stalled-meeting-serves-old-file.md).
+
+## Options
+
+Only the last was built.
+
+| Option | Against |
+| --- | --- |
+| Let the follower's clock run on | Every edit in the first holder's last seconds takes its file down for the whole absence. Late news still counts as new |
+| A lease: a follower that has not heard lately takes a reader only after every other holder has declined | Each request shows whether the first holder is off, and is slower just then |
+| Merge a change only with its bytes | A film holds back every deletion |
+| **The first holder says which changes are *firm*, and a follower has missed a change until it says the same** | One more vector in each position |
+
+A change is firm after 9 s, or once the follower has copied it. At 13 s the first holder posts a signpost for a follower that has not said so. So either the meeting or the mesh ends the showing, and the mesh floods over every link.
+Followers pass on what is firm, so one that hears of a change from another shows the version before too. It used to answer 503.
+
+## What the first version got wrong
+
+The older tests found all three.
+
+- A signpost shut out a follower that lacked only one file's bytes. If every follower has the stamps, it now names their list, which lets them serve all else.
+- A follower that returns can date nothing, and calls all changes firm. That ended the showing at the other follower. Its word now counts only with news.
+- Every follower that returned beside another gave the notice that it had passed the signpost. It need not while it hears one for which the first holder will post.
+
+## Margins
+
+Four runs of the plan `followers` shared six cores, and routers waited 16 times as long as they ran. Posting a signpost took 0.2 to 3.1 s. Waiting for followers to merge it often took all of its 3 s, and now has 1 s.
+
+## Small files
+
+In those runs a copy's new connection took 4 to 8 s, while the meeting brought news in 1 to 2 s. Each further edit began the fetch anew, so a file of 500 bytes stayed uncopied for 36 s.
+Up to four files of 256 KiB together now travel [within the meeting](bytes-in-meetings.md).
