@@ -190,7 +190,7 @@ var rules = []struct{ name, file, with, without, story string }{
 	},
 	{
 		"such a signpost names no list",
-		"signpost.go", "h.putBack && !h.Behind()", "h.putBack",
+		"signpost.go", "h.putBack) && !h.Behind()", "h.putBack)",
 		"edit b; prepare signpost; post signpost; restore both; start 0; edit a; prepare signpost; post signpost",
 	},
 	{
