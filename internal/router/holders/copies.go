@@ -94,6 +94,7 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 			now := &reached{c.Status(), v.vector(), c.Report(), last.copied}
 			now.copied = now.copied || now.Read && now.Lacking-now.Unfit <= v.changing()
 			c.reached.Store(now)
+			s.noteCopied()
 			if now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
 				s.Notify()
 			}
@@ -121,6 +122,9 @@ func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
 		source := mirror.Source{Name: fmt.Sprintf("%x", m.key), Epoch: fmt.Sprint(m.period, m.heard().Gained, m.heard().Away)}
 		if s.first() {
 			source.Name = s.nameFor(m.key)
+		}
+		if !s.first() {
+			source.Near = func(context.Context) (net.Conn, error) { return m.dialWithin(port), nil }
 		}
 		source.Dial = func(ctx context.Context) (net.Conn, error) {
 			conn, err := s.dialFiles(ctx, m.key, port)
