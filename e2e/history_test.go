@@ -199,3 +199,37 @@ func TestAMendingBringsBackWhatAnyFollowerHasAndNamesTheRest(t *testing.T) {
 		w.reads(reader, e.main, "withdrawn.txt", "")
 	})
 }
+
+func TestAMendingThatHasMetNoFollowerCallsNoFolderUpToDate(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.invite(first, second)
+		w.settled(first, second)
+		putBack := w.copyDisk(first)
+		e.put("lamps.txt", "Second edition")
+		w.settled(first, second)
+		second.Kill()
+		first.Kill()
+		e.put("lamps.txt", "On lamps")
+		putBack()
+		w.fails(first, "no second router of essays is within reach", "mirror", e.main, e.folder)
+		w.check(second.Start(w.ctx))
+		w.tells(first, "Fetched 1 file", "mirror", e.main, e.folder)
+	})
+}
+
+func TestTheLogNamesNoSiteWhoseEditionCannotBeStored(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		w.publishEssays(first)
+		first.Kill()
+		stored, _ := filepath.Glob(filepath.Join(first.Dir, "editions", "*.wick"))
+		w.check(errors.Join(os.Remove(stored[0]), os.Mkdir(stored[0], 0o700), first.Start(w.ctx)))
+		host := filepath.Base(stored[0])
+		w.check(first.Await(w.ctx, func(s control.Status) bool { return strings.Contains(strings.Join(s.Problems, "\n"), host) }))
+		if strings.Contains(first.Log(), host) {
+			t.Error(first.Log())
+		}
+	})
+}

@@ -228,11 +228,15 @@ func (k keepers) pathOf(typed string) (string, error) {
 
 func keeperName(s mirror.Source) string { return cmp.Or(s.Name, "this router") }
 
-// recall asks each follower, and says which could not be asked. It fails only if none could.
-func (a *app) recall(ctx context.Context, k keepers, path string, at time.Time) (all []mirror.Recollection, err error) {
+func (a *app) tellOfAbsent(k keepers) {
 	for _, name := range k.absent {
 		a.sayf("%s is out of reach, so what only it keeps is left out.", name)
 	}
+}
+
+// recall asks each follower, and says which could not be asked. It fails only if none could.
+func (a *app) recall(ctx context.Context, k keepers, path string, at time.Time) (all []mirror.Recollection, err error) {
+	a.tellOfAbsent(k)
 	for _, source := range k.sources {
 		if r, failed := mirror.Recall(ctx, source, path, at, k.offset); failed == nil {
 			all = append(all, r)

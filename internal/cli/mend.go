@@ -105,6 +105,10 @@ func (a *app) mend(ctx context.Context, b *home.Block, service home.Service, m *
 			a.sayf("  %s", printable(name))
 		}
 	}
+	if unreachable != nil && len(k.absent) > 0 { // an old disk cannot tell what it lacks
+		return unreachable
+	}
+	a.tellOfAbsent(k)
 	a.printf("%s is %s. Fetched %s (%s).", printable(typed), either(todo.size() == 0, "up to date", "complete, but for the names above"), plural(result.Fetched, "file"), folder.Size(result.Received))
 	return nil
 }

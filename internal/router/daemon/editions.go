@@ -33,7 +33,15 @@ type editionStore struct {
 }
 
 func (s *editionStore) note(err error) error {
-	return s.d.problems.note("edition "+s.block.Host(), err)
+	s.d.noteEditions("edition "+s.block.Host(), err)
+	return err
+}
+
+// noteEditions leaves the cause of a failure to the status, since the files are named after their blocks.
+func (d *Daemon) noteEditions(what string, err error) {
+	if d.problems.keep(what, err) {
+		d.problems.log.Warn(`cannot keep the record of a site's files; see "wick status"`)
+	}
 }
 
 func (s *editionStore) Load() (stored edition.Holder, err error) {
@@ -109,7 +117,7 @@ func (d *Daemon) pruneEditions() {
 		_, err := os.Stat(editionPath(d.dir, block))
 		return err == nil
 	}
-	_ = d.problems.note("editions", errors.Join(err, upgrade.Tidy(d.dir.Path(""), state, imported)))
+	d.noteEditions("editions", errors.Join(err, upgrade.Tidy(d.dir.Path(""), state, imported)))
 }
 
 // readEditions returns the notes of a stopped router's editions.

@@ -118,7 +118,11 @@ func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
 	if p == nil {
 		return nil
 	}
-	for _, m := range p.heard() {
+	there := p.heard()
+	if s.first() { // whose member takes it to know what they have
+		there = p.met()
+	}
+	for _, m := range there {
 		source := mirror.Source{Name: fmt.Sprintf("%x", m.key), Epoch: fmt.Sprint(m.period, m.heard().Gained, m.heard().Away)}
 		if s.first() {
 			source.Name = s.nameFor(m.key)

@@ -226,3 +226,20 @@ func TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilThatIsConfirmed(t *test
 		}
 	})
 }
+
+func TestAnOldDiskNamesNoFollowerAsPresentBeforeItKnowsWhatThatHas(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		second.keepUp(first, 1)
+		first.stop()
+		first.put("one")
+		first.putBack(old).start()
+		first.until(func() bool { return len(first.Sources(mainPort)) > 0 })
+		if !first.view().vector().Covers(second.view().vector()...) {
+			t.Error("it lacks the follower's changes")
+		}
+	})
+}
