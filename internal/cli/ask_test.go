@@ -57,6 +57,23 @@ func TestAtATerminalKeysGoOntoPaperAndListsStayHidden(t *testing.T) {
 	}
 }
 
+func TestUnlistingAsksForAPhraseThatIsOnPaper(t *testing.T) {
+	right := func(words []string) string { return strings.Join(words, " ") }
+	dir, err := home.Create(t.TempDir(), config.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, a := atTerminal(nil, right, right)
+	for _, listing := range []string{"--public", "--unlisted"} {
+		cmd := rootCommand(a)
+		cmd.SetArgs([]string{"--dir", dir.Path(""), "claim", "essays", listing, "--wait", "1ms"})
+		err = cmd.ExecuteContext(t.Context())
+	}
+	if state, _ := dir.State(); state.Blocks[0].Public() || len(m.ways) > 0 {
+		t.Errorf("%v\n%s", err, &m.screen)
+	}
+}
+
 func TestARekeyAsksBeforeItSigns(t *testing.T) {
 	state := &home.State{Blocks: []home.Block{{Name: "own"}, {Name: "also"}, {Name: "restored", Copied: true}}}
 	for _, c := range []struct {
