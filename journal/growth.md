@@ -90,7 +90,22 @@ The stale router's first page took 17.1, 16.2 and 13.9 s; only the last had one 
 
 One page failed, in the second row, while its router's empty disk was filling. A router that returns beside such a friend waits its full 20 s for it, which is the slowest 1% of the first two rows.
 
-The fifth row was a fault of the simulator, whose old disks lost their day keys. It shows a real limit, though: a disk that is older than a block's last beacon lacks its keys. That site's first pages then take three round trips, until its next beacon about half a day later.
+The fifth row was a fault of the simulator, whose old disks lost their day keys. It shows a real limit, though: a disk that is older than a block's last beacon lacks its keys. That site's first pages took three round trips, until its next beacon about half a day later.
+
+They now take two. The holder's answer that it has no key carries a visit key, under which the next hello brings the request. That answer has the handshake's forward secrecy, and the key admits nobody.
+We played the same blackout with ideal links and only pages, once for each row. None of the 1,098 pages after the first minute failed.
+
+| Old disks | Their median; slowest 1%, in ms |
+| --- | --- |
+| Lack their day keys, before the change | 599; 1,804 |
+| Lack them, after it | 598; **1,305** |
+| Have them | 587; 863 |
+
+So such a site is still not back to normal within a minute. For one trip, every reader must have a key that the holder has, and we found no safe way to that:
+
+- A beacon at once would date the restart, for every router to see, and link all of the owner's blocks.
+- Seeds that are left with heralds or friends can be kept by them, and a later seizure would open every recorded request.
+- Keys that derive from something on the old disk cannot be erased.
 
 ## Hostile routers and leaks
 
@@ -117,7 +132,23 @@ Runs C and D pack a day into an hour, and the machine was too busy to finish the
 | By its uptime, as its guards see it | 0.8 (0.4 to 1.4) | 1.6 (1.0 to 2.4) |
 | From routing, where a blind guess gets 0.11 | 0.07 | 0.07 |
 
-We had expected sleepers to hurt by making legs longer, and that is within the noise. What grows is the evidence of uptime, presumably at sites whose own router sleeps. That is one day's, and more days will add to it. Nothing in wick hides when a site is down, so the threat model now advises a router that stays on.
+We had expected sleepers to hurt by making legs longer, and that is within the noise. What grows is the evidence of uptime. That is one day's, and more days will add to it.
+
+To learn whether wick causes that, we gave release 0.4.0's lab the same sleepers, and split the guesses by whether a site's own router sleeps.
+We also scored an ideal network, in which the same polls are answered exactly when a holder is on. Its observers know of the same outages as wick's. Those additions to the lab were not kept.
+
+    wick-lab generate k.json --routers 400   # by 0.4.0
+    wick-lab leaks k.json --out out --coalitions 4 --owners 400 --each 1 --largest 1 --warm --length 12m --uptime 12m --downtime 15s --probe 24 --sleepers 30
+
+| Owners named by polling, % | Guesses | 0.4.0 | With day keys | The ideal network |
+| --- | --- | --- | --- | --- |
+| No sleepers | 1,163 | 1.7 | 1.5 | 2.2 |
+| 30% sleep | 1,163 | 7.6 (5.7 to 10.0) | 7.4 (5.5 to 9.8) | 8.0 |
+| Of those, sites whose router stays on | 855 | 1.8 | 1.5 | 2.2 |
+| Sites whose router sleeps | 308 | 23.7 | 23.7 | 24.0 |
+
+So the leak is not new, and other members' sleep adds nothing to it. It comes from a site being off while observers can see that a router is off, as that router's friends always can.
+Nothing in wick hides when a site is down, so the threat model advises a router that stays on.
 
 ## Playing it at full size
 
