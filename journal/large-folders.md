@@ -50,6 +50,8 @@ One changed byte in 5 GB cost the follower 1.3 MB and 50 s, and an appended one 
 | Ask every system | Not built. The library takes a descriptor for each file on macOS, and holds each folder open on Windows |
 | **Hints on Linux's local disks, and a whole scan for whoever asks, or once in 3 ms for each file** | A change that is not told takes up to 5 minutes among 100,000 files, where it took 6 s. With 1 ms, the first holder used 1.7% of a core |
 
+Two kinds of untold change are cheap to look for, and that is done every 5 s: the mounts within the folder, and up to 1,000 files that have further hard links. [The rest](bugs/untold-edit-waits-for-whole-scan.md) still waits.
+
 ## The time of a list
 
 The first holder walks its folder for a list, and a follower did not, so timing showed which had answered. Answering without a walk would have shown which sites have followers, or given up that a list has every change.

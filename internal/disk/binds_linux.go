@@ -68,3 +68,12 @@ func (b *Binds) hasMoved(was, now *mountinfo.Info, path string) bool {
 func startsWith(path, folder string) bool {
 	return strings.HasPrefix(path+"/", strings.TrimSuffix(folder, "/")+"/")
 }
+
+// MountsIn returns the numbers of the mounts at or below an absolute path. It finds none without /proc.
+func MountsIn(path string) (ids []int) {
+	mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(path))
+	for _, m := range mounts {
+		ids = append(ids, m.ID)
+	}
+	return ids
+}

@@ -10,3 +10,6 @@ func NoteBinds() *Binds { return nil }
 
 // Displaced finds none.
 func (*Binds) Displaced(string) ([]string, error) { return nil, nil }
+
+// MountsIn finds none.
+func MountsIn(string) []int { return nil }

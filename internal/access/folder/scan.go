@@ -143,6 +143,9 @@ func (h *Handler) scan(asked scan) outcome {
 	o := h.judgeSight(s, asked.confirm)
 	h.withdraw(s)
 	h.hints.add(h.unsettled(s)...)
+	for name, f := range s.found {
+		h.hints.noteLinks(name, f.Stamp)
+	}
 	if s.scope["."] && !s.records.chosen && s.standings["."].trust == watched {
 		h.notePace(s.walkTime)
 	}

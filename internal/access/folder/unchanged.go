@@ -44,6 +44,7 @@ func (u *unchanged) sift(t *tree, prefix string, directory *item, names []string
 		if plain && matches(h.pathOf(name), contentOf(known.Stamp.Size, known.Sum)) {
 			t.errand.turnToIn(directory.place, inner)
 			if stamp, err := disk.StampIn(directory.File, inner); err == nil && stamp == known.Stamp {
+				h.hints.noteLinks(name, stamp)
 				same = append(same, inner)
 				continue
 			}

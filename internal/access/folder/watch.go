@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fsnotify/fsnotify"
@@ -32,6 +33,8 @@ const (
 	hintCalm = 200 * time.Millisecond
 	// mostHints is where a whole scan is about as cheap.
 	mostHints = 50_000
+	// The system tells nothing of a mount, nor of an edit by a hard link elsewhere. So mounts, and up to manyFiles files with such links, are looked at this often.
+	untoldEvery = mostScanRest
 )
 
 // A scope has names without a final slash: true for those that a scan looks at with all that is in them, and false for the directories on the way.
@@ -63,6 +66,7 @@ func (s scope) reaches(name string) bool {
 type hints struct {
 	sync.Mutex
 	names    scope
+	linked   map[string]bool // files with further names, which wait for addUntold
 	came     chan struct{}
 	wanted   bool
 	notifier *notifier // nil unless every directory is being watched, or will be by the end of the present scan
@@ -73,6 +77,7 @@ type notifier struct {
 	*fsnotify.Watcher
 	top     string
 	watched sync.Map // by place
+	mounts  atomic.Pointer[[]int]
 }
 
 func (h *hints) add(names ...string) {
@@ -82,6 +87,34 @@ func (h *hints) add(names ...string) {
 		if h.notifier != nil {
 			h.names.add(name)
 		}
+	}
+}
+
+// noteLinks is told of each file that a scan has seen.
+func (h *hints) noteLinks(name string, stamp disk.Stamp) {
+	if stamp.Links <= 1 || !stamp.Type.IsRegular() {
+		return
+	}
+	h.Lock()
+	defer h.Unlock()
+	if h.notifier != nil && len(h.linked) < manyFiles {
+		h.linked[name] = true
+	}
+}
+
+// addUntold adds the names of whose changes no notification would tell.
+func (h *hints) addUntold() {
+	h.Lock()
+	n, linked := h.notifier, h.linked
+	h.linked = map[string]bool{}
+	h.Unlock()
+	if n == nil {
+		return
+	}
+	h.add(sortedKeys(linked)...)
+	mounts := disk.MountsIn(n.top)
+	if !slices.Equal(*n.mounts.Swap(&mounts), mounts) {
+		h.add(".")
 	}
 }
 
@@ -98,7 +131,8 @@ func (h *hints) take(top string, whole bool) scope {
 	}
 	if h.notifier == nil && h.wanted && time.Since(h.failedAt) > time.Hour {
 		if watcher, err := fsnotify.NewWatcher(); err == nil {
-			h.notifier = &notifier{Watcher: watcher, top: top}
+			h.notifier, h.linked = &notifier{Watcher: watcher, top: top}, map[string]bool{}
+			h.notifier.mounts.Store(new(disk.MountsIn(top)))
 			go h.listen(h.notifier, h.came)
 		}
 	}
@@ -194,8 +228,12 @@ func (h *Handler) Watch(ctx context.Context) {
 	defer h.watchers.Add(-1)
 	defer h.hints.want(false, nil)
 	came := make(chan struct{}, 1)
-	for swept := (time.Time{}); ; {
+	for swept, checked := (time.Time{}), time.Now(); ; {
 		began, files := time.Now(), h.memory.count()
+		if began.Sub(checked) >= untoldEvery {
+			h.hints.addUntold()
+			checked = began
+		}
 		// Virtual time stands still meanwhile, and would never go on while anything waits for the system.
 		notified := h.hints.want(h.isLarge() && time.Since(began) > 0, came)
 		whole := !notified || began.Sub(swept) >= time.Duration(files)*cmp.Or(h.restPerFile, restPerFile)

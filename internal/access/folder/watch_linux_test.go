@@ -1,10 +1,12 @@
 package folder
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 // notified returns a first holder, and what has it scan by the hints for all that has happened so far.
@@ -65,6 +69,7 @@ func TestAChangeArrivesWithoutItsHint(t *testing.T) {
 		"a scan is asked for": func(h *Handler) { scanned(t, h) },
 		"a reader finds it":   func(h *Handler) { get(h, "/scans/c.txt") },
 		"the queue overflows": func(h *Handler) { h.hints.notifier.Errors <- fsnotify.ErrEventOverflow },
+		"links are looked at": func(h *Handler) { h.hints.addUntold() },
 		"there are none":      func(h *Handler) { h.hints.want(false, nil) },
 	} {
 		h, scanHinted := notified(t)
@@ -108,6 +113,44 @@ func TestWatchSweepsForWhatNoHintTells(t *testing.T) {
 	for !isAsOnDisk(h) {
 		time.Sleep(50 * time.Millisecond)
 	}
+}
+
+func TestADiskThatIsMountedNeedsNoHint(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	h, scanHinted := notified(t)
+	point := filepath.Join(h.Path, "films")
+	must(t, os.Mkdir(point, 0o700))
+	scanHinted()
+	must(t, syscall.Mount("tmpfs", point, "tmpfs", 0, ""))
+	defer syscall.Unmount(point, syscall.MNT_DETACH) //nolint:errcheck // the namespace ends anyway
+	put(t, h, "films/list.txt", "None yet")
+	time.Sleep(2 * disk.FineTick)
+	h.hints.addUntold()
+	scanHinted()
+	if !isAsOnDisk(h) {
+		t.Error("its file has not arrived")
+	}
+}
+
+func TestAnEditByALinkThatIsNewerThanTheLastWholeScanArrivesInTime(t *testing.T) {
+	h, scanHinted := notified(t)
+	for range 3 {
+		time.Sleep(2 * disk.FineTick)
+		scanned(t, h)
+	}
+	outside := filepath.Join(t.TempDir(), "link")
+	must(t, os.Link(filepath.Join(h.Path, "scans/c.txt"), outside))
+	must(t, os.WriteFile(outside, []byte("unseen"), 0o600))
+	h.hints.take(h.hints.notifier.top, false)
+	h.hints.addUntold()
+	scanHinted()
+	var breach error
+	if !isAsOnDisk(h) {
+		breach = errors.New("it waits for the next whole scan")
+	}
+	knownbug.Expect(t, "untold-edit-waits-for-whole-scan", breach)
 }
 
 func TestAnAgreementThatIsTakenBackNeedsNoHint(t *testing.T) {
