@@ -25,6 +25,7 @@ type Bundle struct {
 	loop    *sched.Loop
 	window  sched.Window
 	flying  map[uint32]*End // those that have bytes in the window
+	bySize  [download]int   // those bytes
 	sweptAt time.Duration
 	task    *sched.Task
 	closed  bool
@@ -34,9 +35,10 @@ type Bundle struct {
 type bundled struct {
 	*Bundle
 	id        uint32
-	written   int // bytes in all
-	upTo      int // the last of those that count
-	pending   int // how many of them are in the window
+	written   int  // bytes in all
+	upTo      int  // the last of those that count
+	pending   int  // how many of them are in the window
+	size      Size // that they count as
 	writtenAt time.Duration
 }
 
@@ -79,7 +81,30 @@ func (b *Bundle) Close() {
 // Closed reports whether Close was called.
 func (b *Bundle) Closed() bool { return b.closed }
 
-// Full reports whether writers should wait.
+// pacedSize is what e's next bytes count as. A download's are its first few, which links send at once.
+func (e *End) pacedSize() Size {
+	if size := e.Announced(); page < size && size < download {
+		return size
+	}
+	return page
+}
+
+// Crowded reports whether a paced writer should wait. Longer transfers do not count
+// against it, since links let it pass those, and may keep them waiting for any time.
+func (e *End) Crowded() bool { return e.bundled.fullFor(e.pacedSize()) }
+
+// Jammed reports whether every writer is Crowded.
+func (b *Bundle) Jammed() bool { return b.fullFor(page) }
+
+func (b *Bundle) fullFor(size Size) bool {
+	full, ahead := b.Full(), 0
+	for _, n := range b.bySize[:size+1] {
+		ahead += n
+	}
+	return full && ahead >= b.window.Size(b.loop.Now())
+}
+
+// Full reports whether the window is.
 func (b *Bundle) Full() bool {
 	now := b.loop.Now()
 	if now >= b.sweptAt+time.Second {
@@ -117,6 +142,7 @@ func (b *Bundle) Hear(reports []Report, trip time.Duration) {
 // settle leaves at most so many bytes pending, and returns how many it took off.
 func (m *bundled) settle(left int) int {
 	n := max(0, m.pending-left)
+	m.bySize[m.size] -= n
 	if m.pending -= n; n > 0 && m.pending == 0 {
 		delete(m.flying, m.id)
 	}
@@ -132,7 +158,9 @@ func (e *End) count(n int) {
 	m.written += n
 	if other := m.flying[m.id]; paced && (other == nil || other == e) {
 		m.flying[m.id], m.upTo, m.writtenAt = e, m.written, m.loop.Now()
-		m.pending, m.window.Flying = m.pending+n, m.window.Flying+n
+		m.bySize[m.size] -= m.pending
+		m.pending, m.window.Flying, m.size = m.pending+n, m.window.Flying+n, e.pacedSize()
+		m.bySize[m.size] += m.pending
 	}
 }
 

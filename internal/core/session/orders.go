@@ -185,7 +185,7 @@ func (s *Stream) sendOrders(a *attachment) uint64 {
 		if !h.Has(want) { // its bytes cross the leg in the turn that the answer would have had
 			flow.Expect(b.end - start)
 			a.announced = 0
-			if s.awaitsRoom(want.By, 0) {
+			if s.awaitsRoom(want.By, want.By != nil && want.By.Full(), 0) {
 				return a.sent
 			}
 		}

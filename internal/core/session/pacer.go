@@ -112,17 +112,17 @@ func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
 	if !end.Paced() {
 		b = nil
 	}
-	return s.awaitsRoom(b, size)
+	return s.awaitsRoom(b, b != nil && end.Crowded(), size)
 }
 
 // awaitsRoom is awaitsTurn for bytes that count in a bundle, unless that is nil.
-func (s *Stream) awaitsRoom(b *flow.Bundle, size int) bool {
+func (s *Stream) awaitsRoom(b *flow.Bundle, crowded bool, size int) bool {
 	v, p := s.visitor, &s.m.pool
 	q := p.pacers[b]
 	switch {
 	case b == nil || b.Closed():
-	case q == nil && !b.Full():
-	case q != nil && p.sending == s && !b.Full():
+	case q == nil && !crowded:
+	case q != nil && p.sending == s && !crowded:
 		q.earn(size)
 	default:
 		if q == nil {
@@ -137,6 +137,9 @@ func (s *Stream) awaitsRoom(b *flow.Bundle, size int) bool {
 			}
 			v.pacer, q.waiting = q, append(q.waiting, s)
 			p.reviewSoon()
+			if !crowded {
+				p.loop.Wake(&q.task)
+			}
 		}
 		return true
 	}
@@ -176,18 +179,21 @@ func (q *pacer) run() {
 		}
 		q.waiting = nil
 	}
-	if !q.bundle.Full() {
+	if !q.bundle.Jammed() {
 		q.order.sort(p, q.waiting)
 	}
-	for len(q.waiting) > 0 && !q.bundle.Full() {
-		p.sending, _ = q.order.next(&q.waiting)
-		p.sending.visitor.pacer = nil
-		p.sending.run()
-		if p.sending.visitor.pacer == nil {
+	rest := q.waiting
+	for q.waiting = nil; len(rest) > 0 && !q.bundle.Jammed(); { // one that is crowded joins the queue again
+		s, oldest := q.order.next(&rest)
+		p.sending, s.visitor.pacer = s, nil
+		s.run()
+		if s.visitor.pacer == nil {
 			q.order.served++
+		} else if oldest && !s.visitor.begun {
+			q.order.served = oldestTurn
 		}
 	}
-	p.sending = nil
+	p.sending, q.waiting = nil, append(rest, q.waiting...)
 	p.reviewSoon()
 	if len(q.waiting) > 0 {
 		p.loop.At(&q.task, p.loop.Now()+quiet)

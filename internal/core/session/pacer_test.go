@@ -147,3 +147,19 @@ func TestAnswersThatWaitForALegThatClosesResumeByTheNext(t *testing.T) {
 		v.expect(t, "a page", 50, 2*time.Second)
 	}
 }
+
+func TestLongAnswersThatTheLinksKeepWaitingHoldUpNoPage(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	w.leg.mbit = 0
+	w.flood(12, 0, []byte{1, 0})
+	w.step(second)
+	if !w.leg.bundle.Full() {
+		t.Fatal("the long answers have not filled the window")
+	}
+	w.leg.queue, w.leg.mbit = nil, 10 // theirs never arrive
+	v := w.page()
+	if w.step(second / 2); v.bytes != 50<<10 {
+		t.Errorf("the page has had %d bytes", v.bytes)
+	}
+}
