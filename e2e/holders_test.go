@@ -56,7 +56,7 @@ func (e *essays) invite(first, second *localmesh.Router) string {
 // reads expects a file at the first try. An empty text stands for a file that must not be found.
 func (w *world) reads(reader *localmesh.Router, host, name, want string) {
 	w.Helper()
-	got, err := reader.Get(w.ctx, "socks5h", "http://"+host+"/"+name)
+	got, err := reader.Forgetful().Get(w.ctx, "socks5h", "http://"+host+"/"+name)
 	if missing := err != nil && strings.HasPrefix(err.Error(), "404"); string(got) != want || err != nil && (want != "" || !missing) {
 		w.Fatalf("%s is %q, %v; want %q", name, got, err, want)
 	}
@@ -334,7 +334,7 @@ func TestAFollowerPassesOnTheVisitorsOfAProgram(t *testing.T) {
 		w.inStep(first, second)
 		first.Kill()
 		w.fetch(reader, s)
-		if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
+		if got, err := reader.Forgetful().Get(w.ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
 			t.Errorf("the unpublished folder gives %q", got)
 		}
 	})
@@ -445,7 +445,7 @@ func TestAFollowerHasEachFolderUntilItIsTakenDown(t *testing.T) {
 		w.reads(reader, e.main+":82", "lamps.txt", "On port 82")
 		ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
 		defer cancel()
-		if got, err := reader.Get(ctx, "socks5h", "http://"+e.main+":81/lamps.txt"); err == nil {
+		if got, err := reader.Forgetful().Get(ctx, "socks5h", "http://"+e.main+":81/lamps.txt"); err == nil {
 			t.Errorf("the folder that was taken down gives %q", got)
 		}
 	})
@@ -470,7 +470,7 @@ func TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo(t *testing.T) 
 		}))
 		ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
 		defer cancel()
-		if got, err := reader.Get(ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
+		if got, err := reader.Forgetful().Get(ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
 			t.Errorf("the reader gets %q", got)
 		}
 		if b := w.status(second).Blocks[0]; b.Reachable || b.Services[0].Trouble == "" {
@@ -525,7 +525,7 @@ func TestAFollowerAnswersForNoAddressThatItHasNotHeardOf(t *testing.T) {
 		w.reads(reader, e.main, "lamps.txt", "On lamps")
 		ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
 		defer cancel()
-		if got, err := reader.Get(ctx, "socks5h", "http://7."+e.main+"/lamps.txt"); err == nil {
+		if got, err := reader.Forgetful().Get(ctx, "socks5h", "http://7."+e.main+"/lamps.txt"); err == nil {
 			t.Errorf("address 7 gives %q", got)
 		}
 	})

@@ -23,7 +23,7 @@ func (w *world) shutOut(reader *localmesh.Router, s *site, hosts ...string) {
 	for _, host := range hosts {
 		for _, scheme := range []string{"socks5h", "http"} {
 			all.Go(func() {
-				if _, err := reader.Get(ctx, scheme, "http://"+host+"/"); err == nil {
+				if _, err := reader.Forgetful().Get(ctx, scheme, "http://"+host+"/"); err == nil {
 					w.Errorf("%s answered through %s", host, scheme)
 				}
 			})

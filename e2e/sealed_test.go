@@ -95,7 +95,7 @@ func TestAnOldDiskGetsBackWhatWasAddedSince(t *testing.T) {
 		}
 		w.reads(reader, e.main, "lamps.txt", "On lamps")
 		w.opensNothing(reader, ada, ben)
-		if _, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+":81/lamps.txt"); err == nil || len(w.status(owner).Friends) != 1 {
+		if _, err := reader.Forgetful().Get(w.ctx, "socks5h", "http://"+e.main+":81/lamps.txt"); err == nil || len(w.status(owner).Friends) != 1 {
 			t.Error("a port or a tunnel is open without the member's word")
 		}
 
@@ -224,7 +224,7 @@ func (e *essays) servesNoOldFile(follower, reader *localmesh.Router) {
 	e.check(follower.Start(e.ctx))
 	for range 6 {
 		ctx, cancel := context.WithTimeout(e.ctx, 3*time.Second)
-		if got, err := reader.Get(ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
+		if got, err := reader.Forgetful().Get(ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
 			e.Errorf("the reader gets %q", got)
 		}
 		<-ctx.Done()

@@ -29,7 +29,15 @@ type Router struct {
 
 	Process Process // nil unless Start has run it
 
-	host Host
+	host      Host
+	forgetful bool
+}
+
+// Forgetful returns the running router as a reader whose every request begins a new visit, and so may reach any holder.
+func (r *Router) Forgetful() *Router {
+	reader := *r
+	reader.forgetful = true
+	return &reader
 }
 
 func (r *Router) add(ctx context.Context, friend *Router) error {
@@ -114,10 +122,14 @@ func (r *Router) Kill() {
 }
 
 // Browser returns an HTTP client that goes through the router's proxy, with a
-// new connection and a new visit for each request, so that each may reach any holder. The scheme is "socks5h" or "http".
+// new connection for each request. The scheme is "socks5h" or "http".
 func (r *Router) Browser(scheme string) *http.Client {
 	proxy := func(*http.Request) (*url.URL, error) {
-		return &url.URL{Scheme: scheme, Host: r.Proxy, User: url.UserPassword(rand.Text(), "any")}, nil
+		address := &url.URL{Scheme: scheme, Host: r.Proxy}
+		if r.forgetful {
+			address.User = url.UserPassword(rand.Text(), "any")
+		}
+		return address, nil
 	}
 	return &http.Client{Transport: &http.Transport{Proxy: proxy, DialContext: r.DialLocal, DisableKeepAlives: true}}
 }
