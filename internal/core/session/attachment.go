@@ -294,7 +294,13 @@ func (s *Stream) send() {
 			size = tinyRecord
 		}
 		size = int(min(uint64(size), upTo-a.sent))
-		if s.awaitsTurn(a.channel.End, size) || !s.fill(a, size) {
+		if s.awaitsTurn(a.channel.End, size) {
+			if !s.trickles() {
+				break
+			}
+			size = min(size, tinyRecord)
+		}
+		if !s.fill(a, size) {
 			break
 		}
 		record := append(s.m.buffer(), recordData)

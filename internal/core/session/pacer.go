@@ -18,6 +18,8 @@ const (
 	// answers wait, each takes visitorPrice of credit, which only answers earn. That keeps replies under a tenth of the leg.
 	visitorPrice = 4 << 10
 	mostCredit   = 512 * visitorPrice
+	// So many trickles take 6 kbit/s of a leg.
+	tricklesASecond = 2
 )
 
 // pacer keeps the answers that one leg has no room for. On the leg's links they would all be begun and few finished.
@@ -29,6 +31,7 @@ type pacer struct {
 	order     order
 	credit    int
 	offeredAt time.Duration
+	trickles  sched.Budget
 	task      sched.Task
 }
 
@@ -147,6 +150,24 @@ func (s *Stream) awaitsRoom(b *flow.Bundle, crowded bool, size int) bool {
 	return false
 }
 
+// trickles reports whether an answer that awaits its turn may send a tiny record all the same, as it
+// could on a link. Its reader's program then has the head, and can tell a queue from a dead site.
+func (s *Stream) trickles() bool {
+	v, now := s.visitor, s.m.Loop.Now()
+	if !v.owedTrickle(now) {
+		return false
+	}
+	allowed := v.pacer.trickles.Take(now, quiet/tricklesASecond, tricklesASecond)
+	if allowed {
+		v.trickledAt = now
+	}
+	return allowed
+}
+
+func (v *visitor) owedTrickle(now time.Duration) bool {
+	return now >= max(v.queuedAt, v.trickledAt)+longestWait
+}
+
 // goesAhead notes that a visitor's bytes are leaving, whether or not it had its turn.
 func (s *Stream) goesAhead() {
 	if q := s.visitor.pacer; q != nil {
@@ -160,8 +181,8 @@ func (q *pacer) run() {
 	if p.loop.Now() >= q.offeredAt+reviewGap {
 		q.offeredAt = p.loop.Now()
 		for _, s := range slices.Backward(q.waiting) {
-			if s.shelves() && p.shelves[s.visitor.holder] != nil {
-				p.loop.Wake(&s.task) // its piece may have reached a door
+			if s.visitor.owedTrickle(p.loop.Now()) || s.shelves() && p.shelves[s.visitor.holder] != nil { // its piece may have reached a door
+				p.loop.Wake(&s.task)
 			}
 		}
 	}

@@ -163,3 +163,15 @@ func TestLongAnswersThatTheLinksKeepWaitingHoldUpNoPage(t *testing.T) {
 		t.Errorf("the page has had %d bytes", v.bytes)
 	}
 }
+
+func TestAnAnswerThatWaitsLongSendsItsStart(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	w.leg.mbit = 0
+	w.flood(22, 0, page)
+	w.step(second)
+	v := w.page()
+	if w.step(12 * second); v.bytes != tinyRecord {
+		t.Errorf("the page has had %d bytes", v.bytes)
+	}
+}

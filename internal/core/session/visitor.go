@@ -66,12 +66,13 @@ type visitor struct {
 	paidTo  time.Duration // how long its progress would have taken at slowestRate
 	earned  int           // buffer, since it last stalled
 
-	pacer    *pacer        // at which its answer waits
-	queuedAt time.Duration // in the accept queue, or once it has begun, there
-	rank     rank          // as of the last sorting
-	reserved bool          // room in the backlog is kept for it, since its program has only just been given the request
-	cameLate bool
-	begun    bool // some of its answers' bytes have left
+	pacer      *pacer        // at which its answer waits
+	queuedAt   time.Duration // in the accept queue, or once it has begun, there
+	trickledAt time.Duration
+	rank       rank // as of the last sorting
+	reserved   bool // room in the backlog is kept for it, since its program has only just been given the request
+	cameLate   bool
+	begun      bool // some of its answers' bytes have left
 
 	shelving *shelving // nil until it has an answer that may go by shelves
 
