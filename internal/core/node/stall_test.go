@@ -30,3 +30,21 @@ func TestRoutesLeaveAStallingLinkAsSoonAsASteadyOne(t *testing.T) {
 		cut(false)
 	}
 }
+
+func TestARouterWhoseTunnelsAllStallDoesNotAnswerItsOwnMember(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 8, 1).start()
+	owner := m.routers[0]
+	block := owner.claim(2)
+	for stall := range 3 {
+		m.run(10 * time.Second)
+		m.split(1, true)
+		m.run(1100 * time.Millisecond)
+		page := owner.fetch(block, 1)
+		if m.run(2 * time.Second); owner.requests > stall {
+			t.Fatalf("it answered in stall %d", stall)
+		}
+		m.split(1, false)
+		page.from(owner, promised)
+	}
+}

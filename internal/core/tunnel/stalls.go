@@ -101,6 +101,11 @@ func (e *Endpoint) Stalling(now time.Duration) (friends uint32) {
 	return friends
 }
 
+// Hears reports whether some tunnel is up, and would be so without the patience that it has earned.
+func (e *Endpoint) Hears(now time.Duration) bool {
+	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.up && now-p.silentSince() < downAfter })
+}
+
 // forget is for a change of address at either end, which explains the silence and brings another line.
 func (s *stalls) forget(now time.Duration) { *s = stalls{resumedAt: now} }
 
