@@ -85,7 +85,7 @@ That commit also has [the leg's new secret](../docs/protocol/hiding.md#legs). It
 | Seed 82403 | 1,351, 2,743 | 761, 1,500 | 4.44; 4.80 | 15 of 3,493 |
 | Pooled | 1,405, 2,800 | 812, 1,994 | | |
 
-That is 0.58 of the median, against a target of 0.6, and 0.71 of the slowest 1%, against 0.65. Routers use 7% more processor time. Neither miss has been traced.
+That is 0.58 of the median, against a target of 0.6, and 0.71 of the slowest 1%, against 0.65. Routers use 7% more processor time. [A later entry](what-the-tail-is.md) traces those.
 
     wick-lab sim workloads/lanternwick-steady.json.gz --ideal --sizes 51200 --warmup 30s --warm --blocks 3000 --observe=false --until 220s
 
@@ -120,7 +120,7 @@ Links were given up 665 times, 19 of them with no fault behind it. The report's 
 
 **The split and the big owner are worse than in 0.4.0.** Both have one cause: a leg over a link of 10 Mbit/s, which carries 17 filled pages a second. The split's busiest site is asked for about 23, and has 846 of the 1,109 slowest pages. The second busiest has 148.
 The big owner is asked for about 30, and finished 17.0 a second, which is 69.6% of that link. Their pages wait in the holder's queue until their minute is over.
-Any change to the code draws other guards, so one run cannot say how much of the difference from 0.4.0 is luck and how much is admission. The next thing to try is to choose a leg by the rates of its links. Today's width is that of its routers' whole uplinks.
+Any change to the code draws other guards, so one run cannot say how much of the difference from 0.4.0 is luck and how much is admission. [A later entry](what-the-tail-is.md) takes that further.
 
 That leaves one more question for many machines: what is the steady run's tail if the worst third of them is left out?
 

@@ -1,0 +1,65 @@
+# What the slowest pages wait for
+
+**Problem.** With [one round trip](one-round-trip.md), the median met its target and the tails did not. On 600 real routers the slowest 1% was 0.71 of 0.4.0's, against 0.65.
+On 9,000, the split's slowest 1% took 14.4 s, against 4, and the big owner failed a third of its pages.
+
+## Under churn
+
+We traced each hello through its entry, heralds, guard and holder, among 600 simulated routers under tenfold churn.
+
+    wick-lab generate c.json.gz --routers 600 --seed N --churn 10 --blocks-each 1 --duration 60s --deadline 20s --observers 0
+    wick-lab sim c.json.gz --out out --seed N --sizes 51200 --warmup 10s --warm --observe=false --ideal --detect 550ms
+
+One cause was a bug: [a shortcut outlived its guard's leg](bugs/shortcut-outlives-its-guard.md). It had 12 of the 29 slowest pages on seed 21, played with real tunnels.
+Real routers were then timed in turn on three fresh seeds, with `wick-lab bench --routers 600 --seed SEED --settle 25s`. Cells are the median and the slowest 1%, in ms. No page failed.
+
+| Seed | 0.4.0 | 087a0c84 | Routers' cores |
+| --- | --- | --- | --- |
+| 93501 | 1,400, 2,733 | 783, 1,453 | 5.07; 4.81 |
+| 93502 | 1,450, 2,030 | 815, 1,109 | 4.74; 4.68 |
+| 93503 | 1,428, 2,282 | 787, 1,322 | 4.83; 5.23 |
+| Pooled | 1,427, 2,337 | 795, 1,263 | 4.88; 4.91 |
+
+That is 0.56 of the median and 0.54 of the slowest 1%. The seeds differ from those that gave 0.69 and 0.71, so part of the gain may be theirs.
+Processor time is level here, and was 3% and 7% higher before. Profiles of 60 real routers of each build showed no difference: 64% of their time is the kernel's, mostly waking up.
+
+What remains on five simulated seeds is the price of two rules.
+
+| Cause | A page loses | Why it stays |
+| --- | --- | --- |
+| An owner's leg breaks | 0.7 to 1.7 s, and up to 4 s if its first hop has no way on | Noticing takes 0.55 s. The owner then waits 0.5 s for the leg before it shows its sites to a second guard, and 2.5 s before it shows itself to a second friend |
+| The reader or the owner has just restarted | 4 to 7 s | We infer that it waits for a silent friend, who may know of a newer claim |
+
+## The split and the big owner
+
+We had meant to choose legs by their links' rates, and not by their routers' uplinks. That was a wrong guess: each of the workloads' 41,000 lines runs at its sender's uplink, so the two are the same.
+
+The records of the four real runs show what a leg's width does. A leg is taken to be the cheapest path to its owner's first guard, and its load is the owner's pages with their filler.
+
+| Run | Pages' share of the leg | Owners | Pages | Failed | Median; 99%, s |
+| --- | --- | --- | --- | --- | --- |
+| Steady, quieter machines | Under 50% | 6,444 | 163,346 | 0 | 1.00; 1.47 |
+| Big owner | Under 25% | 6,409 | 128,934 | 0 | 1.02; 1.58 |
+| | 25 to 50% | 3 | 4,860 | 0 | 0.98; 1.43 |
+| | Over 90% | 1 | 2,237 | 756 | 19; over 60 |
+| Split | Under 25% | 6,273 | 104,449 | 0 | 1.19; 6.37 |
+| | 25 to 50% | 1 | 703 | 0 | 1.01; 6.27 |
+| | 50 to 90% | 1 | 2,009 | 25 | 1.64; over 60 |
+| | Over 90% | 1 | 3,667 | 524 | 2.10; over 60 |
+
+So every failed page was at one of three owners whose legs crossed a router of 10 Mbit/s. Both guards behind their first hops did, and the reserve behind the second friend had 25 Mbit/s in all three cases.
+Only 40% of the routers that have 25 Mbit/s or more get a leg of over 10. [Each way to choose a wider one](crowded-sites.md#another-search-for-a-wider-leg) names more owners or lengthens all paths, and owners are already named 5.98% of the time, against a limit of 6%.
+These workloads give every fetch a body of its own, so [shelves](shelves.md) cannot help them.
+
+We suspected [admission](admission.md), and traced the holder's window in two simulated splits of 600 routers with a slow heal. In one, a leg of 4 Mbit/s carried 3.9 for most of its backlog.
+In the other, the leg crossed a link of 10 Mbit/s that the report shows as full.
+
+## The heal
+
+The split misses its target at quiet owners too. Of their 2,932 pages that took over 4 s, 2,473 were asked between 2 s before the heal and 15 s after it. Their slowest 1% was 3.4 s before the split, 3.6 s during it and 2.3 s later.
+
+In the heal's first 3 s, routers exchange 59 million routing updates and 3 GB of records, and the lab runs 14 of them on each core. Its machines were then 82 to 90% busy on average.
+The report blames late or stalled machines for 556 of a sample of 847 such pages, failures for 201 and full links for 53.
+
+That is an inference, and the simulator can test it, since computing takes no time there. It needs about two processor-hours for each run at full size, so this is a question for more machines:
+with no shortage of processor time, does the split meet its target at owners whose legs have room?
