@@ -25,6 +25,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Splitting the tunnel and the legs](smaller-types.md) | In use |
 | [Many senders, one slow line](crowded-lines.md) | In use |
 | [Routes leave a steady link sooner](earned-patience.md) | In use |
+| [Copies on long, lossy lines](long-lossy-lines.md) | In use |
 
 ## Routes and the directory
 
@@ -66,6 +67,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A page in one round trip](one-round-trip.md) | In use |
 | [Admission: one window at each end of a leg](admission.md) | In use |
 | [Which late page goes first](late-pages.md) | In use |
+| [Shelves: serving a crowd from a home line](shelves.md) | In use |
 
 ## Legs, and routers that drop
 
@@ -141,6 +143,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [What passes between holders, and what it shows](leaks-between-holders.md) | In use |
 | [Bytes within a meeting](bytes-in-meetings.md) | In use |
 | [Large folders](large-folders.md) | In use |
+| [Firm changes](firm-changes.md) | In use |
 
 ## Publishing and reading
 
@@ -163,6 +166,9 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Lesser finds in the web layer](web-layer-lesser-finds.md) | A list of what is left |
 | [An inbox](inbox.md) | In use |
 | [Later pages](later-pages.md) | In use |
+| [Edge cases that the manual leaves to the program](edge-cases.md) | In use |
+| [A manual by the member's jobs](manual.md) | In use |
+| [A protocol description that can be read](short-manual.md) | In use |
 
 ## The lab, tests and whole runs
 
@@ -195,6 +201,8 @@ The folder [reports](reports) has the summaries of runs that these entries cite.
 | [Beside Tor](beside-tor.md) | In use |
 | [An independent test of the one round trip](round-trip-lesser-finds.md) | In use |
 | [Lesser finds in the writer's features](writers-features-lesser-finds.md) | In use |
+| [The audit of the features of 0.5](audit-0.5.md) | In use |
+| [What the slowest pages wait for](what-the-tail-is.md) | In use |
 
 ## Bugs
 
