@@ -285,7 +285,7 @@ func (h *history) lacks(file copiedFile, versions []version, stood, at record.Ti
 // someHolderStays reports whether one holder that is not retired, and has missed no edit, was joined to a reader throughout.
 func (h *history) someHolderStays(host string, reader int, from, until record.Time) bool {
 	return slices.ContainsFunc(h.folderHolders(host, reader, from), func(holder int) bool {
-		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.isSetBack(holder, from, until) &&
+		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.awaitsMerge(holder, host, from, until) &&
 			!slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Retired && f.Router == holder && f.At < until+slack })
 	})
 }

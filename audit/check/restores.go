@@ -19,6 +19,13 @@ func (h *history) isSetBack(router int, from, until record.Time) bool {
 		})
 }
 
+// awaitsMerge reports whether a holder is a first one with an old folder, or a follower that has not had its time to meet such a one.
+func (h *history) awaitsMerge(holder int, host string, from, until record.Time) bool {
+	first := h.holdings[host][0].Router
+	s, returned := h.lastAbsence(holder, from)
+	return h.isSetBack(first, from, until) && (holder == first || returned && from < s.until+followLimit)
+}
+
 // lastWatched is the start of the latest stretch before a time in which a first holder ran for long enough to notice every edit.
 func (h *history) lastWatched(first int, by record.Time) record.Time {
 	for i := h.epochAt(by); i > 0 && by > followLimit && !h.joined(first, first, by-followLimit, by); i-- {
@@ -27,13 +34,18 @@ func (h *history) lastWatched(first int, by record.Time) record.Time {
 	return by - followLimit
 }
 
+func (h *history) hadWrongClock(router int, from, until record.Time) bool {
+	return !h.always(from, until, func(e epoch) bool { return h.clockOf(router, e.from) == e.from })
+}
+
 // restoresAreTrue takes wick's word for the files that it names as unsure or missing. One that failed says nothing by lacking a file.
 func restoresAreTrue(h *history, v *Verdict) {
 	for _, r := range h.Restorations {
 		from, until := r.Begin, r.End
 		if r.At != 0 {
 			from, until = h.lastWatched(r.Reader, r.At), r.At+restoreGrain
-		} else if r.Error != "" {
+		}
+		if r.At == 0 && r.Error != "" || r.At != 0 && h.hadWrongClock(r.Reader, from, until) {
 			continue
 		}
 		words := strings.FieldsFunc(r.Said, func(c rune) bool { return strings.ContainsRune(" \n,:\"", c) })

@@ -67,7 +67,7 @@ const (
 	Throng // asks block Other for a few documents, as a crowd would, until the plan ends
 
 	Skim       // as Browse, with no two files in one visit, so that every holder is asked
-	CopyFolder // that it publishes
+	CopyFolder // that it publishes, and goes on editing
 	Settle     // stops editing, and waits until a follower is in step
 	OldFolder  // puts the copy back
 	Republish  // its folder on a new router, and invites the followers again

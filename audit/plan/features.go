@@ -184,7 +184,7 @@ func (p *Plan) stageMerges() {
 		p.addWith(0, 8+first, Mirror, first)
 	}
 	for _, first := range []int{0, 1, 2, 14} {
-		p.add(copied, first, Kill, CopyDisk, CopyFolder, Start)
+		p.add(copied, first, Settle, Kill, CopyDisk, CopyFolder, Start) // an edit that the router had not seen would pass for a new one
 		p.add(settled, first, Settle)
 		p.add(back, first, Kill, OldFolder)
 		p.add(fetched, first, FetchBack)
@@ -226,4 +226,6 @@ func (p *Plan) stageHistories() {
 	p.add(72, 3, Uncrowd)
 	p.restartOffBy(65, 4, 40*day)
 	p.addWith(75, 2, Retire, 5)
+	p.restartOffBy(72, 1, -hour)
+	p.add(84, 1, Kill, Start)
 }

@@ -19,8 +19,7 @@ import (
 const recallGap = 2 * time.Second
 
 func (r *router) copyFolder(ctx context.Context) error {
-	r.editing.Lock()
-	defer r.editing.Unlock()
+	defer r.setResting(false)
 	return exec.CommandContext(ctx, "cp", "-a", r.holding("site"), r.folder("old")).Run()
 }
 
