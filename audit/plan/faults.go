@@ -70,6 +70,7 @@ const (
 	CopyFolder // that it publishes, and goes on editing
 	Settle     // stops editing, and waits until a follower is in step
 	OldFolder  // puts the copy back
+	AwaitCard  // of Other, whose EmptyDisk may be late
 	Republish  // its folder on a new router, and invites the followers again
 	Rejoin     // Other's folder or inbox, by that invitation
 	FetchBack  // its folder's files from the followers, and goes on editing

@@ -197,6 +197,9 @@ func (p *Plan) stageMerges() {
 	p.restartOffBy(back, 1, -day, OldDisk)
 	p.absent(back-1, fetched+8, 15, asleep)
 	p.add(back, 14, OldDisk, Start)
+	for _, friend := range p.Friends(2) {
+		p.addWith(back, friend, AwaitCard, 2)
+	}
 	p.emptyDisk(back, 2)
 	p.add(back+2, 2, Renew, Republish)
 	p.addWith(back+2, 6, Rejoin, 2)
@@ -227,5 +230,6 @@ func (p *Plan) stageHistories() {
 	p.restartOffBy(65, 4, 40*day)
 	p.addWith(75, 2, Retire, 5)
 	p.restartOffBy(72, 1, -hour)
+	p.add(75, 1, Rewrite)
 	p.add(84, 1, Kill, Start)
 }

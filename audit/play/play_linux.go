@@ -88,12 +88,12 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (err error) {
 	if m.record, err = record.Append(m.RecordPath()); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
 	defer func() {
 		for _, r := range m.routers {
 			r.end(os.Kill)
 		}
-		stop()
+		stop(nil)
 		m.clients.Wait()
 		for _, r := range m.routers {
 			r.removeDisk()
@@ -111,7 +111,7 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := m.play(ctx); err != nil {
+	if err := m.play(ctx, stop); err != nil {
 		return err
 	}
 	return m.finish(ctx)
@@ -249,7 +249,7 @@ func (m *machine) meet(ctx context.Context, name string) (last record.Time, err 
 }
 
 // play returns once the plan has ended and every client has finished.
-func (m *machine) play(ctx context.Context) error {
+func (m *machine) play(ctx context.Context, abort context.CancelCauseFunc) error {
 	fmt.Fprintf(m.Progress, "%d routers here; load and faults end in %.0f s\n", len(m.routers), (m.zero + m.plan.Length - m.clock.now()).Seconds())
 	m.clock.sleepUntil(ctx, m.zero)
 	if err := m.watch(ctx); err != nil {
@@ -260,7 +260,8 @@ func (m *machine) play(ctx context.Context) error {
 		for _, step := range m.plan.Steps {
 			if step.Router == r.id && m.clock.sleepUntil(ctx, m.zero+step.At) {
 				if err := r.take(ctx, step); err != nil {
-					return err
+					abort(err) // others may be waiting for this step
+					return context.Cause(ctx)
 				}
 			}
 		}

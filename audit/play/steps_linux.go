@@ -99,6 +99,9 @@ func (r *router) useFeature(ctx context.Context, step plan.Step) error {
 		return r.settle(ctx)
 	case plan.OldFolder:
 		return r.putFolderBack()
+	case plan.AwaitCard:
+		_, err := r.notices.await(ctx, r.machineOf(step.Other), "new-card-"+routerName(step.Other))
+		return err
 	case plan.Republish:
 		return r.serveFolder(ctx, "new-invitation-")
 	case plan.Rejoin:
