@@ -71,6 +71,7 @@ var featureCases = []struct {
 		r.Sendings = append(r.Sendings, record.Sending{Parcel: r.Sendings[0].Parcel, Via: "outbox", Outcome: record.Queued})
 	}},
 	{"taken", "an inbox within reach refuses it", func(r *record.Record) { r.Sendings[0].Outcome = "" }},
+	{"taken", "it is called full, and no disk is", func(r *record.Record) { r.Sendings[0].Outcome, r.Sendings[0].Error = "", "the inbox is full" }},
 	{"taken", "it takes 31 s", func(r *record.Record) { r.Sendings[0].End += 30 * time.Second }},
 	{"sealed", "the second router has its text", func(r *record.Record) { r.Finds[2].Parcel = r.Finds[0].Parcel }},
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 
 	"lanternwick.org/wick/audit/record"
 )
@@ -71,8 +72,9 @@ func queuedIsKept(h *history, v *Verdict) {
 // A form may be broken off by another holder's loss, and is not sent again.
 func inboxesTakeFiles(h *history, v *Verdict) {
 	for _, s := range h.Sendings {
-		unfit := func(f record.Fault) bool {
-			return (f.Kind == record.FullDisk || f.Kind == record.LostFolder) && f.At < s.End
+		toldFull := strings.Contains(s.Error, "is full") || strings.Contains(s.Error, "no space left")
+		unfit := func(f record.Fault) bool { // a disk that is filled from outside is noticed late
+			return (f.Kind == record.FullDisk || f.Kind == record.LostFolder) && f.At < s.End || f.Kind == record.FullDisk && toldFull && f.At < s.End+repairLimit
 		}
 		if s.Via == "send" && s.End != 0 && h.joined(s.Sender, s.Inbox, s.Begin, min(s.End, s.Begin+repairLimit)+slack) &&
 			!slices.ContainsFunc(h.faults[s.Sender], unfit) && !slices.ContainsFunc(h.faults[s.Inbox], unfit) {
