@@ -142,3 +142,30 @@ func FuzzSplice(f *testing.F) {
 		})
 	})
 }
+
+// The reader's entry sends these records along a shortcut.
+func FuzzShortcut(f *testing.F) {
+	f.Add([]byte("nonce"), message(&leg.Visit{Inner: 200}, "hello"))
+	f.Add([]byte{}, []byte{})
+	f.Fuzz(func(t *testing.T, nonce, header []byte) {
+		survive(t, func(r *rig, owner *guest) []*flow.End {
+			call := r.call("")
+			call.Return, call.Visit = leg.ReturnSecret{1}, [8]byte{1}
+			ends := []*flow.End{r.reader.Call(call, []byte("a first hello"))}
+			r.Pass(time.Millisecond)
+			owner.visits[0].WriteRecord(fixed.Append(nil, &leg.Return{Entry: r.herald.Address(), Secret: call.Return}))
+			r.answer(owner)
+			for _, s := range r.herald.entry.visits {
+				end := s.end.Branch()
+				end.WriteRecord(clip(nonce))
+				end.Mask(s.mask(clip(nonce)))
+				end.WriteRecord(clip(header))
+				ends = append(ends, end)
+			}
+			if len(ends) != 2 {
+				t.Fatal("there is no shortcut")
+			}
+			return ends
+		})
+	})
+}
