@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: availability.
 
-A hostile friend can hold up each start of your router for 20 s, or for 2 minutes if it keeps bringing valid records. The router neither reads nor serves meanwhile, and removing that friend ends it.
+A hostile friend can hold up each start of your router for 20 s, or for 2 minutes if it keeps bringing valid records. That is 30 minutes if no other friend has caught up. The router neither reads nor serves meanwhile, and removing that friend ends it.
 
 **Found by.** A review of the project's known limits, by a model.
 

@@ -22,7 +22,8 @@ type catchUp struct {
 	shrunk bool
 	askAt  time.Duration
 	filled bool // since the start, we have had all the blocks of a router that had caught up
-	empty  bool // we had none at the start
+	// informed says the same of this catch-up. Until then, the friends that have finished may know as little as we do.
+	informed bool
 }
 
 func (c *catchUp) done() bool { return c.level == topLevel }
@@ -47,9 +48,13 @@ func (s *standing) hear(level uint8, blocks int) {
 }
 
 // credit gives a friend more time, for a record that it has brought.
-func (s *standing) credit() {
-	if s.awaitedUntil != 0 {
-		s.awaitedUntil += recordPatience
+func (d *Directory) credit(s *standing) {
+	if s.awaitedUntil == 0 {
+		return
+	}
+	s.awaitedUntil += recordPatience
+	if !d.catchUp.informed {
+		s.awaitedUntil = max(s.awaitedUntil, d.loop.Now()+friendPatience)
 	}
 }
 
@@ -86,7 +91,7 @@ func (d *Directory) noticePause() {
 // Resync has the directory catch up again. It notices a pause by itself, except
 // one in which its clock stood still too, as when a laptop sleeps.
 func (d *Directory) Resync() {
-	d.catchUp.level, d.catchUp.active, d.news.level = 1, false, 1
+	d.catchUp.level, d.catchUp.active, d.catchUp.informed, d.news.level = 1, false, false, 1
 	for f := range d.each {
 		f.distrust()
 		f.standing.awaitedUntil = 0
@@ -133,7 +138,8 @@ func (d *Directory) review() {
 	if c.level = min(least+1, topLevel); most == 0 {
 		c.level = 1
 	}
-	c.filled = c.filled || c.done() || most == topLevel
+	c.informed = c.informed || c.done() || most == topLevel
+	c.filled = c.filled || c.informed
 }
 
 func (f *friend) caughtUp() bool { return f.standing.told == topLevel }
@@ -153,7 +159,7 @@ func (d *Directory) awaits(f *friend) bool {
 		s.awaitedUntil, s.lastUp = cmp.Or(s.awaitedUntil, now+friendPatience), now
 	}
 	longest := longestCatchUp
-	if c := &d.catchUp; !c.filled && (c.empty || f.caughtUp()) {
+	if !d.catchUp.informed {
 		longest = longestFill
 	}
 	until := min(cmp.Or(s.awaitedUntil, sched.Never), d.catchUp.began+longest)

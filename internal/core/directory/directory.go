@@ -104,7 +104,7 @@ func New(config Config) *Directory {
 	d.task.Run = d.run
 	d.door.id, d.door.up = -1, true
 	d.news.phase = time.Duration(d.rand.Int64N(int64(tickPeriod)))
-	d.catchUp.level, d.catchUp.empty = 1, d.index.Len() == 0
+	d.catchUp.level = 1
 	d.saving.vetted = d.index.Len() == 0
 	return d
 }

@@ -42,3 +42,49 @@ func TestBlocksThatMostFriendsHaveAreNotRationed(t *testing.T) {
 		}
 	}
 }
+
+// Two routers of one household return together, and their other friends are behind a slow line.
+func TestNeighboursThatReturnTogetherMissNoRekey(t *testing.T) {
+	for name, c := range map[string]struct {
+		rekeys  int
+		delay   time.Duration
+		restart bool
+	}{
+		"a sleep, and over two minutes of records": {8000, 2 * time.Second, false},
+		"a restart, and the same":                  {8000, 2 * time.Second, true},
+		"under 50 records a second":                {2000, 4 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, 1)
+			pair, store := m.line(2, filled(c.rekeys)), NewMemoryStore()
+			for i := range c.rekeys {
+				store.Preload(network, record(i, 2, 1, 0))
+			}
+			mainland := m.add(store)
+			m.played(mainland)
+			pair[0].paused, pair[1].paused = true, true
+			m.run(5 * time.Second)
+			for _, r := range pair {
+				r.paused = false
+				r.loop.Advance(m.now)
+				if c.restart {
+					m.kill(r)
+					m.start(r)
+				}
+			}
+			m.connect(pair[0].ends[0].link)
+			line := m.join(pair[0], mainland, step)
+			m.watch = func() {
+				for _, r := range pair {
+					if r.replaced > 0 {
+						line.delay = c.delay
+					}
+					if r.CaughtUp() && r.replaced < c.rekeys {
+						t.Fatalf("one has caught up after %v, with %d of %d rekeys", m.now, r.replaced, c.rekeys)
+					}
+				}
+			}
+			m.within(5*time.Minute, "all catch up", m.settled)
+		})
+	}
+}

@@ -220,7 +220,7 @@ func (d *Directory) install(o *offer) {
 	d.index.put(e)
 	d.write(block, r, e.place)
 	d.stats.Installed++
-	o.from.standing.credit()
+	d.credit(&o.from.standing)
 
 	news := item{block: block, record: r}
 	for _, other := range slices.Clone(d.offers[block]) {

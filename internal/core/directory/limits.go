@@ -32,7 +32,7 @@ const (
 	friendPatience = 20 * time.Second
 	recordPatience = 20 * time.Millisecond
 	longestCatchUp = 2 * time.Minute
-	// longestFill takes its place while the whole directory may be on its way, which is 240 MB for 250,000 records.
+	// longestFill takes its place until we are informed. The whole directory is 240 MB for 250,000 records.
 	longestFill = 30 * time.Minute
 	// The directory runs once in every pulse. Missing a whole one is a pause.
 	pulse = time.Second
