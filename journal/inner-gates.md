@@ -13,7 +13,7 @@ Links that are already given out had to keep working. Doors must learn neither h
 
 Only the last was built.
 
-- **The list is signed.** A herald could otherwise spoil half the places, and see whether a reader comes back with the key.
+- **The list is signed.** A herald could otherwise spoil half the places, and see whether a reader comes back with the key. [Old lists still allow much the same](bugs/old-key-lists-show-which-link.md).
 - **Openers use scrypt.** A revoked reader knows an old key, and so can try one guess against all places at once. With 256 links that is 2^56 guesses, which a plain hash would not withstand. One took 2.6 ms on a busy machine.
 - **The key follows the revoked links alone,** so adding a reader makes no other fetch it again. Everything is derived, so a restart changes no tether.
 - **A hello has up to two signatures.** Two holders may disagree for a while. A herald that simply preferred the holder whose gate was passed could keep them from ever meeting.

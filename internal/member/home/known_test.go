@@ -56,3 +56,14 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 	alter(t, snapshot, func(s *State, b *Block) { given, _, _ = s.LinkFor(b, "ada", Mesh{}) })
 	knownbug.Expect(t, "stopped-router-gives-out-revoked-link", breachIf(given == revoked, "the link is the revoked one"))
 }
+
+func TestAnOldDiskKeepsARevokedLinkFromPassingHeralds(t *testing.T) {
+	o, b := holder(t, AsBefore)
+	old := Owner{Network: network, State: &State{Blocks: []Block{b.Clone()}}, Ring: o.Ring}
+	link := must(b.AddReader("ada", Mesh{}))
+	b.RemoveReader("ada")
+	check(t, old.Reclaim("essays", &b.Claim, AsBefore))
+	b = old.State.Block("essays")
+	_, revoked := b.Passes()
+	knownbug.Expect(t, "old-disk-opens-the-inner-gate", breachIf(b.Secret() == link.Secret && len(revoked) == 0, "the link passes the block's only gate"))
+}
