@@ -30,6 +30,10 @@ func (w *guestState) admissionTo(over *leg.Leg, loop *sched.Loop) *admission {
 	if w.admission == nil || w.admission.leg != over {
 		w.admission = &admission{loop: loop, leg: over, window: sched.Window{First: firstHellos, Least: leg.LeastHellos}}
 	}
+	// A long leg gets a large window, so a burst of hellos that hold each other up must not pass for one.
+	if window, first := &w.admission.window, w.guest.FirstTrip(); first != 0 {
+		window.Length = min(cmp.Or(window.Length, first), first)
+	}
 	return w.admission
 }
 
@@ -79,6 +83,30 @@ func (j *splice) land(answered bool) {
 		j.landed = nil
 		landed(answered)
 	}
+}
+
+// keepPlace takes an unanswered hello's flow from a splice that ends, and frees its place only once the holder has had it.
+// A closed flow's few bytes still cross the leg, so a reader who left each hello at once could queue any number there.
+func (j *splice) keepPlace() {
+	i := slices.IndexFunc(j.ahead.subflows, func(s *subflow) bool { return s.hope == asked })
+	if j.landed == nil || i < 0 {
+		j.land(false)
+		return
+	}
+	end, loop, task := j.ahead.subflows[i].end, j.part.loop, &sched.Task{}
+	j.ahead.subflows = slices.Delete(j.ahead.subflows, i, i+1)
+	expires := loop.Now() + leg.MaxSilence
+	task.Run = func() {
+		answered := end.Buffered() > 0 || end.Closed()
+		if !answered && loop.Now() < expires {
+			loop.At(task, expires)
+			return
+		}
+		loop.At(task, sched.Never)
+		end.Close()
+		j.land(answered)
+	}
+	end.Watch(task)
 }
 
 // turnAway tells the heralds of a hello that has found no room that its holder is out of reach.

@@ -59,3 +59,26 @@ func TestReadersThatTakeNothingTakeNoRoomOnALeg(t *testing.T) {
 		}
 	}
 }
+
+func TestAHelloKeepsItsPlaceAfterItsReaderHasLeft(t *testing.T) {
+	r := newRig(t)
+	owner, hellos := r.owner(), 0
+	flood := func(want int) {
+		t.Helper()
+		for range firstHellos + 2 {
+			hellos++
+			r.knock(fmt.Sprint("hello ", hellos)).Close()
+		}
+		r.Pass(time.Second)
+		if len(owner.visits) != want {
+			t.Fatalf("the owner has had %d hellos, not %d", len(owner.visits), want)
+		}
+	}
+	flood(firstHellos)
+	if !r.answer(owner).Closed() {
+		t.Error("the owner does not hear that the reader has left")
+	}
+	flood(firstHellos + 1)
+	r.Pass(leg.MaxSilence)
+	flood(2*firstHellos + 1)
+}

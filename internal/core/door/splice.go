@@ -318,7 +318,7 @@ func (j *splice) pass(from, to *side) {
 
 func (j *splice) finish() {
 	j.over = true
-	j.land(false)
+	j.keepPlace()
 	j.back.stopLogging()
 	for _, s := range slices.Concat(j.back.subflows, j.ahead.subflows) {
 		s.end.Close()

@@ -13,6 +13,8 @@ import (
 // second legs do not show when an owner is away. A herald keeps them for a FaultMemory.
 const Absence = 24 * time.Hour
 
+const confirmWithin = 2 * MaxSilence
+
 // Client is a guest, as its door knows it.
 type Client struct {
 	// Data is for the door's own use.
@@ -46,6 +48,7 @@ type serverEnd struct {
 	Leg
 	// confirmBy is when the leg is closed if its guest has not spoken; 0 once it has.
 	confirmBy time.Duration
+	firstTrip time.Duration
 	// watched is a session that must have brought something by lateAt, or the leg is probed.
 	watched *flow.End
 	lateAt  time.Duration
@@ -80,6 +83,9 @@ func (c *Client) Leg() *Leg {
 	}
 	return &c.leg.Leg
 }
+
+// FirstTrip returns how long the guest took to answer the welcome on its Leg, or 0. No visit was ahead of that.
+func (c *Client) FirstTrip() time.Duration { return c.leg.firstTrip }
 
 // AwayFor reports whether the guest has had no leg for so long.
 func (c *Client) AwayFor(d time.Duration) bool { return c.leg == nil && c.h.Loop.Now() >= c.leftAt+d }
@@ -167,8 +173,8 @@ func (c *Client) read(b *serverEnd) bool {
 			c.put = nil
 		}
 		op, body, ok := b.receive()
-		if b.heard {
-			b.confirmBy = 0
+		if b.heard && b.confirmBy != 0 {
+			b.firstTrip, b.confirmBy = max(c.h.Loop.Now()-(b.confirmBy-confirmWithin), 1), 0
 		}
 		if !ok {
 			return true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 )
 
@@ -50,6 +51,45 @@ func TestAnOverloadedSiteKeepsItsGuardAndFillsItsLegWithFinishedAnswers(t *testi
 			t.Logf("%d%% of the leg is finished answers, by %d guards", share, len(guards))
 			if share < 70 || len(guards) != 1 {
 				t.Fail()
+			}
+		})
+	}
+}
+
+// After a first burst, the reader sends three times what the owner's links carry.
+func TestOneReadersHellosMoveNoGuard(t *testing.T) {
+	const size = 3500
+	for name, c := range map[string]struct {
+		seed   uint64
+		burst  int
+		leaves bool
+	}{
+		"it leaves each at once":              {seed: 0, leaves: true},
+		"its burst is the leg's first visits": {seed: 6, burst: 65},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, 16, c.seed)
+			owner, reader := m.routers[0], m.routers[8]
+			owner.adjust = func(c *node.Config) { c.Hiding = node.Policy{DoorShare: 1e-9, MinDoors: -1} }
+			owner.delay, owner.byteTime = 30*time.Millisecond, 8*time.Millisecond/256
+			m.start().run(20 * time.Second)
+			record, guard := reader.record(owner.claim(2)), owner.node.Guards()[0]
+			call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(&record.Claim), Turn: 2}}
+			call.Heralds[0] = record.Beacon.Heralds()[0]
+			for i, from := 0, m.loop.Now(); m.loop.Now() < from+time.Minute; i++ {
+				nonce := m.secret()
+				end := reader.node.DoorSets().Entries.Usable()[0].Call(call, append(make([]byte, size), nonce[:]...))
+				reader.flush()
+				if i >= c.burst {
+					m.run(size * owner.byteTime / 3)
+				}
+				if c.leaves {
+					end.Close()
+				}
+				if owner.node.Guards()[0] != guard {
+					t.Fatalf("the guard is left after %v", m.loop.Now()-from)
+				}
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -127,5 +128,28 @@ func TestASiteWithoutAGuardServesAfterARevocation(t *testing.T) {
 	for legs := range 2 {
 		block := m.routers[0].hold(linked(m.holding(m.secret(), 1, legs), []byte{1}, 2))
 		m.routers[6].follow(numberedLink(block, 1), 1).from(m.routers[0], promised)
+	}
+}
+
+// Heralds put the other holder first in about half of all draws.
+func TestAnotherHoldersInnerGateConvictsNoGuard(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, 16, seed).start()
+			holder, other, reader, holding := m.routers[0], m.routers[4], m.routers[10], m.holding(m.secret(), 1, 2)
+			holding.Shared = true
+			block := holder.hold(linked(holding, []byte{1}, 2, 3))
+			other.hold(linked(holding, []byte{1, 2}, 3))
+			other.kill()
+			guard := holder.node.Guards()[0]
+			reader.node.SkipTries(2) // which sets off the holder's test
+			for range 4 {
+				reader.follow(numberedLink(block, 1), 1).from(holder, promised)
+				if m.until(20*time.Second, func() bool { return holder.node.Guards()[0] != guard }) {
+					t.Fatal("the guard is left")
+				}
+			}
+		})
 	}
 }

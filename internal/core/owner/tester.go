@@ -18,6 +18,9 @@ const (
 	legsInATest = 12
 )
 
+// mostKeyLists bounds those that one test follows, since a guard or a herald could answer every ping with one.
+const mostKeyLists = 8
+
 // tester finds out whether a guard passes no sessions, when the poller has
 // found a reason to ask. It pings one of the owner's blocks through another guard, so
 // the one under test cannot tell the ping from a reader's.
@@ -30,6 +33,7 @@ type tester struct {
 	tested, via *doorset.Member
 	block       *block
 	second      bool
+	keyLists    int // that this test has been sent
 	failures    int // in a row
 	sent        time.Duration
 	dueAt       time.Duration
@@ -63,7 +67,7 @@ func (t *tester) stop() {
 		t.tested.Probe()
 		t.via.Probe()
 	}
-	t.ping, t.second = nil, false
+	t.ping, t.second, t.keyLists = nil, false, 0
 }
 
 func (t *tester) run() {
@@ -74,9 +78,14 @@ func (t *tester) run() {
 		t.rtt.Observe(now - t.sent)
 		t.failures = 0
 		t.stop()
+	case t.ping.GotKey() && t.keyLists < mostKeyLists:
+		// The herald has picked a tether with another inner gate, so the guard has not had the ping.
+		t.ping.Abort()
+		t.keyLists++
+		t.start()
 	case now < t.dueAt:
 		t.o.loop.At(&t.task, t.dueAt)
-	case t.tested.FullSince(t.sent):
+	case t.tested.FullSince(t.sent), t.o.Sessions.SwampedSince(t.sent):
 		t.stop()
 	case !t.second:
 		t.ping.Abort()
@@ -138,13 +147,17 @@ func (t *tester) start() {
 		if !via.Up() {
 			return nil
 		}
-		call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(current)}}
+		call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(current), Pick: byte(t.keyLists / 2)}}
 		if t.second { // or a dropper beside the standby could convict the guard
 			call.Plan = leg.Plan{More: byte(len(heralds) - 1), Detours: 4, Listed: true, Path: flow.Vary}
 		}
 		copy(call.Heralds[:], heralds)
 		if !link.Bare() {
-			hello = call.SignInner(hello, b.inner.signers(leg.GateKey, current)...)
+			gates := b.inner.signers(leg.GateKey, current)
+			if t.keyLists > 0 {
+				gates = append(gates, o.InnerGates(link, leg.GateKey, current)...)
+			}
+			hello = call.SignInner(hello, gates[:min(len(gates), leg.MaxInner)]...)
 			call.Proof = leg.SignHello(link.Secret.Signer(leg.GateKey, current), hello)
 		}
 		return testWay{via.Call(call, hello), via}

@@ -81,3 +81,20 @@ func TestAGuardThatIsHeldDownGetsAnswersUntilItsLegIsDown(t *testing.T) {
 		t.Error("a guard whose leg is down gets an answer")
 	}
 }
+
+func TestAPingThatTheHolderItselfMayHaveDroppedConvictsNoGuard(t *testing.T) {
+	for _, hellos := range []int{100, 1100} {
+		r, guard, _ := underTest(t)
+		holder := &r.owner.tester.block.holder
+		for range 10 {
+			for range hellos {
+				_, end := r.Flows.Pipe()
+				r.owner.Sessions.Serve(end, nil, holder, guard.Door(), nil)
+			}
+			r.Pass(time.Second)
+		}
+		if guard.HeldDown() != (hellos == 100) {
+			t.Errorf("beside bursts of %d hellos, the guard is held down: %v", hellos, guard.HeldDown())
+		}
+	}
+}

@@ -23,8 +23,8 @@ type innerKey struct {
 	until time.Duration
 }
 
-// innerGates returns those that a link has lately found keys for.
-func (r *Reader) innerGates(link claim.Link, purpose string, current *claim.Claim) (gates []claim.Signer) {
+// InnerGates returns those that a link has lately found keys for, newest first.
+func (r *Reader) InnerGates(link claim.Link, purpose string, current *claim.Claim) (gates []claim.Signer) {
 	for _, k := range r.keys[link] {
 		if r.loop.Now() < k.until {
 			gates = append(gates, k.Signer(purpose, current))
