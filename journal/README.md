@@ -361,6 +361,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
 | [old-disk-republishes-held-back-file](bugs/old-disk-republishes-held-back-file.md) | exposure | 2 | fixed |
 | [one-leg-leaves-by-forbidden-friend](bugs/one-leg-leaves-by-forbidden-friend.md) | exposure | 2 | fixed |
+| [other-holders-gate-moves-a-guard](bugs/other-holders-gate-moves-a-guard.md) | exposure | 2 | fixed |
 | [overflowing-line-counts-as-lossy](bugs/overflowing-line-counts-as-lossy.md) | exposure | 2 | fixed |
 | [own-new-site-is-too-fast](bugs/own-new-site-is-too-fast.md) | exposure | 2 | fixed |
 | [page-saves-files-unasked](bugs/page-saves-files-unasked.md) | exposure | 2 | fixed |
@@ -371,6 +372,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [private-page-served-for-a-minute](bugs/private-page-served-for-a-minute.md) | exposure | 2 | fixed |
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | fixed |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
+| [reader-floods-past-the-guards-window](bugs/reader-floods-past-the-guards-window.md) | exposure | 2 | fixed |
 | [refused-own-visit-leaves-home](bugs/refused-own-visit-leaves-home.md) | exposure | 2 | fixed |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
 | [rekey-on-restored-router-revives-dropped-port](bugs/rekey-on-restored-router-revives-dropped-port.md) | exposure | 2 | fixed |
@@ -419,7 +421,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [log-names-second-router](bugs/log-names-second-router.md) | exposure | 3 | fixed |
 | [minted-doors-see-more](bugs/minted-doors-see-more.md) | exposure | 3 | open |
 | [no-legs-ignores-first-hop-friends](bugs/no-legs-ignores-first-hop-friends.md) | exposure | 3 | fixed |
+| [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | open |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
+| [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) | exposure | 3 | open |
 | [patient-observers-name-an-owner](bugs/patient-observers-name-an-owner.md) | exposure | 3 | open |
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | open |
@@ -512,6 +516,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [restart-loses-the-leap](bugs/restart-loses-the-leap.md) | wrong answer | 2 | fixed |
 | [restart-revives-dropped-page](bugs/restart-revives-dropped-page.md) | wrong answer | 2 | fixed |
+| [returning-neighbours-end-catching-up](bugs/returning-neighbours-end-catching-up.md) | wrong answer | 2 | fixed |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | limit |
 | [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
