@@ -10,46 +10,87 @@ A static model of 9,000 routers gave the rate at which 99% of readers meet no ne
 | --- | --- | --- |
 | The guard | 160 | Its friends are narrow |
 | 8 heralds | 380 | Too few |
-| 128 heralds | 1,550 | Hellos then fill the leg. Answers must return by a herald, which splices pieces in. The block needs 120 more tethers and a signed list of them, and must close its shortcuts |
+| 128 heralds | 1,550 | Hellos then fill the leg. Answers must return by a herald, which splices pieces in. The block needs 120 more tethers and a signed list of them, and must close its shortcuts. Not built |
 | All entries | 1,550 | Each starts cold, and knows its reader |
-| **Any door, from which the reader fetches** | Not modelled | One more round trip, between the reader and that door |
+| Doors of each piece's own, from which the reader fetches | Not modelled | Built at 7cde5a4e. An entry with the link can tell the page from the door that is called |
+| **Doors of the block's own, chosen by load alone** | Not modelled | One more round trip, and another if that door must first copy the piece |
 
-We had planned the third, and built the last. It changes no splice, tether or beacon, and a shelf is not told the block. The holder chooses a door for each answer, so one rule makes more copies of a popular piece
-and moves readers off a door whose paths are full. It also decides for each answer, so a page pays the round trip only when it would have waited for the leg.
-The price is that an entry with the link can tell the page from the door that is called, where it would have needed one of the 128 heralds as its accomplice.
+We had planned the third. The last changes no splice, tether or beacon, and a shelf is not told the block. The holder chooses a door for each answer, so one rule spreads a popular piece and moves readers off a door whose paths are full.
+Since that choice ignores the page, an entry needs a shelf as its accomplice, as it would have needed a herald.
 
-Pieces match only by service, path, offset and bytes. Cutting by content would let a reader test guesses at another's secret. Doors are drawn from all that have a route, since thousands of draws from the router's own memory of doors would show that memory.
-So a minter gets more pieces, and can withhold them.
+**Shelves at the heralds would still be better in two ways.** They add no round trip, for which `crowd-300` misses its target here. And here a reader's first hop sees a short answer and then a second flow, so it knows that the site is crowded, and which it is if only one is.
+A crowded site without shelves shows itself too, by its late pages, but less plainly. We kept the smaller mechanism because it could be tested in the time that we had, and not because it won a comparison.
+
+Pieces match only by service, path, offset and bytes. Cutting by content would let a reader test guesses at another's secret.
+
+## The collapse at 9,000 routers
+
+The version of 7cde5a4e carried 300 pages a second among 300 routers. Among 9,000 it failed 55,468 of 62,522, and broke down at about 170 a second; an earlier one failed 24,371. We suspected silent refusals and the retries that follow them.
+
+Counters at the holder, in a mesh of 1,500 that failed alike, showed otherwise. Puts had a window of their own, which shrank whenever one took over 1.5 s. Behind a leg full of pages they took 1.2 to 2.5 s, so one was left, and about one piece was shelved in two seconds.
+The leg spent the rest on whole copies of popular pages. Those filled the memory for waiting answers, so requests waited unread, 2,048 of them after 17 s. Refusals and retries began only then.
+
+A put now counts in the leg's window, and takes the turn that its answer would have had. The same run shelved its 50 documents in five seconds, and reached 1,000 pages a second.
 
 ## Results
 
-Pages have 50 KiB, and the site's links carry 10 Mbit/s. Shelves start cold. Each row is one run unless it says otherwise.
+Pages have 50 KiB, the site's links carry 10 Mbit/s, and shelves start cold. No run had a wrong byte. These have 9,000 simulated routers with ideal links, a ramp of 60 s, 20 s at the full rate and a deadline of 20 s. The seed is 2 unless stated.
 
-| Routers | Documents | Pages a second | Failed | Slowest 1%, s |
+| Documents | Pages a second | Failed | Slowest 1%, s | With all bodies unique, failed |
 | --- | --- | --- | --- | --- |
-| 300 real, a ramp of 20 s, no shelves, three runs | 50, Zipf 1 | 300 | 8,405, 8,507 and 8,215 of 8,979 | Never |
-| The same with the first version | 50, Zipf 1 | 300 | 0, 0, 0 | 3.1, 3.2, 3.3 |
-| 300 simulated, a ramp of 60 s, first version | 1,000, Zipf 1.5 | 300 | 0 of 15,047 | 2.5 |
-| The same | With 10% unique | 100 | 0 of 5,010 | 2.3 |
-| 9,000 simulated with ideal links, first version | 50, Zipf 1 | 1,250 | **24,371 of 62,522** | Never |
-| `crowd-300`, simulated, second version, five seeds | 1,000, Zipf 1.5 | 65 | 0 in each | **4.6, 4.5, 4.7, 4.5, 4.9** |
-| 300 simulated, a ramp of 60 s, third version | 1,000, Zipf 1.5 | 300 | 0 of 15,047 | 3.3 |
-| The same | With 10% unique | 100 | 0 of 5,010 | 2.2 |
-| 9,000 simulated with ideal links, third version, another seed | 50, Zipf 1 | 1,250 | **55,468 of 62,522** | Never |
+| 50, Zipf 1 | 800 | 0 of 39,860† | 3.0† | |
+| The same | 1,250 | 0 of 62,522; 60† | **6.7**; 13.0† | Not run |
+| The same, seed 3 | 1,250 | **297** | **17.8** | |
+| The same, seed 1 | 1,250 | **22,547** | Never | |
+| 1,000, Zipf 1.5 | 300 | 0 of 15,047; 0† | 2.2; 3.0† | 14,048 |
+| The same, 10% unique | 100 | 0 of 5,010; 0† | 2.2; 3.0† | 3,361 of 4,979 |
 
-The last run broke down after 8 s, at about 170 pages a second. Most requests never reached the program, and we have not traced why.
-The first run with 9,000 routers held 2.8 s at about 460 pages a second, and broke down beyond 550. Its busiest link had 4 Mbit/s, and we suppose that it was on the leg. Retries then filled the ways to the heralds.
-In `crowd-300` the slow pages are those around the deaths of a central router and of a holder.
+† The lab then numbered its fetches in a field of its own. That might hold a credential, so each reader's first request waited for the handshake.
+
+**The target of 1,250 in 3 s is missed.** A connection takes 950 bytes of the leg towards the holder, of which 768 are its padded hello, and 570 back. So 10 Mbit/s carry 1,260 a second, and seed 2 reached that.
+The leg of seed 1 levelled off at 4 Mbit/s, and served 500 a second throughout. In seed 3, links elsewhere filled from 980 on. A browser's longer request would lower the ceiling to about 1,000.
+Beyond the ceiling, retries fill the ways to the guard: one run fell to 420 a second with its leg half idle. With 300 readers in place of 9,000, each router's own window prevented that, at 1.4 times the ceiling. A reply that says how long to wait was not built.
+
+With 300 real routers, 50 documents, 300 pages a second and a ramp of 20 s, the two builds took turns on an idle machine:
+
+| Build | Failed, of 8,979 | Slowest 1%, s |
+| --- | --- | --- |
+| Admission alone, 5678e743† | 8,043; 8,316; 8,114 | Never |
+| Shelves, c474eed9 | 0; 0; 0 | 2.7; 3.4; 2.7 |
+
+Earlier, admission alone had failed 8,405, 8,507 and 8,215, and the first shelves none, with 3.1, 3.2 and 3.3 s.†
+
+**`crowd-300` misses its 3.5 s.** With 1,000 documents at Zipf 1.5 none failed on five seeds, and the slowest 1% took 4.2, 4.1, 4.1, 5.1 and 4.2 s. An earlier version took 4.5 to 4.9 s.†
+To find the cause we shrank its pages to 3,800 bytes, which one leg carries. Sent straight they took 3.2 and 2.9 s on two seeds, and by shelves 4.3 and 4.4 s. So it is the fetch from the shelf.
+
+With a tenth of 300 simulated routers hostile and 65 pages a second, the slowest 1% took 2.4 s beside idle ones, 7.9 s if they dropped sessions as heralds, 2.5 s if they kept replies, and 9.0 s if they dropped as entries. None of 2,087 failed.
+If they dropped bulk or all sessions in transit, 184 and 1,299 failed. With a twentieth hostile and 12 pages a second, three such misdeeds failed 0, 18 and 12 of 404, against 0, 79 and 78 with unique bodies.
+
+## Leaks
+
+Each figure is the percentage named by the best analysis, with seed 1. `--shared 50` has half of a flood ask for one document. H has `--shared 100`, with and without `--always-shelve`.
+
+| Study | Observers name | Without shelves | With them |
+| --- | --- | --- | --- |
+| J | A crowded owner | 5.3 | 5.2 |
+| H | An owner: public; unlisted | 0.23; 0.10 | 0.21; 0.04 |
+| H | What a friend reads, by its size | 8.9 | 8.9 |
+| H | The same from all observers' links: public; unlisted | 26; 20 | 23; 14 |
+
+The first run of H saw only a third of the visits, since its analysis lost a piece that followed a second round trip, and so it flattered shelves. No analysis uses what a shelf is asked for, or that only a few sites are crowded.
 
 ## What was wrong at first
 
-- **Puts were bounded by the leg's window,** which they themselves shrank, and answers that were already waiting were never shelved. With 9,000 routers, the pages of the first 12 s took 15 s. The second version mends both.
-- **An answer could be shelved at its first request, and was counted by its path.** So a third of unique bodies took puts, which pass the pages that wait. It is now counted by its bytes, from two.
+- **Puts were bounded by the leg's window without counting in it,** so they shrank it, and answers that were already waiting were never shelved. With 9,000 routers, the pages of the first 12 s took 15 s. The cure was the window that later collapsed.
+- **An answer could be shelved at its first request, and was counted by its path.** So a third of unique bodies took puts. It is now counted by its bytes, from two.
+- **A page went whole whenever the leg had room just then.** At 1,000 a second, up to 58 such pages starved behind the replies. Pages now stay on shelves while the leg could not carry those that are lent.
+- **Every resumed stream counted against a door, and any door could be shunned.** Three doors a second were given up in a mesh that had 158. A reader now says that it has missed, it takes two entries, and about half the doors stay.
+- **A popular piece kept its key for ever,** so a revoked reader could go on fetching it. It is now put again under a new key after nine minutes.
 
 ## Not done
 
-Study N named 4.6% of busy owners both with the second version and without shelves. No leak study has an analysis that uses what a shelf or an entry learns from orders. Answers with no stated length are never shelved. A revocation does not change the pieces' keys.
+Answers with no stated length are never shelved. [A crowd behind one entry](bugs/one-entry-opens-no-shelves.md) opens no shelves.
 
 ## The question for more machines
 
-Half the warm-up of one run with 9,000 routers took 11 processor minutes, so one machine cannot play the dozen that are needed. Do shelves hold there as they do among 1,500, and do admission or shelves move leak studies C, H, J and N beyond their noise?
+Half the warm-up of one run with 9,000 routers took 11 processor minutes on the busy machine, so that could not play the dozen that were needed. Do shelves hold there as they do among 1,500, and do admission or shelves move leak studies C, H, J and N beyond their noise?
