@@ -73,6 +73,8 @@ func report(w io.Writer, events io.Reader, allowed *regexp.Regexp) (lacking int,
 		switch {
 		case e.Action == "run":
 			tests[e.Test] += ""
+		case e.Action == "output" && (strings.HasPrefix(e.Output, timedOut) || strings.Contains(tests[""], timedOut)):
+			tests[""] += e.Output // it is put down to the last test that spoke, which may have passed
 		case e.Action == "output" && !framing.MatchString(e.Output):
 			tests[e.Test] += e.Output
 		case e.Action != "pass" && e.Action != "skip" && e.Action != "fail":
@@ -117,6 +119,8 @@ func reasons(output string) (all []string) {
 	}
 	return all
 }
+
+const timedOut = "panic: test timed out"
 
 const longSilence = 3 * time.Minute
 

@@ -27,6 +27,7 @@ func TestEverySkipIsNamedAndNoFailureIsLost(t *testing.T) {
 		{`t.Skip("needs -rough")`, "skipped sample.TestIt: needs -rough\n", 0, false},
 		{`t.Error("wrong")`, "wrong\n", 0, true},
 		{`go func() { panic("gone") }(); select {}`, "panic: gone", 0, true},
+		{`t.Parallel(); <-t.Context().Done() }; func TestLater(t *testing.T) { t.Parallel(); for i := 0; i < 1<<26; i++ {}`, "panic: test timed out", 0, true},
 		{`nonsense`, "nonsense", 0, true},
 	} {
 		dir := t.TempDir()
@@ -37,7 +38,11 @@ func TestEverySkipIsNamedAndNoFailureIsLost(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		events, _ := exec.Command("go", "test", "-C", dir, "-json", "-vet=off").Output() // some are to fail
+		timeout := "10m"
+		if strings.Contains(c.printed, "timed out") {
+			timeout = "1s"
+		}
+		events, _ := exec.Command("go", "test", "-C", dir, "-json", "-vet=off", "-timeout", timeout).Output() // some are to fail
 		var printed strings.Builder
 		lacking, err := report(&printed, bytes.NewReader(events), regexp.MustCompile("^needs -"))
 		if lacking != c.lacking || (err != nil) != c.fails || !strings.Contains(printed.String(), c.printed) || strings.Contains(printed.String(), "quiet") {
