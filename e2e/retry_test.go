@@ -645,10 +645,13 @@ func TestATakeoverThatIsUnderWayOutlastsARetirement(t *testing.T) {
 
 func TestAReaderWaitsForAFollowerThatIsBusyCopying(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
-		l := newLibrary(t, 2, 4<<20)
+		l := newLibrary(t, 2, 2<<20) // shorter than the copy's pieces, or links would finish those first
 		l.put("larger.bin", string(film(2, 20<<20)))
 		time.Sleep(20 * time.Second)
 		v, rest := l.downloadFrom(l.holders[0])
+		if left := l.status(l.holders[1]).Follows[0].BytesLeft; left < 5<<20 {
+			t.Fatalf("the follower has only %d bytes left to copy", left)
+		}
 		losses["stops"](l.world, l.holders[0])
 		v.gets(l.body, rest)
 	})
