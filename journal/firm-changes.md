@@ -31,6 +31,12 @@ The older tests found all three.
 
 Four runs of the plan `followers` shared six cores, and routers waited 16 times as long as they ran. Posting a signpost took 0.2 to 3.1 s. Waiting for followers to merge it often took all of its 3 s, and now has 1 s.
 
+## Why meetings stall
+
+In one logged run a follower heard no news for over 30 s, while its meeting stayed open and four asks for a relayed file of 3 MiB went unanswered. From reading the scheduler: a flow that has carried megabytes counts as a download, and gets only a trickle on a full link. That now costs time and no right answer, and was left.
+
+Readers of a file that nobody could give also tried one after another, and waited for over a minute. They now share one failure.
+
 ## Small files
 
 In those runs a copy's new connection took 4 to 8 s, while the meeting brought news in 1 to 2 s. Each further edit began the fetch anew, so a file of 500 bytes stayed uncopied for 36 s.

@@ -177,6 +177,9 @@ func (v *view) relay(e filelist.Entry) (*content, error) {
 	whole, done, err := v.share(v.errand, "relayed "+e.String(), func() ([]byte, error) {
 		data := make([]byte, e.Size)
 		_, err := (&relayed{view: v, entry: e, hash: sha256.New()}).ReadAt(data, 0)
+		if err != nil && v.ctx.Err() == nil {
+			err = relayFailure(err)
+		}
 		return data, err
 	})
 	if err != nil {

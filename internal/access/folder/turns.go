@@ -2,6 +2,7 @@ package folder
 
 import (
 	"crypto/sha256"
+	"errors"
 	"sync"
 	"time"
 )
@@ -62,6 +63,9 @@ type body struct {
 type madeBody struct {
 	*body
 	began time.Time
+	// That no holder has the bytes takes long to find out, so it goes for all who have waited meanwhile.
+	lack   error
+	lacked time.Time
 }
 
 // share makes a reply once for a crowd, and holds it once while they read. Yet nobody gets one that was begun
@@ -73,9 +77,14 @@ func (h *Handler) share(e *errand, key string, build func() ([]byte, error)) (_ 
 		return nil, turn.leave, err
 	}
 	defer turn.unlock()
-	if made := &turn.value; !made.began.After(asked) {
+	if made := &turn.value; made.lacked.After(asked) {
+		return nil, turn.leave, made.lack
+	} else if !made.began.After(asked) {
 		began := time.Now()
 		bytes, err := build()
+		if errors.Is(err, errLacks) {
+			made.lack, made.lacked = err, time.Now()
+		}
 		if err != nil {
 			return nil, turn.leave, err
 		}

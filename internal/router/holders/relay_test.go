@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,6 +119,26 @@ func TestASmallEditIsCopiedWithoutANewConnection(t *testing.T) {
 		second.keepUp(first, 3)
 		if visits := second.visits.Load() - before; visits != 0 {
 			t.Errorf("it has made %d", visits)
+		}
+	})
+}
+
+func TestReadersOfAFileThatNobodyHasDoNotWaitInTurn(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.stuck.Store(new("a.txt"))
+		first.edit("later")
+		time.Sleep(longestLag)
+		began := time.Now()
+		var readers sync.WaitGroup
+		for range 10 {
+			readers.Go(func() { second.get("/a.txt") })
+		}
+		readers.Wait()
+		if took := time.Since(began); took > longestRelay {
+			t.Errorf("the last is refused after %v", took)
 		}
 	})
 }
