@@ -383,7 +383,7 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 		a.sayf("The folder also has %s that the site did not have then: %s", plural(len(others), "file"), someNames(others))
 	}
 	if len(past.Unsure) > 0 {
-		a.sayf("No second router saw every change around then, so %s may have had other versions, or none: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
+		a.sayf("No second router saw every change around then, or the clocks disagreed, so %s may have had other versions, or none: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
 	}
 	for _, name := range past.Missing {
 		a.sayf("  %s: no second router within reach keeps that version", printable(name))

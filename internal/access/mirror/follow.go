@@ -28,6 +28,7 @@ type followed struct {
 	edition edition.Edition
 	folder  edition.Folder
 	known   edition.Vector // the edition's, with the stamps that have been given up
+	current int64          // as NoteCurrent was last told
 }
 
 func (f followed) entries(name string) edition.Entries {
@@ -85,7 +86,7 @@ func (c *Copy) Follow(e edition.Edition, f edition.Folder, givenUp ...edition.St
 	c.lock()
 	defer c.mu.Unlock()
 	last, begun := c.goal.(followed)
-	next := followed{e, f, e.Vector().With(givenUp...)}
+	next := followed{edition: e, folder: f, known: e.Vector().With(givenUp...)}
 	if !begun || last.folder != f || !e.Covers(last.edition.Vector()...) {
 		c.goal, c.noted = nil, next
 		c.aim(next, nil)

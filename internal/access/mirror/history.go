@@ -30,6 +30,8 @@ const (
 	recentVersions = 8
 	// mostUnwritten bounds the lines that wait for a disk.
 	mostUnwritten = 100_000
+	// clockSlack is by how many milliseconds the time of a change may miss the span in which a follower has seen it happen.
+	clockSlack = 60_000
 )
 
 // An End says what became of a version.
@@ -41,7 +43,7 @@ const (
 	Replaced End = "replaced"
 	Deleted  End = "deleted"
 	SetBack  End = "set-back" // it was replaced by a content that the path had had before
-	// Unseen stands for any number of versions that came and went while the copy was out of touch.
+	// Unseen stands for any number of versions that came and went while the copy was out of touch, or for a change on whose time the clocks disagree.
 	Unseen End = "unseen"
 )
 
@@ -155,6 +157,15 @@ func (p *pass) ended(was copied, v Version) {
 	}
 }
 
+// NoteCurrent says that the first holder has had no change beyond a vector at some time, by this machine's clock.
+func (c *Copy) NoteCurrent(seen edition.Vector, at time.Time) {
+	c.lock()
+	defer c.mu.Unlock()
+	if c.noted.known.Covers(seen...) {
+		c.noted.current = at.UnixMilli()
+	}
+}
+
 // noteMissed notes the versions that have ended before the copy had them, so that no restore passes over them in silence.
 func (p *pass) noteMissed() {
 	last := p.unnoted
@@ -184,6 +195,9 @@ func (p *pass) noteMissed() {
 			h.add(Version{Entry: filelist.Entry{Name: name}, From: was.since, Until: now.since, End: Unseen})
 		case was.live() && was.Entry != now.Entry && (!was.Pending() || now.gone || was.Size != now.Size):
 			h.add(Version{Entry: was.Entry, From: was.since, Until: now.since, End: Replaced})
+		}
+		if given, own := now.since.Time, time.Now().UnixMilli(); given > own+clockSlack || given < min(own, max(heard, last.current))-clockSlack {
+			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: min(given, own-clockSlack)}, Until: Moment{Time: max(given, own+clockSlack)}, End: Unseen})
 		}
 		if hole, found := holes[now.since.Stamp.Run]; found && hole.Stamp.Count < now.since.Stamp.Count {
 			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: max(heard+1, was.since.Time+1, hole.Time)}, Until: now.since, End: Unseen})

@@ -115,6 +115,26 @@ func TestARestoreSaysWhatNoFollowerSaw(t *testing.T) {
 	})
 }
 
+func TestARestoreNamesWhatAWrongClockHasDated(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-48 * time.Hour, -5 * time.Minute, time.Hour} {
+		onStage(t, func(s *stage) {
+			f := s.follower("")
+			s.put(files{"edited": "1", "still": "1"})
+			time.Sleep(10 * time.Minute)
+			f.NoteCurrent(s.holder.Edition().Vector(), time.Now())
+			misdated := time.Now().Add(min(max(wrongBy, -time.Minute), time.Minute))
+			s.change(func(h *edition.Holder) {
+				h.SetTime(time.Now().Add(wrongBy))
+				h.Scan(edition.Scan{Found: []edition.Found{{Name: "edited", Content: s.first.keep("2")}}})
+			})
+			time.Sleep(2 * time.Minute)
+			if past, _ := s.restore(misdated, s.TempDir()); !slices.Equal(past.Unsure, []string{"edited"}) {
+				s.Errorf("off by %v: %+v", wrongBy, past)
+			}
+		})
+	}
+}
+
 func TestADeletionThatALaterChangeOvertakesIsNotHidden(t *testing.T) {
 	onStage(t, func(s *stage) {
 		f := s.follower("")

@@ -232,6 +232,7 @@ func (p *pass) takeDirty() map[string]*lack {
 	}
 	p.aimed, p.resumes = p.goal, false
 	if next, follows := p.goal.(followed); follows {
+		next.current = p.noted.current
 		p.unnoted, p.noted = p.noted, next
 	}
 	round := make(map[string]*lack, len(p.dirty))

@@ -83,8 +83,11 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 	for ctx.Err() == nil {
 		news, v, last := s.news.rung(), s.view(), c.reached.Load()
 		var claimed uint64
-		if s.present() != nil { // the mesh's claim, since a follower that a rekey has shut off keeps its own
-			claimed = s.Version(s.Block)
+		if p := s.present(); p != nil {
+			claimed = s.Version(s.Block) // the mesh's claim, since a follower that a rekey has shut off keeps its own
+			if m := p.first(); m != nil && m.merged.Load() {
+				c.NoteCurrent(m.heard().Seen, *m.heardAt.Load())
+			}
 		}
 		c.NoteClaim(claimed)
 		c.Sources(s.Sources(c.id.Port))
