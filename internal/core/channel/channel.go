@@ -71,16 +71,34 @@ func configure(claimHash claim.Hash, tag byte, random io.Reader) noise.Config {
 	}
 }
 
+// A Peer is a door, with all of its claim that a hello needs.
+type Peer struct {
+	Address claim.Address
+	Claim   claim.Hash
+	Key     [32]byte
+}
+
+// PeerOf returns the peer that has a claim on an address.
+func PeerOf(address claim.Address, c *claim.Claim) (Peer, error) {
+	public, err := c.SessionKey()
+	return Peer{address, c.Hash(), public}, err
+}
+
 // Begin seals a hello, for the caller to send. The tag travels in the clear
 // before it, for whoever passes the hello on. The caller must set the channel's
 // End to the flow that the reply will come by: it is the first record from Next.
 func Begin(random io.Reader, to *claim.Claim, tag byte, hello []byte) (c *Channel, record []byte, err error) {
-	public, err := to.SessionKey()
+	peer, err := PeerOf(claim.Address{}, to)
 	if err != nil {
 		return nil, nil, err
 	}
-	config := configure(to.Hash(), tag, random)
-	config.Initiator, config.PeerStatic = true, public[:]
+	return peer.Begin(random, tag, hello)
+}
+
+// Begin is the function of that name, for one who lacks the claim.
+func (to Peer) Begin(random io.Reader, tag byte, hello []byte) (c *Channel, record []byte, err error) {
+	config := configure(to.Claim, tag, random)
+	config.Initiator, config.PeerStatic = true, to.Key[:]
 	handshake, err := noise.NewHandshakeState(config)
 	if err != nil {
 		return nil, nil, err

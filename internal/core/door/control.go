@@ -43,6 +43,16 @@ func (d *Door) control(end *flow.End, wish *leg.Wish, hello []byte) bool {
 	return errand == leg.AskEcho
 }
 
+// drawShelf draws evenly from all doors that have a route, this one included. Readers see thousands
+// of draws, so any door that was left out, or that only this router remembers, would point to it.
+func (d *Door) drawShelf() channel.Peer {
+	doors := d.Census.Reachable()
+	if len(doors) == 0 {
+		return channel.Peer{}
+	}
+	return d.Dialer.Peer(doors[d.rand.IntN(len(doors))].Address)
+}
+
 // passOn takes a call that its reader has hidden from its entry.
 func (e *entry) passOn(end *flow.End, message []byte) bool {
 	var hidden leg.HiddenCall

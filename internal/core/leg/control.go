@@ -27,10 +27,19 @@ const (
 // ControlUnit is what controls are padded to a multiple of. It holds a record or an ordinary hello.
 const ControlUnit = 1024
 
+// Peer returns zeros if the door is unknown.
+func (d *Dialer) Peer(door claim.Address) channel.Peer {
+	if doorClaim, known := d.Claim(door); known {
+		if peer, err := channel.PeerOf(door, &doorClaim); err == nil {
+			return peer
+		}
+	}
+	return channel.Peer{}
+}
+
 // sealControl returns a nil channel if the door is unknown.
-func (d *Dialer) sealControl(door claim.Address, errand Errand, content []byte, unit int) (c *channel.Channel, wish Wish, hello []byte) {
-	doorClaim, known := d.Claim(door)
-	if !known {
+func (d *Dialer) sealControl(door channel.Peer, errand Errand, content []byte, unit int) (c *channel.Channel, wish Wish, hello []byte) {
+	if door == (channel.Peer{}) {
 		return nil, wish, nil
 	}
 	_, _ = d.Source.Read(wish.Name[:])
@@ -38,7 +47,7 @@ func (d *Dialer) sealControl(door claim.Address, errand Errand, content []byte, 
 	plain := make([]byte, (len(content)/unit+1)*unit)
 	plain[0] = byte(errand)
 	copy(plain[1:], content)
-	c, hello, err := channel.Begin(d.Source, &doorClaim, 0, plain)
+	c, hello, err := door.Begin(d.Source, 0, plain)
 	if err != nil {
 		return nil, wish, nil
 	}
@@ -47,25 +56,30 @@ func (d *Dialer) sealControl(door claim.Address, errand Errand, content []byte, 
 
 // Control sends one through the guest's door, and returns nil if the far door is unknown. The guest must be Up.
 func (g *Guest) Control(door claim.Address, path flow.Path, errand Errand, content []byte) *channel.Channel {
+	return g.ControlAt(g.d.Peer(door), path, errand, content)
+}
+
+// ControlAt is a Control for a door that this router need not know.
+func (g *Guest) ControlAt(door channel.Peer, path flow.Path, errand Errand, content []byte) *channel.Channel {
 	return g.control(g.end.Branch, door, path, errand, content)
 }
 
-// Upload is a Control whose bytes count in the window of a bundle. It returns nil unless that is the bundle of the guest's leg.
-func (g *Guest) Upload(by *flow.Bundle, door claim.Address, errand Errand, content []byte) *channel.Channel {
+// Upload is a ControlAt whose bytes count in the window of a bundle. It returns nil unless that is the bundle of the guest's leg.
+func (g *Guest) Upload(by *flow.Bundle, door channel.Peer, errand Errand, content []byte) *channel.Channel {
 	if l := g.Leg(); l == nil || by == nil || l.bundle != by {
 		return nil
 	}
 	return g.control(g.end.upload, door, flow.Clear, errand, content)
 }
 
-func (g *Guest) control(start func(header []byte) *flow.End, door claim.Address, path flow.Path, errand Errand, content []byte) *channel.Channel {
+func (g *Guest) control(start func(header []byte) *flow.End, door channel.Peer, path flow.Path, errand Errand, content []byte) *channel.Channel {
 	unit := ControlUnit
 	if errand == AskEcho && g.Role == Guard {
 		unit = headerUnit // a guard that passes only short exchanges must be seen to take it
 	}
 	c, wish, hello := g.d.sealControl(door, errand, content, unit)
 	if c != nil {
-		c.End = start(append(fixed.Append(nil, &Call{Wish: wish, Plan: Plan{Path: path}, Heralds: [claim.MaxHeralds]claim.Address{door}}), hello...))
+		c.End = start(append(fixed.Append(nil, &Call{Wish: wish, Plan: Plan{Path: path}, Heralds: [claim.MaxHeralds]claim.Address{door.Address}}), hello...))
 	}
 	return c
 }
@@ -77,7 +91,7 @@ func (d *Dialer) ControlVia(friend route.Friend, door claim.Address) *channel.Ch
 
 // Control sends one from this router itself.
 func (d *Dialer) Control(door claim.Address, options flow.Options, errand Errand, content []byte) *channel.Channel {
-	c, wish, hello := d.sealControl(door, errand, content, ControlUnit)
+	c, wish, hello := d.sealControl(d.Peer(door), errand, content, ControlUnit)
 	if c == nil {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/shelf"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 // crowdedSite has holders whose lines carry 2 Mbit/s, or under five pages a second.
@@ -185,4 +186,29 @@ func TestASiteThatOptsOutUsesNoShelf(t *testing.T) {
 	if len(c.keepers()) > 0 {
 		t.Error("it uses one")
 	}
+}
+
+// Two readers open a calm site's shelves with a burst of six seconds. A minute later one asks once for each of two pages.
+func TestAReaderCannotTellWhichPagesOthersHaveRead(t *testing.T) {
+	c := newCrowdedSite(t, 1)
+	for i := range 90 {
+		c.routers[8+i%2].fetch(c.block, 70)
+		c.run(time.Second / 15)
+	}
+	c.run(time.Minute)
+	shelved := func(r *router, page byte) (ordered bool) {
+		c.edition = func() byte { return page }
+		r.node.OnOrder(func(claim.Address) { ordered = true })
+		c.must("the page comes", time.Minute, r.fetch(c.block, 100).done)
+		return ordered
+	}
+	const read, unread = 1, 2
+	for range 2 {
+		shelved(c.routers[12], read)
+	}
+	var breach error
+	if shelved(c.routers[8], read) != shelved(c.routers[8], unread) {
+		breach = errors.New("only the page that another reader had fetched came from a shelf")
+	}
+	knownbug.Expect(t, "shelves-show-what-others-read", breach)
 }

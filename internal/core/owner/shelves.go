@@ -2,7 +2,6 @@ package owner
 
 import (
 	"lanternwick.org/wick/internal/core/channel"
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/shelf"
@@ -24,7 +23,7 @@ func (b *block) planShelves() {
 	}
 }
 
-func (o *Owner) upload(by *flow.Bundle, door claim.Address, hello []byte) *channel.Channel {
+func (o *Owner) upload(by *flow.Bundle, door channel.Peer, hello []byte) *channel.Channel {
 	for _, guard := range o.carriers.guards {
 		if c := guard.Upload(by, door, leg.Shelf, hello); c != nil {
 			return c
@@ -33,15 +32,14 @@ func (o *Owner) upload(by *flow.Bundle, door claim.Address, hello []byte) *chann
 	return nil
 }
 
-func (o *Owner) meshIsWhole() bool { return !o.Census.CutOff() && !o.Census.InIsland() }
-
-// drawShelf draws evenly from all doors that have a route, the router's own and its guard included. Readers
-// see thousands of draws, so any door that was left out, or that only this router remembers, would point to it.
-func (o *Owner) drawShelf() (claim.Address, bool) {
-	doors := o.Census.Reachable()
-	if len(doors) == 0 {
-		return claim.Address{}, false
+// drawShelf leaves the draw to the guard. Anyone can announce a door that only the routers within a
+// chosen distance hear of, so draws from this router's own table would tell its readers where it is.
+func (o *Owner) drawShelf(by *flow.Bundle, drawn func(channel.Peer)) {
+	for _, guard := range o.carriers.guards {
+		shelf.Draw(o.loop, func(hello []byte) *channel.Channel {
+			return guard.Upload(by, o.Dialer.Peer(guard.Door()), leg.Shelf, hello)
+		}, drawn)
 	}
-	door := doors[o.rand.IntN(len(doors))].Address
-	return door, o.DoorSets.Serves(door)
 }
+
+func (o *Owner) meshIsWhole() bool { return !o.Census.CutOff() && !o.Census.InIsland() }

@@ -9,12 +9,13 @@ import (
 )
 
 // AskShelf calls a door that a site has named, through the entry that the site knows already.
-func (r *Reader) AskShelf(block claim.Address, service session.Service, door claim.Address, hello []byte) *channel.Channel {
+// It must not depend on the router's own table, since a site could ask which doors that has, and so where it is.
+func (r *Reader) AskShelf(block claim.Address, service session.Service, door channel.Peer, hello []byte) *channel.Channel {
 	usable := r.DoorSets.Entries.Usable()
 	if len(usable) == 0 || r.Holds(block) || r.hidesEntry(service, usable[0].Door()) {
 		return nil
 	}
-	return usable[0].Control(door, flow.Clear, leg.Shelf, hello)
+	return usable[0].ControlAt(door, flow.Clear, leg.Shelf, hello)
 }
 
 // hidesEntry reports whether a service must not learn the entry. One of a block's holders must not learn another's way.

@@ -26,7 +26,7 @@ const (
 	// pieceWithin is how long the start of a piece waits for its program to write the rest.
 	pieceWithin = 100 * time.Millisecond
 	// A head and its order take a multiple of this on the flow.
-	orderUnit = 256
+	orderUnit = 320
 )
 
 // shelves is one block's use of them.
@@ -123,7 +123,7 @@ func (h *shelving) count(b *body) {
 func (s *Stream) takeMiss(ack []byte) error {
 	err := s.takeAck(ack)
 	if loan := s.out.firstLoan(); loan != nil {
-		s.visitor.shelving.missed = loan.Door
+		s.visitor.shelving.missed = loan.Door.Address
 		loan.Miss()
 	}
 	return err
@@ -179,6 +179,7 @@ func (s *Stream) sendOrders(a *attachment) uint64 {
 		}
 		want := s.want(a, b, start, end)
 		h.count(b)
+		h.FindDoors(want.By)
 		if !h.Popular(b.counted) {
 			return end
 		}
@@ -223,13 +224,18 @@ func (s *Stream) want(a *attachment, b *body, start, end uint64) *shelf.Want {
 	}
 }
 
+func inOrderUnits(size uint64) uint64 { return (size + orderUnit - 1) / orderUnit * orderUnit }
+
 // sendOrder sends the few bytes before a piece, and its order. They pass the answers that wait for the leg.
 func (s *Stream) sendOrder(a *attachment, start uint64, loan *shelf.Loan) {
 	v, head := s.visitor, int(start-a.sent)
 	a.channel.End.Expect(0)
 	record := fixed.Append(append(s.m.buffer(), recordOrder), &orderRecord{loan.Order, uint16(head)})
 	record = record[:len(record)+s.out.Peek(record[len(record):][:head], int(a.sent-s.acked))]
-	a.channel.Send(append(record, make([]byte, -(len(record)+recordOverhead-1)&(orderUnit-1))...))
+	// Other pieces of the answer may go in full. Those before are padded here, and those after are filled up as if this one had too.
+	size := a.answer + uint64(len(record)-1+recordOverhead)
+	a.channel.Send(append(record, make([]byte, inOrderUnits(size)-size)...))
+	a.answer = inOrderUnits(shelf.MaxPiece)
 	s.lend(int(start-s.acked), loan)
 	a.sent, a.announced, s.active = start+uint64(loan.Length), 0, s.m.Loop.Now()
 	if a.sent >= s.answerEnd {

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"lanternwick.org/wick/internal/core/channel"
@@ -11,27 +12,26 @@ import (
 	"lanternwick.org/wick/internal/core/shelf"
 )
 
-// openShelves has every answer go by doors, of which one in five lies, is silent or refuses.
-func (r *rig) openShelves(random *rand.Rand) {
-	stores := map[claim.Address]*shelf.Store{}
+// openShelves has every answer go by doors, of which so many in 15 lie, refuse or are silent.
+func (r *rig) openShelves(random *rand.Rand, bad int) {
+	stores := map[channel.Peer]*shelf.Store{}
 	var call shelf.Call
-	call = func(door claim.Address, hello []byte) *channel.Channel {
+	call = func(door channel.Peer, hello []byte) *channel.Channel {
 		near, far := r.flows.Pipe()
 		c, sealed, _ := channel.Begin(r.reader.Source, &current, 0, hello)
 		answer, request, _ := channel.Answer(far, r.reader.Source, r.holder.Key, sealed)
 		c.End = near
 		if stores[door] == nil {
-			stores[door] = shelf.NewStore(&r.loop, call)
+			stores[door] = shelf.NewStore(&r.loop, nil, call)
 		}
-		switch random.IntN(15) {
-		case 0:
+		switch fault := random.IntN(15); {
+		case fault >= bad:
+			stores[door].Serve(answer, request)
+		case fault == 0:
 			answer.Send(nil)
 			answer.Send(make([]byte, 4096))
-		case 1:
+		case fault == 1:
 			far.Close()
-		case 2:
-		default:
-			stores[door].Serve(answer, request)
 		}
 		return c
 	}
@@ -39,13 +39,15 @@ func (r *rig) openShelves(random *rand.Rand) {
 	r.reader.Send = func(link claim.Link, try Try, seal func(Note) []byte) Way {
 		return send(link, try, func(Note) []byte { return seal(NoteOf(claim.Address{255})) })
 	}
-	r.reader.AskShelf = func(_ claim.Address, _ Service, door claim.Address, hello []byte) *channel.Channel {
+	r.reader.AskShelf = func(_ claim.Address, _ Service, door channel.Peer, hello []byte) *channel.Channel {
 		return call(door, hello)
 	}
 	r.holder.Shelves = &shelf.Mesh{
-		Upload: func(_ *flow.Bundle, door claim.Address, hello []byte) *channel.Channel { return call(door, hello) },
+		Upload: func(_ *flow.Bundle, door channel.Peer, hello []byte) *channel.Channel { return call(door, hello) },
 		Whole:  func() bool { return true },
-		Draw:   func() (claim.Address, bool) { return claim.Address{byte(1 + random.IntN(200))}, true },
+		Draw: func(_ *flow.Bundle, drawn func(channel.Peer)) {
+			drawn(channel.Peer{Address: claim.Address{byte(1 + random.IntN(200))}})
+		},
 	}
 	r.server.AlwaysShelve = true
 }
@@ -61,7 +63,7 @@ func TestEveryByteArrivesOnceThroughBadShelvesAndBreaks(t *testing.T) {
 			_, _ = source.Read(data)
 			return data
 		}
-		r.openShelves(random)
+		r.openShelves(random, 3)
 		bodies := [][]byte{noise(4000), noise(1500 << 10), noise(100 << 10)}
 		for range 6 {
 			r.accepted = nil
@@ -90,6 +92,41 @@ func TestEveryByteArrivesOnceThroughBadShelvesAndBreaks(t *testing.T) {
 		}
 		if !lent {
 			t.Errorf("seed %d used no shelf", seed)
+		}
+	}
+}
+
+func TestAnAnswerThatIsPartlyShelvedHidesItsSizeAsWell(t *testing.T) {
+	for _, shelved := range []uint64{0, 1} { // which of its two pieces
+		sizes := map[int]bool{}
+		for i, tail := range []int{100, 5000, 20_000, 50_000} {
+			r, head, carried := newRig(), 100+i, 0
+			r.openShelves(rand.New(rand.NewPCG(1, 1)), 0)
+			var holder *Stream
+			r.holder.Shelves.Whole = func() bool { return holder.attachments[0].sent/shelf.MaxPiece == shelved }
+			answer := make([]byte, head+shelf.MaxPiece+tail)
+			for range 3 {
+				s := r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
+				r.step(10)
+				holder = r.accepted[len(r.accepted)-1]
+				s.attachments[0].channel.End.OnArrival = func(total int) { carried = total }
+				holder.EndMessage(uint64(len(answer)))
+				holder.Shelvable("", uint64(head), uint64(len(answer)-head))
+				for part := range slices.Chunk(answer, head+shelf.MaxPiece) {
+					_, _ = holder.Write(part)
+					r.step(4)
+				}
+				if s.in.Len() != len(answer) {
+					t.Fatalf("%d of %d bytes have come", s.in.Len(), len(answer))
+				}
+				s.Abort()
+			}
+			if sizes[carried] = true; carried > 3*shelf.MaxPiece/2 {
+				t.Fatal("no piece was shelved")
+			}
+		}
+		if len(sizes) > 1 {
+			t.Errorf("with piece %d on a shelf, the flow carried %v", shelved, sizes)
 		}
 	}
 }

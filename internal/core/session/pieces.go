@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/channel"
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/shelf"
 )
@@ -69,7 +68,7 @@ func (s *Stream) takeOrder(a *attachment, record []byte) error {
 	if !ok || s.dialer == nil || int(o.Head) > len(rest) || a.pieces.orders >= maxOrders {
 		return errRecord
 	}
-	f := shelf.Get(o.Order, func(door claim.Address, hello []byte) *channel.Channel {
+	f := shelf.Get(o.Order, func(door channel.Peer, hello []byte) *channel.Channel {
 		return s.m.AskShelf(s.link.Block, s.service, door, hello)
 	})
 	if f == nil {

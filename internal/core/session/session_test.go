@@ -78,7 +78,7 @@ func (r *rig) manager(floor int64) *Manager {
 		Clock:     &clock{now: &r.clock, started: r.clock},
 		DayKeys:   func(claim.Address) claim.DayKeys { return r.holder.Published },
 		Lookup:    func(claim.Address) (*claim.Claim, bool) { return &current, true },
-		AskShelf:  func(claim.Address, Service, claim.Address, []byte) *channel.Channel { return nil },
+		AskShelf:  func(claim.Address, Service, channel.Peer, []byte) *channel.Channel { return nil },
 		Published: func(claim.Address, Service) bool { return true },
 		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
 		Send: func(_ claim.Link, try Try, seal func(Note) []byte) Way {

@@ -28,9 +28,9 @@ const (
 // Mesh is how one block reaches shelves.
 type Mesh struct {
 	// Upload is a Call by the leg of a bundle, in whose window the bytes count.
-	Upload func(by *flow.Bundle, door claim.Address, hello []byte) *channel.Channel
-	// Draw returns a random door.
-	Draw func() (claim.Address, bool)
+	Upload func(by *flow.Bundle, door channel.Peer, hello []byte) *channel.Channel
+	// Draw asks for a random door by such a leg. The answer may come later, or never.
+	Draw func(by *flow.Bundle, drawn func(channel.Peer))
 	// Whole reports whether most doors are in reach. Shelves are not used otherwise.
 	Whole func() bool
 }
@@ -98,7 +98,7 @@ func (s *Set) Count(answer ID) {
 // source returns a door that has the piece or is being given it, or nil.
 func (p *piece) source(avoid ...claim.Address) *door {
 	for _, d := range p.sources {
-		if d != nil && !d.givenUp && !slices.Contains(avoid, d.address) {
+		if d != nil && !d.givenUp && !slices.Contains(avoid, d.Address) {
 			return d
 		}
 	}
@@ -147,9 +147,9 @@ type Loan struct {
 
 // Lend returns an order for a piece, or nil. It puts the piece at that door unless the set Has it.
 func (s *Set) Lend(w *Want) *Loan {
-	p, at := s.pieces[w.ID], s.choose(w.Entry, w.Missed)
+	p, at := s.pieces[w.ID], s.choose(w.By, w.Entry, w.Missed)
 	switch {
-	case at == nil, s.shared >= maxShared && (p == nil || p.loans == 0), p == nil && len(s.pieces) >= maxKnown:
+	case at == nil, s.shared >= maxShared && (!s.Has(w) || p.loans == 0), p == nil && len(s.pieces) >= maxKnown:
 		return nil
 	case !s.Has(w):
 		p = s.put(at, w)
@@ -162,11 +162,11 @@ func (s *Set) Lend(w *Want) *Loan {
 		s.shared += len(p.body)
 	}
 	l := &Loan{
-		Order: Order{Door: at.address, Place: Place{Name: p.name, Bulk: w.Bulk}, Key: p.key, Length: uint32(len(p.body))},
-		Body:  p.body, set: s, piece: p, at: at, from: p.source(w.Entry, w.Missed, at.address), entry: w.Entry, early: p.putting,
+		Order: Order{Door: at.Peer, Place: Place{Name: p.name, Bulk: w.Bulk}, Key: p.key, Length: uint32(len(p.body))},
+		Body:  p.body, set: s, piece: p, at: at, from: p.source(w.Entry, w.Missed, at.Address), entry: w.Entry, early: p.putting,
 	}
 	if l.from != nil {
-		l.From = l.from.address
+		l.From = l.from.Address
 	}
 	l.count(1)
 	return l
@@ -188,7 +188,7 @@ func (s *Set) put(at *door, w *Want) *piece {
 	copy(sealed, w.Body())
 	crypt(p.key, sealed)
 	r.Name = sha256.Sum256(sealed)
-	c := s.mesh.Upload(w.By, at.address, fixed.Append(nil, &r))
+	c := s.mesh.Upload(w.By, at.Peer, fixed.Append(nil, &r))
 	if c == nil {
 		s.missedAt(at, claim.Address{})
 		return nil

@@ -47,7 +47,7 @@ type Place struct {
 
 // An Order stands for a piece in a stream.
 type Order struct {
-	Door claim.Address
+	Door channel.Peer
 	Place
 	Key    [32]byte
 	Length uint32 // without the padding
@@ -65,10 +65,11 @@ type request struct {
 const (
 	kindGet byte = iota
 	kindPut
+	kindDraw
 )
 
 // Call seals a hello to a door and sends it there. It returns nil if there is no way.
-type Call func(door claim.Address, hello []byte) *channel.Channel
+type Call func(door channel.Peer, hello []byte) *channel.Channel
 
 // crypt encrypts or decrypts a piece in place. Each key is for one piece, and its Name authenticates it.
 func crypt(key [32]byte, piece []byte) {

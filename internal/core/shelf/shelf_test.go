@@ -27,18 +27,21 @@ type rig struct {
 	uploads int
 }
 
+func numbered(door int) channel.Peer { return channel.Peer{Address: claim.Address{byte(door)}} }
+
 func newRig(doors int) *rig {
 	r, source := &rig{}, rand.NewChaCha8([32]byte{})
 	r.flows = flow.New(flow.Config{Loop: &r.loop})
+	draw := func() channel.Peer { return numbered(1 + rand.New(source).IntN(doors)) }
 	for range doors + 1 {
-		r.stores = append(r.stores, NewStore(&r.loop, r.call))
+		r.stores = append(r.stores, NewStore(&r.loop, draw, r.call))
 	}
 	r.Set = NewSet(&Common{Loop: &r.loop, Source: source}, Mesh{
-		Upload: func(_ *flow.Bundle, door claim.Address, hello []byte) *channel.Channel {
+		Upload: func(_ *flow.Bundle, door channel.Peer, hello []byte) *channel.Channel {
 			r.uploads++
 			return r.call(door, hello)
 		},
-		Draw:  func() (claim.Address, bool) { return claim.Address{byte(1 + rand.New(source).IntN(doors))}, true },
+		Draw:  func(_ *flow.Bundle, drawn func(channel.Peer)) { drawn(draw()) },
 		Whole: func() bool { return !r.split },
 	})
 	return r
@@ -49,8 +52,8 @@ var (
 	doorKey, _ = channel.NewKey(&doorClaim, claim.ServingKey{2})
 )
 
-func (r *rig) call(door claim.Address, hello []byte) *channel.Channel {
-	if int(door[0]) >= len(r.stores) {
+func (r *rig) call(door channel.Peer, hello []byte) *channel.Channel {
+	if int(door.Address[0]) >= len(r.stores) {
 		return nil
 	}
 	near, far := r.flows.Pipe()
@@ -58,7 +61,7 @@ func (r *rig) call(door claim.Address, hello []byte) *channel.Channel {
 	c.End = near
 	virtual.At(&r.loop, r.loop.Now()+time.Millisecond, func() {
 		answer, content, _ := channel.Answer(far, r.Source, doorKey, sealed)
-		if goesOn := r.stores[door[0]].Serve(answer, content); !goesOn {
+		if goesOn := r.stores[door.Address[0]].Serve(answer, content); !goesOn {
 			far.Close()
 		}
 	})
@@ -80,14 +83,14 @@ func (r *rig) get(o Order) string {
 }
 
 func TestAPieceCrossesTheLegOnceAndSpreadsToAsManyDoorsAsItsReadersNeed(t *testing.T) {
-	r, doors := newRig(200), map[claim.Address]bool{}
+	r, doors := newRig(200), map[channel.Peer]bool{}
 	for range 10 * usualLoad {
 		l := r.lend("an essay")
 		if got := r.get(l.Order); got != "an essay" {
 			t.Fatalf("a reader got %q", got)
 		}
 		doors[l.Door] = true
-		if bytes.Contains(r.stores[l.Door[0]].pieces[l.Name], []byte("an essay")) {
+		if bytes.Contains(r.stores[l.Door.Address[0]].pieces[l.Name], []byte("an essay")) {
 			t.Fatal("the door can read it")
 		}
 	}
@@ -99,15 +102,15 @@ func TestAPieceCrossesTheLegOnceAndSpreadsToAsManyDoorsAsItsReadersNeed(t *testi
 // An entry sees which door its guest calls.
 func TestTheDoorOfAnOrderDoesNotDependOnThePage(t *testing.T) {
 	doorsFor := func(page func(i int) string) (doors []claim.Address) {
-		r, draws := newRig(200), byte(0)
-		r.mesh.Draw = func() (claim.Address, bool) { draws++; return claim.Address{draws}, true }
+		r, draws := newRig(200), 0
+		r.mesh.Draw = func(_ *flow.Bundle, drawn func(channel.Peer)) { draws++; drawn(numbered(draws)) }
 		var loans []*Loan
 		for i := range 100 {
 			l := r.lend(page(i))
 			if got := r.get(l.Order); got != page(i) {
 				t.Fatalf("a reader got %q", got)
 			}
-			doors, loans = append(doors, l.Door), append(loans, l)
+			doors, loans = append(doors, l.Door.Address), append(loans, l)
 			if i >= 30 {
 				loans[i-30].End(true)
 			}
@@ -130,9 +133,9 @@ func TestADoorThatIsToBeAvoidedIsNotAskedForACopyEither(t *testing.T) {
 	}
 	for _, entry := range r.list {
 		w := want("an essay")
-		w.Entry = entry.address
-		if l := r.Lend(w); l != nil && (l.Door == entry.address || l.From == entry.address) {
-			t.Errorf("%x has a part in %+v", entry.address, l.Order)
+		w.Entry = entry.Address
+		if l := r.Lend(w); l != nil && (l.Door.Address == entry.Address || l.From == entry.Address) {
+			t.Errorf("%x has a part in %+v", entry.Address, l.Order)
 		}
 	}
 }
@@ -168,7 +171,7 @@ func TestADoorThatChangesAPieceGivesNoByteAndIsPassedOver(t *testing.T) {
 		for range 2 {
 			l := r.lend("an essay")
 			virtual.Pass(&r.loop, 10*time.Millisecond)
-			pieces := r.stores[first.Door[0]].pieces
+			pieces := r.stores[first.Door.Address[0]].pieces
 			pieces[l.Name] = change(pieces[l.Name])
 			if got := r.get(l.Order); got != "" {
 				t.Fatalf("%s: a reader got %q", name, got)
@@ -237,13 +240,13 @@ func FuzzAShelfKeepsOnlyWhatIsTrueToItsName(f *testing.F) {
 	piece := []byte("a piece")
 	name := sha256.Sum256(piece)
 	crypt([32]byte{}, piece)
-	for _, kind := range []byte{kindGet, kindPut} {
+	for _, kind := range []byte{kindGet, kindPut, kindDraw} {
 		f.Add(fixed.Append(nil, &request{Kind: kind, Place: Place{Name: name, From: claim.Address{1}}, Size: uint32(len(piece))}), piece)
 		f.Add(fixed.Append(nil, &request{Kind: kind}), piece)
 	}
 	f.Fuzz(func(t *testing.T, hello, piece []byte) {
 		r := newRig(1)
-		c, s := r.call(claim.Address{1}, hello[:min(len(hello), recordSize)]), r.stores[1]
+		c, s := r.call(numbered(1), hello[:min(len(hello), recordSize)]), r.stores[1]
 		c.End.Write(slices.Clone(piece))
 		virtual.Pass(&r.loop, 2*transferWithin)
 		for name, kept := range s.pieces {
@@ -255,4 +258,29 @@ func FuzzAShelfKeepsOnlyWhatIsTrueToItsName(f *testing.F) {
 			t.Error("a transfer has not ended")
 		}
 	})
+}
+
+// A reader that never acknowledges keeps each copy lent, and each of its misses has the piece put anew.
+func TestMissesCannotMakeAHolderKeepMoreCopiesThanItsLimit(t *testing.T) {
+	r, page := newRig(200), want(string(make([]byte, MaxPiece)))
+	page.Entry = claim.Address{255}
+	for range maxShared/MaxPiece + 10 {
+		if l := r.Lend(page); l != nil {
+			virtual.Pass(&r.loop, 2*time.Millisecond)
+			l.Miss()
+		}
+	}
+	if r.shared != maxShared {
+		t.Errorf("it keeps %d bytes, and its limit is %d", r.shared, maxShared)
+	}
+}
+
+func TestADoorThatKeepsNothingStillDraws(t *testing.T) {
+	r, drawn := newRig(1), channel.Peer{}
+	r.stores[1].SetOpen(false)
+	Draw(&r.loop, func(hello []byte) *channel.Channel { return r.call(numbered(1), hello) }, func(door channel.Peer) { drawn = door })
+	virtual.Pass(&r.loop, 10*time.Millisecond)
+	if drawn != numbered(1) {
+		t.Errorf("it drew %v", drawn)
+	}
 }

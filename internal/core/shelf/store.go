@@ -23,6 +23,7 @@ const (
 // Store is a door's shelf.
 type Store struct {
 	loop *sched.Loop
+	draw func() channel.Peer
 	call Call // to other doors
 
 	closed         bool
@@ -40,9 +41,9 @@ type stored struct {
 	until time.Duration
 }
 
-// NewStore returns an empty shelf.
-func NewStore(loop *sched.Loop, call Call) *Store {
-	s := &Store{loop: loop, call: call, pieces: map[Name][]byte{}, waiting: map[Name][]*sched.Task{}, copying: map[Name]bool{}}
+// NewStore returns an empty shelf. Draw gives a random door, or zeros.
+func NewStore(loop *sched.Loop, draw func() channel.Peer, call Call) *Store {
+	s := &Store{loop: loop, draw: draw, call: call, pieces: map[Name][]byte{}, waiting: map[Name][]*sched.Task{}, copying: map[Name]bool{}}
 	s.task.Run = s.expire
 	return s
 }
@@ -72,6 +73,10 @@ func (s *Store) Serve(c *channel.Channel, hello []byte) bool {
 	var r request
 	_, ok := fixed.Cut(hello, &r)
 	switch {
+	case ok && r.Kind == kindDraw: // also if it keeps nothing: its guests have nobody else to ask
+		door := s.draw()
+		c.Send(fixed.Append(nil, &door))
+		return false
 	case !ok || s.closed:
 		return false
 	case r.Kind == kindGet && s.gets < maxGets:
@@ -127,7 +132,7 @@ func (s *Store) get(c *channel.Channel, p Place) {
 	if p.From == (claim.Address{}) || s.copying[p.Name] || s.arrivals >= maxArrivals {
 		return
 	}
-	if f := Get(Order{Door: p.From, Place: Place{Name: p.Name, Bulk: p.Bulk}}, s.call); f != nil {
+	if f := Get(Order{Door: channel.Peer{Address: p.From}, Place: Place{Name: p.Name, Bulk: p.Bulk}}, s.call); f != nil {
 		s.copying[p.Name] = true
 		s.take(p.Name, f.End(), f.receive, func(bool) { delete(s.copying, p.Name) })
 	}
