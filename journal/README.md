@@ -301,6 +301,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [lost-socket-hides-running-router](bugs/lost-socket-hides-running-router.md) | exposure | 1 | fixed |
 | [new-links-repeat-the-seized-ones](bugs/new-links-repeat-the-seized-ones.md) | exposure | 1 | fixed |
 | [old-disk-inherits-withdrawn-file](bugs/old-disk-inherits-withdrawn-file.md) | exposure | 1 | fixed |
+| [orders-locate-owner-and-reader](bugs/orders-locate-owner-and-reader.md) | exposure | 1 | fixed |
 | [packaged-service-serves-replaced-folder](bugs/packaged-service-serves-replaced-folder.md) | exposure | 1 | fixed |
 | [page-guesses-nicknames](bugs/page-guesses-nicknames.md) | exposure | 1 | fixed |
 | [page-reads-the-readers-address](bugs/page-reads-the-readers-address.md) | exposure | 1 | fixed |
@@ -386,6 +387,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | limit |
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
+| [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md) | exposure | 2 | open |
+| [short-routes-locate-a-reader](bugs/short-routes-locate-a-reader.md) | exposure | 2 | open |
 | [spare-link-outlives-revocation](bugs/spare-link-outlives-revocation.md) | exposure | 2 | fixed |
 | [swallowed-controls-move-an-entry](bugs/swallowed-controls-move-an-entry.md) | exposure | 2 | fixed |
 | [tags-that-are-not-read](bugs/tags-that-are-not-read.md) | exposure | 2 | fixed |
@@ -424,6 +427,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | open |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
 | [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) | exposure | 3 | open |
+| [partly-shelved-answer-shows-its-size](bugs/partly-shelved-answer-shows-its-size.md) | exposure | 3 | fixed |
 | [patient-observers-name-an-owner](bugs/patient-observers-name-an-owner.md) | exposure | 3 | open |
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | open |
@@ -698,6 +702,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 3 | open |
 | [mirror-fails-when-edited-folder-becomes-file](bugs/mirror-fails-when-edited-folder-becomes-file.md) | availability | 3 | fixed |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
+| [misses-fill-a-holder](bugs/misses-fill-a-holder.md) | availability | 3 | fixed |
 | [new-claim-blocks-mirror-from-follower](bugs/new-claim-blocks-mirror-from-follower.md) | availability | 3 | fixed |
 | [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | open |
