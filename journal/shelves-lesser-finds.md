@@ -29,6 +29,17 @@ These come from reading the code. None was played, and none is mended.
 - A router's blocks share the limit on lent pieces, which is one more way to test whether two have one owner.
 - A reader that resumes while old pieces still arrive may be sent more than 16 orders, and then resets its stream. That takes a trickling flow that has broken only at the holder's end.
 
+## What held when played
+
+1,200 streams with random false orders, acks, misses, lengths and breaks crashed neither end, and left no bytes held. Slow readers got every byte, in one run each:
+
+| The reader's line, kbit/s | 50 KiB straight; by shelves, s | 3,000 KiB straight; by shelves, s |
+| --- | --- | --- |
+| 64 | 7.5; **27** | 462; 446 |
+| 200 | 2.9; 3.8 | 131; 144 |
+| 500 | 1.6; 2.1 | 52; 60 |
+| 1,000 | 1.2; 1.5 | 26; 27 |
+
 ## What held, by reading
 
 - A piece is checked against its hash before it is opened, has a key of its own, and is shared only for equal bytes. No way was found to a wrong byte, a stale page or another reader's answer.
