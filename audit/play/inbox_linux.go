@@ -142,8 +142,8 @@ func (m *machine) drainInboxes(ctx context.Context) error {
 	if m.plan.Inboxes == nil {
 		return nil
 	}
-	if err := m.each(func(r *router) error { return r.noteOutbox(ctx) }); err != nil {
-		return err
+	for _, r := range m.routers {
+		r.noteOutbox(ctx)
 	}
 	if _, err := m.meet(ctx, "listed"); err != nil {
 		return err

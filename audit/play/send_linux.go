@@ -117,8 +117,11 @@ func (r *router) byForm(p record.Parcel, link string) sender {
 	}
 }
 
-func (r *router) noteOutbox(ctx context.Context) error {
+func (r *router) noteOutbox(ctx context.Context) {
 	list, err := r.output(ctx, "", "outbox")
+	if err != nil {
+		r.note(record.Crash, 0, err.Error())
+	}
 	for line := range strings.Lines(list) {
 		s := record.Sending{Parcel: record.Parcel{ID: record.ParcelID.FindString(line)}, End: r.clock.now(), Sender: r.id, Via: "outbox", Outcome: record.Queued}
 		if strings.Contains(line, "delivered on") {
@@ -126,5 +129,4 @@ func (r *router) noteOutbox(ctx context.Context) error {
 		}
 		r.record.Add(record.Entry{Sending: &s})
 	}
-	return err
 }
