@@ -27,6 +27,8 @@ The older tests found all three.
 - A follower that returns can date nothing, and calls all changes firm. That ended the showing at the other follower. Its word now counts only with news.
 - Every follower that returned beside another gave the notice that it had passed the signpost. It need not while it hears one for which the first holder will post.
 
+A review then found one more way. A signpost for an absent follower is posted at once, before its change is firm. Another follower that merged both, and whose acknowledgement was lost, showed the old file for good. Its notice is now one of its own, which stands for the acknowledgement. Using that of `wick confirm` shut out confirmed followers.
+
 ## Margins
 
 Four runs of the plan `followers` shared six cores, and routers waited 16 times as long as they ran. Posting a signpost took 0.2 to 3.1 s. Waiting for followers to merge it often took all of its 3 s, and now has 1 s.

@@ -18,4 +18,4 @@ Each was shown in virtual time. The audit's records do not tell which of them it
 
 **Fix.** [The first holder alone keeps the time](../firm-changes.md), and a follower acknowledges a change only once it shows nothing from before. One that serves unknown to the first holder says so in the mesh.
 
-**Test.** `holders.TestAFollowerWhoseMeetingStallsAfterTheNewsServesNoOldFile`, `holders.TestNewsThatComesLateGivesAnOldFileNoMoreTime` and `holders.TestAFollowerWhoseMeetingStallsAfterASignpostServesNoOldFile` failed before the fix.
+**Test.** `holders.TestAFollowerWhoseMeetingStallsAfterTheNewsServesNoOldFile`, `holders.TestNewsThatComesLateGivesAnOldFileNoMoreTime`, `holders.TestAFollowerWhoseMeetingStallsWithASignpostAndNoBytesServesNoOldFile` and `holders.TestAFollowerWhoseMeetingStallsAfterASignpostServesNoOldFile` failed before the fix.

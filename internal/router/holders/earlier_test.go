@@ -114,3 +114,20 @@ func TestASlowCopyTakesNoSignpost(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerWhoseMeetingStallsWithASignpostAndNoBytesServesNoOldFile(t *testing.T) {
+	for _, after := range []time.Duration{0, 300 * time.Millisecond, time.Second, 3 * time.Second} {
+		play(t, func(t *testing.T) {
+			first, second, _ := threeWithOneAway(t)
+			time.Sleep(time.Minute)
+			second.copiesNothing()
+			replaced := first.edit("later")
+			first.until(func() bool { return len(first.view().Posted.Latest) > 0 })
+			second.hearsAllOf(first)
+			time.Sleep(after)
+			first.stalled.Store(true)
+			second.stalled.Store(true)
+			second.hasGivenUp("one", replaced)
+		})
+	}
+}

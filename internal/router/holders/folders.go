@@ -144,6 +144,6 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 		})
 	}
 	v := s.view()
-	s.await(s.running, scanWait, func() bool { return s.saved.Load().made >= v.made && !s.owesPassing(v) }) // its member may switch it off next
+	s.await(s.running, scanWait, func() bool { return s.saved.Load().made >= v.made && s.owedNotice(v) != passedLabel }) // its member may switch it off next
 	return wasHeld, nil
 }

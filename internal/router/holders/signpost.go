@@ -70,24 +70,43 @@ func namesOf(keys []home.Key) (names []string) {
 
 func idOf(record *claim.Claim) [sha256.Size]byte { return sha256.Sum256(record[:]) }
 
-// passing is the notice of a follower that serves, although the first holder may count on a signpost to stop it. The next change then needs another.
-func passing(seal, signpost home.Key) home.Notice {
-	return claim.Derive(seal, "wick signpost passed 1", signpost[:])
+// A follower gives a notice if it serves although the first holder may count on the signpost to stop it.
+const (
+	// passedLabel says that its member has had it serve. The next change then needs another signpost.
+	passedLabel = "wick signpost passed 1"
+	// mergedLabel stands for an acknowledgement that may never arrive.
+	mergedLabel = "wick signpost merged 1"
+)
+
+func (v *view) notice(label string) home.Notice {
+	signpost := idOf(&v.signpost)
+	return claim.Derive(v.Leader.Seal, label, signpost[:])
 }
 
-func (s *Site) isPassed(v *view) bool {
-	return s.Version(passing(v.Leader.Seal, idOf(&v.signpost)).Address(s.Network)) != 0
+func (s *Site) isGiven(v *view, label string) bool {
+	return s.Version(v.notice(label).Address(s.Network)) != 0
 }
 
-// owesPassing reports whether a follower has yet to give that notice: its member has had it serve, or its acknowledgement may never arrive.
-func (s *Site) owesPassing(v *view) bool {
-	p := s.present()
-	unknown := v.ServesUnacknowledged() && p != nil && p.isOnItsOwn()
-	return v.signpost != claim.Claim{} && (unknown || v.Passed == idOf(&v.signpost)) && !s.isPassed(v)
+// owedNotice returns the label of one that a follower has yet to give, if any.
+func (s *Site) owedNotice(v *view) string {
+	switch p := s.present(); {
+	case v.signpost == claim.Claim{}:
+	case v.Passed == idOf(&v.signpost) && !s.isGiven(v, passedLabel):
+		return passedLabel
+	case v.ServesUnacknowledged() && p != nil && p.isOnItsOwn(v) && !s.isGiven(v, mergedLabel):
+		return mergedLabel
+	}
+	return ""
 }
 
-func (p *period) isOnItsOwn() (alone bool) {
-	p.note(func() { alone = min(time.Since(p.began), time.Since(p.heardKnown)) >= overdue })
+func (p *period) isOnItsOwn(v *view) (alone bool) {
+	p.note(func() {
+		heard := p.heardKnown
+		if len(v.replaced) > 0 { // only the first holder is sure to tell when those are firm
+			heard = p.heardFirst
+		}
+		alone = min(time.Since(p.began), time.Since(heard)) >= overdue
+	})
 	return alone
 }
 
@@ -139,8 +158,8 @@ func (s *Site) watchSignpost(p *period) {
 		if record, err := s.Claim(p, v.Leader.Signpost.Block); err == nil && (record != v.signpost || v.Leader != v.signpostOf) {
 			s.seeNow(p)
 		}
-		if b := s.block(); b != nil && s.owesPassing(v) {
-			notice := home.Withdrawal{Notice: passing(v.Leader.Seal, idOf(&v.signpost)), StayDark: b.StayDark}.Block(s.Network)
+		if b, owed := s.block(), s.owedNotice(v); b != nil && owed != "" {
+			notice := home.Withdrawal{Notice: v.notice(owed), StayDark: b.StayDark}.Block(s.Network)
 			_ = s.Announce(p, &notice) // which fails only if the period has ended
 			s.Notify()
 		}
@@ -171,9 +190,9 @@ func (s *Site) keepTold(p *period) {
 			}
 		}
 		away := slices.DeleteFunc(slices.Clone(followers), func(key home.Key) bool { return time.Since(lastMet[key]) < startWait })
-		lagging := len(away) > 0 || !v.AllHave(namesOf(followers), late)
-		passed := lagging && !v.Posted.Latest.Covers(v.Edition().Latest()...) && s.isPassed(v)
-		if passed || !v.Told(namesOf(followers), late) || !v.Told(namesOf(away), v.vector()) {
+		lagging := !v.AllHave(namesOf(followers), late) && s.isGiven(v, mergedLabel)
+		passed := len(away) > 0 && !v.Posted.Latest.Covers(v.Edition().Latest()...) && s.isGiven(v, passedLabel)
+		if lagging || passed || !v.Told(namesOf(followers), late) || !v.Told(namesOf(away), v.vector()) {
 			s.post(p)
 		}
 	}

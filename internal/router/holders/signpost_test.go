@@ -477,7 +477,7 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			first.stop()
 			second.start().waits()
 			second.confirm()
-			if second.owesPassing(second.view()) {
+			if second.owedNotice(second.view()) != "" {
 				t.Error("the mesh lacks its notice")
 			}
 			second.stop()
