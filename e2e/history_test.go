@@ -79,6 +79,8 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		w.fails(first, "still to come", "history", "restore", "essays", t.TempDir(), "--at", "2999-01-01")
 		w.fails(first, "the history begins at", "history", "restore", "essays", t.TempDir(), "--at", "yesterday")
 		w.fails(first, "begins at", "history", "restore", "essays", t.TempDir(), "--at", early)
+		w.tells(first, "has oil.txt as it was", "history", "restore", "essays", t.TempDir(), "--at", early, "--only", "oil.txt")
+		w.fails(first, "may have had more", "history", "restore", "essays", t.TempDir(), "--at", early, "--only", "drafts")
 		w.fails(reader, "Only a site's own routers", "history", e.main)
 		w.reads(reader, e.main, ".wick/history/versions", "")
 

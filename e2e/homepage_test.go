@@ -123,6 +123,10 @@ func (d desk) followsAndSearches(owner *localmesh.Router) {
 	}
 	d.Press("Mark as read")
 	d.Shows("Nothing new")
+	d.Value(`document.querySelectorAll("details.quiet").forEach(site => site.open = true)`) // a link has the same label
+	d.Type("Rename The Harbour", "\n")
+	d.Submit("Your name for The Harbour", "Quarterly")
+	d.Shows("Quarterly")
 }
 
 func (d desk) publishes(reader *localmesh.Router) {

@@ -20,6 +20,14 @@ func (a *app) attended() bool {
 	return a.typed != nil || ok && term.IsTerminal(int(out.Fd())) && a.interactive()
 }
 
+// sayDone tells a member at a terminal that a command has succeeded, if it has.
+func (a *app) sayDone(err error, text string) error {
+	if err == nil && a.attended() {
+		a.sayf("%s", text)
+	}
+	return err
+}
+
 // agrees asks a question, to which anything but yes is no.
 func (a *app) agrees(question string) bool {
 	answer, _ := a.readPasted(question+" [y/N]", 100, func(string) bool { return true }) // a terminal gives no error
@@ -35,7 +43,11 @@ func (c *claiming) borrowKeys(dir *home.Dir, network string, owner home.Owner, n
 		return c.lender.lend()
 	}
 	mints := !c.Rekey && len(owner.Ring.Seeds) == 0 && slices.ContainsFunc(names, func(name string) bool { _, exists := owner.Find(name); return !exists })
-	if mints && !owner.Ring.Removed && len(owner.Names()) == 0 {
+	if mints && !owner.Ring.Removed && len(owner.Ring.Keys) == 0 {
+		if len(owner.OwnNames()) > 0 && c.agrees("Your other sites came from another router. Do you have their recovery phrase, to use for this one too?") {
+			c.lender.paper = true
+			return c.lender.lend()
+		}
 		c.sayf("Your sites belong to whoever has these words, so they go onto paper and not onto this computer.")
 		seed, err := c.moveKeysToPaper(c.cmd, dir, network, owner)
 		if _, gaveUp := errors.AsType[notTypedError](err); gaveUp {
@@ -47,8 +59,11 @@ func (c *claiming) borrowKeys(dir *home.Dir, network string, owner home.Owner, n
 	_, err := c.ToBeat(owner, names)
 	lacksKey := errors.Is(err, home.ErrNoKey)
 	unlists := slices.ContainsFunc(names, func(name string) bool { return c.Unlists(owner, name) && owner.State.Block(name).Public() })
-	follows := slices.ContainsFunc(owner.State.Follows, func(f home.Following) bool { return slices.Contains(names, f.Name) })
-	c.lender.paper = owner.Ring.Removed && (mints || c.all || lacksKey || unlists) || lacksKey && follows
+	lacksAll := c.all && len(owner.Ring.Seeds)+len(owner.Ring.Keys) == 0 && len(owner.OwnNames()) > 0
+	c.lender.paper = owner.Ring.Removed && (mints || c.all || unlists) || lacksKey || lacksAll
+	if c.lender.paper {
+		c.sayf("This needs %s, which comes from the words on your paper. wick does not store them.", either(mints, "a key for the new site", "the site's key"))
+	}
 	return c.lender.lend()
 }
 

@@ -57,6 +57,47 @@ func TestAtATerminalKeysGoOntoPaperAndListsStayHidden(t *testing.T) {
 	}
 }
 
+func TestARouterWithAnothersSitesStoresNoKeyEither(t *testing.T) {
+	run := func(a *app, dir string, args ...string) error {
+		cmd := rootCommand(a)
+		cmd.SetArgs(append([]string{"--dir", dir}, args...))
+		return cmd.ExecuteContext(t.Context())
+	}
+	shown := func(words []string) string { return strings.Join(words, " ") }
+	lost, err := home.Create(t.TempDir(), config.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, a := atTerminal(nil, shown)
+	_ = run(a, lost.Path(""), "claim", "essays", "--wait", "1ms") // no friend saves it
+	backup, key := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "key")
+	if err := run(a, lost.Path(""), "backup", backup, "--key-file", key); err != nil {
+		t.Fatal(err)
+	}
+	paper := func([]string) string { return shown(first.words()) }
+	for _, c := range []struct {
+		command, answers string
+		types            func([]string) string
+		stopsAt          string
+	}{
+		{"claim poems", "y", paper, "not yet saved"},
+		{"claim poems", "n", shown, "not yet saved"},
+		{"rekey essays", "", paper, "the claim to beat"},
+		{"rekey --all", "", paper, "the claim to beat"},
+	} {
+		m, a := atTerminal(strings.Fields(c.answers), c.types)
+		path := t.TempDir()
+		if err := run(a, path, "restore", backup, "--key-file", key); err != nil {
+			t.Fatal(err)
+		}
+		err := run(a, path, strings.Fields(c.command+" --wait 1ms")...)
+		_, _, owner, _ := a.owner()
+		if stored := len(owner.Ring.Seeds) + len(owner.Ring.Keys); stored > 0 || err == nil || !strings.Contains(err.Error(), c.stopsAt) {
+			t.Errorf("%s stores %d keys: %v\n%s", c.command, stored, err, &m.screen)
+		}
+	}
+}
+
 func TestUnlistingAsksForAPhraseThatIsOnPaper(t *testing.T) {
 	right := func(words []string) string { return strings.Join(words, " ") }
 	dir, err := home.Create(t.TempDir(), config.Default())

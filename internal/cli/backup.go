@@ -40,7 +40,7 @@ func backupCommand(a *app) *cobra.Command {
 		if err := key.writeBackup(args[0], contents, len(names) > 0); err != nil {
 			return err
 		}
-		a.sayf("Wrote %s and %s to %s.", plural(len(contents.Blocks), "claim"), plural(len(contents.Keys), "site key"), args[0])
+		a.sayf("Wrote %s and %s to %s. The published files are not in it.", plural(len(contents.Blocks), "site"), plural(len(contents.Keys), "site key"), args[0])
 		if len(contents.Seeds) > 0 {
 			a.sayf("It also holds this router's recovery phrase, which owns the sites that you claim here later.")
 		}

@@ -120,7 +120,8 @@ func blockResumeCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.soundOut(a.path)
-			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return act.Resume(s, b, b, a.checkFolderOf) })
+			err := a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return act.Resume(s, b, b, a.checkFolderOf) })
+			return a.sayDone(err, "Resumed. \"wick doctor\" tells if a folder or a program is missing.")
 		},
 	}
 }

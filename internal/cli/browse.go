@@ -102,7 +102,27 @@ func (a *app) browse(ctx context.Context, b browsing) error {
 	if err != nil {
 		return err
 	}
-	return program.Run(ctx, session)
+	if len(b.args) > 0 || !a.attended() {
+		return program.Run(ctx, session)
+	}
+	// A browser's many harmless complaints would push the check words of "wick join" off the screen.
+	var complaints tail
+	session.Stderr = &complaints
+	a.sayf("Opening the browser. Leave this terminal open while you read.")
+	if err = program.Run(ctx, session); err != nil {
+		fmt.Fprintf(a.progress, "%s", complaints)
+	}
+	return err
+}
+
+// A tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(p []byte) (int, error) {
+	const most = 2 << 10
+	*t = append(*t, p...)
+	*t = (*t)[max(0, len(*t)-most):]
+	return len(p), nil
 }
 
 // afterHost matches a link's path, query and fragment.

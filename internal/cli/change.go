@@ -21,9 +21,9 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 		return err
 	}
 	before := a.withdrawals()
-	var narrowed, elsewhere []string
+	var narrowed, elsewhere, onlyHere []string
 	if err := dir.Update(func(s *home.State) error {
-		had, shared := breadths(s), s.ServedElsewhere()
+		had, shared, restored := breadths(s), s.ServedElsewhere(), restoredPorts(s)
 		err := change(s)
 		elsewhere = s.NoLongerServed(shared)
 		for name, has := range breadths(s) {
@@ -31,9 +31,15 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 				narrowed = append(narrowed, name)
 			}
 		}
+		left := restoredPorts(s)
+		onlyHere = slices.DeleteFunc(blockNames(s), func(name string) bool { return left[name] >= restored[name] })
 		return err
 	}); err != nil {
 		return err
+	}
+	for _, name := range onlyHere {
+		a.sayf("This holds on this router only. %s came from a backup, so the router that made it, and any second router of that one, may go on serving it.\n"+
+			"To shut them off, run \"wick rekey %s\".", name, naming.Quote(name))
 	}
 	err = a.applySince(ctx, before, elsewhere...)
 	if err == nil || errors.Is(err, control.ErrSuperseded) {
@@ -48,6 +54,17 @@ func breadths(s *home.State) map[string]int {
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
 		counts[b.Name] = len(b.Services) + len(b.Paused) + len(b.Links.Readers) + len(b.Holders)
+	}
+	return counts
+}
+
+// restoredPorts counts the ports of each block that has a backup's claim. The routers that had that claim before do not follow this one.
+func restoredPorts(s *home.State) map[string]int {
+	counts := map[string]int{}
+	for i := range s.Blocks {
+		if b := &s.Blocks[i]; b.Copied && b.Standing == home.Held && s.Following(b.Address) == nil {
+			counts[b.Name] = len(b.Services) + len(b.Paused)
+		}
 	}
 	return counts
 }
@@ -192,7 +209,7 @@ func (a *app) changeNamed(ctx context.Context, typed string, change func(*home.S
 		if b := s.Block(name); b != nil {
 			return change(s, b)
 		}
-		return home.NoSuchBlock(name)
+		return home.NoSuchBlock(name, blockNames(s))
 	})
 }
 

@@ -185,6 +185,9 @@ func (c *claiming) run(typed []string, format string) error {
 		c.sayBeyond(owner.BeyondPhrases(owner.Lent.Seeds...))
 	}
 	c.sayShutOff(owner.State, blocks)
+	if c.all {
+		c.sayLeftBehind(ctx, owner)
+	}
 	for _, note := range c.Notes {
 		c.sayf("%s", note)
 	}

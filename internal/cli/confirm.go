@@ -31,7 +31,9 @@ func confirmCommand(a *app) *cobra.Command {
 				return err
 			}
 			folders, err := foldersMeant(state, args[0])
-			if err != nil {
+			if name, _ := naming.Clean("friend", args[0]); err != nil && state.Friend(name) != nil {
+				return fmt.Errorf("%w. To confirm your friend, run \"wick friend confirm %s\"", err, naming.Quote(name))
+			} else if err != nil {
 				return err
 			}
 			if err := a.checkNoOtherFolder(cmd.Context(), state, folders); err != nil {

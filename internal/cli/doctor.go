@@ -2,23 +2,26 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func doctorCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "doctor",
+		Use:   "doctor [LINK]",
 		Short: "Find which step is failing, and what to do",
 		Long: "Check each thing that must work, in order: files, router, friends, mesh, sites, keys.\n" +
-			"It fails if one does not work; a warning alone is no failure.",
-		Example: "wick doctor",
-		Args:    arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error {
+			"It fails if one does not work; a warning alone is no failure.\nWith LINK, it also asks whether that site answers.",
+		Example:           "wick doctor\nwick doctor LINK",
+		ValidArgsFunction: a.complete(0, 0, nicknames),
+		RunE: func(cmd *cobra.Command, args []string) error {
 			dir, err := a.open()
 			if err != nil {
 				return err
@@ -41,7 +44,25 @@ func doctorCommand(a *app) *cobra.Command {
 					a.printf("%s\n%s", wrap("      ", f.Problem), wrap("        ", f.Remedy))
 				}
 			}
-			return failed
+			if failed != nil || len(args) == 0 {
+				return failed
+			}
+			err = a.tryLink(cmd.Context(), r.State, strings.Join(args, " ")) // a link that mail has folded may come in pieces
+			a.printf("%-4s  link", either(err == nil, "ok", "FAIL"))
+			if err == nil {
+				a.printf("%s", wrap("      ", "The site's router answers. If a page is still missing, its owner may have taken it down, or can find the cause with \"wick doctor\"."))
+			}
+			return err
 		},
 	}
+}
+
+func (a *app) tryLink(ctx context.Context, state *home.State, pasted string) error {
+	host, err := resolve(state, pasted)
+	if err != nil {
+		return err
+	}
+	a.sayf("Asking the site, for up to %.0f seconds...", reachWait.Seconds())
+	_, err = a.ping(ctx, host)
+	return err
 }

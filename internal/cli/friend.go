@@ -71,7 +71,7 @@ func friendAddCommand(a *app) *cobra.Command {
 		}); err != nil {
 			return err
 		}
-		a.sayf("Added %s (%s). The tunnel comes up once they have added your card too.", name, orElse(addresses, "waiting for their call"))
+		a.sayf("Added %s (%s). Your routers connect once they have added your card too.", name, orElse(addresses, "waiting for their call"))
 		return nil
 	}
 	return cmd
@@ -89,13 +89,14 @@ func friendRemoveCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.change(cmd.Context(), func(s *home.State) error {
+			err = a.change(cmd.Context(), func(s *home.State) error {
 				if s.Friend(name) == nil && s.Invitation(name) == nil {
 					return noSuchFriend(s, name)
 				}
 				s.RemoveFriend(name)
 				return nil
 			})
+			return a.sayDone(err, "Removed. Any link that you gave them works until you revoke it: see \"wick link list\".")
 		},
 	}
 }

@@ -7,12 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"lanternwick.org/wick/internal/member/home"
 )
 
 const rootHelp = `wick joins a private mesh of friends, in which members publish sites that do not lead back to them.
 
 Join     join INVITATION    join by a friend's invitation
-         invite NAME        invite a friend
+         invite NAME        invite a friend; the very first member runs "wick init" before
 Read     browse [LINK]      open your home page, or a site
          follow LINK        see on your home page what is new at a site
 Publish  publish FOLDER     put a folder or a program on the mesh, and print its link
@@ -124,8 +126,10 @@ func arguments(least, most int) cobra.PositionalArgs {
 		switch {
 		case len(args) < least:
 			return usageError(cmd, "an argument is missing")
+		case len(args) > 0 && most == 0:
+			return usageError(cmd, fmt.Sprintf("unexpected argument %q", home.Redact(args[0])))
 		case len(args) > most:
-			return usageError(cmd, fmt.Sprintf("unexpected argument %q: a name or a path with spaces needs straight quotes around it", args[most]))
+			return usageError(cmd, fmt.Sprintf("unexpected argument %q: a name or a path with spaces needs straight quotes around it", home.Redact(args[most])))
 		}
 		return nil
 	}

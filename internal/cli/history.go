@@ -388,7 +388,7 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 	for _, name := range past.Missing {
 		a.sayf("  %s: no second router within reach keeps that version", printable(name))
 	}
-	if past.Partial {
+	if oneFile := slices.ContainsFunc(past.Files, func(e filelist.Entry) bool { return e.Name == path && !e.IsFolder() }); past.Partial && !oneFile {
 		return fmt.Errorf("%s has %s from %s, but the site may have had more: the history within reach begins at %s", printable(typed), plural(result.Files, "file"), when, began)
 	} else if len(past.Missing) > 0 {
 		return fmt.Errorf("%s has the site as it was at %s, but for the %s above", printable(typed), when, plural(len(past.Missing), "file"))

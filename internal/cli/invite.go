@@ -52,12 +52,17 @@ func inviteCommand(a *app) *cobra.Command {
 			return errors.New(`an invitation needs an address at which your router can be reached: give --at HOST:PORT, or swap the output of "wick card"`)
 		}
 		var text string
+		var again bool
 		expires := time.Now().AddDate(0, 0, days)
 		if err := a.change(cmd.Context(), func(s *home.State) (err error) {
+			again = s.Invitation(name) != nil
 			text, err = invite(s, name, card.Welcome{Card: own, Expires: expires}, links)
 			return err
 		}); err != nil {
 			return err
+		}
+		if again {
+			a.sayf("Your earlier invitation for %s no longer works.", name)
 		}
 		if len(at) == 0 && !slices.ContainsFunc(own.Addresses, doctor.Public) {
 			a.sayf("Note: your router has no public address (%s), so this works only on your own network. "+
@@ -103,7 +108,8 @@ func friendConfirmCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, friendNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.changeFriends(cmd.Context(), args, func(f *home.Friend) { f.Unconfirmed = false })
+			err := a.changeFriends(cmd.Context(), args, func(f *home.Friend) { f.Unconfirmed = false })
+			return a.sayDone(err, "Confirmed. Your own traffic may now pass through their router.")
 		},
 	}
 }

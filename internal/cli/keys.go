@@ -150,7 +150,7 @@ func (a *app) eraseKeys(dir *home.Dir, network string, seed phrase.Seed) error {
 	})
 	if err == nil {
 		forgetShown(dir)
-		a.sayf("The keys are now only on your paper. You need it to publish a new site or to rekey.")
+		a.sayf("The keys are now only on your paper. You need it to publish a new site, or to move a site to another router.")
 	}
 	return err
 }

@@ -18,8 +18,9 @@ import (
 
 func linkCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
-		Use:   "link",
-		Short: "Give each reader a link that you can revoke",
+		Use:        "link",
+		SuggestFor: []string{"revoke", "share"},
+		Short:      "Give each reader a link that you can revoke",
 		Long: "An unlisted site opens only to those who have one of its links. You can revoke each: the\n" +
 			"main one, which \"wick publish\" prints, and those that you make for single readers.",
 		Example: "wick link add essays ada\nwick link remove essays ada",
@@ -80,6 +81,9 @@ func linkAddCommand(a *app) *cobra.Command {
 		}
 		if !lasting && !spare {
 			a.sayf("Your phrase alone cannot bring this link back, so keep a backup. It can for those that you make after \"wick rekey %s --phrase\".", naming.Quote(args[0]))
+		}
+		if a.attended() {
+			a.sayf("Send this link to %s alone, who opens it with \"wick browse LINK\", and never in their usual browser.", reader)
 		}
 		a.printf("%s", link.Host())
 		return nil
@@ -195,7 +199,7 @@ func linkListCommand(a *app) *cobra.Command {
 			for _, name := range names {
 				b := state.Block(name)
 				if b == nil {
-					return home.NoSuchBlock(name)
+					return home.NoSuchBlock(name, blockNames(state))
 				}
 				fmt.Fprintf(rows, "%s\t(%s)\t%s\n", name, either(b.Public(), "public", "main"), b.Host())
 				for _, r := range b.Links.Readers {

@@ -23,7 +23,7 @@ func Main() {
 func Run(ctx context.Context, sockets network.Network, out, progress io.Writer, args []string) int {
 	a := &app{in: os.Stdin, out: out, progress: progress, sockets: sockets}
 	root := rootCommand(a)
-	root.SetArgs(plainFlags(root, args))
+	root.SetArgs(expandHome(root, plainFlags(root, args)))
 	if err := root.ExecuteContext(ctx); err != nil {
 		a.sayf("wick: %v", err)
 		return 1

@@ -46,18 +46,25 @@ func pingCommand(a *app) *cobra.Command {
 			if i > 0 {
 				time.Sleep(time.Second)
 			}
-			ctx, cancel := context.WithTimeoutCause(cmd.Context(), reachWait, control.ErrUnreachable)
-			rtt, err := a.router().Ping(ctx, host)
-			err = withCause(ctx, err)
-			cancel()
+			rtt, err := a.ping(cmd.Context(), host)
 			if err != nil {
-				return explainReach(host, err)
+				return err
 			}
 			a.printf("%s answered in %.1f ms", home.Redact(host), rtt.Seconds()*1e3)
 		}
 		return nil
 	}
 	return cmd
+}
+
+func (a *app) ping(ctx context.Context, host string) (time.Duration, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, reachWait, control.ErrUnreachable)
+	defer cancel()
+	rtt, err := a.router().Ping(ctx, host)
+	if err != nil {
+		return 0, explainReach(host, withCause(ctx, err))
+	}
+	return rtt, nil
 }
 
 func explainReach(host string, err error) error {

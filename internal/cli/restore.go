@@ -100,12 +100,24 @@ func (a *app) printRestored(restored []backup.Restored) error {
 		}
 		for _, service := range r.Block.Services {
 			fmt.Fprintf(rows, "\t  port %s\n", describe(service))
-			if service.Folder != "" && locate(service.Folder).err != nil {
-				a.sayf("%s publishes the folder %s, which is missing here: copy it, or run \"wick serve %s %d FOLDER\".", r.Name, service.Folder, naming.Quote(r.Name), service.Port)
-			}
 		}
+		a.sayMissing(r.Block)
 	}
 	return rows.Flush()
+}
+
+// sayMissing names a restored block's folders that are not on this machine, and the command that names another.
+func (a *app) sayMissing(b *home.Block) {
+	for _, service := range slices.Concat(b.Services, b.Paused) {
+		if service.Target != "" || locate(service.Source()).err == nil {
+			continue
+		}
+		command := fmt.Sprintf("serve %s %d FOLDER", naming.Quote(b.Name), service.Port)
+		if service.Port == httpPort {
+			command = either(service.IsInbox(), "inbox", "publish") + " FOLDER --as " + naming.Quote(b.Name)
+		}
+		a.sayf("%s has the folder %s, which is missing here: copy it, or run \"wick %s\".", b.Name, service.Source(), command)
+	}
 }
 
 // sayHidden tells which blocks are better hidden here than in the backup, and how to have them as they were.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -41,6 +42,32 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 		c.sayf("If the other router was seized, whoever has it may still read: run this again with --new-links.")
 	default:
 		c.sayf("The links stay. If the other router was seized, whoever has it can still read: run this again with --new-links.")
+	}
+}
+
+// sayLeftBehind counts the sites that "wick rekey --all" has missed because they are not here, such as those made after a backup.
+func (c *claiming) sayLeftBehind(ctx context.Context, owner home.Owner) {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	seeds, missed := owner.Ring.Seeds, map[claim.Address]bool{}
+	if owner.Lent != nil {
+		seeds = slices.Concat(seeds, owner.Lent.Seeds)
+	}
+	for _, seed := range seeds {
+		keys, err := c.findKeys(ctx, owner.Network, seed)
+		if err != nil {
+			c.sayf("The router could not say whether your phrase owns further sites: %v. \"wick keys recover --check\" lists them.", err)
+		}
+		for _, key := range keys {
+			missed[key.Address()] = true
+		}
+	}
+	for _, name := range owner.Names() {
+		address, _ := owner.Find(name)
+		delete(missed, address)
+	}
+	if len(missed) > 0 {
+		c.sayf("Not rekeyed: %s that your phrase owns, and that this router lacks. Run \"wick keys recover\", and then this again.", plural(len(missed), "further site"))
 	}
 }
 

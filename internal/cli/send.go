@@ -20,6 +20,7 @@ import (
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/access/outbox"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -41,7 +42,12 @@ func sendCommand(a *app) *cobra.Command {
 			"that names an author or a place is not sent until you agree. If the inbox is away, a copy\n" +
 			"waits in \"wick outbox\", and your router delivers it later.",
 		Example: "wick send novel.odt LINK",
-		Args:    arguments(2, 2),
+	}
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) > 1 && locate(args[1]).named && (len(args) > 2 || strings.Contains(args[0], claim.Suffix) && !locate(args[0]).named) {
+			return usageError(cmd, "name one file, and then the link")
+		}
+		return arguments(2, 2)(cmd, args)
 	}
 	cmd.Flags().Var(&names, "name", "let this `PEN-NAME` through")
 	cmd.Flags().BoolVar(&allow, "allow", false, "send it although it names an author or a place")

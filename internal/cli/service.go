@@ -20,7 +20,7 @@ const startWait = 20 * time.Second
 func serviceCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
 		Use:        "service",
-		SuggestFor: []string{"start", "stop", "restart"},
+		SuggestFor: []string{"start", "stop", "restart", "leave", "uninstall"},
 		Short:      "Run the router in the background whenever you are logged in",
 		Example:    "wick service install",
 	}, &cobra.Command{
@@ -43,7 +43,7 @@ func serviceCommand(a *app) *cobra.Command {
 			if !service.Installed() {
 				return fmt.Errorf("no service is installed for %s", a.path)
 			}
-			return service.Remove()
+			return a.sayDone(service.Remove(), "The service is stopped and removed. The router's own files stay in "+a.path+".")
 		},
 	})
 }

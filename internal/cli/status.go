@@ -43,7 +43,7 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 	live := control.Status{}
 	if r.Running {
 		live = r.Status
-		a.printf("Running on the network %q as process %d. It knows of %s.", r.Network, r.PID, plural(r.Claims, "site"))
+		a.printf("Running on the network %q as process %d.", r.Network, r.PID)
 		if r.Proxy != "" {
 			a.printf("Read with \"wick browse LINK\", or with: curl -x socks5h://%s LINK", r.Proxy)
 		}

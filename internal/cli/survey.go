@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -34,7 +35,9 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	}
 	a.soundOut(path)
 	there := locate(path)
-	if there.err != nil {
+	if _, err := strconv.ParseUint(typed, 10, 16); err == nil && errors.Is(there.err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot publish that: there is no folder %s. For a program on that port, run \"wick publish localhost:%s\"", path, typed)
+	} else if there.err != nil {
 		return fmt.Errorf("cannot publish that: %w", there.err)
 	}
 	state, err := dir.State()

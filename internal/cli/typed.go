@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,6 +19,29 @@ func plainFlags(root *cobra.Command, args []string) []string {
 	for i := 0; i < len(args) && args[i] != "--"; i++ {
 		if match := typesetFlag.FindStringSubmatch(args[i]); match != nil && (cmd.Flag(match[1]) != nil || match[1] == "help") {
 			args[i] = "--" + match[1] + match[2]
+		}
+	}
+	return args
+}
+
+// takesPath matches the usage of a command that is given a file or a folder.
+var takesPath = regexp.MustCompile(`FOLDER|FILE|PATH|TARGET`)
+
+// expandHome does what a shell does not for "~/My Essays" in quotes. "wick inbox" would otherwise make a folder named ~,
+// which is dangerous to remove. Where there is such a folder already, it is the one meant.
+func expandHome(root *cobra.Command, args []string) []string {
+	cmd, _, _ := root.Find(args) // an unknown command is reported when it is run
+	own, err := os.UserHomeDir()
+	if err != nil || !takesPath.MatchString(cmd.Use) {
+		return args
+	}
+	args = slices.Clone(args)
+	for i, arg := range args {
+		if !strings.HasPrefix(arg, "~/") {
+			continue
+		}
+		if _, err := os.Lstat("~"); err != nil {
+			args[i] = own + arg[1:]
 		}
 	}
 	return args

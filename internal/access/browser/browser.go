@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // A Session is what a browser is started with.
@@ -114,12 +115,20 @@ func (b Browser) Run(ctx context.Context, s Session) (err error) {
 		"BREAKPAD_DUMP_LOCATION="+filepath.Join(p.live, "crashes")) // no flag stops Chromium from dumping a crashed tab's memory
 	forbidCoreFiles()
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = s.Stdin, s.Stdout, s.Stderr
+	cmd.WaitDelay = time.Second // a program that the browser has started may keep its output open
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(os.Interrupt) })()
-	if err := p.keepSaving(cmd.Wait); err != nil && ctx.Err() == nil {
+	if err := p.keepSaving(func() error { return ended(cmd) }); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%s failed: %w", b.program, err)
+	}
+	return nil
+}
+
+func ended(cmd *exec.Cmd) error {
+	if err := cmd.Wait(); !errors.Is(err, exec.ErrWaitDelay) {
+		return err
 	}
 	return nil
 }

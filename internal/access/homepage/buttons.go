@@ -20,9 +20,10 @@ type button struct {
 
 var buttons = map[string]button{
 	"follow":    {command: "follow", arguments: "link", done: "You follow that site"},
+	"name":      {command: "follow", flags: "as", arguments: "link", done: "The site has your name for it"},
 	"unfollow":  {command: "unfollow", arguments: "link", done: "You no longer follow that site"},
 	"publish":   {command: "publish", arguments: "path", back: "sites", done: "Your site is published", prints: "Its link"},
-	"unpublish": {command: "unpublish", arguments: "path", back: "sites", done: "That is off the mesh"},
+	"unpublish": {command: "unpublish", arguments: "path", back: "sites", done: "Your router no longer publishes that"},
 	"give":      {command: "link add", arguments: "site reader", back: "sites", done: "Send this link to that reader alone", prints: "Their link"},
 	"revoke":    {command: "link remove", arguments: "site reader", back: "sites", done: "The link is revoked"},
 	"release":   {command: "allow", flags: "name", arguments: "path", back: "sites", done: "The file is released", prepare: checkShown},

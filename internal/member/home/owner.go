@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -85,8 +86,12 @@ func (o Owner) OwnNames() []string {
 	})
 }
 
-// NoSuchBlock is the error for a name that is not in use.
-func NoSuchBlock(name string) error {
+// NoSuchBlock is the error for a name that is not among those in use.
+func NoSuchBlock(name string, inUse []string) error {
+	const mostNamed = 10
+	if len(inUse) > 0 && len(inUse) <= mostNamed {
+		return fmt.Errorf("you have no site named %q; your sites are: %s. \"wick claim %s\" would make a new one", name, strings.Join(inUse, ", "), naming.Quote(name))
+	}
 	return fmt.Errorf("you have no site named %q: \"wick site list\" shows yours, and \"wick claim %s\" makes it", name, naming.Quote(name))
 }
 
@@ -200,7 +205,7 @@ func (b *Block) OpenedIn(mesh Mesh) bool { return mesh.has(b.opening()) }
 // Key returns the block key for a local name.
 func (o Owner) Key(name string) (BlockKey, error) {
 	if _, ok := o.Find(name); !ok {
-		return BlockKey{}, NoSuchBlock(name)
+		return BlockKey{}, NoSuchBlock(name, o.Names())
 	}
 	b := o.State.Block(name)
 	if b == nil {
@@ -275,7 +280,7 @@ func (o Owner) AddKey(key BlockKey) string {
 func (o Owner) Rename(name, to string) error {
 	address, ok := o.Find(name)
 	if !ok {
-		return NoSuchBlock(name)
+		return NoSuchBlock(name, o.Names())
 	}
 	if _, taken := o.Find(to); taken || o.joining(to) != nil {
 		return fmt.Errorf("you already have a site named %q: choose another name", to)
@@ -298,7 +303,7 @@ func (o Owner) Forget(name string) error {
 	if f := o.joining(name); f != nil {
 		address = f.Link.Block
 	} else if !ok {
-		return NoSuchBlock(name)
+		return NoSuchBlock(name, o.Names())
 	}
 	o.State.Unfollow(address)
 	o.State.stopAwaiting(address)
