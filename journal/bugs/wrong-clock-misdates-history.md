@@ -8,8 +8,8 @@ After an edit while the first router's clock was an hour behind, a restore to an
 
 **Cause.** Versions are dated by the first holder's clock alone.
 
-**Fix.** A follower knows that a change came after the one before, after it last heard that there was none, and before now. If the change's time misses that span by over a minute, a restore to any time between the two clocks' readings names the file as unsure, unless another follower agrees with the first holder.
+**Fix.** A follower knows that a change came after the one before, after it last heard that there was none, and before now. If the change's time misses that span by over a minute, a restore to any time between the two clocks' readings and the time of the change before names the file as unsure, unless another follower has no doubt of that time.
 
-**Not done.** The time is not corrected, since either clock may be the wrong one. Times that never go back would let one clock that was ahead pin all later changes. A clock that is behind by less than a follower's absence is not noticed.
+**Not done.** The time is not corrected, since either clock may be the wrong one. Times that never go back would let one clock that was ahead pin all later changes. A clock that is behind by less than a follower's absence is not noticed. Nor, if a follower's clock is behind too, is the time since the change before.
 
-**Test.** `mirror.TestARestoreNamesWhatAWrongClockHasDated`.
+**Test.** `mirror.TestARestoreNamesWhatAWrongClockHasDated` and `mirror.TestARestoreNamesAChangeThatIsDatedBackThoughTheFollowersClockIsWrongToo`.

@@ -197,7 +197,7 @@ func (p *pass) noteMissed() {
 			h.add(Version{Entry: was.Entry, From: was.since, Until: now.since, End: Replaced})
 		}
 		if given, own := now.since.Time, time.Now().UnixMilli(); given > own+clockSlack || given < min(own, max(heard, last.current))-clockSlack {
-			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: min(given, own-clockSlack)}, Until: Moment{Time: max(given, own+clockSlack)}, End: Unseen})
+			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: min(given, own-clockSlack)}, Until: Moment{Time: max(given, own+clockSlack, heard+clockSlack)}, End: Unseen})
 		}
 		if hole, found := holes[now.since.Stamp.Run]; found && hole.Stamp.Count < now.since.Stamp.Count {
 			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: max(heard+1, was.since.Time+1, hole.Time)}, Until: now.since, End: Unseen})

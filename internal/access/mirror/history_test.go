@@ -135,6 +135,24 @@ func TestARestoreNamesWhatAWrongClockHasDated(t *testing.T) {
 	}
 }
 
+func TestARestoreNamesAChangeThatIsDatedBackThoughTheFollowersClockIsWrongToo(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.follower("")
+		s.put(files{"edited": "1"})
+		then := time.Now().Add(24 * time.Hour) // which is right
+		for i, name := range []string{"other", "edited"} {
+			s.change(func(h *edition.Holder) {
+				h.SetTime(then.Add(time.Duration(-i) * time.Hour))
+				h.Scan(edition.Scan{Found: []edition.Found{{Name: name, Content: s.first.keep(name)}}})
+			})
+			time.Sleep(time.Minute)
+		}
+		if past, _ := s.restore(then, s.TempDir()); !slices.Contains(past.Unsure, "edited") {
+			s.Errorf("%+v", past)
+		}
+	})
+}
+
 func TestADeletionThatALaterChangeOvertakesIsNotHidden(t *testing.T) {
 	onStage(t, func(s *stage) {
 		f := s.follower("")
