@@ -26,7 +26,7 @@ func TestAHealthyHolderTakesOverFromOneWhoseSiteIsGone(t *testing.T) {
 	}
 	round := func(ailing *localmesh.Router) {
 		for before := asked(ailing); asked(ailing) < before+3; {
-			w.fetch(reader, s)
+			w.fetch(reader.Forgetful(), s)
 		}
 	}
 
