@@ -68,6 +68,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Admission: one window at each end of a leg](admission.md) | In use |
 | [Which late page goes first](late-pages.md) | In use |
 | [Shelves: serving a crowd from a home line](shelves.md) | In use |
+| [Shelves and large folders: lesser finds](shelves-lesser-finds.md) | In use |
 
 ## Legs, and routers that drop
 
@@ -85,6 +86,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Polls in place of self-tests](polls.md) | In use |
 | [Making way for an allowed friend](allowed-friends.md) | In use |
 | [One kind of inquiry for entries, guards and friends](controls.md) | In use |
+| [An independent test of gates, handshakes, inquiries, admission and catching up](network-lesser-finds.md) | In use |
 
 ## Hiding owners and readers
 
@@ -381,6 +383,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [release-button-lets-out-a-later-edit](bugs/release-button-lets-out-a-later-edit.md) | exposure | 2 | fixed |
 | [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | exposure | 2 | fixed |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
+| [restored-router-passes-for-the-only-one](bugs/restored-router-passes-for-the-only-one.md) | exposure | 2 | fixed |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
@@ -411,6 +414,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
 | [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | exposure | 3 | fixed |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
+| [first-own-site-stores-its-key](bugs/first-own-site-stores-its-key.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
@@ -444,6 +448,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tiny-mesh-trusts-an-unconfirmed-friend](bugs/tiny-mesh-trusts-an-unconfirmed-friend.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
+| [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | exposure | 3 | fixed |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | exposure | 3 | open |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
 | [whole-address-tells-nickname](bugs/whole-address-tells-nickname.md) | exposure | 3 | fixed |
