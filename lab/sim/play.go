@@ -125,6 +125,9 @@ func (p *player) run(ctx context.Context) error {
 		p.report()
 	}
 	p.journal.Add(p.startup)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	if p.startup.Ready == record.Never {
 		p.journal.Add(record.Note{Text: "The mesh was not ready at time 0. Try a longer warm-up.", Trouble: true})
 	}

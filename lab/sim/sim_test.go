@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -157,5 +159,14 @@ func TestSampleHasWhatEventsAndSpecialLoadsTouch(t *testing.T) {
 	}
 	if want := 300 + 1 + 3 + 10; len(sample) != want {
 		t.Errorf("%d blocks, want %d", len(sample), want)
+	}
+}
+
+func TestAnInterruptedWarmUpEndsWithItsCause(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	s := sim.New(open(t, "small.json"), sim.Options{Ideal: true, Warm: true, WatchRoutes: true})
+	if err := s.Play(ctx, t.TempDir(), sim.Script{}); !errors.Is(err, context.Canceled) {
+		t.Errorf("it ended with %v", err)
 	}
 }
