@@ -392,6 +392,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
 | [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md) | exposure | 2 | open |
 | [short-routes-locate-a-reader](bugs/short-routes-locate-a-reader.md) | exposure | 2 | open |
+| [slow-start-erases-day-keys](bugs/slow-start-erases-day-keys.md) | exposure | 2 | fixed |
 | [spare-link-outlives-revocation](bugs/spare-link-outlives-revocation.md) | exposure | 2 | fixed |
 | [swallowed-controls-move-an-entry](bugs/swallowed-controls-move-an-entry.md) | exposure | 2 | fixed |
 | [tags-that-are-not-read](bugs/tags-that-are-not-read.md) | exposure | 2 | fixed |

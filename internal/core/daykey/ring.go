@@ -76,7 +76,8 @@ func Open(loop *sched.Loop, content []byte, disk Disk, unix func() int64) (*Ring
 	}
 	r.saving.Run, r.erasing.Run = r.save, r.erase
 	if len(r.slots) > 0 {
-		loop.At(&r.erasing, loop.Now()+lookEvery)
+		// The first minute counts from the loop's first run, since a large directory can take longer than that to load.
+		loop.Wake(&sched.Task{Run: func() { loop.At(&r.erasing, loop.Now()+lookEvery) }})
 	}
 	return r, Check(content)
 }
