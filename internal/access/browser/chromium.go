@@ -32,6 +32,7 @@ var chromiumFlags = []string{
 	"--force-effective-connection-type=4G",
 	"--disk-cache-size=67108864", // it is in memory
 	"--lang=en-US", "--accept-lang=en-US,en",
+	"--hide-crash-restore-bubble", // Ctrl-C passes for a crash, and no page is kept that could be restored
 	"--no-first-run", "--no-default-browser-check", "--no-pings",
 	"--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-breakpad",
 }
