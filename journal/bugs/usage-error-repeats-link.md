@@ -6,7 +6,7 @@ A secret link that was given as one argument too many was repeated whole in the 
 
 **Found by.** A model that [did a writer's jobs from the manual](../a-writers-jobs.md).
 
-**How it showed.** `wick send a.txt b.txt LINK` printed the link.
+**How it showed.** `wick send novel.txt b.txt LINK` printed the link.
 
 **Cause.** Other errors cut a link down to its bare name, but the count of arguments did not.
 
