@@ -75,7 +75,7 @@ func TestForgerGetsNothingReadable(t *testing.T) {
 	w.check(reader.Await(w.ctx, func(s control.Status) bool { return s.Counters.Rejected > 0 }))
 	for range 3 {
 		begun := time.Now()
-		w.fetch(reader, s)
+		w.fetch(reader.Forgetful(), s)
 		t.Logf("a fetch past the forger took %v", time.Since(begun))
 	}
 	if w.knownClaim(reader, s.host) != genuine || fooled.Load() != 0 {

@@ -327,7 +327,7 @@ func TestAFollowerPassesOnTheVisitorsOfAProgram(t *testing.T) {
 		s.host = "2." + e.main
 		e.invite(first, second)
 		for range 8 {
-			w.fetch(reader, s)
+			w.fetch(reader.Forgetful(), s)
 		}
 		w.run(second, "serve", "essays", "80", s.Listener.Addr().String(), "--at", "2")
 		w.run(first, "unpublish", e.folder)
