@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
+	"lanternwick.org/wick/lab/explain"
 	"lanternwick.org/wick/lab/record"
-	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -22,7 +24,8 @@ func compareCommand() *cobra.Command {
 		Use:   "compare DIR...",
 		Short: "Simulate the workload of a real run, and fail unless their median pages agree",
 		Long: "Reads the records of a real run, and compares the median wait of its first load's pages with the simulator's.\n" +
-			"Simulated routers begin with the real ones' guards and entries. Their figure is the mean of several seeds' medians.",
+			"Simulated routers begin with the real ones' guards, entries and heralds. Their figure is the mean of several seeds' medians.\n" +
+			"Real pages are counted without the time that they lost to late or stalled machines, which the simulator does not have.",
 		Example: "  wick-lab run workloads/small.json --out out/small && wick-lab compare out/small",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
@@ -40,12 +43,19 @@ func compareCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var simulated float64
+			var all errgroup.Group
+			all.SetLimit(runtime.GOMAXPROCS(0))
+			medians, simulated := make([]float64, seeds), 0.0
 			for seed := range seeds {
-				median, err := simulateMedianPage(cmd, run, 1+seed)
-				if err != nil {
+				all.Go(func() (err error) {
+					medians[seed], err = simulateMedianPage(cmd, run, 1+seed)
 					return err
-				}
+				})
+			}
+			if err := all.Wait(); err != nil {
+				return err
+			}
+			for seed, median := range medians {
 				fmt.Fprintf(cmd.OutOrStdout(), "seed %d: %.0f ms\n", 1+seed, median)
 				simulated += median / float64(seeds)
 			}
@@ -58,7 +68,7 @@ func compareCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().Float64Var(&within, "within", 10, "the percentage of the real median by which the simulated one may differ")
-	cmd.Flags().Uint64Var(&seeds, "seeds", 2, "how many simulations to make")
+	cmd.Flags().Uint64Var(&seeds, "seeds", 4, "how many simulations to make, side by side")
 	return cmd
 }
 
@@ -81,13 +91,40 @@ func simulateMedianPage(cmd *cobra.Command, measured *record.Run, seed uint64) (
 	return medianPage(run)
 }
 
-// medianPage returns the median wait of the smallest size in the first load.
+// medianPage returns the median wait of the smallest size in the first load, on machines that are never late.
 func medianPage(run *record.Run) (ms float64, err error) {
-	if loads := run.Workload.Loads; len(loads) > 0 {
-		page := slices.MinFunc(loads[0].Sizes, func(a, b workload.Size) int { return a.Bytes - b.Bytes })
-		if median := report.Build(run).Fetches[loads[0].Name][page.Bytes].P50; median != nil {
-			return float64(*median), nil
+	history := workload.NewHistory(run.Workload)
+	pages := scoredPages(run, history)
+	explainer := explain.New(run, history, pages)
+	var waits []record.Millis
+	for _, page := range pages {
+		account := explainer.Explain(page)
+		for _, share := range account.Shares {
+			if share.Cause == explain.Lateness || share.Cause == explain.Stall {
+				account.End -= share.Time
+			}
+		}
+		if !account.Failed {
+			waits = append(waits, account.End)
 		}
 	}
-	return 0, fmt.Errorf("%s gave no median: most of the first load's pages failed, or none was scored", run.Journals[0].Header.Source)
+	slices.Sort(waits)
+	if len(waits) <= len(pages)/2 {
+		return 0, fmt.Errorf("%s gave no median: most of the first load's pages failed, or none was scored", run.Journals[0].Header.Source)
+	}
+	return float64(waits[len(pages)/2]), nil
+}
+
+func scoredPages(run *record.Run, history *workload.History) (pages []explain.Fetch) {
+	asked := run.Workload.Fetches()
+	for _, journal := range run.Journals {
+		for i, got := range journal.Fetches {
+			f := asked[got.ID]
+			smallest := slices.MinFunc(run.Workload.Loads[0].Sizes, func(a, b workload.Size) int { return a.Bytes - b.Bytes })
+			if f.Load == 0 && f.Bytes == smallest.Bytes && history.Scored(f) {
+				pages = append(pages, explain.Fetch{Fetch: f, Got: &journal.Fetches[i]})
+			}
+		}
+	}
+	return pages
 }
