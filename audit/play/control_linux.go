@@ -127,20 +127,20 @@ func (r *router) awaitCaughtUp(ctx context.Context) {
 	r.noteCensus(record.CaughtUp, nil)
 }
 
-// atRest reports whether this machine's routers agree, and serve what they hold.
-func (m *machine) atRest() bool {
+// censusesAtRest returns one of each of this machine's routers, or nil unless they agree and serve what they hold.
+func (m *machine) censusesAtRest() (all []*record.Census) {
 	var agreed map[string]record.Claim
 	for _, r := range m.routers {
 		c, err := r.census(record.Final, nil)
 		if err != nil || agreed != nil && !maps.Equal(agreed, c.Claims) {
-			return false
+			return nil
 		}
-		agreed = c.Claims
+		agreed, all = c.Claims, append(all, c)
 		for _, b := range c.Own {
 			if !b.Superseded && (!b.Saved || !b.Reachable) {
-				return false
+				return nil
 			}
 		}
 	}
-	return true
+	return all
 }

@@ -285,11 +285,19 @@ func (m *machine) finish(ctx context.Context) error {
 		return err
 	}
 	// One machine sees every router, and so need not wait out the time.
-	for m.clock.now() < drained+calm && ctx.Err() == nil && (len(m.Hosts) > 1 || !m.atRest()) {
+	var rest []*record.Census
+	for rest == nil && m.clock.now() < drained+calm && ctx.Err() == nil {
 		time.Sleep(time.Second)
+		if len(m.Hosts) == 1 {
+			rest = m.censusesAtRest()
+		}
 	}
-	for _, r := range m.routers {
-		r.noteCensus(record.Final, nil)
+	for i, r := range m.routers {
+		if rest != nil { // a later one might meet a lapse, and be judged before its time
+			m.record.Add(record.Entry{Census: rest[i]})
+		} else {
+			r.noteCensus(record.Final, nil)
+		}
 		r.noteInboxes()
 		if err := r.noteTraces(); err != nil {
 			return err
