@@ -13,6 +13,7 @@ import (
 
 	"lanternwick.org/wick/lab/explain"
 	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -58,6 +59,9 @@ func compareCommand() *cobra.Command {
 			for seed, median := range medians {
 				fmt.Fprintf(cmd.OutOrStdout(), "seed %d: %.0f ms\n", 1+seed, median)
 				simulated += median / float64(seeds)
+			}
+			if raw := report.Build(run).Fetches[run.Workload.Loads[0].Name][pageBytes(run)].P50; raw != nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "real, with its machines' lateness: %d ms\n", *raw)
 			}
 			off := 100 * (simulated/measured - 1)
 			fmt.Fprintf(cmd.OutOrStdout(), "median page: real %.0f ms, simulated %.0f ms (%+.1f%%)\n", measured, simulated, off)
@@ -120,11 +124,14 @@ func scoredPages(run *record.Run, history *workload.History) (pages []explain.Fe
 	for _, journal := range run.Journals {
 		for i, got := range journal.Fetches {
 			f := asked[got.ID]
-			smallest := slices.MinFunc(run.Workload.Loads[0].Sizes, func(a, b workload.Size) int { return a.Bytes - b.Bytes })
-			if f.Load == 0 && f.Bytes == smallest.Bytes && history.Scored(f) {
+			if f.Load == 0 && f.Bytes == pageBytes(run) && history.Scored(f) {
 				pages = append(pages, explain.Fetch{Fetch: f, Got: &journal.Fetches[i]})
 			}
 		}
 	}
 	return pages
+}
+
+func pageBytes(run *record.Run) int {
+	return slices.MinFunc(run.Workload.Loads[0].Sizes, func(a, b workload.Size) int { return a.Bytes - b.Bytes }).Bytes
 }
