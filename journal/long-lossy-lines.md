@@ -17,3 +17,7 @@ The last two rows had unlisted blocks among the public ones.
 
 **Limits.** Only paths with a round trip of 400 ms get copies, since [shorter ones gain little](tunnel-congestion.md#no-forward-error-correction). New payloads get them from 1% of loss.
 Such a path then sends twice the bytes until it is half full, unless either friend is thrifty. Parity packets would cost less, but need a new frame, and were not built. Nor was delivery out of order, which would end the stalls of other flows only.
+
+**Real routers.** Sixteen copies of the plan ran at once on 32 cores, three times for each commit, in turn. Routers waited 7 to 12 times as long as they ran.
+The slowest request after the return took 28.6, 29.2 and 27.6 s in each batch's median run before, and 25.4, 20.0 and 19.2 s after. All three batches had late answers before, and the first did after.
+But the worst request of all rose from 34.9 to 41.9 s. That was in the burst of the router behind the lossy link, which the audit does not judge until that router has caught up. It was not traced. One slow probe can raise a reader's timeout to 18 s, which may be why.

@@ -107,3 +107,24 @@ A model that had not made the change confirmed the cause: on 0.3.1 alone, a stop
 
 Ten more runs of that plan, on crowded cores, failed once, with two resets at a reader that is never upgraded. The first came 4 s after its holder was cut off. [A reader of 0.3.1 does not wait](bugs/slow-holder-is-taken-for-lost.md) once another holder has answered differently, so that breach of **patient** is now expected too.
 The second was a 502, 5.7 s into a request for a file that an upgraded follower had opened and then deleted. A first change excused that as well. A second model found that it was not shown to be the reader's doing, and that the change excused about 345 of 485 planted 502s. It was taken back, so that reset is unexplained, and can still fail the plan.
+
+## Margins, and not only verdicts
+
+The audit's short plans were played again and again, and each test of whole routers in virtual time about 30 times. The machine was crowded, so real routers waited 4 to 40 times as long as they ran.
+
+| What failed, or nearly | Cause | Change |
+| --- | --- | --- |
+| The plan `return` | [A long, lossy tunnel was nearly always stalled](long-lossy-lines.md) | It sends payloads twice |
+| The plan `overload`: pages had no byte for up to 33 s after their holder had the request | Downloads without a length filled the leg's window, and crawled at a far link | Only answers of its own class or a shorter one count against an answer. Two of three runs then had no such wait over 7 s |
+| The third of those runs, with 24 s | Other pages filled the window, and the late ones go newest first | An answer that has waited for 8 s sends a tiny record, twice a second at most for each leg |
+| **alone**, once | A starved router kept its tunnels up, and served its own member | It sends no hello to its own sites unless it has heard a friend in the last 0.9 s |
+| **standing**, once | The audit stopped waiting on one census, and judged a later one | It judges the first |
+| A revoked reader's reset, once | [The inner gate stopped its repetition](bugs/revoked-reader-misses-its-reset.md) | The gate waits |
+| `e2e.TestAReaderWaitsForAFollowerThatIsBusyCopying`, 1 of 32 | Its download of 4 MiB waited behind all the copy's pieces of that size, for 100 s or more in 10 of those runs | The test's is shorter, and it checks that the copy is unfinished. A reader's download of that size can still wait so |
+| `wick-lab compare` | [Chance, and late machines](true-lab.md#a-steadier-comparison) | It matches more of the real run |
+
+A model of `overload` in virtual time never showed its fault in 12 seeds, so both causes come from real records and from reading. Each has a test in `session` that shows it alone.
+
+A package that timed out printed no stacks. `go test -json` puts them down to the last test that spoke, and `skips` dropped them when that test had passed.
+
+One test that chained two rekeys on different routers lost its second in 1 of 20 runs. It had been split before anybody traced it, and its first form is lost.

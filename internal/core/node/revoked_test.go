@@ -41,6 +41,7 @@ func TestARevokedLinksHelloGoesNoFurtherThanAHerald(t *testing.T) {
 	usual := reader.follow(numberedLink(block, 1), 1).from(owner, promised)
 	owner.hold(linked(holding, []byte{1, 2}, 3))
 	former.follow(numberedLink(block, 2), 1).from(owner, promised) // so it has had an inner gate's key
+	m.run(time.Second)                                             // until the holder knows that stream to be over
 	owner.hold(linked(holding, []byte{1}, 2, 3))
 
 	passed = 0
@@ -151,5 +152,31 @@ func TestAnotherHoldersInnerGateConvictsNoGuard(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAReaderThatMissesTheResetOfItsRevokedLinkIsToldAgain(t *testing.T) {
+	t.Parallel()
+	passed := 0
+	m := learning(t, 12, 1, func(_ *router, f door.Fact) {
+		if f.Kind == door.GuardVisit {
+			passed++
+		}
+	}).start()
+	owner, reader, holding := m.routers[0], m.routers[6], m.holding(m.secret(), 1, 2)
+	block := owner.hold(linked(holding, []byte{1, 2}))
+	download := reader.follow(numberedLink(block, 2), 8<<10)
+	m.must("it begins", promised, func() bool { return download.body.Len() > 0 })
+	reader.paused = true
+	m.run(3 * time.Second)
+	owner.hold(linked(holding, []byte{1}, 2))
+	reader.resume()
+	m.must("it ends", promised, download.done)
+
+	m.run(promised)
+	passed = 0
+	reader.follow(numberedLink(block, 2), 1)
+	if m.run(5 * time.Second); passed > 0 {
+		t.Errorf("%d later hellos reached the guard", passed)
 	}
 }

@@ -1,11 +1,13 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/keylist"
 	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/sched"
 )
 
 // Openers take so long to make that their gate lets only a few through at once.
@@ -27,12 +29,51 @@ type gating struct {
 	openers map[claim.Link]keylist.Opener
 }
 
+// parting is the links that were revoked while they had streams. A reset may be lost, and only the holder
+// can repeat it, so the gate lets their hellos through for a little longer. The holder serves none of those.
+type parting struct {
+	parted      []claim.Pass
+	partedUntil time.Duration
+}
+
+func (b *block) cutOff(admits func(claim.Link) bool) {
+	cut := b.o.Sessions.Review(b.holder.Block, admits)
+	if len(cut) > 0 {
+		b.parting = parting{append(b.parted, cut...), b.o.loop.Now() + linger}
+	}
+}
+
+// endParting returns when to look again.
+func (b *block) endParting() time.Duration {
+	if b.o.loop.Now() < b.partedUntil {
+		return b.partedUntil
+	}
+	if b.parted != nil {
+		b.parted, b.gated = nil, false
+	}
+	return sched.Never
+}
+
+// gatedLinks returns the passes that the gate lets through, and those that it stops.
+func (b *block) gatedLinks() (passes, revoked []claim.Pass) {
+	passes = slices.Clip(b.Passes)
+	for _, pass := range b.Revoked {
+		if slices.Contains(b.parted, pass) {
+			passes = append(passes, pass)
+		} else {
+			revoked = append(revoked, pass)
+		}
+	}
+	return passes, revoked
+}
+
 // gate brings the inner gate up to date, and reports whether it is. If not, the block will be woken.
 func (b *block) gate() bool {
 	if b.gated {
 		return true
 	}
-	if len(b.Revoked) == 0 || b.Secret == (claim.Secret{}) || len(b.Passes) >= keylist.MaxLinks {
+	passes, revoked := b.gatedLinks()
+	if len(revoked) == 0 || b.Secret == (claim.Secret{}) || len(passes) >= keylist.MaxLinks {
 		b.gating = gating{gated: true}
 		return true
 	}
@@ -40,7 +81,7 @@ func (b *block) gate() bool {
 		b.openers = map[claim.Link]keylist.Opener{}
 	}
 	var openers []keylist.Opener
-	for _, pass := range append([]claim.Pass{b.holder.Probe}, b.Passes...) {
+	for _, pass := range append([]claim.Pass{b.holder.Probe}, passes...) {
 		link := claim.Link{Secret: b.Secret, Pass: pass}
 		if _, made := b.openers[link]; !made {
 			turn := b.o.openers.Pass(&b.task)
@@ -51,7 +92,7 @@ func (b *block) gate() bool {
 		}
 		openers = append(openers, b.openers[link])
 	}
-	key := keylist.NewKey(b.Key, b.Revoked)
+	key := keylist.NewKey(b.Key, revoked)
 	b.inner = innerGate{key, string(key.List(b.Key, b.Secret, leg.GateKey, openers)), string(key.List(b.Key, b.Secret, leg.BlindKey, openers))}
 	b.gated = true
 	return true

@@ -89,6 +89,7 @@ func (b *block) tether() time.Duration {
 	if now < b.fallBackUntil {
 		next = b.fallBackUntil
 	}
+	next = min(next, b.endParting())
 	gated := b.gate()
 	if !gated {
 		return next
