@@ -76,7 +76,7 @@ func (a *app) chooseInbox(typed string, name *string, said home.InboxLimits) (se
 	wanted, _ := naming.Clean("site", *name) // a bad name fails the claim
 	var before home.Inbox
 	for _, b := range state.Blocks {
-		for _, s := range slices.Concat(b.Services, b.Paused) {
+		for _, s := range b.AllServices() {
 			switch same := s.IsInbox() && sameFolder(string(s.Inbox.Folder), path); {
 			case same && *name != "" && wanted != b.Name:
 				return service, fmt.Errorf("%s is already the inbox %s: choose another folder", printable(path), b.Name)
@@ -130,7 +130,7 @@ func (a *app) checkReceivable(state *home.State, path string) error {
 		}
 	}
 	for _, b := range state.Blocks {
-		if slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return within(path, s.Folder) || within(s.Folder, path) }) {
+		if slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return within(path, s.Folder) || within(s.Folder, path) }) {
 			return fmt.Errorf("%s overlaps what %s publishes, whose readers would get what you are sent", printable(path), b.Name)
 		}
 	}
@@ -140,7 +140,7 @@ func (a *app) checkReceivable(state *home.State, path string) error {
 // checkNoInbox refuses a folder that is to be served, if that would serve what an inbox receives.
 func checkNoInbox(state *home.State, path string) error {
 	for _, b := range state.Blocks {
-		for _, s := range slices.Concat(b.Services, b.Paused) {
+		for _, s := range b.AllServices() {
 			if received := string(s.Inbox.Folder); s.IsInbox() && (within(received, path) || within(path, received)) {
 				return fmt.Errorf("%s overlaps the inbox %s, whose files are only for you", printable(path), b.Name)
 			}

@@ -111,7 +111,7 @@ func (a *app) prepareCopy(state *home.State, name, folder string) error {
 		}
 	}
 	for _, b := range state.Blocks {
-		if b.Name != name && slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return overlaps(s.Folder) }) {
+		if b.Name != name && slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return overlaps(s.Folder) }) {
 			return fmt.Errorf("%s overlaps what %s publishes: choose another folder", folder, b.Name)
 		}
 	}

@@ -136,7 +136,7 @@ func soundOut(state *home.State, path string) {
 	locate(path)
 	var all sync.WaitGroup
 	for _, b := range state.Blocks {
-		for _, s := range slices.Concat(b.Services, b.Paused) {
+		for _, s := range b.AllServices() {
 			all.Go(func() { locateWithin(s.Folder+string(s.Inbox.Folder), awakeTime) })
 		}
 	}

@@ -148,7 +148,7 @@ func unpublishCommand(a *app) *cobra.Command {
 func unpublish(state *home.State, path, target string) (name, outer string) {
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
-		for _, s := range slices.Concat(b.Services, b.Paused) {
+		for _, s := range b.AllServices() {
 			if s.Target == "" && sameFolder(s.Source(), path) || s.Target != "" && s.Target == target {
 				b.Unpublish(s)
 				name = b.Name
@@ -171,7 +171,7 @@ func blockMeant(state *home.State, typed string) *home.Block {
 }
 
 func unpublishFiles(b *home.Block) (found bool) {
-	for _, s := range slices.Concat(b.Services, b.Paused) {
+	for _, s := range b.AllServices() {
 		if s.Target == "" {
 			b.Unpublish(s)
 			found = true
@@ -201,7 +201,7 @@ func (c *claiming) nameAfter(service home.Service) (string, error) {
 // for something else would get this too. It also returns the folder's own name, if that is taken.
 func blockFor(owner home.Owner, service home.Service) (name, taken string) {
 	for _, b := range owner.State.Blocks {
-		if b.Standing != home.GivenUp && slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool {
+		if b.Standing != home.GivenUp && slices.ContainsFunc(b.AllServices(), func(s home.Service) bool {
 			return s.SamePort(service) && s.Source() == service.Source() && s.OneFile == service.OneFile
 		}) {
 			return b.Name, ""

@@ -108,7 +108,7 @@ func (a *app) printRestored(restored []backup.Restored) error {
 
 // sayMissing names a restored block's folders that are not on this machine, and the command that names another.
 func (a *app) sayMissing(b *home.Block) {
-	for _, service := range slices.Concat(b.Services, b.Paused) {
+	for _, service := range b.AllServices() {
 		if service.Target != "" || locate(service.Source()).err == nil {
 			continue
 		}

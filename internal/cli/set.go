@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -131,7 +130,7 @@ func reloadCommand(a *app) *cobra.Command {
 // refusePublished fails if the router would listen on a port that a block publishes.
 func refusePublished(s *home.State, settings config.Config, forwards ...home.Forward) error {
 	for _, b := range s.Blocks {
-		for _, service := range slices.Concat(b.Services, b.Paused) {
+		for _, service := range b.AllServices() {
 			if program.CheckNotRouters(service, settings, forwards...) != nil {
 				return fmt.Errorf("%s publishes %s, so its visitors would reach the router itself: choose another port, or first run \"wick unserve %s %d\"",
 					b.Name, service.Target, naming.Quote(b.Name), service.Port)

@@ -91,7 +91,7 @@ func takeUp(dir *home.Dir, service *home.Service) error {
 	}
 	same := func(s home.Service) bool { return s.Folder != "" && sameFolder(s.Folder, service.Folder) }
 	service.Listed = !slices.ContainsFunc(state.Blocks, func(b home.Block) bool {
-		return slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return !s.Listed && same(s) })
+		return slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return !s.Listed && same(s) })
 	})
 	published := state.Folders()
 	if at := slices.IndexFunc(published, func(s home.Service) bool { return s.Folder == service.Folder }); at >= 0 {

@@ -42,7 +42,7 @@ func openInbox(owner home.Owner, b *home.Block, inbox home.Service) error {
 	if err := owner.State.CheckFirst(b); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return s.SamePort(inbox) && !s.IsInbox() }) {
+	if slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return s.SamePort(inbox) && !s.IsInbox() }) {
 		return fmt.Errorf("%s is a site, and an inbox would take its place: choose another name, or first run \"wick unpublish %s\"", b.Name, naming.Quote(b.Name))
 	}
 	if b.InboxKeys != (home.InboxKeys{}) {

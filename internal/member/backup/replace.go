@@ -46,8 +46,8 @@ func lostOf(was, now *home.Block, sameRouter bool) (lost, ended []string) {
 		lost = append(lost, "a newer claim on "+name)
 	}
 	// A block that comes back from paper has a newer claim, and no ports.
-	for _, service := range slices.Concat(was.Services, was.Paused) {
-		if (!sameRouter || now.Claim != was.Claim) && !slices.ContainsFunc(slices.Concat(now.Services, now.Paused), service.SamePort) {
+	for _, service := range was.AllServices() {
+		if (!sameRouter || now.Claim != was.Claim) && !slices.ContainsFunc(now.AllServices(), service.SamePort) {
 			lost = append(lost, fmt.Sprintf("port %d of %s", service.Port, name))
 		}
 	}

@@ -66,6 +66,9 @@ func (b *Block) Verify(network claim.Network) error {
 	return b.check()
 }
 
+// AllServices returns a new list of the published services, and then the paused ones.
+func (b *Block) AllServices() []Service { return slices.Concat(b.Services, b.Paused) }
+
 func (b *Block) check() error {
 	if b.Standing != Held && b.Standing != Superseded && b.Standing != GivenUp {
 		return fmt.Errorf("site %q has the unknown standing %q", b.Name, b.Standing)
@@ -73,7 +76,7 @@ func (b *Block) check() error {
 	if b.Legs < 0 || b.Legs > MaxLegs {
 		return fmt.Errorf("site %q has %d legs, not 0 to %d", b.Name, b.Legs, MaxLegs)
 	}
-	for _, s := range slices.Concat(b.Services, b.Paused) {
+	for _, s := range b.AllServices() {
 		if s.malformed() {
 			return fmt.Errorf("site %q has a malformed service on port %d", b.Name, s.Port)
 		}

@@ -2,7 +2,6 @@ package home
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -94,7 +93,7 @@ func (s *State) recallClosings(mesh Mesh) (news bool) {
 			}
 			return withdrawn[n]
 		}
-		for _, service := range slices.Concat(b.Services, b.Paused) {
+		for _, service := range b.AllServices() {
 			for _, list := range []bool{false, true} {
 				if r := b.seriesOf(service, s.Following(b.Address), list); r != nil {
 					for _, block := range owedByBlock(grants, b.Address) {

@@ -25,7 +25,7 @@ func (b *Block) Hide() { b.Legs, b.AllGuards = DefaultLegs, false }
 
 // Resume publishes every paused service, reader's link and invitation.
 func (b *Block) Resume() {
-	b.Services, b.Paused = slices.Concat(b.Services, b.Paused), nil
+	b.Services, b.Paused = b.AllServices(), nil
 	for i := range b.Links.Readers {
 		b.Links.Readers[i].Paused = false
 	}
@@ -120,8 +120,8 @@ func (o Owner) AddBlock(other Block) *Block {
 		tagKey = cmp.Or(tagKey, other.Links.KeptTagKey)
 	}
 	b.Links.KeptTagKey, b.InboxKeys = tagKey, cmp.Or(b.InboxKeys, other.InboxKeys)
-	for _, service := range slices.Concat(other.Services, other.Paused) {
-		if !slices.ContainsFunc(slices.Concat(b.Services, b.Paused), service.SamePort) {
+	for _, service := range other.AllServices() {
+		if !slices.ContainsFunc(b.AllServices(), service.SamePort) {
 			b.Paused = append(b.Paused, service)
 		}
 	}

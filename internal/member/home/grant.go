@@ -211,7 +211,7 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 	if !b.StayDark {
 		add(Grant{id: b.exposureID(CutOff), within: block, what: "serving while cut off, so it has --stay-dark", stays: true, stayDark: true}, func(b *Block) { b.StayDark = true })
 	}
-	for _, service := range slices.Concat(b.Services, b.Paused) {
+	for _, service := range b.AllServices() {
 		if f != nil && slices.Contains(f.Copies(), service) {
 			continue
 		}

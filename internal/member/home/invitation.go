@@ -42,7 +42,7 @@ func (s *State) Invite(name string, expires time.Time) (Invitation, error) {
 
 // Accept makes a friend of an inviter, and returns their name, which is the wanted one if that is free.
 func (s *State) Accept(wanted string, key Key, addresses []string, secret Key, expires time.Time) (string, error) {
-	name := naming.Unused(wanted, func(name string) bool { return s.Friend(name) != nil || s.Invitation(name) != nil })
+	name := s.unusedFriendName(wanted)
 	if known := s.friendWith(key); known != nil {
 		name = known.Name
 	}
@@ -51,6 +51,10 @@ func (s *State) Accept(wanted string, key Key, addresses []string, secret Key, e
 	}
 	_, err := s.addInvitation(Invitation{Name: name, Secret: secret, Expires: expires, Received: true})
 	return name, err
+}
+
+func (s *State) unusedFriendName(wanted string) string {
+	return naming.Unused(wanted, func(name string) bool { return s.Friend(name) != nil || s.Invitation(name) != nil })
 }
 
 func (s *State) addInvitation(i Invitation) (_ Invitation, err error) {

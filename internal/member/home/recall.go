@@ -227,7 +227,7 @@ func (r *recollection) takeFriend(item sealed.Item) {
 	if json.Unmarshal([]byte(item.Data[copy(key[:], item.Data):]), &details) != nil || r.friendWith(key) != nil {
 		return
 	}
-	name := naming.Unused(item.Name, func(name string) bool { return r.Friend(name) != nil || r.Invitation(name) != nil })
+	name := r.unusedFriendName(item.Name)
 	if err := r.AddFriend(name, key, details.Addresses); err != nil {
 		r.remark(Remark{Text: fmt.Sprintf("The friend %s has not returned, since %v.", item.Name, err)})
 		return
@@ -249,7 +249,7 @@ func (r *recollection) takePort(b *Block, item sealed.Item) {
 			*open = !r.ended(at)
 		}
 	}
-	switch here := find(slices.Concat(b.Services, b.Paused), func(s *Service) bool { return s.SamePort(service) }); {
+	switch here := find(b.AllServices(), func(s *Service) bool { return s.SamePort(service) }); {
 	case here == nil:
 		b.Paused = append(b.Paused, service)
 	case serviceID(b.Address, *here) != serviceID(b.Address, service):

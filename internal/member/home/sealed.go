@@ -27,7 +27,7 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 		add := func(kind sealed.Kind, ending claim.Address, name, data string) {
 			items = append(items, sealed.Item{Kind: kind, Block: b.Address, Ending: ending, Within: within, Name: name, Data: data})
 		}
-		for _, service := range slices.Concat(b.Services, b.Paused) {
+		for _, service := range b.AllServices() {
 			if id := serviceID(b.Address, service); s.Granted[id] != (Notice{}) { // a follower's copy has none
 				text, _ := json.Marshal(service) // state.json has it
 				add(sealed.Port, ending(id), string(text), openingEndings(service, id, ending))

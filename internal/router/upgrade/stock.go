@@ -108,7 +108,7 @@ func tidyStocks(dir string, state *home.State, imported func(claim.Address) bool
 	wanted := map[string]bool{}
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
-		for _, s := range slices.Concat(b.Services, b.Paused) {
+		for _, s := range b.AllServices() {
 			wanted[stockName(b, s)] = s.Folder != "" && !imported(b.Address)
 		}
 	}

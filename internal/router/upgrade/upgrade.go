@@ -58,7 +58,7 @@ func First(dir string, b *home.Block, offered []home.Folder) (*Site, error) {
 	}
 	main, found := all[b.Address.Host()]
 	site, run, listed := siteOf(main), newRun(), map[home.Port]bool{}
-	for _, s := range slices.Concat(b.Services, b.Paused) {
+	for _, s := range b.AllServices() {
 		had, err := readStock(dir, b, s)
 		if err != nil {
 			return nil, err
