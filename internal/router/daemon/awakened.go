@@ -17,7 +17,7 @@ func (d *Daemon) keepResting() {
 		if d.problems.note("awakened", err) != nil {
 			wait = diskRetry
 		}
-		if !newSignal().pause(d.running, wait) {
+		if !sleep(d.running, wait) {
 			return
 		}
 	}

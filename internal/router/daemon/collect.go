@@ -42,7 +42,7 @@ func (d *Daemon) keepCollecting(s *service, block claim.Address) {
 	folder, collecting := d.inboxes.folder(s.Inbox.Folder), map[string]context.CancelFunc{}
 	own := d.inboxes.spool(s.Inbox.Folder)
 	d.workers.Go(func() { d.collectOwn(s, own) })
-	for settled, more := (time.Time{}), true; more; more = newSignal().pause(s.published, collectSoon) {
+	for settled, more := (time.Time{}), true; more; more = sleep(s.published, collectSoon) {
 		if time.Since(settled) > collectEvery {
 			_ = folder.Settle() // the status tells what is wrong with it
 			own.Expire()
@@ -85,7 +85,7 @@ func (d *Daemon) collectFrom(meeting context.Context, s *service, name string, w
 			result, err := collector.Collect(meeting, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms, false)
 			d.problems.keep(problem, problemOf(result, name, err))
 		}
-		more = newSignal().pause(meeting, wait/2+rand.N(wait))
+		more = sleep(meeting, wait/2+rand.N(wait))
 	}
 }
 
@@ -127,7 +127,7 @@ func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (contr
 
 // awaitSpool keeps dialling, since a follower that has just started is heard from before it can be reached.
 func (d *Daemon) awaitSpool(ctx context.Context, block claim.Address, follower string) (net.Conn, error) {
-	for began, more := time.Now(), true; more; more = time.Since(began) <= keeperWait && newSignal().pause(ctx, askAgain) {
+	for began, more := time.Now(), true; more; more = time.Since(began) <= keeperWait && sleep(ctx, askAgain) {
 		if dial := d.spoolsOf(block)[follower]; dial != nil {
 			if conn, err := dial(ctx); err == nil {
 				return conn, nil

@@ -40,7 +40,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 	found := health{}
 	for p, s := range services {
 		err := cmp.Or(program.CheckNotRouters(s.Service, config, forwards...), outcome(ctx, checks[p]))
-		state := control.Service{Port: s.Port, UDP: s.UDP, Address: claim.HostNumber(s.Host), Source: s.Source(), Inbox: s.IsInbox() && s.receiver.standIn == nil, Trouble: s.troubleOf(err)}
+		state := control.Service{Port: s.Port, UDP: s.UDP, Address: claim.HostNumber(s.Host), Source: s.Source(), Inbox: s.IsInbox() && s.receiver.followed == nil, Trouble: s.troubleOf(err)}
 		if page, ok := errors.AsType[*serve.PrivatePageError](err); ok {
 			state.Detail = page.Path
 		} else if state.Trouble == control.GivesAway {

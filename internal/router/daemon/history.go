@@ -58,8 +58,10 @@ func (f publishedFolder) awaitFollowers(ctx context.Context) {
 	defer cancel()
 	_ = f.files.Scan(ctx) // a folder that cannot be read has no changes
 	lags := func(h control.Holder) bool { return h.IsUp() && !h.InStep }
-	for more := true; more; {
-		more = slices.ContainsFunc(f.site.Followers(ctx), lags) && newSignal().pause(ctx, askAgain)
+	for slices.ContainsFunc(f.site.Followers(ctx), lags) {
+		if !sleep(ctx, askAgain) {
+			return
+		}
 	}
 }
 
@@ -82,7 +84,7 @@ func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keeper
 		}
 	}
 	for began := time.Now(); len(found.Absent) > 0 && len(f.keepers()) == 0 && time.Since(began) < keeperWait; {
-		if !newSignal().pause(ctx, askAgain) {
+		if !sleep(ctx, askAgain) {
 			return found, ctx.Err()
 		}
 	}
@@ -112,7 +114,7 @@ func (d *Daemon) DialKeeper(ctx context.Context, path, name string) (net.Conn, e
 				return conn, nil
 			}
 		}
-		if !newSignal().pause(ctx, askAgain) {
+		if !sleep(ctx, askAgain) {
 			break
 		}
 	}
@@ -133,7 +135,7 @@ func (d *Daemon) Mending(ctx context.Context, path string) (m control.Mending, _
 		} else if time.Since(began) > hashWait && !slices.ContainsFunc(f.files.Away(), filling) {
 			err = nil
 			break
-		} else if !newSignal().pause(ctx, askAgain) {
+		} else if !sleep(ctx, askAgain) {
 			return m, ctx.Err()
 		}
 	}

@@ -168,8 +168,8 @@ func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bo
 	p := d.servedAt(port{block, service})
 	if own := d.services[p]; own != nil && own.site != nil {
 		return !own.site.Serves(d.blocks[block], own.At(), d.versionOf)
-	} else if own != nil && own.receiver != nil && own.receiver.standIn != nil {
-		return !own.receiver.standIn.TakesDeliveries()
+	} else if own != nil && own.receiver != nil && own.receiver.followed != nil {
+		return !own.receiver.followed.TakesDeliveries()
 	}
 	return d.state.Following(block) != nil && d.handlerAt(p) == nil
 }

@@ -32,7 +32,7 @@ func (s *inboxStores) spool(path home.Path) *inbox.Spool {
 // A receiver is the part of a service that takes deliveries.
 type receiver struct {
 	inbox.Handler
-	standIn *holders.Site // if the router only follows the inbox
+	followed *holders.Site // if the router only follows the inbox
 }
 
 // servicesOf returns what a block publishes here. A follower takes deliveries unless its member has used that port. It runs under the lock.
@@ -49,7 +49,7 @@ func (d *Daemon) servicesOf(b *home.Block) []home.Service {
 func (d *Daemon) inboxService(b *home.Block, wanted home.Service, old *service) *service {
 	r := &receiver{Handler: inbox.Handler{Terms: inbox.Terms{InboxLimits: wanted.Inbox.InboxLimits}}}
 	if f := d.state.Following(b.Address); !slices.Contains(b.Services, wanted) {
-		r.Store, r.Terms.SealingKey, r.standIn = d.inboxes.spool(f.Folder), f.Offer.Inbox.Key, d.sites[b.Address].Site
+		r.Store, r.Terms.SealingKey, r.followed = d.inboxes.spool(f.Folder), f.Offer.Inbox.Key, d.sites[b.Address].Site
 	} else {
 		r.Store, r.Terms.InboxKeys = d.inboxes.folder(wanted.Inbox.Folder), b.InboxKeys
 	}
@@ -58,7 +58,7 @@ func (d *Daemon) inboxService(b *home.Block, wanted home.Service, old *service) 
 	}
 	s := &service{Service: wanted, receiver: r}
 	s.published, s.withdraw = context.WithCancel(d.running)
-	if r.standIn == nil {
+	if r.followed == nil {
 		d.workers.Go(func() { d.keepCollecting(s, b.Address) })
 	}
 	return s
@@ -76,8 +76,8 @@ func (r *receiver) check() error {
 func (r *receiver) present() error {
 	if r.Terms.SealingKey == (home.SealingKey{}) {
 		return errNoSealingKey
-	} else if r.standIn != nil && r.standIn.Loaded() {
-		return r.standIn.CheckFolder()
+	} else if r.followed != nil && r.followed.Loaded() {
+		return r.followed.CheckFolder()
 	}
 	return nil
 }

@@ -20,6 +20,9 @@ func (s signal) raise() {
 	}
 }
 
+// sleep waits for d, and reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool { return signal(nil).pause(ctx, d) }
+
 // pause waits for d or the signal, and reports false if ctx ended first.
 func (s signal) pause(ctx context.Context, d time.Duration) bool {
 	var elapsed <-chan time.Time

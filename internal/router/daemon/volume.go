@@ -97,7 +97,7 @@ func (d *Daemon) keepVolume() {
 	for wait := monthCheck; d.volume.wake.pause(d.running, wait); {
 		wait = min(monthCheck, retryAfter(d.saveVolume(false)))
 		// At gigabit speeds steps pass faster than a disk should be asked to sync.
-		if !newSignal().pause(d.running, 100*time.Millisecond) {
+		if !sleep(d.running, 100*time.Millisecond) {
 			return
 		}
 	}

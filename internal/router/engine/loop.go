@@ -1,16 +1,14 @@
 package engine
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/router/udp"
 )
-
-const never = time.Duration(math.MaxInt64)
 
 // Now is the node's time.
 func (e *Engine) Now() time.Duration { return time.Since(e.started) }
@@ -49,7 +47,7 @@ func (e *Engine) turn(batch []udp.Datagram, rang bool) {
 			e.contention.note(now, e.admission.lateness.Mean())
 		}
 		if rang {
-			e.alarmAt = never
+			e.alarmAt = sched.Never
 		}
 		// A patient datagram is late only by as much as what woke us.
 		unread := time.Duration(0)

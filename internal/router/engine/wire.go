@@ -3,6 +3,7 @@ package engine
 import (
 	"net/netip"
 
+	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/router/udp"
 )
 
@@ -32,7 +33,7 @@ func (e *Engine) CountSent(datagram []byte) { e.counts.Sent.add(datagram) }
 func (e *Engine) Bind(socket udp.Socket) error {
 	e.mu.Lock()
 	old := e.wire.Socket
-	e.wire.Socket, e.alarmAt = socket, never
+	e.wire.Socket, e.alarmAt = socket, sched.Never
 	e.node.Tunnels().SetPort(e.Now(), socket.Addr().Port(), netip.AddrPort{})
 	e.flush(e.Now())
 	e.mu.Unlock()
