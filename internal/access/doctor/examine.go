@@ -174,7 +174,7 @@ func whySilent(err error, settings config.Config, depth Depth) []Finding {
 // checkAddresses notices that the machine has lost an address since the router began to listen there.
 func checkAddresses(status control.Status) (findings []Finding) {
 	for _, port := range []struct{ setting, address string }{{"listen", status.Listen}, {"proxy", status.Proxy}} {
-		if port.address != "" && !config.OwnAddress(port.address) {
+		if port.address != "" && !config.CanBindHost(port.address) {
 			findings = append(findings, Finding{
 				Router, true, fmt.Sprintf("Nothing can reach the router at %s.", port.address),
 				"The cause is that " + config.WhyCannotListen(port.address, nil, "wick set "+port.setting+" %s") + ".",

@@ -188,5 +188,5 @@ func addressesOf(target string) []netip.AddrPort {
 func isOwn(ip netip.Addr) bool {
 	listed, _ := net.InterfaceAddrs() // a sandbox may hide them
 	return ip.IsLoopback() || slices.ContainsFunc(listed, func(a net.Addr) bool { return strings.HasPrefix(a.String(), ip.String()+"/") }) ||
-		config.OwnAddress(netip.AddrPortFrom(ip, 0).String())
+		config.CanBindHost(netip.AddrPortFrom(ip, 0).String())
 }

@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
-	"net/netip"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -136,46 +133,6 @@ func explainTOML(path string, text []byte, err error) error {
 		return fmt.Errorf("%s, line %d: %s in %#q; write it once, like this: %s = %s", path, number, cause, line, s.Name, s.Example)
 	}
 	return fmt.Errorf("%s, line %d: %s in %#q; a line is NAME = VALUE, or a comment after #", path, number, cause, line)
-}
-
-// CleanListen checks an address to listen on. A port alone means that port on defaultHost.
-func CleanListen(address, defaultHost string) (string, error) {
-	address = strings.ToLower(strings.TrimSpace(address))
-	if _, err := strconv.ParseUint(address, 10, 32); err == nil {
-		address = net.JoinHostPort(defaultHost, address)
-	}
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return "", fmt.Errorf("%q is not HOST:PORT, such as 127.0.0.1:8080", address)
-	}
-	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
-		return "", fmt.Errorf("%q needs a port from 1 to 65535", address)
-	}
-	if host == "localhost" {
-		host = loopback
-	}
-	if _, err := netip.ParseAddr(host); err != nil && host != "" {
-		return "", fmt.Errorf("%q needs one of this machine's IP addresses before the port", address)
-	}
-	return net.JoinHostPort(host, port), nil
-}
-
-const loopback = "127.0.0.1"
-
-// IsLoopback reports whether only this machine can reach a HOST:PORT.
-func IsLoopback(address string) bool {
-	parsed, err := netip.ParseAddrPort(address)
-	return err == nil && parsed.Addr().IsLoopback()
-}
-
-// cleanLocal opens a port to other machines only if the member spells out a host.
-func cleanLocal(address *string) (err error) {
-	if text := strings.TrimSpace(*address); text == "" || strings.EqualFold(text, "off") {
-		*address = ""
-		return nil
-	}
-	*address, err = CleanListen(strings.TrimPrefix(strings.TrimSpace(*address), ":"), loopback)
-	return err
 }
 
 func cleanPublic(addresses []string) (err error) {
