@@ -35,11 +35,8 @@ func dropHopByHop(header http.Header, keep ...string) {
 	}
 }
 
-// dropForwarding removes the fields in which a proxy names its client.
 func dropForwarding(header http.Header) {
-	maps.DeleteFunc(header, func(name string, _ []string) bool {
-		return name == "Forwarded" || strings.HasPrefix(name, "X-Forwarded-")
-	})
+	maps.DeleteFunc(header, func(name string, _ []string) bool { return message.IsForwarding(name) })
 }
 
 // carriesRequests matches the protocols in which a client goes on with HTTP. It would still take the

@@ -22,6 +22,11 @@ type Fields []Field
 // An Edit returns a field's new value, or false to drop the field.
 type Edit func(name, value string) (edited string, keep bool)
 
+// IsForwarding reports whether a field is one in which a proxy names its client.
+func IsForwarding(name string) bool {
+	return name == "Forwarded" || strings.HasPrefix(name, "X-Forwarded-")
+}
+
 // Values returns the value of each field with that name.
 func (fs Fields) Values(name string) (values []string) {
 	for _, f := range fs {

@@ -60,7 +60,7 @@ func (v *visit) vouchFor(head *message.Head) error {
 // dropClaims removes the fields in which a visitor could say who it is.
 func dropClaims(fields *message.Fields) {
 	fields.Edit(func(name, value string) (string, bool) {
-		return value, !passesForOurs(name) && name != "Forwarded" && !strings.HasPrefix(name, "X-Forwarded-")
+		return value, !passesForOurs(name) && !message.IsForwarding(name)
 	})
 }
 
