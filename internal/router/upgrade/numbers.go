@@ -109,12 +109,12 @@ type span struct {
 func unseal(seal home.Key, token string) (_ span, ok bool) {
 	key := claim.Derive(seal, "wick edition key 1")
 	block, _ := aes.NewCipher(key[:]) // neither fails with these sizes
-	gcm, _ := cipher.NewGCM(block)
+	gcm, _ := cipher.NewGCMWithRandomNonce(block)
 	sealed, err := hex.DecodeString(token)
-	if err != nil || len(sealed) < gcm.NonceSize() {
+	if err != nil {
 		return span{}, false
 	}
-	plain, err := gcm.Open(nil, sealed[:gcm.NonceSize()], sealed[gcm.NonceSize():], nil)
+	plain, err := gcm.Open(nil, nil, sealed, nil)
 	if err != nil || len(plain) < 16 {
 		return span{}, false
 	}
