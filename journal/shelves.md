@@ -47,6 +47,8 @@ Pages have 50 KiB, the site's links carry 10 Mbit/s, and shelves start cold. No 
 
 † The lab then numbered its fetches in a field of its own. That might hold a credential, so each reader's first request waited for the handshake.
 
+From 1fd605f0 on, the guard draws the doors and an order takes 320 bytes in place of 256. Played again with seed 2, the loads of 800, 300 and 100 a second failed none, and took 2.3, 2.3 and 2.2 s. That of 1,250 failed 5, and took **10.4 s**. Seed 1 of `crowd-300` took 4.4 s.
+
 **The target of 1,250 in 3 s is missed.** A connection takes 950 bytes of the leg towards the holder, of which 768 are its padded hello, and 570 back. So 10 Mbit/s carry 1,260 a second, and seed 2 reached that.
 The leg of seed 1 levelled off at 4 Mbit/s, and served 500 a second throughout. In seed 3, links elsewhere filled from 980 on. A browser's longer request would lower the ceiling to about 1,000.
 Beyond the ceiling, retries fill the ways to the guard: one run fell to 420 a second with its leg half idle. With 300 readers in place of 9,000, each router's own window prevented that, at 1.4 times the ceiling. A reply that says how long to wait was not built.
@@ -63,6 +65,9 @@ Earlier, admission alone had failed 8,405, 8,507 and 8,215, and the first shelve
 **`crowd-300` misses its 3.5 s.** With 1,000 documents at Zipf 1.5 none failed on five seeds, and the slowest 1% took 4.2, 4.1, 4.1, 5.1 and 4.2 s. An earlier version took 4.5 to 4.9 s.†
 To find the cause we shrank its pages to 3,800 bytes, which one leg carries. Sent straight they took 3.2 and 2.9 s on two seeds, and by shelves 4.3 and 4.4 s. So it is the fetch from the shelf.
 
+**Shelves gain nothing in `lanternwick-steady`.** We played its first 90 s with ideal links. With unique bodies, 20 of 10,472 fetches of 1 MiB failed, and 85 of 1,571 of 5 MiB. With 1,000 documents a service at Zipf 1, 19 and 84 did, and 18 and 84 in an earlier run.†
+The slowest 1% of pages took 1,215 ms both ways. That is under the target of 1%, but says little of the 2.6% that real routers failed in a whole run, which was not repeated. We did not find out whether few downloads were shelved, or shelves did not help them.
+
 With a tenth of 300 simulated routers hostile and 65 pages a second, the slowest 1% took 2.4 s beside idle ones, 7.9 s if they dropped sessions as heralds, 2.5 s if they kept replies, and 9.0 s if they dropped as entries. None of 2,087 failed.
 If they dropped bulk or all sessions in transit, 184 and 1,299 failed. With a twentieth hostile and 12 pages a second, three such misdeeds failed 0, 18 and 12 of 404, against 0, 79 and 78 with unique bodies.
 
@@ -73,11 +78,19 @@ Each figure is the percentage named by the best analysis, with seed 1. `--shared
 | Study | Observers name | Without shelves | With them |
 | --- | --- | --- | --- |
 | J | A crowded owner | 5.3 | 5.2 |
+| N | The same among 1,000 routers, seeds 1 to 3. Calm ones gave 5.1; 7.9; 5.0 | 4.8; 6.1; 4.3 | 5.1; 6.1; 5.0 |
 | H | An owner: public; unlisted | 0.23; 0.10 | 0.21; 0.04 |
 | H | What a friend reads, by its size | 8.9 | 8.9 |
 | H | The same from all observers' links: public; unlisted | 26; 20 | 23; 14 |
 
-The first run of H saw only a third of the visits, since its analysis lost a piece that followed a second round trip, and so it flattered shelves. No analysis uses what a shelf is asked for, or that only a few sites are crowded.
+J and H were run before the guard drew the doors. The first run of H saw only a third of the visits, since its analysis lost a piece that followed a second round trip, and so it flattered shelves. No analysis uses what a shelf is asked for, or that only a few sites are crowded.
+
+## A holder's processor time
+
+`BenchmarkConnections` in `e2e` asks a holder that has one friend for 2 KiB on each new connection. **The target of 0.5 ms is missed.** At 300 a second, on a busy machine and under the profiler, a program's answer cost it 1.18 ms and a folder's 1.60.
+
+The curve sets a floor of 0.17 ms: three exchanges of 47 µs, and a new key of 31. The holder also derived its day key's public half for each hello, which it no longer does. That saves 31 µs by arithmetic, far less than runs differ by: the next took 1.62 ms, with 11 datagrams a connection where the first had 5.
+The profile is flat. System calls take 20%, the curve 16%, collecting garbage 14%, allocating 7%, deriving keys 5% and regular expressions 5%. A hello's three look-ups in the directory are the reader's and come from a cache, so we left them.
 
 ## What was wrong at first
 
@@ -89,7 +102,8 @@ The first run of H saw only a third of the visits, since its analysis lost a pie
 
 ## Not done
 
-Answers with no stated length are never shelved. [A crowd behind one entry](bugs/one-entry-opens-no-shelves.md) opens no shelves.
+Answers with no stated length are never shelved. [A crowd behind one entry](bugs/one-entry-opens-no-shelves.md) opens no shelves, and [a reader can tell which pages others have read](bugs/shelves-show-what-others-read.md).
+The mends in the last section were not each measured alone, nor were two changes to admission that came with shelves: retries leave half the credit to fresh readers, and a reader backs off once it has been sent away twice.
 
 ## The question for more machines
 
