@@ -171,6 +171,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Edge cases that the manual leaves to the program](edge-cases.md) | In use |
 | [A manual by the member's jobs](manual.md) | In use |
 | [A protocol description that can be read](short-manual.md) | In use |
+| [A writer's jobs, done from the manual](a-writers-jobs.md) | In use |
 
 ## The lab, tests and whole runs
 
