@@ -3,9 +3,8 @@
 package e2e
 
 import (
-	"bytes"
 	"fmt"
-	"html"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,9 +14,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/launch"
+	labsite "lanternwick.org/wick/lab/site"
+	"lanternwick.org/wick/lab/workload"
 )
 
-// BenchmarkReading has real browsers turn the pages of a published folder. Each has the threat model as its prose, a style and a logo.
+// BenchmarkReading has real browsers turn the pages of a published folder. Each has 25 kB of prose, a style and a logo.
 // The time is the browser's own, from the click to the load event.
 func BenchmarkReading(b *testing.B) {
 	steps := []struct {
@@ -27,7 +28,7 @@ func BenchmarkReading(b *testing.B) {
 	w, owner, reader := newShapedRing(b)
 	folder := b.TempDir()
 	write := func(name string, content []byte) { w.check(os.WriteFile(filepath.Join(folder, name), content, 0o600)) }
-	prose, err := os.ReadFile("../docs/threat-model.md")
+	prose, err := io.ReadAll(io.LimitReader(labsite.Body(workload.Fetch{Text: true}), 25_000))
 	w.check(err)
 	write("style.css", []byte("body { max-width: 40em }"))
 	write("logo.png", noisePicture(4))
@@ -55,7 +56,7 @@ func BenchmarkReading(b *testing.B) {
 			write(fmt.Sprintf("%d-%d.png", i, j), noisePicture(20))
 			page = fmt.Appendf(page, `<p><img src=%d-%d.png width=600 height=400>`, i, j)
 		}
-		write(fmt.Sprintf("%d.html", i), append(page, html.EscapeString(string(bytes.ToValidUTF8(prose[:min(len(prose), 25_000)], nil)))...))
+		write(fmt.Sprintf("%d.html", i), append(page, prose...))
 	}
 	link := strings.TrimSuffix(launch.LastLine(w.run(owner, "publish", folder)), "/")
 	first = link + "/0.html"
