@@ -165,6 +165,31 @@ func FuzzVersion(f *testing.F) {
 		if again, err := parseVersion(v.String()); err != nil || again.String() != v.String() {
 			t.Errorf("%q is written as %q, and read as %q, %v", line, v, again, err)
 		}
-		_, _ = readVersions(strings.NewReader(keptMark + line + "\n" + line))
+	})
+}
+
+// A follower's history that has broken off must not pass for a whole one, and only its mark says that a version is kept.
+func FuzzVersions(f *testing.F) {
+	line := Version{Entry: filelist.Entry{Name: "a b/c", Size: 1, Sum: filelist.Sum{1}}, Until: Moment{edition.Stamp{Count: 1}, 9}, End: Deleted}.String() + "\n"
+	whole := keptMark + line + lostMark + line + endOfVersions + "\n"
+	if versions, err := readVersions(strings.NewReader(whole)); len(versions) != 2 {
+		f.Fatalf("a whole history is read as %v, %v", versions, err)
+	}
+	f.Add(whole)
+	f.Add(keptMark + line)
+	f.Fuzz(func(t *testing.T, text string) {
+		versions, err := readVersions(strings.NewReader(text))
+		if err != nil {
+			return
+		}
+		lines := strings.Split(text, "\n")
+		if len(lines) <= len(versions) || strings.TrimSuffix(lines[len(versions)], "\r") != endOfVersions {
+			t.Fatalf("%q has no end after its %d versions", text, len(versions))
+		}
+		for i, v := range versions {
+			if v.Kept != strings.HasPrefix(lines[i], keptMark) {
+				t.Errorf("%q is kept: %v", lines[i], v.Kept)
+			}
+		}
 	})
 }

@@ -18,7 +18,7 @@ import (
 // The samples were written by each release's own program, in e2e.TestEarlierReleasesUpgradeInPlace with -samples.
 // r0 is the first holder. The follower r2 and the mirror have missed an edit, an undo and a deletion.
 type sample struct {
-	*testing.T
+	testing.TB
 	top       string
 	state     *home.State // the first holder's
 	following *home.Following
@@ -34,8 +34,8 @@ func must[T any](t testing.TB) func(T, error) T {
 	}
 }
 
-func sampleOf(t *testing.T, release string) *sample {
-	s := &sample{T: t, top: t.TempDir()}
+func sampleOf(t testing.TB, release string) *sample {
+	s := &sample{TB: t, top: t.TempDir()}
 	if err := os.CopyFS(s.top, os.DirFS(filepath.Join("testdata", release))); err != nil {
 		t.Fatal(err)
 	}
