@@ -71,7 +71,8 @@ func parseMisdeeds(names []string) (chosen []hostile.Misdeed, err error) {
 	all := allMisdeeds()
 	for _, name := range names {
 		misdeed := hostile.Misdeed(strings.ToLower(strings.TrimSpace(name)))
-		if chosen = append(chosen, misdeed); !slices.Contains(all, misdeed) {
+		chosen = append(chosen, misdeed)
+		if !slices.Contains(all, misdeed) {
 			return nil, fmt.Errorf("no misdeed is called %q: choose from %v", name, all)
 		}
 	}

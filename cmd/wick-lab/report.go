@@ -91,7 +91,8 @@ func checkFailures(r *report.Report, percent float64) error {
 	for _, load := range slices.Sorted(maps.Keys(r.Fetches)) {
 		for _, size := range slices.Sorted(maps.Keys(r.Fetches[load])) {
 			w := r.Fetches[load][size]
-			if scored += w.Scored; w.Failed > 0 && 100*float64(w.Failed)/float64(w.Scored) >= percent {
+			scored += w.Scored
+			if w.Failed > 0 && 100*float64(w.Failed)/float64(w.Scored) >= percent {
 				faults = append(faults, fmt.Errorf("%d of %d scored fetches of %d bytes failed in load %s, and the limit is below %v%%",
 					w.Failed, w.Scored, size, load, percent))
 			}

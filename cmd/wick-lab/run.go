@@ -169,7 +169,8 @@ func parseHosts(list string) (hosts []string, err error) {
 }
 
 func parseStart(text string) (time.Time, error) {
-	if text = strings.TrimSpace(text); text == "" {
+	text = strings.TrimSpace(text)
+	if text == "" {
 		return time.Time{}, nil
 	}
 	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {

@@ -202,7 +202,8 @@ func showSimProgress(to io.Writer, every int) func(sim.Progress) {
 	fmt.Fprintln(to, "   time    wall  heap MiB  updates/s untethered reading  fetched  failed  doors  claims  queue KiB")
 	return func(p sim.Progress) {
 		updates, untethered, queued = updates+p.Updates, max(untethered, p.Untethered), max(queued, p.QueuedBytes)
-		if seconds++; seconds < every {
+		seconds++
+		if seconds < every {
 			return
 		}
 		fmt.Fprintf(to, "%6ds %6.0fs %9d %10d %10d %7d %8d %7d %6d %7d %10d\n", p.At/1000, time.Since(began).Seconds(),

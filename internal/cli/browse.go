@@ -132,7 +132,8 @@ var afterHost = regexp.MustCompile(`(?i)(?:\.wick\.?|\])(?::\d+)?([/?#][^\s<>"]*
 func pageAddress(found destination, pasted string) string {
 	path := "/"
 	if match := afterHost.FindStringSubmatch(pasted); match != nil {
-		if path = match[1]; strings.ContainsAny(strings.TrimSpace(pasted), " \n") || strings.HasPrefix(pasted, "(") {
+		path = match[1]
+		if strings.ContainsAny(strings.TrimSpace(pasted), " \n") || strings.HasPrefix(pasted, "(") {
 			path = strings.TrimRight(path, ".,;:!)]") // the end of a sentence
 		}
 	}
@@ -149,7 +150,8 @@ func pageAddress(found destination, pasted string) string {
 func (a *app) proxyAddress(ctx context.Context, given string) (netip.AddrPort, error) {
 	if given == "" {
 		status, err := a.status(ctx)
-		if given = status.Proxy; given == "" {
+		given = status.Proxy
+		if given == "" {
 			return netip.AddrPort{}, cmp.Or(err, errors.New(`the router has no proxy: run "wick set proxy 7466"`))
 		}
 	}

@@ -54,7 +54,8 @@ func holderInviteCommand(a *app) *cobra.Command {
 			if err := a.changeOwnBlock(cmd.Context(), args[0], func(s *home.State, b *home.Block) (err error) {
 				known := len(b.Holders)
 				holder, invitation.Link, err = b.Invite(holder.Name)
-				if block = *b; err == nil && s.PutBack && len(b.Holders) == known {
+				block = *b
+				if err == nil && s.PutBack && len(b.Holders) == known {
 					return fmt.Errorf("this directory is a copy, so the invitation for %q may have been used or withdrawn since: choose another name, or first run the router with a friend up", holder.Name)
 				}
 				return err

@@ -14,7 +14,8 @@ func (a *app) news(ctx context.Context) home.Mesh { return a.newsWithin(ctx, 0) 
 // newsWithin is news that gives a running router some time to catch up.
 func (a *app) newsWithin(ctx context.Context, patience time.Duration) (mesh home.Mesh) {
 	_, config, err := a.settings()
-	if mesh.Network = claim.NetworkNamed(config.Network); err != nil {
+	mesh.Network = claim.NetworkNamed(config.Network)
+	if err != nil {
 		return mesh
 	}
 	for began := time.Now(); ; time.Sleep(startInterval) {

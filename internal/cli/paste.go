@@ -19,7 +19,8 @@ func (a *app) interactive() bool { return a.typed != nil || term.IsTerminal(int(
 // readPasted reads standard input, up to just past limit.
 func (a *app) readPasted(prompt string, limit int, complete func(string) bool) (string, error) {
 	if a.interactive() {
-		if a.sayf("%s", prompt); a.typed == nil {
+		a.sayf("%s", prompt)
+		if a.typed == nil {
 			a.typed = linesOf(a.in)
 		}
 		return readTyped(a.typed, limit, complete), nil
@@ -55,7 +56,8 @@ func readTyped(lines <-chan string, limit int, complete func(string) bool) (text
 			if !open {
 				return text
 			}
-			if text, pause = text+line+"\n", nil; strings.TrimSpace(line) == "" || complete(text) {
+			text, pause = text+line+"\n", nil
+			if strings.TrimSpace(line) == "" || complete(text) {
 				pause = time.After(pastePause)
 			}
 		}

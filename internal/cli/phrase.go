@@ -122,7 +122,8 @@ func recoverCommand(a *app) *cobra.Command {
 				"check the network's name, and that your friends are joined to the rest", config.Network)
 		}
 		a.sayf("The phrase owns %s.", plural(len(keys), "site"))
-		if a.sayBeyond(owner.BeyondPhrases(seed)); !check {
+		a.sayBeyond(owner.BeyondPhrases(seed))
+		if !check {
 			return a.keepRecovered(cmd.Context(), seed, keys)
 		}
 		for _, key := range keys {
@@ -164,7 +165,8 @@ func (a *app) keepRecovered(ctx context.Context, seed phrase.Seed, keys []home.B
 		owner.Ring.AddSeed(seed)
 		for _, key := range keys {
 			name := owner.AddKey(key)
-			if fmt.Fprintf(rows, "%s\t%s\n", name, owner.Link(name).Host()); owner.State.Block(name) == nil {
+			fmt.Fprintf(rows, "%s\t%s\n", name, owner.Link(name).Host())
+			if owner.State.Block(name) == nil {
 				idle++
 			}
 		}

@@ -128,7 +128,8 @@ func unpublishCommand(a *app) *cobra.Command {
 				if b == nil || !unpublishFiles(b) {
 					return fmt.Errorf("%s is not published as a folder or file: \"wick site list\" shows what is, and \"wick unserve\" takes off a program", home.Redact(args[0]))
 				}
-				if name = b.Name; len(b.Services) > 0 {
+				name = b.Name
+				if len(b.Services) > 0 {
 					a.sayf("%s still publishes: %s.", name, orElse(collect(b.Services, describe), ""))
 				}
 				return nil
@@ -208,7 +209,8 @@ func blockFor(owner home.Owner, service home.Service) (name, taken string) {
 		}
 	}
 	wanted := naming.After(service.Source())
-	if name = owner.UnusedName(wanted); name != wanted {
+	name = owner.UnusedName(wanted)
+	if name != wanted {
 		return name, wanted
 	}
 	return name, ""

@@ -121,7 +121,8 @@ func (a *app) joinStandard(stream control.Stream, receipt func() error) error {
 	go func() {
 		err := sendAll(stream, a.in)
 		// After a break, the site's last words are still to be read.
-		if sent <- err; err != nil && !errors.Is(err, control.ErrReset) {
+		sent <- err
+		if err != nil && !errors.Is(err, control.ErrReset) {
 			stream.Abort()
 		}
 	}()

@@ -57,7 +57,8 @@ func serveCommand(a *app) *cobra.Command {
 			for _, note := range notes {
 				a.sayf("%s", note)
 			}
-			if done = claim.HostLabel(service.Host) + b.Host() + ":" + describeHere(service); b.Standing != home.Held {
+			done = claim.HostLabel(service.Host) + b.Host() + ":" + describeHere(service)
+			if b.Standing != home.Held {
 				done += fmt.Sprintf("\nBut this router does not serve %s until you run \"wick rekey %s\".", b.Name, naming.Quote(b.Name))
 			}
 			return nil

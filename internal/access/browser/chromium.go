@@ -124,7 +124,8 @@ func writeMarker(folder string) error {
 // readJSON starts afresh if a text is unreadable, as Chromium does.
 func readJSON(text []byte) (all map[string]any) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
-	if decoder.UseNumber(); decoder.Decode(&all) != nil || all == nil {
+	decoder.UseNumber()
+	if decoder.Decode(&all) != nil || all == nil {
 		return map[string]any{}
 	}
 	return all
@@ -141,7 +142,8 @@ func jsonWithoutSites(text []byte) []byte {
 func dropSites(object map[string]any) {
 	for name, value := range object {
 		inner, nested := value.(map[string]any)
-		if dropSites(inner); namesSite.MatchString(name) || !nested && namesSite.MatchString(fmt.Sprint(value)) {
+		dropSites(inner)
+		if namesSite.MatchString(name) || !nested && namesSite.MatchString(fmt.Sprint(value)) {
 			delete(object, name)
 		}
 	}

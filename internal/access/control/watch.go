@@ -23,7 +23,8 @@ type Watcher interface {
 func (c Client) Watch(ctx context.Context, report func(Status) error) error {
 	starting, cancel := context.WithTimeout(ctx, requestWait)
 	conn, r, err := c.open(starting, request{Op: opWatch})
-	if cancel(); err != nil {
+	cancel()
+	if err != nil {
 		return err
 	}
 	defer conn.Abort()

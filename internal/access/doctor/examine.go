@@ -67,7 +67,8 @@ func Examine(ctx context.Context, dir *home.Dir, router control.Router, depth De
 	r.Warnings = append(r.Warnings, checkFiles(dir, depth)...)
 
 	status, err := ask(ctx, router)
-	if r.Running, r.Status, r.Err = err == nil, status, cmp.Or(stateErr, err); !r.Running {
+	r.Running, r.Status, r.Err = err == nil, status, cmp.Or(stateErr, err)
+	if !r.Running {
 		if unread == nil && errors.Is(err, control.ErrNotRunning) {
 			r.Warnings = append(r.Warnings, checkStart(dir, config)...)
 		}

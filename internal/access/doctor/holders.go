@@ -46,7 +46,8 @@ func HolderRows(state *home.State, status control.Status) (rows []string) {
 		steps := map[string]control.Step{}
 		if i := slices.IndexFunc(status.Blocks, func(live control.Block) bool { return live.Name == b.Name }); i >= 0 {
 			for _, h := range status.Blocks[i].Holders {
-				if steps[h.Name] = h.Step; !slices.ContainsFunc(b.Holders, func(known home.Holder) bool { return known.Name == h.Name }) {
+				steps[h.Name] = h.Step
+				if !slices.ContainsFunc(b.Holders, func(known home.Holder) bool { return known.Name == h.Name }) {
 					rows = append(rows, fmt.Sprintf("%s\t%s\t%s", b.Name, h.Name, followerSteps[h.Step]))
 				}
 			}

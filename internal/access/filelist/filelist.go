@@ -173,7 +173,8 @@ func Read(r io.Reader) (entries []Entry, _ error) {
 		if lines.Text() == ending {
 			return entries, nil
 		}
-		if size += len(lines.Bytes()) + 1; size > MaxBytes || len(entries) == MaxEntries {
+		size += len(lines.Bytes()) + 1
+		if size > MaxBytes || len(entries) == MaxEntries {
 			return nil, fmt.Errorf("it has more than %d entries or %d MiB", MaxEntries, MaxBytes>>20)
 		}
 		e, err := ParseEntry(lines.Text())

@@ -40,7 +40,8 @@ func newBudget(source []byte) *budget {
 }
 
 func (b *budget) spend(steps int) {
-	if b.steps -= steps; b.steps < 0 || time.Now().After(b.ends) {
+	b.steps -= steps
+	if b.steps < 0 || time.Now().After(b.ends) {
 		panic(ErrTooCostly)
 	}
 	if b.steps%64 == 0 {
@@ -62,7 +63,8 @@ func (blockMeter) CanInterruptParagraph() bool { return true }
 
 func (blockMeter) Open(_ ast.Node, reader text.Reader, context parser.Context) (ast.Node, parser.State) {
 	_, line := reader.Position() // a tab has each level copy it
-	if spend(context, 2+line.Len()>>8); len(context.OpenedBlocks()) > maxDepth {
+	spend(context, 2+line.Len()>>8)
+	if len(context.OpenedBlocks()) > maxDepth {
 		panic(ErrTooCostly)
 	}
 	return nil, parser.NoChildren
@@ -72,7 +74,8 @@ func (inlineMeter) Trigger() []byte { return []byte("*_~![]<`") }
 
 func (inlineMeter) Parse(_ ast.Node, reader text.Reader, context parser.Context) ast.Node {
 	b := context.Get(budgetKey).(*budget)
-	if b.spend(2); reader.Peek() != ']' {
+	b.spend(2)
+	if reader.Peek() != ']' {
 		return nil
 	}
 	if b.reference == 0 {

@@ -84,7 +84,8 @@ func (r *Reader) Look(ctx context.Context, host string) Site {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	stored := r.load(host)
-	if a.Title = cmp.Or(a.Title, stored.Title); a.Err != nil {
+	a.Title = cmp.Or(a.Title, stored.Title)
+	if a.Err != nil {
 		return a.Site
 	}
 	if r.recent == nil {

@@ -45,7 +45,8 @@ func readPage(d document) (p page) {
 		matches, from := linkInText.FindAllStringSubmatchIndex(line, -1), 0
 		for _, match := range matches {
 			title := line[from:match[0]]
-			if from = match[1]; len(matches) == 1 {
+			from = match[1]
+			if len(matches) == 1 {
 				title += line[from:]
 			}
 			if e, _ := d.entryFor(withScheme(strings.TrimRight(line[match[2]:match[3]], ".,;"))); e.Other != "" {
@@ -104,7 +105,8 @@ func readHTML(d document) (p page, _ string) {
 			opened = token.Data
 		}
 	}
-	if p.title = tidy(p.title); p.title == "" || fileTitle.MatchString(p.title) {
+	p.title = tidy(p.title)
+	if p.title == "" || fileTitle.MatchString(p.title) {
 		p.title = strings.TrimPrefix(tidy(heading.String()), "/")
 	}
 	return p, text.String()

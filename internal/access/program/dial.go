@@ -101,7 +101,8 @@ func (p *Program) dialTarget(ctx context.Context) (conn net.Conn, err error) {
 func (p *Program) dialLoopback(ctx context.Context, dialer net.Dialer, to netip.AddrPort) (net.Conn, error) {
 	usual := p.source(to)
 	for from := usual; ; from = from.Next() {
-		if dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0)); p.service.UDP {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
+		if p.service.UDP {
 			dialer.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
 		}
 		conn, err := p.Network.Dial(ctx, dialer, p.kind(), to.String())

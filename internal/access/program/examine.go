@@ -44,7 +44,8 @@ type Findings struct {
 // Examine looks at a program as a visitor would, and fails if visits would give the machine away.
 // With web, the program is known to be a web server, whatever its ports.
 func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error) {
-	if f.Absent = p.checkThere(ctx) != nil; f.Absent {
+	f.Absent = p.checkThere(ctx) != nil
+	if f.Absent {
 		return f, nil
 	}
 	listeners := p.listeners()

@@ -55,7 +55,8 @@ func hideNames(header http.Header, visit discreet.Visit) {
 	editAll(header, visit.OtherField)
 	for _, name := range discreet.Fields {
 		told := visit.Field(name, header.Get(name))
-		if header.Del(name); told != "" {
+		header.Del(name)
+		if told != "" {
 			header.Set(name, told)
 		}
 	}

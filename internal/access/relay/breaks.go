@@ -42,7 +42,8 @@ func (c *remembering) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.note(err)
 	if errors.Is(err, io.EOF) {
-		if c.awaitWrite(); c.broken.Load() {
+		c.awaitWrite()
+		if c.broken.Load() {
 			err = syscall.ECONNRESET
 		}
 	}

@@ -152,7 +152,8 @@ func (d *directory) like(name string) []string {
 			}
 		}
 	}
-	if name = Fold(name); d.has(name) {
+	name = Fold(name)
+	if d.has(name) {
 		return append([]string{name}, d.folded[name]...)
 	}
 	return d.folded[name]

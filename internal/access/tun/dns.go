@@ -61,7 +61,8 @@ func searchDomains() (domains []string) {
 	for line := range strings.Lines(strings.ToLower("domain " + own + "\n" + string(conf))) {
 		if words := strings.Fields(line); len(words) > 1 && (words[0] == "search" || words[0] == "domain") {
 			for _, domain := range words[1:] {
-				if domain = strings.TrimSuffix(domain, "."); domain != "" {
+				domain = strings.TrimSuffix(domain, ".")
+				if domain != "" {
 					domains = append(domains, domain)
 				}
 			}

@@ -16,7 +16,8 @@ import (
 func (i *Interface) visitOf(first packet) (_ discreet.Visit, secret bool, _ error) {
 	visit, err := i.names.visit(first.destination().Addr())
 	link, _ := claim.ParseLink(visit.Host) // an address has no secret
-	if secret = !link.Bare(); secret && i.anotherUsers(first) {
+	secret = !link.Bare()
+	if secret && i.anotherUsers(first) {
 		return visit.Bare(), false, err
 	}
 	return visit, secret, err

@@ -85,7 +85,8 @@ func (q *Queue) grow(wanted int) *chunk {
 // Peek copies bytes from offset onwards into p, and returns how many. It is
 // quick near the front, and where the last Peek ended.
 func (q *Queue) Peek(p []byte, offset int) int {
-	if p = p[:min(len(p), q.Len()-offset)]; len(p) == 0 {
+	p = p[:min(len(p), q.Len()-offset)]
+	if len(p) == 0 {
 		return 0
 	}
 	c, at := q.first, int(q.head)+offset

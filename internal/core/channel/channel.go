@@ -158,7 +158,8 @@ func (c *Channel) Send(payload []byte) {
 
 // complete ends the handshake, which has failed if it gave no key for the holder's records.
 func (c *Channel) complete(holders *noise.CipherState) {
-	if c.handshake = nil; holders != nil {
+	c.handshake = nil
+	if holders != nil {
 		proof := claim.Derive(holders.UnsafeKey(), "wick channel proof 1")
 		c.Proof = [8]byte(proof[:])
 		c.Secret = claim.Derive(holders.UnsafeKey(), "wick channel secret 1")

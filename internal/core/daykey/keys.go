@@ -39,7 +39,8 @@ func (s *Seeds) Next(random io.Reader, today claim.Day) Seeds {
 	next := Seeds{First: max(today, 1) - 1}
 	for i := range next.Of {
 		day := next.First + claim.Day(i)
-		if next.Of[i] = s.seed(day); next.Of[i] == [32]byte{} || day > today+1 {
+		next.Of[i] = s.seed(day)
+		if next.Of[i] == [32]byte{} || day > today+1 {
 			_, _ = io.ReadFull(random, next.Of[i][:]) // the router's source cannot fail
 		}
 	}

@@ -66,7 +66,8 @@ func (f *friend) distrust() {
 func (f *friend) advanceStanding() {
 	s := &f.standing
 	for s.barrier.open == 0 {
-		if s.reached = s.barrier.level; s.reached == s.told || f.walk.behind() {
+		s.reached = s.barrier.level
+		if s.reached == s.told || f.walk.behind() {
 			return
 		}
 		s.barrier.level, s.barrier.serial, s.barrier.open = s.told, f.serial, f.open
@@ -135,7 +136,8 @@ func (d *Directory) review() {
 		most = max(most, f.reached())
 	}
 	// However long it takes, one friend at least has to finish.
-	if c.level = min(least+1, topLevel); most == 0 {
+	c.level = min(least+1, topLevel)
+	if most == 0 {
 		c.level = 1
 	}
 	c.informed = c.informed || c.done() || most == topLevel

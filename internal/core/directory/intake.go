@@ -89,7 +89,8 @@ func (d *Directory) hear(f *friend, name Name, r *claim.Record) {
 		f.serial++
 		o = d.open(&offer{from: f, name: name, serial: f.serial})
 	}
-	if o.name = name; r != nil {
+	o.name = name
+	if r != nil {
 		o.record, o.state = r, arrived
 		f.arrived = append(f.arrived, o)
 	}

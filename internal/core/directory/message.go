@@ -112,7 +112,8 @@ func (m *Message) Cut(batch []byte) (rest []byte, err error) {
 	case KindLevel:
 		m.Level, m.Blocks = body[0], int32(binary.BigEndian.Uint32(body[1:]))
 	case KindExpand:
-		if m.Range = (Range{body[0], claim.Address(body[1:])}); m.Range.Digits > maxDigits {
+		m.Range = (Range{body[0], claim.Address(body[1:])})
+		if m.Range.Digits > maxDigits {
 			return nil, ErrMalformed
 		}
 	case KindDigest:

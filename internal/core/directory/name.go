@@ -62,7 +62,8 @@ func (n *Name) Sequence() uint32 { return binary.BigEndian.Uint32(n[nameSequence
 func (n *Name) Stored() bool { return n[nameFlags]&storedFlag != 0 }
 
 func (n *Name) setStored(stored bool) {
-	if n[nameFlags] &^= storedFlag; stored {
+	n[nameFlags] &^= storedFlag
+	if stored {
 		n[nameFlags] |= storedFlag
 	}
 }

@@ -150,7 +150,8 @@ func (d *Directory) admit(o *offer) {
 	i, _ := slices.BinarySearchFunc(r.waiting, merit, func(c candidate, merit int) int {
 		return cmp.Or(cmp.Compare(merit, c.merit), -1) // after its equals
 	})
-	if r.waiting = slices.Insert(r.waiting, i, candidate{o, merit}); len(r.waiting) > maxWaiting {
+	r.waiting = slices.Insert(r.waiting, i, candidate{o, merit})
+	if len(r.waiting) > maxWaiting {
 		last := r.waiting[maxWaiting].offer
 		d.revisit(last.from)
 		d.close(last)

@@ -191,7 +191,8 @@ func set[V any](m *map[claim.Address]V, block claim.Address, v V) {
 }
 
 func unset[V any](m *map[claim.Address]V, block claim.Address) {
-	if delete(*m, block); len(*m) == 0 {
+	delete(*m, block)
+	if len(*m) == 0 {
 		*m = nil
 	}
 }
@@ -200,7 +201,8 @@ func unset[V any](m *map[claim.Address]V, block claim.Address) {
 func pop[T any](queue *[]T) T {
 	var zero T
 	head := (*queue)[0]
-	if (*queue)[0], *queue = zero, (*queue)[1:]; len(*queue) == 0 {
+	(*queue)[0], *queue = zero, (*queue)[1:]
+	if len(*queue) == 0 {
 		*queue = nil
 	}
 	return head

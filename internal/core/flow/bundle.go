@@ -143,7 +143,8 @@ func (b *Bundle) Hear(reports []Report, trip time.Duration) {
 func (m *bundled) settle(left int) int {
 	n := max(0, m.pending-left)
 	m.bySize[m.size] -= n
-	if m.pending -= n; n > 0 && m.pending == 0 {
+	m.pending -= n
+	if n > 0 && m.pending == 0 {
 		delete(m.flying, m.id)
 	}
 	return n

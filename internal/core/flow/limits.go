@@ -83,7 +83,8 @@ func (s *Switch) fullest(load func(*link) int) (fullest *link, sum int) {
 		if l == nil {
 			continue
 		}
-		if sum += load(l); fullest == nil || load(l) > load(fullest) {
+		sum += load(l)
+		if fullest == nil || load(l) > load(fullest) {
 			fullest = l
 		}
 	}

@@ -78,7 +78,8 @@ func (s *Switch) clock(p *port, left int) {
 		was.advance(s.Loop.Now())
 		was.waiting--
 	}
-	if p.waitsIn = b; b != nil {
+	p.waitsIn = b
+	if b != nil {
 		b.advance(s.Loop.Now())
 		b.waiting++
 	}

@@ -69,7 +69,8 @@ func (s *Switch) putIdleToSleep() {
 		for _, p := range l.ports {
 			if p.idle(now) && p.other.idle(now) {
 				s.sleep(p.flow)
-				if slept++; slept == sleepAtOnce {
+				slept++
+				if slept == sleepAtOnce {
 					s.Loop.At(&s.dormitory.task, now+sleepGap)
 					return
 				}
@@ -124,7 +125,8 @@ func (s *Switch) rouse(index int32) {
 		l.ports[p.label] = p
 		s.watchCrowd(l)
 	}
-	if d.free = append(d.free, index); len(d.free) == len(d.beds) {
+	d.free = append(d.free, index)
+	if len(d.free) == len(d.beds) {
 		d.beds, d.free = nil, nil
 	}
 }

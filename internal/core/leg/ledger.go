@@ -47,7 +47,8 @@ func (s *tetherSet) add(id ID, t *Tether) {
 }
 
 func (s *tetherSet) remove(id ID) {
-	if delete(s.others, id); s.id == id {
+	delete(s.others, id)
+	if s.id == id {
 		s.one = nil
 	}
 }

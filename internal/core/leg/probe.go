@@ -40,7 +40,8 @@ type probe struct {
 // carried notes that so many bytes of a session have arrived.
 func (l *Leg) carried(total int) {
 	p, now := l.probe, l.loop.Now()
-	if l.carriedAt = now; p == nil || total <= p.got || now > p.moved+longestExcuse {
+	l.carriedAt = now
+	if p == nil || total <= p.got || now > p.moved+longestExcuse {
 		return
 	}
 	p.queuedAt = now
@@ -181,7 +182,8 @@ func (l *Leg) judge() (answered bool, next time.Duration) {
 			l.condemn()
 			return false, sched.Never
 		}
-		if answered = p.got < shortProbe && p.got+n >= shortProbe; answered {
+		answered = p.got < shortProbe && p.got+n >= shortProbe
+		if answered {
 			l.answer = answer{at: now, trip: max(now-p.sent-p.end.Lagging(), 1)}
 			l.rtt.Observe(now - p.sent)
 		}

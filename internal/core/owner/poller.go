@@ -61,7 +61,8 @@ func (p *poller) run() {
 		p.dueAt = 0
 		p.start()
 	}
-	if p.plan(); p.dueAt != 0 {
+	p.plan()
+	if p.dueAt != 0 {
 		p.o.loop.At(&p.task, p.dueAt)
 	}
 }

@@ -118,7 +118,8 @@ func (t *tester) judge() {
 // so the fallback heralds serve for a while. Nothing that a visitor says brings them in.
 func (t *tester) failed() {
 	t.tested.Fault()
-	if t.failures++; t.failures > 1 {
+	t.failures++
+	if t.failures > 1 {
 		t.block.fallBackUntil = t.o.loop.Now() + fallBackFor
 		t.o.loop.Wake(&t.block.task)
 	}

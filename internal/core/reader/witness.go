@@ -19,7 +19,8 @@ func (r *Reader) Witnesses() (reachable []claim.Address, known int) {
 		if k.Door == r.Dialer.Self && len(r.Census.Known) > 1 {
 			continue
 		}
-		if known++; r.Census.Reaches(k.Door) {
+		known++
+		if r.Census.Reaches(k.Door) {
 			reachable = append(reachable, k.Door)
 		}
 	}

@@ -28,7 +28,8 @@ func (t *Table) words(word func(*link) int) (words []int) {
 			words = append(words, word(l))
 		}
 	}
-	if slices.Sort(words); len(words) == 0 {
+	slices.Sort(words)
+	if len(words) == 0 {
 		return []int{0}
 	}
 	return words

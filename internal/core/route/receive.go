@@ -96,7 +96,8 @@ func (t *Table) rebind(now time.Duration, l *link, m *Message) {
 	l.bind(id, s)
 	c.id = id
 	c.set(holds)
-	if c.unset(doubts); m.Doubted {
+	c.unset(doubts)
+	if m.Doubted {
 		c.set(doubts)
 	}
 }

@@ -198,7 +198,8 @@ func (t *Table) reconsider(now time.Duration, l *link) {
 			l.pulls.add(id)
 		case strangersFit:
 			p := t.findPlace(o.address, nil, false)
-			if strangersFit = p.ok && t.charge(now, &budget, p); strangersFit {
+			strangersFit = p.ok && t.charge(now, &budget, p)
+			if strangersFit {
 				l.pulls.add(id)
 			}
 		}

@@ -108,10 +108,12 @@ func (t *Table) update(l *link, s slot) Message {
 		m.Doubted = t.doubted(s)
 	}
 	// A friend that needs the record may never have heard the ask.
-	if m.Ask = c.is(toAsk) || c.is(wantsRecord) && c.is(awaited); m.Ask {
+	m.Ask = c.is(toAsk) || c.is(wantsRecord) && c.is(awaited)
+	if m.Ask {
 		m.AskRound = c.ourRound()
 	}
-	if m.Answer = c.is(toAnswer); m.Answer {
+	m.Answer = c.is(toAnswer)
+	if m.Answer {
 		m.AnswerRound = c.theirRound()
 	}
 	return m
@@ -124,7 +126,8 @@ func (t *Table) send(now time.Duration, l *link, out *batch, s slot, m *Message)
 		c.shown = 0
 	}
 	if m.Routed && !c.shown.covers(m.Metric) {
-		if m.Token, m.HasToken = t.prove(now, l, s); m.HasToken {
+		m.Token, m.HasToken = t.prove(now, l, s)
+		if m.HasToken {
 			c.shown = proofOf(m.Metric)
 		}
 	}

@@ -21,7 +21,8 @@ func (t *Table) blame(now time.Duration, d *demerits, amount demerits) {
 // forgive halves d, drops a small rest, and reports whether that makes it steady again.
 func (t *Table) forgive(now time.Duration, d *demerits) bool {
 	was := *d
-	if *d = when(was/2 >= lossDemerit, was/2); *d > 0 {
+	*d = when(was/2 >= lossDemerit, was/2)
+	if *d > 0 {
 		t.scheduleSweep(now)
 	}
 	return was.unsteady() && !d.unsteady()

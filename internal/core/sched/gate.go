@@ -54,7 +54,8 @@ func (g *Gate) admit() {
 		g.queue[0], g.queue = nil, g.queue[1:]
 		delete(g.queued, t)
 		g.granted = t
-		if t.Run(); g.granted == t {
+		t.Run()
+		if g.granted == t {
 			g.budget.Refund(gap) // it no longer wanted its turn
 		}
 		g.granted = nil

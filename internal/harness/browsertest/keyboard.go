@@ -19,7 +19,8 @@ func (tab *Tab) Await(script, text string) string {
 		if _, refused := errors.AsType[refusal](err); err != nil && !refused { // one page is giving way to the next
 			tab.t.Fatalf("no %q in %s, which was %s: %v", text, script, last, err)
 		}
-		if last = value; value != "" && strings.Contains(value[1:], text) {
+		last = value
+		if value != "" && strings.Contains(value[1:], text) {
 			return value[1:]
 		}
 	}

@@ -37,7 +37,8 @@ func Test(t *testing.T, flags ...string) bool {
 	if again.Process == nil {
 		t.Skip("needs root, for namespaces:", err)
 	}
-	if t.Logf("%s", out); err != nil {
+	t.Logf("%s", out)
+	if err != nil {
 		t.Fail()
 	}
 	return false

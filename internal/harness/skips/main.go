@@ -95,7 +95,8 @@ func report(w io.Writer, events io.Reader, allowed *regexp.Regexp) (lacking int,
 		}
 	}
 	slices.Sort(skips)
-	if fmt.Fprint(w, strings.Join(skips, "")); failed {
+	fmt.Fprint(w, strings.Join(skips, ""))
+	if failed {
 		return lacking, errors.New("tests failed")
 	}
 	return lacking, nil

@@ -19,7 +19,8 @@ func SplitAddress(address string) (host string, port uint16, err error) {
 		return "", 0, fmt.Errorf("%q needs a port from 1 to 65535", address)
 	}
 	if ip, err := netip.ParseAddr(host); err == nil {
-		if ip = ip.Unmap(); ip.IsUnspecified() || ip.IsMulticast() || ip.Zone() != "" {
+		ip = ip.Unmap()
+		if ip.IsUnspecified() || ip.IsMulticast() || ip.Zone() != "" {
 			return "", 0, fmt.Errorf("%q is not the address of one machine", address)
 		}
 		return ip.String(), uint16(number), nil

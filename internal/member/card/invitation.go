@@ -45,7 +45,8 @@ func ParseInvitation(text string) (i Invitation, _ error) {
 	for _, field := range [][]byte{i.Link.Block[:], i.Link.Secret[:], i.Link.Pass[:]} {
 		raw = raw[copy(field, raw):]
 	}
-	if i.Network = string(bytes.TrimRight(raw, "\x00")); i.Network == "" || len(i.Network) > MaxNetwork {
+	i.Network = string(bytes.TrimRight(raw, "\x00"))
+	if i.Network == "" || len(i.Network) > MaxNetwork {
 		return Invitation{}, errors.New("the invitation was not made by wick: ask for the output of: wick second-router invite NAME")
 	}
 	return i, nil

@@ -42,7 +42,8 @@ func (w Welcome) Encode() (string, error) {
 	// Values of a fixed size cannot fail.
 	raw, _ := binary.Append(nil, binary.BigEndian, welcomeHead{w.Secret, uint32(w.Expires.Unix()), uint8(len(w.Links))})
 	raw, _ = binary.Append(raw, binary.BigEndian, w.Links)
-	if raw = append(raw, card...); len(raw) > maxContent {
+	raw = append(raw, card...)
+	if len(raw) > maxContent {
 		return "", errors.New("the addresses are too long for an invitation: give fewer")
 	}
 	return welcomes.seal(raw), nil

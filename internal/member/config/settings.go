@@ -69,7 +69,8 @@ var Settings = []Setting{
 		"first_requests", "When your requests leave. With \"after-handshake\", pages take nearly twice as long, but somebody who\nrecords your visit and seizes the site on the same day cannot learn which page you opened first.",
 		`"after-handshake"`, func(c *Config) any { return &c.FirstRequests },
 		func(c *Config) error {
-			if c.FirstRequests = strings.ToLower(strings.TrimSpace(c.FirstRequests)); c.FirstRequests != Early && c.FirstRequests != AfterHandshake {
+			c.FirstRequests = strings.ToLower(strings.TrimSpace(c.FirstRequests))
+			if c.FirstRequests != Early && c.FirstRequests != AfterHandshake {
 				return fmt.Errorf("it is %q or %q", Early, AfterHandshake)
 			}
 			return nil

@@ -33,7 +33,8 @@ func (s *State) handDown(before ledger) {
 	}
 	var gone []*Grant
 	for i, g := range before.grants {
-		if was[g.id] = &before.grants[i]; g.agreement != "" && !stays[g.id] && !s.heard[g.id] {
+		was[g.id] = &before.grants[i]
+		if g.agreement != "" && !stays[g.id] && !s.heard[g.id] {
 			gone = append(gone, was[g.id])
 		}
 	}

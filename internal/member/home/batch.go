@@ -32,7 +32,8 @@ func (d *Dir) allow(more *Agreement, mesh Mesh) error {
 	}
 	// The batch comes first: alone it allows nothing.
 	if err := d.Update(func(s *State) error {
-		if doubt = slices.ContainsFunc(s.Grants(), func(g Grant) bool { return g.agreement == folder && g.inDoubt(mesh) }); doubt {
+		doubt = slices.ContainsFunc(s.Grants(), func(g Grant) bool { return g.agreement == folder && g.inDoubt(mesh) })
+		if doubt {
 			s.Batches = append(s.Batches, batch)
 		}
 		return nil

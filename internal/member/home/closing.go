@@ -126,7 +126,8 @@ func (o Owner) withClosings(b *Block, oldest Notice, offer Offer) Offer {
 		if folder.Files == (Port{}) {
 			return
 		}
-		if folder.Closing = closing(series{b.Claim, folder.Files, false}); folder.Listed {
+		folder.Closing = closing(series{b.Claim, folder.Files, false})
+		if folder.Listed {
 			folder.ListClosing = closing(series{b.Claim, folder.Files, true})
 		}
 	}

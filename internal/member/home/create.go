@@ -101,7 +101,8 @@ func Open(path string) (*Dir, error) {
 	if err := store.DecodeJSON(d.Path(store.IdentityFile), data, &stored, formatVersion); err != nil {
 		return nil, err
 	}
-	if d.secret = stored.Secret; d.secret == (Key{}) {
+	d.secret = stored.Secret
+	if d.secret == (Key{}) {
 		return nil, fmt.Errorf("%s is damaged: it holds no secret", d.Path(store.IdentityFile))
 	}
 	return d, nil

@@ -142,7 +142,8 @@ func (o Owner) countRenewals(key *BlockKey, next place, renew bool) (left []Noti
 		b.Heed(mesh) // while it still has the key that the notices may come from
 		key.Renewals = max(key.Renewals, b.Links.Renewals())
 	}
-	if key.heed(mesh, next); b != nil {
+	key.heed(mesh, next)
+	if b != nil {
 		if own := b.Links.Renewals(); !renew && !b.Copied && own > 0 && key.Renewals > own && o.rivalled(key, b) {
 			return nil, fmt.Errorf("the links of %s were also replaced on a router that knew nothing of those here, and a thief may have either: run \"wick rekey %s --new-links\"", b.Name, naming.Quote(b.Name))
 		}

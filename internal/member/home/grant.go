@@ -63,7 +63,8 @@ func (i Inheritance) echoes() bool { return i.Until == 0 && !i.Outlived }
 func (g *Grant) Awaited() []Notice {
 	notices := append(g.own(), g.echo())
 	for _, inherited := range g.Inherited {
-		if notices = append(notices, inherited.Notice); inherited.echoes() {
+		notices = append(notices, inherited.Notice)
+		if inherited.echoes() {
 			notices = append(notices, inherited.Notice.echo())
 		}
 	}
@@ -274,7 +275,8 @@ func (s *State) dropNotices(id string) {
 }
 
 func (s *State) setHistory(id string, h History) {
-	if delete(s.Histories, id); len(h.Former)+len(h.Inherited)+len(h.Parted) == 0 {
+	delete(s.Histories, id)
+	if len(h.Former)+len(h.Inherited)+len(h.Parted) == 0 {
 		return
 	}
 	if s.Histories == nil {

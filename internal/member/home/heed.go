@@ -50,7 +50,8 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 		if !along || !g.stays {
 			g.end(s)
 		}
-		if s.dropNotices(g.id); g.agreement != "" {
+		s.dropNotices(g.id)
+		if g.agreement != "" {
 			reconsidered = append(reconsidered, g.agreement)
 		}
 	}

@@ -219,7 +219,8 @@ func (o Owner) Join(invitation claim.Link, name, folder string) (string, error) 
 		return "", fmt.Errorf("this is the first router of %s: use the invitation on another", b.Name)
 	}
 	if before != nil {
-		if name = before.Name; before.Pass == f.Pass {
+		name = before.Name
+		if before.Pass == f.Pass {
 			f.Key = before.Key
 		}
 	}
@@ -229,7 +230,8 @@ func (o Owner) Join(invitation claim.Link, name, folder string) (string, error) 
 		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return slices.Contains(before.Copies(), s) })
 	}
 	s.Unfollow(block)
-	if f.Name = o.NameFor(block, name); b != nil && b.Standing == GivenUp { // it has no serving key, and gets all else anew
+	f.Name = o.NameFor(block, name)
+	if b != nil && b.Standing == GivenUp { // it has no serving key, and gets all else anew
 		s.Blocks = slices.DeleteFunc(s.Blocks, func(b Block) bool { return b.Address == block })
 	}
 	s.Follows = append(s.Follows, f)
@@ -315,14 +317,16 @@ func (f *Following) heed(b *Block, mesh Mesh) {
 	for i := range f.Offer.More {
 		heedList(&f.Offer.More[i])
 	}
-	if f.Offer.More = slices.DeleteFunc(f.Offer.More, ended); ended(f.Offer.Folder) {
+	f.Offer.More = slices.DeleteFunc(f.Offer.More, ended)
+	if ended(f.Offer.Folder) {
 		f.Offer.Folder = Folder{}
 	}
 	if has(f.Offer.Inbox.Ending) || has(f.Offer.Inbox.Echo) {
 		f.Offer.Inbox = InboxOffer{}
 	}
 	if givenUp {
-		if f.Offer = (Offer{}); b != nil && b.Standing == Held {
+		f.Offer = (Offer{})
+		if b != nil && b.Standing == Held {
 			b.Standing = Superseded // to give it up would give a notice, which observers could pair with the first holder's
 		}
 	}
@@ -357,7 +361,8 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 	for _, service := range slices.SortedFunc(slices.Values(b.Services), func(x, y Service) int {
 		return cmp.Or(cmp.Compare(x.Host, y.Host), cmp.Compare(x.Port, y.Port))
 	}) {
-		if offer.Ports = append(offer.Ports, service.At()); service.Folder == "" || len(offer.More) == MaxFolders-1 {
+		offer.Ports = append(offer.Ports, service.At())
+		if service.Folder == "" || len(offer.More) == MaxFolders-1 {
 			continue
 		}
 		folder := Folder{Files: service.At(), Listed: service.Listed}
@@ -365,7 +370,8 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 			folder.File = filepath.Base(service.Folder)
 		}
 		id := serviceID(b.Address, service)
-		if folder.Ending, folder.Echo = o.endingsOf(id); folder.Listed {
+		folder.Ending, folder.Echo = o.endingsOf(id)
+		if folder.Listed {
 			folder.ListEnding, folder.ListEcho = o.endingsOf(grantID(listOpening, id))
 		}
 		if parted := o.State.Histories[id].Parted; len(parted) > 0 {
@@ -448,7 +454,8 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 		return fmt.Errorf("%w: %w", errShared, err)
 	}
 	taken.noteForgotten(here, &b)
-	if *f = taken; here != nil {
+	*f = taken
+	if here != nil {
 		*here = b
 	} else {
 		o.State.Blocks = append(o.State.Blocks, b)

@@ -85,7 +85,8 @@ func (r *Keyring) EnsureSeed() {
 
 // AddSeed keeps a seed that came from a backup or from paper.
 func (r *Keyring) AddSeed(seed phrase.Seed) {
-	if r.Removed = false; !slices.Contains(r.Seeds, seed) {
+	r.Removed = false
+	if !slices.Contains(r.Seeds, seed) {
 		r.Seeds = append(r.Seeds, seed)
 	}
 }

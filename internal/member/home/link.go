@@ -262,7 +262,8 @@ func (b *Block) relink(links Links, mesh Mesh) {
 	defer b.advanceMain(mesh)
 	old := b.Links
 	links.Left = slices.Concat(old.Left, slices.DeleteFunc(links.Left, func(n Notice) bool { return slices.Contains(old.Left, n) }))
-	if b.Links = links; old.Main == links.Main {
+	b.Links = links
+	if old.Main == links.Main {
 		b.Links.Readers, b.Links.Revoked = old.Readers, old.Revoked
 		return
 	}

@@ -119,7 +119,8 @@ func (o Owner) Mint(name string, listing Listing) error {
 		return fmt.Errorf("a new site needs your keys, which are not on this router: %w", ErrNoKey)
 	}
 	key := source.mint(o.Network)
-	if key.Name, key.Unlisted = name, listing != Public; o.Lent == nil {
+	key.Name, key.Unlisted = name, listing != Public
+	if o.Lent == nil {
 		o.Ring.Keys = append(o.Ring.Keys, key)
 	}
 	version, serving := firstVersion(key.Serial), claim.ServingKey(randomKey())
@@ -158,7 +159,8 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	case b == nil:
 	case newest.Beats(&b.Claim):
 		unlisted = !alwaysPublic(newest)
-		if b.Links.pause(); !o.State.Untried(b) {
+		b.Links.pause()
+		if !o.State.Untried(b) {
 			b.PausePorts()
 		}
 	default:
@@ -194,7 +196,8 @@ func (b *Block) opening() Notice { return claim.Derive(b.Key, "wick made public 
 
 // Open is MakePublic that tells the block's other holders.
 func (s *State) Open(b *Block) {
-	if b.MakePublic(); b.Standing == Held {
+	b.MakePublic()
+	if b.Standing == Held {
 		s.Withdrawn = append(s.Withdrawn, Withdrawal{Notice: b.opening(), Friend: b.Legs == 0, StayDark: b.StayDark})
 	}
 }

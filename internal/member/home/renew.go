@@ -132,7 +132,8 @@ func (s *State) part(now Moment, seals map[string]Key) (invitations []string) {
 	for _, g := range s.Grants() {
 		history := History{Parted: slices.Concat(g.Parted, g.own()), Seal: cmp.Or(g.Seal, seals[g.id])}
 		for _, i := range append(slices.Clone(g.Inherited), Inheritance{Notice: g.Notice}) {
-			if history.Inherited = append(history.Inherited, Inheritance{Notice: i.Notice, Until: cmp.Or(i.Until, now), Own: i.Own}); i.echoes() {
+			history.Inherited = append(history.Inherited, Inheritance{Notice: i.Notice, Until: cmp.Or(i.Until, now), Own: i.Own})
+			if i.echoes() {
 				history.Inherited = append(history.Inherited, Inheritance{Notice: i.Notice.echo(), Until: now})
 			}
 		}

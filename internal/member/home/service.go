@@ -131,7 +131,8 @@ func (s Service) MarshalJSON() ([]byte, error) {
 func (s *Service) UnmarshalJSON(data []byte) error {
 	var stored storedService
 	err := store.Unmarshal(data, &stored)
-	if *s = Service(stored.plainService); stored.FolderBytes != nil {
+	*s = Service(stored.plainService)
+	if stored.FolderBytes != nil {
 		s.Folder = string(stored.FolderBytes)
 	}
 	return err

@@ -70,7 +70,8 @@ func (d *Dir) writeInSpare(name string, data []byte) error {
 	spare, left := "", 0
 	for _, path := range d.sparesFor(name) {
 		if info, err := os.Lstat(path); err == nil && ownSpare(info) && info.Size() > 0 {
-			if left++; largest == nil || info.Size() >= largest.Size() {
+			left++
+			if largest == nil || info.Size() >= largest.Size() {
 				spare, largest = path, info
 			}
 		}

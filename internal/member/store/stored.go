@@ -99,7 +99,8 @@ func readSettled(file *os.File) ([]byte, error) {
 	read, _ := file.Stat()
 	current, _ := os.Stat(path)
 	replaced := read != nil && current != nil && !os.SameFile(read, current)
-	if file.Close(); replaced && bytes.IndexByte(data, 0) >= 0 {
+	file.Close()
+	if replaced && bytes.IndexByte(data, 0) >= 0 {
 		return readFile(path)
 	}
 	return data, err

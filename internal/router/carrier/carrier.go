@@ -80,7 +80,8 @@ func (f *friend) hangUp() {
 func (s *Set) Bind(local netip.Addr) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.local = local; local.IsUnspecified() {
+	s.local = local
+	if local.IsUnspecified() {
 		s.local = netip.Addr{}
 	}
 	s.stopListening()

@@ -67,7 +67,8 @@ func (s *Set) accept(listener net.Listener) {
 			continue
 		}
 		s.mu.Lock()
-		if s.strangers = append(s.strangers, conn); len(s.strangers) > maxStrangers {
+		s.strangers = append(s.strangers, conn)
+		if len(s.strangers) > maxStrangers {
 			_ = s.strangers[0].Close()
 			s.strangers = s.strangers[1:]
 		}
@@ -137,7 +138,8 @@ func (s *Set) admit(f *friend, c *stream) {
 	accepted := 0
 	for _, other := range f.streams {
 		if other.way.Carrier == tunnel.Accepted && other.stranger == nil {
-			if accepted++; accepted >= maxAccepted {
+			accepted++
+			if accepted >= maxAccepted {
 				other.end()
 			}
 		}

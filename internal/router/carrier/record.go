@@ -115,7 +115,8 @@ func (d *direction) open(in io.Reader, buf []byte) ([]byte, error) {
 func split(content []byte, datagrams [][]byte) ([][]byte, error) {
 	for len(content) >= lengthSize {
 		size := int(binary.BigEndian.Uint16(content))
-		if content = content[lengthSize:]; size == 0 {
+		content = content[lengthSize:]
+		if size == 0 {
 			break // the rest is padding
 		}
 		if size > len(content) {

@@ -101,7 +101,8 @@ func (r followingRouter) store(change func(*home.State) error) error {
 func (r followingRouter) setCeiling(c ceiling, closes bool) {
 	r.d.enforcing.Lock()
 	_, had := r.d.ceilings[r.block]
-	if delete(r.d.ceilings, r.block); closes {
+	delete(r.d.ceilings, r.block)
+	if closes {
 		r.d.ceilings[r.block] = c
 	}
 	r.d.enforcing.Unlock()

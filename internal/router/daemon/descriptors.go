@@ -34,7 +34,8 @@ func (r *descriptors) admit() error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.refused = time.Now(); time.Since(r.logged) > shortageMemory {
+	r.refused = time.Now()
+	if time.Since(r.logged) > shortageMemory {
 		r.logged = r.refused
 		r.log.Warn(errShortage.Error())
 	}

@@ -123,7 +123,8 @@ func (d *Daemon) keepNotices() {
 		var caughtUp, news bool
 		d.With(func(now time.Duration, n *node.Node) {
 			seen, caughtUp, d.noticed = d.notices, n.CaughtUp(), false
-			if news = d.hearNotices(now); caughtUp {
+			news = d.hearNotices(now)
+			if caughtUp {
 				giving = d.giveNotices(now, giving, offered)
 			}
 		})
@@ -184,7 +185,8 @@ func (d *Daemon) keepHeeded() {
 		if len(heeded) > 0 {
 			err = d.dir.Heed(d.meshWith(network, heeded))
 		}
-		if wait = retryAfter(d.problems.note("notices", err) == nil); err == nil {
+		wait = retryAfter(d.problems.note("notices", err) == nil)
+		if err == nil {
 			_ = d.reload(unasked) // keepLooking tries again
 		}
 	}

@@ -195,7 +195,8 @@ func (l *portLease) release(ctx context.Context, wait time.Duration) {
 	_ = os.Remove(l.path) // first, since the port may go to another computer at once
 	waiting, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	if l.Release(waiting); ctx.Err() == nil {
+	l.Release(waiting)
+	if ctx.Err() == nil {
 		l.Mapping = gateway.Mapping{}
 	}
 }

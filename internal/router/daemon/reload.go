@@ -63,7 +63,8 @@ func (d *Daemon) reload(why occasion) error {
 		return nil
 	}
 	state, err := d.readState(why)
-	if d.read.stale = err != nil; d.problems.note("state", err) != nil {
+	d.read.stale = err != nil
+	if d.problems.note("state", err) != nil {
 		return err
 	}
 	// A typo in the settings must not keep a friend from being removed.
@@ -122,7 +123,8 @@ func (d *Daemon) bringsClaims(state *home.State) bool {
 // readAllowed keeps to the last agreements if the file cannot be read.
 func (d *Daemon) readAllowed() *home.Allowed {
 	allowed, err := d.dir.Allowed()
-	if d.read.staleAllowed = d.problems.note("allowed", err) != nil; d.read.staleAllowed {
+	d.read.staleAllowed = d.problems.note("allowed", err) != nil
+	if d.read.staleAllowed {
 		return d.stored.allowed
 	}
 	return allowed

@@ -88,7 +88,8 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 		if b := &d.state.Blocks[i]; b.Standing != home.GivenUp {
 			block := d.blockStatus(b)
 			block.Reachable = block.Reachable && !cutOff
-			if block = complete(block, b); block.Reachable && split {
+			block = complete(block, b)
+			if block.Reachable && split {
 				block.Reachable, block.InPart = false, true
 			}
 			status.Blocks = append(status.Blocks, block)

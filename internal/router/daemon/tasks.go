@@ -94,7 +94,8 @@ func (d *Daemon) retryTasks() {
 		if failed.err == nil {
 			continue
 		}
-		if d.tasks[t] = d.startTask(t, failed.open); d.tasks[t].err == nil {
+		d.tasks[t] = d.startTask(t, failed.open)
+		if d.tasks[t].err == nil {
 			failed.stop() // which ends its problem
 			d.noteProxy(d.config)
 		}

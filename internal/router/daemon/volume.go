@@ -81,7 +81,8 @@ func (d *Daemon) judgeVolume(now time.Duration) {
 	}
 	d.node.Tunnels().SetThrifty(v.capped || v.limit > 0 && v.limit < smallCap)
 	v.notable = total + maxStep
-	if d.node.SetHeadroom(0); v.limit > used {
+	d.node.SetHeadroom(0)
+	if v.limit > used {
 		d.node.SetHeadroom(int64(min(v.limit-used, math.MaxInt64)))
 		v.notable = total + min(v.step()/2, v.limit-used)
 	}

@@ -60,8 +60,10 @@ func (a *admission) rang(late time.Duration, now time.Time) {
 	if a.lateness.Mean() == 0 {
 		a.lateness.Observe(0) // a router's first alarms are late, since it is starting
 	}
-	if a.lateness.Observe(min(late, 3*starvedAbove)); a.lateness.Mean() > starvedAbove {
-		if a.starvedUntil = now.Add(starvedFor); now.Before(a.swampedUntil) {
+	a.lateness.Observe(min(late, 3*starvedAbove))
+	if a.lateness.Mean() > starvedAbove {
+		a.starvedUntil = now.Add(starvedFor)
+		if now.Before(a.swampedUntil) {
 			a.starvedUntil = now.Add(longestHold) // each pause in the verdict would let a flood in
 		}
 	}
@@ -95,7 +97,8 @@ func (a *admission) decide(now time.Time) {
 	easing := now.Before(a.starvedUntil.Add(longestHold))
 	for n := len(a.waiting); n > 0 && (!a.starved(now) && (n <= keptWaiting || !easing) || a.openings < a.places(now)); n-- {
 		i := n - 1
-		if a.turn++; a.turn%oldestEvery == 0 {
+		a.turn++
+		if a.turn%oldestEvery == 0 {
 			i = 0
 		}
 		p := a.waiting[i]
@@ -119,7 +122,8 @@ func (a *admission) leave(p *place, now time.Time) {
 		a.waiting = slices.DeleteFunc(a.waiting, func(other *place) bool { return other == p })
 		return
 	}
-	if a.late = a.starved(now) && now.Sub(p.granted) >= lateAnswer; a.late {
+	a.late = a.starved(now) && now.Sub(p.granted) >= lateAnswer
+	if a.late {
 		a.limit = max(leastOpenings, a.limit*3/4)
 	} else if !a.starved(now) && len(a.waiting) > 0 {
 		a.limit = min(mostOpenings, a.limit+1)

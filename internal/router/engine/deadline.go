@@ -13,7 +13,8 @@ func (c *Conn) setDeadlines(at time.Time, limits ...*deadline) error {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
 	for _, limit := range limits {
-		if limit.at = at; limit.timer != nil {
+		limit.at = at
+		if limit.timer != nil {
 			limit.timer.Stop()
 		}
 		if !at.IsZero() && c.failure == nil {

@@ -107,7 +107,8 @@ func (e *Engine) KeepFlushed() {
 }
 
 func (e *Engine) flush(now time.Duration) {
-	if e.owesFlush = false; e.stopped {
+	e.owesFlush = false
+	if e.stopped {
 		return
 	}
 	e.options.BeforeFlush(now)

@@ -150,7 +150,8 @@ func (g Gateway) Map(ctx context.Context, tcp bool, last Receipt) (Mapping, erro
 }
 
 func (g Gateway) holding(last Receipt) Gateway {
-	if g.held = (Receipt{}); last.Gateway == g.address && last.Inside == netip.AddrPortFrom(g.local, g.port) && time.Now().Before(last.Until) {
+	g.held = (Receipt{})
+	if last.Gateway == g.address && last.Inside == netip.AddrPortFrom(g.local, g.port) && time.Now().Before(last.Until) {
 		g.held = last
 	}
 	return g

@@ -32,7 +32,8 @@ func (t tidyTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 	if err != nil {
 		return nil, err
 	}
-	if text = tidy(text); reply.StatusCode != http.StatusOK && !bytes.Contains(text, []byte("Fault>")) {
+	text = tidy(text)
+	if reply.StatusCode != http.StatusOK && !bytes.Contains(text, []byte("Fault>")) {
 		text = []byte(emptyRefusal)
 	}
 	tidied := *reply

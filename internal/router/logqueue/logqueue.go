@@ -62,7 +62,8 @@ func (q *Queue) take() [][]byte {
 	if q.dropped > 0 {
 		lines = append(lines, fmt.Appendf(nil, "%d lines are missing here, because the log was blocked\n", q.dropped))
 	}
-	if q.lines, q.size, q.dropped = nil, 0, 0; len(lines) == 0 {
+	q.lines, q.size, q.dropped = nil, 0, 0
+	if len(lines) == 0 {
 		close(q.idle)
 		q.idle = nil
 	}

@@ -39,7 +39,8 @@ func (w *writer) run() {
 			}
 		}
 		rest := restAfterSync
-		if more = w.flush(); w.Err() != nil {
+		more = w.flush()
+		if w.Err() != nil {
 			rest = restAfterFailure
 		}
 		select {

@@ -76,7 +76,8 @@ func First(dir string, b *home.Block, offered []home.Folder) (*Site, error) {
 		}
 		n := s.numbers(f.Files, s.past)
 		n.Whole = listed[f.Files] && f.KnownBy(s.Ending) && !s.Moved
-		if site.Numbers = append(site.Numbers, n); listed[f.Files] {
+		site.Numbers = append(site.Numbers, n)
+		if listed[f.Files] {
 			site.Whole = append(site.Whole, f)
 		}
 		if s.belowFloor() {

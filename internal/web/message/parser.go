@@ -169,7 +169,8 @@ func (p *Parser) endLine() (part Part, whole bool, err error) {
 			err = ErrMalformed
 		}
 	default:
-		if p.lines++; !empty {
+		p.lines++
+		if !empty {
 			return Part{}, false, nil
 		}
 		part, err = p.endFields(string(p.held[:at]), string(line))
