@@ -85,12 +85,14 @@ func (v *view) held(e filelist.Entry) (*content, error) {
 	}
 	v.errand.turnTo(".")
 	file, err := v.Copy.Open(e.Name, e.Sum)
-	if v.errand.progress(); err != nil {
+	v.errand.progress()
+	if err != nil {
 		return nil, lackBy(err)
 	}
 	stamp, err := disk.StampOf(file)
 	own := &version{host: v.Handler, source: &item{file, stamp, e.Name, v.errand}, stamp: stamp, at: -1}
-	if own.size, own.sum = stamp.Size, e.Sum; err == nil && own.size <= large { // a larger one's stamp is as the copy has recorded it
+	own.size, own.sum = stamp.Size, e.Sum
+	if err == nil && own.size <= large { // a larger one's stamp is as the copy has recorded it
 		err = own.read(stamp.Size)
 	}
 	if err != nil || own.sum != e.Sum {
@@ -143,7 +145,8 @@ func (v *view) exactIn(file *item, e filelist.Entry) (*version, error) {
 	}
 	if e.Pending() {
 		// No hash would tell a backup's version from the one that the entry stands for.
-		if patience = 0; v.trustAt(place) < unwatched || !v.holder.Matched(v.pathOf(e.Name)) {
+		patience = 0
+		if v.trustAt(place) < unwatched || !v.holder.Matched(v.pathOf(e.Name)) {
 			return nil, errLacks
 		}
 	}
@@ -234,7 +237,8 @@ func (r *relayed) fetch(p []byte, offset int64) error {
 		}
 		ctx, end := context.WithCancel(r.ctx)
 		stream, err := r.site().Relay(ctx, r.entry, offset, r.entry.Size-offset)
-		if r.stream, r.end = nil, end; err != nil {
+		r.stream, r.end = nil, end
+		if err != nil {
 			end()
 			return err
 		}
@@ -245,7 +249,8 @@ func (r *relayed) fetch(p []byte, offset int64) error {
 		r.next = -1
 		return err
 	}
-	if r.next = offset + int64(len(p)); offset == r.hashed {
+	r.next = offset + int64(len(p))
+	if offset == r.hashed {
 		r.hash.Write(p)
 		r.hashed = r.next
 	}

@@ -60,7 +60,8 @@ func (h *Handler) digest(file *item, stamp disk.Stamp, size int64) (d *digest, e
 	// A crowd whose every request read the file would keep the router from its tunnels for seconds.
 	key := reading{file.place, stamp, size}
 	err = h.digests.turns.alone(file.errand, key, func() (err error) {
-		if d = h.digests.get(key); d != nil {
+		d = h.digests.get(key)
+		if d != nil {
 			return nil
 		}
 		settled := stamp.Unsettled() == 0
@@ -81,7 +82,8 @@ func (c *digests) get(key reading) *digest {
 func (c *digests) put(key reading, d *digest) {
 	c.Lock()
 	defer c.Unlock()
-	if c.pieces += len(d.pieces) + 32; c.known == nil || c.pieces > maxRemembered { // an entry itself weighs as 32
+	c.pieces += len(d.pieces) + 32
+	if c.known == nil || c.pieces > maxRemembered { // an entry itself weighs as 32
 		c.known, c.pieces = map[reading]*digest{}, len(d.pieces)
 	}
 	c.known[key] = d

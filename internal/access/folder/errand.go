@@ -76,7 +76,8 @@ func (h *Handler) newErrand(takesTurns bool) *errand {
 func (e *errand) note(doing activity) {
 	e.all.Lock()
 	defer e.all.Unlock()
-	if e.doing, e.since = doing, time.Now(); doing == atDisk {
+	e.doing, e.since = doing, time.Now()
+	if doing == atDisk {
 		e.all.inside[e] = true
 	} else {
 		delete(e.all.inside, e)
@@ -141,8 +142,10 @@ func (e *errand) enter(signal <-chan struct{}) bool {
 func (e *errand) leave(to activity) {
 	e.changing.Lock()
 	defer e.changing.Unlock()
-	if e.asides++; e.asides == 1 {
-		if e.note(to); e.turns != nil {
+	e.asides++
+	if e.asides == 1 {
+		e.note(to)
+		if e.turns != nil {
 			<-e.turns
 		}
 	}
@@ -154,7 +157,8 @@ func (e *errand) aside(doing activity, wait func()) {
 	defer func() {
 		e.changing.Lock()
 		defer e.changing.Unlock()
-		if e.asides--; e.asides == 0 {
+		e.asides--
+		if e.asides == 0 {
 			e.enter(nil)
 		}
 	}()
@@ -211,7 +215,8 @@ func (e *errand) stuck() bool {
 	late, lateTurns := false, 0
 	for other := range e.all.inside {
 		if time.Since(other.since) > limit {
-			if late = true; other.turns == e.turns {
+			late = true
+			if other.turns == e.turns {
 				lateTurns++
 			}
 		}
@@ -245,7 +250,8 @@ func (e *errand) attend(work func() error) (err error) {
 		case <-e.stop:
 			err = errStopped
 		case <-watch.C:
-			if sightings++; !e.stuck() {
+			sightings++
+			if !e.stuck() {
 				sightings = 0
 			}
 		}

@@ -14,7 +14,8 @@ func (h *Handler) published(file *item) (facts, error) {
 	known := h.memory.get(file.place)
 	if known.Stamp != file.stamp {
 		err := h.judging.alone(file.errand, file.place, func() (err error) {
-			if known = h.memory.get(file.place); known.Stamp != file.stamp {
+			known = h.memory.get(file.place)
+			if known.Stamp != file.stamp {
 				known, err = h.judge(file)
 			}
 			return err
@@ -34,7 +35,8 @@ func (h *Handler) judge(file *item) (known facts, err error) {
 	if known.Traces, err = findTraces(file, file, file.stamp.Size); err != nil {
 		return known, err
 	}
-	if h.memory.spent(began); settled {
+	h.memory.spent(began)
+	if settled {
 		h.memory.put(file.place, known)
 	}
 	if settled && file.stamp.Size <= 2*pieceSize { // now it costs next to nothing, and the first list need not wait
@@ -116,7 +118,8 @@ func (h *Handler) hash(file *item, known facts) (facts, error) {
 	}
 	// After a change meanwhile, the hash may be of other bytes than were searched.
 	now, _ := disk.StampOf(file.File)
-	if known.Sum = d.sum; settled && now == known.Stamp {
+	known.Sum = d.sum
+	if settled && now == known.Stamp {
 		h.memory.put(file.place, known)
 	} else {
 		h.memory.put(file.place, facts{Stamp: disk.Stamp{File: known.Stamp.File}}) // to tell the next edit in place from a new file

@@ -115,7 +115,8 @@ func (m *memory) put(place string, f facts) {
 	m.Lock()
 	defer m.Unlock()
 	old := m.at(place)
-	if f.Again = 0; old.Stamp.File == f.Stamp.File && old.Stamp != f.Stamp {
+	f.Again = 0
+	if old.Stamp.File == f.Stamp.File && old.Stamp != f.Stamp {
 		f.Again = time.Now().Add(writtenOut).UnixNano()
 	} else if old.Stamp == f.Stamp || old.Stamp == (disk.Stamp{}) {
 		f.Again = old.Again

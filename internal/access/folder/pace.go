@@ -25,7 +25,8 @@ func Paces(holder *edition.Holder) map[edition.Folder]time.Duration {
 // notePace takes the time of a whole walk that has found little to do.
 func (h *Handler) notePace(took time.Duration) {
 	usual := time.Duration(h.walkTime.Load())
-	if usual += (took - usual) / 4; h.walkTime.Load() == 0 {
+	usual += (took - usual) / 4
+	if h.walkTime.Load() == 0 {
 		usual = took
 	}
 	h.walkTime.Store(int64(usual))

@@ -79,7 +79,8 @@ func (v *view) servePart(w http.ResponseWriter, r *http.Request, name string) {
 		return
 	}
 	clear(w.Header())
-	if w.Header()["Content-Type"] = nil; r.Header.Get("Accept") != "" { // a browser, which would guess one
+	w.Header()["Content-Type"] = nil
+	if r.Header.Get("Accept") != "" { // a browser, which would guess one
 		w.Header().Set("Content-Type", "application/octet-stream")
 	}
 	if own, is := file.ReaderAt.(*version); is && v.peer && part.Whole >= 0 {
@@ -106,7 +107,8 @@ func (v *view) serveWhole(w http.ResponseWriter, name string) {
 	var content io.Reader = file.reader()
 	if file.size <= alwaysRead {
 		data, err := io.ReadAll(content)
-		if content = bytes.NewReader(data); err != nil {
+		content = bytes.NewReader(data)
+		if err != nil {
 			unavailable(w)
 			return
 		}
@@ -184,7 +186,8 @@ func (v *view) piecesOf(file *content) (hashes []byte, err error) {
 		}
 		c.Lock()
 		defer c.Unlock()
-		if c.size += len(hashes) + 128; c.known == nil || c.size > mostPieceBytes { // an entry itself weighs that much
+		c.size += len(hashes) + 128
+		if c.known == nil || c.size > mostPieceBytes { // an entry itself weighs that much
 			c.known, c.size = map[filelist.Sum][]byte{}, len(hashes)
 		}
 		c.known[file.sum] = hashes

@@ -75,7 +75,8 @@ func (h *Handler) recorded(holder *edition.Holder) records {
 	if json.Unmarshal([]byte(holder.Memo(placesMemo(h.Folder))), &stored) != nil {
 		return r
 	}
-	if r.chosen = string(stored.Path) != h.Path; !r.chosen {
+	r.chosen = string(stored.Path) != h.Path
+	if !r.chosen {
 		for _, p := range stored.Places {
 			r.places[string(p.Name)] = Place{p.Footing, string(p.On), p.Newest, p.Away}
 		}
@@ -253,7 +254,8 @@ func (h *Handler) noteAway(loss *LossError) {
 	h.watch.Lock()
 	seen := h.watch.of(loss.Place)
 	news := seen.cause != loss.Cause
-	if seen.cause, seen.grewAt = loss.Cause, (time.Time{}); seen.awayFrom.IsZero() {
+	seen.cause, seen.grewAt = loss.Cause, (time.Time{})
+	if seen.awayFrom.IsZero() {
 		seen.awayFrom = time.Now()
 	}
 	long := time.Since(seen.awayFrom) >= briefAbsence && errors.Is(loss, fs.ErrNotExist)

@@ -175,7 +175,8 @@ func (h *Handler) rehashSlowly() {
 	if s.busy.Swap(true) {
 		return
 	}
-	if s.due = cmp.Or(s.due, time.Now().Add(leastSlowRest)); time.Now().Before(s.due) {
+	s.due = cmp.Or(s.due, time.Now().Add(leastSlowRest))
+	if time.Now().Before(s.due) {
 		s.busy.Store(false)
 		return
 	}

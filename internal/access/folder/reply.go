@@ -52,7 +52,8 @@ func (h *Handler) inTurn(w http.ResponseWriter, holder bool, answer func(http.Re
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.to = nil; err != nil && e.begun.Load() {
+	r.to = nil
+	if err != nil && e.begun.Load() {
 		panic(http.ErrAbortHandler)
 	} else if err != nil {
 		unavailable(w)

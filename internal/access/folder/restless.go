@@ -131,14 +131,16 @@ func (h *Handler) takeSnapshot(t *tree, place string) {
 	}
 	s.Lock()
 	defer s.Unlock()
-	if r.rested = time.Now().Add(snapshotRest * time.Since(began)); errors.Is(err, errChanged) {
+	r.rested = time.Now().Add(snapshotRest * time.Since(began))
+	if errors.Is(err, errChanged) {
 		return // it was overwritten faster than it could be read
 	} else if err != nil {
 		delete(s.restless, slashed(place)) // followers may still catch a version
 		return
 	}
 	r.latest, r.takenAt = facts{Stamp: v.stamp, Sum: v.sum, Traces: h.memory.get(place).Traces}, began
-	if r.latest.Stamp.Size = v.size; s.kept[v.sum] != nil {
+	r.latest.Stamp.Size = v.size
+	if s.kept[v.sum] != nil {
 		taken.release()
 	} else {
 		s.keep(v.sum, &keptSnapshot{snapshot: taken, size: v.size, utf8: v.utf8})

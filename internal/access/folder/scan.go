@@ -269,7 +269,8 @@ func (h *Handler) addSums(t *tree, s *sight, all bool) {
 		if known := job.await(ctx, t.errand); restless[name] {
 			kept, takenAt := h.snapshots.latest(f.place)
 			s.lagging = s.lagging || kept.Stamp != f.Stamp && takenAt.Before(s.began)
-			if f.Sum = kept.Sum; kept.hashed() {
+			f.Sum = kept.Sum
+			if kept.hashed() {
 				f.facts = kept
 			}
 		} else if known.hashed() {

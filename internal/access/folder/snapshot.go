@@ -56,7 +56,8 @@ func (h *Handler) snapshot(v *version, lent *atomic.Int64) (*snapshot, error) {
 	}
 	unnamed := os.Remove(kept.Name()) == nil
 	s := &snapshot{kept, func() {
-		if kept.Close(); !unnamed {
+		kept.Close()
+		if !unnamed {
 			_ = os.Remove(kept.Name()) // the folder may be deleted at any time
 		}
 		lent.Add(-size)

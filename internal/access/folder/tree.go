@@ -117,7 +117,8 @@ func (t *tree) Close() error {
 // or a link to ".." would let visitors guess the folder's own name.
 func (t *tree) find(name string) (_ *item, listed string, err error) {
 	if t.host.OneFile {
-		if listed = filepath.Base(t.host.Path); !sameName(name, listed) {
+		listed = filepath.Base(t.host.Path)
+		if !sameName(name, listed) {
 			return nil, "", fs.ErrNotExist
 		}
 		file, err := t.open(t.start)
@@ -142,7 +143,8 @@ func (t *tree) leadsTo(urlPath string) string {
 	place, rest := ".", strings.Split(urlPath, "/")
 	for links := 0; len(rest) > 0; {
 		next := filepath.Join(place, rest[0])
-		if rest = rest[1:]; next == place {
+		rest = rest[1:]
+		if next == place {
 			continue
 		} else if !filepath.IsLocal(next) || leftOut(filepath.Base(next)) {
 			return ""
@@ -160,7 +162,8 @@ func (t *tree) leadsTo(urlPath string) string {
 			top = t.host.Path
 		}
 		inner, err := filepath.Rel(top, target)
-		if links++; err != nil || links > mostLinks {
+		links++
+		if err != nil || links > mostLinks {
 			return ""
 		}
 		place, rest = ".", append(strings.Split(slashed(inner), "/"), rest...)

@@ -31,7 +31,8 @@ func (t *turns[K, V]) join(key K) *turn[V] {
 		shared = &turn[V]{lock: make(chan struct{}, 1), leave: func() {
 			t.mu.Lock()
 			defer t.mu.Unlock()
-			if t.open[key].users--; t.open[key].users == 0 {
+			t.open[key].users--
+			if t.open[key].users == 0 {
 				delete(t.open, key)
 			}
 		}}

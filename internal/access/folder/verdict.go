@@ -55,7 +55,8 @@ func (h *Handler) judgeSight(s *sight, confirm bool) outcome {
 			return !kept || place != "." && s.standings[place].trust == away && !s.holder.Edition().HasDirectory(h.pathOf(prefixOf(place)))
 		})
 		for place, r := range reports {
-			if places[place] = r.now; place != "." && !r.now.Mount {
+			places[place] = r.now
+			if place != "." && !r.now.Mount {
 				delete(places, place)
 			}
 		}
@@ -111,7 +112,8 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 			}
 			return r
 		}
-		if r.Found = append(r.Found, found); r.trust == watched {
+		r.Found = append(r.Found, found)
+		if r.trust == watched {
 			return r
 		}
 		if kept := e.At(h.pathOf(name)).Kept(); kept.IsFile() {

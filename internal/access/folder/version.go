@@ -35,10 +35,12 @@ func (h *Handler) version(ctx context.Context, file *item, patience time.Duratio
 	if err != nil {
 		return nil, err
 	}
-	if v.size, v.sum = file.stamp.Size, known.Sum; !known.hashed() {
+	v.size, v.sum = file.stamp.Size, known.Sum
+	if !known.hashed() {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if known = h.hashLater(file.place).await(ctx, file.errand); known.Stamp == file.stamp {
+		known = h.hashLater(file.place).await(ctx, file.errand)
+		if known.Stamp == file.stamp {
 			v.sum = known.Sum
 		}
 	}
@@ -56,7 +58,8 @@ func (v *version) read(size int64) error {
 	if err != nil {
 		return err
 	}
-	if v.digest = *d; h.Copy != nil { // the first holder has judged them
+	v.digest = *d
+	if h.Copy != nil { // the first holder has judged them
 		return nil
 	}
 	known := h.memory.get(place)
@@ -80,7 +83,8 @@ func (v *version) read(size int64) error {
 func (v *version) judge() (known facts, err error) {
 	h, file := v.host, v.source
 	err = h.judging.alone(file.errand, file.place, func() (err error) {
-		if known = h.memory.get(file.place); known.Sum == v.sum {
+		known = h.memory.get(file.place)
+		if known.Sum == v.sum {
 			return nil
 		}
 		known = facts{Stamp: disk.Stamp{File: known.Stamp.File}, Sum: v.sum}
@@ -114,7 +118,8 @@ func (v *version) load(at int64) error {
 	v.piece, v.at = v.piece[:min(v.size-at, pieceSize)], -1
 	if _, err := v.source.ReadAt(v.piece, at); err != nil || !v.intact(at/pieceSize) {
 		v.host.digests.forget(reading{v.source.place, v.stamp, v.size})
-		if v.err = errChanged; v.host.Copy != nil {
+		v.err = errChanged
+		if v.host.Copy != nil {
 			v.host.Copy.Recheck(v.source.place)
 		}
 		return v.err

@@ -186,7 +186,8 @@ func (v *view) resolve(name string, patience time.Duration) (target, error) {
 	if t.name == "" || v.holder.Edition().HasDirectory(directory) {
 		content, sure = aDirectory, true
 	}
-	if t.content = content; t.own != nil && contentOf(t.own.size, t.own.sum) != content {
+	t.content = content
+	if t.own != nil && contentOf(t.own.size, t.own.sum) != content {
 		t.own = nil
 	}
 	var err error
@@ -281,7 +282,8 @@ func (v *view) rescanNames(directory edition.Path, open *item, names []string) e
 	var fault error // a page without the name would say that there is no such file
 	f := newFindings()
 	err := v.entries(v.tree, open, names, func(e entry) {
-		if e.name = directory.Name + e.name; e.isDir() {
+		e.name = directory.Name + e.name
+		if e.isDir() {
 			e.name += "/"
 		}
 		f.add(v.tree, e)

@@ -39,11 +39,13 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 		}
 		t.errand.turnTo(e.place)
 		stamp, err := disk.StampIn(directory.File, name)
-		if t.errand.progress(); errors.Is(err, fs.ErrNotExist) {
+		t.errand.progress()
+		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		e.Stamp, e.linked = stamp, stamp.Type == fs.ModeSymlink
-		if e.err = judgeName(name); e.err == nil {
+		e.err = judgeName(name)
+		if e.err == nil {
 			switch known := h.memory.get(e.place); {
 			case err == nil && known.Stamp == stamp && h.allows(e.place, known, func(sum filelist.Sum) bool { return sum == known.Sum }):
 				e.facts = known
@@ -62,7 +64,8 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 
 func (h *Handler) examine(e *entry, open func() (*item, error)) {
 	found, err := open()
-	if e.err = err; err != nil {
+	e.err = err
+	if err != nil {
 		return
 	}
 	defer found.Close()
@@ -149,14 +152,16 @@ func (w walk) into(path, place string, throughLinks bool) error {
 	var inner []entry
 	if err == nil {
 		names = slices.DeleteFunc(names, func(name string) bool { return !w.only(path, name) })
-		if slices.Sort(names); w.unchanged != nil {
+		slices.Sort(names)
+		if w.unchanged != nil {
 			names, err = w.unchanged.sift(w.tree, path, directory, names)
 		}
 	}
 	if err == nil {
 		w.enter(path, directory, names)
 		err = w.entries(w.tree, directory, names, func(e entry) {
-			if e.name = path + e.name; e.isDir() {
+			e.name = path + e.name
+			if e.isDir() {
 				e.name += "/"
 			}
 			if !e.isDir() || e.err != nil {
@@ -171,7 +176,8 @@ func (w walk) into(path, place string, throughLinks bool) error {
 		if err == nil {
 			w.visit(e)
 			// It may have gone since it was found, or its disk may have failed.
-			if e.err = w.into(e.name, e.place, throughLinks && !e.linked); errors.Is(e.err, errStopped) {
+			e.err = w.into(e.name, e.place, throughLinks && !e.linked)
+			if errors.Is(e.err, errStopped) {
 				err = e.err
 			} else if e.err != nil && !disk.Absent(e.err) {
 				w.visit(e)

@@ -43,7 +43,8 @@ type scope map[string]bool
 func everything() scope { return scope{".": true} }
 
 func (s scope) add(name string) {
-	if name = path.Clean(name); len(s) >= mostHints {
+	name = path.Clean(name)
+	if len(s) >= mostHints {
 		name = "."
 	}
 	for s[name] = true; name != "."; {
@@ -123,7 +124,8 @@ func (h *hints) take(top string, whole bool) scope {
 	h.Lock()
 	defer h.Unlock()
 	names := h.names
-	if h.names = (scope{}); h.notifier != nil && h.notifier.top != top {
+	h.names = (scope{})
+	if h.notifier != nil && h.notifier.top != top {
 		h.drop()
 	}
 	if whole || h.notifier == nil {

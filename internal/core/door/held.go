@@ -30,7 +30,8 @@ func (h held) trim(name leg.Name) {
 	for len(list) > 0 && !list[0].waits() {
 		list[0], list = nil, list[1:]
 	}
-	if h[name] = list; len(list) == 0 {
+	h[name] = list
+	if len(list) == 0 {
 		delete(h, name)
 	}
 }

@@ -63,14 +63,16 @@ func (h *herald) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 		// Its guest's list must lose it too, or that guest would never put it again.
 		old := seats[i]
 		old.displaced = nil
-		if old.guest.Forget(old.id); old.guest != c {
+		old.guest.Forget(old.id)
+		if old.guest != c {
 			s.displaced = old.guest
 		}
 	}
 	h.names[name] = append(h.names[name], s)
 	h.tethers++
 	return func() {
-		if h.remove(name, func(old *seat) bool { return old == s }); s.displaced != nil {
+		h.remove(name, func(old *seat) bool { return old == s })
+		if s.displaced != nil {
 			s.displaced.AskAgain()
 		}
 	}

@@ -31,7 +31,8 @@ type subflow struct {
 
 func (s *subflow) judge(verdict hope) {
 	if s.hope < verdict {
-		if s.hope = verdict; s.judged != nil {
+		s.hope = verdict
+		if s.judged != nil {
 			s.judged(verdict == replied)
 		}
 	}

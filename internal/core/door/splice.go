@@ -187,7 +187,8 @@ func (j *splice) outOfReach() {
 	if j.reply != nil || j.away {
 		return
 	}
-	if j.away = true; !j.discreet {
+	j.away = true
+	if !j.discreet {
 		j.tellAway()
 	}
 	if j.holds == nil {
@@ -308,7 +309,8 @@ func (j *splice) pass(from, to *side) {
 			if len(data) == 0 {
 				break
 			}
-			if s.got += uint64(len(data)); to == &j.back {
+			s.got += uint64(len(data))
+			if to == &j.back {
 				to.lead.end.Announce(s.end.Size()) // only this way, or a reader could mark a flow on the owner's leg
 			}
 			to.write(data)

@@ -57,7 +57,8 @@ func (t *Set) rescue() time.Duration {
 	t.judgeScouts()
 	var hopeEnds time.Duration
 	for _, m := range t.members {
-		if hopeEnds = max(hopeEnds, m.HopeEnds()); m.Sound() && !m.Late() {
+		hopeEnds = max(hopeEnds, m.HopeEnds())
+		if m.Sound() && !m.Late() {
 			t.draws = 0
 		}
 	}

@@ -94,7 +94,8 @@ func (s *Stream) receive() {
 			if a.partial == 0 || s.m.Loop.Now() < a.partialAt+quiet {
 				a.slowSince = 0
 			}
-			if a.partial = 0; s.handle(a, record) != nil {
+			a.partial = 0
+			if s.handle(a, record) != nil {
 				s.leave(recordReset, ErrReset)
 			}
 		}
@@ -243,7 +244,8 @@ func (s *Stream) acknowledged(offset uint64) error {
 		return nil // it may yet be needed for another holder
 	}
 	s.endAcked = s.endAcked || offset > s.written()
-	if offset = min(offset, s.written()); offset > s.acked {
+	offset = min(offset, s.written())
+	if offset > s.acked {
 		n := int(offset - s.acked)
 		s.release(n, true)
 		s.acked = offset
@@ -263,7 +265,8 @@ func (s *Stream) progress() ack {
 	}
 	now := ack{Received: s.received, Consumed: consumed, Window: uint32(s.window(consumed))}
 	if s.withholdsReceipt() {
-		if now.Consumed -= min(now.Consumed, 1); s.inEnded {
+		now.Consumed -= min(now.Consumed, 1)
+		if s.inEnded {
 			now.Received--
 		}
 	}

@@ -62,7 +62,8 @@ func (s *Stream) room() int {
 func (s *Stream) hold(n int) {
 	s.m.buffered += n
 	if p := &s.m.pool; s.visitor != nil {
-		if p.bytes += n; p.bytes >= visitorStock/2 {
+		p.bytes += n
+		if p.bytes >= visitorStock/2 {
 			p.reviewSoon()
 		}
 	}

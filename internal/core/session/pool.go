@@ -111,7 +111,8 @@ func (p *pool) enter(s *Stream, from origin, waited time.Duration) {
 
 // delivered notes that a visitor's reader has acknowledged n more bytes.
 func (p *pool) delivered(s *Stream, n int) {
-	if s.moved(n); s.stalled() {
+	s.moved(n)
+	if s.stalled() {
 		s.visitor.earned = 0
 	} else if s.acked > pageSize {
 		s.visitor.earned = min(s.visitor.earned+earnedGain*n, maxUnread)
@@ -269,7 +270,8 @@ func (p *pool) shed(resource int, candidates []*Stream, limit func(*Stream) int)
 		if shares.own(from, resource) >= total/len(shares.each) {
 			var change load
 			change[resource] = -s.load()[resource]
-			if s.evict(); !s.gone() {
+			s.evict()
+			if !s.gone() {
 				change[resource] += s.load()[resource]
 			}
 			shares.add(from, change)

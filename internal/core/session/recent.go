@@ -10,7 +10,8 @@ type recent struct {
 }
 
 func (r *recent) add(id streamID, now time.Duration) {
-	if r.age(now); r.young == nil {
+	r.age(now)
+	if r.young == nil {
 		r.young = map[streamID]time.Duration{}
 	}
 	r.young[id] = now + maxSilence

@@ -58,7 +58,8 @@ func (m *Manager) Suspend(block claim.Address) {
 // Carry takes the place of Drop, or follows Suspend, if the router goes on to serve the block under a newer claim.
 // If other holders may do so too, their readers are told to wait for them.
 func (m *Manager) Carry(to *Holder, shared bool) {
-	if m.carryVisitors(to.Block, maxSilence, func(s *Stream) { s.issueTicket(to) }); shared {
+	m.carryVisitors(to.Block, maxSilence, func(s *Stream) { s.issueTicket(to) })
+	if shared {
 		to.followedUntil = m.Loop.Now() + carryWait
 	}
 	for _, u := range m.unserved {

@@ -207,7 +207,8 @@ func (s *Stream) try() {
 		d.tookOff, d.landAt = now, now+d.window.stay(m.timeout())
 	}
 	d.hellos, d.last, d.notBefore = d.hellos+1+scouts, now, 0
-	if m.Counts.Hellos++; s.attempt != 1 {
+	m.Counts.Hellos++
+	if s.attempt != 1 {
 		m.Counts.Retries++
 		d.window.missed = true
 	}

@@ -108,7 +108,8 @@ func (s *Stream) Repeats() bool {
 // all that the other end meant to send.
 func (s *Stream) Read(p []byte) (int, error) {
 	n := s.in.Read(p)
-	if s.hold(-n); s.err == nil && n > 0 {
+	s.hold(-n)
+	if s.err == nil && n > 0 {
 		s.moved(n)
 		s.m.Loop.Wake(&s.task)
 	}

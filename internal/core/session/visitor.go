@@ -199,7 +199,8 @@ func (s *Stream) part() {
 	s.detach(func(a *attachment) bool {
 		return a.channel.End.Closed() || a.channel.End.Buffered() > leastBuffer || s.m.Loop.Now() >= until
 	})
-	if s.m.pool.reviewSoon(); len(s.attachments) > 0 {
+	s.m.pool.reviewSoon()
+	if len(s.attachments) > 0 {
 		s.m.Loop.At(&s.task, until)
 	} else {
 		s.m.Loop.At(&s.task, sched.Never)

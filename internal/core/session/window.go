@@ -60,7 +60,8 @@ func (s *Stream) leaveWindow() {
 	s.dequeue()
 	s.land()
 	w := s.dialer.window
-	if w.streams--; w.streams == 0 {
+	w.streams--
+	if w.streams == 0 {
 		delete(s.m.windows, s.link)
 	}
 }
@@ -92,12 +93,14 @@ func (s *Stream) land() {
 	}
 	for len(w.waiting) > 0 && w.flying < w.size {
 		i := len(w.waiting) - 1
-		if w.turn++; w.turn%oldestEvery == 0 {
+		w.turn++
+		if w.turn%oldestEvery == 0 {
 			i = slices.Index(w.waiting, slices.MinFunc(w.waiting, func(a, b *Stream) int { return cmp.Compare(a.dialer.queuedAt, b.dialer.queuedAt) }))
 		}
 		next := w.waiting[i]
 		w.waiting = slices.Delete(w.waiting, i, i+1)
-		if next.dequeue(); next.err == nil && next.fly() {
+		next.dequeue()
+		if next.err == nil && next.fly() {
 			s.m.Loop.Wake(&next.task)
 		}
 	}
@@ -128,7 +131,8 @@ func (m *Manager) tendBacklog(w *window) {
 	if backlog <= keptWaiting/2 || now >= m.answeredAt+freshFor {
 		m.behindAt = now
 	}
-	if m.answeredAt = now; now < m.behindAt+clearWithin {
+	m.answeredAt = now
+	if now < m.behindAt+clearWithin {
 		return
 	}
 	for _, s := range slices.Clone(w.waiting) {
@@ -154,10 +158,12 @@ func (w *window) answered(sent, now time.Duration) (recovered bool) {
 	}
 	w.answeredAt = now
 	// What an outage has done to the window says nothing of the load, and the way that works now may be longer.
-	if recovered = w.missed && silence >= freshFor+trip; recovered {
+	recovered = w.missed && silence >= freshFor+trip
+	if recovered {
 		w.size, w.cutAt, w.quickest = max(w.size, afterOutage), now, max(w.quickest, min(trip, usualRoundTrip))
 	}
-	if w.missed = false; trip > max(leastTimeout, 2*w.quickest) {
+	w.missed = false
+	if trip > max(leastTimeout, 2*w.quickest) {
 		w.late(sent, now)
 		return recovered
 	}

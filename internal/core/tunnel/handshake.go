@@ -307,7 +307,8 @@ func (p *peer) adopt(now time.Duration, s *session, from Way) bool {
 		p.forgetPath(now)
 	}
 	rest := p.rest()
-	if p.previous, p.current = p.current, s; p.rest() < rest {
+	p.previous, p.current = p.current, s
+	if p.rest() < rest {
 		p.lastHeard = now // the silence so far was agreed
 	}
 	p.theirUplinkKbit = int(s.theirs.uplinkKbit)

@@ -43,7 +43,8 @@ func (g *lossGauge) miss(packets uint64) {
 
 // arrive counts a packet. One that was overtaken had been missed.
 func (g *lossGauge) arrive(now time.Duration, bytes int, overtaken bool) {
-	if g.arrived, g.run, g.bytes = g.arrived+1, 0, g.bytes+bytes; overtaken {
+	g.arrived, g.run, g.bytes = g.arrived+1, 0, g.bytes+bytes
+	if overtaken {
 		g.lost = max(g.lost-1, 0)
 	}
 	if all := g.arrived + g.lost; all >= spellPackets && now >= g.since+spellTime {
@@ -58,12 +59,14 @@ func (g *lossGauge) endSpell(share float64, slow bool) {
 	if g.onTrial {
 		suspect = share >= acquittedBelow
 	}
-	if g.lossy = suspect && slow && g.wasSlow || g.lossy && g.inDoubt(); g.lossy {
+	g.lossy = suspect && slow && g.wasSlow || g.lossy && g.inDoubt()
+	if g.lossy {
 		g.lossyFor++
 	} else {
 		g.lossyFor = 0
 	}
-	if g.onTrial, g.wasSlow = suspect && !g.lossy, slow; g.onTrial {
+	g.onTrial, g.wasSlow = suspect && !g.lossy, slow
+	if g.onTrial {
 		g.share = lossyFrom // so that it is below that once acquitted
 	}
 }

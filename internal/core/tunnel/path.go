@@ -79,7 +79,8 @@ func (p *peer) searchPath(now time.Duration) {
 	s.searchAt = now + p.tailTimeout()
 	size := commonMTUs[s.next] - s.overhead
 	if size <= s.datagram || s.next == len(commonMTUs)-1 {
-		if s.next, s.round = 0, s.round+1; s.round >= searchRounds {
+		s.next, s.round = 0, s.round+1
+		if s.round >= searchRounds {
 			// Tunnels that came up together must not all search together.
 			s.searchAt = now + searchInterval - time.Duration(p.incarnation%uint64(searchInterval/2))
 		}

@@ -48,7 +48,8 @@ func (s *stalls) note(now, silence time.Duration) {
 		return
 	}
 	worked := now - silence - s.resumedAt
-	if s.resumedAt = now; worked < silence || silence > longestStall {
+	s.resumedAt = now
+	if worked < silence || silence > longestStall {
 		return
 	}
 	// Stalls of one kind differ by where in the heartbeat they begin.

@@ -84,7 +84,8 @@ func (p *peer) receiveWish(now time.Duration) {
 
 // probeSoon lets the leader go first, so that the two do not each make a connection.
 func (p *peer) probeSoon(now time.Duration) {
-	if p.probeAt = now; !p.leader {
+	p.probeAt = now
+	if !p.leader {
 		p.probeAt += settleTime
 	}
 }

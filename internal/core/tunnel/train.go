@@ -66,7 +66,8 @@ func (e *Endpoint) Foresee(datagram []byte) {
 		return
 	}
 	if p, _ := e.addressee(datagram); p != nil {
-		if p.ahead.packets++; !IsPatient(datagram) {
+		p.ahead.packets++
+		if !IsPatient(datagram) {
 			p.ahead.ends++
 		}
 	}

@@ -125,7 +125,8 @@ func New(now time.Duration, uplinkKbit int, othersRate func(time.Duration, *Cont
 
 // SetUplink takes the member's setting, or 0 for none.
 func (c *Controller) SetUplink(kbit int) {
-	if c.hint = 0; kbit > 0 {
+	c.hint = 0
+	if kbit > 0 {
 		c.hint = min(max(float64(kbit)*1000/8, Min), maxRate)
 	}
 	c.resting, c.hintProved = c.hint, longAgo
@@ -140,7 +141,8 @@ func (c *Controller) setRate(rate float64, roundTrip time.Duration) {
 	if rate == c.hint && rate != c.rate {
 		c.step = firstStep
 	}
-	if c.rate = min(max(rate, Min), maxRate); c.beforeCrawl != 0 {
+	c.rate = min(max(rate, Min), maxRate)
+	if c.beforeCrawl != 0 {
 		c.rate = Min
 	}
 	if c.ceiling.rate != 0 {
@@ -196,7 +198,8 @@ func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duratio
 	s.queue = c.delay.queueing(now, s)
 	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.Least()-base) - s.Excused
 	c.guessRate(s, roundTrip)
-	if s.heldUp = c.holdups.explains(now, s); s.heldUp && c.holdups.habitual(now) {
+	s.heldUp = c.holdups.explains(now, s)
+	if s.heldUp && c.holdups.habitual(now) {
 		c.tolerance.allow(now, cushion-c.TimeFor(LeastWindow)) // a slow line has one in its last few packets
 	}
 	c.unread.observe(now, s, c.acked, roundTrip, c.ownLoss)
@@ -386,7 +389,8 @@ func (c *Controller) raise(now time.Duration) float64 {
 	if c.rate < c.hint {
 		rate = min(rate, c.hint)
 	}
-	if c.step = min(2*c.step, 1); rate < c.cutTo*nearCut {
+	c.step = min(2*c.step, 1)
+	if rate < c.cutTo*nearCut {
 		c.step = min(c.step, stepNearCut)
 	}
 	return rate

@@ -39,10 +39,12 @@ func (h *holdups) explains(now time.Duration, s Sample) bool {
 		h.jumps = 0
 		return false
 	}
-	if h.jumps++; h.jumps >= jumpsOfASlowLine || !h.excuses(now, jump) {
+	h.jumps++
+	if h.jumps >= jumpsOfASlowLine || !h.excuses(now, jump) {
 		return false
 	}
-	if h.heardAt = now; jump > longHoldup {
+	h.heardAt = now
+	if jump > longHoldup {
 		h.longAt = now
 	}
 	if jump > highQueue && h.calm {

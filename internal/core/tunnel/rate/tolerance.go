@@ -35,7 +35,8 @@ type tolerance struct {
 // discount returns the part of a queue that counts. The path's least delay has
 // just risen by baseRise, which must not be allowed for twice.
 func (t *tolerance) discount(now, queue, baseRise time.Duration) time.Duration {
-	if t.delay = max(t.delay-max(baseRise, 0), 0); now-t.learned > tolerateFor {
+	t.delay = max(t.delay-max(baseRise, 0), 0)
+	if now-t.learned > tolerateFor {
 		t.delay = 0
 	}
 	return queue - t.delay
@@ -44,7 +45,8 @@ func (t *tolerance) discount(now, queue, baseRise time.Duration) time.Duration {
 // drained counts a pause by the only full tunnel, for a queue that was not growing.
 // If futileDrains of them have not emptied it, it is not ours.
 func (t *tolerance) drained(now, queue time.Duration) {
-	if t.drains++; t.drains > futileDrains {
+	t.drains++
+	if t.drains > futileDrains {
 		t.learn(now, queue)
 	}
 }
@@ -64,7 +66,8 @@ func (t *tolerance) learn(now, queue time.Duration) {
 // that share a line take from each other, so it judges by their total.
 func (t *tolerance) review(now time.Duration, old, rate, total float64, queue time.Duration) float64 {
 	futile := futileShare
-	if t.alone = total == old && (t.alone || t.cuts == 0); t.alone {
+	t.alone = total == old && (t.alone || t.cuts == 0)
+	if t.alone {
 		futile = futileShareAlone
 	}
 	switch t.cuts++; {

@@ -60,7 +60,8 @@ func (u *unread) observe(now time.Duration, s Sample, news tally, roundTrip time
 		return
 	}
 	r, wait := &u.round, min(s.Unread, s.NextWaited-roundTrip)
-	if r.samples++; r.samples == 1 {
+	r.samples++
+	if r.samples == 1 {
 		r.began, r.firstSent, r.leastWait, news = now, s.Sent, wait, tally{}
 	}
 	r.leastWait, r.inFlight = min(r.leastWait, wait), max(r.inFlight, s.InFlight+news.bytes)
