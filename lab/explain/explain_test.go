@@ -166,6 +166,7 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 		"forger":            {strains: router(record.RouterStrain{Router: f.Client, Efforts: retried}), events: forgery, want: explain.Forger},
 		"an idle forger":    {events: forgery, want: explain.Unexplained},
 		"dead herald":       {events: death, heralds: []int{bystander}, request: true, want: explain.Heralds},
+		"a sleeping herald": {events: death, heralds: []int{bystander, hop}, request: true, want: explain.Unexplained},
 		"an old death":      {events: death, heralds: []int{hop}, request: true, want: explain.Unexplained},
 		"lost packets":      {strains: line(record.LineStrain{Line: used, Dropped: 100}), want: explain.Loss},
 		"late routers":      {strains: record.Strains{At: at, UnreadUS: 400_000}, want: explain.Lateness},

@@ -189,13 +189,18 @@ func (x *Explainer) failures(p *phase, before, most Millis) (suspects []Share) {
 	return suspects
 }
 
-// lostHeralds blames a request's wait on the heralds, if one of the nearest was out of reach then or just before.
+// lostHeralds blames a request's wait on the heralds, if none was in reach, or one of the nearest had just left or returned.
 func (x *Explainer) lostHeralds(p *phase) []Share {
 	heralds := x.nearestHeralds(p.of.Block, p.of.Entry)
 	lost := func(herald int) bool {
 		return !x.history.Joined(p.of.Reader, herald, p.from-freshFailure, min(p.from+inFlight, p.to))
 	}
-	if p.bytes > 0 || !slices.ContainsFunc(heralds[:min(len(heralds), raced)], lost) {
+	// Entries pass over those that have long been away.
+	tried := slices.DeleteFunc(slices.Clone(heralds), func(herald int) bool {
+		earlier := p.from - freshFailure
+		return !x.history.Joined(p.of.Reader, herald, earlier, earlier+1) && !x.history.Joined(p.of.Reader, herald, p.from, p.from+1)
+	})
+	if p.bytes > 0 || len(heralds) == 0 || len(tried) > 0 && !slices.ContainsFunc(tried[:min(len(tried), raced)], lost) {
 		return nil
 	}
 	left := len(slices.DeleteFunc(slices.Clone(heralds), lost))
