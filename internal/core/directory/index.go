@@ -32,17 +32,18 @@ type Index struct {
 	pool Pool // nil unless it is shared
 }
 
-// Add takes in a record that a Store has found. It returns the place that is no
-// longer needed, if there is one: this record's, or that of one it beats.
-func (x *Index) Add(network claim.Network, r *claim.Record, at Place) (unused Place) {
+func storedEntry(network claim.Network, r *claim.Record, at Place) entry {
 	name := NameOf(network, r)
 	name.setStored(true)
-	old, known := x.find(name.Block())
-	if r.Claim.Door() || known && name.compare(&old.name) <= 0 {
-		return at
+	return entry{name: name, place: at}
+}
+
+// add takes in a record that has become durable, unless a better one has.
+func (x *Index) add(network claim.Network, r *claim.Record, at Place) {
+	e := storedEntry(network, r, at)
+	if old, known := x.find(e.name.Block()); !r.Claim.Door() && (!known || e.name.compare(&old.name) > 0) {
+		x.put(e)
 	}
-	x.put(entry{name: name, place: at})
-	return old.place
 }
 
 // Len returns the number of blocks.

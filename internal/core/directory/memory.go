@@ -47,7 +47,7 @@ func NewPooledStore(pool Pool) *MemoryStore { return &MemoryStore{durable: Index
 // Preload makes records durable without checking them. Call it before Load.
 func (s *MemoryStore) Preload(network claim.Network, records ...*claim.Record) {
 	for _, r := range records {
-		s.durable.Add(network, r, s.durable.pool.Keep(r))
+		s.durable.add(network, r, s.durable.pool.Keep(r))
 	}
 	s.durable.share()
 }
@@ -90,7 +90,7 @@ func (s *MemoryStore) Done() (done []Result) {
 	done, s.begun = s.begun, nil
 	for _, r := range done {
 		if r.Written != 0 {
-			s.durable.Add(s.network, r.Record, r.Written)
+			s.durable.add(s.network, r.Record, r.Written)
 		}
 	}
 	s.durable.share()

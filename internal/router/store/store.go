@@ -128,21 +128,22 @@ func (f *File) Err() error {
 }
 
 // Load implements directory.Store. Cells that cannot be read are left alone.
-func (f *File) Load(network claim.Network) (index directory.Index) {
+func (f *File) Load(network claim.Network) directory.Index {
 	const pagesPerRead = 16
 	buffer := make([]byte, pagesPerRead*pageSize)
 	var record claim.Record
+	loader := directory.NewLoader(int(f.end))
 	for first := position(1); first <= f.end; first += position(pagesPerRead * cellsPerPage) {
 		n, _ := f.disk.ReadAt(buffer, first.offset()) // short at the end of the file
 		for p := first; p <= f.end && p.offset()-first.offset() <= int64(n-cellSize); p++ {
-			unused := directory.Place(p)
-			if decodeCell(buffer[p.offset()-first.offset():], &record) {
-				unused = index.Add(network, &record, unused)
-			}
-			if unused != 0 {
-				f.free = append(f.free, position(unused))
+			if !decodeCell(buffer[p.offset()-first.offset():], &record) || !loader.Add(network, &record, directory.Place(p)) {
+				f.free = append(f.free, p)
 			}
 		}
+	}
+	index, beaten := loader.Finish()
+	for _, p := range beaten {
+		f.free = append(f.free, position(p))
 	}
 	return index
 }
