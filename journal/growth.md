@@ -11,12 +11,18 @@ Each figure is one run, on a machine that other work kept over 90% busy.
 
 | Figure | Aim | Result | Trial |
 | --- | --- | --- | --- |
+| Slowest 1% of pages under churn; pages failed | 1.6 s; none | **5.6 s; 306 of 87,116** | [30,000 real routers](#the-real-run), on saturated machines |
+| The same, with a true 2 Gbit/s | The same | **9.2 s; 211 of 44,769** | That run's last minute |
+| The same, simulated | The same | **2.0 s**; none of 82,794 | [Folded, with pages only](#in-the-simulator) |
+| Promises broken | None | None | Both. Only a sample of the real routers' claims was counted |
 | Directory bytes that the median router sends in a day | 40 MB | 22 MB | A, scaled to 83,000 blocks |
-| Catching up after 8 hours at 10 Mbit/s: bytes both ways; first page | 20 MB; 20 s | 14 MB; 14 s | B |
+| Catching up after 8 hours at 10 Mbit/s: bytes both ways; first page | 20 MB; 20 s | 14 MB; 13 s | B |
+| The same for 52 sleepers on their own lines, at the median and at most | | 16 and 20 MB; 9.5 and 15.5 s | The real run |
 | Written to the disk meanwhile, on ext4 | 10 times those fetched | 2.7 times | B |
 | The first page with an empty disk | 5 minutes | 199 s | B, with that disk |
-| Memory of an idle router | 64 MiB | 48 to 55 MiB | B |
-| Idle bytes sent each second: median; 99% | 2.5; 20 kB | 2.4; 19 kB | C |
+| Memory of an idle router | 64 MiB | 43 MiB, and 63 at most | B, after [the change to loading](#memory) |
+| Memory under load: mean; largest | 128 MiB for the largest | 60; **133 MiB** | The real run, before that change |
+| Idle bytes sent each second: median; 99% | 2.5; 20 kB | 2.4; 19 kB | C. The real run was never idle |
 | Slowest 1% of pages, from a minute after 30% of routers regain power | | 0.98 s | D |
 | Owners named by fetching; readers named by a site | 6% | 5.98%; **6.15%** | E |
 
@@ -152,30 +158,91 @@ Nothing in wick hides when a site is down, so the threat model advises a router 
 
 ## Playing it at full size
 
-One machine's share of `lanternwick-30000` was played alone, with the other 479 missing. Its 67 routers were prepared in two minutes on four busy cores, and had loaded their directories a minute later. They took 2.8 GiB, and the largest 55 MiB.
-The last census took 50 s of the 60 that it had, so its limit now grows with the blocks. On XFS all their disks took 345 MB. On ext4 they would take 14 GB. Machine 0 gets only two routers, which carry as much as others' 67.
+The workload is `generate --routers 30000 --load 0.3 --notices 166667 --sleepers 30 --stale-percent 3`. It asks for 2 Gbit/s, but only 63% of its fetches have both ends awake.
+**Its two busiest owners happen to sleep throughout.** The first would be asked for 68 pages a second, which is four times what a leg of 10 Mbit/s carries. So it is easier than it was meant to be.
 
-The run needs 500 machines of four cores, 16 GiB and 20 GB of free disk. That is 16 routers to a core, against 12 in the runs of 9,000, each with under a third of their load. Machines of eight cores would need 28 GB each, or `--disks` on XFS.
+### In the simulator
 
-    wick-lab run workloads/lanternwick-30000.json.gz --out out --hosts HOSTS --index N --spares 20 --warmup 5m --settle 30s --deadline 18m
+    wick-lab fold workloads/lanternwick-30000.json.gz f.json.gz
+    wick-lab sim f.json.gz --out out --hot 1300 --ideal --sizes 51200 --observe=false --warmup 12s
 
-We expect three minutes to prepare, two to start, five to play and two to count. With the machines' own start that is about 600 core-hours. No machine should send over 200 Mbit/s. The journals will come to about 100 MiB.
-The workload is `generate --routers 30000 --load 0.3 --notices 166667 --sleepers 30 --stale-percent 3`.
+[That run](reports/sim-30000-folded-5678e74.txt) took 41 GiB and 77 minutes on a busy machine, with its heap in huge pages. An earlier one was stopped by mistake. One with all blocks was stopped at 39 GiB, before its routes had spread.
 
-The simulator now starts such a mesh once, and not twice. With the blocks [folded](../docs/lab.md) to 1,300, ideal links and the check for loops, all 30,000 routers were ready with 2,233 doors and 168,000 records, in 26 GiB of heap and 38 of memory.
-That took 430 million updates and two processor-hours, most of which seems to go to waiting for memory. When 4,500 sleepers left at once, routing took 228 million updates, and all sites on the mainland were back in 6 s.
-We stopped the run by mistake, 3 s into its load. By then 881 pages had arrived. None had reached its deadline, so that gives no figure for waits or failures. With all blocks it had taken 39 GiB before the routes had spread, when we stopped it. We estimate that it needs 64.
+Pages took 1.16 s at the median, 2.02 s at 99% and 8.3 s at 99.9%. None failed, and no loop formed. The start took 430 million updates, and the 4,500 sleepers who left at once 222 million.
+Of the 828 slowest pages, 370 have a failure as their largest cause after distance. One holder has 273: folding gives it ten pages a second, on a line of 10 Mbit/s. Without the three holders that have most, the slowest 1% still take 1.71 s.
+So the aim of 1.6 s is missed even where computing takes no time.
 
 ### The question for many machines
 
 One machine holds about 600 routers with this directory, and the simulator has no processor, disk or memory. So only many machines can say this: among 30,000 real routers, of which some sleep, do the slowest 1% of pages under churn stay within 1.6 s, with none failed, and the largest router within 128 MiB?
-A trial on four of those machines comes first, to learn how long each phase takes there.
+
+### Making it fit
+
+The first plan was 500 machines of four cores for 18 minutes, or 600 core-hours, and we had 330. It came from playing one machine's share on four busy cores: two minutes to prepare, one to load and 50 s to count.
+A trial on machines of eight cores, which cost 1.7 core-hours, gave 21 s to prepare 190 routers, 60 s to load their directories, and 10 GB of memory. These made the rest fit:
+
+- The routers' disks lie in an XFS image, where 190 copies of the directory take 0.6 GB and not 39.
+- The last count asks about 2,000 blocks. That still took some machines over 35 s.
+- Spare machines are given back as soon as they have been left out.
+
+The trial also showed that routers finish loading up to half a minute apart, so links now stay cut until all have. We had meant to ship signed records to the machines, but preparing was too quick to need it.
+
+A start of 240 machines then failed, and was charged 103 core-hours. We had not allowed for that. What was left paid for 144, of which the best 120 played, with 31 routers to a core. That took 221 core-hours.
+We expected those machines to be about 40% busy, from the runs of 9,000. They were 70% busy.
+
+### The real run
+
+    wick-lab run WORKLOAD --out out --disks XFS --hosts HOSTS --index N --spares 24 --warmup 220s --settle 10s --census 2000
+
+It was [played once](reports/run-30000-c474eed.txt), at commit c474eed9. The workload is as written until its load ends, at 220 s. We filled its idle last minute with a second load of 1,418 fetches a second, and a repeat of the first minute's kills and cuts.
+
+| 50 KiB pages | Scored | Failed | Median; 99%, in ms |
+| --- | --- | --- | --- |
+| **As written, which is 1.23 Gbit/s** | 87,116 | **306** | **1,684; 5,561** |
+| Without one overloaded holder | 85,593 | 0 | 1,662; 4,177 |
+| Of those, at holders whose machine had loaded within a minute | 16,638 | 0 | 1,359; 2,618 |
+| **The last minute, at 2.0 Gbit/s** | 44,769 | **211** | **1,861; 9,163** |
+| Without that holder | 43,984 | 0 | 1,825; 5,256 |
+| Of those, where the machine had loaded within a minute | 8,606 | 0 | 1,466; 3,529 |
+
+No byte was wrong, and no request misdelivered. Of the downloads, 5% failed. The budget ended during the last count, so the report calls 74 journals unfinished. They have every fetch. The 8,620 routers that had been counted agreed on the sample.
+
+The miss has three causes that we could show, beyond the simulator's 2.0 s.
+
+**A bug cost 42% of pages a round trip.** The waits had two peaks, and each site's pages lay in only one. Routers that took over a minute to load [had erased their day keys](bugs/slow-start-erases-day-keys.md). The simulator could not show that, since its disks take no time. It is fixed, but the run could not be repeated.
+The report's count of second trips missed it, since such a request now travels with a hello. It shows among the retries.
+
+**Every failed page was of one holder.** Its first guard was a sleeper. It was asked for 23 Mbit/s, of which pages were 3.3 before their filler, and delivered about 3. The mesh's busiest link, which has 4 Mbit/s, lies two hops from it. We infer that its leg went there.
+To test whether that is enough, we gave one site among 40 simulated routers ten such fetches a second, with 30 ms more on each link. On lines of 10 Mbit/s none of 1,017 pages failed, and on lines of 4 Mbit/s 118 did. This is [the limit of a leg](crowded-sites.md), and is not fixed.
+The report at first blamed 250 of the slowest pages on heralds that were asleep, and we took that for a fault of lazy heralds. It now passes over such heralds, as entries do.
+
+**113 of the 120 machines were saturated.** Packets were 1.2 ms late on average, and 3.5% of them over 5 ms. The report puts 284 ms of the median page down to that. Pages that the bug spared took 204 ms more than simulated ones at the median, and 600 more at 99%, though they also shared links with downloads.
+Routers used 356 cores, or 53 µs a packet against 23 among 9,000. A profile of one machine had a third of that in system calls, a fifth in Go's scheduler, and no one part of the router standing out.
+Readers who kept asking for sleeping sites presumably made most of the 2.4 million retries.
+
+**Not traced:** the machines that we watched stayed saturated from the moment that links came up until 27 s after the sleepers had left. That departure took 826 million updates, against the simulator's 222, although only 284 links were given up without cause. It ended by itself.
+Our guess is that late routers lengthen round trips, which changes links' costs, which makes more work. A link's cost would then need to follow its delay more slowly.
+
+### Memory
+
+The mean router took 60 MiB in that run, and the largest 133. Another that did next to nothing kept nearly 120 from its start to the end.
+The index had been built by adding records one by one, which copies a leaf each time. Live leaves were left scattered among the garbage, and the more so the later the collector ran. It is now sorted and built at once.
+We loaded 250,000 records on one core, and then had Go return all that it could.
+
+| Room for garbage | One by one: MiB kept; processor time | At once |
+| --- | --- | --- |
+| 20%, as in a router, twice | 43 and 46; 1.6 and 1.4 s | 35 and 35; 0.62 and 0.62 s |
+| 100% | 61; 1.1 s | 35; 0.54 s |
+| 400% | 93; 0.86 s | 37; 0.57 s |
+
+In `waking-6` the mean router went from 50 to 43 MiB. The most went from 53 to 63, since the sorted list takes room until it is collected. The first page took 13.7 and 12.7 s.
+Whether the largest of 30,000 now stays within 128 MiB was not measured.
 
 ## What breaks next
 
 This is arithmetic. At 90,000 routers, with 250,000 blocks and 750,000 records:
 
-1. **Memory.** The index takes about 37 MiB for 250,000 records, so an idle router would need 125 MiB. It must move to the disk.
+1. **Memory.** The index takes about 32 MiB for 250,000 records, so an idle router would need 110 MiB, and over half as much again while it loads. It must move to the disk.
 2. **Catching up.** Eight hours' sleep cost about 30 MB and 30 s, and an empty disk 700 MB and ten minutes. A start reads 615 MB, which is half a minute on an SD card. Half of a catch-up is digests and names, which could be shorter.
 3. **Beacons** cost the median router 65 MB a day.
 4. **The lab.** The simulator grows with routers times doors, to over 200 GiB, and real routers would be 44 to a core.
