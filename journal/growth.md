@@ -63,7 +63,7 @@ Listing no tether at all gave 2.3 and 17 kB/s in the study, so little is left to
 
 **Doors by name.** A router that has been caught up now asks its friends to list doors by name, which takes 29 bytes for each in place of 329. That covers waking and long outages. With 1,000 doors and four friends, the bytes both ways fell from 1.90 to 0.62 MB.
 Our first version gave 1.29: it ended at the first listing, which a waking router sends before it has any route.
-We did not put door records on disk. That is a new file for about 1.5 MB at each restart, beside 200 MB of idle traffic a day.
+We did not put door records on disk. That is a new file for about 1.5 MB at each restart, beside 200 MB of idle traffic a day. Among 30,000 real routers, all but the directory came to 2.0 of the 14.8 MB that the median sleeper received on its return.
 
 Reading the rules with this size in mind also found [a bug](bugs/empty-neighbours-end-catching-up.md).
 
