@@ -54,6 +54,7 @@ const (
 
 	Early       // uploads to block Other, which its service answers before it has read them
 	KeptAlive   // a slow answer from block Other, as the second on its connection
+	AwaitReader // of such an answer from this router
 	Knock       // asks block Other by the link that is to be revoked
 	RevokeAbort // as Revoke, but the command is killed once it has stored the change
 	Linger      // as Browse, on connections that are kept alive

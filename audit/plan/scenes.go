@@ -219,6 +219,7 @@ func (p *Plan) stageClients() {
 	for i, how := range []absence{off, asleep} {
 		block := 2 * i
 		p.Second[block] = block + 8
+		p.add(20, block, AwaitReader)
 		p.absent(20, 90, block, how)
 		for _, reader := range []int{5, 6, 7, 9, 11} {
 			p.addWith(14, reader, KeptAlive, block)

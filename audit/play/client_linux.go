@@ -178,6 +178,7 @@ func readResponse(in *bufio.Reader, request *http.Request) (*http.Response, erro
 
 func (c *client) answeredBy(service []byte) error {
 	c.Answered, c.By = c.clock.now(), &record.Service{}
+	c.noteHeard(c.ID)
 	return json.Unmarshal(service, c.By)
 }
 

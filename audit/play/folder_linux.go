@@ -183,6 +183,10 @@ func (r *router) browse(ctx context.Context, block int, how plan.Action) {
 				r.clients.Go(func() { r.readFile(ctx, client, block, link, file.name) })
 			}
 		}
+		revokes := func(s plan.Step) bool { return s.Do == plan.Revoke && s.Router == block }
+		if slices.ContainsFunc(r.plan.Steps, revokes) && r.afterSteps(ctx, toldTime) {
+			r.readFile(ctx, client, block, record.Revoked, folderFiles[changingFiles].name)
+		}
 	})
 }
 
@@ -211,13 +215,19 @@ func (r *router) readFile(ctx context.Context, client *http.Client, block int, l
 	r.record.Add(record.Entry{Reading: &g})
 }
 
-// keepMirroring runs the command again and again. It is killed whenever the router is.
+// keepMirroring runs the command again and again, and once more after the last fault. It is killed whenever the router is.
 func (r *router) keepMirroring(ctx context.Context, block int) {
 	r.clients.Go(func() {
-		for r.running(ctx, mirrorGap) {
+		once := func() {
 			if run := r.current(); run != nil {
 				r.mirror(run.life, block)
 			}
+		}
+		for r.running(ctx, mirrorGap) {
+			once()
+		}
+		if r.afterSteps(ctx, mirrorGap) {
+			once()
 		}
 	})
 }

@@ -124,6 +124,7 @@ func (r *router) planRevocation(ctx context.Context) {
 }
 
 func (r *router) revoke(ctx context.Context) {
+	defer r.tellRevoked()
 	if r.hasReaders(r.id) {
 		r.takeBack(ctx, record.Revocation{}, []string{"link", "remove", blockName(r.id), string(record.Revoked)})
 	}
@@ -137,6 +138,7 @@ func (r *router) revokeAndAbort(ctx context.Context) error {
 	} else if r.Strace == "" {
 		return errors.New("this plan needs strace")
 	}
+	defer r.tellRevoked()
 	listed := func() (bool, error) {
 		list, err := r.output(ctx, "", "link", "list", blockName(r.id))
 		return strings.Contains(list, r.links[r.id][record.Revoked]), err

@@ -69,12 +69,16 @@ type machine struct {
 	zero    record.Time
 	clients sync.WaitGroup
 	guests  atomic.Int32 // started so far
+
+	stepsTaken chan struct{} // is closed once lastStep is set
+	lastStep   record.Time
+	pacedBy    sync.Map // by a paced order's ID, the first holder that it reached
 }
 
 // Run plays a plan. If Out holds a run that a loss of power cut short, it
 // carries on with that one.
 func Run(ctx context.Context, p *plan.Plan, options Options) (err error) {
-	m := &machine{Options: options, plan: p, wires: map[[2]int]*wire{}, modern: knowLinks(options.Wick, options.OldWick)}
+	m := &machine{Options: options, plan: p, wires: map[[2]int]*wire{}, modern: knowLinks(options.Wick, options.OldWick), stepsTaken: make(chan struct{})}
 	if err := errors.Join(os.MkdirAll(m.Out, 0o700), os.MkdirAll(m.Disks, 0o700)); err != nil {
 		return err
 	}
@@ -270,6 +274,8 @@ func (m *machine) play(ctx context.Context, abort context.CancelCauseFunc) error
 	if err != nil {
 		return err
 	}
+	m.lastStep = m.clock.now()
+	close(m.stepsTaken)
 	m.clients.Wait()
 	return ctx.Err()
 }

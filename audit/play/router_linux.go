@@ -37,6 +37,9 @@ type router struct {
 	unmounted bool // its folder's disk is, so that nothing can be edited
 	resting   bool // its member makes no random edits
 
+	lastCut record.Time // only its steps use this
+	isHeard atomic.Bool
+
 	hosting    sync.Mutex // held while guests try the invitation
 	invitation string
 	sent       atomic.Int64

@@ -138,6 +138,7 @@ func (s service) answer(conn *net.TCPConn) {
 	}
 	payload := order.PayloadAt(s.Holder)
 	if order.Paced {
+		s.pacedBy.LoadOrStore(order.ID, s.Holder)
 		payload = paced(payload, pacedRate)
 	}
 	if order.Unsigned {

@@ -37,6 +37,7 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		return r.current().process.Signal(syscall.SIGCONT)
 	case plan.Cut:
 		r.note(record.Cut, step.Other, "")
+		r.lastCut = r.clock.now()
 		r.wires[[2]int{r.id, step.Other}].cuts.Add(1)
 	case plan.Mend:
 		r.wires[[2]int{r.id, step.Other}].cuts.Add(-1)
@@ -46,6 +47,8 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 			r.note(record.WrongClock, 0, (time.Duration(step.Other) * time.Second).String())
 			r.launch = []string{"env", fmt.Sprintf("CLOCK_OFFSET=%d", step.Other), r.SkewedWick}
 		}
+	case plan.AwaitReader:
+		r.awaitReader(ctx)
 	case plan.NewCard:
 		return r.takeNewCard(ctx, step.Other)
 	case plan.Rekey:
@@ -170,8 +173,18 @@ func (r *router) read(ctx context.Context, step plan.Step) {
 	case plan.BackedUp:
 		orders = append(orders, record.Order{Kind: record.Echo, Size: endless, Rate: steady})
 	}
-	for _, order := range orders {
-		r.request(ctx, order, step.Other)
+	ask := func() {
+		for _, order := range orders {
+			r.request(ctx, order, step.Other)
+		}
+	}
+	switch {
+	case step.Do == plan.Visit:
+		r.whileAlone(ctx, ask)
+	case step.Do == plan.Knock && orders != nil:
+		r.onceRevoked(ctx, step.Other, ask)
+	default:
+		ask()
 	}
 }
 
