@@ -43,7 +43,7 @@ func (r *Report) Expect(journal string) error {
 		for i, b := range v.Breaches {
 			if b.like != "" && isOpen(b.like) {
 				v.Breaches[i].Bug = b.like
-			} else if slices.Contains(checksOfTime, v.Name) && r.history.starved(b.at) && isOpen(starvedRouters) {
+			} else if (b.ofTime || slices.Contains(checksOfTime, v.Name)) && r.history.starved(b.at) && isOpen(starvedRouters) {
 				v.Breaches[i].Bug = starvedRouters
 			}
 		}
