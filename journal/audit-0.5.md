@@ -1,3 +1,90 @@
 # The audit of the features of 0.5
 
-The audit knew nothing of inboxes, invitations, restores or first holders with old folders. It now has a plan for each, written by a model that wrote none of the product.
+The audit knew nothing of inboxes, invitations, restores, shelves or first holders with old folders, and its readers seldom asked one site twice in a row.
+It now has a plan for each, written by a model that wrote none of the product.
+
+## What it found
+
+| Find | Kind | State |
+| --- | --- | --- |
+| [A mirror into an old folder said "up to date"](bugs/mirror-back-before-meeting.md) | Wrong answer | Fixed |
+| [A restore gave a later version after a wrong clock](bugs/wrong-clock-misdates-history.md) | Wrong answer | Fixed at the second try. Errors of under a minute still pass |
+| [Collection was so slow that a retirement left deliveries behind](bugs/collection-is-slow.md) | Availability | Fixed |
+| Logs named [a block](bugs/log-names-edition.md) and [a second router](bugs/log-names-second-router.md) | Exposure | Fixed |
+| [A crowd behind one entry gets no shelves](bugs/one-entry-opens-no-shelves.md) | Availability | Open |
+| The promises said that a GET reaches each holder's program once. Earlier records had 12 repeats at one holder | Wrong document | It says again that a restart allows one more |
+
+No run of the real product gave a wrong byte, repeated a request within one run of a holder, admitted a revoked link or answered a void invitation.
+
+## Every run
+
+All ran two to four at a time on three cores of a machine whose host stole up to 45%. Routers mostly waited 2 to 16 times as long as they ran, so these runs say little about time.
+Seeds were drawn afresh, unless one is repeated below. The commit is the product's. The plans were still being written, as the notes say.
+
+| Plan | Commit | Seed | Result |
+| --- | --- | --- | --- |
+| `visits` | 965add83 | 422190878 | Passed: 2,242 cases of **once**, 308 of **revoked** |
+| `visits` | df91cb32 | 748772526 | Passed |
+| `invitations` | 965add83 | 344702822 | Void: the plan ran a command on a full disk |
+| `invitations` | 965add83 | 952291630 | Passed: 20 tries, 13 of them void and unanswered |
+| `invitations` | df91cb32 | 629867638 | Passed |
+| `inboxes` | 965add83 | 167120761 | Of 437 deliveries, 9 stayed on a retired router. One came twice from a sender with an empty disk, which is a new delivery and is now excused. Two logs named a router |
+| `inboxes` | 79a64c21 | 364139537 | Passed: 452 deliveries |
+| `inboxes` | df91cb32 | 443858946 | **Failed:** 89 of 469 stayed sealed on a retired router. See below |
+| `outside-inboxes`, six losses of power | 2e85d821 | 3018 | None of 637 deliveries was lost or repeated. 11 refusals by disks that were really full failed **taken**, which now allows for noticing that late |
+| `merges` | a1c560a3 | 741799820 | The false "up to date", and the block in a log. 19 files were late or refused |
+| `merges` | 98eacf94 | 302651634 | The same two. One old file was served and then in doubt, since the backup had an edit that the router had not seen. That is a stated limit, so the plan now backs up only when in step. Refusals in the 15 s after a follower's return to such a holder are now excused |
+| `merges` | 9f857f8e | 95152684 | Void: friends dropped a router that was late for its empty disk, and the run hung |
+| `merges` | 2e85d821 | 607432371 | Passed |
+| `histories` | 965add83, 3ca84107, 9f857f8e | 663734908, 831454331, 394278289 | Passed. Only the third gave a first holder a wrong clock, and it edited no quiet file then |
+| `histories` | c474eed9 | 532008006 | Two restores gave a later version |
+| `histories` | 109ed8c2 | 476377460 | The same, after the first fix |
+| `histories` | d91cf2ee | 476377460 | Void: a paused router got SIGHUP when the shell that had started the run ended |
+| `histories` | 9f73d3b2 | 476377460 | Passed, after the second fix |
+| `crowds` | c474eed9 | 645877715 | **Failed:** 832 of 2,506 late or refused, 21 unfinished, and one site gained nothing by shelves. All 2,283 bodies were right |
+| `crowds` | df91cb32 | 677987353 | **Failed:** 1,228 of 2,661 late or refused, and 4 unfinished. Both sites used shelves, and all 2,520 bodies were right |
+
+In the failed run of `inboxes`, the two routers collected nothing in 35 s together, and `second-router remove` then succeeded. By the code it says that deliveries may remain, and how to get them.
+The audit does not record those words or follow them, so this is not shown, and why the two did not meet is not traced. All 91 sealed files were still on the disk.
+
+The plans of CI were played with its seeds, mostly for the excuse of an offline reader. `return`, `upgrade-first`, `rough` and `overload` passed at 3e377d1c, and `disks`, `clients` and `steady` at df91cb32, where `followers` had no case of **revoked**.
+With the waits below, at 9f73d3b2, `clients`, `short`, `upgrade-first` and `disks` passed. `followers` failed **alone** and **mirror** once each, and that record passes only with the two wider excuses below.
+
+## Planted faults
+
+Each check fails on a changed record in `audit/check`. These faults were also built into the product:
+
+| Fault | Plan and seed | Breaches |
+| --- | --- | --- |
+| A second hello starts a new stream, and spent ids are forgotten | `visits` 717687969 | **once** 56 |
+| Sessions, the daemon and the guard skip the link check | `visits` 948996051 | None: another gate stopped the link each time |
+| So do the heralds | `visits` 75279187 | **revoked** 182. A counter showed 1,737 hellos by shortcut, for 2,435 pages |
+| That, and a piece's name ignores its content | `crowds` 116783992, 60 s | **intact** 164, **revoked** 12 |
+| Receipts are forgotten at a restart | `inboxes` 935947232 | **delivered** 3 |
+| Inbox and outbox never sync | `outside-inboxes` 9452 | **delivered** 371, **queued** 9. With 28309 the audit stopped at the damaged outbox, and was mended |
+| Invitations never expire, and work before catching up | `invitations` 455559716 | **welcome** 5, **silent** 5 |
+| A restore goes 25 s too far back | `histories` 770101545, 80 s | **restored** 13 |
+| A merge takes whatever comes | `merges` 738541747 | None but those of the real bugs. It was missed |
+| An old version in a replaced folder is believed | `merges` 30967927 | **restored** 4 |
+
+**sealed**, **one-trip** and **taken** had no fault built in.
+
+## Runs that failed only for being slow
+
+Of 45 records of `followers`, 12 had no case of **mirror**, and 2 none of **revoked**. Plans left fixed gaps for commands that can take much longer. So:
+
+- Mirrors run once more after the last step, and a revoked link is tried 16 s after it. Those cases come after the faults, so a slow run still shows less than a quick one.
+- A knock waits for its revocation, a loner's visit for its isolation, and the loss of a holder for a reader in mid-answer.
+
+Three changes are looser than before:
+
+- After an upgrade, friends get 30 s to be up, as pages do, and not one instant.
+- Starvation is measured only until a plan ends. Its last seconds now stand for the 45 s in which clients finish.
+- A starved router may take the promised 11 s to notice that it is alone, and not 2 s. Two had taken 2.6 and 2.9 s.
+
+The 2 s in which a revoked link's stream must end, and the 44 s before which a stranger must not be refused, still bind starved routers. Neither was seen to fail.
+
+## What it still does not check
+
+It replays no recorded hello, and has no hostile shelf, since both need a changed router. It does not send one file twice at once, erase history, or watch what an unconfirmed friend carries.
+A restore that names a file as unsure is believed. Through SOCKS, "no friend is up" cannot be told from any other unreachable host.
