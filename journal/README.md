@@ -727,6 +727,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | availability | 3 | fixed |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | availability | 3 | fixed |
 | [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | availability | 3 | fixed |
+| [revoked-reader-misses-its-reset](bugs/revoked-reader-misses-its-reset.md) | availability | 3 | fixed |
 | [room-is-counted-in-the-wrong-unit](bugs/room-is-counted-in-the-wrong-unit.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |

@@ -61,5 +61,27 @@ The split misses its target at quiet owners too. Of their 2,932 pages that took 
 In the heal's first 3 s, routers exchange 59 million routing updates and 3 GB of records, and the lab runs 14 of them on each core. Its machines were then 82 to 90% busy on average.
 The report blames late or stalled machines for 556 of a sample of 847 such pages, failures for 201 and full links for 53.
 
-That is an inference, and the simulator can test it, since computing takes no time there. It needs about two processor-hours for each run at full size, so this is a question for more machines:
+That is an inference, and the simulator can test it, since computing takes no time there. Our one machine had no room for it at full size, so this was a question for more:
 with no shortage of processor time, does the split meet its target at owners whose legs have room?
+
+We shortened the split to 45 s, kept its rival claims, left out the flapping and the downloads, and followed 3,300 blocks, the 100 busiest among them. So its backlog is a fifth of the real one's, and the run is kinder in more ways than one.
+
+    wick-lab sim WORKLOAD --out out --seed N --ideal --detect 600ms --sizes 51200 --warmup 20s --warm --observe=false
+
+| 9,000 simulated routers, at cf617141 | Pages | Failed | Slowest 1%; 0.1%, s | In the 15 s after the heal: median; 1%, s |
+| --- | --- | --- | --- | --- |
+| Seed 1 | 10,710 | 0 | 1.8; 2.7 | 0.97; 2.2 |
+| Seed 2 | 10,595 | 0 | 2.8; 3.6 | 0.99; 3.2 |
+
+So routes, records and legs themselves heal in time. What the real run adds is processor time and the downloads' backlog.
+
+The big owner was played in the same way, with its own load whole (`--blocks 50 --until 180s`). The draw of its leg decides all.
+
+| Seed | Its busiest link | Failed, of 2,237 | Slowest 1% | Pages finished a second after its return |
+| --- | --- | --- | --- | --- |
+| 1 | 25 Mbit/s | 0 | 3.6 s | 44 |
+| 2 | 10 Mbit/s | 672 | Over 60 s | 17.2, which is 70% of the link |
+| 3 | 25 Mbit/s | 0 | 4.6 s | 44 |
+| 4 | 25 Mbit/s | 0 | 3.5 s | 44 |
+
+0.4.0's real run had 25 Mbit/s, finished 37 a second and failed 104.

@@ -313,6 +313,7 @@ func TestUnfinishedUploadsDoNotMeasureWhatIsStored(t *testing.T) {
 				_, _ = w.Write(make([]byte, 399))
 				n, _ := w.Write([]byte{0})
 				taken += n
+				synctest.Wait() // a write returns before its byte is charged
 			}
 			return taken
 		}
