@@ -92,6 +92,15 @@ J and H were run before the guard drew the doors. The first run of H saw only a 
 The curve sets a floor of 0.17 ms: three exchanges of 47 µs, and a new key of 31. The holder also derived its day key's public half for each hello, which it no longer does. That saves 31 µs by arithmetic, far less than runs differ by: the next took 1.62 ms, with 11 datagrams a connection where the first had 5.
 The profile is flat. System calls take 20%, the curve 16%, collecting garbage 14%, allocating 7%, deriving keys 5% and regular expressions 5%. A hello's three look-ups in the directory are the reader's and come from a cache, so we left them.
 
+On an idle machine, with the builds taking turns, that change showed no gain beyond the noise:
+
+| Milliseconds a connection | Before | After |
+| --- | --- | --- |
+| A program, 300 a second | 1.23; 1.30; 1.43 | 1.31; 1.52; 1.20 |
+| A program, 1,000 | 0.82; 0.94; 0.95 | 0.86; 0.90; 0.86 |
+| A folder, 300 | 1.54; 1.70; 1.78 | 1.59; 1.83; 1.62 |
+| A folder, 1,000 | 0.90; 1.11; 1.19 | 1.06; 1.15; 0.97 |
+
 ## What was wrong at first
 
 - **Puts were bounded by the leg's window without counting in it,** so they shrank it, and answers that were already waiting were never shelved. With 9,000 routers, the pages of the first 12 s took 15 s. The cure was the window that later collapsed.
