@@ -131,6 +131,18 @@ func (h *Holder) Acknowledged() bool {
 	return h.trusts && !h.putBack && h.edition.hasSignpost(h.mesh.ID, h.trusted)
 }
 
+// AllAcknowledged is Acknowledged for every signpost that the edition has, though the mesh may have yet to show the last.
+func (h *Holder) AllAcknowledged() bool {
+	for p := range h.edition.Under(Path{Folder: signposts}) {
+		var id SignpostID
+		copy(id[:], p.Name)
+		if !h.edition.hasSignpost(id, h.trusted) {
+			return false
+		}
+	}
+	return h.trusts && !h.putBack
+}
+
 // ServesUnacknowledged reports whether a follower serves only because another holder has vouched for it.
 // The first holder may then take it to be Told of changes that it misses.
 func (h *Holder) ServesUnacknowledged() bool { return h.vouched && !h.Behind() && !h.Acknowledged() }

@@ -96,7 +96,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 	hasLinks := func(m *meeting) bool { return m.heard().Links.Digest == s.share(serial{}).Digest }
 	hasAll := func(m *meeting) bool {
 		theirs, v := m.heard(), s.view()
-		return hasLinks(m) && !theirs.Lacking && theirs.Stored.Covers(v.vector()...) && slices.Equal(theirs.Scanned, v.Scanned)
+		return hasLinks(m) && !theirs.Lacking && theirs.Trust && theirs.Stored.Covers(v.vector()...) && slices.Equal(theirs.Scanned, v.Scanned)
 	}
 	// A member who is told that a change has arrived may switch this router off.
 	ctx, cancel := context.WithTimeout(ctx, s.checkWait())

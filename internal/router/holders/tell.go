@@ -109,8 +109,9 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 	ours.Serving = ours.Serving && p.hasSearched() && !v.Foreign
 	ours.Foreign, ours.Lacking, ours.Untaken, ours.Links = v.Foreign, s.lacking(v), v.untaken != nil, s.linksHad(v, state)
 	if f := state.Following(s.Block); m.withFirst && f != nil {
-		ours.Stored, ours.Check, ours.Forgotten, ours.Reports = s.saved.Load().vector(), s.checks.Load(), f.Forgotten, s.reports()
-		ours.Firm = v.firmHere()
+		saved := s.saved.Load()
+		ours.Stored, ours.Check, ours.Forgotten, ours.Reports = saved.vector(), s.checks.Load(), f.Forgotten, s.reports()
+		ours.Firm, ours.Trust = v.firmHere(), saved.AllAcknowledged()
 	}
 	return ours
 }

@@ -90,7 +90,7 @@ type position struct {
 	Away   []place `json:"away,omitempty"`
 	Gained int64   `json:"gained,omitempty"`
 	// Stored is what a follower has on its disk. The first holder repeats it once it has stored that in turn, and then sets Trust.
-	// Between followers, Trust says that this has happened for the present signpost.
+	// Between followers, Trust says that this has happened for the present signpost. To the first holder, it says that the follower has stored it for all.
 	Stored edition.Vector `json:"stored,omitempty"`
 	Trust  bool           `json:"trust,omitempty"`
 	// Firm are the changes from before which no follower is to show anything. To the first holder, a follower names those from before which it does not.
