@@ -121,6 +121,7 @@ The audit's short plans were played again and again, and each test of whole rout
 | **standing**, once | The audit stopped waiting on one census, and judged a later one | It judges the first |
 | A revoked reader's reset, once | [The inner gate stopped its repetition](bugs/revoked-reader-misses-its-reset.md) | The gate waits |
 | `e2e.TestAReaderWaitsForAFollowerThatIsBusyCopying`, 1 of 32 | Its download of 4 MiB waited behind all the copy's pieces of that size, for 100 s or more in 10 of those runs | The test's is shorter, and it checks that the copy is unfinished. A reader's download of that size can still wait so |
+| `e2e.TestAReturningFollowerCatchesUpBeforeItAnswers`, 6 of 113 | The first holder called a follower up to date before that had stored the acknowledgement of a new signpost. Stopped then, it could not serve alone | The follower says when it has. None of 100 runs then failed |
 | `wick-lab compare` | [Chance, and late machines](true-lab.md#a-steadier-comparison) | It matches more of the real run |
 
 A model of `overload` in virtual time never showed its fault in 12 seeds, so both causes come from real records and from reading. Each has a test in `session` that shows it alone.

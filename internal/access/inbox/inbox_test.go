@@ -311,7 +311,6 @@ func TestUnfinishedUploadsDoNotMeasureWhatIsStored(t *testing.T) {
 				defer synctest.Wait()
 				defer w.CloseWithError(io.ErrClosedPipe)
 				_, _ = w.Write(make([]byte, 399))
-				synctest.Wait() // until those are counted
 				n, _ := w.Write([]byte{0})
 				taken += n
 				synctest.Wait() // a write returns before its byte is charged

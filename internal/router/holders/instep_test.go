@@ -13,6 +13,8 @@ func TestAFollowerThatIsCalledUpToDateServesAloneAfterARestart(t *testing.T) {
 		second.stop()
 		first.edit("later")
 		time.Sleep(time.Minute)
+		first.hung.Store(true) // so its acknowledgement comes late
+		time.AfterFunc(3*time.Second, func() { first.hung.Store(false) })
 		second.start()
 		first.until(first.inStep)
 		first.stop()
