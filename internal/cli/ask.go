@@ -2,11 +2,8 @@ package cli
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"strings"
-
-	"golang.org/x/term"
 
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/phrase"
@@ -16,8 +13,7 @@ import (
 
 // attended reports whether somebody reads the command's result, and can answer.
 func (a *app) attended() bool {
-	out, ok := a.out.(*os.File)
-	return a.typed != nil || ok && term.IsTerminal(int(out.Fd())) && a.interactive()
+	return a.typed != nil || isTerminal(a.out) && a.interactive()
 }
 
 // sayDone tells a member at a terminal that a command has succeeded, if it has.

@@ -6,17 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/mirror"
@@ -120,120 +116,6 @@ func historyEraseCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-// keepers are the copies that have a folder's history.
-type keepers struct {
-	state   *home.State
-	block   string
-	folder  string // where the site's top is on this machine
-	own     bool   // the one source is this follower's copy
-	sources []mirror.Source
-	absent  []string
-	offset  time.Duration // of the site's times from this machine's
-}
-
-// historyMeant returns the folder or copy that a member means by its path, or by its block.
-func historyMeant(state *home.State, typed string) (*home.Block, home.Service, error) {
-	foldersOf := func(b *home.Block) []home.Service {
-		if f := state.Following(b.Address); f != nil {
-			return f.Copies()
-		}
-		return slices.DeleteFunc(slices.Clone(b.Services), func(s home.Service) bool { return s.Folder == "" })
-	}
-	if b := blockMeant(state, typed); b != nil {
-		folders := foldersOf(b)
-		if len(folders) == 0 {
-			return nil, home.Service{}, fmt.Errorf("%s publishes no folder, and only folders have a history", b.Name)
-		} else if len(folders) > 1 {
-			return nil, home.Service{}, fmt.Errorf("%s has several folders: give one of them in its place: %s", b.Name, someNames(collect(folders, func(s home.Service) string { return s.Folder })))
-		}
-		return b, folders[0], nil
-	}
-	path, err := filepath.Abs(typed)
-	if err != nil {
-		return nil, home.Service{}, err
-	}
-	soundOut(state, path)
-	for i := range state.Blocks {
-		for _, s := range foldersOf(&state.Blocks[i]) {
-			if sameFolder(s.Folder, path) {
-				return &state.Blocks[i], s, nil
-			}
-		}
-	}
-	return nil, home.Service{}, fmt.Errorf("%s is no site of this router: \"wick site list\" shows them. Only a site's own routers can see its history", home.Redact(typed))
-}
-
-// topOf returns the directory that has a service's names.
-func topOf(s home.Service) string {
-	if s.OneFile {
-		return filepath.Dir(s.Folder)
-	}
-	return s.Folder
-}
-
-func (a *app) findKeepers(ctx context.Context, typed string) (keepers, error) {
-	state, err := a.state()
-	if err != nil {
-		return keepers{}, err
-	}
-	b, service, err := historyMeant(state, typed)
-	if err != nil {
-		return keepers{}, err
-	}
-	return a.keepersOf(ctx, state, b, service)
-}
-
-func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, service home.Service) (keepers, error) {
-	k := keepers{state: state, block: b.Name, folder: topOf(service), own: state.Following(b.Address) != nil}
-	found, err := a.router().Keepers(ctx, service.Folder)
-	if k.own && (errors.Is(err, control.ErrNotRunning) || err == nil && len(found.Present) == 0) { // nothing else writes it
-		k.sources = []mirror.Source{(&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}).OwnSource()}
-		return k, nil
-	} else if err != nil {
-		return k, err
-	}
-	for _, name := range found.Present {
-		k.sources = append(k.sources, mirror.Source{Name: name, Dial: func(ctx context.Context) (net.Conn, error) {
-			return a.router().DialKeeper(ctx, service.Folder, name)
-		}})
-	}
-	k.absent, k.offset = found.Absent, found.ClockOffset
-	switch {
-	case len(k.sources) > 0:
-		return k, nil
-	case len(k.absent) == 0:
-		return k, fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", b.Name)
-	}
-	return k, fmt.Errorf("no second router of %s is within reach (%s): start one, and run the same command again", b.Name, strings.Join(k.absent, ", "))
-}
-
-// pathOf returns the site's name for a path, which may be typed from the site's top, as a path on this machine, or as a link.
-// One that begins with a dot is a path on this machine, since no name in a site does.
-func (k keepers) pathOf(typed string) (string, error) {
-	path := typed
-	if strings.HasPrefix(typed, ".") {
-		path, _ = filepath.Abs(typed) // without a working directory, it is refused below
-	}
-	if inner, err := filepath.Rel(k.folder, path); err == nil && filepath.IsLocal(inner) { // first, so that a link keeps its own name
-		path = inner
-	} else if inner, inside := locate(path).placeIn(locate(k.folder)); filepath.IsAbs(path) && inside {
-		path = inner
-	} else if strings.HasPrefix(typed, ".") || slices.Contains(strings.Split(filepath.ToSlash(typed), "/"), "..") {
-		return "", fmt.Errorf("%q is no path in %s: write it from the site's top, as in drafts/novel.md", typed, k.folder)
-	} else if strings.Contains(typed, ".wick/") {
-		path = pathIn(typed)
-	}
-	return strings.Trim(filepath.ToSlash(filepath.Clean("/"+path)), "/"), nil
-}
-
-func keeperName(s mirror.Source) string { return cmp.Or(s.Name, "this router") }
-
-func (a *app) tellOfAbsent(k keepers) {
-	for _, name := range k.absent {
-		a.sayf("%s is out of reach, so what only it keeps is left out.", name)
-	}
-}
-
 // recall asks each follower, and says which could not be asked. It fails only if none could.
 func (a *app) recall(ctx context.Context, k keepers, path string, at time.Time) (all []mirror.Recollection, err error) {
 	a.tellOfAbsent(k)
@@ -310,7 +192,7 @@ func (a *app) listHistory(ctx context.Context, k keepers, path string) error {
 	if len(rows) == 0 && path != "" {
 		return errNoHistory(k, path)
 	}
-	table := tabwriter.NewWriter(a.out, 0, 0, 2, ' ', 0)
+	table := newTable(a.out)
 	if len(rows) > 0 {
 		fmt.Fprintln(table, "PATH\tFROM\tUNTIL\tTHEN\tSIZE\tKEPT BY")
 	}

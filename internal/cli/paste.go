@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -14,7 +15,12 @@ import (
 // pastePause is longer than any gap between the lines of one paste.
 const pastePause = 300 * time.Millisecond
 
-func (a *app) interactive() bool { return a.typed != nil || term.IsTerminal(int(a.in.Fd())) }
+func (a *app) interactive() bool { return a.typed != nil || isTerminal(a.in) }
+
+func isTerminal(stream any) bool {
+	file, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
+}
 
 // readPasted reads standard input, up to just past limit.
 func (a *app) readPasted(prompt string, limit int, complete func(string) bool) (string, error) {

@@ -15,7 +15,7 @@ import (
 // showProgress keeps a bar on a terminal until hide is called. Anywhere else it writes a line now and then.
 func (a *app) showProgress(now func() mirror.Progress) (hide func()) {
 	file, _ := a.progress.(*os.File)
-	terminal := file != nil && term.IsTerminal(int(file.Fd()))
+	terminal := isTerminal(a.progress)
 	every := 10 * time.Second
 	if terminal {
 		every = time.Second / 4

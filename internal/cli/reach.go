@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
@@ -131,7 +130,7 @@ func (a *app) joinStandard(stream control.Stream, receipt func() error) error {
 	} else if err != nil {
 		return err
 	}
-	if len(sent) == 0 && term.IsTerminal(int(a.in.Fd())) {
+	if len(sent) == 0 && isTerminal(a.in) {
 		a.sayf("The site has no more to say. End your input to leave.")
 	} else if out, ok := a.out.(*os.File); ok {
 		endOutput(out, a.in)

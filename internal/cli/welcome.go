@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/node"
@@ -57,7 +55,7 @@ func joinCommand(a *app) *cobra.Command {
 		}
 		a.printf("Your check words are: %s", act.CheckWords(dir, home.Key(welcome.Key)))
 		a.sayf("Read them to your friend, who must see the same.")
-		if out, ok := a.out.(*os.File); ok && term.IsTerminal(int(out.Fd())) {
+		if isTerminal(a.out) {
 			return a.settleIn(ctx, name, b)
 		}
 		if err = a.awaitInviter(ctx, name, startGrace); errors.Is(err, control.ErrNotRunning) {
