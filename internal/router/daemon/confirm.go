@@ -3,13 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
-	"path/filepath"
-	"slices"
-	"strings"
-
-	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A publishedFolder is one that this router's member publishes, or a follower's copy.
@@ -30,86 +23,6 @@ func (d *Daemon) foldersThat(are func(*service) bool) (folders []publishedFolder
 }
 
 func (s *service) isOwn() bool { return s.files.Copy == nil }
-
-// mostNamed is how many places or files of one folder a status names.
-const mostNamed = 20
-
-// unsettled returns the first of the names in a folder that need its member, and how many there are.
-func (s *service) unsettled() (names []string, count int) {
-	if s.site != nil && s.site.Loaded() {
-		for name := range s.site.Holder().Unsettled(s.files.Folder) {
-			count++
-			if count <= mostNamed {
-				names = append(names, fmt.Sprintf("%q", name))
-			}
-		}
-	}
-	return names, count
-}
-
-// isSetBack reports whether the site has had later files than a first holder's folder, or may have.
-func (s *service) isSetBack() bool {
-	_, count := s.unsettled()
-	return s.site != nil && s.isOwn() && (count > 0 || s.site.LacksChanges())
-}
-
-// folderProblems tells of the folders whose files are held not to be the member's last word.
-func (d *Daemon) folderProblems() (problems []string) {
-	for _, f := range d.foldersThat((*service).isOwn) {
-		if f.site == nil || f.site.Loaded() {
-			problems = slices.Concat(problems, f.awayProblems(), f.editionProblems())
-		}
-	}
-	slices.Sort(problems)
-	return slices.Compact(problems)
-}
-
-func (f publishedFolder) confirm() string {
-	return fmt.Sprintf("run \"wick confirm %s\"", naming.Quote(f.Folder))
-}
-
-func (f publishedFolder) awayProblems() (problems []string) {
-	away := f.files.Away()
-	if more := len(away) - mostNamed; more > 0 {
-		away, problems = away[:mostNamed], append(problems, fmt.Sprintf("%q has %d more places that are out of reach", f.Folder, more))
-	}
-	for _, loss := range away {
-		remedy := "mend that"
-		if loss.Cause == folder.Unfilled {
-			remedy = "wait until it has stopped filling"
-		}
-		if loss.Confirmable() {
-			remedy += ", or " + f.confirm() + " to go on without those files"
-		}
-		problems = append(problems, fmt.Sprintf("%q %s, so second routers and mirrors of %s keep what they have of it: %s",
-			filepath.Join(f.Folder, loss.Place), loss.Cause, f.block, remedy))
-	}
-	return problems
-}
-
-func (f publishedFolder) editionProblems() (problems []string) {
-	if f.site == nil {
-		return nil
-	}
-	h, orConfirm := f.site.Holder(), ", or "+f.confirm()+" to go on with the folder as it is"
-	older := fmt.Sprintf("files of %s on port %d are older than those that it has served before, as on a disk that was put back", f.block, f.Port)
-	switch names, count := f.unsettled(); {
-	case h.Behind():
-		problems = append(problems, "the "+older+", so this router serves only what has changed since: bring back a second router that has the later ones"+orConfirm)
-	case count > 0:
-		if count > len(names) {
-			names = append(names, fmt.Sprintf("and %d more", count-len(names)))
-		}
-		problems = append(problems, fmt.Sprintf("some %s, so second routers and mirrors keep theirs, and readers get the later version or none (%s): fetch those back with \"wick mirror LINK %s\"%s",
-			older, strings.Join(names, ", "), naming.Quote(f.Folder), orConfirm))
-	case f.site.MirrorIsAhead():
-		problems = append(problems, "the "+older+", so a mirror keeps its own: bring the later ones back from there"+orConfirm)
-	}
-	if h.Displaced() {
-		problems = append(problems, fmt.Sprintf("another router is the first one of %s too, as when a copy of this directory runs, so second routers that were away may serve old files: stop one of the two", f.block))
-	}
-	return problems
-}
 
 // Confirm implements control.Confirmer.
 func (d *Daemon) Confirm(ctx context.Context, path string) (wasHeld bool, err error) {
