@@ -6,7 +6,6 @@ package inbox
 
 import (
 	"bytes"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"io"
@@ -32,12 +31,6 @@ type Delivery struct {
 	Nonce   home.Key // keeps anybody who can guess the file from working out the ID
 	Name    string   // of at most 255 bytes
 	Content io.Reader
-}
-
-// NewNonce returns one for a new delivery.
-func NewNonce() (nonce home.Key) {
-	_, _ = rand.Read(nonce[:]) // documented never to fail
-	return nonce
 }
 
 func (d Delivery) head() []byte {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // formSlack is for what a browser sends around a file.
@@ -66,7 +67,7 @@ func (h *Handler) takeForm(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *Handler) takeParts(parts *multipart.Reader) (delivered []string, _ error) {
-	nonce := NewNonce()
+	nonce := home.RandomKey()
 	for {
 		part, err := parts.NextPart()
 		switch {
@@ -85,7 +86,7 @@ func (h *Handler) takeParts(parts *multipart.Reader) (delivered []string, _ erro
 		case part.FormName() == "nonce":
 			text, _ := io.ReadAll(io.LimitReader(part, formSlack)) // the next part shows a failure
 			if nonce.UnmarshalText(text) != nil {
-				nonce = NewNonce()
+				nonce = home.RandomKey()
 			}
 		}
 	}
@@ -102,7 +103,7 @@ func (h *Handler) servePage(w http.ResponseWriter, delivered []string, failure e
 		status = statusOf(failure)
 		news = fmt.Appendf(news, "<p role=\"alert\">%s</p>\n", explain(status, largest))
 	}
-	text := fmt.Appendf(nil, page, news, NewNonce(), largest)
+	text := fmt.Appendf(nil, page, news, home.RandomKey(), largest)
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'")

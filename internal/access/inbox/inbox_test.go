@@ -222,7 +222,7 @@ func TestVisitorsLearnNothingOfOtherDeliveries(t *testing.T) {
 		for _, path := range []string{"/", "/secret.txt", "/.wick-inbox/receipts/", "/" + secret.id().String(), deliveriesPath, deliveriesPath + ID{}.String()} {
 			seen += fmt.Sprint(ask(h, httptest.NewRequest(http.MethodGet, path, nil)))
 		}
-		own := parcel{"secret.txt", fmt.Sprint(NewNonce())}
+		own := parcel{"secret.txt", fmt.Sprint(home.RandomKey())}
 		seen += fmt.Sprint(ask(h, own.form()))
 		return regexp.MustCompile(`value="\w+"`).ReplaceAllString(seen, "")
 	}

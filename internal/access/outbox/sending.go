@@ -72,7 +72,7 @@ func (s *Sending) Add(host, name string, content *io.SectionReader, vet func(*io
 		return Entry{}, err
 	}
 	defer turn.Close()
-	e := Entry{Label: Label{version, host, inbox.SafeName(name), content.Size(), inbox.NewNonce(), time.Now()}, Hosts: []string{host}}
+	e := Entry{Label: Label{version, host, inbox.SafeName(name), content.Size(), home.RandomKey(), time.Now()}, Hosts: []string{host}}
 	hashed := func(nonce home.Key) (inbox.Delivery, func() inbox.ID) {
 		return inbox.Delivery{Nonce: nonce, Name: e.Name, Content: io.NewSectionReader(content, 0, e.Size)}.Hashed()
 	}

@@ -163,7 +163,7 @@ func (s *State) confirm(id string, mesh Mesh) {
 		}
 		s.setHistory(part.id, part.History)
 	}
-	s.Granted[id] = Notice(randomKey())
+	s.Granted[id] = Notice(RandomKey())
 	g.Former, g.Inherited = g.own(), nil
 	s.setHistory(id, g.History)
 }

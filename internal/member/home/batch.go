@@ -25,7 +25,7 @@ func (d *Dir) AllowNames(folder string, names []string, mesh Mesh) error {
 }
 
 func (d *Dir) allow(more *Agreement, mesh Mesh) error {
-	folder, random := string(more.Folder), randomKey()
+	folder, random := string(more.Folder), RandomKey()
 	batch, doubt := Batch{hex.EncodeToString(random[:8]), Path(folder)}, false
 	if more.size() == 0 {
 		return nil

@@ -46,7 +46,7 @@ func (d *Dir) changed(change func(*State) error) (*State, error) {
 	}
 	d.shelve(state, before)
 	state.handDown(before)
-	state.account(before, func(string) Key { return randomKey() })
+	state.account(before, func(string) Key { return RandomKey() })
 	return state, state.check()
 }
 

@@ -50,7 +50,7 @@ func DefaultPath() (string, error) {
 }
 
 func (d *Dir) writeIdentity() error {
-	d.secret = randomKey()
+	d.secret = RandomKey()
 	return store.WriteJSON(d.Path(store.IdentityFile), identity{formatVersion, d.secret})
 }
 

@@ -203,7 +203,7 @@ func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 	case len(b.Holders) >= MaxHolders:
 		return Holder{}, claim.Link{}, fmt.Errorf("a site has at most %d second routers, counting unused invitations: see \"wick second-router list\" and \"wick second-router remove\"", MaxHolders)
 	default:
-		random := randomKey()
+		random := RandomKey()
 		b.Holders = append(b.Holders, Holder{Name: name, Pass: Pass(random[:])})
 	}
 	h := *named(name)
@@ -213,7 +213,7 @@ func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 // Join makes the router a follower, and returns the block's name here. Joining again changes only the folder.
 func (o Owner) Join(invitation claim.Link, name, folder string) (string, error) {
 	s, block := o.State, invitation.Block
-	f := Following{Link: Link{claim.Link{Block: block, Secret: invitation.Secret}}, Pass: Pass(invitation.Pass), Key: randomKey(), Folder: Path(folder), Pending: true}
+	f := Following{Link: Link{claim.Link{Block: block, Secret: invitation.Secret}}, Pass: Pass(invitation.Pass), Key: RandomKey(), Folder: Path(folder), Pending: true}
 	b, before := s.BlockAt(block), s.Following(block)
 	if b != nil && before == nil && b.Standing == Held && (!b.Copied || len(b.Holders) > 0) {
 		return "", fmt.Errorf("this is the first router of %s: use the invitation on another", b.Name)

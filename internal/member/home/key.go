@@ -22,7 +22,9 @@ func decodeHex(into, text []byte) error {
 	_, err := hex.Decode(into, text)
 	return err
 }
-func randomKey() (k Key) {
+
+// RandomKey returns a new secret.
+func RandomKey() (k Key) {
 	_, _ = rand.Read(k[:]) // documented never to fail
 	return k
 }

@@ -132,7 +132,7 @@ func (r *Keyring) KeyOf(network claim.Network, b *Block) (BlockKey, bool) {
 }
 
 func (r *Keyring) mint(network claim.Network) BlockKey {
-	random := randomKey()
+	random := RandomKey()
 	return deriveKey(r.Seeds[0], network, binary.BigEndian.Uint64(random[:])>>(64-serialBits))
 }
 

@@ -167,7 +167,7 @@ func (s *State) LinkFor(b *Block, name string, mesh Mesh) (_ claim.Link, spare b
 
 // AddSpare gives a reader a further link. It is random, so it cannot have been revoked, and no name brings it back.
 func (b *Block) AddSpare(name string) claim.Link {
-	link := b.Links.derived(randomKey(), name, 0)
+	link := b.Links.derived(RandomKey(), name, 0)
 	b.Links.Readers = append(b.Links.Readers, Reader{Name: name, Link: link})
 	return link.Link
 }
@@ -183,7 +183,7 @@ func (l *Links) derived(key Key, name string, n uint32) Link {
 func (b *Block) issue(name string, mesh Mesh) {
 	l, key := &b.Links, b.Links.ReaderKey
 	if key == (Key{}) {
-		key = randomKey()
+		key = RandomKey()
 	}
 	for n := uint32(0); ; n++ {
 		switch link := l.derived(key, name, n); {

@@ -123,7 +123,7 @@ func (o Owner) Mint(name string, listing Listing) error {
 	if o.Lent == nil {
 		o.Ring.Keys = append(o.Ring.Keys, key)
 	}
-	version, serving := firstVersion(key.Serial), claim.ServingKey(randomKey())
+	version, serving := firstVersion(key.Serial), claim.ServingKey(RandomKey())
 	if key.Unlisted {
 		version |= unlistedBit
 	}
@@ -178,7 +178,7 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	if err != nil {
 		return err
 	}
-	c, serving := claim.BlockKey(key.Key).SignRanked(o.Network, next.version|unlistedBit, next.rank, func() claim.ServingKey { return claim.ServingKey(randomKey()) })
+	c, serving := claim.BlockKey(key.Key).SignRanked(o.Network, next.version|unlistedBit, next.rank, func() claim.ServingKey { return claim.ServingKey(RandomKey()) })
 	b := o.hold(key, c, serving, listing == Unlisted || listing == AsBefore && unlisted)
 	b.Links.Left = slices.Concat(b.Links.Left, left)
 	if b.Public() && alwaysPublic(&best) {

@@ -69,14 +69,14 @@ func decide(t *testing.T, o Owner, random *rand.Rand, rekeys bool) {
 	case choice == 12 && rekeys && n == 1:
 		check(t, o.reclaim(b.Name, &b.Claim, AsBefore, random.IntN(2) == 0))
 	}
-	s.account(before, func(string) Key { return randomKey() })
+	s.account(before, func(string) Key { return RandomKey() })
 }
 
 func twoBlocks(t *testing.T) Owner {
 	o := Owner{Network: network, State: &State{Version: stateVersion}, Ring: &Keyring{}}
 	check(t, o.Mint("essays", AsBefore))
 	check(t, o.Mint("poems", AsBefore))
-	o.State.account(ledger{}, func(string) Key { return randomKey() })
+	o.State.account(ledger{}, func(string) Key { return RandomKey() })
 	return o
 }
 
@@ -99,7 +99,7 @@ func toldBy(s *State) Mesh {
 func (s *State) change(change func()) {
 	before := s.ledger()
 	change()
-	s.account(before, func(string) Key { return randomKey() })
+	s.account(before, func(string) Key { return RandomKey() })
 }
 
 func shuffled(random *rand.Rand, kept map[sealed.Item]bool) []sealed.Item {

@@ -140,6 +140,6 @@ func (s *State) part(now Moment, seals map[string]Key) (invitations []string) {
 		s.setHistory(g.id, history)
 	}
 	s.Granted, s.JustRenewed = nil, true
-	s.account(ledger{}, func(string) Key { return randomKey() })
+	s.account(ledger{}, func(string) Key { return RandomKey() })
 	return invitations
 }

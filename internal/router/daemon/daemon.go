@@ -6,7 +6,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -248,12 +247,10 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 	if err = errors.Join(err, unreadable, d.loadCounts()); err != nil {
 		return err
 	}
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // documented never to fail
 	settings := node.Config{
 		Network:    chosen.Network,
 		Secret:     d.dir.Secret(),
-		Rand:       rand.NewChaCha8(seed),
+		Rand:       rand.NewChaCha8(home.RandomKey()),
 		UplinkKbit: chosen.UplinkKbit(),
 		Store:      d.archive,
 		State:      hiding,

@@ -21,7 +21,7 @@ func (d *Daemon) Deliver(ctx context.Context, text string) error {
 }
 
 func (d *Daemon) keepDelivering() {
-	d.courier.Run(rand.New(rand.NewChaCha8(inbox.NewNonce())), func(err error) { d.problems.keep("outbox", err) })
+	d.courier.Run(rand.New(rand.NewChaCha8(home.RandomKey())), func(err error) { d.problems.keep("outbox", err) })
 }
 
 // courierMesh is the daemon as an outbox.Mesh.
