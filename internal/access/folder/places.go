@@ -197,7 +197,9 @@ func (t *tree) examinePlace(e edition.Edition, r records, place string) (Place, 
 	for p, entries := range e.Under(t.host.pathOf(prefixOf(place))) {
 		if !entries.Kept().IsFile() || entryOf(p.Name, entries.Kept()).IsWithheldFront() {
 			continue
-		} else if hadFiles = true; !hasLeft {
+		}
+		hadFiles = true
+		if !hasLeft {
 			break
 		}
 		// It lies beneath its former mount point, to which the member may have moved all its files.

@@ -72,7 +72,7 @@ func (s *Site) conceal(ctx context.Context) {
 	if b := s.block(); b != nil && alone() {
 		s.Change(func(h *edition.Holder) {
 			h.Conceal(func(f edition.Folder) bool {
-				return slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return s.Folder != "" && folderAt(s.At()) == f })
+				return slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return s.Folder != "" && folderAt(s.At()) == f })
 			})
 		})
 	}
