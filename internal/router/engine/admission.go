@@ -123,11 +123,12 @@ func (a *admission) leave(p *place, now time.Time) {
 		return
 	}
 	a.late = a.starved(now) && now.Sub(p.granted) >= lateAnswer
-	if a.late {
+	switch {
+	case a.late:
 		a.limit = max(leastOpenings, a.limit*3/4)
-	} else if !a.starved(now) && len(a.waiting) > 0 {
+	case !a.starved(now) && len(a.waiting) > 0:
 		a.limit = min(mostOpenings, a.limit+1)
-	} else if a.openings >= int(a.limit) {
+	case a.openings >= int(a.limit):
 		a.limit = min(mostOpenings, a.limit+1/a.limit)
 	}
 	a.openings--
