@@ -85,3 +85,7 @@ The big owner was played in the same way, with its own load whole (`--blocks 50 
 | 4 | 25 Mbit/s | 0 | 3.5 s | 44 |
 
 0.4.0's real run had 25 Mbit/s, finished 37 a second and failed 104.
+
+## At full size again
+
+Since the last real runs, a window that stayed small and the shortcut have been mended. Only many machines can say whether that brings the steady run's tail within its target, and what is then left of the split's.
