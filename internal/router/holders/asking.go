@@ -25,6 +25,8 @@ const (
 	maxAsked = 4 * maxGift
 	// leastAsk is what an ask counts for at least, which bounds their number.
 	leastAsk = 4 << 10
+	// After gifts of so much, links soon take a meeting for a download, and copies use connections of their own.
+	mostCopied = 512 << 10
 )
 
 var errTooManyAsks = errors.New("another holder has asked for too much at once")
@@ -52,6 +54,7 @@ type asking struct {
 	count   atomic.Uint64
 	open    sync.Map // what takes the gift, by the ask's ID
 	owed    atomic.Int64
+	got     atomic.Int64 // bytes of gifts
 }
 
 func newMeeting(m *meeting) *meeting {
@@ -94,6 +97,7 @@ func (m *meeting) ask(ctx context.Context, port home.Port, url string, size int6
 // hearAsking takes an ask or a gift, and waits for nothing.
 func (s *Site) hearAsking(p *period, m *meeting, got *message) error {
 	if got.Gift != nil {
+		m.got.Add(int64(len(got.Gift.bytes)))
 		if take, open := m.open.LoadAndDelete(got.Gift.ID); open {
 			take.(func(*gift))(got.Gift)
 		}

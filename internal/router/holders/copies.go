@@ -130,7 +130,7 @@ func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
 		if s.first() {
 			source.Name = s.nameFor(m.key)
 		}
-		if !s.first() {
+		if !s.first() && m.got.Load() < mostCopied {
 			source.Near = func(context.Context) (net.Conn, error) { return m.dialWithin(port), nil }
 		}
 		source.Dial = func(ctx context.Context) (net.Conn, error) {

@@ -65,7 +65,7 @@ func (v *view) noteReplaced(before *view, firm edition.Vector) {
 	stood := before.vector()
 	v.firm, v.copied = v.firm.With(firm...), before.firmHere()
 	if !before.watching || !before.Serving() || before.Behind() {
-		v.showNoEarlier()
+		v.replaced = nil
 		return
 	}
 	v.replaced = map[version]edition.Vector{}

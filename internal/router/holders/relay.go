@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -33,14 +34,27 @@ func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64)
 		now, _ := p.view().Answer(path)
 		return from == 0 && (!now.IsFile() || now.Sum != file.Sum || p.hasCopied(file))
 	}
-	head, giver, err := p.seek(ctx, file, from, min(size, maxGift), nil, replaced)
+	long, first := size > 2*maxGift && !file.Pending(), min(size, maxGift)
+	if long {
+		first = longHead
+	}
+	head, giver, err := p.seek(ctx, file, from, first, nil, replaced)
 	if err != nil {
 		return nil, err
 	}
-	return readGifts(ctx, head, from, size, func(ctx context.Context, from, size int64) *gift {
+	get := func(ctx context.Context, from, size int64) *gift {
 		g, _, _ := p.seek(ctx, file, from, size, giver, func() bool { return false }) // its status tells of a failure
 		return g
-	}), nil
+	}
+	if !long {
+		return readGifts(ctx, head, from, size, get), nil
+	}
+	ctx, stop := context.WithCancel(ctx)
+	end := from + size
+	return &longRelay{Reader: bytes.NewReader(head.bytes), stop: stop, at: from, end: end, ways: []func(int64) io.Reader{
+		func(at int64) io.Reader { return p.fetch(ctx, giver.key, filelist.ContentURL(file, at, end-at)) },
+		func(at int64) io.Reader { return readGifts(ctx, &gift{Version: head.Version}, at, end-at, get) },
+	}}, nil
 }
 
 func (p *Part) hasCopied(file filelist.Entry) bool {

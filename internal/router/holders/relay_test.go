@@ -142,3 +142,17 @@ func TestReadersOfAFileThatNobodyHasDoNotWaitInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestALongRelayLeavesTheMeetingToTheNews(t *testing.T) {
+	play(t, func(t *testing.T) {
+		long, first := strings.Repeat("a long text, ", 100_000), newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		first.put(long)
+		time.Sleep(longestLag)
+		if got, within := second.shows("a.txt"), second.present().first().got.Load(); got != long || within > maxGift {
+			t.Errorf("a reader gets %d bytes, and the meeting has carried %d", len(got), within)
+		}
+	})
+}
