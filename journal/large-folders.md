@@ -28,6 +28,9 @@ Eight real routers shared three cores of a busy machine, on which `cp -a` of the
 
 On an idle machine, the first and the last version took turns with 50,000 files: 1,562, 1,108 and 1,307 files a second, against **5,118, 4,181 and 4,177**. The aim was 5,000. The follower's one thread was 62 to 76% busy.
 
+Six later runs with 50,000 files on a quiet machine gave 3,628, 4,583, 4,873, 5,274, 5,482 and 5,714 files a second, so the median just meets the aim and half the runs miss it. `cp -a` with a sync managed 14,700 to 18,700 there. The follower used 65 to 78% of a core.
+Renaming the folder's top took 18 to 22 s: about 8 s of processor time at the first holder and 13 s at the follower, with 7.5 MB of entries and no file sent. A profile shows no one place to mend, since both open and read each file again.
+
 | Larger, one run each on the busy machine | 400,000 files of 400 bytes | 1,000,000 of 100 |
 | --- | --- | --- |
 | `wick publish`; the first list after that, s | 25; 40 | 74; 139 |
@@ -75,6 +78,8 @@ The last two rows were a wrong set-up: in so small a mesh every router is a door
 
 Nothing was changed for this, since [meetings](holders-that-meet.md) had ended the polling. Over four minutes among eight routers, a follower added 34 MB a day at the first holder, 79 at its own router, and 8 to 65 at the others. The aim was 40.
 Paths in that mesh cross most routers twice, so one crossing is probably about 30 MB. The pings that cost it also bound how stale a follower can be.
+
+Two further runs of five minutes bear that out. Among 8 routers a follower added 21 MB a day at the first holder and 30 at its own, and among 32 it added 22 and 30. Routers in between had up to 70 and 136 more.
 
 ## Beside Syncthing
 
