@@ -128,7 +128,7 @@ func (h *Holder) Serving() bool {
 
 // Acknowledged reports whether the first holder has stored that a follower covers the signpost.
 func (h *Holder) Acknowledged() bool {
-	return h.trusts && !h.putBack && h.edition.hasSignpost(h.mesh.ID, h.trusted)
+	return h.mayTrust() && h.edition.hasSignpost(h.mesh.ID, h.trusted)
 }
 
 // AllAcknowledged is Acknowledged for every signpost that the edition has, though the mesh may have yet to show the last.
@@ -140,8 +140,10 @@ func (h *Holder) AllAcknowledged() bool {
 			return false
 		}
 	}
-	return h.trusts && !h.putBack
+	return h.mayTrust()
 }
+
+func (h *Holder) mayTrust() bool { return h.trusts && !h.putBack }
 
 // ServesUnacknowledged reports whether a follower serves only because another holder has vouched for it.
 // The first holder may then take it to be Told of changes that it misses.
