@@ -48,7 +48,7 @@ In the failed run of `inboxes`, the two routers collected nothing in 35 s togeth
 The audit does not record those words or follow them, so this is not shown, and why the two did not meet is not traced. All 91 sealed files were still on the disk.
 
 The plans of CI were played with its seeds, mostly for the excuse of an offline reader. `return`, `upgrade-first`, `rough` and `overload` passed at 3e377d1c, and `disks`, `clients` and `steady` at df91cb32, where `followers` had no case of **revoked**.
-With the waits below, at 9f73d3b2, `clients`, `short`, `upgrade-first` and `disks` passed. `followers` failed **alone** and **mirror** once each, and that record passes only with the two wider excuses below.
+With the waits below, at 9f73d3b2, `clients`, `short`, `upgrade-first` and `disks` passed. `followers` failed **alone** and **mirror** once each, as told below. `short` passed again at 34f9d406.
 
 ## Planted faults
 
@@ -76,11 +76,13 @@ Of 45 records of `followers`, 12 had no case of **mirror**, and 2 none of **revo
 - Mirrors run once more after the last step, and a revoked link is tried 16 s after it. Those cases come after the faults, so a slow run still shows less than a quick one.
 - A knock waits for its revocation, a loner's visit for its isolation, and the loss of a holder for a reader in mid-answer.
 
-Three changes are looser than before:
+- Processor time is measured while clients finish too. It had stopped at a plan's end, so a timeout 45 s later never counted as starved.
 
-- After an upgrade, friends get 30 s to be up, as pages do, and not one instant.
-- Starvation is measured only until a plan ends. Its last seconds now stand for the 45 s in which clients finish.
-- A starved router may take the promised 11 s to notice that it is alone, and not 2 s. Two had taken 2.6 and 2.9 s.
+Three looser changes were made and taken back, since a test may only be replaced by one as strict. They gave friends 30 s to be up after an upgrade,
+let a plan's last seconds stand for the starvation after it (7884dda9), and gave a starved router 11 s to notice that it is alone (7be00d02).
+
+So heavy starvation can still fail CI with no promise broken. **alone** allows 2 s, where 11 are promised. A router took 2.9 s in the run of `followers` at 9f73d3b2, and one took 2.6 s or more in `return` at 0a069270.
+In that run of `followers` a late retirement also left one file in doubt for good, which failed the last mirror. A tunnel that is down for an instant can fail **upgraded**, though that was not seen.
 
 The 2 s in which a revoked link's stream must end, and the 44 s before which a stranger must not be refused, still bind starved routers. Neither was seen to fail.
 

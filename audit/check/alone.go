@@ -14,8 +14,6 @@ import (
 const (
 	// tunnelLimit covers 900 ms of silence, and a deaf friend's saying so.
 	tunnelLimit = 2 * time.Second
-	// stallLimit is the longest that a router takes to notice it, once its tunnels have had stalls.
-	stallLimit = 11 * time.Second
 	// giveUpLimit is how long a router waits for a holder before it reports failure.
 	giveUpLimit = 45 * time.Second
 	// offlineLimit is how long a router has had no friend when it tells its readers so.
@@ -87,16 +85,6 @@ func (h *history) hasNoTunnel(router int, at record.Time) bool {
 	return slices.ContainsFunc(h.spells[router], func(s spell) bool { return s.from+tunnelLimit < at && at < s.until-slack })
 }
 
-// lastInTouch is when a router's latest spell began.
-func (h *history) lastInTouch(router int, by record.Time) (at record.Time) {
-	for _, s := range h.spells[router] {
-		if s.from <= by {
-			at = s.from
-		}
-	}
-	return at
-}
-
 func aloneAnswersNobody(h *history, v *Verdict) {
 	for _, q := range h.Requests {
 		if h.hasNoTunnel(q.Reader, q.Begin) {
@@ -108,8 +96,6 @@ func aloneAnswersNobody(h *history, v *Verdict) {
 	for _, a := range h.Arrivals {
 		if h.hasNoTunnel(a.Holder, a.At) {
 			v.breach(a.At, "%s %s reached router %d, which had no tunnel", a.Kind, a.ID, a.Holder)
-			lost := h.lastInTouch(a.Holder, a.At)
-			v.Breaches[len(v.Breaches)-1].ofTime = a.At < lost+stallLimit && h.lastUp(a.Holder, a.At) < lost
 		}
 	}
 }

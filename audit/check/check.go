@@ -32,9 +32,8 @@ type Breach struct {
 	Text string
 	Bug  string // the open bug that explains it, once Expect has been called
 
-	at     record.Time
-	like   string // the bug that it looks like, open or not
-	ofTime bool   // a router has only been slow, though its check is not one of the checksOfTime
+	at   record.Time
+	like string // the bug that it looks like, open or not
 }
 
 func (v *Verdict) unexpected() int {

@@ -43,7 +43,7 @@ func (r *Report) Expect(journal string) error {
 		for i, b := range v.Breaches {
 			if b.like != "" && isOpen(b.like) {
 				v.Breaches[i].Bug = b.like
-			} else if (b.ofTime || slices.Contains(checksOfTime, v.Name)) && r.history.starved(b.at) && isOpen(starvedRouters) {
+			} else if slices.Contains(checksOfTime, v.Name) && r.history.starved(b.at) && isOpen(starvedRouters) {
 				v.Breaches[i].Bug = starvedRouters
 			}
 		}
@@ -52,11 +52,7 @@ func (r *Report) Expect(journal string) error {
 }
 
 // starved reports whether the routers spent over a quarter of the seconds, or of the minute, around a time waiting for a processor.
-// That is measured only until the plan ends, so its last seconds stand for the time in which clients finish.
 func (h *history) starved(at record.Time) bool {
-	if len(h.Usages) > 0 {
-		at = min(at, h.Usages[len(h.Usages)-1].At)
-	}
 	return slices.ContainsFunc([]time.Duration{3 * time.Second, repairLimit}, func(around time.Duration) bool {
 		var waited, all time.Duration
 		for _, u := range h.Usages {

@@ -15,9 +15,6 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 	starve := func(r *record.Record) {
 		r.Usages = []record.Usage{{At: 50 * time.Second, Ran: time.Second, Waited: 2 * time.Second}}
 	}
-	answerAlone := func(r *record.Record, after time.Duration) {
-		r.Settings[0].Aims, r.Arrivals[own].At = []string{"alone"}, 110*time.Second+after
-	}
 	for _, c := range []struct {
 		what, bug string
 		plant     func(*record.Record)
@@ -26,17 +23,6 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 		{"a late upload on wide links", "", func(r *record.Record) { r.Requests[upload].By = nil }},
 		{"a late page on thin links", "", func(r *record.Record) { r.Settings[0].Thin, r.Requests[get].By = true, nil }},
 		{"a late page at starved routers", starvedRouters, func(r *record.Record) { starve(r); r.Requests[get].By = nil }},
-		{"a client that gives up after a starved plan has ended", starvedRouters, func(r *record.Record) {
-			starve(r)
-			r.Requests[get].End, r.Requests[get].Error = 95*time.Second, "timeout"
-		}},
-		{"the same after a plan that ended calmly", "", func(r *record.Record) {
-			r.Usages = []record.Usage{{At: 50 * time.Second, Ran: time.Second}}
-			r.Requests[get].End, r.Requests[get].Error = 95*time.Second, "timeout"
-		}},
-		{"a starved router that answers 4 s after it was cut off", starvedRouters, func(r *record.Record) { starve(r); answerAlone(r, 4*time.Second) }},
-		{"one that answers after 12 s", "", func(r *record.Record) { starve(r); answerAlone(r, 12*time.Second) }},
-		{"one that answers after 4 s, and is not starved", "", func(r *record.Record) { answerAlone(r, 4*time.Second) }},
 		{"wrong bytes at starved routers", "", func(r *record.Record) { starve(r); r.Requests[get].Digest = r.Receipts[0].Digest }},
 		{"a reset beside another answer, whose own holder is only silent", otherHolderResets, func(r *record.Record) {
 			loseHolder(r, true, 10, "reset")

@@ -57,18 +57,19 @@ func (o Options) RecordPath() string {
 
 type machine struct {
 	Options
-	plan    *plan.Plan
-	clock   clock
-	record  *record.Writer
-	notices notices
-	routers []*router
-	wires   map[[2]int]*wire // by router and friend
-	hosts   []string         // by block, without any secret
-	links   []links          // by block
-	modern  map[string]bool  // by program: it knows secret links
-	zero    record.Time
-	clients sync.WaitGroup
-	guests  atomic.Int32 // started so far
+	plan     *plan.Plan
+	clock    clock
+	record   *record.Writer
+	notices  notices
+	routers  []*router
+	wires    map[[2]int]*wire // by router and friend
+	hosts    []string         // by block, without any secret
+	links    []links          // by block
+	modern   map[string]bool  // by program: it knows secret links
+	zero     record.Time
+	clients  sync.WaitGroup
+	watching sync.WaitGroup
+	guests   atomic.Int32 // started so far
 
 	stepsTaken chan struct{} // is closed once lastStep is set
 	lastStep   record.Time
@@ -99,6 +100,7 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (err error) {
 		}
 		stop(nil)
 		m.clients.Wait()
+		m.watching.Wait()
 		for _, r := range m.routers {
 			r.removeDisk()
 		}

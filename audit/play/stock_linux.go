@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"lanternwick.org/wick/audit/record"
 )
@@ -67,22 +66,16 @@ func (r *router) takeStock(ctx context.Context) error {
 		"page by forward":  fetch(ctx, "http://"+r.forward(), nil),
 	}
 	items["phrase"], _ = r.output(ctx, "", append([]string{"keys", "phrase"}, r.keyFlags()...)...) // a failure prints nothing
-	type friend struct {
-		Name string
-		Up   bool
-	}
+	text, err := r.output(ctx, "", "status", "--json")
 	var status struct {
-		Friends []friend
-		Blocks  []struct{ Name, Host string }
-	}
-	// Friends get the repair time, as the pages do.
-	for limit, again := r.clock.now()+calm, true; again; {
-		text, err := r.output(ctx, "", "status", "--json")
-		status.Friends = nil
-		if err := errors.Join(err, json.Unmarshal([]byte(text), &status)); err != nil {
-			return err
+		Friends []struct {
+			Name string
+			Up   bool
 		}
-		again = slices.ContainsFunc(status.Friends, func(f friend) bool { return !f.Up }) && r.clock.now() < limit && sleep(ctx, time.Second)
+		Blocks []struct{ Name, Host string }
+	}
+	if err := errors.Join(err, json.Unmarshal([]byte(text), &status)); err != nil {
+		return err
 	}
 	for _, friend := range status.Friends {
 		items["friend "+friend.Name] = map[bool]string{true: "up"}[friend.Up]

@@ -33,7 +33,7 @@ const (
 // watch starts the watchers. Pauses and cuts excuse requests, so a plan with
 // faults of its own does not look for others.
 func (m *machine) watch(ctx context.Context) error {
-	m.clients.Go(func() { m.watchResources(ctx) })
+	m.watching.Go(func() { m.watchResources(ctx) })
 	if len(m.plan.Steps) > 0 {
 		return nil
 	}
@@ -65,7 +65,7 @@ func (m *machine) watchResources(ctx context.Context) {
 	const nearlyNothing, pressedAbove = 16, 50 // blocks, percent
 	seen := map[record.FaultKind]bool{}
 	var threads map[string]record.Usage
-	for m.running(ctx, time.Second) {
+	for sleep(ctx, time.Second) { // also after the plan's end, while clients finish
 		threads = m.noteUsage(threads)
 		var disk unix.Statfs_t
 		for kind, now := range map[record.FaultKind]bool{
