@@ -35,9 +35,11 @@ Four runs of the plan `followers` shared six cores, and routers waited 16 times 
 
 ## Why meetings stall
 
-In one logged run a follower heard no news for over 30 s, while its meeting stayed open and four asks for a relayed file of 3 MiB went unanswered. From reading the scheduler: a flow that has carried megabytes counts as a download, and gets only a trickle on a full link. That now costs time and no right answer, and was left.
+In one logged run a follower heard no news for over 30 s, while its meeting stayed open and four asks for a relayed file of 3 MiB went unanswered. From reading the scheduler: a flow that has carried megabytes counts as a download, and gets only a trickle on a full link. Only the first 32 KiB of a long relay now travel within the meeting, and the rest on a connection of its own, if that can be had. Copies leave the meeting once it has brought 512 KiB.
 
 Readers of a file that nobody could give also tried one after another, and waited for over a minute. They now share one failure.
+
+One run had 23 refusals from a follower that was two versions behind, while the other still showed the version before the last edit. A follower now relays that one if nobody has the latest.
 
 ## Small files
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
@@ -20,6 +21,8 @@ const (
 	relayedWhole = 1 << 20
 	// mostReplaced is how often a page is resolved anew because its file was replaced while it was being relayed.
 	mostReplaced = 3
+	// A reader who has waited for longer gets an earlier state, if that may be shown.
+	worthAskingAnew = 5 * time.Second
 	// anySize stands for the size of a content that is asked for by its hash alone.
 	anySize = -1
 )
@@ -58,7 +61,7 @@ func (v *view) open(t target) (*content, error) {
 	if own, err := v.held(e); err == nil || v.peer {
 		return own, err
 	}
-	return v.relay(e)
+	return v.relay(e, v.site().Relay)
 }
 
 // openPage is open, but lets a follower show an earlier version while it fetches the new one.
@@ -69,11 +72,22 @@ func (v *view) openPage(t target) (*content, error) {
 			return own, nil
 		}
 	}
+	began := time.Now()
 	file, err := v.open(t)
-	if shown && !earlier.IsFile() && errors.Is(err, errLacks) && !errors.Is(err, ErrReplaced) {
+	switch {
+	case !errors.Is(err, errLacks), errors.Is(err, ErrReplaced) && time.Since(began) < worthAskingAnew:
+		return file, err
+	case shown && !earlier.IsFile():
 		return nil, fs.ErrNotExist
+	case v.peer:
+		return nil, err
 	}
-	return file, err
+	var other filelist.Entry
+	v.errand.aside(elsewhere, func() { other, shown = v.site().EarlierElsewhere(v.ctx, t.name) })
+	if shown {
+		return v.relay(other, v.site().RelayEarlier)
+	}
+	return nil, err
 }
 
 // held returns a content that lies in a follower's copy, or in a snapshot.
@@ -166,10 +180,13 @@ func (v *view) exactIn(file *item, e filelist.Entry) (*version, error) {
 	return nil, errLacks
 }
 
+// A relayer gets a range of a content from another holder.
+type relayer func(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
+
 // relay returns a content that another holder has.
-func (v *view) relay(e filelist.Entry) (*content, error) {
+func (v *view) relay(e filelist.Entry, get relayer) (*content, error) {
 	if e.Size > relayedWhole {
-		r := &relayed{view: v, entry: e, hash: sha256.New()}
+		r := &relayed{view: v, entry: e, get: get, hash: sha256.New()}
 		head := make([]byte, pieceSize)
 		if _, err := r.ReadAt(head, 0); err != nil {
 			return nil, relayFailure(err)
@@ -179,7 +196,7 @@ func (v *view) relay(e filelist.Entry) (*content, error) {
 	}
 	whole, done, err := v.share(v.errand, "relayed "+e.String(), func() ([]byte, error) {
 		data := make([]byte, e.Size)
-		_, err := (&relayed{view: v, entry: e, hash: sha256.New()}).ReadAt(data, 0)
+		_, err := (&relayed{view: v, entry: e, get: get, hash: sha256.New()}).ReadAt(data, 0)
 		if err != nil && v.ctx.Err() == nil {
 			err = relayFailure(err)
 		}
@@ -209,6 +226,7 @@ func relayFailure(err error) error {
 type relayed struct {
 	*view
 	entry  filelist.Entry
+	get    relayer
 	head   []byte
 	stream io.Reader
 	end    func() // of the stream
@@ -236,7 +254,7 @@ func (r *relayed) fetch(p []byte, offset int64) error {
 			r.end()
 		}
 		ctx, end := context.WithCancel(r.ctx)
-		stream, err := r.site().Relay(ctx, r.entry, offset, r.entry.Size-offset)
+		stream, err := r.get(ctx, r.entry, offset, r.entry.Size-offset)
 		r.stream, r.end = nil, end
 		if err != nil {
 			end()

@@ -20,6 +20,10 @@ type Site interface {
 	Change(func(*edition.Holder))
 	// Earlier returns the version of a page that a follower shows while it fetches the edition's.
 	Earlier(name string) (edition.Content, bool)
+	// EarlierElsewhere returns such a version that only another holder has.
+	EarlierElsewhere(ctx context.Context, name string) (filelist.Entry, bool)
+	// RelayEarlier is Relay for that.
+	RelayEarlier(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Followed reports whether a first holder has followers, present or not.
 	Followed() bool
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile.
@@ -73,6 +77,14 @@ func (s *loneSite) Change(change func(*edition.Holder)) {
 }
 
 func (*loneSite) Earlier(string) (edition.Content, bool) { return edition.Content{}, false }
+
+func (*loneSite) EarlierElsewhere(context.Context, string) (filelist.Entry, bool) {
+	return filelist.Entry{}, false
+}
+
+func (*loneSite) RelayEarlier(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
+	return nil, errAlone
+}
 
 func (*loneSite) Followed() bool { return false }
 

@@ -416,6 +416,14 @@ func (n *namedSite) Change(change func(*edition.Holder)) {
 
 func (*namedSite) Earlier(string) (edition.Content, bool) { return edition.Content{}, false }
 
+func (*namedSite) EarlierElsewhere(context.Context, string) (filelist.Entry, bool) {
+	return filelist.Entry{}, false
+}
+
+func (*namedSite) RelayEarlier(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
+	return nil, io.ErrClosedPipe
+}
+
 func (*namedSite) Followed() bool { return false }
 
 func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {

@@ -1,9 +1,13 @@
 package holders
 
 import (
+	"context"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
 )
 
@@ -22,6 +26,7 @@ const (
 type version struct {
 	path edition.Path
 	sum  edition.Sum
+	size int64
 }
 
 // keepDated has a first holder's changes become firm, and then late. Those from before its absence are late once followers have had time to come.
@@ -80,7 +85,7 @@ func (v *view) noteReplaced(before *view, firm edition.Vector) {
 	for path := range v.Edition().ChangedSince(stood) {
 		scanned := slices.ContainsFunc(v.Scanned, func(id FolderID) bool { return folderAt(id.Port) == path.Folder })
 		if was, sure := before.Edition().At(path).Sure(); sure && scanned && (was.Kind == edition.File || was.Kind == edition.Absent) {
-			v.replaced[version{path, was.Sum}] = stood
+			v.replaced[version{path, was.Sum, was.Size}] = stood
 		}
 	}
 }
@@ -118,6 +123,37 @@ func (p *Part) Earlier(name string) (earlier edition.Content, shown bool) {
 		earlier = edition.Content{Sum: has.Sum, Size: has.Size, Kind: edition.File}
 	}
 	now, sure := v.Answer(path)
-	_, replaced := v.replaced[version{path, earlier.Sum}]
+	_, replaced := v.replaced[version{path, earlier.Sum, earlier.Size}]
 	return earlier, replaced && !v.Behind() && sure && now.IsFile() && now != earlier
+}
+
+// EarlierElsewhere returns the latest version of a file that may still be shown, and that another follower has.
+func (p *Part) EarlierElsewhere(ctx context.Context, name string) (latest filelist.Entry, found bool) {
+	now, v, path := p.present(), p.view(), edition.Path{Folder: folderAt(p.id.Port), Name: name}
+	if content, sure := v.Answer(path); now == nil || v.Behind() || !sure || !content.IsFile() {
+		return latest, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*askEvery)
+	defer cancel()
+	var asks sync.WaitGroup
+	var mu sync.Mutex
+	var until edition.Vector
+	for _, m := range slices.DeleteFunc(now.heard(), func(m *meeting) bool { return m.withFirst }) {
+		for old, stood := range v.replaced {
+			if old.path != path || old.size == 0 {
+				continue
+			}
+			asks.Go(func() {
+				file := filelist.Entry{Name: name, Size: old.size, Sum: old.sum}
+				has := m.ask(ctx, p.id.Port, filelist.ContentURL(file, 0, 1), 1).Status == http.StatusOK
+				mu.Lock()
+				defer mu.Unlock()
+				if has && stood.Covers(until...) {
+					latest, found, until = file, true, stood
+				}
+			})
+		}
+	}
+	asks.Wait()
+	return latest, found
 }

@@ -131,3 +131,21 @@ func TestAFollowerWhoseMeetingStallsWithASignpostAndNoBytesServesNoOldFile(t *te
 		})
 	}
 }
+
+func TestAFollowerRelaysTheVersionBeforeALostEditFromAnother(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		second.copiesNothing()
+		first.put("later")
+		third.serves("later")
+		first.noFiles.Store(true)
+		first.edit("the last")
+		second.hearsAllOf(first)
+		first.stop()
+		if reply := second.get("/a.txt"); reply.Body.String() != "later" {
+			t.Errorf("a reader gets %d %q", reply.Code, reply.Body)
+		}
+	})
+}

@@ -34,6 +34,15 @@ func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64)
 		now, _ := p.view().Answer(path)
 		return from == 0 && (!now.IsFile() || now.Sum != file.Sum || p.hasCopied(file))
 	}
+	return p.relay(ctx, file, from, size, replaced)
+}
+
+// RelayEarlier is Relay for what EarlierElsewhere has named.
+func (p *Part) RelayEarlier(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
+	return p.relay(ctx, file, from, size, func() bool { return false })
+}
+
+func (p *Part) relay(ctx context.Context, file filelist.Entry, from, size int64, replaced func() bool) (io.ReadCloser, error) {
 	long, first := size > 2*maxGift && !file.Pending(), min(size, maxGift)
 	if long {
 		first = longHead
