@@ -70,5 +70,5 @@ The tests of leaks and of hostile routers passed unchanged too. The second run's
 With guards and entries matched, six seeds still gave medians from 737 to 851 ms. Against two such seeds, a perfect real run would have missed the 10% about once in twelve times, by arithmetic.
 With heralds matched too, six seeds gave 758 to 799 ms. The check now takes four.
 
-A real page also loses time to its machine, which is no fault of the simulator. So what the explainer blames on late and stalled machines is taken off each page. That is bounded by the lateness which the run measured. It makes the check looser, since routers that are slow by their own fault look late too.
-A real run on three saturated cores went from 1,352 to 953 ms by that, against 778 simulated, and so still fails. That run also stalled for 3 s while the line of 4 Mbit/s was full, and broke promise 3 by 0.4 s. Of 80 simulated runs, the worst had a silence of 19 s.
+A real page also loses time to its machine, which is no fault of the simulator. So 257d6c74 took off each page what the explainer blames on late and stalled machines. That made the check looser, since routers that are slow by their own fault look late too, and it was taken back. Taking off only the shaper's lateness has the same flaw, as the two share their cores. The check judges the median as measured, and so fails on a saturated machine.
+A real run on three saturated cores went from 1,352 to 953 ms by that subtraction, against 778 simulated, and so failed either way. That run also stalled for 3 s while the line of 4 Mbit/s was full, and broke promise 3 by 0.4 s. Of 80 simulated runs, the worst had a silence of 19 s.

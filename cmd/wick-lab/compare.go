@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"lanternwick.org/wick/lab/explain"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
@@ -25,8 +24,7 @@ func compareCommand() *cobra.Command {
 		Use:   "compare DIR...",
 		Short: "Simulate the workload of a real run, and fail unless their median pages agree",
 		Long: "Reads the records of a real run, and compares the median wait of its first load's pages with the simulator's.\n" +
-			"Simulated routers begin with the real ones' guards, entries and heralds. Their figure is the mean of several seeds' medians.\n" +
-			"Real pages are counted without the time that they lost to late or stalled machines, which the simulator does not have.",
+			"Simulated routers begin with the real ones' guards, entries and heralds. Their figure is the mean of several seeds' medians.",
 		Example: "  wick-lab run workloads/small.json --out out/small && wick-lab compare out/small",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
@@ -60,9 +58,6 @@ func compareCommand() *cobra.Command {
 				fmt.Fprintf(cmd.OutOrStdout(), "seed %d: %.0f ms\n", 1+seed, median)
 				simulated += median / float64(seeds)
 			}
-			if raw := report.Build(run).Fetches[run.Workload.Loads[0].Name][pageBytes(run)].P50; raw != nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "real, with its machines' lateness: %d ms\n", *raw)
-			}
 			off := 100 * (simulated/measured - 1)
 			fmt.Fprintf(cmd.OutOrStdout(), "median page: real %.0f ms, simulated %.0f ms (%+.1f%%)\n", measured, simulated, off)
 			if math.Abs(off) > within {
@@ -95,43 +90,13 @@ func simulateMedianPage(cmd *cobra.Command, measured *record.Run, seed uint64) (
 	return medianPage(run)
 }
 
-// medianPage returns the median wait of the smallest size in the first load, on machines that are never late.
+// medianPage returns the median wait of the smallest size in the first load.
 func medianPage(run *record.Run) (ms float64, err error) {
-	history := workload.NewHistory(run.Workload)
-	pages := scoredPages(run, history)
-	explainer := explain.New(run, history, pages)
-	var waits []record.Millis
-	for _, page := range pages {
-		account := explainer.Explain(page)
-		for _, share := range account.Shares {
-			if share.Cause == explain.Lateness || share.Cause == explain.Stall {
-				account.End -= share.Time
-			}
-		}
-		if !account.Failed {
-			waits = append(waits, account.End)
+	if loads := run.Workload.Loads; len(loads) > 0 {
+		page := slices.MinFunc(loads[0].Sizes, func(a, b workload.Size) int { return a.Bytes - b.Bytes })
+		if median := report.Build(run).Fetches[loads[0].Name][page.Bytes].P50; median != nil {
+			return float64(*median), nil
 		}
 	}
-	slices.Sort(waits)
-	if len(waits) <= len(pages)/2 {
-		return 0, fmt.Errorf("%s gave no median: most of the first load's pages failed, or none was scored", run.Journals[0].Header.Source)
-	}
-	return float64(waits[len(pages)/2]), nil
-}
-
-func scoredPages(run *record.Run, history *workload.History) (pages []explain.Fetch) {
-	asked := run.Workload.Fetches()
-	for _, journal := range run.Journals {
-		for i, got := range journal.Fetches {
-			f := asked[got.ID]
-			if f.Load == 0 && f.Bytes == pageBytes(run) && history.Scored(f) {
-				pages = append(pages, explain.Fetch{Fetch: f, Got: &journal.Fetches[i]})
-			}
-		}
-	}
-	return pages
-}
-
-func pageBytes(run *record.Run) int {
-	return slices.MinFunc(run.Workload.Loads[0].Sizes, func(a, b workload.Size) int { return a.Bytes - b.Bytes }).Bytes
+	return 0, fmt.Errorf("%s gave no median: most of the first load's pages failed, or none was scored", run.Journals[0].Header.Source)
 }
