@@ -72,6 +72,11 @@ var featureCases = []struct {
 	}},
 	{"taken", "an inbox within reach refuses it", func(r *record.Record) { r.Sendings[0].Outcome = "" }},
 	{"taken", "it is called full, and no disk is", func(r *record.Record) { r.Sendings[0].Outcome, r.Sendings[0].Error = "", "the inbox is full" }},
+	{"taken", "it is called full 10 s before the disk is", func(r *record.Record) {
+		s := &r.Sendings[0]
+		s.Outcome, s.Error = "", "the inbox is full"
+		addFaults(r, record.Fault{At: s.End + 10*time.Second, Kind: record.FullDisk, Router: s.Inbox, Detail: "the machine's"})
+	}},
 	{"taken", "it takes 31 s", func(r *record.Record) { r.Sendings[0].End += 30 * time.Second }},
 	{"sealed", "the second router has its text", func(r *record.Record) { r.Finds[2].Parcel = r.Finds[0].Parcel }},
 

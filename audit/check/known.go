@@ -112,12 +112,14 @@ func (h *history) refusedBy(g record.Reading) string {
 	return ""
 }
 
-// leftUncopied reports whether a reading met an absence of the first holder, and every follower lacked an edit that was firm by then.
+// leftUncopied reports whether a reading met an absence of the first holder that began soon after an edit,
+// and every follower lacked an edit that was firm by then.
 func (h *history) leftUncopied(g record.Reading, versions []version) bool {
 	first := h.holdings[g.Host][0].Router
 	return slices.ContainsFunc([]record.Time{g.Begin, g.End}, func(at record.Time) bool {
 		lost := h.lastJoined(g.Reader, first, at)
-		return lost < at && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+		fresh := func(v version) bool { return v.Begin < lost && lost < v.End+followLimit }
+		return lost < at && slices.ContainsFunc(versions, fresh) && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
 			return holder != first && !h.lacks(copiedFile{holder, g.Host, g.File}, versions, lost-firmLimit, max(g.Begin, lost))
 		})
 	})

@@ -115,6 +115,7 @@ func TestARefusalIsExpectedOnlyOfAnEditThatLeftWithItsFirstHolder(t *testing.T) 
 	}{
 		"no follower has a firm edit":     {60 * s, 200 * s, 62, true},
 		"the edit is not yet firm":        {52 * s, 200 * s, 62, false},
+		"the edit is over 15 s old":       {67 * s, 200 * s, 69, false},
 		"the follower has had its time":   {73 * s, 200 * s, 75, false},
 		"the follower has it":             {60 * s, 51 * s, 62, false},
 		"the edit came after the loss":    {45 * s, 200 * s, 62, false},
