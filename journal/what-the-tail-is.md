@@ -89,3 +89,21 @@ The big owner was played in the same way, with its own load whole (`--blocks 50 
 ## At full size again
 
 Since the last real runs, a window that stayed small and the shortcut have been mended. Only many machines can say whether that brings the steady run's tail within its target, and what is then left of the split's.
+
+Both were played once at 843d17e2, on the best 84 of 112 machines, whose hosts stole 5% of their time. We gave the machines back before noticing that three of them had not been copied.
+The reports of [the steady run](reports/tail-steady.txt) and [the split](reports/tail-split.txt) count those readers' fetches as failed. This table leaves them out.
+
+| Pages of the load `main` | Recorded | Failed | Median; 99%; 99.9%, s |
+| --- | --- | --- | --- |
+| Steady | 78,081 | 478 | 1.00; **10.6**; over 60 |
+| Of all owners but the busiest | 75,735 | 0 | 1.00; 1.34; 2.38 |
+| Of the busiest | 2,346 | 478 | 2.25; over 60 |
+| The split | 104,227 | 0 | 1.09; 5.77; 18.5 |
+
+With lone failures only, the busiest owner failed 790 of 2,504, and the others' slowest 1% took 1.28 s. The report calls that owner's waits a breach of promise 3.
+
+So the tail that we had been following is now within its target of 1.4 s, but **the main figure depends on one draw**. Both of the busiest owner's first guards lay behind a router of 10 Mbit/s, and its reserve again had 25.
+That has now happened to the busiest owner in two of five real runs of the steady workload and the split. The static model had given it 6% in the steady one, when guards were drawn from 45 doors and not [32](growth.md). We have not run that model again.
+In this split no owner's pages took half its leg, and none failed.
+
+Routers used 120 cores in the steady run, on the 81 machines that we have, against 103 before and 105 for 0.4.0. The lab's own time for a packet rose as much, from 14.2 to 17.4 µs, so we take these machines to be slower.
