@@ -217,6 +217,9 @@ func TestRetiringASecondRouterCollectsFirstOrNamesWhatRemains(t *testing.T) {
 		o.second.Kill()
 		o.check(o.editor.Start(o.ctx))
 		o.says(o.editor, 0, "Deliveries may remain on the second router \"second\", since it does not answer.", "rekey", "submissions")
+		o.check(o.second.Start(o.ctx))
+		o.addSecond()
+		o.expectFiles(time.Minute, "a.txt=one", "b.txt=two")
 	})
 }
 

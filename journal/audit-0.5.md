@@ -31,6 +31,7 @@ Seeds were drawn afresh, unless one is repeated below. The commit is the product
 | `inboxes` | 965add83 | 167120761 | Of 437 deliveries, 9 stayed on a retired router. One came twice from a sender with an empty disk, which is a new delivery and is now excused. Two logs named a router |
 | `inboxes` | 79a64c21 | 364139537 | Passed: 452 deliveries |
 | `inboxes` | df91cb32 | 443858946 | **Failed:** 89 of 469 stayed sealed on a retired router. See below |
+| `inboxes` | 19e8fe28, with tracing | 443858946 | Played once to trace that, which did not recur: all 438 arrived. The tracing itself failed **discreet** |
 | `outside-inboxes`, six losses of power | 2e85d821 | 3018 | None of 637 deliveries was lost or repeated. 11 refusals by disks that were really full failed **taken**, which now allows for noticing that late |
 | `merges` | a1c560a3 | 741799820 | The false "up to date", and the block in a log. 19 files were late or refused |
 | `merges` | 98eacf94 | 302651634 | The same two. One old file was served and then in doubt, since the backup had an edit that the router had not seen. That is a stated limit, so the plan now backs up only when in step. Refusals in the 15 s after a follower's return to such a holder are now excused |
@@ -44,11 +45,28 @@ Seeds were drawn afresh, unless one is repeated below. The commit is the product
 | `crowds` | c474eed9 | 645877715 | **Failed:** 832 of 2,506 late or refused, 21 unfinished, and one site gained nothing by shelves. All 2,283 bodies were right |
 | `crowds` | df91cb32 | 677987353 | **Failed:** 1,228 of 2,661 late or refused, and 4 unfinished. Both sites used shelves, and all 2,520 bodies were right |
 
-In the failed run of `inboxes`, the two routers collected nothing in 35 s together, and `second-router remove` then succeeded. By the code it says that deliveries may remain, and how to get them.
-The audit does not record those words or follow them, so this is not shown, and why the two did not meet is not traced. All 91 sealed files were still on the disk.
-
 The plans of CI were played with its seeds, mostly for the excuse of an offline reader. `return`, `upgrade-first`, `rough` and `overload` passed at 3e377d1c, and `disks`, `clients` and `steady` at df91cb32, where `followers` had no case of **revoked**.
 With the waits below, at 9f73d3b2, `clients`, `short`, `upgrade-first` and `disks` passed. `followers` failed **alone** and **mirror** once each, as told below. `short` passed again at 34f9d406.
+
+## Why those runs failed
+
+Another model judged the records again.
+
+**`inboxes` lost nothing.** Of the 91 sealed files on the retired router, 89 have the sizes of the 89 deliveries, and none is marked as collected. The run's logs and the command's words were not kept.
+By the code, it says "Nothing remains" only once it has the router's list and has fetched all of that, and it had fetched none. So it said that deliveries remain or may remain, and to have the router join again.
+In virtual time, 89 deliveries were left on a router that was retired while off. The command said so, and all 89 arrived within 20 s of its joining again. `e2e.TestRetiringASecondRouterCollectsFirstOrNamesWhatRemains` now follows that advice too.
+
+**Why it collected nothing is still not known.** The two routers' earlier time together was broken by restarts and a split, and never lasted over about 8 s. They probably met 3 s after the last start, since the second took no delivery that began later.
+The command ended within 25 s, so it did not run into its three minutes. Either 20 s of dialling failed, or its connection broke, after which it does not try again.
+Eleven such retirements in virtual time collected everything in 3 to 8 s, and the traced run collected 49 in 11 s. There is no bug entry, since nothing reproduces it and the command may leave deliveries if it says so. The plan does not follow the advice, so it can fail like this again.
+
+| Run | Cause | State |
+| --- | --- | --- |
+| `merges` 741799820 | A mirror said "up to date" after 0.2 s, over three old files. A log named a block | Both fixed. Two more old files were named by wick as unsure, and are no breach |
+| The same | 19 late or refused files, while routers waited 8 times as long as they ran | Put down to starvation, not traced |
+| `merges` 302651634 | The same two bugs, with four old files while the only follower slept | Fixed |
+| The same | One file was served 46 s out of date, and then failed seven mirrors. Ten readings were refused just after a follower's return | Not fixed: [a limit](bugs/restore-in-place-passes-for-edits.md), and the time to catch up |
+| `histories` 532008006, 476377460 | A quiet file was edited under a clock that was an hour behind, and two restores in each gave that edit | Fixed, for errors of over a minute |
 
 ## Planted faults
 
@@ -85,6 +103,22 @@ So heavy starvation can still fail CI with no promise broken. **alone** allows 2
 In that run of `followers` a late retirement also left one file in doubt for good, which failed the last mirror. A tunnel that is down for an instant can fail **upgraded**, though that was not seen.
 
 The 2 s in which a revoked link's stream must end, and the 44 s before which a stranger must not be refused, still bind starved routers. Neither was seen to fail.
+
+## Are the changed tests as strict?
+
+A model that wrote none of these changes reviewed them.
+
+| Change | What came to pass that had failed | Verdict |
+| --- | --- | --- |
+| `wick-lab compare` took lateness off real pages | A median over 10% too slow, also by the routers' own use of the processor | Looser, and [taken back](true-lab.md#a-steadier-comparison). The old test was wrong only in its noise, so matched heralds and four seeds stay |
+| `leftUncopied` | A 503 for an edit that was 15 to 20 s old at the loss, or of any age if one follower had not had its time | Looser, and the old test was not shown wrong. The 15 s are back beside the stricter conditions, and 93 saved records, a few of them copies, are judged as before |
+| **taken** | "Full" up to 30 s before any full disk, even one that a plan fills and notes beforehand | The old test was wrong by the second between its looks at a disk that is filled from outside. Only that is allowed now. The run's record is gone, so whether 1.2 s covers its 11 refusals is untried |
+| A fault script on a folder's history | A version over 40 s out of date, if the first holder has had at most 20 s without a fault since the edit | The old script was wrong: 0.4.0 already stated [that limit](bugs/follower-alone-serves-old-files.md), and promises that a follower keeps serving. **in-step** has the same 20 s. The old script can still fail |
+| `awaitsMerge` | Any failure in the 15 s after a follower returns to a first holder with an old folder: 10 readings and 2 mirrors in one record, none in the other | The old test was wrong to demand answers from the instant that a link mends, since a follower must catch up first. Wrong and old versions are judged as before |
+| `merges` backs up only when in step | A backup with an edit that no router had seen | The old plan was wrong: that is a stated limit with a test of its own. It also no longer backs up an edit that only the first holder has seen |
+| Processor time is measured while clients finish | A late failure while routers are measured as starved. A quiet ending can also take an excuse away | The rule is the same. The old test was wrong to take missing measurements for calm |
+| The shelf tests of spreading and of a lying door | Nothing. They also demand one upload, and give the door up after two misses | As strict. They caught four planted faults: no check of the hash, no giving up, too few doors and too many |
+| `TestUnfinishedUploadsDoNotMeasureWhatIsStored` waits for each upload to be counted | Only a race within the test | As strict: it still demands exactly seven, before and after |
 
 ## What it still does not check
 
