@@ -129,3 +129,6 @@ A model of `overload` in virtual time never showed its fault in 12 seeds, so bot
 A package that timed out printed no stacks. `go test -json` puts them down to the last test that spoke, and `skips` dropped them when that test had passed.
 
 One test that chained two rekeys on different routers lost its second in 1 of 20 runs. It had been split before anybody traced it, and its first form is lost.
+
+`e2e.TestATakeoverPublishesNoFileOfTheFollowersMember` had port 81 reset in 1 of 50 runs, in which starved routers had dropped their tunnels. It was not traced.
+A follower that is catching up after a stall has all its copies paused by a takeover, which would explain it.
