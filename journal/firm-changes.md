@@ -45,3 +45,8 @@ One run had 23 refusals from a follower that was two versions behind, while the 
 
 In those runs a copy's new connection took 4 to 8 s, while the meeting brought news in 1 to 2 s. Each further edit began the fetch anew, so a file of 500 bytes stayed uncopied for 36 s.
 Up to four files of 256 KiB together now travel [within the meeting](bytes-in-meetings.md).
+
+## What is left
+
+Before the two changes to relays, the plan failed **served** in 1 of 34 runs on shared cores, and in one run of the whole check. Another of the 34 had no mirror to judge. Sixteen runs at once on 32 cores had two failures before the first change and two after it, whose causes were not kept. Afterwards 23 runs passed, of which 18 were so starved that late answers were excused. Of the other five, one had a refusal when four quick edits overtook a relay, so a request may now begin anew 16 times, and not 3.
+On those full links a file of 3 MiB still took up to 19 s to copy, against the 20 s that the audit allows. A request that waits in a relay when its follower is retired can end in a 502, which was not traced.

@@ -20,7 +20,7 @@ const (
 	// Relayed files of up to relayedWhole are checked before a byte of them is sent.
 	relayedWhole = 1 << 20
 	// mostReplaced is how often a page is resolved anew because its file was replaced while it was being relayed.
-	mostReplaced = 3
+	mostReplaced = 16
 	// A reader who has waited for longer gets an earlier state, if that may be shown.
 	worthAskingAnew = 5 * time.Second
 	// anySize stands for the size of a content that is asked for by its hash alone.

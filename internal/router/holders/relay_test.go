@@ -156,3 +156,27 @@ func TestALongRelayLeavesTheMeetingToTheNews(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderOutlastsABurstOfEditsDuringARelay(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		first.stuck.Store(new("a.txt"))
+		first.edit("later")
+		time.Sleep(longestLag)
+		got := make(chan string, 1)
+		go func() { got <- second.get("/a.txt").Body.String() }()
+		for edits := range 6 {
+			time.Sleep(time.Second)
+			first.edit(strings.Repeat("v", edits+1))
+		}
+		time.Sleep(time.Second)
+		first.stuck.Store(nil)
+		first.edit("the last")
+		if text := <-got; text != "the last" {
+			t.Errorf("it gets %q", text)
+		}
+	})
+}
