@@ -132,3 +132,12 @@ One test that chained two rekeys on different routers lost its second in 1 of 20
 
 `e2e.TestATakeoverPublishesNoFileOfTheFollowersMember` had port 81 reset in 1 of 50 runs, in which starved routers had dropped their tunnels. It was not traced.
 A follower that is catching up after a stall has all its copies paused by a takeover, which would explain it.
+
+## What can still fail
+
+A commit that had passed the full check once then failed it in `followers` and `return`, on a machine whose host was taking up to 45% of its time soon afterwards. Both were faults of the product, and one pass had said little:
+keys and doors are drawn anew in each run, whatever the seed. These risks remain.
+
+- In `followers`, copies of 3 MiB have taken 19 s on full links, against a limit of 20. The plan then passed 33 times in a row, but 23 of those runs were starved enough to excuse late answers.
+- Heavy starvation can fail `return`, the check **alone**, and the comparison of real and simulated medians. We tried excuses for the last two, and took them back as looser.
+- `node.TestAnOwnerThatReturnsToAnOverload` has no margin, and `TestHeraldsThatDieAtThePeakCostOnlyTime` fails on some other seeds. Both are seeded, so only a change to the core's draws moves them.
