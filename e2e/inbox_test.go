@@ -223,6 +223,21 @@ func TestRetiringASecondRouterCollectsFirstOrNamesWhatRemains(t *testing.T) {
 	})
 }
 
+func TestARetiredSecondRouterSendsOnWhatRemains(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.addSecond()
+		o.editor.Kill()
+		o.run(o.writer, "send", o.write("a.txt", "one"), o.link)
+		o.run(o.writer, "send", o.write("b.txt", "two"), o.link)
+		o.second.Kill()
+		o.check(o.editor.Start(o.ctx))
+		o.says(o.editor, 0, "leave both routers running", "holder", "remove", "submissions", "second")
+		o.check(o.second.Start(o.ctx))
+		o.expectFiles(6*time.Hour, "a.txt=one", "b.txt=two")
+	})
+}
+
 func TestASecondRouterThatWasOffHearsThatTheInboxIsClosed(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)

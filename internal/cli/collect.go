@@ -32,7 +32,7 @@ func (c *claiming) collectLast(ctx context.Context, state *home.State, names []s
 		case b.Copied:
 			c.Notes = append(c.Notes, unknownSpools(name))
 		default:
-			c.collectFrom(ctx, b, c.Retiring, joinAgain(name))
+			c.collectFrom(ctx, b, c.Retiring, either(c.NewLinks, "", "leave both routers running for some hours, or ")+joinAgain(name))
 		}
 	}
 }

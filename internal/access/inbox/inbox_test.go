@@ -440,6 +440,25 @@ func TestACollectionTakesFewRoundTripsAndNamesWhatItLeaves(t *testing.T) {
 	})
 }
 
+func TestAForwardedDeliveryCountsAsCollectedOnlyOnceAnotherRouterHasIt(t *testing.T) {
+	f, h := newFolder(t)
+	spool := NewSpool(Machine, t.TempDir())
+	check(t, spool.Check())
+	for _, p := range []parcel{{"a", "one"}, {"b", "two"}} {
+		check(t, p.send(spoolHandler(spool)))
+	}
+	check(t, parcel{"a", "one"}.send(h))
+	for _, other := range []http.Handler{spoolHandler(spool), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})} {
+		if n := spool.Forward(t.Context(), dialTo(other), spool.Uncollected()); n != 0 || len(spool.Uncollected()) != 2 {
+			t.Fatalf("%T has taken %d", other, n)
+		}
+	}
+	if n := spool.Forward(t.Context(), dialTo(h), spool.Uncollected()); n != 2 || len(spool.Uncollected()) != 0 {
+		t.Errorf("the inbox has taken %d, and %d remain", n, len(spool.Uncollected()))
+	}
+	expectFiles(t, f, "a=one", "b=two")
+}
+
 func BenchmarkSend(b *testing.B) {
 	for _, size := range []int{50e3, 50e6} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {

@@ -52,6 +52,11 @@ func Send(ctx context.Context, to Target, id ID, d Delivery, size int64) error {
 	if err != nil {
 		return err
 	}
+	return c.put(id, sealed)
+}
+
+// put returns nil once the inbox has stored a sealed delivery.
+func (c client) put(id ID, sealed io.Reader) error {
 	return c.do(http.MethodPut, deliveriesPath+id.String(), nil, sealed, func(answer *http.Response, body io.Reader) error {
 		receipt, err := io.ReadAll(io.LimitReader(body, maxAnswer))
 		if err == nil && (answer.StatusCode != http.StatusOK || string(receipt) != id.String()) {

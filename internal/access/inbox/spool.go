@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -30,7 +31,8 @@ var errClosed = errors.New("this router is being retired")
 // A Spool is where a follower keeps sealed deliveries. Each is a file named by its ID, and once it is collected also by the time of that.
 type Spool struct {
 	space
-	closedUntil atomic.Int64 // in Unix seconds
+	closedUntil atomic.Int64       // in Unix seconds
+	leaving     atomic.Pointer[ID] // see Forward
 }
 
 // NewSpool returns the one in a follower's folder, and does not touch the disk. A folder must have only one at a time.
@@ -51,6 +53,7 @@ func (s *Spool) Check() error {
 type Spooled struct {
 	ID        ID
 	Size      int64
+	Taken     time.Time
 	Collected time.Time // zero until it is
 	path      string
 }
@@ -60,6 +63,12 @@ func (s *Spool) List() ([]Spooled, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.list("")
+}
+
+// Uncollected returns what the inbox's owner may lack.
+func (s *Spool) Uncollected() []Spooled {
+	all, _ := s.List() // whatever it has stays
+	return slices.DeleteFunc(all, func(d Spooled) bool { return !d.Collected.IsZero() })
 }
 
 func (s *Spool) list(prefix string) (all []Spooled, _ error) {
@@ -77,7 +86,7 @@ func (s *Spool) list(prefix string) (all []Spooled, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		found := Spooled{ID: id, Size: info.Size(), path: filepath.Join(s.counted, entry.Name())}
+		found := Spooled{ID: id, Size: info.Size(), Taken: info.ModTime(), path: filepath.Join(s.counted, entry.Name())}
 		if unix, err := strconv.ParseInt(collected, 10, 64); err == nil {
 			found.Collected = time.Unix(unix, 0)
 		}
@@ -117,7 +126,7 @@ func (s *Spool) takeSealed(id ID, sealed io.Reader, terms Terms) error {
 
 func (s *Spool) keep(id func() ID, sealed io.Reader, terms Terms) error {
 	return s.receive(sealed, sealedSize(terms.Largest), terms.InboxLimits, func(draft Draft) error {
-		if time.Now().Unix() < s.closedUntil.Load() {
+		if leaving := s.leaving.Load(); time.Now().Unix() < s.closedUntil.Load() || leaving != nil && *leaving == id() {
 			return errClosed
 		}
 		if err := s.disk.SyncDir(filepath.Dir(s.counted)); err != nil { // for the spool's own name
@@ -194,9 +203,12 @@ func (s *Spool) serveSealed(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Spool) markCollected(_ http.ResponseWriter, r *http.Request) error {
-	return s.with(r, func(d Spooled) error {
-		return s.disk.Rename(d.path, filepath.Join(s.counted, fmt.Sprintf("%s-%d", d.ID, time.Now().Unix())))
-	})
+	return s.with(r, s.mark)
+}
+
+// mark runs under the lock.
+func (s *Spool) mark(d Spooled) error {
+	return s.disk.Rename(d.path, filepath.Join(s.counted, fmt.Sprintf("%s-%d", d.ID, time.Now().Unix())))
 }
 
 // Reopen is for a follower that has joined anew, perhaps just after its retirement.

@@ -166,15 +166,7 @@ func (c *Courier) try(ctx context.Context, id inbox.ID, asked bool, moved func()
 		return err
 	}
 	var reached atomic.Bool
-	to := inbox.Target{Moved: moved, Dial: func(ctx context.Context) (conn net.Conn, err error) {
-		for _, host := range e.Hosts { // an inbox is silent to a link that is revoked
-			if conn, err = c.mesh.Dial(ctx, host); err == nil || errors.Is(err, control.ErrRefused) {
-				reached.Store(true)
-				break
-			}
-		}
-		return conn, err
-	}}
+	to := inbox.Target{Moved: moved, Dial: c.dialer(e.Hosts, &reached)}
 	before := e.Note
 	if to.Claim, err = c.mesh.Claim(ctx, e.Host); err == nil {
 		err = c.outbox.send(ctx, e, to)
@@ -193,6 +185,19 @@ func (c *Courier) try(ctx context.Context, id inbox.ID, asked bool, moved func()
 		_ = c.outbox.note(e) // or it is sent again, and the inbox knows the repeat
 	}
 	return err
+}
+
+// dialer tries each of an inbox's links, and sets reached if it answers.
+func (c *Courier) dialer(hosts []string, reached *atomic.Bool) inbox.Dial {
+	return func(ctx context.Context) (conn net.Conn, err error) {
+		for _, host := range hosts { // an inbox is silent to a link that is revoked
+			if conn, err = c.mesh.Dial(ctx, host); err == nil || errors.Is(err, control.ErrRefused) {
+				reached.Store(true)
+				break
+			}
+		}
+		return conn, err
+	}
 }
 
 func pause(ctx context.Context, wait time.Duration) bool {

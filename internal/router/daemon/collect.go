@@ -126,9 +126,11 @@ func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (contr
 }
 
 // awaitSpool keeps dialling, since a follower that has just started is heard from before it can be reached.
+// It gives up only on one that it is not meeting.
 func (d *Daemon) awaitSpool(ctx context.Context, block claim.Address, follower string) (net.Conn, error) {
-	for began, more := time.Now(), true; more; more = time.Since(began) <= keeperWait && sleep(ctx, askAgain) {
-		if dial := d.spoolsOf(block)[follower]; dial != nil {
+	way := func() inbox.Dial { return d.spoolsOf(block)[follower] }
+	for began, more := time.Now(), true; more; more = (time.Since(began) <= keeperWait || way() != nil) && sleep(ctx, askAgain) {
+		if dial := way(); dial != nil {
 			if conn, err := dial(ctx); err == nil {
 				return conn, nil
 			}

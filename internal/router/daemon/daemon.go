@@ -217,6 +217,7 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	d.workers.Go(func() { control.Serve(d.running, present.socket, rationedRouter{d}) })
 	d.workers.Go(func() { d.sealing.Run(d.running) })
 	d.workers.Go(d.keepDelivering)
+	d.workers.Go(d.keepForwarding)
 	d.keepers.Go(d.watch)
 	d.keepers.Go(d.keepNotices)
 	d.keepers.Go(d.keepHeeded)

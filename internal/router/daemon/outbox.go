@@ -24,6 +24,23 @@ func (d *Daemon) keepDelivering() {
 	d.courier.Run(rand.New(rand.NewChaCha8(home.RandomKey())), func(err error) { d.problems.keep("outbox", err) })
 }
 
+func (d *Daemon) keepForwarding() {
+	d.courier.KeepForwarding(rand.New(rand.NewChaCha8(home.RandomKey())), d.retiredSpools)
+}
+
+// retiredSpools returns those of the inboxes that this router has followed until a newer claim came, with their links.
+func (d *Daemon) retiredSpools() map[*inbox.Spool]string {
+	d.engine.Lock()
+	defer d.engine.Unlock()
+	spools := map[*inbox.Spool]string{}
+	for _, f := range d.state.Follows {
+		if _, offered := f.Inbox(); offered && d.awaitsKey(f.Link.Block) {
+			spools[d.inboxes.spool(f.Folder)] = d.state.BlockAt(f.Link.Block).Host()
+		}
+	}
+	return spools
+}
+
 // courierMesh is the daemon as an outbox.Mesh.
 type courierMesh struct{ d *Daemon }
 
