@@ -46,6 +46,11 @@ One run had 23 refusals from a follower that was two versions behind, while the 
 In those runs a copy's new connection took 4 to 8 s, while the meeting brought news in 1 to 2 s. Each further edit began the fetch anew, so a file of 500 bytes stayed uncopied for 36 s.
 Up to four files of 256 KiB together now travel [within the meeting](bytes-in-meetings.md).
 
+## A first holder without its folder
+
+In a starved run of `disks`, a first holder restarted without its disk while a large edit was still being copied. A signpost is due 6 s after a start, and the follower had probably not met it again by then. The file got 503 from that moment until the disk was back, although nobody had a later version to give.
+Such a holder now starts these times only once its followers have come, or after 25 s. To have the follower go on showing the file in spite of a signpost was not built, since it cannot tell how old the edit is.
+
 ## What is left
 
 Before the two changes to relays, the plan failed **served** in 1 of 34 runs on shared cores, and in one run of the whole check. Another of the 34 had no mirror to judge. Sixteen runs at once on 32 cores had two failures before the first change and two after it, whose causes were not kept. Afterwards 23 runs passed, of which 18 were so starved that late answers were excused. Of the other five, one had a refusal when four quick edits overtook a relay, so a request may now begin anew 16 times, and not 3.

@@ -2,6 +2,7 @@ package holders
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -27,6 +28,18 @@ type version struct {
 	path edition.Path
 	sum  edition.Sum
 	size int64
+}
+
+// awaitFolderOrFollowers lets a first holder that returns without any of its folders count as away for a little longer.
+// It has nothing to give in place of what followers show, so to end that before they have come would only take files down.
+func (s *Site) awaitFolderOrFollowers(p *period) {
+	for p.Err() == nil && time.Since(p.began) < longestRelay && len(p.missing(s.followers(s.view()))) > 0 {
+		all := slices.Collect(maps.Values(s.Files(s.Block)))
+		if len(all) == 0 || slices.ContainsFunc(all, func(f Files) bool { return !isAway(f) }) {
+			return
+		}
+		pause(p, signpostEvery, nil)
+	}
 }
 
 // keepDated has a first holder's changes become firm, and then late. Those from before its absence are late once followers have had time to come.

@@ -149,3 +149,31 @@ func TestAFollowerGoesOnWithWhatItHasIfItHearsOfAChangeJustAfterThatIsLost(t *te
 		}
 	})
 }
+
+func TestAFirstHolderWithoutItsFolderTakesNoFileDownHoweverLateTheyMeet(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			first.noFiles.Store(true)
+			first.silent.Store(!heard)
+			first.put("later")
+			time.Sleep(3 * time.Second)
+			first.stop()
+			must(0, os.Rename(first.folder, first.folder+"-away"))
+			first.offline = true
+			first.silent.Store(false)
+			second.stalled.Store(true)
+			first.start()
+			time.Sleep(time.Second)
+			first.catchUp()
+			time.Sleep(lateAfter)
+			second.stalled.Store(false)
+			time.Sleep(time.Minute)
+			if got := second.shows("a.txt"); got != "one" || second.describe().Lacking != 1 {
+				t.Errorf("having heard of the edit: %v. It shows %q, and is %+v", heard, got, second.describe())
+			}
+		})
+	}
+}

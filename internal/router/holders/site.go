@@ -151,8 +151,11 @@ func (s *Site) runPeriod(inTouch context.Context) {
 	defer work.Wait()
 	work.Go(func() { s.watchSignpost(p) })
 	if s.first() {
-		work.Go(func() { s.keepDated(p) })
-		work.Go(func() { s.keepTold(p) })
+		work.Go(func() {
+			s.awaitFolderOrFollowers(p)
+			work.Go(func() { s.keepDated(p) })
+			s.keepTold(p)
+		})
 		s.keepCalling(p)
 	} else {
 		s.keepLooking(p)
