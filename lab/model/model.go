@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/friendmap"
@@ -20,7 +21,9 @@ type design struct {
 	Penalty  int  // a link costs this more, divided by its slower end's Mbit/s
 	// Doors gives the shares of routers that open a door: below 20 Mbit/s, below 50, and the rest.
 	Doors        [3]float64
-	Friends      int // a door's router has at least this many
+	Friends      int  // a door's router has at least this many
+	Strangers    bool // no router draws a friend's door
+	Wider        bool // of two guards behind its first hop, a router uses the one with the wider leg
 	Guard, Entry role
 }
 
@@ -35,9 +38,9 @@ type role struct {
 }
 
 var defaults = design{
-	Heralds: 8, Race: 2, Penalty: 20, Doors: [3]float64{0, 0, 1}, Friends: 5,
-	Guard: role{Pool: 0.035, Most: 32, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64},
-	Entry: role{Pool: 0.035, Most: 32, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64},
+	Heralds: 8, Race: 2, Penalty: 20, Doors: [3]float64{0, 0, 1}, Friends: 5, Strangers: true, Wider: true,
+	Guard: role{Pool: 0.25, Most: 32, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64},
+	Entry: role{Pool: 0.25, Most: 32, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64},
 }
 
 // mesh is a design laid out on a workload's graph. Doors are numbered by their place in doors.
@@ -106,7 +109,7 @@ func (x *mesh) nearest(router int) (doors []int) {
 // draw follows the router's rule: a first guard from all near doors, which
 // fixes the first hop, and an entry from those behind the same friend.
 func (x *mesh) draw(router int) {
-	near := x.nearest(router)
+	near := slices.DeleteFunc(x.nearest(router), func(door int) bool { return x.Strangers && x.m.Slot(router, x.doors[door]) >= 0 })
 	pool := func(r role) int { return max(1, min(r.Most, int(r.Pool*float64(len(near))))) }
 	guards := near[:pool(x.Guard)]
 	entries := map[int32][]int{} // by first hop
@@ -116,13 +119,42 @@ func (x *mesh) draw(router int) {
 		}
 	}
 	for _, guard := range guards {
-		x.guards.chance[guard][router] = 1 / float32(len(guards))
 		behind := entries[x.trees[guard].Next[router]]
 		for _, entry := range behind {
 			x.entries.chance[entry][router] += 1 / float32(len(guards)*len(behind))
 		}
+		used := x.used(router, guard, behind)
+		for _, door := range used {
+			x.guards.chance[door][router] += 1 / float32(len(guards)*len(used))
+		}
 	}
 	guard := guards[x.rng.IntN(len(guards))]
 	behind := entries[x.trees[guard].Next[router]]
-	x.guards.drawn, x.entries.drawn = append(x.guards.drawn, guard), append(x.entries.drawn, behind[x.rng.IntN(len(behind))])
+	used := x.used(router, guard, behind)
+	x.guards.drawn = append(x.guards.drawn, used[x.rng.IntN(len(used))])
+	x.entries.drawn = append(x.entries.drawn, behind[x.rng.IntN(len(behind))])
+}
+
+// used returns the guard that a router with this first one would use, for each second one that it may draw.
+func (x *mesh) used(router, first int, behind []int) (guards []int) {
+	if !x.Wider || len(behind) < 2 {
+		return []int{first}
+	}
+	for _, second := range behind {
+		if x.width(router, second) > x.width(router, first) {
+			guards = append(guards, second)
+		} else if second != first {
+			guards = append(guards, first)
+		}
+	}
+	return guards
+}
+
+// width returns the narrowest uplink on a leg in Mbit/s, as a gauge would find it.
+func (x *mesh) width(router, door int) int {
+	mbit := flow.WideEnough
+	for r := int32(router); r >= 0; r = x.trees[door].Next[r] {
+		mbit = min(mbit, x.m.UplinkKbit[r]/1000)
+	}
+	return mbit
 }

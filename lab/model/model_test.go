@@ -32,3 +32,25 @@ func TestModelAgreesWithArithmetic(t *testing.T) {
 		t.Errorf("four random paths take %v, and two take %v", four, two)
 	}
 }
+
+func TestChoosingTheWiderGuardNamesMoreOwners(t *testing.T) {
+	w, err := workload.Generate(workload.NewRecipe(400, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := defaults
+	first.Wider = false
+	x, y := layOut(w, defaults, 1), layOut(w, first, 1)
+	if wider, first := x.leaks(x.guards), y.leaks(y.guards); wider.Volume <= first.Volume {
+		t.Errorf("the wider guard gives %+v, and the first %+v", wider, first)
+	}
+	for router := range w.Routers {
+		sum := 0.0
+		for _, chances := range x.guards.chance {
+			sum += float64(chances[router])
+		}
+		if math.Abs(sum-1) > 1e-4 {
+			t.Fatalf("the chances of router %d add up to %v", router, sum)
+		}
+	}
+}
