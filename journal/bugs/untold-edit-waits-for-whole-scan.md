@@ -1,15 +1,21 @@
 # untold-edit-waits-for-whole-scan
 
-State: open. Rank 3. Harm: wrong answer.
+State: limit. Rank 3. Harm: wrong answer.
 
-In a folder of over about 5,000 files, an edit that Linux does not report can take longer than 15 s to reach a second router: up to 5 minutes among 100,000 files.
+In a folder of over about 5,000 files, an edit that Linux cannot report waits for a whole scan before it reaches a second router: up to 5 minutes among 100,000 files. That is an edit through a memory mapping that is older than the router's start, or through an outside hard link to a file for which the system has no watch to spare.
 
 **Found by.** Reading the promises beside [the design of large folders](../large-folders.md#notifications).
 
-**Cause.** Such a folder is scanned whole only once in 3 ms for each file. Linux reports no write through a memory mapping, nor through a hard link outside the folder. A reader who gets the file from the first holder ends the wait, as does any list or status, so "in step" stays true.
+**Cause.** Such a folder is scanned whole only once in 3 ms for each file, and only its directories were watched. They tell of no write through any mapping or any outside link.
 
-**Fix.** Only in part. Mounts are looked at every 5 s, and so are up to 1,000 files that had further links when they were last scanned. Where notifications overflow or are missing, every scan is whole.
+**Fix.** A mapping keeps its file open, so the router counts opens and closes. Every 5 s it looks at up to 1,000 open files, and at those that a writer has closed. It also watches each file itself, which tells of writes under any name. All folders together take up to half of `fs.inotify.max_user_watches` for that, and give way to directories. Mounts, and up to 1,000 files that had further links at their last scan, are looked at as before. Where notifications overflow or are missing, the scan is whole.
 
-**Tried and failed.** A whole scan once in 1 ms for each file took 1.7% of a core, against an aim of 1%, and still left 100 s. A watch on each file would report the links, but not the mappings, and the system's limit on watches is often below 100,000.
+**Cost.** A watch keeps its file's inode in the kernel's memory, about 1 kB. Linux's default limit allows 1% of all memory for that.
 
-**Test.** `folder.TestAnEditByALinkThatIsNewerThanTheLastWholeScanArrivesInTime`, which is expected to fail. The mended part has `folder.TestAChangeArrivesWithoutItsHint` and `folder.TestADiskThatIsMountedNeedsNoHint`.
+**The limit.** Without root, Linux tells of a write only by a watch on the file or on the directory that it was opened in, and it bounds their number, in fanotify too. A write through a mapping causes no event at all, so only its open can be heard, and not by a router that starts later. Another user's open files cannot be listed, and a lease needs the file's owner, which the packaged service is not.
+Any file may then have changed, so each must be asked within 15 s. That costs by the folder's size, where work is to follow a change's: a whole scan takes about 10 s for a million files, and `find` alone 4.3 s. At that rate 100,000 files would take 3% of a core for good, where 1% is the aim, and a slow disk could not do it at all.
+A reader who gets the file from the first holder ends the wait, as does any list or status, so "in step" stays true and every change arrives.
+
+**Tried and failed.** A whole scan once in 1 ms for each file took 1.7% of a core, against an aim of 1%, and still left 100 s.
+
+**Test.** `folder.TestAnEditThatLinuxCannotReportArrivesInTime`, which is expected to fail. The mended part has `folder.TestAnEditThatNoDirectoryTellsOfNeedsNoWholeScan`, `folder.TestAnEditByAMappingNeedsNoWatchOnItsFile`, `folder.TestAChangeArrivesWithoutItsHint` and `folder.TestADiskThatIsMountedNeedsNoHint`.

@@ -33,7 +33,8 @@ const (
 	hintCalm = 200 * time.Millisecond
 	// mostHints is where a whole scan is about as cheap.
 	mostHints = 50_000
-	// The system tells nothing of a mount, nor of an edit by a hard link elsewhere. So mounts, and up to manyFiles files with such links, are looked at this often.
+	// Directories tell nothing of a mount, nor of an edit by a mapping or by a hard link elsewhere. So mounts, the files that
+	// a fileWatch suspects, and up to manyFiles with further links, which may have no watch, are looked at this often.
 	untoldEvery = mostScanRest
 )
 
@@ -76,6 +77,7 @@ type hints struct {
 
 type notifier struct {
 	*fsnotify.Watcher
+	files   *fileWatch
 	top     string
 	watched sync.Map // by place
 	mounts  atomic.Pointer[[]int]
@@ -112,7 +114,7 @@ func (h *hints) addUntold() {
 	if n == nil {
 		return
 	}
-	h.add(sortedKeys(linked)...)
+	h.add(slices.Concat(sortedKeys(linked), n.files.suspects())...)
 	mounts := disk.MountsIn(n.top)
 	if !slices.Equal(*n.mounts.Swap(&mounts), mounts) {
 		h.add(".")
@@ -133,7 +135,7 @@ func (h *hints) take(top string, whole bool) scope {
 	}
 	if h.notifier == nil && h.wanted && time.Since(h.failedAt) > time.Hour {
 		if watcher, err := fsnotify.NewWatcher(); err == nil {
-			h.notifier, h.linked = &notifier{Watcher: watcher, top: top}, map[string]bool{}
+			h.notifier, h.linked = &notifier{Watcher: watcher, files: newFileWatch(top), top: top}, map[string]bool{}
 			h.notifier.mounts.Store(new(disk.MountsIn(top)))
 			go h.listen(h.notifier, h.came)
 		}
@@ -145,6 +147,7 @@ func (h *hints) take(top string, whole bool) scope {
 func (h *hints) drop() {
 	if h.notifier != nil {
 		go h.notifier.Close() // which waits for any call that a disk holds up
+		go h.notifier.files.close()
 	}
 	h.notifier = nil
 }
@@ -200,6 +203,11 @@ func (h *hints) watch(directory *item) {
 	n.watched.Store(directory.place, nil)
 	err := fs.ErrInvalid
 	if disk.Local(directory.File) {
+		n.files.cover(directory.place, directory.errand.progress)
+		err = n.Add(filepath.Join(n.top, directory.place))
+	}
+	if disk.Full(err) { // which here means watches, and directories need them more
+		n.files.close()
 		err = n.Add(filepath.Join(n.top, directory.place))
 	}
 	if err != nil && !disk.Absent(err) { // as when the system's limit is reached

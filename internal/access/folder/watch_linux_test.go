@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/fsnotify/fsnotify"
+	"golang.org/x/sys/unix"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
@@ -134,20 +136,139 @@ func TestADiskThatIsMountedNeedsNoHint(t *testing.T) {
 	}
 }
 
-func TestAnEditByALinkThatIsNewerThanTheLastWholeScanArrivesInTime(t *testing.T) {
-	h, scanHinted := notified(t)
-	for range 3 {
-		time.Sleep(2 * disk.FineTick)
-		scanned(t, h)
+// mapped returns a file's first byte, and what ends that mapping.
+func mapped(t *testing.T, path string) (first *byte, unmap func()) {
+	var system unix.Statfs_t
+	must(t, unix.Statfs(path, &system))
+	if system.Type != unix.EXT4_SUPER_MAGIC {
+		t.Skip("other disks need not change a mapped file's times")
 	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	defer file.Close()
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	must(t, err)
+	unmap = sync.OnceFunc(func() { must(t, syscall.Munmap(mapping)) })
+	t.Cleanup(unmap)
+	return &mapping[0], unmap
+}
+
+func editByLink(t *testing.T, path string) {
 	outside := filepath.Join(t.TempDir(), "link")
-	must(t, os.Link(filepath.Join(h.Path, "scans/c.txt"), outside))
+	must(t, os.Link(path, outside))
 	must(t, os.WriteFile(outside, []byte("unseen"), 0o600))
-	h.hints.take(h.hints.notifier.top, false)
-	h.hints.addUntold()
-	scanHinted()
+}
+
+// untoldArrives reports whether an edit to a file arrives with no whole scan. It comes after the folder has been left to rest.
+func untoldArrives(t *testing.T, edit func(t *testing.T, h *Handler, path string, rest func())) bool {
+	h, scanHinted := notified(t)
+	look := func() {
+		time.Sleep(2 * disk.FineTick)
+		h.hints.addUntold()
+		scanHinted()
+	}
+	edit(t, h, filepath.Join(h.Path, "scans/c.txt"), func() {
+		look()
+		h.memory = memory{} // so that no file counts as lately edited
+		for range 3 {
+			scanned(t, h)
+			look()
+		}
+		h.hints.take(h.hints.notifier.top, false)
+	})
+	if h.hints.notifier.files == nil {
+		t.Skip("this account has no further notifications")
+	} else if isAsOnDisk(h) {
+		t.Fatal("nothing was edited")
+	}
+	look()
+	return isAsOnDisk(h)
+}
+
+func TestAnEditThatNoDirectoryTellsOfNeedsNoWholeScan(t *testing.T) {
+	for name, edit := range map[string]func(*testing.T, *Handler, string, func()){
+		"by a new link": func(t *testing.T, _ *Handler, path string, rest func()) {
+			rest()
+			editByLink(t, path)
+		},
+		"by a link to a new file in a moved folder": func(t *testing.T, h *Handler, path string, rest func()) {
+			put(t, h, "scans/new.txt", "new")
+			rest()
+			must(t, os.Rename(filepath.Dir(path), filepath.Join(h.Path, "moved")))
+			rest()
+			editByLink(t, filepath.Join(h.Path, "moved/new.txt"))
+		},
+		"by a link to a file that has replaced another": func(t *testing.T, _ *Handler, path string, rest func()) {
+			must(t, os.WriteFile(path+".new", []byte("new"), 0o600))
+			must(t, os.Rename(path+".new", path))
+			rest()
+			editByLink(t, path)
+		},
+		"by a mapping that has ended": func(t *testing.T, _ *Handler, path string, rest func()) {
+			rest()
+			first, unmap := mapped(t, path)
+			*first = '!'
+			unmap()
+		},
+		"by a mapping that outlasts a reader and a new name": func(t *testing.T, h *Handler, path string, rest func()) {
+			first, _ := mapped(t, path)
+			get(h, "/scans/c.txt")
+			must(t, os.Rename(path, path+".txt"))
+			rest()
+			*first = '!'
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !untoldArrives(t, edit) {
+				t.Error("it has not arrived")
+			}
+		})
+	}
+}
+
+func withNoSpareWatch(t *testing.T) {
+	spareWatches().Add(-1 << 40)
+	t.Cleanup(func() { spareWatches().Add(1 << 40) })
+}
+
+func TestAnEditByAMappingNeedsNoWatchOnItsFile(t *testing.T) {
+	withNoSpareWatch(t)
+	if !untoldArrives(t, func(t *testing.T, _ *Handler, path string, rest func()) {
+		first, _ := mapped(t, path)
+		must(t, os.Rename(path, path+".txt"))
+		rest()
+		*first = '!'
+	}) {
+		t.Error("it has not arrived")
+	}
+}
+
+func TestFilesThatWereOnlyReadAreNotSuspected(t *testing.T) {
+	h, _ := notified(t)
+	_, err := os.ReadFile(filepath.Join(h.Path, "scans/c.txt"))
+	must(t, err)
+	if names := h.hints.notifier.files.suspects(); len(names) > 0 {
+		t.Errorf("it suspects %q", names)
+	}
+}
+
+func TestAnEditThatLinuxCannotReportArrivesInTime(t *testing.T) {
+	byEarlierMapping := untoldArrives(t, func(t *testing.T, h *Handler, path string, rest func()) {
+		came := h.hints.came
+		h.hints.want(false, nil)
+		first, _ := mapped(t, path)
+		h.hints.want(true, came)
+		scanned(t, h)
+		rest()
+		*first = '!'
+	})
+	withNoSpareWatch(t)
+	byNewLink := untoldArrives(t, func(t *testing.T, _ *Handler, path string, rest func()) {
+		rest()
+		editByLink(t, path)
+	})
 	var breach error
-	if !isAsOnDisk(h) {
+	if !byEarlierMapping && !byNewLink {
 		breach = errors.New("it waits for the next whole scan")
 	}
 	knownbug.Expect(t, "untold-edit-waits-for-whole-scan", breach)
