@@ -357,3 +357,26 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 		})
 	}
 }
+
+func TestADiskThatIsKnownToBeOldWaitsLongerForAFollower(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		first.put("two")
+		second.serves("two")
+		first.stop()
+		first.stored, first.stored.putBack = old, true
+		second.silent.Store(true)
+		first.start()
+		time.Sleep(restoredWait - time.Second)
+		if first.takesVisitors() {
+			t.Error("it serves before it has met its follower")
+		}
+		time.Sleep(2 * time.Second)
+		if !first.takesVisitors() {
+			t.Error("it goes on waiting")
+		}
+	})
+}

@@ -103,7 +103,11 @@ func PutBack(h *edition.Holder) {
 }
 
 // PutBack records that the router's directory has turned out to be a copy.
-func (s *Site) PutBack() { s.change((*view).putBack) }
+func (s *Site) PutBack() {
+	s.restored.Store(true)
+	s.waited.Store(false)
+	s.change((*view).putBack)
+}
 
 func (v *view) putBack() {
 	v.Restored, v.Mirrors.Found, v.Passed = true, nil, home.Key{}
@@ -139,6 +143,9 @@ func (s *Site) load() bool {
 	}
 	v := &view{Holder: stored, Notes: NotesOf(&stored)}
 	s.saved.Store(new(*v))
+	if v.Restored && len(v.Mirrors.Found) == 0 { // so no scan has followed
+		s.restored.Store(true)
+	}
 	if b := s.block(); s.first() && b != nil {
 		v.Begin(newRun())
 		s.lead(v, b)
