@@ -103,7 +103,7 @@ func (s *Stream) tendSearch() {
 	if d.search.avoided > 0 {
 		causes = append(causes, ErrNoOther)
 	}
-	if d.search.putOff {
+	if d.search.putOff || d.sentAway {
 		causes = append(causes, ErrNotYet)
 	}
 	s.leave(recordReset, errors.Join(causes...))

@@ -33,7 +33,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 	surveys := map[port]func(context.Context) control.Telling{}
 	for p, s := range services {
 		surveys[p] = d.survey(s)
-		checks[p] = s.checks.DoChan("", func() (any, error) { return nil, s.check() })
+		checks[p] = s.beginCheck()
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkWait)
 	defer cancel()
@@ -70,12 +70,17 @@ func outcome(ctx context.Context, check <-chan singleflight.Result) error {
 	}
 }
 
+// beginCheck joins the one that is under way, if any. It waits for nothing.
+func (s *service) beginCheck() <-chan singleflight.Result {
+	return s.checks.DoChan("", func() (any, error) { return nil, s.check() })
+}
+
 func (s *service) check() error {
 	if s.receiver != nil {
 		return s.receiver.check()
 	}
 	if s.Folder != "" {
-		err := s.files.Check()
+		err := s.checkFolder()
 		if err == nil && s.site != nil && s.site.Withholds() {
 			return errOutOfDate
 		}

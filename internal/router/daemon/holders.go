@@ -166,7 +166,10 @@ func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bo
 		return false
 	}
 	p := d.servedAt(port{block, service})
-	if own := d.services[p]; own != nil && own.site != nil {
+	if own := d.services[p]; own != nil && own.givesWay.Load() {
+		own.beginCheck() // for the visitor's next hello
+		return true
+	} else if own != nil && own.site != nil {
 		return !own.site.Serves(d.blocks[block], own.At(), d.versionOf)
 	} else if own != nil && own.receiver != nil && own.receiver.followed != nil {
 		return !own.receiver.followed.TakesDeliveries()

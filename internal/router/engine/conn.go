@@ -267,7 +267,7 @@ func (c *Conn) Close() error {
 // Refuse ends a visit of which nothing has been read, which sends the reader on to any other holder.
 func (c *Conn) Refuse() { c.end(net.ErrClosed, (*session.Stream).Refuse) }
 
-// SendOn ends the stream as a holder that stops would, so that its reader may ask another.
+// SendOn ends a visit so that its reader may ask another holder; see session.Stream.SendOn.
 func (c *Conn) SendOn() { c.end(net.ErrClosed, (*session.Stream).SendOn) }
 
 // Abort resets the stream at once.

@@ -179,6 +179,9 @@ func (s *Site) Rejoined() { raise(s.called) }
 
 func (s *Site) first() bool { return s.Following == nil }
 
+// HasOtherHolders reports whether this is a follower or has any, present or not.
+func (s *Site) HasOtherHolders() bool { return !s.first() || len(s.followers(s.view())) > 0 }
+
 func (s *Site) block() *home.Block { return s.State().BlockAt(s.Block) }
 
 // Serves reports whether the holder takes visitors to a folder, who otherwise go on to the next. It waits for nothing, and
