@@ -101,3 +101,44 @@ func TestAFollowerEmptiesItsBinWithNoHolderToFollow(t *testing.T) {
 		}
 	})
 }
+
+// Heralds pass over a holder that has been late, so every pick may lead to the other for a while.
+func TestAHolderWithoutItsDiskEndsNoRequestWhileAnotherIsSlow(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"the first holder", "the follower"} {
+		inVirtualTimeAs(t, name, func(t testing.TB) {
+			w, first, reader := newRing(t, 6)
+			slow := w.mesh[2]
+			e := w.publishEssays(first)
+			folder, copied := e.folder, e.invite(first, slow)
+			w.inStep(first, slow)
+			if name == "the follower" {
+				slow, folder = first, copied
+			}
+			kept := make([]*viewer, 8) // each picks a holder at random
+			for i := range kept {
+				conn, err := reader.Dial(w.ctx, "tcp", e.main, 80)
+				w.check(err)
+				defer conn.Abort()
+				kept[i] = &viewer{w, conn, bufio.NewReader(conn)}
+			}
+			time.Sleep(3 * time.Second)
+
+			w.check(os.Rename(folder, folder+"-away"))
+			w.write(folder, "") // in which no copy can begin anew
+			cutOff(slow, 8*time.Second)
+			for _, v := range kept {
+				v.ask("/lamps.txt")
+			}
+			w.reads(reader, e.main, "lamps.txt", "On lamps")
+			for _, v := range kept {
+				v.gets([]byte("On lamps"), v.begin(0))
+			}
+
+			inMemory(slow).CutOff(true)
+			w.check(os.Remove(folder))
+			w.check(os.Rename(folder+"-away", folder))
+			w.reads(reader, e.main, "lamps.txt", "On lamps")
+		})
+	}
+}

@@ -181,8 +181,9 @@ func (s showing) atTurn(turn int, interval <-chan struct{}) <-chan struct{} {
 }
 
 func cutOff(r *localmesh.Router, d time.Duration) {
-	inMemory(r).CutOff(true)
-	time.AfterFunc(d, func() { inMemory(r).CutOff(false) })
+	process := inMemory(r) // a test that fails may end it first
+	process.CutOff(true)
+	time.AfterFunc(d, func() { process.CutOff(false) })
 }
 
 var losses = map[string]func(*world, *localmesh.Router){

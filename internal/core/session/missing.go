@@ -55,6 +55,9 @@ func (s *Stream) Patience(found time.Duration, patient bool) time.Duration {
 	return until
 }
 
+// Repeatable reports whether a dialled stream's holder has said that it may be asked the same thing twice.
+func (s *Stream) Repeatable() bool { return s.dialer.repeatable }
+
 // search is the state of a stream from DialAnother.
 type search struct {
 	avoid   [][8]byte     // holders' marks

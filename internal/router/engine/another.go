@@ -57,6 +57,13 @@ func (c *Conn) DialAnother(avoid ...fetch.Stream) fetch.Stream {
 	return other
 }
 
+// Repeatable implements fetch.Stream, for a conn that has started.
+func (c *Conn) Repeatable() bool {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	return c.stream.Repeatable()
+}
+
 // Taken implements fetch.Stream, for a conn that has started.
 func (c *Conn) Taken() uint64 {
 	c.e.mu.Lock()

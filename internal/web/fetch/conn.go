@@ -43,6 +43,8 @@ type Stream interface {
 	// DialAnother starts a stream to the same service; see session.Stream.DialAnother.
 	DialAnother(avoid ...Stream) Stream
 	AwaitHandshake(ctx context.Context) error
+	// Repeatable reports whether the holder may be asked the same thing twice, as a folder's may.
+	Repeatable() bool
 }
 
 // Patience limits the wait for a missing holder; see session.Stream.Patience. The zero value sets no limit.

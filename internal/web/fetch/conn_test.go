@@ -31,6 +31,7 @@ func whole(text string) reply { return reply{text, io.EOF} }
 type script struct {
 	replies []reply
 	piece   int
+	folder  bool
 	streams []*scripted
 }
 
@@ -72,6 +73,7 @@ func (*scripted) AwaitHolder(context.Context, Patience) error             { retu
 func (*scripted) SetReadDeadline(time.Time) error                         { return nil }
 func (*scripted) SetWriteDeadline(time.Time) error                        { return nil }
 func (s *scripted) Expect(n uint64)                                       { s.expected = len(s.heard) + int(n) }
+func (s *scripted) Repeatable() bool                                      { return s.folder }
 func (*scripted) Answered()                                               {}
 func (*scripted) Abort()                                                  {}
 
@@ -204,7 +206,7 @@ func TestTheProgramGetsOneWholeAnswerOrABreak(t *testing.T) {
 		"no HTTP":                  {sized(page, film), []reply{whole(film)}, "-", true},
 		"an answer that ends":      {"HTTP/1.1 200 OK\r\n\r\n" + film, []reply{whole("HTTP/1.1 200 OK\r\n\r\na film")}, "-", true},
 		"a feed":                   {sized("Content-Type: Text/Event-Stream; x=y\r\n", film), nil, "", true},
-		"a program's digest":       {sized(file[len("Wick-Resumable: yes\r\n"):], film), nil, "-", true},
+		"a program's digest":       {sized(file[len("Wick-Resumable: yes\r\n"):], film), nil, "- - - - -", true},
 
 		"a file":                  {sized(file, film), []reply{whole(partOf(file, film, 16, 26))}, "16-25", false},
 		"a file, twice":           {sized(file, film), []reply{gone(without(4, partOf(file, film, 16, 26))), whole(partOf(file, film, 22, 26))}, "16-25 22-25", false},
@@ -257,6 +259,26 @@ func TestTheSearchForAHolderThatIsNeverReadyEnds(t *testing.T) {
 			t.Errorf("after %v the program has %v", time.Since(begun), err)
 		}
 	})
+}
+
+// The loss of a holder can hide the others for a while.
+func TestOneSearchThatFindsNobodyEndsNoRequest(t *testing.T) {
+	for folder, searches := range map[bool]int{false: 3, true: 7} {
+		for _, failure := range []error{control.ErrUnreachable, errors.Join(control.ErrUnreachable, session.ErrNoOther), control.ErrRefused} {
+			synctest.Test(t, func(t *testing.T) {
+				s := &script{piece: 1, folder: folder}
+				s.replies = slices.Concat([]reply{gone("")}, slices.Repeat([]reply{{end: failure}}, searches), []reply{whole(anEmptyAnswer)})
+				conn := Follow(s.dial(0))
+				_, _ = io.WriteString(conn, aGet)
+				if got, err := io.ReadAll(conn); string(got) != anEmptyAnswer {
+					t.Errorf("after %d searches that end in %v, the program has %q and %v", searches, failure, got, err)
+				}
+				if avoids := s.streams[len(s.streams)-1].avoids; (avoids == 0) != folder {
+					t.Errorf("the last search avoids %d holders; folder: %v", avoids, folder)
+				}
+			})
+		}
+	}
 }
 
 func TestAProgramsResetIsFinal(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -20,6 +21,8 @@ import (
 const (
 	// leastTry is how long another holder has to show the same answer, even if the silence has been long by then.
 	leastTry = 9 * time.Second
+	// leastSearch outlasts the seconds for which heralds pass over a holder that was late, as when its path led through the lost one.
+	leastSearch = 5 * time.Second
 	// The pause between two tries doubles from firstPause to longestPause.
 	firstPause, longestPause = time.Second / 2, 4 * time.Second
 	// refusalWait is how long a holder that has taken a stream may need to find that its program is down.
@@ -29,6 +32,7 @@ const (
 
 // An outage lasts from when a connection misses its holder until it hears from one.
 type outage struct {
+	began    time.Time // or when its holder was lost
 	deadline time.Time // for another holder's answer to catch up, and for the search if its own will not return
 	next     time.Time // of the next try
 	pause    time.Duration
@@ -59,10 +63,14 @@ func (c *Conn) outlast(cause error) error {
 		return cause
 	case !o.settled && !now.Before(o.next):
 		err := c.try(ctx, oldest, repeats, lost)
+		pause := o.pause
 		if lost && !mayPass(err) {
+			pause = min(pause, searchTime(own, cause)-time.Since(o.began))
+		}
+		if pause <= 0 {
 			return cause
 		}
-		o.next, o.pause = time.Now().Add(o.pause), min(2*o.pause, longestPause)
+		o.next, o.pause = time.Now().Add(pause), min(2*o.pause, longestPause)
 		return nil
 	case !o.settled:
 		ctx, stop = context.WithDeadline(ctx, o.next)
@@ -95,7 +103,7 @@ func (c *Conn) noteOutage(lost bool) *outage {
 		}
 	}
 	if o := c.outage; o.pause == 0 || o.lost != lost {
-		o.lost, o.next, o.pause = lost, now, firstPause
+		o.lost, o.began, o.next, o.pause = lost, now, now, firstPause
 		o.deadline = later(since.Add(session.LongSilence), now.Add(leastTry))
 	}
 	return c.outage
@@ -105,6 +113,17 @@ func (c *Conn) noteOutage(lost bool) *outage {
 func mayPass(err error) bool {
 	foundNobody := errors.Is(err, control.ErrUnreachable) || errors.Is(err, control.ErrRefused)
 	return !foundNobody || errors.Is(err, session.ErrNotYet)
+}
+
+// searchTime returns how long tries go on that find nobody to take the place of a lost stream. A folder's own holder may do so when it is back.
+func searchTime(own Stream, cause error) time.Duration {
+	switch {
+	case errors.Is(cause, session.ErrUnreachable): // it has looked for minutes
+		return 0
+	case own.Repeatable():
+		return session.LongSilence
+	}
+	return leastSearch
 }
 
 func later(a, b time.Time) time.Time {
@@ -176,9 +195,9 @@ func findTaker(ctx context.Context, own Stream, o *outage) error {
 
 // retry repeats a request, and moves the connection to the holder that answers it if that can supply the rest.
 func (c *Conn) retry(ctx context.Context, r *request, o *outage) error {
-	avoid := r.had
-	if ofFolder(c.answer.head) {
-		avoid = nil
+	var avoid []Stream
+	if !ofFolder(c.answer.head) {
+		avoid = slices.DeleteFunc(slices.Clone(r.had), Stream.Repeatable)
 	}
 	t := &retry{
 		source: source{stream: c.from.stream.DialAnother(avoid...), parser: message.Parser{Asked: func() string { return r.method }}},
@@ -191,7 +210,7 @@ func (c *Conn) retry(ctx context.Context, r *request, o *outage) error {
 		_ = t.stream.CloseWrite()
 	}
 	err := t.catchUp()
-	if avoid != nil && !errors.Is(err, control.ErrRefused) {
+	if !ofFolder(c.answer.head) && !errors.Is(err, control.ErrRefused) {
 		r.had = append(r.had, t.stream)
 	}
 	if keep() && err == nil && c.moveTo(&t.source, r, len(request)) {
