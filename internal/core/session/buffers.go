@@ -5,6 +5,9 @@ package session
 const (
 	readerStock  = 64 << 20
 	visitorStock = 32 << 20
+	// Visitors that move may use again what the stalled hold, up to maxReused. A download that waits for its
+	// turn on a link looks stalled, so with no limit a few dozen would fill the pool until some were evicted.
+	maxReused = visitorStock / 2
 
 	// maxUnread is the largest window: how far a writer may run ahead of the program that reads.
 	maxUnread   = 8 << 20
@@ -50,8 +53,7 @@ func (s *Stream) room() int {
 	left, least := s.stock()
 	allowed, ahead := max(least, left/2), maxUnsent
 	if v := s.visitor; v != nil {
-		// Those that move may use again what the stalled hold, since those can be evicted.
-		allowed = max(allowed, pageSize-int(min(s.acked, pageSize)), min(v.earned, (left+s.m.pool.stalled)/2))
+		allowed = max(allowed, pageSize-int(min(s.acked, pageSize)), min(v.earned, (left+min(s.m.pool.stalled, maxReused))/2))
 		ahead = min(max(left/64, 2*leastBuffer), maxUnsent)
 	}
 	written := s.written()
