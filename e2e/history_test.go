@@ -54,6 +54,8 @@ func (w *world) settled(first, second *localmesh.Router) string {
 
 func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
+		// It has ended by every router's clock. The word would name another day if midnight came during the test.
+		yesterday := time.Now().Add(-time.Minute).AddDate(0, 0, -1).Format(time.DateOnly)
 		w, first, reader := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
 		e.put("drafts/novel.md", "Chapter one")
@@ -77,7 +79,7 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		w.tells(first, "replaced 8 B "+second.Name, "history", e.folder, filepath.Join(e.folder, "lamps.txt"))
 		w.fails(first, "nothing is kept of", "history", "essays", "lamp")
 		w.fails(first, "still to come", "history", "restore", "essays", t.TempDir(), "--at", "2999-01-01")
-		w.fails(first, "the history begins at", "history", "restore", "essays", t.TempDir(), "--at", "yesterday")
+		w.fails(first, "the history begins at", "history", "restore", "essays", t.TempDir(), "--at", yesterday)
 		w.fails(first, "begins at", "history", "restore", "essays", t.TempDir(), "--at", early)
 		w.tells(first, "has oil.txt as it was", "history", "restore", "essays", t.TempDir(), "--at", early, "--only", "oil.txt")
 		w.fails(first, "may have had more", "history", "restore", "essays", t.TempDir(), "--at", early, "--only", "drafts")
