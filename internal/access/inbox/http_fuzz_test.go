@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -35,6 +37,19 @@ func FuzzSpoolList(f *testing.F) {
 			if err != nil || d.size < 0 || !strings.Contains(strings.ToLower(list), d.id.String()) {
 				t.Errorf("it lists %v, with the error %v", d, err)
 			}
+		}
+	})
+}
+
+func FuzzDescription(f *testing.F) {
+	sound, _ := json.Marshal(description{Largest: 5, Full: true})
+	f.Add(string(sound))
+	f.Add(`{"key":null,"largest":9223372036854775807}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		var d description
+		err := d.read(&http.Response{StatusCode: http.StatusOK}, strings.NewReader(text))
+		if !errors.Is(err, ErrNoInbox) && (err != nil || d.Largest <= 0 || !errors.Is(d.tooLarge(), ErrTooLarge)) {
+			t.Errorf("it is read as %+v, with the error %v", d, err)
 		}
 	})
 }

@@ -293,6 +293,8 @@ func FuzzReader(f *testing.F) {
 	f.Add(fixed.Append(nil, &reply{}), []byte{recordData, 1}, fixed.Append([]byte{recordAck}, &ack{Received: 1, Consumed: 9}))
 	f.Add(fixed.Append(nil, &reply{Received: 1 << 63}), []byte{recordEnd}, []byte{recordData, 1})
 	f.Add(fixed.Append(nil, &reply{Outcome: outcomeElsewhere}), []byte{}, []byte{recordReset})
+	f.Add(fixed.Append(nil, &reply{}), fixed.Append([]byte{recordVisitKey}, &visitKey{}), fixed.Append([]byte{recordOrder}, &orderRecord{}))
+	f.Add(fixed.Append(fixed.Append(nil, &reply{Outcome: outcomeNoKey}), &visitKey{}), []byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, answer, first, second []byte) {
 		r := newRig()
 		stream, client := r.reader.Dial(claim.Link{}, Service{}, []byte("early")), side{out: []byte("request")}

@@ -72,7 +72,7 @@ func decide(t *testing.T, o Owner, random *rand.Rand, rekeys bool) {
 	s.account(before, func(string) Key { return RandomKey() })
 }
 
-func twoBlocks(t *testing.T) Owner {
+func twoBlocks(t testing.TB) Owner {
 	o := Owner{Network: network, State: &State{Version: stateVersion}, Ring: &Keyring{}}
 	check(t, o.Mint("essays", AsBefore))
 	check(t, o.Mint("poems", AsBefore))
@@ -80,7 +80,7 @@ func twoBlocks(t *testing.T) Owner {
 	return o
 }
 
-func cloneOf(t *testing.T, s *State) *State {
+func cloneOf(t testing.TB, s *State) *State {
 	clone := &State{}
 	check(t, json.Unmarshal(must(json.Marshal(s)), clone))
 	return clone
