@@ -105,6 +105,9 @@ func (c *Conn) noteOutage(lost bool) *outage {
 	if o := c.outage; o.pause == 0 || o.lost != lost {
 		o.lost, o.began, o.next, o.pause = lost, now, now, firstPause
 		o.deadline = later(since.Add(session.LongSilence), now.Add(leastTry))
+		if !lost && now.Sub(since) >= session.LongSilence { // the connection then waits this long for its own holder anyway
+			o.deadline = now.Add(session.LongSilence)
+		}
 	}
 	return c.outage
 }

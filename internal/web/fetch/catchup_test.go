@@ -1,0 +1,78 @@
+package fetch
+
+import (
+	"context"
+	"io"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/core/session"
+)
+
+// A missed stream learns only after a silence that its holder is missing.
+type missed struct {
+	*scripted
+	silence time.Duration
+	other   Stream
+}
+
+func (m *missed) ReadOrMiss(p []byte) (int, error) {
+	if m.text == "" {
+		time.Sleep(m.silence)
+		m.silence = 0
+	}
+	return m.scripted.ReadOrMiss(p)
+}
+
+func (m *missed) DialAnother(...Stream) Stream { return m.other }
+
+func (*missed) AwaitHolder(ctx context.Context, patience Patience) error {
+	if patience.Found.IsZero() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	time.Sleep(time.Until(patience.Found.Add(session.LongSilence)))
+	return ErrMissing
+}
+
+// A lagging stream brings its first piece at once, and the rest when that is due.
+type lagging struct {
+	*scripted
+	due, deadline time.Time
+	begun         bool
+}
+
+func (l *lagging) SetReadDeadline(t time.Time) error {
+	l.deadline = t
+	return nil
+}
+
+func (l *lagging) ReadOrMiss(p []byte) (int, error) {
+	if l.begun && !l.deadline.IsZero() && l.deadline.Before(l.due) {
+		time.Sleep(time.Until(l.deadline))
+		return 0, os.ErrDeadlineExceeded
+	} else if l.begun {
+		time.Sleep(time.Until(l.due))
+	}
+	l.begun = true
+	return l.scripted.ReadOrMiss(p)
+}
+
+func TestAfterALongOutageAnAnswerMayCatchUpForAsLongAsItsReaderWaits(t *testing.T) {
+	const answer, silence = "HTTP/1.1 200 OK\r\n\r\n" + film, time.Minute
+	for lag, finishes := range map[time.Duration]bool{24 * time.Second: true, 26 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &script{replies: []reply{{without(10, answer), ErrMissing}, whole(answer)}, piece: 7}
+			own, found := &missed{scripted: s.dial(0), silence: silence}, time.Now().Add(silence)
+			own.other = &lagging{scripted: s.dial(1), due: found.Add(lag)}
+			conn := Follow(own)
+			_, _ = io.WriteString(conn, aGet)
+			got, err := io.ReadAll(conn)
+			if finishes != (err == nil) || finishes != (string(got) == answer) || time.Since(found) > session.LongSilence {
+				t.Errorf("with a lag of %v the program has %q and %v, after %v", lag, got, err, time.Since(found))
+			}
+		})
+	}
+}
