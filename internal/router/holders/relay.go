@@ -84,14 +84,17 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 		from *meeting
 	}
 	answers, open, asked := make(chan answer), map[*meeting]bool{}, map[*meeting]time.Time{}
-	for began, last := time.Now(), (time.Time{}); ctx.Err() == nil; {
+	for found, last := time.Now(), (time.Time{}); ctx.Err() == nil; {
 		news, now := p.news.rung(), p.present()
 		if now == nil {
 			break
 		}
 		// Without a hash, only the folder itself has the right bytes.
 		there := slices.DeleteFunc(now.heard(), func(m *meeting) bool { return file.Pending() && !m.withFirst })
-		sought := len(there) > 0 && time.Since(began) < relayWait || now.isRegrouping()
+		if slices.ContainsFunc(there, func(m *meeting) bool { return asked[m].IsZero() }) {
+			found = time.Now()
+		}
+		sought := len(there) > 0 && time.Since(found) < relayWait || now.isRegrouping(there)
 		if replaced() {
 			return &gift{}, nil, folder.ErrReplaced
 		} else if len(open) == 0 && !sought {
@@ -127,9 +130,9 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 }
 
 // isRegrouping reports whether a follower has only just lost its first holder, and may yet meet the others.
-func (p *period) isRegrouping() (lately bool) {
+func (p *period) isRegrouping(there []*meeting) (lately bool) {
 	p.note(func() { lately = time.Since(p.heardFirst) < longestRelay })
-	return lately && p.find(func(m *meeting) bool { return m.withFirst && m.heardAt.Load() != nil && m.fresh() }) == nil
+	return lately && !slices.ContainsFunc(there, func(m *meeting) bool { return m.withFirst && m.fresh() })
 }
 
 // A giftReader gives a part of a file, and asks for as much ahead as a meeting carries.

@@ -180,3 +180,22 @@ func TestAReaderOutlastsABurstOfEditsDuringARelay(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderThatWaitsForAnAbsentFirstHolderGetsTheFileWhenItReturns(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		first.edit("later")
+		time.Sleep(longestLag)
+		first.stop()
+		got := make(chan string, 1)
+		go func() { got <- second.get("/a.txt").Body.String() }()
+		time.Sleep(2 * relayWait)
+		first.start()
+		if text := <-got; text != "later" {
+			t.Errorf("it gets %q", text)
+		}
+	})
+}
