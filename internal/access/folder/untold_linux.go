@@ -175,7 +175,7 @@ func (w *fileWatch) add(place string, events uint32) (watch string, isNew bool) 
 	return watch, true
 }
 
-// suspects returns the names that have been written to since the last call, and up to manyFiles that are open.
+// suspects returns the names that have been written to since the last call, and those that are open.
 func (w *fileWatch) suspects() (names []string) {
 	if w == nil || w.raw.Control(w.readEvents) != nil {
 		return nil
@@ -191,7 +191,8 @@ func (w *fileWatch) suspects() (names []string) {
 		return known
 	}
 	for from := range w.open {
-		if len(found) < manyFiles && !note(from) {
+		known := note(from)
+		if !known {
 			delete(w.open, from)
 		}
 	}
