@@ -58,12 +58,12 @@ In virtual time, 89 deliveries were left on a router that was retired while off.
 
 **Why it collected nothing is still not known.** The two routers' earlier time together was broken by restarts and a split, and never lasted over about 8 s. They probably met 3 s after the last start, since the second took no delivery that began later.
 The command ended within 25 s, so it did not run into its three minutes. Either 20 s of dialling failed, or its connection broke, after which it does not try again.
-Eleven such retirements in virtual time collected everything in 3 to 8 s, and the traced run collected 49 in 11 s. There is no bug entry, since nothing reproduces it and the command may leave deliveries if it says so. The plan does not follow the advice, so it can fail like this again.
+Eleven such retirements in virtual time collected everything in 3 to 8 s, and the traced run collected 49 in 11 s. A retired router now [sends on what remains](bugs/retired-router-keeps-deliveries.md), whatever the cause.
 
 | Run | Cause | State |
 | --- | --- | --- |
 | `merges` 741799820 | A mirror said "up to date" after 0.2 s, over three old files. A log named a block | Both fixed. Two more old files were named by wick as unsure, and are no breach |
-| The same | 19 late or refused files, while routers waited 8 times as long as they ran | Put down to starvation, not traced |
+| The same | 19 late or refused files, while routers waited 8 times as long as they ran | 13 were refusals of two files in doubt, from the merge until their next edits. Both had been edited just before the backup, unseen, which is [a limit](bugs/restore-in-place-passes-for-edits.md). The other six were for files that followers had not copied for 17 s or more, when [relays still stalled meetings](firm-changes.md#why-meetings-stall) |
 | `merges` 302651634 | The same two bugs, with four old files while the only follower slept | Fixed |
 | The same | One file was served 46 s out of date, and then failed seven mirrors. Ten readings were refused just after a follower's return | Not fixed: [a limit](bugs/restore-in-place-passes-for-edits.md), and the time to catch up |
 | `histories` 532008006, 476377460 | A quiet file was edited under a clock that was an hour behind, and two restores in each gave that edit | Fixed, for errors of over a minute |

@@ -2,7 +2,7 @@
 
 State: limit. Rank 1. Harm: wrong answer.
 
-A follower that serves alone cannot know of a change that the first holder made in about its last 15 seconds, or while it was cut off from the follower's part of the mesh. Nor does it notice a snapshot of its own file system, if no friend who is up has had a sealed page from after that. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
+A follower that serves alone cannot know of a change that the first holder made in about its last 15 seconds, or while it was off or cut off from the follower's part of the mesh, until about 7 seconds after it has caught up. Nor does it notice a snapshot of its own file system, if no friend who is up has had a sealed page from after that. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
 
 **Found by.** The audit, in its plan `followers`.
 
@@ -18,6 +18,9 @@ A follower learns of its own snapshot from [its friends' sealed pages](../sealed
 **Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder.
 
 In one run of the audit's plan `upgrade-followers` on 0.4.0, four routers restarted and three were lost within 6 s. Most readers then waited 3 to 5 s for the first holder, and a follower that had just restarted missed it too, and served files that had been replaced 8 s earlier. A longer search would only move that limit, and delay every return.
+
+A fault script on a folder's history found 29 answers and mirrored files that were 56 to 77 s old, although their first holder had run for 21 s without a lasting fault. Two replays of its faults, with tracing, gave 17 and 30 such breaches. The edits were made while that holder was cut off. After a restart it needed 16 s to catch up, as did the follower, while routers around them kept failing. It was then stopped after 4.8 s, and a signpost is due after 6. The follower found nobody, and served alone.
+In two more replays the first holder got round the cut by its spare port, posted in time, and nothing was old. To post at once after each return was not built. It would move the limit by 6 s, and tie a new record in the mesh to the moment at which the owner comes online.
 
 **Cost.** A site is down while its only holder that is up is out of date, until that one's member runs `wick confirm`.
 
