@@ -132,6 +132,15 @@ func (r Entries) otherThan(c Content) (others Entries) {
 	return others
 }
 
+// replacedBy returns the entry with which a content replaces r. A file that counts as new stays so when it prevails over a rival.
+func (r Entries) replacedBy(c Content, countsAsNew func(Entry) bool) Entry {
+	earlier := r.history()
+	if short, _ := c.Short(); slices.ContainsFunc(r, func(e Entry) bool { return e.Content == c && countsAsNew(e) }) && !r.LeftBehind(c) {
+		earlier = slices.DeleteFunc(earlier, func(s ShortHash) bool { return s == short })
+	}
+	return Entry{Content: c, Earlier: earlier}
+}
+
 // history returns the Earlier of an entry that replaces r.
 // The rivals' histories are taken in turns, so that each keeps its most recent part.
 func (r Entries) history() (earlier []ShortHash) {

@@ -16,6 +16,8 @@ func (h *Holder) Join(d Difference, merelyBehind ...Run) error {
 	mayBeLater := func(e Entry) bool {
 		return !before.edition.Covers(e.Stamp) && !slices.Contains(merelyBehind, e.Stamp.Run)
 	}
+	// A holder that is behind would answer readers with a new file that it has stamped.
+	staysNew := func(e Entry) bool { return e.isNew() && before.caughtUp && !before.Behind() }
 	h.scan(func(j *judge) {
 		for p, entries := range merged.ChangedSince(before.edition.seen) {
 			ours, sure := before.edition.At(p).Sure()
@@ -24,7 +26,7 @@ func (h *Holder) Join(d Difference, merelyBehind ...Run) error {
 				continue
 			}
 			if sure && !entries.Is(ours) {
-				j.stamp(p, Entry{Content: ours, Earlier: entries.history()})
+				j.stamp(p, entries.replacedBy(ours, staysNew))
 			}
 			if before.Matched(p) {
 				j.match(p)

@@ -70,3 +70,28 @@ func TestAFolderThatIsKnownToBeOlderPassesForNothingNew(t *testing.T) {
 		}
 	}
 }
+
+// A follower takes two files that return to earlier contents for a large loss.
+func TestAnEditThatAFollowerMissedBeforeItsImportIsNoReturn(t *testing.T) {
+	edited, undone := Path{Name: "edited"}, Path{Name: "undone"}
+	for _, behind := range []bool{false, true} {
+		var first, follower Holder
+		first.Import(Run{1}, []Import{{Path: edited, Content: text("second")}, {Path: undone, Content: text("first")}})
+		follower.Import(Run{2}, []Import{{Path: edited, Content: text("first")}, {Path: undone, Content: text("second"), Earlier: []Content{text("first")}}})
+		if behind {
+			first.SetBack()
+		}
+		first.Begin(Run{3})
+		first.See(Signpost{})
+		if err := first.Join(follower.Edition().Since(nil), Run{2}); err != nil {
+			t.Fatal(err)
+		}
+		follower.take(t, &first)
+		if e := follower.Edition(); !behind && !e.At(edited)[0].isNew() || e.At(undone)[0].isNew() {
+			t.Errorf("the follower has %v and %v", e.At(edited), e.At(undone))
+		}
+		if _, answers := first.Answer(edited); answers == behind {
+			t.Errorf("behind: %v, and it answers: %v", behind, answers)
+		}
+	}
+}

@@ -196,13 +196,7 @@ func (j *judge) judge(p Path, content Content, replaced, rebuilt bool) {
 }
 
 func (j *judge) believe(p Path, content Content) {
-	entries := j.holder.known(p)
-	earlier := entries.history()
-	// A new file stays so when it prevails over a rival.
-	if short, _ := content.Short(); slices.ContainsFunc(entries, func(e Entry) bool { return e.Content == content && j.holder.isSince(e) }) && !entries.LeftBehind(content) {
-		earlier = slices.DeleteFunc(earlier, func(s ShortHash) bool { return s == short })
-	}
-	j.stamp(p, Entry{Content: content, Earlier: earlier})
+	j.stamp(p, j.holder.known(p).replacedBy(content, j.holder.isSince))
 	j.match(p)
 }
 
