@@ -48,7 +48,7 @@ while the reserve behind the other, idle friend answers at once, and the sound l
 
 The third rule leaves a friend that swallows everything to the half-minute limit. The fourth followed a guess: the first 5 KiB of each page travel as a request, so a probe waits for a packet of each.
 It moved two of the failures to page probes, whose trickle came less often than every 4 s. Other routers' legs that cross the narrow link are still condemned at times.
-`node.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` runs one seed, so a change that draws other random numbers may make it fail for this real reason.
+`slowlines.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` runs one seed, so a change that draws other random numbers may make it fail for this real reason.
 
 ## A limit that the test of trickles steps round
 
@@ -99,7 +99,7 @@ so such a path seems silent for a moment.
 | Rescue draws | `node.TestFetch` | |
 | Draw behind another friend | `node.TestAReaderDrawsAnEntryBehindAFriendThatIsTheBestWayToNone` | new |
 | Replayed hello takes no seat | `leg.TestAReplayedHelloDoesNotTakeALegOver` | |
-| A full first link excuses a late probe | `node.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` | new |
+| A full first link excuses a late probe | `slowlines.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` | new |
 
 ## Mechanisms of `door`
 

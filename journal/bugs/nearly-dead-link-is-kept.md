@@ -14,4 +14,4 @@ When a link lost most of its packets but not all, a site stayed on it beside two
 
 **Cost.** Connections over such a link are broken once, and resume by another way. An idle link that loses over a fifth of its packets is pinged at each heartbeat.
 
-**Test.** `node.TestASiteGoesRoundALinkThatLosesMostOfItsPackets` sweeps 30 to 95% in each direction and both. Five of its 42 cases fail without the fix. The finder's script passed five runs of five, with none of 750 pages late, and once without its trigger.
+**Test.** `slowlines.TestASiteGoesRoundALinkThatLosesMostOfItsPackets` sweeps 30 to 95% in each direction and both. Five of its 42 cases fail without the fix. The finder's script passed five runs of five, with none of 750 pages late, and once without its trigger.

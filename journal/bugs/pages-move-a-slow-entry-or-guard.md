@@ -53,5 +53,5 @@ The tests of `lab/hostile` pass as before.
 | Their slowest hundredth, in seconds | 7.6, 6.3, 6.4, 7.6 | 8.5, 6.3, 6.5, 8.3 |
 | The ring of islands: longest loop; worst repair | Not run | None; 7.4 s |
 
-**Test.** `node.TestAProbeThatWaitsBehindPicturesMovesNoEntry`, `node.TestATestThatWaitsInAFullLineMovesNoGuard` and `node.TestAProbeThatWaitsForItsTurnMovesNoGuard` each fail without their rule. `node.TestARemoteOwnerLeavesAGuardThatAnswersProbesAndDropsSessions` failed while the wait had no bound.
-`node.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` plays 28 cases of 32 pictures, which must all pass. `node.TestPicturesMoveNoEntryOrGuardWhateverTheDraws` plays eight cases of 96 until one fails, which is expected to fail.
+**Test.** `slowlines.TestAProbeThatWaitsBehindPicturesMovesNoEntry`, `slowlines.TestATestThatWaitsInAFullLineMovesNoGuard` and `slowlines.TestAProbeThatWaitsForItsTurnMovesNoGuard` each fail without their rule. `node.TestARemoteOwnerLeavesAGuardThatAnswersProbesAndDropsSessions` failed while the wait had no bound.
+`slowlines.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` plays 28 cases of 32 pictures, which must all pass. `slowlines.TestPicturesMoveNoEntryOrGuardWhateverTheDraws` plays eight cases of 96 until one fails, which is expected to fail.

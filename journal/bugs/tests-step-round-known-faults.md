@@ -12,4 +12,4 @@ Two tests passed only because they avoided a fault that was known: one played a 
 
 **Elsewhere.** A change to the random draws can still make the ordinary test fail, for that bug's reason.
 
-**Test.** `session.TestADownloadThatTricklesByEveryWayMovesEverMoreRarelyAndLivesOn` and `node.TestPicturesMoveNoEntryOrGuardWhateverTheDraws`.
+**Test.** `session.TestADownloadThatTricklesByEveryWayMovesEverMoreRarelyAndLivesOn` and `slowlines.TestPicturesMoveNoEntryOrGuardWhateverTheDraws`.

@@ -1,6 +1,6 @@
 # upgrade-reports-a-large-loss
 
-State: fixed. Rank 4. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
 After an upgrade from 0.4.0, `wick status` says that a site has had a large loss, if its second router has missed two edits meanwhile. No file is lost.
 

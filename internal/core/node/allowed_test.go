@@ -10,43 +10,44 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
-func (r *router) join(others ...*router) {
+func join(r *nodemesh.Router, others ...*nodemesh.Router) {
 	for _, other := range others {
-		r.friends, other.friends = append(r.friends, other.number), append(other.friends, r.number)
+		r.Friends, other.Friends = append(r.Friends, other.Number), append(other.Friends, r.Number)
 	}
 }
 
 // withOutsiders makes a mesh, and so many further routers that have no friend and no door yet.
-func withOutsiders(t *testing.T, size, outsiders int, seed uint64) (*mesh, []*router) {
-	m := newMesh(t, size+outsiders, seed)
-	for i, r := range m.routers {
-		r.friends, r.adjust = nil, func(c *node.Config) { c.Hiding = node.Policy{ForceDoor: i < size, DoorShare: 1e-9, MinDoors: -1} }
+func withOutsiders(t *testing.T, size, outsiders int, seed uint64) (*nodemesh.Mesh, []*nodemesh.Router) {
+	m := nodemesh.New(t, size+outsiders, seed)
+	for i, r := range m.Routers {
+		r.Friends, r.Adjust = nil, func(c *node.Config) { c.Hiding = node.Policy{ForceDoor: i < size, DoorShare: 1e-9, MinDoors: -1} }
 	}
-	for i, r := range m.routers[:size] {
-		r.join(m.routers[(i+1)%size], m.routers[(i+7)%size])
+	for i, r := range m.Routers[:size] {
+		join(r, m.Routers[(i+1)%size], m.Routers[(i+7)%size])
 	}
-	return m, m.routers[size:]
+	return m, m.Routers[size:]
 }
 
-func (r *router) allowOnly(friends ...*router) {
+func allowOnly(r *nodemesh.Router, friends ...*nodemesh.Router) {
 	var ids []tunnel.PeerID
 	for _, friend := range friends {
-		ids = append(ids, tunnel.PeerID(slices.Index(r.friends, friend.number)))
+		ids = append(ids, tunnel.PeerID(slices.Index(r.Friends, friend.Number)))
 	}
-	r.node.SetFirstHops(ids)
-	r.flush()
+	r.Node.SetFirstHops(ids)
+	r.Flush()
 }
 
 // hears has a router count the bytes of flows that come to it from another. It comes before the start.
-func (r *router) hears(from *router) *int {
-	bytes, before := new(int), r.adjust
-	r.adjust = func(c *node.Config) {
+func hears(r *nodemesh.Router, from *nodemesh.Router) *int {
+	bytes, before := new(int), r.Adjust
+	r.Adjust = func(c *node.Config) {
 		before(c)
 		c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 			return sieve{h, func(p tunnel.PeerID, f *flow.Frame) bool {
-				if r.friends[p] == from.number && f.Kind == flow.KindData {
+				if r.Friends[p] == from.Number && f.Kind == flow.KindData {
 					*bytes += len(f.Data)
 				}
 				return false
@@ -58,32 +59,32 @@ func (r *router) hears(from *router) *int {
 
 // slowFriend is an owner who allows ada and ben. Ben's line is so slow that he is a next hop to no door.
 type slowFriend struct {
-	*mesh
-	owner, ada, ben *router
+	*nodemesh.Mesh
+	owner, ada, ben *nodemesh.Router
 	barredHeard     *int // from the owner, by the friend who is not allowed
 }
 
 func newSlowFriend(t *testing.T, seed uint64, benKbit int) slowFriend {
 	m, others := withOutsiders(t, 36, 3, seed)
-	s := slowFriend{mesh: m, owner: others[0], ada: others[1], ben: others[2]}
-	s.owner.join(s.ada, s.ben, m.routers[0])
-	s.ada.join(m.routers[10], m.routers[12])
-	s.ben.join(m.routers[3], m.routers[25])
-	usual := s.ben.adjust
-	s.ben.adjust = func(c *node.Config) { usual(c); c.UplinkKbit = benKbit }
-	s.barredHeard = m.routers[0].hears(s.owner)
-	for _, r := range m.routers {
-		r.start()
+	s := slowFriend{Mesh: m, owner: others[0], ada: others[1], ben: others[2]}
+	join(s.owner, s.ada, s.ben, m.Routers[0])
+	join(s.ada, m.Routers[10], m.Routers[12])
+	join(s.ben, m.Routers[3], m.Routers[25])
+	usual := s.ben.Adjust
+	s.ben.Adjust = func(c *node.Config) { usual(c); c.UplinkKbit = benKbit }
+	s.barredHeard = hears(m.Routers[0], s.owner)
+	for _, r := range m.Routers {
+		r.Start()
 	}
-	s.owner.allowOnly(s.ada, s.ben)
-	m.run(15 * time.Second)
+	allowOnly(s.owner, s.ada, s.ben)
+	m.Run(15 * time.Second)
 	return s
 }
 
 // barredCarries reports whether most of a page leaves the owner by the friend who is not allowed.
 func (s slowFriend) barredCarries(block claim.Address) bool {
 	*s.barredHeard = 0
-	s.routers[20].fetch(block, 200).from(s.owner, 15*time.Second)
+	s.Routers[20].Fetch(block, 200).From(s.owner, 15*time.Second)
 	return *s.barredHeard > 100<<10
 }
 
@@ -92,9 +93,9 @@ func TestASiteGoesOnByAnAllowedFriendWhoIsTheWayToNoDoor(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSlowFriend(t, uint64(seed), benKbit)
-			block := s.owner.claim(2)
-			s.ada.kill()
-			s.routers[20].fetch(block, 50).from(s.owner, 30*time.Second)
+			block := s.owner.Claim(2)
+			s.ada.Kill()
+			s.Routers[20].Fetch(block, 50).From(s.owner, 30*time.Second)
 			if s.barredCarries(block) {
 				t.Error("the site goes by a friend who is not allowed")
 			}
@@ -105,28 +106,28 @@ func TestASiteGoesOnByAnAllowedFriendWhoIsTheWayToNoDoor(t *testing.T) {
 func TestRoutesAreTheShortestAgainOnceNoGuardNeedsOtherwise(t *testing.T) {
 	t.Parallel()
 	s := newSlowFriend(t, 1, 800)
-	block, door := s.owner.claim(2), s.routers[0].node.Door().Address()
-	distance := func() int { return s.owner.node.Table().Route(door, nil).Metric }
+	block, door := s.owner.Claim(2), s.Routers[0].Node.Door().Address()
+	distance := func() int { return s.owner.Node.Table().Route(door, nil).Metric }
 	usual := distance()
-	s.ada.kill()
-	if s.run(11 * time.Minute); distance() <= usual || s.barredCarries(block) {
+	s.ada.Kill()
+	if s.Run(11 * time.Minute); distance() <= usual || s.barredCarries(block) {
 		t.Fatalf("while ben is needed, the distance is %d, and was %d", distance(), usual)
 	}
-	s.ada.start()
-	if s.run(11 * time.Minute); distance() != usual || s.barredCarries(block) {
+	s.ada.Start()
+	if s.Run(11 * time.Minute); distance() != usual || s.barredCarries(block) {
 		t.Errorf("with ada back, the distance is %d, and was %d", distance(), usual)
 	}
 }
 
 func TestInATriangleEitherFriendAloneCarriesASite(t *testing.T) {
 	for seed := range uint64(6) {
-		m := newMesh(t, 3, seed).start()
-		owner := m.routers[0]
-		block := owner.claim(2)
-		for _, friend := range m.routers[1:] {
-			owner.allowOnly(friend)
-			m.routers[1].fetch(block, 50).from(owner, 30*time.Second)
-			if slices.ContainsFunc(owner.node.Guards(), func(door claim.Address) bool { return slices.Contains(owner.node.Entries(), door) }) {
+		m := nodemesh.New(t, 3, seed).Start()
+		owner := m.Routers[0]
+		block := owner.Claim(2)
+		for _, friend := range m.Routers[1:] {
+			allowOnly(owner, friend)
+			m.Routers[1].Fetch(block, 50).From(owner, 30*time.Second)
+			if slices.ContainsFunc(owner.Node.Guards(), func(door claim.Address) bool { return slices.Contains(owner.Node.Entries(), door) }) {
 				t.Fatal("a door is both guard and entry")
 			}
 		}
@@ -135,37 +136,37 @@ func TestInATriangleEitherFriendAloneCarriesASite(t *testing.T) {
 
 // detour is an owner who allows only ada. Her one other friend, far, is so slow that her best routes lead through the owner.
 type detour struct {
-	*mesh
-	owner, ada, far *router
+	*nodemesh.Mesh
+	owner, ada, far *nodemesh.Router
 	barredHeard     *int
 }
 
 func newDetour(t *testing.T, seed uint64, farKbit int) detour {
 	m, others := withOutsiders(t, 22, 3, seed)
-	d := detour{mesh: m, owner: others[0], ada: others[1], far: others[2]}
-	d.owner.join(d.ada, m.routers[0])
-	d.far.join(d.ada, m.routers[3])
-	usual := d.far.adjust
-	d.far.adjust = func(c *node.Config) { usual(c); c.UplinkKbit = farKbit }
-	d.ada.adjust = func(c *node.Config) { c.Hiding.ForceDoor = true }
-	d.barredHeard = m.routers[0].hears(d.owner)
-	for _, r := range m.routers {
-		r.start()
+	d := detour{Mesh: m, owner: others[0], ada: others[1], far: others[2]}
+	join(d.owner, d.ada, m.Routers[0])
+	join(d.far, d.ada, m.Routers[3])
+	usual := d.far.Adjust
+	d.far.Adjust = func(c *node.Config) { usual(c); c.UplinkKbit = farKbit }
+	d.ada.Adjust = func(c *node.Config) { c.Hiding.ForceDoor = true }
+	d.barredHeard = hears(m.Routers[0], d.owner)
+	for _, r := range m.Routers {
+		r.Start()
 	}
-	d.owner.allowOnly(d.ada)
-	m.run(20 * time.Second)
+	allowOnly(d.owner, d.ada)
+	m.Run(20 * time.Second)
 	return d
 }
 
 // keepsToAda fetches a page from each of several places, and wants none to leave the owner by the other friend.
 func (d detour) keepsToAda(block claim.Address) {
-	d.t.Helper()
+	d.T.Helper()
 	*d.barredHeard = 0
-	for _, reader := range d.routers[15:20] {
-		reader.fetch(block, 100).from(d.owner, promised)
+	for _, reader := range d.Routers[15:20] {
+		reader.Fetch(block, 100).From(d.owner, promised)
 	}
 	if *d.barredHeard > 50<<10 {
-		d.t.Errorf("the friend who is not allowed got %d bytes", *d.barredHeard)
+		d.T.Errorf("the friend who is not allowed got %d bytes", *d.barredHeard)
 	}
 }
 
@@ -174,10 +175,10 @@ func TestPagesDoNotComeBackFromAnAllowedFriendWhoseOtherWayIsSlow(t *testing.T) 
 		t.Run(fmt.Sprint(legs), func(t *testing.T) {
 			t.Parallel()
 			d := newDetour(t, uint64(legs), 1000)
-			block := d.owner.claim(legs)
+			block := d.owner.Claim(legs)
 			d.keepsToAda(block)
 			for range 22 { // past the time at which a handicap may end
-				d.run(30 * time.Second)
+				d.Run(30 * time.Second)
 				d.keepsToAda(block)
 			}
 		})
@@ -189,22 +190,22 @@ func TestASiteIsDownWhileItsAllowedFriendHasNoOtherWay(t *testing.T) {
 		t.Run(fmt.Sprint(legs), func(t *testing.T) {
 			t.Parallel()
 			d := newDetour(t, uint64(legs), 20_000)
-			block := d.owner.claim(legs)
-			d.routers[17].fetch(block, 1).from(d.owner, promised)
-			download := d.routers[17].fetch(block, 20_000)
-			d.run(time.Second)
-			d.far.kill()
+			block := d.owner.Claim(legs)
+			d.Routers[17].Fetch(block, 1).From(d.owner, promised)
+			download := d.Routers[17].Fetch(block, 20_000)
+			d.Run(time.Second)
+			d.far.Kill()
 			*d.barredHeard = 0
-			page := d.routers[16].fetch(block, 200)
-			if d.run(40 * time.Second); page.body.Len() > 0 || *d.barredHeard > 50<<10 {
-				t.Errorf("a reader got %d bytes, and the friend who is not allowed %d", page.body.Len(), *d.barredHeard)
+			page := d.Routers[16].Fetch(block, 200)
+			if d.Run(40 * time.Second); page.Body.Len() > 0 || *d.barredHeard > 50<<10 {
+				t.Errorf("a reader got %d bytes, and the friend who is not allowed %d", page.Body.Len(), *d.barredHeard)
 			}
-			if d.owner.node.Block(block).Reachable || !d.owner.node.DeadEnd(0) {
+			if d.owner.Node.Block(block).Reachable || !d.owner.Node.DeadEnd(0) {
 				t.Error("the owner does not say so")
 			}
-			d.far.start()
-			d.routers[16].fetch(block, 1).from(d.owner, promised)
-			download.from(d.owner, 2*time.Minute)
+			d.far.Start()
+			d.Routers[16].Fetch(block, 1).From(d.owner, promised)
+			download.From(d.owner, 2*time.Minute)
 		})
 	}
 }
@@ -215,16 +216,16 @@ func TestEveryLegStartsAtAFeasibleAllowedFriendAndLeavesALossyOne(t *testing.T) 
 			t.Parallel()
 			m, others := withOutsiders(t, 20, 3, seed)
 			owner, ada, ben := others[0], others[1], others[2]
-			owner.join(ada, ben, m.routers[0])
-			ada.join(m.routers[3], m.routers[4])
-			ben.join(m.routers[11], m.routers[12])
-			for _, friend := range []*router{ada, ben} {
-				usual := friend.adjust
-				friend.adjust = func(c *node.Config) {
+			join(owner, ada, ben, m.Routers[0])
+			join(ada, m.Routers[3], m.Routers[4])
+			join(ben, m.Routers[11], m.Routers[12])
+			for _, friend := range []*nodemesh.Router{ada, ben} {
+				usual := friend.Adjust
+				friend.Adjust = func(c *node.Config) {
 					usual(c)
 					c.UplinkKbit, c.Intercept = 2000, func(h tunnel.Handler) tunnel.Handler {
 						return sieve{h, func(p tunnel.PeerID, f *flow.Frame) bool {
-							if p == 0 && f.Kind == flow.KindOpen && owner.node.Table().Route(f.Address, nil).Rank.Beats(f.Rank) && m.loss == nil {
+							if p == 0 && f.Kind == flow.KindOpen && owner.Node.Table().Route(f.Address, nil).Rank.Beats(f.Rank) && m.Loss == nil {
 								t.Errorf("an open has the rank %v, which no forwarder would send", f.Rank)
 							}
 							return false
@@ -232,50 +233,50 @@ func TestEveryLegStartsAtAFeasibleAllowedFriendAndLeavesALossyOne(t *testing.T) 
 					}
 				}
 			}
-			m.start()
-			owner.allowOnly(ada, ben)
-			m.run(15 * time.Second)
-			holding := m.holding(m.secret(), 1, 1)
-			block := holding.Claim.Address(network)
-			owner.node.Hold(m.loop.Now(), holding)
-			owner.flush()
-			pagesArrive(m.routers[6], owner, block, 10)
+			m.Start()
+			allowOnly(owner, ada, ben)
+			m.Run(15 * time.Second)
+			holding := m.Holding(m.Secret(), 1, 1)
+			block := holding.Claim.Address(nodemesh.Network)
+			owner.Node.Hold(m.Loop.Now(), holding)
+			owner.Flush()
+			nodemesh.PagesArrive(m.Routers[6], owner, block, 10)
 			lossy := ada
-			if owner.node.Link(1).SentBytes > owner.node.Link(0).SentBytes {
+			if owner.Node.Link(1).SentBytes > owner.Node.Link(0).SentBytes {
 				lossy = ben
 			}
-			m.loss = map[[2]int]float64{{owner.number, lossy.number}: 0.75}
-			pagesArrive(m.routers[6], owner, block, 20)
+			m.Loss = map[[2]int]float64{{owner.Number, lossy.Number}: 0.75}
+			nodemesh.PagesArrive(m.Routers[6], owner, block, 20)
 		})
 	}
 }
 
 func TestASiteWithFewLegsIsDownWithAllItsAllowedFriends(t *testing.T) {
 	for seed := range uint64(8) {
-		m := newMesh(t, 6, seed).start() // so few doors that the owner's own may be a herald
-		owner, ada := m.routers[0], m.routers[1]
-		block := owner.claim(int(seed % 2))
-		owner.allowOnly(ada)
-		m.routers[3].fetch(block, 1).from(owner, promised)
-		ada.kill()
-		m.run(5 * time.Second)
-		if page := m.routers[3].fetch(block, 1); m.until(promised, page.done) || owner.node.Block(block).Reachable {
+		m := nodemesh.New(t, 6, seed).Start() // so few doors that the owner's own may be a herald
+		owner, ada := m.Routers[0], m.Routers[1]
+		block := owner.Claim(int(seed % 2))
+		allowOnly(owner, ada)
+		m.Routers[3].Fetch(block, 1).From(owner, promised)
+		ada.Kill()
+		m.Run(5 * time.Second)
+		if page := m.Routers[3].Fetch(block, 1); m.Until(promised, page.Done) || owner.Node.Block(block).Reachable {
 			t.Errorf("seed %d: the site is still up", seed)
 		}
-		owner.allowOnly()
-		m.routers[3].fetch(block, 1).from(owner, promised)
+		allowOnly(owner)
+		m.Routers[3].Fetch(block, 1).From(owner, promised)
 	}
 }
 
 func TestADownloadLeavesAFriendWhoIsNoLongerAllowed(t *testing.T) {
 	s := newSlowFriend(t, 1, 20_000)
-	s.owner.allowOnly(s.routers[0])
-	s.run(15 * time.Second)
-	download := s.routers[20].fetch(s.owner.claim(2), 10_000)
-	s.run(time.Second)
-	s.owner.allowOnly(s.ada, s.ben)
+	allowOnly(s.owner, s.Routers[0])
+	s.Run(15 * time.Second)
+	download := s.Routers[20].Fetch(s.owner.Claim(2), 10_000)
+	s.Run(time.Second)
+	allowOnly(s.owner, s.ada, s.ben)
 	*s.barredHeard = 0
-	if download.from(s.owner, time.Minute); *s.barredHeard > 500<<10 {
+	if download.From(s.owner, time.Minute); *s.barredHeard > 500<<10 {
 		t.Errorf("that friend got %d more bytes", *s.barredHeard)
 	}
 }
@@ -285,23 +286,23 @@ func TestTwoFriendsWhoAllowOnlyEachOtherBothServe(t *testing.T) {
 		t.Run(fmt.Sprint(legs), func(t *testing.T) {
 			t.Parallel()
 			m, pair := withOutsiders(t, 22, 2, 1)
-			pair[0].join(pair[1], m.routers[0], m.routers[3], m.routers[11], m.routers[16])
-			pair[1].join(m.routers[8])
-			heard := m.routers[8].hears(pair[1])
-			for _, r := range m.routers {
-				r.start()
+			join(pair[0], pair[1], m.Routers[0], m.Routers[3], m.Routers[11], m.Routers[16])
+			join(pair[1], m.Routers[8])
+			heard := hears(m.Routers[8], pair[1])
+			for _, r := range m.Routers {
+				r.Start()
 			}
-			pair[0].allowOnly(pair[1])
-			pair[1].allowOnly(pair[0])
-			m.run(promised)
+			allowOnly(pair[0], pair[1])
+			allowOnly(pair[1], pair[0])
+			m.Run(promised)
 			for _, owner := range pair {
-				holding := m.holding(m.secret(), 1, legs)
-				owner.node.Hold(m.loop.Now(), holding)
-				owner.flush()
+				holding := m.Holding(m.Secret(), 1, legs)
+				owner.Node.Hold(m.Loop.Now(), holding)
+				owner.Flush()
 				*heard = 0
-				m.routers[19].fetch(holding.Claim.Address(network), 100).from(owner, promised)
+				m.Routers[19].Fetch(holding.Claim.Address(nodemesh.Network), 100).From(owner, promised)
 				if left := *heard > 100<<10; left != (owner == pair[0]) {
-					t.Errorf("for router %d's page, the second one's other friend got %d bytes", owner.number, *heard)
+					t.Errorf("for router %d's page, the second one's other friend got %d bytes", owner.Number, *heard)
 				}
 			}
 		})

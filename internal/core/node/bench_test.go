@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // BenchmarkHiddenBlocks reports what a block with two heralds costs all twelve
@@ -18,15 +20,15 @@ func BenchmarkHiddenBlocks(b *testing.B) {
 		return float64(stats.HeapAlloc)
 	}
 	for b.Loop() {
-		m := newMesh(b, 12, 1).start()
+		m := nodemesh.New(b, 12, 1).Start()
 		before := heap()
 		for i := range blocks {
-			r := m.routers[i%len(m.routers)]
-			r.node.Hold(m.loop.Now(), m.holding(m.secret(), 1, 2))
-			r.flush()
+			r := m.Routers[i%len(m.Routers)]
+			r.Node.Hold(m.Loop.Now(), m.Holding(m.Secret(), 1, 2))
+			r.Flush()
 		}
-		m.run(20 * time.Second)
-		if routes := m.routers[0].node.Directory().Len(); routes != blocks {
+		m.Run(20 * time.Second)
+		if routes := m.Routers[0].Node.Directory().Len(); routes != blocks {
 			b.Fatal(routes)
 		}
 		b.ReportMetric((heap()-before)/blocks, "B/block")
@@ -35,4 +37,4 @@ func BenchmarkHiddenBlocks(b *testing.B) {
 }
 
 // kept lets a heap profile see the mesh.
-var kept *mesh
+var kept *nodemesh.Mesh

@@ -7,28 +7,29 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
-func (r *router) reachCap() {
-	r.node.SetTransit(r.m.loop.Now(), false)
-	r.flush()
+func reachCap(r *nodemesh.Router) {
+	r.Node.SetTransit(r.Mesh.Loop.Now(), false)
+	r.Flush()
 }
 
 // behindALeaf returns an owner whose first guard is the door of a friend who has no other, and who then joins a mesh.
-func behindALeaf(t *testing.T, seed uint64) (m *mesh, owner *router) {
+func behindALeaf(t *testing.T, seed uint64) (m *nodemesh.Mesh, owner *nodemesh.Router) {
 	m, others := withOutsiders(t, 20, 2, seed)
 	owner, ada := others[0], others[1]
-	ada.adjust = func(c *node.Config) { c.Hiding.ForceDoor = true }
-	owner.join(ada)
-	m.start()
-	for _, friend := range []*router{m.routers[0], m.routers[7], m.routers[15]} {
-		owner.join(friend)
-		owner.befriend(len(owner.friends) - 1)
-		friend.befriend(len(friend.friends) - 1)
-		friend.flush()
+	ada.Adjust = func(c *node.Config) { c.Hiding.ForceDoor = true }
+	join(owner, ada)
+	m.Start()
+	for _, friend := range []*nodemesh.Router{m.Routers[0], m.Routers[7], m.Routers[15]} {
+		join(owner, friend)
+		owner.Befriend(len(owner.Friends) - 1)
+		friend.Befriend(len(friend.Friends) - 1)
+		friend.Flush()
 	}
-	owner.flush()
-	if m.run(10 * time.Second); owner.node.Guards()[0] != ada.node.Door().Address() {
+	owner.Flush()
+	if m.Run(10 * time.Second); owner.Node.Guards()[0] != ada.Node.Door().Address() {
 		t.Fatal("the first guard is not ada's door")
 	}
 	return m, owner
@@ -37,29 +38,29 @@ func behindALeaf(t *testing.T, seed uint64) (m *mesh, owner *router) {
 func TestACappedOwnerKeepsToTheLargerPartOfTheMesh(t *testing.T) {
 	for seed := range uint64(3) {
 		m, owner := behindALeaf(t, seed)
-		key, first := claim.BlockKey(m.secret()), owner.node.Guards()[0]
-		block := owner.hold(m.holding(key, 1, 2))
-		owner.reachCap()
-		owner.node.Hold(m.loop.Now(), m.holding(key, 2, 2))
-		owner.flush()
-		m.must("the rekey is saved", 10*time.Second, func() bool { return owner.node.Block(block).Saved })
+		key, first := claim.BlockKey(m.Secret()), owner.Node.Guards()[0]
+		block := owner.Hold(m.Holding(key, 1, 2))
+		reachCap(owner)
+		owner.Node.Hold(m.Loop.Now(), m.Holding(key, 2, 2))
+		owner.Flush()
+		m.Must("the rekey is saved", 10*time.Second, func() bool { return owner.Node.Block(block).Saved })
 		for range 20 {
-			m.routers[10].fetch(block, 10).from(owner, 5*time.Second)
-			m.run(5 * time.Second)
+			m.Routers[10].Fetch(block, 10).From(owner, 5*time.Second)
+			m.Run(5 * time.Second)
 		}
-		owner.node.SetTransit(m.loop.Now(), true)
-		owner.flush()
-		m.must("the first guard is in use again", 30*time.Second, func() bool { return owner.node.Guards()[0] == first })
+		owner.Node.SetTransit(m.Loop.Now(), true)
+		owner.Flush()
+		m.Must("the first guard is in use again", 30*time.Second, func() bool { return owner.Node.Guards()[0] == first })
 	}
 }
 
 func TestASiteWithNoLegsOutlastsItsRoutersCap(t *testing.T) {
 	for seed := range uint64(3) {
-		m := newMesh(t, 10, seed).start()
-		owner := m.routers[0]
-		block := owner.claim(0)
-		owner.reachCap()
-		m.routers[5].fetch(block, 50).from(owner, 30*time.Second)
+		m := nodemesh.New(t, 10, seed).Start()
+		owner := m.Routers[0]
+		block := owner.Claim(0)
+		reachCap(owner)
+		m.Routers[5].Fetch(block, 50).From(owner, 30*time.Second)
 	}
 }
 
@@ -67,37 +68,37 @@ func TestACappedOwnerServesTheLargerOfTwoLikeParts(t *testing.T) {
 	for legs := range 3 {
 		t.Run(fmt.Sprint(legs), func(t *testing.T) {
 			t.Parallel()
-			m := newMesh(t, 22, uint64(legs))
-			owner, larger, lesser := m.routers[21], m.routers[:12], m.routers[12:21]
-			for _, r := range m.routers {
-				r.friends = nil
+			m := nodemesh.New(t, 22, uint64(legs))
+			owner, larger, lesser := m.Routers[21], m.Routers[:12], m.Routers[12:21]
+			for _, r := range m.Routers {
+				r.Friends = nil
 			}
-			for _, part := range [][]*router{larger, lesser} {
+			for _, part := range [][]*nodemesh.Router{larger, lesser} {
 				for i, r := range part {
-					r.join(part[(i+1)%len(part)], part[(i+3)%len(part)])
+					join(r, part[(i+1)%len(part)], part[(i+3)%len(part)])
 				}
 			}
-			owner.join(lesser[0], larger[0])
-			way := [2]int{owner.number, larger[0].number}
-			m.cut[way] = true // until its guards are drawn
-			m.start()
-			m.cut[way] = false
-			m.run(40 * time.Second)
+			join(owner, lesser[0], larger[0])
+			way := [2]int{owner.Number, larger[0].Number}
+			m.Cut[way] = true // until its guards are drawn
+			m.Start()
+			m.Cut[way] = false
+			m.Run(40 * time.Second)
 			var blocks []claim.Address
 			for range 24 {
-				blocks = append(blocks, owner.claim(legs))
+				blocks = append(blocks, owner.Claim(legs))
 			}
-			owner.reachCap()
-			var pages []*fetch
+			reachCap(owner)
+			var pages []*nodemesh.Fetch
 			for _, block := range blocks {
-				pages = append(pages, larger[7].fetch(block, 1))
+				pages = append(pages, larger[7].Fetch(block, 1))
 			}
 			for _, page := range pages {
-				if err := page.late(); err != nil {
+				if err := page.Late(); err != nil {
 					t.Fatal(err)
 				}
 			}
-			if m.run(10 * time.Second); !owner.node.Apart(0) || owner.node.Apart(1) {
+			if m.Run(10 * time.Second); !owner.Node.Apart(0) || owner.Node.Apart(1) {
 				t.Error("the owner does not say which friend it leaves out")
 			}
 		})

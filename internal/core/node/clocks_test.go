@@ -13,34 +13,35 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // rebootWith starts a router again, with its clock wrong by so many seconds.
-func (r *router) rebootWith(skew int64) {
-	r.kill()
-	r.skew = skew
-	r.start()
+func rebootWith(r *nodemesh.Router, skew int64) {
+	r.Kill()
+	r.Skew = skew
+	r.Start()
 }
 
 // skipDays has all routers off for some days, and then on for under a minute.
-func (m *mesh) skipDays(days int64) {
-	for _, r := range m.routers {
-		r.rebootWith(r.skew + days*claim.DaySeconds)
+func skipDays(m *nodemesh.Mesh, days int64) {
+	for _, r := range m.Routers {
+		rebootWith(r, r.Skew+days*claim.DaySeconds)
 	}
-	m.run(20 * time.Second)
+	m.Run(20 * time.Second)
 }
 
 // recordUntilSeizure keeps a reader's hellos. Its result fails if a holder's disk shows the link in any, two days later.
-func (r *router) recordUntilSeizure() (seize func(holder *router) error) {
+func recordUntilSeizure(r *nodemesh.Router) (seize func(holder *nodemesh.Router) error) {
 	var hellos [][]byte
-	r.node.OnHello(func(hello []byte) { hellos = append(hellos, hello) })
-	return func(holder *router) error {
-		r.m.skipDays(2)
-		held := holder.held[0]
+	r.Node.OnHello(func(hello []byte) { hellos = append(hellos, hello) })
+	return func(holder *nodemesh.Router) error {
+		skipDays(r.Mesh, 2)
+		held := holder.Held[0]
 		key, unusable := channel.NewKey(&held.Claim, held.Key)
-		ring, err := daykey.Open(new(sched.Loop), holder.dayKeys.Content, nil, nil)
+		ring, err := daykey.Open(new(sched.Loop), holder.DayKeys.Content, nil, nil)
 		if err = errors.Join(err, unusable); err != nil || len(hellos) == 0 {
-			r.m.t.Fatalf("with %d hellos: %v", len(hellos), err)
+			r.Mesh.T.Fatalf("with %d hellos: %v", len(hellos), err)
 		}
 		seized := session.Holder{Key: key, Keys: ring.Hold(held.Key)}
 		if i := slices.IndexFunc(hellos, seized.WouldAdmit); i >= 0 {
@@ -52,18 +53,18 @@ func (r *router) recordUntilSeizure() (seize func(holder *router) error) {
 
 // seizedAfterASlowVisit has a reader start with a wrong clock, and at once visit a holder that is silent for a while.
 func seizedAfterASlowVisit(t *testing.T, readersDays, holdersDays int64) error {
-	m := newMesh(t, 8, 1)
-	holder, reader := m.routers[0], m.routers[4]
-	holder.skew = holdersDays * claim.DaySeconds
-	m.start()
-	block := holder.claim(2)
-	reader.rebootWith(readersDays * claim.DaySeconds)
-	seize := reader.recordUntilSeizure()
-	holder.paused = true
-	page := reader.fetch(block, 1)
-	m.run(12 * time.Second)
-	holder.resume()
-	page.from(holder, promised)
+	m := nodemesh.New(t, 8, 1)
+	holder, reader := m.Routers[0], m.Routers[4]
+	holder.Skew = holdersDays * claim.DaySeconds
+	m.Start()
+	block := holder.Claim(2)
+	rebootWith(reader, readersDays*claim.DaySeconds)
+	seize := recordUntilSeizure(reader)
+	holder.Paused = true
+	page := reader.Fetch(block, 1)
+	m.Run(12 * time.Second)
+	holder.Resume()
+	page.From(holder, promised)
 	return seize(holder)
 }
 
@@ -83,19 +84,19 @@ func TestNoWrongDateKeepsAHelloOpen(t *testing.T) {
 
 func TestKeysThatAFastClockHasErasedAreFetchedAgain(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 8, 1)
-	first, second, reader := m.routers[0], m.routers[2], m.routers[4]
-	block := m.startWithHolders((*router).serve, first, second)
-	m.run(promised)
-	m.split(1, true)
-	first.rebootWith(6 * claim.DaySeconds)
-	m.run(70 * time.Second)
-	m.split(1, false)
-	first.rebootWith(0)
-	m.run(10 * time.Minute)
-	second.kill()
-	seize := reader.recordUntilSeizure()
-	reader.fetch(block, 1).from(first, promised)
+	m := nodemesh.New(t, 8, 1)
+	first, second, reader := m.Routers[0], m.Routers[2], m.Routers[4]
+	block := m.StartWithHolders((*nodemesh.Router).Serve, first, second)
+	m.Run(promised)
+	m.Split(1, true)
+	rebootWith(first, 6*claim.DaySeconds)
+	m.Run(70 * time.Second)
+	m.Split(1, false)
+	rebootWith(first, 0)
+	m.Run(10 * time.Minute)
+	second.Kill()
+	seize := recordUntilSeizure(reader)
+	reader.Fetch(block, 1).From(first, promised)
 	if err := seize(first); err != nil {
 		t.Error(err)
 	}
@@ -104,74 +105,74 @@ func TestKeysThatAFastClockHasErasedAreFetchedAgain(t *testing.T) {
 // Such a date would tie together all the blocks of one router.
 func TestAClaimMadeWhileStoppedPublishesNoWrongDate(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 8, 1).start()
-	owner, holding := m.routers[0], m.holding(m.secret(), 1, 2)
-	owner.held = append(owner.held, holding)
-	owner.rebootWith(-400 * claim.DaySeconds)
-	block := holding.Claim.Address(network)
-	m.routers[4].fetch(block, 1).from(owner, promised)
-	if keys := m.routers[4].record(block).DayKeys; keys != "" {
+	m := nodemesh.New(t, 8, 1).Start()
+	owner, holding := m.Routers[0], m.Holding(m.Secret(), 1, 2)
+	owner.Held = append(owner.Held, holding)
+	rebootWith(owner, -400*claim.DaySeconds)
+	block := holding.Claim.Address(nodemesh.Network)
+	m.Routers[4].Fetch(block, 1).From(owner, promised)
+	if keys := m.Routers[4].Record(block).DayKeys; keys != "" {
 		t.Errorf("the beacon is dated %d days ago", claim.DayOf(1e9)-keys.First())
 	}
 }
 
 // inAnIslandWithAWrongClock visits a block of router 0 just after midnight, when no witness can be asked.
-func inAnIslandWithAWrongClock(m *mesh, link claim.Link, holdersSkew, readersSkew int64) *fetch {
-	m.skipDays(3)
-	m.split(2, true)
-	holder, reader := m.routers[0], m.routers[1]
-	holder.rebootWith(holder.skew + holdersSkew)
-	reader.rebootWith(reader.skew + readersSkew)
-	m.run(2 * time.Minute)
-	return reader.follow(link, 1)
+func inAnIslandWithAWrongClock(m *nodemesh.Mesh, link claim.Link, holdersSkew, readersSkew int64) *nodemesh.Fetch {
+	skipDays(m, 3)
+	m.Split(2, true)
+	holder, reader := m.Routers[0], m.Routers[1]
+	rebootWith(holder, holder.Skew+holdersSkew)
+	rebootWith(reader, reader.Skew+readersSkew)
+	m.Run(2 * time.Minute)
+	return reader.Follow(link, 1)
 }
 
 func TestAWrongClockLocksNoReaderOutOfAPublicSiteInAnIsland(t *testing.T) {
 	t.Parallel()
 	for _, skews := range [][2]int64{{0, -2 * 60 * 60}, {claim.DaySeconds, 0}} {
-		m := newMesh(t, 8, 1).start()
-		inAnIslandWithAWrongClock(m, claim.Link{Block: m.routers[0].claim(2)}, skews[0], skews[1]).from(m.routers[0], promised)
+		m := nodemesh.New(t, 8, 1).Start()
+		inAnIslandWithAWrongClock(m, claim.Link{Block: m.Routers[0].Claim(2)}, skews[0], skews[1]).From(m.Routers[0], promised)
 	}
 }
 
 func TestAWrongClockLocksNoReaderOutOfAnUnlistedSiteInAnIsland(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 8, 1).start()
-	link, _ := m.routers[0].unlisted()
-	knownbug.Expect(t, "wrong-clock-locks-out-without-witnesses", inAnIslandWithAWrongClock(m, link, 0, -2*60*60).late())
+	m := nodemesh.New(t, 8, 1).Start()
+	link, _ := unlisted(m.Routers[0])
+	knownbug.Expect(t, "wrong-clock-locks-out-without-witnesses", inAnIslandWithAWrongClock(m, link, 0, -2*60*60).Late())
 }
 
 func TestAFriendWithARightClockVouchesForNoWrongOne(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 2, 1).start()
-	owner, reader := m.routers[0], m.routers[1]
-	block, replay := owner.claim(1), reader.node.RecordHellos()
-	m.run(promised)
-	reader.fetch(block, 1).from(owner, promised)
-	owner.rebootWith(-60)
-	m.run(time.Minute)
-	reader.flush()
+	m := nodemesh.New(t, 2, 1).Start()
+	owner, reader := m.Routers[0], m.Routers[1]
+	block, replay := owner.Claim(1), reader.Node.RecordHellos()
+	m.Run(promised)
+	reader.Fetch(block, 1).From(owner, promised)
+	rebootWith(owner, -60)
+	m.Run(time.Minute)
+	reader.Flush()
 	replay()
-	reader.flush()
-	m.run(5 * time.Second)
-	if owner.requests > 1 {
+	reader.Flush()
+	m.Run(5 * time.Second)
+	if owner.Requests > 1 {
 		t.Error("a recorded request was served again")
 	}
 }
 
 func TestAMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 8, 1)
-	m.routers[0].skew, m.routers[1].skew = -3*claim.DaySeconds, -3*claim.DaySeconds
-	for _, r := range m.routers {
-		r.start()
-		m.run(time.Minute)
+	m := nodemesh.New(t, 8, 1)
+	m.Routers[0].Skew, m.Routers[1].Skew = -3*claim.DaySeconds, -3*claim.DaySeconds
+	for _, r := range m.Routers {
+		r.Start()
+		m.Run(time.Minute)
 	}
-	for _, r := range m.routers {
-		r.rebootWith(0)
-		m.run(time.Minute)
+	for _, r := range m.Routers {
+		rebootWith(r, 0)
+		m.Run(time.Minute)
 	}
-	if clock := m.routers[7].node.Clock(); clock.Unix() != clock.Own() {
+	if clock := m.Routers[7].Node.Clock(); clock.Unix() != clock.Own() {
 		t.Errorf("the agreed time is still wrong by %d s", clock.Unix()-clock.Own())
 	}
 }

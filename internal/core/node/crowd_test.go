@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // The owner's links carry 256 kbit/s each way, so the smallest answers' hellos alone are more than they carry.
@@ -17,34 +18,34 @@ func TestAnOverloadedSiteKeepsItsGuardAndFillsItsLegWithFinishedAnswers(t *testi
 	for _, c := range []struct{ kib, times int }{{4, 10}, {16, 2}, {50, 10}} {
 		t.Run(fmt.Sprintf("%d times in %d KiB", c.times, c.kib), func(t *testing.T) {
 			t.Parallel()
-			m, guards := newMesh(t, 12, 1), map[int]bool{}
-			for _, r := range m.routers {
-				r.adjust = func(config *node.Config) {
-					if r.number == 0 {
+			m, guards := nodemesh.New(t, 12, 1), map[int]bool{}
+			for _, r := range m.Routers {
+				r.Adjust = func(config *node.Config) {
+					if r.Number == 0 {
 						config.Hiding = node.Policy{DoorShare: 1e-9, MinDoors: -1}
 					}
 					config.Hiding.Learn = func(_ time.Duration, f door.Fact) {
 						if f.Kind == door.GuardVisit {
-							guards[r.number] = true
+							guards[r.Number] = true
 						}
 					}
 				}
 			}
-			m.routers[0].delay = 30 * time.Millisecond // with no door either, it carries nothing for others
-			owner := m.start().routers[0]
-			block := owner.claim(2)
-			owner.byteTime = time.Second / rate
-			pagesArrive(m.routers[6], owner, block, 3)
-			gap, from := time.Duration(c.kib<<10)*owner.byteTime/time.Duration(c.times), m.loop.Now()
-			var crowd []*fetch
-			for i := 0; m.loop.Now() < from+length; i++ {
-				crowd = append(crowd, m.routers[2+i%9].fetch(block, c.kib))
-				m.run(gap)
+			m.Routers[0].Delay = 30 * time.Millisecond // with no door either, it carries nothing for others
+			owner := m.Start().Routers[0]
+			block := owner.Claim(2)
+			owner.ByteTime = time.Second / rate
+			nodemesh.PagesArrive(m.Routers[6], owner, block, 3)
+			gap, from := time.Duration(c.kib<<10)*owner.ByteTime/time.Duration(c.times), m.Loop.Now()
+			var crowd []*nodemesh.Fetch
+			for i := 0; m.Loop.Now() < from+length; i++ {
+				crowd = append(crowd, m.Routers[2+i%9].Fetch(block, c.kib))
+				m.Run(gap)
 			}
 			finished := 0
 			for _, f := range crowd {
-				if f.body.Len() == c.kib<<10 {
-					finished += f.body.Len()
+				if f.Body.Len() == c.kib<<10 {
+					finished += f.Body.Len()
 				}
 			}
 			share := 100 * finished / rate / int(length/time.Second)
@@ -69,26 +70,26 @@ func TestOneReadersHellosMoveNoGuard(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newMesh(t, 16, c.seed)
-			owner, reader := m.routers[0], m.routers[8]
-			owner.adjust = func(c *node.Config) { c.Hiding = node.Policy{DoorShare: 1e-9, MinDoors: -1} }
-			owner.delay, owner.byteTime = 30*time.Millisecond, 8*time.Millisecond/256
-			m.start().run(20 * time.Second)
-			record, guard := reader.record(owner.claim(2)), owner.node.Guards()[0]
+			m := nodemesh.New(t, 16, c.seed)
+			owner, reader := m.Routers[0], m.Routers[8]
+			owner.Adjust = func(c *node.Config) { c.Hiding = node.Policy{DoorShare: 1e-9, MinDoors: -1} }
+			owner.Delay, owner.ByteTime = 30*time.Millisecond, 8*time.Millisecond/256
+			m.Start().Run(20 * time.Second)
+			record, guard := reader.Record(owner.Claim(2)), owner.Node.Guards()[0]
 			call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(&record.Claim), Turn: 2}}
 			call.Heralds[0] = record.Beacon.Heralds()[0]
-			for i, from := 0, m.loop.Now(); m.loop.Now() < from+time.Minute; i++ {
-				nonce := m.secret()
-				end := reader.node.DoorSets().Entries.Usable()[0].Call(call, append(make([]byte, size), nonce[:]...))
-				reader.flush()
+			for i, from := 0, m.Loop.Now(); m.Loop.Now() < from+time.Minute; i++ {
+				nonce := m.Secret()
+				end := reader.Node.DoorSets().Entries.Usable()[0].Call(call, append(make([]byte, size), nonce[:]...))
+				reader.Flush()
 				if i >= c.burst {
-					m.run(size * owner.byteTime / 3)
+					m.Run(size * owner.ByteTime / 3)
 				}
 				if c.leaves {
 					end.Close()
 				}
-				if owner.node.Guards()[0] != guard {
-					t.Fatalf("the guard is left after %v", m.loop.Now()-from)
+				if owner.Node.Guards()[0] != guard {
+					t.Fatalf("the guard is left after %v", m.Loop.Now()-from)
 				}
 			}
 		})

@@ -11,32 +11,33 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAPageOfDeadSitesShowsNoSecondEntry(t *testing.T) {
 	t.Parallel()
 	guests := map[leg.ID]bool{} // a reader has another name at each entry
-	m := learning(t, 24, 1, func(_ *router, f door.Fact) {
+	m := learning(t, 24, 1, func(_ *nodemesh.Router, f door.Fact) {
 		if f.Kind == door.EntryVisit && f.Role == leg.Entry {
 			guests[f.Guest] = true
 		}
-	}).start()
-	author, readers := m.routers[0], m.routers[10:14]
-	live := author.claim(2)
-	m.run(5 * time.Second)
+	}).Start()
+	author, readers := m.Routers[0], m.Routers[10:14]
+	live := author.Claim(2)
+	m.Run(5 * time.Second)
 	clear(guests) // all routers have asked their witnesses
 	for range 10 {
-		dead := author.claim(2)
-		author.node.Release(m.loop.Now(), dead)
-		author.flush()
-		m.run(time.Second)
+		dead := author.Claim(2)
+		author.Node.Release(m.Loop.Now(), dead)
+		author.Flush()
+		m.Run(time.Second)
 		for _, reader := range readers {
-			reader.fetch(dead, 1)
+			reader.Fetch(dead, 1)
 		}
 	}
-	m.run(30 * time.Second)
+	m.Run(30 * time.Second)
 	for _, reader := range readers {
-		reader.fetch(live, 1).from(author, promised)
+		reader.Fetch(live, 1).From(author, promised)
 	}
 	if len(guests) != len(readers) {
 		t.Errorf("%d readers used %d entries", len(readers), len(guests))
@@ -47,58 +48,58 @@ func TestAPageOfDeadSitesShowsNoSecondEntry(t *testing.T) {
 func TestASilentSiteAndDoorsThatSwallowControlsMoveNoEntry(t *testing.T) {
 	t.Parallel()
 	swallowing := map[claim.Address]bool{}
-	m := watched(t, func(_ *router, f *flow.Frame) bool { return f.Kind == flow.KindOpen && swallowing[f.Address] })
-	author, readers := m.routers[0], m.routers[10:14]
-	dead := author.claim(2)
-	author.node.Release(m.loop.Now(), dead)
-	author.flush()
+	m := watched(t, func(_ *nodemesh.Router, f *flow.Frame) bool { return f.Kind == flow.KindOpen && swallowing[f.Address] })
+	author, readers := m.Routers[0], m.Routers[10:14]
+	dead := author.Claim(2)
+	author.Node.Release(m.Loop.Now(), dead)
+	author.Flush()
 	var entries []claim.Address
 	for _, reader := range readers {
-		entries = append(entries, reader.node.Entries()[0])
+		entries = append(entries, reader.Node.Entries()[0])
 	}
-	for _, r := range m.routers {
-		if door := r.node.Door().Address(); len(swallowing) < len(m.routers)/4 && !slices.Contains(entries, door) {
+	for _, r := range m.Routers {
+		if door := r.Node.Door().Address(); len(swallowing) < len(m.Routers)/4 && !slices.Contains(entries, door) {
 			swallowing[door] = true
 		}
 	}
 	for second := range 180 {
 		for i, reader := range readers {
 			if second%20 == 0 {
-				reader.fetch(dead, 1)
+				reader.Fetch(dead, 1)
 			}
-			if reader.node.Entries()[0] != entries[i] {
-				t.Fatalf("after %d s, router %d has another entry", second, reader.number)
+			if reader.Node.Entries()[0] != entries[i] {
+				t.Fatalf("after %d s, router %d has another entry", second, reader.Number)
 			}
 		}
-		m.run(time.Second)
+		m.Run(time.Second)
 	}
 }
 
 func TestAReaderGetsPastAnEntryThatPassesControlsAndDropsItsHellos(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 24, 1)
-	var entry *router
+	m := nodemesh.New(t, 24, 1)
+	var entry *nodemesh.Router
 	var wanted leg.Name
 	swallowed := map[[2]int]bool{} // by the entry's friend and its label
-	for _, r := range m.routers {
-		r.adjust = func(c *node.Config) {
+	for _, r := range m.Routers {
+		r.Adjust = func(c *node.Config) {
 			c.Hiding.Learn = func(_ time.Duration, f door.Fact) {
 				if r == entry && f.Kind == door.EntryVisit && f.Name == wanted {
-					swallowed[[2]int{r.friends[f.Friend], int(f.Label)}] = true
+					swallowed[[2]int{r.Friends[f.Friend], int(f.Label)}] = true
 				}
 			}
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 				return sieve{h, func(p tunnel.PeerID, f *flow.Frame) bool {
-					return m.routers[r.friends[p]] == entry && swallowed[[2]int{r.number, int(f.Label)}]
+					return m.Routers[r.Friends[p]] == entry && swallowed[[2]int{r.Number, int(f.Label)}]
 				}}
 			}
 		}
 	}
-	owner, reader := m.start().routers[0], m.routers[11]
-	block := owner.claim(2)
-	reader.fetch(block, 1).from(owner, promised)
-	entry, wanted = m.doorOwner(reader.node.Entries()[0]), leg.OpenName(&owner.held[0].Claim)
-	reader.fetch(block, 1)
-	m.run(2 * time.Minute)
-	reader.fetch(block, 1).from(owner, promised)
+	owner, reader := m.Start().Routers[0], m.Routers[11]
+	block := owner.Claim(2)
+	reader.Fetch(block, 1).From(owner, promised)
+	entry, wanted = m.DoorOwner(reader.Node.Entries()[0]), leg.OpenName(&owner.Held[0].Claim)
+	reader.Fetch(block, 1)
+	m.Run(2 * time.Minute)
+	reader.Fetch(block, 1).From(owner, promised)
 }

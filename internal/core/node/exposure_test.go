@@ -12,47 +12,38 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAnOwnersDownloadOfItsNewBlockIsNoFasterThanItsLine(t *testing.T) {
 	const kib, pieces = 1 << 10, 16
-	m := newMesh(t, 24, 1).start()
-	owner := m.routers[0]
-	block := owner.claim(2)
-	var all []*fetch
+	m := nodemesh.New(t, 24, 1).Start()
+	owner := m.Routers[0]
+	block := owner.Claim(2)
+	var all []*nodemesh.Fetch
 	for range pieces {
-		all = append(all, owner.fetch(block, kib))
+		all = append(all, owner.Fetch(block, kib))
 	}
 	var took time.Duration
 	for _, f := range all {
-		took = max(took, f.from(owner, time.Minute))
+		took = max(took, f.From(owner, time.Minute))
 	}
-	if least := pieces * kib << 10 * byteTime; took < least || took > 3*least {
+	if least := pieces * kib << 10 * nodemesh.ByteTime; took < least || took > 3*least {
 		t.Errorf("it took %v, and the line needs %v", took, least)
 	}
 }
 
-func TestPicturesMoveNoEntryOrGuardWhateverTheDraws(t *testing.T) {
-	t.Parallel()
-	// The owner's line has just become slow. Few cases fail, and other draws make them other ones.
-	var breach error
-	for seed := uint64(5); seed < 13 && breach == nil; seed++ {
-		breach = fillNarrowLineWith(t, 96, seed, 0, narrowLines[1])
-	}
-	knownbug.Unsteady(t, "pages-move-a-slow-entry-or-guard", breach)
-}
-
 func TestNoSecondFriendCarriesASitesAnswers(t *testing.T) {
-	m := newMesh(t, 24, 1).start()
-	owner, reader := m.routers[0], m.routers[12]
-	block := owner.claim(2)
-	reader.fetch(block, 500).from(owner, promised)
-	first := owner.busiest()
-	m.routers[first].kill()
-	reader.fetch(block, 1000).from(owner, 2*promised)
+	m := nodemesh.New(t, 24, 1).Start()
+	owner, reader := m.Routers[0], m.Routers[12]
+	block := owner.Claim(2)
+	reader.Fetch(block, 500).From(owner, promised)
+	first := owner.Busiest()
+	m.Routers[first].Kill()
+	reader.Fetch(block, 1000).From(owner, 2*promised)
 	var breach error
-	for id, friend := range owner.friends {
-		if friend != first && owner.node.Tunnels().Info(m.loop.Now(), tunnel.PeerID(id)).SentBytes > 1000<<10 {
+	for id, friend := range owner.Friends {
+		if friend != first && owner.Node.Tunnels().Info(m.Loop.Now(), tunnel.PeerID(id)).SentBytes > 1000<<10 {
 			breach = fmt.Errorf("after friend %d, friend %d saw the site's answers leave its owner", first, friend)
 		}
 	}
@@ -61,16 +52,16 @@ func TestNoSecondFriendCarriesASitesAnswers(t *testing.T) {
 
 func TestAGuardCannotTellWhichBlocksShareAnOwner(t *testing.T) {
 	guests := map[leg.ID]map[string]bool{}
-	m := learning(t, 24, 1, func(_ *router, f door.Fact) {
+	m := learning(t, 24, 1, func(_ *nodemesh.Router, f door.Fact) {
 		if f.Kind == door.Guarded && f.Block != (claim.Address{}) {
 			if guests[f.Guest] == nil {
 				guests[f.Guest] = map[string]bool{}
 			}
 			guests[f.Guest][f.Block.Host()] = true
 		}
-	}).start()
-	m.routers[0].claim(2)
-	m.routers[0].claim(2)
+	}).Start()
+	m.Routers[0].Claim(2)
+	m.Routers[0].Claim(2)
 	var breach error
 	for _, blocks := range guests {
 		if len(blocks) > 1 {
@@ -82,13 +73,13 @@ func TestAGuardCannotTellWhichBlocksShareAnOwner(t *testing.T) {
 
 func TestAnIslandDoesNotLearnThatAnOwnerIsInIt(t *testing.T) {
 	const island = 8
-	m := newMesh(t, 30, 9).start()
-	inside, outside := m.routers[3].claim(2), m.routers[20].claim(2)
-	m.split(island, true)
-	fetches := []*fetch{m.routers[5].fetch(inside, 1), m.routers[5].fetch(outside, 1)}
-	m.run(promised)
+	m := nodemesh.New(t, 30, 9).Start()
+	inside, outside := m.Routers[3].Claim(2), m.Routers[20].Claim(2)
+	m.Split(island, true)
+	fetches := []*nodemesh.Fetch{m.Routers[5].Fetch(inside, 1), m.Routers[5].Fetch(outside, 1)}
+	m.Run(promised)
 	var breach error
-	if slices.IndexFunc(fetches, func(f *fetch) bool { return f.body.Len() == 0 }) == 1 {
+	if slices.IndexFunc(fetches, func(f *nodemesh.Fetch) bool { return f.Body.Len() == 0 }) == 1 {
 		breach = fmt.Errorf("only one of two sites answers, so its owner is one of %d routers", island)
 	}
 	knownbug.Expect(t, "island-shows-its-owners", breach)

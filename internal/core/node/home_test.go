@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAnOwnerReachesTheOtherHolderOfANewBlock(t *testing.T) {
@@ -17,33 +18,33 @@ func TestAnOwnerReachesTheOtherHolderOfANewBlock(t *testing.T) {
 		"closed":  func(c *node.Config) { c.Published = func(claim.Address, session.Service) bool { return false } },
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newMesh(t, 20, 1)
-			first, second := m.routers[0], m.routers[10]
-			first.adjust = turnAway
-			m.start()
-			holding := m.holding(m.secret(), 1, 2)
+			m := nodemesh.New(t, 20, 1)
+			first, second := m.Routers[0], m.Routers[10]
+			first.Adjust = turnAway
+			m.Start()
+			holding := m.Holding(m.Secret(), 1, 2)
 			holding.Shared = name != "sent on"
-			block := first.hold(holding)
-			m.run(10 * time.Second)
-			second.hold(holding)
-			m.run(10 * time.Second)
+			block := first.Hold(holding)
+			m.Run(10 * time.Second)
+			second.Hold(holding)
+			m.Run(10 * time.Second)
 			for range 8 {
-				first.fetch(block, 1).from(second, 10*time.Second)
+				first.Fetch(block, 1).From(second, 10*time.Second)
 			}
 		})
 	}
 }
 
 func TestARefusedVisitToANewBlockWithOneHolderStaysInItsRouter(t *testing.T) {
-	m := newMesh(t, 20, 1)
-	owner := m.routers[0]
-	owner.adjust = func(c *node.Config) {
+	m := nodemesh.New(t, 20, 1)
+	owner := m.Routers[0]
+	owner.Adjust = func(c *node.Config) {
 		c.Accept, c.Hiding.Learn = (*session.Stream).Refuse, func(_ time.Duration, fact door.Fact) {
 			if fact.Kind == door.OwnVisit {
 				t.Error("a hello has left")
 			}
 		}
 	}
-	m.start()
-	m.must("the visit is refused", 10*time.Second, owner.fetch(owner.claim(2), 1).done)
+	m.Start()
+	m.Must("the visit is refused", 10*time.Second, owner.Fetch(owner.Claim(2), 1).Done)
 }

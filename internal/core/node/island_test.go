@@ -4,61 +4,63 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestANewMemberWhoseFriendsAreCutOffNamesNoHeralds(t *testing.T) {
 	t.Parallel()
 	const island = 8
-	m := newMesh(t, 30, 9)
+	m := nodemesh.New(t, 30, 9)
 	// The owner's only friends are 1, which is new too, and 2.
-	owner, other := m.routers[0], m.routers[1]
-	for _, r := range m.routers[2:] {
-		if r.number != 2 {
-			r.friends = slices.DeleteFunc(r.friends, func(f int) bool { return f == 0 })
+	owner, other := m.Routers[0], m.Routers[1]
+	for _, r := range m.Routers[2:] {
+		if r.Number != 2 {
+			r.Friends = slices.DeleteFunc(r.Friends, func(f int) bool { return f == 0 })
 		} else {
-			r.friends = append(r.friends, 0)
+			r.Friends = append(r.Friends, 0)
 		}
-		if r.number >= island {
-			r.friends = slices.DeleteFunc(r.friends, func(f int) bool { return f == 1 })
+		if r.Number >= island {
+			r.Friends = slices.DeleteFunc(r.Friends, func(f int) bool { return f == 1 })
 		}
-		r.start()
+		r.Start()
 	}
-	owner.friends, other.friends = []int{1, 2}, []int{0, 2, 4}
-	m.run(10 * time.Second)
-	m.split(island, true)
-	m.run(time.Minute)
-	owner.start()
-	other.start()
-	m.run(10 * time.Second)
-	block := owner.claim(2)
-	m.routers[5].fetch(block, 1).from(owner, promised)
-	if m.run(80 * time.Minute); len(owner.node.Block(block).Heralds) > 0 {
-		t.Fatalf("in the island it names %v", owner.node.Block(block).Heralds)
+	owner.Friends, other.Friends = []int{1, 2}, []int{0, 2, 4}
+	m.Run(10 * time.Second)
+	m.Split(island, true)
+	m.Run(time.Minute)
+	owner.Start()
+	other.Start()
+	m.Run(10 * time.Second)
+	block := owner.Claim(2)
+	m.Routers[5].Fetch(block, 1).From(owner, promised)
+	if m.Run(80 * time.Minute); len(owner.Node.Block(block).Heralds) > 0 {
+		t.Fatalf("in the island it names %v", owner.Node.Block(block).Heralds)
 	}
-	m.split(island, false)
-	m.routers[20].fetch(block, 1).from(owner, promised)
-	m.must("it names heralds", 70*time.Minute, func() bool { return len(owner.node.Block(block).Heralds) > 0 })
+	m.Split(island, false)
+	m.Routers[20].Fetch(block, 1).From(owner, promised)
+	m.Must("it names heralds", 70*time.Minute, func() bool { return len(owner.Node.Block(block).Heralds) > 0 })
 }
 
 func TestADarkBlockStopsItsDownloadsInAnIslandAndResumesAfter(t *testing.T) {
 	t.Parallel()
 	const island = 14
-	m := newMesh(t, 30, 9).start()
-	inside := func(r *router) bool {
-		return m.doorOwner(r.node.Guards()[0]).number < island && m.doorOwner(r.node.Entries()[0]).number < island
+	m := nodemesh.New(t, 30, 9).Start()
+	inside := func(r *nodemesh.Router) bool {
+		return m.DoorOwner(r.Node.Guards()[0]).Number < island && m.DoorOwner(r.Node.Entries()[0]).Number < island
 	}
-	ends := slices.DeleteFunc(slices.Clone(m.routers[:island]), func(r *router) bool { return !inside(r) })
+	ends := slices.DeleteFunc(slices.Clone(m.Routers[:island]), func(r *nodemesh.Router) bool { return !inside(r) })
 	owner, reader := ends[0], ends[1]
-	holding := m.holding(m.secret(), 1, 2)
+	holding := m.Holding(m.Secret(), 1, 2)
 	holding.StayDark = true
-	download := reader.fetch(owner.hold(holding), 30<<10)
-	m.must("the download begins", promised, func() bool { return download.body.Len() > 0 })
-	m.split(island, true)
-	m.run(6 * time.Second)
-	before := download.body.Len()
-	if m.run(10 * time.Second); download.body.Len() > before || download.done() {
-		t.Errorf("in the island the download went from %d bytes to %d, with %v", before, download.body.Len(), download.err)
+	download := reader.Fetch(owner.Hold(holding), 30<<10)
+	m.Must("the download begins", promised, func() bool { return download.Body.Len() > 0 })
+	m.Split(island, true)
+	m.Run(6 * time.Second)
+	before := download.Body.Len()
+	if m.Run(10 * time.Second); download.Body.Len() > before || download.Done() {
+		t.Errorf("in the island the download went from %d bytes to %d, with %v", before, download.Body.Len(), download.Err)
 	}
-	m.split(island, false)
-	download.from(owner, 2*promised)
+	m.Split(island, false)
+	download.From(owner, 2*promised)
 }

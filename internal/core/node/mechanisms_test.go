@@ -10,19 +10,20 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAnOfflineSiteLeavesAReaderItsEntryWhenTheMeshTurnsSlow(t *testing.T) {
 	t.Parallel()
 	m := newSlowMesh(t)
-	m.routers[0].kill()
-	m.run(promised)
-	reader := m.routers[13]
-	entry := reader.node.Entries()[0]
+	m.Routers[0].Kill()
+	m.Run(promised)
+	reader := m.Routers[13]
+	entry := reader.Node.Entries()[0]
 	m.delay = time.Second
-	reader.fetch(m.blocks[0], 1)
-	if m.until(time.Minute, func() bool { return reader.node.Entries()[0] != entry }) || reader.node.Counts().Controls == 0 {
-		t.Errorf("the entry was passed over, or never tested: %+v", reader.node.Counts())
+	reader.Fetch(m.blocks[0], 1)
+	if m.Until(time.Minute, func() bool { return reader.Node.Entries()[0] != entry }) || reader.Node.Counts().Controls == 0 {
+		t.Errorf("the entry was passed over, or never tested: %+v", reader.Node.Counts())
 	}
 }
 
@@ -30,20 +31,20 @@ func TestAnOfflineSiteLeavesAReaderItsEntryWhenTheMeshTurnsSlow(t *testing.T) {
 func TestAnEntrySeldomSendsAHelloBackTheWayItCame(t *testing.T) {
 	t.Parallel()
 	returned := func(backtrack bool) (n int) {
-		m := newMesh(t, 24, 1)
-		var entry, came *router
+		m := nodemesh.New(t, 24, 1)
+		var entry, came *nodemesh.Router
 		var heralds []claim.Address
-		for _, r := range m.routers {
-			r.adjust = func(c *node.Config) {
+		for _, r := range m.Routers {
+			r.Adjust = func(c *node.Config) {
 				c.Hiding.Backtrack = backtrack
 				c.Hiding.Learn = func(_ time.Duration, d door.Fact) {
 					if d.Kind == door.EntryVisit && d.Friend >= 0 {
-						entry, came = r, m.routers[r.friends[d.Friend]]
+						entry, came = r, m.Routers[r.Friends[d.Friend]]
 					}
 				}
 				c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 					return sieve{h, func(p tunnel.PeerID, f *flow.Frame) bool {
-						if r == came && m.routers[r.friends[p]] == entry && f.Kind == flow.KindOpen && slices.Contains(heralds, f.Address) {
+						if r == came && m.Routers[r.Friends[p]] == entry && f.Kind == flow.KindOpen && slices.Contains(heralds, f.Address) {
 							n++
 						}
 						return false
@@ -51,11 +52,11 @@ func TestAnEntrySeldomSendsAHelloBackTheWayItCame(t *testing.T) {
 				}
 			}
 		}
-		owner := m.start().routers[0]
-		block := owner.claim(2)
-		heralds = owner.node.Block(block).Heralds
-		for _, reader := range m.routers[1:] {
-			reader.fetch(block, 1).from(owner, promised)
+		owner := m.Start().Routers[0]
+		block := owner.Claim(2)
+		heralds = owner.Node.Block(block).Heralds
+		for _, reader := range m.Routers[1:] {
+			reader.Fetch(block, 1).From(owner, promised)
 		}
 		return n
 	}
@@ -67,25 +68,25 @@ func TestAnEntrySeldomSendsAHelloBackTheWayItCame(t *testing.T) {
 func TestALegThatWentTheLongWayRoundACutComesBackAfterIt(t *testing.T) {
 	t.Parallel()
 	const size, herald = 24, 4
-	m, from := newMesh(t, size, 1), 0
-	for i, r := range m.routers {
-		r.friends, r.adjust = []int{(i + 1) % size, (i + size - 1) % size}, func(c *node.Config) {
+	m, from := nodemesh.New(t, size, 1), 0
+	for i, r := range m.Routers {
+		r.Friends, r.Adjust = []int{(i + 1) % size, (i + size - 1) % size}, func(c *node.Config) {
 			c.Hiding.ForceDoor = true
 			c.Hiding.Draw = func(claim.Address, []claim.Address) []claim.Address {
-				return []claim.Address{m.routers[herald].node.Door().Address()}
+				return []claim.Address{m.Routers[herald].Node.Door().Address()}
 			}
 			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {
 				if d.Kind == door.Heralded && i == herald {
-					from = r.friends[d.Friend]
+					from = r.Friends[d.Friend]
 				}
 			}
 		}
 	}
-	m.start().routers[0].claim(1)
-	m.cut[[2]int{1, 2}], m.cut[[2]int{2, 1}] = true, true
-	m.must("the leg goes the long way", promised, func() bool { return from == herald+1 })
-	clear(m.cut)
-	m.must("the leg is back", time.Minute, func() bool { return from == herald-1 })
+	m.Start().Routers[0].Claim(1)
+	m.Cut[[2]int{1, 2}], m.Cut[[2]int{2, 1}] = true, true
+	m.Must("the leg goes the long way", promised, func() bool { return from == herald+1 })
+	clear(m.Cut)
+	m.Must("the leg is back", time.Minute, func() bool { return from == herald-1 })
 }
 
 // The routers that luredMesh hangs from its ring of doors.
@@ -99,14 +100,14 @@ const (
 
 // luredMesh has a router whose best way to every door is a friend that swallows flows once told to.
 // Its honest friend has a narrow line, and a link to the ring or else only to the router beyond.
-func luredMesh(t *testing.T, honestGoesOnTo int, adjust func(m *mesh, number int, p *node.Policy)) (m *mesh, dropping *bool) {
-	m, dropping = newMesh(t, beyond+1, 1), new(bool)
+func luredMesh(t *testing.T, honestGoesOnTo int, adjust func(m *nodemesh.Mesh, number int, p *node.Policy)) (m *nodemesh.Mesh, dropping *bool) {
+	m, dropping = nodemesh.New(t, beyond+1, 1), new(bool)
 	links := [][2]int{{0, lurer}, {lurer, lured}, {lured, honest}, {honest, honestGoesOnTo}, {beyond, 0}}
-	for i, r := range m.routers {
+	for i, r := range m.Routers {
 		if i < luredRing {
 			links = append(links, [2]int{i, (i + 1) % luredRing})
 		}
-		r.friends, r.adjust = nil, func(c *node.Config) {
+		r.Friends, r.Adjust = nil, func(c *node.Config) {
 			c.Hiding = node.Policy{ForceDoor: 0 < i && i < luredRing, DoorShare: 1e-9, MinDoors: -1}
 			if adjust(m, i, &c.Hiding); i == honest {
 				c.UplinkKbit = 10_000
@@ -117,45 +118,45 @@ func luredMesh(t *testing.T, honestGoesOnTo int, adjust func(m *mesh, number int
 		}
 	}
 	for _, l := range links {
-		a, b := m.routers[l[0]], m.routers[l[1]]
-		a.friends, b.friends = append(a.friends, b.number), append(b.friends, a.number)
+		a, b := m.Routers[l[0]], m.Routers[l[1]]
+		a.Friends, b.Friends = append(a.Friends, b.Number), append(b.Friends, a.Number)
 	}
-	return m.start(), dropping
+	return m.Start(), dropping
 }
 
 func TestAReaderDrawsAnEntryBehindAFriendThatIsTheBestWayToNone(t *testing.T) {
 	t.Parallel()
-	m, dropping := luredMesh(t, 0, func(*mesh, int, *node.Policy) {})
-	owner := m.routers[3]
-	block := owner.claim(0)
+	m, dropping := luredMesh(t, 0, func(*nodemesh.Mesh, int, *node.Policy) {})
+	owner := m.Routers[3]
+	block := owner.Claim(0)
 	*dropping = true
-	m.routers[lured].fetch(block, 1).from(owner, promised)
+	m.Routers[lured].Fetch(block, 1).From(owner, promised)
 }
 
 func TestAnEntryWhoseOnlyFeasibleFriendSwallowsHellosTriesAnother(t *testing.T) {
 	t.Parallel()
-	m, dropping := luredMesh(t, beyond, func(_ *mesh, number int, p *node.Policy) { p.NoEntry = number == lured })
-	owner := m.routers[3]
-	block := owner.claim(0)
+	m, dropping := luredMesh(t, beyond, func(_ *nodemesh.Mesh, number int, p *node.Policy) { p.NoEntry = number == lured })
+	owner := m.Routers[3]
+	block := owner.Claim(0)
 	*dropping = true
-	m.routers[lured].fetch(block, 1).from(owner, promised)
+	m.Routers[lured].Fetch(block, 1).From(owner, promised)
 }
 
 func TestAGuardWhoseOnlyFeasibleFriendSwallowsItsLegsTriesAnother(t *testing.T) {
 	t.Parallel()
-	m, dropping := luredMesh(t, beyond, func(m *mesh, number int, p *node.Policy) {
+	m, dropping := luredMesh(t, beyond, func(m *nodemesh.Mesh, number int, p *node.Policy) {
 		switch number {
 		case lured:
 			p.ForceDoor = true
 		case honest:
-			p.FirstGuard, p.SelfTest = m.routers[lured].node.Door().Address(), -1
+			p.FirstGuard, p.SelfTest = m.Routers[lured].Node.Door().Address(), -1
 			p.Draw = func(claim.Address, []claim.Address) []claim.Address {
-				return []claim.Address{m.routers[3].node.Door().Address()}
+				return []claim.Address{m.Routers[3].Node.Door().Address()}
 			}
 		}
 	})
-	owner := m.routers[honest]
-	block := owner.claim(2)
+	owner := m.Routers[honest]
+	block := owner.Claim(2)
 	*dropping = true
-	m.routers[6].fetch(block, 1).from(owner, promised)
+	m.Routers[6].Fetch(block, 1).From(owner, promised)
 }

@@ -5,29 +5,30 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAPageOutlastsAShortOutageOfItsHolder(t *testing.T) {
 	t.Parallel()
 	outage := func(holders ...int) error {
-		m := newMesh(t, 24, 8)
-		var routers []*router
+		m := nodemesh.New(t, 24, 8)
+		var routers []*nodemesh.Router
 		for _, number := range holders {
-			routers = append(routers, m.routers[number])
+			routers = append(routers, m.Routers[number])
 		}
-		var serving *router
-		block := m.startWithHolders(func(r *router, s *session.Stream) { serving = r; r.serve(s) }, routers...)
-		page := m.routers[16].fetch(block, 300)
-		m.must("the holder is asked", promised, func() bool { return serving != nil })
-		m.run(40 * time.Millisecond)
-		own := serving.number
+		var serving *nodemesh.Router
+		block := m.StartWithHolders(func(r *nodemesh.Router, s *session.Stream) { serving = r; r.Serve(s) }, routers...)
+		page := m.Routers[16].Fetch(block, 300)
+		m.Must("the holder is asked", promised, func() bool { return serving != nil })
+		m.Run(40 * time.Millisecond)
+		own := serving.Number
 		for _, cut := range []bool{true, false} {
-			for other := range m.routers {
-				m.cut[[2]int{own, other}], m.cut[[2]int{other, own}] = cut, cut
+			for other := range m.Routers {
+				m.Cut[[2]int{own, other}], m.Cut[[2]int{other, own}] = cut, cut
 			}
-			m.run(5 * time.Second)
+			m.Run(5 * time.Second)
 		}
-		return page.late()
+		return page.Late()
 	}
 	if err := outage(0); err != nil {
 		t.Fatalf("with one holder: %v", err)
@@ -40,24 +41,24 @@ func TestAPageOutlastsAShortOutageOfItsHolder(t *testing.T) {
 func TestAReaderWhoseHolderDiesFindsTheOtherAndWaitsNineSecondsMore(t *testing.T) {
 	t.Parallel()
 	const kib = 300
-	m := newMesh(t, 24, 8)
-	first, second, reader := m.routers[0], m.routers[8], m.routers[16]
-	var serving *router
-	block := m.startWithHolders(func(r *router, s *session.Stream) { serving = r; r.serve(s) }, first, second)
-	page := reader.fetch(block, kib)
-	m.must("the holder is asked", promised, func() bool { return serving != nil })
-	m.run(40 * time.Millisecond)
+	m := nodemesh.New(t, 24, 8)
+	first, second, reader := m.Routers[0], m.Routers[8], m.Routers[16]
+	var serving *nodemesh.Router
+	block := m.StartWithHolders(func(r *nodemesh.Router, s *session.Stream) { serving = r; r.Serve(s) }, first, second)
+	page := reader.Fetch(block, kib)
+	m.Must("the holder is asked", promised, func() bool { return serving != nil })
+	m.Run(40 * time.Millisecond)
 	dead := serving
-	dead.kill()
-	m.must("the holder is missing", 4*time.Second, page.stream.Missing)
-	if page.body.Len() == 0 || page.done() {
-		t.Fatalf("the page was not in flight: %d bytes", page.body.Len())
+	dead.Kill()
+	m.Must("the holder is missing", 4*time.Second, page.Stream.Missing)
+	if page.Body.Len() == 0 || page.Done() {
+		t.Fatalf("the page was not in flight: %d bytes", page.Body.Len())
 	}
-	other := reader.node.DialAnother(m.loop.Now(), page.stream, page.stream)
+	other := reader.Node.DialAnother(m.Loop.Now(), page.Stream, page.Stream)
 	_, _ = other.Write([]byte{kib >> 8, kib & 0xff})
-	reader.read(other, kib).from(map[*router]*router{first: second, second: first}[dead], time.Second)
-	found := m.loop.Now()
-	if m.run(9 * time.Second); page.done() || page.stream.Patience(found, false) != found+9*time.Second {
-		t.Errorf("the page has %v, and would wait for %v", page.err, page.stream.Patience(found, false)-found)
+	reader.Read(other, kib).From(map[*nodemesh.Router]*nodemesh.Router{first: second, second: first}[dead], time.Second)
+	found := m.Loop.Now()
+	if m.Run(9 * time.Second); page.Done() || page.Stream.Patience(found, false) != found+9*time.Second {
+		t.Errorf("the page has %v, and would wait for %v", page.Err, page.Stream.Patience(found, false)-found)
 	}
 }

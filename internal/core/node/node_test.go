@@ -15,27 +15,28 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
-const promised = 30 * time.Second
+const promised = nodemesh.Promised
 
 func TestFetch(t *testing.T) {
 	for _, size := range []int{2, 24} {
 		for legs := range 3 {
 			t.Run(fmt.Sprintf("%d routers, %d legs", size, legs), func(t *testing.T) {
 				t.Parallel()
-				m := newMesh(t, size, 1)
-				owner := m.routers[0]
+				m := nodemesh.New(t, size, 1)
+				owner := m.Routers[0]
 				// A self-test under way would count as a stream left over.
-				owner.adjust = func(c *node.Config) { c.Hiding.SelfTest = -1 }
-				m.start()
-				block := owner.claim(legs)
-				t.Log(m.routers[size/2].fetch(block, 50).from(owner, promised), m.routers[size/2].fetch(block, 4096).from(owner, promised))
-				owner.fetch(block, 50).from(owner, promised)
-				m.run(5 * time.Second)
-				for _, r := range m.routers {
-					if status := r.node.Status(); status.Streams != 0 || status.QueuedBytes != 0 || status.Malformed != 0 {
-						t.Errorf("router %d is left with %+v", r.number, status)
+				owner.Adjust = func(c *node.Config) { c.Hiding.SelfTest = -1 }
+				m.Start()
+				block := owner.Claim(legs)
+				t.Log(m.Routers[size/2].Fetch(block, 50).From(owner, promised), m.Routers[size/2].Fetch(block, 4096).From(owner, promised))
+				owner.Fetch(block, 50).From(owner, promised)
+				m.Run(5 * time.Second)
+				for _, r := range m.Routers {
+					if status := r.Node.Status(); status.Streams != 0 || status.QueuedBytes != 0 || status.Malformed != 0 {
+						t.Errorf("router %d is left with %+v", r.Number, status)
 					}
 				}
 			})
@@ -44,11 +45,11 @@ func TestFetch(t *testing.T) {
 }
 
 func TestUnpublishedPortIsRefused(t *testing.T) {
-	m := newMesh(t, 6, 1).start()
-	block := m.routers[0].claim(2)
-	s := m.routers[3].node.Dial(m.loop.Now(), claim.Link{Block: block}, session.Service{Port: 22}, nil)
-	m.routers[3].flush()
-	m.must("an answer", promised, func() bool { return s.Err() != nil })
+	m := nodemesh.New(t, 6, 1).Start()
+	block := m.Routers[0].Claim(2)
+	s := m.Routers[3].Node.Dial(m.Loop.Now(), claim.Link{Block: block}, session.Service{Port: 22}, nil)
+	m.Routers[3].Flush()
+	m.Must("an answer", promised, func() bool { return s.Err() != nil })
 	if !errors.Is(s.Err(), session.ErrRefused) || s.Established() {
 		t.Fatal(s.Err(), s.Established())
 	}
@@ -62,203 +63,203 @@ func TestDownloadSurvivesTheDeathOfAnyOtherRouter(t *testing.T) {
 		}
 		t.Run(fmt.Sprint(victim), func(t *testing.T) {
 			t.Parallel()
-			m := newMesh(t, size, 2).start()
-			owner, reader := m.routers[0], m.routers[size/2]
-			block := owner.claim(2)
-			download := reader.fetch(block, 2048)
-			m.must("a start", promised, func() bool { return download.body.Len() > 100<<10 })
-			m.routers[victim].kill()
-			page := reader.fetch(block, 50)
-			t.Log(page.from(owner, promised), download.from(owner, promised))
-			if owner.requests != 2 {
-				t.Errorf("the service saw %d requests, not 2", owner.requests)
+			m := nodemesh.New(t, size, 2).Start()
+			owner, reader := m.Routers[0], m.Routers[size/2]
+			block := owner.Claim(2)
+			download := reader.Fetch(block, 2048)
+			m.Must("a start", promised, func() bool { return download.Body.Len() > 100<<10 })
+			m.Routers[victim].Kill()
+			page := reader.Fetch(block, 50)
+			t.Log(page.From(owner, promised), download.From(owner, promised))
+			if owner.Requests != 2 {
+				t.Errorf("the service saw %d requests, not 2", owner.Requests)
 			}
 		})
 	}
 }
 
 func TestBlockOutlivesAllItsHeraldsAndGuards(t *testing.T) {
-	m := newMesh(t, 24, 3).start()
-	owner := m.routers[0]
-	block := owner.claim(2)
-	var victims []*router
-	for _, door := range append(owner.node.Guards(), owner.node.Block(block).Heralds...) {
-		victims = append(victims, m.doorOwner(door))
+	m := nodemesh.New(t, 24, 3).Start()
+	owner := m.Routers[0]
+	block := owner.Claim(2)
+	var victims []*nodemesh.Router
+	for _, door := range append(owner.Node.Guards(), owner.Node.Block(block).Heralds...) {
+		victims = append(victims, m.DoorOwner(door))
 	}
 	for _, r := range victims {
 		if r != owner {
-			r.kill()
+			r.Kill()
 		}
 	}
-	reader := m.routers[12+slices.IndexFunc(m.routers[12:], func(r *router) bool { return r.node != nil })]
-	t.Log(reader.fetch(block, 50).from(owner, promised))
+	reader := m.Routers[12+slices.IndexFunc(m.Routers[12:], func(r *nodemesh.Router) bool { return r.Node != nil })]
+	t.Log(reader.Fetch(block, 50).From(owner, promised))
 }
 
-func beaconsOf(r *router, blocks []claim.Address) (beacons []claim.Beacon) {
+func beaconsOf(r *nodemesh.Router, blocks []claim.Address) (beacons []claim.Beacon) {
 	for _, block := range blocks {
-		beacons = append(beacons, r.record(block).Beacon)
+		beacons = append(beacons, r.Record(block).Beacon)
 	}
 	return beacons
 }
 
-func (m *mesh) heralded() (tethers int) {
-	for _, r := range m.routers {
-		if r.node != nil {
-			tethers += r.node.Status().Duties.Heralded
+func tethersAtHeralds(m *nodemesh.Mesh) (tethers int) {
+	for _, r := range m.Routers {
+		if r.Node != nil {
+			tethers += r.Node.Status().Duties.Heralded
 		}
 	}
 	return tethers
 }
 
 func TestOwnerLeavesAndReturnsWithoutNewBeacons(t *testing.T) {
-	m := newMesh(t, 16, 4).start()
-	owner, reader := m.routers[0], m.routers[8]
+	m := nodemesh.New(t, 16, 4).Start()
+	owner, reader := m.Routers[0], m.Routers[8]
 	var blocks []claim.Address
 	for range 10 {
-		blocks = append(blocks, owner.claim(2))
+		blocks = append(blocks, owner.Claim(2))
 	}
-	beacons, guards, heralded := beaconsOf(reader, blocks), owner.node.Guards(), m.heralded()-owner.node.Status().Duties.Heralded
-	owner.kill()
-	m.run(time.Minute)
-	if tethers := m.heralded(); tethers != heralded {
+	beacons, guards, heralded := beaconsOf(reader, blocks), owner.Node.Guards(), tethersAtHeralds(m)-owner.Node.Status().Duties.Heralded
+	owner.Kill()
+	m.Run(time.Minute)
+	if tethers := tethersAtHeralds(m); tethers != heralded {
 		t.Fatalf("%d of %d tethers are at their heralds while their owner is away", tethers, heralded)
 	}
-	owner.start()
+	owner.Start()
 	for _, block := range blocks {
-		reader.fetch(block, 50).from(owner, promised)
+		reader.Fetch(block, 50).From(owner, promised)
 	}
-	m.run(time.Minute)
-	if !slices.Equal(beacons, beaconsOf(reader, blocks)) || !slices.Equal(guards, owner.node.Guards()) {
+	m.Run(time.Minute)
+	if !slices.Equal(beacons, beaconsOf(reader, blocks)) || !slices.Equal(guards, owner.Node.Guards()) {
 		t.Error("the owner's return changed its beacons or guards")
 	}
 }
 
 func TestEveryRouterRestarts(t *testing.T) {
-	m := newMesh(t, 12, 5).start()
-	owner, reader := m.routers[0], m.routers[6]
-	block := owner.claim(2)
-	m.run(2 * time.Second)
-	for _, r := range m.routers {
-		r.kill()
+	m := nodemesh.New(t, 12, 5).Start()
+	owner, reader := m.Routers[0], m.Routers[6]
+	block := owner.Claim(2)
+	m.Run(2 * time.Second)
+	for _, r := range m.Routers {
+		r.Kill()
 	}
-	for _, r := range m.routers {
-		r.start()
+	for _, r := range m.Routers {
+		r.Start()
 	}
-	t.Log(reader.fetch(block, 50).from(owner, promised))
+	t.Log(reader.Fetch(block, 50).From(owner, promised))
 }
 
 func TestOutdatedHolderWithAnOldDiskGetsNothing(t *testing.T) {
 	for legs := range 3 {
-		m := newMesh(t, 12, 6).start()
-		old, current := m.routers[0], m.routers[4]
-		key := claim.BlockKey(m.secret())
-		block := old.hold(m.holding(key, 1, legs))
-		old.kill()
-		m.run(5 * time.Second)
-		current.hold(m.holding(key, 2, legs))
-		old.start()
-		for _, r := range m.routers {
-			r.fetch(block, 1).from(current, promised)
+		m := nodemesh.New(t, 12, 6).Start()
+		old, current := m.Routers[0], m.Routers[4]
+		key := claim.BlockKey(m.Secret())
+		block := old.Hold(m.Holding(key, 1, legs))
+		old.Kill()
+		m.Run(5 * time.Second)
+		current.Hold(m.Holding(key, 2, legs))
+		old.Start()
+		for _, r := range m.Routers {
+			r.Fetch(block, 1).From(current, promised)
 		}
-		if old.requests != 0 || !old.node.Block(block).Superseded {
-			t.Errorf("%d legs: the old holder served %d requests, and is %+v", legs, old.requests, old.node.Block(block))
+		if old.Requests != 0 || !old.Node.Block(block).Superseded {
+			t.Errorf("%d legs: the old holder served %d requests, and is %+v", legs, old.Requests, old.Node.Block(block))
 		}
 	}
 }
 
 func TestNewerClaimEndsOpenStreams(t *testing.T) {
-	m := newMesh(t, 12, 7).start()
-	key := claim.BlockKey(m.secret())
-	block := m.routers[0].hold(m.holding(key, 1, 2))
-	download := m.routers[6].fetch(block, 30_000)
-	m.run(time.Second)
-	m.routers[3].hold(m.holding(key, 2, 2))
-	had := download.body.Len()
-	if m.must("the download ends", time.Second, download.done); download.body.Len() != had {
-		t.Errorf("%d more bytes came", download.body.Len()-had)
+	m := nodemesh.New(t, 12, 7).Start()
+	key := claim.BlockKey(m.Secret())
+	block := m.Routers[0].Hold(m.Holding(key, 1, 2))
+	download := m.Routers[6].Fetch(block, 30_000)
+	m.Run(time.Second)
+	m.Routers[3].Hold(m.Holding(key, 2, 2))
+	had := download.Body.Len()
+	if m.Must("the download ends", time.Second, download.Done); download.Body.Len() != had {
+		t.Errorf("%d more bytes came", download.Body.Len()-had)
 	}
-	if !errors.Is(download.err, session.ErrReplaced) && !errors.Is(download.err, session.ErrReset) {
-		t.Fatal(download.err)
+	if !errors.Is(download.Err, session.ErrReplaced) && !errors.Is(download.Err, session.ErrReset) {
+		t.Fatal(download.Err)
 	}
 }
 
 func TestSecondHolderTakesOver(t *testing.T) {
-	m := newMesh(t, 16, 8).start()
-	first, second, reader := m.routers[0], m.routers[5], m.routers[10]
-	holding := m.holding(m.secret(), 1, 2)
-	block := first.hold(holding)
-	second.hold(holding)
+	m := nodemesh.New(t, 16, 8).Start()
+	first, second, reader := m.Routers[0], m.Routers[5], m.Routers[10]
+	holding := m.Holding(m.Secret(), 1, 2)
+	block := first.Hold(holding)
+	second.Hold(holding)
 	for range 20 {
-		reader.m.must("the fetch ends", promised, reader.fetch(block, 50).done)
+		reader.Mesh.Must("the fetch ends", promised, reader.Fetch(block, 50).Done)
 	}
-	if first.requests+second.requests != 20 || min(first.requests, second.requests) < 4 {
-		t.Errorf("the holders served %d and %d of 20 requests", first.requests, second.requests)
+	if first.Requests+second.Requests != 20 || min(first.Requests, second.Requests) < 4 {
+		t.Errorf("the holders served %d and %d of 20 requests", first.Requests, second.Requests)
 	}
-	first.kill()
-	t.Log(reader.fetch(block, 50).from(second, promised), reader.fetch(block, 50).from(second, promised))
+	first.Kill()
+	t.Log(reader.Fetch(block, 50).From(second, promised), reader.Fetch(block, 50).From(second, promised))
 }
 
 func TestIslandIsServedUnlessTheBlockStaysDark(t *testing.T) {
 	const island = 5
-	m := newMesh(t, 30, 9).start()
-	owner := m.routers[2]
-	outside := func(door claim.Address) bool { return m.doorOwner(door).number >= island }
+	m := nodemesh.New(t, 30, 9).Start()
+	owner := m.Routers[2]
+	outside := func(door claim.Address) bool { return m.DoorOwner(door).Number >= island }
 	hold := func(dark bool) claim.Address {
 		for {
-			holding := m.holding(m.secret(), 1, 2)
+			holding := m.Holding(m.Secret(), 1, 2)
 			holding.StayDark = dark
-			block := owner.hold(holding)
-			if !slices.ContainsFunc(owner.node.Block(block).Heralds, func(door claim.Address) bool { return !outside(door) }) {
+			block := owner.Hold(holding)
+			if !slices.ContainsFunc(owner.Node.Block(block).Heralds, func(door claim.Address) bool { return !outside(door) }) {
 				return block
 			}
 		}
 	}
 	open, dark := hold(false), hold(true)
 	beacons := beaconsOf(owner, []claim.Address{open, dark})
-	m.split(island, true)
-	t.Log(m.routers[0].fetch(open, 50).from(owner, promised))
-	unanswered := m.routers[0].fetch(dark, 1)
-	if m.run(promised); unanswered.body.Len() > 0 {
+	m.Split(island, true)
+	t.Log(m.Routers[0].Fetch(open, 50).From(owner, promised))
+	unanswered := m.Routers[0].Fetch(dark, 1)
+	if m.Run(promised); unanswered.Body.Len() > 0 {
 		t.Error("the dark block was served in the island")
 	}
-	if m.run(90 * time.Minute); !slices.Equal(beacons, beaconsOf(owner, []claim.Address{open, dark})) {
+	if m.Run(90 * time.Minute); !slices.Equal(beacons, beaconsOf(owner, []claim.Address{open, dark})) {
 		t.Error("a block drew heralds in the island")
 	}
-	m.split(island, false)
-	t.Log(m.routers[20].fetch(open, 50).from(owner, promised), m.routers[20].fetch(dark, 50).from(owner, promised))
+	m.Split(island, false)
+	t.Log(m.Routers[20].Fetch(open, 50).From(owner, promised), m.Routers[20].Fetch(dark, 50).From(owner, promised))
 }
 
 func TestGivenUpBlockLosesItsTethers(t *testing.T) {
 	for legs := range 3 {
-		m := newMesh(t, 12, 10).start()
-		block := m.routers[0].claim(legs)
-		m.routers[0].node.Release(m.loop.Now(), block)
-		m.routers[0].flush()
-		m.must("no tether", promised, func() bool { return m.heralded() == 0 })
+		m := nodemesh.New(t, 12, 10).Start()
+		block := m.Routers[0].Claim(legs)
+		m.Routers[0].Node.Release(m.Loop.Now(), block)
+		m.Routers[0].Flush()
+		m.Must("no tether", promised, func() bool { return tethersAtHeralds(m) == 0 })
 	}
 }
 
 func TestEmptyDisksCatchUp(t *testing.T) {
-	m := newMesh(t, 12, 11).start()
-	owner := m.routers[0]
-	block := owner.claim(2)
-	for _, r := range m.routers {
-		r.kill()
-		r.archive, r.state = directory.NewMemoryStore(), nil
-		r.start()
-		m.routers[6].fetch(block, 50).from(owner, promised)
-		m.run(3 * time.Second)
+	m := nodemesh.New(t, 12, 11).Start()
+	owner := m.Routers[0]
+	block := owner.Claim(2)
+	for _, r := range m.Routers {
+		r.Kill()
+		r.Archive, r.State = directory.NewMemoryStore(), nil
+		r.Start()
+		m.Routers[6].Fetch(block, 50).From(owner, promised)
+		m.Run(3 * time.Second)
 	}
 }
 
 func TestAWrongClockCostsNothing(t *testing.T) {
-	m := newMesh(t, 12, 12).start()
-	owner, reader := m.routers[0], m.routers[6]
-	block := owner.claim(2)
-	m.run(promised) // a holder takes no early data just after its start
-	right := reader.fetch(block, 1).from(owner, promised)
-	reader.skew = -3600
-	if wrong := reader.fetch(block, 1).from(owner, promised); wrong > right*11/10 {
+	m := nodemesh.New(t, 12, 12).Start()
+	owner, reader := m.Routers[0], m.Routers[6]
+	block := owner.Claim(2)
+	m.Run(promised) // a holder takes no early data just after its start
+	right := reader.Fetch(block, 1).From(owner, promised)
+	reader.Skew = -3600
+	if wrong := reader.Fetch(block, 1).From(owner, promised); wrong > right*11/10 {
 		t.Errorf("%v with the right clock, %v with a wrong one", right, wrong)
 	}
 }
@@ -275,74 +276,74 @@ func FuzzSplitPayload(f *testing.F) {
 }
 
 func TestSelfTestsWaitForAFailingReaderAndLeaveNothingBehind(t *testing.T) {
-	m := newMesh(t, 24, 1).start()
-	owner, reader := m.routers[0], m.routers[12]
-	holding, admitted := m.holding(m.secret(), 1, 2), true
+	m := nodemesh.New(t, 24, 1).Start()
+	owner, reader := m.Routers[0], m.Routers[12]
+	holding, admitted := m.Holding(m.Secret(), 1, 2), true
 	holding.Admits = func(claim.Link) bool { return admitted }
-	block := owner.hold(holding)
-	reader.fetch(block, 50).from(owner, promised)
+	block := owner.Hold(holding)
+	reader.Fetch(block, 50).From(owner, promised)
 	idle := func() bool {
-		return !slices.ContainsFunc(m.routers, func(r *router) bool {
-			status := r.node.Status()
+		return !slices.ContainsFunc(m.Routers, func(r *nodemesh.Router) bool {
+			status := r.Node.Status()
 			return status.Streams != 0 || status.QueuedBytes != 0 || status.Malformed != 0
 		})
 	}
-	underTest := func() bool { return owner.node.Status().Streams > 0 }
-	m.must("an idle mesh", 5*time.Second, idle)
-	if m.until(10*time.Minute, underTest) {
+	underTest := func() bool { return owner.Node.Status().Streams > 0 }
+	m.Must("an idle mesh", 5*time.Second, idle)
+	if m.Until(10*time.Minute, underTest) {
 		t.Error("the owner tested a block that nobody fails to reach")
 	}
 	admitted = false
-	failing := reader.node.Dial(m.loop.Now(), claim.Link{Block: block}, web, nil)
-	reader.flush()
-	m.run(20 * time.Second)
+	failing := reader.Node.Dial(m.Loop.Now(), claim.Link{Block: block}, nodemesh.Web, nil)
+	reader.Flush()
+	m.Run(20 * time.Second)
 	failing.Abort()
-	reader.flush()
+	reader.Flush()
 	for range 3 {
-		m.must("a self-test", 10*time.Minute, underTest)
-		m.must("an idle mesh", 5*time.Second, idle)
+		m.Must("a self-test", 10*time.Minute, underTest)
+		m.Must("an idle mesh", 5*time.Second, idle)
 	}
 }
 
 func TestAGuardThatKeepsCuttingItsLegIsLeft(t *testing.T) {
-	m := newMesh(t, 16, 13).start()
-	owner := m.routers[0]
-	block, first := owner.claim(2), owner.node.Guards()[0]
-	guard := m.doorOwner(first)
+	m := nodemesh.New(t, 16, 13).Start()
+	owner := m.Routers[0]
+	block, first := owner.Claim(2), owner.Node.Guards()[0]
+	guard := m.DoorOwner(first)
 	for range promised / (500 * time.Millisecond) {
-		guard.node.SetTransit(m.loop.Now(), false) // breaks its flows, and no route
-		guard.node.SetTransit(m.loop.Now(), true)
-		guard.flush()
-		m.run(500 * time.Millisecond)
+		guard.Node.SetTransit(m.Loop.Now(), false) // breaks its flows, and no route
+		guard.Node.SetTransit(m.Loop.Now(), true)
+		guard.Flush()
+		m.Run(500 * time.Millisecond)
 	}
-	if owner.node.Guards()[0] == first {
+	if owner.Node.Guards()[0] == first {
 		t.Error("the owner still relies on that guard")
 	}
-	m.routers[8].fetch(block, 50).from(owner, promised)
+	m.Routers[8].Fetch(block, 50).From(owner, promised)
 }
 
 func TestBlinkingDoorsCannotKeepAnOwnerFromDrawing(t *testing.T) {
-	m := newMesh(t, 8, 14).start()
-	owner, minter := m.routers[0], m.routers[4]
-	door, _ := claim.NewDoor(network, m.secret())
+	m := nodemesh.New(t, 8, 14).Start()
+	owner, minter := m.Routers[0], m.Routers[4]
+	door, _ := claim.NewDoor(nodemesh.Network, m.Secret())
 	blink := func() {
-		if err := minter.node.Table().Originate(m.loop.Now(), door); err != nil {
+		if err := minter.Node.Table().Originate(m.Loop.Now(), door); err != nil {
 			t.Fatal(err)
 		}
-		minter.flush()
-		m.run(time.Second)
-		minter.node.Table().Withdraw(m.loop.Now(), door.Claim.Address(network))
-		minter.flush()
-		m.run(time.Second)
+		minter.Flush()
+		m.Run(time.Second)
+		minter.Node.Table().Withdraw(m.Loop.Now(), door.Claim.Address(nodemesh.Network))
+		minter.Flush()
+		m.Run(time.Second)
 	}
 	blink()
-	holding := m.holding(m.secret(), 1, 2)
-	owner.node.Hold(m.loop.Now(), holding)
-	owner.flush()
+	holding := m.Holding(m.Secret(), 1, 2)
+	owner.Node.Hold(m.Loop.Now(), holding)
+	owner.Flush()
 	for range 75 {
 		blink()
 	}
-	if status := owner.node.Block(holding.Claim.Address(network)); !status.Saved {
+	if status := owner.Node.Block(holding.Claim.Address(nodemesh.Network)); !status.Saved {
 		t.Errorf("after 150 s the block is %+v", status)
 	}
 }
@@ -363,39 +364,39 @@ func (s *slowNews) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
 }
 
 func TestAHolderThatHearsOfItsOwnClaimLateKeepsItsReaders(t *testing.T) {
-	m := newMesh(t, 16, 15)
-	owner, news := m.routers[0], &slowNews{}
-	owner.adjust = func(c *node.Config) {
+	m := nodemesh.New(t, 16, 15)
+	owner, news := m.Routers[0], &slowNews{}
+	owner.Adjust = func(c *node.Config) {
 		c.Intercept = func(h tunnel.Handler) tunnel.Handler { news.Handler = h; return news }
-		c.Hiding.PostAt = door.AddressOf(network, identity(9))
+		c.Hiding.PostAt = door.AddressOf(nodemesh.Network, nodemesh.Identity(9))
 	}
-	m.start()
-	key := claim.BlockKey(m.secret())
-	block := owner.hold(m.holding(key, 1, 2))
+	m.Start()
+	key := claim.BlockKey(m.Secret())
+	block := owner.Hold(m.Holding(key, 1, 2))
 	news.late = true
-	owner.node.Hold(m.loop.Now(), m.holding(key, 2, 2))
-	owner.flush()
-	m.run(3 * time.Second)
-	download := m.routers[8].fetch(block, 4096)
-	m.must("a start", promised, func() bool { return download.body.Len() > 0 })
+	owner.Node.Hold(m.Loop.Now(), m.Holding(key, 2, 2))
+	owner.Flush()
+	m.Run(3 * time.Second)
+	download := m.Routers[8].Fetch(block, 4096)
+	m.Must("a start", promised, func() bool { return download.Body.Len() > 0 })
 	news.late = false
 	for _, deliver := range news.kept {
-		deliver(m.loop.Now())
+		deliver(m.Loop.Now())
 	}
-	download.from(owner, promised)
+	download.From(owner, promised)
 }
 
 func TestAPausedHolderCatchesUpBeforeItAnswers(t *testing.T) {
 	for legs := range 3 {
-		m := newMesh(t, 8, 16).start()
-		old, current := m.routers[0], m.routers[4]
-		key := claim.BlockKey(m.secret())
-		block := old.hold(m.holding(key, 1, legs))
-		old.paused = true
-		m.run(10 * time.Second)
-		current.hold(m.holding(key, 2, legs))
-		old.resume()
-		old.fetch(block, 1).from(current, promised)
+		m := nodemesh.New(t, 8, 16).Start()
+		old, current := m.Routers[0], m.Routers[4]
+		key := claim.BlockKey(m.Secret())
+		block := old.Hold(m.Holding(key, 1, legs))
+		old.Paused = true
+		m.Run(10 * time.Second)
+		current.Hold(m.Holding(key, 2, legs))
+		old.Resume()
+		old.Fetch(block, 1).From(current, promised)
 	}
 }
 
@@ -421,61 +422,61 @@ func (d *misdirects) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 }
 
 func TestAGuardThatPassesNoHandOverOnIsLeft(t *testing.T) {
-	m := newMesh(t, 16, 17)
-	misdirect := map[*router]*misdirects{}
+	m := nodemesh.New(t, 16, 17)
+	misdirect := map[*nodemesh.Router]*misdirects{}
 	var guard claim.Address
-	for _, r := range m.routers {
-		r.adjust = func(c *node.Config) {
+	for _, r := range m.Routers {
+		r.Adjust = func(c *node.Config) {
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler { misdirect[r] = &misdirects{Handler: h}; return misdirect[r] }
 			c.Hiding.Draw = func(_ claim.Address, heralds []claim.Address) []claim.Address {
 				return slices.DeleteFunc(heralds, func(door claim.Address) bool { return door == guard })
 			}
 		}
 	}
-	owner := m.start().routers[0]
-	guard = owner.node.Guards()[0]
-	misdirect[m.doorOwner(guard)].on = true
-	holding := m.holding(m.secret(), 1, 2)
-	owner.node.Hold(m.loop.Now(), holding)
-	owner.flush()
-	m.must("the claim is saved", 2*time.Minute, func() bool { return owner.node.Block(holding.Claim.Address(network)).Saved })
+	owner := m.Start().Routers[0]
+	guard = owner.Node.Guards()[0]
+	misdirect[m.DoorOwner(guard)].on = true
+	holding := m.Holding(m.Secret(), 1, 2)
+	owner.Node.Hold(m.Loop.Now(), holding)
+	owner.Flush()
+	m.Must("the claim is saved", 2*time.Minute, func() bool { return owner.Node.Block(holding.Claim.Address(nodemesh.Network)).Saved })
 }
 
 func TestAnOpenHolderServesTheHeraldsOfAHiddenOne(t *testing.T) {
-	m := newMesh(t, 16, 18).start()
-	open, hidden := m.routers[0], m.routers[8]
-	holding := m.holding(m.secret(), 1, 0)
-	block := open.hold(holding)
+	m := nodemesh.New(t, 16, 18).Start()
+	open, hidden := m.Routers[0], m.Routers[8]
+	holding := m.Holding(m.Secret(), 1, 0)
+	block := open.Hold(holding)
 	holding.Legs = 2
-	hidden.hold(holding)
-	m.run(5 * time.Second)
-	hidden.kill()
-	m.run(10 * time.Second)
-	for _, herald := range open.node.Block(block).Heralds {
-		if r := m.doorOwner(herald); r.fetch(block, 1).from(open, promised) > time.Second {
-			t.Errorf("herald %d leads nowhere", r.number)
+	hidden.Hold(holding)
+	m.Run(5 * time.Second)
+	hidden.Kill()
+	m.Run(10 * time.Second)
+	for _, herald := range open.Node.Block(block).Heralds {
+		if r := m.DoorOwner(herald); r.Fetch(block, 1).From(open, promised) > time.Second {
+			t.Errorf("herald %d leads nowhere", r.Number)
 		}
 	}
 }
 
 func TestBlockReturnsInTimeWhenItsLastHeraldKeepsSilent(t *testing.T) {
-	m := newMesh(t, 16, 19)
-	owner, silent, dying := m.routers[0], m.routers[5], m.routers[10]
-	first := []claim.Address{door.AddressOf(network, identity(silent.number)), door.AddressOf(network, identity(dying.number))}
-	owner.adjust = func(c *node.Config) {
+	m := nodemesh.New(t, 16, 19)
+	owner, silent, dying := m.Routers[0], m.Routers[5], m.Routers[10]
+	first := []claim.Address{door.AddressOf(nodemesh.Network, nodemesh.Identity(silent.Number)), door.AddressOf(nodemesh.Network, nodemesh.Identity(dying.Number))}
+	owner.Adjust = func(c *node.Config) {
 		c.Hiding.Draw = func(claim.Address, []claim.Address) []claim.Address { return first }
 	}
 	keepsSilent := false
-	silent.adjust = func(c *node.Config) {
+	silent.Adjust = func(c *node.Config) {
 		c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 			return sieve{h, func(_ tunnel.PeerID, f *flow.Frame) bool {
 				return keepsSilent && f.Kind == flow.KindOpen && f.Address == first[0]
 			}}
 		}
 	}
-	block := m.start().routers[0].claim(2)
+	block := m.Start().Routers[0].Claim(2)
 	keepsSilent = true
-	m.run(5 * time.Second)
-	dying.kill()
-	t.Log(m.routers[8].fetch(block, 50).from(owner, promised))
+	m.Run(5 * time.Second)
+	dying.Kill()
+	t.Log(m.Routers[8].Fetch(block, 50).From(owner, promised))
 }

@@ -6,6 +6,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func FuzzFriendsPayloads(f *testing.F) {
@@ -13,8 +14,8 @@ func FuzzFriendsPayloads(f *testing.F) {
 	f.Add(node.Payload{Routing: []byte{1}, Directory: []byte{1}, Frames: []byte{1}}.Append(nil), []byte{0xfe, 0, 0})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var links tunnel.Handler
-		m := newMesh(t, 2, 1)
-		m.routers[0].adjust = func(c *node.Config) {
+		m := nodemesh.New(t, 2, 1)
+		m.Routers[0].Adjust = func(c *node.Config) {
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 				links = h
 				return h
@@ -25,11 +26,11 @@ func FuzzFriendsPayloads(f *testing.F) {
 				}
 			}
 		}
-		m.start()
+		m.Start()
 		for _, payload := range [][]byte{first, first, second} {
-			links.Deliver(m.loop.Now(), 0, append([]byte{}, payload[:min(len(payload), tunnel.MaxDatagram)]...))
-			m.routers[0].flush()
-			m.run(time.Second)
+			links.Deliver(m.Loop.Now(), 0, append([]byte{}, payload[:min(len(payload), tunnel.MaxDatagram)]...))
+			m.Routers[0].Flush()
+			m.Run(time.Second)
 		}
 	})
 }

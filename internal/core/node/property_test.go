@@ -15,6 +15,7 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 var (
@@ -30,9 +31,9 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newStorm(t, seed)
-			for range 1 + s.rand.IntN(14) {
+			for range 1 + s.Rand.IntN(14) {
 				s.browse()
-				s.run(s.gap())
+				s.Run(s.gap())
 				s.fault()
 			}
 			s.calm(seed%2 == 0)
@@ -45,17 +46,17 @@ func TestRandomFaults(t *testing.T) {
 
 // storm is a mesh with three blocks, at first one for each number of legs, and a history of faults.
 type storm struct {
-	*mesh
+	*nodemesh.Mesh
 	blocks  []*stormBlock
-	backups map[*router]backup
-	spies   map[*router]*spy
+	backups map[*nodemesh.Router]backup
+	spies   map[*nodemesh.Router]*spy
 	visits  []visit
 }
 
 type stormBlock struct {
 	key     claim.BlockKey
 	address claim.Address
-	current Holding
+	current nodemesh.Holding
 	latest  int            // the router that was last given it
 	held    map[int]uint64 // the newest version that each router has held
 }
@@ -67,72 +68,72 @@ type backup struct {
 
 // visit is a fetch, and the version of the claim that its reader knew at the start.
 type visit struct {
-	*fetch
+	*nodemesh.Fetch
 	block *stormBlock
 	known uint64
 }
 
 func newStorm(t *testing.T, seed uint64) *storm {
 	sizes := [...]int{2, 3, 4, 5, 6, 7, 8, 10, 12, 16, 24}
-	s := &storm{mesh: newMesh(t, sizes[seed/2%uint64(len(sizes))], seed), backups: map[*router]backup{}, spies: map[*router]*spy{}}
-	s.delay = time.Duration(2+s.rand.IntN(60)) * time.Millisecond
-	for _, r := range s.routers {
-		r.skew = [...]int64{0, 0, 0, 2, -60, 60}[s.rand.IntN(6)]
-		r.adjust = func(c *node.Config) {
+	s := &storm{Mesh: nodemesh.New(t, sizes[seed/2%uint64(len(sizes))], seed), backups: map[*nodemesh.Router]backup{}, spies: map[*nodemesh.Router]*spy{}}
+	s.Delay = time.Duration(2+s.Rand.IntN(60)) * time.Millisecond
+	for _, r := range s.Routers {
+		r.Skew = [...]int64{0, 0, 0, 2, -60, 60}[s.Rand.IntN(6)]
+		r.Adjust = func(c *node.Config) {
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 				s.spies[r] = &spy{Handler: h, storm: s, sessions: map[tunnel.PeerID]map[flow.Label]bool{}}
 				return s.spies[r]
 			}
 		}
 	}
-	s.start()
+	s.Start()
 	for legs := range 3 {
-		b := &stormBlock{key: s.secret(), held: map[int]uint64{}}
-		b.address, b.current = b.key.Address(network), s.holding(b.key, 1, legs)
+		b := &stormBlock{key: s.Secret(), held: map[int]uint64{}}
+		b.address, b.current = b.key.Address(nodemesh.Network), s.Holding(b.key, 1, legs)
 		s.blocks = append(s.blocks, b)
 		s.give(b, s.anyRouter())
 	}
-	s.run(time.Duration(s.rand.Int64N(int64(6 * time.Second))))
-	for _, r := range s.routers {
-		s.backups[r] = backup{r.archive.Clone(), r.state}
+	s.Run(time.Duration(s.Rand.Int64N(int64(6 * time.Second))))
+	for _, r := range s.Routers {
+		s.backups[r] = backup{r.Archive.Clone(), r.State}
 	}
 	return s
 }
 
-func (s *storm) anyRouter() *router { return s.routers[s.rand.IntN(len(s.routers))] }
+func (s *storm) anyRouter() *nodemesh.Router { return s.Routers[s.Rand.IntN(len(s.Routers))] }
 
-func (s *storm) anyBlock() *stormBlock { return s.blocks[s.rand.IntN(len(s.blocks))] }
+func (s *storm) anyBlock() *stormBlock { return s.blocks[s.Rand.IntN(len(s.blocks))] }
 
 func (s *storm) logf(format string, args ...any) {
-	s.t.Helper()
-	s.t.Logf("%v: %s", s.loop.Now().Round(time.Millisecond), fmt.Sprintf(format, args...))
+	s.T.Helper()
+	s.T.Logf("%v: %s", s.Loop.Now().Round(time.Millisecond), fmt.Sprintf(format, args...))
 }
 
-func (r *router) running() bool { return r.node != nil && !r.paused }
+func running(r *nodemesh.Router) bool { return r.Node != nil && !r.Paused }
 
 // give has r hold the block's current claim.
-func (s *storm) give(b *stormBlock, r *router) {
-	s.logf("router %d holds version %d of block %d with %d legs", r.number, b.current.Claim.Version(), slices.Index(s.blocks, b), b.current.Legs)
-	b.held[r.number], b.latest = b.current.Claim.Version(), r.number
-	r.held = slices.DeleteFunc(r.held, func(h Holding) bool { return h.Claim.Address(network) == b.address })
-	r.held = append(r.held, b.current)
-	if r.node != nil {
-		r.resume()
-		r.node.Hold(s.loop.Now(), b.current)
-		r.flush()
+func (s *storm) give(b *stormBlock, r *nodemesh.Router) {
+	s.logf("router %d holds version %d of block %d with %d legs", r.Number, b.current.Claim.Version(), slices.Index(s.blocks, b), b.current.Legs)
+	b.held[r.Number], b.latest = b.current.Claim.Version(), r.Number
+	r.Held = slices.DeleteFunc(r.Held, func(h nodemesh.Holding) bool { return h.Claim.Address(nodemesh.Network) == b.address })
+	r.Held = append(r.Held, b.current)
+	if r.Node != nil {
+		r.Resume()
+		r.Node.Hold(s.Loop.Now(), b.current)
+		r.Flush()
 	}
 }
 
-func (s *storm) visit(r *router, b *stormBlock, kib int) visit {
-	known, _ := r.node.Directory().Name(b.address)
-	s.visits = append(s.visits, visit{r.fetch(b.address, kib), b, known.Version()})
+func (s *storm) visit(r *nodemesh.Router, b *stormBlock, kib int) visit {
+	known, _ := r.Node.Directory().Name(b.address)
+	s.visits = append(s.visits, visit{r.Fetch(b.address, kib), b, known.Version()})
 	return s.visits[len(s.visits)-1]
 }
 
 // browse starts fetches for the next fault to hit.
 func (s *storm) browse() {
 	for _, kib := range []int{1, 50, 600} {
-		if r := s.anyRouter(); r.running() {
+		if r := s.anyRouter(); running(r) {
 			s.visit(r, s.anyBlock(), kib)
 		}
 	}
@@ -141,85 +142,85 @@ func (s *storm) browse() {
 // gap is mostly within a round trip or a repair, and sometimes outlasts sessions and tunnels.
 func (s *storm) gap() time.Duration {
 	mean := 3 * time.Second
-	switch draw := s.rand.IntN(24); {
+	switch draw := s.Rand.IntN(24); {
 	case draw == 0:
 		mean = 2 * time.Minute
 	case draw < 8:
 		mean = 200 * time.Millisecond
 	}
-	return time.Duration(s.rand.ExpFloat64() * float64(mean))
+	return time.Duration(s.Rand.ExpFloat64() * float64(mean))
 }
 
 func (s *storm) fault() {
 	r, b := s.anyRouter(), s.anyBlock()
-	switch s.rand.IntN(14) {
+	switch s.Rand.IntN(14) {
 	case 0, 1:
-		s.logf("router %d is killed", r.number)
-		r.kill()
+		s.logf("router %d is killed", r.Number)
+		r.Kill()
 	case 2, 3:
-		r.kill()
+		r.Kill()
 		s.restart(r)
 	case 4:
-		s.logf("router %d is paused", r.number)
-		r.paused = r.node != nil
+		s.logf("router %d is paused", r.Number)
+		r.Paused = r.Node != nil
 	case 5:
-		friend := r.friends[s.rand.IntN(len(r.friends))]
-		s.logf("router %d is no longer heard by %d", r.number, friend)
-		s.cut[[2]int{r.number, friend}] = true
+		friend := r.Friends[s.Rand.IntN(len(r.Friends))]
+		s.logf("router %d is no longer heard by %d", r.Number, friend)
+		s.Cut[[2]int{r.Number, friend}] = true
 	case 6:
-		s.logf("the routers below %d are split off", r.number)
-		s.split(r.number, true)
+		s.logf("the routers below %d are split off", r.Number)
+		s.Split(r.Number, true)
 	case 7:
-		b.current = s.holding(b.key, b.current.Claim.Version()+1, s.rand.IntN(3))
+		b.current = s.Holding(b.key, b.current.Claim.Version()+1, s.Rand.IntN(3))
 		s.give(b, r)
 	case 8:
 		s.give(b, r)
 	case 9:
 		s.logf("all links work")
-		clear(s.cut)
+		clear(s.Cut)
 	case 10:
 		s.revive()
 	case 11:
-		b.current.Legs = s.rand.IntN(3)
-		s.give(b, s.routers[b.latest])
+		b.current.Legs = s.Rand.IntN(3)
+		s.give(b, s.Routers[b.latest])
 	case 12:
-		if r = s.routers[b.latest]; r.running() {
-			s.logf("router %d gives a block up", r.number)
-			r.node.Release(s.loop.Now(), b.address)
-			r.flush()
-			s.run(s.gap())
-			b.current = s.holding(b.key, b.current.Claim.Version()+1, b.current.Legs)
+		if r = s.Routers[b.latest]; running(r) {
+			s.logf("router %d gives a block up", r.Number)
+			r.Node.Release(s.Loop.Now(), b.address)
+			r.Flush()
+			s.Run(s.gap())
+			b.current = s.Holding(b.key, b.current.Claim.Version()+1, b.current.Legs)
 			s.give(b, r)
 		}
 	case 13:
-		if id := s.rand.IntN(len(r.friends)); r.running() {
-			s.logf("router %d removes friend %d and adds it again", r.number, r.friends[id])
-			r.node.RemoveFriend(s.loop.Now(), tunnel.PeerID(id))
-			r.befriend(id)
-			r.flush()
+		if id := s.Rand.IntN(len(r.Friends)); running(r) {
+			s.logf("router %d removes friend %d and adds it again", r.Number, r.Friends[id])
+			r.Node.RemoveFriend(s.Loop.Now(), tunnel.PeerID(id))
+			r.Befriend(id)
+			r.Flush()
 		}
 	}
 }
 
-func (s *storm) restart(r *router) {
-	disk := [...]string{"own", "old", "empty"}[s.rand.IntN(3)]
-	s.logf("router %d starts with its %s disk", r.number, disk)
+func (s *storm) restart(r *nodemesh.Router) {
+	disk := [...]string{"own", "old", "empty"}[s.Rand.IntN(3)]
+	s.logf("router %d starts with its %s disk", r.Number, disk)
 	switch disk {
 	case "old":
-		r.archive, r.state = s.backups[r].archive.Clone(), s.backups[r].state
+		r.Archive, r.State = s.backups[r].archive.Clone(), s.backups[r].state
 	case "empty":
-		r.archive, r.state = directory.NewMemoryStore(), nil
+		r.Archive, r.State = directory.NewMemoryStore(), nil
 	}
-	r.start()
+	r.Start()
 }
 
 func (s *storm) revive() {
-	for _, r := range s.routers {
-		if r.node == nil {
+	for _, r := range s.Routers {
+		if r.Node == nil {
 			s.restart(r)
-		} else if r.paused {
-			s.logf("router %d resumes", r.number)
-			r.resume()
+		} else if r.Paused {
+			s.logf("router %d resumes", r.Number)
+			r.Resume()
 		}
 	}
 }
@@ -228,31 +229,31 @@ func (s *storm) revive() {
 func (s *storm) calm(heal bool) {
 	if heal {
 		s.logf("all links work")
-		clear(s.cut)
+		clear(s.Cut)
 		s.revive()
 	}
-	for _, r := range s.routers {
-		if r.paused {
-			r.kill()
+	for _, r := range s.Routers {
+		if r.Paused {
+			r.Kill()
 		}
 	}
 }
 
 // linked reports whether two friends are alive and hear each other.
 func (s *storm) linked(a, b int) bool {
-	return s.routers[a].node != nil && s.routers[b].node != nil && !s.cut[[2]int{a, b}] && !s.cut[[2]int{b, a}]
+	return s.Routers[a].Node != nil && s.Routers[b].Node != nil && !s.Cut[[2]int{a, b}] && !s.Cut[[2]int{b, a}]
 }
 
 // readers returns the routers that have a path to a holder of the current claim.
 func (s *storm) readers(b *stormBlock) (numbers []int) {
-	for _, r := range s.routers {
-		alone := !slices.ContainsFunc(r.friends, func(f int) bool { return s.linked(r.number, f) })
-		if b.held[r.number] == b.current.Claim.Version() && !alone {
-			numbers = append(numbers, r.number)
+	for _, r := range s.Routers {
+		alone := !slices.ContainsFunc(r.Friends, func(f int) bool { return s.linked(r.Number, f) })
+		if b.held[r.Number] == b.current.Claim.Version() && !alone {
+			numbers = append(numbers, r.Number)
 		}
 	}
 	for i := 0; i < len(numbers); i++ {
-		for _, f := range s.routers[numbers[i]].friends {
+		for _, f := range s.Routers[numbers[i]].Friends {
 			if s.linked(numbers[i], f) && !slices.Contains(numbers, f) {
 				numbers = append(numbers, f)
 			}
@@ -261,9 +262,9 @@ func (s *storm) readers(b *stormBlock) (numbers []int) {
 	return numbers
 }
 
-func (v visit) complete() bool { return errors.Is(v.err, io.EOF) }
+func (v visit) complete() bool { return errors.Is(v.Err, io.EOF) }
 
-func (v visit) servedVersion() uint64 { return v.block.held[int(v.body.Bytes()[0])] }
+func (v visit) servedVersion() uint64 { return v.block.held[int(v.Body.Bytes()[0])] }
 
 func (v visit) current() bool {
 	return v.complete() && v.servedVersion() == v.block.current.Claim.Version()
@@ -274,37 +275,37 @@ func (v visit) current() bool {
 // made again. Afterwards none may.
 func (s *storm) mustServe() {
 	type wish struct {
-		reader *router
+		reader *nodemesh.Router
 		visit
 	}
 	var wishes []*wish
 	for _, b := range s.blocks {
 		for _, number := range s.readers(b) {
-			wishes = append(wishes, &wish{s.routers[number], s.visit(s.routers[number], b, 8)})
+			wishes = append(wishes, &wish{s.Routers[number], s.visit(s.Routers[number], b, 8)})
 		}
 	}
 	check := func(when string) {
 		for _, w := range wishes {
 			if !w.current() {
-				s.t.Fatalf("%s, router %d has %d bytes and %v from block %d",
-					when, w.reader.number, w.body.Len(), w.err, slices.Index(s.blocks, w.block))
+				s.T.Fatalf("%s, router %d has %d bytes and %v from block %d",
+					when, w.reader.Number, w.Body.Len(), w.Err, slices.Index(s.blocks, w.block))
 			}
 		}
 	}
 	const step = 500 * time.Millisecond
 	for range promised / step {
 		for _, w := range wishes {
-			if w.done() && !w.current() {
+			if w.Done() && !w.current() {
 				w.visit = s.visit(w.reader, w.block, 8)
 			}
 		}
-		s.run(step)
+		s.Run(step)
 	}
 	check("30 s after the last fault")
 	for _, w := range wishes {
 		w.visit = s.visit(w.reader, w.block, 8)
 	}
-	s.run(10 * time.Second)
+	s.Run(10 * time.Second)
 	check("at a later fetch")
 }
 
@@ -313,33 +314,33 @@ func (s *storm) mustGoIdle() {
 	var left string
 	for range lingering / time.Second {
 		left = ""
-		for _, r := range s.routers {
-			if r.node == nil {
+		for _, r := range s.Routers {
+			if r.Node == nil {
 				continue
 			}
-			if status, flows := r.node.Status(), s.spies[r].count(); status.Streams+status.QueuedBytes+status.Duties.Splices+flows > 0 || status.Malformed > 0 {
-				left = fmt.Sprintf("router %d is left with %d sessions' flows and %+v", r.number, flows, status)
+			if status, flows := r.Node.Status(), s.spies[r].count(); status.Streams+status.QueuedBytes+status.Duties.Splices+flows > 0 || status.Malformed > 0 {
+				left = fmt.Sprintf("router %d is left with %d sessions' flows and %+v", r.Number, flows, status)
 			}
 		}
 		if left == "" {
 			return
 		}
-		s.run(time.Second)
+		s.Run(time.Second)
 	}
-	s.t.Error(left)
+	s.T.Error(left)
 }
 
 func (s *storm) mustHaveBeenRight() {
 	for _, v := range s.visits {
-		got := v.body.Bytes()
+		got := v.Body.Bytes()
 		if len(got) == 0 && !v.complete() {
 			continue
 		}
-		if len(got) == 0 || !bytes.HasPrefix(document(int(got[0]), v.kib), got) || v.complete() && len(got) != v.kib<<10 {
-			s.t.Fatalf("the fetch of %d KiB at %v gave %d wrong bytes and %v", v.kib, v.began, len(got), v.err)
+		if len(got) == 0 || !bytes.HasPrefix(nodemesh.Document(int(got[0]), v.KiB), got) || v.complete() && len(got) != v.KiB<<10 {
+			s.T.Fatalf("the fetch of %d KiB at %v gave %d wrong bytes and %v", v.KiB, v.Began, len(got), v.Err)
 		}
 		if v.servedVersion() < max(v.known, 1) {
-			s.t.Errorf("the fetch at %v knew version %d, and was served by router %d", v.began, v.known, got[0])
+			s.T.Errorf("the fetch at %v knew version %d, and was served by router %d", v.Began, v.known, got[0])
 		}
 	}
 }

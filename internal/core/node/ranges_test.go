@@ -11,49 +11,50 @@ import (
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // mintWithin announces a door so near the highest metric that only routers within a distance get a route to it.
-func (r *router) mintWithin(distance int) claim.Address {
-	o, _ := claim.NewDoor(network, r.m.secret())
+func mintWithin(r *nodemesh.Router, distance int) claim.Address {
+	o, _ := claim.NewDoor(nodemesh.Network, r.Mesh.Secret())
 	o.Token, o.Metric = o.Beacon.Advance(o.Token, o.Metric, claim.MaxMetric-distance), claim.MaxMetric-distance
-	if err := r.node.Table().Originate(r.m.loop.Now(), o); err != nil {
-		r.m.t.Fatal(err)
+	if err := r.Node.Table().Originate(r.Mesh.Loop.Now(), o); err != nil {
+		r.Mesh.T.Fatal(err)
 	}
-	r.flush()
-	return o.Claim.Address(network)
+	r.Flush()
+	return o.Claim.Address(nodemesh.Network)
 }
 
-func (r *router) routes(door claim.Address) bool {
-	return len(r.node.Table().Route(door, nil).Hops) > 0
+func routes(r *nodemesh.Router, door claim.Address) bool {
+	return len(r.Node.Table().Route(door, nil).Hops) > 0
 }
 
 // doorsOnlyFor has a router whose one friend is the target announce doors, and returns those that reach no further.
-func (r *router) doorsOnlyFor(target *router) (doors []claim.Address) {
+func doorsOnlyFor(r *nodemesh.Router, target *nodemesh.Router) (doors []claim.Address) {
 	for distance := 1; len(doors) == 0; distance++ {
-		door := r.mintWithin(distance)
-		r.m.run(time.Second)
-		for target.routes(door) && len(doors) < 16 {
-			doors = append(doors, r.mintWithin(distance))
+		door := mintWithin(r, distance)
+		r.Mesh.Run(time.Second)
+		for routes(target, door) && len(doors) < 16 {
+			doors = append(doors, mintWithin(r, distance))
 		}
 	}
-	r.m.must("the doors arrive", time.Minute, func() bool {
-		return !slices.ContainsFunc(doors, func(door claim.Address) bool { return !target.routes(door) })
+	r.Mesh.Must("the doors arrive", time.Minute, func() bool {
+		return !slices.ContainsFunc(doors, func(door claim.Address) bool { return !routes(target, door) })
 	})
 	return doors
 }
 
 func TestOrdersDoNotShowWhichDoorsTheHolderHasRoutesTo(t *testing.T) {
 	c := newCrowdedSite(t, 1)
-	holder := c.routers[0]
-	minter := &router{m: c.mesh, number: len(c.routers), friends: []int{0}, archive: directory.NewMemoryStore(), busy: map[int]time.Duration{}}
-	minter.alarm.Run, c.routers, holder.friends = minter.flush, append(c.routers, minter), append(holder.friends, minter.number)
-	holder.befriend(len(holder.friends) - 1)
-	minter.start()
-	c.run(8 * time.Second)
-	marked, orders, telling := minter.doorsOnlyFor(holder), 0, 0
-	for _, r := range c.routers[8:] {
-		r.node.OnOrder(func(door claim.Address) {
+	holder := c.Routers[0]
+	minter := &nodemesh.Router{Mesh: c.Mesh, Number: len(c.Routers), Friends: []int{0}, Archive: directory.NewMemoryStore(), Busy: map[int]time.Duration{}}
+	minter.Alarm.Run, c.Routers, holder.Friends = minter.Flush, append(c.Routers, minter), append(holder.Friends, minter.Number)
+	holder.Befriend(len(holder.Friends) - 1)
+	minter.Start()
+	c.Run(8 * time.Second)
+	marked, orders, telling := doorsOnlyFor(minter, holder), 0, 0
+	for _, r := range c.Routers[8:] {
+		r.Node.OnOrder(func(door claim.Address) {
 			orders++
 			if slices.Contains(marked, door) {
 				telling++
@@ -67,34 +68,34 @@ func TestOrdersDoNotShowWhichDoorsTheHolderHasRoutesTo(t *testing.T) {
 }
 
 func TestAReaderFollowsAnOrderWhetherOrNotItKnowsTheDoor(t *testing.T) {
-	m := newMesh(t, 8, 1).start()
-	unheardOf, _ := claim.NewDoor(network, m.secret())
-	door, err := channel.PeerOf(unheardOf.Claim.Address(network), &unheardOf.Claim)
-	if err != nil || !m.routers[1].node.FollowsOrder(door) {
+	m := nodemesh.New(t, 8, 1).Start()
+	unheardOf, _ := claim.NewDoor(nodemesh.Network, m.Secret())
+	door, err := channel.PeerOf(unheardOf.Claim.Address(nodemesh.Network), &unheardOf.Claim)
+	if err != nil || !m.Routers[1].Node.FollowsOrder(door) {
 		t.Errorf("the site sees a miss at once (%v)", err)
 	}
 }
 
 // A site whose only herald is such a door sees at which attempt each reader turns to the fallback heralds.
 func TestASiteCannotTellWhichDoorsItsReaderHasRoutesTo(t *testing.T) {
-	m := newMesh(t, 16, 1)
-	site, near, far := m.routers[0], m.routers[1], m.routers[8]
+	m := nodemesh.New(t, 16, 1)
+	site, near, far := m.Routers[0], m.Routers[1], m.Routers[8]
 	var herald claim.Address
-	site.adjust = func(config *node.Config) {
+	site.Adjust = func(config *node.Config) {
 		config.Hiding.Draw = func(claim.Address, []claim.Address) []claim.Address { return []claim.Address{herald} }
 	}
-	herald = m.start().routers[0].mintWithin(6)
-	holding := m.holding(m.secret(), 1, 2)
-	site.node.Hold(m.loop.Now(), holding)
-	site.flush()
-	m.run(3 * time.Minute)
-	if !near.routes(herald) || far.routes(herald) {
+	herald = mintWithin(m.Start().Routers[0], 6)
+	holding := m.Holding(m.Secret(), 1, 2)
+	site.Node.Hold(m.Loop.Now(), holding)
+	site.Flush()
+	m.Run(3 * time.Minute)
+	if !routes(near, herald) || routes(far, herald) {
 		t.Fatal("the door does not tell the readers apart")
 	}
-	attempts := func(r *router) int {
-		f := r.fetch(holding.Claim.Address(network), 1)
-		f.from(site, time.Minute)
-		return f.stream.Attempts()
+	attempts := func(r *nodemesh.Router) int {
+		f := r.Fetch(holding.Claim.Address(nodemesh.Network), 1)
+		f.From(site, time.Minute)
+		return f.Stream.Attempts()
 	}
 	var breach error
 	if a, b := attempts(near), attempts(far); a != b {

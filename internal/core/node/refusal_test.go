@@ -6,19 +6,20 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestVisitorsGetPastAHolderThatRefusesThemAtThreeGuards(t *testing.T) {
-	m := newMesh(t, 20, 1)
-	first, second := m.routers[0], m.routers[10]
-	first.adjust = func(c *node.Config) { c.Accept = (*session.Stream).Refuse }
-	m.start()
-	holding := m.holding(m.secret(), 1, 2)
-	block := second.hold(holding)
+	m := nodemesh.New(t, 20, 1)
+	first, second := m.Routers[0], m.Routers[10]
+	first.Adjust = func(c *node.Config) { c.Accept = (*session.Stream).Refuse }
+	m.Start()
+	holding := m.Holding(m.Secret(), 1, 2)
+	block := second.Hold(holding)
 	holding.AllGuards = true
-	first.hold(holding)
-	m.run(10 * time.Second)
+	first.Hold(holding)
+	m.Run(10 * time.Second)
 	for range 40 {
-		m.routers[5].fetch(block, 1).from(second, 10*time.Second)
+		m.Routers[5].Fetch(block, 1).From(second, 10*time.Second)
 	}
 }

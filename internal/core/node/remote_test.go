@@ -10,13 +10,13 @@ func TestNobodysPagesGoByTheDoorOfARouterBehindASlowLine(t *testing.T) {
 	for seed := range uint64(3) {
 		m, remote := withOutsiders(t, 10, 4, seed)
 		for i, r := range remote {
-			r.adjust, r.delay = nil, 600*time.Millisecond
-			r.join(m.routers[2*i])
+			r.Adjust, r.Delay = nil, 600*time.Millisecond
+			join(r, m.Routers[2*i])
 		}
-		m.start().run(20 * time.Second)
+		m.Start().Run(20 * time.Second)
 		for _, r := range remote {
-			if door := r.node.Door().Address(); r.node.Table().Originating(door) || slices.Contains(m.routers[0].node.Guards(), door) {
-				t.Errorf("seed %d: router %d offers its door", seed, r.number)
+			if door := r.Node.Door().Address(); r.Node.Table().Originating(door) || slices.Contains(m.Routers[0].Node.Guards(), door) {
+				t.Errorf("seed %d: router %d offers its door", seed, r.Number)
 			}
 		}
 	}

@@ -12,24 +12,25 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestDelayDoesNotMakeTheMeshSendMuchMoreForAPage(t *testing.T) {
 	t.Parallel()
 	bytesFor := func(delay time.Duration) int {
 		m := newSlowMesh(t)
-		m.run(10 * time.Second)
-		m.delay, m.sent = delay, 0
-		var pages []*fetch
+		m.Run(10 * time.Second)
+		m.delay, m.Sent = delay, 0
+		var pages []*nodemesh.Fetch
 		for i := range 100 {
-			pages = append(pages, m.routers[(5*i+1)%len(m.routers)].fetch(m.blocks[i%len(m.blocks)], 50))
-			m.run(500 * time.Millisecond)
+			pages = append(pages, m.Routers[(5*i+1)%len(m.Routers)].Fetch(m.blocks[i%len(m.blocks)], 50))
+			m.Run(500 * time.Millisecond)
 		}
-		m.run(time.Minute)
+		m.Run(time.Minute)
 		for i, page := range pages {
-			page.from(m.routers[4*(i%len(m.blocks))], time.Second)
+			page.From(m.Routers[4*(i%len(m.blocks))], time.Second)
 		}
-		return m.sent
+		return m.Sent
 	}
 	calm := bytesFor(0)
 	for _, ms := range []int{50, 250, 1000} {
@@ -42,37 +43,37 @@ func TestDelayDoesNotMakeTheMeshSendMuchMoreForAPage(t *testing.T) {
 
 func TestLegsOpenOnceOverLinksThatAreAllSlow(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 24, 1)
-	m.delay = time.Second
-	m.start().run(2 * time.Minute)
-	for _, r := range m.routers {
-		if guards, entries := r.node.Guards(), r.node.Entries(); len(guards) > 3 || len(entries) > 3 || !r.node.Status().Reading {
-			t.Errorf("router %d has %d guards and %d entries", r.number, len(guards), len(entries))
+	m := nodemesh.New(t, 24, 1)
+	m.Delay = time.Second
+	m.Start().Run(2 * time.Minute)
+	for _, r := range m.Routers {
+		if guards, entries := r.Node.Guards(), r.Node.Entries(); len(guards) > 3 || len(entries) > 3 || !r.Node.Status().Reading {
+			t.Errorf("router %d has %d guards and %d entries", r.Number, len(guards), len(entries))
 		}
 	}
 }
 
 // apart returns a reader whose entry is neither the block's guard nor one of its heralds.
-func apart(m *mesh, owner *router, block claim.Address) (reader, entry *router) {
-	doors := append(slices.Clone(owner.node.Block(block).Heralds), owner.node.Guards()[0])
-	reader = m.routers[slices.IndexFunc(m.routers, func(r *router) bool {
-		return r != owner && !slices.Contains(doors, r.node.Entries()[0])
+func apart(m *nodemesh.Mesh, owner *nodemesh.Router, block claim.Address) (reader, entry *nodemesh.Router) {
+	doors := append(slices.Clone(owner.Node.Block(block).Heralds), owner.Node.Guards()[0])
+	reader = m.Routers[slices.IndexFunc(m.Routers, func(r *nodemesh.Router) bool {
+		return r != owner && !slices.Contains(doors, r.Node.Entries()[0])
 	})]
-	return reader, m.doorOwner(reader.node.Entries()[0])
+	return reader, m.DoorOwner(reader.Node.Entries()[0])
 }
 
 func TestAnEntryThatCannotReachAnyHeraldTakesADetour(t *testing.T) {
 	t.Parallel()
-	var entry *router
+	var entry *nodemesh.Router
 	var heralds []claim.Address
-	m := watched(t, func(from *router, f *flow.Frame) bool {
+	m := watched(t, func(from *nodemesh.Router, f *flow.Frame) bool {
 		return from == entry && f.Kind == flow.KindOpen && slices.Contains(heralds, f.Address)
 	})
-	owner := m.routers[0]
-	block := owner.claim(2)
+	owner := m.Routers[0]
+	block := owner.Claim(2)
 	reader, lured := apart(m, owner, block)
-	entry, heralds = lured, owner.node.Block(block).Heralds
-	if reader.fetch(block, 50).from(owner, 6*time.Second); reader.node.Entries()[0] != entry.node.Door().Address() {
+	entry, heralds = lured, owner.Node.Block(block).Heralds
+	if reader.Fetch(block, 50).From(owner, 6*time.Second); reader.Node.Entries()[0] != entry.Node.Door().Address() {
 		t.Error("the reader has changed its entry")
 	}
 }
@@ -81,28 +82,28 @@ func TestAPageComesByAHeraldIfItsStraightWayIsSwallowed(t *testing.T) {
 	for _, kib := range []int{50, 1024} {
 		t.Run(fmt.Sprint(kib), func(t *testing.T) {
 			t.Parallel()
-			var guard *router
-			m := watched(t, func(from *router, f *flow.Frame) bool { return from == guard && f.Kind == flow.KindOpen })
-			owner := m.routers[0]
-			block := owner.claim(2)
+			var guard *nodemesh.Router
+			m := watched(t, func(from *nodemesh.Router, f *flow.Frame) bool { return from == guard && f.Kind == flow.KindOpen })
+			owner := m.Routers[0]
+			block := owner.Claim(2)
 			reader, _ := apart(m, owner, block)
-			reader.fetch(block, kib).from(owner, promised)
-			if guard = m.doorOwner(owner.node.Guards()[0]); guard.node.Counts().Copies != 0 {
+			reader.Fetch(block, kib).From(owner, promised)
+			if guard = m.DoorOwner(owner.Node.Guards()[0]); guard.Node.Counts().Copies != 0 {
 				t.Error("a page was sent twice for no reason")
 			}
-			if reader.fetch(block, kib).from(owner, 3*time.Second); guard.node.Counts().Copies != 1 || reader.node.Counts().Retries != 0 {
-				t.Errorf("the guard has %+v, and the reader %+v", guard.node.Counts(), reader.node.Counts())
+			if reader.Fetch(block, kib).From(owner, 3*time.Second); guard.Node.Counts().Copies != 1 || reader.Node.Counts().Retries != 0 {
+				t.Errorf("the guard has %+v, and the reader %+v", guard.Node.Counts(), reader.Node.Counts())
 			}
 		})
 	}
 }
 
 // bulkDropper returns a mesh, and a router that swallows all but the first bytes of each branch once it is set.
-func bulkDropper(t *testing.T) (m *mesh, dropper **router) {
-	m, dropper = newMesh(t, 48, 6), new(*router)
-	for _, r := range m.routers {
+func bulkDropper(t *testing.T) (m *nodemesh.Mesh, dropper **nodemesh.Router) {
+	m, dropper = nodemesh.New(t, 48, 6), new(*nodemesh.Router)
+	for _, r := range m.Routers {
 		heard := map[[2]int]int{}
-		r.adjust = func(c *node.Config) {
+		r.Adjust = func(c *node.Config) {
 			c.Hiding.ForceDoor = true
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 				return sieve{h, func(p tunnel.PeerID, f *flow.Frame) bool {
@@ -116,7 +117,7 @@ func bulkDropper(t *testing.T) (m *mesh, dropper **router) {
 			}
 		}
 	}
-	return m.start(), dropper
+	return m.Start(), dropper
 }
 
 func TestADoorThatPassesOnlyRepliesIsLeftForGood(t *testing.T) {
@@ -124,13 +125,13 @@ func TestADoorThatPassesOnlyRepliesIsLeftForGood(t *testing.T) {
 		t.Run(fmt.Sprint(role), func(t *testing.T) {
 			t.Parallel()
 			m, dropper := bulkDropper(t)
-			owner, reader := m.routers[0], m.routers[24]
-			block := owner.claim(2)
-			*dropper = m.doorOwner(map[leg.Role]claim.Address{leg.Guard: owner.node.Guards()[0], leg.Entry: reader.node.Entries()[0]}[role])
-			reader.fetch(block, 50).from(owner, 15*time.Second)
+			owner, reader := m.Routers[0], m.Routers[24]
+			block := owner.Claim(2)
+			*dropper = m.DoorOwner(map[leg.Role]claim.Address{leg.Guard: owner.Node.Guards()[0], leg.Entry: reader.Node.Entries()[0]}[role])
+			reader.Fetch(block, 50).From(owner, 15*time.Second)
 			for range 12 { // longer than a hold-down
-				m.run(5 * time.Second)
-				reader.fetch(block, 50).from(owner, 2*time.Second)
+				m.Run(5 * time.Second)
+				reader.Fetch(block, 50).From(owner, 2*time.Second)
 			}
 		})
 	}
@@ -138,59 +139,59 @@ func TestADoorThatPassesOnlyRepliesIsLeftForGood(t *testing.T) {
 
 func TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick(t *testing.T) {
 	t.Parallel()
-	var entry *router
-	m := watched(t, func(from *router, _ *flow.Frame) bool { return from == entry })
-	owner := m.routers[0]
-	block := owner.claim(2)
+	var entry *nodemesh.Router
+	m := watched(t, func(from *nodemesh.Router, _ *flow.Frame) bool { return from == entry })
+	owner := m.Routers[0]
+	block := owner.Claim(2)
 	reader, deaf := apart(m, owner, block)
 	entry = deaf
-	reader.fetch(block, 50).from(owner, 10*time.Second)
+	reader.Fetch(block, 50).From(owner, 10*time.Second)
 }
 
 func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
 	t.Parallel()
-	m, visits := newMesh(t, 48, 3), map[int]int{}
-	for _, r := range m.routers {
-		r.adjust = func(c *node.Config) {
+	m, visits := nodemesh.New(t, 48, 3), map[int]int{}
+	for _, r := range m.Routers {
+		r.Adjust = func(c *node.Config) {
 			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {
 				if d.Kind == door.GuardVisit {
-					visits[r.number]++
+					visits[r.Number]++
 				}
 			}
 		}
 	}
-	owner := m.start().routers[0]
-	h := m.holding(m.secret(), 1, 2)
+	owner := m.Start().Routers[0]
+	h := m.Holding(m.Secret(), 1, 2)
 	for _, want := range []int{1, 3, 1} {
 		h.AllGuards = want > 1
-		block, served := owner.hold(h), owner.requests
+		block, served := owner.Hold(h), owner.Requests
 		clear(visits)
 		for i := range 30 {
-			m.routers[1+i].fetch(block, 1).from(owner, time.Second)
+			m.Routers[1+i].Fetch(block, 1).From(owner, time.Second)
 		}
-		if len(visits) != want || owner.requests != served+30 {
-			t.Errorf("%d requests came by the guards %v; wanted %d guards", owner.requests-served, visits, want)
+		if len(visits) != want || owner.Requests != served+30 {
+			t.Errorf("%d requests came by the guards %v; wanted %d guards", owner.Requests-served, visits, want)
 		}
 	}
 }
 
 func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 48, 2)
-	for _, r := range m.routers {
-		r.adjust = func(c *node.Config) {
+	m := nodemesh.New(t, 48, 2)
+	for _, r := range m.Routers {
+		r.Adjust = func(c *node.Config) {
 			c.Hiding.ForceDoor, c.UplinkKbit = true, 50_000
-			if r.number%6 == 0 {
+			if r.Number%6 == 0 {
 				c.UplinkKbit = 45_000 // which costs a link the same
 			}
 		}
 	}
-	m.start()
+	m.Start()
 	unequal := 0
-	for _, r := range m.routers {
-		first, second := r.node.DoorSets().Guards.Members()[0], r.node.DoorSets().Guards.Members()[1]
+	for _, r := range m.Routers {
+		first, second := r.Node.DoorSets().Guards.Members()[0], r.Node.DoorSets().Guards.Members()[1]
 		if first.Width() < second.Width() {
-			t.Errorf("router %d has legs of %d and %d Mbit/s", r.number, first.Width(), second.Width())
+			t.Errorf("router %d has legs of %d and %d Mbit/s", r.Number, first.Width(), second.Width())
 		}
 		if first.Width() != second.Width() {
 			unequal++
@@ -203,19 +204,19 @@ func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {
 
 func TestReadersOfADeadOwnerBackOffAndAreServedSoonAfterItsReturn(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 24, 8).start()
-	owner, reader := m.routers[0], m.routers[16]
-	holding := m.holding(m.secret(), 1, 2)
-	block := owner.hold(holding)
-	m.routers[8].fetch(block, 50).from(owner, promised)
-	owner.kill()
-	m.run(5 * time.Second)
-	page := reader.fetch(block, 50)
-	m.run(55 * time.Second)
-	if hellos := reader.node.Counts().Hellos; hellos > 15 {
+	m := nodemesh.New(t, 24, 8).Start()
+	owner, reader := m.Routers[0], m.Routers[16]
+	holding := m.Holding(m.Secret(), 1, 2)
+	block := owner.Hold(holding)
+	m.Routers[8].Fetch(block, 50).From(owner, promised)
+	owner.Kill()
+	m.Run(5 * time.Second)
+	page := reader.Fetch(block, 50)
+	m.Run(55 * time.Second)
+	if hellos := reader.Node.Counts().Hellos; hellos > 15 {
 		t.Errorf("%d hellos in 55 s", hellos)
 	}
-	owner.start()
-	owner.hold(holding)
-	t.Log(reader.node.Counts().Hellos, page.from(owner, 15*time.Second))
+	owner.Start()
+	owner.Hold(holding)
+	t.Log(reader.Node.Counts().Hellos, page.From(owner, 15*time.Second))
 }

@@ -14,12 +14,13 @@ import (
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/shelf"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // crowdedSite has holders whose lines carry 2 Mbit/s, or under five pages a second.
 type crowdedSite struct {
-	*mesh
-	holding  Holding
+	*nodemesh.Mesh
+	holding  nodemesh.Holding
 	block    claim.Address
 	edition  func() byte // if not nil, gives each answer's second byte
 	requests int
@@ -27,17 +28,17 @@ type crowdedSite struct {
 
 func newCrowdedSite(t *testing.T, holders int) *crowdedSite {
 	t.Parallel()
-	c := &crowdedSite{mesh: newMesh(t, 16, 1)}
-	for _, r := range c.routers[:holders] {
-		r.delay = 30 * time.Millisecond // with no door either, it carries nothing for others
-		r.adjust = func(config *node.Config) {
+	c := &crowdedSite{Mesh: nodemesh.New(t, 16, 1)}
+	for _, r := range c.Routers[:holders] {
+		r.Delay = 30 * time.Millisecond // with no door either, it carries nothing for others
+		r.Adjust = func(config *node.Config) {
 			config.Hiding, config.Accept = node.Policy{DoorShare: 1e-9, MinDoors: -1}, c.serve
 		}
 	}
-	c.holding = c.start().holding(c.secret(), 1, 2)
+	c.holding = c.Start().Holding(c.Secret(), 1, 2)
 	c.holding.Shared = holders > 1
-	for _, r := range c.routers[:holders] {
-		c.block, r.byteTime = r.hold(c.holding), 4*time.Microsecond
+	for _, r := range c.Routers[:holders] {
+		c.block, r.ByteTime = r.Hold(c.holding), 4*time.Microsecond
 	}
 	return c
 }
@@ -48,7 +49,7 @@ func (c *crowdedSite) serve(s *session.Stream) {
 		var request [2]byte
 		if n, _ := s.Read(request[:]); n > 0 {
 			c.requests++
-			body = document(0, int(request[0])<<8|int(request[1]))
+			body = nodemesh.Document(0, int(request[0])<<8|int(request[1]))
 			if c.edition != nil {
 				body[1] = c.edition()
 			}
@@ -62,28 +63,28 @@ func (c *crowdedSite) serve(s *session.Stream) {
 	}
 }
 
-func (c *crowdedSite) crowd(kib, perSecond, seconds int) (all []*fetch) {
+func (c *crowdedSite) crowd(kib, perSecond, seconds int) (all []*nodemesh.Fetch) {
 	for i := range perSecond * seconds {
-		all = append(all, c.routers[8+i%8].fetch(c.block, kib))
-		c.run(time.Second / time.Duration(perSecond))
+		all = append(all, c.Routers[8+i%8].Fetch(c.block, kib))
+		c.Run(time.Second / time.Duration(perSecond))
 	}
 	return all
 }
 
 // keepers returns the routers whose shelves hold something.
-func (c *crowdedSite) keepers() []*router {
-	return slices.DeleteFunc(slices.Clone(c.routers), func(r *router) bool { return r.node == nil || r.node.Door().Shelf.Bytes() == 0 })
+func (c *crowdedSite) keepers() []*nodemesh.Router {
+	return slices.DeleteFunc(slices.Clone(c.Routers), func(r *nodemesh.Router) bool { return r.Node == nil || r.Node.Door().Shelf.Bytes() == 0 })
 }
 
-func (c *crowdedSite) allCome(all []*fetch, within time.Duration) {
-	c.t.Helper()
+func (c *crowdedSite) allCome(all []*nodemesh.Fetch, within time.Duration) {
+	c.T.Helper()
 	var longest time.Duration
 	for _, f := range all {
-		longest = max(longest, f.from(c.routers[0], time.Minute))
+		longest = max(longest, f.From(c.Routers[0], time.Minute))
 	}
-	c.t.Logf("the slowest took %v", longest)
+	c.T.Logf("the slowest took %v", longest)
 	if longest > within {
-		c.t.Fail()
+		c.T.Fail()
 	}
 }
 
@@ -103,11 +104,11 @@ func TestShelvesServeACrowdThatOneLegCannot(t *testing.T) {
 }
 
 func TestShelvesThatFailAtThePeakCostOnlyTime(t *testing.T) {
-	for name, fail := range map[string]func(*router){
-		"refusing": func(r *router) { r.node.SetShelves(true, false) },
-		"dead": func(r *router) {
-			if r.number < 8 && r.number%2 == 0 { // the readers and a way to the holder are left
-				r.kill()
+	for name, fail := range map[string]func(*nodemesh.Router){
+		"refusing": func(r *nodemesh.Router) { r.Node.SetShelves(true, false) },
+		"dead": func(r *nodemesh.Router) {
+			if r.Number < 8 && r.Number%2 == 0 { // the readers and a way to the holder are left
+				r.Kill()
 			}
 		},
 	} {
@@ -124,10 +125,10 @@ func TestShelvesThatFailAtThePeakCostOnlyTime(t *testing.T) {
 
 func TestHeraldsThatDieAtThePeakCostOnlyTime(t *testing.T) {
 	c := newCrowdedSite(t, 1)
-	all, record, dead := c.crowd(50, 15, 5), c.routers[0].record(c.block), 0
+	all, record, dead := c.crowd(50, 15, 5), c.Routers[0].Record(c.block), 0
 	for _, herald := range record.Beacon.Heralds() {
-		if r := c.doorOwner(herald); r.number > 0 && r.number < 8 && dead < 2 { // the readers and a way to the holder are left
-			r.kill()
+		if r := c.DoorOwner(herald); r.Number > 0 && r.Number < 8 && dead < 2 { // the readers and a way to the holder are left
+			r.Kill()
 			dead++
 		}
 	}
@@ -140,10 +141,10 @@ func TestHeraldsThatDieAtThePeakCostOnlyTime(t *testing.T) {
 func TestOneOfTwoHoldersServesTheCrowdWhenTheOtherDiesAtItsPeak(t *testing.T) {
 	c := newCrowdedSite(t, 2)
 	before := c.crowd(50, 15, 10)
-	c.routers[1].kill()
+	c.Routers[1].Kill()
 	c.allCome(c.crowd(50, 15, 5), 30*time.Second)
 	for _, f := range before {
-		if !bytes.HasPrefix(document(0, 50), f.body.Bytes()) || errors.Is(f.err, io.EOF) && f.body.Len() < 50<<10 {
+		if !bytes.HasPrefix(nodemesh.Document(0, 50), f.Body.Bytes()) || errors.Is(f.Err, io.EOF) && f.Body.Len() < 50<<10 {
 			t.Fatal("a page has a wrong byte, or a wrong end")
 		}
 	}
@@ -155,9 +156,9 @@ func TestAnswersOfOneNameShareAPieceOnlyIfTheyAreEqual(t *testing.T) {
 			c, seen := newCrowdedSite(t, 1), map[byte]int{}
 			c.edition = func() byte { return byte((c.requests - 1) / readers) }
 			for _, f := range c.crowd(50, 15, 4) {
-				c.must("the page comes", time.Minute, f.done)
-				body := f.body.Bytes()
-				if len(body) != 50<<10 || seen[body[1]] == readers || !bytes.Equal(body[2:], document(0, 50)[2:]) {
+				c.Must("the page comes", time.Minute, f.Done)
+				body := f.Body.Bytes()
+				if len(body) != 50<<10 || seen[body[1]] == readers || !bytes.Equal(body[2:], nodemesh.Document(0, 50)[2:]) {
 					t.Fatalf("a reader got %d bytes that are not its own", len(body))
 				}
 				seen[body[1]]++
@@ -173,15 +174,15 @@ func TestARevokedLinkGetsNothingFromWarmShelves(t *testing.T) {
 	c := newCrowdedSite(t, 1)
 	c.allCome(c.crowd(50, 15, 4), 30*time.Second)
 	c.holding.Admits = func(claim.Link) bool { return false }
-	c.routers[0].hold(c.holding)
-	if slices.ContainsFunc(c.crowd(50, 2, 5), func(f *fetch) bool { return f.body.Len() > 0 }) || len(c.keepers()) == 0 {
+	c.Routers[0].Hold(c.holding)
+	if slices.ContainsFunc(c.crowd(50, 2, 5), func(f *nodemesh.Fetch) bool { return f.Body.Len() > 0 }) || len(c.keepers()) == 0 {
 		t.Errorf("it got bytes, or only %d shelves are warm", len(c.keepers()))
 	}
 }
 
 func TestASiteThatOptsOutUsesNoShelf(t *testing.T) {
 	c := newCrowdedSite(t, 1)
-	c.routers[0].node.SetShelves(false, true)
+	c.Routers[0].Node.SetShelves(false, true)
 	c.crowd(shelf.MaxPiece>>10, 15, 4)
 	if len(c.keepers()) > 0 {
 		t.Error("it uses one")
@@ -192,22 +193,22 @@ func TestASiteThatOptsOutUsesNoShelf(t *testing.T) {
 func TestAReaderCannotTellWhichPagesOthersHaveRead(t *testing.T) {
 	c := newCrowdedSite(t, 1)
 	for i := range 90 {
-		c.routers[8+i%2].fetch(c.block, 70)
-		c.run(time.Second / 15)
+		c.Routers[8+i%2].Fetch(c.block, 70)
+		c.Run(time.Second / 15)
 	}
-	c.run(time.Minute)
-	shelved := func(r *router, page byte) (ordered bool) {
+	c.Run(time.Minute)
+	shelved := func(r *nodemesh.Router, page byte) (ordered bool) {
 		c.edition = func() byte { return page }
-		r.node.OnOrder(func(claim.Address) { ordered = true })
-		c.must("the page comes", time.Minute, r.fetch(c.block, 100).done)
+		r.Node.OnOrder(func(claim.Address) { ordered = true })
+		c.Must("the page comes", time.Minute, r.Fetch(c.block, 100).Done)
 		return ordered
 	}
 	const read, unread = 1, 2
 	for range 2 {
-		shelved(c.routers[12], read)
+		shelved(c.Routers[12], read)
 	}
 	var breach error
-	if shelved(c.routers[8], read) != shelved(c.routers[8], unread) {
+	if shelved(c.Routers[8], read) != shelved(c.Routers[8], unread) {
 		breach = errors.New("only the page that another reader had fetched came from a shelf")
 	}
 	knownbug.Expect(t, "shelves-show-what-others-read", breach)

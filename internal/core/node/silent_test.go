@@ -5,26 +5,27 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAReturningRouterWaitsForTheSilentFriendBehindWhomMuchOfTheMeshLies(t *testing.T) {
-	m := newMesh(t, 6, 7)
-	for i, r := range m.routers { // a line
-		r.friends = []int{i - 1, i + 1}[max(1-i, 0):min(len(m.routers)-i, 2)]
+	m := nodemesh.New(t, 6, 7)
+	for i, r := range m.Routers { // a line
+		r.Friends = []int{i - 1, i + 1}[max(1-i, 0):min(len(m.Routers)-i, 2)]
 	}
-	m.start()
-	key, reader, far := claim.BlockKey(m.secret()), m.routers[2], m.routers[3]
-	block := m.routers[0].hold(m.holding(key, 1, 2))
-	reader.kill()
-	m.run(10 * time.Second)
-	newer := m.holding(key, 2, 2)
-	m.routers[5].hold(newer)
-	far.paused = true
-	if reader.start(); m.until(15*time.Second, reader.node.CaughtUp) {
+	m.Start()
+	key, reader, far := claim.BlockKey(m.Secret()), m.Routers[2], m.Routers[3]
+	block := m.Routers[0].Hold(m.Holding(key, 1, 2))
+	reader.Kill()
+	m.Run(10 * time.Second)
+	newer := m.Holding(key, 2, 2)
+	m.Routers[5].Hold(newer)
+	far.Paused = true
+	if reader.Start(); m.Until(15*time.Second, reader.Node.CaughtUp) {
 		t.Fatal("it did not wait")
 	}
-	far.resume()
-	if m.must("it catches up", 10*time.Second, reader.node.CaughtUp); reader.record(block).Claim != newer.Claim {
+	far.Resume()
+	if m.Must("it catches up", 10*time.Second, reader.Node.CaughtUp); reader.Record(block).Claim != newer.Claim {
 		t.Error("it has the old claim")
 	}
 }

@@ -7,24 +7,25 @@ import (
 
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestRoutesLeaveAStallingLinkAsSoonAsASteadyOne(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 8, 1).start()
-	r, friend := m.routers[0], m.routers[0].friends[0]
-	door := m.routers[friend].node.Door().Address()
+	m := nodemesh.New(t, 8, 1).Start()
+	r, friend := m.Routers[0], m.Routers[0].Friends[0]
+	door := m.Routers[friend].Node.Door().Address()
 	used := func() bool {
-		return slices.ContainsFunc(r.node.Table().Route(door, nil).Hops, func(h route.Hop) bool { return h.Friend == 0 })
+		return slices.ContainsFunc(r.Node.Table().Route(door, nil).Hops, func(h route.Hop) bool { return h.Friend == 0 })
 	}
-	cut := func(cut bool) { m.cut[[2]int{0, friend}], m.cut[[2]int{friend, 0}] = cut, cut }
+	cut := func(cut bool) { m.Cut[[2]int{0, friend}], m.Cut[[2]int{friend, 0}] = cut, cut }
 	for stall := range 3 {
-		m.must("a route by the link", 10*time.Second, used)
-		m.run(10 * time.Second)
+		m.Must("a route by the link", 10*time.Second, used)
+		m.Run(10 * time.Second)
 		cut(true)
-		m.must("no route by the link", 1100*time.Millisecond, func() bool { return !used() })
-		m.run(2 * time.Second)
-		if up := r.node.Tunnels().Info(m.loop.Now(), tunnel.PeerID(0)).Up; up != (stall > 0) {
+		m.Must("no route by the link", 1100*time.Millisecond, func() bool { return !used() })
+		m.Run(2 * time.Second)
+		if up := r.Node.Tunnels().Info(m.Loop.Now(), tunnel.PeerID(0)).Up; up != (stall > 0) {
 			t.Fatalf("in stall %d the tunnel is up: %v", stall, up)
 		}
 		cut(false)
@@ -33,18 +34,18 @@ func TestRoutesLeaveAStallingLinkAsSoonAsASteadyOne(t *testing.T) {
 
 func TestARouterWhoseTunnelsAllStallDoesNotAnswerItsOwnMember(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, 8, 1).start()
-	owner := m.routers[0]
-	block := owner.claim(2)
+	m := nodemesh.New(t, 8, 1).Start()
+	owner := m.Routers[0]
+	block := owner.Claim(2)
 	for stall := range 3 {
-		m.run(10 * time.Second)
-		m.split(1, true)
-		m.run(1100 * time.Millisecond)
-		page := owner.fetch(block, 1)
-		if m.run(2 * time.Second); owner.requests > stall {
+		m.Run(10 * time.Second)
+		m.Split(1, true)
+		m.Run(1100 * time.Millisecond)
+		page := owner.Fetch(block, 1)
+		if m.Run(2 * time.Second); owner.Requests > stall {
 			t.Fatalf("it answered in stall %d", stall)
 		}
-		m.split(1, false)
-		page.from(owner, promised)
+		m.Split(1, false)
+		page.From(owner, promised)
 	}
 }

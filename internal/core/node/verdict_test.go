@@ -11,11 +11,12 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // spoiler is what one router of a mesh does to all that reaches it.
 type spoiler struct {
-	router   *router
+	router   *nodemesh.Router
 	late     time.Duration
 	swallows func(f *flow.Frame) bool
 	onLeg    func(data *flow.Frame, age time.Duration) // sees what its guests send
@@ -27,9 +28,9 @@ func garble(data *flow.Frame) { data.Data[len(data.Data)-1]++ }
 func isBranch(f *flow.Frame) bool { return f.Kind == flow.KindBranch }
 
 // spoiledMesh returns a mesh whose first router owns a block, and a spoiler that has yet to be given a router.
-func spoiledMesh(t *testing.T, seed uint64) (*mesh, *spoiler) {
-	m, s := newMesh(t, 24, seed), &spoiler{}
-	for _, r := range m.routers {
+func spoiledMesh(t *testing.T, seed uint64) (*nodemesh.Mesh, *spoiler) {
+	m, s := nodemesh.New(t, 24, seed), &spoiler{}
+	for _, r := range m.Routers {
 		legs, delay := map[[2]int]time.Duration{}, new(time.Duration)
 		spoil := func(p tunnel.PeerID, f *flow.Frame) bool {
 			if r != s.router {
@@ -38,11 +39,11 @@ func spoiledMesh(t *testing.T, seed uint64) (*mesh, *spoiler) {
 			*delay = s.late
 			leg := [2]int{int(p), int(f.Label / 2)}
 			if born, ok := legs[leg]; ok && s.onLeg != nil && f.Kind == flow.KindData {
-				s.onLeg(f, m.loop.Now()-born)
+				s.onLeg(f, m.Loop.Now()-born)
 			}
 			return s.swallows(f)
 		}
-		r.adjust = func(c *node.Config) {
+		r.Adjust = func(c *node.Config) {
 			c.Hiding.Learn = func(now time.Duration, d door.Fact) {
 				if leg := [2]int{int(d.Friend), int(d.Label / 2)}; legs[leg] == 0 && d.Kind == door.Guarded {
 					legs[leg] = now
@@ -53,8 +54,8 @@ func spoiledMesh(t *testing.T, seed uint64) (*mesh, *spoiler) {
 			}
 		}
 	}
-	m.start().routers[0].claim(2)
-	m.run(30 * time.Second)
+	m.Start().Routers[0].Claim(2)
+	m.Run(30 * time.Second)
 	return m, s
 }
 
@@ -64,14 +65,14 @@ func TestAGuardThatDropsSessionsIsLeftThoughItAnswersLateAndCuts(t *testing.T) {
 			t.Run(fmt.Sprint(cutsAt, seed), func(t *testing.T) {
 				t.Parallel()
 				m, s := spoiledMesh(t, seed)
-				owner := m.routers[0].node
+				owner := m.Routers[0].Node
 				guard := owner.Guards()[0]
-				*s = spoiler{m.doorOwner(guard), 3 * time.Second, isBranch, func(f *flow.Frame, age time.Duration) {
+				*s = spoiler{m.DoorOwner(guard), 3 * time.Second, isBranch, func(f *flow.Frame, age time.Duration) {
 					if age > cutsAt {
 						garble(f)
 					}
 				}}
-				m.must("the guard is left", 10*time.Minute, func() bool { return owner.Guards()[0] != guard })
+				m.Must("the guard is left", 10*time.Minute, func() bool { return owner.Guards()[0] != guard })
 			})
 		}
 	}
@@ -82,9 +83,9 @@ func TestAGuardThatCutsEveryInquiryShortIsLeft(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m, s := spoiledMesh(t, seed)
-			owner, probes := m.routers[0].node, 0
+			owner, probes := m.Routers[0].Node, 0
 			guard := owner.Guards()[0]
-			*s = spoiler{router: m.doorOwner(guard), late: 1400 * time.Millisecond, swallows: func(f *flow.Frame) bool {
+			*s = spoiler{router: m.DoorOwner(guard), late: 1400 * time.Millisecond, swallows: func(f *flow.Frame) bool {
 				if isBranch(f) {
 					probes++
 				}
@@ -96,7 +97,7 @@ func TestAGuardThatCutsEveryInquiryShortIsLeft(t *testing.T) {
 					garble(f)
 				}
 			}
-			m.must("the guard is left", 10*time.Minute, func() bool { return owner.Guards()[0] != guard })
+			m.Must("the guard is left", 10*time.Minute, func() bool { return owner.Guards()[0] != guard })
 		})
 	}
 }
@@ -104,30 +105,30 @@ func TestAGuardThatCutsEveryInquiryShortIsLeft(t *testing.T) {
 func TestAQuickGuardThatDropsSessionsGetsNoGrace(t *testing.T) {
 	t.Parallel()
 	m, s := spoiledMesh(t, 1)
-	owner := m.routers[0].node
+	owner := m.Routers[0].Node
 	guard := owner.Guards()[0]
-	*s = spoiler{router: m.doorOwner(guard), swallows: isBranch}
-	m.must("a test begins", 2*time.Minute, func() bool { return owner.Status().Streams > 0 || owner.Guards()[0] != guard })
-	m.must("the guard is left", 11*time.Second, func() bool { return owner.Guards()[0] != guard })
+	*s = spoiler{router: m.DoorOwner(guard), swallows: isBranch}
+	m.Must("a test begins", 2*time.Minute, func() bool { return owner.Status().Streams > 0 || owner.Guards()[0] != guard })
+	m.Must("the guard is left", 11*time.Second, func() bool { return owner.Guards()[0] != guard })
 }
 
 func TestDroppersBesideTheStandbysConvictNoSoundGuard(t *testing.T) {
 	t.Parallel()
-	var standbys []*router
+	var standbys []*nodemesh.Router
 	var heralds []claim.Address
-	m := watched(t, func(from *router, f *flow.Frame) bool {
+	m := watched(t, func(from *nodemesh.Router, f *flow.Frame) bool {
 		return f.Kind == flow.KindOpen && slices.Contains(standbys, from) && slices.Contains(heralds, f.Address)
 	})
-	owner := m.routers[0].node
+	owner := m.Routers[0].Node
 	guards := owner.Guards()
-	block := m.routers[0].claimApart(func(claim.Link) bool { return false })
+	block := claimApart(m.Routers[0], func(claim.Link) bool { return false })
 	heralds = owner.Block(block).Heralds
 	for _, standby := range guards[1:] {
-		standbys = append(standbys, m.doorOwner(standby))
+		standbys = append(standbys, m.DoorOwner(standby))
 	}
-	m.routers[12].fetch(block, 1) // it is refused, and its retries keep the tethers troubled
-	m.must("a test begins", 2*time.Minute, func() bool { return owner.Status().Streams > 0 })
-	if m.until(time.Minute, func() bool { return owner.Guards()[0] != guards[0] }) {
+	m.Routers[12].Fetch(block, 1) // it is refused, and its retries keep the tethers troubled
+	m.Must("a test begins", 2*time.Minute, func() bool { return owner.Status().Streams > 0 })
+	if m.Until(time.Minute, func() bool { return owner.Guards()[0] != guards[0] }) {
 		t.Error("the guard is left")
 	}
 }
@@ -136,11 +137,11 @@ func TestDroppersBesideTheStandbysConvictNoSoundGuard(t *testing.T) {
 func TestARemoteOwnerLeavesAGuardThatAnswersProbesAndDropsSessions(t *testing.T) {
 	t.Parallel()
 	m, s := spoiledMesh(t, 1)
-	owner := m.routers[0].node
-	m.routers[0].delay = 300 * time.Millisecond
-	m.run(time.Minute)
+	owner := m.Routers[0].Node
+	m.Routers[0].Delay = 300 * time.Millisecond
+	m.Run(time.Minute)
 	guard := owner.Guards()[0]
-	*s = spoiler{router: m.doorOwner(guard), swallows: func(f *flow.Frame) bool { return isBranch(f) && f.Parent&1 == 1 }}
-	m.routers[12].fetch(m.routers[0].held[0].Claim.Address(network), 1)
-	m.must("the guard is left", 3*time.Minute, func() bool { return owner.Guards()[0] != guard })
+	*s = spoiler{router: m.DoorOwner(guard), swallows: func(f *flow.Frame) bool { return isBranch(f) && f.Parent&1 == 1 }}
+	m.Routers[12].Fetch(m.Routers[0].Held[0].Claim.Address(nodemesh.Network), 1)
+	m.Must("the guard is left", 3*time.Minute, func() bool { return owner.Guards()[0] != guard })
 }

@@ -1,32 +1,33 @@
-package node_test
+package slowlines
 
 import (
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // returnToABacklog starts an owner again whose links carry 1 Mbit/s, after a minute in which a page was asked for in every gap.
 // The crowd goes on asking for a while, and returns those pages.
-func returnToABacklog(t *testing.T, gap time.Duration) (crowd func(time.Duration) []*fetch, backlog []*fetch) {
-	m := newMesh(t, 20, 1).start()
-	owner := m.routers[0]
-	block := owner.claim(2)
-	for _, friend := range owner.friends {
-		m.routers[friend].byteTime = 8 * time.Microsecond
+func returnToABacklog(t *testing.T, gap time.Duration) (crowd func(time.Duration) []*nodemesh.Fetch, backlog []*nodemesh.Fetch) {
+	m := nodemesh.New(t, 20, 1).Start()
+	owner := m.Routers[0]
+	block := owner.Claim(2)
+	for _, friend := range owner.Friends {
+		m.Routers[friend].ByteTime = 8 * time.Microsecond
 	}
-	pagesArrive(m.routers[10], owner, block, 3)
-	crowd = func(length time.Duration) (pages []*fetch) {
+	nodemesh.PagesArrive(m.Routers[10], owner, block, 3)
+	crowd = func(length time.Duration) (pages []*nodemesh.Fetch) {
 		for i := range int(length / gap) {
-			pages = append(pages, m.routers[6+i%8].fetch(block, 50))
-			m.run(gap)
+			pages = append(pages, m.Routers[6+i%8].Fetch(block, 50))
+			m.Run(gap)
 		}
 		return pages
 	}
-	owner.kill()
+	owner.Kill()
 	backlog = crowd(time.Minute)
-	owner.start()
+	owner.Start()
 	return crowd, backlog
 }
 
@@ -35,7 +36,7 @@ func TestTheRetriesOfABacklogLeaveRoomToFinishPages(t *testing.T) {
 	crowd, _ := returnToABacklog(t, time.Second/2)
 	pages, whole := crowd(time.Minute), 0
 	for _, page := range pages {
-		if page.body.Len() == 50<<10 {
+		if page.Body.Len() == 50<<10 {
 			whole++
 		}
 	}
@@ -49,7 +50,7 @@ func TestAnOwnerThatReturnsToABacklogServesItsNewReaders(t *testing.T) {
 	t.Parallel()
 	crowd, _ := returnToABacklog(t, 2*time.Second/3)
 	for i, page := range crowd(40 * time.Second) {
-		if err := page.late(); err != nil {
+		if err := page.Late(); err != nil {
 			t.Errorf("page %d: %v", i, err)
 		}
 	}
@@ -62,8 +63,8 @@ func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T
 	crowd, backlog := returnToABacklog(t, time.Second/3)
 	pages, finished := crowd(seconds*time.Second), 0
 	for _, page := range append(backlog, pages...) {
-		if page.body.Len() == 50<<10 {
-			finished += page.body.Len()
+		if page.Body.Len() == 50<<10 {
+			finished += page.Body.Len()
 		}
 	}
 	share := 100 * finished / rate / seconds
@@ -73,7 +74,7 @@ func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T
 	}
 	var breach error
 	for _, page := range pages {
-		if breach = page.late(); breach != nil {
+		if breach = page.Late(); breach != nil {
 			break
 		}
 	}
@@ -83,30 +84,30 @@ func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T
 func TestAnOwnerThatReturnsBehindALongLossyLineAnswersItsBacklog(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(2) {
-		m := newMesh(t, 10, seed)
-		owner := m.routers[0]
-		owner.delay, m.loss = 600*time.Millisecond, map[[2]int]float64{}
-		for _, friend := range owner.friends {
-			m.loss[[2]int{0, friend}], m.loss[[2]int{friend, 0}] = 0.05, 0.05
+		m := nodemesh.New(t, 10, seed)
+		owner := m.Routers[0]
+		owner.Delay, m.Loss = 600*time.Millisecond, map[[2]int]float64{}
+		for _, friend := range owner.Friends {
+			m.Loss[[2]int{0, friend}], m.Loss[[2]int{friend, 0}] = 0.05, 0.05
 		}
-		owner.held = []Holding{m.holding(m.secret(), 1, 2)}
-		block := owner.held[0].Claim.Address(network)
-		m.start().routers[5].fetch(block, 32).from(owner, 2*time.Minute)
-		owner.kill()
-		var pages []*fetch
-		back, slowest := m.loop.Now()+15*time.Second, time.Duration(0)
+		owner.Held = []nodemesh.Holding{m.Holding(m.Secret(), 1, 2)}
+		block := owner.Held[0].Claim.Address(nodemesh.Network)
+		m.Start().Routers[5].Fetch(block, 32).From(owner, 2*time.Minute)
+		owner.Kill()
+		var pages []*nodemesh.Fetch
+		back, slowest := m.Loop.Now()+15*time.Second, time.Duration(0)
 		for i := range 90 {
 			if i == 30 {
-				owner.start()
+				owner.Start()
 			}
-			pages = append(pages, m.routers[1+i%9].fetch(block, 32))
-			m.run(time.Second / 2)
+			pages = append(pages, m.Routers[1+i%9].Fetch(block, 32))
+			m.Run(time.Second / 2)
 		}
 		for _, page := range pages {
-			slowest = max(slowest, page.from(owner, 3*time.Minute)-max(0, back-page.began))
+			slowest = max(slowest, page.From(owner, 3*time.Minute)-max(0, back-page.Began))
 		}
 		t.Log(seed, slowest)
-		if slowest > promised {
+		if slowest > nodemesh.Promised {
 			t.Fail()
 		}
 	}

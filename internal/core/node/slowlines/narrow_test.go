@@ -1,10 +1,13 @@
-package node_test
+package slowlines
 
 import (
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // narrowLines are rates in kbit/s: at first, and then.
@@ -17,26 +20,26 @@ func fillNarrowLine(t *testing.T, seed uint64, narrow int, kbit [2]time.Duration
 }
 
 func fillNarrowLineWith(t *testing.T, count int, seed uint64, narrow int, kbit [2]time.Duration) (moved error) {
-	m := newMesh(t, 24, seed)
-	owner, reader := m.routers[0], m.routers[12]
-	m.routers[narrow].byteTime = 8 * time.Millisecond / kbit[0]
-	m.start().run(20 * time.Second)
-	block := owner.claim(2)
-	m.routers[narrow].byteTime = 8 * time.Millisecond / kbit[1]
-	m.run(10 * time.Second)
-	entries, guards := reader.node.Entries(), owner.node.Guards()
-	var pictures []*fetch
+	m := nodemesh.New(t, 24, seed)
+	owner, reader := m.Routers[0], m.Routers[12]
+	m.Routers[narrow].ByteTime = 8 * time.Millisecond / kbit[0]
+	m.Start().Run(20 * time.Second)
+	block := owner.Claim(2)
+	m.Routers[narrow].ByteTime = 8 * time.Millisecond / kbit[1]
+	m.Run(10 * time.Second)
+	entries, guards := reader.Node.Entries(), owner.Node.Guards()
+	var pictures []*nodemesh.Fetch
 	for range count {
-		pictures = append(pictures, reader.fetch(block, 50))
+		pictures = append(pictures, reader.Fetch(block, 50))
 	}
-	m.must("the pictures come", time.Duration(count)*4*time.Minute/32, func() bool {
-		if moved == nil && (reader.node.Entries()[0] != entries[0] || owner.node.Guards()[0] != guards[0]) {
-			moved = fmt.Errorf("after %v the entry or the guard is another", m.loop.Now()-pictures[0].began)
+	m.Must("the pictures come", time.Duration(count)*4*time.Minute/32, func() bool {
+		if moved == nil && (reader.Node.Entries()[0] != entries[0] || owner.Node.Guards()[0] != guards[0]) {
+			moved = fmt.Errorf("after %v the entry or the guard is another", m.Loop.Now()-pictures[0].Began)
 		}
-		return !slices.ContainsFunc(pictures, func(f *fetch) bool { return !f.done() })
+		return !slices.ContainsFunc(pictures, func(f *nodemesh.Fetch) bool { return !f.Done() })
 	})
 	for _, picture := range pictures {
-		picture.from(owner, time.Second)
+		picture.From(owner, time.Second)
 	}
 	return moved
 }
@@ -82,4 +85,14 @@ func TestAProbeThatWaitsForItsTurnMovesNoGuard(t *testing.T) {
 	if err := fillNarrowLineWith(t, 96, 2, 0, narrowLines[0]); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestPicturesMoveNoEntryOrGuardWhateverTheDraws(t *testing.T) {
+	t.Parallel()
+	// The owner's line has just become slow. Few cases fail, and other draws make them other ones.
+	var breach error
+	for seed := uint64(5); seed < 13 && breach == nil; seed++ {
+		breach = fillNarrowLineWith(t, 96, seed, 0, narrowLines[1])
+	}
+	knownbug.Unsteady(t, "pages-move-a-slow-entry-or-guard", breach)
 }

@@ -1,0 +1,1 @@
+# Upgrading to 0.5
