@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 	"io/fs"
@@ -61,8 +62,13 @@ func (v *view) open(t target) (*content, error) {
 	if own, err := v.held(e); err == nil || v.peer {
 		return own, err
 	}
+	if v.forPage() {
+		return v.relay(e, v.site().RelayPage)
+	}
 	return v.relay(e, v.site().Relay)
 }
+
+func (v *view) forPage() bool { return !v.pageAt.IsZero() }
 
 // openPage is open, but lets a follower show an earlier version while it fetches the new one.
 func (v *view) openPage(t target) (*content, error) {
@@ -72,10 +78,12 @@ func (v *view) openPage(t target) (*content, error) {
 			return own, nil
 		}
 	}
-	began := time.Now()
+	if !v.forPage() {
+		v.pageAt = time.Now()
+	}
 	file, err := v.open(t)
 	switch {
-	case !errors.Is(err, errLacks), errors.Is(err, ErrReplaced) && time.Since(began) < worthAskingAnew:
+	case !errors.Is(err, errLacks), errors.Is(err, ErrReplaced) && time.Since(v.pageAt) < worthAskingAnew:
 		return file, err
 	case shown && !earlier.IsFile():
 		return nil, fs.ErrNotExist
@@ -85,7 +93,9 @@ func (v *view) openPage(t target) (*content, error) {
 	var other filelist.Entry
 	v.errand.aside(elsewhere, func() { other, shown = v.site().EarlierElsewhere(v.ctx, t.name) })
 	if shown {
-		return v.relay(other, v.site().RelayEarlier)
+		if file, err := v.relay(other, v.site().RelayEarlier); err == nil {
+			return file, nil
+		}
 	}
 	return nil, err
 }
@@ -194,7 +204,7 @@ func (v *view) relay(e filelist.Entry, get relayer) (*content, error) {
 		r.head = head
 		return &content{r, path.Base(e.Name), e.Size, e.Sum, false, func() {}}, nil
 	}
-	whole, done, err := v.share(v.errand, "relayed "+e.String(), func() ([]byte, error) {
+	whole, done, err := v.share(v.errand, fmt.Sprint("relayed ", e, v.forPage()), func() ([]byte, error) {
 		data := make([]byte, e.Size)
 		_, err := (&relayed{view: v, entry: e, get: get, hash: sha256.New()}).ReadAt(data, 0)
 		if err != nil && v.ctx.Err() == nil {

@@ -85,6 +85,10 @@ func (wrongRelay) Relay(_ context.Context, _ filelist.Entry, _, size int64) (io.
 	return io.NopCloser(bytes.NewReader(make([]byte, size))), nil
 }
 
+func (s wrongRelay) RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error) {
+	return s.Relay(ctx, e, from, size)
+}
+
 func TestAFollowerShowsAnEarlierPageButListsTheEditions(t *testing.T) {
 	first := published(t, t.TempDir())
 	follower := followerOf(t, first)

@@ -28,6 +28,8 @@ type Site interface {
 	Followed() bool
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
+	// RelayPage also fails so after a few seconds, if an earlier state can be shown.
+	RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Token names an edition to a mirror, which has had the token after and the list with a ListSum. Either may be empty.
 	// It fails with ErrOlder, or with any other error if it cannot tell just now. ErrUnordered comes with a token.
 	Token(e edition.Edition, after, list string) (string, error)
@@ -89,6 +91,10 @@ func (*loneSite) RelayEarlier(context.Context, filelist.Entry, int64, int64) (io
 func (*loneSite) Followed() bool { return false }
 
 func (*loneSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
+	return nil, errAlone
+}
+
+func (*loneSite) RelayPage(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, errAlone
 }
 

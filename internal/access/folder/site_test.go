@@ -54,6 +54,10 @@ func (s *testSite) Relay(_ context.Context, e filelist.Entry, from, size int64) 
 	return nil, fs.ErrNotExist
 }
 
+func (s *testSite) RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error) {
+	return s.Relay(ctx, e, from, size)
+}
+
 func siteOf(h *Handler) *testSite { return h.Site.(*testSite) } //nolint:forcetypeassert // the tests make no other
 
 func asHolder(h *Handler, url string, headers ...string) *httptest.ResponseRecorder {

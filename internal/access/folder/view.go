@@ -41,6 +41,7 @@ type view struct {
 	noted     []edition.Found
 	waited    bool
 	replaced  int
+	pageAt    time.Time // when its page was first opened
 }
 
 func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, done func()) {

@@ -430,6 +430,10 @@ func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadC
 	return nil, io.ErrClosedPipe
 }
 
+func (n *namedSite) RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error) {
+	return n.Relay(ctx, e, from, size)
+}
+
 func (n *namedSite) Token(e edition.Edition, after, list string) (token string, err error) {
 	n.Change(func(*edition.Holder) {
 		if after != "" && after != folder.ListSum(e, 0) {

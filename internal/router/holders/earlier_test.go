@@ -149,3 +149,26 @@ func TestAFollowerRelaysTheVersionBeforeALostEditFromAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEarlierStateIsShownLongBeforeARelayGivesUp(t *testing.T) {
+	for name, want := range map[string]string{"a.txt": "later", "new.txt": "Not found.\n"} {
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			second, third := first.invite(), first.invite()
+			second.serves("one")
+			third.serves("one")
+			second.copiesNothing()
+			first.put("later")
+			third.serves("later")
+			first.noFiles.Store(true)
+			first.write(name, "the last")
+			time.Sleep(firmAfter / 2)
+			second.hearsAllOf(first)
+			first.stop()
+			began := time.Now()
+			if got := second.get("/" + name).Body.String(); got != want || time.Since(began) > longestLag {
+				t.Errorf("a reader of %s gets %q after %v", name, got, time.Since(began))
+			}
+		})
+	}
+}

@@ -29,12 +29,37 @@ const (
 
 // Relay returns bytes that this holder lacks, from whichever other holder has them.
 func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
-	path := edition.Path{Folder: folderAt(p.id.Port), Name: file.Name}
-	replaced := func() bool {
-		now, _ := p.view().Answer(path)
-		return from == 0 && (!now.IsFile() || now.Sum != file.Sum || p.hasCopied(file))
+	return p.relay(ctx, file, from, size, func() bool { return from == 0 && p.hasMovedOn(file) })
+}
+
+// RelayPage is Relay for a reader, who gets an earlier state once every other follower has had relayWait to give the file.
+func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
+	due := time.Now().Add(relayWait)
+	hasEarlier := func() bool {
+		if !p.meetsAllFollowers() {
+			due = time.Now().Add(relayWait)
+		}
+		if time.Now().Before(due) {
+			return false
+		} else if earlier, shown := p.Earlier(file.Name); shown && !earlier.IsFile() {
+			return true
+		}
+		_, found := p.EarlierElsewhere(ctx, file.Name)
+		due = time.Now().Add(2 * askEvery)
+		return found
 	}
-	return p.relay(ctx, file, from, size, replaced)
+	return p.relay(ctx, file, from, size, func() bool { return from == 0 && (p.hasMovedOn(file) || hasEarlier()) })
+}
+
+func (p *Part) meetsAllFollowers() bool {
+	const firstAndSelf = 2
+	now := p.present()
+	return now != nil && len(slices.DeleteFunc(now.heard(), func(m *meeting) bool { return m.withFirst }))+firstAndSelf >= int(p.picks())
+}
+
+func (p *Part) hasMovedOn(file filelist.Entry) bool {
+	now, _ := p.view().Answer(edition.Path{Folder: folderAt(p.id.Port), Name: file.Name})
+	return !now.IsFile() || now.Sum != file.Sum || p.hasCopied(file)
 }
 
 // RelayEarlier is Relay for what EarlierElsewhere has named.
