@@ -174,8 +174,9 @@ func (p *Plan) stageInvitations() {
 
 // stageMerges has first holders return with an old disk, which has an old folder too, and fetch their files back.
 // One does so beside its followers, two while they are away, and one as a new router. A fifth site's follower has the old disk.
+// Two of the merges have rival versions of a file. The first holder's is the later in one, and the follower's in the other.
 func (p *Plan) stageMerges() {
-	const copied, settled, back, fetched = 3, 30, 34, 62
+	const copied, rewritten, settled, back, fetched = 3, 22, 30, 34, 62
 	p.Length, p.Aims = 150*time.Second, []string{"version", "in-step", "served", "forward", "restored"}
 	p.quietMainland(16)
 	p.Followers = map[int][]int{0: {4, 12}, 1: {5, 13}, 2: {6}, 3: {7}, 14: {15}}
@@ -184,17 +185,24 @@ func (p *Plan) stageMerges() {
 		p.addWith(0, 8+first, Mirror, first)
 	}
 	for _, first := range []int{0, 1, 2, 14} {
-		p.add(copied, first, Settle, Kill, CopyDisk, CopyFolder, Start) // an edit that the router had not seen would pass for a new one
+		p.add(copied, first, Settle, Kill)
+		if first == 14 { // an edit that the router has not seen passes for a new one until the merge, so this site has no readers
+			p.add(copied, first, Rewrite)
+		}
+		p.add(copied, first, CopyDisk, CopyFolder, Start)
+		p.add(rewritten, first, Rewrite)
 		p.add(settled, first, Settle)
 		p.add(back, first, Kill, OldFolder)
 		p.add(fetched, first, FetchBack)
 	}
+	p.add(rewritten, 14, Settle) // well before its only follower sleeps
 	p.add(12, 0, Revoke)
 	p.add(back, 0, OldDisk, Start)
 	p.add(back+6, 0, Rewrite)
 	p.absent(8, 55, 13, off)
 	p.absent(back-1, 45, 5, unplugged)
 	p.restartOffBy(back, 1, -day, OldDisk)
+	p.add(back+4, 1, Rewrite)
 	p.absent(back-1, fetched+8, 15, asleep)
 	p.add(back, 14, OldDisk, Start)
 	for _, friend := range p.Friends(2) {

@@ -1,6 +1,7 @@
 package play
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -57,12 +59,21 @@ func (r *router) settle(ctx context.Context) error {
 
 // fetchBack mirrors the site into its own folder until that succeeds, and then lets the edits go on.
 func (r *router) fetchBack(ctx context.Context) {
+	r.dropHeldBack()
 	for r.noteRestoration(ctx, 0, r.holding("site"), "mirror", r.folderAddress(r.id, record.Main), r.holding("site")) != nil {
 		if !r.running(ctx, recallGap) {
 			return
 		}
 	}
 	r.setResting(false)
+}
+
+// dropHeldBack removes a note that names its author. No follower has had it, so a mirror rightly leaves it where it is.
+func (r *router) dropHeldBack() {
+	path := filepath.Join(r.holding("site"), "note.md")
+	if text, _ := os.ReadFile(path); bytes.HasPrefix(text, []byte("---\nauthor:")) { // it may be gone
+		_ = os.Remove(path) // if it stays, the check fails
+	}
 }
 
 // keepRecalling restores the site as of random earlier times, each into an empty folder.
