@@ -61,6 +61,8 @@ func (s *Stream) Repeatable() bool { return s.dialer.repeatable }
 // search is the state of a stream from DialAnother.
 type search struct {
 	avoid   [][8]byte     // holders' marks
+	beside  [8]byte       // that of the stream from which it was dialled
+	repeats uint16        // see hello
 	since   time.Duration // when it last had a reason to hope
 	avoided int           // replies from those holders
 	putOff  bool          // a holder has said Elsewhere
@@ -75,7 +77,7 @@ func (s *Stream) DialAnother(avoid ...*Stream) *Stream {
 	other := s.m.dial(id, s.link, s.service, nil)
 	other.wantsReceipt = s.wantsReceipt
 	d := other.dialer
-	d.pick, d.search = s.dialer.pick+1, &search{since: s.m.Loop.Now()}
+	d.pick, d.search = s.dialer.pick+1, &search{beside: s.ticket.Holder, since: s.m.Loop.Now()}
 	if s.dialer.misled > 0 && s.err == nil {
 		d.pick = s.dialer.other
 	}

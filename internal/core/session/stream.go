@@ -98,12 +98,6 @@ func (s *Stream) EarlyStamp() int64 {
 	return s.visitor.earlyStamp
 }
 
-// Repeats reports whether a new visitor may ask what this holder has been asked already. The copies of one hello can reach
-// two holders, and a reader that loses the one it chose then turns to the other.
-func (s *Stream) Repeats() bool {
-	return s.EarlyStamp() == 0 && s.m.unheard.has(s.id.familyKey(), s.m.Loop.Now())
-}
-
 // Read returns 0 and nil if nothing has arrived. It returns io.EOF only after
 // all that the other end meant to send.
 func (s *Stream) Read(p []byte) (int, error) {

@@ -79,6 +79,7 @@ type visitor struct {
 	offered [][8]byte // the proofs of the latest replies, which its reader has not been heard on yet
 
 	read       bool   // the program has had some of it
+	reopens    bool   // it begins as its family's first stream did
 	stamp      int64  // the highest of any hello
 	earlyStamp int64  // of the hello whose early data was taken
 	cramped    bool   // the program has more to write than was taken

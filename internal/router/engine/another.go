@@ -43,7 +43,7 @@ func (c *Conn) AwaitHolder(ctx context.Context, patience fetch.Patience) error {
 }
 
 // DialAnother implements fetch.Stream, for a conn that has started. The new one needs no place: it continues work that has had one.
-func (c *Conn) DialAnother(avoid ...fetch.Stream) fetch.Stream {
+func (c *Conn) DialAnother(opening []byte, avoid ...fetch.Stream) fetch.Stream {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
 	streams := make([]*session.Stream, len(avoid))
@@ -53,6 +53,7 @@ func (c *Conn) DialAnother(avoid ...fetch.Stream) fetch.Stream {
 	other := c.e.newConn(c.block, c.service)
 	other.link, other.dialled = c.link, true
 	other.attach(c.e.node.DialAnother(c.e.Now(), c.stream, streams...))
+	other.stream.Reopen(opening)
 	c.e.flushSoon()
 	return other
 }

@@ -26,7 +26,7 @@ func (m *missed) ReadOrMiss(p []byte) (int, error) {
 	return m.scripted.ReadOrMiss(p)
 }
 
-func (m *missed) DialAnother(...Stream) Stream { return m.other }
+func (m *missed) DialAnother([]byte, ...Stream) Stream { return m.other }
 
 func (*missed) AwaitHolder(ctx context.Context, patience Patience) error {
 	if patience.Found.IsZero() {

@@ -41,7 +41,8 @@ type Stream interface {
 	// AwaitHolder returns nil once the holder is no longer missing, and ErrMissing once patience has run out.
 	AwaitHolder(ctx context.Context, patience Patience) error
 	// DialAnother starts a stream to the same service; see session.Stream.DialAnother.
-	DialAnother(avoid ...Stream) Stream
+	// If it repeats the connection's first request, that is its opening, and need not be written.
+	DialAnother(opening []byte, avoid ...Stream) Stream
 	AwaitHandshake(ctx context.Context) error
 	// Repeatable reports whether the holder may be asked the same thing twice, as a folder's may.
 	Repeatable() bool

@@ -66,8 +66,13 @@ func (s *scripted) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func (s *scripted) DialAnother(opening []byte, avoid ...Stream) Stream {
+	other := s.dial(len(avoid))
+	other.heard = slices.Clone(opening)
+	return other
+}
+
 func (s *scripted) Send(p []byte, _ session.Opening, _ bool) (int, error) { return s.Write(p) }
-func (s *scripted) DialAnother(avoid ...Stream) Stream                    { return s.dial(len(avoid)) }
 func (s *scripted) Taken() uint64                                         { return uint64(len(s.heard)) }
 func (*scripted) AwaitHolder(context.Context, Patience) error             { return nil }
 func (*scripted) SetReadDeadline(time.Time) error                         { return nil }

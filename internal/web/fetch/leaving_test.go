@@ -60,9 +60,9 @@ type overtaken struct {
 	meanwhile func()
 }
 
-func (s *overtaken) DialAnother(avoid ...Stream) Stream {
+func (s *overtaken) DialAnother(opening []byte, avoid ...Stream) Stream {
 	s.meanwhile()
-	return s.scripted.DialAnother(avoid...)
+	return s.scripted.DialAnother(opening, avoid...)
 }
 
 func TestAnUploadThatIsWrittenDuringARetryStopsTheMove(t *testing.T) {

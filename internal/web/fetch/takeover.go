@@ -180,7 +180,7 @@ func (c *Conn) try(ctx context.Context, oldest *request, repeats, lost bool) err
 
 // findTaker only finds out whether another holder would take a new connection.
 func findTaker(ctx context.Context, own Stream, o *outage) error {
-	other := own.DialAnother(own)
+	other := own.DialAnother(nil, own)
 	defer other.Abort()
 	defer context.AfterFunc(ctx, other.Abort)()
 	if err := other.AwaitHandshake(ctx); err != nil {
@@ -202,13 +202,17 @@ func (c *Conn) retry(ctx context.Context, r *request, o *outage) error {
 	if !ofFolder(c.answer.head) {
 		avoid = slices.DeleteFunc(slices.Clone(r.had), Stream.Repeatable)
 	}
+	request := c.answer.again(r.head)
+	var opening []byte
+	if r.serial == 1 {
+		opening = request
+	}
 	t := &retry{
-		source: source{stream: c.from.stream.DialAnother(avoid...), parser: message.Parser{Asked: func() string { return r.method }}},
+		source: source{stream: c.from.stream.DialAnother(opening, avoid...), parser: message.Parser{Asked: func() string { return r.method }}},
 		own:    &c.answer, outage: o, began: time.Now(),
 	}
 	keep := context.AfterFunc(ctx, t.stream.Abort)
-	request := c.answer.again(r.head)
-	_, _ = t.stream.Write(request) // the answer tells of a failure
+	_, _ = t.stream.Write(request[len(opening):]) // the answer tells of a failure
 	if c.endsWith(r) {
 		_ = t.stream.CloseWrite()
 	}
