@@ -76,3 +76,36 @@ func TestAfterALongOutageAnAnswerMayCatchUpForAsLongAsItsReaderWaits(t *testing.
 		})
 	}
 }
+
+// A queued stream never gets its turn to send a hello.
+type queued struct{ *lagging }
+
+func (queued) AwaitHandshake(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestASearchThatWaitsForItsTurnIsNoReasonToGiveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := sized("", film)
+		s := &script{replies: []reply{{without(10, answer), ErrMissing}, {}, whole(answer)}, piece: 7}
+		waiting := queued{&lagging{begun: true, due: time.Now().Add(time.Hour)}}
+		own := &searchedTwice{missed: missed{scripted: s.dial(0), other: waiting}}
+		waiting.scripted, own.next = s.dial(1), s.dial(1)
+		conn := Follow(own)
+		_, _ = io.WriteString(conn, aGet)
+		if got, err := io.ReadAll(conn); string(got) != answer {
+			t.Errorf("the program has %q and %v", got, err)
+		}
+	})
+}
+
+type searchedTwice struct {
+	missed
+	next Stream
+}
+
+func (s *searchedTwice) DialAnother([]byte, ...Stream) (other Stream) {
+	other, s.other = s.other, s.next
+	return other
+}

@@ -341,9 +341,21 @@ func (t *retry) fill() error {
 	for errors.Is(err, ErrMissing) && t.stream.AwaitHolder(context.Background(), Patience{Found: time.Now()}) == nil { // an abort ends the wait
 		n, err = t.stream.ReadOrMiss(buffer)
 	}
+	if errors.Is(err, os.ErrDeadlineExceeded) && !t.heard && !hasHolder(t.stream) {
+		return errStillSearching
+	}
 	t.unread = buffer[:n]
 	if n > 0 && !t.heard {
 		t.began, t.heard = time.Now(), true
 	}
 	return err
+}
+
+// errStillSearching ends a try whose hellos have waited for their turn. That shows nothing of another holder.
+var errStillSearching = errors.New("no holder has been found yet")
+
+func hasHolder(s Stream) bool {
+	over, cancel := context.WithCancel(context.Background())
+	cancel()
+	return s.AwaitHandshake(over) == nil
 }
