@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -35,6 +36,10 @@ const (
 var given = flag.String("wick", "", "the wick `program` to test, instead of building one")
 
 func TestMain(m *testing.M) {
+	// These tests wait much, for timers and for the disk. Two at a time come near Go's time limit.
+	if runtime.NumCPU() < 4 {
+		_ = flag.Set("test.parallel", "4") // which exists, and the command line may still set
+	}
 	m.Run()
 	launch.RemoveWick()
 }
