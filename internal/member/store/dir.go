@@ -61,7 +61,7 @@ func (d *Dir) Lock() (unlock func(), err error) {
 	}, nil
 }
 
-// RemoveLeftovers removes the temporary files of killed writers. Nobody may be writing the named files.
+// RemoveLeftovers removes the temporary files of killed writers. A name may end in a pattern. Nobody may be writing those files.
 func (d *Dir) RemoveLeftovers(names ...string) {
 	for _, name := range names {
 		path := d.Path(name)

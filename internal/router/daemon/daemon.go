@@ -144,7 +144,7 @@ func Run(ctx context.Context, path string, options Options) error {
 		return err
 	}
 	defer lock.Unlock()
-	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, receiptFile)
+	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, receiptFile, archiveFile, editionsFolder+"/*")
 	// Before the state is read: a command that changes it later must find us.
 	socket, err := control.ListenSocket(options.Network, dir.Path(""))
 	if err != nil {

@@ -41,13 +41,24 @@ func TestUnreadableFileStopsTheStartAndStays(t *testing.T) {
 }
 
 func TestTheStartClearsAwayHalfWrittenFiles(t *testing.T) {
-	dir := newDir(t)
-	leftover := dir.Path("." + hidingFile + ".new123")
-	check(t, os.WriteFile(leftover, []byte("old guards"), 0o600))
-	start(t, dir, Options{})
-	if _, err := os.Stat(leftover); err == nil {
-		t.Error("it is still there")
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		owner, _ := pair(t, Options{})
+		owner.hold(0)
+		owner.stop()
+		state, err := owner.dir.State()
+		check(t, err)
+		check(t, os.MkdirAll(owner.dir.Path(editionsFolder), 0o700))
+		leftovers := []string{"." + hidingFile + ".new123", "." + archiveFile + ".new4", editionsFolder + "/." + state.Blocks[0].Address.Host() + ".new5"}
+		for _, name := range leftovers {
+			check(t, os.WriteFile(owner.dir.Path(name), []byte("half"), 0o600))
+		}
+		start(t, owner.dir, Options{})
+		for _, name := range leftovers {
+			if _, err := os.Stat(owner.dir.Path(name)); err == nil {
+				t.Errorf("%s is still there", name)
+			}
+		}
+	})
 }
 
 func TestStoredVolumeStaysAheadOfTheTrueOne(t *testing.T) {
