@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -57,6 +58,9 @@ func (s *Stream) Patience(found time.Duration, patient bool) time.Duration {
 
 // Repeatable reports whether a dialled stream's holder has said that it may be asked the same thing twice.
 func (s *Stream) Repeatable() bool { return s.dialer.repeatable }
+
+// GreetedAt returns when the hello left that a dialled stream was last attached by, or the present if there is none.
+func (s *Stream) GreetedAt() time.Duration { return cmp.Or(s.dialer.greetedAt, s.m.Loop.Now()) }
 
 // search is the state of a stream from DialAnother.
 type search struct {

@@ -65,6 +65,13 @@ func (c *Conn) Repeatable() bool {
 	return c.stream.Repeatable()
 }
 
+// GreetedAt implements fetch.Stream, for a conn that has started.
+func (c *Conn) GreetedAt() time.Time {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	return time.Now().Add(c.stream.GreetedAt() - c.e.Now())
+}
+
 // Taken implements fetch.Stream, for a conn that has started.
 func (c *Conn) Taken() uint64 {
 	c.e.mu.Lock()

@@ -44,6 +44,8 @@ type Stream interface {
 	// If it repeats the connection's first request, that is its opening, and need not be written.
 	DialAnother(opening []byte, avoid ...Stream) Stream
 	AwaitHandshake(ctx context.Context) error
+	// GreetedAt returns when the hello left that the stream was last attached by.
+	GreetedAt() time.Time
 	// Repeatable reports whether the holder may be asked the same thing twice, as a folder's may.
 	Repeatable() bool
 }

@@ -41,10 +41,11 @@ type scripted struct {
 	reply
 	heard            []byte
 	avoids, expected int
+	dialled          time.Time
 }
 
 func (s *script) dial(avoids int) *scripted {
-	next := &scripted{script: s, reply: reply{end: control.ErrUnreachable}, avoids: avoids}
+	next := &scripted{script: s, reply: reply{end: control.ErrUnreachable}, avoids: avoids, dialled: time.Now()}
 	if len(s.replies) > 0 {
 		next.reply, s.replies = s.replies[0], s.replies[1:]
 	}
@@ -79,6 +80,7 @@ func (*scripted) SetReadDeadline(time.Time) error                         { retu
 func (*scripted) SetWriteDeadline(time.Time) error                        { return nil }
 func (s *scripted) Expect(n uint64)                                       { s.expected = len(s.heard) + int(n) }
 func (s *scripted) Repeatable() bool                                      { return s.folder }
+func (s *scripted) GreetedAt() time.Time                                  { return s.dialled }
 func (*scripted) Answered()                                               {}
 func (*scripted) Abort()                                                  {}
 

@@ -23,6 +23,8 @@ const (
 	leastTry = 9 * time.Second
 	// leastSearch outlasts the seconds for which heralds pass over a holder that was late, as when its path led through the lost one.
 	leastSearch = 5 * time.Second
+	// An answer that comes over quickTrip after its hello is taken to have begun by then, and to have been queued, but for no more than longestQueue.
+	quickTrip, longestQueue = 800 * time.Millisecond, 3 * time.Second
 	// The pause between two tries doubles from firstPause to longestPause.
 	firstPause, longestPause = time.Second / 2, 4 * time.Second
 	// refusalWait is how long a holder that has taken a stream may need to find that its program is down.
@@ -228,7 +230,8 @@ func (c *Conn) retry(ctx context.Context, r *request, o *outage) error {
 	case errors.Is(err, errNoRange):
 		c.answer.whole = true
 	case errors.Is(err, errDiffers), errors.Is(err, errAlike), errors.Is(err, os.ErrDeadlineExceeded):
-		o.settled, o.patience = true, Patience{Found: t.began, Long: !errors.Is(err, errDiffers)}
+		queued := min(max(t.began.Sub(t.stream.GreetedAt())-quickTrip, 0), longestQueue)
+		o.settled, o.patience = true, Patience{Found: t.began.Add(-queued), Long: !errors.Is(err, errDiffers)}
 	case o.patience.Found.IsZero() && (errors.Is(err, session.ErrNoOther) || errors.Is(err, errNotNow)):
 		o.patience = Patience{Found: t.began, Long: true}
 	}
