@@ -46,7 +46,7 @@ func (m *Manager) adoptStray(h *hello, beside [8]byte, link claim.Link, holder *
 	return s
 }
 
-// Repeats reports whether a new visitor asks what this holder's program has read from a stray that has ended.
+// Repeats reports whether a new visitor asks what this holder's program has read from a stray that it could not adopt.
 func (s *Stream) Repeats() bool {
 	return s.visitor.reopens && s.m.unheard.has(s.id.familyKey(), s.m.Loop.Now())
 }

@@ -50,15 +50,18 @@ func TestATakeoverGetsTheAnswerThatAStrayHelloHasLeft(t *testing.T) {
 }
 
 func TestAHolderKnowsWhenATakeoverWouldRepeatAStrayHello(t *testing.T) {
-	for _, c := range []struct{ reopens, ended bool }{{true, true}, {false, true}, {false, false}} {
+	for _, c := range []struct{ reopens, ended bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		r, _, s, stray := withStray(t)
 		if c.ended {
 			stray.Abort()
 		}
 		other := s.DialAnother(s)
-		if c.reopens {
+		switch {
+		case c.reopens && c.ended:
 			other.Reopen([]byte(strayRequest))
-		} else {
+		case c.reopens:
+			other.Reopen([]byte(strayRequest + " with a range"))
+		default:
 			_, _ = other.Write([]byte(strayRequest)) // a later request
 		}
 		if r.step(second); len(r.accepted) != 3 || r.accepted[2].Repeats() != c.reopens {
