@@ -13,3 +13,5 @@ A program on a site's second router could get the same `GET` twice. This was in 
 **Tried and failed.** Nothing else was built. The reader could instead take up the stray stream, whose answer is waiting there, but a takeover's request may differ from the first.
 
 **Test.** `session.TestAHolderKnowsWhenATakeoverWouldRepeatAStrayHello` covers the memory. Only the audit covers the refusal.
+
+**Since then.** A takeover [takes up the stray stream](stray-hello-spoils-a-takeover.md) if its request is the same.
