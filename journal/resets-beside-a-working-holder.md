@@ -54,6 +54,6 @@ A reply could also say whether a block has other holders, so that only their rea
 
 - [Programs are still refused](bugs/refusals-outrun-a-late-holder.md) beside a late holder, and [a retirement resets the newest requests](bugs/retirement-resets-a-new-request.md).
 - The one failure in 315 runs was a 502 after a program's router had stopped. Probably the other stayed hidden for longer than the search.
-- One download was still reset 26 s into its holder's absence, just after that had returned. By reading, a queued search that finds a holder at its last moment gives that no time to answer.
+- In four runs of `followers`, four downloads were still reset just after their holder had returned from 24 s of absence. The eight runs before had 41. By reading, a queued search that finds a holder at its last moment gives that no time to answer.
 - A follower whose copy has been emptied gives 503 while it cannot find its first holder. One sweep showed that. A reader takes any 503 as final.
 - By reading, a relay that fails midway closes its connection in good order, and nobody takes that over. No record had one for a file that had not changed.
