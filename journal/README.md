@@ -101,6 +101,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [What an island can learn](islands-and-beacons.md) | In use |
 | [An owner's first visit](first-visits.md) | In use |
 | [Stopping a revoked link at the herald](inner-gates.md) | In use |
+| [The leak studies of 0.5](leaks-0.5.md) | In use |
 
 ## The running router
 
@@ -172,6 +173,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A manual by the member's jobs](manual.md) | In use |
 | [A protocol description that can be read](short-manual.md) | In use |
 | [A writer's jobs, done from the manual](a-writers-jobs.md) | In use |
+| [Resets beside a working holder](resets-beside-a-working-holder.md) | In use |
 
 ## The lab, tests and whole runs
 
@@ -206,6 +208,8 @@ The folder [reports](reports) has the summaries of runs that these entries cite.
 | [Lesser finds in the writer's features](writers-features-lesser-finds.md) | In use |
 | [The audit of the features of 0.5](audit-0.5.md) | In use |
 | [What the slowest pages wait for](what-the-tail-is.md) | In use |
+| [The release at full size](full-size-0.5.md) | In use |
+| [Upgrading to 0.5](upgrading-to-0.5.md) | In use |
 
 ## Bugs
 
@@ -582,7 +586,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | limit |
 | [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
-| [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | wrong answer | 3 | open |
+| [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | wrong answer | 3 | limit |
+| [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
@@ -623,6 +628,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-with-only-a-list-takes-the-readers](bugs/follower-with-only-a-list-takes-the-readers.md) | availability | 2 | fixed |
 | [followers-delay-resuming](bugs/followers-delay-resuming.md) | availability | 2 | fixed |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
+| [holder-without-disk-refuses-readers](bugs/holder-without-disk-refuses-readers.md) | availability | 2 | fixed |
 | [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | availability | 2 | fixed |
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | availability | 2 | fixed |
 | [long-header-is-not-taken-over](bugs/long-header-is-not-taken-over.md) | availability | 2 | fixed |
@@ -636,6 +642,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
 | [ordinary-words-shut-a-site](bugs/ordinary-words-shut-a-site.md) | availability | 2 | fixed |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | availability | 2 | open |
+| [overtaken-downloads-are-evicted](bugs/overtaken-downloads-are-evicted.md) | availability | 2 | fixed |
 | [own-router-refuses-ended-program](bugs/own-router-refuses-ended-program.md) | availability | 2 | fixed |
 | [own-router-refuses-lost-folder](bugs/own-router-refuses-lost-folder.md) | availability | 2 | fixed |
 | [page-fills-its-readers-router](bugs/page-fills-its-readers-router.md) | availability | 2 | fixed |
@@ -661,6 +668,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [split-fails-pages](bugs/split-fails-pages.md) | availability | 2 | not shown |
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | availability | 2 | open |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | availability | 2 | open |
+| [stray-hello-spoils-a-takeover](bugs/stray-hello-spoils-a-takeover.md) | availability | 2 | fixed |
 | [takeover-resets-slow-reader](bugs/takeover-resets-slow-reader.md) | availability | 2 | fixed |
 | [tls-program-is-refused-for-good](bugs/tls-program-is-refused-for-good.md) | availability | 2 | fixed |
 | [tun-nickname-sticks](bugs/tun-nickname-sticks.md) | availability | 2 | fixed |
@@ -686,6 +694,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
+| [earlier-page-comes-late](bugs/earlier-page-comes-late.md) | availability | 3 | fixed |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | availability | 3 | fixed |
 | [first-copy-says-nobody-is-in-reach](bugs/first-copy-says-nobody-is-in-reach.md) | availability | 3 | fixed |
 | [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | availability | 3 | open |
@@ -719,11 +728,15 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |
+| [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | availability | 3 | open |
 | [relay-outlasts-its-file](bugs/relay-outlasts-its-file.md) | availability | 3 | fixed |
+| [reset-waits-for-a-slow-answer](bugs/reset-waits-for-a-slow-answer.md) | availability | 3 | fixed |
 | [restart-resets-a-slowly-read-download](bugs/restart-resets-a-slowly-read-download.md) | availability | 3 | fixed |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | availability | 3 | fixed |
 | [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | availability | 3 | fixed |
+| [retired-router-keeps-deliveries](bugs/retired-router-keeps-deliveries.md) | availability | 3 | fixed |
 | [retirement-ends-a-takeover-under-way](bugs/retirement-ends-a-takeover-under-way.md) | availability | 3 | fixed |
+| [retirement-resets-a-new-request](bugs/retirement-resets-a-new-request.md) | availability | 3 | open |
 | [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | availability | 3 | fixed |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | availability | 3 | fixed |
 | [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | availability | 3 | fixed |
