@@ -1,6 +1,6 @@
 # untold-edit-waits-for-whole-scan
 
-State: limit. Rank 3. Harm: wrong answer.
+State: open. Rank 3. Harm: wrong answer.
 
 In a folder of over about 5,000 files, an edit that Linux cannot report waits for a whole scan before it reaches a second router: up to 5 minutes among 100,000 files. That is an edit through a memory mapping whose opening the router has not heard, as before its start, or through an outside hard link to a file for which the system has no watch to spare.
 
@@ -8,16 +8,16 @@ In a folder of over about 5,000 files, an edit that Linux cannot report waits fo
 
 **Cause.** Such a folder is scanned whole only once in 3 ms for each file, and only its directories were watched. They tell of no write through any mapping or any outside link.
 
-**Fix.** A mapping keeps its file open, so the router counts opens and closes. Every 5 s it looks at the open files, and at those that a writer has closed. It also watches each file itself, which tells of writes under any name. All folders together take up to half of `fs.inotify.max_user_watches` for that, and give way to directories. Mounts, and up to 1,000 files that had further links at their last scan, are looked at as before. Where notifications overflow or are missing, the scan is whole.
+**Fix.** Only in part. A mapping keeps its file open, so the router counts opens and closes. Every 5 s it looks at the open files, and at those that a writer has closed. It also watches each file itself, which tells of writes under any name. All folders together take up to half of `fs.inotify.max_user_watches` for that, and give way to directories. Mounts, and up to 1,000 files that had further links at their last scan, are looked at as before. Where notifications overflow or are missing, the scan is whole.
 
 **Cost.** A watch keeps its file's inode in the kernel's memory, about 1 kB. Linux's default limit allows 1% of all memory for that.
 
-**The limit.** Without root, Linux tells of a write only by a watch on the file or on the directory that it was opened in, and it bounds their number, in fanotify too. A write through a mapping causes no event at all, so only its open can be heard, and not by a router that starts later. Another user's open files cannot be listed, and a lease needs the file's owner, which the packaged service is not.
+**What is left.** Without root, Linux tells of a write only by a watch on the file or on the directory that it was opened in, and it bounds their number, in fanotify too. A write through a mapping causes no event at all, so only its open can be heard, and not by a router that starts later. Another user's open files cannot be listed, and a lease needs the file's owner, which the packaged service is not.
 Linux also drops opens when its queue overflows, and merges two in a row on a file with no watch of its own. The router keeps count of up to 25,000 open files.
 Any file may then have changed, so each must be asked within 15 s. For 100,000 cached files, a loop in C with nothing but `fstatat` took 0.19 to 0.22 s of processor time in six runs. That is 1.3% of a core for good, where the whole router is to rest at 1%, and 13% for a million. A disk that has to be read cannot keep up at any price.
 A reader who gets the file from the first holder ends the wait, as does any list or status, so "in step" stays true and every change arrives.
 
-**An attempt to refute this.** A second model found the lost and merged opens, and a bound of 1,000 open files, which was raised. It found no cheaper way, but objected that this is a price and no impossibility: a scan every 10 s removes it while the folder's inodes fit in memory. That is so. It is a limit only for designs whose work at rest does not follow the folder's size, and wick is to be one.
+**Why it is no limit.** A second model found the lost and merged opens, and a bound of 1,000 open files, which was raised. It found no cheaper way, but objected that this is a price and no impossibility: a scan every 10 s removes it while the folder's inodes fit in memory. That is so. It binds only designs whose work at rest does not follow the folder's size, so it stays open.
 
 **Tried and failed.** A whole scan once in 1 ms for each file took 1.7% of a core, against an aim of 1%, and still left 100 s.
 
