@@ -90,7 +90,10 @@ func (p *Plan) stageCrowds() {
 	for i, stranger := range []int{2, 5, 6, 7, 8, 9, 12, 13, 14, 15} {
 		p.absent(20+3*float64(i), 24+3*float64(i), stranger, absence(i%3))
 	}
+	p.add(40, 17, FillDisk)
+	p.add(52, 17, FreeDisk)
 	p.part(56, 60, 8)
+	p.emptyDisk(84, 17)
 	p.add(85, 16, Renew)
 }
 
