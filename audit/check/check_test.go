@@ -99,6 +99,9 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		{"survives", "only the holder that was not answering is lost", func(r *record.Record) { loseHolder(r, true, 12, "reset").By.Holder = 1 }},
 		{"invited", "a stranger reaches the service", func(r *record.Record) { r.Arrivals[get].Link = record.WrongPass }},
 		{"invited", "a stranger is refused at once", func(r *record.Record) { r.Requests[get].Link, r.Requests[get].By = record.Bare, nil }},
+		{"invited", "a stranger with friends is called offline", func(r *record.Record) {
+			r.Requests[get].Link, r.Requests[get].By, r.Requests[get].Error = record.Bare, nil, offline
+		}},
 		{"revoked", "the link still opens the site", func(r *record.Record) { revoke(r, 35) }},
 		{"revoked", "the link opens a second holder 16 s later", func(r *record.Record) {
 			q := loseHolder(r, false, 5, "")
@@ -268,6 +271,10 @@ func TestAnOfflineReaderIsExcusedOnlyIfItWasToldSo(t *testing.T) {
 		q.Via, q.Kind, q.By, q.Error, r.Arrivals = c.via, c.kind, nil, c.error, r.Arrivals[:own]
 		if got := broken(t, r); slices.Contains(got, "answered") == c.excused {
 			t.Errorf("%+v: broken are %v", c, got)
+		}
+		q.Link = record.WrongPass
+		if got := broken(t, r); slices.Contains(got, "invited") == c.excused {
+			t.Errorf("%+v, by a stranger: broken are %v", c, got)
 		}
 	}
 }

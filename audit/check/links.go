@@ -27,7 +27,7 @@ func onlyTheInvited(h *history, v *Verdict) {
 	}
 	for _, q := range h.Requests {
 		if q.Link.Strangers() {
-			early := q.End < q.Begin+giveUpLimit-time.Second && h.runs(q.Reader, q.Begin, q.End+slack)
+			early := q.End < q.Begin+giveUpLimit-time.Second && h.runs(q.Reader, q.Begin, q.End+slack) && !h.gaveUpAlone(&q)
 			v.judge(q.By == nil && !early, q.End, "%s with the link %q ended after %.1f s: %s", describe(&q), q.Link, (q.End - q.Begin).Seconds(), q.Error)
 		}
 	}
