@@ -53,7 +53,7 @@ One changed byte in 5 GB cost the follower 1.3 MB and 50 s, and an appended one 
 | Ask every system | Not built. The library takes a descriptor for each file on macOS, and holds each folder open on Windows |
 | **Hints on Linux's local disks, and a whole scan for whoever asks, or once in 3 ms for each file** | A change that is not told takes up to 5 minutes among 100,000 files, where it took 6 s. With 1 ms, the first holder used 1.7% of a core |
 
-Two kinds of untold change are cheap to look for, and that is done every 5 s: the mounts within the folder, and up to 1,000 files that have further hard links. [The rest](bugs/untold-edit-waits-for-whole-scan.md) still waits.
+Two kinds of untold change are cheap to look for, and that is done every 5 s: the mounts within the folder, and up to 1,000 files that have further hard links. Open files have since joined them, and files have watches of their own as far as the system allows. [A small rest](bugs/untold-edit-waits-for-whole-scan.md) still waits.
 
 ## The time of a list
 
@@ -90,12 +90,38 @@ At rest, with the folder on one of two connected devices, it used 0.03% of a cor
 
 They were repeated with relays inside the meeting, one run each. Either holder is named in 0.68% of M unlisted, 6.77% of M public, also with `--relay`, and 3.08% of O, and P names 10.4% of followers. None has moved beyond its interval. The simulator plays neither bundles nor helpers.
 
+## At the release of 0.5
+
+Eight real routers shared two cores of a busy machine, on loopback with packets of 1,500 bytes. Each subfolder had 200 files. Each size is one run, and pairs are for the first holder and the follower.
+
+| | 100,000 files of 4 kB | 400,000 of 400 bytes | 1,000,000 of 100 |
+| --- | --- | --- | --- |
+| `wick publish`, s | 12 | 21 | 48 |
+| First copy, files a second | 3,008 | 2,842 | 2,592, beside tests |
+| At rest for 30 s, % of a core | 0.47; 0.44 | 0.95; 0.60 | 1.04; 0.52 |
+| At rest, private MiB | 42; 41 | 124; 124 | 319; 298 |
+| Peak up to then, MiB | 159; 128 | 543; 353 | 2,117; 882 |
+| Three edits, s | 0.6, 0.6, 0.7 | 0.7, 0.5, 0.6 | 0.6, 0.5, 0.5 |
+| kB that the follower gets for one, until "in step" | 4 to 6 | 14 to 15 | 14 to 21 |
+| "In step" after a further, s | 0.7 to 2.7 | 5.5 | 11 to 13 |
+| A new file just after a restart, s | 2.7 | 7.0 | 21 |
+
+Every copy ended equal to its folder. Thirty seconds miss the whole scans and the slow hashing, so a second run with 100,000 files rested for 20 minutes. That gave **0.91% and 0.47%**, after a first copy of 2,531 files a second.
+With 400,000 files, memory was up to 139 and 130 MiB just after a status and the edits. No figure counts the kernel's inodes, which watches now keep in memory.
+
+A million files also ran before files had watches. That gave 2,426 files a second beside tests, edits in 0.6 s, 0.50% and 305 MiB at rest, and a peak of 2,365 MiB. Renaming their top had not reached the follower after about five minutes, when the run was stopped. With 100,000 files it took 66 s.
+
+First copies of 50,000 files took turns: 3,401, 3,262 and 2,801 files a second without those watches, and 2,411, 3,266 and 3,030 with them. So two cores for the whole mesh miss the aim of 5,000.
+
+One changed byte in 5 GB cost the follower 1.3 MB and 52 s, and an appended one 0.6 MB and 56 s. Each made it write all 5 GB again.
+Over five minutes among eight routers, an idle follower added 32 MB a day at the first holder, 34 at its own router, and 1 to 63 at the others.
+
 ## What failed
 
 Bundled files wait longer for their sync, so a run that was cut short fetched more again. A test of that failed once on a busy disk, with 1.3 MB too much. Such files are now kept, and 30 runs had at most 12 kB.
 
 ## What is left
 
-- A folder's first scan holds 1.5 kB for each file. It could stamp in slices, as the copy now takes them.
+- A folder's first scan holds 1.5 to 2.4 kB for each file. It could stamp in slices, as the copy now takes them.
 - Renaming the top of 100,000 files took 106 s, since each file is read and moved by itself. Large heaps have since got more room for garbage, which was not measured alone.
 - A scan by hints waits for any whole one that is under way.
