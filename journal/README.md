@@ -586,7 +586,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | limit |
 | [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
-| [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | wrong answer | 3 | limit |
+| [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | wrong answer | 3 | open |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
