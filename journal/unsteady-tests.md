@@ -130,8 +130,51 @@ A package that timed out printed no stacks. `go test -json` puts them down to th
 
 One test that chained two rekeys on different routers lost its second in 1 of 20 runs. It had been split before anybody traced it, and its first form is lost.
 
-`e2e.TestATakeoverPublishesNoFileOfTheFollowersMember` had port 81 reset in 1 of 50 runs, in which starved routers had dropped their tunnels. It was not traced.
-A follower that is catching up after a stall has all its copies paused by a takeover, which would explain it.
+`e2e.TestATakeoverPublishesNoFileOfTheFollowersMember` had port 81 reset in 1 of 50 runs, in which starved routers had dropped their tunnels.
+A follower that is catching up after a stall has all its copies paused by a takeover. We stopped the follower or its friends for 5 or 15 s before the rekey, and all four runs failed just so, with the warning that the copies may be out of date.
+The router is right, and the test needs a machine that does not stall for seconds. It is unchanged, since it types into a real shell and cannot play in virtual time.
+
+## Midnight, and 75,000 repeats
+
+The next full check was due around midnight UTC, when day keys change and a copy's history begins a new file. We built the programs and tests with an overlay like that of `audit/build`,
+which shifts `time.Now`, files' times and datagrams' stamps together.
+
+| With a shifted date | Result |
+| --- | --- |
+| `wick demo` twice, the real mesh, and the plans `followers`, `disks`, `return`, `clients` and `overload`, each once across midnight | Passed |
+| `rough`, whose wrong clocks then show another day, at 23:30, 00:04 and 00:30 | Passed |
+| `rough` across midnight | **invited** failed, but not by the date. Routers waited 30 times as long as they ran, and a swamped reader refused a stranger's link after 21 s, as it did any other. The check wants 44 s, and does not excuse that |
+| The plan `full`, by mistake, with 40 routers on four shared cores | It collapsed, and **alone**, **invited** and **revoked** failed. That was not traced |
+
+We had taken virtual time to be free of the date. But `memnet.InVirtualTime` starts at the real time, and its tests sleep for minutes or hours, so they are the likeliest to meet midnight.
+
+A loop then made 74,796 runs of 1,330 tests, and of 1,044 of them under the race detector. Each ran in a process without other tests, and the more often the less it cost.
+For most of that time, the processes were stopped at random for up to 0.4 s, and 20 packages had a date within 50 minutes of midnight.
+
+| Tests | Runs of the median test | Of the least repeated |
+| --- | --- | --- |
+| All, plain | 39 | 1 |
+| `e2e`, plain | 10 | 2 |
+| All, with the race detector | 8 | 1 |
+| `e2e`, with the race detector | 2 | 1 |
+
+So the costly tests had too few runs to rule out one failure in a hundred, and nothing was learnt of how tests in one process disturb each other.
+
+One test was at fault. `e2e.TestAMemberGetsAnEarlierSiteBack` wanted a restore of "yesterday" to be refused, and failed in 3 of 7 runs, each with midnight inside it. It now names the day before its start.
+It then passed 20 runs with midnight from 70 s before its start to 120 s after, and about 40 more in the loop.
+
+Two other alarms were the loop's own doing, and are worth knowing:
+
+- Every test of Firefox hung. A shell's `&` makes its children ignore SIGINT, by which those tests close the browser.
+- `run.TestDocumentsLaterPagesASleeperAndAGradualCut` lost 33 pages. We repeated it 320 times before we compared that count with the workload, where it was exactly the observer's share.
+  The observer is the test's own program, which was older than a change to the hello. Of those 320 runs, six failed together, when four simulations joined up to 16 labs on four cores.
+
+`e2e.TestAnAnswerThatDiffersIsNeverJoined` failed once in 162 runs on a branch with a further change to the router, and its message was lost. Without that change it passed over 200. It is not traced.
+
+We listed the loops over maps in the core, the simulator and the leak studies, and read those that seemed able to change a result. In the core each sorts first, or its order has no effect that we could see.
+The few seeded tests that loop over a map themselves, or measure the heap, were in the loop above.
+
+`wick-lab compare` had been off by -2.2, +0.4, -2.8 and -2.1%. On shared cores, of which the host took up to a quarter, it was -7.8%, against a limit of 10. So the real mesh now runs alone.
 
 ## What can still fail
 
