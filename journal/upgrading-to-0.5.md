@@ -22,6 +22,7 @@ from the old phrase. Every file of a copy or bin must still have its inode, at i
 | 0.4.0 | 12 | 1 | | Nothing was lost, but both sites [reported a large loss](bugs/upgrade-reports-a-large-loss.md) |
 | 0.4.0 | 8 | 2 | 85 | The same, at one site. The fix was built while this ran |
 | 0.4.0 | 12 | 1 | | With the fix: passed, with no warning of a loss |
+| 0.4.0 | 12 | 7 | 139 | At 8ba8c0d6: passed, and left no temporary file |
 | 0.3.1 | 8 | 3 | 88 | Failed: 30 files had left the copies |
 | 0.3.1 | 8 | 3 | 88 | With the check mended: passed, after `wick confirm` |
 | 0.3.0 | 8 | 4 | | Failed: 14 files had left the copies |
@@ -35,7 +36,9 @@ The check now takes a copy's files at its own router's upgrade. And it had left 
 
 In every run with edits, all 14 or 22 new sites answered within 3 s of the last upgrade, and followers were in step within 4 s.
 
-The kills left 74 temporary copies of editions and of `claims.db`, which nothing removed. The start now does. We first took them for a
+`e2e.TestEarlierReleasesUpgradeInPlace` passed once with each of the five releases, at 8ba8c0d6.
+
+Three runs with kills left 74 temporary copies of editions and of `claims.db`, which nothing removed. The start now does. We first took them for a
 leak of a forgotten site's names, but the test for that passed without the fix: forgetting already removes them.
 
 ## Going back
@@ -51,7 +54,7 @@ After the second upgrade, the mirror took the site for older than itself, and as
 
 ## Programs written for 0.4.0
 
-A script of 85 lines from 0.4.0's manual ran against each release. All exit statuses agreed. No key of `status --json`, setting or metric that
+A script of 85 lines from 0.4.0's manual ran twice against each release. All exit statuses agreed. No key of `status --json`, setting or metric that
 it saw was lost or changed its type. Of 89 flags in 0.4.0's help, only `page --browser` is gone. A program built with 0.4.0's package `mesh` dialled
 and listened by TCP and UDP at today's router. Text for people now says "site" for "block". The control socket has lost two operations, which the changelog now names.
 
@@ -76,3 +79,6 @@ A user without root ran the README's two commands, with empty caches. In the fir
 
 A profile of part of the node's tests showed nothing cheap to save: the largest item was X25519, with 12%. We did not split `e2e`, because
 that would start more real routers at once on a large machine, and those have deadlines.
+
+The second run was of fb0c852f, with the lists of bugs brought up to date, and shared the cores only with a few short builds. **Both commands passed.** The demo took 131 s with its build,
+and the tests 33 minutes. The longest packages were `e2e` with 383 s, `cli` with 301 s, `leak/study` with 293 s and `core/node` with 260 s. So two cores of half this speed would still be too few.
