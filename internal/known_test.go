@@ -50,13 +50,18 @@ func TestThisMachineRunsEveryTest(t *testing.T) {
 
 func TestTheRunsAtFullSizeAreOfALaterRelease(t *testing.T) {
 	const old = "Commit 48179ff" // of 0.3.0
-	var breach error
+	manual := projectFile(t, "docs/performance.md")
 	for _, run := range []string{"steady", "split", "big-owner"} {
-		if strings.Contains(projectFile(t, "journal/figures/reports/run-"+run+".txt"), old) {
-			breach = errors.Join(breach, fmt.Errorf("%s was last played with 0.3.0", run))
+		reports := regexp.MustCompile(`journal/[\w/-]*`+run+`[\w-]*\.txt`).FindAllString(manual, -1)
+		if reports == nil {
+			t.Errorf("the manual cites no report of %s", run)
+		}
+		for _, report := range reports {
+			if strings.Contains(projectFile(t, report), old) {
+				t.Errorf("%s is of 0.3.0", report)
+			}
 		}
 	}
-	knownbug.Expect(t, "full-size-results-are-old", breach)
 }
 
 func TestRequestsAreAnsweredOnOverloadedLinks(t *testing.T) {
