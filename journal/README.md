@@ -774,7 +774,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tests-step-round-known-faults](bugs/tests-step-round-known-faults.md) | checks | 2 | fixed |
 | [whole-failed-once](bugs/whole-failed-once.md) | checks | 2 | not shown |
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | checks | 3 | not shown |
-| [full-size-results-are-old](bugs/full-size-results-are-old.md) | checks | 3 | open |
+| [full-size-results-are-old](bugs/full-size-results-are-old.md) | checks | 3 | fixed |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | checks | 3 | open |
 | [monthly-cap-test-is-unsteady](bugs/monthly-cap-test-is-unsteady.md) | checks | 3 | not shown |
 | [outage-figure-was-redated](bugs/outage-figure-was-redated.md) | checks | 3 | fixed |
