@@ -15,7 +15,7 @@ None misdelivered a request, gave a wrong byte, lost a claim or broke another pr
 | [Steady, seed 1](reports/release-steady-1.txt) | 6cb9e386 | 0 of 81,240 | 1,000; 1,381; 2,682 | 0.2; 5.6% | 105 |
 | [Seed 2](reports/release-steady-2.txt) | 6cb9e386 | 0 | 997; 1,362; 2,452 | 2.7; 11.0% | 105 |
 | [Seed 3](reports/release-steady-3.txt) | b281dad6 | 0 | 990; 1,311; 2,379 | 2.4; 10.9% | 105 |
-| 0.4.0's steady run | 7947b54 | | 1,800; 2,440; 4,170 | 2.6% | 105 |
+| 0.4.0's steady run | 7947b54 | 0 | 1,801; 2,441; 4,166 | 2.6; 9.2% | 105 |
 | [The split](reports/release-split.txt) | 6cb9e386 | 0 of 108,076 | 1,056; 4,438; 10,604 | 2.2; 13.1% | 183 |
 | 0.4.0's split | 7947b54 | 0 | 1,922; 8,180; 22,139 | 3.3% | |
 | [The big owner's pages](reports/release-big-owner.txt) | 6cb9e386 | 1 of 2,237 | 1,436; 55,805; 59,589 | | 103 |
@@ -31,7 +31,7 @@ The split's slowest 1% misses 4 s by 11%. It took 2.6 s before the split, 2.5 s 
 [The simulator](what-the-tail-is.md#the-heal), where computing is free, met the target on a kinder split. The run had 319 million routing updates, against 0.4.0's 355.
 Of the 20,125 pages that were asked across the cut, which are not scored, 2,407 missed their minute.
 
-The big owner had a leg of 25 Mbit/s, and finished 39 pages a second after its return. Its backlog waits behind fresh pages, so the slowest of those took nearly the whole minute, and one more than that.
+The big owner drew a wide leg, and finished 39 pages a second after its return. Its backlog waits behind fresh pages, so the slowest of those took nearly the whole minute, and one more than that.
 
 ## Beside 0.4.0 and the first working version
 
