@@ -175,6 +175,7 @@ We listed the loops over maps in the core, the simulator and the leak studies, a
 The few seeded tests that loop over a map themselves, or measure the heap, were in the loop above.
 
 `wick-lab compare` had been off by -2.2, +0.4, -2.8 and -2.1%. On shared cores, of which the host took up to a quarter, it was -7.8%, against a limit of 10. So the real mesh now runs alone.
+It was then -6.2% all the same, with seeds from 822 to 953 ms. So chance counts for more than we had thought: one median scatters by about 3.4%, and the simulator is about 3% low. From these six runs we guess that the comparison fails 3 to 5 times in a hundred.
 
 ## What can still fail
 
