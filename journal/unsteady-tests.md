@@ -177,6 +177,28 @@ The few seeded tests that loop over a map themselves, or measure the heap, were 
 `wick-lab compare` had been off by -2.2, +0.4, -2.8 and -2.1%. On shared cores, of which the host took up to a quarter, it was -7.8%, against a limit of 10. So the real mesh now runs alone.
 It was then -6.2% all the same, with seeds from 822 to 953 ms. So chance counts for more than we had thought: one median scatters by about 3.4%, and the simulator is about 3% low. From these six runs we guess that the comparison fails 3 to 5 times in a hundred.
 
+## The audit's margins
+
+The eight plans of the full check were played 162 times, on code that kept changing, and no run failed. That says less than it seems: in the first 68, routers waited 4 to 18 times as long as they ran, which excused their late answers and resets.
+So a private tool listed every excused case, and the least limit with which each check would still have passed. The table has the other 94 runs, whose routers waited 0.3 to 6 times as long as they ran.
+
+| Plan | All runs | Later runs | Worst case in those, and its limit | Breaches that a known bug covered |
+| --- | --- | --- | --- | --- |
+| `followers` | 28 | 19 | A file after 27.6 s of 30, and 23.7 s since the second fix below. An old file after 9.8 s of 20 | None |
+| `rough` | 27 | 19 | An answer after 17.4 s of 30, uploads aside. A reset after 9.3 s of 10. **alone** 1.0 s of 2 | None |
+| `return` | 18 | 9 | An answer after 18.0 s | None |
+| `overload` | 18 | 10 | An answer after 10.8 s, uploads aside | Late uploads in four runs |
+| `disks` | 18 | 9 | A file after 10.0 s | None |
+| `upgrade-first` | 17 | 8 | An answer after 7.5 s | None |
+| `steady` | 18 | 10 | An answer after 6.1 s | None |
+| `clients` | 18 | 10 | A takeover after 2.4 s of 10 | One reset at a site with two holders |
+
+That found three faults which no verdict had shown: [evicted downloads](bugs/overtaken-downloads-are-evicted.md), [an earlier page that came late](bugs/earlier-page-comes-late.md), and [a reset that could](bugs/reset-waits-for-a-slow-answer.md).
+
+`followers` has the least margin, in two places. A large file that no follower has copied waits for the first holder's 17 s of absence, and then 4 to 10 s for the holders to meet again.
+And when the first holders return for the last time, each reader has over 100 requests waiting. In one further run, within the full check, a reader then refused 15 requests, probably because it was starved. Only that excuse saved the run: its routers waited for half of the time, and a quarter is enough.
+The audit does not count time that a host steals, so a router can find itself starved when the audit does not.
+
 ## What can still fail
 
 A commit that had passed the full check once then failed it in `followers` and `return`, on a machine whose host was taking up to 45% of its time soon afterwards. Both were faults of the product, and one pass had said little:
