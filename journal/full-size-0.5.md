@@ -7,7 +7,7 @@ One machine holds 600 routers, whose paths are shorter and whose busiest owner h
 
 ## 9,000 real routers
 
-Each run had the best 80 of 86 machines of 8 cores, as 0.4.0's had, whose hosts stole 7% of their time. All records were gathered, and these are all the runs that we made.
+Each run had the best 80 of 86 machines of 8 cores, as 0.4.0's had, whose hosts stole 7 to 9% of their time. All records were gathered, and these are all the runs that we made.
 None misdelivered a request, gave a wrong byte, lost a claim or broke another promise.
 
 | Run | Commit | Pages: failed | Median; 99%; 99.9%, ms | 1 MiB; 5 MiB failed | Routers' cores |
@@ -22,7 +22,7 @@ None misdelivered a request, gave a wrong byte, lost a claim or broke another pr
 | 0.4.0's | 7947b54 | 104 | | | |
 
 **The main figure met its target of 1.4 s three times, but nothing was changed to make it so.** The run before these took 10.6 s because its busiest owner drew a narrow leg, and that can happen again.
-It has now happened in one of six steady runs with one round trip. [The static model](leaks-0.5.md) gives that owner 3%, and the second busiest 27%. We infer that the same kind of draw explains why failed downloads differ tenfold between seeds.
+It has now happened in one of six steady runs with one round trip. [The static model](leaks-0.5.md) gives that owner a chance of 3%. We infer that the same kind of draw explains why failed downloads differ tenfold between seeds.
 
 The slowest 0.1% misses 2.3 s by 3 to 17%. Those are pages that meet a failure: in seed 1, one router's death cost 51 pages 2.3 s each, and 81 pages make the figure.
 [Their causes](what-the-tail-is.md#under-churn) are the 0.55 s to notice a silent link, and the owner's waits before it shows itself to a second guard or friend.

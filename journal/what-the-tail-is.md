@@ -103,7 +103,7 @@ The reports of [the steady run](reports/tail-steady.txt) and [the split](reports
 With lone failures only, the busiest owner failed 790 of 2,504, and the others' slowest 1% took 1.28 s. The report calls that owner's waits a breach of promise 3.
 
 So the tail that we had been following is now within its target of 1.4 s, but **the main figure depends on one draw**. Both of the busiest owner's first guards lay behind a router of 10 Mbit/s, and its reserve again had 25.
-That has now happened to the busiest owner in two of five real runs of the steady workload and the split. The static model had given it 6% in the steady one, when guards were drawn from 45 doors and not [32](growth.md). We have not run that model again.
+That has now happened to the busiest owner in two of five real runs of the steady workload and the split. The static model had given it 6% in the steady one, when guards were drawn from 45 doors and not [32](growth.md). [With 32 it gives 3%](leaks-0.5.md).
 In this split no owner's pages took half its leg, and none failed.
 
 Routers used 120 cores in the steady run, on the 81 machines that we have, against 103 before and 105 for 0.4.0. The lab's own time for a packet rose as much, from 14.2 to 17.4 µs, so we take these machines to be slower.
