@@ -2,11 +2,11 @@
 
 State: open. Rank 3. Harm: exposure.
 
-A second router makes a site easier to locate. Over a day, observers name one of an unlisted site's two routers 3.1% of the time if it changes 48 times, against a limit of 1%, and one of a public site's 6.8%, against 6%.
+A second router makes a site easier to locate. Over a day, observers name one of an unlisted site's two routers about 3% of the time if it changes 48 times, against a limit of 1%, and one of a public site's 6.9%, against 6%.
 
 **Found by.** The project's own measurements of an earlier release.
 
-**Cause.** A follower visits the first holder to meet it, and again for each change that it copies, with no filler. Observers at a herald or guard can match those visits with a leg by time and size. [Meetings in place of questions](../leaks-between-holders.md) have not mended that: the same run gives 2.2% (1.6 to 3.1) with the earlier model of a follower, and 3.1% (2.3 to 4.1) with today's. With a single change it is still 2.1% (1.5 to 3.0). Two routers are also two chances for everything else, which is all that the public figure shows.
+**Cause.** A follower visits the first holder to meet it, and again for each change that it copies, with no filler. Observers at a herald or guard can match those visits with a leg by time and size. [Meetings in place of questions](../leaks-between-holders.md) have not mended that: the same run gives 2.2% (1.6 to 3.1) with the earlier model of a follower, and 3.1% (2.3 to 4.1) with today's. [A second seed](../leaks-0.5.md#what-got-worse) reversed that order. With a single change it is still 2.1% (1.5 to 3.0). Two routers are also two chances for everything else, which is all that the public figure shows.
 
 **Tried and failed.** Each design was put into the simulator's routers or its model of the follower of 0.4.0 and earlier, and played as [run O](../figures/leaks.md#runs) with seed 1 and 1,398 trials. None was built into the real follower.
 

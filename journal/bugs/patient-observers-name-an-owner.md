@@ -6,7 +6,7 @@ Observers who run 5% of the mesh and fetch a public site for a day name its owne
 
 **Found by.** The project's own measurements of an earlier release.
 
-**How it showed.** Two of six seeds were over the limit by fetching alone. This was not measured again.
+**How it showed.** Two of six seeds were over the limit by fetching alone. [Two seeds of 0.5](../leaks-0.5.md) gave much the same.
 
 **Cause.** Each friend that ever carries a site can name it, and half of all owners fail over to a second friend in a day.
 

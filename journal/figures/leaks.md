@@ -1,6 +1,6 @@
 # Measuring leaks
 
-This page was part of the manual. Most of its runs are of releases up to 0.4.0, and [its last section](#runs) gives their commits. [The threat model](../../docs/threat-model.md) has the current figures.
+This page was part of the manual. Most of its runs are of releases up to 0.4.0, and [its last section](#runs) gives their commits. [The threat model](../../docs/threat-model.md) has the current figures, and [another entry](../leaks-0.5.md) the runs of 0.5.
 
 Observers log what they really receive (`lab/observe`). The analyses get those logs and the map of friendships (`lab/leak/analysis`), and
 the truth only scores them. Each analysis has a test in which it finds a leak. The [threat model](../../docs/threat-model.md) says what the results mean.
