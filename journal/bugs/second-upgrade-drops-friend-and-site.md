@@ -14,7 +14,7 @@ A member who went back to 0.3.0 and added a friend or folder there lost it at th
 
 **Tried and failed.** Nothing.
 
-**Elsewhere.** Lists, agreements and blocks have derived keys too, and take the same path. If the older release never ran with a friend up, or `claims.db` was lost, the grant is still ended, and `status` names it.
+**Elsewhere.** Lists, agreements and blocks have derived keys too, and take the same path. If the older release never ran with a friend up, or `claims.db` was lost, the grant is still ended, and `status` names it. That is always so after going back from 0.5 to 0.3.0 or earlier, which cannot hear the notices of a mesh that has upgraded. Going back to 0.4.0 is not affected.
 
 **Cost.** An old disk of 0.3.0 that runs under 0.3.0 before it is upgraded keeps what was taken back. It has served that meanwhile anyway.
 
