@@ -61,3 +61,28 @@ The script upgrades one router among friends of 0.3.0, with which 0.5 cannot tal
 | 0.3.0, 0.5, 0.3.0, 0.5 | Both are taken back again, in two runs of two, and `wick status` names them |
 
 [The old fix](bugs/second-upgrade-drops-friend-and-site.md) needs 0.3.0 to hear the notices. Without that, its directory looks like an old disk.
+
+## The second run
+
+At 3410e3b4, the final product, with 14 scripts at once on six cores, 140 of 142 passed. It left out the stated limit and one script that takes half an hour.
+It used the copies above, and for the second upgrade the one that starts from 0.4.0.
+
+- The idle router failed again, with 1.1 GB a month.
+- A script on recovery from overload failed, which had passed in the first run. It measured a capacity of 145 pages a second. At 60% of that, 30 s after the overload, the median was 4.9 s, and 507 of 1,302 pages failed.
+  The other scripts may have taken away the capacity that it had measured, but that was not shown.
+
+## Hostile trials
+
+At fbba670c, [the manual's trial](../docs/performance.md) was played with 15 misdeeds and a control, on three seeds. Nothing was stolen, and no loop was seen.
+Pages failed only beside `black-hole` (9, on seed 2) and `deaf` (5, on seed 1), as before. [The report](figures/reports/hostile-0.5.txt) has every row.
+
+The seven floods and `flap` ran at b281dad6, on 40 real routers that saturated their two cores. Nothing was stolen, and only `flood-doors` cost pages: 55 of 130.
+Played again on two cores, it cost 9 on 0.4.0 and 9 at 3410e3b4. A mesh under an hour old [takes in every door](bugs/minted-doors-hold-up-a-young-mesh.md). It was not played with cores to spare.
+
+`seize-fallbacks` ran at 3410e3b4 in a mesh that splits. No page failed, and the slowest 1% took 46.6 s.
+**Its honest control took 49.7 s,** where that had taken 3.7 s at 184021b. So here the wait is not the minter's doing. This was found last and is not traced. The workload's generator has changed since, so the two splits may differ.
+
+## Fuzzing
+
+Reading the changes since 0.4.0 found ten parsers without a target of their own, and each now has one. A first pass of 5,000 inputs each, at 0d5b38d1, was stopped after 55 targets because it was slow.
+At fbba670c all 111 targets ran for 22 s with one worker, and the new ones had 30 s more. That made 11 million inputs, and none failed. The slowest target, `owner.FuzzVisit`, tried only 468.
