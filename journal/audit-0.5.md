@@ -2,6 +2,7 @@
 
 The audit knew nothing of inboxes, invitations, restores, shelves or first holders with old folders, and its readers seldom asked one site twice in a row.
 It now has a plan for each, written by a model that wrote none of the product.
+Another such model then [checked the release](#the-check-of-the-release).
 
 ## What it found
 
@@ -85,7 +86,7 @@ Each check fails on a changed record in `audit/check`. These faults were also bu
 | A merge takes whatever comes | `merges` 738541747 | None but those of the real bugs. It was missed |
 | An old version in a replaced folder is believed | `merges` 30967927 | **restored** 4 |
 
-**sealed**, **one-trip** and **taken** had no fault built in.
+**sealed**, **one-trip** and **taken** had no fault built in until [later](#faults-built-in-for-the-release).
 
 ## Runs that failed only for being slow
 
@@ -124,3 +125,140 @@ A model that wrote none of these changes reviewed them.
 
 It replays no recorded hello, and has no hostile shelf, since both need a changed router. It does not send one file twice at once, erase history, or watch what an unconfirmed friend carries.
 A restore that names a file as unsure is believed. Through SOCKS, "no friend is up" cannot be told from any other unreachable host.
+
+## The check of the release
+
+Every plan was played on a fresh seed, in a network with only loopback, and again after the last change to the product.
+No run had `--known`, so "failed" includes the breaches of open bugs. The ratio is how long routers waited for a processor, over how long they ran.
+
+### Before the last changes
+
+These ran one or two at a time on three cores, of which the host stole up to half. The commit is the product's.
+
+| Plan | Commit | Seed | Ratio | Result |
+| --- | --- | --- | --- | --- |
+| `invitations` | 0d5b38d1 | 205340865 | 7 | Passed: 20 tries, 13 of them void and unanswered |
+| `visits` | 0d5b38d1 | 605532742 | 7 | Passed |
+| `inboxes` | 0d5b38d1 | 675714876 | 7 | **Failed:** **taken** 1, by the audit's own wrong clock |
+| `outside-inboxes`, six losses of power | 0d5b38d1 | 540026877 | 12 | Passed: 516 deliveries |
+| `merges`, first draft with rivals | 0d5b38d1 | 252485356 | 8 | **Failed:** 2 old answers. **restored** 1 was the plan's fault |
+| `merges`, second draft | 0d5b38d1 | 129690174 | 8 | **Failed:** 20 old answers |
+| `histories` | 0d5b38d1 | 870254108 | 4 | Passed |
+| `holders` | 0d5b38d1 | 637085447 | 5 | Passed |
+| `return-tcp` | 0d5b38d1 | 456020895 | 9 | Passed |
+| `old-disks` | 0d5b38d1 | 522710107 | 6 | Passed |
+| `seizure` | 0d5b38d1 | 881434119 | 6 | Passed |
+| `upgrade`, from 0.4.0 | 0d5b38d1 | 141478947 | 7 | Passed |
+| `upgrade-first`, from 0.4.0 | 0d5b38d1 | 789452713 | 7 | Passed |
+| `followers` | 0d5b38d1 | 719147334 | 11 | **Failed:** **served** 56, **answered** 5, **survives** 1, all while starved |
+| `disks` | 0d5b38d1 | 490869849 | 10 | **Failed:** 6 refusals of one uncopied file, after its first holder's return without the folder. 45dacd64 mends that case |
+| `steady` | 0d5b38d1 | 407057764 | 14 | Passed |
+| `return` | 0d5b38d1 | 335827986 | 24 | **Failed:** **answered** 135, all while starved |
+| `short` | d7574302 | 59100993 | 10 | Passed |
+| `clients` | d7574302 | 920855029 | 6 | Passed |
+| `overload` | d7574302 | 670131225 | 4 | Passed |
+| `crowds` | fbba670c | 165846543 | 3 | Passed |
+| `merges` | fbba670c | 608962900 | 3 | Passed |
+| `outside`, six losses of power | fbba670c | 738381851 | 15 | **Failed:** **answered** 842, all while starved. No saved claim was lost, in 1,480 cases |
+| `uneven` | fbba670c | 373492210 | 8 | **Failed:** **answered** 42 while starved, and **survives** 1 by an open bug. **invited** 4 were the check's fault |
+| `inboxes` | fbba670c | 706613615 | 2 | Passed: 489 deliveries |
+| `full` | fbba670c | 29989359 | 13 | **Failed:** **revoked** 8 and **invited** 12, as told below. Starvation or an open bug covers **answered** 2,174, **survives** 37 and **takeover** 7 |
+| `rough` | fbba670c | 164469231 | 11 | **Failed:** **alone** 4, not traced, and **invited** 16, of which 9 were the check's fault. Starvation or an open bug covers **answered** 405 and **survives** 6 |
+| `holders` | b281dad6 | 612381625 | 2 | Passed |
+| `crowds`, now with a full and an empty disk | b281dad6 | 483438365 | 2 | **Failed:** **answered** 336 of 2,259 |
+| `crowds` without those, to trace that | fbba670c | 483438365 | 4 | **Failed:** **answered** 447 of 3,050 |
+| `crowds`, with a change that was to close two doors and did not | b281dad6 | 483438365 | 3 | **Failed:** **answered** 115 of 2,686, **survives** 19 |
+
+### On the final product
+
+This is 3410e3b4, with five to seven plans at a time on 16 cores. Of 24 plans, 18 passed. None gave a wrong byte or an unexcused old file, admitted a revoked link, or lost a claim or a delivery.
+`outside` and `outside-inboxes` each lost power six times, and the upgrades were from 0.4.0.
+
+| Plan | Seed | Ratio | Result |
+| --- | --- | --- | --- |
+| `histories` | 29860495 | 1.5 | Passed |
+| `visits` | 913579521 | 1.4 | Passed |
+| `merges` | 663756619 | 1.5 | Passed |
+| `inboxes` | 303018606 | 1.0 | Passed |
+| `outside-inboxes` | 262878787 | 1.1 | **Failed:** **taken** 3 of 162, as told below |
+| `invitations` | 665590424 | 0.9 | Passed |
+| `upgrade-first` | 866306703 | 1.9 | Passed |
+| `overload` | 690657178 | 1.7 | Passed |
+| `full` | 589589033 | 3.2 | **Failed:** **survives** 2 of 15,136. These look like open bugs: [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) 2 |
+| `crowds` | 284409839 | 1.7 | **Failed:** **answered** 499 of 2,515, as told below |
+| `old-disks` | 115877706 | 2.6 | Passed |
+| `disks` | 472899230 | 2.5 | Passed |
+| `followers` | 194992277 | 2.9 | Passed |
+| `return` | 527327906 | 7.0 | Passed |
+| `return-tcp` | 649534126 | 6.8 | Passed |
+| `outside` | 8815096 | 6.9 | Passed |
+| `rough` | 158363207 | 7.0 | **Failed:** **answered** 27 of 7,366, **survives** 1 of 7,747. These look like open bugs: [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) 12, [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) 15, [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) 1 |
+| `steady` | 40660577 | 5.2 | Passed |
+| `seizure` | 407219134 | 4.4 | Passed |
+| `upgrade` | 583040520 | 3.6 | Passed |
+| `uneven` | 828946424 | 7.9 | **Failed:** **survives** 9 of 8,573. These look like open bugs: [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) 8, [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) 1 |
+| `holders` | 803288263 | 3.1 | Passed |
+| `short` | 710117099 | 0.2 | Passed |
+| `clients` | 528489253 | 1.7 | **Failed:** **survives** 1 of 238. These look like open bugs: [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) 1 |
+
+### The causes
+
+**A first holder on an old disk served old files.** In both runs of `merges` it had logged that its disk was put back, and still served once its 6 s of waiting for followers were over.
+In the first, a follower was within reach all the time. In the second none was, and the standing signpost named exactly the backup's files. It now waits 20 s (d7574302). After those, [the limit](../docs/protocol/holders.md#limits) remains.
+
+**A revoked link worked again,** for five requests in `full`, and the router ended the run with that reader listed. The command had taken 31.6 s, so it had given up waiting for the mesh. By the code it then says so, but succeeds.
+The disk was replaced by an old one 54 s after the command began, and the mesh never gave the notice back, so it seems that no friend had stored it. Saving may take two minutes.
+The manual stated that condition and the list of promises did not, which is mended. The check still counts such a case. The other three breaches were readers who saw their connections end 30 to 107 s after the revocation.
+
+**Strangers were refused early.** Either their own router had been alone for 15 s, or it was starved and said that it was overloaded. Neither depends on the link. Only the first is now excused.
+
+**One file could not be sent,** and wick said so. The outbox clears away drafts that are an hour old, and the audit's wrong clock of 40 days moves the router's time but not that of files. A real clock moves both.
+
+**Three files were refused by a full disk,** in the last `outside-inboxes`, 1.6 to 2.3 s before the audit noted that disk as full, where it allows 1.2 s. The other two disks were full by then, and one of the three errors was the kernel's own. The check was not changed.
+
+**`crowds` fails without starvation too,** in three of four runs of the unchanged product. Its mesh is so small that every router relays, also the two sites on their crowded lines of 2 Mbit/s.
+With a change that keeps those two doors shut (on a6f51ce2), the seed 483438365 passed twice, having failed three times. So a relay on such a line is the likely cause, as [simulation had suggested](bugs/one-entry-opens-no-shelves.md).
+Two runs do not prove that, and whether it harms as a shelf, an entry or a guard is not known. No test reproduces this case.
+
+### Faults built in for the release
+
+The merge that takes whatever comes had been missed since no merge in the plan had two versions to choose from. The one such case had gone when the plan began to back up only when in step, so that change was looser after all.
+The case is back, at a site with no readers, and another site has the opposite one.
+
+| Fault | Plan and seed | Breaches |
+| --- | --- | --- |
+| A merge takes whatever comes | `merges` 982542067 | Missed, with only the plan's own two. Its rivals were all later at the first holder, so a follower was right to take them |
+| The same | `merges` 517272491 | Missed. The follower slept before it was in step, so the old disk came only after it had woken. That site now settles earlier |
+| The same | `merges` 702404030 | **restored** 1: the follower went back to the backup's version |
+| A merge keeps its own rival | `merges` 552899899 | **in-step** 98, **restored** 6 |
+| A second router stores forms unsealed, and a first calls itself full for one file in 16 | `inboxes` 681894136 | **sealed** 60, **delivered** 56, **taken** 3 |
+| No request travels with the hello, and nothing is shelved | `visits` 915689692 | **one-trip** |
+| The same | `crowds` 536859039 | **shelved** 2, **answered** 1,140, **survives** 11 |
+
+### The promises
+
+The brief's four promises are the first four of the list. Visits, shelves, merges, invitations and inboxes each meet a rekey, a split, a wrong clock, and an old, an empty and a full disk. Shelves had lacked the last two.
+The manual's pages for members also promise these things, which neither the list nor the audit has:
+
+| Promise | Test |
+| --- | --- |
+| HTML in Markdown never runs | `markdown.FuzzRender` |
+| Hidden files, leftovers and links that lead outside stay private | `folder.TestTheListHasWhatIsServedAndNothingElse` |
+| An outbox does not show when its router came online | `TestRetriesDoNotShowWhenARouterCameOnline` |
+| A mirror makes nothing executable | None was found |
+| A second router never gets the site's key | In part, `home.TestAFollowerLearnsNothingOfTheFirstHoldersMachine` |
+
+### More changed tests
+
+| Change | Verdict |
+| --- | --- |
+| **invited** lets a reader be told that it has no friend up | The old check was wrong, since every link gets that answer. Another model found the new one sound |
+| `merges` removes a held-back note before it fetches files back | The old plan was wrong, since no follower has had that file. Another model found the new one as strict. With such a file `wick mirror` still advises running it again later, which never helps |
+| **taken**, `awaitsMerge`, and processor time while clients finish | The verdicts above stand |
+| The packet fuzzer's least rate fell from 8,000 to 250 bytes a second | Lower, but the old one is wrong now that a crowded line may go so low. It still tests the product's own floor |
+| The rigs of readers, owners and doors, the filter for posts, and the former known bugs of guards | As strict or stricter. Outgrown guards have a test of their new, slower rule |
+| The tests of a folder's memory, of the first copy and of a follower that has stopped copying | As strict or stricter |
+| An edit by a new link, five searches for a holder, "yesterday", and half-written files | As strict or stricter |
+| A takeover after a stray hello | It had lost the case of a stray that still lives, which was then added |
+
+[Unreported edits](bugs/untold-edit-waits-for-whole-scan.md) were to become a limit. A whole scan every 10 s would remove them, for 3% of a core among 100,000 files, so they stay an open bug.
