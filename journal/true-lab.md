@@ -68,7 +68,7 @@ The tests of leaks and of hostile routers passed unchanged too. The second run's
 ## A steadier comparison
 
 With guards and entries matched, six seeds still gave medians from 737 to 851 ms. Against two such seeds, a perfect real run would have missed the 10% about once in twelve times, by arithmetic.
-With heralds matched too, six seeds gave 758 to 799 ms. The check now takes four.
+With heralds matched too, six seeds gave 758 to 799 ms. The check first took four. On one later run those gave 822 to 953 ms, and a mean 6.2% below the real median, where sixteen gave 4.4%. So it now takes sixteen, with the same limit.
 
 A real page also loses time to its machine, which is no fault of the simulator. So 257d6c74 took off each page what the explainer blames on late and stalled machines. That made the check looser, since routers that are slow by their own fault look late too, and it was taken back. Taking off only the shaper's lateness has the same flaw, as the two share their cores. The check judges the median as measured, and so fails on a saturated machine.
 A real run on three saturated cores went from 1,352 to 953 ms by that subtraction, against 778 simulated, and so failed either way. That run also stalled for 3 s while the line of 4 Mbit/s was full, and broke promise 3 by 0.4 s. Of 80 simulated runs, the worst had a silence of 19 s.
