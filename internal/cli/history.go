@@ -245,6 +245,8 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 	began := past.Began.Format(time.RFC3339)
 	if len(past.Files)+len(past.Missing) == 0 && past.Partial {
 		return fmt.Errorf("nothing is kept from %s: the history begins at %s", when, began)
+	} else if len(past.Files)+len(past.Missing) == 0 && len(past.Unsure) > 0 {
+		return fmt.Errorf("no second router saw what the site had at %q at %s, so nothing is written: %s", "/"+path, when, someNames(past.Unsure))
 	} else if len(past.Files)+len(past.Missing) == 0 {
 		return fmt.Errorf("the site had nothing at %q at %s: \"wick history %s\" lists when it changed", "/"+path, when, k.block)
 	}
@@ -253,7 +255,7 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 		sources = append(sources, r.Source)
 	}
 	hide := a.showProgress(c.Progress)
-	result, err := c.Restore(ctx, sources, past)
+	result, err := c.Restore(ctx, sources, past, path)
 	hide()
 	others := result.Dropped
 	result.Dropped = nil
@@ -265,27 +267,42 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 		a.sayf("The folder also has %s that the site did not have then: %s", plural(len(others), "file"), someNames(others))
 	}
 	if len(past.Unsure) > 0 {
-		a.sayf("No second router saw every change around then, or the clocks disagreed, so %s may have had other versions, or none: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
+		a.sayf("No second router saw every change around then, or the clocks disagreed, so %s may have had other versions, or none:", plural(len(past.Unsure), "file"))
+	}
+	for _, name := range past.Unsure {
+		a.sayf("  %s: unsure", printable(name))
 	}
 	for _, name := range past.Missing {
 		a.sayf("  %s: no second router within reach keeps that version", printable(name))
 	}
+	if k.own && at.After(past.Latest) {
+		a.sayf("The last change that this router has heard of is from %s. If the first router has had a later one, that is missing.", past.Latest.Format(time.RFC3339))
+	}
 	if oneFile := slices.ContainsFunc(past.Files, func(e filelist.Entry) bool { return e.Name == path && !e.IsFolder() }); past.Partial && !oneFile {
 		return fmt.Errorf("%s has %s from %s, but the site may have had more: the history within reach begins at %s", printable(typed), plural(result.Files, "file"), when, began)
-	} else if len(past.Missing) > 0 {
-		return fmt.Errorf("%s has the site as it was at %s, but for the %s above", printable(typed), when, plural(len(past.Missing), "file"))
+	} else if open := slices.Compact(slices.Sorted(slices.Values(slices.Concat(past.Missing, past.Unsure)))); len(open) > 0 {
+		return fmt.Errorf("%s has the site as it was at %s, but for the %s above", printable(typed), when, plural(len(open), "file"))
 	}
-	a.printf("%s has %s as it was at %s: %s (%s).", printable(typed), either(path == "", "the site", printable(path)), when, plural(result.Files, "file"), folder.Size(result.Bytes))
+	a.printf("%s has %s as it was at %s%s: %s (%s).", printable(typed), either(path == "", "the site", printable(path)), when,
+		either(past.Erased, ", without what has since been erased on order", ""), plural(result.Files, "file"), folder.Size(result.Bytes))
 	return nil
 }
 
 func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel bool) error {
+	var spared []string
 	if !cancel {
 		recollections, err := a.recall(ctx, keepers{sources: k.sources}, path, time.Time{})
 		if err != nil {
 			return err
 		} else if rows, _ := historyRows(recollections, true); len(rows) == 0 {
 			return errNoHistory(k, path)
+		}
+		whole, err := a.recall(ctx, keepers{sources: k.sources}, "", time.Time{})
+		if err != nil {
+			a.sayf("wick cannot tell whether other paths have the same text: %v", err)
+		}
+		for _, r := range whole {
+			spared = append(spared, r.Spared(path)...)
 		}
 	}
 	untold := slices.Clone(k.absent)
@@ -310,6 +327,8 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 	}
 	if len(untold) > 0 {
 		return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(untold, ", "))
+	} else if spared = slices.Compact(slices.Sorted(slices.Values(spared))); len(spared) > 0 {
+		return fmt.Errorf("the same text stays under %s: %s. To be rid of it, delete and erase those too", plural(len(spared), "other path"), someNames(spared))
 	}
 	return nil
 }

@@ -175,7 +175,7 @@ func (a *app) tellOfCopy(m *mirror.Copy, result mirror.Result) {
 		a.sayf("Found damage in %s that the site has dropped, and so cannot repair: %s", plural(len(result.Damaged), "file"), someNames(result.Damaged))
 	}
 	if len(result.SetAside) > 0 {
-		a.sayf("These were not as the site had sent them, so they were moved aside:")
+		a.sayf("These were not as the site had sent them, or were in the way of its files, so they were moved aside:")
 	}
 	for _, name := range result.SetAside {
 		a.sayf("  %s", printable(filepath.Join(m.Folder, name)))

@@ -51,6 +51,9 @@ func (p *pass) compare(ctx context.Context, round map[string]*lack) error {
 		if round[name] == nil {
 			round[name] = p.lackAt(name)
 		}
+		if err := p.stopVouching(name); err != nil {
+			return err
+		}
 		switch w := p.aimed.at(name); {
 		case p.isAhead(w):
 			p.outcome(name, round[name], errAhead)
@@ -161,8 +164,23 @@ func (p *pass) inStep(ctx context.Context, w want) (bool, error) {
 	since := w.since
 	if was.Entry == w.Entry {
 		since = was.since
+	} else if p.lasting && p.found == nil { // as after a crash that came between the swap and its lines
+		p.endOnce(was, Version{Until: w.since, End: Replaced})
 	}
 	return p.record.put(w.Entry, since, func() (disk.Stamp, error) { return stamp, nil }) == nil, nil
+}
+
+// stopVouching has the record remember that a file may be damaged, so that it is read now, and after any restart until it is right.
+func (p *pass) stopVouching(name string) (err error) {
+	if !p.mayBeDamaged(name) {
+		return nil
+	} else if had := p.record.get(name); had.Name != "" && !had.IsFolder() {
+		err = p.record.doubt(had.Entry, had.since)
+	}
+	p.lock()
+	defer p.mu.Unlock()
+	delete(p.damaged, name)
+	return err
 }
 
 // findDamage reads each file that the record vouches for, and has the record stop vouching for a damaged one.
@@ -210,7 +228,7 @@ func (p *pass) drop(ctx context.Context, gone []want, round map[string]*lack) {
 		stamp, err := p.stampAt(path.Clean(w.Name))
 		switch {
 		case disk.Absent(err) || errors.Is(err, spelling.ErrAlias) || err == nil && stamp.Type.IsDir() != w.IsFolder():
-			p.ended(was, Version{Until: w.since, End: Deleted})
+			p.endOnce(was, Version{Until: w.since, End: Deleted})
 			err = p.record.forget(w.Name)
 		case p.Delete:
 			if p.found != nil {

@@ -77,7 +77,9 @@ type Copy struct {
 
 	mu      sync.Mutex // guards the rest, and is never held while the disk is used
 	goal    goal
-	noted   followed // the goal up to which the history has the missed versions
+	noted   followed        // the goal that the history was last brought up to, or else the first
+	opened  time.Time       // when it was given its first goal to follow
+	damaged map[string]bool // names whose files count for nothing until they have been read
 	lacks   map[string]*lack
 	failed  map[string]bool   // has every name whose lack has an error, and may have more
 	dirty   map[string]bool   // names to compare with the goal
@@ -86,7 +88,7 @@ type Copy struct {
 	known   bool              // they have been
 	ahead   map[string]Moment // the last changes of paths, where the goal lacks them
 	backlog backlog           // which only a pass changes
-	resumes bool              // a pass has left that to the next
+	resumes bool              // a pass has left that to the next, or the history lacks a change
 	sources []Source
 	err     error // of the last pass
 	woken   chan struct{}
@@ -234,6 +236,7 @@ func (c *Copy) lock() {
 	c.mu.Lock()
 	if c.woken == nil {
 		c.lacks, c.failed, c.dirty, c.woken = map[string]*lack{}, map[string]bool{}, map[string]bool{}, make(chan struct{}, 1)
+		c.damaged = map[string]bool{}
 	}
 }
 
@@ -303,8 +306,25 @@ func (c *Copy) sourceFor(l *lack) (Source, bool) {
 	return Source{}, false
 }
 
-// Recheck has a name compared again, because its file may have been changed or removed.
+// Recheck is for a file that may have other bytes than its stamp vouches for. It is read before it is given out again, and replaced if it is damaged.
 func (c *Copy) Recheck(name string) {
+	if c.record.get(name).Name != "" {
+		c.lock()
+		c.damaged[name] = true
+		c.mu.Unlock()
+	}
+	c.compareAgain(name)
+}
+
+// mayBeDamaged reports whether a name has been given to Recheck since it was last compared.
+func (c *Copy) mayBeDamaged(name string) bool {
+	c.lock()
+	defer c.mu.Unlock()
+	return c.damaged[name]
+}
+
+// compareAgain is for a file that may have been changed or removed.
+func (c *Copy) compareAgain(name string) {
 	c.lock()
 	defer c.mu.Unlock()
 	if c.goal != nil && c.lacks[name] == nil {

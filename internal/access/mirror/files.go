@@ -286,7 +286,7 @@ func (p *pass) makeFolder(ctx context.Context, w want) error {
 	return p.record.put(w.Entry, w.since.orNow(), func() (disk.Stamp, error) {
 		if exists {
 			return stamp, nil
-		} else if _, err := p.vacate(ctx, name, disk.Stamp{}, ""); err != nil {
+		} else if err := p.clearForFolder(ctx, name); err != nil {
 			return stamp, err
 		}
 		if err = p.root.Mkdir(name, 0o777); err == nil {
@@ -294,6 +294,17 @@ func (p *pass) makeFolder(ctx context.Context, w want) error {
 		}
 		return stamp, err
 	})
+}
+
+// clearForFolder takes a name from whatever has it. Without Delete, a file that the site has dropped must not go to the bin, where it would expire.
+func (p *pass) clearForFolder(ctx context.Context, name string) error {
+	if !p.Delete {
+		if err := cmp.Or(p.adopted(), p.record.forget(name)); err != nil {
+			return err
+		}
+	}
+	_, err := p.vacate(ctx, name, disk.Stamp{}, "")
+	return err
 }
 
 // remove takes away a file or folder that the site has dropped, which was one among so many files.

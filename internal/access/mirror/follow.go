@@ -70,8 +70,8 @@ func (f followed) names() iter.Seq[string] {
 	}
 }
 
-func (f followed) changedSince(last followed) (names []string) {
-	for p := range f.edition.ChangedSince(last.edition.Vector()) {
+func (f followed) changedSince(seen edition.Vector) (names []string) {
+	for p := range f.edition.ChangedSince(seen) {
 		if p.Folder == f.folder {
 			names = append(names, p.Name)
 		}
@@ -88,11 +88,18 @@ func (c *Copy) Follow(e edition.Edition, f edition.Folder, givenUp ...edition.St
 	last, begun := c.goal.(followed)
 	next := followed{edition: e, folder: f, known: e.Vector().With(givenUp...)}
 	if !begun || last.folder != f || !e.Covers(last.edition.Vector()...) {
-		c.goal, c.noted = nil, next
+		c.goal, c.noted, c.opened = nil, next, cmp.Or(c.opened, time.Now())
 		c.aim(next, nil)
 		return
 	}
-	c.aim(next, slices.Values(next.changedSince(last)))
+	changed := next.changedSince(last.edition.Vector())
+	if len(changed) > 0 { // even if all is as it was, the history has a change to cover
+		c.resumes = true
+	} else if c.noted.edition.Covers(last.edition.Vector()...) {
+		next.current = c.noted.current
+		c.noted = next
+	}
+	c.aim(next, slices.Values(changed))
 	if !slices.Equal(last.known, next.known) {
 		for name, change := range c.ahead {
 			if next.known.Covers(change.Stamp) {
@@ -219,8 +226,8 @@ func (c *Copy) sweep() {
 			break
 		}
 		left--
-		if !there.finds(was) && !c.wantAt(was.Name).leave {
-			c.Recheck(was.Name)
+		if (!there.finds(was) || c.mayBeDamaged(was.Name)) && !c.wantAt(was.Name).leave {
+			c.compareAgain(was.Name)
 		}
 	}
 }
@@ -262,6 +269,7 @@ func (c *Copy) Open(name string, sum filelist.Sum) (*os.File, error) {
 // openRecorded returns nil unless a file has a hash. One whose stamp has changed is read to find out.
 func (c *Copy) openRecorded(root *os.Root, name string, sum filelist.Sum) *os.File {
 	c.record.naming.RLock()
+	damaged := c.mayBeDamaged(name) // first, since the record takes that over
 	was := c.record.get(name)
 	if was.Name == "" || was.IsFolder() || was.Sum != sum {
 		c.record.naming.RUnlock()
@@ -273,10 +281,10 @@ func (c *Copy) openRecorded(root *os.Root, name string, sum filelist.Sum) *os.Fi
 		stamp, err = disk.StampOf(file)
 	}
 	c.record.naming.RUnlock()
-	if err == nil && checksum(stamp) == was.stamp {
+	if err == nil && checksum(stamp) == was.stamp && !damaged {
 		return file
 	}
-	c.Recheck(name)
+	c.compareAgain(name)
 	if err == nil {
 		if same, _ := pour(context.Background(), io.Discard, file, was.Entry); same {
 			return file

@@ -25,14 +25,8 @@ import (
 // The history has a line for each version that has ended, in a file for each day, and goes when that day's bin does.
 // With the record it tells what the site had at any moment. See journal/history.md.
 
-const (
-	// recentVersions is how many of a name's versions in the bin are found by their hashes.
-	recentVersions = 8
-	// mostUnwritten bounds the lines that wait for a disk.
-	mostUnwritten = 100_000
-	// clockSlack is by how many milliseconds the time of a change may miss the span in which a follower has seen it happen.
-	clockSlack = 60_000
-)
+// recentVersions is how many of a name's versions in the bin are found by their hashes.
+const recentVersions = 8
 
 // An End says what became of a version.
 type End string
@@ -99,6 +93,7 @@ type history struct {
 	unwritten []Version
 	latest    int64     // the time of the latest change that the copy has heard of
 	lately    []Version // the deletions and set-backs that may yet be part of a large loss
+	covered   coverage  // with the unwritten lines. The orders have what the disk covers
 	orders    orders
 	claim     uint64
 }
@@ -142,9 +137,14 @@ func (h *history) add(v Version) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.remember(v)
-	if len(h.unwritten) < mostUnwritten || v.Place != "" {
-		h.unwritten = append(h.unwritten, v)
-	}
+	h.unwritten = append(h.unwritten, v)
+}
+
+// waiting counts the lines that the disk lacks.
+func (h *history) waiting() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.unwritten)
 }
 
 // ended notes that a version which the copy had is no longer at its name.
@@ -153,84 +153,18 @@ func (p *pass) ended(was copied, v Version) {
 	if was.Name != "" {
 		p.unjudged = append(p.unjudged, v)
 		p.history.add(v)
+		if p.lasting {
+			p.record.hold()
+		}
 		_ = p.writeHistory() // at once, in case of a crash. If it fails, syncHistory tries again
 	}
 }
 
-// NoteCurrent says that the first holder has had no change beyond a vector at some time, by this machine's clock.
-func (c *Copy) NoteCurrent(seen edition.Vector, at time.Time) {
-	c.lock()
-	defer c.mu.Unlock()
-	if c.noted.known.Covers(seen...) {
-		c.noted.current = at.UnixMilli()
+// endOnce is ended for a version that has left its name unwatched. Its line may have outlasted a crash that the record's did not.
+func (p *pass) endOnce(was copied, v Version) {
+	if last := p.history.last(was.Name); last.Entry != was.Entry || last.From != was.since {
+		p.ended(was, v)
 	}
-}
-
-// noteMissed notes the versions that have ended before the copy had them, so that no restore passes over them in silence.
-func (p *pass) noteMissed() {
-	last := p.unnoted
-	next, follows := p.aimed.(followed)
-	if !follows || len(last.known) == 0 {
-		return
-	}
-	changed := next.changedSince(last)
-	if len(changed) == 0 {
-		return
-	}
-	h := &p.history
-	h.mu.Lock()
-	heard := h.latest
-	h.mu.Unlock()
-	latest, holes := heard, firstHoles(last.edition.Vector(), next.edition)
-	for _, name := range changed {
-		was, now := last.at(name), next.at(name)
-		latest = max(latest, now.since.Time)
-		if was.IsFolder() || was.leave || now.leave || now.since.Time == 0 {
-			continue
-		}
-		had := p.record.get(name)
-		switch {
-		case had.Entry == was.Entry || max(had.since.Time, h.last(name).Until.Time-1) >= was.since.Time: // the copy has had that, or is past it
-		case was.gone && had.Name != "":
-			h.add(Version{Entry: filelist.Entry{Name: name}, From: was.since, Until: now.since, End: Unseen})
-		case was.live() && was.Entry != now.Entry && (!was.Pending() || now.gone || was.Size != now.Size):
-			h.add(Version{Entry: was.Entry, From: was.since, Until: now.since, End: Replaced})
-		}
-		if given, own := now.since.Time, time.Now().UnixMilli(); given > own+clockSlack || given < min(own, max(heard, last.current))-clockSlack {
-			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: min(given, own-clockSlack)}, Until: Moment{Time: max(given, own+clockSlack, heard+clockSlack)}, End: Unseen})
-		}
-		if hole, found := holes[now.since.Stamp.Run]; found && hole.Stamp.Count < now.since.Stamp.Count {
-			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: max(heard+1, was.since.Time+1, hole.Time)}, Until: now.since, End: Unseen})
-		}
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.latest = latest
-}
-
-// firstHoles returns for each run the first change since a vector that an edition no longer has, with the earliest time that it can have had.
-// A later change has replaced it, and nothing says of which path.
-func firstHoles(since edition.Vector, e edition.Edition) map[edition.Run]Moment {
-	times := map[edition.Stamp]int64{}
-	for _, change := range e.Since(since).Changes {
-		for _, entry := range change.Entries {
-			times[entry.Stamp] = entry.At
-		}
-	}
-	holes := map[edition.Run]Moment{}
-	for _, last := range e.Vector() {
-		hole := Moment{Stamp: edition.Stamp{Run: last.Run, Count: 1}}
-		if at := slices.IndexFunc(since, func(s edition.Stamp) bool { return s.Run == last.Run }); at >= 0 {
-			hole.Stamp.Count = since[at].Count + 1
-		}
-		for at, has := times[hole.Stamp]; has; at, has = times[hole.Stamp] {
-			hole.Stamp.Count, hole.Time = hole.Stamp.Count+1, at
-		}
-		if hole.Stamp.Count <= last.Count {
-			holes[last.Run] = hole
-		}
-	}
-	return holes
 }
 
 func dayFile(day time.Time) string { return historyFolder + "/" + day.UTC().Format(time.DateOnly) }
@@ -266,10 +200,12 @@ func (p *pass) syncHistory() error {
 	err := cmp.Or(p.judge(p.unjudged), p.writeHistory())
 	p.unjudged = nil
 	for name := range p.unsynced {
-		err = cmp.Or(err, syncFile(p.root, name))
-		p.touched[path.Dir(name)] = true
+		failed := syncFile(p.root, name)
+		if failed == nil {
+			delete(p.unsynced, name)
+		}
+		err, p.touched[path.Dir(name)] = cmp.Or(err, failed), true
 	}
-	clear(p.unsynced)
 	return err
 }
 
@@ -327,41 +263,56 @@ func (c *Copy) readDay(day time.Time, yield func(Version) bool) bool {
 // readHistory goes with reading a record.
 func (c *Copy) readHistory(found *record) {
 	read := &history{orders: readOrders(c.Folder)}
+	var seen edition.Vector
 	for had := range found.from("") {
-		read.latest = max(read.latest, had.since.Time)
+		read.latest, seen = max(read.latest, had.since.Time), seen.With(had.since.Stamp)
 	}
 	for v := range c.endedOn(c.historyDays()...) {
 		read.remember(v)
-		read.latest = max(read.latest, v.Until.Time)
+		read.latest, seen = max(read.latest, v.Until.Time), seen.With(v.Until.Stamp)
 		read.watch(v)
+	}
+	if read.covered = read.orders.Covered; len(read.covered.Seen) == 0 { // version 1 does not say, so only what has left a trace counts
+		read.covered = coverageOf(seen, read.latest)
 	}
 	h := &c.history
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.byName, h.bySum, h.lately, h.orders, h.latest = read.byName, read.bySum, read.lately, read.orders, max(h.latest, read.latest)
+	h.covered = read.covered
 }
 
-// adoptBin gives a line to each file in the bin that has none, as those of releases before 0.5 do. It has to read them.
+// adoptBin gives a line to each file in the bin that has none, as after a crash, or from a release before 0.5. It has to read them.
 func (c *Copy) adoptBin(ctx context.Context, root *os.Root) error {
 	h := &c.history
 	h.writing.Lock()
 	defer h.writing.Unlock()
 	c.lock()
-	follows := c.goal != nil // a pass may then be about to write a line
+	follows := c.goal != nil // a pass may then be about to write a line for what it has put there
+	opened := c.opened
 	c.mu.Unlock()
-	known := map[string]bool{}
-	for v := range c.endedOn(c.historyDays()...) {
+	known, unplaced := map[string]bool{}, map[filelist.Entry]Version{}
+	for v := range c.allEnded() {
 		known[v.Place] = true
+		if v.Place == "" && v.End != Unseen {
+			unplaced[v.Entry] = v
+		}
 	}
 	byDay := map[string][]Version{}
 	for _, place := range c.allPlaces() {
 		for b := range c.binned(place) {
 			if ctx.Err() != nil {
 				return ctx.Err()
-			} else if known[b.path] || follows && time.Since(b.at) < time.Hour {
+			} else if known[b.path] || follows && time.Since(b.at) < time.Hour && !b.at.Before(opened.Truncate(time.Millisecond)) {
 				continue
 			}
-			if v, err := describe(root, b); err == nil {
+			v, err := describe(root, b)
+			if ended, dated := unplaced[v.Entry]; dated { // a crash came between its move and its line
+				v.From, v.Until, v.End = ended.From, ended.Until, ended.End
+			} else if had := c.record.get(v.Name); had.Entry == v.Entry && had.since.Time != 0 && time.Since(b.at) < time.Hour {
+				continue // and a pass is yet to end it
+			}
+			if err == nil {
 				byDay[dayFile(b.at)] = append(byDay[dayFile(b.at)], v)
 			}
 		}

@@ -31,7 +31,7 @@ func (s *stage) restore(at time.Time, folder string) (Past, Result) {
 		recollections, sources = append(recollections, r), append(sources, f.remote())
 	}
 	past := PastAt(recollections, at)
-	result, err := (&Copy{Folder: folder}).Restore(s.Context(), sources, past)
+	result, err := (&Copy{Folder: folder}).Restore(s.Context(), sources, past, "")
 	must(s, err)
 	return past, result
 }

@@ -34,7 +34,8 @@ const (
 	versionsPath  = HistoryPath + "versions"
 	erasuresPath  = HistoryPath + "erasures"
 
-	beganHeader = "Wick-Began"
+	// extentHeader has the times at which the history begins and its last change came, and the span of what is erased.
+	extentHeader = "Wick-History"
 	// mostErasures bounds the orders that a follower stores.
 	mostErasures = 1000
 )
@@ -60,6 +61,10 @@ func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter
 		c.lock()
 		aimed := c.goal
 		c.mu.Unlock()
+		var unnoted []Version
+		if next, follows := aimed.(followed); follows { // a disk that takes no line must not hide what was missed
+			unnoted = c.accountFor(next).lines
+		}
 		// The present comes first. A version that ends meanwhile is then given twice, and not left out.
 		for _, name := range c.record.names() {
 			had := c.record.get(name)
@@ -73,27 +78,26 @@ func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter
 				return
 			}
 		}
-		for name := range c.lacking() {
+		for name := range namesIn(aimed) {
 			if w := aimed.at(name); w.live() && c.record.get(name).Entry != w.Entry && !give(Version{Entry: w.Entry, From: w.since, End: Current}) {
 				return
 			}
 		}
-		for v := range c.allEnded() {
-			if !give(v) {
-				return
+		for _, ended := range []iter.Seq[Version]{slices.Values(unnoted), c.allEnded()} {
+			for v := range ended {
+				if !give(v) {
+					return
+				}
 			}
 		}
 	}
 }
 
-func (c *Copy) lacking() map[string]bool {
-	c.lock()
-	defer c.mu.Unlock()
-	names := make(map[string]bool, len(c.lacks))
-	for name := range c.lacks {
-		names[name] = true
+func namesIn(g goal) iter.Seq[string] {
+	if g == nil {
+		return slices.Values([]string(nil))
 	}
-	return names
+	return g.names()
 }
 
 // ServeHistory answers a request of the first holder whose path begins with HistoryPath.
@@ -164,8 +168,8 @@ func (c *Copy) serveVersions(ctx context.Context, w http.ResponseWriter, top, at
 	h, listed := &c.history, map[filelist.Sum]Version{}
 	h.mu.Lock()
 	began := max(h.orders.Began, time.Now().AddDate(0, 0, -BinDays).UnixMilli())
+	w.Header().Set(extentHeader, fmt.Sprint(began, h.latest, h.orders.Erased.From, h.orders.Erased.Until))
 	h.mu.Unlock()
-	w.Header().Set(beganHeader, strconv.FormatInt(began, 10))
 	lines := bufio.NewWriter(w)
 	write := func(mark string, v Version) {
 		v.Place = ""

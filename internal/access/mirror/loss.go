@@ -25,7 +25,10 @@ const (
 type orders struct {
 	Version int `json:"version"`
 	// Began is when the copy began to keep versions, in Unix milliseconds.
-	Began    int64     `json:"began"`
+	Began   int64    `json:"began"`
+	Covered coverage `json:"covered,omitzero"`
+	// Erased spans the times at which the versions stood that have been erased on order.
+	Erased   span      `json:"erased,omitzero"`
 	Losses   []loss    `json:"losses,omitempty"`
 	Erasures []Erasure `json:"erasures,omitempty"`
 }
@@ -59,7 +62,7 @@ func readOrders(folder string) (o orders) {
 func (c *Copy) saveOrders(root *os.Root) error {
 	h := &c.history
 	h.mu.Lock()
-	h.orders.Version = 1
+	h.orders.Version = 2
 	text, err := json.Marshal(h.orders)
 	h.mu.Unlock()
 	if err == nil {

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
-	"io/fs"
 	"iter"
 	"maps"
 	"math"
@@ -79,7 +78,11 @@ func (c *Copy) Mend(ctx context.Context, sources []Source, m Mending) (result Re
 		}
 	}
 	if len(stale) > 0 {
+		links := c.linkedFolders(stale)
 		err = c.reach(ctx, sources, stale, &m, &result)
+		for name, target := range links {
+			err = cmp.Or(err, c.relink(name, target, m.Deleted))
+		}
 	}
 	if _, partly := errors.AsType[FilesError](err); err == nil || partly {
 		c.clearUp()
@@ -131,30 +134,6 @@ func hashOf(root *os.Root, name string, most int64) (filelist.Entry, error) {
 	sum := sha256.New()
 	size, err := io.Copy(sum, io.LimitReader(file, most))
 	return filelist.Entry{Name: name, Size: size, Sum: filelist.Sum(sum.Sum(nil))}, err
-}
-
-// isLinked reports whether a symbolic link has a name, or lies on the way to it.
-func (c *Copy) isLinked(name string) bool {
-	for name = path.Clean(name); name != "."; name = path.Dir(name) {
-		if info, err := os.Lstat(filepath.Join(c.Folder, name)); err == nil && info.Mode().Type() == fs.ModeSymlink {
-			return true
-		}
-	}
-	return false
-}
-
-// leadsTo reports whether an entry's name leads to its content, by whatever links.
-func (c *Copy) leadsTo(ctx context.Context, e filelist.Entry) bool {
-	file, err := os.OpenFile(filepath.Join(c.Folder, e.Name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	if info, err := file.Stat(); err != nil || e.IsFolder() {
-		return err == nil && info.IsDir()
-	}
-	same, _ := pour(ctx, io.Discard, file, e) // what cannot be read is replaced
-	return same
 }
 
 // clearUp leaves of the copy's own files only those that the member may want. Only empty folders go.

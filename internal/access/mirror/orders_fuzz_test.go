@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzOrders(f *testing.F) {
-	sound, _ := json.Marshal(orders{1, 2, []loss{{From: 3, Last: Moment{Time: 9}.String()}}, []Erasure{{Path: "a"}}})
+	sound, _ := json.Marshal(orders{Version: 2, Began: 2, Covered: coverage{Seen: []Moment{{}}}, Losses: []loss{{From: 3, Last: Moment{Time: 9}.String()}}, Erasures: []Erasure{{Path: "a"}}})
 	f.Add(string(sound))
 	f.Add(string(sound[:len(sound)/2]))
 	f.Fuzz(func(t *testing.T, text string) {

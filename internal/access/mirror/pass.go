@@ -71,7 +71,6 @@ type pass struct {
 	asked       time.Time // when it began to fetch
 
 	aimed    goal
-	unnoted  followed // the goal before that, on a follower
 	contents map[contentID]*content
 	coming   map[string]*content // by name
 	settled  map[string]*lack    // names that are right once the disk has been synced
@@ -117,7 +116,11 @@ func (p *pass) run(ctx context.Context) (err error) {
 	if err == nil {
 		err = cmp.Or(p.adopted(), p.tidy())
 	}
-	if err = cmp.Or(err, p.flush()); err != nil {
+	flushed := p.flush()
+	if flushed == nil {
+		flushed = p.storeCoverage()
+	}
+	if err = cmp.Or(err, flushed); err != nil {
 		p.giveBack()
 	}
 	return cmp.Or(context.Cause(ctx), err, release())
@@ -144,7 +147,7 @@ func (p *pass) work(ctx context.Context) error {
 			p.sweep()
 		}
 		round := p.takeDirty()
-		p.noteMissed()
+		p.cover()
 		if err := p.compare(ctx, round); err != nil {
 			return err
 		}
@@ -175,6 +178,8 @@ func (p *pass) work(ctx context.Context) error {
 		case <-ticks:
 			if !p.isInPlace() {
 				return errMoved
+			} else if err := p.storeCoverage(); err != nil {
+				return err
 			}
 			p.tick(ctx)
 		}
@@ -192,7 +197,7 @@ func (p *pass) isInPlace() bool {
 func (p *pass) giveBack() {
 	p.lock()
 	defer p.mu.Unlock()
-	p.resumes = len(p.backlog.files) > 0
+	p.resumes = p.lasting || len(p.backlog.files) > 0
 	for name, l := range p.lacks {
 		if l.until.IsZero() || disk.Full(l.err) {
 			p.dirty[name] = true
@@ -231,10 +236,6 @@ func (p *pass) takeDirty() map[string]*lack {
 		p.dirty[name] = true
 	}
 	p.aimed, p.resumes = p.goal, false
-	if next, follows := p.goal.(followed); follows {
-		next.current = p.noted.current
-		p.unnoted, p.noted = p.noted, next
-	}
 	round := make(map[string]*lack, len(p.dirty))
 	for name, l := range p.failures {
 		if len(p.dirty) == 0 || !p.lasting {
@@ -299,7 +300,11 @@ func (p *pass) flush() error {
 	if time.Since(p.batchTime) > time.Minute {
 		clear(p.batch)
 	}
-	if err := cmp.Or(p.syncHistory(), p.syncNames(), p.record.sync()); err != nil || len(p.settled) == 0 {
+	err := cmp.Or(p.syncHistory(), p.syncNames())
+	if err == nil {
+		err = p.record.release()
+	}
+	if err := cmp.Or(err, p.record.sync()); err != nil || len(p.settled) == 0 {
 		return err
 	}
 	p.lock()

@@ -61,6 +61,15 @@ func (m Moment) String() string {
 	return fmt.Sprintf("%d:%x:%d", m.Time, m.Stamp.Run, m.Stamp.Count)
 }
 
+// MarshalText implements encoding.TextMarshaler.
+func (m Moment) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *Moment) UnmarshalText(text []byte) error {
+	*m = parseMoment(string(text))
+	return nil
+}
+
 // parseMoment leaves unknown whatever it cannot read.
 func parseMoment(text string) (m Moment) {
 	fields := strings.Split(text, ":")
@@ -101,6 +110,8 @@ type record struct {
 	lines    int
 	unsynced bool
 	unfit    bool // no line can be added to the file as it is
+	holding  bool // lines wait in held
+	held     strings.Builder
 
 	mu    sync.Mutex // guards the rest, and is never held while the disk is used
 	files packed.Map
@@ -176,6 +187,7 @@ func (c *Copy) load() (anew bool, _ error) {
 		return false, fmt.Errorf("%s is a copy that a newer wick made: upgrade wick", c.Folder)
 	}
 	found := &record{}
+	r.held.Reset()
 	r.read, r.lines, r.unfit = info, 0, id != c.id() || !strings.HasPrefix(text, recordHeading) || !strings.HasSuffix(text, "\n")
 	for line := range strings.Lines(text) {
 		line, whole := strings.CutSuffix(line, "\n")
@@ -275,7 +287,7 @@ func (r *record) outdated() bool { return r.lines > 2*r.files.Len()+100 }
 // rewrite leaves one line for each file, if the record needs that.
 func (c *Copy) rewrite(root *os.Root) error {
 	r := &c.record
-	if !r.unfit && !r.outdated() {
+	if !r.unfit && (r.holding || !r.outdated()) {
 		return nil
 	}
 	text := bytes.NewBufferString(recordHeading + c.id() + "\n")
@@ -285,6 +297,7 @@ func (c *Copy) rewrite(root *os.Root) error {
 	err := replace(root, r.name, text)
 	if err == nil {
 		r.unfit, r.lines = false, r.files.Len()
+		r.held.Reset()
 		r.read, err = root.Stat(r.name)
 	}
 	return err
@@ -391,9 +404,30 @@ func (r *record) set(name string, now copied) {
 }
 
 func (r *record) add(line string) error {
-	_, err := r.log.WriteString(line)
-	r.lines, r.unsynced, r.unfit = r.lines+1, true, r.unfit || err != nil
+	r.lines++
+	if r.holding {
+		r.held.WriteString(line)
+		return nil
+	}
+	return r.write(line)
+}
+
+func (r *record) write(lines string) error {
+	_, err := r.log.WriteString(lines)
+	r.unsynced, r.unfit = true, r.unfit || err != nil
 	return err
+}
+
+// hold keeps further lines from the disk until the history's are durable. So no crash leaves a record that has forgotten a version which the history lacks.
+func (r *record) hold() { r.holding = true }
+
+func (r *record) release() error {
+	lines := r.held.String()
+	r.held.Reset()
+	if r.holding = false; lines == "" {
+		return nil
+	}
+	return r.write(lines)
 }
 
 // put records a file as place leaves it. Open waits meanwhile, so it knows the file from its first moment.

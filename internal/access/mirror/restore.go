@@ -33,8 +33,11 @@ const (
 type Recollection struct {
 	Source
 	// Began is since when it knows of every file. Of earlier times it has only some.
-	Began    time.Time
+	Began time.Time
+	// Latest is the time of the last change that it has heard of.
+	Latest   time.Time
 	Versions []Recalled
+	erased   span
 }
 
 // A Recalled version is one that a follower knows of.
@@ -72,8 +75,11 @@ func Recall(ctx context.Context, source Source, path string, at time.Time, offse
 	}
 	r.Source = source
 	err := askHistory(ctx, source, http.MethodGet, versionsPath, query, func(header http.Header, body io.Reader) (err error) {
-		began, _ := strconv.ParseInt(header.Get(beganHeader), 10, 64) // a follower always sends it
-		r.Began = time.UnixMilli(began)
+		var began, latest int64
+		if _, err := fmt.Sscan(header.Get(extentHeader), &began, &latest, &r.erased.From, &r.erased.Until); err != nil {
+			return fmt.Errorf("it does not say how far its history reaches: %w", err)
+		}
+		r.Began, r.Latest = time.UnixMilli(began), time.UnixMilli(latest).Add(-offset)
 		r.Versions, err = readVersions(body)
 		return err
 	})
@@ -134,6 +140,9 @@ type Past struct {
 	// Partial is set if no follower's history goes back so far. It may then have had further files.
 	Partial bool
 	Began   time.Time // of the longest history
+	Latest  time.Time // of the last change that any follower has heard of
+	// Erased is set if versions from around that time have been erased on order, and their names with them.
+	Erased bool
 }
 
 // PastAt puts together what followers recall of one time.
@@ -149,6 +158,10 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 		if i == 0 || r.Began.Before(past.Began) {
 			past.Began = r.Began
 		}
+		if r.Latest.After(past.Latest) {
+			past.Latest = r.Latest
+		}
+		past.Erased = past.Erased || r.erased.isNear(at.UnixMilli())
 		for _, v := range r.Versions {
 			k := known[i][v.Name]
 			kept[v.Sum] = kept[v.Sum] || v.Kept
@@ -221,9 +234,10 @@ func (v Version) displaces(other Version) bool {
 		v.From.Time == other.From.Time && v.End != Current && (other.End == Current || v.Until.Time < other.Until.Time))
 }
 
-// Restore writes a site's past into the folder, from the histories of some followers. It is otherwise like Mend,
+// Restore writes the past of a site, or of one path in it, into the folder, from the histories of some followers. It is otherwise like Mend,
 // and names as dropped the files that the folder has beside that past.
-func (c *Copy) Restore(ctx context.Context, sources []Source, past Past) (Result, error) {
+func (c *Copy) Restore(ctx context.Context, sources []Source, past Past, only string) (Result, error) {
+	past.Files = c.throughLinks(past.Files, only)
 	result, err := c.Mend(ctx, sources, Mending{Files: past.Files, fromHistory: true})
 	had := map[string]bool{}
 	for _, e := range past.Files {
