@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -109,9 +110,26 @@ func (a *app) sayCollected(result control.Collection, follower, remedy string) {
 
 // sayUncollected is for a follower that is about to forget a block.
 func (a *app) sayUncollected(f *home.Following) {
-	if n := len(slices.DeleteFunc(spooledIn(string(f.Folder)), func(d inbox.Spooled) bool { return !d.Collected.IsZero() })); n > 0 {
+	if n := uncollectedIn(string(f.Folder)); n > 0 {
 		a.sayf("Keep %s: it has %s that the inbox's owner has yet to collect. They can once this router has joined again.", printable(string(f.Folder)), plural(n, "sealed file"))
 	}
+}
+
+// checkSpools refuses to follow a block in a folder if deliveries would then never reach their inbox.
+func checkSpools(state *home.State, block claim.Address, path string) error {
+	if f := state.Following(block); f != nil && !sameFolder(string(f.Folder), path) {
+		if n := uncollectedIn(string(f.Folder)); n > 0 {
+			return fmt.Errorf("%s has %s that the inbox has yet to get: join with that folder, or move all of it to the new place first", printable(string(f.Folder)), plural(n, "sealed file"))
+		}
+	}
+	if n := uncollectedIn(path); n > 0 && inbox.NewSpool(inbox.Machine, path).IsForAnother(block) {
+		return fmt.Errorf("%s has %s for another inbox, which can collect them only from there: choose another folder", printable(path), plural(n, "sealed file"))
+	}
+	return nil
+}
+
+func uncollectedIn(path string) int {
+	return len(slices.DeleteFunc(spooledIn(path), func(d inbox.Spooled) bool { return !d.Collected.IsZero() }))
 }
 
 func spooledIn(path string) []inbox.Spooled {

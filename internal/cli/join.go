@@ -67,7 +67,9 @@ func holderJoinCommand(a *app) *cobra.Command {
 		var before *home.State
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) (err error) {
 			before = &home.State{Follows: slices.Clone(owner.State.Follows)}
-			if name, err = owner.Join(invitation.Link, name, folder); err != nil {
+			if err := checkSpools(owner.State, invitation.Link.Block, folder); err != nil {
+				return err
+			} else if name, err = owner.Join(invitation.Link, name, folder); err != nil {
 				return err
 			}
 			return a.prepareCopy(owner.State, name, folder)

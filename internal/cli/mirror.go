@@ -182,9 +182,12 @@ func (a *app) tellOfCopy(m *mirror.Copy, result mirror.Result) {
 	}
 }
 
-// tellOfBins says what a follower's copies keep of the files that their sites have dropped or replaced.
+// tellOfBins says what a follower's copies keep of the files that their sites have dropped or replaced, or have yet to collect.
 func (a *app) tellOfBins(follows []control.Following) {
 	for _, f := range follows {
+		if f.Deliveries > 0 {
+			a.printf("  This router keeps %s that the inbox %s has yet to get. Keep %s until it has.", plural(f.Deliveries, "sealed file"), f.Name, printable(f.Folder))
+		}
 		for _, bin := range f.Bins {
 			a.printf("  What %s has dropped or replaced is kept for %d days in %s: %s%s (%s).", f.Name, mirror.BinDays, printable(bin.Folder),
 				either(bin.More, "over ", ""), plural(bin.Files, "file"), folder.Size(bin.Bytes))

@@ -166,12 +166,7 @@ func outboxCommand(a *app) *cobra.Command {
 			if at < 0 {
 				return errors.New("the outbox has no file with that number: \"wick outbox\" shows each one's first")
 			}
-			if err := box.Remove(entries[at].ID); err != nil {
-				return err
-			}
-			a.sayf("%s", either(entries[at].Delivered.IsZero(), "No more of it is sent. The inbox has it only if an earlier try has got all of it through.",
-				"It had been delivered already, and cannot be taken back."))
-			return nil
+			return a.cancelDelivery(cmd.Context(), box, entries[at])
 		}
 		if len(entries) == 0 {
 			a.sayf("Nothing waits in the outbox.")
@@ -184,4 +179,22 @@ func outboxCommand(a *app) *cobra.Command {
 		return errors.Join(rows.Flush(), unread)
 	}
 	return cmd
+}
+
+// cancelDelivery also tells the mesh, so that an older disk does not send the file.
+func (a *app) cancelDelivery(ctx context.Context, box outbox.Outbox, e outbox.Entry) error {
+	dir, err := a.open()
+	if err != nil {
+		return err
+	} else if err := box.Remove(e.ID); err != nil {
+		return err
+	} else if !e.Delivered.IsZero() {
+		a.sayf("It had been delivered already, and cannot be taken back.")
+		return nil
+	}
+	a.sayf("No more of it is sent. The inbox has it only if an earlier try has got all of it through.")
+	return a.change(ctx, func(s *home.State) error {
+		s.Withdrawn = append(s.Withdrawn, home.Withdrawal{Notice: outbox.Cancellation(dir.Secret(), e.ID)})
+		return nil
+	})
 }

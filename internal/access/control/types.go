@@ -184,6 +184,8 @@ type Following struct {
 	OutOfDate bool     `json:"out_of_date,omitempty"` // it keeps files from readers, and no holder with later ones is up
 	SetAside  []string `json:"set_aside,omitempty"`   // where files lie that had been changed in the copy
 	Bins      []Bin    `json:"bins,omitempty"`
+	// Deliveries are those that it has taken for the site's inbox, and that have yet to get there.
+	Deliveries int `json:"deliveries,omitempty"`
 	// ErasesAt is when the first erasure that its first holder has ordered takes effect.
 	ErasesAt time.Time `json:"erases_at,omitzero"`
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -18,12 +20,14 @@ const (
 	maxList = 200 * MaxFiles
 	// atOnce is how many deliveries are fetched together, since each takes two round trips. Each megabyte counts as one more.
 	atOnce = 16
+	// mostIdle is how many passes in a row a last collection may make without a delivery.
+	mostIdle = 4
 )
 
-var (
-	errSpool = errors.New("the second router cannot read what it has kept")
-	errHad   = errors.New("the folder has had that delivery")
-)
+// ErrSpool is the error for a follower that answers, but not with what it has.
+var ErrSpool = errors.New("the second router cannot read what it has kept")
+
+var errHad = errors.New("the folder has had that delivery")
 
 // A Collector fetches into a Folder whatever one follower's Spool has and the folder has no receipt for.
 // So a folder that has lost its disk gets everything again. It is for one goroutine at a time.
@@ -102,6 +106,27 @@ func (c *Collector) Collect(ctx context.Context, from Dial, into *Folder, terms 
 	return result, cmp.Or(unlisted, failure)
 }
 
+// CollectLast has the follower stop taking deliveries, and collects. It goes on after a connection has broken, for as long as another can be made.
+func (c *Collector) CollectLast(ctx context.Context, from Dial, into *Folder, terms Terms) (Collection, error) {
+	var undialled atomic.Bool
+	dial := func(ctx context.Context) (net.Conn, error) {
+		conn, err := from(ctx)
+		undialled.Store(err != nil)
+		return conn, err
+	}
+	for collected, idle := 0, 0; ; {
+		result, err := c.Collect(ctx, dial, into, terms, true)
+		if idle++; result.Collected > 0 {
+			idle = 0
+		}
+		collected += result.Collected
+		if err == nil || idle == mostIdle || ctx.Err() != nil || undialled.Load() || errors.Is(err, ErrFull) || errors.Is(err, ErrSpool) {
+			result.Collected = collected
+			return result, err
+		}
+	}
+}
+
 func remains(outcome error) bool {
 	return outcome != nil && !errors.Is(outcome, errHad) && !errors.Is(outcome, ErrDamaged)
 }
@@ -111,7 +136,7 @@ func (c client) fetch(d listing, into *Folder, terms Terms) error {
 	if err := into.admit(terms.InboxLimits); err != nil {
 		return err
 	}
-	return c.askSpool(http.MethodGet, "/"+d.id.String(), func(sealed io.Reader) error { return into.open(d.id, sealed, d.size, terms) })
+	return c.askSpool(http.MethodGet, "/"+d.id.String(), func(sealed io.Reader) error { return into.open(d.id, sealed, d.size, terms, d.collected) })
 }
 
 func (c *Collector) readList(answer *http.Response, body io.Reader) error {
@@ -120,7 +145,7 @@ func (c *Collector) readList(answer *http.Response, body io.Reader) error {
 	}
 	text, err := io.ReadAll(io.LimitReader(body, maxList))
 	if err != nil || answer.StatusCode != http.StatusOK {
-		return cmp.Or(err, errSpool)
+		return cmp.Or(err, ErrSpool)
 	}
 	var listed []listing
 	for line := range strings.Lines(string(text)) {
@@ -129,7 +154,7 @@ func (c *Collector) readList(answer *http.Response, body io.Reader) error {
 		_, err := fmt.Sscan(line, &name, &d.size, &d.collected)
 		id, ok := ParseID(name)
 		if err != nil || !ok || d.size < 0 || d.size > 1<<60 {
-			return errSpool
+			return ErrSpool
 		}
 		d.id = id
 		listed = append(listed, d)
@@ -142,7 +167,7 @@ func (c *Collector) readList(answer *http.Response, body io.Reader) error {
 func (c client) askSpool(method, path string, read func(io.Reader) error) error {
 	return c.do(method, path, nil, nil, func(answer *http.Response, body io.Reader) error {
 		if answer.StatusCode != http.StatusOK {
-			return errSpool
+			return ErrSpool
 		} else if read == nil {
 			return nil
 		}

@@ -29,7 +29,7 @@ const (
 // A delivery takes three steps, each durable before the next. It is staged under its ID, it gets an empty receipt,
 // and it moves into the folder. The steps after the first are taken up again after any failure, and the receipt stops repeats.
 //
-// The router has a receipt of its own too. If only that remains, the member may or may not have the file still.
+// The router has a receipt of its own too. If only that remains, or a follower's word that it was collected, the member may or may not have the file still.
 // So it is taken again, and goes to EarlierPlace, where it cannot pass for a new one.
 type Folder struct {
 	space
@@ -92,16 +92,17 @@ func exists(path string) (bool, error) {
 	return err == nil, err
 }
 
-func (f *Folder) take(d Delivery, terms Terms) error { return f.keep(d, terms.Largest, terms) }
+func (f *Folder) take(d Delivery, terms Terms) error { return f.keep(d, terms.Largest, terms, false) }
 
-func (f *Folder) keep(d Delivery, most int64, terms Terms) error {
+// keep is told whether a follower knows that some router of the inbox has had the delivery.
+func (f *Folder) keep(d Delivery, most int64, terms Terms, had bool) error {
 	d, id := d.Hashed()
 	return f.receive(d.Content, most, terms.InboxLimits, func(draft Draft) error {
 		if repeat, err := f.settledHas(id()); repeat || err != nil {
 			return err
 		}
 		staged, remembered := id().String()+"-"+SafeName(d.Name), f.memoryOf(id(), terms)
-		if earlier, _ := exists(remembered); earlier {
+		if earlier, _ := exists(remembered); earlier || had {
 			staged = earlierMark + staged
 		}
 		if err := draft.Install(staged); err != nil {
@@ -123,9 +124,9 @@ func (f *Folder) takeSealed(id ID, sealed io.Reader, terms Terms) error {
 	if err := f.admit(terms.InboxLimits); err != nil {
 		return err
 	}
-	most := sealedSize(terms.Largest)
+	most := terms.mostSealed()
 	sealed = atMost(sealed, most)
-	if err := f.open(id, sealed, most, terms); !errors.Is(err, ErrDamaged) {
+	if err := f.open(id, sealed, most, terms, false); !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	if _, err := io.Copy(io.Discard, sealed); err != nil {
@@ -134,12 +135,12 @@ func (f *Folder) takeSealed(id ID, sealed io.Reader, terms Terms) error {
 	return f.take(Delivery{home.Key(id), "damaged delivery.txt", strings.NewReader("Somebody has sent a file that does not open.\n")}, terms)
 }
 
-func (f *Folder) open(id ID, sealed io.Reader, most int64, terms Terms) error {
+func (f *Folder) open(id ID, sealed io.Reader, most int64, terms Terms, had bool) error {
 	d, err := unseal(id, sealed, terms.Secret)
 	if err != nil {
 		return err
 	}
-	return f.keep(d, most, terms)
+	return f.keep(d, most, terms, had)
 }
 
 // Settle finishes the deliveries that a crash or a full disk has interrupted.

@@ -1,35 +1,72 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
+	"net/http"
 	"os"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
 )
 
-// Forward sends deliveries to their inbox as any sender would, still sealed, and returns how many that has stored. Those count as collected.
-// It is for a follower that nobody collects from any more, and for one goroutine at a time.
-func (s *Spool) Forward(ctx context.Context, inbox Dial, deliveries []Spooled) (stored int) {
+const (
+	// keeperHeader has the claim under which a follower took a delivery, and its serving key's signature of the ID, in hexadecimal.
+	keeperHeader = "Wick-Kept-Under"
+	keeperLabel  = "wick kept delivery 1"
+)
+
+// A Keeper is a router that has served an inbox under some claim, which may since have been replaced.
+type Keeper struct {
+	Claim claim.Claim
+	Key   claim.ServingKey
+}
+
+func (k Keeper) vouchFor(id ID) http.Header {
+	signature := claim.NewSigner(k.Key).Sign(keeperLabel, id[:])
+	return http.Header{keeperHeader: {hex.EncodeToString(slices.Concat(k.Claim[:], signature[:]))}}
+}
+
+// wasKept reports whether a request shows that one of the inbox's own routers, present or past, has called a delivery stored.
+func (t Terms) wasKept(r *http.Request, id ID) bool {
+	proof, err := hex.DecodeString(r.Header.Get(keeperHeader))
+	if err != nil || len(proof) != claim.ClaimSize+len(claim.Signature{}) {
+		return false
+	}
+	under := claim.Claim(proof)
+	return under.Address(t.Network) == t.Block && under.Verify(t.Network) && under.Serving().Signed(claim.Signature(proof[claim.ClaimSize:]), keeperLabel, id[:])
+}
+
+// Forward sends deliveries to their inbox, still sealed, and returns how many that has stored, and why it has not stored another.
+// The stored ones count as collected. It is for a follower that nobody collects from any more, and for one goroutine at a time.
+func (s *Spool) Forward(ctx context.Context, inbox Dial, as Keeper, deliveries []Spooled) (stored int, failure error) {
 	c, done := newClient(ctx, inbox, func() {})
 	defer done()
+	if err := c.do(http.MethodGet, deliveriesPath+ID{}.String(), nil, nil, new(description).read); err != nil { // its port may have gone to a program
+		return 0, err
+	}
 	for _, d := range deliveries {
-		if err := s.forward(c, d); err == nil {
+		err := s.forward(c, as, d)
+		if failure = cmp.Or(failure, err); err == nil {
 			stored++
-		} else if !errors.Is(err, ErrTooLarge) && !errors.Is(err, errSpool) { // the rest would fare no better
+		} else if !errors.Is(err, ErrTooLarge) && !errors.Is(err, ErrSpool) { // the rest would fare no better
 			break
 		}
 	}
-	return stored
+	return stored, failure
 }
 
-func (s *Spool) forward(c client, d Spooled) error {
+func (s *Spool) forward(c client, as Keeper, d Spooled) error {
 	s.leaving.Store(&d.ID) // this router may stand in for the inbox again by now, and must give itself no receipt
 	defer s.leaving.Store(nil)
 	sealed, err := os.Open(d.path)
 	if err != nil {
-		return errSpool
+		return ErrSpool
 	}
 	defer sealed.Close()
-	if err := c.put(d.ID, sealed); err != nil {
+	if err := c.put(d.ID, as.vouchFor(d.ID), sealed); err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -31,6 +32,17 @@ type Store interface {
 type Terms struct {
 	home.InboxLimits
 	home.InboxKeys
+	Network claim.Network
+	Block   claim.Address
+
+	kept bool // the delivery in hand has been called stored already, so only the room bounds it
+}
+
+func (t Terms) mostSealed() int64 {
+	if t.kept {
+		return sealedSize(t.Room)
+	}
+	return sealedSize(t.Largest)
 }
 
 // A Handler answers an inbox's visitors. Until the inbox is full, no answer depends on another delivery, or on which Store it has.
@@ -90,9 +102,10 @@ func (h *Handler) describe(w http.ResponseWriter, id ID) {
 }
 
 func (h *Handler) takeSealed(w http.ResponseWriter, r *http.Request, id ID) {
-	err := h.Store.Check()
+	terms, err := h.Terms, h.Store.Check()
 	if err == nil {
-		err = h.Store.takeSealed(id, patientBody{w, r.Body}, h.Terms)
+		terms.kept = terms.wasKept(r, id)
+		err = h.Store.takeSealed(id, patientBody{w, r.Body}, terms)
 	}
 	if err != nil {
 		w.WriteHeader(statusOf(err))

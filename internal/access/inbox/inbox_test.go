@@ -32,7 +32,7 @@ import (
 var (
 	blockKey = home.BlockKey{Key: home.Key{1}}
 	theClaim = claim.BlockKey(blockKey.Key).Sign(claim.Network{}, 1, claim.ServingKey{2})
-	terms    = Terms{home.InboxLimits{Largest: 1000, Room: 3000}, blockKey.InboxKeys()}
+	terms    = Terms{InboxLimits: home.InboxLimits{Largest: 1000, Room: 3000}, InboxKeys: blockKey.InboxKeys(), Block: theClaim.Address(claim.Network{})}
 )
 
 func check(t testing.TB, err error) {
@@ -56,7 +56,7 @@ func newFolder(t testing.TB) (*Folder, *Handler) {
 }
 
 func spoolHandler(s *Spool) *Handler {
-	return &Handler{s, Terms{terms.InboxLimits, home.InboxKeys{SealingKey: terms.SealingKey}}}
+	return &Handler{s, Terms{InboxLimits: terms.InboxLimits, InboxKeys: home.InboxKeys{SealingKey: terms.SealingKey}, Block: terms.Block}}
 }
 
 func dialTo(h http.Handler) Dial {
@@ -390,7 +390,7 @@ func TestASpool(t *testing.T) {
 		}
 		collect := func(into *Folder, limits home.InboxLimits, collected, remaining int) {
 			t.Helper()
-			got, err := new(Collector).Collect(t.Context(), dialTo(spool.ForCollector()), into, Terms{limits, terms.InboxKeys}, false)
+			got, err := new(Collector).Collect(t.Context(), dialTo(spool.ForCollector()), into, Terms{InboxLimits: limits, InboxKeys: terms.InboxKeys}, false)
 			if got.Collected != collected || len(got.Remaining) != remaining || (err != nil) != (remaining > 0) || got.Damaged+remaining == 0 {
 				t.Fatalf("got %+v, %v", got, err)
 			}
@@ -422,7 +422,7 @@ func TestACollectionTakesFewRoundTripsAndNamesWhatItLeaves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := newFolder(t)
 		f.disk = inboxtest.NewDisk(1)
-		spool, roomy := NewSpool(f.disk, t.TempDir()), Terms{home.InboxLimits{Largest: 1000, Room: 1e6}, terms.InboxKeys}
+		spool, roomy := NewSpool(f.disk, t.TempDir()), Terms{InboxLimits: home.InboxLimits{Largest: 1000, Room: 1e6}, InboxKeys: terms.InboxKeys}
 		check(t, spool.Check())
 		for n := range 40 {
 			check(t, spool.take(parcel{fmt.Sprint(n), "text"}.delivery(), roomy))
@@ -438,25 +438,6 @@ func TestACollectionTakesFewRoundTripsAndNamesWhatItLeaves(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
-}
-
-func TestAForwardedDeliveryCountsAsCollectedOnlyOnceAnotherRouterHasIt(t *testing.T) {
-	f, h := newFolder(t)
-	spool := NewSpool(Machine, t.TempDir())
-	check(t, spool.Check())
-	for _, p := range []parcel{{"a", "one"}, {"b", "two"}} {
-		check(t, p.send(spoolHandler(spool)))
-	}
-	check(t, parcel{"a", "one"}.send(h))
-	for _, other := range []http.Handler{spoolHandler(spool), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})} {
-		if n := spool.Forward(t.Context(), dialTo(other), spool.Uncollected()); n != 0 || len(spool.Uncollected()) != 2 {
-			t.Fatalf("%T has taken %d", other, n)
-		}
-	}
-	if n := spool.Forward(t.Context(), dialTo(h), spool.Uncollected()); n != 2 || len(spool.Uncollected()) != 0 {
-		t.Errorf("the inbox has taken %d, and %d remain", n, len(spool.Uncollected()))
-	}
-	expectFiles(t, f, "a=one", "b=two")
 }
 
 func BenchmarkSend(b *testing.B) {

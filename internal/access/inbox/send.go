@@ -52,12 +52,12 @@ func Send(ctx context.Context, to Target, id ID, d Delivery, size int64) error {
 	if err != nil {
 		return err
 	}
-	return c.put(id, sealed)
+	return c.put(id, nil, sealed)
 }
 
 // put returns nil once the inbox has stored a sealed delivery.
-func (c client) put(id ID, sealed io.Reader) error {
-	return c.do(http.MethodPut, deliveriesPath+id.String(), nil, sealed, func(answer *http.Response, body io.Reader) error {
+func (c client) put(id ID, header http.Header, sealed io.Reader) error {
+	return c.do(http.MethodPut, deliveriesPath+id.String(), header, sealed, func(answer *http.Response, body io.Reader) error {
 		receipt, err := io.ReadAll(io.LimitReader(body, maxAnswer))
 		if err == nil && (answer.StatusCode != http.StatusOK || string(receipt) != id.String()) {
 			return cmp.Or(refusals[answer.StatusCode], ErrUnavailable)

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,10 +17,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 const (
 	spoolPlace = ".wick-deliveries"
+	// siteFile lies beside the spool, and has the address of the inbox that last had a delivery taken there.
+	siteFile = spoolPlace + ".site"
 	// Kept is how long a spool keeps what has been collected, in case the first router's disk is lost.
 	Kept = 30 * 24 * time.Hour
 	// closedFor outlasts a retirement's last collection, and the spreading of the claim that follows it.
@@ -31,7 +36,8 @@ var errClosed = errors.New("this router is being retired")
 // A Spool is where a follower keeps sealed deliveries. Each is a file named by its ID, and once it is collected also by the time of that.
 type Spool struct {
 	space
-	closedUntil atomic.Int64       // in Unix seconds
+	closedUntil atomic.Int64 // in Unix seconds
+	waiting     atomic.Int64
 	leaving     atomic.Pointer[ID] // see Forward
 }
 
@@ -66,9 +72,28 @@ func (s *Spool) List() ([]Spooled, error) {
 }
 
 // Uncollected returns what the inbox's owner may lack.
-func (s *Spool) Uncollected() []Spooled {
-	all, _ := s.List() // whatever it has stays
-	return slices.DeleteFunc(all, func(d Spooled) bool { return !d.Collected.IsZero() })
+func (s *Spool) Uncollected() ([]Spooled, error) {
+	all, err := s.List()
+	return slices.DeleteFunc(all, func(d Spooled) bool { return !d.Collected.IsZero() }), err
+}
+
+// Waiting returns how many were uncollected when the spool was last read or changed. It never waits for the disk.
+func (s *Spool) Waiting() int { return int(s.waiting.Load()) }
+
+// IsForAnother reports whether the spool is known to have deliveries for another inbox than a block's. That one could not open them, and would let them expire.
+func (s *Spool) IsForAnother(block claim.Address) bool {
+	site, _ := os.ReadFile(s.sitePath()) // then it is not known
+	return len(site) == len(block) && !bytes.Equal(site, block[:])
+}
+
+func (s *Spool) sitePath() string { return filepath.Join(filepath.Dir(s.counted), siteFile) }
+
+// noteSite runs under the lock, and is followed by a sync of the folder.
+func (s *Spool) noteSite(block claim.Address) error {
+	if site, _ := os.ReadFile(s.sitePath()); bytes.Equal(site, block[:]) {
+		return nil
+	}
+	return s.disk.Write(s.sitePath(), bytes.NewReader(block[:]))
 }
 
 func (s *Spool) list(prefix string) (all []Spooled, _ error) {
@@ -76,6 +101,7 @@ func (s *Spool) list(prefix string) (all []Spooled, _ error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Stat(filepath.Dir(s.counted))
 	}
+	var waiting int64
 	for _, entry := range entries {
 		text, collected, _ := strings.Cut(entry.Name(), "-")
 		id, ok := ParseID(text)
@@ -89,8 +115,13 @@ func (s *Spool) list(prefix string) (all []Spooled, _ error) {
 		found := Spooled{ID: id, Size: info.Size(), Taken: info.ModTime(), path: filepath.Join(s.counted, entry.Name())}
 		if unix, err := strconv.ParseInt(collected, 10, 64); err == nil {
 			found.Collected = time.Unix(unix, 0)
+		} else {
+			waiting++
 		}
 		all = append(all, found)
+	}
+	if prefix == "" && err == nil {
+		s.waiting.Store(waiting)
 	}
 	return all, err
 }
@@ -125,17 +156,21 @@ func (s *Spool) takeSealed(id ID, sealed io.Reader, terms Terms) error {
 }
 
 func (s *Spool) keep(id func() ID, sealed io.Reader, terms Terms) error {
-	return s.receive(sealed, sealedSize(terms.Largest), terms.InboxLimits, func(draft Draft) error {
+	return s.receive(sealed, terms.mostSealed(), terms.InboxLimits, func(draft Draft) error {
 		if leaving := s.leaving.Load(); time.Now().Unix() < s.closedUntil.Load() || leaving != nil && *leaving == id() {
 			return errClosed
 		}
-		if err := s.disk.SyncDir(filepath.Dir(s.counted)); err != nil { // for the spool's own name
+		if err := cmp.Or(s.noteSite(terms.Block), s.disk.SyncDir(filepath.Dir(s.counted))); err != nil { // for the spool's own name too
 			return err
 		}
 		if repeat, err := s.durablyHas(id()); repeat || err != nil {
 			return err
 		}
-		return draft.Install(id().String())
+		err := draft.Install(id().String())
+		if err == nil {
+			s.waiting.Add(1)
+		}
+		return err
 	})
 }
 
@@ -208,7 +243,11 @@ func (s *Spool) markCollected(_ http.ResponseWriter, r *http.Request) error {
 
 // mark runs under the lock.
 func (s *Spool) mark(d Spooled) error {
-	return s.disk.Rename(d.path, filepath.Join(s.counted, fmt.Sprintf("%s-%d", d.ID, time.Now().Unix())))
+	err := s.disk.Rename(d.path, filepath.Join(s.counted, fmt.Sprintf("%s-%d", d.ID, time.Now().Unix())))
+	if err == nil && d.Collected.IsZero() {
+		s.waiting.Store(max(s.waiting.Load()-1, 0))
+	}
+	return err
 }
 
 // Reopen is for a follower that has joined anew, perhaps just after its retirement.

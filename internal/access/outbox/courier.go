@@ -26,6 +26,7 @@ const (
 
 var (
 	errAway    = errors.New("the inbox does not answer")
+	errUndone  = errors.New("you had cancelled this delivery, and an older disk had brought it back: send the file again if you want it sent")
 	errRefused = errors.New(`an inbox keeps refusing a file of yours: see "wick outbox"`)
 )
 
@@ -36,6 +37,8 @@ type Mesh interface {
 	// Claim returns the mesh's on the block of a host.
 	Claim(ctx context.Context, host string) (claim.Claim, error)
 	Dial(ctx context.Context, host string) (net.Conn, error)
+	// Cancelled reports whether the mesh has the notice that takes a delivery back, once the router has caught up.
+	Cancelled(context.Context, inbox.ID) (bool, error)
 }
 
 // A Courier delivers what an Outbox has.
@@ -127,7 +130,7 @@ func (c *Courier) Deliver(ctx context.Context, id inbox.ID) error {
 		switch {
 		case errors.Is(last, inbox.ErrTooLarge), errors.Is(last, inbox.ErrNoInbox), errors.Is(last, inbox.ErrDamaged):
 			return errors.Join(last, c.outbox.Remove(id))
-		case last == nil, errors.Is(last, inbox.ErrFull), errors.Is(last, inbox.ErrForgedKey), errors.Is(last, inbox.ErrUnavailable),
+		case last == nil, errors.Is(last, errUndone), errors.Is(last, inbox.ErrFull), errors.Is(last, inbox.ErrForgedKey), errors.Is(last, inbox.ErrUnavailable),
 			time.Since(moved)+againAfter >= Patience, !pause(ctx, againAfter):
 			return last
 		}
@@ -168,7 +171,13 @@ func (c *Courier) try(ctx context.Context, id inbox.ID, asked bool, moved func()
 	var reached atomic.Bool
 	to := inbox.Target{Moved: moved, Dial: c.dialer(e.Hosts, &reached)}
 	before := e.Note
+	var cancelled bool
 	if to.Claim, err = c.mesh.Claim(ctx, e.Host); err == nil {
+		cancelled, err = c.mesh.Cancelled(ctx, id)
+	}
+	if cancelled {
+		return cmp.Or(c.outbox.Remove(id), errUndone)
+	} else if err == nil {
 		err = c.outbox.send(ctx, e, to)
 	}
 	if asked {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -162,6 +163,12 @@ func (o Outbox) Remove(id inbox.ID) error {
 		}
 	}
 	return o.disk.SyncDir(o.path)
+}
+
+// Cancellation returns the notice with which a router takes a delivery back, so that an older disk of its own does not send it.
+// It derives from the router's secret, so the inbox cannot tell it from any other.
+func Cancellation(secret [32]byte, id inbox.ID) home.Notice {
+	return claim.Derive(secret, "wick cancelled delivery 1", id[:])
 }
 
 // sweep removes notes that have lost their entries, and what killed commands have left.

@@ -100,6 +100,8 @@ func (m *hostileMesh) Online() bool { return !m.offline.Load() }
 
 func (m *hostileMesh) Claim(context.Context, string) (claim.Claim, error) { return claim.Claim{}, nil }
 
+func (m *hostileMesh) Cancelled(context.Context, inbox.ID) (bool, error) { return false, nil }
+
 func (m *hostileMesh) Dial(context.Context, string) (net.Conn, error) {
 	m.attempts.Add(1)
 	near, far := net.Pipe()

@@ -16,6 +16,8 @@ const (
 	// An inbox that keeps a delivery from succeeding learns at each attempt that its sender is online.
 	// So the gap doubles with each attempt that it has seen, beyond this many.
 	freeAttempts = 8
+	// longestRefusedGap ends that, so that an inbox which was full for a while is still tried.
+	longestRefusedGap = 24 * time.Hour
 )
 
 // nextChance returns the wait for the next moment at which anything may be retried.
@@ -26,5 +28,5 @@ func nextChance(random *rand.Rand) time.Duration {
 // due draws whether the entry takes a chance.
 func (e Entry) due(now time.Time, random *rand.Rand) bool {
 	gap := min(max(now.Sub(e.Queued)/ageToGap, leastGap), longestGap)
-	return random.Float64() < math.Ldexp(float64(leastGap)/float64(gap), min(0, freeAttempts-e.Reached))
+	return random.Float64() < float64(leastGap)/min(math.Ldexp(float64(gap), max(0, e.Reached-freeAttempts)), float64(longestRefusedGap))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -92,6 +93,8 @@ func (d *Daemon) collectFrom(meeting context.Context, s *service, name string, w
 func problemOf(result inbox.Collection, follower string, err error) error {
 	if len(result.Remaining) > 0 {
 		return fmt.Errorf("deliveries wait on the second router %q (%d in all): %w", follower, len(result.Remaining), err)
+	} else if errors.Is(err, inbox.ErrSpool) && !filepath.IsAbs(follower) { // the status tells of the inbox's own folder
+		return fmt.Errorf("deliveries may wait on %q: %w", follower, err)
 	} else if result.Damaged > 0 {
 		return fmt.Errorf("the second router %q has deliveries that do not open (%d in all): a sender or its disk has damaged them", follower, result.Damaged)
 	}
@@ -114,7 +117,7 @@ func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (contr
 	ctx, cancel := context.WithTimeoutCause(ctx, control.CollectWait, errors.New("it takes too long"))
 	defer cancel()
 	dial := func(ctx context.Context) (net.Conn, error) { return d.awaitSpool(ctx, b.Address, follower) }
-	result, err := new(inbox.Collector).Collect(ctx, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms, true)
+	result, err := new(inbox.Collector).CollectLast(ctx, dial, d.inboxes.folder(s.Inbox.Folder), s.receiver.Terms)
 	told := control.Collection{Collected: result.Collected, Damaged: result.Damaged, Remaining: map[string]int64{}}
 	for _, left := range result.Remaining {
 		told.Remaining[left.ID.String()] = left.Size

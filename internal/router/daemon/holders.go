@@ -220,7 +220,7 @@ func (d *Daemon) describeSites(ctx context.Context, status *control.Status) {
 	for i, f := range follows {
 		all.Go(func() {
 			status.Follows[i] = sites[f.Link.Block].Progress(ctx)
-			status.Follows[i].Name = f.Name
+			status.Follows[i].Name, status.Follows[i].Deliveries = f.Name, d.inboxes.spool(f.Folder).Waiting()
 		})
 	}
 	all.Wait()

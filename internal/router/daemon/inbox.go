@@ -47,7 +47,7 @@ func (d *Daemon) servicesOf(b *home.Block) []home.Service {
 
 // inboxService is serviceFor for an inbox.
 func (d *Daemon) inboxService(b *home.Block, wanted home.Service, old *service) *service {
-	r := &receiver{Handler: inbox.Handler{Terms: inbox.Terms{InboxLimits: wanted.Inbox.InboxLimits}}}
+	r := &receiver{Handler: inbox.Handler{Terms: inbox.Terms{InboxLimits: wanted.Inbox.InboxLimits, Network: d.mesh().Network, Block: b.Address}}}
 	if f := d.state.Following(b.Address); !slices.Contains(b.Services, wanted) {
 		r.Store, r.Terms.SealingKey, r.followed = d.inboxes.spool(f.Folder), f.Offer.Inbox.Key, d.sites[b.Address].Site
 	} else {

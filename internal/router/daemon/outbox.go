@@ -7,6 +7,7 @@ import (
 	"net"
 
 	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/access/outbox"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -25,17 +26,18 @@ func (d *Daemon) keepDelivering() {
 }
 
 func (d *Daemon) keepForwarding() {
-	d.courier.KeepForwarding(rand.New(rand.NewChaCha8(home.RandomKey())), d.retiredSpools)
+	d.courier.KeepForwarding(rand.New(rand.NewChaCha8(home.RandomKey())), d.retiredSpools, func(err error) { d.problems.keep("forwarding", err) })
 }
 
-// retiredSpools returns those of the inboxes that this router has followed until a newer claim came, with their links.
-func (d *Daemon) retiredSpools() map[*inbox.Spool]string {
+// retiredSpools returns those of the sites that this router has followed until a newer claim came.
+// What they offer by now is no matter, since a delivery outlives the offer under which it was taken.
+func (d *Daemon) retiredSpools() map[*inbox.Spool]outbox.Retired {
 	d.engine.Lock()
 	defer d.engine.Unlock()
-	spools := map[*inbox.Spool]string{}
+	spools := map[*inbox.Spool]outbox.Retired{}
 	for _, f := range d.state.Follows {
-		if _, offered := f.Inbox(); offered && d.awaitsKey(f.Link.Block) {
-			spools[d.inboxes.spool(f.Folder)] = d.state.BlockAt(f.Link.Block).Host()
+		if b := d.state.BlockAt(f.Link.Block); d.awaitsKey(f.Link.Block) {
+			spools[d.inboxes.spool(f.Folder)] = outbox.Retired{Keeper: inbox.Keeper{Claim: b.Claim, Key: b.Key}, Name: b.Name, Host: b.Host()}
 		}
 	}
 	return spools
@@ -60,4 +62,16 @@ func (m courierMesh) Claim(ctx context.Context, host string) (claim.Claim, error
 
 func (m courierMesh) Dial(ctx context.Context, host string) (net.Conn, error) {
 	return m.d.Dial(ctx, "tcp", host, home.InboxPort)
+}
+
+func (m courierMesh) Cancelled(ctx context.Context, id inbox.ID) (cancelled bool, _ error) {
+	m.d.engine.Lock()
+	network := m.d.mesh().Network
+	m.d.engine.Unlock()
+	at := outbox.Cancellation(m.d.dir.Secret(), id).Address(network)
+	err := m.d.engine.Await(ctx, func() bool {
+		cancelled = m.d.node.Directory().Has(at)
+		return cancelled || m.d.node.CaughtUp()
+	})
+	return cancelled, err
 }

@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestADeliveryOutlivesEveryChangeOfItsInbox(t *testing.T) {
+	long := strings.Repeat("x", 5000)
+	for what, change := range map[string]func(*office){
+		"a move": func(o *office) {
+			o.folder += "-spring"
+			o.run(o.editor, "inbox", o.folder, "--as", "submissions")
+		},
+		"a lower limit": func(o *office) { o.run(o.editor, "inbox", o.folder, "--max-size", "1kB") },
+		"a closing": func(o *office) {
+			o.run(o.editor, "unpublish", o.folder)
+			o.check(o.second.Start(o.ctx))
+			time.Sleep(10 * time.Minute)
+			o.shows(o.second, "status", "yet to be sent on")
+			o.second.Kill()
+			o.run(o.editor, "inbox", o.folder, "--as", "submissions")
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			inVirtualTime(t, func(t testing.TB) {
+				o := newOffice(t)
+				o.addSecond()
+				o.editor.Kill()
+				o.run(o.writer, "send", o.write("a.txt", long), o.link)
+				o.shows(o.second, "status", "keeps 1 sealed file")
+				o.second.Kill()
+				o.check(o.editor.Start(o.ctx))
+				o.run(o.editor, "holder", "remove", "submissions", "second")
+				change(o)
+				o.check(o.second.Start(o.ctx))
+				o.expectFiles(6*time.Hour, "a.txt="+long)
+			})
+		})
+	}
+}
+
+func TestNoJoiningStrandsADelivery(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		invitation := o.run(o.editor, "holder", "invite", "submissions")
+		o.run(o.second, "holder", "join", invitation, o.kept)
+		other := o.mesh[4]
+		o.run(other, "inbox", o.folder+"-other", "--as", "other")
+		o.editor.Kill()
+		o.run(o.writer, "send", o.write("a.txt", "one"), o.link)
+		o.says(o.second, 1, "join with that folder", "holder", "join", invitation, o.kept+"-new")
+		o.run(o.second, "block", "forget", "kept")
+		o.says(o.second, 1, "for another inbox", "holder", "join", o.run(other, "holder", "invite", "other"), o.kept)
+	})
+}
+
+func TestAnOldDiskSendsNoCancelledFile(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.editor.Kill()
+		o.says(o.writer, 1, "waits in the outbox", "send", o.write("diary.txt", "secret"), o.link)
+		number := strings.Fields(o.run(o.writer, "outbox"))[0]
+		o.says(o.writer, 1, "waits in the outbox", "send", o.write("novel.txt", "one"), o.link)
+		box, image := filepath.Join(o.writer.Dir, "outbox"), t.TempDir()
+		o.check(os.CopyFS(image, os.DirFS(box)))
+		state := filepath.Join(o.writer.Dir, "state.json")
+		before, err := os.ReadFile(state)
+		o.check(err)
+		o.run(o.writer, "outbox", "--cancel", number)
+		time.Sleep(time.Minute)
+		o.writer.Kill()
+		o.check(os.RemoveAll(box))
+		o.check(os.CopyFS(box, os.DirFS(image)))
+		o.check(os.WriteFile(state, before, 0o600))
+		o.check(o.editor.Start(o.ctx))
+		o.check(o.writer.Start(o.ctx))
+		time.Sleep(30 * time.Minute)
+		o.expectFiles(time.Hour, "novel.txt=one")
+	})
+}
