@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/cli"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/member/home"
@@ -187,7 +188,9 @@ func TestASecondRouterTakesSealedDeliveries(t *testing.T) {
 			t.Error("the link has changed")
 		}
 		o.addSecond()
-		o.expectFiles(time.Minute, both...)
+		o.expectFiles(time.Minute, inbox.EarlierPlace+"=")
+		o.folder = filepath.Join(o.folder, inbox.EarlierPlace)
+		o.expectFiles(time.Second, both...)
 	})
 }
 
