@@ -422,6 +422,7 @@ func (h *holder) start() *holder {
 		defer close(ended)
 		site.Run()
 	}()
+	h.m.Cleanup(func() { <-ended }) // it writes to its folder until then
 	h.stop = func() {
 		h.m.mu.Lock()
 		h.m.up = slices.DeleteFunc(slices.Clone(h.m.up), func(other *holder) bool { return other == h })
