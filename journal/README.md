@@ -143,6 +143,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Scanning a folder into an edition](folder-scans.md) | In use |
 | [Copies that follow a goal, path by path](copies.md) | In use |
 | [History](history.md) | In use |
+| [What a history covers](history-coverage.md) | In use |
 | [What passes between holders, and what it shows](leaks-between-holders.md) | In use |
 | [Bytes within a meeting](bytes-in-meetings.md) | In use |
 | [Large folders](large-folders.md) | In use |
