@@ -59,8 +59,10 @@ func nameOf(serving claim.ServingKey) [16]byte {
 }
 
 // Check returns why Open would refuse some content. Damage is no reason: keys that do not fit their beacon are replaced.
+// A later version has its header twice, which tells it from damage to the version.
 func Check(content []byte) error {
-	if len(content) >= len(header) && bytes.HasPrefix(content, []byte(magic)) && !bytes.HasPrefix(content, []byte(header)) {
+	first := content[:min(len(header), len(content))]
+	if bytes.HasPrefix(first, []byte(magic)) && string(first) != header && bytes.HasPrefix(content[len(first):], first) {
 		return ErrVersion
 	}
 	return nil

@@ -52,7 +52,7 @@ func TestANewBeaconKeepsOnlyTheKeysUpToTomorrow(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	f.Add(Encode(drawn(1)))
 	f.Add(Encode(drawn(1))[:700])
-	f.Add([]byte(magic + "\x00\x02"))
+	f.Add([]byte(magic + "\x00\x02" + magic + "\x00\x02"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var loop sched.Loop
 		disk := new(Memory)
