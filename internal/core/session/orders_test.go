@@ -130,3 +130,62 @@ func TestAnAnswerThatIsPartlyShelvedHidesItsSizeAsWell(t *testing.T) {
 		}
 	}
 }
+
+// The reader's hello says what it had before its pieces came, so the holder orders those again, and more once it hears of them.
+func TestAReaderThatResumesWhileItsPiecesArriveIsNotReset(t *testing.T) {
+	r := newRig()
+	r.openShelves(rand.New(rand.NewPCG(1, 1)), 0)
+	var held [][2]*flow.End // the two halves of each fetch from a shelf
+	ask := r.reader.AskShelf
+	r.reader.AskShelf = func(block claim.Address, service Service, door channel.Peer, hello []byte) *channel.Channel {
+		c := ask(block, service, door, hello)
+		near, far := r.flows.Pipe()
+		held, c.End = append(held, [2]*flow.End{c.End, far}), near
+		return c
+	}
+	body := make([]byte, 3*maxOrders*shelf.MaxPiece)
+	for round := range 4 {
+		stream, client, server := r.reader.Dial(claim.Link{}, Service{}, nil), side{}, side{out: body}
+		r.step(10)
+		holder := r.accepted[round]
+		holder.Shelvable("", 0, uint64(len(body)))
+		play := func(piecesCome bool) {
+			client.work(stream)
+			server.work(holder)
+			r.step(1)
+			for _, fetch := range held {
+				if piecesCome {
+					fetch[0].Pass(fetch[1])
+				}
+			}
+		}
+		if round == 3 { // the answer is popular by now
+			for len(client.in) < len(body)/4 {
+				play(true)
+			}
+			for range second {
+				play(false)
+			}
+			if n := stream.attachments[0].pieces.orders; n < maxOrders/2 {
+				t.Fatalf("only %d orders are out", n)
+			}
+			r.paths[len(r.paths)-1].stalled = true
+			r.server.SeverAll()
+			stream.attach(&current)
+			r.blocked = func(*path) bool { return true }
+			for range second / 2 {
+				play(true)
+			}
+			r.blocked = nil
+			for range 2 * second {
+				play(false)
+			}
+		}
+		for i := 0; i < 60*second && client.err == nil; i++ {
+			play(true)
+		}
+		if !bytes.Equal(client.in, body) {
+			t.Fatalf("download %d gave %d bytes and %v", round, len(client.in), client.err)
+		}
+	}
+}

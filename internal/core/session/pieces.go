@@ -68,6 +68,11 @@ func (s *Stream) takeOrder(a *attachment, record []byte) error {
 	if !ok || s.dialer == nil || int(o.Head) > len(rest) || a.pieces.orders >= maxOrders {
 		return errRecord
 	}
+	// The piece may have come after the hello that resumed. Its holder then takes the order for done, and sends further ones.
+	if end := a.arrived + uint64(o.Head) + uint64(o.Length); len(a.pieces.queue) == 0 && end <= s.received {
+		a.arrived = end
+		return nil
+	}
 	f := shelf.Get(o.Order, func(door channel.Peer, hello []byte) *channel.Channel {
 		return s.m.AskShelf(s.link.Block, s.service, door, hello)
 	})
