@@ -62,7 +62,8 @@ func last(yes bool) int {
 
 // sort puts fresh visitors before the backlog, whose readers are late anyway and may have left. The fresh go in
 // the order of asking, which makes the longest wait least. But in an overload that would make every page late, so
-// then the newest go first, as they do in the backlog. A flood goes behind others, and long answers behind short ones.
+// then the newest go first, as they do in the backlog. Those that are due go before both.
+// A flood goes behind others, and long answers behind short ones.
 func (o *order) sort(p *pool, queue []*Stream) {
 	now := p.loop.Now()
 	for _, s := range queue {
@@ -76,10 +77,10 @@ func (o *order) sort(p *pool, queue []*Stream) {
 		if !late && !v.begun && now >= v.queuedAt+quiet {
 			o.busyUntil = now + quiet/2
 		}
-		if late || !v.begun && o.overloaded(now) {
+		if !v.due && (late || !v.begun && o.overloaded(now)) {
 			at = -at
 		}
-		v.rank = rank{last(late)<<16 | last(p.floods(v.from))<<15 | int(s.attachments[0].channel.End.Announced())<<1 | last(!v.begun), at}
+		v.rank = rank{last(late && !v.due)<<16 | last(p.floods(v.from))<<15 | int(s.attachments[0].channel.End.Announced())<<2 | last(!v.begun && !v.due)<<1 | last(!v.begun), at}
 	}
 	slices.SortStableFunc(queue, func(a, b *Stream) int {
 		return cmp.Or(cmp.Compare(a.visitor.rank.class, b.visitor.rank.class), cmp.Compare(a.visitor.rank.at, b.visitor.rank.at))
@@ -172,6 +173,9 @@ func (v *visitor) owedTrickle(now time.Duration) bool {
 func (s *Stream) goesAhead() {
 	if q := s.visitor.pacer; q != nil {
 		q.waiting = slices.DeleteFunc(q.waiting, func(other *Stream) bool { return other == s })
+	}
+	if p := &s.m.pool; !s.visitor.begun {
+		p.turns = append(p.turns, p.loop.Now())
 	}
 	s.visitor.pacer, s.visitor.begun = nil, true
 }

@@ -58,6 +58,7 @@ type pool struct {
 	pacers     map[*flow.Bundle]*pacer // of the legs for which answers wait
 	stragglers sched.Budget            // a few late visitors are no backlog
 	sending    *Stream                 // whose turn it is on its leg
+	turns      []time.Duration         // when the latest visitors' answers began
 
 	crowdedAt map[claim.Address]time.Duration
 	shelves   map[*Holder]*shelves // those that are open
@@ -103,7 +104,7 @@ func (p *pool) reviewSoon() { p.loop.By(&p.task, p.reviewed+reviewGap) }
 
 // enter adds a stream whose reader has already waited so long.
 func (p *pool) enter(s *Stream, from origin, waited time.Duration) {
-	s.visitor = &visitor{from: from, askedAt: p.loop.Now() - waited, cameLate: waited >= cameLate}
+	s.visitor = &visitor{from: from, askedAt: p.loop.Now() - waited, cameLate: waited >= cameLate, outwaited: waited >= longestWait}
 	s.visitor.become(waiting, p.loop.Now())
 	p.visitors = append(p.visitors, s)
 	p.reviewSoon()
@@ -141,7 +142,7 @@ func (p *pool) admit(s *Stream, oldest bool) bool {
 	v, now := s.visitor, p.loop.Now()
 	p.reviewSoon()
 	v.queuedAt = cmp.Or(v.queuedAt, now)
-	if v.late(now) && !oldest && p.used.total[backlog] > maxBacklog/4 || !p.hasRoom(v.from) {
+	if v.late(now) && !v.due && !oldest && p.used.total[backlog] > maxBacklog/4 || !p.hasRoom(v.from) {
 		return false
 	}
 	v.become(served, now)
@@ -155,6 +156,7 @@ func (p *pool) admit(s *Stream, oldest bool) bool {
 func (p *pool) review() {
 	p.reviewed = p.loop.Now()
 	p.count()
+	p.markDue()
 	p.noteLate()
 	if p.used.total[places] > maxPlaces || p.used.total[memory] > evictAbove {
 		p.shedPlaces()

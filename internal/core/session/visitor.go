@@ -72,6 +72,8 @@ type visitor struct {
 	rank       rank // as of the last sorting
 	reserved   bool // room in the backlog is kept for it, since its program has only just been given the request
 	cameLate   bool
+	outwaited  bool // its reader has sat out an outage
+	due        bool // as of the last review; see markDue
 	begun      bool // some of its answers' bytes have left
 
 	shelving *shelving // nil until it has an answer that may go by shelves

@@ -1,0 +1,35 @@
+package session
+
+import (
+	"slices"
+	"time"
+)
+
+// Late visitors go behind fresh ones, so a leg that fresh ones just fill would never come to them, however few they are.
+// See journal/bugs/honest-split-takes-50s.md.
+const (
+	// A visitor is promised its answer within promised, and goes before all others once it has waited for dueAfter.
+	dueAfter, promised = 12 * time.Second, 30 * time.Second
+	// That holds while no more wait than have had their turn in this time. Beyond it, all would be made late and none saved.
+	catchUpWithin = 20 * time.Second
+)
+
+// owed reports whether a visitor awaits its first turn, and can still have that in time.
+// The backlog of an outage is not owed: on a full leg, each of those would make another visitor late.
+func (s *Stream) owed(now time.Duration) bool {
+	v := s.visitor
+	return !v.begun && !v.outwaited && (v.pacer != nil || s.queued()) && now < v.askedAt+promised
+}
+
+// markDue finds the visitors that must go first to be in time.
+func (p *pool) markDue() {
+	now, owed := p.loop.Now(), 0
+	recent, _ := slices.BinarySearch(p.turns, now-catchUpWithin)
+	p.turns = p.turns[recent:]
+	for _, s := range p.visitors {
+		owed += last(s.owed(now))
+	}
+	for _, s := range p.visitors {
+		s.visitor.due = owed <= len(p.turns) && s.owed(now) && now >= s.visitor.askedAt+dueAfter
+	}
+}
