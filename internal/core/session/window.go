@@ -45,6 +45,8 @@ type window struct {
 	timelyAt   time.Duration
 	cutAt      time.Duration
 	cuts       int // since the last timely answer
+
+	fullSince, fullUntil time.Duration // the spell in which holders have had no room; see foundFull
 }
 
 func (s *Stream) joinWindow() {
@@ -125,7 +127,7 @@ func (m *Manager) tendBacklog(w *window) {
 			backlog, links = backlog+other.queued, links+min(other.queued, 1)
 		}
 	}
-	if w.queued > 0 {
+	if w.queued > 0 && now >= w.fullUntil {
 		w.size = max(w.size, fewestAnswered/max(links, 1))
 	}
 	if backlog <= keptWaiting/2 || now >= m.answeredAt+freshFor {
@@ -158,7 +160,7 @@ func (w *window) answered(sent, now time.Duration) (recovered bool) {
 	}
 	w.answeredAt = now
 	// What an outage has done to the window says nothing of the load, and the way that works now may be longer.
-	recovered = w.missed && silence >= freshFor+trip
+	recovered = w.missed && silence >= freshFor+trip && now >= w.fullUntil
 	if recovered {
 		w.size, w.cutAt, w.quickest = max(w.size, afterOutage), now, max(w.quickest, min(trip, usualRoundTrip))
 	}

@@ -1,0 +1,47 @@
+package session
+
+import (
+	"errors"
+	"testing"
+)
+
+// fullSite has a leg that carries nothing, and no credit left for newcomers.
+func fullSite() *site {
+	w := newSite()
+	w.leg.mbit = 0
+	w.flood(30, 0, page)
+	w.step(second)
+	w.flood(mostCredit/visitorPrice, 0, page)
+	return w
+}
+
+func (w *site) twoPagesASecond(seconds int) (pages []*visit) {
+	for range 2 * seconds {
+		pages = append(pages, w.page())
+		w.step(second / 2)
+	}
+	return pages
+}
+
+func TestAReaderSendsAFullHolderFewHellosAndIsServedSoonAfter(t *testing.T) {
+	t.Parallel()
+	w := fullSite()
+	pages := w.twoPagesASecond(15)
+	if hellos := int(w.reader.Counts.Hellos); hellos > len(pages)/2 {
+		t.Errorf("%d hellos were sent for %d pages", hellos, len(pages))
+	}
+	w.leg.mbit = 100
+	w.step(30 * second)
+	for _, v := range pages {
+		v.expect(t, "a page", 50, promised)
+	}
+}
+
+func TestAReaderOfAHolderThatStaysFullIsToldSoInTime(t *testing.T) {
+	t.Parallel()
+	for i, v := range fullSite().twoPagesASecond(60)[:60] {
+		if !errors.Is(v.err, ErrOverloaded) || v.took > promised {
+			t.Fatalf("page %d gave %v after %v", i, v.err, v.took)
+		}
+	}
+}
