@@ -262,25 +262,14 @@ func TestRetiringAHolderKeepsAnotherFollowersConnections(t *testing.T) {
 		film := strings.Repeat("a frame ", 3<<20)
 		e.put("film.txt", film)
 		e.invite(first, stays)
-		// Both have the program, since a reader gives up on a port if its first few picks of a holder are refused.
-		for i, r := range []*localmesh.Router{first, stays} {
-			w.run(r, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) {
-				_, _ = conn.Write([]byte{byte(i)})
-				_, _ = io.Copy(conn, conn)
-			}))
-		}
+		w.run(stays, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) }))
 		dial := func(port uint16) net.Conn {
 			conn, err := reader.Dial(w.ctx, "tcp", e.main, port)
 			w.check(err)
 			t.Cleanup(conn.Abort)
 			return conn
 		}
-		var chat net.Conn
-		for holder := []byte{0}; holder[0] == 0; { // until it is with the follower
-			chat = dial(7)
-			_, err := io.ReadFull(chat, holder)
-			w.check(err)
-		}
+		chat := dial(7)
 		downloads := make([]net.Conn, 6) // each picks a holder at random
 		for i := range downloads {
 			downloads[i] = dial(80)

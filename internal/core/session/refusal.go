@@ -7,6 +7,7 @@ import (
 )
 
 // Each refusal sends a stream on to the next pick. One holder can have picksEach of them, one for each of its guards.
+// The first refusal is followed by one pick more than that, which also covers three holders where 255 and 0 lead to the same.
 const picksEach, mostHolders = 3, 4
 
 // Followers neither serve nor refuse a port that their first holder lacks, and only send the reader on. A busy holder
@@ -30,8 +31,20 @@ func (d *dialer) refusedBy(holder [8]byte) bool {
 	return slices.ContainsFunc(d.refusals, func(r refusal) bool { return r.holder == holder })
 }
 
-// mayFindTaker reports whether the next pick could lead to a holder that has not refused.
-func (d *dialer) mayFindTaker() bool {
+// wantsOneHolder reports whether some holder has shown that it will not do. Heralds must then pass over none. That
+// also has them agree on where each pick leads, since they differ in which holders have just failed them.
+func (s *Stream) wantsOneHolder() bool {
+	if s.established {
+		return s.dialer.misled > 0
+	}
+	return len(s.dialer.refusals) > 0
+}
+
+// mayFindTaker reports whether some pick could lead to a holder that has not refused. No number of refusals speaks for a silent one.
+func (d *dialer) mayFindTaker() bool { return d.hasFurtherPicks() || len(d.unheard) > 0 }
+
+// hasFurtherPicks reports whether the refusals so far leave room for a holder that no pick has led to.
+func (d *dialer) hasFurtherPicks() bool {
 	holders := map[[8]byte]bool{}
 	for _, r := range d.refusals {
 		holders[r.holder] = true
@@ -47,11 +60,11 @@ func (s *Stream) foundNoTaker(a *attachment) {
 	switch {
 	case !d.mayFindTaker():
 		s.finish(ErrRefused)
-	case len(s.attachments) > 0 && len(d.refusals) > 0:
+	case !d.hasFurtherPicks(), len(s.attachments) > 0 && len(d.refusals) > 0:
 	case d.sentOn-len(d.refusals) >= sentOnTwice && !d.askedWide && d.window.streams*widePicks <= d.window.size:
 		d.hurried, d.scouts, d.askedWide = true, widePicks-1, true
 	case len(d.refusals) > 0:
-		d.hurried, d.scouts = true, picksEach-1
+		d.hurried, d.scouts = true, picksEach
 	}
 }
 

@@ -194,6 +194,9 @@ func (s *Stream) try() {
 	if n := len(s.attachments); n > 0 && !s.attachments[n-1].ready && s.attachments[n-1].pick == d.pick && d.hellos%2 == 0 {
 		d.pick++
 	}
+	if len(d.unheard) > 0 && !s.established && !d.hasFurtherPicks() {
+		d.pick, d.scouts = d.unheard[int(s.attempt)%len(d.unheard)], 0
+	}
 	d.hurried = false
 	current, known := m.Lookup(s.link.Block)
 	if !known || s.awaitsWitnesses() || !s.attach(current) {
