@@ -139,7 +139,7 @@ func TestAnOldDiskThatIsRenewedGetsBackWhatWasAddedAndItsImageLearnsNoMore(t *te
 		putBack := w.snapshot(owner)
 		oldCard := w.run(owner, "card")
 		replaceCard := func(card string) {
-			w.run(friend, "friend", "remove", owner.Name)
+			w.fails(friend, "exit status 3", "friend", "remove", owner.Name) // its only one
 			w.run(friend, "friend", "add", owner.Name, card)
 			w.check(owner.Start(w.ctx))
 		}

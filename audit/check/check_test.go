@@ -109,12 +109,8 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 			q.Begin, r.Arrivals[get].Holder, r.Requests[upload].Link = 49*time.Second, 1, record.Main
 			r.Arrivals = r.Arrivals[:len(r.Arrivals)-1]
 		}},
-		{"revoked", "an old disk brings the link back", func(r *record.Record) {
-			revoke(r, 12)
-			addFaults(r, record.Fault{At: 31 * time.Second, Kind: record.OldDisk, Router: 2})
-			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Kill && f.Router == 1 })
-			r.Faults[slices.IndexFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Kill })].At = 29 * time.Second
-		}},
+		{"revoked", "an old disk brings the link back", revokeBeforeAnOldDisk},
+		{"revoked", "a revocation that no friend has stored does not hold here", func(r *record.Record) { revoke(r, 35); r.Revocations[0].Unsaved = true }},
 		{"revoked", "a download goes on", func(r *record.Record) { revoke(r, 42); r.Requests[get].End += 30 * time.Second }},
 		{"revoked", "an upload goes on", func(r *record.Record) { revoke(r, 42); r.Receipts[0].End = 45 * time.Second }},
 		{"upgraded", "a friend is gone", func(r *record.Record) {

@@ -59,9 +59,14 @@ func revokedIsShutOut(h *history, v *Verdict) {
 	}
 }
 
+// mayBeUndone reports whether the command failed, saying that an old disk would undo it, and such a disk has come by some time.
+func (h *history) mayBeUndone(r record.Revocation, by record.Time) bool {
+	return r.Unsaved && h.diskReplaced(r.Router, r.Begin, by)
+}
+
 func (h *history) judgeLaterRequests(r record.Revocation, v *Verdict) {
 	for _, q := range h.Requests {
-		if !r.Covers(q.Host, q.Link) || q.Begin <= r.End+slack {
+		if !r.Covers(q.Host, q.Link) || q.Begin <= r.End+slack || h.mayBeUndone(r, q.End) {
 			continue
 		}
 		for holder := range h.holders(q.Host, q.End) {
@@ -71,7 +76,7 @@ func (h *history) judgeLaterRequests(r record.Revocation, v *Verdict) {
 		}
 	}
 	for _, g := range h.Readings {
-		if r.Covers(g.Host, g.Link) && g.Begin > r.End+slack && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+		if r.Covers(g.Host, g.Link) && g.Begin > r.End+slack && !h.mayBeUndone(r, g.End) && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
 			return !h.hasBeenTold(holder, r.Router, r.End, max(g.Begin, h.lastReturn(holder, g)))
 		}) {
 			v.judge(g.Answered == 0, g.Begin, "%s was answered after the link was revoked", describeReading(g))

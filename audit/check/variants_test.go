@@ -55,8 +55,16 @@ func revoke(r *record.Record, seconds int) {
 	r.Requests[get].Link, r.Requests[upload].Link, r.Receipts[0].Link = record.Revoked, record.Revoked, record.Revoked
 }
 
+func revokeBeforeAnOldDisk(r *record.Record) {
+	revoke(r, 12)
+	addFaults(r, record.Fault{At: 31 * time.Second, Kind: record.OldDisk, Router: 2})
+	r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Kill && f.Router == 1 })
+	r.Faults[slices.IndexFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Kill })].At = 29 * time.Second
+}
+
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]func(*record.Record){
+		"an old disk after exit status 3":    func(r *record.Record) { revokeBeforeAnOldDisk(r); r.Revocations[0].Unsaved = true },
 		"a reset 10 s after other bytes":     func(r *record.Record) { loseHolder(r, true, 12, "reset") },
 		"the same bytes are finished":        func(r *record.Record) { loseHolder(r, false, 5, "") },
 		"the other holder's version, whole":  func(r *record.Record) { loseHolder(r, true, 5, "") },

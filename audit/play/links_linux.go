@@ -179,7 +179,9 @@ func (r *router) takeBack(ctx context.Context, revocation record.Revocation, com
 	revocation.Begin, revocation.Router, revocation.Host = r.clock.now(), r.id, r.hosts[r.id]
 	r.record.Add(record.Entry{Revocation: &revocation})
 	for _, command := range commands {
-		if _, err := r.wick(ctx, command...); err != nil {
+		if _, err := r.wick(ctx, command...); unsaved(err) {
+			revocation.Unsaved = true
+		} else if err != nil {
 			return
 		}
 	}

@@ -114,6 +114,12 @@ func (r *router) wick(ctx context.Context, args ...string) (string, error) {
 	return text[strings.LastIndexByte(text, '\n')+1:], err
 }
 
+// unsaved reports whether a command has said that its change holds on its router, and that no friend has stored it yet.
+func unsaved(err error) bool {
+	var exit *exec.ExitError
+	return errors.As(err, &exit) && exit.ExitCode() == 3
+}
+
 // output runs a command on some input, and returns all that it printed.
 func (r *router) output(ctx context.Context, input string, args ...string) (string, error) {
 	var launch []string

@@ -244,7 +244,7 @@ func (r *router) limitFiles(size uint64) error {
 func (r *router) takeNewCard(ctx context.Context, friend int) error {
 	r.note(record.Cut, friend, "new card")
 	defer r.note(record.Mend, friend, "")
-	if _, err := r.wick(ctx, "friend", "remove", routerName(friend)); err != nil {
+	if _, err := r.wick(ctx, "friend", "remove", routerName(friend)); err != nil && !unsaved(err) {
 		return err
 	}
 	return r.befriend(ctx, friend, "new-card")

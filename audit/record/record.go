@@ -155,6 +155,8 @@ type Revocation struct {
 	Port       bool `json:",omitempty"`
 	// Killed says that the command was killed, and that the link was then no longer listed.
 	Killed bool `json:",omitempty"`
+	// Unsaved says that the command's exit status was that of a change which no friend has stored yet.
+	Unsaved bool `json:",omitempty"`
 }
 
 // Covers reports whether it takes back what a link to a host has opened.

@@ -49,7 +49,8 @@ func allowCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		before := a.withdrawals()
+		taken := a.beforeChange()
+		a.takesBack = undo
 		scopes, err := findScopes(dir, args, undo)
 		for _, s := range scopes {
 			switch {
@@ -68,11 +69,10 @@ func allowCommand(a *app) *cobra.Command {
 		if list || len(scopes) == 0 {
 			return err
 		}
-		var elsewhere []string
 		if state, unread := dir.State(); unread == nil && undo {
-			elsewhere = state.Followed(collect(scopes, func(s scope) string { return s.Folder })...)
+			taken.elsewhere = state.Followed(collect(scopes, func(s scope) string { return s.Folder })...)
 		}
-		if err = errors.Join(err, a.applySince(cmd.Context(), before, elsewhere...)); err == nil && undo {
+		if err = errors.Join(err, a.end(cmd.Context(), taken)); err == nil && undo {
 			return a.checkFollowersHear(cmd.Context(), scopes)
 		}
 		return err

@@ -29,6 +29,9 @@ type app struct {
 	path          string
 	pathErr       error
 	typed         <-chan string // the terminal's lines, once one has been asked for
+	// takesBack says that the command must be saved although the state shows no new withdrawal, as when it is repeated.
+	takesBack bool
+	unsaved   error // see settle
 }
 
 func (a *app) open() (*home.Dir, error) {

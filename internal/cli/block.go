@@ -136,6 +136,7 @@ func blockGiveUpCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			a.takesBack = true
 			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error {
 				if b.Standing == home.Held && s.Following(b.Address) == nil && slices.ContainsFunc(b.Holders, home.Holder.Joined) {
 					return fmt.Errorf("other routers would go on serving %s: first shut them off with \"wick rekey %s\"", b.Name, naming.Quote(b.Name))

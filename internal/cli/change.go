@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/config"
@@ -20,15 +18,15 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 	if err != nil {
 		return err
 	}
-	before := a.withdrawals()
-	var narrowed, elsewhere, onlyHere []string
+	taken := a.beforeChange()
+	var onlyHere []string
 	if err := dir.Update(func(s *home.State) error {
 		had, shared, restored := breadths(s), s.ServedElsewhere(), restoredPorts(s)
 		err := change(s)
-		elsewhere = s.NoLongerServed(shared)
+		taken.elsewhere = s.NoLongerServed(shared)
 		for name, has := range breadths(s) {
 			if has < had[name] {
-				narrowed = append(narrowed, name)
+				taken.narrowed = append(taken.narrowed, name)
 			}
 		}
 		left := restoredPorts(s)
@@ -41,11 +39,7 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 		a.sayf("This holds on this router only. %s came from a backup, so the router that made it, and any second router of that one, may go on serving it.\n"+
 			"To shut them off, run \"wick rekey %s\".", name, naming.Quote(name))
 	}
-	err = a.applySince(ctx, before, elsewhere...)
-	if err == nil || errors.Is(err, control.ErrSuperseded) {
-		return cmp.Or(a.checkNewest(ctx, narrowed), err)
-	}
-	return err
+	return a.end(ctx, taken)
 }
 
 // breadths counts each block's ports, readers and holders, by its name.
@@ -69,33 +63,6 @@ func restoredPorts(s *home.State) map[string]int {
 	return counts
 }
 
-// checkNewest fails if something was taken from a block whose claim has been replaced. The
-// router with the newer claim has its own ports and links, so it need not follow this one.
-func (a *app) checkNewest(ctx context.Context, names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
-	defer cancel()
-	status, err := a.status(ctx)
-	for err == nil && friendUp(status) && !status.CaughtUp {
-		time.Sleep(startInterval)
-		status, err = a.status(ctx)
-	}
-	state, err := a.state()
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		b := state.Block(name)
-		if b != nil && b.Standing == home.Superseded || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }) {
-			return fmt.Errorf("that is done on this router only, which no longer serves %s. The router with the newer claim may go on as before:"+
-				" run this command there, or take the site back with \"wick rekey %s\"", name, naming.Quote(name))
-		}
-	}
-	return nil
-}
-
 // apply has a running router read its directory again. One that starts later reads it anyway.
 // A router applies all that it can, so if it still answers, its complaint is about
 // something else, such as a forward whose port is taken, and fails no command.
@@ -111,54 +78,6 @@ func (a *app) apply(ctx context.Context) error {
 	}
 	a.sayf("Note: %v", errors.Unwrap(err))
 	return nil
-}
-
-// applySince is apply for a change that may have taken a grant back, given the withdrawals before it. If it has,
-// this waits until a friend has stored the notice, or says that none has. That is a failure if other holders
-// of some blocks go on serving what was taken back.
-func (a *app) applySince(ctx context.Context, before int, elsewhere ...string) error {
-	if err := a.apply(ctx); err != nil {
-		return err
-	}
-	for _, name := range elsewhere {
-		if err := a.awaitTold(ctx, name); err != nil {
-			return fmt.Errorf("that is written here, but the other routers of %s go on as before, since the mesh has not been told yet: %w.\n"+
-				"The router tells it as soon as it runs with a friend up, and you need not repeat the command", name, err)
-		}
-	}
-	if a.withdrawals() <= before || len(elsewhere) > 0 {
-		return nil
-	}
-	if err := a.awaitWithdrawals(ctx); err != nil {
-		a.sayf("Note: no friend has stored this change yet: %v.\n"+
-			"Until one has, a second router does not know of it, and an older copy of this directory would undo it.", err)
-	}
-	return nil
-}
-
-// withdrawals counts the notices that the state has for the mesh. None is ever dropped.
-func (a *app) withdrawals() int {
-	state, err := a.state()
-	if err != nil {
-		return 0 // no change succeeds either
-	}
-	return len(state.Withdrawn)
-}
-
-// awaitWithdrawals waits while there is hope. The router keeps trying after that.
-func (a *app) awaitWithdrawals(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mesh does not answer"))
-	defer cancel()
-	for ; ; time.Sleep(startInterval) {
-		switch status, err := a.status(ctx); {
-		case err != nil || status.Untold == 0:
-			return withCause(ctx, err)
-		case len(status.Friends) == 0:
-			return errors.New("you have no friends")
-		case !friendUp(status):
-			return errNoFriendUp
-		}
-	}
 }
 
 // applyAll is apply for a change that the router may refuse.
@@ -189,11 +108,11 @@ func (a *app) changeBlocks(ctx context.Context, change func(home.Owner) error) e
 	if err := a.checkNetwork(ctx, config); err != nil {
 		return err
 	}
-	before := a.withdrawals()
+	taken := a.beforeChange()
 	if err := dir.UpdateOwner(config.Network, change); err != nil {
 		return err
 	}
-	return a.applySince(ctx, before)
+	return a.end(ctx, taken)
 }
 
 func (a *app) changeBlock(ctx context.Context, typed string, change func(*home.Block) error) error {

@@ -171,8 +171,14 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
-	if err = c.applySince(ctx, len(owner.State.Withdrawn)); err == nil {
+	if err = c.apply(ctx); err == nil {
 		err = c.awaitSaved(ctx, blocks)
+	}
+	if err == nil {
+		c.takesBack = true // a port, a list or a way of being found, now or in a command that this one repeats
+		err = c.settle(ctx, takeBack{})
+	} else if state, unread := c.state(); unread == nil && len(state.Withdrawn) > len(owner.State.Withdrawn) && errors.As(err, new(unsavedError)) {
+		c.sayf("That holds on this router, but no friend has stored this change yet. Until one has, other routers go on as before, and an older copy of this directory would undo it.")
 	}
 	if err == nil {
 		c.awaitFollowers(ctx, up, owner.State, blocks)
@@ -264,7 +270,7 @@ func (c *claiming) awaitSaved(ctx context.Context, blocks []home.Block) error {
 		if errors.Is(err, control.ErrSuperseded) {
 			superseded = append(superseded, naming.Quote(b.Name))
 		} else if err != nil {
-			return fmt.Errorf("the claim on %s is written but not yet saved: %w.\nThe router offers it to the mesh once a friend is up; \"wick claim %s\" tells how that went", b.Name, err, naming.Quote(b.Name))
+			return unsavedError{fmt.Errorf("the claim on %s is written but not yet saved: %w.\nThe router offers it to the mesh once a friend is up; \"wick claim %s\" tells how that went", b.Name, err, naming.Quote(b.Name))}
 		}
 	}
 	if names := strings.Join(superseded, " "); names != "" {

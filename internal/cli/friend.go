@@ -89,13 +89,18 @@ func friendRemoveCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			last := false
 			err = a.change(cmd.Context(), func(s *home.State) error {
 				if s.Friend(name) == nil && s.Invitation(name) == nil {
 					return noSuchFriend(s, name)
 				}
+				last = s.Friend(name) != nil && len(s.Friends) == 1
 				s.RemoveFriend(name)
 				return nil
 			})
+			if err == nil && last {
+				a.sayf("That was your last friend, so nobody is left to tell an older copy of this directory. If you put one back, remove them again before you start it.")
+			}
 			return a.sayDone(err, "Removed. Any link that you gave them works until you revoke it: see \"wick link list\".")
 		},
 	}

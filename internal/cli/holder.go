@@ -125,9 +125,6 @@ func holderRemoveCommand(a *app) *cobra.Command {
 			return err
 		}
 		a.sayf("The invitation is withdrawn.")
-		if status, err := a.status(cmd.Context()); err != nil || status.Untold > 0 {
-			a.sayf("Until this router has run with a friend up, the mesh does not know, and an old copy of its disk would accept the invitation.")
-		}
 		return nil
 	}
 	return cmd

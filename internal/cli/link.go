@@ -2,15 +2,11 @@ package cli
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -118,6 +114,7 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			a.takesBack = true
 			var block *home.Block
 			_, _, owner, keysErr := a.owner()
 			var mesh home.Mesh
@@ -141,8 +138,8 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			}
 			if block.Public() {
 				a.sayf("Revoked, but %s is public, so anyone can still visit it. To change that, run \"wick claim %s --unlisted\".", block.Name, naming.Quote(block.Name))
-			} else if err := a.awaitTold(cmd.Context(), block.Name); err != nil {
-				a.sayf("Revoked here, but the mesh has not been told yet: %v.\nUntil this router has a friend up, any other that serves %s accepts the link.", err, block.Name)
+			} else if a.unsaved != nil {
+				a.sayf("Revoked here, but the mesh has not been told yet, so any other router that serves %s accepts the link.", block.Name)
 			} else {
 				a.sayf("Revoked, here and at any other router that serves %s.", block.Name)
 			}
@@ -152,27 +149,6 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			}
 			return nil
 		},
-	}
-}
-
-// awaitTold waits until the mesh has saved a block's revocations and all withdrawals, while there is hope of that.
-func (a *app) awaitTold(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mesh does not answer"))
-	defer cancel()
-	for ; ; time.Sleep(startInterval) {
-		status, err := a.status(ctx)
-		switch {
-		case err != nil:
-			return withCause(ctx, err)
-		case !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name }):
-			return errors.New("the site is given up")
-		case slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }):
-			return control.ErrSuperseded
-		case status.Untold == 0 && !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Untold > 0 }):
-			return nil
-		case !friendUp(status):
-			return errNoFriendUp
-		}
 	}
 }
 

@@ -28,14 +28,14 @@ func TestAShareThatHangsKeepsNothingFromBeingTakenBack(t *testing.T) {
 	}
 	m.run("init --listen 127.0.0.1:0 --proxy 127.0.0.1:0")
 	m.run("claim site --wait 1ms") // no friend can save that
-	succeeds := func(commands ...string) {
+	endWith := func(want int, commands ...string) {
 		for _, command := range commands {
-			if said, status := m.run(command); status != 0 {
+			if said, status := m.run(command); status != want {
 				t.Fatalf("%s: %s", command, said)
 			}
 		}
 	}
-	succeeds("serve site 80 nas/archive", "serve site 81 diary", "serve site 82 essays", "allow essays")
+	endWith(0, "serve site 80 nas/archive", "serve site 81 diary", "serve site 82 essays", "allow essays")
 	for _, name := range []string{"nas", "essays/scans"} {
 		defer time.AfterFunc(2*time.Minute, foreigndisk.Hang(t, filepath.Join(top, name))).Stop()
 	}
@@ -43,7 +43,7 @@ func TestAShareThatHangsKeepsNothingFromBeingTakenBack(t *testing.T) {
 	if said, status := m.run("allow --undo essays/scans"); status == 0 || !strings.Contains(said, "does not answer") {
 		t.Errorf("undoing in a folder that hangs, to which a file may have been moved, gives %d: %s", status, said)
 	}
-	succeeds("unpublish diary", "allow --undo essays/signed.md")
+	endWith(exitUnsaved, "unpublish diary", "allow --undo essays/signed.md")
 	dir, err := home.Open(m.dir)
 	m.check(err)
 	allowed, err := dir.Allowed()

@@ -24,11 +24,7 @@ func Run(ctx context.Context, sockets network.Network, out, progress io.Writer, 
 	a := &app{in: os.Stdin, out: out, progress: progress, sockets: sockets}
 	root := rootCommand(a)
 	root.SetArgs(expandHome(root, plainFlags(root, args)))
-	if err := root.ExecuteContext(ctx); err != nil {
-		a.sayf("wick: %v", err)
-		return 1
-	}
-	return 0
+	return a.exit(root.ExecuteContext(ctx))
 }
 
 func rootCommand(a *app) *cobra.Command {

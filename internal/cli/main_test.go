@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -8,6 +9,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -63,7 +65,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend, "samples": copySamples,
-			"duplicate": duplicate, "vanishes": vanishes,
+			"duplicate": duplicate, "vanishes": vanishes, "unsaved": unsaved,
 		},
 	})
 }
@@ -95,6 +97,14 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 		}
 	}
 	ts.Fatalf("wick %v never printed %q", args[1:], args[0])
+}
+
+// unsaved wick ARGS... runs a command whose change holds, and whose status says that no friend has stored it.
+func unsaved(ts *testscript.TestScript, _ bool, args []string) {
+	var exit *exec.ExitError
+	if err := ts.Exec(args[0], args[1:]...); !errors.As(err, &exit) || exit.ExitCode() != exitUnsaved {
+		ts.Fatalf("the command ended with %v", err)
+	}
 }
 
 // vanishes TEXT FILE waits until a router has taken a text out of a file.

@@ -80,8 +80,9 @@ func (a *app) runAnother(ctx context.Context, input string, args ...string) (_, 
 		_, _ = feed.WriteString(input) // most commands read nothing
 		feed.Close()
 	}()
-	root := rootCommand(&app{in: in, out: &out, progress: &said, sockets: a.sockets})
+	another := &app{in: in, out: &out, progress: &said, sockets: a.sockets}
+	root := rootCommand(another)
 	root.SetArgs(append([]string{"--dir", a.path}, args...))
-	err = root.ExecuteContext(ctx)
+	err = another.outcome(root.ExecuteContext(ctx))
 	return out.String(), said.String(), err
 }

@@ -113,7 +113,7 @@ func recoverCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		keys, err := a.findKeys(cmd.Context(), claim.NetworkNamed(config.Network), seed)
+		keys, mesh, err := a.findKeys(cmd.Context(), claim.NetworkNamed(config.Network), seed)
 		if err != nil {
 			return err
 		}
@@ -124,10 +124,10 @@ func recoverCommand(a *app) *cobra.Command {
 		a.sayf("The phrase owns %s.", plural(len(keys), "site"))
 		a.sayBeyond(owner.BeyondPhrases(seed))
 		if !check {
-			return a.keepRecovered(cmd.Context(), seed, keys)
+			return a.keepRecovered(cmd.Context(), mesh, seed, keys)
 		}
 		for _, key := range keys {
-			a.printf("%s", key.Link(claim.NetworkNamed(config.Network)).Host())
+			a.printf("%s", key.Link(mesh).Host())
 		}
 		return nil
 	}
@@ -135,36 +135,36 @@ func recoverCommand(a *app) *cobra.Command {
 }
 
 // findKeys tries the seed on every claim that the router knows. Nothing is asked of other routers.
-func (a *app) findKeys(ctx context.Context, network claim.Network, seed phrase.Seed) ([]home.BlockKey, error) {
+func (a *app) findKeys(ctx context.Context, network claim.Network, seed phrase.Seed) (keys []home.BlockKey, mesh home.Mesh, _ error) {
 	blocks, err := a.router().Blocks(ctx)
 	if err != nil {
-		return nil, err
+		return nil, mesh, err
 	}
 	claims, err := a.router().Claims(ctx, blocks)
 	if err != nil {
-		return nil, err
+		return nil, mesh, err
 	}
-	claimed, err := a.claimed(ctx)
-	if err != nil {
-		return nil, err
+	mesh.Network = network
+	if mesh.Has, err = a.claimed(ctx); err != nil {
+		return nil, mesh, err
 	}
-	var keys []home.BlockKey
 	ring := home.Keyring{Seeds: []phrase.Seed{seed}}
 	for i := range claims {
-		if key, ours := ring.Recover(home.Mesh{Network: network, Has: claimed}, &claims[i]); ours {
+		if key, ours := ring.Recover(mesh, &claims[i]); ours {
 			key.Name = "block-" + key.Host[:5]
 			keys = append(keys, key)
 		}
 	}
-	return keys, nil
+	return keys, mesh, nil
 }
 
-func (a *app) keepRecovered(ctx context.Context, seed phrase.Seed, keys []home.BlockKey) error {
+func (a *app) keepRecovered(ctx context.Context, mesh home.Mesh, seed phrase.Seed, keys []home.BlockKey) error {
 	rows, idle := newTable(a.out), 0
 	err := a.changeBlocks(ctx, func(owner home.Owner) error {
 		owner.Ring.AddSeed(seed)
 		for _, key := range keys {
 			name := owner.AddKey(key)
+			owner.Claimed = mesh.Has
 			fmt.Fprintf(rows, "%s\t%s\n", name, owner.Link(name).Host())
 			if owner.State.Block(name) == nil {
 				idle++

@@ -54,7 +54,7 @@ func (c *claiming) sayLeftBehind(ctx context.Context, owner home.Owner) {
 		seeds = slices.Concat(seeds, owner.Lent.Seeds)
 	}
 	for _, seed := range seeds {
-		keys, err := c.findKeys(ctx, owner.Network, seed)
+		keys, _, err := c.findKeys(ctx, owner.Network, seed)
 		if err != nil {
 			c.sayf("The router could not say whether your phrase owns further sites: %v. \"wick keys recover --check\" lists them.", err)
 		}

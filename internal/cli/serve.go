@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -50,6 +51,8 @@ func serveCommand(a *app) *cobra.Command {
 		var done string
 		mesh := a.news(ctx)
 		err := a.changeNamed(ctx, args[0], func(s *home.State, b *home.Block) error {
+			// This may repeat a command that has replaced the port. Only a running router can tell whether that is saved.
+			a.takesBack = mesh.Has != nil && slices.ContainsFunc(b.Services, service.SamePort)
 			notes, err := act.Publication{Service: service}.On(s, b, mesh)
 			if err != nil {
 				return err

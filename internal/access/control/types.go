@@ -40,7 +40,7 @@ type Status struct {
 	CaughtUp        bool        `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
 	Blocks          []Block     `json:"blocks"`
 	Follows         []Following `json:"follows,omitempty"`
-	// Untold counts what the member has withdrawn, other than links, and the mesh has yet to save.
+	// Untold counts what the member has withdrawn, other than the links of Blocks, and the mesh has yet to save.
 	Untold   int      `json:"untold_withdrawals,omitempty"`
 	Counters Counters `json:"counters"`
 	Efforts  Efforts  `json:"efforts"`

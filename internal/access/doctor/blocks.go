@@ -74,6 +74,9 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 		"Unless the first router is only off, ask for a new invitation, or run \"wick site forget NAME\".")
 	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
 	about(untold, false, "The mesh has yet to hear of a revoked link to %s, so another router that serves it would accept the link.", "Keep the router running, with a friend up.")
+	if status.Untold > 0 {
+		findings = append(findings, Finding{Blocks, false, "No friend has yet stored all that you have taken back, so an older copy of this directory would undo it.", "Keep the router running, with a friend up."})
+	}
 	about(unreachable, true, "Readers cannot reach %s just now.",
 		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
 	about(crowded, false, "Within the last hour, visitors have asked more of %s than its one hidden path can carry, so some waited or were turned away.",

@@ -2,11 +2,14 @@ package homepage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
+
+	"lanternwick.org/wick/internal/access/control"
 )
 
 // A button runs a command. Its form's fields have the names of that command's flags and arguments.
@@ -83,7 +86,9 @@ func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
 		args = append(args, form.Get(argument))
 	}
 	out, said, err := p.member.Run(ctx, form.Get("phrase"), args...)
-	if err != nil {
+	if errors.Is(err, control.ErrUntold) {
+		b.done, said = "So far that holds only on this router", said+err.Error()+"\n"
+	} else if err != nil {
 		return failure(said, err)
 	}
 	o, out := outcome{Heading: b.done, Label: b.prints}, strings.TrimSpace(out)

@@ -33,6 +33,15 @@ func (s *State) ledger() ledger {
 	return l
 }
 
+// OwesAllOf reports whether s has every notice for the mesh that an earlier state had. Only an old disk drops one.
+func (s *State) OwesAllOf(earlier *State) bool {
+	owed := map[Notice]bool{}
+	for _, w := range slices.Concat(s.Withdrawn, s.ledger().links) {
+		owed[w.Notice] = true
+	}
+	return !slices.ContainsFunc(slices.Concat(earlier.Withdrawn, earlier.ledger().links), func(w Withdrawal) bool { return !owed[w.Notice] })
+}
+
 // account gives each new grant a notice, and owes the mesh all those that have gone from the state since before.
 func (s *State) account(before ledger, draw func(id string) Key) {
 	for i := range s.Blocks {
@@ -51,7 +60,14 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 		return !slices.ContainsFunc(after.grants, func(g Grant) bool { return Path(g.agreement) == batch.Folder })
 	})
 	s.Granted, s.Histories = nil, nil
+	manners := map[string]manner{}
+	for _, g := range before.grants {
+		manners[g.id] = g.manner
+	}
 	for _, g := range after.grants {
+		if was, had := manners[g.id]; had && was != g.manner {
+			g.Notice, g.History = Notice{}, History{}
+		}
 		if g.Notice == (Notice{}) {
 			g.Notice = Notice(draw(g.id))
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -19,6 +20,7 @@ type Grant struct {
 
 	id, within string // a grant needs no notice if the one that it is within goes too
 	what       string // as the member knows it
+	manner     manner // if this changes, the grant has gone and another has its id
 	end        func(*State)
 	pause      func(*State) // if it is nil, a doubt ends the grant too
 	paused     bool
@@ -88,6 +90,16 @@ func serviceID(block claim.Address, s Service) string {
 	}
 	return grantID("port", block.Host(), s.Port, s.UDP, s.Host, s.Folder, s.Target)
 }
+
+// A manner has the choices by which a port treats visitors differently. None of them only gives less, as a program
+// that expects to be told the reader believes a visitor otherwise. So an old disk must not serve a port in a former manner.
+type manner struct {
+	from           netip.Addr
+	tellReader     Telling
+	afterHandshake bool
+}
+
+func (s Service) manner() manner { return manner{s.From, s.TellReader, s.AfterHandshake} }
 
 // openings are the choices by which a port gives visitors more. Each is a grant within the port's.
 var openings = []struct {
@@ -179,7 +191,7 @@ func (b *Block) appendIdlePorts(grants []Grant) []Grant {
 	all := b.grant(Grant{id: grantID(idle, b.Address.Host()), what: "its ports, which are now paused"}, (*Block).PausePorts)
 	grants = append(grants, all)
 	for _, service := range b.Services {
-		port := Grant{id: grantID(idle, serviceID(b.Address, service)), within: all.id, what: describePort(service), stays: true}
+		port := Grant{id: grantID(idle, serviceID(b.Address, service)), within: all.id, what: describePort(service), manner: service.manner(), stays: true}
 		port = b.pausing(port, false, func(b *Block) { b.pausePort(service) })
 		grants = append(grants, b.grant(port, func(b *Block) { b.Unpublish(service) }))
 	}
@@ -217,7 +229,7 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 			continue
 		}
 		name := describePort(service)
-		g := Grant{id: serviceID(address, service), within: block, what: name, stays: true, series: b.seriesOf(service, f, false)}
+		g := Grant{id: serviceID(address, service), within: block, what: name, manner: service.manner(), stays: true, series: b.seriesOf(service, f, false)}
 		port := add(b.pausing(g, slices.Contains(b.Paused, service), func(b *Block) { b.pausePort(service) }), func(b *Block) { b.Unpublish(service) })
 		if service.Folder != "" {
 			what := describeAgreement(service.Folder)

@@ -44,12 +44,14 @@ func (k *BlockKey) Address() claim.Address {
 	return address
 }
 
-// Link returns what readers of the block type, as far as the key knows.
-func (k *BlockKey) Link(network claim.Network) claim.Link {
-	if k.Unlisted {
-		return claim.BlockKey(k.Key).RenewedLink(network, k.Renewals)
+// Link returns what readers of the block type, or only its address if the mesh was not asked.
+func (k *BlockKey) Link(mesh Mesh) claim.Link {
+	if !k.Unlisted || mesh.Has == nil { // only the mesh knows which main links are revoked
+		return claim.Link{Block: k.Address()}
 	}
-	return claim.Link{Block: k.Address()}
+	b := Block{Address: k.Address(), Links: k.linkKeys(mesh.Network, k.Renewals)}
+	b.advanceMain(mesh)
+	return b.Link()
 }
 
 // Verify checks that the key owns the host it is filed under.

@@ -60,7 +60,7 @@ func (o Owner) Link(name string) claim.Link {
 	if b := o.State.Block(name); b != nil {
 		return b.Link()
 	}
-	return o.Ring.Named(name).Link(o.Network)
+	return o.Ring.Named(name).Link(o.Mesh())
 }
 
 // Names returns every name that Find knows.

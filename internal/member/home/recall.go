@@ -267,9 +267,9 @@ func (r *recollection) takeReader(b *Block, item sealed.Item, waited bool) fate 
 	switch {
 	case naming.Check("reader", item.Name) != nil:
 		return outdated
-	case !same && renewals > b.Links.Renewals(), !same && link.Bare() && !waited:
+	case !same && renewals > b.Links.Renewals(), link.Bare(): // for the rekey that brings those links
 		return waits
-	case !same && !waited, link.Bare(), same && (slices.Contains(b.Links.Revoked, link) || b.revokedIn(r.mesh, link)):
+	case !same && !waited, same && (slices.Contains(b.Links.Revoked, link) || b.revokedIn(r.mesh, link)):
 		return outdated
 	case same && b.Links.readerWith(link) == nil:
 		b.Links.Readers = append(b.Links.Readers, Reader{Name: item.Name, Link: link, Paused: true})

@@ -39,6 +39,11 @@ func (d *Daemon) statusWith(health health) control.Status {
 	}
 	d.describeReach(&status)
 	status.Untold = d.untold(claim.Address{})
+	for i := range d.state.Blocks {
+		if b := &d.state.Blocks[i]; b.Standing == home.GivenUp { // which the status does not list
+			status.Untold += d.untold(b.Address)
+		}
+	}
 	return status
 }
 

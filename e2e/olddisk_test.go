@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/harness/launch"
+)
+
+func TestAnOldDiskServesNoPortInAFormerManner(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newPair(t)
+		port := w.openPort()
+		program := http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			_, _ = io.WriteString(out, r.Header.Get("Wick-Reader"))
+		})}
+		go func() { _ = program.Serve(port) }()
+		defer program.Close()
+		w.run(owner, "claim", "wiki")
+		w.run(owner, "serve", "wiki", "80", port.Addr().String())
+		link := w.run(owner, "link", "add", "wiki", "ben")
+		putBack := w.copyDisk(owner)
+		w.run(owner, "serve", "wiki", "80", port.Addr().String(), "--tell-reader", "header")
+		w.loseDisk(owner)
+		putBack()
+		time.Sleep(30 * time.Second)
+		w.run(owner, "site", "resume", "wiki")
+
+		request, err := http.NewRequestWithContext(w.ctx, http.MethodGet, "http://"+link+"/", nil)
+		w.check(err)
+		request.Header.Set("Wick-Reader", "editor")
+		answer, err := reader.Browser("socks5h").Do(request)
+		w.check(err)
+		defer answer.Body.Close()
+		if seen, err := io.ReadAll(answer.Body); err != nil || string(seen) != "ben" {
+			t.Errorf("the program takes ben for %q, %v", seen, err)
+		}
+	})
+}
+
+func TestAnOldDiskGetsBackAReaderOfASiteThatWasPublic(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newPair(t)
+		w.publishEssays(owner, "--public")
+		putBack := w.copyDisk(owner)
+		w.run(owner, "claim", "essays", "--unlisted")
+		ada := w.run(owner, "link", "add", "essays", "ada")
+		w.loseDisk(owner)
+		putBack()
+		time.Sleep(30 * time.Second)
+		w.run(owner, "rekey", "essays")
+		w.shows(owner, "link list", `ada \(paused\) +`+ada)
+		w.run(owner, "site", "resume", "essays")
+		w.reads(reader, ada, "lamps.txt", "On lamps")
+	})
+}
+
+func TestARecoveryPrintsNoRevokedMainLink(t *testing.T) {
+	w, owner, heir := newPair(t)
+	e := w.publishEssays(owner)
+	next := w.run(owner, "link", "remove", "essays", "main")
+	words, err := owner.Output(w.ctx, "keys", "phrase")
+	w.check(err)
+	for _, args := range []string{"keys recover --check", "keys recover", "site list"} {
+		command := heir.Command(w.ctx, strings.Fields(args)...)
+		command.Stdin = strings.NewReader(words)
+		out, err := launch.Output(command)
+		if err != nil || strings.Contains(out, e.main) || args != "site list" && !strings.Contains(out, next) {
+			t.Errorf("%s is revoked and %s works, but %q prints %q, %v", e.main, next, args, out, err)
+		}
+	}
+}

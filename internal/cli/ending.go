@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
+)
+
+// Every command that takes something back ends here. It succeeds only once a friend has stored the news,
+// since that is all that keeps an old disk from undoing it, and all that tells a site's other routers.
+
+// exitUnsaved is the status of a command whose change holds here, and that no friend has stored yet.
+const exitUnsaved = 3
+
+// savingWait is how long saving may take with a friend up: docs/promises.md.
+const savingWait = 2 * time.Minute
+
+var errReplaced = errors.New("an older copy of this directory has been put back meanwhile: run the command again")
+
+// An unsavedError gives a command the status exitUnsaved.
+type unsavedError struct{ error }
+
+func (e unsavedError) Unwrap() error { return e.error }
+
+// A takeBack is what the ending must know of a change.
+type takeBack struct {
+	// withdrawn is the number of the state's withdrawals before the change. None is ever dropped.
+	withdrawn int
+	// narrowed are the blocks that have lost a port, a reader or a holder, and elsewhere those whose other holders must serve less.
+	narrowed, elsewhere []string
+}
+
+// beforeChange begins a takeBack.
+func (a *app) beforeChange() takeBack {
+	state, err := a.state()
+	if err != nil {
+		return takeBack{} // no change succeeds either
+	}
+	return takeBack{withdrawn: len(state.Withdrawn)}
+}
+
+// end puts a change into effect, and waits until what it has taken back is saved.
+func (a *app) end(ctx context.Context, t takeBack) error {
+	if err := a.apply(ctx); err != nil {
+		return err
+	}
+	return a.settle(ctx, t)
+}
+
+// settle is end for a change that is in effect. If that is not saved, the command still goes on to print its result, and Run reports a.unsaved.
+func (a *app) settle(ctx context.Context, t takeBack) error {
+	state, err := a.state()
+	if err != nil {
+		return err
+	}
+	if !a.takesBack && len(t.narrowed)+len(t.elsewhere) == 0 && len(state.Withdrawn) <= t.withdrawn {
+		return nil
+	}
+	if err := a.awaitTold(ctx, state, len(t.narrowed) > 0); errors.Is(err, errReplaced) {
+		return err
+	} else if err != nil {
+		if errors.Is(err, errNoFriends) {
+			err = errors.New("you have no friends")
+		}
+		others := ""
+		if len(t.elsewhere) > 0 {
+			others = fmt.Sprintf("the other routers of %s go on as before, and ", strings.Join(t.elsewhere, ", "))
+		}
+		a.unsaved = unsavedError{fmt.Errorf("%w: %w.\n"+
+			"Until one has, %san older copy of this directory would undo it.\n"+
+			"The router tells the mesh as soon as it runs with a friend up, and \"wick status\" says so until then. You need not repeat the command", control.ErrUntold, err, others)}
+	}
+	return a.checkNewest(ctx, t.narrowed)
+}
+
+// awaitTold waits until a friend has stored all that a state owes the mesh, while there is hope of that.
+func (a *app) awaitTold(ctx context.Context, state *home.State, caughtUp bool) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, savingWait, fmt.Errorf("the mesh has not answered in %v", savingWait))
+	defer cancel()
+	if err := (&patience{app: a}).wait(ctx, "for a friend to store this change", func(ctx context.Context) error {
+		for ; ; time.Sleep(startInterval) {
+			if status, err := a.status(ctx); err != nil || status.AllUntold() == 0 && (status.CaughtUp || !caughtUp) {
+				return err
+			}
+		}
+	}); err != nil {
+		return err
+	}
+	now, err := a.state()
+	if err == nil && !now.OwesAllOf(state) { // and so the router has nothing to tell
+		return errReplaced
+	}
+	return err
+}
+
+// checkNewest fails if something was taken from a block whose claim has been replaced. The
+// router with the newer claim has its own ports and links, so it need not follow this one.
+func (a *app) checkNewest(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	status, _ := a.status(ctx) // without it, the state says all that is known
+	state, err := a.state()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		b := state.Block(name)
+		if b != nil && b.Standing == home.Superseded || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }) {
+			return fmt.Errorf("that is done on this router only, which no longer serves %s. The router with the newer claim may go on as before:"+
+				" run this command there, or take the site back with \"wick rekey %s\"", name, naming.Quote(name))
+		}
+	}
+	return nil
+}
+
+// outcome returns all that is amiss with a command that has returned err.
+func (a *app) outcome(err error) error { return errors.Join(err, a.unsaved) }
+
+// exit reports how a command has ended, and returns its status.
+func (a *app) exit(err error) int {
+	status := 1
+	if err == nil || errors.As(err, new(unsavedError)) {
+		status = exitUnsaved
+	}
+	if err = a.outcome(err); err == nil {
+		return 0
+	}
+	a.sayf("wick: %v", err)
+	return status
+}
