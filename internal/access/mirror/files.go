@@ -232,7 +232,7 @@ func (p *pass) setAside(name string) error {
 // install gives a verified file its name. known is as for vacate.
 func (p *pass) install(ctx context.Context, from string, w want, known disk.Stamp) error {
 	was, end := p.record.get(w.Name), Replaced
-	if w.setBack {
+	if w.setBack || p.lasting && was.Name != "" && endsBlank(p.root, from, w.Size) && !endsBlank(p.root, w.Name, was.Size) {
 		end = SetBack
 	}
 	return p.record.put(w.Entry, w.since.orNow(), func() (disk.Stamp, error) {

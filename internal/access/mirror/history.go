@@ -36,7 +36,7 @@ const (
 	Current  End = "current" // it has not ended
 	Replaced End = "replaced"
 	Deleted  End = "deleted"
-	SetBack  End = "set-back" // it was replaced by a content that the path had had before
+	SetBack  End = "set-back" // it was replaced by a content that the path had had before, or that looks unfinished
 	// Unseen stands for any number of versions that came and went while the copy was out of touch, or for a change on whose time the clocks disagree.
 	Unseen End = "unseen"
 )

@@ -218,9 +218,15 @@ func TestALargeLossStaysInTheBinUntilItIsConfirmed(t *testing.T) {
 			must(s, os.Remove(filepath.Join(f.Folder, ordersFile)))
 			f.start()
 		}, 4},
-		"under half":            {func(s *stage, _ *follower) { s.delete("a", "b", "c") }, 0},
-		"over half in two days": {func(s *stage, f *follower) { s.delete("a", "b"); f.skip(1); s.delete("c", "f") }, 0},
-		"one set back":          {func(s *stage, _ *follower) { s.put(files{"a": "later"}); s.put(files{"a": "1"}) }, 0},
+		"under half at once": {func(s *stage, _ *follower) { s.delete("a", "b") }, 2},
+		"one set back":       {func(s *stage, _ *follower) { s.put(files{"a": "later"}); s.put(files{"a": "1"}) }, 1},
+		"one half written":   {func(s *stage, _ *follower) { s.put(files{"a": "begun" + string(make([]byte, 600))}) }, 1},
+		"over half, one a day": {func(s *stage, f *follower) {
+			for _, name := range []string{"a", "b", "c", "f"} {
+				s.delete(name)
+				f.skip(1)
+			}
+		}, 0},
 		"all edited, one gone": {func(s *stage, _ *follower) {
 			s.put(files{"a": "x1", "b": "x2", "c": "x3", "disk/d": "x4", "disk/e": "x5", "f": "x6"}, "g")
 		}, 0},

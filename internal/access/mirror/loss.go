@@ -8,16 +8,19 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"lanternwick.org/wick/internal/disk"
 )
 
-// A large loss is over half of a place's files deleted within an hour, or two or more set back, with that hour's deletions.
+// A large loss is what an accident may have done: two files deleted within a minute, over half of a place's within an hour,
+// or one set back, each with that hour's deletions.
 // Their time in a follower's bin begins only once the first holder's member has confirmed it.
 
 const (
 	ordersFile = historyFolder + "/orders.json"
+	atOnceSpan = int64(time.Minute / time.Millisecond)
 	lossSpan   = int64(time.Hour / time.Millisecond)
 )
 
@@ -223,20 +226,34 @@ func (c *Copy) judgeLosses(ended []Version) (changed bool) {
 
 // isLarge judges the losses of the hour that begins with the first. Files that came within it do not count.
 func isLarge(hour []Version, places []string) bool {
-	setBack, deleted, among := map[string]bool{}, map[string]int{}, map[string]int{}
-	for _, v := range hour {
+	deleted, among := map[string]int{}, map[string]int{}
+	for i, v := range hour {
 		place := placeAmong(places, v.Name)
-		if v.End == SetBack {
-			setBack[v.Name] = true
-		} else if v.From.Time <= hour[0].Until.Time {
+		if v.From.Time <= hour[0].Until.Time {
 			among[place] = cmp.Or(among[place], v.among)
 			deleted[place]++
 		}
-		if len(setBack) > 1 || 2*deleted[place] > among[place] {
+		if v.End == SetBack || i > 0 && wentTogether(hour[i-1], v) || 2*deleted[place] > among[place] {
 			return true
 		}
 	}
 	return false
+}
+
+func wentTogether(first, next Version) bool {
+	return next.From.Time < first.Until.Time && next.Until.Time-first.Until.Time <= atOnceSpan
+}
+
+// endsBlank reports whether a file ends in zeros, as does one whose size was set by a copy that then broke off.
+func endsBlank(root *os.Root, name string, size int64) bool {
+	var tail, blank [512]byte
+	file, err := disk.OpenIn(root, name, os.O_RDONLY|syscall.O_NONBLOCK)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, err = file.ReadAt(tail[:], size-int64(len(tail)))
+	return err == nil && tail == blank
 }
 
 // hold makes a loss of an hour's versions, or adds those of them that are new to the last one.
