@@ -38,7 +38,7 @@ func (c *claiming) borrowKeys(dir *home.Dir, network string, owner home.Owner, n
 	if c.lender.paper || c.lender.file != "" || !c.attended() {
 		return c.lender.lend()
 	}
-	mints := !c.Rekey && len(owner.Ring.Seeds) == 0 && slices.ContainsFunc(names, func(name string) bool { _, exists := owner.Find(name); return !exists })
+	mints := !c.Rekey && (len(owner.Ring.Seeds) == 0 || owner.Ring.Removed) && slices.ContainsFunc(names, func(name string) bool { _, exists := owner.Find(name); return !exists })
 	if mints && !owner.Ring.Removed && len(owner.Ring.Keys) == 0 {
 		if len(owner.OwnNames()) > 0 && c.agrees("Your other sites came from another router. Do you have their recovery phrase, to use for this one too?") {
 			c.lender.paper = true

@@ -47,7 +47,7 @@ func keysRemoveCommand(a *app) *cobra.Command {
 		}
 		ring, unowned := owner.Ring, owner.Ring.Unowned(owner.Network, owner.State.Blocks)
 		switch {
-		case ring.Removed && len(ring.Keys) == 0:
+		case ring.Removed && len(ring.Seeds)+len(ring.Keys) == 0:
 			return errors.New("the keys are already off this router; \"wick restore FILE\" would bring them back")
 		case len(unowned) > 0 && len(unowned) == len(owner.Names()) && !*fresh:
 			return fmt.Errorf("the keys of %s are not on this router, so keep the paper or backup that has them. "+

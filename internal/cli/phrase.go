@@ -161,7 +161,7 @@ func (a *app) findKeys(ctx context.Context, network claim.Network, seed phrase.S
 func (a *app) keepRecovered(ctx context.Context, mesh home.Mesh, seed phrase.Seed, keys []home.BlockKey) error {
 	rows, idle := newTable(a.out), 0
 	err := a.changeBlocks(ctx, func(owner home.Owner) error {
-		owner.Ring.AddSeed(seed)
+		owner.AddSeed(seed)
 		for _, key := range keys {
 			name := owner.AddKey(key)
 			owner.Claimed = mesh.Has

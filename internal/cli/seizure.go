@@ -35,13 +35,20 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 		name = naming.Quote(blocks[0].Name)
 	}
 	c.sayf("Any second router is now shut off. To bring it back, run \"wick second-router invite %s\".", name)
+	unlisted := false
+	for i := range blocks {
+		if b, was := &blocks[i], before.BlockAt(blocks[i].Address); c.Listing == home.AsBefore && !b.Public() && (was == nil || was.Public()) {
+			unlisted = true
+			c.sayf("If you had made %s public, its public link is shut until you run \"wick claim %s --public\".", b.Name, naming.Quote(b.Name))
+		}
+	}
 	switch {
 	case c.NewLinks:
 		c.saySeized(before, blocks)
 	case relinked:
 		c.sayf("If the other router was seized, whoever has it may still read: run this again with --new-links.")
 	default:
-		c.sayf("The links stay. If the other router was seized, whoever has it can still read: run this again with --new-links.")
+		c.sayf("The %slinks stay. If the other router was seized, whoever has it can still read: run this again with --new-links.", either(unlisted, "secret ", ""))
 	}
 }
 

@@ -87,7 +87,7 @@ type Restored struct {
 func (b *Backup) Restore(owner home.Owner) []Restored {
 	var restored []Restored
 	for _, seed := range b.Seeds {
-		owner.Ring.AddSeed(seed)
+		owner.AddSeed(seed)
 	}
 	for _, block := range b.Blocks {
 		here := owner.AddBlock(block.Clone()).Clone()

@@ -15,7 +15,8 @@ import (
 // Keyring holds the secrets that own blocks. A running router never reads it.
 type Keyring struct {
 	Version int `json:"version"`
-	// Removed says that the member keeps the keys elsewhere, so no new seed may be made here.
+	// Removed says that the member keeps the keys elsewhere, so no new seed may be made here, and no new block comes from
+	// the Seeds, which may be somebody else's.
 	Removed bool          `json:"removed,omitempty"`
 	Seeds   []phrase.Seed `json:"seeds,omitempty"` // new blocks come from the first
 	Keys    []BlockKey    `json:"keys,omitempty"`
@@ -85,12 +86,23 @@ func (r *Keyring) EnsureSeed() {
 	}
 }
 
-// AddSeed keeps a seed that came from a backup or from paper.
+// AddSeed keeps a seed behind the others.
 func (r *Keyring) AddSeed(seed phrase.Seed) {
-	r.Removed = false
 	if !slices.Contains(r.Seeds, seed) {
 		r.Seeds = append(r.Seeds, seed)
 	}
+}
+
+// AddSeed keeps a seed that came from a backup or from paper. Keys that were removed count as back only if it owns
+// the blocks that this router has signed for.
+func (o Owner) AddSeed(seed phrase.Seed) {
+	r := o.Ring
+	signed := slices.DeleteFunc(slices.Clone(o.State.Blocks), func(b Block) bool { return b.Copied || o.State.Following(b.Address) != nil })
+	paper := Keyring{Seeds: []phrase.Seed{seed}}
+	if r.Removed && len(signed) > 0 && len(paper.Unowned(o.Network, signed)) == 0 {
+		r.Removed, r.Seeds = false, append(paper.Seeds, slices.DeleteFunc(r.Seeds, func(other phrase.Seed) bool { return other == seed })...)
+	}
+	r.AddSeed(seed)
 }
 
 // Named returns the key filed under a local name, or nil.

@@ -115,7 +115,7 @@ func (o Owner) Mint(name string, listing Listing) error {
 		source = o.Ring
 		source.EnsureSeed()
 	}
-	if len(source.Seeds) == 0 {
+	if len(source.Seeds) == 0 || source.Removed {
 		return fmt.Errorf("a new site needs your keys, which are not on this router: %w", ErrNoKey)
 	}
 	key := source.mint(o.Network)
@@ -231,8 +231,11 @@ func (o Owner) Key(name string) (BlockKey, error) {
 func (o Owner) hold(key BlockKey, c claim.Claim, serving claim.ServingKey, unlisted bool) *Block {
 	b := o.State.Block(key.Name)
 	if b == nil {
-		o.State.Blocks = append(o.State.Blocks, Block{Name: key.Name, Address: key.Address(), Legs: DefaultLegs})
+		o.State.Blocks = append(o.State.Blocks, Block{Name: key.Name, Address: key.Address(), Legs: DefaultLegs, StayDark: o.State.awaitsDark(key.Address(), o.Mesh())})
 		b = &o.State.Blocks[len(o.State.Blocks)-1]
+	}
+	if o.State.awaitsInbox(b.Address) {
+		b.InboxKeys = key.InboxKeys()
 	}
 	b.Holders = nil
 	o.State.Unfollow(b.Address)

@@ -70,6 +70,7 @@ type recollection struct {
 	mesh Mesh
 	// own has the endings that this disk has given out or dealt with, and withdrawn those whose notices it owes.
 	own, withdrawn map[claim.Address]bool
+	renewals       map[claim.Address]int // the latest among each block's waiting readers
 }
 
 func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) {
@@ -86,7 +87,12 @@ func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) 
 	if len(items)+len(waiting) > 0 {
 		r.learnOwn()
 	}
-	s.Recalled.Waiting = nil
+	s.Recalled.Waiting, r.renewals = nil, map[claim.Address]int{}
+	for _, item := range waiting {
+		if renewals, _ := splitReader(item); item.Kind == sealed.Reader {
+			r.renewals[item.Block] = max(r.renewals[item.Block], renewals)
+		}
+	}
 	for _, item := range waiting {
 		r.take(item, true)
 	}
@@ -189,6 +195,22 @@ func (s *State) awaitedName(block claim.Address) string {
 	return ""
 }
 
+// awaitsDark reports whether a block was on a later disk, and is not known to have served there while cut off.
+func (s *State) awaitsDark(block claim.Address, mesh Mesh) bool {
+	return slices.ContainsFunc(s.Recalled.Waiting, func(i sealed.Item) bool {
+		var exposed claim.Address
+		return i.Kind == sealed.Block && i.Block == block && (copy(exposed[:], i.Data) < len(exposed) || mesh.Has == nil || mesh.Has(exposed))
+	})
+}
+
+// awaitsInbox reports whether a block had an inbox on a later disk.
+func (s *State) awaitsInbox(block claim.Address) bool {
+	return slices.ContainsFunc(s.Recalled.Waiting, func(i sealed.Item) bool {
+		var service Service
+		return i.Kind == sealed.Port && i.Block == block && json.Unmarshal([]byte(i.Name), &service) == nil && service.IsInbox()
+	})
+}
+
 // stopAwaiting is for a block that the member forgets.
 func (s *State) stopAwaiting(block claim.Address) {
 	s.Recalled.Waiting = slices.DeleteFunc(s.Recalled.Waiting, func(item sealed.Item) bool {
@@ -250,6 +272,9 @@ func (r *recollection) takePort(b *Block, item sealed.Item) {
 		}
 	}
 	switch here := find(b.AllServices(), func(s *Service) bool { return s.SamePort(service) }); {
+	case here == nil && service.IsInbox() && b.InboxKeys == (InboxKeys{}):
+		r.remark(Remark{Text: fmt.Sprintf("The inbox of %s has not returned, since it needs the site's key. Run \"wick inbox %s --as %s\".",
+			b.Name, naming.Quote(string(service.Inbox.Folder)), naming.Quote(b.Name))})
 	case here == nil:
 		b.Paused = append(b.Paused, service)
 	case serviceID(b.Address, *here) != serviceID(b.Address, service):
@@ -257,11 +282,21 @@ func (r *recollection) takePort(b *Block, item sealed.Item) {
 	}
 }
 
+func splitReader(item sealed.Item) (renewals int, wrapped string) {
+	var count [4]byte
+	wrapped = item.Data[copy(count[:], item.Data):]
+	return int(binary.BigEndian.Uint32(count[:])), wrapped
+}
+
+// mayBeRevoked reports whether a reader with older links may have been revoked under later ones, where those who stayed have items of their own.
+func (r *recollection) mayBeRevoked(b *Block, name string, renewals int) bool {
+	return renewals < r.renewals[b.Address] || b.revokedIn(r.mesh, b.Links.derived(b.Links.ReaderKey, name, 0))
+}
+
 // takeReader goes by the name alone only for an item that has waited. Any other with older links may be this disk's own.
 func (r *recollection) takeReader(b *Block, item sealed.Item, waited bool) fate {
-	var count [4]byte
-	wrapped := item.Data[copy(count[:], item.Data):]
-	renewals, link := int(binary.BigEndian.Uint32(count[:])), b.Links.Main
+	renewals, wrapped := splitReader(item)
+	link := b.Links.Main
 	pass, same := sealed.Unwrap(b.mainSecret(), item.Ending, wrapped)
 	copy(link.Pass[:], pass)
 	switch {
@@ -269,7 +304,7 @@ func (r *recollection) takeReader(b *Block, item sealed.Item, waited bool) fate 
 		return outdated
 	case !same && renewals > b.Links.Renewals(), link.Bare(): // for the rekey that brings those links
 		return waits
-	case !same && !waited, same && (slices.Contains(b.Links.Revoked, link) || b.revokedIn(r.mesh, link)):
+	case !same && (!waited || r.mayBeRevoked(b, item.Name, renewals)), same && (slices.Contains(b.Links.Revoked, link) || b.revokedIn(r.mesh, link)):
 		return outdated
 	case same && b.Links.readerWith(link) == nil:
 		b.Links.Readers = append(b.Links.Readers, Reader{Name: item.Name, Link: link, Paused: true})

@@ -37,7 +37,11 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 			add(sealed.Block, within, b.Name, followedBlock)
 			continue
 		}
-		add(sealed.Block, within, b.Name, "")
+		var exposed []byte // the ending of its serving while cut off
+		if !b.StayDark {
+			exposed = new(ending(b.exposureID(CutOff)))[:]
+		}
+		add(sealed.Block, within, b.Name, string(exposed))
 		for _, r := range b.Links.Readers {
 			if n, ok := b.NoticeOf(r.Link.Link); ok {
 				at, count := n.Address(network), binary.BigEndian.AppendUint32(nil, uint32(b.Links.Renewals()))
