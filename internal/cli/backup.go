@@ -37,7 +37,7 @@ func backupCommand(a *app) *cobra.Command {
 		if err := key.forWriting(recipients); err != nil {
 			return err
 		}
-		if err := key.writeBackup(args[0], contents, len(names) > 0); err != nil {
+		if err := key.writeBackup(args[0], contents); err != nil {
 			return err
 		}
 		a.sayf("Wrote %s and %s to %s. The published files are not in it.", plural(len(contents.Blocks), "site"), plural(len(contents.Keys), "site key"), args[0])

@@ -199,7 +199,7 @@ func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret) e
 			return err
 		}
 		contents.Origin = backup.OriginOf(dir)
-		if err = key.writeBackup(path, contents, false); err == nil {
+		if err = key.writeBackup(path, contents); err == nil {
 			_, err = key.openBackup(path)
 		}
 		return err

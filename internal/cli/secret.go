@@ -200,7 +200,7 @@ func (s *secret) checkUnpublished(path string) error {
 	}
 	soundOut(state, filepath.Dir(path))
 	for _, b := range state.Blocks {
-		for _, service := range b.Services {
+		for _, service := range b.AllServices() {
 			if service.Folder != "" && (within(filepath.Dir(path), service.Folder) || within(path, service.Folder)) {
 				return fmt.Errorf("%s would be published with the folder %s: choose another place", path, service.Folder)
 			}
@@ -210,7 +210,7 @@ func (s *secret) checkUnpublished(path string) error {
 }
 
 // writeBackup replaces an older backup only if nothing is lost with it, and returns once the disk has given the new one back.
-func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) error {
+func (s *secret) writeBackup(path string, contents *backup.Backup) error {
 	if err := s.checkUnpublished(path); err != nil {
 		return err
 	}
@@ -233,7 +233,7 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 	if err == nil && info.Size() > 0 && !s.force {
 		if old, err := s.openBackup(path); err != nil {
 			return fmt.Errorf("%s exists, and is not a backup that opens the same way: choose another name, or add --force", path)
-		} else if err := checkReplaces(contents, old, named); err != nil {
+		} else if err := checkReplaces(contents, old); err != nil {
 			return fmt.Errorf("%s %w", path, err)
 		}
 	}
@@ -251,8 +251,8 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 }
 
 // checkReplaces names all that --force would give up, in words that follow the old backup's path.
-func checkReplaces(contents, old *backup.Backup, named bool) error {
-	lost, ended := contents.Lacks(old, named)
+func checkReplaces(contents, old *backup.Backup) error {
+	lost, ended := contents.Lacks(old)
 	all := strings.Join(slices.Concat(lost, ended), ", ")
 	switch {
 	case !contents.Replaces(old):

@@ -17,9 +17,9 @@ func (b *Backup) Replaces(old *Backup) bool {
 		!slices.ContainsFunc(old.Keys, func(k home.BlockKey) bool { return ring.At(k.Host) == nil && !ring.Covers(network, k) })
 }
 
-// Lacks names all of old, other than keys, that would be lost if b took its place. Named says that b was made of some blocks only.
+// Lacks names all of old, other than keys, that would be lost if b took its place.
 // A restore would bring what is lost, but no link that new links have ended.
-func (b *Backup) Lacks(old *Backup, named bool) (lost, ended []string) {
+func (b *Backup) Lacks(old *Backup) (lost, ended []string) {
 	// Only on the router that made the old one can a gap be the member's own doing.
 	sameRouter := b.Origin.Router == old.Origin.Router
 	state := home.State{Blocks: b.Blocks}
@@ -29,7 +29,7 @@ func (b *Backup) Lacks(old *Backup, named bool) (lost, ended []string) {
 		lost, ended = append(lost, parts...), append(ended, links...)
 	}
 	for _, nickname := range old.Nicknames {
-		if (named || !sameRouter) && !slices.ContainsFunc(b.Nicknames, func(n home.Nickname) bool { return n.Host == nickname.Host }) {
+		if !slices.ContainsFunc(b.Nicknames, func(n home.Nickname) bool { return n.Host == nickname.Host }) { // an old disk of the same router lacks it too
 			lost = append(lost, "the nickname "+naming.Quote(nickname.Name))
 		}
 	}

@@ -14,9 +14,9 @@ func TestABackupTakesThePlaceOfNoFullerOne(t *testing.T) {
 	renew := func(o home.Owner) { must(0, o.Renew("essays", &claim.Claim{}, home.AsBefore)) }
 	revoke := func(o home.Owner) { o.State.Blocks[0].RemoveReader("ada") }
 	for name, c := range map[string]struct {
-		since            func(home.Owner)
-		elsewhere, named bool
-		want             string
+		since     func(home.Owner)
+		elsewhere bool
+		want      string
 	}{
 		"nothing changed":     {since: func(home.Owner) {}},
 		"moved whole":         {since: rekey, elsewhere: true},
@@ -30,13 +30,12 @@ func TestABackupTakesThePlaceOfNoFullerOne(t *testing.T) {
 		},
 		"a reader revoked":    {since: revoke},
 		"a port taken off":    {since: func(o home.Owner) { o.State.Blocks[0].Services = nil }},
-		"a nickname dropped":  {since: func(o home.Owner) { o.State.Nicknames = nil }},
+		"a nickname dropped":  {since: func(o home.Owner) { o.State.Nicknames = nil }, want: "the nickname library"},
 		"a block is missing":  {since: func(o home.Owner) { o.State.Blocks = o.State.Blocks[:1] }, want: "the site poems"},
 		"a port elsewhere":    {since: func(o home.Owner) { o.State.Blocks[0].Services = nil }, elsewhere: true, want: "port 80 of essays"},
 		"back from paper":     {since: func(o home.Owner) { rekey(o); o.State.Blocks[0].Services = nil }, want: "port 80 of essays"},
 		"a reader unknown":    {since: func(o home.Owner) { o.State.Blocks[0].Links.Readers = nil }, want: "the link that ada has to essays"},
 		"a revocation":        {since: func(o home.Owner) { o.State.Blocks[0].Links.Revoked = nil }, want: "the revocation of a link to essays"},
-		"only named blocks":   {since: func(o home.Owner) { o.State.Nicknames = nil }, named: true, want: "the nickname library"},
 		"nicknames elsewhere": {since: func(o home.Owner) { o.State.Nicknames = nil }, elsewhere: true, want: "the nickname library"},
 	} {
 		owner := router(t, "essays", "poems")
@@ -52,7 +51,7 @@ func TestABackupTakesThePlaceOfNoFullerOne(t *testing.T) {
 		if old.Seeds, old.Keys, now.Seeds, now.Keys = nil, nil, nil, nil; c.elsewhere { // the keys are on paper
 			now.Origin.Router[0]++
 		}
-		lost, ended := now.Lacks(old, c.named)
+		lost, ended := now.Lacks(old)
 		if got, restorable := strings.Join(slices.Concat(lost, ended), ", "), len(lost) > 0; got != c.want {
 			t.Errorf("%s: it lacks %q, want %q", name, got, c.want)
 		} else if got != "" && restorable == (name == "new links elsewhere") {

@@ -70,7 +70,7 @@ func TestAnOldDiskSaysHowToGetAnInboxBack(t *testing.T) {
 	check(t, own(d, func(o Owner) error { withInbox(o, o.State.Block("poems")); return nil }))
 	must(old.Recall(Key{1}, slices.DeleteFunc(itemsOf(d), func(i sealed.Item) bool { return i.Kind != sealed.Port }), meshOf(d)))
 	s := must(old.State())
-	if remarks := s.Remarks(config.Default()); len(s.Block("poems").Paused) > 0 || len(remarks) != 1 || !strings.Contains(remarks[0], "wick inbox /subs --as poems") {
+	if remarks := s.Remarks(config.Default()); len(s.Block("poems").Paused) > 0 || len(remarks) != 1 || !strings.Contains(remarks[0], "wick inbox '/subs' --as poems") {
 		t.Errorf("the member is told %q", remarks)
 	}
 }
