@@ -14,6 +14,6 @@ A restore passed for deletions if the backup was older than the router's first l
 
 **Fix.** A length no longer shows a rebuild. In [a replaced place](../folder-scans.md) a missing file is in doubt, so every copy keeps it, and the doubt ends when it comes.
 
-**What is left.** A restore into the very same directory, or one with a name that the site never had, leaves the disk just as an edit or a rebuild does, and still passes for deletions. If it lacks over half of the files, followers keep those until the member confirms. Otherwise [the bin](../bin.md) has them for 30 days.
+**What was left** has its own entry, [partial-disk-loss-passes-for-deletions](partial-disk-loss-passes-for-deletions.md).
 
 **Test.** `folder.TestARestoreOfABackupThatNoEditionHadDeletesNothing` and `folder.TestAFolderThatWasMadeAnewDropsFilesOnlyIfItHasWhatItNeverHad`.

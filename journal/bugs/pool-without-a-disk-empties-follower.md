@@ -12,6 +12,6 @@ If a pool of disks started without one of them, the follower moved that disk's f
 
 **Fix.** A place that has lost over half of its files while the router was off, or while it was away, counts as [replaced](../folder-scans.md). The missing files are in doubt: followers keep them, readers get 503, and `doctor` fails until they are back or the member confirms. They are not served, since the member may as well have withdrawn them.
 
-**What is left.** A smaller loss passes for deletions, and so does one while the router runs and the pool stays mounted.
+**What was left** has its own entry, [partial-disk-loss-passes-for-deletions](partial-disk-loss-passes-for-deletions.md).
 
 **Test.** `folder.TestAFolderThatHasLostMostFilesWhileItsRouterWasOffDeletesNone`. The finder's script passed once.

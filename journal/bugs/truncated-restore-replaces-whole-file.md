@@ -14,6 +14,6 @@ If a restore broke off in the middle of a file, readers got the truncated file, 
 
 **Cost.** A page that a rebuild has shortened is in doubt while no follower is up, unless the rebuild has a new name. One in 512 stays so until the member confirms.
 
-**What is left.** A copy that sets a file's whole size first leaves no shorter file, and passes for an edit.
+**What was left** has its own entry, [partial-restore-passes-for-edit](partial-restore-passes-for-edit.md).
 
 **Test.** `folder.TestAFileThatARestoreHasLeftTruncatedIsNoEdit`.

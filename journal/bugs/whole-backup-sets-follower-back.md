@@ -10,6 +10,6 @@ If a lost published folder was replaced with a backup that had every file's name
 
 **Fix.** Each entry remembers its earlier contents. In [a replaced place](../folder-scans.md) one of those puts its path in doubt, so copies keep the later version and nobody serves either.
 
-**What is left.** A backup that is swapped in within 10 s while the router runs, or that has a version which no edition recorded, still passes for edits.
+**What was left** has its own entry, [partial-restore-passes-for-edit](partial-restore-passes-for-edit.md).
 
 **Test.** `folder.TestABackupThatHasEveryNameSetsNoCopyBack`. It used to demand that there be no list, and now that the file is in doubt at both holders and that the later version can be fetched.
