@@ -5,6 +5,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
@@ -104,6 +105,9 @@ func newWorld(t testing.TB, routers int, links [][2]int) *world {
 	w.check(err)
 	w.mesh = mesh
 	t.Cleanup(func() {
+		if t.Failed() {
+			w.logStatuses()
+		}
 		mesh.Kill()
 		for _, r := range mesh {
 			if t.Failed() {
@@ -113,6 +117,19 @@ func newWorld(t testing.TB, routers int, links [][2]int) *world {
 	})
 	w.check(mesh.AwaitFriends(ctx))
 	return w
+}
+
+// logStatuses shows what the running routers think. Their keys and doors are drawn anew each time, so a failure may never come again.
+func (w *world) logStatuses() {
+	w.Logf("the test ended at %s", time.Now().UTC().Format(time.RFC3339Nano))
+	for _, r := range w.mesh {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		if status, err := r.Status(ctx); err == nil {
+			text, _ := json.Marshal(status) // as which it has come
+			w.Logf("status of %s: %s", r.Name, text)
+		}
+		cancel()
+	}
 }
 
 // newRing makes a mesh that no two failures split, and returns two routers that are far apart.
