@@ -334,7 +334,7 @@ func (h *history) owedFile(g record.Reading) bool {
 func filesAreServed(h *history, v *Verdict) {
 	for _, g := range h.Readings {
 		if h.owedFile(g) {
-			v.judgeLike(h.refusedBy(g), g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.changedMeanwhile(g) || h.lostItsOnlyHolder(g) || h.itsHolderRetired(g)) || h.keptBack(g), g.Begin,
+			v.judgeLike(h.unservedBy(g), g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.changedMeanwhile(g) || h.lostItsOnlyHolder(g) || h.itsHolderRetired(g)) || h.keptBack(g), g.Begin,
 				"%s ended after %.1f s and %d bytes: %s", describeReading(g), (g.End - g.Begin).Seconds(), g.Bytes, g.Error)
 		}
 	}

@@ -2,8 +2,10 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,8 +28,8 @@ const searchLimit = 4 * time.Second
 // firmLimit is for how long after an edit a follower that lacks it still shows the version before.
 const firmLimit = 9 * time.Second
 
-// checksOfTime fail when answers are late or missing. None of them fails for a wrong answer.
-var checksOfTime = strings.Fields("answered survives patient takeover served mirror")
+// swampedLimit is for how long a router that was starved goes on refusing connections.
+const swampedLimit = 15 * time.Second
 
 // Expect marks the breaches of those bugs that a folder like journal/bugs lists as open, or as a limit.
 // They are still printed, under the bug's name, but no longer fail the run.
@@ -43,25 +45,53 @@ func (r *Report) Expect(journal string) error {
 		for i, b := range v.Breaches {
 			if b.like != "" && isOpen(b.like) {
 				v.Breaches[i].Bug = b.like
-			} else if slices.Contains(checksOfTime, v.Name) && r.history.starved(b.at) && isOpen(starvedRouters) {
-				v.Breaches[i].Bug = starvedRouters
 			}
 		}
 	}
 	return nil
 }
 
-// starved reports whether the routers spent over a quarter of the seconds, or of the minute, around a time waiting for a processor.
-func (h *history) starved(at record.Time) bool {
-	return slices.ContainsFunc([]time.Duration{3 * time.Second, repairLimit}, func(around time.Duration) bool {
-		var waited, all time.Duration
-		for _, u := range h.Usages {
-			if (u.At - at).Abs() <= around {
-				waited, all = waited+u.Waited, all+time.Second*time.Duration(h.Routers)/time.Duration(h.Machines)
-			}
+// lost is for how long a router was measured to wait for a processor, during a stretch of time.
+func (h *history) lost(router int, from, until record.Time) (total time.Duration) {
+	for _, u := range h.Usages {
+		if from < u.At && u.At-time.Second < until {
+			total += u.Lost[router]
 		}
-		return waited > all/4
-	})
+	}
+	return total
+}
+
+// A wait is a request's or a reading's, until its answer began or it failed without one.
+type wait struct {
+	reader          int
+	holders         []int
+	begin, due, end record.Time
+	failure         string // if there was no answer
+}
+
+// overloadErrors are all that the ways into a router can say of its own overload.
+var overloadErrors = regexp.MustCompile(`overloaded|host unreachable|Gateway Timeout`)
+
+// starvedBy names starvation for a wait that was too long by no more than its reader or one of its holders has lost,
+// and for a refusal by a reader that had been losing a quarter of its time.
+func (h *history) starvedBy(w wait) string {
+	late := w.end > w.due && (w.failure == "" || w.end >= w.begin+giveUpLimit) &&
+		slices.ContainsFunc(append(w.holders, w.reader), func(router int) bool { return w.end-w.due <= h.lost(router, w.begin, w.end) })
+	refused := w.end <= w.due && overloadErrors.MatchString(w.failure) &&
+		slices.ContainsFunc([]time.Duration{3 * time.Second, swampedLimit}, func(last time.Duration) bool { return h.lost(w.reader, w.end-last, w.end) > last/4 })
+	if late || refused {
+		return starvedRouters
+	}
+	return ""
+}
+
+// unservedBy names the bug that a reading's failure looks like, if any.
+func (h *history) unservedBy(g record.Reading) string {
+	w := wait{g.Reader, h.mayHaveAnswered(g), g.Begin, g.Begin + repairLimit, cmp.Or(g.Answered, g.End), g.Error}
+	if bug := h.refusedBy(g); bug != "" || g.Answered != 0 && g.Error != "" {
+		return bug
+	}
+	return h.starvedBy(w)
 }
 
 // lateBy names the bug that a late request looks like, if any.
@@ -69,7 +99,10 @@ func (h *history) lateBy(q *record.Request) string {
 	if q.Kind == record.Upload && h.Thin {
 		return uploadsCrawl
 	}
-	return ""
+	if q.By != nil {
+		return h.starvedBy(wait{q.Reader, slices.Clone(h.answerers(q)), q.Begin, h.deadline(q), q.Answered, ""})
+	}
+	return h.starvedBy(wait{q.Reader, slices.Collect(maps.Keys(h.holders(q.Host, q.End))), q.Begin, h.deadline(q), q.End, q.Error})
 }
 
 // staleBy names the cause of an old version, if a follower had it and gave it.

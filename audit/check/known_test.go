@@ -12,9 +12,19 @@ import (
 )
 
 func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
-	starve := func(r *record.Record) {
-		r.Usages = []record.Usage{{At: 50 * time.Second, Ran: time.Second, Waited: 2 * time.Second}}
+	const s = time.Second
+	// starved has a router lose so much of each second, while a page is answered after a wait, or fails then.
+	starved := func(router func(*record.Request) int, lost, wait time.Duration, failure string) func(*record.Record) {
+		return func(r *record.Record) {
+			q := &r.Requests[get]
+			starve(r, router(q), lost)
+			if q.Answered, q.End, q.Error = q.Begin+wait, q.Begin+wait, failure; failure != "" {
+				q.By, q.Answered = nil, 0
+			}
+		}
 	}
+	reader, holder := func(q *record.Request) int { return q.Reader }, func(q *record.Request) int { return q.By.Holder }
+	bystander := func(q *record.Request) int { return 0 + 1 + 2 - q.Reader - q.By.Holder }
 	for _, c := range []struct {
 		what, bug string
 		plant     func(*record.Record)
@@ -22,8 +32,20 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 		{"a late upload on thin links", uploadsCrawl, func(r *record.Record) { r.Settings[0].Thin, r.Requests[upload].By = true, nil }},
 		{"a late upload on wide links", "", func(r *record.Record) { r.Requests[upload].By = nil }},
 		{"a late page on thin links", "", func(r *record.Record) { r.Settings[0].Thin, r.Requests[get].By = true, nil }},
-		{"a late page at starved routers", starvedRouters, func(r *record.Record) { starve(r); r.Requests[get].By = nil }},
-		{"wrong bytes at starved routers", "", func(r *record.Record) { starve(r); r.Requests[get].Digest = r.Receipts[0].Digest }},
+		{"a page that is late by what its reader lost", starvedRouters, starved(reader, s/5, 35*s, "")},
+		{"a page that is late by what its holder lost", starvedRouters, starved(holder, s/5, 35*s, "")},
+		{"a page that is later than that", "", starved(reader, s/5, 40*s, "")},
+		{"a late page beside a starved bystander", "", starved(bystander, s, 35*s, "")},
+		{"a hang at a reader that lost too little", "", starved(reader, 3*s/10, 45*s, "504 Gateway Timeout")},
+		{"a starved reader's refusal", starvedRouters, starved(reader, s/2, 2*s, "host unreachable")},
+		{"a refusal beside a starved holder", "", starved(holder, s, 2*s, "host unreachable")},
+		{"a starved reader's reset", "", starved(reader, s, 2*s, "connection reset")},
+		{"a starved reader's late reset", "", starved(reader, s, 35*s, "connection reset")},
+		{"a starved reader's reset in mid-answer", "", func(r *record.Record) { starve(r, r.Requests[get].Reader, s); r.Requests[get].Error = "reset" }},
+		{"a starved reader's wrong bytes", "", func(r *record.Record) {
+			starve(r, r.Requests[get].Reader, s)
+			r.Requests[get].Digest = r.Receipts[0].Digest
+		}},
 		{"a reset beside another answer, whose own holder is only silent", otherHolderResets, func(r *record.Record) {
 			loseHolder(r, true, 10, "reset")
 			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Pause })
@@ -49,7 +71,7 @@ func TestAVersionThatWasReplacedLongAgoIsNeverExpected(t *testing.T) {
 		r.Edits = append(r.Edits, record.Edit{Begin: 55 * s, End: 55 * s, Host: "folder.wick", File: "b.md", Number: 7, Size: 10})
 		r.Glimpses = append(r.Glimpses, record.Glimpse{From: 60 * s, Until: 60 * s, Router: 2, Host: "folder.wick", File: "b.md", Number: 7})
 	}
-	starves := func(r *record.Record) { r.Usages = []record.Usage{{At: 60 * s, Ran: s, Waited: 2 * s}} }
+	starves := func(r *record.Record) { starve(r, 2, s) }
 	for _, c := range []struct {
 		what  string
 		plant []func(*record.Record)
@@ -155,6 +177,13 @@ func TestARefusalIsNotExpectedOfAFollowerThatHasStoppedCopying(t *testing.T) {
 	pause(r, 2, 76*s, 80*s)
 	cutElsewhere(r, 81*s)
 	expectOnly(t, "the edit was 26 s old when a holder left", r, "open", followerAlone, false)
+}
+
+// starve has a router lose so much of every second.
+func starve(r *record.Record, router int, lost time.Duration) {
+	for at := time.Second; at < 200*time.Second; at += time.Second {
+		r.Usages = append(r.Usages, record.Usage{At: at, Waited: lost, Lost: map[int]time.Duration{router: lost}})
+	}
 }
 
 // cutElsewhere records a fault that parts no routers.

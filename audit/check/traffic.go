@@ -110,7 +110,7 @@ func answeredInTime(h *history, v *Verdict) {
 	}
 }
 
-// usage helps to tell a breach from a lack of processor time, which excuses nothing.
+// usage helps to tell a breach from a lack of processor time.
 func (h *history) usage(from, until record.Time) string {
 	var ran, waited time.Duration
 	for _, u := range h.Usages {

@@ -84,7 +84,7 @@ func (m *machine) watchResources(ctx context.Context) {
 
 // noteUsage records what the routers' threads have used since their last totals, and returns the new ones.
 func (m *machine) noteUsage(before map[string]record.Usage) map[string]record.Usage {
-	totals, sum := map[string]record.Usage{}, record.Usage{At: m.clock.now()}
+	totals, sum := map[string]record.Usage{}, record.Usage{At: m.clock.now(), Lost: map[int]time.Duration{}}
 	for _, r := range m.routers {
 		run := r.current()
 		if run == nil {
@@ -92,7 +92,7 @@ func (m *machine) noteUsage(before map[string]record.Usage) map[string]record.Us
 		}
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", run.process.Pid)) // the pattern is sound
 		for _, path := range paths {
-			var total record.Usage
+			total := record.Usage{At: sum.At}
 			text, _ := os.ReadFile(path) // threads come and go
 			if _, err := fmt.Sscan(string(text), &total.Ran, &total.Waited); err != nil {
 				continue
@@ -100,6 +100,7 @@ func (m *machine) noteUsage(before map[string]record.Usage) map[string]record.Us
 			totals[path] = total
 			if last, ok := before[path]; ok {
 				sum.Ran, sum.Waited = sum.Ran+total.Ran-last.Ran, sum.Waited+total.Waited-last.Waited
+				sum.Lost[r.id] = min(sum.Lost[r.id]+total.Waited-last.Waited, sum.At-last.At)
 			}
 		}
 	}

@@ -175,6 +175,8 @@ type Stock struct {
 type Usage struct {
 	At          Time
 	Ran, Waited time.Duration
+	// Lost is each router's part of Waited, but no more than the time since the last Usage.
+	Lost map[int]time.Duration `json:",omitempty"`
 }
 
 // Occasion is why a census was taken.
