@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 // crowd asks for places every 10 ms, has each answered after a delay, and counts the verdicts.
@@ -15,7 +16,7 @@ func crowd(a *admission, asks int, lateness time.Duration, answer func(openings 
 	var places []*place
 	for step := range asks + 1000 {
 		if now = now.Add(10 * time.Millisecond); step < asks {
-			places = append(places, a.ask(now))
+			places = append(places, a.ask(claim.Link{}, now))
 		}
 		a.rang(lateness, now)
 		for _, p := range places {
@@ -76,7 +77,7 @@ func TestABacklogGoesGraduallyOnceTheRouterIsNoLongerStarved(t *testing.T) {
 	now := time.Unix(1, 0)
 	a := admission{starvedUntil: now.Add(time.Second)}
 	for range mostWaiting {
-		a.ask(now)
+		a.ask(claim.Link{}, now)
 	}
 	if a.decide(now.Add(2 * time.Second)); a.openings > firstOpenings {
 		t.Errorf("%d went at once", a.openings)
@@ -90,7 +91,7 @@ func TestASwampedRouterHoldsBackThroughPausesInItsStarvation(t *testing.T) {
 	now := time.Unix(1, 0)
 	a := admission{starvedUntil: now.Add(time.Second)}
 	for range 2 * mostWaiting {
-		a.ask(now)
+		a.ask(claim.Link{}, now)
 		a.rang(2*starvedAbove, now)
 	}
 	if !a.starved(now.Add(2*starvedFor)) || a.starved(now.Add(longestHold)) {
@@ -103,10 +104,10 @@ func TestNewerConnectionsKeepNoOlderOneWaitingForEver(t *testing.T) {
 	a := admission{starvedUntil: now.Add(time.Hour), limit: 1, openings: firstOpenings}
 	var older []*place
 	for range 12 {
-		older = append(older, a.ask(now))
+		older = append(older, a.ask(claim.Link{}, now))
 	}
 	for range 4 * len(older) {
-		a.ask(now)
+		a.ask(claim.Link{}, now)
 		a.openings = a.places(now) - 1 // one place is free again
 		a.decide(now)
 	}
@@ -126,8 +127,43 @@ func TestAStarvedRouterKeepsUpWithTwoPagesASecond(t *testing.T) {
 			a.leave(open[0], now)
 			open = open[1:]
 		}
-		if open = append(open, a.ask(now)); len(a.waiting) > 0 {
+		if open = append(open, a.ask(claim.Link{}, now)); len(a.waiting) > 0 {
 			t.Fatalf("page %d is held back", page)
 		}
+	}
+}
+
+// A reader asks for five pages a second, and for every third by a link that has been revoked.
+func TestASilentLinkDoesNotKeepAStarvedRouterFromOthers(t *testing.T) {
+	const tick, answer = 10 * time.Millisecond, 700 * time.Millisecond
+	var a admission
+	var places []*place
+	var refused int
+	var longest time.Duration
+	now, silent := time.Unix(1, 0), claim.Link{Block: claim.Address{1}}
+	for step := range 60 * time.Second / tick {
+		if now = now.Add(tick); step%60 == 0 {
+			places = append(places, a.ask(silent, now))
+		} else if step%20 == 0 {
+			places = append(places, a.ask(claim.Link{}, now))
+		}
+		a.rang(2*starvedAbove, now)
+		for _, p := range places {
+			switch stayed := now.Sub(p.granted); {
+			case p.link == silent:
+				if stayed >= longestStay {
+					a.expire(p, now)
+				}
+			case len(p.verdict) > 0:
+				if longest = max(longest, now.Sub(p.asked)); <-p.verdict != nil {
+					refused++
+				}
+			case stayed >= answer && !p.granted.IsZero():
+				a.leave(p, now)
+			}
+		}
+	}
+	if refused > 0 || longest > 2*longestStay {
+		t.Errorf("of the pages that would have come, %d were refused, and one waited for %v", refused, longest)
 	}
 }

@@ -69,6 +69,9 @@ func (c *Conn) attach(stream *session.Stream) {
 func (c *Conn) notify() {
 	c.changed.Broadcast()
 	if c.leavePlace != nil && !c.opening() {
+		if c.stream != nil && c.stream.Established() {
+			c.e.admission.heard(c.link)
+		}
 		c.leavePlace()
 		c.leavePlace = nil
 	}

@@ -24,7 +24,7 @@ const (
 
 // Prepare returns a connection to a block whose claim is known. It starts with its first Write. A starved router waits first, or refuses.
 func (e *Engine) Prepare(ctx context.Context, link claim.Link, service session.Service) (*Conn, error) {
-	leave, err := e.awaitPlace(ctx)
+	leave, err := e.awaitPlace(ctx, link)
 	if err != nil {
 		return nil, err
 	}

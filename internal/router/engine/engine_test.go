@@ -67,7 +67,7 @@ func TestAStarvedRouterHoldsConnectionsBack(t *testing.T) {
 	reader.With(func(time.Duration, *node.Node) {
 		reader.admission.starvedUntil = time.Now().Add(time.Hour)
 		for range firstOpenings {
-			taken = append(taken, reader.admission.ask(time.Now()))
+			taken = append(taken, reader.admission.ask(claim.Link{}, time.Now()))
 		}
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
@@ -79,6 +79,27 @@ func TestAStarvedRouterHoldsConnectionsBack(t *testing.T) {
 	stream, err := reader.Prepare(t.Context(), link, web)
 	check(t, err)
 	stream.Abort()
+}
+
+func TestAnAnswerEndsALinksSilence(t *testing.T) {
+	reader, link, _ := pair(t)
+	reader.With(func(time.Duration, *node.Node) {
+		now := time.Now()
+		reader.admission.starvedUntil = now.Add(time.Hour)
+		reader.admission.expire(reader.admission.ask(link, now), now)
+	})
+	isSilent := func() (silent bool) {
+		reader.With(func(time.Duration, *node.Node) { silent = reader.admission.isSilent(&place{link: link}, time.Now()) })
+		return silent
+	}
+	before := isSilent()
+	c, err := reader.Prepare(t.Context(), link, web)
+	check(t, err)
+	defer c.Abort()
+	c.Start()
+	if check(t, c.AwaitHandshake(t.Context())); !before || isSilent() {
+		t.Errorf("silent before the answer: %v, and after it: %v", before, isSilent())
+	}
 }
 
 func TestAPageKeepsItsPlaceUntilItHasCome(t *testing.T) {

@@ -170,7 +170,7 @@ func (c *sharedCore) offer(perSecond, seconds int) int {
 		virtual.Pass(&c.loop, time.Second/time.Duration(perSecond))
 		r, now := c.tenants[random.IntN(len(c.tenants))], c.loop.Now()
 		r.fetches = append(r.fetches, &pageFetch{
-			place: r.admission.ask(clockAt(now)), block: c.tenants[random.IntN(len(c.tenants))].block, deadline: now + pageDeadline, finished: &finished,
+			place: r.admission.ask(claim.Link{}, clockAt(now)), block: c.tenants[random.IntN(len(c.tenants))].block, deadline: now + pageDeadline, finished: &finished,
 		})
 		r.wake()
 	}
