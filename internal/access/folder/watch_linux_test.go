@@ -52,7 +52,7 @@ func isAsOnDisk(h *Handler) bool {
 }
 
 func TestHintsAloneKeepTheEditionAsAWholeScanWould(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(8) {
 		random, story := rand.New(rand.NewPCG(seed, 0)), ""
 		h, scanHinted := notified(t)
 		for range 40 {

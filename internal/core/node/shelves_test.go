@@ -94,7 +94,7 @@ func TestShelvesServeACrowdThatOneLegCannot(t *testing.T) {
 	if len(c.keepers()) > 0 {
 		t.Error("a calm site uses shelves")
 	}
-	cold, warm := c.crowd(50, 15, 8), c.crowd(50, 15, 6)
+	cold, warm := c.crowd(50, 25, 8), c.crowd(50, 25, 6)
 	c.allCome(cold, 15*time.Second)
 	c.allCome(warm, 3*time.Second)
 	if c.requests != 10+len(cold)+len(warm) {
@@ -114,11 +114,11 @@ func TestShelvesThatFailAtThePeakCostOnlyTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowdedSite(t, 1)
-			all := c.crowd(50, 15, 8)
+			all := c.crowd(50, 25, 8)
 			for _, r := range c.keepers() {
 				fail(r)
 			}
-			c.allCome(append(all, c.crowd(50, 15, 5)...), 30*time.Second)
+			c.allCome(append(all, c.crowd(50, 25, 5)...), 30*time.Second)
 		})
 	}
 }
@@ -140,9 +140,9 @@ func TestHeraldsThatDieAtThePeakCostOnlyTime(t *testing.T) {
 
 func TestOneOfTwoHoldersServesTheCrowdWhenTheOtherDiesAtItsPeak(t *testing.T) {
 	c := newCrowdedSite(t, 2)
-	before := c.crowd(50, 15, 10)
+	before := c.crowd(50, 25, 10)
 	c.Routers[1].Kill()
-	c.allCome(c.crowd(50, 15, 5), 30*time.Second)
+	c.allCome(c.crowd(50, 25, 5), 30*time.Second)
 	for _, f := range before {
 		if !bytes.HasPrefix(nodemesh.Document(0, 50), f.Body.Bytes()) || errors.Is(f.Err, io.EOF) && f.Body.Len() < 50<<10 {
 			t.Fatal("a page has a wrong byte, or a wrong end")
@@ -172,7 +172,7 @@ func TestAnswersOfOneNameShareAPieceOnlyIfTheyAreEqual(t *testing.T) {
 
 func TestARevokedLinkGetsNothingFromWarmShelves(t *testing.T) {
 	c := newCrowdedSite(t, 1)
-	c.allCome(c.crowd(50, 15, 4), 30*time.Second)
+	c.allCome(c.crowd(50, 25, 4), 30*time.Second)
 	c.holding.Admits = func(claim.Link) bool { return false }
 	c.Routers[0].Hold(c.holding)
 	if slices.ContainsFunc(c.crowd(50, 2, 5), func(f *nodemesh.Fetch) bool { return f.Body.Len() > 0 }) || len(c.keepers()) == 0 {
@@ -183,7 +183,7 @@ func TestARevokedLinkGetsNothingFromWarmShelves(t *testing.T) {
 func TestASiteThatOptsOutUsesNoShelf(t *testing.T) {
 	c := newCrowdedSite(t, 1)
 	c.Routers[0].Node.SetShelves(false, true)
-	c.crowd(shelf.MaxPiece>>10, 15, 4)
+	c.crowd(shelf.MaxPiece>>10, 25, 4)
 	if len(c.keepers()) > 0 {
 		t.Error("it uses one")
 	}
