@@ -141,3 +141,19 @@ func TestEveryFirstPickLeadsToTheOneHolderWithThePort(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosedPortIsKnownSoonAfterItsHolderReturns(t *testing.T) {
+	for name, shut := range refusers {
+		r := newRig()
+		shut(r.server)
+		r.blocked = func(p *path) bool { p.stalled = true; return true }
+		s := r.reader.Dial(claim.Link{}, Service{}, nil)
+		r.step(20 * second)
+		for r.blocked = nil; len(s.dialer.refusals) == 0 && s.Err() == nil; {
+			r.step(1)
+		}
+		if r.step(second); !errors.Is(s.Err(), ErrRefused) {
+			t.Errorf("%s: a second after the first refusal, the reader has %v", name, s.Err())
+		}
+	}
+}

@@ -40,6 +40,21 @@ func (s *Stream) wantsOneHolder() bool {
 	return len(s.dialer.refusals) > 0
 }
 
+// hearPick notes a reply. Before any refusal it also ends the wait for earlier picks, which may have met
+// an outage that is now over. The picks that follow a refusal lead to their holders again.
+func (s *Stream) hearPick(a *attachment) {
+	d := s.dialer
+	d.unheard = slices.DeleteFunc(d.unheard, func(pick byte) bool {
+		return pick == a.pick || len(d.refusals) == 0 &&
+			!slices.ContainsFunc(s.attachments, func(other *attachment) bool { return other.pick == pick && other.began >= a.began })
+	})
+}
+
+// awaitsPick reports whether a hello is on its way whose reply is needed.
+func (s *Stream) awaitsPick() bool {
+	return slices.ContainsFunc(s.attachments, func(a *attachment) bool { return slices.Contains(s.dialer.unheard, a.pick) })
+}
+
 // mayFindTaker reports whether some pick could lead to a holder that has not refused. No number of refusals speaks for a silent one.
 func (d *dialer) mayFindTaker() bool { return d.hasFurtherPicks() || len(d.unheard) > 0 }
 
@@ -60,7 +75,7 @@ func (s *Stream) foundNoTaker(a *attachment) {
 	switch {
 	case !d.mayFindTaker():
 		s.finish(ErrRefused)
-	case !d.hasFurtherPicks(), len(s.attachments) > 0 && len(d.refusals) > 0:
+	case !d.hasFurtherPicks(), s.awaitsPick() && len(d.refusals) > 0:
 	case d.sentOn-len(d.refusals) >= sentOnTwice && !d.askedWide && d.window.streams*widePicks <= d.window.size:
 		d.hurried, d.scouts, d.askedWide = true, widePicks-1, true
 	case len(d.refusals) > 0:
