@@ -20,6 +20,17 @@ Servers that look names up and grant localhost nothing (IRC, FTP, rsync and a fe
 127.77.x.y, because the opposite mistake is worse: databases and web applications give exactly 127.0.0.1 their administration.
 Mail servers do both, and are refused. The miss that remains is a server that looks names up on an unusual port, which needs `--from`.
 
+## A route from root
+
+Later, the Debian package was given a service with which visitors come from outside loopback.
+
+| Option | Verdict |
+| --- | --- |
+| An address on `lo` | Tried. A UDP program that listens on all addresses then answers from the visitor's own address, and the answer is dropped (3 of 3). Programs that trust their machine's interfaces would also trust it |
+| **A local route that answers from 127.0.0.1 or ::1** | Chosen. TCP and UDP work in both families, no interface lists it, and the router can tell it from a real address |
+| A private range, or 100.64.0.0/10 | Programs trust those as the home network or a VPN. The ranges for documentation are left, though Python's `is_private` counts them in |
+| A namespace for the program | Not built. wick does not start the program |
+
 ## Private pages
 
 | Option | Verdict |

@@ -194,8 +194,8 @@ func (a *app) examine(ctx context.Context, block string, service home.Service, w
 	if program.NeedsMarkedEnds(service) {
 		a.sayf("Only HTTP, TLS and ssh are passed to a Unix socket, since it cannot show that an upload was cut off.")
 	}
-	if found.AsLocalhost {
-		a.sayf("Visitors come from localhost, so the program must grant localhost nothing special.")
+	if found.From.IsLoopback() {
+		a.sayf("Visitors come from %s, so they get whatever the program grants to this machine.", found.From)
 	}
 	return nil
 }

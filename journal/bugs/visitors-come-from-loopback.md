@@ -1,17 +1,19 @@
 # visitors-come-from-loopback
 
-State: open. Rank 2. Harm: exposure.
+State: open. Rank 1. Harm: exposure.
 
-A published program sees its visitors come from this machine, so it may show them a page that is meant for you, unless wick knows that page. A server on an unusual port that looks up its visitors' names tells your provider of each visit.
+Without the Debian package's routes, a published program may trust visitors as users of its own machine. With them, that still holds on the usual ports of IRC, FTP, rsync, gopher, finger and telnet.
 
-**Found by.** The project's own notes on an earlier release.
+**Found by.** The project's own notes on an earlier release. Apache's `Require local` admits all of 127.0.0.0/8.
 
-**How it showed.** Apache's `Require local` admits all of 127.0.0.0/8, and ngIRCd made three look-ups for three visits.
+**Cause.** No address that a router can use without root is safe for all programs. The ports above get 127.0.0.1 because their programs [look any other address up](programs-look-visitors-up.md).
 
-**Cause.** No address that a router can use without root is safe for all programs.
+**Fix.** It is fixed where root has helped. The Debian package enables `wick-visitors.service`, which gives two ranges that are kept for documentation a local route. The router asks the kernel for that route at each visit, and comes from the range if it is there. [The options](../visitors-address.md#a-route-from-root) are weighed apart. Wherever visitors still come from loopback, `serve` and `publish` name the address, even if the program has not started yet.
 
-**Tried and failed.** [Four source addresses](../visitors-address.md) were weighed. An ordinary user then tried to reach a program on 127.0.0.1 from an address that the machine does not have. A plain socket cannot be bound to it, one with `IP_FREEBIND` cannot connect, and `IP_TRANSPARENT` is not permitted. So a router without root has only loopback and the machine's real addresses to choose from.
+**Cost.** The package needs `iproute2`, and adds two routes when it is installed. A program that admits only loopback now refuses visitors, until it admits the new address or is published with `--from`. If only one of two holders has the routes, a visitor's address changes with the holder. If root removes the routes, visitors come from loopback again, and nobody is told.
 
-**What to try.** Run the program in a network namespace with no name server, and reach it from an address that is not loopback.
+**Tried and failed.** An ordinary user tried to reach a program on 127.0.0.1 from an address that the machine does not have. A plain socket cannot be bound to it, one with `IP_FREEBIND` cannot connect, and `IP_TRANSPARENT` is not permitted. So a router without root has only loopback and the machine's real addresses to choose from.
 
-**Test.** `program.TestAVisitorGetsNoPageThatAProgramKeepsForLoopback`, which is expected to fail. The look-ups have no such test.
+**What to try.** Without the routes, refuse every program that is not on a Unix socket until the member consents. That breaks each script that calls `serve`. On macOS, root could give `lo0` an alias, which nobody has tried.
+
+**Test.** `program.TestWithThePackagesRoutesAVisitorGetsNoPageThatAProgramKeepsForLoopback` and `TestVisitorsComeFromOutsideJustWhileTheRoutesAreThere` run the service's own commands. The service has not been run under systemd. `TestWithoutTheRoutesAVisitorGetsNoPageThatAProgramKeepsForLoopback` is expected to fail.

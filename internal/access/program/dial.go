@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -83,7 +82,7 @@ func (p *Program) dialTarget(ctx context.Context) (conn net.Conn, err error) {
 	if addresses == nil {
 		return p.Network.Dial(ctx, dialer, p.kind(), p.service.Target)
 	}
-	dialer.Control, err = keepBuffersSmall, ErrAbsent
+	dialer.Control, err = prepareSocket, ErrAbsent
 	for _, to := range addresses {
 		if p.service.UDP {
 			if _, listens := p.Network.Listener("udp", to); listens == network.Absent { // dialling would succeed all the same
@@ -99,37 +98,21 @@ func (p *Program) dialTarget(ctx context.Context) (conn net.Conn, err error) {
 
 // dialLoopback takes a further address only while the usual one has no port left, since programs tie logins and locks to a visitor's.
 func (p *Program) dialLoopback(ctx context.Context, dialer net.Dialer, to netip.AddrPort) (net.Conn, error) {
-	usual := p.source(to)
-	for from := usual; ; from = from.Next() {
+	sources, err := p.sources(to.Addr())
+	if err != nil {
+		return nil, err
+	}
+	for from := sources.Addr(); ; from = from.Next() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
 		if p.service.UDP {
 			dialer.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
 		}
 		conn, err := p.Network.Dial(ctx, dialer, p.kind(), to.String())
 		noPort := errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL)
-		if !noPort || usual != stranger || p.service.From.IsValid() || !strangers.Contains(from.Next()) {
+		if !noPort || !sources.Contains(from.Next()) {
 			return conn, err
 		}
 	}
-}
-
-// lookUpPorts are those of programs that, as installed, ask the machine's resolver for each visitor's name and
-// grant localhost nothing: FTP, telnet, gopher, finger, IRC and rsync.
-var lookUpPorts = []uint16{21, 23, 70, 79, 194, 873, 990, 994, 6660, 6661, 6662, 6663, 6664, 6665, 6666, 6667, 6668, 6669, 6697}
-
-// source returns the address that a visitor seems to come from, or the zero address for localhost itself.
-//
-// Many programs trust 127.0.0.1 with their administration, so most get another address. But only 127.0.0.1 has a name
-// on every machine: a look-up of any other goes to the provider's resolver, at a moment that the visitor chooses.
-// The machine's real address would be worst, since a program may repeat it. See journal/visitors-address.md.
-func (p *Program) source(to netip.AddrPort) netip.Addr {
-	switch {
-	case p.service.From.IsValid() && p.service.From.Is4() == to.Addr().Is4():
-		return p.service.From
-	case !to.Addr().Is4(), p.onPort(lookUpPorts), !anyLoopback():
-		return netip.Addr{}
-	}
-	return stranger
 }
 
 // onPort reports whether the service's port in the mesh, or its target's, is one of these.
@@ -137,18 +120,6 @@ func (p *Program) onPort(ports []uint16) bool {
 	_, own, _ := net.SplitHostPort(p.service.Target)
 	return slices.ContainsFunc(ports, func(port uint16) bool { return port == p.service.Port || strconv.Itoa(int(port)) == own })
 }
-
-// anyLoopback reports whether the system lets us send from all of 127/8.
-var anyLoopback = sync.OnceValue(func() bool {
-	probe, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(stranger, 0)))
-	return err == nil && probe.Close() == nil
-})
-
-// stranger is the same for all services and routers, so it outlasts a restart or a change of holder, and tells nothing of either.
-var (
-	stranger  = netip.MustParseAddr("127.77.0.1")
-	strangers = netip.PrefixFrom(stranger, 24)
-)
 
 // CheckNotRouters fails if a service leads to the router's own proxy, forwards or metrics, by which visitors would
 // read the mesh as its member, or learn who its friends are.

@@ -2,6 +2,7 @@ package program
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -37,13 +38,16 @@ var (
 
 // Findings are what a member should know of a program that may be published all the same.
 type Findings struct {
-	Absent      bool // nothing listens there now
-	AsLocalhost bool // visitors come from 127.0.0.1 or ::1
+	Absent bool       // nothing listens there now
+	From   netip.Addr // where visitors seem to come from
 }
 
 // Examine looks at a program as a visitor would, and fails if visits would give the machine away.
 // With web, the program is known to be a web server, whatever its ports.
 func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error) {
+	if f.From, err = p.usualSource(); err != nil {
+		return f, err
+	}
 	f.Absent = p.checkThere(ctx) != nil
 	if f.Absent {
 		return f, nil
@@ -51,13 +55,6 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	listeners := p.listeners()
 	if len(listeners) == len(localhost) && (listeners[0].User != listeners[1].User || holderOf(listeners[0]) != holderOf(listeners[1])) {
 		return f, ErrTwoPrograms
-	}
-	for _, to := range loopbacks(p.service.Target) {
-		if _, listens := p.Network.Listener(p.kind(), to); listens == network.Present || listeners == nil {
-			from := p.source(to)
-			f.AsLocalhost = from == netip.Addr{} || from == localhost[0]
-			break
-		}
 	}
 	switch err = p.checkTLS(ctx); {
 	case p.service.UDP || err != nil:
@@ -72,6 +69,23 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 		err = ErrEverywhere
 	}
 	return f, err
+}
+
+// usualSource returns where visitors come from, or will once the program listens. It is zero unless the target is on loopback.
+func (p *Program) usualSource() (netip.Addr, error) {
+	targets := loopbacks(p.service.Target)
+	if targets == nil {
+		return netip.Addr{}, nil
+	}
+	to := targets[max(0, slices.IndexFunc(targets, func(to netip.AddrPort) bool {
+		_, listens := p.Network.Listener(p.kind(), to)
+		return listens == network.Present
+	}))].Addr()
+	sources, err := p.sources(to)
+	if to.Is4() {
+		to = localhost[0]
+	}
+	return cmp.Or(sources.Addr(), to), err
 }
 
 // judgeGreeting returns the error for a program whose first words show that it gives the machine away.

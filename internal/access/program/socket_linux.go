@@ -20,9 +20,12 @@ const (
 	programBuffer  = 64 << 10 // the usual size, but it no longer grows
 )
 
-// keepBuffersSmall prepares a socket to a published program on this machine.
-func keepBuffersSmall(network, _ string, raw syscall.RawConn) error {
+// prepareSocket prepares a socket to a published program on this machine.
+func prepareSocket(network, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
+		if strings.HasSuffix(network, "6") { // IPv6 binds to an address that has only a route no other way, and then says so
+			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, unix.IP_FREEBIND, 1)
+		}
 		if strings.HasPrefix(network, "tcp") { // it works without these too
 			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, programSegment)
 			_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, programBuffer)
