@@ -114,7 +114,7 @@ func (v *view) held(e filelist.Entry) (*content, error) {
 		return nil, lackBy(err)
 	}
 	stamp, err := disk.StampOf(file)
-	own := &version{host: v.Handler, source: &item{file, stamp, e.Name, v.errand}, stamp: stamp, at: -1}
+	own := &version{host: v.Handler, source: &item{File: file, stamp: stamp, place: e.Name, errand: v.errand}, stamp: stamp, at: -1}
 	own.size, own.sum = stamp.Size, e.Sum
 	if err == nil && own.size <= large { // a larger one's stamp is as the copy has recorded it
 		err = own.read(stamp.Size)

@@ -78,9 +78,9 @@ type Handler struct {
 	bodies    turns[string, madeBody]
 	tooCostly sync.Map // by a text's sum, when it could not be made a page
 
-	came        func(*item) bool // for Strangers
-	hashWait    time.Duration    // for tests
-	restPerFile time.Duration    // likewise
+	came      func(*item) bool // for Strangers
+	hashWait  time.Duration    // for tests
+	sweepRest time.Duration    // likewise
 }
 
 func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait) }

@@ -89,7 +89,7 @@ func (h *Handler) Scan(ctx context.Context) error {
 	return o.err
 }
 
-// Glance is Scan for a status, which starts no hashing that it can do without.
+// Glance is Scan, but starts no hashing that it can do without.
 func (h *Handler) Glance(ctx context.Context) error { return h.awaitScan(ctx, func(*scan) {}).err }
 
 // Confirm takes the folder as it is now for what its member wants. It reports whether that has settled anything.

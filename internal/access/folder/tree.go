@@ -27,6 +27,7 @@ const (
 	ErrHidden      LeftOutError = "hidden"
 	ErrLeftover    LeftOutError = "left by an editor or the system"
 	ErrBadLink     LeftOutError = "a symbolic link to something that is not published"
+	ErrEndlessLink LeftOutError = "a symbolic link to a folder above it, which would make the site endless"
 	ErrSpecial     LeftOutError = "neither a file nor a folder"
 	ErrUnreadable  LeftOutError = "cannot be read"
 	ErrRoutersOwn  LeftOutError = "a router's directory, or a copy of one"
@@ -60,6 +61,7 @@ type item struct {
 	*os.File
 	stamp  disk.Stamp // of the open file, whatever has its name by now
 	place  string     // its path from the top, without links
+	links  int        // how many links to directories its name has led through
 	errand *errand
 }
 
@@ -124,15 +126,39 @@ func (t *tree) find(name string) (_ *item, listed string, err error) {
 		file, err := t.open(t.start)
 		return file, listed, err
 	}
-	place, step := t.start, ""
-	for step = range strings.FieldsFuncSeq(name, func(r rune) bool { return r == '/' }) {
-		if place, step, err = t.step(place, step); err != nil {
+	place, links, mayEnter := t.start, 0, true
+	for step := range strings.FieldsFuncSeq(name, func(r rune) bool { return r == '/' }) {
+		if !mayEnter {
+			return nil, "", ErrEndlessLink
+		}
+		directory := place
+		if place, step, err = t.step(directory, step); err != nil {
 			return nil, "", err
 		}
+		links, mayEnter = linksAfter(links, directory, step, place)
 		listed = path.Join(listed, step)
 	}
 	file, err := t.open(place)
-	return file, listed, err
+	if err != nil {
+		return nil, "", err
+	} else if file.isDir() && !mayEnter {
+		file.Close()
+		return nil, "", ErrEndlessLink
+	}
+	file.links = links
+	return file, listed, nil
+}
+
+// mostFolderLinks is how many links to directories a published path may lead through. Each multiplies the names that copies must keep.
+const mostFolderLinks = 2
+
+// linksAfter counts those links after one more step, by a name in a directory to a place. It reports whether a directory there is published
+// under that path. Requests and walks both go by this, so that a list has every path that is served.
+func linksAfter(links int, directory, name, place string) (_ int, published bool) {
+	if place == filepath.Join(directory, name) {
+		return links, true
+	}
+	return links + 1, links < mostFolderLinks && (!inside(directory, place) || links == 0 && place == directory)
 }
 
 // mostLinks is how many symbolic links Linux follows in one path.
@@ -307,7 +333,7 @@ func (t *tree) openIn(root *os.Root, name, place string) (*item, error) {
 	if err != nil || !t.serves(stamp.Type) {
 		return nil, errors.Join(cmp.Or[error](err, ErrSpecial), file.Close())
 	}
-	return &item{file, stamp, place, t.errand}, nil
+	return &item{File: file, stamp: stamp, place: place, errand: t.errand}, nil
 }
 
 // outsideRouters returns ErrRoutersOwn for a place in a router's directory. It also knows a copy, as a member makes

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/disk"
 )
 
 // A report is what a scan tells the edition of one place.
@@ -124,25 +125,30 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 		}
 		return r
 	}
-	moving := map[uint64]bool{} // the inodes of the files that followers cannot know by their hashes yet
+	moving := map[disk.Stamp]bool{} // the files that followers cannot know by their hashes yet
 	for _, name := range sortedKeys(s.found) {
 		f := s.found[name]
 		r := add(name, f.content())
 		if f.content().Kind == edition.Unhashed && r.trust != away {
-			o.pending[name], moving[f.Stamp.File] = f.Stamp.Size, true
+			o.pending[name], moving[keptByRename(f.Stamp)] = f.Stamp.Size, true
 		}
 		if f.Stamp.Type != fs.ModeDir && f.Stamp.Changed != 0 && r.now.Born == 0 && !h.OneFile {
 			r.now.Newest, r.oldest = max(r.now.Newest, f.Stamp.Changed), min(cmp.Or(r.oldest, f.Stamp.Changed), f.Stamp.Changed)
 		}
 	}
 	for _, name := range s.missing {
-		if was := h.memory.get(filepath.FromSlash(name)); !s.heldBack[name] && was.hashed() && moving[was.Stamp.File] && s.trustAt(name) == watched {
+		if was := h.memory.get(filepath.FromSlash(name)); !s.heldBack[name] && was.hashed() && moving[keptByRename(was.Stamp)] && s.trustAt(name) == watched {
 			o.lagging = true // it keeps its old name until it can be had under the new one
 		} else {
 			add(name, edition.Content{})
 		}
 	}
 	return reports
+}
+
+// keptByRename returns that part of a stamp. The inode's number is not enough, since a new file may get that of a deleted one.
+func keptByRename(s disk.Stamp) disk.Stamp {
+	return disk.Stamp{File: s.File, Size: s.Size, Modified: s.Modified}
 }
 
 // mayBe reports whether nothing shows two contents to differ.

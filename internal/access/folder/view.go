@@ -128,13 +128,17 @@ func (v *view) note(sightings ...sighting) {
 			found = append(found, s.Found)
 		}
 	}
-	if slices.ContainsFunc(found, func(f edition.Found) bool {
-		return f.Content.Kind == edition.Absent && v.holder.Matched(v.pathOf(f.Name))
-	}) {
+	if slices.ContainsFunc(found, v.mayBeDoubted) {
 		v.hint()
 	}
 	v.noted = append(v.noted, found...)
 	v.apply(found)
+}
+
+// mayBeDoubted reports whether a change could pass for an accident after a restart. A new name may be all that a request sees of a move.
+func (v *view) mayBeDoubted(f edition.Found) bool {
+	entries := v.holder.Edition().At(v.pathOf(f.Name))
+	return v.holder.Matched(v.pathOf(f.Name)) && (entries.LeftBehind(f.Content) || entries.Is(edition.Content{}) && len(v.records.places) > 0)
 }
 
 func (v *view) apply(found []edition.Found) {

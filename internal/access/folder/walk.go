@@ -16,6 +16,7 @@ type entry struct {
 	name, place string
 	facts             // of a directory, only the stamp
 	linked      bool  // the name is a symbolic link
+	links       int   // as in item
 	err         error // why it is not published
 }
 
@@ -57,6 +58,12 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 				h.examine(&e, func() (*item, error) { return t.open(e.place) })
 			}
 		}
+		if e.err == nil && e.isDir() {
+			var published bool
+			if e.links, published = linksAfter(directory.links, directory.place, name, e.place); !published {
+				e.err = ErrEndlessLink
+			}
+		}
 		yield(e)
 	}
 	return nil
@@ -86,7 +93,7 @@ type walk struct {
 	visit func(entry)
 	// unchanged, if it is set, keeps some files from both.
 	unchanged *unchanged
-	// throughLinks also goes into a directory that a link leads to, but not into further ones from there.
+	// throughLinks also goes into the directories that links lead to.
 	throughLinks bool
 	// only picks the names that it goes to.
 	only func(directory, name string) bool
@@ -137,14 +144,15 @@ func (w walk) run() error {
 		w.visit(e)
 		return nil
 	}
-	return w.into("", w.tree.start, w.throughLinks)
+	return w.into("", w.tree.start, 0)
 }
 
-func (w walk) into(path, place string, throughLinks bool) error {
+func (w walk) into(path, place string, links int) error {
 	directory, err := w.tree.open(place)
 	if err != nil {
 		return err
 	}
+	directory.links = links
 	if w.opened != nil {
 		w.opened(directory)
 	}
@@ -166,7 +174,7 @@ func (w walk) into(path, place string, throughLinks bool) error {
 			}
 			if !e.isDir() || e.err != nil {
 				w.visit(e)
-			} else if !e.linked || throughLinks && !inside(place, e.place) {
+			} else if !e.linked || w.throughLinks {
 				inner = append(inner, e)
 			}
 		})
@@ -176,7 +184,7 @@ func (w walk) into(path, place string, throughLinks bool) error {
 		if err == nil {
 			w.visit(e)
 			// It may have gone since it was found, or its disk may have failed.
-			e.err = w.into(e.name, e.place, throughLinks && !e.linked)
+			e.err = w.into(e.name, e.place, e.links)
 			if errors.Is(e.err, errStopped) {
 				err = e.err
 			} else if e.err != nil && !disk.Absent(e.err) {

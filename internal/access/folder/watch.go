@@ -26,9 +26,9 @@ const (
 	leastScanRest = time.Second
 	mostScanRest  = 5 * time.Second
 
-	// A folder of manyFiles is worth notifications. With them it is scanned whole once in restPerFile for each.
+	// A folder of manyFiles is worth notifications. With them it is scanned whole just often enough to stamp any edit within sweptWithin.
 	manyFiles   = 1000
-	restPerFile = 3 * time.Millisecond
+	sweptWithin = 12 * time.Second
 	// A hint is taken up once no other has come for hintCalm, so that a file is seldom seen half written.
 	hintCalm = 200 * time.Millisecond
 	// mostHints is where a whole scan is about as cheap.
@@ -238,24 +238,26 @@ func (h *Handler) Watch(ctx context.Context) {
 	defer h.watchers.Add(-1)
 	defer h.hints.want(false, nil)
 	came := make(chan struct{}, 1)
-	for swept, checked := (time.Time{}), time.Now(); ; {
-		began, files := time.Now(), h.memory.count()
+	for sweepAt, checked := (time.Time{}), time.Now(); ; {
+		began := time.Now()
 		if began.Sub(checked) >= untoldEvery {
 			h.hints.addUntold()
 			checked = began
 		}
 		// Virtual time stands still meanwhile, and would never go on while anything waits for the system.
 		notified := h.hints.want(h.isLarge() && time.Since(began) > 0, came)
-		whole := !notified || began.Sub(swept) >= time.Duration(files)*cmp.Or(h.restPerFile, restPerFile)
+		whole := !notified || !began.Before(sweepAt)
 		next := h.joinScan(func(s *scan) { s.hashes, s.whole = true, s.whole || whole })
 		if !next.await(ctx) { // Away tells of all else that is wrong
 			return
 		} else if next.value.whole {
-			swept = time.Now()
+			sweepAt = time.Now().Add(cmp.Or(h.sweepRest, sweepRest(next.value.took)))
 		}
 		rest := min(scanRest*next.value.took, mostScanRest)
 		if next.value.whole && notified {
 			rest = 0
+		} else if notified {
+			rest = max(0, min(rest, time.Until(sweepAt)))
 		}
 		if !pause(ctx.Done(), rest) || !awaitHint(ctx, came, leastScanRest-rest) {
 			return
@@ -263,7 +265,11 @@ func (h *Handler) Watch(ctx context.Context) {
 	}
 }
 
-func (h *Handler) isLarge() bool { return h.memory.count() >= manyFiles || h.restPerFile > 0 }
+// sweepRest is the time between two whole scans. An edit that one has just missed is stamped at the end of the next.
+// Hints get at least half of the time, since they bring nearly all edits sooner.
+func sweepRest(took time.Duration) time.Duration { return max(sweptWithin-2*took, took) }
+
+func (h *Handler) isLarge() bool { return h.memory.count() >= manyFiles || h.sweepRest > 0 }
 
 // awaitHint waits until hints have come and ceased, or else for about a time. It reports false if ctx has ended.
 func awaitHint(ctx context.Context, came <-chan struct{}, wait time.Duration) bool {

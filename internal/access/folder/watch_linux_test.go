@@ -1,7 +1,7 @@
 package folder
 
 import (
-	"errors"
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -98,16 +98,11 @@ func TestAChangeArrivesWithoutItsHint(t *testing.T) {
 
 func TestWatchSweepsForWhatNoHintTells(t *testing.T) {
 	h, outside := published(t, t.TempDir()), filepath.Join(t.TempDir(), "link")
-	h.restPerFile = time.Millisecond
+	h.sweepRest = time.Millisecond
 	must(t, os.Link(filepath.Join(h.Path, "a.txt"), outside))
 	h.memory = memory{}
 	time.Sleep(2 * disk.FineTick)
-	ended := make(chan struct{})
-	t.Cleanup(func() { <-ended })
-	go func() {
-		defer close(ended)
-		h.Watch(t.Context())
-	}()
+	keepWatching(t, h)
 	for h.memory.count() < len(archived) {
 		time.Sleep(time.Millisecond)
 	}
@@ -253,25 +248,48 @@ func TestFilesThatWereOnlyReadAreNotSuspected(t *testing.T) {
 }
 
 func TestAnEditThatLinuxCannotReportArrivesInTime(t *testing.T) {
-	byEarlierMapping := untoldArrives(t, func(t *testing.T, h *Handler, path string, rest func()) {
-		came := h.hints.came
-		h.hints.want(false, nil)
-		first, _ := mapped(t, path)
-		h.hints.want(true, came)
-		scanned(t, h)
-		rest()
-		*first = '!'
-	})
 	withNoSpareWatch(t)
-	byNewLink := untoldArrives(t, func(t *testing.T, _ *Handler, path string, rest func()) {
-		rest()
-		editByLink(t, path)
-	})
-	var breach error
-	if !byEarlierMapping && !byNewLink {
-		breach = errors.New("it waits for the next whole scan")
+	h := published(t, t.TempDir())
+	for i := range 100_000 { // by which it takes the folder for a large one
+		h.memory.put(fmt.Sprint("more/", i), facts{Stamp: disk.Stamp{File: 1}})
 	}
-	knownbug.Expect(t, "untold-edit-waits-for-whole-scan", breach)
+	h.memory.pruned = h.memory.count()
+	time.Sleep(2 * disk.FineTick)
+	h.memory.known.Delete("scans/c.txt") // so that it does not count as lately edited
+	keepWatching(t, h)
+	time.Sleep(2 * leastScanRest)
+	editByLink(t, filepath.Join(h.Path, "scans/c.txt"))
+	expectArrival(t, h, "scans/c.txt", "unseen")
+}
+
+// promisedLag is how soon a second router is to have an edit.
+const promisedLag = 15 * time.Second
+
+func expectArrival(t *testing.T, h *Handler, name, text string) {
+	t.Helper()
+	for began := time.Now(); h.Site.Holder().Edition().At(h.pathOf(name)).Kept().Sum != sha256.Sum256([]byte(text)); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > promisedLag {
+			t.Fatal("the edit has not arrived")
+		}
+	}
+}
+
+func keepWatching(t *testing.T, h *Handler) {
+	ended := make(chan struct{})
+	t.Cleanup(func() { <-ended })
+	go func() {
+		defer close(ended)
+		h.Watch(t.Context())
+	}()
+}
+
+func TestAnUnreportedEditArrivesInTimeHoweverLongAWalkTakes(t *testing.T) {
+	const walk = 10 * time.Second
+	var breach error
+	if lag := walk + sweepRest(walk) + walk; lag > promisedLag {
+		breach = fmt.Errorf("it can take %v", lag)
+	}
+	knownbug.Expect(t, "slow-walk-delays-untold-edit", breach)
 }
 
 func TestAnAgreementThatIsTakenBackNeedsNoHint(t *testing.T) {
@@ -297,7 +315,7 @@ func TestAFollowerTakesAsLongForAListAsTheFirstHolder(t *testing.T) {
 		const walk = 3 * time.Second
 		first := published(t, t.TempDir())
 		follower := followerOf(t, first)
-		first.restPerFile = time.Second
+		first.sweepRest = time.Second
 		first.notePace(walk)
 		siteOf(follower).holder.SetMemo(PacesMemo, first.Site.Holder().Memo(PacesMemo))
 		began := time.Now()

@@ -180,7 +180,7 @@ var rules = []struct{ name, file, with, without, story string }{
 	},
 	{
 		"a first holder that is behind posts for its new files",
-		"signpost.go", "h.Behind() && !h.AnswersSome() || ", "h.Behind() || ",
+		"signpost.go", "h.SurelyBehind() && !h.AnswersSome() || ", "h.Behind() || ",
 		"edit a; prepare signpost; post signpost; meet 0 1; restore both; crash 1; start 1; edit b; start 0",
 	},
 	{
@@ -190,7 +190,7 @@ var rules = []struct{ name, file, with, without, story string }{
 	},
 	{
 		"such a signpost names no list",
-		"signpost.go", "h.putBack) && !h.Behind()", "h.putBack)",
+		"signpost.go", "h.putBack) && !h.SurelyBehind()", "h.putBack)",
 		"edit b; prepare signpost; post signpost; restore both; start 0; edit a; prepare signpost; post signpost",
 	},
 	{

@@ -83,7 +83,27 @@ func (e Edition) hasNewFile(run Run) bool {
 }
 
 // Behind reports whether the mesh's signpost, or one that was posted over, stands for changes that this holder lacks.
-func (h *Holder) Behind() bool { return h.setBack || len(h.lacking()) > 0 }
+// One that is Unconfirmed counts as behind too.
+func (h *Holder) Behind() bool { return h.SurelyBehind() || h.Unconfirmed() }
+
+// SurelyBehind is Behind, but for a holder that only may be.
+func (h *Holder) SurelyBehind() bool { return h.setBack || len(h.lacking()) > 0 }
+
+const unconfirmedMemo = "unconfirmed"
+
+// Unconfirmed reports whether a first holder's directory is a copy, and it has yet to learn what its followers have had since.
+// The signpost cannot tell, since none is posted while they keep up.
+func (h *Holder) Unconfirmed() bool { return h.first && h.Memo(unconfirmedMemo) != "" }
+
+// SetUnconfirmed begins or ends that.
+func (h *Holder) SetUnconfirmed(is bool) {
+	if is {
+		h.SetMemo(unconfirmedMemo, "1")
+		h.keepRuns()
+	} else {
+		h.SetMemo(unconfirmedMemo, "")
+	}
+}
 
 func (h *Holder) lacking() (ids []SignpostID) {
 	if !h.edition.covers(h.mesh.ID) {
@@ -213,14 +233,14 @@ func (h *Holder) Displaced() bool { return h.displaced >= 2 }
 // Prepare puts a new signpost into the edition. sign makes its record and returns the ID. The caller then stores
 // the edition, lets present followers merge it, and posts the record. A named one lets followers with the present list pass.
 //
-// A holder that is Displaced prepares none. Nor does one that is Behind, unless it AnswersSome. Its edition then
+// A holder that is Displaced prepares none. Nor does one that is SurelyBehind, unless it AnswersSome. Its edition then
 // goes on awaiting the signpost that it posts over.
 func (h *Holder) Prepare(named bool, sign func(version uint64, list Sum) SignpostID) (Signpost, bool) {
-	if h.Behind() && !h.AnswersSome() || h.Displaced() {
+	if h.SurelyBehind() && !h.AnswersSome() || h.Displaced() {
 		return Signpost{}, false
 	}
 	s := Signpost{Version: max(h.mesh.Version, h.posted.Version) + 1}
-	if (named || h.putBack) && !h.Behind() {
+	if (named || h.putBack) && !h.SurelyBehind() {
 		s.List, h.putBack = h.edition.ListHash(), false
 	}
 	s.ID = sign(s.Version, s.List)

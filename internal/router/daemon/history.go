@@ -143,7 +143,7 @@ func (d *Daemon) Mending(ctx context.Context, path string) (m control.Mending, _
 		return m, err
 	}
 	h := f.site.Holder()
-	if h.Behind() {
+	if h.SurelyBehind() {
 		return m, errors.New("the site has had later changes than this router knows of: start a second router that has them, and run the same command again")
 	}
 	e, names := h.Edition(), slices.Collect(h.Unsettled(f.files.Folder))

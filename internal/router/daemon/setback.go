@@ -73,6 +73,9 @@ func (f publishedFolder) editionProblems() (problems []string) {
 	h, orConfirm := f.site.Holder(), ", or "+f.confirm()+" to go on with the folder as it is"
 	older := fmt.Sprintf("files of %s on port %d are older than those that it has served before, as on a disk that was put back", f.block, f.Port)
 	switch names, count := f.unsettled(); {
+	case h.Unconfirmed() && !h.SurelyBehind():
+		problems = append(problems, fmt.Sprintf("this router's directory was put back, so the files of %s on port %d may be older than a second router's, and it serves only what has changed since: bring its second routers back%s",
+			f.block, f.Port, orConfirm))
 	case h.Behind():
 		problems = append(problems, "the "+older+", so this router serves only what has changed since: bring back a second router that has the later ones"+orConfirm)
 	case count > 0:

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/member/home"
@@ -18,12 +19,14 @@ import (
 type Files interface {
 	Watch(context.Context)
 	Scan(context.Context) error
+	Glance(context.Context) error
 	Mounts() []string
 	Away() []*folder.LossError
 	ServeHolder(http.ResponseWriter, *http.Request)
 }
 
 // keepFolders runs a follower's copies, and watches a first holder's folders while it has followers, or has yet to find them after a restore.
+// Any other that has an edition is glanced at.
 func (s *Site) keepFolders() {
 	var work sync.WaitGroup
 	defer work.Wait()
@@ -33,11 +36,13 @@ func (s *Site) keepFolders() {
 		for _, c := range *s.copies.Load() {
 			wanted[c] = func(ctx context.Context) { s.keepCopy(ctx, c) }
 		}
-		if v := s.view(); s.first() && (len(s.followers(v)) > 0 || v.Restored || v.Behind()) {
+		if v := s.view(); s.first() && (len(s.followers(v)) > 0 || v.Restored || v.Behind() || len(v.vector()) > 0) {
 			offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
 			for _, f := range offered {
 				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil && (len(s.followers(v)) > 0 || v.awaitsList(f.Files) || v.Behind()) {
 					wanted[w] = func(ctx context.Context) { s.watch(ctx, w) }
+				} else if w.files != nil {
+					wanted[w.files] = func(ctx context.Context) { keepGlancing(ctx, w.files) }
 				}
 			}
 		}
@@ -85,6 +90,21 @@ func (s *Site) watch(ctx context.Context, w watched) {
 	})
 }
 
+// A folder without followers is scanned about this often, but rests for glanceRest times as long as that takes.
+const (
+	glanceEvery = 10 * time.Second
+	glanceRest  = 100
+)
+
+// keepGlancing has edits stamped while the router runs. After a restart it could not tell some from accidents.
+func keepGlancing(ctx context.Context, files Files) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		_ = files.Glance(ctx) // Away tells of what is wrong
+		pause(ctx, max(glanceEvery, glanceRest*time.Since(began)), nil)
+	}
+}
+
 func isAway(files Files) bool {
 	return slices.ContainsFunc(files.Away(), func(loss *folder.LossError) bool { return loss.Place == "." })
 }
@@ -126,9 +146,12 @@ func (s *Site) places() (mounts, away []place) {
 // Confirm records that the member stands by all that a first holder's folder has lost, or has a follower serve what it has.
 // It reports whether a follower or a mirror had been kept from that.
 func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
-	if s.first() {
-		wasHeld = s.MirrorIsAhead() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Lost > 0 })
+	if s.view().Unconfirmed() && s.present() == nil {
+		return false, errors.New("the router has yet to catch up with the mesh, which may tell of later files: try again once a friend is up")
+	} else if s.first() {
+		wasHeld = s.LacksChanges() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Lost > 0 })
 		s.change(func(v *view) {
+			v.SetUnconfirmed(false)
 			v.AcceptLosses(folderAt(port))
 			v.Mirrors.Numbers = upgrade.GiveUp(v.Mirrors.Numbers, port)
 			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil

@@ -24,8 +24,6 @@ const (
 	leastSearch = 5 * time.Second
 	// startWait is how long a first holder waits for its followers after a start.
 	startWait = 2 * lookEvery
-	// restoredWait is how long it waits for any one of them if it knows that its disk is old. Readers wait for longer.
-	restoredWait = 20 * time.Second
 	// calls is how often a first holder calls followers that stay away. That outlasts the time that the mesh takes to mend.
 	calls = 8
 )

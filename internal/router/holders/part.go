@@ -120,8 +120,8 @@ func (s *Site) MirrorIsAhead() bool {
 	return v != nil && !v.Edition().Covers(v.Ahead...)
 }
 
-// LacksChanges reports whether a first holder knows of changes that it lacks. It cannot tell to which folders they were.
+// LacksChanges reports whether a first holder knows of changes that it lacks, or may lack. It cannot tell to which folders they were.
 func (s *Site) LacksChanges() bool {
 	v := s.now.Load()
-	return v != nil && s.first() && (v.Behind() || s.MirrorIsAhead())
+	return v != nil && s.first() && (v.SurelyBehind() || v.Unconfirmed() && s.present() != nil || s.MirrorIsAhead())
 }

@@ -358,25 +358,54 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 	}
 }
 
-func TestADiskThatIsKnownToBeOldWaitsLongerForAFollower(t *testing.T) {
+func TestADiskThatIsKnownToBeOldServesOnlyAfterAFollowerOrItsMemberHasSpoken(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			old := first.onDisk()
+			first.put("two")
+			second.serves("two")
+			first.stop()
+			second.stop()
+			first.put("one")
+			first.putBack(old).start().servesOnly()
+			first.stop()
+			first.start().servesOnly()
+			if !first.isSetBack() {
+				t.Error("it does not tell its member")
+			}
+			want := "one"
+			if confirmed {
+				first.confirm()
+			} else {
+				want = "two"
+				second.start()
+			}
+			time.Sleep(longestLag)
+			if got := first.shows("a.txt"); got != want {
+				t.Errorf("it shows %q, want %q", got, want)
+			}
+		})
+	}
+}
+
+func TestAnOldDiskAndAFollowerThatWasShutOutDoNotVouchForEachOther(t *testing.T) {
 	play(t, func(t *testing.T) {
-		first := newFirst(t)
-		second := first.invite()
-		second.serves("one")
-		old := first.onDisk()
+		first, second, third := threeWithOneAway(t)
 		first.put("two")
-		second.serves("two")
+		time.Sleep(time.Minute)
+		old := first.onDisk()
+		first.put("three")
+		second.serves("three")
 		first.stop()
-		first.stored, first.stored.putBack = old, true
-		second.silent.Store(true)
-		first.start()
-		time.Sleep(restoredWait - time.Second)
-		if first.takesVisitors() {
-			t.Error("it serves before it has met its follower")
-		}
-		time.Sleep(2 * time.Second)
-		if !first.takesVisitors() {
-			t.Error("it goes on waiting")
-		}
+		second.stop()
+		first.put("two")
+		first.putBack(old).start()
+		third.start().servesOnly()
+		first.servesOnly()
+		second.start()
+		third.serves("three")
 	})
 }

@@ -208,7 +208,7 @@ func (s *Site) post(p *period) {
 	v := s.change(func(v *view) {
 		notice := home.Notice(v.SignpostKey)
 		var files edition.Sum
-		if !v.Behind() { // or else having these files would show nothing
+		if !v.SurelyBehind() { // or else having these files would show nothing
 			files = v.Edition().ListHash()
 		}
 		// A follower that lacks only bytes need not stop serving the other files.
@@ -241,7 +241,7 @@ func (s *Site) post(p *period) {
 // as when its directory alone was put back. It follows each whole scan.
 func (s *Site) recogniseSignpost() {
 	v := s.view()
-	if !v.Behind() {
+	if !v.SurelyBehind() {
 		return
 	}
 	if record := v.signpost; listKey(v.SignpostKey, record.Version(), v.Edition().ListHash()).Serves(&record) {

@@ -82,7 +82,6 @@ type Site struct {
 	rescans  atomic.Uint64 // how often a first holder's edition has changed apart from its folders
 	checks   atomic.Uint64 // how often a follower's member has asked whether it is in step
 	waited   atomic.Bool   // a first holder has given its followers time to tell of later files
-	restored atomic.Bool   // since this start, its disk has turned out to be put back
 }
 
 // New returns a site that lasts until ctx ends, and does nothing before Run.
@@ -152,6 +151,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 	defer work.Wait()
 	work.Go(func() { s.watchSignpost(p) })
 	if s.first() {
+		work.Go(func() { s.keepConfirmed(p) })
 		work.Go(func() {
 			s.awaitFolderOrFollowers(p)
 			work.Go(func() { s.keepDated(p) })
@@ -205,11 +205,8 @@ func (s *Site) hasWaited(b *home.Block) bool {
 	if s.waited.Load() {
 		return true
 	}
-	p, wait := s.present(), startWait
-	if p != nil && s.restored.Load() && len(p.met()) == 0 {
-		wait = restoredWait
-	}
-	waited := len(joined(b)) == 0 || p != nil && (time.Since(p.began) > wait || len(p.missing(joined(b))) == 0)
+	p := s.present()
+	waited := len(joined(b)) == 0 || p != nil && (time.Since(p.began) > startWait || len(p.missing(joined(b))) == 0)
 	s.waited.Store(waited)
 	return waited
 }

@@ -99,6 +99,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		ours.Mounts, ours.Away = s.places()
 		ours.Paces = v.Memo(folder.PacesMemo)
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
+		ours.Trust = ours.Trust && !v.Unconfirmed() // or a follower that was shut out would serve the old disk's files
 		if scanned != nil {
 			ours.Check, ours.Whole = scanned.Check, scanned.Whole
 		}

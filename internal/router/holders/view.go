@@ -104,14 +104,38 @@ func PutBack(h *edition.Holder) {
 
 // PutBack records that the router's directory has turned out to be a copy.
 func (s *Site) PutBack() {
-	s.restored.Store(true)
-	s.waited.Store(false)
-	s.change((*view).putBack)
+	knowsAll := s.knowsWhatFollowersHave()
+	s.change(func(v *view) {
+		v.putBack()
+		v.SetUnconfirmed(!knowsAll)
+	})
+}
+
+// knowsWhatFollowersHave reports whether a first holder has merged with all of them since its start, or is meeting one that may serve.
+func (s *Site) knowsWhatFollowersHave() bool {
+	v, p := s.view(), s.present()
+	unmet := func(key home.Key) bool {
+		_, met := v.acks[key]
+		return !met
+	}
+	serves := func(m *meeting) bool { return m.heard().Serving && v.Edition().Covers(m.heard().Seen...) }
+	return !s.first() || !slices.ContainsFunc(s.followers(v), unmet) || p != nil && p.find(serves) != nil
+}
+
+// keepConfirmed lets a first holder whose directory was put back go on once it has that evidence. No wait takes its place.
+func (s *Site) keepConfirmed(p *period) {
+	s.onNews(p, func() {
+		if s.view().Unconfirmed() && s.knowsWhatFollowersHave() {
+			s.change(func(v *view) { v.SetUnconfirmed(false) })
+			s.seeNow(p)
+		}
+	})
 }
 
 func (v *view) putBack() {
 	v.Restored, v.Mirrors.Found, v.Passed = true, nil, home.Key{}
 	v.PutBack()
+	v.SetUnconfirmed(true)
 }
 
 // A FolderID stays the same for as long as a folder is published.
@@ -143,8 +167,8 @@ func (s *Site) load() bool {
 	}
 	v := &view{Holder: stored, Notes: NotesOf(&stored)}
 	s.saved.Store(new(*v))
-	if v.Restored && len(v.Mirrors.Found) == 0 { // so no scan has followed
-		s.restored.Store(true)
+	if !s.first() || len(s.followers(v)) == 0 {
+		v.SetUnconfirmed(false)
 	}
 	if b := s.block(); s.first() && b != nil {
 		v.Begin(newRun())
