@@ -181,3 +181,23 @@ func TestAReaderThatMissesTheResetOfItsRevokedLinkIsToldAgain(t *testing.T) {
 		t.Errorf("%d later hellos reached the guard", passed)
 	}
 }
+
+func TestAReaderThatIsLongOutOfTouchLosesOnlyTheConnectionOfARevokedLink(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 12, 1).Start()
+	owner, reader, holding := m.Routers[0], m.Routers[6], m.Holding(m.Secret(), 1, 2)
+	block := owner.Hold(linked(holding, []byte{1, 2}))
+	kept, revoked := reader.Follow(numberedLink(block, 1), 8<<10), reader.Follow(numberedLink(block, 2), 8<<10)
+	m.Must("they begin", promised, func() bool { return kept.Body.Len() > 0 && revoked.Body.Len() > 0 })
+	reader.Paused = true
+	m.Run(3 * time.Second)
+	owner.Hold(linked(holding, []byte{1}, 2))
+	m.Run(40 * time.Second)
+	reader.Resume()
+	resumed := m.Loop.Now()
+	m.Must("the revoked one ends", promised, revoked.Done)
+	t.Log("it took", m.Loop.Now()-resumed)
+	if m.Must("the other ends", promised, kept.Done); kept.Body.Len() != 8<<20 {
+		t.Errorf("the good link got %d bytes, and %v", kept.Body.Len(), kept.Err)
+	}
+}

@@ -1,6 +1,10 @@
 package session
 
-import "lanternwick.org/wick/internal/core/claim"
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
 
 // expectKeyList lets a herald answer a hello with the key list of an inner gate, which ends that flow.
 func (s *Stream) expectKeyList(a *attachment, current claim.Claim) {
@@ -11,7 +15,9 @@ func (s *Stream) expectKeyList(a *attachment, current claim.Claim) {
 		d := s.dialer
 		isList, listed := s.m.TakeKeyList(s.link, &current, record)
 		if listed {
-			d.keyLists++
+			d.keyLists, d.unlisted = d.keyLists+1, unlisted{}
+		} else if isList {
+			s.noteUnlisted()
 		}
 		if listed && d.keyLists <= mostHolders {
 			// The way is sound, so the next hello is no retry. But a hostile herald could send lists for ever.
@@ -22,6 +28,23 @@ func (s *Stream) expectKeyList(a *attachment, current claim.Claim) {
 			d.pick++
 		}
 	}
+}
+
+// unlisted is when the first and the last of a run of key lists came that lack a stream's link.
+type unlisted struct{ first, last time.Duration }
+
+func (s *Stream) noteUnlisted() {
+	u := &s.dialer.unlisted
+	if u.last = s.m.Loop.Now(); u.first <= s.heard {
+		u.first = u.last
+	}
+}
+
+// shutOut reports whether heralds keep stopping the hellos of a silent stream, so that no holder
+// can repeat a reset that was lost. One list proves nothing, since it may be an old one.
+func (s *Stream) shutOut() bool {
+	d := s.dialer
+	return s.established && d != nil && d.unlisted.first > s.heard && d.unlisted.last >= d.unlisted.first+resumeWait
 }
 
 // GotKey reports whether a herald has answered a hello with a list that has a key for the stream's link.

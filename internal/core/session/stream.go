@@ -283,6 +283,8 @@ func (s *Stream) watch() {
 	giveUp := s.heard + maxSilence
 	if !s.established && (s.waiting() || s.dialer != nil && s.closed) {
 		giveUp = s.heard + confirmWait
+	} else if s.shutOut() {
+		giveUp = s.heard + LongSilence
 	}
 	switch {
 	case s.endAcked && (s.closed || s.inEnded) && !s.staysForReceipt():
