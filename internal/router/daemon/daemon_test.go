@@ -81,8 +81,9 @@ func clientOf(t *testing.T, dir *home.Dir) control.Client {
 // router is a daemon in this process.
 type router struct {
 	*Daemon
-	t    *testing.T
-	stop func()
+	t       *testing.T
+	stop    func()
+	sockets network.Network
 }
 
 func newDir(t *testing.T) *home.Dir {
@@ -99,7 +100,7 @@ func start(t *testing.T, dir *home.Dir, options Options) *router {
 	options.Network = socketsOf(t)
 	options.Ready = func(d *Daemon) { ready <- d }
 	go func() { ended <- Run(ctx, dir.Path(""), options) }()
-	r := &router{t: t, stop: sync.OnceFunc(func() {
+	r := &router{t: t, sockets: options.Network, stop: sync.OnceFunc(func() {
 		cancel()
 		check(t, <-ended)
 	})}

@@ -60,13 +60,14 @@ func (d *Daemon) keepEarlyMark() {
 // awaitEarlyMark returns once a visitor's early data may be acted on: the mark
 // covers it, or the visitor has shown that it is no recording. A slow or full
 // disk thus costs one round trip at most. The router may lose touch with the
-// mesh meanwhile, and the visitor then waits until it has caught up again.
+// mesh meanwhile, and the visitor then waits until it hears a friend, and has caught up again.
 func (d *Daemon) awaitEarlyMark(stream *session.Stream) (safe bool) {
 	since := d.engine.Now()
 	err := d.engine.Await(d.running, func() bool {
 		waited := d.engine.Now() - since
 		since, d.diskWait = since+waited, d.diskWait+waited
-		safe = (stream.EarlyStamp() <= d.early.stored.Load() || stream.Established()) && d.node.Directory().CaughtUp()
+		safe = (stream.EarlyStamp() <= d.early.stored.Load() || stream.Established()) &&
+			d.node.Directory().CaughtUp() && d.node.Tunnels().Hears(since)
 		return safe || stream.Err() != nil
 	})
 	return err == nil && safe

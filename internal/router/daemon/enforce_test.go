@@ -19,6 +19,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/memnet"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -281,6 +282,51 @@ func TestAVisitorWhoWaitedIsNotServedByARouterThatIsOutOfTouch(t *testing.T) {
 			t.Fatal("the visitor was dropped")
 		}
 		checkWaited("a visitor was passed on")
+	})
+}
+
+// A line that has stalled before keeps its tunnel through a longer silence.
+func TestAVisitorWhoWaitedIsNotServedWhileNoFriendIsHeard(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
+		const stall = 1300 * time.Millisecond
+		var waiting func() // as for room in a crowd
+		owner, reader := pair(t, Options{Configure: func(config *node.Config) {
+			accept := config.Accept
+			config.Accept = func(s *session.Stream) { waiting = func() { accept(s) } }
+		}})
+		program, line := listen(t, "127.0.0.1:0"), owner.sockets.(*memnet.Process)
+		host := owner.hold(0, home.Service{Port: 7, Target: program.Addr().String(), Insist: true})
+		for range 3 {
+			line.CutOff(true)
+			time.Sleep(stall)
+			line.CutOff(false)
+			time.Sleep(10 * time.Second)
+		}
+		near, err := reader.Dial(t.Context(), "tcp", host, 7)
+		check(t, err)
+		defer near.Abort()
+		_, err = io.WriteString(near, "\x00ask")
+		check(t, err)
+		time.Sleep(time.Second)
+
+		line.CutOff(true)
+		mended := time.Now().Add(stall)
+		time.AfterFunc(time.Until(mended), func() { line.CutOff(false) })
+		time.Sleep(time.Second)
+		owner.With(func(_ time.Duration, n *node.Node) {
+			if waiting(); !n.CaughtUp() {
+				t.Error("the tunnel has earned no patience")
+			}
+		})
+		for got := make([]byte, 4); string(got) != "\x00ask"; { // the router's own probes come too
+			visit, err := program.Accept()
+			check(t, err)
+			_, _ = io.ReadFull(visit, got)
+			visit.Close()
+		}
+		if time.Now().Before(mended) {
+			t.Error("the visitor reached the program after a second of silence")
+		}
 	})
 }
 
