@@ -38,11 +38,12 @@ func TestOneMessageLeadsToAFirstPage(t *testing.T) {
 
 		words := w.joinAfresh(newcomer, "> "+line[:70]+"=\n>", line[70:]+".")
 		w.run(newcomer, "join", line)
-		w.check(inviter.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Reachable }))
-		w.reads(newcomer, link, "lamps.txt", "On lamps")
 		w.shows(inviter, "friend list", `ben +up`, `unconfirmed .*"`+words+`"`)
 		w.shows(newcomer, "friend list --words", words)
+		w.shows(inviter, "status", `not\s+confirmed\s+ben`)
 		w.run(inviter, "friend", "confirm", "ben")
+		w.check(inviter.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Reachable }))
+		w.reads(newcomer, link, "lamps.txt", "On lamps")
 		w.reads(inviter, w.publishEssays(newcomer).main, "lamps.txt", "On lamps")
 	})
 }

@@ -22,8 +22,9 @@ const (
 )
 
 var (
-	errNoFriends  = errors.New("you have no friends yet; add one with \"wick friend add NAME CARD\"")
-	errNoFriendUp = errors.New("no friend is up; \"wick doctor\" tells why")
+	errNoFriends   = errors.New("you have no friends yet; add one with \"wick friend add NAME CARD\"")
+	errNoFriendUp  = errors.New("no friend is up; \"wick doctor\" tells why")
+	errUnconfirmed = errors.New("no friend whom you have confirmed is up; see \"wick friend list\"")
 )
 
 // patience decides how long one command waits for the mesh, over all that it waits for.
@@ -88,6 +89,14 @@ func friendUp(status control.Status) bool {
 	return slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Up })
 }
 
+func (a *app) onlyUnconfirmedUp(status control.Status) bool {
+	state, err := a.state()
+	return err == nil && !slices.ContainsFunc(status.Friends, func(f control.Friend) bool {
+		stored := state.Friend(f.Name)
+		return f.Up && (stored == nil || !stored.Unconfirmed)
+	})
+}
+
 func (p *patience) watch(ctx context.Context, what string, limit time.Duration) error {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
@@ -104,6 +113,8 @@ func (p *patience) watch(ctx context.Context, what string, limit time.Duration) 
 			err = errNoFriends
 		case !friendUp(status):
 			err = errNoFriendUp
+		case p.onlyUnconfirmedUp(status):
+			err = errUnconfirmed
 		default:
 			p.hadHope = time.Now()
 		}

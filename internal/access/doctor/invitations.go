@@ -11,11 +11,17 @@ import (
 func invitationWarnings(status control.Status, state *home.State) []Finding {
 	up := friendsWho(status, func(f control.Friend) bool { return f.Up })
 	confirmed := func(name string) bool { return state.Friend(name) == nil || !state.Friend(name).Unconfirmed }
+	unconfirmed := friendsWho(status, func(f control.Friend) bool { return !confirmed(f.Name) })
+	hindered := status.Routes < status.Claims || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return !b.Superseded && !b.Serves() })
+	const confirm = "Compare the check words that \"wick friend list\" shows, then run \"wick friend confirm NAME\"."
 	switch {
 	case len(up) > 0 && !slices.ContainsFunc(up, confirmed):
 		return []Finding{{
-			Friends, true, fmt.Sprintf("You can read no other member's site, since you have not confirmed %s, and no other friend is up.", list(up)),
-			"Compare the check words that \"wick friend list\" shows, then run \"wick friend confirm NAME\".",
+			Friends, true, fmt.Sprintf("You can neither read nor serve a site, since you have not confirmed %s, and no other friend is up.", list(up)), confirm,
+		}}
+	case len(up) > 0 && len(unconfirmed) > 0 && status.CaughtUp && hindered:
+		return []Finding{{
+			Friends, false, fmt.Sprintf("You have not confirmed %s. In a very small mesh that keeps you from reading or serving sites.", list(unconfirmed)), confirm,
 		}}
 	case len(up) == 0 && len(state.Friends) > 0 && slices.ContainsFunc(state.Invitations, func(i home.Invitation) bool { return !i.Received }):
 		return []Finding{{

@@ -100,7 +100,7 @@ func (t *Set) rescue() time.Duration {
 		for _, m := range t.members[before:] {
 			m.scout = true
 		}
-	} else if self := t.t.d.Self; hopeEnds == 0 && !slices.ContainsFunc(t.members, func(m *Member) bool { return m.Door() == self }) && (t.Role == leg.Entry || len(t.t.only) == 0) && !t.shunsOwnDoor() {
+	} else if self := t.t.d.Self; hopeEnds == 0 && !slices.ContainsFunc(t.members, func(m *Member) bool { return m.Door() == self }) && (t.Role == leg.Entry || len(t.t.only) == 0) && !t.t.AnyUnconfirmed() {
 		t.add(Choice{Door: self, Via: leg.Anyone}) // there is nobody else to hide behind
 	}
 	t.judgeScouts()

@@ -291,7 +291,7 @@ func (t *Set) prune() {
 	}
 	t.remove(func(m *Member) bool {
 		if m.Door() == t.t.d.Self {
-			return (sound || t.shunsOwnDoor()) && !t.Local
+			return (sound || t.t.AnyUnconfirmed()) && !t.Local
 		}
 		gone := now-m.lastUp >= leg.Absence && c.OnlineFor(leg.Absence)
 		idle := steady && len(t.members) > 2 && now-m.lastDown >= 3*leg.FaultMemory && slices.Contains(extra, m)

@@ -44,7 +44,6 @@ type Sets struct {
 	parts                parts
 	deadEnds             friends
 	unconfirmed          friends
-	founder              bool // see SetUnconfirmed
 }
 
 // New starts legs to the stored choices, and draws the others in time.

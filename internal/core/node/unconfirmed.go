@@ -6,10 +6,10 @@ import (
 )
 
 // SetUnconfirmed names the friends who must carry none of this router's own sessions; see doorset.Sets.SetUnconfirmed.
-func (n *Node) SetUnconfirmed(ids []tunnel.PeerID, founder bool) {
+func (n *Node) SetUnconfirmed(ids []tunnel.PeerID) {
 	friends := make([]route.Friend, len(ids))
 	for i, id := range ids {
 		friends[i] = route.Friend(id)
 	}
-	n.owner.SetUnconfirmed(friends, founder)
+	n.owner.SetUnconfirmed(friends)
 }

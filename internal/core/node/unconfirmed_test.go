@@ -1,14 +1,12 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -19,7 +17,7 @@ func TestAnUnconfirmedFriendCarriesNoOwnSessionEvenAlone(t *testing.T) {
 	theirs, newcomer := site.Claim(2), w.carrier()
 	direct := []claim.Address{w.owner.Claim(0), w.owner.Claim(1)}
 	id := slices.IndexFunc(w.owner.Friends, func(i int) bool { return w.Routers[i] == newcomer })
-	w.owner.Node.SetUnconfirmed([]tunnel.PeerID{tunnel.PeerID(id)}, false)
+	w.owner.Node.SetUnconfirmed([]tunnel.PeerID{tunnel.PeerID(id)})
 	w.Run(20 * time.Second)
 	confirmed := w.carrier()
 	w.owner.Fetch(theirs, 50).From(site, promised)
@@ -44,7 +42,7 @@ func TestAnUnconfirmedFriendCarriesNoOwnSessionEvenAlone(t *testing.T) {
 		t.Fatalf("once it was the last one up, it was sent %d legs and %d answers, and %+v became %+v", w.legs[newcomer], w.owner.Requests-requests, before, after)
 	}
 
-	w.owner.Node.SetUnconfirmed(nil, false)
+	w.owner.Node.SetUnconfirmed(nil)
 	w.owner.Fetch(theirs, 1).From(site, promised)
 	w.Routers[12].Fetch(w.block, 1).From(w.owner, promised)
 }
@@ -59,15 +57,18 @@ func TestAnUnconfirmedFriendCarriesNoOwnSessionInATinyMesh(t *testing.T) {
 			}
 			m.Start()
 			block := inviter.Claim(2)
-			inviter.Node.SetUnconfirmed([]tunnel.PeerID{0}, size == 2)
+			inviter.Node.SetUnconfirmed([]tunnel.PeerID{0})
 			m.Run(30 * time.Second)
 			newcomer.Fetch(block, 1)
 			m.Run(30 * time.Second)
-			var breach error
-			if inviter.Requests > 0 {
-				breach = fmt.Errorf("the inviter has answered %d requests that it brought", inviter.Requests)
+			if slices.Contains(slices.Concat(inviter.Node.Guards(), inviter.Node.Entries()), inviter.Node.Door().Dialer.Self) {
+				t.Error("the inviter uses its own door, which traffic reaches by any friend")
 			}
-			knownbug.Expect(t, "tiny-mesh-trusts-an-unconfirmed-friend", breach)
+			if size == 2 && inviter.Requests > 0 { // or else the confirmed friend is the guard, and has brought them
+				t.Errorf("the inviter has answered %d requests that it brought", inviter.Requests)
+			}
+			inviter.Node.SetUnconfirmed(nil)
+			newcomer.Fetch(block, 1).From(inviter, promised)
 		})
 	}
 }

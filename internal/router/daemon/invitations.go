@@ -104,5 +104,5 @@ func (d *Daemon) applyUnconfirmed(state *home.State) {
 			ids = append(ids, f.ID)
 		}
 	}
-	d.node.SetUnconfirmed(ids, len(ids) > 0 && len(ids) == len(state.Friends))
+	d.node.SetUnconfirmed(ids)
 }
