@@ -102,6 +102,9 @@ func (a *app) browse(ctx context.Context, b browsing) error {
 	if err != nil {
 		return err
 	}
+	if b.secure && session.Secure && !program.CanSecure(session.Link) {
+		return errors.New("with --secure, Chromium would show this secret link to every user of this computer: use --browser firefox")
+	}
 	if len(b.args) > 0 || !a.attended() {
 		return program.Run(ctx, session)
 	}

@@ -1,19 +1,21 @@
 # link-leaves-by-the-readers-machine
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 1. Harm: exposure.
 
-Other users of a reader's machine can see the link that Chromium was started with, and any command's link for an instant. Through `wick tun` they can send a datagram to an unlisted site, but get no answer. A link also goes to the provider's name server with `socks5://` or after `wick tun` has stopped, to a site that is opened by `https://`, and into the log of a server that a program visits by HTTP/2.
+Other users of a reader's machine could read the link that a running command or browser was started with. Through `wick tun` they could also reach an unlisted site.
 
 **Found by.** The project's own notes on an earlier release.
 
 **Cause.** A link is a command's argument and a host name, and other programs treat neither as a secret.
 
-**Fix.** Three parts are fixed. On Linux, a command that was given a link overwrites its arguments first of all, so a running `wick mirror`, `connect` or `browse` shows none. Firefox is started at a file in its private folder that leads to the link. And `wick tun` asks the kernel whose socket a connection comes from, and uses a secret link only for root and the router's user. It asks again for each UDP answer, since another user may have taken the port.
+**Fix.** On Linux, a command that was given a link overwrites its arguments first of all. A browser starts at a private file that leads to the link. With `--screenshot` and its like it would end there, so it starts at an address of the gate's own, which on Linux redirects only the same user. Chromium is never told to count a secret link as secure, and `--secure` is refused for one.
+Without that, Chromium does not say whose a form is, so the gate now also takes its extension's mark as proof. `wick tun` asks the kernel whose socket each connection, datagram and answer belongs to, and uses a secret link only for root and the router's user.
 
-**Tried and failed.** Chromium takes the secure host as an argument. With the host in its settings instead, Chromium 156 still passed it as an argument to three renderers and two helpers. Leaving it out would break sites that encrypt in the browser. Firefox's `--screenshot` ended the browser at the start file, so with that flag the link is still an argument. Only links that are no host names would end the rest.
+**Tried and failed.** With the secure host in its settings, Chromium 156 still passed it as an argument to three renderers and two helpers. A second mark, for a form that another site redirects back, did not keep that form from passing for the site's own. So the gate trusts only cookies once it has seen such a redirect, or a tunnel that could hide one.
 
-**Elsewhere.** The service of `wick tun` has no `/proc/net`, where it looked for a killed run's connections. It now reads `/proc/self/net`. That was found by reading, and has not been run under systemd. A ping names no user, so any user can see whether a remembered site is up.
+**Cost.** In Chromium, an unlisted site lacks what browsers keep for secure pages, such as cryptography in scripts. Firefox still has it. [Some forms without a cookie](chromium-fails-at-some-sites.md) now fail at unlisted sites too. A first page comes by a link from elsewhere, so it should lack `SameSite=Strict` cookies until the next click.
+A program needs a forward to reach an unlisted site if it is another user's, or if it closes its socket right after sending a datagram.
 
-**Cost.** A program of another user needs a forward to reach an unlisted site. To a site, Firefox's first page comes by a link from elsewhere, so it should lack `SameSite=Strict` cookies until the next click.
+**Elsewhere.** A link still shows [as a command starts](link-shows-as-a-command-starts.md), and can reach [a name server](link-reaches-a-name-server.md), [a site under `https://`](https-site-hears-links.md) and [a log, by HTTP/2](http2-logs-the-link.md). Any user can [ping a remembered site](other-users-ping-an-unlisted-site.md).
 
-**Test.** `tun.TestALookUpLendsAnotherUserNoSecret`, `browser.TestOtherUsersSeeNoLinkAmongFirefoxsArguments` and the script `browse` of `cmd/wick`. `browser.TestOtherUsersSeeNoLinkAmongChromiumsArguments` is expected to fail. The other ways have no such test.
+**Test.** `browser.TestOtherUsersSeeNoLinkAmongABrowsersArguments` and `TestASiteKnowsItsOwnFormsWithoutACookie` run both real browsers. The others are `tun.TestALookUpLendsAnotherUserNoSecret`, `tun.TestNoDatagramOfAnotherUsersGoesByASecretLink` and the script `browse` of `internal/cli`.

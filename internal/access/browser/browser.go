@@ -9,11 +9,14 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 // A Session is what a browser is started with.
@@ -22,7 +25,7 @@ type Session struct {
 	Proxy    netip.AddrPort // the router's
 	Link     string         // the page to open, if any
 	// Secure makes Link's site a secure context, which may do what browsers keep for https. The mesh encrypts
-	// every site, but browsers take only a list of hosts, and any page can test whether a host is on it.
+	// every site, but browsers take only a list of hosts, and any page can test whether a host is on it. See CanSecure.
 	Secure         bool
 	Args           []string // the user's own
 	Stdin          io.Reader
@@ -43,6 +46,8 @@ type kind struct {
 	code    []keptFiles // see profile.saveCode
 	// unnamedForms says that it needs the gate's forms.
 	unnamedForms bool
+	// showsSecureHost says that it puts that among the arguments of its processes, however it is told.
+	showsSecureHost bool
 	// fixedName is that of the live profile's folder, for a browser that forgets the member's search engine if it changes.
 	fixedName string
 }
@@ -51,10 +56,10 @@ var kinds = []kind{
 	{"chromium", []string{
 		"chromium", "chromium-browser", "google-chrome", "/Applications/Chromium.app/Contents/MacOS/Chromium",
 		"/Applications/Google Chrome.app/Contents/MacOS/Google Chrome", `C:\Program Files\Google\Chrome\Application\chrome.exe`,
-	}, prepareChromium, chromiumKept, nil, true, ""},
+	}, prepareChromium, chromiumKept, nil, true, true, ""},
 	{"firefox", []string{
 		"firefox", "firefox-esr", "/Applications/Firefox.app/Contents/MacOS/firefox", `C:\Program Files\Mozilla Firefox\firefox.exe`,
-	}, prepareFirefox, firefoxKept, firefoxCode, false, "profile"},
+	}, prepareFirefox, firefoxKept, firefoxCode, false, false, "profile"},
 }
 
 // A Browser is an installed program of a known kind.
@@ -87,11 +92,22 @@ func Find(choice string) (Browser, error) {
 	return Browser{}, fmt.Errorf("%q is no installed Chromium or Firefox, and no other browser can be kept to the mesh", choice)
 }
 
+// CanSecure reports whether a page's site can count as secure without showing a secret link to the machine's other users.
+func (b Browser) CanSecure(page string) bool {
+	address, err := url.Parse(page)
+	if err != nil {
+		return false
+	}
+	link, err := claim.ParseLink(address.Hostname())
+	return err == nil && (link.Bare() || !b.kind.showsSecureHost)
+}
+
 // Run starts the browser, and returns once it has ended and its traces are gone. The end of ctx closes it.
 // If the browser is open already, Run hands it the link and returns.
 func (b Browser) Run(ctx context.Context, s Session) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	s.Secure = s.Secure && b.CanSecure(s.Link)
 	g, err := openGate(s.Proxy, b.kind.unnamedForms)
 	if err != nil {
 		return err

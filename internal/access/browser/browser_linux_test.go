@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -229,6 +230,9 @@ func browse(t *testing.T, b Browser, guarded bool, runBrowser func(context.Conte
 		t.Setenv(name, value)
 	}
 	s := newSession(b, f.serveMesh(t))
+	if guarded && b.kind.showsSecureHost { // a secure page has more to try
+		s.Args = append(s.Args, secureFlag(&url.URL{Host: diary}))
+	}
 	start := func(link string) (stop func()) {
 		ctx, cancel := context.WithCancel(t.Context())
 		ended, s := make(chan error), s

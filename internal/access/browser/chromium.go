@@ -97,13 +97,17 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 		"--ignore-certificate-errors-spki-list=" + greeter.keyHash,
 	}, chromiumFlags...)
 	if link, err := url.Parse(s.Link); err == nil && s.Secure {
-		args = append(args, fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname()))
+		args = append(args, secureFlag(link))
 	}
 	if !s.showsOnePage() {
 		args = append(args, "--load-extension="+marker)
 	}
-	start, err := s.startArgs(profile)
+	start, err := s.startArgs(profile, g)
 	return append(args, start...), errors.Join(err, writeMarker(marker), mergePreferences(profile, s), merge(filepath.Join(profile, "Local State"), chromiumLocalState))
+}
+
+func secureFlag(link *url.URL) string {
+	return fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname())
 }
 
 // writeMarker writes an extension with no code, which has Chromium set the ownField. Google's own builds do not load it.

@@ -43,7 +43,7 @@ func prepareFirefox(_ context.Context, profile string, s Session, g *gate) ([]st
 	if runtime.GOOS == "windows" {
 		args = append(args, "--wait-for-browser") // or it ends as soon as the window is open
 	}
-	start, err := s.startArgs(profile)
+	start, err := s.startArgs(profile, g)
 	return append(args, start...), errors.Join(err, os.WriteFile(filepath.Join(profile, "user.js"), []byte(text), 0o600))
 }
 

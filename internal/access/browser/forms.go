@@ -4,17 +4,27 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
 
 // forms names a site to its own forms. Chromium, which is told to send no referrers, says "Origin: null" for every form,
 // and many sites refuse that. But it sends no cookie with a form that another site has sent, so a cookie shows whose it is.
-// Cookies do not tell a site's ports, subdomains and links apart, so that holds only while the browser has met one of them.
+// So does the ownField. Neither tells a site's ports, subdomains and links apart, so that holds only while the browser has met one of them.
 // See journal/browser-leaks.md.
 type forms struct {
 	mu      sync.Mutex
 	origins map[claim.Address]string // the one by which each block was asked, or "" after a second
+	// mayBounce says that another site may have sent a form back to where it came from. That has the ownField too, but no cookie.
+	mayBounce atomic.Bool
+}
+
+// answered notes whether a site sends another's form on.
+func (f *forms) answered(r *http.Request, status int) {
+	if r.Method == http.MethodPost && r.Header.Get(ownField) == "" && (status == http.StatusTemporaryRedirect || status == http.StatusPermanentRedirect) {
+		f.mayBounce.Store(true)
+	}
 }
 
 // meet notes that the browser asks a block for something by an origin, and reports whether it has used no other.
@@ -33,10 +43,14 @@ func (f *forms) name(r *http.Request, block claim.Address) {
 	if r.Method == http.MethodConnect {
 		// A WebSocket on the site's own port is no page, but anything else may be https.
 		origin = "http://" + strings.TrimSuffix(r.Host, ":80")
+		if !strings.HasSuffix(r.Host, ":80") {
+			f.mayBounce.Store(true)
+		}
 	}
 	// Where a site counts as secure, it may have cookies that other sites' forms carry. There the browser says whose a form is.
 	unsaid := r.Header.Get("Origin") == "null" && r.Header.Get("Sec-Fetch-Site") == ""
-	if f.meet(block, origin) && unsaid && r.Method == http.MethodPost && r.Header.Get("Cookie") != "" {
+	own := r.Header.Get("Cookie") != "" || r.Header.Get(ownField) != "" && !f.mayBounce.Load()
+	if f.meet(block, origin) && unsaid && r.Method == http.MethodPost && own {
 		r.Header.Set("Origin", origin)
 	}
 }

@@ -32,6 +32,7 @@ type gate struct {
 	forms   *forms // if the browser needs that
 	visits  visits
 	home    atomic.Pointer[http.Handler]
+	start   atomic.Pointer[detour]
 
 	router   netip.AddrPort
 	toRouter *http.Transport
@@ -95,9 +96,11 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil && g.forms != nil {
 		g.forms.name(r, link.Block)
 	}
-	switch home := g.home.Load(); {
+	switch home, start := g.home.Load(), g.start.Load(); {
 	case r.Host == homeHost && g.anotherUsers(r):
 		w.WriteHeader(http.StatusForbidden)
+	case start != nil && r.Host == homeHost && r.URL.Path == start.path:
+		http.Redirect(w, r, start.to, http.StatusFound)
 	case home != nil && r.Host == homeHost:
 		(*home).ServeHTTP(w, r)
 	case err != nil && !errors.Is(err, claim.ErrNotMesh):
@@ -152,8 +155,14 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) 
 	}
 	fetch.Exchange{
 		Target: target, Host: r.Host, Header: header, ToProxy: true, FromBrowser: true,
-		EditAnswer: func(answer *fetch.Answer) { confine(answer, link); note(answer) },
-		Explain:    func(error) (int, string) { return http.StatusBadGateway, noRouter },
+		EditAnswer: func(answer *fetch.Answer) {
+			confine(answer, link)
+			note(answer)
+			if g.forms != nil {
+				g.forms.answered(r, answer.Status)
+			}
+		},
+		Explain: func(error) (int, string) { return http.StatusBadGateway, noRouter },
 	}.Run(w, r, router)
 }
 

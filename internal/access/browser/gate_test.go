@@ -41,6 +41,10 @@ func must(t *testing.T, err error) {
 func gateTo(t *testing.T, password string, site http.HandlerFunc) *gate {
 	server := httptest.NewServer(site)
 	t.Cleanup(server.Close)
+	return gateToServer(t, password, server)
+}
+
+func gateToServer(t *testing.T, password string, server *httptest.Server) *gate {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go proxy.Proxy{Expand: expand, Password: password, Open: func(_ context.Context, host string, _ uint16) (control.Stream, error) {
@@ -115,6 +119,8 @@ func TestOnlyAFormThatIsSurelyASitesOwnIsNamedSo(t *testing.T) {
 		{"GET http://" + diary + "/", "POST", cookie, "http://" + other},
 		{"CONNECT " + other + ":80", "POST", cookie, "http://" + other},
 		{"GET http://" + other + "/", "POST", "", "null"},
+		{"GET http://" + other + "/", "POST", "\r\n" + ownField + ": 1", "http://" + other},
+		{"CONNECT " + diary + ":443", "POST", "\r\n" + ownField + ": 1", "null"},
 		{"GET http://" + other + "/", "GET", cookie, "null"},
 		{"GET http://" + other + "/", "POST", cookie + "\r\nSec-Fetch-Site: cross-site", "null"},
 		{"GET http://" + other + ":81/", "POST", cookie, "null"},

@@ -50,11 +50,16 @@ func inBrowser(t *testing.T, b Browser, link string, serve func(*findings, http.
 		}
 	}))
 	s.Link, s.Secure, s.Args = link, false, append(s.Args, args...)
+	watchBrowser(t, b, s, func() { watch(t, f) })
+}
+
+// watchBrowser runs a browser until watch returns.
+func watchBrowser(t *testing.T, b Browser, s Session, watch func()) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	ended := make(chan error)
 	go func() { ended <- b.Run(ctx, s) }()
-	watch(t, f)
+	watch()
 	stop()
 	must(t, <-ended)
 }
@@ -106,17 +111,30 @@ func TestEverythingUnderWayOutlastsAChangeOfAddress(t *testing.T) {
 // A wiki logs its reader in. Then its own page, another site's, one that another site redirects, and a sandbox each send it a form.
 // The browser was started at the wiki, and the other site tries to find that out.
 func TestAPublicSiteKnowsItsOwnFormsAndNobodyKnowsTheStart(t *testing.T) {
+	sendForms(t, "/", "login=1")
+}
+
+func TestASiteKnowsItsOwnFormsWithoutACookie(t *testing.T) { sendForms(t, "/start", "") }
+
+func sendForms(t *testing.T, start, cookie string) {
 	form := func(to string) string {
 		return fmt.Sprintf(`<form method=post action='http://%s'></form><script>document.forms[0].submit()</script>`, to)
 	}
-	inEachBrowser(t, "http://"+other+"/", func(f *findings, w http.ResponseWriter, r *http.Request) {
+	inEachBrowser(t, "http://"+other+start, func(f *findings, w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost && r.Host == other {
 			f.note(r.URL.Path, fmt.Sprint(r.Header.Get("Origin") == "http://"+other))
 			f.note("referrer of "+r.URL.Path, fmt.Sprint(r.Referer() == "http://"+other+"/"))
 		}
 		switch r.Host + r.URL.Path {
+		case other + "/start": // Chromium may open its first page before it has loaded the extension
+			fmt.Fprint(w, `<script type=module>while (!await (await fetch("/label")).text()); location = "/"</script>`)
+		case other + "/label":
+			label, _ := f.labels.Load(r.RemoteAddr)
+			fmt.Fprint(w, label)
 		case other + "/":
-			w.Header().Set("Set-Cookie", "login=1")
+			if cookie != "" {
+				w.Header().Set("Set-Cookie", cookie)
+			}
 			fmt.Fprint(w, form(other+"/own"))
 		case other + "/own":
 			fmt.Fprint(w, form(diary+"/bounce"))

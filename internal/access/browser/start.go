@@ -2,6 +2,7 @@ package browser
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,15 +12,27 @@ import (
 )
 
 // startArgs returns the user's own arguments, and the page to open.
-func (s Session) startArgs(profile string) (args []string, err error) {
+func (s Session) startArgs(profile string, g *gate) (args []string, err error) {
 	start := cmp.Or(s.Link, s.home)
 	if start == "" {
 		return s.Args, nil
 	}
-	if !s.showsOnePage() {
+	if s.showsOnePage() {
+		start = g.leadTo(start)
+	} else {
 		start, err = writeStartPage(profile, start)
 	}
 	return append(slices.Clone(s.Args), start), err
+}
+
+// A detour is a path of the gate's own that redirects to the first page.
+type detour struct{ path, to string }
+
+// leadTo returns an address that shows nothing of a link, for a browser that would end at the page of writeStartPage.
+func (g *gate) leadTo(link string) string {
+	d := &detour{"/" + rand.Text(), link}
+	g.start.Store(d)
+	return "http://" + homeHost + d.path
 }
 
 var onePage = regexp.MustCompile(`^--?(screenshot|dump-dom|print-to-pdf)`)

@@ -89,7 +89,12 @@ func (i *Interface) carryTCP(ctx context.Context, program *side) {
 		}
 		return
 	}
-	stream, visit, _, err := i.dial(ctx, "tcp", program.syn)
+	visit, _, err := i.visitOf(program.syn)
+	if err != nil {
+		i.write(program.syn.unreachable(codeNoAddress))
+		return
+	}
+	stream, err := i.dial(ctx, "tcp", visit, program.syn)
 	if err != nil {
 		return
 	}

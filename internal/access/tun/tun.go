@@ -53,7 +53,7 @@ type Interface struct {
 	router  Router
 	names   names
 	tcp     tcpPairs
-	udp     conversation.Table[ends]
+	udp     conversation.Table[talk]
 	pings   chan struct{} // a semaphore
 	workers sync.WaitGroup
 }
@@ -139,19 +139,17 @@ func (i *Interface) ping(ctx context.Context, request packet) {
 }
 
 // dial opens the stream that a program's first packet asks for, or tells the program why not.
-func (i *Interface) dial(ctx context.Context, network string, first packet) (stream control.Stream, visit discreet.Visit, secret bool, err error) {
+func (i *Interface) dial(ctx context.Context, network string, visit discreet.Visit, first packet) (control.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	if visit, secret, err = i.visitOf(first); err == nil {
-		socket, found := i.socketOf(first)
-		stream, err = i.router.Dial(control.WithVisit(ctx, fmt.Sprint("interface ", socket.User, found)), network, visit.Host, first.destination().Port())
-	}
+	socket, found := i.socketOf(first)
+	stream, err := i.router.Dial(control.WithVisit(ctx, fmt.Sprint("interface ", socket.User, found)), network, visit.Host, first.destination().Port())
 	if errors.Is(err, control.ErrRefused) {
 		i.write(first.unreachable(codeNoPort))
 	} else if err != nil {
 		i.write(first.unreachable(codeNoAddress))
 	}
-	return stream, visit, secret, err
+	return stream, err
 }
 
 // write hands a packet to the kernel, which never blocks. A failure is a lost packet.

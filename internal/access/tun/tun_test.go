@@ -347,6 +347,55 @@ func TestALookUpLendsAnotherUserNoSecret(t *testing.T) {
 	}
 }
 
+// hosts is a mesh that tells which hosts it is asked for, and never answers.
+type hosts struct {
+	oneBlock
+	asked chan string
+}
+
+func (h hosts) Dial(ctx context.Context, _, host string, _ uint16) (control.Stream, error) {
+	h.asked <- host
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestNoDatagramOfAnotherUsersGoesByASecretLink(t *testing.T) {
+	start(t)()
+	mesh, to := hosts{asked: make(chan string, 3)}, netip.AddrPortFrom(unlisted.Block.IP(), echoPort)
+	iface, err := Open("wick0", mesh, expand)
+	must(t, err)
+	_, err = iface.names.lookUp(unlisted.Host())
+	must(t, err)
+	send := func(dialer *net.Dialer) net.Conn {
+		conn, err := dialer.Dial("udp", to.String())
+		must(t, err)
+		_, err = conn.Write([]byte("x"))
+		must(t, err)
+		return conn
+	}
+	expect := func(what, want string) {
+		select {
+		case got := <-mesh.asked:
+			if got != want {
+				t.Errorf("%s went to %s", what, got)
+			}
+		case <-time.After(20 * time.Second):
+			t.Errorf("%s began no conversation of its own", what)
+		}
+	}
+	must(t, send(asNobody(t, "")).Close())
+	stopped := make(chan error)
+	go func() { stopped <- iface.Serve(t.Context()) }()
+	t.Cleanup(func() { must(t, <-stopped) })
+	expect("one from a closed socket", unlisted.Block.Host())
+	own, heir := send(new(net.Dialer)), asNobody(t, "")
+	expect("the member's own", unlisted.Host())
+	heir.LocalAddr = own.LocalAddr()
+	must(t, own.Close())
+	defer send(heir).Close()
+	expect("one from the member's last port", unlisted.Block.Host())
+}
+
 func TestANicknameSpellsOutNoSecretForAnotherUser(t *testing.T) {
 	start(t)
 	conn, err := asNobody(t, "").Dial("tcp", netip.AddrPortFrom(resolve(t, "forum.wick"), echoPort).String())

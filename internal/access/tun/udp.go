@@ -11,15 +11,22 @@ import (
 
 const maxDatagram = mtu - ipHeaderSize - udpHeaderSize
 
+// A talk names a UDP conversation, so that nobody else's datagram joins one that uses a secret link.
+type talk struct {
+	ends   ends
+	secret bool
+}
+
 func (i *Interface) sendUDP(ctx context.Context, p packet) {
-	i.udp.Send(ctx, p.ends(), p.datagram(), func() conversation.Ends {
+	visit, secret, err := i.visitOf(p) // for each datagram, since another user may have the port by now
+	if err != nil {
+		i.write(p.unreachable(codeNoAddress))
+		return
+	}
+	i.udp.Send(ctx, talk{p.ends(), secret}, p.datagram(), func() conversation.Ends {
 		first := p.clone()
-		var secret bool
 		return conversation.Ends{
-			Dial: func(ctx context.Context) (stream control.Stream, err error) {
-				stream, _, secret, err = i.dial(ctx, "udp", first)
-				return stream, err
-			},
+			Dial: func(ctx context.Context) (control.Stream, error) { return i.dial(ctx, "udp", visit, first) },
 			Reply: func(datagram []byte) {
 				if len(datagram) <= maxDatagram && (!secret || !i.anotherUsers(first)) { // another user may have its port by now
 					i.write(first.udpReply(datagram))

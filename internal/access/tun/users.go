@@ -23,14 +23,11 @@ func (i *Interface) visitOf(first packet) (_ discreet.Visit, secret bool, _ erro
 	return visit, secret, err
 }
 
-// anotherUsers reports whether a packet came from a socket of neither the router's user nor root.
-// A program may send a datagram and end at once. Such a socket is nobody's, and can get no answer.
+// anotherUsers reports whether a packet may have come from neither the router's user nor root.
+// A program may send a datagram and end at once, and then nothing says whose that was.
 func (i *Interface) anotherUsers(p packet) bool {
 	s, found := i.socketOf(p)
-	if !found {
-		return p.protocol() != protocolUDP
-	}
-	return s.User != 0 && int(s.User) != os.Geteuid()
+	return !found || s.User != 0 && int(s.User) != os.Geteuid()
 }
 
 func (i *Interface) socketOf(p packet) (_ sockets.Socket, found bool) {
