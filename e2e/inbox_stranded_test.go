@@ -1,11 +1,15 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestADeliveryOutlivesEveryChangeOfItsInbox(t *testing.T) {
@@ -80,5 +84,61 @@ func TestAnOldDiskSendsNoCancelledFile(t *testing.T) {
 		o.check(o.writer.Start(o.ctx))
 		time.Sleep(30 * time.Minute)
 		o.expectFiles(time.Hour, "novel.txt=one")
+	})
+}
+
+func TestAnInboxIsNotForgottenWhileASecondRouterTakesDeliveries(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.addSecond()
+		o.says(o.editor, 1, "that nobody collects", "site", "forget", "submissions")
+		o.run(o.editor, "unpublish", "submissions")
+		o.run(o.editor, "site", "forget", "submissions")
+	})
+}
+
+func TestASecondRouterTakesDeliveriesForAReopenedInbox(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.addSecond()
+		o.run(o.editor, "unpublish", o.folder)
+		o.run(o.editor, "inbox", o.folder, "--as", "submissions")
+		time.Sleep(20 * time.Second)
+		o.editor.Kill()
+		o.run(o.writer, "send", o.write("a.txt", "one"), o.link)
+	})
+}
+
+func TestASecondRouterTakesDeliveriesForAnInboxThatMovedWhileItWasOff(t *testing.T) {
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.addSecond()
+		o.second.Kill()
+		o.run(o.editor, "inbox", o.folder+"-spring", "--as", "submissions")
+		time.Sleep(time.Minute)
+		o.editor.Kill()
+		o.check(o.second.Start(o.ctx))
+		time.Sleep(time.Minute)
+		breach = o.post(o.writer.Browser("http"), "a.txt", []byte("one"))
+	})
+	knownbug.Expect(t, "moved-inbox-silences-second-router", breach)
+}
+
+func TestAKeptConnectionBringsASecondRouterNoFormBesideTheFirst(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.addSecond()
+		o.editor.Kill()
+		time.Sleep(time.Minute)
+		browser := o.writer.Browser("socks5h")
+		browser.Transport.(*http.Transport).DisableKeepAlives = false
+		o.check(o.post(browser, "a.txt", []byte("one")))
+		o.check(o.editor.Start(o.ctx))
+		time.Sleep(30 * time.Second)
+		_ = o.post(browser, "b.txt", []byte("two")) // a browser would send it again
+		if kept, err := inbox.NewSpool(inbox.Machine, o.kept).List(); len(kept) != 1 {
+			t.Errorf("the second router has taken %d: %v", len(kept), err)
+		}
 	})
 }

@@ -168,7 +168,12 @@ func blockForgetCommand(a *app) *cobra.Command {
 			if state, err := a.state(); err == nil && state.Block(name) != nil && state.Following(state.Block(name).Address) != nil {
 				a.sayUncollected(state.Following(state.Block(name).Address))
 			}
-			return a.changeBlocks(cmd.Context(), func(owner home.Owner) error { return owner.Forget(name) })
+			return a.changeBlocks(cmd.Context(), func(owner home.Owner) error {
+				if err := checkNoSpoolIsOrphaned(owner.State.Block(name)); err != nil {
+					return err
+				}
+				return owner.Forget(name)
+			})
 		},
 	}
 }

@@ -115,6 +115,14 @@ func (a *app) sayUncollected(f *home.Following) {
 	}
 }
 
+// checkNoSpoolIsOrphaned is for a block that is about to be forgotten, and may be nil.
+func checkNoSpoolIsOrphaned(b *home.Block) error {
+	if b == nil || b.Standing != home.Held || !slices.ContainsFunc(b.Services, home.Service.IsInbox) || !slices.ContainsFunc(b.Holders, func(h home.Holder) bool { return h.Joined() }) {
+		return nil
+	}
+	return fmt.Errorf("a second router of %s would go on taking deliveries that nobody collects: first run \"wick unpublish %s\"", b.Name, naming.Quote(b.Name))
+}
+
 // checkSpools refuses to follow a block in a folder if deliveries would then never reach their inbox.
 func checkSpools(state *home.State, block claim.Address, path string) error {
 	if f := state.Following(block); f != nil && !sameFolder(string(f.Folder), path) {

@@ -57,7 +57,7 @@ func followCommand(a *app) *cobra.Command {
 			return nil
 		}
 		a.sayf("%s", either(site.HasFeed(), "What it adds from now on will show as new.", "It has no feed and lists no files, so only changes to its front page will show."))
-		return reader.MarkRead(wanted.Host)
+		return reader.MarkRead(wanted.Host, site.Look)
 	}
 	return cmd
 }

@@ -126,22 +126,32 @@ func (c *Conn) finish() error {
 	return c.unmarked
 }
 
+// roomForTheEnd is more than any system gives a socket at first.
+const roomForTheEnd = 1 << 20
+
 // closeWait is how long Close waits for room to mark the end of the stream.
 const closeWait = 30 * time.Second
 
 // Close ends the stream in good order, unless it interrupts a Write.
 func (c *Conn) Close() error {
-	ended := false
+	ending, unmarked := false, error(nil)
 	if c.writing.TryLock() {
+		if socket, ok := c.Conn.(interface{ SetWriteBuffer(int) error }); ok {
+			_ = socket.SetWriteBuffer(roomForTheEnd) // the last Write may have filled it
+		}
 		_ = c.SetWriteDeadline(time.Now().Add(closeWait))
-		ended = !c.finished && c.finish() == nil // if this fails the other side sees a reset, which is right
+		ending = !c.finished
+		unmarked = c.finish()
 		c.writing.Unlock()
 	}
-	// The end may already have led another goroutine to abort, which is no failure of this call.
-	if err := c.Conn.Close(); !ended {
+	switch err := c.Conn.Close(); {
+	case ending && errors.Is(unmarked, os.ErrDeadlineExceeded):
+		return ErrReset
+	case ending && unmarked == nil: // the end may already have led another goroutine to abort, which is no failure of this call
+		return nil
+	default:
 		return err
 	}
-	return nil
 }
 
 // Abort implements Stream.

@@ -52,9 +52,9 @@ func (v *view) serveFeed(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *Handler) feed(e edition.Edition) atomFeed {
-	site := h.tag(sha256.Sum256([]byte(filelist.FeedPath)))[:8]
+	site := tagUnder(h.FeedKey, sha256.Sum256([]byte(filelist.FeedPath)))[:8]
 	entry := func(name string, sum [sha256.Size]byte) (entry atomEntry) {
-		entry.ID, entry.Updated = fmt.Sprintf("wick:%x/%s", site, filelist.Escape(name)), h.tag(sum).dateAfter(time.Time{})
+		entry.ID, entry.Updated = fmt.Sprintf("wick:%x/%s", site, filelist.Escape(name)), tagUnder(h.FeedKey, sum).dateAfter(time.Time{})
 		if IsFrontPage(path.Base(name)) && !h.OneFile {
 			name, _ = path.Split(name)
 		}

@@ -53,3 +53,13 @@ func TestAFeedHasOnlyWhatReadersMayList(t *testing.T) {
 		t.Errorf("a site that lists no files gave %d %q", reply.Code, reply.Body)
 	}
 }
+
+func TestARekeyChangesNoFeed(t *testing.T) {
+	h := folderOf(t, map[string]string{"x": "1"})
+	was := feedOf(t, h).Entries[0]
+	h.TagKey = []byte("another")
+	put(t, h, "y", "2")
+	if is := feedOf(t, h).Entries[0]; is != was {
+		t.Errorf("it made %v of %v", is, was)
+	}
+}

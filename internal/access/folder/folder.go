@@ -30,6 +30,8 @@ type Handler struct {
 	Private string
 	// TagKey makes entity tags of the content's hashes. Every holder of a site has the same.
 	TagKey []byte
+	// FeedKey tells the site's feed from those of others. It outlasts a rekey, after which no entry is new.
+	FeedKey []byte
 	// Listed lets visitors have the list of all files even where a front page stands in place of one.
 	Listed bool
 	// Allowed reports whether the member has agreed to publish a file that names an author or a place. The file has

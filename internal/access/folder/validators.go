@@ -38,8 +38,10 @@ func (t tag) has(date time.Time) bool { return t != nil && t.dateAfter(date).Equ
 // A tag stands for one content, at every holder of a site.
 type tag []byte
 
-func (h *Handler) tag(sum [sha256.Size]byte) tag {
-	mac := hmac.New(sha256.New, h.TagKey)
+func (h *Handler) tag(sum [sha256.Size]byte) tag { return tagUnder(h.TagKey, sum) }
+
+func tagUnder(key []byte, sum [sha256.Size]byte) tag {
+	mac := hmac.New(sha256.New, key)
 	mac.Write(sum[:])
 	return mac.Sum(nil)
 }

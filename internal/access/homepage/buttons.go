@@ -56,7 +56,7 @@ func (p *Page) act(w http.ResponseWriter, r *http.Request, name string) {
 	case name == "refresh":
 		p.member.News.Refresh()
 	case name == "read":
-		if err := p.member.News.MarkRead(r.FormValue("link")); err != nil {
+		if err := p.member.News.MarkRead(r.FormValue("link"), r.FormValue("look")); err != nil {
 			back = p.remember(failure("", err))
 		}
 	default:

@@ -18,6 +18,7 @@ const shownEntries, shownResults, foldedEntries = 6, 24, 300
 
 // A shelf is a followed site, with the entries to show of it.
 type shelf struct {
+	Look          string
 	Host, Label   string
 	Shown, Folded []entry
 	Count, Beyond int
@@ -39,7 +40,7 @@ func (v *view) Followed() (all []shelf) {
 
 func (v *view) shelf(site news.Site, entries []news.Entry, shown int) shelf {
 	state := v.Report.State
-	s := shelf{Host: site.Host, Label: state.Label(site.Host, site.Title), Count: len(entries), Beyond: max(len(entries)-shown-foldedEntries, 0)}
+	s := shelf{Host: site.Host, Look: site.Look, Label: state.Label(site.Host, site.Title), Count: len(entries), Beyond: max(len(entries)-shown-foldedEntries, 0)}
 	for _, e := range entries[:s.Count-s.Beyond] {
 		s.Folded = append(s.Folded, entry{e, e.Other != "" && state.Subscription(e.Other) == nil})
 	}

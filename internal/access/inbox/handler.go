@@ -23,6 +23,7 @@ type Store interface {
 	// Check reports whether the store is there.
 	Check() error
 	admit(home.InboxLimits) error
+	checkRefused(largest int64) error
 	has(ID) (bool, error)
 	take(Delivery, Terms) error
 	takeSealed(ID, io.Reader, Terms) error
@@ -57,6 +58,14 @@ func (h *Handler) Check() error {
 		return err
 	}
 	return h.Store.admit(h.Terms.InboxLimits)
+}
+
+// Trouble is Check for the member, who is also told if the disk has refused a file, and would refuse the largest still.
+func (h *Handler) Trouble() error {
+	if err := h.Check(); err != nil {
+		return err
+	}
+	return h.Store.checkRefused(h.Terms.Largest)
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -42,6 +42,7 @@ type space struct {
 	stored   int64   // bytes, as last measured
 	margin   float64 // from 0 to 1; see admit
 	underway atomic.Int64
+	refused  atomic.Bool // the disk has had no room for a file
 }
 
 // admit refuses every file unless the largest would fit, beside a secret margin that is drawn anew whenever room is made.
@@ -85,6 +86,14 @@ func (s *space) checkReserve() error {
 	return nil
 }
 
+func (s *space) checkRefused(largest int64) error {
+	if free, _, err := disk.Room(s.arriving); s.refused.Load() && err == nil && int64(free) < largest {
+		return errDiskFull
+	}
+	s.refused.Store(false)
+	return nil
+}
+
 // sweep removes what a killed router has left, before this one writes anything.
 func (s *space) sweep() error {
 	if s.swept {
@@ -117,6 +126,7 @@ func (s *space) receive(content io.Reader, most int64, limits home.InboxLimits, 
 		s.mu.Unlock()
 	}
 	if disk.Full(err) {
+		s.refused.Store(true)
 		return errDiskFull
 	}
 	return err

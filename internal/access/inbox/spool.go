@@ -250,7 +250,7 @@ func (s *Spool) mark(d Spooled) error {
 	return err
 }
 
-// Reopen is for a follower that has joined anew, perhaps just after its retirement.
+// Reopen is for a follower that has joined anew, perhaps just after its retirement, or whose inbox has been opened again.
 func (s *Spool) Reopen() { s.closedUntil.Store(0) }
 
 func (s *Spool) close(http.ResponseWriter, *http.Request) error {

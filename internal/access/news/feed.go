@@ -6,6 +6,8 @@ import (
 	"encoding/xml"
 	"strings"
 
+	"golang.org/x/net/html/charset"
+
 	"lanternwick.org/wick/internal/access/filelist"
 )
 
@@ -26,7 +28,7 @@ type item struct {
 // readFeed returns what comes before the first fault.
 func readFeed(d document) (title string, entries []Entry) {
 	decoder := xml.NewDecoder(bytes.NewReader(d.text))
-	decoder.Strict, decoder.Entity = false, xml.HTMLEntity
+	decoder.Strict, decoder.Entity, decoder.CharsetReader = false, xml.HTMLEntity, charset.NewReaderLabel
 	for token, err := decoder.Token(); err == nil && len(entries) < filelist.MaxFeedEntries; token, err = decoder.Token() {
 		switch start, _ := token.(xml.StartElement); {
 		case start.Name.Local == "entry", start.Name.Local == "item":

@@ -25,6 +25,7 @@ type Site struct {
 	Host, Title string
 	Entries     []Entry
 	Err         error
+	Look        string // stands for the entries, in MarkRead
 }
 
 // HasFeed reports whether the site tells of more than changes to its front page.
@@ -66,7 +67,10 @@ type Reader struct {
 
 	mu     sync.Mutex // also guards the records
 	recent map[string]answer
+	looks  map[look][]byte // what a record would have seen
 }
+
+type look struct{ host, id string }
 
 type answer struct {
 	Site
@@ -89,14 +93,14 @@ func (r *Reader) Look(ctx context.Context, host string) Site {
 		return a.Site
 	}
 	if r.recent == nil {
-		r.recent = map[string]answer{}
+		r.recent, r.looks = map[string]answer{}, map[look][]byte{}
 	}
 	r.recent[host] = a
 	if a.Title != stored.Title {
 		stored.Title = a.Title
 		_ = r.store(host, stored) // the title then shows only once the site has answered
 	}
-	return Site{Host: host, Title: a.Title, Entries: stored.marked(a.Entries)}
+	return Site{Host: host, Title: a.Title, Entries: stored.marked(a.Entries), Look: r.noteLook(host, a.Entries)}
 }
 
 // LookAll yields each site as soon as it has answered or failed.

@@ -78,11 +78,11 @@ func TestWhatWasSeenOutlastsARestartAndAnOutage(t *testing.T) {
 		}
 		dir, pages := t.TempDir(), map[string]string{"/": "Review", "/.wick/feed": entry("lamps", "1") + entry("moths", "1")}
 		r := readerOf(t, dir, pages)
-		if got := describe(r.Look(t.Context(), here).Unread()); got != "lamps=/lamps new; moths=/moths new" || r.MarkRead(here) != nil {
+		if got := describe(r.Look(t.Context(), here).Unread()); got != "lamps=/lamps new; moths=/moths new" || r.MarkRead(here, r.Look(t.Context(), here).Look) != nil {
 			t.Errorf("at first: %s", got)
 		}
 		r, pages["/.wick/feed"] = readerOf(t, dir, pages), "away"
-		if site := r.Look(t.Context(), here); site.Err == nil || site.Title != "Review" || r.MarkRead(here) != nil {
+		if site := r.Look(t.Context(), here); site.Err == nil || site.Title != "Review" || r.MarkRead(here, site.Look) != nil {
 			t.Errorf("while it is away: %v", site)
 		}
 		pages["/.wick/feed"] = entry("lamps", "1") + entry("moths", "2") + entry("Été", "1")
@@ -125,4 +125,25 @@ func FuzzDocument(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOnlyWhatWasShownIsMarkedAsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pages := map[string]string{"/": "one"}
+		r := readerOf(t, t.TempDir(), pages)
+		shown := r.Look(t.Context(), here)
+		pages["/"] = "two"
+		r.Refresh()
+		r.Look(t.Context(), here)
+		if err := r.MarkRead(here, shown.Look); err != nil || describe(r.Look(t.Context(), here).Unread()) != "Front page=/ changed" {
+			t.Error("the later change does not show:", err)
+		}
+	})
+}
+
+func TestAFeedIsReadInTheEncodingThatItDeclares(t *testing.T) {
+	_, entries := readFeed(document{top, false, []byte("<?xml version='1.0' encoding='ISO-8859-1'?><rss><item><title>\xc9t\xe9</title><link>/a</link></item></rss>")})
+	if got := describe(entries); got != "Été=/a" {
+		t.Errorf("got %q", got)
+	}
 }

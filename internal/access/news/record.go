@@ -70,19 +70,26 @@ func (r *Reader) store(host string, stored record) error {
 // Title returns the one that a site had when it last answered.
 func (r *Reader) Title(host string) string { return r.load(host).Title }
 
-// MarkRead stores that the member has seen all that the last look at a site found.
-func (r *Reader) MarkRead(host string) error {
+// noteLook runs under the lock.
+func (r *Reader) noteLook(host string, entries []Entry) (id string) {
+	var seen []byte
+	for _, e := range entries {
+		seen = append(seen, shortHash(e.id)+shortHash(e.version)...)
+	}
+	id = fmt.Sprintf("%.16x", sha256.Sum256(seen))
+	r.looks[look{host, id}] = seen
+	return id
+}
+
+// MarkRead stores that the member has seen all that one look at a site found.
+func (r *Reader) MarkRead(host, id string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a, looked := r.recent[host]
+	seen, looked := r.looks[look{host, id}]
 	if !looked {
 		return nil
 	}
-	stored := record{Title: a.Title}
-	for _, e := range a.Entries {
-		stored.Seen = append(stored.Seen, shortHash(e.id)+shortHash(e.version)...)
-	}
-	return r.store(host, stored)
+	return r.store(host, record{Title: r.load(host).Title, Seen: seen})
 }
 
 // Forget removes what is stored of a site.

@@ -3,8 +3,10 @@ package daemon
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/member/home"
@@ -33,6 +35,7 @@ func (s *inboxStores) spool(path home.Path) *inbox.Spool {
 type receiver struct {
 	inbox.Handler
 	followed *holders.Site // if the router only follows the inbox
+	offer    home.Link     // which is another each time that inbox is opened
 }
 
 // servicesOf returns what a block publishes here. A follower takes deliveries unless its member has used that port. It runs under the lock.
@@ -50,6 +53,9 @@ func (d *Daemon) inboxService(b *home.Block, wanted home.Service, old *service) 
 	r := &receiver{Handler: inbox.Handler{Terms: inbox.Terms{InboxLimits: wanted.Inbox.InboxLimits, Network: d.mesh().Network, Block: b.Address}}}
 	if f := d.state.Following(b.Address); !slices.Contains(b.Services, wanted) {
 		r.Store, r.Terms.SealingKey, r.followed = d.inboxes.spool(f.Folder), f.Offer.Inbox.Key, d.sites[b.Address].Site
+		if r.offer = f.Offer.Inbox.Ending; old == nil || old.receiver == nil || old.receiver.offer != r.offer {
+			d.inboxes.spool(f.Folder).Reopen()
+		}
 	} else {
 		r.Store, r.Terms.InboxKeys = d.inboxes.folder(wanted.Inbox.Folder), b.InboxKeys
 	}
@@ -70,7 +76,7 @@ func (r *receiver) check() error {
 	if err := r.present(); err != nil {
 		return err
 	}
-	return r.Check()
+	return r.Trouble()
 }
 
 func (r *receiver) present() error {
@@ -82,10 +88,17 @@ func (r *receiver) present() error {
 	return nil
 }
 
-func (r *receiver) serve(v visit) error {
-	err := r.present()
-	if err == nil {
-		server.ServeVisitor(v, &r.Handler)
+// serve sends a visitor on at a later request, if the first holder has returned by then.
+func (r *receiver) serve(v visit, current func() *service) error {
+	if err := r.present(); err != nil {
+		return err
 	}
-	return err
+	server.ServeVisitor(v, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if r.followed != nil && time.Since(v.came) > firstRequestWait && current() == nil {
+			v.SendOn()
+			panic(http.ErrAbortHandler)
+		}
+		r.ServeHTTP(w, request)
+	}))
+	return nil
 }

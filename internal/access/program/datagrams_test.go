@@ -1,0 +1,33 @@
+package program
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+)
+
+func TestAVisitorByUDPOutlastsASilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		visitor, stream := net.Pipe()
+		socket, program := net.Pipe()
+		defer visitor.Close()
+		go joinDatagrams(stream, closesAsASocket{socket})
+		time.Sleep(time.Hour)
+		_, sent := control.Datagrams(visitor).Write([]byte("x"))
+		if _, err := program.Read(make([]byte, 1)); sent != nil || err != nil {
+			t.Error(sent, err)
+		}
+	})
+}
+
+type closesAsASocket struct{ net.Conn }
+
+func (c closesAsASocket) Read(p []byte) (n int, err error) {
+	if n, err = c.Conn.Read(p); err != nil {
+		err = net.ErrClosed
+	}
+	return n, err
+}
