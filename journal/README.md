@@ -233,20 +233,28 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [curl-upload-is-cut-and-succeeds](bugs/curl-upload-is-cut-and-succeeds.md) | lost data | 1 | fixed |
 | [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | lost data | 1 | fixed |
 | [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) | lost data | 1 | fixed |
+| [forgotten-inbox-swallows-deliveries](bugs/forgotten-inbox-swallows-deliveries.md) | lost data | 1 | fixed |
 | [init-overwrites-settings](bugs/init-overwrites-settings.md) | lost data | 1 | fixed |
 | [keys-remove-erases-and-denies-it](bugs/keys-remove-erases-and-denies-it.md) | lost data | 1 | fixed |
 | [keys-remove-side-by-side-loses-keys](bugs/keys-remove-side-by-side-loses-keys.md) | lost data | 1 | fixed |
 | [leap-lets-follower-set-mirror-back](bugs/leap-lets-follower-set-mirror-back.md) | lost data | 1 | fixed |
+| [lower-limit-strands-retired-deliveries](bugs/lower-limit-strands-retired-deliveries.md) | lost data | 1 | fixed |
 | [mending-at-once-wipes-follower](bugs/mending-at-once-wipes-follower.md) | lost data | 1 | fixed |
 | [mending-by-another-path-wipes-follower](bugs/mending-by-another-path-wipes-follower.md) | lost data | 1 | fixed |
 | [mending-ends-before-older-files-are-replaced](bugs/mending-ends-before-older-files-are-replaced.md) | lost data | 1 | fixed |
 | [mending-sets-lagging-follower-back](bugs/mending-sets-lagging-follower-back.md) | lost data | 1 | fixed |
+| [mirror-bins-a-file-that-it-says-it-kept](bugs/mirror-bins-a-file-that-it-says-it-kept.md) | lost data | 1 | fixed |
 | [mirror-writes-through-short-names](bugs/mirror-writes-through-short-names.md) | lost data | 1 | fixed |
+| [moved-inbox-strands-retired-deliveries](bugs/moved-inbox-strands-retired-deliveries.md) | lost data | 1 | fixed |
 | [new-reader-holes-upload-to-old-site](bugs/new-reader-holes-upload-to-old-site.md) | lost data | 1 | fixed |
 | [new-router-sets-mirror-back](bugs/new-router-sets-mirror-back.md) | lost data | 1 | fixed |
+| [new-site-belongs-to-restored-phrase](bugs/new-site-belongs-to-restored-phrase.md) | lost data | 1 | fixed |
 | [old-disk-after-an-edit](bugs/old-disk-after-an-edit.md) | lost data | 1 | fixed |
+| [old-disk-loses-reader-of-unlisted-site](bugs/old-disk-loses-reader-of-unlisted-site.md) | lost data | 1 | fixed |
 | [old-disk-undoes-new-commands](bugs/old-disk-undoes-new-commands.md) | lost data | 1 | fixed |
 | [old-disk-unnoticed-while-hashing](bugs/old-disk-unnoticed-while-hashing.md) | lost data | 1 | fixed |
+| [partial-disk-loss-passes-for-deletions](bugs/partial-disk-loss-passes-for-deletions.md) | lost data | 1 | fixed |
+| [partial-restore-passes-for-edit](bugs/partial-restore-passes-for-edit.md) | lost data | 1 | fixed |
 | [proxy-cuts-accepted-upload](bugs/proxy-cuts-accepted-upload.md) | lost data | 1 | fixed |
 | [proxy-drops-trailers](bugs/proxy-drops-trailers.md) | lost data | 1 | fixed |
 | [reader-header-hides-breaks](bugs/reader-header-hides-breaks.md) | lost data | 1 | fixed |
@@ -265,6 +273,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unmounted-disk-empties-follower](bugs/unmounted-disk-empties-follower.md) | lost data | 1 | fixed |
 | [unmounted-drive-wipes-follower](bugs/unmounted-drive-wipes-follower.md) | lost data | 1 | fixed |
 | [unreadable-subfolder-is-deleted](bugs/unreadable-subfolder-is-deleted.md) | lost data | 1 | fixed |
+| [backup-from-old-disk-drops-nicknames](bugs/backup-from-old-disk-drops-nicknames.md) | lost data | 2 | fixed |
 | [busy-cookie-stops-saving-bookmarks](bugs/busy-cookie-stops-saving-bookmarks.md) | lost data | 2 | fixed |
 | [closed-program-takes-upload](bugs/closed-program-takes-upload.md) | lost data | 2 | fixed |
 | [confirm-drops-a-disk-never-named](bugs/confirm-drops-a-disk-never-named.md) | lost data | 2 | fixed |
@@ -274,6 +283,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
 | [late-upload-is-refused-after-success](bugs/late-upload-is-refused-after-success.md) | lost data | 2 | fixed |
+| [lone-loss-passes-for-a-change](bugs/lone-loss-passes-for-a-change.md) | lost data | 2 | open |
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | lost data | 2 | fixed |
 | [new-router-sets-follower-back](bugs/new-router-sets-follower-back.md) | lost data | 2 | fixed |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | fixed |
@@ -288,9 +298,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
-| [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | lost data | 3 | limit |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | exposure | 1 | fixed |
+| [erasure-leaves-the-text-under-a-links-name](bugs/erasure-leaves-the-text-under-a-links-name.md) | exposure | 1 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [folded-line-opens-private-page](bugs/folded-line-opens-private-page.md) | exposure | 1 | fixed |
 | [follower-republishes-unpublished-copy](bugs/follower-republishes-unpublished-copy.md) | exposure | 1 | fixed |
@@ -306,10 +316,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [interrupted-withdrawal-never-applies](bugs/interrupted-withdrawal-never-applies.md) | exposure | 1 | fixed |
 | [joining-revives-dropped-program](bugs/joining-revives-dropped-program.md) | exposure | 1 | fixed |
 | [jpeg-xl-keeps-its-place](bugs/jpeg-xl-keeps-its-place.md) | exposure | 1 | fixed |
+| [link-leaves-by-the-readers-machine](bugs/link-leaves-by-the-readers-machine.md) | exposure | 1 | fixed |
 | [lost-disk-keeps-withdrawn-text-served](bugs/lost-disk-keeps-withdrawn-text-served.md) | exposure | 1 | fixed |
 | [lost-socket-hides-running-router](bugs/lost-socket-hides-running-router.md) | exposure | 1 | fixed |
 | [new-links-repeat-the-seized-ones](bugs/new-links-repeat-the-seized-ones.md) | exposure | 1 | fixed |
 | [old-disk-inherits-withdrawn-file](bugs/old-disk-inherits-withdrawn-file.md) | exposure | 1 | fixed |
+| [old-disk-lets-readers-pose](bugs/old-disk-lets-readers-pose.md) | exposure | 1 | fixed |
 | [orders-locate-owner-and-reader](bugs/orders-locate-owner-and-reader.md) | exposure | 1 | fixed |
 | [packaged-service-serves-replaced-folder](bugs/packaged-service-serves-replaced-folder.md) | exposure | 1 | fixed |
 | [page-guesses-nicknames](bugs/page-guesses-nicknames.md) | exposure | 1 | fixed |
@@ -325,6 +337,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-announces-with-no-legs](bugs/restore-announces-with-no-legs.md) | exposure | 1 | fixed |
 | [restore-revives-dropped-port](bugs/restore-revives-dropped-port.md) | exposure | 1 | fixed |
 | [resume-publishes-machines-ssh](bugs/resume-publishes-machines-ssh.md) | exposure | 1 | fixed |
+| [revoked-link-works-again](bugs/revoked-link-works-again.md) | exposure | 1 | fixed |
 | [revoked-reader-served-while-catching-up](bugs/revoked-reader-served-while-catching-up.md) | exposure | 1 | fixed |
 | [seizure-skips-reclaimed-block](bugs/seizure-skips-reclaimed-block.md) | exposure | 1 | fixed |
 | [set-proxy-publishes-the-proxy](bugs/set-proxy-publishes-the-proxy.md) | exposure | 1 | fixed |
@@ -335,9 +348,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [status-page-of-another-host-name](bugs/status-page-of-another-host-name.md) | exposure | 1 | fixed |
 | [superseded-router-confirms-revocation](bugs/superseded-router-confirms-revocation.md) | exposure | 1 | fixed |
 | [takeover-publishes-followers-own-files](bugs/takeover-publishes-followers-own-files.md) | exposure | 1 | fixed |
+| [tiny-mesh-trusts-an-unconfirmed-friend](bugs/tiny-mesh-trusts-an-unconfirmed-friend.md) | exposure | 1 | fixed |
 | [undo-on-old-disk-serves-held-back-file](bugs/undo-on-old-disk-serves-held-back-file.md) | exposure | 1 | fixed |
 | [unlisting-on-old-disk-readmits-retired-holder](bugs/unlisting-on-old-disk-readmits-retired-holder.md) | exposure | 1 | fixed |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | exposure | 1 | fixed |
+| [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 1 | open |
 | [withdrawal-is-unstored-without-a-word](bugs/withdrawal-is-unstored-without-a-word.md) | exposure | 1 | fixed |
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | exposure | 2 | fixed |
 | [busy-tls-server-is-let-through](bugs/busy-tls-server-is-let-through.md) | exposure | 2 | fixed |
@@ -361,15 +376,18 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [half-written-file-served](bugs/half-written-file-served.md) | exposure | 2 | fixed |
 | [heal-changes-first-hops](bugs/heal-changes-first-hops.md) | exposure | 2 | fixed |
 | [hellos-outlive-their-day](bugs/hellos-outlive-their-day.md) | exposure | 2 | fixed |
+| [http2-logs-the-link](bugs/http2-logs-the-link.md) | exposure | 2 | open |
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
-| [link-leaves-by-the-readers-machine](bugs/link-leaves-by-the-readers-machine.md) | exposure | 2 | open |
+| [link-reaches-a-name-server](bugs/link-reaches-a-name-server.md) | exposure | 2 | open |
+| [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | exposure | 2 | open |
 | [log-names-edition](bugs/log-names-edition.md) | exposure | 2 | fixed |
 | [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 2 | open |
 | [no-list-on-old-disk-misses-follower](bugs/no-list-on-old-disk-misses-follower.md) | exposure | 2 | fixed |
 | [old-disk-after-give-up](bugs/old-disk-after-give-up.md) | exposure | 2 | fixed |
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
 | [old-disk-republishes-held-back-file](bugs/old-disk-republishes-held-back-file.md) | exposure | 2 | fixed |
+| [old-disk-sends-cancelled-file](bugs/old-disk-sends-cancelled-file.md) | exposure | 2 | fixed |
 | [one-leg-leaves-by-forbidden-friend](bugs/one-leg-leaves-by-forbidden-friend.md) | exposure | 2 | fixed |
 | [other-holders-gate-moves-a-guard](bugs/other-holders-gate-moves-a-guard.md) | exposure | 2 | fixed |
 | [overflowing-line-counts-as-lossy](bugs/overflowing-line-counts-as-lossy.md) | exposure | 2 | fixed |
@@ -383,6 +401,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | fixed |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
 | [reader-floods-past-the-guards-window](bugs/reader-floods-past-the-guards-window.md) | exposure | 2 | fixed |
+| [recovered-site-relists-revoked-reader](bugs/recovered-site-relists-revoked-reader.md) | exposure | 2 | fixed |
 | [refused-own-visit-leaves-home](bugs/refused-own-visit-leaves-home.md) | exposure | 2 | fixed |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
 | [rekey-on-restored-router-revives-dropped-port](bugs/rekey-on-restored-router-revives-dropped-port.md) | exposure | 2 | fixed |
@@ -393,6 +412,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restored-router-passes-for-the-only-one](bugs/restored-router-passes-for-the-only-one.md) | exposure | 2 | fixed |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | fixed |
+| [second-router-takes-form-beside-first](bugs/second-router-takes-form-beside-first.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
 | [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | limit |
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
@@ -411,7 +431,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
 | [unset-clock-hides-withdrawal-from-renewed-disk](bugs/unset-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
 | [untold-revocation-passes-for-done](bugs/untold-revocation-passes-for-done.md) | exposure | 2 | fixed |
-| [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
 | [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
@@ -428,8 +447,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | exposure | 3 | open |
 | [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | exposure | 3 | open |
+| [https-site-hears-links](bugs/https-site-hears-links.md) | exposure | 3 | open |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | exposure | 3 | fixed |
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 3 | open |
+| [keys-go-into-paused-folder](bugs/keys-go-into-paused-folder.md) | exposure | 3 | fixed |
 | [lan-address-publishes-the-routers-ports](bugs/lan-address-publishes-the-routers-ports.md) | exposure | 3 | fixed |
 | [link-in-an-address-stays-in-arguments](bugs/link-in-an-address-stays-in-arguments.md) | exposure | 3 | fixed |
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | exposure | 3 | fixed |
@@ -439,8 +460,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | open |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
 | [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) | exposure | 3 | open |
+| [other-users-ping-an-unlisted-site](bugs/other-users-ping-an-unlisted-site.md) | exposure | 3 | open |
 | [partly-shelved-answer-shows-its-size](bugs/partly-shelved-answer-shows-its-size.md) | exposure | 3 | fixed |
 | [patient-observers-name-an-owner](bugs/patient-observers-name-an-owner.md) | exposure | 3 | open |
+| [programs-look-visitors-up](bugs/programs-look-visitors-up.md) | exposure | 3 | open |
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | open |
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
@@ -453,7 +476,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-gateway-keeps-the-port](bugs/slow-gateway-keeps-the-port.md) | exposure | 3 | fixed |
 | [snapshot-revives-a-first-invitation](bugs/snapshot-revives-a-first-invitation.md) | exposure | 3 | open |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
-| [tiny-mesh-trusts-an-unconfirmed-friend](bugs/tiny-mesh-trusts-an-unconfirmed-friend.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
 | [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | exposure | 3 | fixed |
@@ -462,9 +484,13 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [whole-address-tells-nickname](bugs/whole-address-tells-nickname.md) | exposure | 3 | fixed |
 | [wrong-date-keeps-links-readable](bugs/wrong-date-keeps-links-readable.md) | exposure | 3 | open |
 | [added-close-hides-cut-download](bugs/added-close-hides-cut-download.md) | wrong answer | 1 | fixed |
+| [answers-while-alone](bugs/answers-while-alone.md) | wrong answer | 1 | fixed |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | wrong answer | 1 | fixed |
+| [deleted-page-stays-while-its-inode-is-hashed](bugs/deleted-page-stays-while-its-inode-is-hashed.md) | wrong answer | 1 | fixed |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | limit |
 | [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
+| [follower-lacks-pages-behind-two-links](bugs/follower-lacks-pages-behind-two-links.md) | wrong answer | 1 | fixed |
+| [follower-never-repairs-damage](bugs/follower-never-repairs-damage.md) | wrong answer | 1 | fixed |
 | [follower-serves-another-address](bugs/follower-serves-another-address.md) | wrong answer | 1 | fixed |
 | [follower-without-record-serves-empty-site](bugs/follower-without-record-serves-empty-site.md) | wrong answer | 1 | fixed |
 | [full-disk-passes-for-old-disk](bugs/full-disk-passes-for-old-disk.md) | wrong answer | 1 | fixed |
@@ -473,12 +499,19 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hung-disk-splits-holders](bugs/hung-disk-splits-holders.md) | wrong answer | 1 | fixed |
 | [hung-follower-keeps-standing-in](bugs/hung-follower-keeps-standing-in.md) | wrong answer | 1 | fixed |
 | [in-step-said-too-early](bugs/in-step-said-too-early.md) | wrong answer | 1 | fixed |
+| [killed-follower-restores-without-a-file](bugs/killed-follower-restores-without-a-file.md) | wrong answer | 1 | fixed |
 | [lagging-follower-lifts-another-over-the-floor](bugs/lagging-follower-lifts-another-over-the-floor.md) | wrong answer | 1 | fixed |
+| [latin-feed-brings-no-news](bugs/latin-feed-brings-no-news.md) | wrong answer | 1 | fixed |
 | [lone-follower-ignores-newer-one](bugs/lone-follower-ignores-newer-one.md) | wrong answer | 1 | fixed |
+| [lone-follower-resets](bugs/lone-follower-resets.md) | wrong answer | 1 | fixed |
 | [lost-disk-repeats-a-stale-list](bugs/lost-disk-repeats-a-stale-list.md) | wrong answer | 1 | fixed |
+| [mark-as-read-hides-unseen-news](bugs/mark-as-read-hides-unseen-news.md) | wrong answer | 1 | fixed |
+| [mesh-close-resets-a-paused-reader](bugs/mesh-close-resets-a-paused-reader.md) | wrong answer | 1 | fixed |
+| [mesh-udp-ends-when-idle](bugs/mesh-udp-ends-when-idle.md) | wrong answer | 1 | fixed |
 | [mirror-back-before-meeting](bugs/mirror-back-before-meeting.md) | wrong answer | 1 | fixed |
 | [mirror-complete-behind-symlink](bugs/mirror-complete-behind-symlink.md) | wrong answer | 1 | fixed |
 | [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
+| [old-first-holder-serves-after-20s](bugs/old-first-holder-serves-after-20s.md) | wrong answer | 1 | fixed |
 | [old-follower-misses-changing-page](bugs/old-follower-misses-changing-page.md) | wrong answer | 1 | fixed |
 | [old-listener-takes-other-visitors](bugs/old-listener-takes-other-visitors.md) | wrong answer | 1 | fixed |
 | [open-connection-stays-stale](bugs/open-connection-stays-stale.md) | wrong answer | 1 | fixed |
@@ -488,14 +521,25 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-header-cancels-on-half-close](bugs/reader-header-cancels-on-half-close.md) | wrong answer | 1 | fixed |
 | [reader-header-repeats-post](bugs/reader-header-repeats-post.md) | wrong answer | 1 | fixed |
 | [rebuild-while-off-keeps-old-site](bugs/rebuild-while-off-keeps-old-site.md) | wrong answer | 1 | fixed |
+| [recover-prints-revoked-main-link](bugs/recover-prints-revoked-main-link.md) | wrong answer | 1 | fixed |
+| [recovered-inbox-gets-old-files-as-new](bugs/recovered-inbox-gets-old-files-as-new.md) | wrong answer | 1 | fixed |
+| [recovery-kills-public-link](bugs/recovery-kills-public-link.md) | wrong answer | 1 | fixed |
 | [refusal-of-upload-is-lost](bugs/refusal-of-upload-is-lost.md) | wrong answer | 1 | fixed |
+| [rekey-makes-everything-new](bugs/rekey-makes-everything-new.md) | wrong answer | 1 | fixed |
 | [request-served-while-alone](bugs/request-served-while-alone.md) | wrong answer | 1 | fixed |
+| [restart-doubts-edits-of-a-lone-site](bugs/restart-doubts-edits-of-a-lone-site.md) | wrong answer | 1 | fixed |
+| [restore-forgets-what-a-diskless-follower-missed](bugs/restore-forgets-what-a-diskless-follower-missed.md) | wrong answer | 1 | fixed |
+| [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | wrong answer | 1 | limit |
+| [restore-misses-a-version-across-a-restart](bugs/restore-misses-a-version-across-a-restart.md) | wrong answer | 1 | fixed |
+| [restore-passes-over-undone-changes](bugs/restore-passes-over-undone-changes.md) | wrong answer | 1 | fixed |
+| [restoring-one-file-takes-down-a-linked-folder](bugs/restoring-one-file-takes-down-a-linked-folder.md) | wrong answer | 1 | fixed |
 | [retired-holder-makes-follower-stale](bugs/retired-holder-makes-follower-stale.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-damaged-peer](bugs/returning-follower-misses-damaged-peer.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-half-copied-peer](bugs/returning-follower-misses-half-copied-peer.md) | wrong answer | 1 | fixed |
 | [stalled-meeting-serves-old-file](bugs/stalled-meeting-serves-old-file.md) | wrong answer | 1 | fixed |
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | wrong answer | 1 | fixed |
 | [unseen-unlisting-beats-rekey](bugs/unseen-unlisting-beats-rekey.md) | wrong answer | 1 | fixed |
+| [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | wrong answer | 1 | fixed |
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | wrong answer | 1 | fixed |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | wrong answer | 2 | fixed |
@@ -528,6 +572,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | wrong answer | 2 | fixed |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
+| [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | open |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | limit |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
@@ -583,12 +628,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-leap-falls-short-of-the-first](bugs/second-leap-falls-short-of-the-first.md) | wrong answer | 3 | fixed |
 | [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | wrong answer | 3 | fixed |
 | [shut-off-follower-says-it-serves](bugs/shut-off-follower-says-it-serves.md) | wrong answer | 3 | fixed |
+| [slow-walk-delays-untold-edit](bugs/slow-walk-delays-untold-edit.md) | wrong answer | 3 | open |
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | limit |
 | [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
-| [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | wrong answer | 3 | open |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
@@ -597,6 +642,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [bad-sector-hangs-mirror](bugs/bad-sector-hangs-mirror.md) | crash or hang | 2 | fixed |
 | [blocked-log-freezes-router](bugs/blocked-log-freezes-router.md) | crash or hang | 2 | fixed |
 | [crowd-examines-a-file-again](bugs/crowd-examines-a-file-again.md) | crash or hang | 2 | fixed |
+| [day-keys-stop-the-router](bugs/day-keys-stop-the-router.md) | crash or hang | 2 | fixed |
 | [deep-overload-loses-tunnels](bugs/deep-overload-loses-tunnels.md) | crash or hang | 2 | not shown |
 | [early-reset-is-lost](bugs/early-reset-is-lost.md) | crash or hang | 2 | fixed |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
@@ -609,9 +655,13 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [each-change-pins-all-blocks](bugs/each-change-pins-all-blocks.md) | crash or hang | 3 | fixed |
 | [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) | crash or hang | 3 | open |
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | availability | 1 | fixed |
+| [crowd-and-kill-take-50s](bugs/crowd-and-kill-take-50s.md) | availability | 1 | fixed |
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | availability | 1 | fixed |
+| [honest-split-takes-50s](bugs/honest-split-takes-50s.md) | availability | 1 | fixed |
 | [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | availability | 1 | fixed |
+| [retirement-collects-nothing](bugs/retirement-collects-nothing.md) | availability | 1 | fixed |
 | [revocation-shuts-a-site-without-a-guard](bugs/revocation-shuts-a-site-without-a-guard.md) | availability | 1 | fixed |
+| [revoked-connections-linger](bugs/revoked-connections-linger.md) | availability | 1 | fixed |
 | [revoked-reader-hides-first-holder](bugs/revoked-reader-hides-first-holder.md) | availability | 1 | fixed |
 | [all-guards-refuses-beside-second-holder](bugs/all-guards-refuses-beside-second-holder.md) | availability | 2 | fixed |
 | [apache-keep-alive-spoils-takeover](bugs/apache-keep-alive-spoils-takeover.md) | availability | 2 | fixed |
@@ -622,6 +672,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | availability | 2 | open |
 | [capped-owner-keeps-smaller-part](bugs/capped-owner-keeps-smaller-part.md) | availability | 2 | fixed |
 | [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | availability | 2 | fixed |
+| [closed-port-passes-for-unreachable](bugs/closed-port-passes-for-unreachable.md) | availability | 2 | fixed |
 | [connection-never-moves-back](bugs/connection-never-moves-back.md) | availability | 2 | fixed |
 | [console-page-is-reset](bugs/console-page-is-reset.md) | availability | 2 | fixed |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |
@@ -639,8 +690,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [many-followers-hide-first-holder](bugs/many-followers-hide-first-holder.md) | availability | 2 | fixed |
 | [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
+| [moved-inbox-silences-second-router](bugs/moved-inbox-silences-second-router.md) | availability | 2 | open |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
 | [offline-start-takes-newest-folder-down](bugs/offline-start-takes-newest-folder-down.md) | availability | 2 | fixed |
+| [old-disk-returns-dead-inbox](bugs/old-disk-returns-dead-inbox.md) | availability | 2 | fixed |
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
 | [ordinary-words-shut-a-site](bugs/ordinary-words-shut-a-site.md) | availability | 2 | fixed |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | availability | 2 | open |
@@ -654,7 +707,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
 | [redirect-names-the-inner-port](bugs/redirect-names-the-inner-port.md) | availability | 2 | fixed |
 | [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
+| [refused-file-waits-for-weeks](bugs/refused-file-waits-for-weeks.md) | availability | 2 | fixed |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
+| [reopened-inbox-shuts-second-router](bugs/reopened-inbox-shuts-second-router.md) | availability | 2 | fixed |
 | [retire-and-stop-takes-site-down](bugs/retire-and-stop-takes-site-down.md) | availability | 2 | fixed |
 | [retirement-changes-tags](bugs/retirement-changes-tags.md) | availability | 2 | fixed |
 | [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | fixed |
@@ -662,7 +717,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | fixed |
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
+| [shelf-resume-resets](bugs/shelf-resume-resets.md) | availability | 2 | fixed |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
+| [silent-link-takes-every-place](bugs/silent-link-takes-every-place.md) | availability | 2 | fixed |
 | [slow-disk-refuses-fresh-file](bugs/slow-disk-refuses-fresh-file.md) | availability | 2 | fixed |
 | [slow-holder-is-taken-for-lost](bugs/slow-holder-is-taken-for-lost.md) | availability | 2 | fixed |
 | [slow-line-return](bugs/slow-line-return.md) | availability | 2 | fixed |
@@ -671,6 +728,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | availability | 2 | open |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | availability | 2 | open |
 | [stray-hello-spoils-a-takeover](bugs/stray-hello-spoils-a-takeover.md) | availability | 2 | fixed |
+| [take-it-off-takes-off-another-site](bugs/take-it-off-takes-off-another-site.md) | availability | 2 | fixed |
 | [takeover-resets-slow-reader](bugs/takeover-resets-slow-reader.md) | availability | 2 | fixed |
 | [tls-program-is-refused-for-good](bugs/tls-program-is-refused-for-good.md) | availability | 2 | fixed |
 | [tun-nickname-sticks](bugs/tun-nickname-sticks.md) | availability | 2 | fixed |
@@ -705,6 +763,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
+| [full-disk-refuses-without-a-word](bugs/full-disk-refuses-without-a-word.md) | availability | 3 | fixed |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
 | [half-copied-followers-share-nothing](bugs/half-copied-followers-share-nothing.md) | availability | 3 | fixed |
 | [header-in-pieces-holds-the-router](bugs/header-in-pieces-holds-the-router.md) | availability | 3 | fixed |
@@ -730,7 +789,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |
-| [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | availability | 3 | open |
 | [relay-outlasts-its-file](bugs/relay-outlasts-its-file.md) | availability | 3 | fixed |
 | [reset-waits-for-a-slow-answer](bugs/reset-waits-for-a-slow-answer.md) | availability | 3 | fixed |
 | [restart-resets-a-slowly-read-download](bugs/restart-resets-a-slowly-read-download.md) | availability | 3 | fixed |
