@@ -8,10 +8,10 @@ State: fixed. Rank 1. Harm: exposure.
 
 **Cause.** A copy stores a linked file under each name, and an erasure went by name alone.
 
-**Fix.** An erasure also takes versions with the same hash that ended within a minute of an erased one. If the bin has the text under any other name, the command names that and exits with 1. A restore now also says when versions of its time were erased.
+**Fix.** If the site or the bin has an erased text under any other name, the command names that and exits with 1. A restore now also says when versions of its time were erased.
 
-**Cost.** A true copy that was deleted in the same minute is erased too.
+**Cost.** The member must erase each further name.
 
-**Tried and failed.** Erasing every version with that hash was weighed, but would take other paths' history. Only naming the twins would leave the text there by default.
+**Tried and failed.** The first fix also erased versions with the same hash that had ended within a minute. An independent test of it, by a model, lost the last copy of a novel: a private folder had a true copy, and both went in one accident. A second router cannot tell a link from a copy.
 
-**Test.** `mirror.TestAnErasureTakesATextUnderALinksNameTooAndNamesOtherPaths`.
+**Test.** `mirror.TestAnErasureNamesEveryOtherPathWithItsTextAndTakesNone`.

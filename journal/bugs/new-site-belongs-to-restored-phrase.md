@@ -8,10 +8,10 @@ If a member whose keys were on paper restored somebody else's backup, her next s
 
 **Cause.** Any restored seed ended the mark that the keys were elsewhere, and new sites come from the first seed.
 
-**Fix.** The mark ends only for a seed that owns the sites for which this router has signed. Until then a new site needs the paper or file. Whenever a new site comes from a stored phrase, the command names the member's sites that this phrase does not own.
+**Fix.** The mark ends only for a seed that owns the sites for which this router has signed, or that comes from its own backup. Until then a new site needs the paper or file. Whenever a new site comes from a stored phrase, the command names the member's sites that this phrase does not own.
 
-**Cost.** A member who has no site left, and restores her own backup, must still give the keys for a new one. The other person's phrase stays on the router until `wick keys remove`.
+**Cost.** The other person's phrase stays on the router until `wick keys remove`.
 
-**Tried and failed.** Storing a hash of the removed phrase was weighed, but routers whose keys are off already would lack it.
+**Tried and failed.** The first fix went by the signed sites alone. An independent test of it, by a model, found that a member with no site yet could then not bring her own keys back. Storing a hash of the removed phrase was weighed, but routers whose keys are off already would lack it.
 
 **Test.** The script `keys-off` of `internal/cli`.

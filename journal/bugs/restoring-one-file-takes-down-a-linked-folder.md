@@ -8,10 +8,10 @@ Restoring one file behind a symbolic link to a folder replaced the link with a r
 
 **Cause.** A restore wanted a real folder at each step of a path, and moved aside whatever else it found.
 
-**Fix.** With `--only`, a restore writes through links that stay inside the folder. Where a whole restore must replace such a link, the new folder gets links to the other entries.
+**Fix.** The folder that replaces such a link gets links to the other entries, so no other page changes.
 
-**Cost.** None.
+**Cost.** The link becomes a folder of links, and the file keeps its present text under its other name.
 
-**Tried and failed.** Nothing else was tried.
+**Tried and failed.** The first fix wrote through the link. An independent test of it, by a model, pointed the link at next year's folder, and a restore then overwrote that with last year's pages. The history does not know where a link led.
 
-**Test.** `mirror.TestAPathIsRestoredThroughALinkedFolder` and `TestReplacingALinkedFolderTakesDownNoOtherPage`.
+**Test.** `mirror.TestRestoringAPathBehindALinkChangesNoOtherPage` and `TestReplacingALinkedFolderTakesDownNoOtherPage`.

@@ -205,7 +205,7 @@ func TestDamageIsNeverGivenOutAgainAndIsRepaired(t *testing.T) {
 	})
 }
 
-func TestAnErasureTakesATextUnderALinksNameTooAndNamesOtherPaths(t *testing.T) {
+func TestAnErasureNamesEveryOtherPathWithItsTextAndTakesNone(t *testing.T) {
 	onStage(t, func(s *stage) {
 		f := s.follower("")
 		then := s.put(files{"2026/diary": "secret", "current/diary": "secret", "last year": "secret", "a": "1", "b": "2", "c": "3", "d": "4"})
@@ -213,12 +213,12 @@ func TestAnErasureTakesATextUnderALinksNameTooAndNamesOtherPaths(t *testing.T) {
 		time.Sleep(time.Hour)
 		s.delete("2026/diary", "current/diary", "a")
 		r, err := Recall(s.Context(), f.remote(), "", time.Time{}, 0)
-		if spared := r.Spared("2026/diary"); err != nil || !slices.Equal(spared, []string{"last year"}) {
+		if spared := r.Spared("2026/diary"); err != nil || !slices.Equal(spared, []string{"current/diary", "last year"}) {
 			s.Errorf("it would spare %q, %v", spared, err)
 		}
 		_, err = Erase(s.Context(), f.OwnSource(), "2026/diary", time.Now())
 		must(s, err)
-		f.expectBin("last year=secret", "a=1")
+		f.expectBin("last year=secret", "a=1", "current/diary=secret")
 		f.restart()
 		if past, _ := s.restore(then, s.TempDir()); !past.Erased {
 			s.Errorf("a restore does not tell of it: %+v", past)

@@ -61,31 +61,17 @@ func (s span) isNear(at int64) bool {
 	return s != span{} && s.From-clockSlack <= at && at < s.Until+clockSlack
 }
 
-// twins knows the texts that an erasure covers, and when each ended. A symbolic link gives a file further names, under which a copy has it again.
-type twins map[filelist.Sum][]int64
-
-func (t twins) add(v Version) {
-	if v.Size > 0 && !v.Pending() {
-		t[v.Sum] = append(t[v.Sum], v.Until.Time)
-	}
-}
-
-// have reports whether a version is one of those texts, and has left the site with it.
-func (t twins) have(v Version) bool {
-	return v.End != Current && slices.ContainsFunc(t[v.Sum], func(until int64) bool { return max(until-v.Until.Time, v.Until.Time-until) <= clockSlack })
-}
-
 // Spared returns the other paths under which an erasure of a path would leave one of its earlier texts, in the site or in the bin.
 // The recollection must be of the whole site.
 func (r Recollection) Spared(path string) []string {
-	erased, spared := twins{}, map[string]bool{}
+	erased, spared := map[filelist.Sum]bool{}, map[string]bool{}
 	for _, v := range r.Versions {
-		if v.End != Current && isUnder(v.Name, path) {
-			erased.add(v.Version)
+		if v.End != Current && isUnder(v.Name, path) && v.Size > 0 && !v.Pending() {
+			erased[v.Sum] = true
 		}
 	}
 	for _, v := range r.Versions {
-		if v.Kept && erased[v.Sum] != nil && !isUnder(v.Name, path) && !erased.have(v.Version) {
+		if v.Kept && erased[v.Sum] && !isUnder(v.Name, path) {
 			spared[v.Name] = true
 		}
 	}
@@ -231,13 +217,9 @@ func (c *Copy) carryOut(ctx context.Context, e Erasure) error {
 	if err := c.adoptBin(ctx, root); err != nil {
 		return err
 	}
-	texts, anyPath := twins{}, e
-	anyPath.Path = ""
-	covers := func(v Version) bool { return e.covers(v) || anyPath.covers(v) && texts.have(v) }
 	var erased []Version
 	for v := range c.allEnded() {
 		if e.covers(v) {
-			texts.add(v)
 			erased = append(erased, v)
 		}
 	}
@@ -250,12 +232,12 @@ func (c *Copy) carryOut(ctx context.Context, e Erasure) error {
 	c.history.writing.Lock()
 	defer c.history.writing.Unlock()
 	c.history.mu.Lock()
-	c.history.unwritten = slices.DeleteFunc(slices.Clone(c.history.unwritten), func(v Version) bool { return v.Place == "" && covers(v) })
+	c.history.unwritten = slices.DeleteFunc(slices.Clone(c.history.unwritten), func(v Version) bool { return v.Place == "" && e.covers(v) })
 	c.history.mu.Unlock()
 	for _, day := range c.historyDays() {
 		failed := c.rewriteDay(root, day, func(v Version) bool {
-			if !covers(v) || v.Place == "" {
-				return !covers(v)
+			if !e.covers(v) || v.Place == "" {
+				return !e.covers(v)
 			} else if failed := eraseBinned(root, v.Place); failed != nil && !errors.Is(failed, fs.ErrNotExist) {
 				err = failed
 				return true

@@ -9,7 +9,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -57,25 +56,6 @@ func (c *Copy) realFolder(name string) (_ string, ok bool) {
 	inner, _ := filepath.Rel(top, target)
 	inner = filepath.ToSlash(inner)
 	return inner, inner == "." || edition.ValidName(inner)
-}
-
-// throughLinks renames the entries under a path that the member has named, if links to directories lie on its way.
-// They are then written where saving them under that path would put them.
-func (c *Copy) throughLinks(entries []filelist.Entry, named string) (renamed []filelist.Entry) {
-	for way := path.Clean(named); way != "." && c.isLinked(way); way = path.Dir(way) {
-		target, ok := c.realFolder(way)
-		if !ok || slices.ContainsFunc(entries, func(e filelist.Entry) bool { return e.Name == way }) {
-			continue
-		}
-		for _, e := range entries {
-			if rest, found := strings.CutPrefix(e.Name, way+"/"); found && rest != "" {
-				e.Name = strings.TrimPrefix(target+"/"+rest, "./")
-				renamed = append(renamed, e)
-			}
-		}
-		return renamed
-	}
-	return entries
 }
 
 // linkedFolders returns the links to directories that a goal would replace with real ones, each with its target.

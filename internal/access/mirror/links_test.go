@@ -18,7 +18,7 @@ func expectThroughLinks(t testing.TB, top string, want files) {
 	}
 }
 
-func TestAPathIsRestoredThroughALinkedFolder(t *testing.T) {
+func TestRestoringAPathBehindALinkChangesNoOtherPage(t *testing.T) {
 	for _, only := range []string{"current/harbour", "current"} {
 		onStage(t, func(s *stage) {
 			f, top := s.follower(""), s.TempDir()
@@ -29,9 +29,7 @@ func TestAPathIsRestoredThroughALinkedFolder(t *testing.T) {
 			must(s, err)
 			_, err = (&Copy{Folder: top}).Restore(s.Context(), []Source{f.remote()}, PastAt([]Recollection{r}, then), only)
 			must(s, err)
-			expectThroughLinks(s, top, files{"2026/harbour": "good", "current/harbour": "good", "current/quay": "quay"})
-			_, err = os.Readlink(filepath.Join(top, "current"))
-			must(s, err)
+			expectThroughLinks(s, top, files{"2026/harbour": "bad", "current/harbour": "good", "current/quay": "quay"})
 		})
 	}
 }

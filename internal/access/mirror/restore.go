@@ -237,7 +237,6 @@ func (v Version) displaces(other Version) bool {
 // Restore writes the past of a site, or of one path in it, into the folder, from the histories of some followers. It is otherwise like Mend,
 // and names as dropped the files that the folder has beside that past.
 func (c *Copy) Restore(ctx context.Context, sources []Source, past Past, only string) (Result, error) {
-	past.Files = c.throughLinks(past.Files, only)
 	result, err := c.Mend(ctx, sources, Mending{Files: past.Files, fromHistory: true})
 	had := map[string]bool{}
 	for _, e := range past.Files {

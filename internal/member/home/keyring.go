@@ -99,10 +99,17 @@ func (o Owner) AddSeed(seed phrase.Seed) {
 	r := o.Ring
 	signed := slices.DeleteFunc(slices.Clone(o.State.Blocks), func(b Block) bool { return b.Copied || o.State.Following(b.Address) != nil })
 	paper := Keyring{Seeds: []phrase.Seed{seed}}
-	if r.Removed && len(signed) > 0 && len(paper.Unowned(o.Network, signed)) == 0 {
-		r.Removed, r.Seeds = false, append(paper.Seeds, slices.DeleteFunc(r.Seeds, func(other phrase.Seed) bool { return other == seed })...)
+	if len(signed) > 0 && len(paper.Unowned(o.Network, signed)) == 0 {
+		r.BringBack(seed)
 	}
 	r.AddSeed(seed)
+}
+
+// BringBack ends a removal of the keys, with the seed from which new blocks came before it.
+func (r *Keyring) BringBack(seed phrase.Seed) {
+	if r.Removed {
+		r.Removed, r.Seeds = false, append([]phrase.Seed{seed}, slices.DeleteFunc(r.Seeds, func(other phrase.Seed) bool { return other == seed })...)
+	}
 }
 
 // Named returns the key filed under a local name, or nil.

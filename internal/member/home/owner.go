@@ -115,8 +115,10 @@ func (o Owner) Mint(name string, listing Listing) error {
 		source = o.Ring
 		source.EnsureSeed()
 	}
-	if len(source.Seeds) == 0 || source.Removed {
+	if len(source.Seeds) == 0 {
 		return fmt.Errorf("a new site needs your keys, which are not on this router: %w", ErrNoKey)
+	} else if source.Removed {
+		return fmt.Errorf("a new site needs your keys, and those on this router may be somebody else's: %w", ErrNoKey)
 	}
 	key := source.mint(o.Network)
 	key.Name, key.Unlisted = name, listing != Public
