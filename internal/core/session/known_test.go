@@ -29,9 +29,7 @@ func TestARequestThatANewerClaimOvertakesMayBeAskedAgain(t *testing.T) {
 	r.step(second)
 	tell()
 	r.step(second)
-	breach := s.Err()
-	if errors.Is(breach, ErrGone) {
-		breach = nil
+	if !errors.Is(s.Err(), ErrGone) {
+		t.Errorf("the reader has %v", s.Err())
 	}
-	knownbug.Expect(t, "retirement-resets-a-new-request", breach)
 }

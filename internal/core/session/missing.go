@@ -56,8 +56,8 @@ func (s *Stream) Patience(found time.Duration, patient bool) time.Duration {
 	return until
 }
 
-// Repeatable reports whether a dialled stream's holder has said that it may be asked the same thing twice.
-func (s *Stream) Repeatable() bool { return s.dialer.repeatable }
+// Repetition returns what a dialled stream's holder has said of its service.
+func (s *Stream) Repetition() Repetition { return s.dialer.repetition }
 
 // GreetedAt returns when the hello left that a dialled stream was last attached by, or the present if there is none.
 func (s *Stream) GreetedAt() time.Duration { return cmp.Or(s.dialer.greetedAt, s.m.Loop.Now()) }

@@ -90,8 +90,8 @@ func (m *Manager) carryVisitors(block claim.Address, wait time.Duration, reticke
 			}
 			s.stopReading()
 			s.leave(recordElsewhere, ErrReset)
-		default:
-			s.leave(recordReset, ErrClosed)
+		default: // its reader may ask again what is safe to repeat
+			s.leave(recordGone, ErrClosed)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (s *Stream) askForStray(h *hello) {
 
 // adoptStray gives a new stream's hello the stray that it asks for, if there is one. The reader still counts on its stream at the holder beside.
 func (m *Manager) adoptStray(h *hello, beside [8]byte, link claim.Link, holder *Holder) *Stream {
-	if h.Repeats == 0 || m.repeatable(link.Block, h.Service) {
+	if h.Repeats == 0 || m.repetition(link.Block, h.Service) == AtAnyHolder {
 		return nil
 	}
 	at := slices.IndexFunc(m.pool.visitors, func(s *Stream) bool {
@@ -51,6 +51,9 @@ func (s *Stream) Repeats() bool {
 	return s.visitor.reopens && s.m.unheard.has(s.id.familyKey(), s.m.Loop.Now())
 }
 
-func (m *Manager) repeatable(block claim.Address, service Service) bool {
-	return m.Repeatable != nil && m.Repeatable(block, service)
+func (m *Manager) repetition(block claim.Address, service Service) Repetition {
+	if m.Repetition == nil {
+		return AtOtherHolders
+	}
+	return m.Repetition(block, service)
 }

@@ -58,11 +58,11 @@ func (c *Conn) DialAnother(opening []byte, avoid ...fetch.Stream) fetch.Stream {
 	return other
 }
 
-// Repeatable implements fetch.Stream, for a conn that has started.
-func (c *Conn) Repeatable() bool {
+// Repetition implements fetch.Stream, for a conn that has started.
+func (c *Conn) Repetition() session.Repetition {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
-	return c.stream.Repeatable()
+	return c.stream.Repetition()
 }
 
 // GreetedAt implements fetch.Stream, for a conn that has started.

@@ -46,8 +46,8 @@ type Stream interface {
 	AwaitHandshake(ctx context.Context) error
 	// GreetedAt returns when the hello left that the stream was last attached by.
 	GreetedAt() time.Time
-	// Repeatable reports whether the holder may be asked the same thing twice, as a folder's may.
-	Repeatable() bool
+	// Repetition says who may be asked what this stream's holder has been.
+	Repetition() session.Repetition
 }
 
 // Patience limits the wait for a missing holder; see session.Stream.Patience. The zero value sets no limit.

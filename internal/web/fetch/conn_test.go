@@ -29,10 +29,10 @@ func whole(text string) reply { return reply{text, io.EOF} }
 
 // A script gives each new stream the next reply, in pieces of one size. When there is none left, no holder answers.
 type script struct {
-	replies []reply
-	piece   int
-	folder  bool
-	streams []*scripted
+	replies    []reply
+	piece      int
+	repetition session.Repetition
+	streams    []*scripted
 }
 
 type scripted struct {
@@ -79,7 +79,7 @@ func (*scripted) AwaitHolder(context.Context, Patience) error             { retu
 func (*scripted) SetReadDeadline(time.Time) error                         { return nil }
 func (*scripted) SetWriteDeadline(time.Time) error                        { return nil }
 func (s *scripted) Expect(n uint64)                                       { s.expected = len(s.heard) + int(n) }
-func (s *scripted) Repeatable() bool                                      { return s.folder }
+func (s *scripted) Repetition() session.Repetition                        { return s.repetition }
 func (s *scripted) GreetedAt() time.Time                                  { return s.dialled }
 func (*scripted) Answered()                                               {}
 func (*scripted) Abort()                                                  {}
@@ -273,7 +273,10 @@ func TestOneSearchThatFindsNobodyEndsNoRequest(t *testing.T) {
 	for folder, searches := range map[bool]int{false: 3, true: 7} {
 		for _, failure := range []error{control.ErrUnreachable, errors.Join(control.ErrUnreachable, session.ErrNoOther), control.ErrRefused} {
 			synctest.Test(t, func(t *testing.T) {
-				s := &script{piece: 1, folder: folder}
+				s := &script{piece: 1}
+				if folder {
+					s.repetition = session.AtAnyHolder
+				}
 				s.replies = slices.Concat([]reply{gone("")}, slices.Repeat([]reply{{end: failure}}, searches), []reply{whole(anEmptyAnswer)})
 				conn := Follow(s.dial(0))
 				_, _ = io.WriteString(conn, aGet)

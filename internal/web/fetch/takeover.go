@@ -48,7 +48,7 @@ func (c *Conn) outlast(cause error) error {
 	ctx, oldest, idle, stop := c.beginStep()
 	defer stop()
 	own, lost := c.from.stream, !errors.Is(cause, ErrMissing)
-	repeats := oldest != nil && !c.answer.isFeed()
+	repeats := oldest != nil && !c.answer.isFeed() && !oldest.forbidsRepeating()
 	switch {
 	case idle && errors.Is(cause, session.ErrGone): // a reset could destroy the end of an answer that the program has yet to read
 		return io.EOF
@@ -95,6 +95,13 @@ func (c *Conn) outlast(cause error) error {
 	return nil
 }
 
+func isFolder(s Stream) bool { return s.Repetition() == session.AtAnyHolder }
+
+// forbidsRepeating reports whether a request has been with a holder that wants no other to act on it.
+func (r *request) forbidsRepeating() bool {
+	return slices.ContainsFunc(r.had, func(s Stream) bool { return s.Repetition() == session.Nowhere })
+}
+
 // noteOutage returns the outage under way. One whose holder has just said that it will not return gets a try at once.
 func (c *Conn) noteOutage(lost bool) *outage {
 	now, since := time.Now(), c.heardAt
@@ -125,7 +132,7 @@ func searchTime(own Stream, cause error) time.Duration {
 	switch {
 	case errors.Is(cause, session.ErrUnreachable): // it has looked for minutes
 		return 0
-	case own.Repeatable():
+	case isFolder(own):
 		return session.LongSilence
 	}
 	return leastSearch
@@ -202,7 +209,7 @@ func findTaker(ctx context.Context, own Stream, o *outage) error {
 func (c *Conn) retry(ctx context.Context, r *request, o *outage) error {
 	var avoid []Stream
 	if !ofFolder(c.answer.head) {
-		avoid = slices.DeleteFunc(slices.Clone(r.had), Stream.Repeatable)
+		avoid = slices.DeleteFunc(slices.Clone(r.had), isFolder)
 	}
 	request := c.answer.again(r.head)
 	var opening []byte

@@ -30,8 +30,8 @@ const (
 var errLongHeader = errors.New("the header is too long")
 
 // ServeHTTP answers requests on one connection until it is closed. A handler
-// that gives up midway resets the connection: a response without a length
-// would otherwise look complete.
+// that gives up midway, or writes less than it has stated, resets the connection:
+// a response that was cut must not end as a whole one does.
 func ServeHTTP(ctx context.Context, conn net.Conn, handler http.Handler) {
 	one := &oneConn{Wrapper: relay.Wrapper{Conn: conn}, closed: make(chan struct{}), free: make(chan struct{}, 1)}
 	one.unbroken, one.noteBreak = context.WithCancel(ctx)
@@ -47,8 +47,12 @@ func ServeHTTP(ctx context.Context, conn net.Conn, handler http.Handler) {
 					one.free <- struct{}{}
 				}
 			}()
-			handler.ServeHTTP(w, r)
-			finished = true
+			answer := &counted{ResponseWriter: w, bodiless: r.Method == http.MethodHead}
+			handler.ServeHTTP(answer, r)
+			if finished = true; IsCut(answer) {
+				answer.Flush()
+				one.Break()
+			}
 		}),
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateNew || state == http.StateIdle {

@@ -32,6 +32,8 @@ type undatedReply struct {
 	hijacked bool
 }
 
+func (w *undatedReply) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
 func (w *undatedReply) undate() {
 	if _, set := w.Header()["Date"]; !set {
 		w.Header()["Date"] = nil
