@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -44,6 +46,7 @@ func (v Visit) FilterRequests(browser net.Conn) net.Conn {
 type question struct {
 	method string
 	message.Expectation
+	answered bool // its client has had more than a 100 Continue
 }
 
 // requests edits what a program sends. Only those bytes decide, so nothing that a site says can switch it off.
@@ -51,17 +54,17 @@ type requests struct {
 	message.Filter
 	visit   Visit
 	opened  bool      // the first bytes have been found harmless
-	spoke   bool      // there has been a request
 	awaited *question // whose body comes next, if its client sends that
-	other   *otherProtocol
 
-	mu        sync.Mutex // guards the questions
+	mu        sync.Mutex // guards the rest
 	questions []*question
+	followed  bool // the answers are
 }
 
 func (v Visit) newRequests(program net.Conn) *requests {
 	r := &requests{visit: v, opened: !v.ByNickname()}
-	r.Filter = message.Filter{Reader: message.Requests(bufio.NewReaderSize(program, maxTLSRecord)), Edit: r.edit, Unreadable: r.unreadable, Eager: true}
+	r.Filter = message.EditRequests(program, maxTLSRecord, message.Lines{Edit: v.editLine, Settled: settled, Awaits: namesHost})
+	r.Edit, r.Unreadable = r.edit, r.unreadable
 	return r
 }
 
@@ -72,50 +75,46 @@ func (r *requests) Read(p []byte) (n int, err error) {
 	case r.awaited != nil && r.Drained():
 		err = r.judgeBody()
 	}
-	if err == nil && r.other == nil {
-		n, err = r.Filter.Read(p)
+	if err != nil {
+		return 0, err
 	}
-	if n == 0 && r.other != nil {
-		return r.other.Read(p)
-	}
-	return n, err
+	return r.Filter.Read(p)
 }
 
-// judgeTLS refuses a TLS hello that holds the nickname.
+// judgeTLS refuses a TLS hello that holds the nickname. A client that falls silent has sent none.
 func (r *requests) judgeTLS() error {
-	if _, err := r.In.Peek(1); err != nil {
-		return err
+	first, err := r.In.Peek(1)
+	for err == nil && beginsHello(first) && (r.In.Buffered() > len(first) || r.Arrives(message.Silence)) {
+		first, err = r.In.Peek(max(len(first)+1, r.In.Buffered()))
 	}
-	if first, _ := r.In.Peek(r.In.Buffered()); !bytes.HasPrefix(first, []byte(tlsHandshake)) {
-		return nil
-	}
-	header, err := r.In.Peek(tlsHeaderSize)
-	if err != nil {
-		return nil // too short to be TLS
-	}
-	hello, _ := r.In.Peek(tlsHeaderSize + int(header[3])<<8 + int(header[4]))
-	if r.hasNickname(hello) {
+	if bytes.HasPrefix(first, []byte(tlsHandshake)) && r.hasNickname(first) {
 		return errCannotHide
 	}
-	return nil
+	return nil // the connection repeats its error
+}
+
+// beginsHello reports whether bytes may be the start of a TLS handshake's first record, and not all of it.
+func beginsHello(first []byte) bool {
+	n := min(len(first), len(tlsHandshake))
+	return string(first[:n]) == tlsHandshake[:n] && (len(first) < tlsHeaderSize || len(first) < tlsHeaderSize+int(first[3])<<8+int(first[4]))
 }
 
 func (r *requests) hasNickname(data []byte) bool {
 	return bytes.Contains(bytes.ToLower(data), []byte(siteOf(r.visit.Typed)))
 }
 
-// judgeBody refuses a request in the place of an expected body. It does not count on
-// the answer's Connection field, which a site that wanted to could slip past its filter.
+// judgeBody refuses a request that would tell the nickname in the place of an expected body, where its client may have had a
+// final answer. It does not count on that answer's Connection field, which a site that wanted to could slip past its filter.
 func (r *requests) judgeBody() error {
 	if _, err := r.In.Peek(1); err != nil {
 		return err
 	}
 	arrived, _ := r.In.Peek(r.In.Buffered())
-	if isRequest, _ := message.Sniff(arrived); isRequest {
-		return errCannotHide
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if isRequest, _ := message.Sniff(arrived); isRequest && (r.awaited.answered || !r.followed) && r.hasNickname(arrived) {
+		return errCannotHide
+	}
 	r.awaited.Open, r.awaited = false, nil
 	return nil
 }
@@ -128,17 +127,12 @@ func (r *requests) edit(part *message.Part) error {
 	if head == nil {
 		return nil
 	}
-	head.Edit(r.visit.edit)
-	if host, _ := message.SplitTarget(head.Target); host != "" {
-		head.Target = strings.Replace(head.Target, host, r.visit.Field("Host", host), 1)
-	}
 	q := &question{method: head.Method, Expectation: head.Expectation()}
 	r.mu.Lock()
 	if len(r.questions) < maxUnanswered {
 		r.questions = append(r.questions, q)
 	}
 	r.mu.Unlock()
-	r.spoke = true
 	if q.Open {
 		r.awaited = q
 	}
@@ -147,6 +141,36 @@ func (r *requests) edit(part *message.Part) error {
 	}
 	return nil
 }
+
+// addressStart matches the start of a first line whose target names a host.
+var addressStart = regexp.MustCompile(`^\s*\S+\s+[^/?\s]*://`)
+
+func (v Visit) editLine(line message.Line) []byte {
+	if !line.First {
+		return line.Edited(v.edit)
+	}
+	start := addressStart.Find(line.Text)
+	if start == nil {
+		return line.Text
+	}
+	rest := line.Text[len(start):]
+	rest = rest[:bytes.IndexAny(append(slices.Clip(rest), '/'), "/? \t\r\n")]
+	at := len(start) + bytes.LastIndexByte(rest, '@') + 1
+	end := len(start) + len(rest)
+	return slices.Concat(line.Text[:at], []byte(v.Field("Host", string(line.Text[at:end]))), line.Text[end:])
+}
+
+// settled holds back a host in a first line, and all of a field, which may be dropped.
+func settled(line message.Line) int {
+	if !line.First {
+		return 0
+	} else if start := addressStart.Find(line.Text); start != nil {
+		return len(start)
+	}
+	return len(line.Text)
+}
+
+func namesHost(line message.Line) bool { return line.First || slices.Contains(Fields, line.Name) }
 
 func (v Visit) edit(name, value string) (string, bool) {
 	if slices.Contains(Fields, name) {
@@ -159,32 +183,13 @@ func (v Visit) edit(name, value string) (string, bool) {
 	return v.OtherField(name, value)
 }
 
-// unreadable ends in good order only if nothing is held back, since that would hide that it is left out.
+// unreadable leaves the rest to be edited line by line. That cannot be done in HTTP/2, or behind a body that has lost its framing.
 func (r *requests) unreadable(held []byte, cause error) ([]byte, error) {
-	switch {
-	case errors.Is(cause, message.ErrNotHTTP):
-		r.other = &otherProtocol{in: io.MultiReader(bytes.NewReader(held), r.In), line: message.OddLine{Binary: !r.spoke}}
-		r.other.line.EndsAsRequest(bytes.TrimSuffix(r.Held(), held))
-	case errors.Is(cause, io.ErrUnexpectedEOF) && len(held) == 0:
-		return nil, io.EOF
-	case errors.Is(cause, io.ErrUnexpectedEOF) && !r.spoke && !r.InHead() && !r.hasNickname(held):
-		return held, message.ErrPassRest // it only began like a request
+	inFrames := bytes.HasPrefix(r.Held(), []byte("PRI * HTTP/2.0"))
+	if inFrames || !r.BeforeBody() && (len(held) > 0 || !errors.Is(cause, io.ErrUnexpectedEOF)) {
+		return nil, errCannotHide
 	}
-	return nil, errCannotHide
-}
-
-// otherProtocol passes on a stream whose first line the parser has refused, unless that ends like a request's all the same, as in HTTP/2.
-type otherProtocol struct {
-	in   io.Reader
-	line message.OddLine
-}
-
-func (o *otherProtocol) Read(p []byte) (int, error) {
-	n, err := o.in.Read(p)
-	if o.line.EndsAsRequest(p[:n]) {
-		return 0, errCannotHide
-	}
-	return n, err
+	return held, message.ErrPassRest
 }
 
 // answers edits what a site sends, for as long as that is HTTP/1.
@@ -198,14 +203,22 @@ func (r *requests) answers(site io.Reader) io.Reader {
 		return r.questions[0].method
 	}
 	f := &message.Filter{Reader: message.Answers(bufio.NewReader(site), asked), Edit: r.editAnswer}
-	f.Unreadable = func(held []byte, _ error) ([]byte, error) { return held, message.ErrPassRest }
+	f.Unreadable = func(held []byte, _ error) ([]byte, error) { return held, r.passRest() }
 	f.Arrived = func() error {
 		if f.Idle() && asked() == "" {
-			return message.ErrPassRest
+			return r.passRest()
 		}
 		return nil
 	}
+	r.followed = true
 	return f
+}
+
+func (r *requests) passRest() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.followed = false
+	return message.ErrPassRest
 }
 
 func (r *requests) editAnswer(part *message.Part) error {
@@ -217,7 +230,9 @@ func (r *requests) editAnswer(part *message.Part) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	q := r.questions[0]
+	q.answered = q.answered || head.Status != http.StatusContinue
 	if head.Switches(q.method) {
+		r.followed = false
 		return message.ErrPassRest
 	}
 	q.Settle(part)

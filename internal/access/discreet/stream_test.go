@@ -138,3 +138,25 @@ func TestAClientIsAskedForAnUploadThatIsAcceptedUnasked(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUploadMayBeginWithARequest(t *testing.T) {
+	const body = "GET /books HTTP/1.1\nA: 123456\n"
+	for _, sent := range []io.Reader{strings.NewReader(expecting + body), io.MultiReader(strings.NewReader(expecting), strings.NewReader(body))} {
+		if got, err := heard(sent); got != expecting+body || err != nil {
+			t.Errorf("got %q, %v", got, err)
+		}
+	}
+}
+
+func TestOnlyTheNicknameChangesInAnOddHead(t *testing.T) {
+	for _, sent := range []string{
+		"get ftp://*/a HTTP/1.1\r\n\r\n", "Notes on HTTP/1.1\nare no\nrequest\n\nat all",
+		"PUT /a HTTP/1.1\r\nX(a): b\r\n  c\r\nhost:*\r\nContent-Length: 2\r\nContent-Length: 2\r\n\r\nok",
+	} {
+		for _, slowly := range []bool{false, true} {
+			if got, _, err := exchange(named(sent, "diary.wick"), strings.NewReader(""), slowly); got != named(sent, diary.Host()) || err != nil {
+				t.Errorf("%q became %q, %v", sent, got, err)
+			}
+		}
+	}
+}

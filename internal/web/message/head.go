@@ -30,6 +30,10 @@ type Head struct {
 	// Length is that of the body which really follows, so 0 for an answer to HEAD. It is not kept in step with edits.
 	Length int64
 
+	// These are set only by a Lenient parser.
+	Text []byte // the head as it came
+	Odd  bool   // two programs could read that differently
+
 	came       Start
 	first, end string // the first line, with any empty ones before it, and the last line, as they came
 }

@@ -2,7 +2,7 @@
 //
 // A Parser is given bytes, and returns the Parts that they make. A Reader fetches the bytes for it, and a Filter turns edited
 // parts back into a stream. The parser itself edits only a head that two programs could read differently: it unfolds the
-// fields of a request, and leaves one of several fields that state a length.
+// fields of a request, and leaves one of several fields that state a length. Lines passes requests on without even that.
 package message
 
 import (
@@ -76,6 +76,8 @@ const (
 type Parser struct {
 	// Asked makes it take answers. It is called at the end of each answer's head, and returns the method of the request that is being answered.
 	Asked func() (method string)
+	// Lenient makes it take a request whose fields are not well-formed, as some servers do. See Head.Odd.
+	Lenient bool
 
 	state   state
 	head    *Head // of the message under way
@@ -88,9 +90,6 @@ type Parser struct {
 
 // Held returns the bytes that have been taken, and are in no part yet. After an error, they and the bytes that were not taken are the rest of the stream.
 func (p *Parser) Held() []byte { return p.held }
-
-// InHead reports whether a message has a whole first line, and no whole head.
-func (p *Parser) InHead() bool { return p.state == inFields }
 
 // Idle reports whether no message is under way.
 func (p *Parser) Idle() bool { return p.state == inFirstLine && len(bytes.Trim(p.held, "\r\n")) == 0 }
@@ -181,12 +180,19 @@ func (p *Parser) endLine() (part Part, whole bool, err error) {
 func (p *Parser) endFields(text, end string) (_ Part, err error) {
 	if p.state == inTrailer {
 		trailer := &Head{end: end}
-		trailer.Fields, err = parseFields(text, p.Asked == nil)
+		if trailer.Fields, err = parseFields(text, p.Asked == nil && !p.Lenient); err != nil {
+			return Part{}, err
+		}
 		p.state, p.head = inFirstLine, nil
-		return Part{Trailer: trailer, Last: true}, err
+		return Part{Trailer: trailer, Last: true}, nil
 	}
 	h, method := p.head, ""
-	if h.Fields, err = parseFields(text[len(h.first):], p.Asked == nil); err != nil {
+	h.Fields, err = parseFields(text[len(h.first):], p.Asked == nil)
+	if err != nil && p.Lenient {
+		h.Odd = true
+		h.Fields, err = parseFields(text[len(h.first):], false)
+	}
+	if err != nil {
 		return Part{}, err
 	}
 	if p.Asked != nil {
@@ -196,6 +202,10 @@ func (p *Parser) endFields(text, end string) (_ Part, err error) {
 		return Part{}, err
 	}
 	h.end, p.head, p.left = end, &Head{Length: h.Length}, h.Length // the caller may change its head
+	if p.Lenient {
+		h.Text = p.held
+		h.Odd = h.Odd || !bytes.Equal(h.Bytes(), h.Text)
+	}
 	switch h.Length {
 	case 0:
 		p.state = inFirstLine

@@ -1,14 +1,13 @@
 package message
 
 import (
-	"bytes"
 	"regexp"
 
 	"golang.org/x/net/http/httpguts"
 )
 
 // maxEmptyLines may come before a first line (RFC 9112, 2.2).
-const maxEmptyLines = 4
+const maxEmptyLines = 64
 
 // Sniff judges the first bytes that a client has sent. Until it has decided, they are the start of a request's first line.
 func Sniff(first []byte) (isRequest, decided bool) {
@@ -66,29 +65,4 @@ func (e *lineEnd) major() byte {
 		return 0
 	}
 	return e[len("/ HTTP/")]
-}
-
-// An OddLine follows a first line that a Parser has refused. Some server may take it for a request's all the same, as in HTTP/2.
-type OddLine struct {
-	// Binary lets a zero byte excuse the line, since an archive may have a request behind one.
-	Binary bool
-
-	begun, excused bool
-	last           lineEnd
-}
-
-// EndsAsRequest takes the next bytes of the stream, and reports whether they end that line in a version of HTTP.
-func (l *OddLine) EndsAsRequest(data []byte) bool {
-	for ; len(data) > 0 && !l.excused; data = data[1:] {
-		switch c := data[0]; {
-		case c == '\n' && l.last.major() != 0:
-			return true
-		case c == '\n' && l.begun, c == 0 && l.Binary:
-			l.excused = true
-		case c != '\r':
-			l.last.add(c)
-			l.begun = l.begun || len(bytes.TrimSpace(data[:1])) > 0
-		}
-	}
-	return false
 }

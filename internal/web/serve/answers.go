@@ -23,7 +23,7 @@ var errUnasked = errors.New("the program has answered something other than the r
 type answerState struct {
 	to       *exchange // nil between final answers
 	confirms bool      // a sender would take it to say that its upload has arrived
-	search   *search   // for the pages that the router was not let see
+	search   *search   // for the private pages that its request may lead to
 	fresh    *exchange // whose final answer the present Read has some of
 	held     bool      // that is the end of one that confirms, and the upload can still be refused
 }
@@ -122,9 +122,9 @@ func (v *visit) editAnswer(part *message.Part) (err error) {
 	} else if part.Trailer != nil && a.to != nil {
 		v.restore(&part.Trailer.Fields, a.to)
 	}
-	if a.search != nil && a.search.finds(part.Content) {
-		v.change(func() { v.refused = true })
-		return errNotAdmitted
+	if a.search != nil && !a.search.clears(part, v.answerGoesOn) {
+		v.site.noteFind()
+		return errPrivate
 	}
 	a.fresh = a.to
 	if part.Last && a.to != nil {
@@ -134,6 +134,11 @@ func (v *visit) editAnswer(part *message.Part) (err error) {
 		})
 	}
 	return err
+}
+
+// answerGoesOn reports whether more of the answer arrives within a wait.
+func (v *visit) answerGoesOn(wait time.Duration) bool {
+	return v.answers.In.Buffered() > 0 || v.fromProgram.Arrives(wait)
 }
 
 func (v *visit) restore(fields *message.Fields, x *exchange) {
@@ -152,6 +157,7 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.web = true
+	v.site.web.Store(true)
 	if head.Interim() {
 		x.expectation.Settle(part)
 		return nil
@@ -159,6 +165,8 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 	if head.Switches(x.method) {
 		chosen := head.Get("Upgrade")
 		if v.site.TellReader && !slices.ContainsFunc(x.offers, func(offer string) bool { return strings.EqualFold(offer, chosen) }) {
+			return errUnasked
+		} else if !v.site.Insist && slices.ContainsFunc(head.Tokens("Upgrade"), carriesRequests.MatchString) && x.method != http.MethodConnect {
 			return errUnasked
 		}
 		// A web server that ignores the method answers CONNECT with a page, and reads on.
@@ -183,7 +191,7 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 // unaskedAnswer is for one to a request that the router has not read, or to none.
 func (v *visit) unaskedAnswer(head *message.Head) error {
 	v.mu.Lock()
-	unread, asked := v.unread, v.latest != nil
+	unread, asked := v.unread || v.midway, v.latest != nil
 	v.mu.Unlock()
 	switch {
 	case v.site.TellReader:
@@ -215,14 +223,19 @@ func (v *visit) unreadableAnswer(held []byte, cause error) ([]byte, error) {
 		return nil, io.EOF
 	case v.site.TellReader && notHTTP && !v.web:
 		return nil, errUnasked
+	case v.answer.search != nil && !v.answer.search.isClear():
+		return nil, errPrivate
 	case errors.Is(cause, io.ErrUnexpectedEOF), v.site.Insist:
+		if s := v.answer.search; s != nil {
+			held = append(s.held, held...)
+		}
 	case v.web && len(waiting) == 0 && !lost: // such as a body behind the answer to HEAD
 		return nil, io.EOF
 	case !v.web && notHTTP:
 		if headless && v.site.answersHTTP(v.ctx) {
 			return nil, errUnasked
 		}
-	case notHTTP || lost || len(waiting) != 1 || waiting[0].pages != nil:
+	case notHTTP || lost || len(waiting) != 1 || waiting[0].asked != nil:
 		return nil, errUnasked
 	default: // where this answer ends is not known, so the program must be asked nothing more
 		v.change(func() { v.blind = true })

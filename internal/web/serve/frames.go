@@ -76,5 +76,5 @@ func (f *frames) next() error {
 	for _, field := range fields.RegularFields() {
 		request.Add(http.CanonicalHeaderKey(field.Name), field.Value)
 	}
-	return f.visit.site.tryAsVisitor(f.visit.ctx, f.visit.who, request, pagesAt(request.Target))
+	return f.visit.site.tryBeside(f.visit.ctx, pagesAskedBy(request, f.visit.mask), true)
 }

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"net/url"
 	"path"
 	"regexp"
@@ -19,18 +20,21 @@ type page struct {
 // plain starts the sign of a page that is no HTML.
 const plain = `\A[^<]*`
 
+// profiles is the one page whose parts, such as a dump of the memory, have no sign of their own.
+const profiles = "/debug/pprof/"
+
 var privatePages = []page{
-	{"/server-status", regexp.MustCompile(`<h1>Apache Server Status for \S+( \(via |</h1>)|<h1>Server-Status( \(|</h1>)|` + plain + `(?m:^(Idle(Workers|Servers)|IdleSlots): \d+$)`)}, // Apache, lighttpd
+	{"/server-status", regexp.MustCompile(`<h1>Apache Server Status for \S+( \(via |</h1>)|<h1>Server-Status( \(|</h1>)|` + plain + `(?m:^(Idle(Workers|Servers)|IdleSlots): \d+$)|\A\{\n[^<]*"IdleServers": \d+`)}, // Apache, lighttpd
 	{"/server-info", regexp.MustCompile(`center">Apache Server Information</h1>`)},
-	{"/balancer-manager", regexp.MustCompile(`<body><h1>Load Balancer Manager for `)},
+	{"/balancer-manager", regexp.MustCompile(`<body><h1>Load Balancer Manager for |<httpd:manager `)},
 	{"/ldap-status", regexp.MustCompile(`<h1 align=center>LDAP Cache Information</h1>`)},
 	{"/server-config", regexp.MustCompile(`>Server-Features</th>`)},
 	{"/nginx_status", nginxStatus}, {"/stub_status", nginxStatus}, {"/basic_status", nginxStatus},
-	{"/fpm-status", regexp.MustCompile(`\Apool: .*\nprocess manager: |\A\{"pool":"[^"]*","process manager":|<th>process manager</th><td>|<process-manager>`)},
+	{"/fpm-status", regexp.MustCompile(`\Apool: .*\nprocess manager: |\A\{"pool":"[^"]*","process manager":|<th>process manager</th><td>|<process-manager>|` + plain + `(?m:^phpfpm_up \d)`)},
 	{"/phpinfo.php", phpInfo}, {"/_profiler/phpinfo", phpInfo},
 	{"/rails/info/properties", regexp.MustCompile(`<td class="name">Rails version</td>|\A\{"Rails version":`)},
 	{"/console", regexp.MustCompile(` // Werkzeug Debugger</title>`)},
-	{"/debug/pprof/", regexp.MustCompile(`Types of profiles available:\n<table>`)},
+	{profiles, regexp.MustCompile(`Types of profiles available:\n<table>`)},
 	{"/debug/vars", regexp.MustCompile(plain + `(?m:^"cmdline": \[)`)},
 	{"/actuator/env", regexp.MustCompile(plain + `"propertySources" ?: ?\[`)},
 }
@@ -38,10 +42,10 @@ var privatePages = []page{
 var (
 	nginxStatus = regexp.MustCompile(`\AActive connections: \d+`)
 	phpInfo     = regexp.MustCompile(`phpinfo\(\)</title><meta name="ROBOTS"|\Aphpinfo\(\)\nPHP Version`)
-	// ownStart matches how these pages begin. Nothing that is posted to a site comes first on its pages.
+	// ownStart matches how those of these pages begin that have markup. Nothing that is posted to a site comes first on its pages.
 	ownStart = regexp.MustCompile(`\A(?:(?i:\s|<[!?][^>]*>|<(?:html|head|meta|link)\b[^>]*>|<style[^>]*>[^<]*</style>)*` +
-		`<title>(?:(?:Apache )?Status|Server Information|Balancer Manager|LDAP Cache Information|/debug/pprof/|[^<]*(?:phpinfo\(\)|// Werkzeug Debugger))</title>|` +
-		`Active connections: |pool: |phpinfo\(\)\n|\{\n"cmdline": |\{"activeProfiles":)`)
+		`<title>(?:(?:Apache )?Status|Server Information|Balancer Manager|LDAP Cache Information|/debug/pprof/|Routes|Properties|PHP-FPM Status Page|[^<]*(?:phpinfo\(\)|// Werkzeug Debugger))</title>|` +
+		`(?:<\?xml[^>]*>\s*)?<(?:status>|httpd:manager ))`)
 	escaped = regexp.MustCompile(`%[[:xdigit:]]{2}`)
 )
 
@@ -52,12 +56,10 @@ func (e *PrivatePageError) Error() string {
 	return "the program would show visitors " + e.Path + ", a page that it keeps for localhost"
 }
 
-// pathOf returns a target's path as the visitor spelt it, and its query.
-func pathOf(target string) (spelt, query string) {
+// pathOf returns a target's path as the visitor spelt it.
+func pathOf(target string) string {
 	_, rest := message.SplitTarget(strings.TrimSpace(target))
-	rest, _, _ = strings.Cut(rest, "#")
-	spelt, query, _ = strings.Cut(rest, "?")
-	return spelt, query
+	return rest[:strings.IndexAny(rest+"?", "?#")]
 }
 
 func plainPath(spelt string) string {
@@ -68,11 +70,10 @@ func plainPath(spelt string) string {
 	return strings.ToLower(strings.ReplaceAll(spelt, `\`, "/"))
 }
 
-// pagesAt returns the private pages that a target may lead to. It is generous, since servers differ in how they read a path.
-// But a common word counts only as the whole path, or a server that takes one visitor at a time could serve no page that has it.
+// pagesAt returns the private pages that a target may lead to, and for which its answer is therefore searched. It is generous,
+// since servers differ in how they read a path. But a common word counts only as the whole path, which is all that its server answers to.
 func pagesAt(target string) (pages []page) {
-	spelt, _ := pathOf(target)
-	spelt = plainPath(spelt)
+	spelt := plainPath(pathOf(target))
 	cleaned := path.Clean("/" + spelt)
 	for _, page := range privatePages {
 		name := strings.TrimSuffix(page.path, "/")
@@ -83,27 +84,55 @@ func pagesAt(target string) (pages []page) {
 	return pages
 }
 
-// namesAPage is false for a path that only starts like a page's, such as /server-information.txt.
-func namesAPage(spelt string, pages []page) bool {
-	return slices.ContainsFunc(pages, func(page page) bool {
-		return strings.Contains(path.Clean("/"+plainPath(spelt))+"/", path.Clean(page.path)+"/")
+// namesAPage is false for a target whose path only starts like a page's, such as /server-information.txt.
+func namesAPage(target string) bool {
+	return slices.ContainsFunc(pagesAt(target), func(page page) bool {
+		return strings.Contains(path.Clean("/"+plainPath(pathOf(target)))+"/", path.Clean(page.path)+"/")
 	})
 }
 
+// mentionsPage reports whether any word of a text may lead to a private page.
+func mentionsPage(text []byte) bool {
+	return slices.ContainsFunc(strings.Fields(string(text)), func(word string) bool { return pagesAt(word) != nil })
+}
+
+// showsAny reports whether a text is the start of one of the pages. A site's own page is not, whatever has been posted there.
 func showsAny(text []byte, pages []page) bool {
-	return slices.ContainsFunc(pages, func(page page) bool { return page.sign.Match(text) })
+	return slices.ContainsFunc(pages, func(page page) bool { return page.sign.Match(text) }) &&
+		(!bytes.HasPrefix(bytes.TrimSpace(text), []byte("<")) || ownStart.Match(text))
 }
 
-// A search looks for private pages in the start of an answer itself.
-type search struct {
+// askedPages is what is kept of a request that may lead to private pages. It has nothing by which a program could know its visitor.
+type askedPages struct {
 	pages []page
-	text  []byte
+	path  string // in its plainest form
+	named bool   // see namesAPage
+	query bool
+	hosts []string
 }
 
-func (s *search) finds(content []byte) bool {
-	if len(content) == 0 || len(s.text) == pageStart {
-		return false
+// own returns the page in whose usual place the path is, if any.
+func (a *askedPages) own() []page {
+	return slices.DeleteFunc(slices.Clone(a.pages), func(p page) bool { return !strings.HasPrefix(a.path+"/", path.Clean(p.path)+"/") })
+}
+
+// isVariant reports whether a query or a further part of the path may change a page beyond recognition.
+func (a *askedPages) isVariant() bool {
+	return slices.ContainsFunc(a.own(), func(p page) bool { return a.query || a.path != path.Clean(p.path) })
+}
+
+func pagesAskedBy(request *message.Head, mask mask) *askedPages {
+	pages := pagesAt(request.Target)
+	if pages == nil {
+		return nil
 	}
-	s.text = append(s.text, content[:min(len(content), pageStart-len(s.text))]...)
-	return showsAny(s.text, s.pages)
+	inTarget, _ := message.SplitTarget(strings.TrimSpace(request.Target))
+	hosts := slices.Compact(strings.Fields(string(mask.hide([]byte(inTarget + " " + strings.Join(request.Values("Host"), " "))))))
+	if len(hosts) == 0 {
+		hosts = []string{anyHost}
+	}
+	return &askedPages{
+		pages: pages, path: string(mask.hide([]byte(path.Clean("/" + plainPath(pathOf(request.Target)))))),
+		named: namesAPage(request.Target), query: strings.Contains(request.Target, "?"), hosts: hosts,
+	}
 }

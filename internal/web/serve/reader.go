@@ -36,6 +36,9 @@ func (v *visit) vouchFor(head *message.Head) error {
 		return refusal{http.StatusBadRequest, message.ErrMalformed.Error() + "."}
 	}
 	head.Rewrite()
+	dropClaims(&head.Fields)
+	v.asksForPage = namesAPage(head.Target)
+	head.Edit(v.narrow)
 	if host, path := message.SplitTarget(head.Target); host != "" {
 		head.Target = "/" + strings.TrimPrefix(path, "/")
 		head.Set("Host", host)

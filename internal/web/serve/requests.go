@@ -6,9 +6,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -21,9 +21,6 @@ const (
 	mostWaiting = 4 << 10
 	longestName = 300 // of a host or a method
 )
-
-// carriesRequests matches the upgrades behind which a visitor could send requests that the router does not read.
-var carriesRequests = regexp.MustCompile(`(?i)^(?:h[23]|(?:https?|tls)\b)`)
 
 // A refusal is the router's own answer to a request.
 type refusal struct {
@@ -44,6 +41,7 @@ func (v *visit) readRequests(p []byte) (int, error) {
 			n, err = 0, io.EOF
 		}
 		v.noteOpening(p[:n])
+		v.midway = v.requests.Midway()
 		v.broken = v.broken || err != nil
 	})
 	return n, err
@@ -70,7 +68,7 @@ func (v *visit) requestArrived() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	// A request whose answer would not pass must not be carried out, since its client may repeat it.
-	futile := v.over && v.web && !v.site.TellReader && !v.site.Insist
+	futile := v.over && v.web && !v.site.TellReader && !v.site.Insist && !v.midway
 	// A program that is told its reader gets one request at a time. Only its answer tells whether the next bytes are one.
 	for (v.site.TellReader || futile) && (len(v.waiting) > 0 || v.ending) && v.latest.whole && !v.broken {
 		v.changed.Wait()
@@ -88,9 +86,12 @@ func (v *visit) requestArrived() error {
 func (v *visit) editRequest(part *message.Part) error {
 	switch {
 	case part.Head != nil:
-		return v.beginRequest(part.Head)
+		return v.beginRequest(part)
 	case part.Trailer != nil:
-		v.editFields(&part.Trailer.Fields)
+		part.Trailer.Edit(func(_, value string) (string, bool) { return string(v.mask.hide([]byte(value))), true })
+		if v.site.TellReader {
+			dropClaims(&part.Trailer.Fields)
+		}
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -112,60 +113,57 @@ func (v *visit) editRequest(part *message.Part) error {
 		return errQuotesRequest
 	}
 	// The program may ignore the body, and answer the request in it.
-	v.over = v.over || quotes && !v.site.Insist
+	v.adrift, v.over = v.adrift || quotes, v.over || v.upload.quotesPage && !v.site.Insist
 	*part = message.Part{Frame: passing, Last: part.Last}
 	x.begun, x.whole, x.expectation.Open = true, part.Last, false
 	return nil
 }
 
-func (v *visit) editFields(fields *message.Fields) {
-	fields.Edit(v.mask.hide)
-	if v.site.TellReader {
-		dropClaims(fields)
-	}
-}
-
-func (v *visit) beginRequest(head *message.Head) error {
-	v.editFields(&head.Fields)
-	if host, _ := message.SplitTarget(head.Target); host != "" {
-		hidden, _ := v.mask.hide("Host", host)
-		head.Target = strings.Replace(head.Target, host, hidden, 1)
-	}
+func (v *visit) beginRequest(part *message.Part) error {
+	head := part.Head
 	if v.site.TellReader {
 		if err := v.vouchFor(head); err != nil {
 			return err
 		}
-	} else if !v.site.Insist {
-		head.DelTokens("Upgrade", carriesRequests.MatchString)
+		*part = message.Part{Frame: v.mask.hide(head.Bytes()), Last: part.Last}
 	}
 	x := &exchange{
-		method: brief(head.Method), host: brief(head.Get("Host")),
+		method: brief(head.Method), host: brief(string(v.mask.hide([]byte(head.Get("Host"))))),
 		expectation: head.Expectation(), whole: head.Length == 0, chunked: head.Length == message.Chunked,
 	}
 	if v.site.TellReader {
 		x.offers, x.closes = head.Tokens("Upgrade"), head.Get("Connection") == "close"
 	}
-	switch pages := pagesAt(head.Target); {
-	case pages == nil || v.site.Insist:
-	case v.nextAnswerIsRead():
-		x.pages, x.request = pages, head
-	default: // a program that misstates where the earlier answer ends would slip this one through
-		if err := v.site.tryAsVisitor(v.ctx, v.who, head, pages); err != nil {
+	if !v.site.Insist {
+		x.asked = pagesAskedBy(head, v.mask)
+	}
+	if x.asked != nil && (head.Odd || !v.nextAnswerIsRead()) {
+		if err := v.site.tryOwn(v.ctx, x.asked); err != nil {
 			return err
 		}
 	}
 	v.upload = uploadWatch{}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.site.TellReader && (v.over || v.broken) {
+	// A program that divides the bytes otherwise could find a request anywhere in them.
+	mayHide := !v.site.Insist && (v.adrift || head.Odd) && mentionsPage(head.Text)
+	if !v.site.TellReader && !v.site.Insist && (x.asked != nil || mayHide || v.over) {
+		// A program that misstates where an earlier answer ends would slip the next one through.
+		v.awaitAnswers()
+	}
+	if v.site.TellReader && (v.over || v.broken) || v.web && !v.switched && !v.site.Insist && (v.over || v.broken || v.adrift && mayHide) {
 		relay.Disown(v.visitor)
+		if v.midway { // some programs take an end for that of a head
+			return errUnasked
+		}
 		return io.EOF
 	}
-	v.latest = x
+	v.latest, v.midway = x, false
 	v.over = v.over || len(v.waiting) == mostWaiting
 	if !v.over {
 		v.waiting = append(v.waiting, x)
 	}
+	v.adrift, v.over = v.adrift || head.Odd, v.over || mayHide
 	return nil
 }
 
@@ -174,6 +172,23 @@ func (v *visit) nextAnswerIsRead() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return len(v.waiting) == 0 && !v.over
+}
+
+// awaitAnswers needs the lock, and returns once the earlier requests have had theirs. A program that has never
+// given one may be waiting for more. After a Silence it gets that, and no page of it then passes.
+func (v *visit) awaitAnswers() {
+	silent, wait := false, message.Silence
+	if v.site.web.Load() {
+		wait = waitForBody
+	}
+	defer time.AfterFunc(wait, func() { v.change(func() { silent = true }) }).Stop()
+	for (len(v.waiting) > 0 || v.ending) && !v.broken && !v.switched {
+		if silent && !v.web {
+			v.unread, v.over, v.waiting = true, true, nil
+			return
+		}
+		v.changed.Wait()
+	}
 }
 
 // brief lets go of the head that a name is part of.
@@ -206,10 +221,6 @@ func (v *visit) unreadableRequest(held []byte, cause error) ([]byte, error) {
 	}
 	v.unread, v.over = true, true
 	v.noteOpening(early)
-	if v.requests.InHead() {
-		text, _ := v.mask.hide("", string(held))
-		held = []byte(text)
-	}
 	return held, message.ErrPassRest
 }
 

@@ -322,10 +322,18 @@ func TestALinkInATargetIsHiddenWhereverItIsSplit(t *testing.T) {
 
 // A client repeats even a POST if a used connection ends without an answer.
 func TestARequestWhoseAnswerWouldNotPassReachesNoProgram(t *testing.T) {
-	head, second := fmt.Sprintf("PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\n", len(get)), ">POST /second HTTP/1.1\r\n\r\n"
-	for _, steps := range [][]string{{">" + head, ok, ">" + get, second}, {">" + get, ok, ">" + head + get, second, ok}} {
-		if answers, got := play(t, &Site{}, steps...); !strings.HasSuffix(got, head+get) || !strings.HasSuffix(answers, "ok") {
-			t.Errorf("of %q the program got %q, and the visitor %q", steps, got, answers)
+	const second = "POST /second HTTP/1.1\r\n\r\n"
+	for body, goesOn := range map[string]bool{get: true, "GET /server-status HTTP/1.1\r\n\r\n": false} {
+		head := fmt.Sprintf("PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\n", len(body))
+		for _, steps := range [][]string{{">" + head, ok, ">" + body, ">" + second}, {">" + get, ok, ">" + head + body, ">" + second, ok}} {
+			last, answer := head+body, "ok"
+			if goesOn {
+				last, answer = last+second, ok+reply("201", "")
+				steps = append(steps, reply("201", ""))
+			}
+			if answers, got := play(t, &Site{}, steps...); !strings.HasSuffix(got, last) || !strings.HasSuffix(answers, answer) {
+				t.Errorf("of %q the program got %q, and the visitor %q", steps, got, answers)
+			}
 		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package serve is a holder's side of the web. It passes a visit to a member's program as a direct connection would, but keeps
 // secret links from the program and its private pages from the visitor, and can tell it who is reading.
 //
-// A visit is either web or raw. One that the router cannot read passes as it is, but gets no page from a web server.
+// The router never repeats a visitor's request, and changes no body. What it cannot read passes as it is, but gets no page from a web server.
 package serve
 
 import (
@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/access/relay"
@@ -32,9 +33,12 @@ type Site struct {
 	TellReader bool // it trusts the ReaderHeader, so it gets nothing but HTTP/1 and what it upgrades to
 	Insist     bool // visitors may see whatever it shows
 
+	web atomic.Bool // it has answered a request in HTTP/1
+
 	mu         sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
 	triedAt    time.Time
 	exposure   *PrivatePageError
+	suspect    bool   // an answer has shown a private page since the last try
 	bare, link string // see hosts
 }
 
@@ -46,10 +50,13 @@ type Visitor struct {
 
 // Join passes a visit on over a connection from Dial, and closes both. Any further connection is reset when ctx ends.
 func (s *Site) Join(ctx context.Context, who Visitor, visitor, program net.Conn) {
-	fromVisitor := bufio.NewReaderSize(visitor, headBuffer)
-	if s.TellReader {
+	v := &visit{site: s, ctx: ctx, who: who, mask: s.maskFor(who), visitor: visitor}
+	if !s.TellReader {
+		v.requests = message.EditRequests(visitor, headBuffer, v.lines())
+	} else {
+		v.requests.Reader = message.Requests(bufio.NewReaderSize(visitor, headBuffer))
 		// The program speaks second, so one that has tired of waiting for the first request can be called again.
-		_, err := fromVisitor.Peek(1)
+		_, err := v.requests.In.Peek(1)
 		if err == nil && hasHungUp(program) {
 			relay.Abort(program)
 			if program, err = s.Dial(ctx, who.Reader); err != nil {
@@ -59,10 +66,9 @@ func (s *Site) Join(ctx context.Context, who Visitor, visitor, program net.Conn)
 			defer context.AfterFunc(ctx, func() { relay.Abort(program) })()
 		}
 	}
-	v := &visit{site: s, ctx: ctx, who: who, mask: s.maskFor(who), visitor: visitor, program: program}
-	v.changed.L = &v.mu
-	v.requests = message.Filter{Reader: message.Requests(fromVisitor), Edit: v.editRequest, Arrived: v.requestArrived, Unreadable: v.unreadableRequest, Eager: !s.TellReader}
-	v.answers = message.Filter{Reader: message.Answers(bufio.NewReaderSize(program, headBuffer), v.method), Edit: v.editAnswer, Arrived: v.answerArrived, Unreadable: v.unreadableAnswer}
+	v.program, v.fromProgram.Reader, v.changed.L = program, program, &v.mu
+	v.requests.Edit, v.requests.Arrived, v.requests.Unreadable = v.editRequest, v.requestArrived, v.unreadableRequest
+	v.answers = message.Filter{Reader: message.Answers(bufio.NewReaderSize(&v.fromProgram, headBuffer), v.method), Edit: v.editAnswer, Arrived: v.answerArrived, Unreadable: v.unreadableAnswer}
 	relay.Join(end{relay.Wrapper{Conn: visitor}, v, v.readRequests}, end{relay.Wrapper{Conn: program}, v, v.readAnswers})
 }
 

@@ -11,7 +11,7 @@ import (
 
 const (
 	// Only the two ends of a word are kept.
-	wordStart, wordEnd = 32, len(ReaderHeader)
+	wordStart, wordEnd = 256, len(ReaderHeader)
 	// mostHeld bounds a line that is held because it could end as a request's does.
 	mostHeld = 16 << 10
 )
@@ -46,7 +46,10 @@ type uploadWatch struct {
 	words [3][]byte // the last ones of the line under way
 	count int       // of that line's words
 	gap   bool      // a blank has come since the last of them
+	cut   bool      // the middle of one of them has been left out
 	held  []byte
+
+	quotesPage bool // a request in the body may lead to a private page
 }
 
 // pass takes the next bytes of a body as it is framed, and reports whether they quote a request or name our header.
@@ -55,9 +58,9 @@ func (w *uploadWatch) pass(sent []byte, last, hold bool) (passing []byte, quotes
 	for _, c := range sent {
 		switch {
 		case c == '\n' || c == '\r':
-			quotes = quotes || w.isRequest()
+			quotes = w.noteRequest() || quotes
 			if c == '\n' {
-				w.count = 0
+				w.count, w.cut = 0, false
 			}
 			w.gap = true
 		case c == ' ' || '\t' <= c && c <= '\f' || 0x1c <= c && c <= 0x1f || c == 0x85 || c == 0xa0: // all that Python splits at
@@ -67,7 +70,7 @@ func (w *uploadWatch) pass(sent []byte, last, hold bool) (passing []byte, quotes
 			w.add(c)
 		}
 	}
-	if !w.isRequest() {
+	if !w.noteRequest() {
 		if w.held != nil {
 			sent, w.held = append(w.held, sent...), nil
 		}
@@ -87,13 +90,19 @@ func (w *uploadWatch) add(c byte) {
 	}
 	w.words[2] = append(w.words[2], c)
 	if n := len(w.words[2]); n > 2*(wordStart+wordEnd) {
-		w.words[2] = slices.Delete(w.words[2], wordStart, n-wordEnd)
+		w.words[2], w.cut = slices.Delete(w.words[2], wordStart, n-wordEnd), true
 	}
 }
 
 func (w *uploadWatch) namesOurHeader() bool {
 	word := w.words[2]
 	return w.count > 0 && passesForOurs(string(word[max(len(word)-len(ReaderHeader), 0):]))
+}
+
+func (w *uploadWatch) noteRequest() bool {
+	quotes := w.isRequest()
+	w.quotesPage = w.quotesPage || quotes && (w.cut || mentionsPage(w.words[1]) || mentionsPage(w.words[2]))
+	return quotes
 }
 
 // isRequest judges the line as if it ended here. Random bytes must all but never pass for one, and prose seldom.
@@ -107,8 +116,6 @@ func (w *uploadWatch) isRequest() bool {
 	if w.count < 2 || !bytes.HasSuffix(second, []byte("GET")) {
 		return false
 	}
-	path, _, _ := bytes.Cut(last, []byte("?"))
 	alone, rooted := w.count == 2 && len(second) == len("GET"), last[0] == '/'
-	printable := !slices.ContainsFunc(path, func(c byte) bool { return c < ' ' || c > '~' })
-	return alone && rooted || printable && (alone || rooted)
+	return alone || rooted
 }

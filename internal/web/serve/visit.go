@@ -17,6 +17,7 @@ type visit struct {
 	mask              mask
 	visitor, program  net.Conn
 	requests, answers message.Filter
+	fromProgram       message.Input
 
 	mu         sync.Mutex
 	changed    sync.Cond
@@ -27,6 +28,8 @@ type visit struct {
 	switched   bool        // and has agreed to go on in another protocol
 	over       bool        // it is known to give no answer beyond those that are waited for, or none that could be told from a forged one
 	unread     bool        // it has been sent bytes that are no request
+	midway     bool        // it has been sent a part of a head
+	adrift     bool        // it may divide the requests otherwise than the router does
 	opening    []byte      // the start of their first word
 	blind      bool        // its answers can no longer be told apart
 	complained bool        // it has refused what the router has not read, which ends the visit
@@ -34,17 +37,17 @@ type visit struct {
 	refused    bool        // by the router
 	explaining bool        // which is telling the visitor why
 
-	upload uploadWatch // the requests' goroutine alone uses it
-	answer answerState // and the answers' goroutine this
+	upload      uploadWatch // the requests' goroutine alone uses these
+	asksForPage bool        // the present request names a private page
+	answer      answerState // and the answers' goroutine this
 }
 
 // An exchange is a request and what has come of it. The visit's lock guards the fields that change.
 type exchange struct {
 	method, host string
-	chunked      bool          // its body is
-	offers       []string      // upgrades
-	pages        []page        // the private ones that it may lead to
-	request      *message.Head // only if there are some
+	chunked      bool        // its body is
+	offers       []string    // upgrades
+	asked        *askedPages // nil unless it may lead to a private page
 
 	expectation message.Expectation
 
