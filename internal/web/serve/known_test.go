@@ -1,0 +1,38 @@
+package serve
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
+)
+
+func breachIf(broken bool, got string) error {
+	if !broken {
+		return nil
+	}
+	return fmt.Errorf("%q arrived", got)
+}
+
+func TestAScriptCannotTellAProgramTheLink(t *testing.T) {
+	_, got := play(t, &Site{}, ">"+withBody("POST /count HTTP/1.1", "page="+secret.Host()))
+	knownbug.Expect(t, "link-in-a-body-reaches-the-program", breachIf(strings.Contains(got, secret.Host()), got))
+}
+
+func TestARangeOfAPageWithAPrivateNamePasses(t *testing.T) {
+	answer := withBody("HTTP/1.1 206 Part\r\nContent-Range: bytes 3-7/8", "essay")
+	got, _ := play(t, &Site{}, ">GET /wiki/server-status HTTP/1.1\r\nRange: bytes=3-\r\n\r\n", answer)
+	knownbug.Expect(t, "answer-at-a-private-pages-name-is-refused", breachIf(got != answer, got))
+}
+
+func TestASavedRequestReachesAnotherProgramUnchanged(t *testing.T) {
+	saved := "GET / HTTP/1.1\r\nHost: " + secret.Host() + "\r\n\r\n"
+	_, got := play(t, saying("stored"), ">"+saved, "stored")
+	knownbug.Expect(t, "raw-stream-that-is-a-request-is-edited", breachIf(got != saved, got))
+}
+
+func TestNoEndOfAnUploadIsARequestWithoutItsReader(t *testing.T) {
+	_, got := play(t, &Site{TellReader: true}, ">"+withBody("PUT / HTTP/1.1", "BUDGET admin\n\n"))
+	knownbug.Expect(t, "reader-header-guesses-at-uploads", breachIf(strings.HasSuffix(got, "GET admin\n\n") && !strings.Contains(got, "Connection: close"), got))
+}

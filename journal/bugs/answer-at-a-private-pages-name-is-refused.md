@@ -1,0 +1,13 @@
+# answer-at-a-private-pages-name-is-refused
+
+State: open. Rank 3. Harm: availability.
+
+A range of a generated page is reset if a whole part of its path is a private page's name, such as `/server-status`.
+
+**Found by.** Reading, by a model.
+
+**Cause.** A range, or a page in a coding that the holder cannot unpack, does not show whether it is the private page. Files with a date or a strong tag pass, since no private page has one.
+
+**Tried and failed.** Asking again for the whole page [repeats the request](get-arrives-twice-by-its-name.md). Dropping `Range` would keep downloads at such paths from resuming.
+
+**Test.** `serve.TestARangeOfAPageWithAPrivateNamePasses` is expected to fail.

@@ -1,0 +1,13 @@
+# reader-header-guesses-at-uploads
+
+State: open. Rank 2. Harm: exposure.
+
+With `--tell-reader header`, a sized upload that quotes a request gets 422. Yet a program that stops reading an upload within a word, and keeps the connection, can find a request without `Wick-Reader` in its rest.
+
+**Found by.** Reading, by a model.
+
+**Cause.** The holder cannot see how much of a body a program has read, so it judges each line. It lets `BUDGET 2027` pass, whose end Python takes for HTTP/0.9. Such a request has no rooted path and names no reader, and its answer does not pass.
+
+**Tried and failed.** Closing behind each upload, and sending all in chunks, [break common programs](../holders-web-side.md). Refusing such lines too would refuse ordinary prose.
+
+**Test.** `serve.TestNoEndOfAnUploadIsARequestWithoutItsReader` is expected to fail.
