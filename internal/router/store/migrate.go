@@ -1,10 +1,16 @@
 package store
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/disk"
 	files "lanternwick.org/wick/internal/member/store"
 )
 
@@ -20,24 +26,78 @@ func isVersion1(file io.ReaderAt) bool {
 	return string(found[:n]) == header1
 }
 
-// migrate replaces a store of version 1, atomically, with one that has the same records.
-func migrate(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil //nolint:nilerr // Open creates the file, or says why not
+// oldFile is a store of version 1, which it shows from memory in the present format. The first write that finds
+// room replaces the file, atomically. So a full disk keeps no router from starting after an upgrade.
+type oldFile struct {
+	path     string
+	image    atomic.Pointer[[]byte] // nil once it is replaced
+	replaced *os.File
+}
+
+// openOld reads a store of version 1, closes its file, and returns the size that it has in the present format.
+func openOld(file *os.File) (*oldFile, int64, error) {
+	err := file.Sync() // as in open
+	disk.DropCache(file)
+	content, unread := io.ReadAll(file)
+	if err = errors.Join(err, unread, file.Close()); err != nil {
+		return nil, 0, err
 	}
-	old := isVersion1(file)
-	if err := file.Close(); err != nil || !old {
-		return err
-	}
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	out, next := header(), position(1)
+	image, next := header(), position(1)
 	for record := range Records(content) {
-		out = appendCell(append(out, make([]byte, int(next.offset())-len(out))...), record)
+		image = appendCell(append(image, make([]byte, int(next.offset())-len(image))...), record)
 		next++
 	}
-	return files.WriteFile(path, out)
+	f := &oldFile{path: file.Name()}
+	f.image.Store(&image)
+	_ = f.replace() // each write tries again, and reports why not
+	return f, int64(len(image)), nil
 }
+
+func (f *oldFile) replace() (err error) {
+	image := f.image.Load()
+	if image == nil {
+		return nil
+	}
+	// A try that must fail would take, for a moment, the room that smaller files need.
+	if free, _, err := disk.Room(filepath.Dir(f.path)); err == nil && free < int64(len(*image)) {
+		return &os.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
+	}
+	if err := files.WriteFile(f.path, *image); err != nil {
+		return err
+	}
+	if f.replaced, err = os.OpenFile(f.path, os.O_RDWR, 0); err == nil {
+		f.image.Store(nil)
+	}
+	return err
+}
+
+func (f *oldFile) ReadAt(p []byte, offset int64) (int, error) {
+	if image := f.image.Load(); image != nil {
+		return bytes.NewReader(*image).ReadAt(p, offset)
+	}
+	return f.replaced.ReadAt(p, offset)
+}
+
+func (f *oldFile) WriteAt(p []byte, offset int64) (int, error) {
+	if err := f.replace(); err != nil {
+		return 0, err
+	}
+	return f.replaced.WriteAt(p, offset)
+}
+
+func (f *oldFile) Sync() error {
+	if f.image.Load() != nil {
+		return nil
+	}
+	return f.replaced.Sync()
+}
+
+func (f *oldFile) Close() error {
+	if f.image.Load() != nil {
+		return nil
+	}
+	return f.replaced.Close()
+}
+
+// DropCache has nothing to do: all that the store shows at its start is durable.
+func (*oldFile) DropCache() {}

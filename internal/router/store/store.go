@@ -62,26 +62,31 @@ var _ directory.Store = (*File)(nil)
 // Open opens or creates a store. It calls finished, on one of the store's
 // goroutines, whenever Done has something new.
 func Open(path string, finished func()) (*File, error) {
-	if err := migrate(path); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
-	if err == nil {
-		err = disk.SyncDir(filepath.Dir(path))
-	}
-	var f *File
-	if err == nil {
-		f, err = open(osFile{file}, info.Size(), finished)
-	}
+	f, err := openFile(file, finished)
 	if err != nil {
 		file.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return f, nil
+}
+
+func openFile(file *os.File, finished func()) (*File, error) {
+	info, err := file.Stat()
+	if err = errors.Join(err, disk.SyncDir(filepath.Dir(file.Name()))); err != nil {
+		return nil, err
+	}
+	if !isVersion1(file) {
+		return open(osFile{file}, info.Size(), finished)
+	}
+	old, size, err := openOld(file)
+	if err != nil {
+		return nil, err
+	}
+	return open(old, size, finished)
 }
 
 func open(d medium, size int64, finished func()) (*File, error) {

@@ -385,6 +385,14 @@ func TestAStalledDiskHoldsUpNoCaller(t *testing.T) {
 	})
 }
 
+func reopen(path string) error {
+	f, err := Open(path, nil)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
 // The sample is from release 0.1. It has blocks 1 and 2, and block 1's replaced claim.
 func TestTheStoredSampleLoads(t *testing.T) {
 	sample, err := os.ReadFile("testdata/claims-v1")
@@ -392,7 +400,7 @@ func TestTheStoredSampleLoads(t *testing.T) {
 		t.Fatal(err)
 	}
 	path := filepath.Join(t.TempDir(), "claims")
-	if err := errors.Join(os.WriteFile(path, sample, 0o600), Check(path), migrate(path), migrate(path)); err != nil {
+	if err := errors.Join(os.WriteFile(path, sample, 0o600), Check(path), reopen(path), reopen(path)); err != nil {
 		t.Fatal(err)
 	}
 	if sample, err = os.ReadFile(path); err != nil {
