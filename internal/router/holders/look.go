@@ -78,6 +78,9 @@ func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick byte,
 	if to.under, err = s.Claim(ctx, s.Block); err != nil {
 		return nil, err
 	}
+	if b := s.block(); !s.first() && (b == nil || to.under.Beats(&b.Claim) || link.Pass != b.HoldersPass()) {
+		link = s.Following.Invitation() // the holders' pass ends with its claim, and a wrong pass gets no reply
+	}
 	v := s.view()
 	g.Seal, g.Period = v.Leader.Seal, p.name
 	g.Key, g.Proof = prove(s.secret(v), &to.under)
