@@ -1,0 +1,31 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/nodemesh"
+)
+
+func TestALargeMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 40, 1)
+	for _, r := range m.Routers {
+		r.Skew = -3 * claim.DaySeconds
+		r.Start()
+	}
+	m.Run(5 * time.Minute)
+	for _, r := range m.Routers {
+		rebootWith(r, 0)
+		m.Run(30 * time.Second)
+	}
+	m.Run(10 * time.Minute)
+	var breach error
+	if clock := m.Routers[0].Node.Clock(); clock.Unix() != clock.Own() {
+		breach = fmt.Errorf("the agreed time is still wrong by %d s", clock.Unix()-clock.Own())
+	}
+	knownbug.Expect(t, "wrong-time-sticks", breach)
+}
