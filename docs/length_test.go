@@ -1,9 +1,13 @@
 package docs
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 )
+
+// bugLists are not counted, since they must have every open bug however many there are.
+var bugLists = regexp.MustCompile(`(?s)<!-- From journal/bugs.*<!-- End of the list\. -->`)
 
 func TestTheREADMEAndTheManualStayShort(t *testing.T) {
 	for _, text := range []struct {
@@ -16,7 +20,7 @@ func TestTheREADMEAndTheManualStayShort(t *testing.T) {
 	} {
 		words := 0
 		for _, page := range text.pages {
-			words += len(strings.Fields(read(t, page)))
+			words += len(strings.Fields(bugLists.ReplaceAllString(read(t, page), "")))
 		}
 		if words >= text.limit {
 			t.Errorf("%s has %d words, and must have under %d", text.name, words, text.limit)

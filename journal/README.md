@@ -281,16 +281,20 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connect-shuts-shared-output](bugs/connect-shuts-shared-output.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | lost data | 2 | fixed |
+| [first-invitation-vanishes](bugs/first-invitation-vanishes.md) | lost data | 2 | open |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
 | [late-upload-is-refused-after-success](bugs/late-upload-is-refused-after-success.md) | lost data | 2 | fixed |
 | [lone-loss-passes-for-a-change](bugs/lone-loss-passes-for-a-change.md) | lost data | 2 | open |
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | lost data | 2 | fixed |
 | [new-router-sets-follower-back](bugs/new-router-sets-follower-back.md) | lost data | 2 | fixed |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | fixed |
+| [old-disk-loses-additions](bugs/old-disk-loses-additions.md) | lost data | 2 | open |
+| [old-disk-loses-stricter-setting](bugs/old-disk-loses-stricter-setting.md) | lost data | 2 | open |
 | [pool-without-a-disk-empties-follower](bugs/pool-without-a-disk-empties-follower.md) | lost data | 2 | fixed |
 | [reader-header-closes-behind-an-upload](bugs/reader-header-closes-behind-an-upload.md) | lost data | 2 | fixed |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | lost data | 2 | fixed |
+| [second-upgrade-drops-additions](bugs/second-upgrade-drops-additions.md) | lost data | 2 | open |
 | [tar-is-edited-as-http](bugs/tar-is-edited-as-http.md) | lost data | 2 | fixed |
 | [truncated-restore-replaces-whole-file](bugs/truncated-restore-replaces-whole-file.md) | lost data | 2 | fixed |
 | [whole-backup-sets-follower-back](bugs/whole-backup-sets-follower-back.md) | lost data | 2 | fixed |
@@ -316,6 +320,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [interrupted-withdrawal-never-applies](bugs/interrupted-withdrawal-never-applies.md) | exposure | 1 | fixed |
 | [joining-revives-dropped-program](bugs/joining-revives-dropped-program.md) | exposure | 1 | fixed |
 | [jpeg-xl-keeps-its-place](bugs/jpeg-xl-keeps-its-place.md) | exposure | 1 | fixed |
+| [link-in-query-reaches-the-log](bugs/link-in-query-reaches-the-log.md) | exposure | 1 | fixed |
 | [link-leaves-by-the-readers-machine](bugs/link-leaves-by-the-readers-machine.md) | exposure | 1 | fixed |
 | [lost-disk-keeps-withdrawn-text-served](bugs/lost-disk-keeps-withdrawn-text-served.md) | exposure | 1 | fixed |
 | [lost-socket-hides-running-router](bugs/lost-socket-hides-running-router.md) | exposure | 1 | fixed |
@@ -334,6 +339,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [publish-revives-given-up-block](bugs/publish-revives-given-up-block.md) | exposure | 1 | fixed |
 | [reader-forged-after-an-upgrade](bugs/reader-forged-after-an-upgrade.md) | exposure | 1 | fixed |
 | [renew-hides-unpublishing-from-follower](bugs/renew-hides-unpublishing-from-follower.md) | exposure | 1 | fixed |
+| [request-passes-unread](bugs/request-passes-unread.md) | exposure | 1 | fixed |
 | [restore-announces-with-no-legs](bugs/restore-announces-with-no-legs.md) | exposure | 1 | fixed |
 | [restore-revives-dropped-port](bugs/restore-revives-dropped-port.md) | exposure | 1 | fixed |
 | [resume-publishes-machines-ssh](bugs/resume-publishes-machines-ssh.md) | exposure | 1 | fixed |
@@ -357,6 +363,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | exposure | 2 | fixed |
 | [busy-tls-server-is-let-through](bugs/busy-tls-server-is-let-through.md) | exposure | 2 | fixed |
 | [cancelled-file-is-delivered](bugs/cancelled-file-is-delivered.md) | exposure | 2 | fixed |
+| [caught-up-without-notices](bugs/caught-up-without-notices.md) | exposure | 2 | open |
 | [comment-authors-served](bugs/comment-authors-served.md) | exposure | 2 | fixed |
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | exposure | 2 | fixed |
 | [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | exposure | 2 | fixed |
@@ -388,6 +395,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
 | [old-disk-republishes-held-back-file](bugs/old-disk-republishes-held-back-file.md) | exposure | 2 | fixed |
 | [old-disk-sends-cancelled-file](bugs/old-disk-sends-cancelled-file.md) | exposure | 2 | fixed |
+| [old-disk-undoes-withdrawal-of-returned-grant](bugs/old-disk-undoes-withdrawal-of-returned-grant.md) | exposure | 2 | open |
 | [one-leg-leaves-by-forbidden-friend](bugs/one-leg-leaves-by-forbidden-friend.md) | exposure | 2 | fixed |
 | [other-holders-gate-moves-a-guard](bugs/other-holders-gate-moves-a-guard.md) | exposure | 2 | fixed |
 | [overflowing-line-counts-as-lossy](bugs/overflowing-line-counts-as-lossy.md) | exposure | 2 | fixed |
@@ -401,6 +409,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | fixed |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
 | [reader-floods-past-the-guards-window](bugs/reader-floods-past-the-guards-window.md) | exposure | 2 | fixed |
+| [reader-header-guesses-at-uploads](bugs/reader-header-guesses-at-uploads.md) | exposure | 2 | open |
 | [recovered-site-relists-revoked-reader](bugs/recovered-site-relists-revoked-reader.md) | exposure | 2 | fixed |
 | [refused-own-visit-leaves-home](bugs/refused-own-visit-leaves-home.md) | exposure | 2 | fixed |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
@@ -452,6 +461,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 3 | open |
 | [keys-go-into-paused-folder](bugs/keys-go-into-paused-folder.md) | exposure | 3 | fixed |
 | [lan-address-publishes-the-routers-ports](bugs/lan-address-publishes-the-routers-ports.md) | exposure | 3 | fixed |
+| [link-in-a-body-reaches-the-program](bugs/link-in-a-body-reaches-the-program.md) | exposure | 3 | open |
 | [link-in-an-address-stays-in-arguments](bugs/link-in-an-address-stays-in-arguments.md) | exposure | 3 | fixed |
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | exposure | 3 | fixed |
 | [log-names-second-router](bugs/log-names-second-router.md) | exposure | 3 | fixed |
@@ -484,9 +494,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [whole-address-tells-nickname](bugs/whole-address-tells-nickname.md) | exposure | 3 | fixed |
 | [wrong-date-keeps-links-readable](bugs/wrong-date-keeps-links-readable.md) | exposure | 3 | open |
 | [added-close-hides-cut-download](bugs/added-close-hides-cut-download.md) | wrong answer | 1 | fixed |
+| [after-handshake-get-reaches-both](bugs/after-handshake-get-reaches-both.md) | wrong answer | 1 | fixed |
 | [answers-while-alone](bugs/answers-while-alone.md) | wrong answer | 1 | fixed |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | wrong answer | 1 | fixed |
 | [deleted-page-stays-while-its-inode-is-hashed](bugs/deleted-page-stays-while-its-inode-is-hashed.md) | wrong answer | 1 | fixed |
+| [failed-relay-closes-cleanly](bugs/failed-relay-closes-cleanly.md) | wrong answer | 1 | fixed |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | limit |
 | [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
 | [follower-lacks-pages-behind-two-links](bugs/follower-lacks-pages-behind-two-links.md) | wrong answer | 1 | fixed |
@@ -496,6 +508,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [full-disk-passes-for-old-disk](bugs/full-disk-passes-for-old-disk.md) | wrong answer | 1 | fixed |
 | [full-follower-forgets-the-floor](bugs/full-follower-forgets-the-floor.md) | wrong answer | 1 | fixed |
 | [full-follower-stays-stale](bugs/full-follower-stays-stale.md) | wrong answer | 1 | fixed |
+| [get-arrives-twice-by-its-name](bugs/get-arrives-twice-by-its-name.md) | wrong answer | 1 | fixed |
 | [hung-disk-splits-holders](bugs/hung-disk-splits-holders.md) | wrong answer | 1 | fixed |
 | [hung-follower-keeps-standing-in](bugs/hung-follower-keeps-standing-in.md) | wrong answer | 1 | fixed |
 | [in-step-said-too-early](bugs/in-step-said-too-early.md) | wrong answer | 1 | fixed |
@@ -518,6 +531,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [parked-stand-in-truncates-download](bugs/parked-stand-in-truncates-download.md) | wrong answer | 1 | fixed |
 | [proxy-drops-header-and-post-repeats](bugs/proxy-drops-header-and-post-repeats.md) | wrong answer | 1 | fixed |
 | [publish-side-by-side-shares-a-link](bugs/publish-side-by-side-shares-a-link.md) | wrong answer | 1 | fixed |
+| [raw-stream-is-edited](bugs/raw-stream-is-edited.md) | wrong answer | 1 | fixed |
 | [reader-header-cancels-on-half-close](bugs/reader-header-cancels-on-half-close.md) | wrong answer | 1 | fixed |
 | [reader-header-repeats-post](bugs/reader-header-repeats-post.md) | wrong answer | 1 | fixed |
 | [rebuild-while-off-keeps-old-site](bugs/rebuild-while-off-keeps-old-site.md) | wrong answer | 1 | fixed |
@@ -553,9 +567,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [edit-revives-dropped-page](bugs/edit-revives-dropped-page.md) | wrong answer | 2 | fixed |
 | [edit-that-keeps-its-time-is-never-copied](bugs/edit-that-keeps-its-time-is-never-copied.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
+| [follower-43s-stale](bugs/follower-43s-stale.md) | wrong answer | 2 | not shown |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
 | [full-follower-stops-its-clock](bugs/full-follower-stops-its-clock.md) | wrong answer | 2 | fixed |
 | [full-lender-hides-a-follower](bugs/full-lender-hides-a-follower.md) | wrong answer | 2 | fixed |
+| [history-misdated](bugs/history-misdated.md) | wrong answer | 2 | open |
 | [in-step-after-one-slow-walk](bugs/in-step-after-one-slow-walk.md) | wrong answer | 2 | fixed |
 | [interim-answers-for-another-site](bugs/interim-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [large-folder-serves-deleted-page](bugs/large-folder-serves-deleted-page.md) | wrong answer | 2 | fixed |
@@ -572,6 +588,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | wrong answer | 2 | fixed |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
+| [raw-stream-that-is-a-request-is-edited](bugs/raw-stream-that-is-a-request-is-edited.md) | wrong answer | 2 | open |
+| [rclone-misses-edit](bugs/rclone-misses-edit.md) | wrong answer | 2 | open |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | open |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | limit |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
@@ -632,10 +650,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | limit |
+| [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 3 | open |
 | [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
+| [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | open |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
@@ -647,7 +667,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [early-reset-is-lost](bugs/early-reset-is-lost.md) | crash or hang | 2 | fixed |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
 | [overload-trace](bugs/overload-trace.md) | crash or hang | 2 | fixed |
+| [raw-stream-hangs](bugs/raw-stream-hangs.md) | crash or hang | 2 | fixed |
 | [rekey-all-panics-with-only-given-up-blocks](bugs/rekey-all-panics-with-only-given-up-blocks.md) | crash or hang | 2 | fixed |
+| [retirement-stops-the-other-follower](bugs/retirement-stops-the-other-follower.md) | crash or hang | 2 | fixed |
 | [stalled-folder-piles-up-threads](bugs/stalled-folder-piles-up-threads.md) | crash or hang | 2 | fixed |
 | [starved-router-buries-old-connections](bugs/starved-router-buries-old-connections.md) | crash or hang | 2 | fixed |
 | [tun-hangup-hangs-programs](bugs/tun-hangup-hangs-programs.md) | crash or hang | 2 | fixed |
@@ -683,6 +705,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
 | [holder-without-disk-refuses-readers](bugs/holder-without-disk-refuses-readers.md) | availability | 2 | fixed |
 | [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | availability | 2 | fixed |
+| [hung-share-takes-folder](bugs/hung-share-takes-folder.md) | availability | 2 | open |
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | availability | 2 | fixed |
 | [long-header-is-not-taken-over](bugs/long-header-is-not-taken-over.md) | availability | 2 | fixed |
 | [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | fixed |
@@ -692,6 +715,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
 | [moved-inbox-silences-second-router](bugs/moved-inbox-silences-second-router.md) | availability | 2 | open |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
+| [nickname-resets-upload](bugs/nickname-resets-upload.md) | availability | 2 | fixed |
 | [offline-start-takes-newest-folder-down](bugs/offline-start-takes-newest-folder-down.md) | availability | 2 | fixed |
 | [old-disk-returns-dead-inbox](bugs/old-disk-returns-dead-inbox.md) | availability | 2 | fixed |
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
@@ -701,6 +725,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [own-router-refuses-ended-program](bugs/own-router-refuses-ended-program.md) | availability | 2 | fixed |
 | [own-router-refuses-lost-folder](bugs/own-router-refuses-lost-folder.md) | availability | 2 | fixed |
 | [page-fills-its-readers-router](bugs/page-fills-its-readers-router.md) | availability | 2 | fixed |
+| [page-is-reset-by-its-name](bugs/page-is-reset-by-its-name.md) | availability | 2 | fixed |
 | [parked-stand-in-resets-download](bugs/parked-stand-in-resets-download.md) | availability | 2 | fixed |
 | [paused-downloads-lost](bugs/paused-downloads-lost.md) | availability | 2 | fixed |
 | [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
@@ -712,6 +737,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reopened-inbox-shuts-second-router](bugs/reopened-inbox-shuts-second-router.md) | availability | 2 | fixed |
 | [retire-and-stop-takes-site-down](bugs/retire-and-stop-takes-site-down.md) | availability | 2 | fixed |
 | [retirement-changes-tags](bugs/retirement-changes-tags.md) | availability | 2 | fixed |
+| [retirement-resets-a-new-request](bugs/retirement-resets-a-new-request.md) | availability | 2 | fixed |
 | [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | fixed |
 | [returning-follower-takes-the-site-down](bugs/returning-follower-takes-the-site-down.md) | availability | 2 | fixed |
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | fixed |
@@ -740,6 +766,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [visitor-changes-address-and-is-logged-out](bugs/visitor-changes-address-and-is-logged-out.md) | availability | 2 | fixed |
 | [wrong-clock-locks-out-without-witnesses](bugs/wrong-clock-locks-out-without-witnesses.md) | availability | 2 | open |
 | [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
+| [answer-at-a-private-pages-name-is-refused](bugs/answer-at-a-private-pages-name-is-refused.md) | availability | 3 | open |
 | [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | availability | 3 | fixed |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | fixed |
 | [busy-site-resets-its-console-page](bugs/busy-site-resets-its-console-page.md) | availability | 3 | fixed |
@@ -783,6 +810,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [new-claim-blocks-mirror-from-follower](bugs/new-claim-blocks-mirror-from-follower.md) | availability | 3 | fixed |
 | [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | open |
+| [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | availability | 3 | open |
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | availability | 3 | fixed |
 | [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |
@@ -796,7 +824,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | availability | 3 | fixed |
 | [retired-router-keeps-deliveries](bugs/retired-router-keeps-deliveries.md) | availability | 3 | fixed |
 | [retirement-ends-a-takeover-under-way](bugs/retirement-ends-a-takeover-under-way.md) | availability | 3 | fixed |
-| [retirement-resets-a-new-request](bugs/retirement-resets-a-new-request.md) | availability | 3 | open |
 | [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | availability | 3 | fixed |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | availability | 3 | fixed |
 | [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | availability | 3 | fixed |
@@ -822,6 +849,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
 | [udp-forward-answers-from-another-address](bugs/udp-forward-answers-from-another-address.md) | availability | 3 | fixed |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | availability | 3 | open |
+| [upgrade-on-full-disk-does-not-start](bugs/upgrade-on-full-disk-does-not-start.md) | availability | 3 | fixed |
 | [upgraded-holder-leaves-readers-waiting](bugs/upgraded-holder-leaves-readers-waiting.md) | availability | 3 | fixed |
 | [wrong-clock-at-renewal-takes-site-down](bugs/wrong-clock-at-renewal-takes-site-down.md) | availability | 3 | fixed |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | checks | 2 | fixed |

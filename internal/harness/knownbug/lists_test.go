@@ -21,6 +21,12 @@ var update = flag.Bool("update", false, "write the lists of bugs in README.md, d
 // harms are in the order of the lists.
 var harms = []string{"lost data", "exposure", "wrong answer", "crash or hang", "availability", "checks"}
 
+// These are places in harms.
+const (
+	exposure    = 1
+	wrongAnswer = 2
+)
+
 type bug struct {
 	name, state, rank, sees string
 	harm                    int
@@ -76,8 +82,8 @@ func findTests(project fs.FS, bugs []bug) (map[string]string, error) {
 	return tests, err
 }
 
-func inState(bugs []bug, state string) []bug {
-	return slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return b.state != state })
+func inState(bugs []bug, states ...string) []bug {
+	return slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return !slices.Contains(states, b.state) })
 }
 
 // brief is the first sentence of what a member sees.
@@ -86,57 +92,88 @@ func (b bug) brief() string {
 	return strings.TrimSuffix(first, ".") + "."
 }
 
-const (
-	beforeCause = "\n## "
-	otherCauses = beforeCause + "Other causes\n\n"
-)
+// kind is the text of a link to the entry.
+func (b bug) kind() string { return strings.Replace(b.state, "open", "bug", 1) }
 
-var issue = regexp.MustCompile(`(?m)^- (.+) \(\[entry\]\(\.\./journal/bugs/([^)]+)\.md\).*\n`)
+// A cause is one section of the manual's list. Its title, its description and which bugs it has are written by hand.
+type cause struct {
+	title, about string
+	bugs         []bug
+}
 
-// knownIssues brings the manual's list up to date. An open bug keeps its wording and its place, and a new one goes to the end.
-func knownIssues(old string, bugs []bug, tests map[string]string) (list string) {
-	line := func(text, name string) string {
-		return fmt.Sprintf("- %s ([entry](../journal/bugs/%s.md), [test](../%s))\n", text, name, tests[name])
-	}
-	unlisted := inState(bugs, "open")
-	kept := issue.ReplaceAllStringFunc(old, func(found string) string {
-		m := issue.FindStringSubmatch(found)
-		i := slices.IndexFunc(unlisted, func(b bug) bool { return b.name == m[2] })
-		if i < 0 {
-			return ""
+const otherCauses = "Other causes"
+
+// watching are the causes by which somebody learns who does what, and gets in nowhere.
+var watching = []string{"Traffic can be watched", "Traffic keeps to a few relays", "Identities cost nothing", "A seizure opens recordings"}
+
+var entryLink = regexp.MustCompile(`\(\.\./journal/bugs/([^)]+)\.md\)`)
+
+// causesIn sorts all that is open as the manual's list does. What that has not described goes to the end.
+func causesIn(list string, bugs []bug) (causes []cause) {
+	unsorted := inState(bugs, "open", "limit")
+	for section := range strings.SplitSeq(list, "\n## ") {
+		head, lines, _ := strings.Cut(section, "\n- ")
+		title, about, _ := strings.Cut(head, "\n")
+		c := cause{title: title, about: strings.Join(strings.Fields(about), " ")}
+		for _, m := range entryLink.FindAllStringSubmatch(lines, -1) {
+			if i := slices.IndexFunc(unsorted, func(b bug) bool { return b.name == m[1] }); i >= 0 && c.about != "" {
+				c.bugs = append(c.bugs, unsorted[i])
+				unsorted = slices.Delete(unsorted, i, i+1)
+			}
 		}
-		unlisted = slices.Delete(unlisted, i, i+1)
-		return line(m[1], m[2])
-	})
-	if !strings.Contains(kept, otherCauses) {
-		kept += otherCauses
+		causes = append(causes, c)
 	}
-	for _, b := range unlisted {
-		kept += line(b.brief(), b.name)
-	}
-	for cause := range strings.SplitSeq(kept, beforeCause) {
-		if issue.MatchString(cause) {
-			list += beforeCause + cause
+	return slices.DeleteFunc(append(causes, cause{title: otherCauses, bugs: unsorted}), func(c cause) bool { return len(c.bugs) == 0 })
+}
+
+func knownIssues(causes []cause, tests map[string]string) (list string) {
+	for _, c := range causes {
+		list += "\n## " + strings.TrimSpace(c.title+"\n\n"+c.about) + "\n\n"
+		for _, b := range c.bugs {
+			list += fmt.Sprintf("- %s ([%s](../journal/bugs/%s.md), [test](../%s))\n", b.brief(), b.kind(), b.name, tests[b.name])
 		}
 	}
 	return list
 }
 
-// summary counts the open bugs and the limits apart, and names the bugs that can lose data or answer wrongly.
-func summary(bugs []bug) string {
-	open, worst := inState(bugs, "open"), ""
-	for _, b := range open {
-		if harms[b.harm] == "lost data" || harms[b.harm] == "wrong answer" {
-			worst += fmt.Sprintf("- %s ([entry](journal/bugs/%s.md))\n", b.brief(), b.name)
+// summary describes every open bug and limit. It groups only those that lose nothing, give no wrong answer and let nobody in.
+func summary(bugs []bug, causes []cause) string {
+	open, grouped := inState(bugs, "open", "limit"), ""
+	for _, c := range causes {
+		var links []string
+		for _, b := range c.bugs {
+			if c.about != "" && (b.harm > wrongAnswer || b.harm == exposure && slices.Contains(watching, c.title)) {
+				links = append(links, fmt.Sprintf("[%s](journal/bugs/%[1]s.md)", b.name))
+				open = slices.DeleteFunc(open, func(other bug) bool { return other == b })
+			}
+		}
+		if len(links) > 0 {
+			grouped += fmt.Sprintf("- **%s.** %s (%s)\n", c.title, link.ReplaceAllString(c.about, "$1"), strings.Join(links, ", "))
 		}
 	}
-	verdict := "None of them loses data or gives a wrong answer.\n"
-	if worst != "" {
-		verdict = "These can lose data or give a wrong answer:\n\n" + worst
+	titles := []string{"Lost data", "Access and secrets", "Wrong answers", "Privacy, delays and failures"}
+	lists := []string{"", "", "", grouped}
+	for _, b := range open {
+		lists[min(b.harm, len(lists)-1)] += fmt.Sprintf("- %s ([%s](journal/bugs/%s.md))\n", b.brief(), b.kind(), b.name)
 	}
-	return fmt.Sprintf("\nThere are [%d open bugs](docs/known-issues.md). %s\n"+
-		"There are also %d limits that no design removes, which the threat model and the [promises](docs/promises.md) state.\n",
-		len(open), verdict, len(inState(bugs, "limit")))
+	text := fmt.Sprintf("\nThere are [%d known issues](docs/known-issues.md), each with a test that shows it. We know of no design that removes %d of them, the *limits*.\n",
+		len(inState(bugs, "open", "limit")), len(inState(bugs, "limit")))
+	for i, list := range lists {
+		if list != "" {
+			text += "\n### " + titles[i] + "\n\n" + list
+		}
+	}
+	return text + suspicions(bugs)
+}
+
+// suspicions lists what was reported of the product, and has been neither repeated nor explained.
+func suspicions(bugs []bug) (list string) {
+	for _, b := range inState(bugs, "not shown") {
+		if harms[b.harm] != "checks" {
+			list = cmp.Or(list, "\n### Reported, and not reproduced\n\n") + fmt.Sprintf("- %s ([report](journal/bugs/%s.md))\n", b.brief(), b.name)
+		}
+	}
+	return list
 }
 
 func index(bugs []bug) string {
@@ -157,10 +194,12 @@ func TestEveryBugIsListedAndEveryOpenOneHasATest(t *testing.T) {
 	if err := errors.Join(unread, unmarked); err != nil || len(bugs) == 0 {
 		t.Errorf("of %d bugs: %v", len(bugs), err)
 	}
-	for file, renew := range map[string]func(old string) string{
-		"README.md":            func(string) string { return summary(bugs) },
-		"docs/known-issues.md": func(old string) string { return knownIssues(old, bugs, tests) },
-		"journal/README.md":    func(string) string { return index(bugs) },
+	manual, _ := os.ReadFile(root + "docs/known-issues.md") // a failure shows below
+	causes := causesIn(string(manual), bugs)
+	for file, list := range map[string]string{
+		"README.md":            summary(bugs, causes),
+		"docs/known-issues.md": knownIssues(causes, tests),
+		"journal/README.md":    index(bugs),
 	} {
 		text, err := os.ReadFile(root + file)
 		at := listed.FindSubmatchIndex(text)
@@ -169,8 +208,8 @@ func TestEveryBugIsListedAndEveryOpenOneHasATest(t *testing.T) {
 		}
 		old := string(text[at[3]:at[4]])
 		if *update {
-			err = os.WriteFile(root+file, slices.Concat(text[:at[3]], []byte(renew(old)), text[at[4]:]), 0o600)
-		} else if old != renew(old) {
+			err = os.WriteFile(root+file, slices.Concat(text[:at[3]], []byte(list), text[at[4]:]), 0o600)
+		} else if old != list {
 			err = errors.New("the list is out of date: run this test with -update")
 		}
 		if err != nil {
@@ -195,23 +234,39 @@ func TestEveryLimitIsStatedInTheManual(t *testing.T) {
 
 func TestTheListsFollowTheBugs(t *testing.T) {
 	bugs := []bug{
-		{name: "kept", state: "open", sees: "It leaks.", harm: slices.Index(harms, "exposure")},
-		{name: "new", state: "open", sees: "It loses a file. That is rare."},
+		{name: "kept", state: "open", sees: "Sizes show."},
+		{name: "new", state: "limit", sees: "It loses a file. That is rare."},
 		{name: "gone", state: "fixed"},
-		{name: "bound", state: "limit"},
 	}
-	line := func(text, name, test string) string {
-		return "- " + text + " ([entry](../journal/bugs/" + name + ".md), [test](../" + test + "))\n"
+	line := func(text, kind, name, test string) string {
+		return "- " + text + " ([" + kind + "](../journal/bugs/" + name + ".md), [test](../" + test + "))\n"
 	}
-	old := "\n## Clocks\n\nThey drift.\n\n" + line("It was late.", "gone", "a") + "\n## Sizes\n\n" + line("Sizes show.", "kept", "a")
-	want := "\n## Sizes\n\n" + line("Sizes show.", "kept", "b") + otherCauses + line("It loses a file.", "new", "c")
+	const sizes = "\n## Sizes\n\nThey differ.\n\n"
+	old := "\n## Clocks\n\nThey drift.\n\n" + line("It was late.", "bug", "gone", "a") + sizes + line("It once did more.", "limit", "kept", "a")
+	want := sizes + line("Sizes show.", "bug", "kept", "b") + "\n## Other causes\n\n" + line("It loses a file.", "limit", "new", "c")
 	for _, from := range []string{old, want} {
-		if got := knownIssues(from, bugs, map[string]string{"kept": "b", "new": "c"}); got != want {
+		if got := knownIssues(causesIn(from, bugs), map[string]string{"kept": "b", "new": "c"}); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
-	if got := summary(bugs); !regexp.MustCompile(`(?s)2 open bugs.*It loses a file\. \(.* 1 limits`).MatchString(got) || strings.Contains(got, "leaks") {
-		t.Errorf("the summary is %q", got)
+}
+
+func TestTheREADMEGroupsOnlyLesserBugsWhoseCauseItDescribes(t *testing.T) {
+	for section, grouped := range map[string][]string{
+		"Clocks":                       nil,
+		"Clocks\n\nThe cause.":         {"crash or hang", "availability", "checks"},
+		watching[0] + "\n\nThe cause.": {"crash or hang", "availability", "checks", "exposure"},
+	} {
+		for harm, name := range harms {
+			for _, state := range []string{"open", "limit"} {
+				bugs := []bug{{name: "one", state: state, sees: "The sentence.", harm: harm}}
+				got := summary(bugs, causesIn("\n## "+section+"\n\n- ([bug](../journal/bugs/one.md))\n", bugs))
+				want := slices.Contains(grouped, name)
+				if strings.Count(got, "(journal/bugs/one.md)") != 1 || strings.Contains(got, "The cause.") != want || strings.Contains(got, "The sentence.") == want {
+					t.Errorf("%s, %s, under %q: %q", state, name, section, got)
+				}
+			}
+		}
 	}
 }
 
