@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -19,8 +18,8 @@ import (
 // maxLookups bounds the addresses remembered. The least recently used goes first.
 const maxLookups = 4096
 
-// aliases are the addresses of nicknames. Only by its address does a connection show that its program will say the
-// nickname, which must then be kept from the site. A block lies in this range only by a chance of one in 2^64.
+// aliases are the addresses of nicknames and secret links. Only by its address does a connection show which link its program
+// has, or that it will say a nickname, which must be kept from the site. A block lies in this range only by a chance of one in 2^64.
 var aliases = netip.MustParsePrefix("fd77:0:0:0:1::/80")
 
 // names remembers how programs named each address. A packet carries only the address,
@@ -48,21 +47,14 @@ func (n *names) lookUp(host string) (netip.Addr, error) {
 	ip := link.Block.IPOf(claim.HostOf(visit.Host))
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	// Programs that looked the address up earlier may still be using it, so a bare name takes no secret away.
-	if earlier := n.known[ip]; earlier != nil && link.Bare() {
-		if known, err := claim.ParseLink(earlier.visit.Host); err == nil {
-			visit.Host = strings.Replace(visit.Host, link.Host(), known.Host(), 1)
-		}
-	}
-	n.remember(ip, discreet.NewVisit(visit.Host, n.expand))
-	if visit.ByNickname() {
+	if visit.ByNickname() || !link.Bare() {
 		ip = n.aliasOf(visit)
-		n.remember(ip, visit)
 	}
+	n.remember(ip, visit)
 	return ip, nil
 }
 
-// aliasOf returns a nickname's own address. It tells nothing of the nickname, and is another in each run.
+// aliasOf returns a name's own address. It tells nothing of the name, and is another in each run.
 func (n *names) aliasOf(visit discreet.Visit) netip.Addr {
 	if n.secret == [32]byte{} {
 		_, _ = rand.Read(n.secret[:]) // cannot fail

@@ -265,7 +265,8 @@ func TestResolver(t *testing.T) {
 		{held.Host(), "AAAA", held.IP().String()},
 		{"WWW." + strings.ToUpper(held.Host()), "AAAA", held.IP().String()},
 		{"7.diary.wick", "AAAA", "fd77::1:"},
-		{"7." + unlisted.Host(), "AAAA", unlisted.Block.IPOf(claim.HostNumber(7)).String()},
+		{"7." + unlisted.Host(), "AAAA", "fd77::1:"},
+		{"7." + held.Host(), "AAAA", held.IPOf(claim.HostNumber(7)).String()},
 		{held.Host(), "A", "ANSWER: 0"},
 		{held.Host(), "A", "NOERROR"},
 		{"b" + held.Host()[1:], "AAAA", "NXDOMAIN"},
@@ -295,24 +296,38 @@ func TestResolver(t *testing.T) {
 	}
 }
 
+func TestAnAddressKeepsItsLinkWhateverElseIsLookedUp(t *testing.T) {
+	n, bens, given := names{expand: expand, known: map[netip.Addr]*lookup{}}, unlisted, map[string]netip.Addr{}
+	bens.Pass[0]++
+	for _, host := range []string{unlisted.Block.Host(), unlisted.Host(), bens.Host(), "diary.wick", "7." + bens.Host(), unlisted.Block.Host()} {
+		ip, err := n.lookUp(host)
+		must(t, err)
+		given[host] = ip
+		for name, ip := range given {
+			if visit, err := n.visit(ip); visit.Host != expand(name) {
+				t.Errorf("after a look-up of %s, %s leads to %s, %v", host, name, visit.Host, err)
+			}
+		}
+	}
+}
+
 func TestALookUpLetsProgramsReachAnUnlistedSiteByItsAddress(t *testing.T) {
 	start(t)
-	address := netip.AddrPortFrom(unlisted.Block.IP(), echoPort)
-	if _, err := net.Dial("tcp", address.String()); !errors.Is(err, syscall.EHOSTUNREACH) {
-		t.Fatalf("before the look-up: %v", err)
-	}
 	// Neither the bare name nor the link may undo what the nickname began.
-	alias := resolve(t, "diary.wick")
+	alias, address := resolve(t, "diary.wick"), resolve(t, unlisted.Host())
 	for _, name := range []string{"diary.wick", unlisted.Block.Host(), unlisted.Host()} {
-		if got := resolve(t, name); (got == address.Addr()) == (name == "diary.wick") {
+		if got := resolve(t, name); (got == address) != (name == unlisted.Host()) {
 			t.Fatalf("%s has the address %v", name, got)
+		}
+		if _, err := net.Dial("tcp", netip.AddrPortFrom(unlisted.Block.IP(), echoPort).String()); !errors.Is(err, syscall.EHOSTUNREACH) {
+			t.Fatalf("without a link: %v", err)
 		}
 		const request, preface = "GET / HTTP/1.1\r\nHost: diary.wick\r\n\r\n", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 		if heard, err := echo(t, alias, request); heard != expand(request) {
 			t.Errorf("after a look-up of %s the site heard %q, %v", name, heard, err)
 		}
-		if heard, err := echo(t, address.Addr(), preface); heard != preface {
-			t.Errorf("after a look-up of %s the site's own address passed %q, %v", name, heard, err)
+		if heard, err := echo(t, address, preface); heard != preface {
+			t.Errorf("after a look-up of %s the link's address passed %q, %v", name, heard, err)
 		}
 	}
 }
@@ -361,13 +376,13 @@ func (h hosts) Dial(ctx context.Context, _, host string, _ uint16) (control.Stre
 
 func TestNoDatagramOfAnotherUsersGoesByASecretLink(t *testing.T) {
 	start(t)()
-	mesh, to := hosts{asked: make(chan string, 3)}, netip.AddrPortFrom(unlisted.Block.IP(), echoPort)
+	mesh := hosts{asked: make(chan string, 3)}
 	iface, err := Open("wick0", mesh, expand)
 	must(t, err)
-	_, err = iface.names.lookUp(unlisted.Host())
+	ip, err := iface.names.lookUp(unlisted.Host())
 	must(t, err)
 	send := func(dialer *net.Dialer) net.Conn {
-		conn, err := dialer.Dial("udp", to.String())
+		conn, err := dialer.Dial("udp", netip.AddrPortFrom(ip, echoPort).String())
 		must(t, err)
 		_, err = conn.Write([]byte("x"))
 		must(t, err)
