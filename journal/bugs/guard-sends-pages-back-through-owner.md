@@ -1,6 +1,6 @@
 # guard-sends-pages-back-through-owner
 
-State: open. Rank 3. Harm: exposure.
+State: open. Rank 2. Harm: exposure.
 
 `first_hop_friends` binds the stretch that starts at your router. Beyond your guard, pages travel like anybody's traffic, so those for some readers can cross your router again and leave by a friend who is not allowed.
 

@@ -1,6 +1,6 @@
 # island-shows-its-owners
 
-State: open. Rank 3. Harm: exposure.
+State: open. Rank 2. Harm: exposure.
 
 A site that is cut off with a few routers is still served there, so they learn that its owner is among them. A guard in the island sees that even with `--stay-dark`. When two old meshes join, a site's heralds show for weeks which one it came from.
 

@@ -1,6 +1,6 @@
 # minter-delays-rekeys
 
-State: open. Rank 3. Harm: availability.
+State: open. Rank 2. Harm: availability.
 
 A member who starts rekeying some 44,000 blocks can hold up another's rekey for about 15 minutes, if that block has had a new claim lately or the router has just started. If it has had several that day, the wait can be an hour. One who never stops making blocks grows every router's table for good.
 

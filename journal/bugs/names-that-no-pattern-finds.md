@@ -1,6 +1,6 @@
 # names-that-no-pattern-finds
 
-State: open. Rank 2. Harm: exposure.
+State: open. Rank 3. Harm: exposure.
 
 A file can be served although it names somebody: in the middle of a comment, in a format or tag that wick does not know, or far inside a long picture, sound or film. Files that a release before 0.3 served stay served.
 

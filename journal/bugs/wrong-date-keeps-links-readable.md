@@ -1,6 +1,6 @@
 # wrong-date-keeps-links-readable
 
-State: open. Rank 3. Harm: exposure.
+State: open. Rank 2. Harm: exposure.
 
 If a site's router has its date wrong by a day or more, whoever records readers' first packets and seizes that router, however much later, can read which links they used. A reader's clock that is some days ahead keeps a few of its own first packets readable for as many days.
 

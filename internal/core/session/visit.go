@@ -34,6 +34,8 @@ type Opening struct {
 	User string
 	// Continues lets the stream gain from the user's earlier ones. Whoever can time it then learns that there were some.
 	Continues bool
+	// Apart keeps it out of every visit, so that the user's later streams are not linked to it either.
+	Apart bool
 }
 
 // VisitID names a visit to its entry. It is zero for none.
@@ -84,6 +86,9 @@ func (m *Manager) Open(link claim.Link, service Service, first []byte, opening O
 	s := m.Dial(link, service, first[:opening.Early])
 	d := s.dialer
 	d.private, d.user = opening.Private, opening.User
+	if opening.Apart {
+		d.user = ""
+	}
 	if v := m.visits.own[visitName{link, d.user}]; opening.Continues && m.Loop.Now() < v.until {
 		d.visit, d.pick = v, v.pick
 	} else if d.user != "" {

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/keylist"
 	"lanternwick.org/wick/internal/member/naming"
 )
 
@@ -135,6 +136,13 @@ func (b *Block) errPublic() error {
 	return fmt.Errorf("%s is public, so it needs no link and revoking one would shut nobody out: first run \"wick claim %s --unlisted\"", b.Name, naming.Quote(b.Name))
 }
 
+// maxReaders leaves room in a key list for the main link and the holders. Without a list, heralds would let revoked links through.
+const maxReaders = keylist.MaxLinks - 18
+
+func (b *Block) errFull() error {
+	return fmt.Errorf("%s has links for %d readers, and with more a revoked reader could look for its owner: remove one, or claim another site", b.Name, len(b.Links.Readers))
+}
+
 // AddReader returns a reader's link, which it makes or resumes if need be. A name gives the same
 // link on any router that has the block, until that link is revoked here or in the mesh.
 func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
@@ -147,6 +155,9 @@ func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
 		}
 	}
 	if b.Links.reader(name) == nil {
+		if len(b.Links.Readers) >= maxReaders {
+			return claim.Link{}, b.errFull()
+		}
 		b.issue(name, mesh)
 	}
 	r := b.Links.reader(name)
@@ -217,6 +228,8 @@ func (b *Block) AdoptReader(name string, link claim.Link, mesh Mesh) error {
 		owner.Paused = false
 	case owner != nil || named != nil:
 		return fmt.Errorf("%q already has another link, or that link another name: see \"wick link list %s\"", name, naming.Quote(b.Name))
+	case len(l.Readers) >= maxReaders:
+		return b.errFull()
 	default:
 		l.Readers = append(l.Readers, Reader{Name: name, Link: given})
 	}

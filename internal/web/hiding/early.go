@@ -30,7 +30,7 @@ func Opening(first []byte) session.Opening {
 		return session.Opening{Early: bytes.IndexByte(first, '\n') + 1, Continues: true}
 	case bytes.HasPrefix(first, []byte(tlsHandshake)) && len(first) > tlsHeader && first[tlsHeader] == tlsClientHello:
 		// Not the records after the hello, which would be TLS's own early data.
-		return session.Opening{Early: min(len(first), tlsHeader+int(binary.BigEndian.Uint16(first[3:])))}
+		return session.Opening{Early: min(len(first), tlsHeader+int(binary.BigEndian.Uint16(first[3:]))), Apart: true}
 	}
 	var parser message.Parser
 	n, part, _, _ := parser.Parse(first) // there is no head after an error
@@ -38,7 +38,8 @@ func Opening(first []byte) session.Opening {
 	if head == nil || !bytes.Equal(head.Bytes(), first[:n]) { // a folded line could hide a field
 		return session.Opening{}
 	}
-	opening := session.Opening{Continues: !mayBeTimed(head)}
+	timed := mayBeTimed(head)
+	opening := session.Opening{Continues: !timed, Apart: timed}
 	if head.IsSafe() {
 		opening.Early, opening.Private = n, mayHoldCredential(head)
 	}
@@ -60,7 +61,9 @@ func hasUserOrQuery(address string) bool {
 func mayBeTimed(head *message.Head) bool {
 	from, err := url.Parse(head.Get("Referer"))
 	own := err == nil && from.Host != "" && strings.EqualFold(from.Host, head.Get("Host"))
-	return strings.HasPrefix(head.Get("User-Agent"), "Mozilla/") && !own && !slices.Contains([]string{"same-origin", "none"}, head.Get("Sec-Fetch-Site"))
+	site := head.Get("Sec-Fetch-Site")
+	browser := strings.HasPrefix(head.Get("User-Agent"), "Mozilla/") || site != ""
+	return browser && !own && site != "same-origin" && site != "none"
 }
 
 // MayServe reports whether a holder may act on what a visitor has sent. A hello alone may be a recording, unless its session has found it fresh.

@@ -76,10 +76,11 @@ func TestAnotherSitesPageCannotTimeAnEarlierVisit(t *testing.T) {
 		browser + "Sec-Fetch-Site: none\r\n":          true,
 		browser:                                       false,
 		browser + "Referer: http://b.wick/a.wick\r\n": false,
+		"Sec-Fetch-Site: cross-site\r\n":              false,
 		browser + "Sec-Fetch-Site: cross-site\r\n":    false,
 	} {
-		if got := Opening([]byte("GET / HTTP/1.1\r\nHost: a.wick\r\n" + fields + "\r\n")).Continues; got != want {
-			t.Errorf("with %q, it continues a visit: %v", fields, got)
+		if got := Opening([]byte("GET / HTTP/1.1\r\nHost: a.wick\r\n" + fields + "\r\n")); got.Continues != want || got.Apart == want {
+			t.Errorf("with %q, it opens as %+v", fields, got)
 		}
 	}
 }
