@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: exposure.
 
-With `--tell-reader header`, a sized upload that quotes a request gets 422. Yet a program that stops reading an upload within a word, and keeps the connection, can find a request without `Wick-Reader` in its rest.
+With `--tell-reader header`, a program that stops reading an upload within a word, and keeps the connection, can find a request without `Wick-Reader` in its rest.
 
 **Found by.** Reading, by a model.
 

@@ -142,11 +142,10 @@ func (v *visit) beginRequest(part *message.Part) error {
 			return err
 		}
 	}
+	mayHide := v.mayHidePage(head, x.asked)
 	v.upload = uploadWatch{}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	// A program that divides the bytes otherwise could find a request anywhere in them.
-	mayHide := !v.site.Insist && (v.adrift || head.Odd) && mentionsPage(head.Text)
 	if !v.site.TellReader && !v.site.Insist && (x.asked != nil || mayHide || v.over) {
 		// A program that misstates where an earlier answer ends would slip the next one through.
 		v.awaitAnswers()
@@ -167,6 +166,18 @@ func (v *visit) beginRequest(part *message.Part) error {
 	return nil
 }
 
+// mayHidePage reports whether a head could lead to a private page whose answer the router would not search.
+// A program that divides the bytes otherwise could find a request anywhere in them.
+func (v *visit) mayHidePage(head *message.Head, asked *askedPages) bool {
+	if v.site.Insist || !v.adrift && !head.Odd || !mentionsPage(head.Text) {
+		return false
+	}
+	inFields := slices.ContainsFunc(head.Fields, func(f message.Field) bool {
+		return f.Name == "" || strings.Contains(f.Value, "\r") || mentionsPage([]byte(f.Value)) // the first two could hide a host
+	})
+	return inFields || asked == nil || strings.Contains(head.Target, " ") || v.site.tryBeside(v.ctx, asked, false) != nil
+}
+
 // nextAnswerIsRead reports whether the program's next bytes will be judged as the answer to a new request.
 func (v *visit) nextAnswerIsRead() bool {
 	v.mu.Lock()
@@ -175,13 +186,17 @@ func (v *visit) nextAnswerIsRead() bool {
 }
 
 // awaitAnswers needs the lock, and returns once the earlier requests have had theirs. A program that has never
-// given one may be waiting for more. After a Silence it gets that, and no page of it then passes.
+// given one may be waiting for more. It gets that once it is taken for no web server, and no page of it then passes.
 func (v *visit) awaitAnswers() {
-	silent, wait := false, message.Silence
-	if v.site.web.Load() {
-		wait = waitForBody
+	silent := false
+	if !v.web {
+		defer time.AfterFunc(message.Silence, func() {
+			if !v.site.answersHTTP(v.ctx) {
+				v.change(func() { silent = true })
+			}
+		}).Stop()
+		defer time.AfterFunc(waitForBody, func() { v.change(func() { silent = silent || !v.site.web.Load() }) }).Stop()
 	}
-	defer time.AfterFunc(wait, func() { v.change(func() { silent = true }) }).Stop()
 	for (len(v.waiting) > 0 || v.ending) && !v.broken && !v.switched {
 		if silent && !v.web {
 			v.unread, v.over, v.waiting = true, true, nil

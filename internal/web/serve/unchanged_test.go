@@ -129,3 +129,25 @@ func TestNoBodyBecomesARequestWithoutItsReader(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPipelinedRequestIsCarriedOutBehindAClose(t *testing.T) {
+	const second = "POST /second HTTP/1.1\r\n\r\n"
+	for body, goesOn := range map[string]bool{"GET OUT!\n": true, "GET /server-status HTTP/1.1\n": false} {
+		for _, wait := range []string{"0s", shortPause, pause} {
+			site := saying(ok)
+			site.web.Store(wait == pause)
+			answers, got := play(t, site, ">"+withBody("POST / HTTP/1.1", body)+second, wait, ok)
+			if carriedOut := strings.HasSuffix(got, second); carriedOut != goesOn || strings.Contains(answers, "close") == carriedOut || !strings.HasSuffix(answers, "ok") {
+				t.Errorf("after %s the program got %q, and the visitor %q", wait, got, answers)
+			}
+		}
+	}
+}
+
+func TestAProgramThatNeverAnswersGetsAWholeLogOfRequests(t *testing.T) {
+	silent := &Site{Dial: func(context.Context, string) (net.Conn, error) { conn, _ := net.Pipe(); return conn, nil }}
+	sent := strings.Repeat(get, mostWaiting+9)
+	if _, got := play(t, silent, ">"+sent, pause); got != sent {
+		t.Errorf("%d of %d bytes arrived", len(got), len(sent))
+	}
+}
