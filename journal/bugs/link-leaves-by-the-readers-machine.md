@@ -16,6 +16,6 @@ Without that, Chromium does not say whose a form is, so the gate now also takes 
 **Cost.** In Chromium, an unlisted site lacks what browsers keep for secure pages, such as cryptography in scripts. Firefox still has it. [Some forms without a cookie](chromium-fails-at-some-sites.md) now fail at unlisted sites too. A first page comes by a link from elsewhere, so it should lack `SameSite=Strict` cookies until the next click.
 A program needs a forward to reach an unlisted site if it is another user's, or if it closes its socket right after sending a datagram.
 
-**Elsewhere.** A link still shows [as a command starts](link-shows-as-a-command-starts.md), and can reach [a name server](link-reaches-a-name-server.md), [a site under `https://`](https-site-hears-links.md) and [a log, by HTTP/2](http2-logs-the-link.md). Any user can [ping a remembered site](other-users-ping-an-unlisted-site.md).
+**Elsewhere.** A link still shows [as a command starts](link-shows-as-a-command-starts.md), and can reach [a name server](link-reaches-a-name-server.md) and [a site under `https://`](https-site-hears-links.md). It also reached [logs, by HTTP/2](http2-logs-the-link.md). Any user can [ping a remembered site](other-users-ping-an-unlisted-site.md).
 
 **Test.** `browser.TestOtherUsersSeeNoLinkAmongABrowsersArguments` and `TestASiteKnowsItsOwnFormsWithoutACookie` run both real browsers. The others are `tun.TestALookUpLendsAnotherUserNoSecret`, `tun.TestNoDatagramOfAnotherUsersGoesByASecretLink` and the script `browse` of `internal/cli`.

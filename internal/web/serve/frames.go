@@ -14,7 +14,10 @@ import (
 // largestFields is more than servers take of a request's fields, or offer for remembering them.
 const largestFields = 64 << 10
 
-// frames passes on what a visitor sends in HTTP/2, such as gRPC. It cannot be edited, but a request for a private page is tried first.
+// usualFrame is the size that every server takes.
+const usualFrame = 16 << 10
+
+// frames passes on what a visitor sends in HTTP/2, such as gRPC. Secret links are taken out of its fields, and a request for a private page is tried first.
 type frames struct {
 	visit  *visit
 	in     io.Reader
@@ -22,6 +25,8 @@ type frames struct {
 	limit  io.LimitedReader // on that
 	taken  bytes.Buffer
 	left   int // bytes to pass unread
+	// edited says that the program's table of fields is no longer the visitor's, so all later ones are spelt out too.
+	edited bool
 }
 
 func (v *visit) watchFrames(in io.Reader, restOfPreface int) *frames {
@@ -69,6 +74,9 @@ func (f *frames) next() error {
 	if fields.Truncated {
 		return message.ErrTooLong
 	}
+	if err := f.hideLinks(fields); err != nil || f.visit.site.Insist {
+		return err
+	}
 	request := &message.Head{Start: message.Start{Target: fields.PseudoValue("path")}}
 	if authority := fields.PseudoValue("authority"); authority != "" {
 		request.Add("Host", authority)
@@ -77,4 +85,29 @@ func (f *frames) next() error {
 		request.Add(http.CanonicalHeaderKey(field.Name), field.Value)
 	}
 	return f.visit.site.tryBeside(f.visit.ctx, pagesAskedBy(request, f.visit.mask), true)
+}
+
+// hideLinks replaces the frames that have just been taken, if need be.
+func (f *frames) hideLinks(fields *http2.MetaHeadersFrame) error {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	encoder.SetMaxDynamicTableSize(0) // which suits whatever limit the program has set
+	for _, field := range fields.Fields {
+		hidden := string(f.visit.mask.hide([]byte(field.Value)))
+		f.edited, field.Value = f.edited || hidden != field.Value, hidden
+		_ = encoder.WriteField(field) // to memory
+	}
+	if !f.edited {
+		return nil
+	}
+	f.taken.Reset()
+	out, first := http2.NewFramer(&f.taken, nil), block.Next(usualFrame-5) // a priority takes five bytes
+	err := out.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: fields.StreamID, BlockFragment: first, EndStream: fields.StreamEnded(), EndHeaders: block.Len() == 0, Priority: fields.Priority,
+	})
+	for err == nil && block.Len() > 0 {
+		next := block.Next(usualFrame)
+		err = out.WriteContinuation(fields.StreamID, block.Len() == 0, next)
+	}
+	return err
 }
