@@ -212,6 +212,7 @@ The folder [reports](reports) has the summaries of runs that these entries cite.
 | [The release at full size](full-size-0.5.md) | In use |
 | [Upgrading to 0.5](upgrading-to-0.5.md) | In use |
 | [Fault scripts, hostile trials and fuzzing before 0.5](fault-runs-0.5.md) | In use |
+| [Taking back weaker promises](stronger-promises.md) | In use |
 
 ## Bugs
 
@@ -283,6 +284,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | lost data | 2 | fixed |
 | [first-invitation-vanishes](bugs/first-invitation-vanishes.md) | lost data | 2 | open |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
+| [full-disk-empties-the-bin](bugs/full-disk-empties-the-bin.md) | lost data | 2 | open |
 | [late-upload-is-refused-after-success](bugs/late-upload-is-refused-after-success.md) | lost data | 2 | fixed |
 | [lone-loss-passes-for-a-change](bugs/lone-loss-passes-for-a-change.md) | lost data | 2 | open |
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | lost data | 2 | fixed |
@@ -302,6 +304,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
+| [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | not shown |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | exposure | 1 | fixed |
 | [erasure-leaves-the-text-under-a-links-name](bugs/erasure-leaves-the-text-under-a-links-name.md) | exposure | 1 | fixed |
@@ -366,6 +369,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [caught-up-without-notices](bugs/caught-up-without-notices.md) | exposure | 2 | open |
 | [comment-authors-served](bugs/comment-authors-served.md) | exposure | 2 | fixed |
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | exposure | 2 | fixed |
+| [day-keys-lapse](bugs/day-keys-lapse.md) | exposure | 2 | open |
 | [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | exposure | 2 | fixed |
 | [disk-from-before-renew-misses-withdrawals](bugs/disk-from-before-renew-misses-withdrawals.md) | exposure | 2 | fixed |
 | [door-key-opens-recorded-legs](bugs/door-key-opens-recorded-legs.md) | exposure | 2 | fixed |
@@ -375,21 +379,24 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |
 | [first-beacon-shows-a-wrong-date](bugs/first-beacon-shows-a-wrong-date.md) | exposure | 2 | fixed |
 | [first-follower-learns-deleted-names](bugs/first-follower-learns-deleted-names.md) | exposure | 2 | fixed |
+| [flood-moves-guard](bugs/flood-moves-guard.md) | exposure | 2 | open |
 | [floors-show-a-followers-absences](bugs/floors-show-a-followers-absences.md) | exposure | 2 | open |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [forward-on-a-published-port](bugs/forward-on-a-published-port.md) | exposure | 2 | fixed |
 | [git-pull-tells-the-provider](bugs/git-pull-tells-the-provider.md) | exposure | 2 | fixed |
+| [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | exposure | 2 | open |
 | [h2c-upgrade-takes-other-sites-requests](bugs/h2c-upgrade-takes-other-sites-requests.md) | exposure | 2 | fixed |
 | [half-written-file-served](bugs/half-written-file-served.md) | exposure | 2 | fixed |
 | [heal-changes-first-hops](bugs/heal-changes-first-hops.md) | exposure | 2 | fixed |
 | [hellos-outlive-their-day](bugs/hellos-outlive-their-day.md) | exposure | 2 | fixed |
-| [http2-logs-the-link](bugs/http2-logs-the-link.md) | exposure | 2 | open |
+| [http2-logs-the-link](bugs/http2-logs-the-link.md) | exposure | 2 | fixed |
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
+| [inner-gate-vanishes](bugs/inner-gate-vanishes.md) | exposure | 2 | open |
+| [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 2 | open |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
 | [link-reaches-a-name-server](bugs/link-reaches-a-name-server.md) | exposure | 2 | open |
 | [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | exposure | 2 | open |
 | [log-names-edition](bugs/log-names-edition.md) | exposure | 2 | fixed |
-| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 2 | open |
 | [no-list-on-old-disk-misses-follower](bugs/no-list-on-old-disk-misses-follower.md) | exposure | 2 | fixed |
 | [old-disk-after-give-up](bugs/old-disk-after-give-up.md) | exposure | 2 | fixed |
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
@@ -423,7 +430,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | fixed |
 | [second-router-takes-form-beside-first](bugs/second-router-takes-form-beside-first.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
-| [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | limit |
+| [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | open |
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
 | [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md) | exposure | 2 | open |
@@ -442,11 +449,13 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [untold-revocation-passes-for-done](bugs/untold-revocation-passes-for-done.md) | exposure | 2 | fixed |
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
 | [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
+| [wrong-date-keeps-links-readable](bugs/wrong-date-keeps-links-readable.md) | exposure | 2 | open |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
 | [answer-without-length-has-odd-size](bugs/answer-without-length-has-odd-size.md) | exposure | 3 | fixed |
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
 | [closed-inbox-is-retried-at-full-pace](bugs/closed-inbox-is-retried-at-full-pace.md) | exposure | 3 | fixed |
 | [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | fixed |
+| [embedded-request-begins-a-visit](bugs/embedded-request-begins-a-visit.md) | exposure | 3 | fixed |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
 | [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | exposure | 3 | fixed |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
@@ -455,10 +464,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | exposure | 3 | open |
-| [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | exposure | 3 | open |
+| [hostile-leg-tricks](bugs/hostile-leg-tricks.md) | exposure | 3 | open |
 | [https-site-hears-links](bugs/https-site-hears-links.md) | exposure | 3 | open |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | exposure | 3 | fixed |
-| [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 3 | open |
 | [keys-go-into-paused-folder](bugs/keys-go-into-paused-folder.md) | exposure | 3 | fixed |
 | [lan-address-publishes-the-routers-ports](bugs/lan-address-publishes-the-routers-ports.md) | exposure | 3 | fixed |
 | [link-in-a-body-reaches-the-program](bugs/link-in-a-body-reaches-the-program.md) | exposure | 3 | open |
@@ -466,6 +474,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | exposure | 3 | fixed |
 | [log-names-second-router](bugs/log-names-second-router.md) | exposure | 3 | fixed |
 | [minted-doors-see-more](bugs/minted-doors-see-more.md) | exposure | 3 | open |
+| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 3 | open |
 | [no-legs-ignores-first-hop-friends](bugs/no-legs-ignores-first-hop-friends.md) | exposure | 3 | fixed |
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | open |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
@@ -480,6 +489,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-publishes-inside-the-routers-directory](bugs/restore-publishes-inside-the-routers-directory.md) | exposure | 3 | fixed |
 | [resume-gives-away-a-followed-site](bugs/resume-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | fixed |
+| [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) | exposure | 3 | open |
+| [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md) | exposure | 3 | open |
 | [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 3 | open |
 | [sites-of-one-owner-are-linked](bugs/sites-of-one-owner-are-linked.md) | exposure | 3 | open |
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | exposure | 3 | open |
@@ -490,9 +501,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
 | [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | exposure | 3 | fixed |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | exposure | 3 | open |
+| [visits-are-linked](bugs/visits-are-linked.md) | exposure | 3 | open |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
 | [whole-address-tells-nickname](bugs/whole-address-tells-nickname.md) | exposure | 3 | fixed |
-| [wrong-date-keeps-links-readable](bugs/wrong-date-keeps-links-readable.md) | exposure | 3 | open |
 | [added-close-hides-cut-download](bugs/added-close-hides-cut-download.md) | wrong answer | 1 | fixed |
 | [after-handshake-get-reaches-both](bugs/after-handshake-get-reaches-both.md) | wrong answer | 1 | fixed |
 | [answers-while-alone](bugs/answers-while-alone.md) | wrong answer | 1 | fixed |
@@ -529,6 +540,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-listener-takes-other-visitors](bugs/old-listener-takes-other-visitors.md) | wrong answer | 1 | fixed |
 | [open-connection-stays-stale](bugs/open-connection-stays-stale.md) | wrong answer | 1 | fixed |
 | [parked-stand-in-truncates-download](bugs/parked-stand-in-truncates-download.md) | wrong answer | 1 | fixed |
+| [pipelined-post-runs-behind-a-close](bugs/pipelined-post-runs-behind-a-close.md) | wrong answer | 1 | fixed |
 | [proxy-drops-header-and-post-repeats](bugs/proxy-drops-header-and-post-repeats.md) | wrong answer | 1 | fixed |
 | [publish-side-by-side-shares-a-link](bugs/publish-side-by-side-shares-a-link.md) | wrong answer | 1 | fixed |
 | [raw-stream-is-edited](bugs/raw-stream-is-edited.md) | wrong answer | 1 | fixed |
@@ -551,6 +563,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [returning-follower-misses-damaged-peer](bugs/returning-follower-misses-damaged-peer.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-half-copied-peer](bugs/returning-follower-misses-half-copied-peer.md) | wrong answer | 1 | fixed |
 | [stalled-meeting-serves-old-file](bugs/stalled-meeting-serves-old-file.md) | wrong answer | 1 | fixed |
+| [tun-visits-by-another-link](bugs/tun-visits-by-another-link.md) | wrong answer | 1 | fixed |
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | wrong answer | 1 | fixed |
 | [unseen-unlisting-beats-rekey](bugs/unseen-unlisting-beats-rekey.md) | wrong answer | 1 | fixed |
 | [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | wrong answer | 1 | fixed |
@@ -656,6 +669,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | open |
+| [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | open |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
@@ -712,6 +726,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
 | [many-followers-hide-first-holder](bugs/many-followers-hide-first-holder.md) | availability | 2 | fixed |
 | [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |
+| [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 2 | open |
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
 | [moved-inbox-silences-second-router](bugs/moved-inbox-silences-second-router.md) | availability | 2 | open |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
@@ -728,6 +743,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-is-reset-by-its-name](bugs/page-is-reset-by-its-name.md) | availability | 2 | fixed |
 | [parked-stand-in-resets-download](bugs/parked-stand-in-resets-download.md) | availability | 2 | fixed |
 | [paused-downloads-lost](bugs/paused-downloads-lost.md) | availability | 2 | fixed |
+| [prose-is-refused-as-a-request](bugs/prose-is-refused-as-a-request.md) | availability | 2 | open |
 | [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
 | [redirect-names-the-inner-port](bugs/redirect-names-the-inner-port.md) | availability | 2 | fixed |
@@ -743,6 +759,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | fixed |
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
+| [shelf-abuse](bugs/shelf-abuse.md) | availability | 2 | open |
 | [shelf-resume-resets](bugs/shelf-resume-resets.md) | availability | 2 | fixed |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
 | [silent-link-takes-every-place](bugs/silent-link-takes-every-place.md) | availability | 2 | fixed |
@@ -783,6 +800,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
 | [earlier-page-comes-late](bugs/earlier-page-comes-late.md) | availability | 3 | fixed |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | availability | 3 | fixed |
+| [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) | availability | 3 | open |
 | [first-copy-says-nobody-is-in-reach](bugs/first-copy-says-nobody-is-in-reach.md) | availability | 3 | fixed |
 | [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | availability | 3 | open |
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
@@ -803,7 +821,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
 | [mending-a-second-disk-freezes-site](bugs/mending-a-second-disk-freezes-site.md) | availability | 3 | fixed |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |
-| [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 3 | open |
 | [mirror-fails-when-edited-folder-becomes-file](bugs/mirror-fails-when-edited-folder-becomes-file.md) | availability | 3 | fixed |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
 | [misses-fill-a-holder](bugs/misses-fill-a-holder.md) | availability | 3 | fixed |

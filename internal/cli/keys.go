@@ -34,7 +34,7 @@ func keysRemoveCommand(a *app) *cobra.Command {
 		Short: "Move every site key off this router, onto paper or into a backup",
 		Long: "Show your recovery phrase and have you type it back from paper, or write a backup to FILE\n" +
 			"and read it back. Then erase the keys here. The router goes on serving.\n" +
-			"Whoever seizes it can pose as your sites only until you rekey from another.\nTo claim or rekey later, add --phrase or --keys FILE.",
+			"Whoever seizes it can pose as your sites only until readers hear of your rekey from another.\nTo claim or rekey later, add --phrase or --keys FILE.",
 		Example: "wick keys remove\nwick keys remove /media/stick/sites.age",
 		Args:    arguments(0, 1),
 	}

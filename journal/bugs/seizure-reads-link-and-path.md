@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: exposure.
 
-Whoever records a reader's first packet, and seizes the site's router on the same day, can read which link was used and the address of the visit's first page. Earlier days stay secret.
+Whoever records a reader's first packet, and seizes the site's router on the same day, can read which link was used and the address of the visit's first page. Earlier days stay secret. Its memory also opens the first request of each connection of the last ten minutes, with any cookie or query.
 
 **Found by.** The project's own notes on an earlier release.
 

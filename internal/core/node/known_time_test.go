@@ -29,3 +29,27 @@ func TestALargeMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
 	}
 	knownbug.Expect(t, "wrong-time-sticks", breach)
 }
+
+func TestWrongWitnessesLetNoRecordedRequestRepeat(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 12, 1).Start()
+	owner, reader := m.Routers[0], m.Routers[6]
+	block, replay := owner.Claim(1), reader.Node.RecordHellos()
+	m.Run(promised)
+	reader.Fetch(block, 1).From(owner, promised)
+	for _, r := range m.Routers {
+		if r != reader {
+			rebootWith(r, -60)
+		}
+	}
+	m.Run(time.Minute)
+	reader.Flush()
+	replay()
+	reader.Flush()
+	m.Run(5 * time.Second)
+	var breach error
+	if owner.Requests > 1 {
+		breach = fmt.Errorf("the request was served %d times", owner.Requests)
+	}
+	knownbug.Expect(t, "wrong-witnesses-allow-a-replay", breach)
+}
