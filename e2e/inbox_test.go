@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/cli"
 	"lanternwick.org/wick/internal/harness/localmesh"
@@ -179,6 +180,10 @@ func TestASecondRouterTakesSealedDeliveries(t *testing.T) {
 		o.check(o.editor.Start(o.ctx))
 		both := []string{"manuscript.txt=a manuscript", "posted.txt=another manuscript"}
 		o.expectFiles(time.Minute, both...)
+		// The second router hears of a collection only after the file is safe.
+		heard, cancel := context.WithTimeout(o.ctx, 5*time.Second)
+		defer cancel()
+		o.check(o.second.Await(heard, func(s control.Status) bool { return s.Follows[0].Deliveries == 0 }))
 
 		// The editor's computer is lost, and only the seed of the phrase is left.
 		o.editor.Kill()
