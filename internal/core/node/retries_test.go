@@ -220,3 +220,31 @@ func TestReadersOfADeadOwnerBackOffAndAreServedSoonAfterItsReturn(t *testing.T) 
 	owner.Hold(holding)
 	t.Log(reader.Node.Counts().Hellos, page.From(owner, 15*time.Second))
 }
+
+// A holder with a new disk lacks both the day key and the streams, so each download takes three hellos to find that out.
+func TestDownloadsSoonNoticeAHolderThatReturnsWithoutItsDisk(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		m := nodemesh.New(t, 16, seed).Start()
+		owner, heir, holding := m.Routers[0], m.Routers[1], m.Holding(m.Secret(), 1, 2)
+		block := owner.Hold(holding)
+		owner.ByteTime = time.Microsecond
+		var downloads []*nodemesh.Fetch
+		for i := range 20 {
+			downloads = append(downloads, m.Routers[8+i%2].Fetch(block, 8000))
+		}
+		m.Run(2 * time.Second)
+		owner.Kill()
+		for i := range 140 {
+			m.Routers[8+i%2].Fetch(block, 5)
+			m.Run(time.Second / 4)
+		}
+		back := m.Loop.Now()
+		heir.Node.Hold(back, holding)
+		heir.Flush()
+		m.Must("all miss their holder", 6*time.Second, func() bool {
+			return !slices.ContainsFunc(downloads, func(f *nodemesh.Fetch) bool { return !f.Stream.Missing() })
+		})
+		t.Log(m.Loop.Now() - back)
+	}
+}

@@ -153,7 +153,7 @@ func (s *Stream) nextHello() time.Duration {
 		due = 0
 	case len(s.attachments) == 0:
 		gap := longestWait
-		if d.misled > 1 { // the holder that it needs may be back, but only one pick in several leads to it
+		if d.misled > 1 || d.misled > 0 && s.established { // the holder that it needs may be back, but only one pick in several leads to it
 			gap = min(gap, s.longestGap())
 		}
 		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), gap)
