@@ -38,6 +38,9 @@ func compareCommand() *cobra.Command {
 			if run.Journals[0].Header.Source != record.SourceRun {
 				return fmt.Errorf("%v holds a simulation: name the --out folders of wick-lab run", dirs)
 			}
+			if !slices.ContainsFunc(run.Journals, func(j *record.Journal) bool { return len(j.Ends) > 0 }) {
+				return fmt.Errorf("the run in %v has not ended, so its pages are not those that a simulation fetches", dirs)
+			}
 			measured, err := medianPage(run)
 			if err != nil {
 				return err

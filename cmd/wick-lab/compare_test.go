@@ -27,7 +27,7 @@ func TestCompareFailsWhenTheMediansDiffer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for percent, agrees := range map[record.Millis]bool{80: false, 100: true, 125: false} {
+	stretched := func(percent record.Millis, ended bool) string {
 		dir := t.TempDir()
 		journal, err := record.Create(dir, run.Workload, record.Header{Source: record.SourceRun})
 		if err != nil {
@@ -40,10 +40,19 @@ func TestCompareFailsWhenTheMediansDiffer(t *testing.T) {
 		for _, d := range run.Journals[0].Doors {
 			journal.Add(d)
 		}
+		if ended {
+			journal.Add(run.Journals[0].Ends[0])
+		}
 		if err := journal.Close(); err != nil {
 			t.Fatal(err)
 		}
-		if err := execute(t, "compare", dir, "--seeds=1"); (err == nil) != agrees || err != nil && !strings.Contains(err.Error(), "% off") {
+		return dir
+	}
+	if err := execute(t, "compare", stretched(100, false)); err == nil || !strings.Contains(err.Error(), "has not ended") {
+		t.Errorf("with a run that was cut short: %v", err)
+	}
+	for percent, agrees := range map[record.Millis]bool{80: false, 100: true, 125: false} {
+		if err := execute(t, "compare", stretched(percent, true), "--seeds=1"); (err == nil) != agrees || err != nil && !strings.Contains(err.Error(), "% off") {
 			t.Errorf("with real waits of %d%%: %v", percent, err)
 		}
 	}
