@@ -207,3 +207,20 @@ keys and doors are drawn anew in each run, whatever the seed. These risks remain
 - In `followers`, copies of 3 MiB have taken 19 s on full links, against a limit of 20. The plan then passed 33 times in a row, but 23 of those runs were starved enough to excuse late answers.
 - Heavy starvation can fail `return`, the check **alone**, and the comparison of real and simulated medians. We tried excuses for the last two, and took them back as looser.
 - `node.TestAnOwnerThatReturnsToAnOverload` has no margin, and `TestHeraldsThatDieAtThePeakCostOnlyTime` fails on some other seeds. Both are seeded, so only a change to the core's draws moves them.
+
+## The load test, the lab and the comparison
+
+The one failure of `e2e.TestLoadWhileRoutersFail` was on real processes and crowded cores. The test has played in virtual time since 897e8710, where a crowded machine cannot make a fetch late.
+
+| Test | Runs that passed | Margin |
+| --- | --- | --- |
+| `TestLoadWhileRoutersFail`, 0.5.0 | 100 of 100 | |
+| The same, after the changes for crowds | 90 of 90 | The slowest connection took 4.2 s of 30 |
+| `TestLoadWhileRealRoutersAreKilled`, a core each | 9 of 9 | |
+| `run.TestEveryKindOfEventOnTwoMachines` and `run.TestDocumentsLaterPagesASleeperAndAGradualCut`, half a core each | 6 of 6 each | |
+| The real mesh and `wick-lab compare`, on four cores, with eight or nine seeds | 3 of 3 | -0.9, -2.3 and -3.2%, of 10 |
+
+We also compared each fetch with the same one in the simulator, and took the median of those ratios. That gave -1.3, 0.0 and -1.3%, and half the scatter between seeds.
+It was not adopted, since it would hardly move if a third of the real pages were much slower.
+
+A first comparison of the third run gave -10.6%, because that run had not ended. `wick-lab compare` now refuses such a run.

@@ -46,4 +46,4 @@ Most of the remaining waste is from readers who leave a flow that only trickles,
 Neither was kept. At best half of the new pages come at 3 a second, and those retries are how a reader gets round a router that lets its pages only drip.
 
 **Test.** `slowlines.TestAnOwnerThatReturnsToABacklogServesItsNewReaders` wants each new page within 30 s, where the leg has room. It used to ask for more than the leg carries.
-That load is now in `slowlines.TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages`, which wants 70% of the leg. Some of its pages still take over 30 s, which is marked as [the other bug](crowd-exceeds-one-leg.md).
+That load is now in `slowlines.TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages`, which wants 70% of the leg. Some of its pages still take over 30 s, which is marked as [another bug](big-owner-backlog.md).

@@ -21,7 +21,7 @@ It depends on which guard the owner draws, as seed 2 shows. That may be why an e
 | 2 | 5.7 | 5.7 | 0 | 0 |
 | 3 | 51.5 | 21.7 | 148 | 126 |
 
-The pages that had waited through the split are [more than that leg carries](crowd-exceeds-one-leg.md), in any order.
+The pages that had waited through the split are [more than that leg carries](big-owner-backlog.md), in any order.
 
 **Cost.** That owner's median page rose from 3.6 to 5.4 s with seed 1.
 

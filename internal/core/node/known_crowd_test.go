@@ -24,3 +24,21 @@ func TestShelvesServeACrowdBehindOneEntry(t *testing.T) {
 	}
 	knownbug.Expect(t, "one-entry-opens-no-shelves", breach)
 }
+
+// The entry's line carries under five pages a second, which its router has not been told.
+func TestACrowdIsServedThoughAReaderHasDrawnANarrowEntry(t *testing.T) {
+	c := newCrowdedSite(t, 1)
+	reader := c.Routers[8]
+	c.DoorOwner(reader.Node.Entries()[0]).ByteTime = 4 * time.Microsecond
+	var all []*nodemesh.Fetch
+	for i := range 15 * 30 {
+		all = append(all, reader.Fetch(c.block, 50))
+		c.Routers[9+i%7].Fetch(c.block, 50)
+		c.Run(time.Second / 15)
+	}
+	var breach error
+	for i := 0; i < len(all) && breach == nil; i++ {
+		breach = all[i].Late()
+	}
+	knownbug.Expect(t, "crowds-plan-fails", breach)
+}

@@ -78,7 +78,7 @@ func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T
 			break
 		}
 	}
-	knownbug.Expect(t, "crowd-exceeds-one-leg", breach)
+	knownbug.Expect(t, "big-owner-backlog", breach)
 }
 
 func TestAnOwnerThatReturnsBehindALongLossyLineAnswersItsBacklog(t *testing.T) {
