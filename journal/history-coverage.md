@@ -17,4 +17,4 @@ Now `orders.json` stores the vector of changes for which the history has all its
 
 No option was timed. The price is that a restore names more files than really differ: one file that is edited twice during an absence makes every file that changed later in that absence unsure. A restore with unsure files now exits with 1.
 
-A history of version 1 is taken to cover the edition that is stored at the upgrade, since nothing says otherwise. So gaps that 0.5.0 failed to note stay unknown.
+A history of version 1 is taken to cover the changes that its lines and the record show. An independent test, by a model, found that a path which had been erased then came back as unsure, so paths that are gone and unrecorded are left out. So gaps that 0.5.0 failed to note stay unknown.

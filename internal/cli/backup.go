@@ -41,7 +41,9 @@ func backupCommand(a *app) *cobra.Command {
 			return err
 		}
 		a.sayf("Wrote %s and %s to %s. The published files are not in it.", plural(len(contents.Blocks), "site"), plural(len(contents.Keys), "site key"), args[0])
-		if len(contents.Seeds) > 0 {
+		if len(contents.Seeds) > 0 && owner.Ring.Removed {
+			a.sayf("It also holds a recovery phrase that you have restored here. That owns none of the sites that you claim later.")
+		} else if len(contents.Seeds) > 0 {
 			a.sayf("It also holds this router's recovery phrase, which owns the sites that you claim here later.")
 		}
 		if unowned := contents.Keyring().Unowned(owner.Network, contents.Blocks); len(unowned) > 0 {

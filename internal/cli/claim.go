@@ -184,12 +184,13 @@ func (c *claiming) run(typed []string, format string) error {
 		c.awaitFollowers(ctx, up, owner.State, blocks)
 	}
 	err = errors.Join(err, c.giveUpAgain(ctx, awake, err == nil), unasked)
-	if firstEver {
+	switch {
+	case firstEver:
 		c.sayf(onlyThisDisk)
 		c.sayBeyond(owner.Names())
-	} else if c.lender.paper && !c.Rekey {
+	case c.lender.paper && !c.Rekey:
 		c.sayBeyond(owner.BeyondPhrases(owner.Lent.Seeds...))
-	} else if owner.Lent == nil && len(owner.Ring.Seeds) > 0 && slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(owner.Names(), name) }) {
+	case owner.Lent == nil && len(owner.Ring.Seeds) > 0 && slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(owner.Names(), name) }):
 		c.sayBeyond(slices.DeleteFunc(owner.BeyondPhrases(owner.Ring.Seeds[0]), func(name string) bool { return !slices.Contains(owner.OwnNames(), name) }))
 	}
 	c.sayShutOff(owner.State, blocks)

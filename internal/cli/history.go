@@ -243,11 +243,12 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 	}
 	past, when := mirror.PastAt(recollections, at), at.Local().Format(time.RFC3339)
 	began := past.Began.Format(time.RFC3339)
-	if len(past.Files)+len(past.Missing) == 0 && past.Partial {
+	switch {
+	case len(past.Files)+len(past.Missing) == 0 && past.Partial:
 		return fmt.Errorf("nothing is kept from %s: the history begins at %s", when, began)
-	} else if len(past.Files)+len(past.Missing) == 0 && len(past.Unsure) > 0 {
+	case len(past.Files)+len(past.Missing) == 0 && len(past.Unsure) > 0:
 		return fmt.Errorf("no second router saw what the site had at %q at %s, so nothing is written: %s", "/"+path, when, someNames(past.Unsure))
-	} else if len(past.Files)+len(past.Missing) == 0 {
+	case len(past.Files)+len(past.Missing) == 0:
 		return fmt.Errorf("the site had nothing at %q at %s: \"wick history %s\" lists when it changed", "/"+path, when, k.block)
 	}
 	c, sources := &mirror.Copy{Folder: target}, []mirror.Source(nil)

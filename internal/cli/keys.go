@@ -146,6 +146,7 @@ func (a *app) eraseKeys(dir *home.Dir, network string, seed phrase.Seed) error {
 		if !onePhraseCovers(claim.NetworkNamed(network), present, seed) {
 			return errors.New("another command has just added keys: run this one again")
 		}
+		present.AddSeed(seed) // which may never have been stored, and must be known again
 		return nil
 	})
 	if err == nil {

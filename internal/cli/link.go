@@ -136,11 +136,12 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			}); err != nil {
 				return err
 			}
-			if block.Public() {
+			switch {
+			case block.Public():
 				a.sayf("Revoked, but %s is public, so anyone can still visit it. To change that, run \"wick claim %s --unlisted\".", block.Name, naming.Quote(block.Name))
-			} else if a.unsaved != nil {
+			case a.unsaved != nil:
 				a.sayf("Revoked here, but the mesh has not been told yet, so any other router that serves %s accepts the link.", block.Name)
-			} else {
+			default:
 				a.sayf("Revoked, here and at any other router that serves %s.", block.Name)
 			}
 			if main {

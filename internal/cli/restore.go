@@ -49,11 +49,6 @@ func restoreCommand(a *app) *cobra.Command {
 		a.soundOut(a.path, chosen...)
 		var restored []backup.Restored
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) (err error) {
-			if dir, err := a.open(); err != nil {
-				return err
-			} else if seeds := contents.Seeds; contents.Origin.Router == backup.OriginOf(dir).Router && len(seeds) > 0 && !slices.Contains(owner.Ring.Seeds, seeds[0]) {
-				owner.Ring.BringBack(seeds[0])
-			}
 			restored, err = act.Restore(owner, contents, resume, a.checkFolderOf)
 			return err
 		}); err != nil {

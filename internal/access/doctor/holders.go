@@ -84,7 +84,7 @@ func binWarnings(b control.Block) (findings []Finding) {
 		for _, bin := range h.Bins {
 			if bin.Lost > 0 {
 				findings = append(findings, Finding{
-					Blocks, false, fmt.Sprintf("%s has had a large loss on port %d: %d of its files were deleted or set back, the last at %s. They are no longer served, but %s keeps them until you confirm.",
+					Blocks, false, fmt.Sprintf("%s has had a large loss on port %d: %d of its files were deleted or set back, the last at %s. They are no longer served, but %s keeps them until you confirm, even if it then has no room for new files.",
 						b.Name, bin.Port, bin.Lost, bin.LostAt.Local().Format(time.RFC3339), h.Name),
 					fmt.Sprintf("If you did not mean that, \"wick history restore %s FOLDER --at TIME\" brings them back. Then, or if you did, run \"wick confirm %s\", and they are erased after 30 days, or sooner if that disk needs the room.", name, name),
 				})

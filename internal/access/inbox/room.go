@@ -87,7 +87,7 @@ func (s *space) checkReserve() error {
 }
 
 func (s *space) checkRefused(largest int64) error {
-	if free, _, err := disk.Room(s.arriving); s.refused.Load() && err == nil && int64(free) < largest {
+	if free, _, err := disk.Room(s.arriving); s.refused.Load() && err == nil && free < largest {
 		return errDiskFull
 	}
 	s.refused.Store(false)

@@ -26,6 +26,8 @@ type coverage struct {
 	Latest int64    `json:"latest"`         // the time of the last that changed this folder
 	// Lacked is the time of the earliest version that the copy was still to get, if there was one. Only the edition of that moment has those.
 	Lacked int64 `json:"lacked,omitempty"`
+
+	guessed bool // from the lines of a history that stored none
 }
 
 func coverageOf(seen edition.Vector, latest int64) coverage {
@@ -94,6 +96,9 @@ func (a *account) addGap(seen edition.Vector, last followed) (latest int64) {
 	for _, name := range changed {
 		now, had := last.at(name), a.record.get(name)
 		latest = max(latest, now.since.Time)
+		if a.covered.guessed && now.gone && had.Name == "" { // an erasure may have taken its lines
+			continue
+		}
 		if a.covered.Lacked != 0 {
 			a.addUnseen(name, max(a.covered.Lacked, had.since.Time+1), now.since)
 		} else if from, found := holes.before(now.since.Stamp); found {

@@ -245,3 +245,21 @@ func TestAHistoryWithOrdersOfVersion1CarriesOn(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUpgradeBringsNoErasedNameBack(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		began := time.Now()
+		s.put(files{"a": "1", "b": "2", "c": "3"})
+		then := s.put(files{"diary": "secret"})
+		s.delete("diary")
+		_, err := Erase(s.Context(), f.OwnSource(), "diary", time.Now())
+		must(s, err)
+		f.stop()
+		write(s, f.Folder, files{ordersFile: fmt.Sprintf(`{"version":1,"began":%d}`, began.UnixMilli())})
+		f.start()
+		if past, _ := s.restore(then, s.TempDir()); len(past.Unsure) > 0 {
+			s.Errorf("%+v", past)
+		}
+	})
+}

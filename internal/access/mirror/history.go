@@ -274,6 +274,7 @@ func (c *Copy) readHistory(found *record) {
 	}
 	if read.covered = read.orders.Covered; len(read.covered.Seen) == 0 { // version 1 does not say, so only what has left a trace counts
 		read.covered = coverageOf(seen, read.latest)
+		read.covered.guessed = true
 	}
 	h := &c.history
 	h.mu.Lock()

@@ -121,11 +121,11 @@ func (d *Dir) RemoveKeys(network string, keep func(*State, *Keyring) error) erro
 			}
 		}
 		return keep(state, ring)
-	}, func(state *State, before, _ *Keyring) error {
+	}, func(state *State, before, after *Keyring) error {
 		if err := d.commit(state); err != nil {
 			return err
 		}
-		err := store.WipeAfter(d.Path(store.KeysFile), true, func() error { return d.store(store.KeysFile, Keyring{Version: keysVersion, Removed: true}) })
+		err := store.WipeAfter(d.Path(store.KeysFile), true, func() error { return d.store(store.KeysFile, after.emptied()) })
 		if now, _ := d.Keyring(); err != nil && !reflect.DeepEqual(now, before) { // the disk can fail after the file is replaced
 			return fmt.Errorf("%w: %w. They may also still be on its disk", ErrKeysMayBeGone, err)
 		}

@@ -15,7 +15,7 @@ import (
 // state, since it would let in visitors whom the member has shut out.
 const (
 	formatVersion = 1
-	keysVersion   = 2
+	keysVersion   = 3
 	stateVersion  = 6
 )
 

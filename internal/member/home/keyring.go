@@ -20,6 +20,8 @@ type Keyring struct {
 	Removed bool          `json:"removed,omitempty"`
 	Seeds   []phrase.Seed `json:"seeds,omitempty"` // new blocks come from the first
 	Keys    []BlockKey    `json:"keys,omitempty"`
+	// Own identifies the seed from which new blocks came until it was Removed. Version 2 did not store that.
+	Own Key `json:"own,omitzero"`
 }
 
 // A BlockKey can sign claims on one block.
@@ -69,7 +71,7 @@ func (d *Dir) Keyring() (*Keyring, error) {
 	if err := d.load(store.KeysFile, ring, keysVersion); err != nil {
 		return nil, err
 	}
-	ring.Version = keysVersion // version 1 only lacks a field
+	ring.Version = keysVersion // earlier versions only lack fields
 	for _, key := range ring.Keys {
 		if _, err := claim.ParseHost(key.Host); err != nil {
 			return nil, fmt.Errorf("%s is damaged: site %q: %w", d.Path(store.KeysFile), key.Name, err)
@@ -93,23 +95,33 @@ func (r *Keyring) AddSeed(seed phrase.Seed) {
 	}
 }
 
-// AddSeed keeps a seed that came from a backup or from paper. Keys that were removed count as back only if it owns
-// the blocks that this router has signed for.
+// AddSeed keeps a seed that came from a backup or from paper. Keys that were removed count as back only if it is the member's own.
 func (o Owner) AddSeed(seed phrase.Seed) {
-	r := o.Ring
-	signed := slices.DeleteFunc(slices.Clone(o.State.Blocks), func(b Block) bool { return b.Copied || o.State.Following(b.Address) != nil })
-	paper := Keyring{Seeds: []phrase.Seed{seed}}
-	if len(signed) > 0 && len(paper.Unowned(o.Network, signed)) == 0 {
-		r.BringBack(seed)
+	if r := o.Ring; r.Removed && o.isOwn(seed) {
+		r.Removed, r.Own, r.Seeds = false, Key{}, append([]phrase.Seed{seed}, slices.DeleteFunc(r.Seeds, func(other phrase.Seed) bool { return other == seed })...)
 	}
-	r.AddSeed(seed)
+	o.Ring.AddSeed(seed)
 }
 
-// BringBack ends a removal of the keys, with the seed from which new blocks came before it.
-func (r *Keyring) BringBack(seed phrase.Seed) {
-	if r.Removed {
-		r.Removed, r.Seeds = false, append([]phrase.Seed{seed}, slices.DeleteFunc(r.Seeds, func(other phrase.Seed) bool { return other == seed })...)
+// isOwn goes by the blocks that this router has signed for, if the removal has left no mark.
+func (o Owner) isOwn(seed phrase.Seed) bool {
+	if o.Ring.Own != (Key{}) {
+		return o.Ring.Own == markOf(seed)
 	}
+	signed := slices.DeleteFunc(slices.Clone(o.State.Blocks), func(b Block) bool { return b.Copied || o.State.Following(b.Address) != nil })
+	paper := Keyring{Seeds: []phrase.Seed{seed}}
+	return len(signed) > 0 && len(paper.Unowned(o.Network, signed)) == 0
+}
+
+func markOf(seed phrase.Seed) Key { return claim.Derive(sha256.Sum256(seed[:]), "wick own seed 1") }
+
+// emptied returns what a removal leaves of the ring.
+func (r *Keyring) emptied() Keyring {
+	left := Keyring{Version: keysVersion, Removed: true, Own: r.Own}
+	if !r.Removed && len(r.Seeds) > 0 {
+		left.Own = markOf(r.Seeds[0])
+	}
+	return left
 }
 
 // Named returns the key filed under a local name, or nil.

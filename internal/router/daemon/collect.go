@@ -91,11 +91,12 @@ func (d *Daemon) collectFrom(meeting context.Context, s *service, name string, w
 }
 
 func problemOf(result inbox.Collection, follower string, err error) error {
-	if len(result.Remaining) > 0 {
+	switch {
+	case len(result.Remaining) > 0:
 		return fmt.Errorf("deliveries wait on the second router %q (%d in all): %w", follower, len(result.Remaining), err)
-	} else if errors.Is(err, inbox.ErrSpool) && !filepath.IsAbs(follower) { // the status tells of the inbox's own folder
+	case errors.Is(err, inbox.ErrSpool) && !filepath.IsAbs(follower): // the status tells of the inbox's own folder
 		return fmt.Errorf("deliveries may wait on %q: %w", follower, err)
-	} else if result.Damaged > 0 {
+	case result.Damaged > 0:
 		return fmt.Errorf("the second router %q has deliveries that do not open (%d in all): a sender or its disk has damaged them", follower, result.Damaged)
 	}
 	return nil
