@@ -148,6 +148,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Bytes within a meeting](bytes-in-meetings.md) | In use |
 | [Large folders](large-folders.md) | In use |
 | [Firm changes](firm-changes.md) | In use |
+| [Publishing a change](publishing-a-change.md) | In use |
 
 ## Publishing and reading
 

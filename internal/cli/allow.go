@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -80,7 +81,7 @@ func allowCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-// checkFollowersHear fails if a file that is published by itself is out of reach, since its followers then get no list.
+// checkFollowersHear fails if a follower may go on serving the files. Those of a file that is published by itself get no list while it is out of reach.
 func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 	status, _ := a.status(ctx) // of a router that is off, the member has been told
 	for _, b := range status.Blocks {
@@ -95,6 +96,35 @@ func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 		for _, h := range b.Holders {
 			if h.Step != control.Invited && !h.IsUp() && slices.ContainsFunc(b.Services, func(s control.Service) bool { return inScope(s, scopes) }) {
 				a.sayf("Note: the second router %q of %s is not heard from, and has those files until \"wick second-router list\" shows it in step.", h.Name, b.Name)
+			}
+		}
+	}
+	if a.unsaved != nil { // which says that other routers go on as before
+		return nil
+	}
+	return a.awaitWithdrawn(ctx, status, scopes)
+}
+
+// awaitWithdrawn fails unless each second router soon has the folders' last changes, or is stopped.
+func (a *app) awaitWithdrawn(ctx context.Context, status control.Status, scopes []scope) error {
+	for began := time.Now(); ; {
+		err := stillServed(status, scopes)
+		if err == nil || time.Since(began) > followerWait {
+			return err
+		}
+		time.Sleep(checkInterval / 4)
+		var unknown error
+		if status, unknown = a.status(ctx); unknown != nil {
+			return errors.Join(err, unknown)
+		}
+	}
+}
+
+func stillServed(status control.Status, scopes []scope) error {
+	for _, b := range status.Blocks {
+		for _, h := range b.Holders {
+			if h.Step != control.Invited && !h.NothingOld && slices.ContainsFunc(b.Services, func(s control.Service) bool { return inScope(s, scopes) }) {
+				return fmt.Errorf("the second router %q of %s may still serve those files: keep both routers running, see \"wick status\", and run this again", h.Name, b.Name)
 			}
 		}
 	}

@@ -2,7 +2,7 @@
 
 State: limit. Rank 1. Harm: wrong answer.
 
-A follower that serves alone cannot know of a change that the first holder made in about its last 15 seconds, or while it was off or cut off from the follower's part of the mesh, until about 7 seconds after it has caught up. Nor does it notice a snapshot of its own file system, if no friend who is up has had a sealed page from after that. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
+A follower that serves alone cannot know of a change that the first holder has published in another part of a split mesh. Nor can it know of an edit that was never published, and that [no reader has therefore seen](seen-edit-is-taken-back.md). Nor does it notice a snapshot of its own file system, if no friend who is up has had a sealed page from after that. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
 
 **Found by.** The audit, in its plan `followers`.
 

@@ -149,8 +149,10 @@ type Holder struct {
 	Step   Step   `json:"state"`
 	InStep bool   `json:"in_step"`
 	// HasLinks says that it has stored the current claim and links, even if it lacks files.
-	HasLinks bool        `json:"has_links,omitempty"`
-	Bins     []BinReport `json:"bins,omitempty"`
+	HasLinks bool `json:"has_links,omitempty"`
+	// NothingOld says that it has every change to the folders, or serves nothing until it does.
+	NothingOld bool        `json:"nothing_old,omitempty"`
+	Bins       []BinReport `json:"bins,omitempty"`
 }
 
 // A BinReport is what waits in a follower's bin, for one folder.

@@ -55,7 +55,9 @@ func (v *version) content(name string, close func()) *content {
 
 // open returns the bytes of a file that a reader may have, from this holder or else from another.
 func (v *view) open(t target) (*content, error) {
-	if t.own != nil {
+	if err := v.awaitPublished(t.name); err != nil {
+		return nil, err
+	} else if t.own != nil {
 		return t.own.content(t.name, func() {}), nil
 	}
 	e := entryOf(t.name, t.content)
@@ -81,7 +83,7 @@ func (v *view) openPage(t target) (*content, error) {
 	if !v.forPage() {
 		v.pageAt = time.Now()
 	}
-	file, err := v.open(t)
+	file, err := v.openLasting(t)
 	switch {
 	case !errors.Is(err, errLacks), errors.Is(err, ErrReplaced) && time.Since(v.pageAt) < worthAskingAnew:
 		return file, err

@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -180,12 +179,13 @@ func TestAFileThatIsMovedDuringAWalkIsNeverUnderNeitherName(t *testing.T) {
 func TestARequestForAMovedFilesOldNameTakesNothingFromFollowers(t *testing.T) {
 	h := published(t, t.TempDir())
 	followerOf(t, h)
-	before := h.Site.Holder().Edition().Vector()
+	file := h.Site.Holder().Edition().At(h.pathOf("scans/c.txt")).Kept()
 	must(t, os.Rename(filepath.Join(h.Path, "scans"), filepath.Join(h.Path, "moved")))
-	expectStatus(t, h, map[string]int{"/scans/c.txt": 404, "/scans/": 404, "/moved/c.txt": 200})
-	if !slices.Equal(before, h.Site.Holder().Edition().Vector()) {
-		t.Error("a request has stamped something")
+	expectStatus(t, h, map[string]int{"/scans/c.txt": 404, "/scans/": 404})
+	if !h.Site.Holder().Edition().At(h.pathOf("moved/c.txt")).Is(file) {
+		t.Error("the old name has gone before the new one has come")
 	}
+	expectStatus(t, h, map[string]int{"/moved/c.txt": 200})
 }
 
 func TestAMovedLargeFileKeepsItsOldNameUntilItIsHashed(t *testing.T) {

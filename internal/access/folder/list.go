@@ -83,7 +83,7 @@ func (v *view) mayList(w http.ResponseWriter, r *http.Request) (o outcome, stuck
 	o, ok = v.scanForList(w, r)
 	if !ok {
 		return o, 0, false
-	} else if !v.holder.Serving() && !v.peer {
+	} else if !v.holder.Serving() && !v.peer || v.awaitEdition() != nil {
 		catchingUp(w)
 		return o, 0, false
 	}

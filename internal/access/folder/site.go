@@ -26,6 +26,10 @@ type Site interface {
 	RelayEarlier(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Followed reports whether a first holder has followers, present or not.
 	Followed() bool
+	// Published returns the changes that readers may be shown.
+	Published() edition.Vector
+	// AwaitPublished reports whether some changes have become such before ctx ended.
+	AwaitPublished(ctx context.Context, changes []edition.Stamp) bool
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// RelayPage also fails so after a few seconds, if an earlier state can be shown.
@@ -89,6 +93,14 @@ func (*loneSite) RelayEarlier(context.Context, filelist.Entry, int64, int64) (io
 }
 
 func (*loneSite) Followed() bool { return false }
+
+func (s *loneSite) Published() edition.Vector {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.holder.Edition().Vector()
+}
+
+func (*loneSite) AwaitPublished(context.Context, []edition.Stamp) bool { return true }
 
 func (*loneSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, errAlone

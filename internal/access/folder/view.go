@@ -29,10 +29,11 @@ var (
 // request's own paths. It stamps nothing for others, since a file that has left one name may be found under another.
 type view struct {
 	*Handler
-	ctx    context.Context
-	errand *errand
-	peer   bool // the request is another holder's
-	holder edition.Holder
+	ctx     context.Context
+	errand  *errand
+	peer    bool // the request is another holder's
+	holder  edition.Holder
+	stamped edition.Edition // the site's, without what the request has noted
 
 	// These are the first holder's.
 	tree      *tree // nil if the top is away
@@ -66,6 +67,7 @@ func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, d
 
 func (v *view) refresh() {
 	v.holder = *v.site().Holder()
+	v.stamped = v.holder.Edition()
 	v.records, v.standings = v.recorded(&v.holder), map[string]standing{}
 }
 
@@ -206,6 +208,9 @@ func (v *view) resolve(name string, patience time.Duration) (target, error) {
 	case content == aDirectory && unknown != nil && !v.site().Followed(): // the edition may be long out of date
 		err = errAway
 	}
+	if !content.IsFile() && (err == nil || errors.Is(err, fs.ErrNotExist)) { // a file waits when it is opened
+		err = cmp.Or(v.awaitPublished(t.name, t.name+"/"), err)
+	}
 	if err != nil {
 		t.close()
 		return target{}, err
@@ -280,7 +285,7 @@ func (v *view) children(t target) (children []edition.Found, fronted bool, _ err
 		children = append(children, edition.Found{Name: name, Content: content})
 		fronted = fronted || content != aDirectory && IsFrontPage(path.Base(name))
 	}
-	return children, fronted, nil
+	return children, fronted, v.awaitChildren(directory, fronted)
 }
 
 func (v *view) rescanNames(directory edition.Path, open *item, names []string) error {

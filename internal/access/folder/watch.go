@@ -3,9 +3,9 @@ package folder
 import (
 	"cmp"
 	"context"
-	"io/fs"
 	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -69,6 +69,8 @@ type hints struct {
 	sync.Mutex
 	names    scope
 	linked   map[string]bool // files with further names, which wait for addUntold
+	written  map[string]bool // by place
+	sharedAt time.Time       // when it last came upon a disk that others may write too
 	came     chan struct{}
 	wanted   bool
 	notifier *notifier // nil unless every directory is being watched, or will be by the end of the present scan
@@ -130,7 +132,7 @@ func (h *hints) take(top string, whole bool) scope {
 	if h.notifier != nil && h.notifier.top != top {
 		h.drop()
 	}
-	if whole || h.notifier == nil {
+	if whole || h.notifier == nil || h.isShared() {
 		names = everything()
 	}
 	if h.notifier == nil && h.wanted && time.Since(h.failedAt) > time.Hour {
@@ -164,6 +166,9 @@ func (h *hints) listen(n *notifier, came chan struct{}) {
 			if event.Has(fsnotify.Rename | fsnotify.Remove) {
 				n.forget(place, event.Has(fsnotify.Rename))
 			}
+			if event.Has(fsnotify.Write) {
+				h.noteWritten(place)
+			}
 			h.add(slashed(place))
 			select {
 			case came <- struct{}{}:
@@ -192,20 +197,23 @@ func (n *notifier) forget(place string, moved bool) {
 	}
 }
 
-// watch comes before a directory is read. Only Linux is asked: macOS takes a descriptor for each file, and Windows lets nobody rename a watched folder.
+// watch comes before a directory is read.
 func (h *hints) watch(directory *item) {
+	local := disk.Local(directory.File)
 	h.Lock()
 	n := h.notifier
+	if !local {
+		h.sharedAt = time.Now()
+	}
 	h.Unlock()
 	if n == nil {
 		return
 	}
 	n.watched.Store(directory.place, nil)
-	err := fs.ErrInvalid
-	if disk.Local(directory.File) {
+	if local {
 		n.files.cover(directory.place, directory.errand.progress)
-		err = n.Add(filepath.Join(n.top, directory.place))
 	}
+	err := n.Add(filepath.Join(n.top, directory.place))
 	if disk.Full(err) { // which here means watches, and directories need them more
 		n.files.close()
 		err = n.Add(filepath.Join(n.top, directory.place))
@@ -218,15 +226,39 @@ func (h *hints) watch(directory *item) {
 	}
 }
 
-// want reports whether there are notifications already.
+// isShared reports whether notifications tell only of this machine's edits. It runs under the lock.
+func (h *hints) isShared() bool { return time.Since(h.sharedAt) < time.Hour }
+
+func (h *hints) noteWritten(place string) {
+	h.Lock()
+	defer h.Unlock()
+	if h.written == nil {
+		h.written = map[string]bool{}
+	}
+	if len(h.written) < mostHints {
+		h.written[place] = true
+	}
+}
+
+// takeWritten returns the places that were written to since the last call, and whether some disk is shared.
+func (h *hints) takeWritten() (written map[string]bool, shared bool) {
+	h.Lock()
+	defer h.Unlock()
+	written, h.written = h.written, nil
+	return written, h.isShared()
+}
+
+// want reports whether there already are notifications of all edits. Only Linux is asked: macOS takes a descriptor for
+// each file, and Windows lets nobody rename a watched folder.
 func (h *hints) want(wanted bool, came chan struct{}) bool {
 	h.Lock()
 	defer h.Unlock()
+	wanted = wanted && runtime.GOOS == "linux"
 	if !wanted || came != h.came {
 		h.drop()
 	}
 	h.wanted, h.came = wanted, came
-	return h.notifier != nil
+	return h.notifier != nil && !h.isShared()
 }
 
 // Rejudge says that Allowed may answer otherwise from now on. It waits for nothing.
@@ -244,14 +276,24 @@ func (h *Handler) Watch(ctx context.Context) {
 			h.hints.addUntold()
 			checked = began
 		}
+		written, shared := h.hints.takeWritten()
+		stamps := map[string]disk.Stamp{}
+		for place := range written {
+			stamps[place] = h.memory.get(place).Stamp
+		}
 		// Virtual time stands still meanwhile, and would never go on while anything waits for the system.
-		notified := h.hints.want(h.isLarge() && time.Since(began) > 0, came)
+		notified := h.hints.want((h.isLarge() || shared) && time.Since(began) > 0, came)
 		whole := !notified || !began.Before(sweepAt)
 		next := h.joinScan(func(s *scan) { s.hashes, s.whole = true, s.whole || whole })
 		if !next.await(ctx) { // Away tells of all else that is wrong
 			return
 		} else if next.value.whole {
 			sweepAt = time.Now().Add(cmp.Or(h.sweepRest, sweepRest(next.value.took)))
+		}
+		for place, stamp := range stamps {
+			if known := h.memory.get(place); known.hashed() && known.Stamp == stamp { // some disks let a writer put all times back
+				h.suspect(place)
+			}
 		}
 		rest := min(scanRest*next.value.took, mostScanRest)
 		if next.value.whole && notified {

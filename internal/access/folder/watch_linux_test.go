@@ -2,10 +2,12 @@ package folder
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/isolate"
 	"lanternwick.org/wick/internal/harness/knownbug"
@@ -326,4 +329,38 @@ func TestAFollowerTakesAsLongForAListAsTheFirstHolder(t *testing.T) {
 			t.Errorf("a list takes it %v", took)
 		}
 	})
+}
+
+func TestAWriteThatKeepsItsStampArrivesAtOnce(t *testing.T) {
+	h := published(t, t.TempDir())
+	h.slow.busy.Store(true) // as in a large folder, where the file's turn is far off
+	h.hints.sharedAt = time.Now()
+	time.Sleep(2 * disk.FineTick)
+	h.memory = memory{}
+	scanned(t, h)
+	keepWatching(t, h)
+	for watching := false; !watching; time.Sleep(time.Millisecond) {
+		h.hints.Lock()
+		watching = h.hints.notifier != nil
+		h.hints.Unlock()
+	}
+	scanned(t, h)
+	h.Site.Change(func(*edition.Holder) { editUnseen(t, h, "a.txt") }) // which holds up the next scan
+	expectArrival(t, h, "a.txt", strings.Repeat("x", 2*alwaysRead))
+}
+
+func TestAnEditThatLeavesNoTraceArrivesInTime(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		h := published(t, t.TempDir())
+		patch(t, filepath.Join(h.Path, "film"), 32<<20, 0, 'a')
+		keepWatching(t, h)
+		time.Sleep(2*leastSlowRest + leastScanRest/2)
+		sum := editUnseen(t, h, "a.txt")
+		time.Sleep(promisedLag)
+		if h.Site.Holder().Edition().At(h.pathOf("a.txt")).Kept().Sum != sum {
+			breach = errors.New("it waits for its turn to be hashed")
+		}
+	})
+	knownbug.Expect(t, "traceless-edit-waits-for-hashing", breach)
 }

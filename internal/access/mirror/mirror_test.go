@@ -388,6 +388,8 @@ func TestAFileThatChangesFasterThanItIsCopiedArrives(t *testing.T) {
 
 // A namedSite is a site by itself that names its editions.
 type namedSite struct {
+	folder.Site // for what is asked only of a site with followers
+
 	mu     sync.Mutex
 	holder edition.Holder
 	// refusal is what it says to a mirror that has had a token.

@@ -196,7 +196,7 @@ func (h *Holder) LoseTouch() { h.vouched = false }
 // What the follower has must have been merged first. Once the record is on the disk too, the follower may Trust that vector.
 func (h *Holder) Acknowledge(name string, has, firm Vector) {
 	old := h.followers[name]
-	f := follower{has: has.within(firm), acked: old.acked || h.edition.hasSignpost(h.mine, has)}
+	f := follower{has: has.Within(firm), acked: old.acked || h.edition.hasSignpost(h.mine, has)}
 	if f.acked != old.acked || old.unheard || !slices.Equal(f.has, old.has) {
 		h.followers = with(h.followers, name, f)
 	}
@@ -210,6 +210,9 @@ func (h *Holder) Trust(acknowledged Vector) {
 
 // Distrust records that a follower has another first holder from now on, which knows nothing of it.
 func (h *Holder) Distrust() { h.trusts, h.trusted, h.vouched, h.confirmed = false, nil, false, false }
+
+// Has returns the changes that a follower has acknowledged.
+func (h *Holder) Has(follower string) Vector { return h.followers[follower].has }
 
 // AllHave reports whether each of these followers has acknowledged the changes of a vector.
 func (h *Holder) AllHave(followers []string, changes Vector) bool {

@@ -50,8 +50,8 @@ func (v Vector) With(stamps ...Stamp) Vector {
 	return slices.CompactFunc(all, func(a, b Stamp) bool { return a.Run == b.Run })
 }
 
-// within returns the greatest vector that both cover.
-func (v Vector) within(other Vector) (both Vector) {
+// Within returns the greatest vector that both cover.
+func (v Vector) Within(other Vector) (both Vector) {
 	for _, s := range v {
 		if count := min(s.Count, other.count(s.Run)); count > 0 {
 			both = append(both, Stamp{s.Run, count})

@@ -55,6 +55,7 @@ func (s *Site) keepDated(p *period) {
 			time.AfterFunc(lateAfter-age, func() {
 				p.note(func() { p.late = p.late.With(changes...) })
 				raise(p.aged)
+				s.Notify()
 			})
 			dated = changes
 		}

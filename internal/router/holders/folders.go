@@ -116,17 +116,30 @@ func withFolder(ids []FolderID, id FolderID) []FolderID {
 
 // scan reports whether the edition has every change that was made to a first holder's folders before the call.
 func (s *Site) scan(ctx context.Context) (whole bool) {
+	_, whole = s.scanAll(ctx)
+	return whole
+}
+
+// scanAll is scan. It also reports whether the edition has all that can be known while places are away.
+func (s *Site) scanAll(ctx context.Context) (finished, whole bool) {
 	offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
-	scans := make(chan bool, len(offered))
+	type outcome struct{ finished, whole bool }
+	scans := make(chan outcome, len(offered))
 	for _, f := range offered {
-		go func() { scans <- all[f.Files] != nil && all[f.Files].Scan(ctx) == nil && !isAway(all[f.Files]) }()
+		go func() {
+			finished := all[f.Files] != nil && all[f.Files].Scan(ctx) == nil
+			scans <- outcome{finished, finished && !isAway(all[f.Files])}
+		}()
 	}
+	whole = true
 	for _, f := range offered {
-		if !<-scans || !s.view().hasScanned(IDOf(f)) {
-			return false
+		o := <-scans
+		if !o.finished {
+			return false, false
 		}
+		whole = whole && o.whole && s.view().hasScanned(IDOf(f))
 	}
-	return true
+	return true, whole
 }
 
 // places returns the mount points in a first holder's folders, each with a final slash, and all that is away.
@@ -156,15 +169,19 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 			v.Mirrors.Numbers = upgrade.GiveUp(v.Mirrors.Numbers, port)
 			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil
 		})
-	} else if c := (*s.copies.Load())[port]; c != nil && (!s.view().Serving() || s.isAhead(c)) {
+	} else if c := (*s.copies.Load())[port]; c != nil && (!s.view().serves() || s.isAhead(c)) {
 		wasHeld = true
 		if err := s.adopt(s.running, c, true); err != nil {
 			return false, err
 		}
 		s.change(func(v *view) {
 			v.Confirm()
-			v.Passed = idOf(&v.signpost)
+			v.Passed, v.Abreast = idOf(&v.signpost), v.outranAt
 		})
+	}
+	if !s.first() && s.view().Unpublished {
+		wasHeld = true
+		s.change(func(v *view) { v.show(v.vector()) })
 	}
 	v := s.view()
 	s.await(s.running, scanWait, func() bool { return s.saved.Load().made >= v.made && s.owedNotice(v) != passedLabel }) // its member may switch it off next

@@ -119,6 +119,7 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	if err := v.Merge(d); err != nil {
 		return false, err
 	}
+	v.show(before.shown().With(theirs.Published...))
 	if m.withFirst {
 		v.away = theirs.Away
 	}

@@ -251,3 +251,20 @@ func TestAFileStaysUpThoughItsEditWasFirmBeforeItWasCopied(t *testing.T) {
 	})
 	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
 }
+
+func TestFollowersAloneAgreeWhileOneStillCopies(t *testing.T) {
+	var breach error
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		third.copiesNothing()
+		first.edit("later")
+		time.Sleep(2 * time.Second)
+		first.stop()
+		if second.shows("a.txt") == "later" && third.shows("a.txt") == "one" {
+			breach = errors.New("a reader gets the earlier version after the later one")
+		}
+	})
+	knownbug.Expect(t, "reader-goes-back-for-seconds", breach)
+}

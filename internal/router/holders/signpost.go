@@ -27,6 +27,7 @@ type posted struct {
 	ID     home.Key       `json:"id"`
 	List   home.Key       `json:"list,omitzero"`
 	Latest edition.Vector `json:"latest,omitempty"` // the last changes that it stands for
+	Seen   edition.Vector `json:"seen,omitempty"`   // and all of them
 }
 
 // current returns the view, after a first holder has taken up any new claim.
@@ -76,6 +77,8 @@ const (
 	passedLabel = "wick signpost passed 1"
 	// mergedLabel stands for an acknowledgement that may never arrive.
 	mergedLabel = "wick signpost merged 1"
+	// outranLabel says that it shows changes which the first holder has left unpublished. That stops the followers which have not met it since.
+	outranLabel = "wick signpost outran 1"
 )
 
 func (v *view) notice(label string) home.Notice {
@@ -85,6 +88,17 @@ func (v *view) notice(label string) home.Notice {
 
 func (s *Site) isGiven(v *view, label string) bool {
 	return s.Version(v.notice(label).Address(s.Network)) != 0
+}
+
+// giveNotice reports whether the mesh has it.
+func (s *Site) giveNotice(p *period, v *view, label string) bool {
+	b := s.block()
+	if b == nil {
+		return false
+	}
+	defer s.Notify()
+	notice := home.Withdrawal{Notice: v.notice(label), StayDark: b.StayDark}.Block(s.Network)
+	return s.Announce(p, &notice) == nil
 }
 
 // owedNotice returns the label of one that a follower has yet to give, if any.
@@ -158,10 +172,11 @@ func (s *Site) watchSignpost(p *period) {
 		if record, err := s.Claim(p, v.Leader.Signpost.Block); err == nil && (record != v.signpost || v.Leader != v.signpostOf) {
 			s.seeNow(p)
 		}
-		if b, owed := s.block(), s.owedNotice(v); b != nil && owed != "" {
-			notice := home.Withdrawal{Notice: v.notice(owed), StayDark: b.StayDark}.Block(s.Network)
-			_ = s.Announce(p, &notice) // which fails only if the period has ended
-			s.Notify()
+		if owed := s.owedNotice(v); owed != "" {
+			s.giveNotice(p, v, owed)
+		}
+		if !s.first() {
+			s.publishAlone(p)
 		}
 		if s.first() && len(s.followers(v)) == 0 {
 			select {
@@ -190,9 +205,10 @@ func (s *Site) keepTold(p *period) {
 			}
 		}
 		away := slices.DeleteFunc(slices.Clone(followers), func(key home.Key) bool { return time.Since(lastMet[key]) < startWait })
+		s.noteSilent(p, v, away)
 		lagging := !v.AllHave(namesOf(followers), late) && s.isGiven(v, mergedLabel)
 		passed := len(away) > 0 && !v.Posted.Latest.Covers(v.Edition().Latest()...) && s.isGiven(v, passedLabel)
-		if lagging || passed || !v.Told(namesOf(followers), late) || !v.Told(namesOf(away), v.vector()) {
+		if lagging || passed || s.isGiven(v, outranLabel) || !v.Told(namesOf(followers), late) || !v.Told(namesOf(away), v.vector()) {
 			s.post(p)
 		}
 	}
@@ -223,7 +239,7 @@ func (s *Site) post(p *period) {
 			}
 			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)
 			id := idOf(&b.Claim)
-			v.Posted = posted{id, list, edition.Vector{}.With(v.Edition().Latest()...)}
+			v.Posted = posted{id, list, edition.Vector{}.With(v.Edition().Latest()...), v.vector()}
 			return id
 		})
 	})

@@ -68,6 +68,7 @@ type Site struct {
 
 	changing   sync.Mutex // is held while a view is made
 	now, saved atomic.Pointer[view]
+	shown      atomic.Pointer[edition.Vector] // a first holder's Published
 	period     atomic.Pointer[period]
 	copies     atomic.Pointer[map[home.Port]*replica]
 	reading    singleflight.Group // of the copies for a status, so that a stalled disk holds one thread
@@ -128,6 +129,7 @@ type period struct {
 	heardFirst time.Time
 	heardKnown time.Time // the first holder, or a follower for which that will post
 	refusal    error
+	silent     []home.Key     // a first holder's followers that are away, and have given no notice
 	firm, late edition.Vector // a first holder's changes that are firmAfter and lateAfter old
 }
 
@@ -150,6 +152,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { s.watchSignpost(p) })
+	work.Go(func() { s.keepPublished(p) })
 	if s.first() {
 		work.Go(func() { s.keepConfirmed(p) })
 		work.Go(func() {
@@ -219,7 +222,7 @@ func (v *view) leads() bool {
 // standsIn reports whether a follower may serve.
 func (s *Site) standsIn(v *view) bool {
 	p := s.present()
-	return p != nil && v.Serving() && p.hasSearched()
+	return p != nil && v.serves() && p.hasSearched()
 }
 
 func folderAt(port home.Port) edition.Folder { return edition.FolderAt(port.Port, port.Host) }

@@ -96,14 +96,23 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 	hasLinks := func(m *meeting) bool { return m.heard().Links.Digest == s.share(serial{}).Digest }
 	hasAll := func(m *meeting) bool {
 		theirs, v := m.heard(), s.view()
-		return hasLinks(m) && !theirs.Lacking && theirs.Trust && theirs.Stored.Covers(v.vector()...) && slices.Equal(theirs.Scanned, v.Scanned)
+		latest := v.Edition().Latest()
+		published := theirs.Published.Covers(latest...) && s.Published().Covers(latest...)
+		return published && hasLinks(m) && !theirs.Lacking && theirs.Trust && theirs.Stored.Covers(v.vector()...) && slices.Equal(theirs.Scanned, v.Scanned)
 	}
 	// A member who is told that a change has arrived may switch this router off.
 	ctx, cancel := context.WithTimeout(ctx, s.checkWait())
 	defer cancel()
-	scanned := slices.ContainsFunc(p.met(), hasAll) && s.scan(ctx)
+	nothingOld := func(h home.Holder) bool {
+		v := s.now.Load()
+		return v != nil && h.Joined() && !v.Behind() && p.reached(h.Key, v).Covers(v.Edition().Latest()...)
+	}
+	var finished, scanned bool
+	if slices.ContainsFunc(p.met(), hasAll) || slices.ContainsFunc(holders, nothingOld) {
+		finished, scanned = s.scanAll(ctx)
+	}
 	for _, h := range holders {
-		f := control.Holder{Name: h.Name, Step: control.Behind}
+		f := control.Holder{Name: h.Name, Step: control.Behind, NothingOld: finished && nothingOld(h)}
 		m := p.with(h.Key)
 		switch {
 		case !h.Joined():
@@ -161,6 +170,8 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 		f.OutOfDate, f.Problem = !v.Serving(), "it has met no other router since its upgrade, and they must be upgraded too"
 	case s.Withholds():
 		f.OutOfDate, f.Problem = true, "the site has changed since it was copied, or may have, so readers wait for a router with the later files"
+	case f.Step == control.Away && v.Unpublished && v.outranAt != home.Key{}:
+		f.Problem = `it has changes that another second router may lack, so those files wait until either other router is back, or you run "wick confirm" for this site`
 	case problem != nil:
 		f.Problem = problem.Error()
 	case f.Step == control.Away && f.Lacking > 0:
@@ -215,7 +226,7 @@ func (s *Site) step(ctx context.Context) control.Step {
 	m := p.first()
 	hasAll := func() bool {
 		theirs, v := m.heard(), s.view()
-		return m.merged.Load() && v.Edition().Covers(theirs.Seen...) && !s.lacking(v) && s.linksHad(v, s.State()).Digest == theirs.Links.Digest && v.taken
+		return !v.Unpublished && m.merged.Load() && v.Edition().Covers(theirs.Seen...) && !s.lacking(v) && s.linksHad(v, s.State()).Digest == theirs.Links.Digest && v.taken
 	}
 	switch {
 	case m == nil && errors.Is(refusal, errUsedUp):
@@ -245,7 +256,7 @@ func (s *Site) Withholds() bool {
 	if v == nil || s.first() {
 		return v != nil && !v.leads()
 	}
-	return p != nil && p.hasSearched() && p.hasMerged() && (!v.Serving() || slices.ContainsFunc(s.replicas(), s.isAhead))
+	return p != nil && p.hasSearched() && p.hasMerged() && (!v.serves() || slices.ContainsFunc(s.replicas(), s.isAhead))
 }
 
 // keptAside tells of the files that the copies keep besides the site's.

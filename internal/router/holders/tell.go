@@ -92,10 +92,11 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 }
 
 func (s *Site) position(v *view, m *meeting, scanned *position) *position {
-	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.Serving(), Links: v.Links, Mirrors: v.Mirrors, Gained: s.gained(), Firm: v.firm}
+	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.serves(), Links: v.Links, Mirrors: v.Mirrors, Gained: s.gained(), Firm: v.firm}
 	p := s.period.Load()
 	if s.first() {
 		ours.Firm, _ = p.dates()
+		ours.Published = s.publishedBut(m.key, p, v)
 		ours.Mounts, ours.Away = s.places()
 		ours.Paces = v.Memo(folder.PacesMemo)
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
@@ -106,13 +107,14 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		return ours
 	}
 	state := s.State()
+	ours.Published, ours.Abreast = v.shown(), v.Abreast
 	ours.Imported, ours.Trust = v.Imported, !m.withFirst && v.Acknowledged()
 	ours.Serving = ours.Serving && p.hasSearched() && !v.Foreign
 	ours.Foreign, ours.Lacking, ours.Untaken, ours.Links = v.Foreign, s.lacking(v), v.untaken != nil, s.linksHad(v, state)
 	if f := state.Following(s.Block); m.withFirst && f != nil {
 		saved := s.saved.Load()
 		ours.Stored, ours.Check, ours.Forgotten, ours.Reports = saved.vector(), s.checks.Load(), f.Forgotten, s.reports()
-		ours.Firm, ours.Trust = v.firmHere(), saved.AllAcknowledged()
+		ours.Firm, ours.Trust, ours.Published = v.firmHere(), saved.AllAcknowledged(), saved.shown()
 	}
 	return ours
 }

@@ -37,6 +37,7 @@ type view struct {
 	replaced   map[version]edition.Vector  // what a follower may show in place of later versions, with the last edition that had each
 	firm       edition.Vector              // the changes that it knows to be firm, or cannot date
 	copied     edition.Vector              // and those whose bytes it has had before that
+	outranAt   home.Key                    // the signpost, if the mesh has its notice of outranLabel
 	watching   bool                        // it has merged with the first holder in this period
 	mounts     []place                     // the first holder's, as a follower has last heard
 	away       []place                     // likewise
@@ -71,6 +72,10 @@ type Notes struct {
 	Adopted edition.Vector `json:"adopted,omitempty"` // stamps that only its copies had, whose changes it has stamped anew
 	Foreign bool           `json:"foreign,omitempty"` // its entries may be another first holder's, and this one has yet to store them
 	Disk    home.Path      `json:"disk,omitempty"`    // where the disk was mounted that its copy lies on
+	// Unpublished says that it may show only the changes in Shown.
+	Unpublished bool           `json:"unpublished,omitempty"`
+	Shown       edition.Vector `json:"shown,omitempty"`
+	Abreast     home.Key       `json:"abreast,omitzero"` // the signpost whose notice of outranLabel does not stop it
 	// Imported is what an earlier release has left, until its first holder has that.
 	Imported []upgrade.Numbers `json:"imported,omitempty"`
 }
@@ -133,7 +138,7 @@ func (s *Site) keepConfirmed(p *period) {
 }
 
 func (v *view) putBack() {
-	v.Restored, v.Mirrors.Found, v.Passed = true, nil, home.Key{}
+	v.Restored, v.Mirrors.Found, v.Passed, v.Abreast = true, nil, home.Key{}, home.Key{}
 	v.PutBack()
 	v.SetUnconfirmed(true)
 }

@@ -95,12 +95,15 @@ type position struct {
 	Trust  bool           `json:"trust,omitempty"`
 	// Firm are the changes from before which no follower is to show anything. To the first holder, a follower names those from before which it does not.
 	Firm edition.Vector `json:"firm,omitempty"`
+	// Published are the changes that a follower may show once it has them. To the first holder, it names those that it would show after a restart.
+	Published edition.Vector `json:"published,omitempty"`
 	// A follower raises Check to ask for a scan. The first holder repeats it once Seen has that scan, and sets Whole if the scan was.
 	Check uint64 `json:"check,omitempty"`
 	Whole bool   `json:"whole,omitempty"`
 
 	// A follower's.
 	Imported  []upgrade.Numbers `json:"imported,omitempty"`
+	Abreast   home.Key          `json:"abreast,omitzero"` // as in Notes
 	Foreign   bool              `json:"foreign,omitempty"`
 	Lacking   bool              `json:"lacking,omitempty"` // its copies are not as Seen has them
 	Untaken   bool              `json:"untaken,omitempty"` // it could not store what was shared

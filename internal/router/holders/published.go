@@ -1,0 +1,156 @@
+package holders
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A change is published once each follower has it, or the mesh has a signpost that stops that follower. No holder shows
+// it before, so whoever has seen it never gets what it has replaced. See journal/publishing-a-change.md.
+
+// Published returns the changes that this holder may show.
+func (s *Site) Published() edition.Vector {
+	if !s.first() {
+		return s.view().shown()
+	} else if shown := s.shown.Load(); shown != nil {
+		return *shown
+	}
+	return nil
+}
+
+// AwaitPublished reports whether some changes have become such before ctx ended.
+func (s *Site) AwaitPublished(ctx context.Context, changes []edition.Stamp) bool {
+	return s.await(ctx, math.MaxInt64, func() bool { return s.Published().Covers(changes...) })
+}
+
+// shown is a follower's Published.
+func (v *view) shown() edition.Vector {
+	if v.Unpublished {
+		return v.Shown
+	}
+	return v.vector()
+}
+
+func (v *view) show(changes edition.Vector) {
+	v.Unpublished, v.Shown = !changes.Covers(v.Edition().Latest()...), nil
+	if v.Unpublished {
+		v.Shown = changes
+	}
+}
+
+// keepPublished follows what the other holders have. While the first is away, followers find that out among themselves.
+func (s *Site) keepPublished(p *period) {
+	s.onNews(p, func() {
+		v, shown := s.view(), s.Published()
+		if s.first() {
+			if now := s.publishedBut(home.Key{}, p, v); !shown.Covers(now...) {
+				s.shown.Store(&now)
+				s.Notify()
+			}
+		} else if m := p.first(); v.Unpublished && (m == nil || !m.fresh()) {
+			if had := s.hadByFollowers(p, v); !shown.Covers(had...) {
+				s.change(func(v *view) { v.show(v.shown().With(had...)) })
+			}
+		}
+	})
+}
+
+// publishedBut returns the changes of a first holder that wait for no follower, or for only one. That may show them as soon as it has them.
+func (s *Site) publishedBut(one home.Key, p *period, v *view) edition.Vector {
+	changes := v.vector()
+	for _, key := range s.followers(v) {
+		if key != one {
+			changes = changes.Within(p.reached(key, v))
+		}
+	}
+	return s.Published().With(changes...)
+}
+
+// reached returns the changes from before which a follower serves nothing, since it has them or is stopped.
+func (p *period) reached(key home.Key, v *view) edition.Vector {
+	changes, told := v.Has(nameOf(key)), v.Told([]string{nameOf(key)}, v.vector())
+	var silent bool
+	p.note(func() { silent = slices.Contains(p.silent, key) })
+	switch m := p.with(key); {
+	case m != nil && m.fresh():
+		if _, late := p.dates(); told { // though it may have merged the signpost, which then does not stop it
+			changes = changes.With(m.heard().Firm...).With(late...)
+		}
+	case told && silent:
+		changes = v.vector()
+	case v.Posted.ID == idOf(&v.signpost):
+		changes = changes.With(v.Posted.Seen...)
+	}
+	return changes
+}
+
+// noteSilent is told which followers are away. One that gives a notice may be any of them, and serves in spite of the signpost.
+func (s *Site) noteSilent(p *period, v *view, away []home.Key) {
+	if len(away) > 0 && (s.isGiven(v, mergedLabel) || s.isGiven(v, passedLabel)) {
+		away = nil
+	}
+	var before []home.Key
+	p.note(func() { before, p.silent = p.silent, away })
+	if !slices.Equal(before, away) {
+		s.Notify()
+	}
+}
+
+// hadByFollowers returns the changes that a follower knows all followers to have.
+func (s *Site) hadByFollowers(p *period, v *view) edition.Vector {
+	b := s.block()
+	if b == nil {
+		return nil
+	}
+	changes := v.vector()
+	for _, key := range joined(b) {
+		if m := p.with(key); m != nil {
+			changes = changes.Within(m.heard().Seen)
+		} else if key != s.key(v) {
+			return nil
+		}
+	}
+	return changes
+}
+
+// outrunAfter is how long a follower leaves it to a silent first holder to publish what that has told it.
+const outrunAfter = overdue + 2*time.Second
+
+// publishAlone has a follower publish that by a notice, and heeds another's. There is one for each signpost, so the first holder posts anew when it is back.
+func (s *Site) publishAlone(p *period) {
+	v, noticed := s.view(), home.Key{}
+	signpost := home.Key(idOf(&v.signpost))
+	if v.Leader.Seal != (home.Key{}) && s.isGiven(v, outranLabel) {
+		noticed = signpost
+	}
+	var silence time.Duration
+	p.note(func() { silence = time.Since(p.heardFirst) })
+	vouches := func(m *meeting) bool {
+		theirs := m.heard()
+		return m.merged.Load() && m.fresh() && v.Edition().Covers(theirs.Seen...) && (m.withFirst && theirs.Serving || theirs.Abreast == signpost)
+	}
+	switch {
+	case noticed == signpost && v.Abreast != signpost && p.find(vouches) != nil:
+		s.change(func(v *view) { v.Abreast = signpost })
+	case noticed != v.outranAt:
+		s.change(func(v *view) { v.outranAt = noticed })
+		raise(s.called)
+	case noticed != signpost && v.Unpublished && s.standsIn(v) && p.hasMerged() && silence >= outrunAfter:
+		changes := s.change(func(v *view) { v.Abreast = signpost }).vector()
+		if s.giveNotice(p, v, outranLabel) {
+			s.change(func(v *view) { v.show(v.shown().With(changes...)) })
+		} else {
+			s.change(func(v *view) { v.Abreast = home.Key{} })
+		}
+	}
+}
+
+// serves is Serving, unless another follower shows changes that this one may lack.
+func (v *view) serves() bool {
+	return v.Serving() && (v.outranAt == home.Key{} || v.outranAt == v.Abreast)
+}

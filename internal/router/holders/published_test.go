@@ -1,0 +1,148 @@
+package holders
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+func TestAFollowerAloneGivesNothingOlderThanAReaderHasSeen(t *testing.T) {
+	for name, see := range map[string]func(first *holder) bool{
+		"an edit": func(first *holder) bool {
+			first.put("later")
+			return first.shows("a.txt") == "later"
+		},
+		"a deletion": func(first *holder) bool {
+			first.remove("a.txt")
+			return first.shows("a.txt") == denied
+		},
+		"a name in a folder": func(first *holder) bool {
+			first.write("b.txt", "new")
+			return strings.Contains(first.shows(""), "b.txt")
+		},
+		"a list": func(first *holder) bool {
+			first.put("later")
+			return first.get(filelist.ListPath).Code == http.StatusOK
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(t *testing.T) {
+				first := newFirst(t)
+				second := first.invite()
+				second.serves("one")
+				second.stop()
+				if !see(first) {
+					t.Fatal("the reader does not get it")
+				}
+				first.stop()
+				second.start().waits()
+			})
+		})
+	}
+}
+
+func TestAFollowerStopsTheOthersBeforeItShowsWhatTheFirstLeftUnpublished(t *testing.T) {
+	for _, remedy := range []string{"confirm", "follower", "first"} {
+		play(t, func(t *testing.T) {
+			first, second, third := threeWithOneAway(t)
+			first.edit("later")
+			time.Sleep(2 * time.Second)
+			first.stop()
+			if got := second.shows("a.txt"); got != "later" {
+				t.Fatalf("it shows %q", got)
+			}
+			second.onDisk()
+			second.stop()
+			third.start().waits()
+			switch remedy {
+			case "confirm":
+				third.confirm()
+				third.serves("one")
+				return
+			case "first":
+				second = first
+			}
+			second.start()
+			third.serves("later")
+			second.stop()
+			third.stop()
+			third.start().serves("later")
+		})
+	}
+}
+
+func TestAnEditWaitsOnlyForItsCopyOrForAFollowerThatHasJustLeft(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, _ := threeWithOneAway(t)
+		first.write("b.txt", "unchanged")
+		for i, limit := range []time.Duration{longestLag, 2 * time.Second, 2 * time.Second} {
+			text := fmt.Sprint("draft ", i)
+			began := first.edit(text)
+			if first.shows("a.txt") != text || second.shows("a.txt") != text || time.Since(began) > limit {
+				t.Errorf("%s has taken %v, or has not come", text, time.Since(began))
+			}
+		}
+		second.stop()
+		if began := first.edit("the last"); first.shows("b.txt") != "unchanged" || time.Since(began) > 0 {
+			t.Errorf("another file has taken %v, or has not come", time.Since(began))
+		}
+	})
+}
+
+func TestAReaderWhoWaitsGetsAFileThatIsRewrittenMeanwhile(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		drafts, got := []string{strings.Repeat("a", 100_000), strings.Repeat("b", 100_000)}, make(chan string)
+		first.put(drafts[0])
+		go func() { got <- first.get("/a.txt").Body.String() }()
+		time.Sleep(time.Second)
+		first.put(drafts[1])
+		if text := <-got; text != drafts[0] && text != drafts[1] {
+			t.Errorf("the reader gets %.60q", text)
+		}
+	})
+}
+
+// Routers stop and start at random while a page is edited and read.
+func TestReadersNeverGetAnEarlierVersionAfterALaterOne(t *testing.T) {
+	for seed := range *stories {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			play(t, func(t *testing.T) {
+				s := &story{T: t, rand: rand.New(rand.NewPCG(seed, 2)), first: newFirst(t), off: map[*holder]bool{}}
+				for range 1 + seed%2 {
+					s.followers = append(s.followers, s.first.invite())
+				}
+				s.followers[0].serves("one")
+				text, seen := "one", ""
+				for range 60 {
+					at := s.rand.IntN(len(s.holders()))
+					switch h, kind := s.holders()[at], s.rand.IntN(10); {
+					case kind < 3:
+						text += "v"
+						s.tell("write %s", text)
+						s.first.put(text)
+					case kind < 4 || s.off[h]:
+						s.toggle(h)
+					default:
+						got := h.shows("a.txt")
+						s.tell("%d shows %q", at, got)
+						if got != "" && got < seen {
+							s.fail("holder %d shows %q after %q", at, got, seen)
+						}
+						seen = max(seen, got)
+					}
+					time.Sleep(time.Duration([]int{0, 100, 400, 2000, 8000}[s.rand.IntN(5)]) * time.Millisecond)
+				}
+			})
+		})
+	}
+}
