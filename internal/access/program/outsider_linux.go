@@ -2,22 +2,25 @@ package program
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/netip"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
+// shortages are what a crowd could cause, so they must not bring visitors back to loopback.
+var shortages = []syscall.Errno{unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOBUFS}
+
 // routedHome reports whether root has given an address a local route that answers from loopback, as
 // packaging/debian/wick-visitors.service does. One of the machine's own addresses would answer from itself.
 func routedHome(ip netip.Addr) (bool, error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
-	switch err {
-	case nil:
-	case unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOBUFS: // a crowd could cause these
+	if errno, failed := errors.AsType[syscall.Errno](err); failed && !slices.Contains(shortages, errno) {
+		return false, nil // a sandbox forbids the question
+	} else if err != nil {
 		return false, err
-	default: // a sandbox forbids the question
-		return false, nil
 	}
 	defer unix.Close(fd)
 	size := ip.BitLen() / 8
