@@ -1,6 +1,6 @@
 # old-disk-thinks-follower-is-shut-out
 
-State: limit. Rank 3. Harm: wrong answer.
+State: open. Rank 2. Harm: wrong answer.
 
 If you put back a snapshot of the first router's whole file system, and no friend who is up has had a sealed page from after it, the router cannot tell. It may then fail to tell a second router that is off of a change. If that one serves alone before the two have met, readers get files that you have since changed or deleted. Wait until `wick status` shows it in step.
 
@@ -11,6 +11,7 @@ If you put back a snapshot of the first router's whole file system, and no frien
 **Fix, in part.** A router that knows its directory to be a copy trusts none of that. It now also learns so from [the marks in its friends' sealed pages](../sealed-copies.md#noticing-a-snapshot), which follow a change within 20 seconds.
 
 **Tried and failed.** To trust no disk would have each restart, with a change, show in the mesh while a follower is away. To wait for a friend before each meeting with a follower would show that friend the meetings.
+To distrust the stored signpost at the first change after each start was built, and mended the test below. It was undone, since `holders.TestOneAbsenceTakesOneSignpost` then counted five signposts for one absence. Those tie records in the mesh to the owner's restarts. So this is no limit, but its price is in privacy.
 
 **An attempt to refute this.** The whole was first called a limit, since a snapshot has the bytes of a restart, so that only a claim after every start could catch it. A second model refuted that by the sealed copies. It found no way round the rest: the disk and all that reaches the router are then just as after a restart.
 

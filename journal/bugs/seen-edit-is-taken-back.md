@@ -12,4 +12,4 @@ A reader saw an edit at the first router, which then failed. Readers got the ver
 
 **Cost.** A reader of a file that has just changed waits for its copy, or for up to 15 s if a second router has just left.
 
-**Test.** `holders.TestAFollowerAloneGivesNothingOlderThanAReaderHasSeen`, `holders.TestAFollowerStopsTheOthersBeforeItShowsWhatTheFirstLeftUnpublished` and `holders.TestReadersNeverGetAnEarlierVersionAfterALaterOne`.
+**Test.** `holders.TestAFollowerAloneGivesNothingOlderThanAReaderHasSeen`, `holders.TestAFollowerStopsTheOthersBeforeItShowsWhatTheFirstLeftUnpublished`, `holders.TestAFollowerListsNoVersionThatItDoesNotShowYet` and `holders.TestReadersNeverGetAnEarlierVersionAfterALaterOne`.

@@ -114,6 +114,11 @@ func (v *view) awaitEdition() error {
 	}
 	ctx, cancel := context.WithTimeout(v.ctx, publishWait)
 	defer cancel()
+	var copied bool // or a mirror could fetch elsewhere what this holder does not show yet
+	v.errand.aside(elsewhere, func() { copied = v.site().AwaitCopied(ctx, v.stamped.Latest()) })
+	if !copied {
+		return errUnpublished
+	}
 	return v.awaitChanges(ctx, v.stamped.Latest())
 }
 

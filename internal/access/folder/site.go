@@ -30,6 +30,8 @@ type Site interface {
 	Published() edition.Vector
 	// AwaitPublished reports whether some changes have become such before ctx ended.
 	AwaitPublished(ctx context.Context, changes []edition.Stamp) bool
+	// AwaitCopied is AwaitPublished for a follower's showing nothing Earlier than those changes, while it can get their bytes.
+	AwaitCopied(ctx context.Context, changes []edition.Stamp) bool
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// RelayPage also fails so after a few seconds, if an earlier state can be shown.
@@ -101,6 +103,8 @@ func (s *loneSite) Published() edition.Vector {
 }
 
 func (*loneSite) AwaitPublished(context.Context, []edition.Stamp) bool { return true }
+
+func (*loneSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
 
 func (*loneSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, errAlone

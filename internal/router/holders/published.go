@@ -28,6 +28,11 @@ func (s *Site) AwaitPublished(ctx context.Context, changes []edition.Stamp) bool
 	return s.await(ctx, math.MaxInt64, func() bool { return s.Published().Covers(changes...) })
 }
 
+// AwaitCopied reports whether a follower has stopped showing what some changes replace, or has lost the first holder, before ctx ended.
+func (s *Site) AwaitCopied(ctx context.Context, changes []edition.Stamp) bool {
+	return s.await(ctx, math.MaxInt64, func() bool { return !s.meetsFirst() || s.view().firmHere().Covers(changes...) })
+}
+
 // shown is a follower's Published.
 func (v *view) shown() edition.Vector {
 	if v.Unpublished {

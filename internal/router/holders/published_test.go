@@ -111,6 +111,20 @@ func TestAReaderWhoWaitsGetsAFileThatIsRewrittenMeanwhile(t *testing.T) {
 	})
 }
 
+func TestAFollowerListsNoVersionThatItDoesNotShowYet(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		first.edit("later")
+		second.hearsAllOf(first)
+		if code := second.get(filelist.ListPath).Code; code != http.StatusOK || second.shows("a.txt") != "later" {
+			t.Errorf("the list has status %d, and it then shows %q", code, second.shows("a.txt"))
+		}
+	})
+}
+
 // Routers stop and start at random while a page is edited and read.
 func TestReadersNeverGetAnEarlierVersionAfterALaterOne(t *testing.T) {
 	for seed := range *stories {
