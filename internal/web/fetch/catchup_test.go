@@ -109,3 +109,23 @@ func (s *searchedTwice) DialAnother([]byte, ...Stream) (other Stream) {
 	other, s.other = s.other, s.next
 	return other
 }
+
+// A greeted stream has found its holder.
+type greeted struct{ *lagging }
+
+func (greeted) AwaitHandshake(context.Context) error { return nil }
+
+func TestAHolderThatIsFoundLateStillHasTimeToAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer, turn := sized("", film), time.Now().Add(session.LongSilence-time.Second)
+		s := &script{replies: []reply{{without(10, answer), ErrMissing}, whole(answer)}, piece: 7}
+		own := &missed{scripted: s.dial(0)}
+		other := &lagging{scripted: s.dial(1), begun: true, due: turn.Add(2 * time.Second)}
+		own.other, other.dialled = greeted{other}, turn
+		conn := Follow(own)
+		_, _ = io.WriteString(conn, aGet)
+		if got, err := io.ReadAll(conn); string(got) != answer {
+			t.Errorf("the program has %q and %v", got, err)
+		}
+	})
+}

@@ -275,6 +275,8 @@ type retry struct {
 	outage *outage
 	began  time.Time // when its answer did, or else when it was dialled
 	heard  bool
+
+	greeted time.Time // when its hello left, once that is known to have waited for its turn
 }
 
 // catchUp reads the other answer up to where the program is, and returns nil if what follows is the rest of its own.
@@ -344,15 +346,20 @@ func (t *retry) fill() error {
 		return nil
 	}
 	if t.own.head != nil {
-		_ = t.stream.SetReadDeadline(later(t.outage.deadline, t.began.Add(leastTry)))
+		_ = t.stream.SetReadDeadline(later(t.outage.deadline, later(t.began, t.greeted).Add(leastTry)))
 	}
 	buffer := make([]byte, bufferSize)
 	n, err := t.stream.ReadOrMiss(buffer)
 	for errors.Is(err, ErrMissing) && t.stream.AwaitHolder(context.Background(), Patience{Found: time.Now()}) == nil { // an abort ends the wait
 		n, err = t.stream.ReadOrMiss(buffer)
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) && !t.heard && !hasHolder(t.stream) {
-		return errStillSearching
+	if errors.Is(err, os.ErrDeadlineExceeded) && !t.heard {
+		if !hasHolder(t.stream) {
+			return errStillSearching
+		} else if at := t.stream.GreetedAt(); t.greeted.IsZero() && time.Since(at) < leastTry {
+			t.greeted = at
+			return t.fill()
+		}
 	}
 	t.unread = buffer[:n]
 	if n > 0 && !t.heard {
