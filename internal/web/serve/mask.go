@@ -154,7 +154,7 @@ func (m mask) settled(line message.Line, anyLink bool) (n int, known bool) {
 			}
 		}
 	}
-	if dot := bytes.LastIndexByte(plain, '.'); dot >= 0 && strings.HasPrefix(claim.Suffix, string(plain[dot:])) {
+	if dot := bytes.LastIndexByte(plain, '.'); dot >= 0 && strings.HasPrefix(claim.Suffix, string(plain[dot:])) { //nolint:gocritic // the suffix may be unfinished
 		plain = plain[:dot]
 	}
 	if letters := min(len(plain)-len(bytes.TrimRight(plain, linkLetters)), labelLetters); anyLink && letters >= publicLetters {
