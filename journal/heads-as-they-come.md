@@ -14,6 +14,8 @@ Both ends held each head until it was whole, and then sent what the parser had m
 
 Held bytes go after a second of silence, unless they are the visitor's own link, a host that the reader edits, or meant for a program that has answered in HTTP. A line that turns out to need an edit after that ends in a reset.
 
+Fuzzing found two faults in the first version. A held carriage return was lost at the end of a stream. And the reader edited lines with no version, such as `PUT http://diary.wick`, which now only the holder does.
+
 ## Private pages
 
 | Option | Verdict |

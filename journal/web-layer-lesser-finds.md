@@ -1,6 +1,6 @@
 # Lesser finds in the web layer
 
-A model tested the web layer independently, with real routers, servers and clients. These finds were left as they are. Each comes from a single run or from reading. The graver ones have entries among the bugs.
+A model tested the web layer independently, with real routers, servers and clients. These finds were left as they are in 0.5.0, and all but the last now have entries among the bugs. Each comes from a single run or from reading. The graver ones have entries among the bugs.
 
 | Find | Against 0.4.0 |
 | --- | --- |

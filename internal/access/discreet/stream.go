@@ -63,7 +63,7 @@ type requests struct {
 
 func (v Visit) newRequests(program net.Conn) *requests {
 	r := &requests{visit: v, opened: !v.ByNickname()}
-	r.Filter = message.EditRequests(program, maxTLSRecord, message.Lines{Edit: v.editLine, Settled: settled, Awaits: namesHost})
+	r.Filter = message.EditRequests(program, maxTLSRecord, message.Lines{Edit: v.editLine, Settled: settled, Awaits: namesHost, Versioned: true})
 	r.Edit, r.Unreadable = r.edit, r.unreadable
 	return r
 }

@@ -114,7 +114,9 @@ func (f *Filter) BeforeBody() bool { return f.state == inFirstLine || f.state ==
 
 func (f *Filter) failed(cause error) ([]byte, error) {
 	unreadable := slices.ContainsFunc([]error{ErrNotHTTP, ErrMalformed, ErrTooLong, io.ErrUnexpectedEOF}, func(err error) bool { return errors.Is(cause, err) })
-	if f.Unreadable == nil || !unreadable {
+	if errors.Is(cause, io.EOF) && f.lines != nil && f.lines.line.Sent < len(f.lines.line.Text) {
+		return nil, ErrPassRest // which lets out what is held
+	} else if f.Unreadable == nil || !unreadable {
 		return nil, cause
 	}
 	if !f.BeforeBody() {

@@ -18,7 +18,7 @@ var ErrEditedLate = errors.New("a request's line paused in what had to be edited
 // Servers differ in what they take for a request's first line. These two match all of that, and more than a Parser takes.
 var (
 	startsAsRequest = regexp.MustCompile(`^\s*(?:GET|HEAD|POST|PUT|PATCH|DELETE|OPTIONS)\s+(?:/|(?i:https?)://)`)
-	endsAsRequest   = regexp.MustCompile(`\sHTTP/\S+\s*$`)
+	endsAsRequest   = regexp.MustCompile(`\s(?i:HTTP)/\S+\s*$`)
 )
 
 // mayBeRequest matches the start of a first line with any method and any scheme.
@@ -58,6 +58,8 @@ type Lines struct {
 	Settled func(Line) int
 	// Awaits reports whether the rest of a request's line is waited for even after a Silence.
 	Awaits func(Line) bool
+	// Versioned edits no stream whose first line lacks a version behind a space, although some servers take that for a request.
+	Versioned bool
 	// Input is where the bytes come from.
 	Input *Input
 
@@ -110,19 +112,27 @@ func (l *Lines) add(piece []byte) {
 // isRequest judges an unfinished line.
 func (l *Lines) isRequest() bool { return l.inFields || startsAsRequest.Match(l.line.Text) }
 
+// endsInHead judges a finished one.
+func (l *Lines) endsInHead() bool {
+	if l.Versioned && !l.inFields && !bytes.Contains(l.line.Text, []byte(" HTTP/")) {
+		return false
+	}
+	return l.isRequest() || endsAsRequest.Match(l.line.Text)
+}
+
 func (l *Lines) endLine(out []byte) ([]byte, error) {
 	switch text := l.line.Text; {
 	case l.inFields && (string(text) == "\r\n" || string(text) == "\n"), !l.inFields && len(bytes.TrimSpace(text)) == 0:
 		out, l.line, l.inFields = append(out, text[l.line.Sent:]...), Line{}, false
 		return out, nil
 	case l.inFields:
-	case endsAsRequest.Match(text), l.isRequest() && len(bytes.Fields(text)) > 2:
-		l.inFields, l.spoke = true, true
-	case l.isRequest(): // HTTP/0.9 has no fields
-		l.raw = true
-	default:
+	case !l.endsInHead():
 		l.raw = true
 		return out, nil
+	case endsAsRequest.Match(text):
+		l.inFields, l.spoke = true, true
+	default: // HTTP/0.9 has no fields
+		l.raw = true
 	}
 	return l.edited(out)
 }
@@ -168,7 +178,7 @@ func (l *Lines) settled(stuck bool) []byte {
 
 // end returns what is still held, as if the line ended there.
 func (l *Lines) end(out []byte) ([]byte, error) {
-	if text := l.line.Text; len(text) > 0 && (l.isRequest() || endsAsRequest.Match(text)) {
+	if len(l.line.Text) > 0 && l.endsInHead() {
 		return l.edited(out)
 	}
 	out, l.line = append(out, l.line.Text[l.line.Sent:]...), Line{}
