@@ -364,6 +364,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | exposure | 1 | fixed |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 1 | open |
 | [withdrawal-is-unstored-without-a-word](bugs/withdrawal-is-unstored-without-a-word.md) | exposure | 1 | fixed |
+| [withdrawn-file-still-served](bugs/withdrawn-file-still-served.md) | exposure | 1 | fixed |
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | exposure | 2 | fixed |
 | [busy-tls-server-is-let-through](bugs/busy-tls-server-is-let-through.md) | exposure | 2 | fixed |
 | [cancelled-file-is-delivered](bugs/cancelled-file-is-delivered.md) | exposure | 2 | fixed |
@@ -563,6 +564,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retired-holder-makes-follower-stale](bugs/retired-holder-makes-follower-stale.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-damaged-peer](bugs/returning-follower-misses-damaged-peer.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-half-copied-peer](bugs/returning-follower-misses-half-copied-peer.md) | wrong answer | 1 | fixed |
+| [same-time-edit-waits-hours](bugs/same-time-edit-waits-hours.md) | wrong answer | 1 | fixed |
+| [seen-edit-is-taken-back](bugs/seen-edit-is-taken-back.md) | wrong answer | 1 | fixed |
 | [stalled-meeting-serves-old-file](bugs/stalled-meeting-serves-old-file.md) | wrong answer | 1 | fixed |
 | [tun-visits-by-another-link](bugs/tun-visits-by-another-link.md) | wrong answer | 1 | fixed |
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | wrong answer | 1 | fixed |
@@ -597,6 +600,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
 | [new-page-with-old-time-is-not-copied](bugs/new-page-with-old-time-is-not-copied.md) | wrong answer | 2 | fixed |
 | [old-disk-gives-too-low-a-floor](bugs/old-disk-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
+| [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | wrong answer | 2 | open |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
 | [old-first-holder-serves-below-the-floor](bugs/old-first-holder-serves-below-the-floor.md) | wrong answer | 2 | fixed |
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | wrong answer | 2 | fixed |
@@ -604,6 +608,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [raw-stream-that-is-a-request-is-edited](bugs/raw-stream-that-is-a-request-is-edited.md) | wrong answer | 2 | open |
 | [rclone-misses-edit](bugs/rclone-misses-edit.md) | wrong answer | 2 | open |
+| [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | wrong answer | 2 | open |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | open |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | limit |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
@@ -616,6 +621,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [slow-walk-delays-the-floor](bugs/slow-walk-delays-the-floor.md) | wrong answer | 2 | fixed |
 | [status-calls-a-silent-site-reachable](bugs/status-calls-a-silent-site-reachable.md) | wrong answer | 2 | fixed |
+| [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 2 | fixed |
+| [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | wrong answer | 2 | open |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
 | [two-retirements-hide-the-floor](bugs/two-retirements-hide-the-floor.md) | wrong answer | 2 | fixed |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
@@ -637,6 +644,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [further-folder-misses-passed-floor](bugs/further-folder-misses-passed-floor.md) | wrong answer | 3 | fixed |
 | [hashing-makes-in-step-early](bugs/hashing-makes-in-step-early.md) | wrong answer | 3 | fixed |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
+| [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | wrong answer | 3 | open |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
 | [lost-identity-hides-the-floor](bugs/lost-identity-hides-the-floor.md) | wrong answer | 3 | fixed |
@@ -649,7 +657,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nickname-drops-the-path](bugs/nickname-drops-the-path.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | fixed |
-| [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | wrong answer | 3 | limit |
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | wrong answer | 3 | fixed |
 | [rclone-keeps-an-old-page](bugs/rclone-keeps-an-old-page.md) | wrong answer | 3 | fixed |
 | [rekey-repeats-a-get](bugs/rekey-repeats-a-get.md) | wrong answer | 3 | fixed |
@@ -664,7 +671,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | limit |
-| [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 3 | open |
 | [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
@@ -710,8 +716,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [capped-owner-keeps-smaller-part](bugs/capped-owner-keeps-smaller-part.md) | availability | 2 | fixed |
 | [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | availability | 2 | fixed |
 | [closed-port-passes-for-unreachable](bugs/closed-port-passes-for-unreachable.md) | availability | 2 | fixed |
+| [collapse-when-starved](bugs/collapse-when-starved.md) | availability | 2 | not shown |
 | [connection-never-moves-back](bugs/connection-never-moves-back.md) | availability | 2 | fixed |
 | [console-page-is-reset](bugs/console-page-is-reset.md) | availability | 2 | fixed |
+| [crowds-plan-fails](bugs/crowds-plan-fails.md) | availability | 2 | open |
+| [download-waits-behind-copy](bugs/download-waits-behind-copy.md) | availability | 2 | open |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |
 | [floor-takes-newest-folder-for-old](bugs/floor-takes-newest-folder-for-old.md) | availability | 2 | fixed |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | availability | 2 | fixed |
@@ -722,6 +731,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | availability | 2 | fixed |
 | [hung-share-takes-folder](bugs/hung-share-takes-folder.md) | availability | 2 | open |
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | availability | 2 | fixed |
+| [late-after-long-outage](bugs/late-after-long-outage.md) | availability | 2 | fixed |
+| [late-found-holder-gets-no-time](bugs/late-found-holder-gets-no-time.md) | availability | 2 | fixed |
+| [leftover-502s-and-503s](bugs/leftover-502s-and-503s.md) | availability | 2 | open |
 | [long-header-is-not-taken-over](bugs/long-header-is-not-taken-over.md) | availability | 2 | fixed |
 | [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | fixed |
 | [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
@@ -732,6 +744,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [moved-inbox-silences-second-router](bugs/moved-inbox-silences-second-router.md) | availability | 2 | open |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
 | [nickname-resets-upload](bugs/nickname-resets-upload.md) | availability | 2 | fixed |
+| [no-recovery-after-overload](bugs/no-recovery-after-overload.md) | availability | 2 | not shown |
 | [offline-start-takes-newest-folder-down](bugs/offline-start-takes-newest-folder-down.md) | availability | 2 | fixed |
 | [old-disk-returns-dead-inbox](bugs/old-disk-returns-dead-inbox.md) | availability | 2 | fixed |
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
@@ -747,9 +760,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [prose-is-refused-as-a-request](bugs/prose-is-refused-as-a-request.md) | availability | 2 | open |
 | [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
+| [rebuild-doubts-pages-of-a-round-size](bugs/rebuild-doubts-pages-of-a-round-size.md) | availability | 2 | open |
 | [redirect-names-the-inner-port](bugs/redirect-names-the-inner-port.md) | availability | 2 | fixed |
 | [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
 | [refused-file-waits-for-weeks](bugs/refused-file-waits-for-weeks.md) | availability | 2 | fixed |
+| [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | availability | 2 | not shown |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
 | [reopened-inbox-shuts-second-router](bugs/reopened-inbox-shuts-second-router.md) | availability | 2 | fixed |
 | [retire-and-stop-takes-site-down](bugs/retire-and-stop-takes-site-down.md) | availability | 2 | fixed |
@@ -785,6 +800,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [wrong-clock-locks-out-without-witnesses](bugs/wrong-clock-locks-out-without-witnesses.md) | availability | 2 | open |
 | [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
 | [answer-at-a-private-pages-name-is-refused](bugs/answer-at-a-private-pages-name-is-refused.md) | availability | 3 | open |
+| [big-owner-backlog](bugs/big-owner-backlog.md) | availability | 3 | open |
 | [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | availability | 3 | fixed |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | fixed |
 | [busy-site-resets-its-console-page](bugs/busy-site-resets-its-console-page.md) | availability | 3 | fixed |
@@ -799,6 +815,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
+| [droppers-still-cost-pages](bugs/droppers-still-cost-pages.md) | availability | 3 | open |
 | [earlier-page-comes-late](bugs/earlier-page-comes-late.md) | availability | 3 | fixed |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | availability | 3 | fixed |
 | [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) | availability | 3 | open |
@@ -815,6 +832,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [header-in-pieces-holds-the-router](bugs/header-in-pieces-holds-the-router.md) | availability | 3 | fixed |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
+| [idle-data](bugs/idle-data.md) | availability | 3 | not shown |
 | [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | availability | 3 | fixed |
 | [leap-shuts-out-follower-in-step](bugs/leap-shuts-out-follower-in-step.md) | availability | 3 | fixed |
 | [long-header-asks-for-declined-upload](bugs/long-header-asks-for-declined-upload.md) | availability | 3 | fixed |
@@ -825,6 +843,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mirror-fails-when-edited-folder-becomes-file](bugs/mirror-fails-when-edited-folder-becomes-file.md) | availability | 3 | fixed |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
 | [misses-fill-a-holder](bugs/misses-fill-a-holder.md) | availability | 3 | fixed |
+| [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | availability | 3 | not shown |
 | [new-claim-blocks-mirror-from-follower](bugs/new-claim-blocks-mirror-from-follower.md) | availability | 3 | fixed |
 | [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | open |
@@ -851,6 +870,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |
 | [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | availability | 3 | fixed |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | fixed |
+| [several-ranges-are-not-taken-over](bugs/several-ranges-are-not-taken-over.md) | availability | 3 | open |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | fixed |
 | [shortcut-outlives-its-guard](bugs/shortcut-outlives-its-guard.md) | availability | 3 | fixed |
 | [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | availability | 3 | fixed |
@@ -867,6 +887,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
 | [udp-forward-answers-from-another-address](bugs/udp-forward-answers-from-another-address.md) | availability | 3 | fixed |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | availability | 3 | open |
+| [update-storm-at-30000](bugs/update-storm-at-30000.md) | availability | 3 | not shown |
 | [upgrade-on-full-disk-does-not-start](bugs/upgrade-on-full-disk-does-not-start.md) | availability | 3 | fixed |
 | [upgraded-holder-leaves-readers-waiting](bugs/upgraded-holder-leaves-readers-waiting.md) | availability | 3 | fixed |
 | [wrong-clock-at-renewal-takes-site-down](bugs/wrong-clock-at-renewal-takes-site-down.md) | availability | 3 | fixed |

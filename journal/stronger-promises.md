@@ -22,7 +22,7 @@ whatever breaks it is an open bug. Restoring a sentence fixes nothing, so the ta
 | A restore gives the site as it was | "To within a minute" is gone. Open: [history-misdated](bugs/history-misdated.md) |
 | Plain clauses excused droppers, late edits, feeds and remote programs | Each has an entry: `droppers-still-cost-pages`, `same-time-edit-waits-hours`, [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) and, not shown, [remote-program-takes-upload](bugs/remote-program-takes-upload.md) |
 | Nothing is published by accident; the budget of memory; one guard; no growth under churn; 50 downloads at 20 kB/s | Stated again, and not measured again. The budget was missed by 5 MiB in the largest run. See [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) |
-| The folder is live | Open: [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) |
+| The folder is live | Fixed: [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) |
 | `connect` fails unless all input was read; a router's own ports are never published; keys of `status --json` | Stated again. The code had kept them |
 | Failed downloads, their target, and the longest outage after one failure | Stated again, from the reports of 0.5.0. That outage grew from 2.5 s to between 4.1 and 4.5 s |
 | Changes of commands and addresses | Not restored. Each has its step in the changelog. See [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) |

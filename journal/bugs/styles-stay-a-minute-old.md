@@ -1,13 +1,17 @@
 # styles-stay-a-minute-old
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 2. Harm: wrong answer.
 
-For up to a minute after you edit a style, script, font or picture, a browser that has it shows the old one, unless the reader reloads.
+For up to a minute after you edited a style, script, font or picture, a browser that had it used the old one, even with a new page.
 
-**Found by.** A comparison of the promises of 0.4.0 and 0.5.0, by a model.
+**Found by.** [A comparison of the promises](../stronger-promises.md), by a model.
 
-**Cause.** Since 0.5.0 a folder sends these with `max-age=60`, which [saves later pages a round trip](../later-pages.md).
+**Cause.** 0.5.0 sent these with `max-age=60`, which [saved later pages a round trip](../later-pages.md).
 
-**Fix.** None has been tried, for lack of time. `no-cache` would end it at that price. `wick browse` goes by the same field to check a page's parts ahead, so it would have to change too.
+**Fix.** A folder sends `no-cache` with every file. `wick browse` asks about a site's shared parts along with every page, and no such check outlasts the next page.
 
-**Test.** `folder.TestABrowserAsksForEveryFileEachTime`, which is expected to fail.
+**Cost.** Each page in `wick browse` brings up to 12 small requests, also within the minute. Another browser, or a picture that is not among those 12, pays a round trip again. In one visit each of `BenchmarkReading` on a busy machine, with a round trip of 0.78 s, two later text pages took 1.01 and 1.00 s in Chromium, and 0.90 and 0.88 s in Firefox. The old build was not run beside it.
+
+**Tried and failed.** Nothing.
+
+**Test.** `folder.TestABrowserAsksForEveryFileEachTime` and `browser.TestTheGateAsksAboutSharedPartsAlongWithAPage`, which fail without the fix.

@@ -1,9 +1,9 @@
 package browser
 
 import (
-	"fmt"
-	"math"
+	"cmp"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// partLasts is how long a folder lets a browser keep a style or a picture unasked.
-	partLasts = time.Minute
 	// checkLasts is how long a page may take from its request to those for its parts.
 	checkLasts = 10 * time.Second
 	mostParts  = 12
@@ -24,8 +22,11 @@ const (
 	mostUnused = 2
 )
 
-// parts are the styles, scripts, fonts and logos that a folder's pages seem to share. A reader takes over a minute for
-// a page, so the browser would ask about them once the next one has come, and wait a second round trip. The gate asks
+// partOfPage matches the types that are loaded with a document.
+var partOfPage = regexp.MustCompile(`^(text/css|text/javascript|image/|font/)`)
+
+// parts are the styles, scripts, fonts and logos that a folder's pages seem to share.
+// The browser would ask about them once the next page has come, and wait a second round trip. The gate asks
 // along with that page, and has the answers ready. See journal/later-pages.md.
 type parts struct {
 	mu       sync.Mutex
@@ -35,7 +36,6 @@ type parts struct {
 
 type part struct {
 	request http.Header // which asks whether the browser's copy is current
-	got     time.Time   // when the browser last asked
 	check   *check
 	unused  int
 }
@@ -51,30 +51,29 @@ func (ps *parts) watch(target string, request http.Header) func(*fetch.Answer) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.requests++
-	early, asked := ps.requests <= firstRequests, time.Now()
+	early := ps.requests <= firstRequests
 	return func(a *fetch.Answer) {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		size, _ := strconv.Atoi(a.Header.Get("Content-Length")) // a 304 has none, nor a type
 		isLogo := (early || size <= logoSize) && len(ps.byTarget) < logoRoom
-		shared := ps.byTarget[target] != nil || isLogo || !strings.HasPrefix(a.Header.Get("Content-Type"), "image/")
+		kind := cmp.Or(a.Header.Get("Content-Type"), request.Get("Accept"))
+		shared := ps.byTarget[target] != nil || partOfPage.MatchString(kind) && (isLogo || !strings.HasPrefix(kind, "image/"))
 		delete(ps.byTarget, target)
-		if shared && len(ps.byTarget) < mostParts && a.OfFolder() && a.Header.Get("Cache-Control") == fmt.Sprint("max-age=", partLasts.Seconds()) {
-			p := &part{request: request.Clone(), got: asked}
+		if shared && len(ps.byTarget) < mostParts && a.OfFolder() {
+			p := &part{request: request.Clone()}
 			p.request.Set("If-None-Match", a.Header.Get("Etag"))
 			ps.byTarget[target] = p
 		}
 	}
 }
 
-// checkAll asks about the parts that will be stale when a page has come.
+// checkAll asks about the parts along with a page. No check outlasts the next page, which may be from after an edit.
 func (ps *parts) checkAll(ask func(target string, request http.Header) (int, http.Header, error)) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for target, p := range ps.byTarget {
-		if time.Since(p.got) < partLasts-checkLasts || p.check.isRecent() {
-			continue
-		} else if p.unused == mostUnused {
+		if p.unused == mostUnused {
 			delete(ps.byTarget, target)
 			continue
 		}
@@ -97,12 +96,11 @@ func (ps *parts) unchanged(target string, request http.Header) http.Header {
 	var c *check
 	// A reload has Cache-Control, and wants the site's own word.
 	if p := ps.byTarget[target]; p != nil && p.check.isRecent() && p.check.tag == request.Get("If-None-Match") && request.Get("Cache-Control") == "" {
-		c, p.check, p.got, p.unused = p.check, nil, p.check.began, 0
+		c, p.check, p.unused = p.check, nil, 0
 	}
 	ps.mu.Unlock()
-	if c == nil || c.answer() == nil {
+	if c == nil {
 		return nil
 	}
-	c.answer().Set("Age", fmt.Sprint(math.Ceil(time.Since(c.began).Seconds())))
 	return c.answer()
 }

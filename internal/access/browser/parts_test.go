@@ -15,7 +15,7 @@ func TestTheGateAsksAboutSharedPartsAlongWithAPage(t *testing.T) {
 		ps := &newVisit("").parts
 		load := func(target, kind, folder string) {
 			ps.watch(target, http.Header{})(&fetch.Answer{Header: http.Header{
-				"Content-Type": {kind}, "Wick-Resumable": {folder}, "Cache-Control": {"max-age=60"}, "Etag": {"1"}, "Content-Length": {"20000"},
+				"Content-Type": {kind}, "Wick-Resumable": {folder}, "Cache-Control": {"no-cache"}, "Etag": {"1"}, "Content-Length": {"20000"},
 			}})
 		}
 		turnAfter := func(wait time.Duration, want ...string) {
@@ -40,7 +40,7 @@ func TestTheGateAsksAboutSharedPartsAlongWithAPage(t *testing.T) {
 			}
 		}
 		answers := func(target, tag string) bool {
-			return ps.unchanged(target, http.Header{"If-None-Match": {tag}}).Get("Age") != ""
+			return ps.unchanged(target, http.Header{"If-None-Match": {tag}}) != nil
 		}
 		load("logo", "image/png", "yes")
 		for range firstRequests {
@@ -50,8 +50,9 @@ func TestTheGateAsksAboutSharedPartsAlongWithAPage(t *testing.T) {
 		load("style", "text/css", "yes")
 		load("edited", "text/css", "yes")
 
-		turnAfter(30 * time.Second)
-		turnAfter(time.Minute, "edited", "logo", "style")
+		turnAfter(0, "edited", "logo", "style")
+		answers("logo", "1")
+		turnAfter(0, "edited", "logo", "style")
 		if answers("edited", "1") || answers("style", "0") || !answers("style", "1") || answers("style", "1") {
 			t.Error("a check must answer once, and only for the copy that it has found current")
 		}

@@ -97,11 +97,11 @@ func TestSlowReadersHoldNoMoreThanTheRoomForCompressedTexts(t *testing.T) {
 	}
 }
 
-func TestOnlyThePartsOfAPageMayBeKeptUnasked(t *testing.T) {
+func TestABrowserAsksForEveryFileEachTime(t *testing.T) {
 	h := site(t)
-	for name, want := range map[string]string{"a.html": "no-cache", "a.md": "no-cache", "a.pdf": "no-cache", "a.json": "no-cache", "a.css": "max-age=60", "a.woff2": "max-age=60", "a.ico": "max-age=60"} {
+	for _, name := range []string{"a.html", "a.md", "a.pdf", "a.json", "a.css", "a.js", "a.woff2", "a.ico"} {
 		must(t, os.WriteFile(filepath.Join(h.Path, name), nil, 0o600))
-		if got := get(h, "/"+name).Header().Get("Cache-Control"); got != want {
+		if got := get(h, "/"+name).Header().Get("Cache-Control"); got != "no-cache" {
 			t.Errorf("%s has %q", name, got)
 		}
 	}

@@ -26,17 +26,3 @@ func TestWhoeverTakesOnlyLaterDatesSeesEachEdit(t *testing.T) {
 	}
 	knownbug.Expect(t, "rclone-misses-edit", breach)
 }
-
-func TestABrowserAsksForEveryFileEachTime(t *testing.T) {
-	h := folderOf(t, nil)
-	put(t, h, "a.css", "p {}")
-	reply := get(h, "/a.css")
-	if reply.Code != http.StatusOK {
-		t.Fatal(reply.Code)
-	}
-	var breach error
-	if kept := reply.Header().Get("Cache-Control"); kept != "no-cache" {
-		breach = fmt.Errorf("a style has %s", kept)
-	}
-	knownbug.Expect(t, "styles-stay-a-minute-old", breach)
-}

@@ -33,17 +33,6 @@ func contentType(name string, content *content) string {
 	return kind + "; charset=utf-8"
 }
 
-// partOfPage matches the types that are loaded with a document.
-var partOfPage = regexp.MustCompile(`^(text/css|text/javascript|image/|font/)`)
-
-// cacheControl has a browser ask for a document each time, and for its styles and pictures once a minute.
-func cacheControl(contentType string) string {
-	if partOfPage.MatchString(contentType) {
-		return "max-age=60"
-	}
-	return "no-cache"
-}
-
 var declaration = regexp.MustCompile(`(?i)(?:<meta\s[^>]*charset\s*=|^<\?xml\s[^>]*encoding\s*=|^@charset)\s*["']?([\w-]+)`)
 
 // contentTypes stands in for package mime, whose answers come from the operating system and so identify it.

@@ -62,7 +62,7 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, sum [sha256.Size]
 		w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
 		w.Header().Set("Wick-Resumable", "yes") // a program may give digests too, but is never asked twice
 	}
-	w.Header().Set("Cache-Control", cacheControl(w.Header().Get("Content-Type"))) // or a browser would keep a file with so old a date for years
+	w.Header().Set("Cache-Control", "no-cache") // or a browser would keep a file with so old a date for years
 	isPage := strings.Contains(w.Header().Get("Content-Type"), "html")
 	if date, dated := t.dateFor(r, isPage); dated {
 		w.Header().Set("Last-Modified", date.Format(http.TimeFormat))
