@@ -224,3 +224,25 @@ We also compared each fetch with the same one in the simulator, and took the med
 It was not adopted, since it would hardly move if a third of the real pages were much slower.
 
 A first comparison of the third run gave -10.6%, because that run had not ended. `wick-lab compare` now refuses such a run.
+
+## After release 0.5.0
+
+Each test was repeated in processes of its own. A build that printed every hello, reply and verdict then showed two faults of the reader.
+
+| Test | Failed before | Cause | Failed after |
+| --- | --- | --- | --- |
+| `e2e.TestARestoredRouterSaysWhatItLeavesToOthers` | 4 of 700 | [Refusals spoke for a holder that had not replied](bugs/lone-follower-resets.md) | 0 of 1,000 |
+| `e2e.TestAnOldDiskBringsBackNothingThatWasWithdrawn` | 0 of 200, and 6 of 400 with the fix above | [Lost hellos held further ones back](bugs/closed-port-passes-for-unreachable.md) | 0 of 400 |
+| `e2e.TestAnAnswerThatDiffersIsNeverJoined` | 0 of 200 | Still not traced. In 240 cases the reset came 1.0 to 3.1 s into the 5 s that are allowed | 0 of 460 |
+
+A starved reader in the plan `followers` probably refused pages because [a revoked link took all its places](bugs/silent-link-takes-every-place.md). That plan did not fail again, with or without the fix.
+
+A test of whole routers has no seed that would repeat it: keys, doors and the order of goroutines are all drawn anew. So a failed one now prints each router's status beside its log, and `.ci/run` keeps outputs, records and logs in `out/failed/`.
+
+### Fewer excuses
+
+- Starvation excused every breach of six checks, on an average over all routers. The record now has each router's lost time. That explains only an answer which is late by no more than its reader or one holder has lost, and a starved reader's own refusal. Forwarders' losses count for nothing, since the record does not show a request's way.
+- A restore to a time with a wrong clock was not judged. Its breaches are now printed under [that bug's name](bugs/history-misdated.md), and fail once it is fixed.
+- The shelves' crowds are 25 again, and the random test of hints has its eight seeds back. Both passed unchanged. The random test of `packed` keeps six seeds, since those make 126,000 steps where the ten made 40,000.
+
+These remain: the 15 s of `awaitsMerge`, the busy follower's shorter download, and the missing plan `upgrade-followers`. Crawling uploads and resets beside another holder are still known by their looks, and not by their triggers.

@@ -20,6 +20,7 @@ const (
 	starvedRouters    = "starved-routers-refuse-and-reset"
 	refusedAtLoss     = "follower-refuses-page-as-first-returns"
 	followerAlone     = "follower-alone-serves-old-files"
+	historyMisdated   = "history-misdated"
 )
 
 // searchLimit is the 5 s for which a follower that returns looks for others, less a second by which the record may note its start late.

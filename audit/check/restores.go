@@ -45,14 +45,18 @@ func restoresAreTrue(h *history, v *Verdict) {
 		if r.At != 0 {
 			from, until = h.lastWatched(r.Reader, r.At), r.At+restoreGrain
 		}
-		if r.At == 0 && r.Error != "" || r.At != 0 && h.hadWrongClock(r.Reader, from, until) {
+		if r.At == 0 && r.Error != "" {
 			continue
+		}
+		like := ""
+		if r.At != 0 && h.hadWrongClock(r.Reader, from, until) {
+			like = historyMisdated
 		}
 		words := strings.FieldsFunc(r.Said, func(c rune) bool { return strings.ContainsRune(" \n,:\"", c) })
 		for _, g := range h.filesOf(r.Copy) {
 			if !slices.Contains(words, g.File) {
 				got, _ := h.latest(g)
-				v.judge(slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(was version) bool {
+				v.judgeLike(like, slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(was version) bool {
 					return was.Begin <= until && from <= was.replaced && was.explains(g) && (g.Missing || !was.Named || r.At == 0)
 				}), r.End, "router %d restored %s as of %.1f s, and got version %d (missing %v)", r.Reader, g.File, (until - h.Zero).Seconds(), got.Number, g.Missing)
 			}
