@@ -10,8 +10,8 @@ whatever breaks it is an open bug. Restoring a sentence fixes nothing, so the ta
 | --- | --- |
 | What was taken back stays so on an old disk | Fixed: [revoked-link-works-again](bugs/revoked-link-works-again.md). Open: [old-disk-undoes-withdrawal-of-returned-grant](bugs/old-disk-undoes-withdrawal-of-returned-grant.md) |
 | A seizure shows no path or query | Open, and no limit: [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) |
-| Eight bugs had become "limits", outside the count | The README counts and describes limits with the open bugs |
-| A folder stays up beside an edit that is too slow to copy | Listed: [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) |
+| Eight bugs had become "limits", outside the count | Those that a price would remove are fixed or open again. The README counts and describes the others with the open bugs |
+| A folder stays up beside an edit that is too slow to copy | Open, and no limit: [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) |
 | A second router is in step within 15 s in a large folder too | Fixed: [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md), which names what is left |
 | The others carry on at a retirement | Fixed: [retirement-resets-a-new-request](bugs/retirement-resets-a-new-request.md), [retirement-stops-the-other-follower](bugs/retirement-stops-the-other-follower.md). See [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) |
 | A wrong clock locks nobody out | Listed: [wrong-clock-locks-out-without-witnesses](bugs/wrong-clock-locks-out-without-witnesses.md) |
@@ -20,7 +20,7 @@ whatever breaks it is an open bug. Restoring a sentence fixes nothing, so the ta
 | Nobody can tell what a reader reads | Open: [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md), [short-routes-locate-a-reader](bugs/short-routes-locate-a-reader.md), [visits-are-linked](bugs/visits-are-linked.md), [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) |
 | A revoked reader learns nothing | Open: [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md), [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) |
 | A restore gives the site as it was | "To within a minute" is gone. Open: [history-misdated](bugs/history-misdated.md) |
-| Plain clauses excused droppers, late edits, feeds and remote programs | Each has an entry: `droppers-still-cost-pages`, `same-time-edit-waits-hours`, [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) and, not shown, [remote-program-takes-upload](bugs/remote-program-takes-upload.md) |
+| Plain clauses excused droppers, late edits, feeds and remote programs | Each has an entry: [droppers-still-cost-pages](bugs/droppers-still-cost-pages.md), [same-time-edit-waits-hours](bugs/same-time-edit-waits-hours.md), [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) and, not shown, [remote-program-takes-upload](bugs/remote-program-takes-upload.md) |
 | Nothing is published by accident; the budget of memory; one guard; no growth under churn; 50 downloads at 20 kB/s | Stated again, and not measured again. The budget was missed by 5 MiB in the largest run. See [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) |
 | The folder is live | Fixed: [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) |
 | `connect` fails unless all input was read; a router's own ports are never published; keys of `status --json` | Stated again. The code had kept them |

@@ -1,8 +1,8 @@
 # follower-alone-serves-old-files
 
-State: limit. Rank 1. Harm: wrong answer.
+State: open. Rank 1. Harm: wrong answer.
 
-A follower that serves alone cannot know of a change that the first holder has published in another part of a split mesh. Nor can it know of an edit that was never published, and that [no reader has therefore seen](seen-edit-is-taken-back.md). Nor does it notice a snapshot of its own file system, if no friend who is up has had a sealed page from after that. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
+A second router that serves alone gives out older files if it could not hear of a change. It cannot know of a change that the first holder has published in another part of a split mesh. Nor can it know of an edit that was never published, and that [no reader has therefore seen](seen-edit-is-taken-back.md). Nor does it notice a snapshot of its own file system, if no friend who is up has had a sealed page from after that. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
 
 **Found by.** The audit, in its plan `followers`.
 
@@ -14,6 +14,8 @@ A follower that serves alone cannot know of a change that the first holder has p
 A follower learns of its own snapshot from [its friends' sealed pages](../sealed-copies.md#noticing-a-snapshot), and waits up to 15 seconds for those before it serves alone.
 
 **An attempt to refute this.** Snapshots were first part of the limit, since only a claim in the mesh for every change seemed to catch them. A second model refuted that by the sealed copies. It found no way round the rest: a follower gets the same packets from a first holder that is dead and from one that is cut off and editing, so it must [serve in both cases or in neither](../floors.md#what-no-fix-can-do).
+
+**What to try.** It is no limit, since a follower could serve in neither case, under a short lease from the first holder. The price is that no site outlasts its first router unattended.
 
 **Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder.
 

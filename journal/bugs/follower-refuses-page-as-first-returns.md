@@ -1,6 +1,6 @@
 # follower-refuses-page-as-first-returns
 
-State: limit. Rank 3. Harm: availability.
+State: open. Rank 3. Harm: availability.
 
 If the first router fails when an edit is over 9 s old and no second router has managed to copy it, that file gets 503 until the first returns.
 
@@ -14,7 +14,9 @@ If the first router fails when an edit is over 9 s old and no second router has 
 
 **Fix.** Every follower that has been serving shows the version before until the edit [is firm](../firm-changes.md), which it never becomes while the first holder is away. Small files are copied within the meeting.
 
-**The limit.** A replaced version must be gone after 15 s, and a large file can take longer to copy. Nobody who is up then has a version that may be shown. The follower must give up the old one earlier than that, so that the first holder has time to post a signpost if it does not.
+**What is left.** A replaced version must be gone after 15 s, and a large file can take longer to copy. Nobody who is up then has a version that may be shown. The follower must give up the old one earlier than that, so that the first holder has time to post a signpost if it does not.
 The audit names this bug only for an edit that was 9 to 15 s old when the first holder left, and only during that absence.
+
+**What to try.** The first holder could publish an edit only once a follower has its bytes. The price is that large edits show later.
 
 **Test.** `holders.TestAFileStaysUpThoughItsEditWasFirmBeforeItWasCopied`, which is expected to fail. The mended part has `holders.TestFollowersThatTellEachOtherOfALostEditRefuseNoReader`, `holders.TestASmallEditIsCopiedWithoutANewConnection`, `holders.TestAFollowerRelaysAndCopiesThoughEveryPickLeadsBackToItself`, `holders.TestARelayOutlastsTheFirstHolder`, `holders.TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns` and `daemon.TestAHolderThatFallsBehindDuringARequestSendsItsReaderOn`.
