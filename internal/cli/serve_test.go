@@ -14,7 +14,7 @@ import (
 func TestServeTriesPrivatePagesUnderTheSitesOwnName(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.Host, ".wick") && r.URL.Path == "/server-status" {
-			_, _ = io.WriteString(w, "<html><head>\n<title>Apache Status</title>\n</head><body>\n<h1>Apache Server Status for marta.example (via 127.0.0.1)</h1>")
+			_, _ = io.WriteString(w, "<h1>Apache Server Status for marta.example (via 127.0.0.1)</h1>")
 		}
 	}))
 	defer server.Close()

@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: exposure.
 
-A program sees a reader's link if a page's script sends it in a body, or packs or scrambles it.
+A program sees a reader's link if a page's script sends it in a body or an encoded cookie, or packs or scrambles it.
 
 **Found by.** Reading, by a model.
 

@@ -63,7 +63,7 @@ type requests struct {
 
 func (v Visit) newRequests(program net.Conn) *requests {
 	r := &requests{visit: v, opened: !v.ByNickname()}
-	r.Filter = message.EditRequests(program, maxTLSRecord, message.Lines{Edit: v.editLine, Settled: settled, Awaits: namesHost, Versioned: true})
+	r.Filter = message.EditRequests(program, maxTLSRecord, message.Lines{Edit: v.editLine, Settled: v.settled, Awaits: namesHost, Versioned: true})
 	r.Edit, r.Unreadable = r.edit, r.unreadable
 	return r
 }
@@ -142,6 +142,11 @@ func (r *requests) edit(part *message.Part) error {
 	return nil
 }
 
+const hostEnds = "/? \t\r\n"
+
+// webAddressStart matches the start of a request for a web address. The rest of its host is waited for, however long that takes.
+var webAddressStart = regexp.MustCompile(`^\s*[A-Z-]+ (?i:https?|wss?)://`)
+
 // addressStart matches the start of a first line whose target names a host.
 var addressStart = regexp.MustCompile(`^\s*\S+\s+[^/?\s]*://`)
 
@@ -154,23 +159,27 @@ func (v Visit) editLine(line message.Line) []byte {
 		return line.Text
 	}
 	rest := line.Text[len(start):]
-	rest = rest[:bytes.IndexAny(append(slices.Clip(rest), '/'), "/? \t\r\n")]
+	rest = rest[:bytes.IndexAny(append(slices.Clip(rest), '/'), hostEnds)]
 	at := len(start) + bytes.LastIndexByte(rest, '@') + 1
 	end := len(start) + len(rest)
 	return slices.Concat(line.Text[:at], []byte(v.Field("Host", string(line.Text[at:end]))), line.Text[end:])
 }
 
 // settled holds back a host in a first line, and all of a field, which may be dropped.
-func settled(line message.Line) int {
+func (v Visit) settled(line message.Line) int {
 	if !line.First {
 		return 0
 	} else if start := addressStart.Find(line.Text); start != nil {
-		return len(start)
+		if !bytes.ContainsAny(line.Text[len(start):], hostEnds) || !bytes.Equal(v.editLine(line), line.Text) {
+			return len(start)
+		}
 	}
 	return len(line.Text)
 }
 
-func namesHost(line message.Line) bool { return line.First || slices.Contains(Fields, line.Name) }
+func namesHost(line message.Line) bool {
+	return line.First && webAddressStart.Match(line.Text) || slices.Contains(Fields, line.Name)
+}
 
 func (v Visit) edit(name, value string) (string, bool) {
 	if slices.Contains(Fields, name) {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
 )
 
 // exchange passes all that a program sends under a nickname, and then the site's answers.
@@ -158,5 +160,20 @@ func TestOnlyTheNicknameChangesInAnOddHead(t *testing.T) {
 				t.Errorf("%q became %q, %v", sent, got, err)
 			}
 		}
+	}
+}
+
+func TestAnUnfinishedLineWithAnAddressIsNotHeldForEver(t *testing.T) {
+	for _, sent := range []string{"see http://example.org/a and tell me", "see http://diary.wick", "SEE http://example.org/a"} {
+		synctest.Test(t, func(t *testing.T) {
+			silent, end := io.Pipe()
+			defer end.Close()
+			gaveUp := time.AfterFunc(time.Minute, func() { end.Close() })
+			got := make([]byte, len(sent))
+			_, _ = io.ReadFull(visit.FilterRequests(script{Reader: io.MultiReader(strings.NewReader(sent), silent)}), got)
+			if !gaveUp.Stop() || string(got) != sent {
+				t.Errorf("%q was held, or became %q", sent, got)
+			}
+		})
 	}
 }

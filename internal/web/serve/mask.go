@@ -23,7 +23,9 @@ const (
 
 var (
 	secretLink = regexp.MustCompile(`[a-z2-7]{63}\.wick`)
-	openEscape = regexp.MustCompile(`(?:%[0-9a-f]?)+$`)
+	// holdsTokens matches the fields in which a program gets back what it has encoded and signed itself.
+	holdsTokens = regexp.MustCompile(`^(?i:cookie|authorization):`)
+	openEscape  = regexp.MustCompile(`(?:%[0-9a-f]?)+$`)
 )
 
 // A mask shows a web server a block's bare name in place of a secret link, which it would log, and might store or show to
@@ -34,8 +36,8 @@ var (
 // an address of their choice. See journal/visitors-address.md.
 type mask struct {
 	hides      bool
-	bare, link string // the visitor's, if that is secret
-	spellings  []spelling
+	bare, link string     // the visitor's, if that is secret
+	spellings  []spelling // the plain one first
 }
 
 // A spelling is a link as a request may have it, and what takes its place.
@@ -119,10 +121,13 @@ func (m mask) secretsIn(plain []byte) (found []find) {
 	return found
 }
 
-// hide takes secret links out of a part of a request's head.
+// hide takes secret links out of a line of a request's head.
 func (m mask) hide(text []byte) (hidden []byte) {
 	if !m.hides || len(text) < labelLetters-2 {
 		return text
+	}
+	if holdsTokens.Match(text) {
+		m.spellings = m.spellings[:min(len(m.spellings), 1)]
 	}
 	plain, starts := unescape(text)
 	done := 0

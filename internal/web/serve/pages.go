@@ -96,10 +96,20 @@ func mentionsPage(text []byte) bool {
 	return slices.ContainsFunc(strings.Fields(string(text)), func(word string) bool { return pagesAt(word) != nil })
 }
 
-// showsAny reports whether a text is the start of one of the pages. A site's own page is not, whatever has been posted there.
-func showsAny(text []byte, pages []page) bool {
-	return slices.ContainsFunc(pages, func(page page) bool { return page.sign.Match(text) }) &&
-		(!bytes.HasPrefix(bytes.TrimSpace(text), []byte("<")) || ownStart.Match(text))
+// showsAny reports whether a text is the start of one of the pages. A site that answers any path with its front page
+// shows none, whatever has been posted there. Elsewhere returns what a path gives that nobody has made.
+func showsAny(text []byte, pages []page, elsewhere func() []byte) bool {
+	const alike = 32 // bytes, in which a server's own page differs from a site's
+	hasSign := func(text []byte) bool {
+		return slices.ContainsFunc(pages, func(page page) bool { return page.sign.Match(text) })
+	}
+	if !hasSign(text) {
+		return false
+	} else if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("<")) || ownStart.Match(text) {
+		return true
+	}
+	other := elsewhere()
+	return !hasSign(other) || !bytes.HasPrefix(other, text[:min(len(text), alike)])
 }
 
 // askedPages is what is kept of a request that may lead to private pages. It has nothing by which a program could know its visitor.

@@ -125,7 +125,10 @@ func (v *visit) beginRequest(part *message.Part) error {
 		if err := v.vouchFor(head); err != nil {
 			return err
 		}
-		*part = message.Part{Frame: v.mask.hide(head.Bytes()), Last: part.Last}
+		*part = message.Part{Last: part.Last}
+		for line := range bytes.Lines(head.Bytes()) {
+			part.Frame = append(part.Frame, v.mask.hide(line)...)
+		}
 	}
 	x := &exchange{
 		method: brief(head.Method), host: brief(string(v.mask.hide([]byte(head.Get("Host"))))),

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/web/message"
@@ -41,6 +42,7 @@ func (v *visit) judgeAnswer(x *exchange, head *message.Head) error {
 		return nil
 	}
 	s := &search{pages: x.asked.pages, until: time.Now().Add(message.Silence)}
+	s.elsewhere = sync.OnceValue(func() []byte { return v.site.newTry().elsewhere(v.ctx, x.asked.hosts[0]) })
 	s.codings = slices.DeleteFunc(slices.Concat(head.Tokens("Content-Encoding"), head.Tokens("Transfer-Encoding")), func(coding string) bool {
 		return strings.EqualFold(coding, "chunked") || strings.EqualFold(coding, "identity")
 	})
@@ -60,6 +62,8 @@ func (v *visit) judgeAnswer(x *exchange, head *message.Head) error {
 
 // A search looks for private pages in the start of an answer, and holds that back meanwhile.
 type search struct {
+	elsewhere func() []byte // see showsAny
+
 	pages    []page
 	codings  []string  // in the order in which they were applied
 	until    time.Time // a private page is written at once, and any other answer must not wait for long
@@ -92,7 +96,7 @@ func (s *search) isClear() bool {
 			return false
 		}
 	}
-	return !showsAny(text, s.pages)
+	return !showsAny(text, s.pages, s.elsewhere)
 }
 
 func canUnpack(coding string) bool {

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"net"
 	"net/http"
@@ -144,7 +145,7 @@ func (t *try) pages(ctx context.Context, hosts []string, pages []page) (*Private
 			if status == http.StatusOK {
 				text, status, err = t.ask(ctx, http.MethodGet, host, page.path)
 			}
-			if showsAny(text, pages[i:i+1]) {
+			if showsAny(text, pages[i:i+1], func() []byte { return t.elsewhere(ctx, host) }) {
 				return &PrivatePageError{page.path}, nil
 			} else if err != nil {
 				return nil, err
@@ -154,6 +155,15 @@ func (t *try) pages(ctx context.Context, hosts []string, pages []page) (*Private
 		t.web.CloseIdleConnections() // a server may take one at a time
 	}
 	return nil, nil
+}
+
+// elsewhere is for showsAny.
+func (t *try) elsewhere(ctx context.Context, host string) []byte {
+	ctx, cancel := context.WithTimeout(ctx, pagesWait)
+	defer cancel()
+	defer t.web.CloseIdleConnections()
+	text, _, _ := t.ask(ctx, http.MethodGet, host, "/"+rand.Text()) // with no text, the page counts as private
+	return text
 }
 
 // ask returns the start of a page, and no text of an answer that is none.

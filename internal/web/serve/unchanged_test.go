@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"strings"
 	"testing"
@@ -39,7 +40,7 @@ func TestALinkIsHiddenInEverySpellingAndPlace(t *testing.T) {
 		inBase64, labelOf,
 	} {
 		for _, form := range []string{
-			"GET /login?next=* HTTP/1.1\r\n\r\n", "GET /*/a HTTP/1.1\r\n\r\n", "get ftp://*/ HTTP/1.1\r\n\r\n", "GET / HTTP/1.1\r\nCookie: back=*\r\n\r\n",
+			"GET /login?next=* HTTP/1.1\r\n\r\n", "GET /*/a HTTP/1.1\r\n\r\n", "get ftp://*/ HTTP/1.1\r\n\r\n", "GET / HTTP/1.1\r\nBack: to=*\r\n\r\n",
 			"GET / HTTP/1.1\r\nX(a): b\r\n *\r\n\r\n", "GET\t/\tHTTP/1.1\r\nHost: *\r\n\r\n", strings.Repeat("\r\n", 200) + "GET / HTTP/1.1\r\nHost: *\r\n\r\n",
 		} {
 			sent, want := strings.Replace(form, "*", spelt(secret.Host()), 1), strings.Replace(form, "*", spelt(secret.Block.Host()), 1)
@@ -149,5 +150,27 @@ func TestAProgramThatNeverAnswersGetsAWholeLogOfRequests(t *testing.T) {
 	sent := strings.Repeat(get, mostWaiting+9)
 	if _, got := play(t, silent, ">"+sent, pause); got != sent {
 		t.Errorf("%d of %d bytes arrived", len(got), len(sent))
+	}
+}
+
+func TestASignedTokenComesBackAsItWasGiven(t *testing.T) {
+	token := base64.RawURLEncoding.EncodeToString([]byte(`{"next":"http://` + secret.Host() + `/"}`))
+	fields := "Cookie: back=*; session=" + token + "\r\nAuthorization: Bearer " + token + "\r\n"
+	for _, tells := range []bool{false, true} {
+		_, got := play(t, &Site{TellReader: tells}, ">GET / HTTP/1.1\r\n"+strings.Replace(fields, "*", secret.Host(), 1)+"\r\n")
+		if !strings.Contains(got, strings.Replace(fields, "*", secret.Block.Host(), 1)) {
+			t.Errorf("the program got %q", got)
+		}
+	}
+}
+
+func TestAPrivatePageIsKnownWithinOtherMarkup(t *testing.T) {
+	site := siteOf(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/phpinfo.php" {
+			fmt.Fprint(w, "<html><title>PHP Test</title><body>"+realPages[r.URL.Path][0])
+		}
+	})
+	if got, err := fetch(t, site, "GET /phpinfo.php HTTP/1.0\r\n\r\n"), site.Exposed(t.Context()); got != "" || err == nil {
+		t.Errorf("a try gave %v, and a visitor got %q", err, got)
 	}
 }
