@@ -155,3 +155,32 @@ func TestAfterARestartAnInvitationWaitsForAFriend(t *testing.T) {
 		w.shows(inviter, "friend list", `ben +up`)
 	})
 }
+
+func TestARemovedFriendIsNotToldThatTheyHaveJoined(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}})
+		inviter, newcomer := w.mesh[0], w.mesh[2]
+		line := w.run(inviter, "invite", "ben")
+		w.run(newcomer, "join", line)
+		time.Sleep(5 * time.Second)
+		w.run(newcomer, "join", line)
+		w.run(inviter, "friend", "remove", "ben")
+		w.fails(newcomer, unanswered, "join", line)
+	})
+}
+
+func TestAnOldDiskNamesTheInvitationsThatItHasLost(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, inviter, _ := newPair(t)
+		w.run(inviter, "invite", "earlier")
+		putBack := w.copyDisk(inviter)
+		w.run(inviter, "invite", "cleo")
+		w.run(inviter, "invite", "unwanted")
+		time.Sleep(45 * time.Second)
+		w.run(inviter, "friend", "remove", "unwanted")
+		putBack()
+		if status := w.shows(inviter, "status", `wick\s+invite\s+cleo`); regexp.MustCompile(`invite\s+(earlier|unwanted)`).MatchString(status) {
+			t.Errorf("it names another too:\n%s", status)
+		}
+	})
+}

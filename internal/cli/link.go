@@ -144,7 +144,9 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			default:
 				a.sayf("Revoked, here and at any other router that serves %s.", block.Name)
 			}
-			if main {
+			if !main && meansMainLink(reader) {
+				a.sayf("That was the link of the reader named main. To revoke the site's main link, run this again.")
+			} else if main {
 				a.sayf("The main link is now:")
 				a.printf("%s", block.Host())
 			}

@@ -207,7 +207,8 @@ func (a *app) mirrorFailure(ctx context.Context, err error, result mirror.Result
 		for _, name := range slices.Sorted(maps.Keys(files)) {
 			a.sayf("  %s: %v", printable(name), files[name])
 		}
-		return fmt.Errorf("the copy is complete but for the %s above, of which any older version was kept: run the same command again later", plural(len(files), "name"))
+		return fmt.Errorf("the copy is complete but for the %s above, of which any older version was kept%s", plural(len(files), "name"),
+			either(files.Lasts(), "", ": run the same command again later"))
 	case errors.Is(err, mirror.ErrNoList):
 		return fmt.Errorf("%w: copy it with \"wget -m\" through the proxy", err)
 	case errors.Is(err, mirror.ErrNotListed):

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -141,6 +142,8 @@ func (a *app) settleIn(ctx context.Context, inviter string, b browsing) error {
 
 // awaitInviter waits for the tunnel, and for up to grace for the router to start.
 func (a *app) awaitInviter(ctx context.Context, name string, grace time.Duration) error {
+	// A tunnel stays up for a while after its friend has removed us, so something must come through it.
+	received := uint64(math.MaxUint64)
 	for began := time.Now(); time.Since(began) < joinPatience; time.Sleep(startInterval) {
 		status, err := a.status(ctx)
 		if errors.Is(err, control.ErrNotRunning) && time.Since(began) < grace {
@@ -150,11 +153,13 @@ func (a *app) awaitInviter(ctx context.Context, name string, grace time.Duration
 		}
 		switch i := slices.IndexFunc(status.Friends, func(f control.Friend) bool { return f.Name == name }); {
 		case i < 0:
-		case status.Friends[i].Up:
+		case status.Friends[i].Up && status.Friends[i].ReceivedBytes > received:
 			a.sayf("You have joined. Your friend has the name %q here.", name)
 			return nil
 		case status.Friends[i].Problem == control.OtherVersion:
 			return errors.New("your friend runs another release of wick: once you both have the same, the router joins by itself")
+		default:
+			received = status.Friends[i].ReceivedBytes
 		}
 	}
 	return fmt.Errorf("your friend's router does not answer: it is off or out of reach, or the invitation was used or withdrawn. Ask them.\n"+

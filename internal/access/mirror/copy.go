@@ -199,6 +199,16 @@ func isSourceFault(err error) bool {
 // A FilesError has the files that could not be copied, each with its reason. All others were.
 type FilesError map[string]error
 
+// Lasts reports whether a later run would fail for every one of the names again.
+func (e FilesError) Lasts() bool {
+	for _, err := range e {
+		if !errors.Is(err, errOwnVersion) && !errors.Is(err, errBadName) && !errors.Is(err, errSameName) {
+			return false
+		}
+	}
+	return true
+}
+
 func (e FilesError) Error() string {
 	if len(e) == 0 {
 		return "all files were copied"

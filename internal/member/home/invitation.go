@@ -32,6 +32,8 @@ func (s *State) DropInvitations(doomed func(Invitation) bool) {
 
 func (i Invitation) given() bool { return !i.Received }
 
+func (i Invitation) grantID() string { return grantID("friend's invitation", i.Secret[:]) }
+
 // Invite makes an invitation. It ends an earlier one for that name.
 func (s *State) Invite(name string, expires time.Time) (Invitation, error) {
 	if s.Friend(name) != nil {
@@ -110,7 +112,7 @@ func (s *State) freeID() (tunnel.PeerID, error) {
 func (s *State) invitationGrants() (grants []Grant) {
 	for _, i := range s.Invitations {
 		if i.given() {
-			grants = append(grants, Grant{id: grantID("friend's invitation", i.Secret[:]), friend: true, unshown: true, end: func(s *State) {
+			grants = append(grants, Grant{id: i.grantID(), friend: true, unshown: true, end: func(s *State) {
 				s.DropInvitations(func(other Invitation) bool { return other.Secret == i.Secret })
 			}})
 		}

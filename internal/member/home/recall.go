@@ -155,6 +155,8 @@ func (r *recollection) take(item sealed.Item, waited bool) bool {
 		outcome = outdated
 	case item.Kind == sealed.Friend:
 		r.takeFriend(item)
+	case item.Kind == sealed.Invitation:
+		r.remark(Remark{Text: fmt.Sprintf("A later invitation for %s does not work on this disk. Make another with \"wick invite %s\".", item.Name, naming.Quote(item.Name))})
 	case b == nil && (item.Kind == sealed.Holder || !waited && r.own[item.Within] && !r.awaits(item.Block)):
 		outcome = outdated // a rekey will shut the holder off, or the member has forgotten the block here
 	case b == nil:

@@ -18,6 +18,11 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 		details, _ := json.Marshal(sealedFriend{f.Addresses, f.Unconfirmed}) // these cannot fail
 		items = append(items, sealed.Item{Kind: sealed.Friend, Ending: ending(friendID(f.Key)), Name: f.Name, Data: string(f.Key[:]) + string(details)})
 	}
+	for _, i := range s.Invitations {
+		if i.given() { // without its secret, with which a stolen old disk could join
+			items = append(items, sealed.Item{Kind: sealed.Invitation, Ending: ending(i.grantID()), Name: i.Name})
+		}
+	}
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
 		if b.Standing == GivenUp {

@@ -47,6 +47,7 @@ const (
 	Reader
 	Holder
 	Setting
+	Invitation
 )
 
 // An Item is one decision of the member. It stands by itself, since any page may be lost.
