@@ -73,3 +73,33 @@ func TestARecoveryPrintsNoRevokedMainLink(t *testing.T) {
 		}
 	}
 }
+
+func TestARestorePrintsNoRevokedMainLink(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, heir := newPair(t)
+		w.publishEssays(owner)
+		backup := t.TempDir() + "/sites.age"
+		w.run(owner, "backup", backup, "--key-file", backup+".key")
+		next := w.run(owner, "link", "remove", "essays", "main")
+		if out, err := heir.Output(w.ctx, "restore", backup, "--key-file", backup+".key"); err != nil || !strings.Contains(out, next) {
+			t.Errorf("the main link is %s, but it prints %q, %v", next, out, err)
+		}
+	})
+}
+
+func TestOfTwoFriendsWhoRekeyInTurnTheLaterWins(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, heir := newPair(t)
+		w.run(owner, "claim", "essays")
+		backup := t.TempDir() + "/sites.age"
+		w.run(owner, "backup", backup, "--key-file", backup+".key")
+		w.run(heir, "restore", backup, "--key-file", backup+".key")
+		for turn := range 20 {
+			later, earlier := w.mesh[turn%2], w.mesh[1-turn%2]
+			w.run(later, "rekey", "essays")
+			if w.status(later).Blocks[0].Superseded || !w.status(earlier).Blocks[0].Superseded {
+				t.Fatalf("rekey %d has not won", turn)
+			}
+		}
+	})
+}

@@ -60,7 +60,7 @@ func restoreCommand(a *app) *cobra.Command {
 		}
 		a.sayOtherHolders(contents)
 		a.sayHidden(chosen, restored)
-		return a.printRestored(restored)
+		return a.printRestored(restored, a.news(cmd.Context()))
 	}
 	return cmd
 }
@@ -83,9 +83,13 @@ func (a *app) prepareFor(contents *backup.Backup) error {
 	return err
 }
 
-func (a *app) printRestored(restored []backup.Restored) error {
+func (a *app) printRestored(restored []backup.Restored, mesh home.Mesh) error {
 	rows := newTable(a.out)
 	for _, r := range restored {
+		if r.Block != nil {
+			r.Block.Heed(mesh) // as the router does
+			r.Host = r.Block.Host()
+		}
 		fmt.Fprintf(rows, "%s\t%s\n", r.Name, r.Host)
 		if r.Name != r.NameInBackup {
 			a.sayf("The backup's %q is named %q here.", r.NameInBackup, r.Name)

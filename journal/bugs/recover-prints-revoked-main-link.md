@@ -10,8 +10,10 @@ After `wick link remove SITE main`, `wick keys recover` and `wick site list` on 
 
 **Fix.** `keys recover` passes over the main links that the mesh has revoked. Where the mesh is not asked, as in `site list`, a key without a claim shows only the site's address.
 
+**Elsewhere.** `wick restore` printed its backup's main link in the same way, and now asks the running router too. [A stopped one](stopped-router-gives-out-revoked-link.md) cannot be asked.
+
 **Cost.** `site list` and `restore` show no secret link for a site of which the router has only the key.
 
 **Tried and failed.** Nothing.
 
-**Test.** `e2e.TestARecoveryPrintsNoRevokedMainLink`.
+**Test.** `e2e.TestARecoveryPrintsNoRevokedMainLink` and `e2e.TestARestorePrintsNoRevokedMainLink`.

@@ -1,6 +1,6 @@
 # stopped-router-gives-out-revoked-link
 
-State: limit. Rank 3. Harm: wrong answer.
+State: open. Rank 2. Harm: wrong answer.
 
 After a snapshot of the whole file system is put back, `wick link add` on a stopped router can print a link that you have revoked since. The link opens nothing, and `wick status` says so once the router has caught up.
 
@@ -22,6 +22,6 @@ A notice could tell paper of such a link, but only if the router lives to give i
 
 **Cost.** None.
 
-**An attempt to refute this.** A model that had not written the argument tried the one input that a snapshot does not put back, which is the date. A link that depends on it differs from the revoked one, but paper does not know that date, and so cannot bring the link back. Failing the command would fail it on every stopped router. The argument stands.
+**An attempt to refute this.** A model that had not written the argument tried the one input that a snapshot does not put back, which is the date. A link that depends on it differs from the revoked one, but paper does not know that date, and so cannot bring the link back. But a command could refuse to print any link until its router has caught up. That would remove the bug at the price of failing on every stopped router, so this is no limit. It has not been built.
 
 **Test.** `home.TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink` is expected to fail. `old-disk.txtar` covers a copy.
