@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: wrong answer.
 
-If you put back a snapshot of the first router's whole file system, and no friend who is up has had a sealed page from after it, the router cannot tell. It may then fail to tell a second router that is off of a change. If that one serves alone before the two have met, readers get files that you have since changed or deleted. Wait until `wick status` shows it in step.
+After a snapshot of the first router is put back, a second router that serves alone can give out older files. If you put back a snapshot of the first router's whole file system, and no friend who is up has had a sealed page from after it, the router cannot tell. It may then fail to tell a second router that is off of a change. If that one serves alone before the two have met, readers get files that you have since changed or deleted. Wait until `wick status` shows it in step.
 
 **Found by.** An independent test of followers, by a model, with a directory that was copied back, a full disk, and a disk from before the invitation.
 
