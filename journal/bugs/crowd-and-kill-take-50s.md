@@ -20,6 +20,9 @@ We simulated that crowd alone for 70 s, with the kill at 15 s and a deadline of 
 | That, and the holder sends only one newcomer in eight to look for another | 8,129 | 134 | 650 |
 
 A cold leg of that width needs about 40 s to shelve 200 documents, so pages are still late or refused meanwhile. That is [crowd-exceeds-one-leg](crowd-exceeds-one-leg.md).
+The longest wait after the kill was still 36 s.
+
+The 300 real routers were not played again. On 24 real ones with links of 2 Mbit/s and a saturated machine, a site was asked for 2,400 different pages in a minute. It finished 85 in time before the fix and 226 after, in one run each.
 
 **Cost.** The wire has one more reply. A reader may notice up to 12 s late that a full site has room again.
 

@@ -23,6 +23,14 @@ It depends on which guard the owner draws, as seed 2 shows. That may be why an e
 
 The pages that had waited through the split are [more than that leg carries](big-owner-backlog.md), in any order.
 
-**Cost.** That owner's median page rose from 3.6 to 5.4 s with seed 1.
+On 24 real routers, one site was asked for four pages a second and a burst of 60, with a deadline of 60 s. Each cell is one run, and the first row's machine was saturated.
+
+| The site's links, Mbit/s | Failed of 300: before; after | Slowest, s | Median outside the burst, s |
+| --- | --- | --- | --- |
+| 2, which is less than is asked | 45; 40 | Never; never | 3.5; 15.6 |
+| 2.5 | 11; 0 | Never; 25.5 | 1.5; 7.3 |
+| 4 | 0; 0 | 17.6; 14.6 | 0.9; 0.9 |
+
+**Cost.** On a full leg, all readers now share the wait that a few had, so the median rises. With seed 1, that owner's went from 3.6 to 5.4 s.
 
 **Test.** `session.TestABurstIsServedInTimeOnALegThatFreshPagesJustFill` fails without the fix.
