@@ -235,7 +235,7 @@ Each test was repeated in processes of its own. A build that printed every hello
 | `e2e.TestAnOldDiskBringsBackNothingThatWasWithdrawn` | 0 of 200, and 6 of 400 with the fix above | [Lost hellos held further ones back](bugs/closed-port-passes-for-unreachable.md) | 0 of 400 |
 | `e2e.TestAnAnswerThatDiffersIsNeverJoined` | 0 of 200 | Still not traced. In 240 cases the reset came 1.0 to 3.1 s into the 5 s that are allowed | 0 of 460 |
 
-A starved reader in the plan `followers` probably refused pages because [a revoked link took all its places](bugs/silent-link-takes-every-place.md). That plan did not fail again, with or without the fix.
+A starved reader in the plan `followers` may have refused pages because [a revoked link took all its places](bugs/silent-link-takes-every-place.md). On four shared cores that plan had no breach in one run without the fix, and in two with it. In a third with it, whose routers waited six times as long as they ran, [39 readings](bugs/starved-routers-refuse-and-reset.md) failed or were late. Those that were printed were refusals, so the fix does not end them.
 
 A test of whole routers has no seed that would repeat it: keys, doors and the order of goroutines are all drawn anew. So a failed one now prints each router's status beside its log, and `.ci/run` keeps outputs, records and logs in `out/failed/`.
 
