@@ -600,7 +600,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [leap-puts-old-files-before-later-ones](bugs/leap-puts-old-files-before-later-ones.md) | wrong answer | 2 | fixed |
 | [lenders-old-disk-hides-a-follower](bugs/lenders-old-disk-hides-a-follower.md) | wrong answer | 2 | fixed |
-| [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) | wrong answer | 2 | limit |
+| [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
@@ -645,6 +645,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doctor-advises-mirror-of-wrong-port](bugs/doctor-advises-mirror-of-wrong-port.md) | wrong answer | 3 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [doctor-says-readers-wait-beside-a-follower](bugs/doctor-says-readers-wait-beside-a-follower.md) | wrong answer | 3 | fixed |
+| [early-refusals](bugs/early-refusals.md) | wrong answer | 3 | not shown |
 | [empty-neighbours-end-catching-up](bugs/empty-neighbours-end-catching-up.md) | wrong answer | 3 | fixed |
 | [follower-calls-stale-mirror-newer](bugs/follower-calls-stale-mirror-newer.md) | wrong answer | 3 | fixed |
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | fixed |
