@@ -150,6 +150,11 @@ func (o *office) awaitOutboxes(routers ...*localmesh.Router) {
 }
 
 func TestASecondRouterTakesSealedDeliveries(t *testing.T) {
+	t.Run("the first is lost at once", func(t *testing.T) { takeSealedDeliveries(t, true) })
+	t.Run("the first is lost later", func(t *testing.T) { takeSealedDeliveries(t, false) })
+}
+
+func takeSealedDeliveries(t *testing.T, lostAtOnce bool) {
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.run(o.editor, "serve", "submissions", "8080", o.write("guidelines.txt", "guidelines")) // whose copy lies beside the deliveries
@@ -180,10 +185,11 @@ func TestASecondRouterTakesSealedDeliveries(t *testing.T) {
 		o.check(o.editor.Start(o.ctx))
 		both := []string{"manuscript.txt=a manuscript", "posted.txt=another manuscript"}
 		o.expectFiles(time.Minute, both...)
-		// The second router hears of a collection only after the file is safe.
-		heard, cancel := context.WithTimeout(o.ctx, 5*time.Second)
-		defer cancel()
-		o.check(o.second.Await(heard, func(s control.Status) bool { return s.Follows[0].Deliveries == 0 }))
+		if !lostAtOnce { // the second router hears of a collection only after the file is safe
+			heard, cancel := context.WithTimeout(o.ctx, 5*time.Second)
+			defer cancel()
+			o.check(o.second.Await(heard, func(s control.Status) bool { return s.Follows[0].Deliveries == 0 }))
+		}
 
 		// The editor's computer is lost, and only the seed of the phrase is left.
 		o.editor.Kill()
@@ -193,6 +199,15 @@ func TestASecondRouterTakesSealedDeliveries(t *testing.T) {
 			t.Error("the link has changed")
 		}
 		o.addSecond()
+		if lostAtOnce { // each comes once, in either place: journal/bugs/last-collected-file-passes-for-new.md
+			time.Sleep(time.Minute)
+			earlier := filepath.Join(o.folder, inbox.EarlierPlace)
+			o.check(os.MkdirAll(earlier, 0o700))
+			o.check(os.CopyFS(o.folder, os.DirFS(earlier))) // which fails for a name that both have
+			o.check(os.RemoveAll(earlier))
+			o.expectFiles(0, both...)
+			return
+		}
 		o.expectFiles(time.Minute, inbox.EarlierPlace+"=")
 		o.folder = filepath.Join(o.folder, inbox.EarlierPlace)
 		o.expectFiles(time.Second, both...)

@@ -110,6 +110,7 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 			r.Arrivals = r.Arrivals[:len(r.Arrivals)-1]
 		}},
 		{"revoked", "an old disk brings the link back", revokeBeforeAnOldDisk},
+		{"revoked", "it does so after a friend has had time to hear", func(r *record.Record) { revokeBeforeAnOldDisk(r); r.Revocations[0].Unsaved = true }},
 		{"revoked", "a revocation that no friend has stored does not hold here", func(r *record.Record) { revoke(r, 35); r.Revocations[0].Unsaved = true }},
 		{"revoked", "a download goes on", func(r *record.Record) { revoke(r, 42); r.Requests[get].End += 30 * time.Second }},
 		{"revoked", "an upload goes on", func(r *record.Record) { revoke(r, 42); r.Receipts[0].End = 45 * time.Second }},

@@ -59,9 +59,16 @@ func revokedIsShutOut(h *history, v *Verdict) {
 	}
 }
 
-// mayBeUndone reports whether the command failed, saying that an old disk would undo it, and such a disk has come by some time.
+// mayBeUndone reports whether the command failed, saying that an old disk would undo it, and such a disk has come by some time,
+// before any friend had to have the news.
 func (h *history) mayBeUndone(r record.Revocation, by record.Time) bool {
-	return r.Unsaved && h.diskReplaced(r.Router, r.Begin, by)
+	if !r.Unsaved {
+		return false
+	}
+	for _, friend := range h.friends(r.Router) {
+		by = min(by, h.joinedFor(followLimit, friend, r.Router, r.End))
+	}
+	return h.diskReplaced(r.Router, r.Begin, by)
 }
 
 func (h *history) judgeLaterRequests(r record.Revocation, v *Verdict) {

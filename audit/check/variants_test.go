@@ -64,7 +64,10 @@ func revokeBeforeAnOldDisk(r *record.Record) {
 
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]func(*record.Record){
-		"an old disk after exit status 3":    func(r *record.Record) { revokeBeforeAnOldDisk(r); r.Revocations[0].Unsaved = true },
+		"an old disk after exit status 3": func(r *record.Record) {
+			revokeBeforeAnOldDisk(r)
+			r.Revocations[0].Unsaved, r.Revocations[0].End = true, 28*time.Second
+		},
 		"a reset 10 s after other bytes":     func(r *record.Record) { loseHolder(r, true, 12, "reset") },
 		"the same bytes are finished":        func(r *record.Record) { loseHolder(r, false, 5, "") },
 		"the other holder's version, whole":  func(r *record.Record) { loseHolder(r, true, 5, "") },

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"strings"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -93,7 +94,7 @@ func (f *frames) hideLinks(fields *http2.MetaHeadersFrame) error {
 	encoder := hpack.NewEncoder(&block)
 	encoder.SetMaxDynamicTableSize(0) // which suits whatever limit the program has set
 	for _, field := range fields.Fields {
-		hidden := string(f.visit.mask.hide([]byte(field.Value)))
+		_, hidden, _ := strings.Cut(string(f.visit.mask.hide([]byte(field.Name+": "+field.Value))), ": ")
 		f.edited, field.Value = f.edited || hidden != field.Value, hidden
 		_ = encoder.WriteField(field) // to memory
 	}

@@ -174,3 +174,12 @@ func TestAPrivatePageIsKnownWithinOtherMarkup(t *testing.T) {
 		t.Errorf("a try gave %v, and a visitor got %q", err, got)
 	}
 }
+
+func TestALinkInACookieIsHiddenInItsPlainSpellings(t *testing.T) {
+	for _, spelt := range []string{strings.ToUpper(secret.Host()), strings.Replace(secret.Host(), ".", "%252E", 1), labelOf(secret.Host())} {
+		_, got := play(t, &Site{}, ">GET / HTTP/1.1\r\nCookie: back="+spelt+"\r\n\r\n")
+		if !strings.Contains(strings.ToLower(got), "cookie: back="+labelOf(secret.Block.Host())) || strings.Contains(strings.ToLower(got), labelOf(secret.Host())) {
+			t.Errorf("the program got %q", got)
+		}
+	}
+}
