@@ -409,3 +409,27 @@ func TestAnOldDiskAndAFollowerThatWasShutOutDoNotVouchForEachOther(t *testing.T)
 		third.serves("three")
 	})
 }
+
+func TestRetiringItsFollowerDoesNotConfirmAnOldDisk(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		second.keepUp(first, 1)
+		first.stop()
+		second.stop()
+		first.put("one")
+		first.putBack(old).start().onDisk()
+		must(0, first.Update(func(s *home.State) error {
+			s.Blocks[0].Holders = nil
+			return nil
+		}))
+		first.servesOnly()
+		first.rekey()
+		first.servesOnly()
+		if !first.confirm() || first.shows("a.txt") != "one" {
+			t.Error("it does not go on")
+		}
+	})
+}

@@ -63,6 +63,7 @@ type Notes struct {
 	Unmet       []home.Key     `json:"unmet,omitempty"`     // followers that it has not met since it was Upgraded
 	Published   []FolderID     `json:"published,omitempty"` // the last on each port
 	Restored    bool           `json:"restored,omitempty"`  // its directory has been put back
+	Awaiting    bool           `json:"awaiting,omitempty"`  // it is Unconfirmed, and had followers when that began
 	Ahead       edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
 	Main        home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
 	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
@@ -112,7 +113,7 @@ func (s *Site) PutBack() {
 	knowsAll := s.knowsWhatFollowersHave()
 	s.change(func(v *view) {
 		v.putBack()
-		v.SetUnconfirmed(!knowsAll)
+		v.SetUnconfirmed(!knowsAll || v.Awaiting)
 	})
 }
 
@@ -127,10 +128,10 @@ func (s *Site) knowsWhatFollowersHave() bool {
 	return !s.first() || !slices.ContainsFunc(s.followers(v), unmet) || p != nil && p.find(serves) != nil
 }
 
-// keepConfirmed lets a first holder whose directory was put back go on once it has that evidence. No wait takes its place.
+// keepConfirmed lets a first holder whose directory was put back go on once it has that evidence. Neither a wait nor their retirement takes its place.
 func (s *Site) keepConfirmed(p *period) {
 	s.onNews(p, func() {
-		if s.view().Unconfirmed() && s.knowsWhatFollowersHave() {
+		if s.view().Unconfirmed() && s.HasOtherHolders() && s.knowsWhatFollowersHave() {
 			s.change(func(v *view) { v.SetUnconfirmed(false) })
 			s.seeNow(p)
 		}
@@ -172,7 +173,7 @@ func (s *Site) load() bool {
 	}
 	v := &view{Holder: stored, Notes: NotesOf(&stored)}
 	s.saved.Store(new(*v))
-	if !s.first() || len(s.followers(v)) == 0 {
+	if !s.first() || len(s.followers(v)) == 0 && !v.Awaiting {
 		v.SetUnconfirmed(false)
 	}
 	if b := s.block(); s.first() && b != nil {
@@ -210,6 +211,7 @@ func (s *Site) change(change func(*view)) *view {
 	v.made++
 	v.SetTime(time.Now().Add(s.ClockOffset()))
 	change(v)
+	v.Awaiting = v.Unconfirmed()
 	v.Keep(&v.Holder)
 	s.now.Store(v)
 	s.Notify()
