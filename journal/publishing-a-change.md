@@ -29,6 +29,18 @@ A reader of a file that has just changed waits until the followers have copied i
 A file of over 1 MiB that is rewritten in place faster than that gives 503 at the first holder.
 The notice is one more record in the mesh, only when a first holder fails just after an edit while one of several followers is away.
 
+## Measurements
+
+A fault script edited a folder with two followers for 240 s among 12 routers. Its threads share one random source, so runs of one seed differ.
+
+| Code | Answers over 40 s older than the disk | Readings older than one already seen |
+| --- | --- | --- |
+| 0.5.0 | 7 of 760 | 0 of 2,350 |
+| The rule | 0 of 690 | 1 of 4,440 |
+| The rule, and a follower lists nothing that it does not show yet | 0 of 811 | 0 of 3,301 |
+
+That is one run each, and shows no gain by itself: the first column also counts edits that were never published, which the rule does not change. The evidence is in the tests, which fail without the rule.
+
 ## What is left
 
 - [An edit that nobody could learn of](bugs/follower-alone-serves-old-files.md), because it was never published, or was published in another part of a split mesh. `wick mirror` then gets the last published files. It cannot be told that the first holder is off, since that would let any reader time its absences.
