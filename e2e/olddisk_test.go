@@ -3,6 +3,7 @@ package e2e
 import (
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +82,8 @@ func TestARestorePrintsNoRevokedMainLink(t *testing.T) {
 		backup := t.TempDir() + "/sites.age"
 		w.run(owner, "backup", backup, "--key-file", backup+".key")
 		next := w.run(owner, "link", "remove", "essays", "main")
+		owner.Kill()
+		w.check(os.RemoveAll(owner.Dir)) // a restore reads that too
 		if out, err := heir.Output(w.ctx, "restore", backup, "--key-file", backup+".key"); err != nil || !strings.Contains(out, next) {
 			t.Errorf("the main link is %s, but it prints %q, %v", next, out, err)
 		}
