@@ -234,6 +234,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | lost data | 1 | fixed |
 | [curl-upload-is-cut-and-succeeds](bugs/curl-upload-is-cut-and-succeeds.md) | lost data | 1 | fixed |
 | [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | lost data | 1 | fixed |
+| [erasure-takes-another-file](bugs/erasure-takes-another-file.md) | lost data | 1 | fixed |
 | [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) | lost data | 1 | fixed |
 | [forgotten-inbox-swallows-deliveries](bugs/forgotten-inbox-swallows-deliveries.md) | lost data | 1 | fixed |
 | [init-overwrites-settings](bugs/init-overwrites-settings.md) | lost data | 1 | fixed |
@@ -255,6 +256,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-loses-reader-of-unlisted-site](bugs/old-disk-loses-reader-of-unlisted-site.md) | lost data | 1 | fixed |
 | [old-disk-undoes-new-commands](bugs/old-disk-undoes-new-commands.md) | lost data | 1 | fixed |
 | [old-disk-unnoticed-while-hashing](bugs/old-disk-unnoticed-while-hashing.md) | lost data | 1 | fixed |
+| [own-backup-brings-back-anothers-phrase](bugs/own-backup-brings-back-anothers-phrase.md) | lost data | 1 | fixed |
 | [partial-disk-loss-passes-for-deletions](bugs/partial-disk-loss-passes-for-deletions.md) | lost data | 1 | fixed |
 | [partial-restore-passes-for-edit](bugs/partial-restore-passes-for-edit.md) | lost data | 1 | fixed |
 | [proxy-cuts-accepted-upload](bugs/proxy-cuts-accepted-upload.md) | lost data | 1 | fixed |
@@ -451,6 +453,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
 | [unset-clock-hides-withdrawal-from-renewed-disk](bugs/unset-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
 | [untold-revocation-passes-for-done](bugs/untold-revocation-passes-for-done.md) | exposure | 2 | fixed |
+| [upgrade-brings-back-erased-name](bugs/upgrade-brings-back-erased-name.md) | exposure | 2 | fixed |
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
 | [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
 | [wrong-date-keeps-links-readable](bugs/wrong-date-keeps-links-readable.md) | exposure | 2 | open |
@@ -511,6 +514,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [added-close-hides-cut-download](bugs/added-close-hides-cut-download.md) | wrong answer | 1 | fixed |
 | [after-handshake-get-reaches-both](bugs/after-handshake-get-reaches-both.md) | wrong answer | 1 | fixed |
 | [answers-while-alone](bugs/answers-while-alone.md) | wrong answer | 1 | fixed |
+| [backup-overstates-restored-phrase](bugs/backup-overstates-restored-phrase.md) | wrong answer | 1 | fixed |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | wrong answer | 1 | fixed |
 | [deleted-page-stays-while-its-inode-is-hashed](bugs/deleted-page-stays-while-its-inode-is-hashed.md) | wrong answer | 1 | fixed |
 | [failed-relay-closes-cleanly](bugs/failed-relay-closes-cleanly.md) | wrong answer | 1 | fixed |
@@ -562,14 +566,17 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-forgets-what-a-diskless-follower-missed](bugs/restore-forgets-what-a-diskless-follower-missed.md) | wrong answer | 1 | fixed |
 | [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | wrong answer | 1 | limit |
 | [restore-misses-a-version-across-a-restart](bugs/restore-misses-a-version-across-a-restart.md) | wrong answer | 1 | fixed |
+| [restore-only-overwrites-another-folder](bugs/restore-only-overwrites-another-folder.md) | wrong answer | 1 | fixed |
 | [restore-passes-over-undone-changes](bugs/restore-passes-over-undone-changes.md) | wrong answer | 1 | fixed |
 | [restoring-one-file-takes-down-a-linked-folder](bugs/restoring-one-file-takes-down-a-linked-folder.md) | wrong answer | 1 | fixed |
 | [retired-holder-makes-follower-stale](bugs/retired-holder-makes-follower-stale.md) | wrong answer | 1 | fixed |
+| [retiring-confirms-an-old-disk](bugs/retiring-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-damaged-peer](bugs/returning-follower-misses-damaged-peer.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-half-copied-peer](bugs/returning-follower-misses-half-copied-peer.md) | wrong answer | 1 | fixed |
 | [same-time-edit-waits-hours](bugs/same-time-edit-waits-hours.md) | wrong answer | 1 | fixed |
 | [seen-edit-is-taken-back](bugs/seen-edit-is-taken-back.md) | wrong answer | 1 | fixed |
 | [signed-cookie-is-rewritten](bugs/signed-cookie-is-rewritten.md) | wrong answer | 1 | fixed |
+| [signed-token-is-rewritten-by-http2](bugs/signed-token-is-rewritten-by-http2.md) | wrong answer | 1 | fixed |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 1 | fixed |
 | [stalled-meeting-serves-old-file](bugs/stalled-meeting-serves-old-file.md) | wrong answer | 1 | fixed |
 | [tun-visits-by-another-link](bugs/tun-visits-by-another-link.md) | wrong answer | 1 | fixed |
@@ -775,6 +782,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | availability | 2 | not shown |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
 | [reopened-inbox-shuts-second-router](bugs/reopened-inbox-shuts-second-router.md) | availability | 2 | fixed |
+| [restored-keys-make-no-site](bugs/restored-keys-make-no-site.md) | availability | 2 | fixed |
 | [retire-and-stop-takes-site-down](bugs/retire-and-stop-takes-site-down.md) | availability | 2 | fixed |
 | [retirement-changes-tags](bugs/retirement-changes-tags.md) | availability | 2 | fixed |
 | [retirement-resets-a-new-request](bugs/retirement-resets-a-new-request.md) | availability | 2 | fixed |
@@ -793,6 +801,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-steady-download-from-a-web-server](bugs/slow-steady-download-from-a-web-server.md) | availability | 2 | fixed |
 | [split-fails-pages](bugs/split-fails-pages.md) | availability | 2 | not shown |
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | availability | 2 | open |
+| [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | availability | 2 | not shown |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | availability | 2 | open |
 | [stray-hello-spoils-a-takeover](bugs/stray-hello-spoils-a-takeover.md) | availability | 2 | fixed |
 | [take-it-off-takes-off-another-site](bugs/take-it-off-takes-off-another-site.md) | availability | 2 | fixed |
