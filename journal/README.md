@@ -577,7 +577,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [seen-edit-is-taken-back](bugs/seen-edit-is-taken-back.md) | wrong answer | 1 | fixed |
 | [signed-cookie-is-rewritten](bugs/signed-cookie-is-rewritten.md) | wrong answer | 1 | fixed |
 | [signed-token-is-rewritten-by-http2](bugs/signed-token-is-rewritten-by-http2.md) | wrong answer | 1 | fixed |
-| [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 1 | fixed |
+| [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 1 | open |
 | [stalled-meeting-serves-old-file](bugs/stalled-meeting-serves-old-file.md) | wrong answer | 1 | fixed |
 | [tun-visits-by-another-link](bugs/tun-visits-by-another-link.md) | wrong answer | 1 | fixed |
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | wrong answer | 1 | fixed |
@@ -607,7 +607,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [leap-puts-old-files-before-later-ones](bugs/leap-puts-old-files-before-later-ones.md) | wrong answer | 2 | fixed |
 | [lenders-old-disk-hides-a-follower](bugs/lenders-old-disk-hides-a-follower.md) | wrong answer | 2 | fixed |
-| [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
