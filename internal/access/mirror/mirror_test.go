@@ -428,6 +428,10 @@ func (*namedSite) RelayEarlier(context.Context, filelist.Entry, int64, int64) (i
 
 func (*namedSite) Followed() bool { return false }
 
+func (n *namedSite) Published() edition.Vector { return n.Holder().Edition().Vector() }
+
+func (*namedSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
+
 func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, io.ErrClosedPipe
 }
