@@ -778,6 +778,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [redirect-names-the-inner-port](bugs/redirect-names-the-inner-port.md) | availability | 2 | fixed |
 | [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
 | [refused-file-waits-for-weeks](bugs/refused-file-waits-for-weeks.md) | availability | 2 | fixed |
+| [rekey-resets-a-get](bugs/rekey-resets-a-get.md) | availability | 2 | not shown |
 | [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | availability | 2 | not shown |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
 | [reopened-inbox-shuts-second-router](bugs/reopened-inbox-shuts-second-router.md) | availability | 2 | fixed |
