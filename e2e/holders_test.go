@@ -128,6 +128,20 @@ func TestAFollowerServesWhatTheFirstHolderDid(t *testing.T) {
 	}
 }
 
+func TestAMirrorSaysThatTheFirstRouterMayHaveLaterFiles(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		e, copied := w.publishEssays(first), w.TempDir()
+		e.invite(first, w.mesh[2])
+		w.inStep(first, w.mesh[2])
+		w.tells(reader, "is up to date", "mirror", e.main, copied)
+		first.Kill()
+		e.put("lamps.txt", "Written while the router is off")
+		time.Sleep(time.Minute)
+		(&office{world: w}).says(reader, 4, "is complete, but may be out of date", "mirror", e.main, copied)
+	})
+}
+
 func TestAReturningFollowerCatchesUpBeforeItAnswers(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 7)

@@ -346,6 +346,12 @@ func mirrorsSucceed(h *history, v *Verdict) {
 		if h.someHolderStays(c.Host, c.Reader, c.Begin, c.End+slack) {
 			v.judge(c.Error == "", c.Begin, "router %d's mirror of %s failed after %.1f s: %s", c.Reader, c.Host, (c.End - c.Begin).Seconds(), c.Error)
 		}
+		if c.Unchecked {
+			first := h.holdings[c.Host][0].Router
+			v.judge(slices.ContainsFunc(h.folderHolders(c.Host, c.Reader, c.Begin), func(holder int) bool {
+				return holder != first && !h.joined(holder, first, c.Begin-followLimit-copyLimit, c.End)
+			}) || h.changedHands(c.Host, c.Begin-followLimit, c.End+slack), c.Begin, "router %d's mirror of %s was told that the first holder is out of reach", c.Reader, c.Host)
+		}
 	}
 }
 

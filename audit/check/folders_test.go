@@ -259,6 +259,11 @@ var folderCases = []struct {
 		pause(r, 0, 80200*time.Millisecond, 85*time.Second)
 	}},
 	{"mirror", "it fails", func(_ *record.Record, _ *record.Reading, c *record.Copy) { c.Error = "exit status 1" }},
+	{"mirror", "it is unchecked beside the first holder", func(_ *record.Record, _ *record.Reading, c *record.Copy) { c.Unchecked = true }},
+	{"", "a mirror is unchecked while the first holder is away", func(r *record.Record, _ *record.Reading, c *record.Copy) {
+		c.Unchecked = true
+		pause(r, 0, c.Begin-time.Second, c.End)
+	}},
 	{"forward", "a follower that is behind sets a mirror back", func(r *record.Record, _ *record.Reading, _ *record.Copy) { setBack(r) }},
 	{"revoked", "a port has been closed", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		revokeFolder(r, g, 64)

@@ -235,7 +235,9 @@ func (r *router) keepMirroring(ctx context.Context, block int) {
 func (r *router) mirror(ctx context.Context, block int) {
 	c := record.Copy{Begin: r.clock.now(), Reader: r.id, Host: r.hosts[block]}
 	folder := r.folder("mirror")
-	if _, err := r.wick(ctx, "mirror", r.folderAddress(block, record.Kept), folder, "--delete"); err != nil {
+	if _, err := r.wick(ctx, "mirror", r.folderAddress(block, record.Kept), folder, "--delete"); exitedWith(err, 4) {
+		c.Unchecked = true
+	} else if err != nil {
 		c.Error = err.Error()
 	}
 	c.End = r.clock.now()

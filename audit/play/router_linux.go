@@ -115,9 +115,11 @@ func (r *router) wick(ctx context.Context, args ...string) (string, error) {
 }
 
 // unsaved reports whether a command has said that its change holds on its router, and that no friend has stored it yet.
-func unsaved(err error) bool {
+func unsaved(err error) bool { return exitedWith(err, 3) }
+
+func exitedWith(err error, status int) bool {
 	var exit *exec.ExitError
-	return errors.As(err, &exit) && exit.ExitCode() == 3
+	return errors.As(err, &exit) && exit.ExitCode() == status
 }
 
 // output runs a command on some input, and returns all that it printed.

@@ -70,6 +70,7 @@ type Copy struct {
 	Reader     int
 	Host       string
 	Error      string `json:",omitempty"`
+	Unchecked  bool   `json:",omitempty"` // it has said that it is complete, but may be out of date
 	Files      map[string]Body
 }
 

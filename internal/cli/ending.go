@@ -129,6 +129,8 @@ func (a *app) exit(err error) int {
 	status := 1
 	if err == nil || errors.As(err, new(unsavedError)) {
 		status = exitUnsaved
+	} else if errors.Is(err, errUnchecked) {
+		status = exitUnchecked
 	}
 	if err = a.outcome(err); err == nil {
 		return 0

@@ -23,6 +23,11 @@ import (
 	"lanternwick.org/wick/internal/member/naming"
 )
 
+// exitUnchecked is the status that errUnchecked gives.
+const exitUnchecked = 4
+
+var errUnchecked = errors.New("the files came from a second router that cannot reach the site's first router, which may have later ones: run the same command again later")
+
 func mirrorCommand(a *app) *cobra.Command {
 	m := &mirror.Mirror{}
 	cmd := &cobra.Command{
@@ -55,12 +60,16 @@ func mirrorCommand(a *app) *cobra.Command {
 		if ctx.Err() != nil || err != nil {
 			return a.mirrorFailure(ctx, err, result)
 		}
-		if result.Ahead {
+		state := "up to date"
+		if result.Unchecked {
+			state, err = "complete, but may be out of date", errUnchecked
+		} else if result.Ahead {
+			state = "newer than the site"
 			a.sayf("The router that answers has older files than this copy. If the site has lost its later ones for good, --older takes what it has.")
 		}
-		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), either(result.Ahead, "newer than the site", "up to date"), plural(result.Files, "file"), folder.Size(result.Bytes),
+		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), state, plural(result.Files, "file"), folder.Size(result.Bytes),
 			plural(result.Fetched, "file"), folder.Size(result.Received))
-		return nil
+		return err
 	}
 	return cmd
 }

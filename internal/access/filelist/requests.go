@@ -28,6 +28,9 @@ const EditionHeader = "Wick-Edition"
 // UnorderedHeader is set in the reply of a holder that cannot tell whether its list is newer than the mirror's edition.
 const UnorderedHeader = "Wick-Unordered"
 
+// UncheckedHeader is set in the reply of a follower that could not have the first holder look for later changes.
+const UncheckedHeader = "Wick-Unchecked"
+
 // FaultHeader is set in the reply if some of the listed files cannot be read. It counts those that will get no hash by waiting: the unreadable and the doubtful.
 const FaultHeader = "Wick-Unreadable"
 

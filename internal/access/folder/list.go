@@ -46,7 +46,11 @@ func (v *view) scanForList(w http.ResponseWriter, r *http.Request) (o outcome, o
 			return o, false
 		}
 	}
-	v.errand.aside(elsewhere, func() { o = v.awaitScan(v.ctx, withHashes) })
+	v.errand.aside(elsewhere, func() {
+		if !v.catchUp() {
+			o = v.awaitScan(v.ctx, withHashes)
+		}
+	})
 	v.refresh()
 	if v.Copy != nil {
 		return outcome{}, true
@@ -63,6 +67,16 @@ func (v *view) scanForList(w http.ResponseWriter, r *http.Request) (o outcome, o
 		return o, true
 	}
 	return o, false
+}
+
+// catchUp reports whether the first holder has scanned in a follower's place. Whoever gets no list must not time whether that is off.
+func (v *view) catchUp() bool {
+	if !v.unchecked {
+		return false
+	}
+	_, fronted := v.reviewList(outcome{})
+	v.unchecked = fronted || !v.site().CatchUp(v.ctx)
+	return !v.unchecked
 }
 
 // reviewList counts the files that will get no hash by waiting, and tells whether some directory has a front page.
@@ -98,6 +112,7 @@ func (v *view) mayList(w http.ResponseWriter, r *http.Request) (o outcome, stuck
 
 // serveList answers with the names, sizes and hashes of all that is published.
 func (v *view) serveList(w http.ResponseWriter, r *http.Request) {
+	v.unchecked = v.Copy != nil && !v.peer
 	o, stuck, ok := v.mayList(w, r)
 	if !ok {
 		return
@@ -118,6 +133,9 @@ func (v *view) serveList(w http.ResponseWriter, r *http.Request) {
 	}
 	if token != "" {
 		w.Header().Set(filelist.EditionHeader, token)
+	}
+	if v.unchecked {
+		w.Header().Set(filelist.UncheckedHeader, "1")
 	}
 	if stuck > 0 {
 		w.Header().Set(filelist.FaultHeader, strconv.Itoa(stuck))

@@ -8,7 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/edition"
 )
 
-// The first holder walks its folder for each list. A follower takes as long, or any reader could time when the first is off.
+// The first holder walks its folder for each feed or list. A follower that does not ask it takes as long, or any reader could time when it is off.
 
 // PacesMemo is the edition's memo in which the first holder notes how long that is, for followers to keep under the same key.
 const PacesMemo = "paces"

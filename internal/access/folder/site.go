@@ -32,6 +32,8 @@ type Site interface {
 	AwaitPublished(ctx context.Context, changes []edition.Stamp) bool
 	// AwaitCopied is AwaitPublished for a follower's showing nothing Earlier than those changes, while it can get their bytes.
 	AwaitCopied(ctx context.Context, changes []edition.Stamp) bool
+	// CatchUp reports whether a follower has got the changes that the first holder has found by a scan since the call.
+	CatchUp(context.Context) bool
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// RelayPage also fails so after a few seconds, if an earlier state can be shown.
@@ -105,6 +107,8 @@ func (s *loneSite) Published() edition.Vector {
 func (*loneSite) AwaitPublished(context.Context, []edition.Stamp) bool { return true }
 
 func (*loneSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
+
+func (*loneSite) CatchUp(context.Context) bool { return true }
 
 func (*loneSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, errAlone

@@ -39,6 +39,8 @@ func (s *testSite) Holder() *edition.Holder {
 
 func (s *testSite) Followed() bool { return s.other != nil }
 
+func (s *testSite) CatchUp(context.Context) bool { return s.other != nil }
+
 func (s *testSite) Earlier(name string) (edition.Content, bool) {
 	c, shown := s.earlier[name]
 	return c, shown

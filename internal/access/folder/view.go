@@ -34,6 +34,8 @@ type view struct {
 	peer    bool // the request is another holder's
 	holder  edition.Holder
 	stamped edition.Edition // the site's, without what the request has noted
+	// unchecked says that a reader wants the latest list, and a follower has yet to hear which that is.
+	unchecked bool
 
 	// These are the first holder's.
 	tree      *tree // nil if the top is away

@@ -321,6 +321,7 @@ func TestAFollowerTakesAsLongForAListAsTheFirstHolder(t *testing.T) {
 		first.sweepRest = time.Second
 		first.notePace(walk)
 		siteOf(follower).holder.SetMemo(PacesMemo, first.Site.Holder().Memo(PacesMemo))
+		siteOf(follower).other = nil // or it would have that scan
 		began := time.Now()
 		for range 100 {
 			listOf(t, follower)

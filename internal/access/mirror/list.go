@@ -113,10 +113,13 @@ type listing struct {
 	prefix  string // what the site has before each name
 	tag     string
 	stuck   bool // all files without a hash are unreadable or in doubt
+	// unchecked is as in Result.
+	unchecked bool
 }
 
-// noteFaults takes what a reply says of files that cannot be read.
+// noteFaults takes what a reply says of files that cannot be read, and of a first holder that cannot be asked.
 func (l *listing) noteFaults(header http.Header) {
+	l.unchecked = header.Get(filelist.UncheckedHeader) != ""
 	unhashed, err := strconv.Atoi(header.Get(filelist.FaultHeader))
 	for _, e := range l.all {
 		if e.Pending() {

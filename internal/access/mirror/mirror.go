@@ -76,6 +76,7 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 		if list == nil {
 			return nil, err
 		}
+		result.Unchecked = list.unchecked
 		list = restless.amend(list)
 		m.aimAt(list)
 		return &pass{list: list, lent: site.lend(), arrived: restless.arrived, verify: verify, before: site.adopt(list)}, nil

@@ -430,6 +430,8 @@ func (*namedSite) Followed() bool { return false }
 
 func (n *namedSite) Published() edition.Vector { return n.Holder().Edition().Vector() }
 
+func (*namedSite) CatchUp(context.Context) bool { return true }
+
 func (*namedSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
 
 func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {

@@ -24,6 +24,8 @@ type Result struct {
 	Files int   // that the site lists
 	Bytes int64 // their sizes together
 	Ahead bool  // the holders that answered have older files, so the copy kept to its last list
+	// Unchecked says that the list came from a follower whose first holder is out of reach, and may have later files.
+	Unchecked bool
 
 	Fetched  int      // files that were written
 	Received int64    // bytes of them that came from the site

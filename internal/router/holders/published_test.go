@@ -125,6 +125,31 @@ func TestAFollowerListsNoVersionThatItDoesNotShowYet(t *testing.T) {
 	})
 }
 
+func TestAMirrorIsUpToDateOnlyOnTheFirstHoldersWord(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, copied := newFirst(t), t.TempDir()
+		second := first.invite()
+		second.serves("one")
+		expect := func(want string, unchecked bool, limit time.Duration) {
+			t.Helper()
+			began := time.Now()
+			result := must(second.mirror(copied))
+			if got := (&holder{folder: copied}).read("a.txt"); got != want || result.Unchecked != unchecked || time.Since(began) > limit {
+				t.Fatalf("after %v the mirror has %q, %+v; want %q", time.Since(began), got, result, want)
+			}
+		}
+		first.put("just written")
+		expect("just written", false, 3*time.Second)
+		first.stop()
+		first.put("unheard of")
+		expect("just written", true, longestRelay)
+		expect("just written", true, time.Second)
+		first.start()
+		time.Sleep(startWait)
+		expect("unheard of", false, 3*time.Second)
+	})
+}
+
 // Routers stop and start at random while a page is edited and read.
 func TestReadersNeverGetAnEarlierVersionAfterALaterOne(t *testing.T) {
 	for seed := range *stories {

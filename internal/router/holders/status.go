@@ -240,14 +240,42 @@ func (s *Site) step(ctx context.Context) control.Step {
 	case !hasAll():
 		return control.Behind
 	}
-	asked := s.checks.Add(1)
-	s.Notify()
+	asked := s.askForScan()
 	if !s.await(ctx, s.checkWait(), func() bool { return m.heard().Check >= asked || p.first() != m }) {
 		return control.Checking
 	} else if m.heard().Check >= asked && m.heard().Whole && hasAll() {
 		return control.InStep
 	}
 	return control.Behind
+}
+
+// askForScan returns the Check with which the first holder will answer.
+func (s *Site) askForScan() uint64 {
+	defer s.Notify()
+	return s.checks.Add(1)
+}
+
+// CatchUp reports whether a follower has got the changes that the first holder has found by a scan since the call.
+// It waits for one that it has only just lost, or has yet to find.
+func (s *Site) CatchUp(ctx context.Context) bool {
+	p := s.present()
+	if p == nil {
+		return false
+	}
+	lost := p.began
+	p.note(func() { lost = cmp.Or(p.heardFirst, lost) })
+	asked := s.askForScan()
+	answered := func(m *meeting) bool {
+		theirs := m.heard()
+		return m.withFirst && theirs.Check >= asked && s.view().Edition().Covers(theirs.Seen...)
+	}
+	for due := lost.Add(longestRelay); !s.await(ctx, time.Until(due), func() bool { return p.find(answered) != nil }); {
+		p.note(func() { due = p.heardFirst.Add(longestRelay) })
+		if ctx.Err() != nil || time.Until(due) <= 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Withholds reports whether a holder serves no folder, and will not until a better one is back or its member confirms.
