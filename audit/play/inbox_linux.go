@@ -159,8 +159,10 @@ func (m *machine) drainInboxes(ctx context.Context) error {
 }
 
 func (r *router) uncollected() int {
-	paths, _ := filepath.Glob(filepath.Join(r.inboxFolder("copy"), ".wick-deliveries", strings.Repeat("?", 64))) // the pattern is sound
-	return len(paths)
+	pattern := filepath.Join(r.inboxFolder("copy"), ".wick-deliveries", strings.Repeat("?", 64))
+	untouched, _ := filepath.Glob(pattern) // the pattern is sound
+	begun, _ := filepath.Glob(pattern + "-handed")
+	return len(untouched) + len(begun)
 }
 
 func (r *router) noteInboxes() {

@@ -25,7 +25,7 @@ func (c *claiming) collectLast(ctx context.Context, state *home.State, names []s
 		case !c.Rekey || b == nil:
 		case state.Following(b.Address) != nil:
 			kept := string(state.Following(b.Address).Folder)
-			if n := len(spooledIn(kept)); n > 0 {
+			if n := len(spooledIn(kept, (*inbox.Spool).List)); n > 0 {
 				c.Notes = append(c.Notes, fmt.Sprintf("This router has kept %s for that inbox. To open what it has, run \"wick inbox %s --as %s\".",
 					plural(n, "sealed file"), naming.Quote(kept), naming.Quote(name)))
 			}
@@ -136,14 +136,12 @@ func checkSpools(state *home.State, block claim.Address, path string) error {
 	return nil
 }
 
-func uncollectedIn(path string) int {
-	return len(slices.DeleteFunc(spooledIn(path), func(d inbox.Spooled) bool { return !d.Collected.IsZero() }))
-}
+func uncollectedIn(path string) int { return len(spooledIn(path, (*inbox.Spool).Uncollected)) }
 
-func spooledIn(path string) []inbox.Spooled {
+func spooledIn(path string, list func(*inbox.Spool) ([]inbox.Spooled, error)) []inbox.Spooled {
 	if locateWithin(path, awakeTime).err != nil {
 		return nil
 	}
-	spooled, _ := inbox.NewSpool(inbox.Machine, path).List() // whatever it has stays
+	spooled, _ := list(inbox.NewSpool(inbox.Machine, path)) // whatever it has stays
 	return spooled
 }

@@ -1,13 +1,17 @@
 # last-collected-file-passes-for-new
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
-If an inbox's computer is lost for good in the moment after it has collected a delivery from its second router, the recovered inbox shows that delivery as new.
+If an inbox's computer was lost for good in the moment after it had collected a delivery from its second router, the recovered inbox showed that delivery as new.
 
-**Found by.** Repeats of `e2e.TestASecondRouterTakesSealedDeliveries`, by a model. That test killed the first router as soon as it saw the files. It now waits until the second router has heard.
+**Found by.** Repeats of `e2e.TestASecondRouterTakesSealedDeliveries`, by a model.
 
-**Cause.** The file is stored first, and the second router is told afterwards. If that word is lost together with the first router's disk, nobody knows that the file was collected.
+**Cause.** The file is stored first, and the second router is told afterwards. If that word was lost together with the first router's disk, nobody knew that the file had been collected.
 
-**Tried and failed.** Nothing was built. Telling first would put a file that nobody has seen under `received before`, which is worse. A mark before and another after would let such a file be named as doubtful, for one more round trip and a change of the spool's format.
+**Fix.** Both sides now make a mark first. The folder notes that it asks, and the follower that it gives the delivery out. A folder that finds the follower's mark without its own puts `perhaps received before` in front of the name, and leaves the file among the new ones. The mark goes with a delivery that a retired follower sends on. The opposite mistake was there too: a delivery that had only gone to another follower counted as collected, and could land unseen in `received before`.
 
-**Test.** `inbox.TestWhatWasCollectedJustBeforeALossNeverPassesForNew` is expected to fail.
+**Cost.** Each collected delivery takes three more syncs, and no more round trips. They were not timed. A follower whose disk cannot store the mark still gives the delivery out.
+
+**Tried and failed.** Telling first would put a file that nobody has seen under `received before`, so it was not built.
+
+**Test.** `inbox.TestWhatWasCollectedJustBeforeALossNeverPassesForNew` and the three tests beside it.

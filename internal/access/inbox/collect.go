@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"lanternwick.org/wick/internal/disk"
 )
 
 const (
@@ -38,9 +40,9 @@ type Collector struct {
 }
 
 type listing struct {
-	id        ID
-	size      int64
-	collected bool
+	id   ID
+	size int64
+	past past
 }
 
 // A Collection says what one pass has done.
@@ -75,7 +77,7 @@ func (c *Collector) Collect(ctx context.Context, from Dial, into *Folder, terms 
 		default:
 			outcomes[i] = cmp.Or(err, unlisted, context.Cause(client.ctx))
 		}
-		if outcomes[i] != nil && (d.collected || unlisted != nil) {
+		if outcomes[i] != nil && (d.past == seen || unlisted != nil) {
 			continue
 		}
 		weight := min(1+d.size/1e6, atOnce)
@@ -85,7 +87,7 @@ func (c *Collector) Collect(ctx context.Context, from Dial, into *Folder, terms 
 			if outcomes[i] == nil {
 				outcomes[i] = client.fetch(d, into, terms)
 			}
-			if !d.collected && !remains(outcomes[i]) {
+			if d.past != seen && !remains(outcomes[i]) {
 				_ = client.askSpool(http.MethodPost, "/"+d.id.String()+"/collected", nil) // or the next pass says so
 			}
 		})
@@ -136,7 +138,13 @@ func (c client) fetch(d listing, into *Folder, terms Terms) error {
 	if err := into.admit(terms.InboxLimits); err != nil {
 		return err
 	}
-	return c.askSpool(http.MethodGet, "/"+d.id.String(), func(sealed io.Reader) error { return into.open(d.id, sealed, d.size, terms, d.collected) })
+	var err error
+	if terms.past, err = into.pastOf(d); disk.Full(err) {
+		return errDiskFull
+	} else if err != nil {
+		return err
+	}
+	return c.askSpool(http.MethodGet, "/"+d.id.String(), func(sealed io.Reader) error { return into.open(d.id, sealed, d.size, terms) })
 }
 
 func (c *Collector) readList(answer *http.Response, body io.Reader) error {
@@ -151,9 +159,9 @@ func (c *Collector) readList(answer *http.Response, body io.Reader) error {
 	for line := range strings.Lines(string(text)) {
 		var d listing
 		var name string
-		_, err := fmt.Sscan(line, &name, &d.size, &d.collected)
+		_, err := fmt.Sscan(line, &name, &d.size, &d.past)
 		id, ok := ParseID(name)
-		if err != nil || !ok || d.size < 0 || d.size > 1<<60 {
+		if err != nil || !ok || d.size < 0 || d.size > 1<<60 || d.past < unseen || d.past > seen {
 			return ErrSpool
 		}
 		d.id = id

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -22,6 +23,9 @@ const (
 	// EarlierPlace is for deliveries that the router once put in a folder which has since been lost or replaced.
 	EarlierPlace = "received before"
 	earlierMark  = "+" // starts the staged name of such a one
+	// PerhapsEarlier starts the name of a delivery that was on its way to such a folder.
+	PerhapsEarlier = "perhaps received before - "
+	askedSuffix    = ".asked" // lies beside the receipts until there is one
 )
 
 // A Folder is where the member finds what has been delivered, and may move or delete it at any time.
@@ -92,18 +96,33 @@ func exists(path string) (bool, error) {
 	return err == nil, err
 }
 
-func (f *Folder) take(d Delivery, terms Terms) error { return f.keep(d, terms.Largest, terms, false) }
+// pastOf returns what a follower's listing means for a delivery that has no receipt here, and comes before the request for it.
+// One that the follower has given only to this folder is new.
+func (f *Folder) pastOf(d listing) (past, error) {
+	mark := filepath.Join(f.receipts(), d.id.String()+askedSuffix)
+	asked, err := exists(mark)
+	switch {
+	case d.past == unseen && !asked:
+		return unseen, cmp.Or(f.disk.Write(mark, strings.NewReader("")), f.disk.SyncDir(f.receipts()))
+	case d.past == perhapsSeen && asked:
+		return unseen, nil
+	}
+	return d.past, err
+}
 
-// keep is told whether a follower knows that some router of the inbox has had the delivery.
-func (f *Folder) keep(d Delivery, most int64, terms Terms, had bool) error {
+func (f *Folder) take(d Delivery, terms Terms) error { return f.keep(d, terms.Largest, terms) }
+
+func (f *Folder) keep(d Delivery, most int64, terms Terms) error {
 	d, id := d.Hashed()
 	return f.receive(d.Content, most, terms.InboxLimits, func(draft Draft) error {
 		if repeat, err := f.settledHas(id()); repeat || err != nil {
 			return err
 		}
 		staged, remembered := id().String()+"-"+SafeName(d.Name), f.memoryOf(id(), terms)
-		if earlier, _ := exists(remembered); earlier || had {
+		if earlier, _ := exists(remembered); earlier || terms.past == seen {
 			staged = earlierMark + staged
+		} else if terms.past == perhapsSeen {
+			staged = id().String() + "-" + SafeName(PerhapsEarlier+SafeName(d.Name))
 		}
 		if err := draft.Install(staged); err != nil {
 			return err
@@ -126,7 +145,7 @@ func (f *Folder) takeSealed(id ID, sealed io.Reader, terms Terms) error {
 	}
 	most := terms.mostSealed()
 	sealed = atMost(sealed, most)
-	if err := f.open(id, sealed, most, terms, false); !errors.Is(err, ErrDamaged) {
+	if err := f.open(id, sealed, most, terms); !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	if _, err := io.Copy(io.Discard, sealed); err != nil {
@@ -135,12 +154,12 @@ func (f *Folder) takeSealed(id ID, sealed io.Reader, terms Terms) error {
 	return f.take(Delivery{home.Key(id), "damaged delivery.txt", strings.NewReader("Somebody has sent a file that does not open.\n")}, terms)
 }
 
-func (f *Folder) open(id ID, sealed io.Reader, most int64, terms Terms, had bool) error {
+func (f *Folder) open(id ID, sealed io.Reader, most int64, terms Terms) error {
 	d, err := unseal(id, sealed, terms.Secret)
 	if err != nil {
 		return err
 	}
-	return f.keep(d, most, terms, had)
+	return f.keep(d, most, terms)
 }
 
 // Settle finishes the deliveries that a crash or a full disk has interrupted.
@@ -180,6 +199,7 @@ func (f *Folder) finish(staged string, id ID, into, name string) error {
 			return err
 		}
 	}
+	_ = f.disk.Remove(filepath.Join(f.receipts(), id.String()+askedSuffix)) // the receipt outranks it
 	return nil
 }
 

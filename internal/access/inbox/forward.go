@@ -16,6 +16,8 @@ const (
 	// keeperHeader has the claim under which a follower took a delivery, and its serving key's signature of the ID, in hexadecimal.
 	keeperHeader = "Wick-Kept-Under"
 	keeperLabel  = "wick kept delivery 1"
+	// handedHeader goes with it if a collector may have stored the delivery.
+	handedHeader = "Wick-Handed"
 )
 
 // A Keeper is a router that has served an inbox under some claim, which may since have been replaced.
@@ -66,10 +68,14 @@ func (s *Spool) forward(c client, as Keeper, d Spooled) error {
 		return ErrSpool
 	}
 	defer sealed.Close()
-	if err := c.put(d.ID, as.vouchFor(d.ID), sealed); err != nil {
+	header := as.vouchFor(d.ID)
+	if d.past() != unseen {
+		header.Set(handedHeader, "1")
+	}
+	if err := c.put(d.ID, header, sealed); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.mark(d)
+	return s.mark(d, handedSuffix) // it may have gone to another follower
 }

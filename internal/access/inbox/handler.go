@@ -37,7 +37,17 @@ type Terms struct {
 	Block   claim.Address
 
 	kept bool // the delivery in hand has been called stored already, so only the room bounds it
+	past past // of that delivery
 }
+
+// A past says whether some folder of the inbox has had a delivery.
+type past int
+
+const (
+	unseen      past = iota
+	perhapsSeen      // a follower has given it out, and cannot tell
+	seen
+)
 
 func (t Terms) mostSealed() int64 {
 	if t.kept {
@@ -113,7 +123,9 @@ func (h *Handler) describe(w http.ResponseWriter, id ID) {
 func (h *Handler) takeSealed(w http.ResponseWriter, r *http.Request, id ID) {
 	terms, err := h.Terms, h.Store.Check()
 	if err == nil {
-		terms.kept = terms.wasKept(r, id)
+		if terms.kept = terms.wasKept(r, id); terms.kept && r.Header.Get(handedHeader) != "" {
+			terms.past = perhapsSeen
+		}
 		err = h.Store.takeSealed(id, patientBody{w, r.Body}, terms)
 	}
 	if err != nil {

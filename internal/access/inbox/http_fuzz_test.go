@@ -27,7 +27,7 @@ func FuzzForm(f *testing.F) {
 }
 
 func FuzzSpoolList(f *testing.F) {
-	for _, rest := range []string{" 5 true\n", " -1 false\n", "\n\n"} {
+	for _, rest := range []string{" 5 2\n", " 5 1\n", " 5 3\n", " -1 0\n", "\n\n"} {
 		f.Add(ID{1}.String() + rest)
 	}
 	f.Fuzz(func(t *testing.T, list string) {

@@ -87,7 +87,9 @@ func (s *space) checkReserve() error {
 }
 
 func (s *space) checkRefused(largest int64) error {
-	if free, _, err := disk.Room(s.arriving); s.refused.Load() && err == nil && free < largest {
+	if !s.refused.Load() {
+		return nil
+	} else if free, _, err := disk.Room(s.arriving); err == nil && free < largest {
 		return errDiskFull
 	}
 	s.refused.Store(false)

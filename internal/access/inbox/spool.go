@@ -29,6 +29,8 @@ const (
 	Kept = 30 * 24 * time.Hour
 	// closedFor outlasts a retirement's last collection, and the spreading of the claim that follows it.
 	closedFor = 15 * time.Minute
+	// handedSuffix ends the name of a delivery that may have reached a folder. Once it is known to have, that goes.
+	handedSuffix = "-handed"
 )
 
 var errClosed = errors.New("this router is being retired")
@@ -62,6 +64,16 @@ type Spooled struct {
 	Taken     time.Time
 	Collected time.Time // zero until it is
 	path      string
+}
+
+func (d Spooled) past() past {
+	switch {
+	case strings.HasSuffix(d.path, handedSuffix):
+		return perhapsSeen
+	case d.Collected.IsZero():
+		return unseen
+	}
+	return seen
 }
 
 // List returns all that the spool has.
@@ -103,7 +115,7 @@ func (s *Spool) list(prefix string) (all []Spooled, _ error) {
 	}
 	var waiting int64
 	for _, entry := range entries {
-		text, collected, _ := strings.Cut(entry.Name(), "-")
+		text, collected, _ := strings.Cut(strings.TrimSuffix(entry.Name(), handedSuffix), "-")
 		id, ok := ParseID(text)
 		if !ok || !strings.HasPrefix(text, prefix) {
 			continue
@@ -166,7 +178,11 @@ func (s *Spool) keep(id func() ID, sealed io.Reader, terms Terms) error {
 		if repeat, err := s.durablyHas(id()); repeat || err != nil {
 			return err
 		}
-		err := draft.Install(id().String())
+		name := id().String()
+		if terms.past != unseen {
+			name += handedSuffix
+		}
+		err := draft.Install(name)
 		if err == nil {
 			s.waiting.Add(1)
 		}
@@ -208,7 +224,7 @@ func (s *Spool) serveList(w http.ResponseWriter, r *http.Request) error {
 	}
 	var list []byte
 	for _, d := range all {
-		list = fmt.Appendf(list, "%s %d %t\n", d.ID, d.Size, !d.Collected.IsZero())
+		list = fmt.Appendf(list, "%s %d %d\n", d.ID, d.Size, d.past())
 	}
 	w.Header().Set("Etag", fmt.Sprintf(`"%x"`, sha256.Sum256(list)))
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(list))
@@ -229,7 +245,7 @@ func (s *Spool) with(r *http.Request, do func(Spooled) error) error {
 
 func (s *Spool) serveSealed(w http.ResponseWriter, r *http.Request) error {
 	var file *os.File
-	if err := s.with(r, func(d Spooled) (err error) { file, err = os.Open(d.path); return err }); err != nil {
+	if err := s.with(r, func(d Spooled) (err error) { file, err = os.Open(s.hand(d)); return err }); err != nil {
 		return err
 	}
 	defer file.Close()
@@ -237,13 +253,22 @@ func (s *Spool) serveSealed(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// hand runs under the lock before a delivery is given out, and returns its path. If the disk cannot note that, it is all the more urgent to give it.
+func (s *Spool) hand(d Spooled) string {
+	if d.past() != unseen || s.disk.Rename(d.path, d.path+handedSuffix) != nil {
+		return d.path
+	}
+	_ = s.disk.SyncDir(s.counted)
+	return d.path + handedSuffix
+}
+
 func (s *Spool) markCollected(_ http.ResponseWriter, r *http.Request) error {
-	return s.with(r, s.mark)
+	return s.with(r, func(d Spooled) error { return s.mark(d, "") })
 }
 
 // mark runs under the lock.
-func (s *Spool) mark(d Spooled) error {
-	err := s.disk.Rename(d.path, filepath.Join(s.counted, fmt.Sprintf("%s-%d", d.ID, time.Now().Unix())))
+func (s *Spool) mark(d Spooled, suffix string) error {
+	err := s.disk.Rename(d.path, filepath.Join(s.counted, fmt.Sprintf("%s-%d%s", d.ID, time.Now().Unix(), suffix)))
 	if err == nil && d.Collected.IsZero() {
 		s.waiting.Store(max(s.waiting.Load()-1, 0))
 	}
