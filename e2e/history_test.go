@@ -126,7 +126,7 @@ func TestTheFirstRouterTellsOfALargeLossUntilItIsConfirmed(t *testing.T) {
 		awaitLost(2)
 		w.reads(reader, e.main, "a.txt", "")
 		for _, command := range []string{"status", "doctor"} {
-			w.tells(first, "a large loss on port 80: 2 of its files", command)
+			w.tells(first, "has had 2 of its files on port 80 deleted", command)
 		}
 		w.run(first, "confirm", "essays")
 		awaitLost(0)

@@ -165,6 +165,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Fifty pictures at once](pictures.md) | Partly gone: [nothing travels by HTTP/2](greeter.md) now |
 | [Pictures at once, without HTTP/2](greeter.md) | In use |
 | [The bin](bin.md) | In use |
+| [Consent to erase](consent-to-erase.md) | In use |
 | [Turns at a folder's disk](disk-turns.md) | In use |
 | [One exchange for three HTTP hops](one-exchange.md) | Partly gone: holders no longer use it |
 | [The holder's side of the web](holders-web-side.md) | In use |
@@ -287,9 +288,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | lost data | 2 | fixed |
 | [first-invitation-vanishes](bugs/first-invitation-vanishes.md) | lost data | 2 | open |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
-| [full-disk-empties-the-bin](bugs/full-disk-empties-the-bin.md) | lost data | 2 | open |
+| [full-disk-empties-the-bin](bugs/full-disk-empties-the-bin.md) | lost data | 2 | fixed |
 | [late-upload-is-refused-after-success](bugs/late-upload-is-refused-after-success.md) | lost data | 2 | fixed |
-| [lone-loss-passes-for-a-change](bugs/lone-loss-passes-for-a-change.md) | lost data | 2 | open |
+| [lone-loss-passes-for-a-change](bugs/lone-loss-passes-for-a-change.md) | lost data | 2 | fixed |
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | lost data | 2 | fixed |
 | [new-router-sets-follower-back](bugs/new-router-sets-follower-back.md) | lost data | 2 | fixed |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | fixed |
@@ -305,9 +306,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [truncated-restore-replaces-whole-file](bugs/truncated-restore-replaces-whole-file.md) | lost data | 2 | fixed |
 | [whole-backup-sets-follower-back](bugs/whole-backup-sets-follower-back.md) | lost data | 2 | fixed |
 | [accepted-upload-without-100-is-lost](bugs/accepted-upload-without-100-is-lost.md) | lost data | 3 | fixed |
+| [busy-file-loses-versions](bugs/busy-file-loses-versions.md) | lost data | 3 | open |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
+| [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | lost data | 3 | open |
 | [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | not shown |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | exposure | 1 | fixed |
@@ -658,7 +661,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [further-folder-misses-passed-floor](bugs/further-folder-misses-passed-floor.md) | wrong answer | 3 | fixed |
 | [hashing-makes-in-step-early](bugs/hashing-makes-in-step-early.md) | wrong answer | 3 | fixed |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
-| [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | wrong answer | 3 | open |
+| [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | wrong answer | 3 | fixed |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
 | [lost-identity-hides-the-floor](bugs/lost-identity-hides-the-floor.md) | wrong answer | 3 | fixed |

@@ -177,6 +177,9 @@ func (a *app) tellOfCopy(m *mirror.Copy, result mirror.Result) {
 	if result.Erased > 0 {
 		a.sayf("The disk needed the room, so the bin lost %s early.", plural(result.Erased, "file"))
 	}
+	if m.Report().Cramped {
+		a.sayf("Earlier versions take room that new files need. Move or delete some of those in %s.", printable(filepath.Join(m.Folder, mirror.BinFolder)))
+	}
 	if len(result.Dropped) > 0 {
 		a.sayf("Kept %s that the site has dropped, which --delete would remove: %s", plural(len(result.Dropped), "file"), someNames(result.Dropped))
 	}

@@ -1,13 +1,17 @@
 # lone-loss-passes-for-a-change
 
-State: open. Rank 2. Harm: lost data.
+State: fixed. Rank 2. Harm: lost data.
 
-If an accident deletes a single file, or puts in a version that wick never saw, that passes for your own change, and a second router erases the good version after 30 days.
+If an accident deleted a single file, that passed for the member's own change, and a second router erased the last copy after 30 days.
 
-**Found by.** The fixes of [partial-disk-loss-passes-for-deletions](partial-disk-loss-passes-for-deletions.md) and [restore-in-place-passes-for-edits](restore-in-place-passes-for-edits.md), of which it is the rest.
+**Found by.** The fix of [partial-disk-loss-passes-for-deletions](partial-disk-loss-passes-for-deletions.md), of which it was the rest.
 
-**Cause.** The disk is then just as after an ordinary deletion or edit.
+**Cause.** A follower guessed from the number and times of deletions whether they were an accident.
 
-**Tried and failed.** Nothing was built. Keeping every version until `wick confirm` would end it, but the status would then always ask for that, and a real loss would no longer stand out. A file's time going backwards would show some restores, but the edition does not carry it.
+**Fix.** The guess is gone, with the count of files and the mount points that it needed. Every deletion waits for `wick confirm`. A file that is only renamed does not, and an erasure ends the wait. [An overwritten file](overwritten-file-passes-for-an-edit.md) has its own entry.
 
-**Test.** `mirror.TestASingleFileThatVanishesIsKeptUntilConfirmed`, which is expected to fail.
+**Cost.** The status asks for a confirmation after each deletion. A deleted text stays on the second router until 30 days after that, or seven days after `wick history erase`.
+
+**Tried and failed.** A rule of two files within a minute came first, and missed this case.
+
+**Test.** `mirror.TestALossStaysInTheBinUntilItIsConfirmed` and `TestAnErasedLossNoLongerWaits`.

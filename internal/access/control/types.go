@@ -158,9 +158,11 @@ type Holder struct {
 // A BinReport is what waits in a follower's bin, for one folder.
 type BinReport struct {
 	Port uint16 `json:"port"`
-	// Lost files of large losses are kept until the member confirms. The latest went at LostAt.
+	// Lost files have been deleted or set back, and are kept until the member confirms. The latest went at LostAt.
 	Lost   int       `json:"lost,omitempty"`
 	LostAt time.Time `json:"lost_at,omitzero"`
+	// Cramped says that the bin takes room which new files need, until the member confirms.
+	Cramped bool `json:"cramped,omitempty"`
 	// Erasures are yet to take effect. The first does so at ErasesAt.
 	Erasures int       `json:"erasures,omitempty"`
 	ErasesAt time.Time `json:"erases_at,omitzero"`

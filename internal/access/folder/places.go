@@ -298,13 +298,3 @@ func (h *Handler) isFilling(place string, filled int64, began time.Time) bool {
 	}
 	return began.Sub(seen.grewAt) < briefAbsence
 }
-
-// Mounts returns the mount points in the folder, each with a final slash. It does not use the disk.
-func (h *Handler) Mounts() (names []string) {
-	for _, place := range sortedKeys(h.recorded(h.site().Holder()).places) {
-		if place != "." {
-			names = append(names, prefixOf(place))
-		}
-	}
-	return names
-}

@@ -102,21 +102,18 @@ func bulk(text string, mebibytes int) string {
 	return fmt.Sprintf("%-8s", text) + strings.Repeat("x", mebibytes<<20)
 }
 
-func TestTheBinGivesWayOldestFirstAndOnlyToWhatFits(t *testing.T) {
-	s := newScene(t, files{"huge": bulk("huge", 9), "page": "1"})
+func TestAMirrorsBinGivesWayToNothing(t *testing.T) {
+	s := newScene(t, files{"page": "1"})
 	write(t, s.copy, files{daysAgo(3) + "c": bulk("3", 2), daysAgo(2) + "b": bulk("2", 2), daysAgo(1) + "a": bulk("1", 2)})
-	if _, err := s.cramped(8 << 20).Sync(t.Context()); err == nil || !strings.Contains(err.Error(), "no space") {
-		t.Errorf("got %v", err)
+	for size, wouldFit := range map[int]bool{9: false, 3: true} {
+		write(t, s.site.Path, files{"film": bulk("film", size)})
+		m := s.cramped(8 << 20)
+		if _, err := m.Sync(t.Context()); err == nil || !strings.Contains(err.Error(), "no space") || m.Report().Cramped != wouldFit {
+			t.Errorf("%d MiB: %v, %+v", size, err, m.Report())
+		}
+		s.expect(files{"page": "1"})
+		s.expectBin("c=3       ", "b=2       ", "a=1       ")
 	}
-	s.expect(files{"page": "1"})
-	s.expectBin("c=3       ", "b=2       ", "a=1       ")
-
-	s.drop("huge")
-	write(t, s.site.Path, files{"film": bulk("film", 3)})
-	if got := s.sync(s.cramped(8 << 20)); got.Erased != 1 || s.mirror().Bin().Erased.IsZero() {
-		t.Errorf("nobody is told: %+v", got)
-	}
-	s.expectBin("b=2       ", "a=1       ")
 }
 
 func TestAFileThatKeepsChangingPushesNothingOutOfTheBin(t *testing.T) {
@@ -127,10 +124,10 @@ func TestAFileThatKeepsChangingPushesNothingOutOfTheBin(t *testing.T) {
 		write(t, s.site.Path, files{"log": bulk(fmt.Sprint(i+1), 1)})
 		s.sync(s.cramped(11 << 19))
 	}
-	s.expectBin("only=only    ", "log=5       ", "log=6       ", "log=7       ")
-	write(t, s.site.Path, files{"new": bulk("new", 2)})
+	s.expectBin("log=0       ", "only=only    ", "log=6       ", "log=7       ")
+	write(t, s.site.Path, files{"new": bulk("new", 1)})
 	s.sync(s.cramped(11 << 19))
-	s.expectBin("only=only    ", "log=7       ")
+	s.expectBin("log=0       ", "only=only    ", "log=7       ")
 }
 
 func TestAFileThatKeepsChangingFillsNoDisk(t *testing.T) {
@@ -143,7 +140,7 @@ func TestAFileThatKeepsChangingFillsNoDisk(t *testing.T) {
 		m.measure = func() (free, total int64, _ error) { return 1 << 20, 1 << 30, nil }
 		s.sync(m)
 	}
-	if got := s.inBin(); len(got) != sparedVersions+2 || got[0] != "only=only" || got[1] != "log=4" {
+	if got := s.inBin(); len(got) != sparedVersions+3 || !slices.Equal(got[:3], []string{"log=0", "only=only", "log=4"}) {
 		t.Errorf("the bin has %q", got)
 	}
 }

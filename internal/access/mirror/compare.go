@@ -11,7 +11,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -209,16 +208,6 @@ func (p *pass) findDamage(ctx context.Context) error {
 
 // drop deals with the names that the site does not have.
 func (p *pass) drop(ctx context.Context, gone []want, round map[string]*lack) {
-	places := p.sitePlaces()
-	census := sync.OnceValue(func() map[string]int { return p.census(places) })
-	// A large loss is known before its first file goes. A full disk might else erase each to make room for the next.
-	var going []Version
-	for _, w := range gone {
-		if was := p.record.get(w.Name); p.lasting && was.Name != "" && !w.IsFolder() && w.since.Time != 0 {
-			going = append(going, Version{Entry: was.Entry, From: was.since, Until: w.since, End: Deleted, Place: w.Name, among: census()[placeAmong(places, w.Name)]})
-		}
-	}
-	_ = p.judge(going) // or else flush stores it
 	for _, w := range gone {
 		was := p.record.get(w.Name)
 		if was.Name == "" && p.found == nil {
@@ -234,8 +223,11 @@ func (p *pass) drop(ctx context.Context, gone []want, round map[string]*lack) {
 			if p.found != nil {
 				p.found[w.Name] = stamp
 			}
-			if err = p.remove(ctx, w, census()[placeAmong(places, w.Name)]); err == nil {
+			if err = p.remove(ctx, w); err == nil {
 				err = p.record.forget(w.Name)
+				delete(p.shortage.unbinned, w.Name)
+			} else if disk.Full(err) {
+				p.shortage.leave(w.Name)
 			}
 		}
 		p.outcome(w.Name, round[w.Name], err)

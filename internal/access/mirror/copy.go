@@ -55,8 +55,6 @@ type Copy struct {
 	Delete bool
 	// Guard, if it is set, is called before the folder is opened for writing, and prevents that if it fails.
 	Guard func() error
-	// Places, if it is set, returns the mount points in the first holder's folder, each with a final slash. It must not block.
-	Places func() []string
 	// Notify, if it is set, is told that Status or Report may have changed. It must not block.
 	Notify func()
 	// Patience is how long a source may be silent or out of reach. The default is two minutes.

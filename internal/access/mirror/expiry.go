@@ -91,21 +91,21 @@ func Expire(folder string) {
 	}
 }
 
-// heldPaths returns where the files of some large losses lie.
+// heldPaths returns where the files of some losses lie.
 func (c *Copy) heldPaths(losses []loss) map[string]bool {
 	if len(losses) == 0 {
 		return nil
 	}
 	held := map[string]bool{}
 	for v := range c.allEnded() {
-		if slices.ContainsFunc(losses, func(l loss) bool { return l.covers(v) }) {
+		if covered(losses, v) {
 			held[v.Place] = true
 		}
 	}
 	return held
 }
 
-// unconfirmed returns the large losses that give way to nothing.
+// unconfirmed returns the losses that give way to nothing.
 func (c *Copy) unconfirmed() []loss {
 	c.history.mu.Lock()
 	losses := slices.Clone(c.history.orders.Losses)
@@ -229,6 +229,14 @@ func (c *Copy) carryOut(ctx context.Context, e Erasure) error {
 		}
 		return len(erased) > 0
 	})
+	if err := c.eraseVersions(root, e); err != nil {
+		return err
+	}
+	_ = c.recountLosses(erased) // likewise
+	return nil
+}
+
+func (c *Copy) eraseVersions(root *os.Root, e Erasure) (err error) {
 	c.history.writing.Lock()
 	defer c.history.writing.Unlock()
 	c.history.mu.Lock()

@@ -79,7 +79,7 @@ func (p *pass) openOwnFiles() error {
 		p.mu.Unlock()
 	}
 	if err == nil && p.lasting && (anew || !p.known) {
-		p.unjudged = p.history.unheld()
+		p.unjudged = p.history.takeUnheld()
 	}
 	if err == nil && p.lasting {
 		err = p.changeOrders(p.noteBeginning)
@@ -309,7 +309,7 @@ func (p *pass) clearForFolder(ctx context.Context, name string) error {
 
 // remove takes away a file or folder that the site has dropped, which was one among so many files.
 // A folder with the member's files in it stays.
-func (p *pass) remove(ctx context.Context, w want, among int) (err error) {
+func (p *pass) remove(ctx context.Context, w want) (err error) {
 	name, binned := strings.TrimSuffix(w.Name, "/"), ""
 	p.touched[path.Dir(name)] = true
 	if w.IsFolder() {
@@ -322,7 +322,7 @@ func (p *pass) remove(ctx context.Context, w want, among int) (err error) {
 		p.result.Removed++
 	}
 	if p.found == nil {
-		p.ended(p.record.get(w.Name), Version{Until: w.since, End: Deleted, Place: binned, among: among})
+		p.ended(p.record.get(w.Name), Version{Until: w.since, End: Deleted, Place: binned})
 	}
 	return nil
 }

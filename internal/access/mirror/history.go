@@ -13,7 +13,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -48,8 +47,6 @@ type Version struct {
 	End         End
 	// Place is where the copy has put it, from its top, or "" if it has not kept it.
 	Place string
-	// among is how many files its place had before the change that deleted it.
-	among int
 }
 
 // String returns the version's line.
@@ -58,7 +55,7 @@ func (v Version) String() string {
 	if v.Place != "" {
 		batch = filelist.Escape(v.Place[:len(v.Place)-len(v.Name)])
 	}
-	return fmt.Sprintf("%s %s %s %d %s %s", v.From, v.Until, v.End, v.among, batch, v.Entry)
+	return fmt.Sprintf("%s %s %s 0 %s %s", v.From, v.Until, v.End, batch, v.Entry)
 }
 
 // parseVersion reads a line.
@@ -68,7 +65,6 @@ func parseVersion(line string) (v Version, err error) {
 		return v, errors.New("a version lacks some fields")
 	}
 	v.From, v.Until, v.End = parseMoment(fields[0]), parseMoment(fields[1]), End(strings.Clone(fields[2]))
-	v.among, _ = strconv.Atoi(fields[3])
 	v.Entry, err = filelist.ParseEntry(fields[5])
 	if err != nil || fields[4] == "-" {
 		return v, err
@@ -92,8 +88,9 @@ type history struct {
 	listed    map[filelist.Sum]Version // those that the first holder was last told of, and may ask for
 	unwritten []Version
 	latest    int64     // the time of the latest change that the copy has heard of
-	lately    []Version // the deletions and set-backs that may yet be part of a large loss
-	covered   coverage  // with the unwritten lines. The orders have what the disk covers
+	unheld    []Version // see takeUnheld
+	pinch     pinch
+	covered   coverage // with the unwritten lines. The orders have what the disk covers
 	orders    orders
 	claim     uint64
 }
@@ -195,9 +192,9 @@ func (p *pass) writeHistory() error {
 	return nil
 }
 
-// syncHistory makes the new lines durable, and any large loss that they show.
+// syncHistory makes the new lines durable, and any loss that they show.
 func (p *pass) syncHistory() error {
-	err := cmp.Or(p.judge(p.unjudged), p.writeHistory())
+	err := cmp.Or(p.holdLosses(p.unjudged), p.writeHistory())
 	p.unjudged = nil
 	for name := range p.unsynced {
 		failed := syncFile(p.root, name)
@@ -270,7 +267,9 @@ func (c *Copy) readHistory(found *record) {
 	for v := range c.endedOn(c.historyDays()...) {
 		read.remember(v)
 		read.latest, seen = max(read.latest, v.Until.Time), seen.With(v.Until.Stamp)
-		read.watch(v)
+		if v.isLost() && !covered(read.orders.Losses, v) {
+			read.unheld = append(read.unheld, v)
+		}
 	}
 	if read.covered = read.orders.Covered; len(read.covered.Seen) == 0 { // version 1 does not say, so only what has left a trace counts
 		read.covered = coverageOf(seen, read.latest)
@@ -279,7 +278,7 @@ func (c *Copy) readHistory(found *record) {
 	h := &c.history
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.byName, h.bySum, h.lately, h.orders, h.latest = read.byName, read.bySum, read.lately, read.orders, max(h.latest, read.latest)
+	h.byName, h.bySum, h.unheld, h.orders, h.latest = read.byName, read.bySum, read.unheld, read.orders, max(h.latest, read.latest)
 	h.covered = read.covered
 }
 

@@ -84,6 +84,8 @@ func TestARestoreNamesWhatIsNotKept(t *testing.T) {
 		if past, _ := s.restore(then, folder); !slices.Equal(past.Missing, []string{"erased", "never"}) || past.Partial || !maps.Equal(read(s, folder), files{"kept": "1"}) {
 			s.Errorf("%+v", past)
 		}
+		s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
+		synctest.Wait()
 		f.skip(BinDays + 2)
 		if past, _ := s.restore(then, s.TempDir()); !past.Partial || past.Files != nil {
 			s.Errorf("after its time: %+v", past)
@@ -190,7 +192,7 @@ func TestARestoreIntoAFolderWithFilesLosesNone(t *testing.T) {
 	})
 }
 
-func TestALargeLossStaysInTheBinUntilItIsConfirmed(t *testing.T) {
+func TestALossStaysInTheBinUntilItIsConfirmed(t *testing.T) {
 	site := files{"a": "1", "b": "2", "c": "3", "disk/d": "4", "disk/e": "5", "f": "6", "g": "7"}
 	for what, c := range map[string]struct {
 		lose func(*stage, *follower)
@@ -203,7 +205,6 @@ func TestALargeLossStaysInTheBinUntilItIsConfirmed(t *testing.T) {
 			s.put(files{"new": "8"}, "c", "f")
 		}, 4},
 		"over half of one disk": {func(s *stage, f *follower) {
-			f.Places = func() []string { return []string{"disk/"} }
 			f.restart()
 			s.delete("disk/d", "disk/e")
 		}, 2},
@@ -226,16 +227,17 @@ func TestALargeLossStaysInTheBinUntilItIsConfirmed(t *testing.T) {
 				s.delete(name)
 				f.skip(1)
 			}
-		}, 0},
+		}, 4},
+		"one alone": {func(s *stage, _ *follower) { s.delete("a") }, 1},
 		"all edited, one gone": {func(s *stage, _ *follower) {
 			s.put(files{"a": "x1", "b": "x2", "c": "x3", "disk/d": "x4", "disk/e": "x5", "f": "x6"}, "g")
-		}, 0},
+		}, 1},
 		"most renamed": {func(s *stage, _ *follower) { s.put(files{"w": "1", "x": "2", "y": "3", "z": "6"}, "a", "b", "c", "f") }, 0},
 		"one that comes and goes": {func(s *stage, _ *follower) {
 			for i := range 9 {
 				s.put(files{fmt.Sprint(i + 1): fmt.Sprint("issue", i)}, fmt.Sprint(i))
 			}
-		}, 0},
+		}, 8},
 	} {
 		onStage(t, func(s *stage) {
 			f := s.follower("")
@@ -369,5 +371,19 @@ func TestAnEarlierReleasesCopyCarriesOn(t *testing.T) {
 		s.expectPast(now.Add(-36*time.Hour), files{"a": "new", "gone": "only"})
 		s.put(files{"a": "old"})
 		f.expectBin("a=old", "gone=only", "a=new")
+	})
+}
+
+func TestAnErasedLossNoLongerWaits(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"a": "1", "b": "2", "c": "3"})
+		s.delete("a", "b")
+		for i, name := range []string{"a", "b"} {
+			_, err := Erase(s.Context(), f.OwnSource(), name, time.Now())
+			if must(s, err); f.Report().Lost != 1-i {
+				s.Errorf("without %s: %+v", name, f.Report())
+			}
+		}
 	})
 }

@@ -7,22 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"lanternwick.org/wick/internal/disk"
 )
 
-// A large loss is what an accident may have done: two files deleted within a minute, over half of a place's within an hour,
-// or one set back, each with that hour's deletions.
-// Their time in a follower's bin begins only once the first holder's member has confirmed it.
+// A loss is what an accident may have done: a file is deleted, or set back.
+// Its time in a follower's bin begins only once the first holder's member has confirmed it.
 
-const (
-	ordersFile = historyFolder + "/orders.json"
-	atOnceSpan = int64(time.Minute / time.Millisecond)
-	lossSpan   = int64(time.Hour / time.Millisecond)
-)
+const ordersFile = historyFolder + "/orders.json"
 
 // orders say which versions a bin keeps for longer or shorter than usual.
 type orders struct {
@@ -113,135 +107,66 @@ func (p *pass) noteBeginning(o *orders) bool {
 	return true
 }
 
-func (c *Copy) sitePlaces() []string {
-	if c.Places == nil {
-		return nil
-	}
-	return c.Places()
-}
-
-// placeAmong returns the one of the first holder's places that has a name.
-func placeAmong(places []string, name string) (place string) {
-	for _, other := range places {
-		if strings.HasPrefix(name, other) && len(other) > len(place) {
-			place = other
-		}
-	}
-	return place
-}
-
-// census counts the copy's files in each of those.
-func (p *pass) census(places []string) map[string]int {
-	counts := map[string]int{}
-	for had := range p.record.from("") {
-		if !had.IsFolder() {
-			counts[placeAmong(places, had.Name)]++
-		}
-	}
-	return counts
-}
-
-// unheld takes the watched versions that no loss covers. After a crash they may never have been judged.
-func (h *history) unheld() (versions []Version) {
+// takeUnheld returns the lost versions that no loss covered when the history was read, as after a crash.
+func (h *history) takeUnheld() (versions []Version) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lately = slices.DeleteFunc(h.lately, func(v Version) bool {
-		held := slices.ContainsFunc(h.orders.Losses, func(l loss) bool { return l.covers(v) })
-		if !held {
-			versions = append(versions, v)
-		}
-		return !held
-	})
+	versions, h.unheld = h.unheld, nil
 	return versions
 }
 
-// watch keeps a lost version for as long as a later one may make it part of a large loss. The caller holds mu.
-func (h *history) watch(v Version) {
-	if !v.isLost() {
-		return
-	}
-	for len(h.lately) > 0 && h.lately[0].Until.Time < v.Until.Time-2*lossSpan {
-		h.lately = h.lately[1:]
-	}
-	h.lately = append(h.lately, v)
+func covered(losses []loss, v Version) bool {
+	return slices.ContainsFunc(losses, func(l loss) bool { return l.covers(v) })
 }
 
-// unwatched returns those of some versions that are lost, and have not been judged yet.
-func (h *history) unwatched(versions []Version) []Version {
-	versions = slices.DeleteFunc(slices.Clone(versions), func(v Version) bool { return !v.isLost() })
-	if len(versions) == 0 {
-		return nil
-	}
-	watched := map[Version]bool{}
-	key := func(v Version) Version { return Version{Entry: v.Entry, Until: v.Until} }
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, v := range h.lately {
-		watched[key(v)] = true
-	}
-	return slices.DeleteFunc(versions, func(v Version) bool { return watched[key(v)] })
-}
-
-// judge holds any large loss that some versions show.
-func (p *pass) judge(versions []Version) error {
+// holdLosses stores that the lost ones of some versions wait for the member.
+func (p *pass) holdLosses(ended []Version) error {
 	if !p.lasting {
 		return nil
 	}
-	found := p.judgeLosses(versions)
-	return p.changeOrders(func(*orders) bool { return found })
+	return p.changeOrders(func(o *orders) (changed bool) {
+		for _, v := range ended {
+			if v.isLost() {
+				o.hold(v)
+				changed = true
+			}
+		}
+		return changed
+	})
 }
 
-// judgeLosses takes versions that have just ended or are about to, and reports whether they have made or enlarged a large loss.
-func (c *Copy) judgeLosses(ended []Version) (changed bool) {
-	ended = c.history.unwatched(ended)
-	if len(ended) == 0 {
-		return false
+// hold adds a version to the last loss, or begins another if that has been confirmed.
+func (o *orders) hold(v Version) {
+	if n := len(o.Losses); n == 0 || !o.Losses[n-1].Confirmed.IsZero() {
+		o.Losses = append(o.Losses, loss{From: v.Until.Time, Last: v.Until.String()})
 	}
-	byTime := func(a, b Version) int { return cmp.Compare(a.Until.Time, b.Until.Time) }
-	h := &c.history
-	h.mu.Lock()
-	lost := slices.Concat(h.lately, ended)
-	slices.SortStableFunc(lost, byTime)
-	h.lately = nil
-	for _, v := range lost {
-		h.watch(v)
+	l := &o.Losses[len(o.Losses)-1]
+	last := parseMoment(l.Last)
+	if v.Until.Stamp.Run != last.Stamp.Run || v.Until.Stamp.Count > last.Stamp.Count {
+		last.Stamp = v.Until.Stamp
 	}
-	h.mu.Unlock()
-	earliest, places := slices.MinFunc(ended, byTime).Until.Time, c.sitePlaces()
-	for start := 0; start < len(lost); start++ {
-		from := lost[start].Until.Time
-		if from < earliest-lossSpan || start > 0 && from == lost[start-1].Until.Time {
-			continue
-		}
-		hour, _ := slices.BinarySearchFunc(lost, Version{Until: Moment{Time: from + lossSpan + 1}}, byTime)
-		if isLarge(lost[start:hour], places) {
-			last := lost[hour-1].Until
-			first, _ := slices.BinarySearchFunc(lost, Version{Until: Moment{Time: last.Time - lossSpan}}, byTime)
-			h.hold(lost[first:hour], len(slices.DeleteFunc(slices.Clone(ended), func(v Version) bool { return v.Until.Time < from || v.Until.Time > last.Time })))
-			changed, start = true, hour-1
-		}
-	}
-	return changed
+	last.Time = max(last.Time, v.Until.Time)
+	l.From, l.Last, l.Files = min(l.From, v.Until.Time), last.String(), l.Files+1
 }
 
-// isLarge judges the losses of the hour that begins with the first. Files that came within it do not count.
-func isLarge(hour []Version, places []string) bool {
-	deleted, among := map[string]int{}, map[string]int{}
-	for i, v := range hour {
-		place := placeAmong(places, v.Name)
-		if v.From.Time <= hour[0].Until.Time {
-			among[place] = cmp.Or(among[place], v.among)
-			deleted[place]++
-		}
-		if v.End == SetBack || i > 0 && wentTogether(hour[i-1], v) || 2*deleted[place] > among[place] {
-			return true
-		}
+// recountLosses follows an erasure. A loss of which nothing is left no longer waits.
+func (c *Copy) recountLosses(erased []Version) error {
+	gone := map[string]Version{} // a version may have two lines
+	for _, v := range erased {
+		gone[v.Place] = v
 	}
-	return false
-}
-
-func wentTogether(first, next Version) bool {
-	return next.From.Time < first.Until.Time && next.Until.Time-first.Until.Time <= atOnceSpan
+	left := slices.DeleteFunc(slices.Collect(c.allEnded()), func(v Version) bool { return !v.isLost() })
+	return c.changeOrders(func(o *orders) (changed bool) {
+		for i, l := range o.Losses {
+			for _, v := range gone {
+				if l.covers(v) {
+					o.Losses[i].Files, changed = o.Losses[i].Files-1, true
+				}
+			}
+		}
+		o.Losses = slices.DeleteFunc(o.Losses, func(l loss) bool { return changed && l.Files <= 0 && !slices.ContainsFunc(left, l.covers) })
+		return changed
+	})
 }
 
 // endsBlank reports whether a file ends in zeros, as does one whose size was set by a copy that then broke off.
@@ -254,26 +179,6 @@ func endsBlank(root *os.Root, name string, size int64) bool {
 	defer file.Close()
 	_, err = file.ReadAt(tail[:], size-int64(len(tail)))
 	return err == nil && tail == blank
-}
-
-// hold makes a loss of an hour's versions, or adds those of them that are new to the last one.
-func (h *history) hold(hour []Version, added int) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	found := loss{From: hour[0].Until.Time, Last: hour[len(hour)-1].Until.String(), Files: len(hour)}
-	if n := len(h.orders.Losses); n > 0 {
-		switch last := h.orders.Losses[n-1]; {
-		case parseMoment(last.Last).Time < found.From:
-		case last.Confirmed.IsZero():
-			found.From = min(found.From, last.From)
-			found.Files = max(found.Files, last.Files+added)
-			h.orders.Losses = h.orders.Losses[: n-1 : n-1]
-		default: // what has been confirmed stays so
-			found.From = min(parseMoment(last.Last).Time+1, hour[len(hour)-added].Until.Time)
-			found.Files = added
-		}
-	}
-	h.orders.Losses = append(h.orders.Losses, found)
 }
 
 // settleLosses starts the time of each loss that the first holder's member has confirmed.
@@ -301,9 +206,11 @@ func (c *Copy) settleLosses() {
 
 // A Report is what a follower tells its first holder of its bin.
 type Report struct {
-	// Lost files of large losses wait for the member to confirm. The latest went at LostAt.
+	// Lost files wait for the member to confirm. The latest went at LostAt.
 	Lost   int       `json:"lost,omitempty"`
 	LostAt time.Time `json:"lost_at,omitzero"`
+	// Cramped says that the copy lacks files which would fit if the member confirmed.
+	Cramped bool `json:"cramped,omitempty"`
 	// Erasures are yet to take effect. The first does so at ErasesAt.
 	Erasures int       `json:"erasures,omitempty"`
 	ErasesAt time.Time `json:"erases_at,omitzero"`
@@ -319,9 +226,45 @@ func (c *Copy) Report() (r Report) {
 			r.Lost, r.LostAt = r.Lost+max(l.Files, 1), time.UnixMilli(parseMoment(l.Last).Time).UTC()
 		}
 	}
-	r.Erasures = len(h.orders.Erasures)
+	if h.pinch.unbinned > 0 {
+		r.Lost, r.LostAt = r.Lost+h.pinch.unbinned, cmp.Or(r.LostAt, time.UnixMilli(h.latest).UTC())
+	}
+	r.Cramped, r.Erasures = h.pinch.cramped, len(h.orders.Erasures)
 	if r.Erasures > 0 {
 		r.ErasesAt = h.orders.Erasures[0].Due
 	}
 	return r
+}
+
+// A pinch is what a pass could not do for lack of room.
+type pinch struct {
+	cramped  bool // see Report
+	unbinned int  // deleted files that had to stay at their names
+}
+
+func (c *Copy) notePinch(now pinch) {
+	c.history.mu.Lock()
+	changed := c.history.pinch != now
+	c.history.pinch = now
+	c.history.mu.Unlock()
+	if changed {
+		c.notify()
+	}
+}
+
+// forgone returns where those versions lie that the member has done without, by confirming the folder since they ended.
+func (c *Copy) forgone() map[string]bool {
+	c.lock()
+	goal, follows := c.goal.(followed)
+	c.mu.Unlock()
+	if !follows {
+		return nil
+	}
+	paths := map[string]bool{}
+	for v := range c.allEnded() {
+		if v.Place != "" && v.Until.Stamp.Count > 0 && goal.edition.LossAccepted(goal.folder, v.Until.Stamp) {
+			paths[v.Place] = true
+		}
+	}
+	return paths
 }

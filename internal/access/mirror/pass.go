@@ -85,6 +85,7 @@ type pass struct {
 	reckon   bool  // the disk has lately been full
 	overflow error // of the write that found it so, if that was since the last pass began
 	leftOut  bool  // a file would not fit
+	cramped  bool  // but would without the bin
 }
 
 func (p *pass) run(ctx context.Context) (err error) {
@@ -100,6 +101,7 @@ func (p *pass) run(ctx context.Context) (err error) {
 		}
 		p.shortage.note(err)
 		p.shortage.end(p.overflow != nil, p.leftOut, p.result.Fetched > fetched)
+		p.notePinch(pinch{p.cramped, len(p.shortage.unbinned)})
 		p.result.Received += p.meter.received.Load() - received
 	}()
 	release, err := p.open()
@@ -311,6 +313,7 @@ func (p *pass) flush() error {
 	}
 	p.lock()
 	for name, l := range p.settled {
+		delete(p.shortage.unbinned, name)
 		if p.lacks[name] == l && !p.dirty[name] {
 			delete(p.lacks, name)
 		}

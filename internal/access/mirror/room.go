@@ -18,7 +18,8 @@ import (
 )
 
 // A disk's own figures can be wrong either way, as under a quota or with compression. So a copy writes until a write
-// fails, and only then reckons what fits. Unfinished files that do not fit give way first, and then the bin.
+// fails, and only then reckons what fits. Unfinished files that do not fit give way first, and then the brief versions
+// of files that keep changing. The rest of the bin does so only once the member has confirmed.
 const (
 	blockSize = 4 << 10
 	// While a disk has less than a tenth or than is ample free, in bytes or in files, a file that keeps changing keeps only so many versions.
@@ -40,6 +41,14 @@ type shortage struct {
 	stalls   int       // passes in a row that lacked room and gained nothing
 	mayHelp  bool      // the last pass lacked room that the next may find
 	nextThin time.Time
+	unbinned map[string]bool // see pinch
+}
+
+func (s *shortage) leave(name string) {
+	if s.unbinned == nil {
+		s.unbinned = map[string]bool{}
+	}
+	s.unbinned[name] = true
 }
 
 // note reports whether an error is for lack of room, and remembers that.
@@ -143,28 +152,33 @@ func (p *pass) fitIn(place string, begun []*content, fits map[string]bool) {
 			free -= c.missing.Load()
 		}
 	}
-	budget, need, takes := free+bin.weight, -free, false
+	budget, need, takes := free+bin.spare, -free, false
 	for _, c := range begun {
 		budget += c.Size - c.missing.Load()
-	}
-	cost := func(c *content) int64 { return weigh(c.Size) * int64(len(c.wants)) }
-	for _, c := range slices.SortedStableFunc(slices.Values(begun), func(a, b *content) int { return cmp.Compare(cost(a), cost(b)) }) {
-		if cost(c) > budget {
-			break
-		}
-		budget, need, takes, fits[c.path()] = budget-cost(c), need+cost(c)-(c.Size-c.missing.Load()), true, true
 		for name := range c.wants {
 			bin.expect(name)
 		}
+	}
+	thinnable := bin.thinnable()
+	budget += thinnable
+	cost := func(c *content) int64 { return weigh(c.Size) * int64(len(c.wants)) }
+	for _, c := range slices.SortedStableFunc(slices.Values(begun), func(a, b *content) int { return cmp.Compare(cost(a), cost(b)) }) {
+		if cost(c) > budget {
+			p.cramped = p.cramped || cost(c) <= budget+bin.kept-thinnable
+			break
+		}
+		budget, need, takes, fits[c.path()] = budget-cost(c), need+cost(c)-(c.Size-c.missing.Load()), true, true
 	}
 	if takes {
 		p.emptyBin(bin, p.shortenParts(place, need, fits))
 	}
 }
 
-// emptyBin spares the files of a large loss until the member has confirmed it. The copy then lacks what does not fit.
+// emptyBin spares what the member has not done without. The copy then lacks what does not fit.
 func (p *pass) emptyBin(bin survey, need int64) {
-	p.erase(bin.place, p.thin(bin, need, 0), func(b binnedFile) bool { return !bin.held[b.path] })
+	if p.erase(bin.place, p.thin(bin, need, 0), bin.givesWay) > 0 && bin.kept >= need {
+		p.cramped = true
+	}
 }
 
 // shortenParts cuts the ends off unfinished files, which can be fetched again, and returns how much room is still needed.

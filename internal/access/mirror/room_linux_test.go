@@ -39,16 +39,48 @@ func TestAFullFollowerTakesChangesAndRecoversOnceTheSiteFits(t *testing.T) {
 		s.put(files{"old": bulk("old", 4), "page": "1"})
 		f.expect(files{"old": bulk("old", 4), "page": "1"})
 		s.put(files{"new": bulk("new", 4)})
-		s.put(files{"page": "2"})
+		then := s.put(files{"page": "2"})
 		f.expect(files{"old": bulk("old", 4), "page": "2"})
 		if status := f.Status(); status.Lacking != 1 || !disk.Full(status.Failed["new"]) {
 			s.Errorf("%+v", status)
 		}
 		s.delete("old")
+		f.expect(files{"page": "2"})
+		to := s.TempDir()
+		if s.restore(then, to); read(s, to)["old"] != bulk("old", 4) || !f.Report().Cramped {
+			s.Errorf("the bin has given way unasked, or nobody is asked: %+v", f.Report())
+		}
+		s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
+		time.Sleep(time.Minute)
+		if f.Report() != (Report{}) {
+			s.Errorf("%+v", f.Report())
+		}
 		f.expect(files{"new": bulk("new", 4), "page": "2"})
 		if _, err := os.Stat(filepath.Join(f.Folder, erasedFile)); err != nil {
 			s.Error("nobody is told that the bin gave way")
 		}
+	})
+}
+
+func TestABinKeepsAReplacedFileOnAFullDiskUntilALaterConfirmation(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	onStage(t, func(s *stage) {
+		f := s.follower(filepath.Join(mountDisk(s.T, s.TempDir(), "size=6m"), "copy"))
+		site := files{"old": bulk("old", 4)}
+		then := s.put(site)
+		s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
+		s.put(files{"old": "cut"})
+		s.put(files{"new": bulk("new", 4)})
+		time.Sleep(2 * time.Minute)
+		s.expectPast(then, site)
+		if !f.Report().Cramped {
+			s.Error("nobody is asked")
+		}
+		s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
+		time.Sleep(time.Minute)
+		f.expect(files{"old": "cut", "new": bulk("new", 4)})
 	})
 }
 
@@ -92,7 +124,17 @@ func TestAMirrorReplacesASiteThatFitsItsDiskOnlyOnce(t *testing.T) {
 		for name := range 5 {
 			write(t, s.site.Path, files{fmt.Sprint(name): bulk(fmt.Sprint(edition, name), 1)})
 		}
-		s.sync(s.deleting())
+		for tries := 0; ; tries++ {
+			m := s.deleting()
+			result, err := m.Sync(t.Context())
+			if result.Erased > 0 || tries == 5 || m.Report().Cramped != (err != nil) {
+				t.Fatalf("try %d: %+v, %+v, %v", tries, result, m.Report(), err)
+			}
+			must(t, os.RemoveAll(filepath.Join(s.copy, BinFolder))) // as the member is told to
+			if err == nil {
+				break
+			}
+		}
 		s.expect(read(t, s.site.Path))
 	}
 }
@@ -159,4 +201,27 @@ func TestAMirrorFillsADiskThatIsMountedInItsFolder(t *testing.T) {
 	if m.Bin().Files != 3 {
 		t.Errorf("after 30 days: %+v", m.Bin())
 	}
+}
+
+func TestAConfirmedBinGivesWayOldestFirstAndOnlyToWhatFits(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	onStage(t, func(s *stage) {
+		f := s.follower(filepath.Join(mountDisk(s.T, s.TempDir(), "size=8m"), "copy"))
+		s.put(files{"c": bulk("3", 2), "b": bulk("2", 2), "a": bulk("1", 2), "page": "1"})
+		for _, name := range []string{"c", "b", "a"} {
+			s.delete(name)
+		}
+		s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
+		s.put(files{"huge": bulk("huge", 9)})
+		f.expect(files{"page": "1"})
+		f.expectBin("c=3       ", "b=2       ", "a=1       ")
+		s.put(files{"film": bulk("film", 3)}, "huge")
+		f.expect(files{"page": "1", "film": bulk("film", 3)})
+		f.expectBin("b=2       ", "a=1       ")
+		if _, err := os.Stat(filepath.Join(f.Folder, erasedFile)); err != nil {
+			s.Error("nobody is told")
+		}
+	})
 }

@@ -151,7 +151,7 @@ func (s *stage) follower(folder string) *follower {
 
 // start forgets all that was only in memory.
 func (f *follower) start() {
-	c := &Copy{Folder: f.Folder, Site: "site", Delete: true, swept: f.swept, Places: f.Places}
+	c := &Copy{Folder: f.Folder, Site: "site", Delete: true, swept: f.swept}
 	c.Sources([]Source{f.stage.first.Source})
 	c.Follow(f.stage.holder.Edition(), 0)
 	c.NoteClaim(1)

@@ -49,22 +49,12 @@ func (s *Site) Offer(f *home.Following) {
 			c.Copy = &mirror.Copy{
 				Folder: f.Place(folder), Site: s.Block.Host(), Delete: true,
 				Guard: func() error { return s.preparePlace(c) }, Notify: func() { raise(c.moved) },
-				Places: func() []string { return s.view().mountsOf(folder.Files) },
 			}
 			c.reached.Store(&reached{})
 		}
 		copies[folder.Files] = c
 	}
 	s.copies.Store(&copies)
-}
-
-func (v *view) mountsOf(port home.Port) (names []string) {
-	for _, p := range v.mounts {
-		if p.Port == port {
-			names = append(names, string(p.Name))
-		}
-	}
-	return names
 }
 
 // Copy returns a follower's copy of a folder, or nil.

@@ -20,7 +20,6 @@ type Files interface {
 	Watch(context.Context)
 	Scan(context.Context) error
 	Glance(context.Context) error
-	Mounts() []string
 	Away() []*folder.LossError
 	ServeHolder(http.ResponseWriter, *http.Request)
 }
@@ -142,18 +141,15 @@ func (s *Site) scanAll(ctx context.Context) (finished, whole bool) {
 	return true, whole
 }
 
-// places returns the mount points in a first holder's folders, each with a final slash, and all that is away.
-func (s *Site) places() (mounts, away []place) {
+// awayHere returns the places of a first holder's folders that are away.
+func (s *Site) awayHere() (away []place) {
 	all := s.Files(s.Block)
 	for _, port := range slices.SortedFunc(maps.Keys(all), func(a, b home.Port) int { return cmp.Compare(folderAt(a), folderAt(b)) }) {
-		for _, name := range all[port].Mounts() {
-			mounts = append(mounts, place{port, home.Path(name)})
-		}
 		for _, loss := range all[port].Away() {
 			away = append(away, place{port, home.Path(loss.Place)})
 		}
 	}
-	return mounts, away
+	return away
 }
 
 // Confirm records that the member stands by all that a first holder's folder has lost, or has a follower serve what it has.
@@ -162,7 +158,7 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 	if s.view().Unconfirmed() && s.present() == nil {
 		return false, errors.New("the router has yet to catch up with the mesh, which may tell of later files: try again once a friend is up")
 	} else if s.first() {
-		wasHeld = s.LacksChanges() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Lost > 0 })
+		wasHeld = s.LacksChanges() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && (r.Lost > 0 || r.Cramped) })
 		s.change(func(v *view) {
 			v.SetUnconfirmed(false)
 			v.AcceptLosses(folderAt(port))

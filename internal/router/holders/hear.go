@@ -130,7 +130,7 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 		return theirs.Foreign, nil // which gives other followers nothing
 	}
 	if m.withFirst {
-		v.Scanned, v.Mirrors, v.mounts, v.watching = theirs.Scanned, theirs.Mirrors, theirs.Mounts, true
+		v.Scanned, v.Mirrors, v.watching = theirs.Scanned, theirs.Mirrors, true
 		v.SetMemo(folder.PacesMemo, theirs.Paces)
 	} else {
 		v.Scanned = slices.Concat(v.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), func(id FolderID) bool { return slices.Contains(v.Scanned, id) }))

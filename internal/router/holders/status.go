@@ -129,7 +129,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 		if m != nil {
 			f.HasLinks = hasLinks(m)
 			for _, r := range m.heard().Reports {
-				f.Bins = append(f.Bins, control.BinReport{Port: r.Port.Port, Lost: r.Lost, LostAt: s.onOwnClock(r.LostAt), Erasures: r.Erasures, ErasesAt: r.ErasesAt})
+				f.Bins = append(f.Bins, control.BinReport{Port: r.Port.Port, Lost: r.Lost, LostAt: s.onOwnClock(r.LostAt), Cramped: r.Cramped, Erasures: r.Erasures, ErasesAt: r.ErasesAt})
 			}
 		}
 		followers = append(followers, f)

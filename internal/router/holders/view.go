@@ -39,7 +39,6 @@ type view struct {
 	copied     edition.Vector              // and those whose bytes it has had before that
 	outranAt   home.Key                    // the signpost, if the mesh has its notice of outranLabel
 	watching   bool                        // it has merged with the first holder in this period
-	mounts     []place                     // the first holder's, as a follower has last heard
 	away       []place                     // likewise
 	taken      bool                        // a follower has stored links since its start
 	untaken    error                       // why it could not store the last, as on a full disk

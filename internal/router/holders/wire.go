@@ -82,8 +82,6 @@ type position struct {
 	Serving bool           `json:"serving,omitempty"`
 	Links   serial         `json:"links,omitzero"`
 	Mirrors mirrors        `json:"mirrors,omitzero"`
-	// Mounts are the mount points in each of a first holder's folders, by which a follower judges how large a loss is.
-	Mounts []place `json:"mounts,omitempty"`
 	// Paces is the first holder's folder.PacesMemo.
 	Paces string `json:"paces,omitempty"`
 	// A holder may have bytes that it has lacked when other places are Away, or it has Gained more files.
