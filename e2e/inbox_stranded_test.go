@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/inbox"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestADeliveryOutlivesEveryChangeOfItsInbox(t *testing.T) {
@@ -110,7 +109,6 @@ func TestASecondRouterTakesDeliveriesForAReopenedInbox(t *testing.T) {
 }
 
 func TestASecondRouterTakesDeliveriesForAnInboxThatMovedWhileItWasOff(t *testing.T) {
-	var breach error
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -120,9 +118,26 @@ func TestASecondRouterTakesDeliveriesForAnInboxThatMovedWhileItWasOff(t *testing
 		o.editor.Kill()
 		o.check(o.second.Start(o.ctx))
 		time.Sleep(time.Minute)
-		breach = o.post(o.writer.Browser("http"), "a.txt", []byte("one"))
+		o.check(o.post(o.writer.Browser("http"), "a.txt", []byte("one")))
 	})
-	knownbug.Expect(t, "moved-inbox-silences-second-router", breach)
+}
+
+func TestASecondRouterTakesNothingForAnInboxThatMovedAndClosedWhileItWasOff(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.addSecond()
+		o.second.Kill()
+		o.run(o.editor, "inbox", o.folder+"-spring", "--as", "submissions")
+		o.run(o.editor, "serve", "submissions", "81", "127.0.0.1:9") // so that the site stays
+		o.run(o.editor, "unpublish", o.folder+"-spring")
+		time.Sleep(time.Minute)
+		o.editor.Kill()
+		o.check(o.second.Start(o.ctx))
+		time.Sleep(time.Minute)
+		if o.post(o.writer.Browser("http"), "a.txt", []byte("one")) == nil {
+			t.Error("it has taken a delivery")
+		}
+	})
 }
 
 func TestAKeptConnectionBringsASecondRouterNoFormBesideTheFirst(t *testing.T) {

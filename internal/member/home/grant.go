@@ -231,6 +231,9 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 		name := describePort(service)
 		g := Grant{id: serviceID(address, service), within: block, what: name, manner: service.manner(), stays: true, series: b.seriesOf(service, f, false)}
 		port := add(b.pausing(g, slices.Contains(b.Paused, service), func(b *Block) { b.pausePort(service) }), func(b *Block) { b.Unpublish(service) })
+		if service.IsInbox() {
+			add(Grant{id: inboxOfferID(address), within: block, stays: true, unshown: true}, func(*Block) {})
+		}
 		if service.Folder != "" {
 			what := describeAgreement(service.Folder)
 			add(Grant{id: grantID("agreement", port), within: port, what: what, agreement: service.Folder}, func(*Block) {})

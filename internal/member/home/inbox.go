@@ -90,10 +90,13 @@ type InboxOffer struct {
 	Echo   Link `json:"echo,omitzero"`
 }
 
+// inboxOfferID names the grant that followers listen for. It lasts while the inbox moves from one folder to another.
+func inboxOfferID(block claim.Address) string { return grantID("inbox offer", block.Host()) }
+
 func (o Owner) inboxOffer(b *Block) (offer InboxOffer) {
 	if service, ok := b.Inbox(); ok {
 		offer = InboxOffer{InboxLimits: service.Inbox.InboxLimits, Key: b.InboxKeys.SealingKey}
-		offer.Ending, offer.Echo = o.endingsOf(serviceID(b.Address, service))
+		offer.Ending, offer.Echo = o.endingsOf(inboxOfferID(b.Address))
 	}
 	return offer
 }
