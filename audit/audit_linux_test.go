@@ -79,7 +79,7 @@ func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The plan rough has all that uneven has.
-	for _, name := range strings.Fields("rough steady overload return followers upgrade-first clients disks") {
+	for _, name := range strings.Fields("rough steady overload return followers upgrade-first upgrade-followers clients disks") {
 		if !strings.Contains(string(script), "--plan "+name+" ") {
 			t.Errorf("%s is not played", name)
 		}

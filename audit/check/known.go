@@ -97,13 +97,19 @@ func (h *history) unservedBy(g record.Reading) string {
 
 // lateBy names the bug that a late request looks like, if any.
 func (h *history) lateBy(q *record.Request) string {
-	if q.Kind == record.Upload && h.Thin {
+	if h.crawled(q) {
 		return uploadsCrawl
 	}
 	if q.By != nil {
 		return h.starvedBy(wait{q.Reader, slices.Clone(h.answerers(q)), q.Begin, h.deadline(q), q.Answered, ""})
 	}
 	return h.starvedBy(wait{q.Reader, slices.Collect(maps.Keys(h.holders(q.Host, q.End))), q.Begin, h.deadline(q), q.End, q.Error})
+}
+
+// crawled reports whether an upload over thin links had reached its service in time, and was still under way when it was due.
+func (h *history) crawled(q *record.Request) bool {
+	due := h.deadline(q)
+	return q.Kind == record.Upload && h.Thin && q.End > due && slices.ContainsFunc(h.Arrivals, func(a record.Arrival) bool { return a.ID == q.ID && a.At <= due })
 }
 
 // staleBy names the cause of an old version, if a follower had it and gave it.

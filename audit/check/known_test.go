@@ -23,14 +23,23 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 			}
 		}
 	}
+	slowUpload := func(thin bool, arrives, ends time.Duration) func(*record.Record) {
+		return func(r *record.Record) {
+			q := &r.Requests[upload]
+			r.Settings[0].Thin, q.By, q.End = thin, nil, q.Begin+ends
+			r.Arrivals[slices.IndexFunc(r.Arrivals, func(a record.Arrival) bool { return a.ID == q.ID })].At = q.Begin + arrives
+		}
+	}
 	reader, holder := func(q *record.Request) int { return q.Reader }, func(q *record.Request) int { return q.By.Holder }
 	bystander := func(q *record.Request) int { return 0 + 1 + 2 - q.Reader - q.By.Holder }
 	for _, c := range []struct {
 		what, bug string
 		plant     func(*record.Record)
 	}{
-		{"a late upload on thin links", uploadsCrawl, func(r *record.Record) { r.Settings[0].Thin, r.Requests[upload].By = true, nil }},
-		{"a late upload on wide links", "", func(r *record.Record) { r.Requests[upload].By = nil }},
+		{"a late upload on thin links", uploadsCrawl, slowUpload(true, s, 40*s)},
+		{"a late upload on wide links", "", slowUpload(false, s, 40*s)},
+		{"an upload that breaks early on thin links", "", slowUpload(true, s, 10*s)},
+		{"an upload that does not even begin in time on thin links", "", slowUpload(true, 35*s, 40*s)},
 		{"a late page on thin links", "", func(r *record.Record) { r.Settings[0].Thin, r.Requests[get].By = true, nil }},
 		{"a page that is late by what its reader lost", starvedRouters, starved(reader, s/5, 35*s, "")},
 		{"a page that is late by what its holder lost", starvedRouters, starved(holder, s/5, 35*s, "")},

@@ -23,6 +23,8 @@ var scenes = map[string]func(*Plan){
 	"followers":     (*Plan).stageFollowers,
 	"upgrade-first": (*Plan).stageEstrangedUpgraders,
 
+	"upgrade-followers": (*Plan).stageUpgradingFollowers,
+
 	"visits":      (*Plan).stageVisits,
 	"crowds":      (*Plan).stageCrowds,
 	"inboxes":     (*Plan).stageInboxes,
@@ -309,11 +311,36 @@ func earlyOrLate(router int) float64 {
 func (p *Plan) stageEstrangedUpgraders() {
 	p.Length = 160 * time.Second
 	p.upgrade(earlyOrLate, 62)
+	p.estrange(earlyOrLate)
+}
+
+// estrange counts each link as cut while only one of its ends has upgraded.
+func (p *Plan) estrange(upgrades func(router int) float64) {
 	for _, l := range p.Links {
-		a, b := l.Ends[0], l.Ends[1]
-		p.addWith(min(earlyOrLate(a), earlyOrLate(b)), a, Estrange, b)
-		p.addWith(max(earlyOrLate(a), earlyOrLate(b)), a, Reconcile, b)
+		if a, b := l.Ends[0], l.Ends[1]; upgrades(a) != upgrades(b) {
+			p.addWith(min(upgrades(a), upgrades(b)), a, Estrange, b)
+			p.addWith(max(upgrades(a), upgrades(b)), a, Reconcile, b)
+		}
 	}
+}
+
+// stageUpgradingFollowers has two thirds of a mesh upgrade, and the rest later. Of three folders, one has only its first holder
+// among the early ones, one only its follower, and one neither. Each first holder is lost afterwards.
+func (p *Plan) stageUpgradingFollowers() {
+	p.Length, p.Aims = 160*time.Second, []string{"version", "in-step", "served", "mirror"}
+	p.mainland(MinRouters)
+	const early = 8
+	p.Followers = map[int][]int{0: {8}, 9: {1}, 10: {11}}
+	for i, first := range []int{0, 9, 10} {
+		p.addWith(0, 2+i, Browse, first)
+		p.addWith(0, 5+i, Mirror, first)
+		p.absent(72, 92, first, off)
+	}
+	upgrades := func(router int) float64 { return []float64{12, 42}[router/early] }
+	for r := range p.Routers {
+		p.add(upgrades(r), r, Stop, Start)
+	}
+	p.estrange(upgrades)
 }
 
 // upgrade restarts each router at its time. Blocks then pass on by what the old

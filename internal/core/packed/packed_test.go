@@ -9,17 +9,17 @@ import (
 )
 
 func TestAMapAndItsSnapshotsAgreeWithPlainOnes(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		word := func() (text string) {
-			for range random.IntN(4 + 2*int(seed)) {
+			for range random.IntN(4 + 2*int(seed%6)) {
 				text += []string{"a", "b", "/", "\xff", strings.Repeat("long", 40)}[random.IntN(5)]
 			}
 			return text
 		}
 		var m Map
 		plain, snapshots := map[string]string{}, map[*Map]map[string]string{}
-		steps := 2000 << seed
+		steps := 2000 << (seed % 6)
 		for step := range steps {
 			if random.IntN(steps/8) == 0 {
 				snapshots[new(m)] = maps.Clone(plain)
