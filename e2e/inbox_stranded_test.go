@@ -157,3 +157,21 @@ func TestAKeptConnectionBringsASecondRouterNoFormBesideTheFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInboxLeavesAnothersDeliveriesAlone(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.addSecond()
+		o.editor.Kill()
+		time.Sleep(time.Minute)
+		o.check(o.post(o.writer.Browser("http"), "a.txt", []byte("one")))
+		moved := o.kept + "-moved"
+		o.check(os.CopyFS(moved, os.DirFS(o.kept)))
+		o.run(o.writer, "inbox", moved)
+		time.Sleep(time.Minute)
+		if kept, err := inbox.NewSpool(inbox.Machine, moved).Uncollected(); len(kept) != 1 {
+			t.Errorf("%d wait: %v", len(kept), err)
+		}
+		o.tells(o.writer, "deliveries for another inbox", "status")
+	})
+}

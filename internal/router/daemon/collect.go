@@ -73,7 +73,16 @@ func (d *Daemon) collectOwn(s *service, spool *inbox.Spool) {
 		go server.ServeHTTP(ctx, far, spool.ForCollector())
 		return near, nil
 	}
-	d.collectFrom(s.published, s, string(s.Inbox.Folder), func() inbox.Dial { return dial })
+	problem := fmt.Sprintln("foreign deliveries", s.Inbox.Folder)
+	defer d.problems.keep(problem, nil)
+	d.collectFrom(s.published, s, string(s.Inbox.Folder), func() inbox.Dial {
+		if !spool.IsForAnother(s.receiver.Terms.Block) {
+			return dial
+		} else if waiting, _ := spool.Uncollected(); len(waiting) > 0 {
+			d.problems.keep(problem, fmt.Errorf("%q has deliveries for another inbox (%d in all): close this one, and open that with \"wick inbox FOLDER --as NAME\"", s.Inbox.Folder, len(waiting)))
+		}
+		return nil
+	})
 }
 
 // collectFrom keeps collecting from one spool. way returns nil while that is away.
