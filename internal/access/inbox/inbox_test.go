@@ -395,17 +395,25 @@ func TestASpool(t *testing.T) {
 				t.Fatalf("got %+v, %v", got, err)
 			}
 		}
+		run := func(span time.Duration) { // as a router does
+			for range span / time.Hour {
+				spool.Expire()
+				time.Sleep(time.Hour)
+			}
+		}
 		f, first := newFolder(t)
 		check(t, both.send(first))
 		collect(f, home.InboxLimits{Largest: 5, Room: 10}, 0, 3)
 		time.Sleep(2 * Kept)
+		expectSpooled(4) // the clock may have leapt
+		run(2 * Kept)
 		expectSpooled(3) // only what was collected has gone
 		collect(f, home.InboxLimits{Largest: 5, Room: 3000}, 2, 0)
 		collect(f, terms.InboxLimits, 0, 0)
 		check(t, sent.send(first))
 		expectFiles(t, f, "sent.txt=by command", "posted.txt=by the form", "both.txt=to both")
 
-		time.Sleep(Kept - time.Hour)
+		run(Kept - time.Hour)
 		expectSpooled(3)
 		replacement, _ := newFolder(t)
 		collect(replacement, terms.InboxLimits, 2, 0)

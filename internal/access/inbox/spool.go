@@ -19,12 +19,15 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/disk"
 )
 
 const (
 	spoolPlace = ".wick-deliveries"
 	// siteFile lies beside the spool, and has the address of the inbox that last had a delivery taken there.
 	siteFile = spoolPlace + ".site"
+	// clockFile lies there too: see disk.BelievedTime.
+	clockFile = spoolPlace + ".clock"
 	// Kept is how long a spool keeps what has been collected, in case the first router's disk is lost.
 	Kept = 30 * 24 * time.Hour
 	// closedFor outlasts a retirement's last collection, and the spreading of the claim that follows it.
@@ -195,11 +198,23 @@ func (s *Spool) Expire() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	all, _ := s.list("") // the next call tries again
+	now := s.believedTime()
 	for _, d := range all {
-		if !d.Collected.IsZero() && time.Since(d.Collected) > Kept {
+		if !d.Collected.IsZero() && now.Sub(d.Collected) > Kept {
 			_ = s.disk.Remove(d.path) // likewise
 		}
 	}
+}
+
+// believedTime writes nothing into a folder that has no spool.
+func (s *Spool) believedTime() (now time.Time) {
+	if root, err := os.OpenRoot(filepath.Dir(s.counted)); err == nil {
+		defer root.Close()
+		if _, err := root.Stat(spoolPlace); err == nil {
+			now = disk.BelievedTime(root, clockFile)
+		}
+	}
+	return now
 }
 
 // ForCollector returns what answers the first holder's Collector. Nobody else may reach it.
@@ -268,6 +283,7 @@ func (s *Spool) markCollected(_ http.ResponseWriter, r *http.Request) error {
 
 // mark runs under the lock.
 func (s *Spool) mark(d Spooled, suffix string) error {
+	s.believedTime()
 	err := s.disk.Rename(d.path, filepath.Join(s.counted, fmt.Sprintf("%s-%d%s", d.ID, time.Now().Unix(), suffix)))
 	if err == nil && d.Collected.IsZero() {
 		s.waiting.Store(max(s.waiting.Load()-1, 0))

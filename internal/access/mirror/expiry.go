@@ -14,10 +14,13 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
 )
 
 // ErasureDays is how long an erasure waits. Whoever has seized the first holder can so not empty the bins before the member has rekeyed.
 const ErasureDays = 7
+
+const clockFile = ownFolder + "/clock" // see disk.BelievedTime
 
 // An Erasure is an order to erase the versions of a path that had ended when it was given.
 type Erasure struct {
@@ -79,8 +82,8 @@ func (r Recollection) Spared(path string) []string {
 }
 
 // isDue reports whether what went to a bin on some day has had its time.
-func isDue(day time.Time) bool {
-	return day.Year() >= firstYear && time.Since(day.UTC().Truncate(24*time.Hour)) > (BinDays+1)*24*time.Hour
+func isDue(day, now time.Time) bool {
+	return day.Year() >= firstYear && now.Sub(day.UTC().Truncate(24*time.Hour)) > (BinDays+1)*24*time.Hour
 }
 
 // Expire erases from a copy's bins whatever has had its time, and leaves what fails for the next call.
@@ -89,6 +92,15 @@ func Expire(folder string) {
 		defer root.Close()
 		(&Copy{Folder: folder}).expire(root)
 	}
+}
+
+func (c *Copy) believedTime() time.Time {
+	root, err := os.OpenRoot(c.Folder)
+	if err != nil {
+		return time.Time{}
+	}
+	defer root.Close()
+	return disk.BelievedTime(root, clockFile)
 }
 
 // heldPaths returns where the files of some losses lie.
@@ -119,11 +131,15 @@ func (c *Copy) unconfirmed() []loss {
 func (c *Copy) expire(root *os.Root) {
 	c.history.writing.Lock()
 	defer c.history.writing.Unlock()
-	held := c.heldPaths(slices.DeleteFunc(readOrders(c.Folder).Losses, loss.isOver))
+	if !slices.ContainsFunc(c.allPlaces(), func(place string) bool { _, err := root.Stat(place + BinFolder); return err == nil }) && c.historyDays() == nil {
+		return
+	}
+	now := disk.BelievedTime(root, clockFile)
+	held := c.heldPaths(slices.DeleteFunc(readOrders(c.Folder).Losses, func(l loss) bool { return l.isOver(now) }))
 	for _, place := range c.allPlaces() {
 		days, _ := fs.ReadDir(root.FS(), place+BinFolder)
 		for _, entry := range days {
-			if day, err := time.Parse(time.DateOnly, entry.Name()); err != nil || !isDue(day) {
+			if day, err := time.Parse(time.DateOnly, entry.Name()); err != nil || !isDue(day, now) {
 				continue
 			} else if len(held) == 0 {
 				_ = root.RemoveAll(place + BinFolder + "/" + entry.Name())
@@ -136,7 +152,7 @@ func (c *Copy) expire(root *os.Root) {
 		}
 	}
 	for _, day := range c.historyDays() {
-		if isDue(day) {
+		if isDue(day, now) {
 			_ = c.rewriteDay(root, day, func(v Version) bool { return held[v.Place] })
 		}
 	}

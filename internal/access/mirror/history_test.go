@@ -387,3 +387,18 @@ func TestAnErasedLossNoLongerWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestALeapOfTheClockEmptiesNoBin(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"a": "1"})
+		s.put(files{"a": "2"})
+		f.stop()
+		time.Sleep(40 * 24 * time.Hour)
+		f.start()
+		f.skip(BinDays - 2)
+		f.expectBin("a=1")
+		f.skip(3)
+		f.expectBin()
+	})
+}

@@ -42,7 +42,7 @@ func (l loss) covers(v Version) bool {
 	return v.isLost() && l.From <= v.Until.Time && v.Until.Time <= parseMoment(l.Last).Time
 }
 
-func (l loss) isOver() bool { return !l.Confirmed.IsZero() && isDue(l.Confirmed) }
+func (l loss) isOver(now time.Time) bool { return !l.Confirmed.IsZero() && isDue(l.Confirmed, now) }
 
 func (v Version) isLost() bool { return v.Place != "" && (v.End == Deleted || v.End == SetBack) }
 
@@ -189,6 +189,15 @@ func (c *Copy) settleLosses() {
 	if !follows {
 		return
 	}
+	c.history.mu.Lock()
+	due := slices.ContainsFunc(c.history.orders.Losses, func(l loss) bool {
+		return l.isOver(time.Now()) || l.Confirmed.IsZero() && goal.edition.LossAccepted(goal.folder, parseMoment(l.Last).Stamp)
+	})
+	c.history.mu.Unlock()
+	var now time.Time
+	if due { // an idle disk may sleep otherwise
+		now = c.believedTime()
+	}
 	_ = c.changeOrders(func(o *orders) (changed bool) { // or else the next call does it
 		for i, l := range o.Losses {
 			last := parseMoment(l.Last)
@@ -199,7 +208,7 @@ func (c *Copy) settleLosses() {
 			}
 		}
 		before := len(o.Losses)
-		o.Losses = slices.DeleteFunc(o.Losses, loss.isOver)
+		o.Losses = slices.DeleteFunc(o.Losses, func(l loss) bool { return l.isOver(now) })
 		return changed || len(o.Losses) < before
 	})
 }

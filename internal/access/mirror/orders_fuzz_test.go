@@ -5,6 +5,7 @@ package mirror
 import (
 	"encoding/json"
 	"testing"
+	"time"
 )
 
 func FuzzOrders(f *testing.F) {
@@ -15,7 +16,7 @@ func FuzzOrders(f *testing.F) {
 		folder, held := t.TempDir(), false
 		write(t, folder, files{ordersFile: text})
 		for _, l := range readOrders(folder).Losses {
-			held = held || l.covers(Version{Place: "a", End: Deleted, Until: Moment{Time: 5}}) && !l.isOver()
+			held = held || l.covers(Version{Place: "a", End: Deleted, Until: Moment{Time: 5}}) && !l.isOver(time.Now())
 		}
 		if !held && !json.Valid([]byte(text)) {
 			t.Errorf("the damaged orders %q let a deleted file go", text)

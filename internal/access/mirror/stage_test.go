@@ -170,7 +170,10 @@ func (f *follower) restart() {
 // skip lets days pass while the follower is off.
 func (f *follower) skip(days int) {
 	f.stop()
-	time.Sleep(time.Duration(days) * 24 * time.Hour)
+	for range days {
+		Expire(f.Folder) // as its router would
+		time.Sleep(24 * time.Hour)
+	}
 	f.start()
 	Expire(f.Folder)
 	time.Sleep(2 * defaultPoll)

@@ -1,0 +1,29 @@
+package disk
+
+import (
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestALeapOfTheClockCountsOnlyAfterThirtyDays(t *testing.T) {
+	const day = 24 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		root, err := os.OpenRoot(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer root.Close()
+		for _, c := range []struct{ steps, days, lag time.Duration }{{3, 1, 0}, {1, 40, 39}, {29, 1, 39}, {1, 1, 0}, {1, 35, 34}, {5, 35, 34}} {
+			var lag time.Duration
+			for range c.steps {
+				time.Sleep(c.days * day)
+				lag = time.Since(BelievedTime(root, "clock"))
+			}
+			if lag != c.lag*day {
+				t.Errorf("after %d steps of %d days it lags by %v", c.steps, c.days, lag)
+			}
+		}
+	})
+}
