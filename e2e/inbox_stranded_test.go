@@ -175,3 +175,17 @@ func TestAnInboxLeavesAnothersDeliveriesAlone(t *testing.T) {
 		o.tells(o.writer, "deliveries for another inbox", "status")
 	})
 }
+
+func TestAClosingThatIsGivenUpLeavesTheSecondRouterTakingDeliveries(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.addSecond()
+		if got, err := o.editor.CollectLast(o.ctx, "submissions", o.status(o.editor).Blocks[0].Holders[0].Name); err != nil || got.Trouble != "" {
+			t.Fatal(got, err)
+		}
+		time.Sleep(70 * time.Second)
+		o.editor.Kill()
+		time.Sleep(time.Minute)
+		o.check(o.post(o.writer.Browser("http"), "a.txt", []byte("one")))
+	})
+}

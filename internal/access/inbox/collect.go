@@ -129,6 +129,13 @@ func (c *Collector) CollectLast(ctx context.Context, from Dial, into *Folder, te
 	}
 }
 
+// Reopen has a follower take deliveries again after a last collection.
+func Reopen(ctx context.Context, follower Dial) error {
+	client, done := newClient(ctx, follower, func() {})
+	defer done()
+	return client.askSpool(http.MethodPost, "/open", nil)
+}
+
 func remains(outcome error) bool {
 	return outcome != nil && !errors.Is(outcome, errHad) && !errors.Is(outcome, ErrDamaged)
 }

@@ -222,6 +222,7 @@ func (s *Spool) ForCollector() http.Handler {
 	mux := http.NewServeMux()
 	for pattern, answer := range map[string]func(http.ResponseWriter, *http.Request) error{
 		"GET /{$}": s.serveList, "GET /{id}": s.serveSealed, "POST /{id}/collected": s.markCollected, "POST /close": s.close,
+		"POST /open": func(http.ResponseWriter, *http.Request) error { s.Reopen(); return nil },
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			if answer(w, r) != nil { // its text may name this machine's folders

@@ -20,6 +20,8 @@ import (
 const (
 	collectSoon  = 2 * time.Second
 	collectEvery = time.Minute
+	// partingWait is how long a command that goes on after its last collection has for making its change.
+	partingWait = time.Minute
 )
 
 var _ control.Postman = (*Daemon)(nil)
@@ -124,6 +126,14 @@ func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (contr
 	if s == nil {
 		return control.Collection{}, errors.New("this router does not receive for that inbox just now")
 	}
+	command, turn, address, under := ctx, s.lastCollections.Add(1), b.Address, b.Claim
+	defer func() {
+		wait := partingWait
+		if command.Err() != nil {
+			wait = collectSoon
+		}
+		d.workers.Go(func() { d.reopenUnlessChanged(s, address, under, turn, wait) })
+	}()
 	ctx, cancel := context.WithTimeoutCause(ctx, control.CollectWait, errors.New("it takes too long"))
 	defer cancel()
 	dial := func(ctx context.Context) (net.Conn, error) { return d.awaitSpool(ctx, b.Address, follower) }
@@ -136,6 +146,18 @@ func (d *Daemon) CollectLast(ctx context.Context, block, follower string) (contr
 		told.Trouble = err.Error()
 	}
 	return told, nil
+}
+
+// reopenUnlessChanged undoes the last collections of a command that has neither gone on to another, nor closed the inbox, nor rekeyed it.
+func (d *Daemon) reopenUnlessChanged(s *service, block claim.Address, under claim.Claim, turn int64, wait time.Duration) {
+	if !sleep(s.published, wait) || s.lastCollections.Load() != turn {
+		return
+	}
+	if b := (siteRouter{d}).State().BlockAt(block); b != nil && b.Claim == under {
+		for _, dial := range d.spoolsOf(block) {
+			d.workers.Go(func() { _ = inbox.Reopen(s.published, dial) }) // or else it opens by itself in the end
+		}
+	}
 }
 
 // awaitSpool keeps dialling, since a follower that has just started is heard from before it can be reached.
