@@ -189,3 +189,29 @@ func TestAClosingThatIsGivenUpLeavesTheSecondRouterTakingDeliveries(t *testing.T
 		o.check(o.post(o.writer.Browser("http"), "a.txt", []byte("one")))
 	})
 }
+
+func TestAFullSecondRouterLeavesSendersToAnother(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t, "--room", "64kB")
+		o.addSecond()
+		o.run(o.mesh[2], "holder", "join", o.run(o.editor, "holder", "invite", "submissions", "cellar"), o.kept+"-too")
+		o.editor.Kill()
+		time.Sleep(time.Minute)
+		fill := func(kept string) string { return o.write(kept+"/.wick-deliveries/other", strings.Repeat("x", 64000)) }
+		send := func(code int, words string) {
+			for _, writer := range o.mesh[3:] {
+				o.says(writer, code, words, "send", o.write("a.txt", time.Now().String()), o.link)
+			}
+		}
+		for _, kept := range []string{"kept", "kept-too"} {
+			o.check(os.MkdirAll(filepath.Join(filepath.Dir(o.kept), kept, ".wick-deliveries"), 0o700))
+			filler := fill(kept)
+			send(0, "Delivered")
+			o.check(os.Remove(filler))
+			time.Sleep(70 * time.Second)
+		}
+		fill("kept")
+		fill("kept-too")
+		send(1, "is full")
+	})
+}

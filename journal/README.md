@@ -257,6 +257,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-loses-reader-of-unlisted-site](bugs/old-disk-loses-reader-of-unlisted-site.md) | lost data | 1 | fixed |
 | [old-disk-undoes-new-commands](bugs/old-disk-undoes-new-commands.md) | lost data | 1 | fixed |
 | [old-disk-unnoticed-while-hashing](bugs/old-disk-unnoticed-while-hashing.md) | lost data | 1 | fixed |
+| [other-inbox-spends-kept-deliveries](bugs/other-inbox-spends-kept-deliveries.md) | lost data | 1 | fixed |
 | [own-backup-brings-back-anothers-phrase](bugs/own-backup-brings-back-anothers-phrase.md) | lost data | 1 | fixed |
 | [partial-disk-loss-passes-for-deletions](bugs/partial-disk-loss-passes-for-deletions.md) | lost data | 1 | fixed |
 | [partial-restore-passes-for-edit](bugs/partial-restore-passes-for-edit.md) | lost data | 1 | fixed |
@@ -271,6 +272,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-across-a-restart-empties-follower](bugs/restore-across-a-restart-empties-follower.md) | lost data | 1 | fixed |
 | [restore-onto-new-share-empties-follower](bugs/restore-onto-new-share-empties-follower.md) | lost data | 1 | fixed |
 | [second-upgrade-drops-friend-and-site](bugs/second-upgrade-drops-friend-and-site.md) | lost data | 1 | fixed |
+| [slow-clock-empties-the-bin](bugs/slow-clock-empties-the-bin.md) | lost data | 1 | fixed |
 | [takeover-drops-accepted-upload](bugs/takeover-drops-accepted-upload.md) | lost data | 1 | fixed |
 | [tell-reader-eats-upload](bugs/tell-reader-eats-upload.md) | lost data | 1 | fixed |
 | [unix-socket-cut-upload-looks-whole](bugs/unix-socket-cut-upload-looks-whole.md) | lost data | 1 | fixed |
@@ -528,6 +530,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-never-repairs-damage](bugs/follower-never-repairs-damage.md) | wrong answer | 1 | fixed |
 | [follower-serves-another-address](bugs/follower-serves-another-address.md) | wrong answer | 1 | fixed |
 | [follower-without-record-serves-empty-site](bugs/follower-without-record-serves-empty-site.md) | wrong answer | 1 | fixed |
+| [forwarded-delivery-passes-for-received](bugs/forwarded-delivery-passes-for-received.md) | wrong answer | 1 | fixed |
 | [full-disk-passes-for-old-disk](bugs/full-disk-passes-for-old-disk.md) | wrong answer | 1 | fixed |
 | [full-follower-forgets-the-floor](bugs/full-follower-forgets-the-floor.md) | wrong answer | 1 | fixed |
 | [full-follower-stays-stale](bugs/full-follower-stays-stale.md) | wrong answer | 1 | fixed |
@@ -748,6 +751,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | availability | 2 | fixed |
 | [hung-share-takes-folder](bugs/hung-share-takes-folder.md) | availability | 2 | open |
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | availability | 2 | fixed |
+| [interrupted-closing-shuts-second-router](bugs/interrupted-closing-shuts-second-router.md) | availability | 2 | fixed |
 | [late-after-long-outage](bugs/late-after-long-outage.md) | availability | 2 | fixed |
 | [late-found-holder-gets-no-time](bugs/late-found-holder-gets-no-time.md) | availability | 2 | fixed |
 | [leftover-502s-and-503s](bugs/leftover-502s-and-503s.md) | availability | 2 | open |
@@ -758,13 +762,14 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |
 | [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 2 | open |
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
-| [moved-inbox-silences-second-router](bugs/moved-inbox-silences-second-router.md) | availability | 2 | open |
+| [moved-inbox-silences-second-router](bugs/moved-inbox-silences-second-router.md) | availability | 2 | fixed |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
 | [nickname-resets-upload](bugs/nickname-resets-upload.md) | availability | 2 | fixed |
 | [no-recovery-after-overload](bugs/no-recovery-after-overload.md) | availability | 2 | not shown |
 | [offline-start-takes-newest-folder-down](bugs/offline-start-takes-newest-folder-down.md) | availability | 2 | fixed |
 | [old-disk-returns-dead-inbox](bugs/old-disk-returns-dead-inbox.md) | availability | 2 | fixed |
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
+| [one-second-router-shuts-the-inbox](bugs/one-second-router-shuts-the-inbox.md) | availability | 2 | fixed |
 | [ordinary-words-shut-a-site](bugs/ordinary-words-shut-a-site.md) | availability | 2 | fixed |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | availability | 2 | open |
 | [overtaken-downloads-are-evicted](bugs/overtaken-downloads-are-evicted.md) | availability | 2 | fixed |
@@ -847,6 +852,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [full-disk-refuses-without-a-word](bugs/full-disk-refuses-without-a-word.md) | availability | 3 | fixed |
+| [full-follower-waits-for-consent](bugs/full-follower-waits-for-consent.md) | availability | 3 | open |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
 | [half-copied-followers-share-nothing](bugs/half-copied-followers-share-nothing.md) | availability | 3 | fixed |
 | [header-in-pieces-holds-the-router](bugs/header-in-pieces-holds-the-router.md) | availability | 3 | fixed |

@@ -6,12 +6,10 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/holders"
-	"lanternwick.org/wick/internal/web/server"
 )
 
 // inboxStores has one store for each path, which outlasts changes to the services that write there. It needs no lock.
@@ -66,6 +64,14 @@ func (d *Daemon) inboxService(b *home.Block, wanted home.Service, old *service) 
 	s.published, s.withdraw = context.WithCancel(d.running)
 	if r.followed == nil {
 		d.workers.Go(func() { d.keepCollecting(s, b.Address) })
+	} else {
+		d.workers.Go(func() {
+			for sleep(s.published, collectEvery) {
+				if r.followed.IsRefusing() { // the others must learn that it has room again
+					s.leavesDeliveries()
+				}
+			}
+		})
 	}
 	return s
 }
@@ -88,17 +94,24 @@ func (r *receiver) present() error {
 	return nil
 }
 
-// serve sends a visitor on at a later request, if the first holder has returned by then.
-func (r *receiver) serve(v visit, current func() *service) error {
+func (s *service) leavesDeliveries() bool {
+	checking, cancel := context.WithTimeout(s.published, checkWait)
+	defer cancel()
+	return s.receiver.followed.LeavesDeliveries(outcome(checking, s.beginCheck()) != nil)
+}
+
+// serveInbox sends a visitor on if this follower cannot store files, and another may.
+func (s *service) serveInbox(v visit, current func() *service) error {
+	r := s.receiver
+	if r.followed != nil && s.leavesDeliveries() {
+		v.SendOn()
+		return nil
+	}
 	if err := r.present(); err != nil {
 		return err
+	} else if r.followed == nil {
+		current = func() *service { return s } // nobody is better
 	}
-	server.ServeVisitor(v, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if r.followed != nil && time.Since(v.came) > firstRequestWait && current() == nil {
-			v.SendOn()
-			panic(http.ErrAbortHandler)
-		}
-		r.ServeHTTP(w, request)
-	}))
+	s.serveWhileBest(v, current, func(_ *service, w http.ResponseWriter, request *http.Request) { r.ServeHTTP(w, request) })
 	return nil
 }

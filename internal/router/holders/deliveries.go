@@ -15,6 +15,18 @@ func (s *Site) TakesDeliveries() bool {
 	return p != nil && p.hasSearched() && p.find(func(m *meeting) bool { return m.withFirst && m.fresh() }) == nil
 }
 
+// LeavesDeliveries is told whether a follower would refuse a delivery just now, and reports whether another follower should then get the visitor.
+func (s *Site) LeavesDeliveries(refusing bool) bool {
+	if s.refusing.Swap(refusing) != refusing {
+		s.Notify()
+	}
+	p := s.present()
+	return refusing && p != nil && p.find(func(m *meeting) bool { return m.fresh() && m.told.Load() != nil && !m.heard().Refusing }) != nil
+}
+
+// IsRefusing returns what LeavesDeliveries was last told.
+func (s *Site) IsRefusing() bool { return s.refusing.Load() }
+
 // CheckFolder fails if the folder that a follower's member has named is not on its disk just now.
 func (s *Site) CheckFolder() error { return s.checkDisk() }
 

@@ -83,6 +83,7 @@ type Site struct {
 	rescans  atomic.Uint64 // how often a first holder's edition has changed apart from its folders
 	checks   atomic.Uint64 // how often a follower's member has asked whether it is in step
 	waited   atomic.Bool   // a first holder has given its followers time to tell of later files
+	refusing atomic.Bool   // see LeavesDeliveries
 }
 
 // New returns a site that lasts until ctx ends, and does nothing before Run.

@@ -109,6 +109,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 	state := s.State()
 	ours.Published, ours.Abreast = v.shown(), v.Abreast
 	ours.Imported, ours.Trust = v.Imported, !m.withFirst && v.Acknowledged()
+	ours.Refusing = !m.withFirst && s.refusing.Load()
 	ours.Serving = ours.Serving && p.hasSearched() && !v.Foreign
 	ours.Foreign, ours.Lacking, ours.Untaken, ours.Links = v.Foreign, s.lacking(v), v.untaken != nil, s.linksHad(v, state)
 	if f := state.Following(s.Block); m.withFirst && f != nil {

@@ -82,6 +82,8 @@ type position struct {
 	Serving bool           `json:"serving,omitempty"`
 	Links   serial         `json:"links,omitzero"`
 	Mirrors mirrors        `json:"mirrors,omitzero"`
+	// Refusing says that a follower had no room for deliveries when it last looked.
+	Refusing bool `json:"refusing,omitempty"`
 	// Paces is the first holder's folder.PacesMemo.
 	Paces string `json:"paces,omitempty"`
 	// A holder may have bytes that it has lacked when other places are Away, or it has Gained more files.
