@@ -222,7 +222,7 @@ func (w *world) unnoticedCopy(r *localmesh.Router) (putBack func()) {
 func (e *essays) servesNoOldFile(follower, reader *localmesh.Router) {
 	e.Helper()
 	e.check(follower.Start(e.ctx))
-	for range 6 {
+	for range 11 {
 		ctx, cancel := context.WithTimeout(e.ctx, 3*time.Second)
 		if got, err := reader.Forgetful().Get(ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
 			e.Errorf("the reader gets %q", got)

@@ -7,7 +7,7 @@ A limit is no bug if no promise says otherwise, or if two promises leave no othe
 
 | Limit | Why it stays | Where the manual states it |
 | --- | --- | --- |
-| A rekey or a revocation holds only where it has arrived, so a seized holder is served on its side of a split | A router cannot tell a split that hides a rekey from one that hides none. Refusing in both would leave every site down in every split, against promise 3. So "current" is the best claim within reach. A friend who is in reach but slow is [another matter](bugs/silent-friend-hides-a-rekey.md) | [Promises](../docs/promises.md) |
+| A rekey or a revocation holds only where it has arrived, so a seized holder is served on its side of a split | A router cannot tell a split that hides a rekey from one that hides none. Refusing in both would leave every site down in every split, against promise 3. So "current" is the best claim within reach. A friend who is in reach but slow is [another matter](bugs/long-silent-friend-hides-a-rekey.md) | [Promises](../docs/promises.md) |
 | A `GET` may reach each holder, and one holder again after its restart | The promise excepts what is safe to repeat. Holders cannot know of each other's visitors without [another round trip](early-data.md) | [Sessions](../docs/protocol/sessions.md#early-data) |
 | When a holder dies, a request that is not safe to repeat waits for minutes, and then fails | The holder may have acted on it, and may only be cut off. Asking another could do the work twice | [Failures](../docs/reading.md#failures) |
 | A router with no friend up answers nobody, and takes some seconds to notice that it has none | That is itself a promise, and [the other options](audit.md#a-router-that-is-alone) give the member away. Silence can be noticed only by waiting | [Being offline](../docs/hosting.md#being-offline) |

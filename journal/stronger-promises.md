@@ -46,6 +46,6 @@ whatever breaks it is an open bug. Restoring a sentence fixes nothing, so the ta
 | `browse` stores nothing | Corrected. It would have to erase the bookmarks and passwords that members have saved. Nothing that is read stays on the disk, as 0.4.0 promised |
 | Documents are always current | It stands for one router. A second has 15 s, and beyond that see [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) |
 | A mirror never goes back in time | It stands: [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) |
-| A thief poses as a site only until the rekey | Corrected in the help. A reader that is cut off cannot know of a rekey. For the rest, see [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) |
+| A thief poses as a site only until the rekey | Corrected in the help. A reader that is cut off cannot know of a rekey. For the rest, see [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) |
 | Bins keep files for 30 days, and large losses for 30 days after they are confirmed | It stands: [full-disk-empties-the-bin](bugs/full-disk-empties-the-bin.md) |
 | Every exception names an open bug | It stands. The known issues have the whole list |

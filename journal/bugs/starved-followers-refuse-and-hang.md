@@ -6,7 +6,7 @@ On routers that were very short of processor time, a site with second routers re
 
 **Found by.** The audit, while two or three of its plans shared four cores with other work. The routers waited about eight times as long as they ran. The plan `followers` failed twice, once with five 503s and that hang, and once with two 503s. The short plan failed one of three runs with a reset.
 
-**Cause.** Not traced. The times of the two 503s fit the 25 s after which a relay between holders gives up. The other two runs had [a longer wait for silent friends](silent-friend-hides-a-rekey.md), which has been undone.
+**Cause.** Not traced. The times of the two 503s fit the 25 s after which a relay between holders gives up.
 
 **Tried and failed.** Nothing yet. It was not played again under such starvation.
 

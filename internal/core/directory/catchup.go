@@ -14,14 +14,12 @@ import (
 // had at level n-1, and so all that is known within n-1 hops. A router at
 // topLevel has caught up, and stays there until it is alone or is paused.
 type catchUp struct {
-	level  uint8
-	active bool          // some friend is up, or we have caught up
-	began  time.Duration // when the first friend came up
-	ranAt  time.Duration
-	// shrunk is what Config.Shrunk said in the pulse that ends at askAt.
-	shrunk bool
-	askAt  time.Duration
-	filled bool // since the start, we have had all the blocks of a router that had caught up
+	level      uint8
+	active     bool          // some friend is up, or we have caught up
+	began      time.Duration // when the first friend came up
+	ranAt      time.Duration
+	listenedAt time.Duration // the last review in which some friend was up
+	filled     bool          // since the start, we have had all the blocks of a router that had caught up
 	// informed says the same of this catch-up. Until then, the friends that have finished may know as little as we do.
 	informed bool
 }
@@ -40,6 +38,8 @@ type standing struct {
 	}
 	awaitedUntil time.Duration // zero until it has been up in this catch-up
 	lastUp       time.Duration
+	// silence is how long we have listened for it in vain, since it was up or we were long away.
+	silence time.Duration
 }
 
 func (s *standing) hear(level uint8, blocks int) {
@@ -84,7 +84,7 @@ func (d *Directory) paused() bool {
 
 func (d *Directory) noticePause() {
 	if d.paused() {
-		d.Resync()
+		d.startOver()
 	}
 	d.catchUp.ranAt = d.loop.Now()
 }
@@ -92,6 +92,13 @@ func (d *Directory) noticePause() {
 // Resync has the directory catch up again. It notices a pause by itself, except
 // one in which its clock stood still too, as when a laptop sleeps.
 func (d *Directory) Resync() {
+	for f := range d.each {
+		f.standing.silence = 0
+	}
+	d.startOver()
+}
+
+func (d *Directory) startOver() {
 	d.catchUp.level, d.catchUp.active, d.catchUp.informed, d.news.level = 1, false, false, 1
 	for f := range d.each {
 		f.distrust()
@@ -106,12 +113,26 @@ func (d *Directory) checkAlone() {
 			return
 		}
 	}
-	d.Resync()
+	d.startOver()
+}
+
+// countSilence adds the time since the last review to each friend that is down. Our own absence does not count.
+func (d *Directory) countSilence(wasAway bool) {
+	gap := d.loop.Now() - d.catchUp.listenedAt
+	d.catchUp.listenedAt += gap
+	for f := range d.each {
+		if f.up || gap > silentWait {
+			f.standing.silence = 0
+		} else if !wasAway {
+			f.standing.silence += gap
+		}
+	}
 }
 
 // review works out our level.
 func (d *Directory) review() {
 	c, now := &d.catchUp, d.loop.Now()
+	wasAway := !c.active
 	for f := range d.each {
 		f.advanceStanding()
 		if f.up && !c.active {
@@ -122,11 +143,9 @@ func (d *Directory) review() {
 		return
 	}
 	d.due(now + pulse)
+	d.countSilence(wasAway)
 	if c.done() {
 		return
-	}
-	if now >= c.askAt && d.config.Shrunk != nil {
-		c.shrunk, c.askAt = d.config.Shrunk(), now+pulse
 	}
 	least, most := uint8(topLevel), uint8(0)
 	for f := range d.each {
@@ -170,8 +189,8 @@ func (d *Directory) awaits(f *friend) bool {
 			return false
 		}
 		since := max(s.lastUp, d.catchUp.began)
-		until = min(until, since+handshakeWait)
-		if !d.catchUp.shrunk { // or else all that is missing may lie behind f
+		until = min(until, since+silentWait)
+		if s.silence >= silentWait {
 			until = min(until, max(since, d.config.Heard(f.id))+expectedWait)
 		}
 	}

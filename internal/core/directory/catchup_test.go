@@ -60,17 +60,16 @@ func TestAFriendWhoseHandshakeIsUnderWayIsWaitedFor(t *testing.T) {
 			m.connect(far)
 			m.knowsBeforeItAnswers(r, rekey)
 		} else {
-			m.within(handshakeWait-7*time.Second, "it gives up", r.CaughtUp)
+			m.within(silentWait-7*time.Second, "it gives up", r.CaughtUp)
 		}
 	}
 }
 
-func TestASilentFriendIsWaitedForWhileMuchOfTheMeshIsMissing(t *testing.T) {
-	for _, then := range []string{"it comes", "the mesh comes another way", "it runs another release", "nothing"} {
+func TestASilentFriendIsWaitedFor(t *testing.T) {
+	for _, then := range []string{"it comes", "it runs another release", "nothing"} {
 		m := newMesh(t, 1)
 		stale, informed, rekey := staleAndInformed(m)
-		r, shrunk := m.add(filled(500)), true
-		r.config.Shrunk = func() bool { return shrunk }
+		r := m.add(filled(500))
 		far := m.befriend(r, informed, step)
 		m.join(r, stale, step)
 		if m.until(15*time.Second, r.CaughtUp); r.CaughtUp() {
@@ -80,14 +79,28 @@ func TestASilentFriendIsWaitedForWhileMuchOfTheMeshIsMissing(t *testing.T) {
 		case "it comes":
 			m.connect(far)
 			m.knowsBeforeItAnswers(r, rekey)
-		case "the mesh comes another way":
-			shrunk = false
-			m.within(2*pulse, "it goes on", r.CaughtUp)
 		case "it runs another release":
 			r.config.Incompatible = func(route.Friend) bool { return true }
 			m.within(2*pulse, "it goes on", r.CaughtUp)
 		default:
-			m.within(handshakeWait-14*time.Second, "it gives up", r.CaughtUp)
+			m.within(silentWait-14*time.Second, "it gives up", r.CaughtUp)
+		}
+	}
+}
+
+func TestAFriendThatIsOffIsWaitedForAnewOnlyAfterALongAbsence(t *testing.T) {
+	for away, wait := range map[time.Duration]time.Duration{5 * time.Second: expectedWait, time.Minute: silentWait} {
+		m := newMesh(t, 1)
+		stale, informed, _ := staleAndInformed(m)
+		r := m.add(filled(500))
+		m.befriend(r, informed, step)
+		near := m.join(r, stale, step)
+		m.run(time.Minute)
+		m.cut(near)
+		m.run(away)
+		m.connect(near)
+		if took := m.within(time.Minute, "it catches up", r.CaughtUp); (took - wait).Abs() > pulse {
+			t.Errorf("after %v away it waited %v", away, took)
 		}
 	}
 }

@@ -34,8 +34,6 @@ type Config struct {
 	Heard func(route.Friend) time.Duration
 	// Incompatible, if not nil, reports whether a friend has said that it cannot talk to this router, as one of another release does.
 	Incompatible func(route.Friend) bool
-	// Shrunk reports whether much of the mesh that the router last saw is out of reach.
-	Shrunk func() bool
 	// Changed says that Get or Saved may answer differently.
 	Changed func(block claim.Address)
 	// Replaced says that a known block has a better claim. Changed follows.

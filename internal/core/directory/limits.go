@@ -22,11 +22,11 @@ const tickPeriod = 20 * time.Millisecond
 
 // Waits while catching up.
 const (
-	// expectedWait covers a friend that must dial us, by whichever carrier.
-	// It begins anew with each sign of the friend, up to handshakeWait in all.
-	// A router that misses much of the mesh waits that long without a sign.
-	expectedWait  = tunnel.DialledWithin
-	handshakeWait = 20 * time.Second
+	// silentWait is how long we listen for a friend that is down, since it alone may know of a rekey.
+	silentWait = 20 * time.Second
+	// If we have done so before a short absence, expectedWait is enough. It covers a friend that must dial us,
+	// by whichever carrier, and begins anew with each sign of the friend, up to silentWait in all.
+	expectedWait = tunnel.DialledWithin
 	// We wait for a friend that is up for friendPatience, and recordPatience
 	// longer for each record that it brings, but not past longestCatchUp.
 	friendPatience = 20 * time.Second

@@ -15,7 +15,7 @@ func TestAFriendThatIsLongSilentIsHeardFirst(t *testing.T) {
 	far := m.befriend(r, informed, step)
 	m.join(r, stale, step)
 	began := m.now
-	if m.until(15*time.Second, r.CaughtUp); !r.CaughtUp() {
+	if m.until(time.Minute, r.CaughtUp); !r.CaughtUp() {
 		m.connect(far)
 		m.within(time.Minute, "it catches up", r.CaughtUp)
 	}
@@ -23,7 +23,7 @@ func TestAFriendThatIsLongSilentIsHeardFirst(t *testing.T) {
 	if !r.holds(rekey) {
 		breach = fmt.Errorf("it caught up after %v with the old claim", m.now-began)
 	}
-	knownbug.Expect(t, "silent-friend-hides-a-rekey", breach)
+	knownbug.Expect(t, "long-silent-friend-hides-a-rekey", breach)
 }
 
 func TestAFriendThatStallsDelaysUsNoMoreThanOneThatIsOff(t *testing.T) {

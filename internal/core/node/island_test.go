@@ -26,7 +26,7 @@ func TestANewMemberWhoseFriendsAreCutOffNamesNoHeralds(t *testing.T) {
 		r.Start()
 	}
 	owner.Friends, other.Friends = []int{1, 2}, []int{0, 2, 4}
-	m.Run(10 * time.Second)
+	m.Run(24 * time.Second) // their friends wait 20 s for them, and then count the mesh
 	m.Split(island, true)
 	m.Run(time.Minute)
 	owner.Start()

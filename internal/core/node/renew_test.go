@@ -48,7 +48,7 @@ func sleep(m *nodemesh.Mesh, d time.Duration) {
 
 func TestOutgrownGuardsAreReplacedHoursLaterBehindTheSameFriend(t *testing.T) {
 	t.Parallel()
-	m, island, before := joinedAfter(t, 70*time.Second)
+	m, island, before := joinedAfter(t, 84*time.Second)
 	owner := island[0]
 	block := owner.Claim(2)
 	renewed := func() (routers int) {
