@@ -61,9 +61,9 @@ func TestAHeldHelloGoesOnAsSoonAsThereIsALeg(t *testing.T) {
 		g.Put(r.tether(0).ID(), r.tether(0))
 		r.leave(g)
 		r.knock("the first")
-		r.Pass(holdFor - time.Second)
+		r.Pass(waitFor - time.Second)
 		r.knock("the second")
-		r.Pass(holdFor / 2)
+		r.Pass(waitFor / 2)
 		r.comeBack(g)
 		if r.Pass(time.Millisecond); len(g.visits) != 1 {
 			t.Errorf("the %s's guest has had %d visits", name, len(g.visits))

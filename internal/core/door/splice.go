@@ -10,11 +10,15 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/session"
 )
 
-// holdFor is how long a hello waits for a leg that is being opened again, and
-// how long a guard can send an answer again by another subflow.
-const holdFor = 3 * time.Second
+const (
+	// holdFor is how long a leg may take to be opened again, and how long a guard can send an answer again by another subflow.
+	holdFor = 3 * time.Second
+	// waitFor is how long a hello waits for a way. Its reader's next has come by then, so a holder that returns always finds one.
+	waitFor = session.LongestGap + 2*time.Second
+)
 
 // part is what a splice needs to know of the part that its door is playing.
 type part struct {
@@ -50,6 +54,7 @@ type splice struct {
 	asked    bool // the hello has been passed on
 	stalled  bool // the subflows back have been told that the hello is waiting
 	away     bool // they have been told that a holder is out of reach
+	told     bool // they have heard what is withheld
 	held     bool // see Door.held
 	taken    bool // the reply is taking another way
 	over     bool
@@ -97,8 +102,8 @@ func (j *splice) lead(s *subflow) {
 func (j *splice) answered(reply []byte) {
 	j.reply, j.next, j.back.lead, j.back.logging = slices.Clone(reply), nil, j.back.subflows[0], j.straight != nil
 	j.began = j.part.loop.Now()
-	if j.discreet && j.away {
-		j.tellAway()
+	if j.away {
+		j.tellWithheld()
 	}
 	for _, back := range j.back.subflows {
 		back.end.WriteRecord(slices.Clone(j.reply))
@@ -232,8 +237,12 @@ func (j *splice) ask() (next time.Duration, alive bool) {
 	case j.holds != nil && now < j.began+holdFor:
 		j.stall()
 		return j.began + holdFor, true
+	case j.holds != nil && now < j.began+waitFor:
+		j.stall()
+		j.tellWithheld()
+		return j.began + waitFor, true
 	case j.withholds():
-		j.tellAway()
+		j.tellWithheld()
 		return 0, false
 	case j.holds != nil || len(j.ahead.subflows) == 0:
 	case now < j.began+awayAfter:
@@ -260,6 +269,13 @@ func (j *splice) stall() {
 // guard has had the hello, any reader who gets no reply hears the same at the same time: that the holder is out of reach.
 // A herald that has no leg to the guard says so at once, since the holder has no part in those legs.
 func (j *splice) withholds() bool { return j.discreet && j.asked }
+
+func (j *splice) tellWithheld() {
+	if j.withholds() && !j.told {
+		j.told = true
+		j.tellAway()
+	}
+}
 
 func (j *splice) tellAway() { j.back.subflows[0].end.WriteRecord(make([]byte, leg.AwaySize)) }
 

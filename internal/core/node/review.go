@@ -44,6 +44,7 @@ func (n *Node) review() {
 		n.blocksSaw = seen
 		n.owner.Review()
 	}
+	n.owner.ServeEarlyVisits()
 	n.loop.At(&n.reviewing, sched.Never)
 	for _, at := range []time.Duration{next, doorAt} {
 		if at <= n.loop.Now() {

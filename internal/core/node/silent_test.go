@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,5 +29,52 @@ func TestAReturningRouterWaitsForTheSilentFriendBehindWhomMuchOfTheMeshLies(t *t
 	far.Resume()
 	if m.Must("it catches up", 10*time.Second, reader.Node.CaughtUp); reader.Record(block).Claim != newer.Claim {
 		t.Error("it has the old claim")
+	}
+}
+
+// Its wait for a friend that is off takes 20 of the promised 30 s, so its readers have no time to wait for their next try.
+func TestWaitingReadersAreServedAsSoonAsAHolderHasCaughtUp(t *testing.T) {
+	for _, how := range []string{"killed", "paused"} {
+		for _, secret := range []claim.Secret{{}, {7}} {
+			t.Run(fmt.Sprint(how, secret[0]), func(t *testing.T) {
+				t.Parallel()
+				m := nodemesh.New(t, 24, 8).Start()
+				owner, holding := m.Routers[0], m.Holding(m.Secret(), 1, 2)
+				holding.Secret = secret
+				link := claim.Link{Block: owner.Hold(holding), Secret: secret}
+				m.Routers[8].Follow(link, 5).From(owner, promised)
+				doors := append(slices.Clone(owner.Node.Block(link.Block).Heralds), owner.Node.Guards()...)
+				m.Routers[owner.Friends[slices.IndexFunc(owner.Friends, func(f int) bool {
+					return !slices.Contains(doors, m.Routers[f].Node.Door().Address())
+				})]].Kill()
+				if owner.Paused = how == "paused"; !owner.Paused {
+					owner.Kill()
+				}
+				var pages []*nodemesh.Fetch
+				for _, reader := range m.Routers[8:18] {
+					if m.Run(time.Second); !slices.Contains(owner.Friends, reader.Number) {
+						pages = append(pages, reader.Follow(link, 5))
+					}
+				}
+				if m.Run(30 * time.Second); owner.Paused {
+					owner.Resume()
+				} else {
+					owner.Start()
+					owner.Node.Hold(m.Loop.Now(), holding)
+				}
+				m.Run(10 * time.Second)
+				m.Must("it catches up", 15*time.Second, owner.Node.CaughtUp)
+				if slices.ContainsFunc(pages, (*nodemesh.Fetch).Done) {
+					t.Fatal("a page ended before that")
+				}
+				back := m.Loop.Now()
+				for _, page := range pages {
+					page.From(owner, promised)
+				}
+				if took := m.Loop.Now() - back; took > 5*time.Second {
+					t.Errorf("the last page came %v later", took)
+				}
+			})
+		}
 	}
 }
