@@ -20,8 +20,8 @@ func (t *Set) staying() bool {
 	if t.Role != leg.Guard || first == leg.Anyone || t.strandedAt != 0 && t.t.d.Loop.Now() >= t.strandedAt+stayFor {
 		return false
 	}
-	// A router that has just started may not have heard from that friend yet. One whose legs fail may be behind a dropper.
-	gone := !t.t.d.Flows.Linked(first) && t.t.census.OnlineFor(stayFor) || !t.t.carries(first)
+	// A router that is catching up may yet hear from that friend. One whose legs fail may be behind a dropper.
+	gone := !t.t.d.Flows.Linked(first) && t.t.census.OnlineFor(0) || !t.t.carries(first)
 	return !gone && slices.ContainsFunc(t.members, func(m *Member) bool { return m.Via == first }) &&
 		!slices.ContainsFunc(t.members, func(m *Member) bool { return m.Via == first && m.Faulty() && t.strandedAt != 0 })
 }

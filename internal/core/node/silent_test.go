@@ -71,7 +71,7 @@ func TestWaitingReadersAreServedAsSoonAsAHolderHasCaughtUp(t *testing.T) {
 				for _, page := range pages {
 					page.From(owner, promised)
 				}
-				if took := m.Loop.Now() - back; took > 5*time.Second {
+				if took := m.Loop.Now() - back; took > 2*time.Second {
 					t.Errorf("the last page came %v later", took)
 				}
 			})

@@ -119,7 +119,8 @@ func (r *rig) visit(tether *leg.Tether) []byte {
 func (r *rig) answers(guest *leg.Client, tether *leg.Tether) bool {
 	end := guest.Leg().Branch(r.visit(tether))
 	r.Pass(time.Second)
-	return end.Buffered() > 0
+	first, _ := end.ReadRecord()
+	return len(first) > leg.WaitingSize || end.Buffered() > 0
 }
 
 // A herald knows a tether. With its help, any door could ask a guest whether it holds that block.
@@ -136,6 +137,31 @@ func TestADoorGetsNoAnswerForAnotherDoorsTether(t *testing.T) {
 	for _, door := range r.doors {
 		if k := tetherAt(door, open); k.Tether != nil && r.answers(k.Guest, guarded.Tether) {
 			t.Fatal("a herald learns which other block its guest holds")
+		}
+	}
+}
+
+func TestAHelloThatWaitedForACatchUpIsJudgedByWhatThatBrought(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		r := newRig(t)
+		block, h := holding(1, 1, 2)
+		r.hold(h)
+		k := tetherAt(r.doors[0], h)
+		r.behind = true
+		end := k.Guest.Leg().Branch(r.visit(k.Tether))
+		r.Pass(time.Second)
+		r.owner.ServeEarlyVisits()
+		r.Pass(time.Second)
+		if record, ok := end.ReadRecord(); !ok || len(record) != leg.WaitingSize || end.Buffered() > 0 || end.Closed() {
+			t.Fatalf("the guard has %q and %d bytes more", record, end.Buffered())
+		}
+		if _, newer := holding(1, 2, 2); replaced {
+			r.records[block] = &claim.Record{Claim: newer.Claim}
+		}
+		r.behind = false
+		r.owner.ServeEarlyVisits()
+		if r.Pass(time.Second); (end.Buffered() == 0) != replaced {
+			t.Errorf("the guard has %d bytes, where replaced is %v", end.Buffered(), replaced)
 		}
 	}
 }

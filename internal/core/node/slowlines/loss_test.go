@@ -39,7 +39,7 @@ func TestALossyLinkStillServesWhereItIsTheOnlyWay(t *testing.T) {
 	m := nodemesh.New(t, 10, 1)
 	m.Split(5, true)
 	m.Cut[[2]int{4, 5}], m.Cut[[2]int{5, 4}] = false, false
-	m.Start()
+	m.Start().Run(14 * time.Second) // those beside the cut wait for their friends
 	owner, reader := m.Routers[1], m.Routers[8]
 	block := owner.Claim(2)
 	m.Loss = map[[2]int]float64{{5, 4}: 0.6}
