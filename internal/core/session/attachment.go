@@ -174,6 +174,8 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 		return s.takeMiss(body)
 	case recordRefuse, recordElsewhere:
 		s.turnedAway(kind == recordRefuse)
+	case recordFull:
+		s.waitedInVain()
 	case recordVisitKey:
 		return s.takeVisitKey(a, body)
 	case recordFiller:

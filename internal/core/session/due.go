@@ -12,7 +12,17 @@ const (
 	dueAfter, promised = 12 * time.Second, 30 * time.Second
 	// That holds while no more wait than have had their turn in this time. Beyond it, all would be made late and none saved.
 	catchUpWithin = 20 * time.Second
+	// One that is still unread after refuseAfter is told that the site is overloaded. An outage's backlog, which comes all at once, gets longer.
+	refuseAfter, refuseBacklogAfter = promised - freshFor, 2 * promised
 )
+
+// overdue reports whether a visitor that has found no room is to be refused.
+func (v *visitor) overdue(now time.Duration) bool {
+	if v.outwaited {
+		return now >= v.queuedAt+refuseBacklogAfter
+	}
+	return now >= max(v.askedAt+refuseAfter, v.queuedAt+dueAfter)
+}
 
 // owed reports whether a visitor awaits its first turn, and can still have that in time.
 // The backlog of an outage is not owed: on a full leg, each of those would make another visitor late.

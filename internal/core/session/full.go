@@ -33,3 +33,12 @@ func (s *Stream) foundFull(a *attachment) {
 		}
 	}
 }
+
+// waitedInVain takes a holder's word that it has found no room in time. A stream from DialAnother continues work that has begun, so it asks again.
+func (s *Stream) waitedInVain() {
+	if s.dialer != nil && s.dialer.search == nil && s.received == 0 {
+		s.finish(ErrOverloaded)
+	} else {
+		s.turnedAway(false)
+	}
+}

@@ -224,6 +224,8 @@ func (p *pool) serveQueue() bool {
 		s, oldest := p.order.next(&rest)
 		if p.admit(s, oldest) {
 			p.loop.Wake(&s.task)
+		} else if s.visitor.overdue(p.loop.Now()) {
+			s.leave(recordFull, ErrOverloaded)
 		}
 	}
 	return len(queue) > 0

@@ -216,7 +216,7 @@ func (s *Stream) leave(record byte, err error) {
 	case s.visitor == nil:
 	case record == recordRefuse:
 		s.m.refused.add(s.ticket.key(), s.m.Loop.Now())
-	case record == recordElsewhere:
+	case record == recordElsewhere, record == recordFull:
 		s.m.sentAway.add(s.ticket.key(), s.m.Loop.Now())
 	}
 	s.sayFarewell()

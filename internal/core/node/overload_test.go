@@ -1,0 +1,37 @@
+package node_test
+
+import (
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/nodemesh"
+)
+
+func TestVisitorsThatALegCannotCarryAreRefusedInTimeAndUnread(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 20, 1).Start()
+	owner := m.Routers[0]
+	block := owner.Claim(2)
+	m.Routers[10].Fetch(block, 50).From(owner, promised)
+	owner.Requests, m.Routers[owner.Busiest()].ByteTime = 0, 8*time.Microsecond // 150 pages a minute
+	var crowd []*nodemesh.Fetch
+	for i := range 400 {
+		crowd = append(crowd, m.Routers[6+i%8].Fetch(block, 50))
+		m.Run(100 * time.Millisecond)
+	}
+	m.Run(90 * time.Second)
+	served := 0
+	for i, f := range crowd {
+		if errors.Is(f.Err, io.EOF) {
+			served++
+		} else if !errors.Is(f.Err, session.ErrOverloaded) || f.Took > promised {
+			t.Fatalf("page %d has %d bytes and %v, after %v", i, f.Body.Len(), f.Err, f.Took)
+		}
+	}
+	if served != owner.Requests || served < 120 {
+		t.Errorf("the site has read %d requests, and %d were served", owner.Requests, served)
+	}
+}
