@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-When a crowd asks a site for more different answers than its one path into the mesh carries, pages wait for a minute or fail, although its router has room on other links. Large downloads at the busiest sites suffer first.
+When a crowd asks a site for more different answers than its one path into the mesh carries, pages are late or refused, although its router has room on other links. Large downloads at the busiest sites suffer first.
 
 **Found by.** The project's own measurements of an earlier release.
 
@@ -10,8 +10,10 @@ When a crowd asks a site for more different answers than its one path into the m
 
 **Cause.** A site has one leg, which is as wide as its narrowest router.
 
-**Fix.** In part: answers that repeat now go by [shelves](../shelves.md).
+**Fix.** In part: answers that repeat now go by [shelves](../shelves.md), and those that a holder has no room for are [refused within 30 s](full-site-keeps-visitors-waiting.md).
 
 **Tried and failed.** [Nine wider designs](../crowded-sites.md) named more owners, or slowed pages.
+A request that the site's program has already had cannot be refused, and took up to 124 s on a simulated leg of 1 Mbit/s that was asked for twice that. Putting all such requests first after 12 s made it 86 s.
+But 129 of 400 pages were then whole within 30 s, against 146, and the test that some pages stay quick in an overload failed.
 
 **Test.** `node.TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks`, in virtual time, which is expected to fail.

@@ -1,0 +1,16 @@
+# full-site-keeps-visitors-waiting
+
+State: fixed. Rank 2. Harm: crash or hang.
+
+At a site that was asked for more than its path carries, visitors waited for many minutes with neither a byte nor a refusal.
+
+**Found by.** A study of [crowd-exceeds-one-leg](crowd-exceeds-one-leg.md) in virtual time, by a model. A leg of 1 Mbit/s was asked for 1,600 pages in 80 s. Of those, 1,418 had neither after 30 s, and 251 were unfinished ten minutes later.
+
+**Cause.** A holder kept up to 2,048 visitors unread, however long their turn would take.
+
+**Fix.** It tells one that is still unread after 27 s that the site is overloaded. No program has had that request. In the same case, 1,259 were refused within 30 s, and 169 had neither by then.
+The rest are [crowd-exceeds-one-leg](crowd-exceeds-one-leg.md). A reader who has waited for 8 s before it reaches the holder passes for an outage's backlog, which gets a minute.
+
+**Cost.** A page that would have come after more than 27 s is refused. The wire has one more record.
+
+**Test.** `node.TestVisitorsThatALegCannotCarryAreRefusedInTimeAndUnread`.
