@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: crash or hang.
 
-When many friends all send at once into a slow line, one of their tunnels can go down for a moment. It takes three friends at 64 kbit/s, or sixteen at 1 Mbit/s.
+When many friends all send at once into a slow line, one of their tunnels can go down for a moment. It takes a line of about 64 kbit/s whose buffer holds only one packet.
 
 **Found by.** The project's own measurements of an earlier release.
 
@@ -33,6 +33,9 @@ Real routers that each sent a large file for a minute showed the bug only mildly
 **Fix.** For the most part: [the senders back off together, and patience follows the whole line](../crowded-lines.md). In 90 simulated cases of two minutes, tunnels went down 36 times, against 2,609.
 14 of the cases still have one, against all 90.
 
-**What to try.** A sender whose first probe was lost takes the line for 20 Mbit/s, and its first flight floods it. The receiver could tell its friends the rate that it has measured.
+In each that was traced, the receiver gave up on a friend whose every packet had been dropped, mostly before the others had backed off. Now, when two friends lose three packets in a row within a second, a router allows a silence of 5 s.
+In a new set of 90 such cases, that leaves 3 in place of 13, all at 64 kbit/s with a buffer of 0.1 s. Counting runs of two packets left 4.
 
-**Test.** `tunnel.TestFriendsWhoAllSendIntoASlowLineStayUp` plays five lines, which must pass. `tunnel.TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws` plays harder ones until one fails, which is expected to fail.
+**Cost.** A friend that dies while the line overflows is given up after 5 s, in place of 0.9. Routes leave it as soon as before.
+
+**Test.** `tunnel.TestFriendsWhoAllSendIntoASlowLineStayUp` plays five lines, which must pass. `tunnel.TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws` plays sixteen friends at 1 Mbit/s. `tunnel.TestFriendsStayUpBehindABufferOfOnePacket` is expected to fail.

@@ -8,10 +8,10 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
-func TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws(t *testing.T) {
-	var breach error
-	for seed := uint64(0); seed < 16 && breach == nil; seed++ {
-		n, _, allUp := seededStar(t, seed, line{mbit: 1, delay: 40 * ms, jitter: 2 * ms, queue: 100 * ms}, 16)
+// swamp has all friends send into a line with a shallow buffer, and returns an error if a tunnel goes down.
+func swamp(t *testing.T, mbit float64, friends int, seeds uint64) (breach error) {
+	for seed := uint64(0); seed < seeds && breach == nil; seed++ {
+		n, _, allUp := seededStar(t, seed, line{mbit: mbit, delay: 40 * ms, jitter: 2 * ms, queue: 100 * ms}, friends)
 		n.expect("up", 15*time.Second, allUp)
 		n.run(30 * time.Second)
 		for _, friend := range n.routers[1:] {
@@ -21,5 +21,15 @@ func TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws(t *testing.T) {
 			breach = fmt.Errorf("with seed %d, a tunnel went down after %v", seed, after)
 		}
 	}
-	knownbug.Expect(t, "friends-swamp-a-slow-line", breach)
+	return breach
+}
+
+func TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws(t *testing.T) {
+	if err := swamp(t, 1, 16, 16); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFriendsStayUpBehindABufferOfOnePacket(t *testing.T) {
+	knownbug.Expect(t, "friends-swamp-a-slow-line", swamp(t, 0.064, 3, 16))
 }

@@ -67,6 +67,9 @@ func (s *stalls) remembered(now time.Duration) time.Duration {
 
 // patience is how long a silence that began at some time may last.
 func (p *peer) patience(began time.Duration) time.Duration {
+	if p.endpoint.overflow.explains(began) {
+		return longestStall
+	}
 	return min(max(p.stalls.remembered(began)*3/2, p.slowness(began), downAfter), longestStall)
 }
 
