@@ -1,9 +1,15 @@
 # idle-data
 
-State: not shown. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-An idle router past its monthly cap seems to use 1.1 GB a month, where 1 GB is allowed, if its first 40 s are scaled to a month.
+In its first minutes, an idle router past its monthly cap used data at the rate of 1.1 GB a month, where 1 GB is allowed.
 
-**Found by.** [A fault script](../fault-runs-0.5.md#an-idle-router-past-its-cap), which counts seconds 10 to 40. Nothing has been changed that would make it pass.
+**Found by.** [A fault script](../fault-runs-0.5.md#an-idle-router-past-its-cap), which counts seconds 10 to 40.
 
-**Cause.** Those seconds hold the router's early questions to its witnesses, which then slow to one round in five minutes. Spans of 280 s gave 0.46 to 0.65 GB a month.
+**Cause.** A router asks its witnesses for the time through its entry. Where only the capped router joined its friends, the entry could not reach them, so every round failed and was repeated.
+
+**Fix.** A router without transit counts as witnesses only the doors that its entry can reach, and asks none if those are no majority. One run of the script then gave 0.3 GB a month.
+
+**Cost.** None, since those rounds could not succeed.
+
+**Test.** `node.TestACappedRouterAsksNoWitnessThatItsEntryCannotReach`.

@@ -41,6 +41,11 @@ func (t *Sets) Serves(door claim.Address) bool {
 	return t.census.Reaches(door) && (by == 0 || by&^t.parts.cut != 0)
 }
 
+// Joins reports whether a member can reach a door. It cannot if the way leads through this router, and that has no transit.
+func (t *Sets) Joins(m *Member, door claim.Address) bool {
+	return t.d.Table.Transit() || m.Door() == t.d.Self || door == t.d.Self || t.offering(door)&t.offering(m.Door()) != 0
+}
+
 func (t *Sets) offering(door claim.Address) (by friends) {
 	for f := range route.Friend(route.MaxFriends) {
 		if t.d.Flows.Linked(f) && t.d.Table.Offers(f, door) {

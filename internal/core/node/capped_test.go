@@ -104,3 +104,22 @@ func TestACappedOwnerServesTheLargerOfTwoLikeParts(t *testing.T) {
 		})
 	}
 }
+
+func TestACappedRouterAsksNoWitnessThatItsEntryCannotReach(t *testing.T) {
+	m := nodemesh.New(t, 4, 1)
+	hub := m.Routers[0]
+	for _, r := range m.Routers {
+		r.Friends = []int{0}
+	}
+	hub.Friends = []int{1, 2, 3}
+	for _, r := range m.Routers {
+		r.Start()
+	}
+	reachCap(hub)
+	m.Run(10 * time.Second)
+	before := hub.Node.Counts().Probes
+	m.Run(time.Minute)
+	if probes := hub.Node.Counts().Probes - before; probes > 1 { // each round without an answer draws one
+		t.Errorf("an idle router has probed its legs %d times in a minute", probes)
+	}
+}

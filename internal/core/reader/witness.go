@@ -20,7 +20,7 @@ func (r *Reader) Witnesses() (reachable []claim.Address, known int) {
 			continue
 		}
 		known++
-		if r.Census.Reaches(k.Door) {
+		if r.Census.Reaches(k.Door) && r.DoorSets.Joins(r.DoorSets.Entries.Usable()[0], k.Door) {
 			reachable = append(reachable, k.Door)
 		}
 	}
