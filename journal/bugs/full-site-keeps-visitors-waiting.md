@@ -13,4 +13,6 @@ The rest are [crowd-exceeds-one-leg](crowd-exceeds-one-leg.md). A reader who has
 
 **Cost.** A page that would have come after more than 27 s is refused. The wire has one more record.
 
+**Tried and failed.** Refusing every such visitor cost one reader some of its page of pictures on a slow line. So it takes a crowd, or newcomers who keep joining the queue.
+
 **Test.** `node.TestVisitorsThatALegCannotCarryAreRefusedInTimeAndUnread`.

@@ -19,7 +19,7 @@ It also no longer waits a further 2.5 s for a first hop that has been silent thr
 | Hellos wait | 3.7 s | 3.8 s |
 | **And no second wait for the first hop** | Under 2 s | Under 2 s |
 
-On five shared cores, the slowest first byte in the plan `followers` took 9.9 s before, 25.6 s with the longer wait alone, and 21.0 and 22.5 s once hellos waited. Each figure is one run.
+On five shared cores, the slowest first byte in the plan `followers` took 9.9 s before, 25.6 s with the longer wait alone, and 21.0, 22.5 and 20.3 s once hellos waited. Each figure is one run.
 
 **Elsewhere.** A longer silence is [long-silent-friend-hides-a-rekey](long-silent-friend-hides-a-rekey.md).
 

@@ -17,7 +17,12 @@ const (
 )
 
 // overdue reports whether a visitor that has found no room is to be refused.
-func (v *visitor) overdue(now time.Duration) bool {
+// One reader's page of pictures is not, since nothing overtakes it and its queue only shrinks.
+func (p *pool) overdue(s *Stream) bool {
+	v, now := s.visitor, p.loop.Now()
+	if at, ever := p.crowdedAt[s.link.Block]; (!ever || now >= at+promised) && !p.order.overloaded(now) {
+		return false
+	}
 	if v.outwaited {
 		return now >= v.queuedAt+refuseBacklogAfter
 	}

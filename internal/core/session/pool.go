@@ -224,7 +224,7 @@ func (p *pool) serveQueue() bool {
 		s, oldest := p.order.next(&rest)
 		if p.admit(s, oldest) {
 			p.loop.Wake(&s.task)
-		} else if s.visitor.overdue(p.loop.Now()) {
+		} else if p.overdue(s) {
 			s.leave(recordFull, ErrOverloaded)
 		}
 	}
