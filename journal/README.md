@@ -169,6 +169,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Turns at a folder's disk](disk-turns.md) | In use |
 | [One exchange for three HTTP hops](one-exchange.md) | Partly gone: holders no longer use it |
 | [The holder's side of the web](holders-web-side.md) | In use |
+| [What a port speaks](what-a-port-speaks.md) | In use |
 | [Lesser finds in the web layer](web-layer-lesser-finds.md) | A list of what is left |
 | [An inbox](inbox.md) | In use |
 | [Later pages](later-pages.md) | In use |

@@ -48,16 +48,16 @@ func (e checkError) Error() string {
 }
 
 // vet examines a program, and narrows a bare --insist to the checks that refuse it, so that the others go on guarding.
-func (a *app) vet(ctx context.Context, block string, service *home.Service, web bool) error {
+func (a *app) vet(ctx context.Context, block string, service *home.Service) error {
 	if !service.Insist || service.InsistOn != "" {
-		return a.examine(ctx, block, *service, web)
+		return a.examine(ctx, block, *service)
 	}
 	service.Insist = false
 	for {
-		err := a.examine(ctx, block, *service, web)
+		err := a.examine(ctx, block, *service)
 		if refused, ok := errors.AsType[checkError](err); ok && !service.Lifts(refused.check) {
 			a.sayf("You insist, although %v.", refused.cause)
-			_ = insistence{service}.Set(string(refused.check)) // it is one of the checks
+			*service = service.Lifting(refused.check)
 			continue
 		}
 		if err == nil && !service.Insist {

@@ -35,6 +35,8 @@ func serveCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 	}
 	readPort := portFlags(cmd)
+	cmd.Flags().BoolVar(&service.HTTP, "http", false, "the program speaks HTTP, as one on port 80 always does")
+	cmd.Flags().BoolVar(&service.Raw, "raw", false, "the program speaks no HTTP, so pass even what looks like it")
 	cmd.Flags().StringVar((*string)(&service.TellReader), "tell-reader", "", "`HOW` to tell it whose link was used: header or proxy-protocol")
 	cmd.Flags().TextVar(&service.From, "from", netip.Addr{}, "the loopback `ADDRESS` that visitors seem to come from")
 	cmd.Flags().BoolVar(&service.ShowLink, "show-link", false, "let a web server see visitors' secret links")
@@ -103,13 +105,16 @@ func describeHere(s home.Service) string {
 	if s.From.IsValid() {
 		text += " --from " + s.From.String()
 	}
-	text += either(s.TellReader != "", " --tell-reader "+string(s.TellReader), "")
+	text += either(s.HTTP, " --http", "") + either(s.Raw, " --raw", "") + either(s.TellReader != "", " --tell-reader "+string(s.TellReader), "")
 	return text + either(s.ShowLink, " --show-link", "") + either(s.Insist, " --insist"+either(s.InsistOn != "", "="+s.InsistOn, ""), "") +
 		either(s.AfterHandshake, " --after-handshake", "")
 }
 
 func (a *app) chooseTarget(ctx context.Context, block string, service *home.Service, typed string) (err error) {
+	service.HTTP = service.HTTP || strings.HasPrefix(strings.TrimSpace(typed), "http://") && service.Port != claim.WebPort
 	switch {
+	case service.ContradictsItself():
+		return errors.New("--http and --raw need TCP, and --raw goes with none of port 80, http://, --http and --tell-reader header")
 	case !service.TellReader.Known() || service.UDP && service.TellReader != "":
 		return fmt.Errorf("--tell-reader is %s or %s, and needs TCP", home.ByHeader, home.ByProxyProtocol)
 	case service.From.IsValid() && !service.From.IsLoopback():
@@ -117,7 +122,7 @@ func (a *app) chooseTarget(ctx context.Context, block string, service *home.Serv
 	}
 	path, socket := strings.CutPrefix(typed, home.SocketPrefix)
 	if service.Target, err = cleanTarget(typed); err == nil && !socket {
-		return a.vet(ctx, block, service, strings.Contains(typed, "http://"))
+		return a.vet(ctx, block, service)
 	}
 	there := locate(path)
 	missing := there.err
@@ -129,11 +134,11 @@ func (a *app) chooseTarget(ctx context.Context, block string, service *home.Serv
 			return err
 		}
 		service.Target = home.SocketPrefix + path
-		return a.vet(ctx, block, service, false)
+		return a.vet(ctx, block, service)
 	case missing != nil:
 		return fmt.Errorf("TARGET is neither a folder nor an address: %w", err)
-	case service.TellReader != "" || service.From.IsValid() || service.ShowLink || service.Insist || service.AfterHandshake:
-		return errors.New("--tell-reader, --from, --after-handshake, --show-link and --insist are for programs, not for folders")
+	case service.TellReader != "" || service.From.IsValid() || service.ShowLink || service.Insist || service.AfterHandshake || service.HTTP || service.Raw:
+		return errors.New("--http, --raw, --tell-reader, --from, --after-handshake, --show-link and --insist are for programs, not for folders")
 	}
 	return a.chooseFiles(service, path, nil)
 }
@@ -156,13 +161,13 @@ func targetMeant(typed string) string {
 }
 
 // examine refuses a program that would give the machine away, and tells what else it finds.
-func (a *app) examine(ctx context.Context, block string, service home.Service, web bool) error {
+func (a *app) examine(ctx context.Context, block string, service home.Service) error {
 	if err := a.refuseRoutersOwn(service); err != nil {
 		return err
 	}
 	if program.MayLackMarkedEnds(service) {
 		return checkError{home.UnmarkedEnds, errors.New("on a Unix socket, an upload that is cut off ends just like a whole one"),
-			"Have the program listen on 127.0.0.1, or publish a web server on port 80 or 8080. If its protocol marks its own ends"}
+			"Have the program listen on 127.0.0.1, or add --http for a web server. If its protocol marks its own ends"}
 	}
 	p := program.New(service)
 	p.Network = a.network()
@@ -171,9 +176,12 @@ func (a *app) examine(ctx context.Context, block string, service home.Service, w
 	} else if name, _ := naming.Clean("site", block); state.Block(name) != nil { // a wrong name fails the change
 		p.ServesAt(state.Block(name).Link())
 	}
-	found, err := p.Examine(ctx, web || service.TellReader == home.ByHeader)
+	found, err := p.Examine(ctx)
 	if errors.Is(err, program.ErrTwoPrograms) {
 		return err
+	} else if errors.Is(err, program.ErrPassesForLocal) {
+		return checkError{home.LocalVisitors, err, either(p.NeedsRoutes(), "Have root enable wick-visitors.service, as docs/programs.md says. Or if", "If") +
+			" it trusts local users no more than strangers"}
 	} else if err != nil {
 		check, remedy := home.PrivatePages, "Turn that page off (for Apache: a2dismod status), or close it to localhost too"
 		switch {

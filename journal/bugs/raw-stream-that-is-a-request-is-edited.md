@@ -1,13 +1,15 @@
 # raw-stream-that-is-a-request-is-edited
 
-State: open. Rank 2. Harm: wrong answer.
+State: fixed. Rank 2. Harm: wrong answer.
 
-If you send a saved HTTP request to a program that is no web server, links and your nickname for the site are replaced in its head.
+If you sent a saved HTTP request to a program that is no web server, links and your nickname for the site were replaced in its head.
 
 **Found by.** Reading, by a model.
 
-**Cause.** Those bytes are the same as a visit to a web server, and must be edited before the program has shown what it is. An offer to upgrade to HTTP/2 is taken out too.
+**Cause.** Both routers took a port for a web server's by what its visitor sent.
 
-**Tried and failed.** Nothing was built. The member would have to say of each port whether it speaks HTTP, and readers would have to learn that before their first bytes. `--show-link` with `--insist` passes such a stream as it is, unless it is sent under a nickname.
+**Fix.** Bytes are edited only if the member has said that the port speaks HTTP, or its program has answered the router's own request in HTTP. Otherwise such a stream is reset, and `wick doctor` says so. With `--raw` it passes as it is. [The options](../what-a-port-speaks.md) are weighed apart.
 
-**Test.** `serve.TestASavedRequestReachesAnotherProgramUnchanged` is expected to fail.
+**Cost.** A reply to a hello has one more byte, and `state.json` two more fields. Port 80 always speaks HTTP. A Go program that serves the web on another port cannot be read under a nickname, except through the HTTP proxy.
+
+**Test.** `daemon.TestGeneratedConversationsArriveAsOverADirectConnection` sends requests with links to raw ports by each way in. `daemon.TestAPortOfUnknownProtocolChangesNoByteAndGetsNoSecret` and `serve.TestAProgramThatIsNotSaidToSpeakHTTPHasNothingEdited` have the default.

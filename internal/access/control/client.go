@@ -84,10 +84,11 @@ func (c Client) Ping(ctx context.Context, host string) (time.Duration, error) {
 
 // Dial implements Router.
 func (c Client) Dial(ctx context.Context, network, host string, port uint16) (Stream, error) {
-	conn, _, err := c.open(ctx, request{Op: opDial, Network: network, Name: host, Port: port, Visit: VisitOf(ctx)})
+	conn, r, err := c.open(ctx, request{Op: opDial, Network: network, Name: host, Port: port, Visit: VisitOf(ctx)})
 	if err != nil {
 		return nil, err
 	}
+	conn.speech = r.Speech
 	return conn, nil
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 // maxChunk is the most that one length byte pair can announce.
@@ -21,6 +23,7 @@ const maxChunk = 1<<16 - 1
 type Conn struct {
 	net.Conn
 	reader string
+	speech claim.Speech
 
 	reading sync.Mutex
 	in      *bufio.Reader
@@ -40,6 +43,9 @@ type Conn struct {
 }
 
 func newConn(socket net.Conn, in *bufio.Reader) *Conn { return &Conn{Conn: socket, in: in} }
+
+// Speech is for relay.SpeechOf, and knows only of a connection from Dial.
+func (c *Conn) Speech() claim.Speech { return c.speech }
 
 // NetConn returns the socket, for package relay to look at.
 func (c *Conn) NetConn() net.Conn { return c.Conn }

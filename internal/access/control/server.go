@@ -126,6 +126,9 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		r.RTT, err = s.router.Ping(ctx, req.Name)
 	case opDial:
 		stream, err = s.router.Dial(ctx, req.Network, req.Name, req.Port)
+		if err == nil {
+			r.Speech = relay.SpeechOf(stream)
+		}
 	case opOpen:
 		if opener, ok := s.router.(Opener); ok {
 			stream, err = opener.Open(ctx, req.Name, req.Port)

@@ -231,6 +231,8 @@ type Service struct {
 	Inode uint64 `json:"inode,omitempty"`
 	// ResetsOthers marks a Unix socket that is given only HTTP, TLS and ssh, on a port that suggests none of them.
 	ResetsOthers bool `json:"resets_other_protocols,omitempty"`
+	// ResetsWeb marks a port that has reset what looked like HTTP, since its member has not said what it speaks.
+	ResetsWeb bool `json:"resets_web,omitempty"`
 	// SetBack marks a first holder's folder whose files are older than the site has had.
 	SetBack bool `json:"set_back,omitempty"`
 	Telling
@@ -263,7 +265,7 @@ const (
 	Unreadable   Trouble = "unreadable"    // the folder, file or socket is closed to the router, or its disk does not answer
 	NotListening Trouble = "not-listening" // the program
 	PrivatePage  Trouble = "private-page"  // the program would show a page that it keeps for its own machine
-	GivesAway    Trouble = "gives-away"    // the program is this machine's ssh or mail server, a web server under TLS, or the router's own port
+	GivesAway    Trouble = "gives-away"    // the program is this machine's ssh or mail server, a web server under TLS, or the router's own port, or would take visitors for local users
 	Full         Trouble = "full"          // an inbox, or what a follower keeps for one, has no room
 	OutOfDate    Trouble = "out-of-date"   // the site has had later files than the folder, or may have, so its readers wait for those
 )

@@ -61,7 +61,8 @@ type reply struct {
 	Mending  Mending       `json:"mending,omitzero"`
 	Listener uint64        `json:"listener,omitempty"`
 	Reader   string        `json:"reader,omitempty"`
-	Taken    uint64        `json:"taken,omitempty"` // in that: how many of the client's bytes it covers
+	Speech   claim.Speech  `json:"speech,omitempty"` // of the port that was dialled
+	Taken    uint64        `json:"taken,omitempty"`  // in that: how many of the client's bytes it covers
 
 	Collection Collection `json:"collection,omitzero"`
 }

@@ -11,8 +11,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/web/message"
 )
 
@@ -29,11 +31,15 @@ var errCannotHide = errors.New("this protocol would tell the site your nickname 
 // Filter returns the program's connection as the site may hear it, and the site's as the program should. Under a
 // nickname, HTTP/1 requests name the link in its place. TLS and HTTP/2 would tell the nickname and cannot be
 // rewritten, so they fail before they have. Other protocols pass as they are.
+//
+// On a port that is said to be raw, the stream fails in the place of an edit. So a site gains no nickname by saying that.
 func (v Visit) Filter(program, site net.Conn) (_, _ net.Conn) {
 	if !v.ByNickname() {
 		return program, site
 	}
-	asking := v.newRequests(program)
+	same := &message.Verbatim{Source: program}
+	asking := v.newRequests(same)
+	asking.site, asking.same, same.MayEdit = site, same, asking.mayEdit
 	return relay.Through(program, asking), relay.Through(site, asking.answers(site))
 }
 
@@ -53,19 +59,34 @@ type question struct {
 type requests struct {
 	message.Filter
 	visit   Visit
-	opened  bool      // the first bytes have been found harmless
-	awaited *question // whose body comes next, if its client sends that
+	same    *message.Verbatim // nil for a browser, like site
+	site    net.Conn
+	marked  atomic.Bool // the holder has been told of an edit
+	opened  bool        // the first bytes have been found harmless
+	awaited *question   // whose body comes next, if its client sends that
 
 	mu        sync.Mutex // guards the rest
 	questions []*question
 	followed  bool // the answers are
 }
 
-func (v Visit) newRequests(program net.Conn) *requests {
+func (v Visit) newRequests(program io.Reader) *requests {
 	r := &requests{visit: v, opened: !v.ByNickname()}
-	r.Filter = message.EditRequests(program, maxTLSRecord, message.Lines{Edit: v.editLine, Settled: v.settled, Awaits: namesHost, Versioned: true})
+	r.Filter = message.EditRequests(program, maxTLSRecord, message.Lines{Edit: r.editLine, Settled: v.settled, Awaits: namesHost, Versioned: true})
 	r.Edit, r.Unreadable = r.edit, r.unreadable
 	return r
+}
+
+func (r *requests) mayEdit() bool { return r.marked.Load() || relay.SpeechOf(r.site) == claim.HTTP }
+
+// editLine leaves it to the holder of a port whose protocol is unsaid to find out whether an edit may reach the program.
+func (r *requests) editLine(line message.Line) []byte {
+	edited := r.visit.editLine(line)
+	if !bytes.Equal(edited, line.Text) && bytes.HasSuffix(line.Text, []byte("\n")) && relay.SpeechOf(r.site) == claim.Unsaid {
+		r.marked.Store(true)
+		return append(edited, message.EditedMark...)
+	}
+	return edited
 }
 
 func (r *requests) Read(p []byte) (n int, err error) {
@@ -78,7 +99,8 @@ func (r *requests) Read(p []byte) (n int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return r.Filter.Read(p)
+	n, err = r.Filter.Read(p)
+	return r.same.Check(p[:n], err)
 }
 
 // judgeTLS refuses a TLS hello that holds the nickname. A client that falls silent has sent none.
@@ -202,7 +224,7 @@ func (r *requests) unreadable(held []byte, cause error) ([]byte, error) {
 }
 
 // answers edits what a site sends, for as long as that is HTTP/1.
-func (r *requests) answers(site io.Reader) io.Reader {
+func (r *requests) answers(site net.Conn) io.Reader {
 	asked := func() string {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -214,7 +236,7 @@ func (r *requests) answers(site io.Reader) io.Reader {
 	f := &message.Filter{Reader: message.Answers(bufio.NewReader(site), asked), Edit: r.editAnswer}
 	f.Unreadable = func(held []byte, _ error) ([]byte, error) { return held, r.passRest() }
 	f.Arrived = func() error {
-		if f.Idle() && asked() == "" {
+		if f.Idle() && (asked() == "" || relay.SpeechOf(site) == claim.Raw) {
 			return r.passRest()
 		}
 		return nil
@@ -235,7 +257,10 @@ func (r *requests) editAnswer(part *message.Part) error {
 	if head == nil {
 		return nil
 	}
-	head.Edit(r.visit.Back)
+	edits := r.mayEdit()
+	if edits {
+		head.Edit(r.visit.Back)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	q := r.questions[0]
@@ -244,7 +269,9 @@ func (r *requests) editAnswer(part *message.Part) error {
 		r.followed = false
 		return message.ErrPassRest
 	}
-	q.Settle(part)
+	if edits {
+		q.Settle(part)
+	}
 	if !head.Interim() {
 		r.questions = r.questions[1:]
 	}

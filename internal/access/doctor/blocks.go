@@ -112,6 +112,12 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 					fmt.Sprintf("%s To stop publishing it, run \"wick unserve %s\".", remedy, unserveArguments(b.Name, s)),
 				})
 			}
+			if s.ResetsWeb {
+				findings = append(findings, Finding{
+					Blocks, false, fmt.Sprintf("Port %d of %s has reset a web request, since %s did not answer the router in HTTP.", s.Port, b.Name, s.Source),
+					"Run your \"wick serve\" again with --http if it is a web server, and otherwise with --raw.",
+				})
+			}
 			if s.ResetsOthers {
 				findings = append(findings, Finding{
 					Blocks, false, fmt.Sprintf("Port %d of %s takes only HTTP, TLS and ssh, since %s cannot show that an upload was cut off.", s.Port, b.Name, s.Source),
@@ -144,7 +150,7 @@ func whyTurnedAway(s control.Service) (cause, remedy string) {
 		return "the site may have had later files than " + s.Source + ", so readers wait for those",
 			fmt.Sprintf("Bring back a router that has them, or run \"wick confirm %s\" to serve the folder as it is.", naming.Quote(s.Source))
 	case control.GivesAway:
-		return s.Detail, "Publish another program there: \"wick serve\" says what is needed."
+		return s.Detail, "Run your \"wick serve\" or \"wick publish\" again, which says what is needed."
 	case control.PrivatePage:
 		return fmt.Sprintf("the program at %s would show visitors %s, which is meant for its own machine", s.Source, s.Detail),
 			"Switch that page off in the program, or run your \"wick serve\" again with --insist=pages."

@@ -28,7 +28,7 @@ func statusUnder(t *testing.T, host string, on *atomic.Bool) *Program {
 			fmt.Fprint(w, "an essay")
 		}
 	})
-	return New(home.Service{Port: 80, Target: address.String()})
+	return local(home.Service{Port: 80, Target: address.String()})
 }
 
 func TestAPrivatePageIsJudgedUnderTheVisitorsNameAndAtOnce(t *testing.T) {
@@ -69,7 +69,7 @@ func TestAPrivatePageIsTriedAsTheVisitorAskedForIt(t *testing.T) {
 			return r.Header.Get("Authorization") != "" && (!on.Load() || !used.Swap(true))
 		},
 	} {
-		p := New(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+		p := local(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case !admits(r):
 				w.WriteHeader(http.StatusUnauthorized)
@@ -99,7 +99,7 @@ func TestAnUploadThatQuotesARequestIsAnsweredWhateverItsBlanks(t *testing.T) {
 }
 
 func TestAProofThatCoversMethodAndQueryGetsOrdinaryPages(t *testing.T) {
-	p := New(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+	p := local(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "Digest "+r.Method+r.RequestURI {
 			w.WriteHeader(http.StatusUnauthorized)
 		} else if r.URL.Path == "/server-status" {
@@ -123,7 +123,7 @@ func TestAnAnswerIsSearchedItselfIfTheRoutersTryIsTurnedAway(t *testing.T) {
 		served        bool
 	}{{"", "an essay", true}, {"", "<title>Console // Werkzeug Debugger</title> of marta", false}, {"gzip", "anything", false}} {
 		var asked atomic.Bool
-		p := New(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
+		p := local(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
 			if asked.Swap(true) {
 				w.WriteHeader(http.StatusTooManyRequests)
 				return
@@ -140,7 +140,7 @@ func TestAnAnswerIsSearchedItselfIfTheRoutersTryIsTurnedAway(t *testing.T) {
 }
 
 func TestABodyCannotMakeTheRouterPoseAsAnotherReader(t *testing.T) {
-	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(_ http.ResponseWriter, r *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(_ http.ResponseWriter, r *http.Request) {
 		if _, _ = io.ReadAll(r.Body); strings.Contains(fmt.Sprint(r.Header), "eve") {
 			t.Errorf("the program got %v", r.Header)
 		}
@@ -161,7 +161,7 @@ func TestTheSitesOwnNameIsTriedBeforeItIsServed(t *testing.T) {
 	on.Store(true)
 	p := statusUnder(t, wiki.Link.Host(), &on)
 	p.ServesAt(wiki.Link)
-	if _, err := p.Examine(t.Context(), true); err == nil || !strings.Contains(err.Error(), "/server-status") {
+	if _, err := p.Examine(t.Context()); err == nil || !strings.Contains(err.Error(), "/server-status") {
 		t.Errorf("examining gave %v", err)
 	}
 }

@@ -19,7 +19,7 @@ const lastGet = "GET /asked HTTP/1.1\r\nHost: a\r\nConnection: close\r\n"
 
 // Jetty gives no chunks to a request that says close, and its death then looks like the answer's end. Node.js drops an upload that it has answered.
 func TestOnlyItsClientSaysThatARequestIsTheLast(t *testing.T) {
-	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, "<%s>", r.Header.Get("Connection"))
 	}).String()})
 	const start = " / HTTP/1.1\r\nHost: a\r\n"
@@ -45,7 +45,7 @@ func realProgram(t *testing.T, command ...string) (*Program, <-chan string) {
 			lines <- in.Text()
 		}
 	}()
-	return New(home.Service{TellReader: home.ByHeader, Insist: true, Target: "127.0.0.1:" + <-lines}), lines
+	return local(home.Service{TellReader: home.ByHeader, Insist: true, Target: "127.0.0.1:" + <-lines}), lines
 }
 
 const answersFirst = `require("http").createServer((request, answer) => {
@@ -176,7 +176,7 @@ func TestNoBodyCanPassForARequestWithAnotherReader(t *testing.T) {
 
 func TestALateFirstRequestReachesAProgramThatEndsIdleConnections(t *testing.T) {
 	listener := listen(t, "tcp", "127.0.0.1:0")
-	p := New(home.Service{TellReader: home.ByHeader, Target: listener.Addr().String(), Insist: true})
+	p := local(home.Service{TellReader: home.ByHeader, Target: listener.Addr().String(), Insist: true})
 	visitor, err := begin(t, p, Visitor{})
 	check(t, err)
 	idle, err := listener.Accept()

@@ -47,7 +47,7 @@ func TestVisitorsKeepOneAddressUntilItsPortsRunOut(t *testing.T) {
 		return
 	}
 	const ports = 4
-	p := New(home.Service{Port: 80, Target: listen(t, "tcp", "127.0.0.1:0").Addr().String()})
+	p := local(home.Service{Port: 80, Target: listen(t, "tcp", "127.0.0.1:0").Addr().String()})
 	check(t, os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", fmt.Appendf(nil, "20000 %d", 20000+ports-1), 0))
 	for i := range 3 * ports {
 		conn, err := p.Connect(t.Context(), Visitor{})

@@ -43,14 +43,14 @@ type Findings struct {
 }
 
 // Examine looks at a program as a visitor would, and fails if visits would give the machine away.
-// With web, the program is known to be a web server, whatever its ports.
-func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error) {
+func (p *Program) Examine(ctx context.Context) (f Findings, err error) {
 	if f.From, err = p.usualSource(); err != nil {
 		return f, err
 	}
-	f.Absent = p.checkThere(ctx) != nil
-	if f.Absent {
-		return f, nil
+	if err := p.checkThere(ctx); errors.Is(err, ErrPassesForLocal) {
+		return f, err
+	} else if f.Absent = err != nil; f.Absent {
+		return f, p.checkSource()
 	}
 	listeners := p.listeners()
 	if len(listeners) == len(localhost) && (listeners[0].User != listeners[1].User || holderOf(listeners[0]) != holderOf(listeners[1])) {
@@ -58,9 +58,12 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	}
 	switch err = p.checkTLS(ctx); {
 	case p.service.UDP || err != nil:
-	case web || p.onPort(webPorts) || p.onPort(tlsPorts):
+	case p.service.SpeaksHTTP(), !p.service.Raw && (p.onPort(webPorts) || p.onPort(tlsPorts)):
 		if !p.service.Lifts(home.PrivatePages) {
 			err = p.site.Exposed(ctx)
+		}
+		if err == nil && p.favoursLoopback(ctx, f.From) {
+			err = ErrPassesForLocal
 		}
 	default:
 		err = p.checkGreeting(ctx)
@@ -68,7 +71,7 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	if err == nil && !p.service.Lifts(home.OtherAddresses) && p.listensEverywhere() {
 		err = ErrEverywhere
 	}
-	return f, err
+	return f, cmp.Or(err, p.checkSource())
 }
 
 // usualSource returns where visitors come from, or will once the program listens. It is zero unless the target is on loopback.

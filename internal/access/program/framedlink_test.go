@@ -20,7 +20,7 @@ func TestAServerHearsNoLinkByHTTP2(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	target, long := listener.Addr().String(), strings.Repeat("~", 20<<10) // which takes several frames
 	for _, service := range []home.Service{{Port: 80, Target: target}, {Port: 80, Target: target, Insist: true}, {Port: 80, Target: target, ShowLink: true}} {
-		p, dialled := New(service), 0
+		p, dialled := local(service), 0
 		visitor := &http.Transport{Protocols: &second, DialContext: func(context.Context, string, string) (net.Conn, error) {
 			dialled++
 			return begin(t, p, Visitor{Link: link})

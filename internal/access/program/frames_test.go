@@ -31,7 +31,7 @@ func TestAPrivatePageIsJudgedInHTTP2(t *testing.T) {
 		}
 	})}
 	go func() { _ = server.Serve(listener) }()
-	p := New(home.Service{Port: 80, Target: listener.Addr().String()})
+	p := local(home.Service{Port: 80, Target: listener.Addr().String()})
 	visitor := &http.Transport{Protocols: &second, DialContext: func(context.Context, string, string) (net.Conn, error) { return begin(t, p, wiki) }}
 	const page = "http://intranet.example/server-status"
 	if text, err := get(visitor, page); string(text) != "an essay by HTTP/2.0" {
@@ -51,7 +51,7 @@ func TestASignedTokenComesBackAsItWasGivenInHTTP2(t *testing.T) {
 	listener, link := listen(t, "tcp", "127.0.0.1:0"), claim.BlockKey{2}.MainLink(claim.Network{})
 	server := &http.Server{Protocols: &both, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Header.Get("Authorization")) })}
 	go func() { _ = server.Serve(listener) }()
-	p := New(home.Service{Port: 80, Target: listener.Addr().String()})
+	p := local(home.Service{Port: 80, Target: listener.Addr().String()})
 	visitor := &http.Transport{Protocols: &second, DialContext: func(context.Context, string, string) (net.Conn, error) { return begin(t, p, Visitor{Link: link}) }}
 	token := "Bearer " + base64.RawURLEncoding.EncodeToString([]byte(link.Host()))
 	answer, err := visitor.RoundTrip(&http.Request{URL: &url.URL{Scheme: "http", Host: link.Host()}, Header: http.Header{"Authorization": {token}}})

@@ -18,7 +18,7 @@ func TestInsistingLiftsOnlyTheNamedChecks(t *testing.T) {
 		}
 	}()
 	for named, want := range map[string]error{"": nil, "ssh,mail": nil, "pages,tls,ssh,ends,addresses": ErrMailServer} {
-		p := New(home.Service{Port: 2525, Target: listener.Addr().String(), Insist: true, InsistOn: named})
+		p := local(home.Service{Port: 2525, Target: listener.Addr().String(), Insist: true, InsistOn: named})
 		if got, err := visit(t, p, Visitor{}, ""), p.Check(t.Context()); (got == greeting) != (want == nil) || !errors.Is(err, want) {
 			t.Errorf("with %q a visitor got %q, and the check gives %v", named, got, err)
 		}

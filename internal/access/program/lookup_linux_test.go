@@ -12,7 +12,7 @@ import (
 )
 
 func TestLookingAVisitorUpAsksNoNameServer(t *testing.T) {
-	conn, err := New(home.Service{Port: 7000, Target: listen(t, "tcp", "127.0.0.1:0").Addr().String()}).dialTarget(t.Context())
+	conn, err := local(home.Service{Port: 7000, Target: listen(t, "tcp", "127.0.0.1:0").Addr().String()}).dialTarget(t.Context())
 	check(t, err)
 	defer conn.Close()
 	var asked atomic.Bool

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,28 +13,51 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// visitBackOffice fails if a visitor gets a page that a program keeps for loopback.
-func visitBackOffice(t *testing.T) error {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/back-office" && netip.MustParseAddrPort(r.RemoteAddr).Addr().IsLoopback() {
-			fmt.Fprint(w, "Signed in as marta")
+// backOffice starts a program that signs in whoever comes from loopback.
+func backOffice(t *testing.T, address string) string {
+	return webServer(t, "tcp", address, func(w http.ResponseWriter, r *http.Request) {
+		if netip.MustParseAddrPort(r.RemoteAddr).Addr().IsLoopback() {
+			fmt.Fprint(w, "signed in")
+		} else {
+			fmt.Fprint(w, "a stranger")
 		}
-	}))
-	defer server.Close()
-	p := New(home.Service{Port: 80, Target: server.Listener.Addr().String()})
-	page := visit(t, p, wiki, "GET /back-office HTTP/1.0\r\n\r\n")
-	if !strings.Contains(page, "200 OK") {
-		t.Fatalf("the visitor got %q", page)
+	}).String()
+}
+
+const askOffice = "GET /back-office HTTP/1.0\r\n\r\n"
+
+func expectRefusal(t *testing.T, service home.Service) {
+	t.Helper()
+	p := New(service)
+	_, examined := p.Examine(t.Context())
+	_, visited := p.Connect(t.Context(), wiki)
+	for _, err := range []error{examined, visited, p.Check(t.Context())} {
+		if !errors.Is(err, ErrPassesForLocal) {
+			t.Errorf("%+v: %v", service, err)
+		}
 	}
-	if strings.Contains(page, "marta") {
-		return errors.New("a visitor got the page")
-	}
-	return nil
 }
 
 func TestWithoutTheRoutesAVisitorGetsNoPageThatAProgramKeepsForLoopback(t *testing.T) {
 	if routed, _ := routedHome(outsiders.Addr()); routed {
 		t.Skip("this machine has the routes")
 	}
-	knownbug.Expect(t, "visitors-come-from-loopback", visitBackOffice(t))
+	var breach error
+	if page := visit(t, New(home.Service{Port: 80, Target: backOffice(t, "127.0.0.1:0")}), wiki, askOffice); strings.Contains(page, "signed in") {
+		breach = errors.New("a visitor was signed in")
+	}
+	knownbug.Expect(t, "visitors-come-from-loopback", breach)
+}
+
+func TestAVisitorComesAsLocalUsersDoOnlyByTheMembersWord(t *testing.T) {
+	target := backOffice(t, "127.0.0.1:0")
+	chat := home.Service{Port: 6667, Target: target}
+	expectRefusal(t, chat)
+	expectRefusal(t, chat.Lifting(home.PrivatePages))
+	expectRefusal(t, home.Service{Port: 80, Target: home.SocketPrefix + filepath.Join(t.TempDir(), "s")})
+	for _, agreed := range []home.Service{chat.Lifting(home.LocalVisitors), {Port: 80, Target: target, From: localhost[0]}} {
+		if page := visit(t, New(agreed), wiki, askOffice); !strings.Contains(page, "signed in") {
+			t.Errorf("%+v: the visitor got %q", agreed, page)
+		}
+	}
 }

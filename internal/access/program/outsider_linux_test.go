@@ -1,8 +1,10 @@
 package program
 
 import (
+	"errors"
 	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -28,8 +30,39 @@ func TestWithThePackagesRoutesAVisitorGetsNoPageThatAProgramKeepsForLoopback(t *
 	if !isolate.Test(t) {
 		return
 	}
+	service := home.Service{Port: 80, Target: backOffice(t, "[::1]:0")}
+	p := New(service)
+	expectRefusal(t, service)
+	expectRefusal(t, home.Service{Port: 53, UDP: true, Target: "[::1]:53"})
 	playUnit(t, "ExecStart")
-	check(t, visitBackOffice(t))
+	for _, p := range []*Program{p, New(home.Service{Port: 80, Target: backOffice(t, "127.0.0.1:0")})} {
+		if page := visit(t, p, wiki, askOffice); !strings.Contains(page, "a stranger") {
+			t.Errorf("the visitor got %q", page)
+		}
+	}
+	check(t, exec.Command("ip", "address", "add", "192.0.2.1/32", "dev", "lo").Run())
+	expectRefusal(t, home.Service{Port: 80, Target: backOffice(t, "192.0.2.1:0")})
+	playUnit(t, "ExecStop")
+	if page := visit(t, p, wiki, askOffice); page != "" {
+		t.Errorf("once the routes had gone, the visitor got %q", page)
+	}
+}
+
+func TestAWebServerThatIsSeenToFavourLoopbackIsRefused(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	check(t, exec.Command("ip", "address", "add", "192.0.2.1/32", "dev", "lo").Run())
+	for status, want := range map[int]error{http.StatusOK: nil, http.StatusForbidden: ErrPassesForLocal, http.StatusSeeOther: ErrPassesForLocal} {
+		target := webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+			if !netip.MustParseAddrPort(r.RemoteAddr).Addr().IsLoopback() {
+				w.WriteHeader(status)
+			}
+		})
+		if _, err := New(home.Service{Port: 80, Target: target.String()}).Examine(t.Context()); !errors.Is(err, want) {
+			t.Errorf("with %d for strangers: %v", status, err)
+		}
+	}
 }
 
 // tellAddresses starts a program that answers a byte with its sender's address, and returns its port.

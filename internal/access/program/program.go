@@ -1,5 +1,5 @@
-// Package program passes visitors to a member's own program, which takes them for users of its own machine.
-// It finds out what the program would show them for that reason, and whether it is there at all.
+// Package program passes visitors to a member's own program, and keeps that from taking them for users of its own machine.
+// It finds out what the program would show them, and whether it is there at all.
 package program
 
 import (
@@ -59,7 +59,10 @@ func New(service home.Service) *Program {
 	if _, socket := service.Socket(); !socket {
 		_, port, _ = net.SplitHostPort(service.Target)
 	}
-	p.site = serve.Site{Dial: p.dial, Port: port, ShowLink: service.ShowLink, TellReader: service.TellReader == home.ByHeader, Insist: service.Lifts(home.PrivatePages)}
+	p.site = serve.Site{
+		Dial: p.dial, Port: port, Unsaid: service.IsUnsaid(),
+		ShowLink: service.ShowLink, TellReader: service.TellReader == home.ByHeader, Insist: service.Lifts(home.PrivatePages),
+	}
 	return p
 }
 
@@ -69,6 +72,9 @@ type Visitor = serve.Visitor
 // ServesAt says which link leads to the program.
 func (p *Program) ServesAt(link claim.Link) { p.site.ServesAt(link) }
 
+// HasResetWeb reports whether a visit has been reset because the member has not said what the program speaks.
+func (p *Program) HasResetWeb() bool { return p.site.HasRefusedEdit() }
+
 // Connect opens a visitor's connection to the program. If it fails, the program has seen nothing of the visit.
 func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 	if v.Reader == "" {
@@ -76,11 +82,11 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 	} else {
 		p.ServesAt(claim.Link{Block: v.Link.Block})
 	}
-	if err := p.site.StillExposed(ctx); err != nil {
+	if err := cmp.Or(p.checkSource(), p.site.StillExposed(ctx)); err != nil {
 		return nil, err
 	}
 	_ = p.stillUnderTLS(ctx) // the verdict is for visits in TLS alone
-	conn, err := p.dial(ctx, v.Reader)
+	conn, err := p.dialAsVisitor(ctx, v.Reader)
 	if err != nil || p.service.UDP || p.service.Insist && p.service.InsistOn == "" {
 		return conn, err
 	}
@@ -92,11 +98,14 @@ func (p *Program) Serve(ctx context.Context, v Visitor, visit, conn net.Conn) {
 	if !p.service.UDP && loopbacks(p.service.Target) != nil {
 		visit = p.Stalls.watch(visit, conn)
 	}
+	if NeedsMarkedEnds(p.service) {
+		visit = withMarkedEnds(visit)
+	}
 	switch {
 	case p.service.UDP:
 		joinDatagrams(visit, conn)
-	case NeedsMarkedEnds(p.service):
-		p.site.Join(ctx, v, withMarkedEnds(visit), conn)
+	case p.service.Raw:
+		relay.Join(visit, conn)
 	default:
 		p.site.Join(ctx, v, visit, conn)
 	}
@@ -104,7 +113,7 @@ func (p *Program) Serve(ctx context.Context, v Visitor, visit, conn net.Conn) {
 
 // Check returns the reason why a visitor would be turned away now, if there is one.
 func (p *Program) Check(ctx context.Context) error {
-	if err := p.site.StillExposed(ctx); err != nil {
+	if err := cmp.Or(p.checkSource(), p.site.StillExposed(ctx)); err != nil {
 		return err
 	}
 	if err := p.checkThere(ctx); err != nil {
@@ -117,7 +126,7 @@ func (p *Program) checkThere(ctx context.Context) error {
 	if p.listeners() != nil {
 		return nil
 	}
-	conn, err := p.dial(ctx, "")
+	conn, err := p.dialAsVisitor(ctx, "")
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +25,9 @@ func check(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+// local returns a program whose visitors may pass for local users, as they must on a machine without routes for them.
+func local(service home.Service) *Program { return New(service.Lifting(home.LocalVisitors)) }
 
 func listen(t *testing.T, network, address string) net.Listener {
 	listener, err := net.Listen(network, address)
@@ -84,7 +88,7 @@ func TestLocalhostOnIPv6AndUnixSockets(t *testing.T) {
 		home.SocketPrefix + webServer(t, "unix", filepath.Join(t.TempDir(), "s"), hello).String(),
 		onLocalhost(webServer(t, "tcp", onlyOnIPv6(t), hello)),
 	} {
-		p := New(home.Service{Target: target})
+		p := local(home.Service{Target: target})
 		check(t, p.Check(t.Context()))
 		if got := visit(t, p, Visitor{}, "GET / HTTP/1.0\r\n\r\n"); !strings.HasSuffix(got, "hello") {
 			t.Errorf("%s: %q", target, got)
@@ -101,10 +105,10 @@ func TestAStatusPageKeepsVisitorsOutUntilItIsClosed(t *testing.T) {
 		}
 	}).String()}
 	const request = "GET /server-status HTTP/1.0\r\n\r\n"
-	if _, err := New(service).Examine(t.Context(), false); err == nil || !strings.Contains(err.Error(), "/server-status") {
+	if _, err := local(service).Examine(t.Context()); err == nil || !strings.Contains(err.Error(), "/server-status") {
 		t.Errorf("examined: %v", err)
 	}
-	unexamined := New(service)
+	unexamined := local(service)
 	if got := visit(t, unexamined, Visitor{}, request); got != "" {
 		t.Errorf("the first visitor got %q", got)
 	}
@@ -112,7 +116,7 @@ func TestAStatusPageKeepsVisitorsOutUntilItIsClosed(t *testing.T) {
 		t.Error("the check does not tell")
 	}
 	service.Insist = true
-	if got := visit(t, New(service), Visitor{}, request); !strings.Contains(got, "marta") {
+	if got := visit(t, local(service), Visitor{}, request); !strings.Contains(got, "marta") {
 		t.Errorf("the member insisted, and a visitor got %q", got)
 	}
 	closed.Store(true)
@@ -131,7 +135,7 @@ func TestAMailServerIsRefusedOnAnyPort(t *testing.T) {
 				conn.Close()
 			}
 		}()
-		p := New(home.Service{Port: 2525, Target: listener.Addr().String()})
+		p := local(home.Service{Port: 2525, Target: listener.Addr().String()})
 		if got, err := visit(t, p, Visitor{}, ""), p.Check(t.Context()); (got == greeting) != (want == nil) || !errors.Is(err, want) {
 			t.Errorf("of %q a visitor got %q, and the check gives %v", greeting, got, err)
 		}
@@ -141,7 +145,7 @@ func TestAMailServerIsRefusedOnAnyPort(t *testing.T) {
 func TestTheReaderHeaderIsOursAndHoldsNoSecret(t *testing.T) {
 	link := claim.BlockKey{1}.MainLink(claim.Network{})
 	seen := make(chan string, 4)
-	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.ReadAll(r.Body)
 		seen <- fmt.Sprint(r.Host, r.Header, r.Trailer)
 		w.Header()["Date"] = nil
@@ -164,7 +168,7 @@ func TestTheReaderHeaderIsOursAndHoldsNoSecret(t *testing.T) {
 func TestAWebServerNeverSeesASecretLink(t *testing.T) {
 	link, other := claim.BlockKey{1}.MainLink(claim.Network{}), claim.BlockKey{2}.MainLink(claim.Network{})
 	secret, bare := link.Host(), link.Block.Host()
-	service := home.Service{Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+	service := home.Service{HTTP: true, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		w.Header().Set("Location", "http://"+r.Host+"/next")
 		w.Header().Set("Set-Cookie", "a=1; Domain="+r.Host)
@@ -173,20 +177,20 @@ func TestAWebServerNeverSeesASecretLink(t *testing.T) {
 	}).String()}
 	request := fmt.Sprintf("PUT / HTTP/1.1\r\nHost: 7.%s\r\nOrigin: http://%s\r\nContent-Length: %d\r\n", secret, other.Host(), len(secret))
 	requests := request + "\r\n" + secret + request + "Connection: close\r\n\r\n" + secret
-	got := visit(t, New(service), Visitor{Link: link}, requests)
+	got := visit(t, local(service), Visitor{Link: link}, requests)
 	for _, want := range []string{"saw 7." + bare + ", http://" + other.Block.Host() + " and " + secret, "Location: http://7." + secret + "/next", "Domain=7." + secret, "?from=http://" + bare} {
 		if strings.Count(got, want) != 2 {
 			t.Errorf("not twice %q in %q", want, got)
 		}
 	}
 	service.ShowLink = true
-	if got := visit(t, New(service), Visitor{Link: link}, requests); !strings.Contains(got, "saw 7."+secret) {
+	if got := visit(t, local(service), Visitor{Link: link}, requests); !strings.Contains(got, "saw 7."+secret) {
 		t.Errorf("the member asked for the link, and the program answered %q", got)
 	}
 }
 
 func TestUpgradesPassWithTheReaderHeader(t *testing.T) {
-	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
 		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
 			defer conn.Close()
 			fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
@@ -208,7 +212,7 @@ func TestUpgradesPassWithTheReaderHeader(t *testing.T) {
 
 func TestProxyProtocolNamesTheReader(t *testing.T) {
 	listener := listen(t, "tcp", "127.0.0.1:0")
-	conn, err := New(home.Service{Port: 80, TellReader: home.ByProxyProtocol, Target: listener.Addr().String()}).Connect(t.Context(), Visitor{Reader: "bo"})
+	conn, err := local(home.Service{Port: 80, TellReader: home.ByProxyProtocol, Target: listener.Addr().String()}).Connect(t.Context(), Visitor{Reader: "bo"})
 	check(t, err)
 	conn.Close()
 	accepted, err := listener.Accept()
@@ -227,4 +231,26 @@ func get(web http.RoundTripper, address string) ([]byte, error) {
 	}
 	defer answer.Body.Close()
 	return io.ReadAll(answer.Body)
+}
+
+func TestAWebServerThatTakesOneConnectionAtATimeNeedsNoWordOnItsProtocol(t *testing.T) {
+	listener := listen(t, "tcp", "127.0.0.1:0")
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			if r, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+				fmt.Fprint(conn, "HTTP/1.0 200 OK\r\n\r\n", r.Host)
+			}
+			conn.Close()
+		}
+	}()
+	p, link := local(home.Service{Port: 81, Target: listener.Addr().String()}), claim.BlockKey{1}.MainLink(claim.Network{})
+	var visits sync.WaitGroup
+	for range 6 {
+		visits.Go(func() {
+			if got := visit(t, p, Visitor{Link: link}, "GET / HTTP/1.1\r\nHost: "+link.Host()+"\r\n\r\n"); !strings.HasSuffix(got, link.Block.Host()) {
+				t.Errorf("the visitor got %q", got)
+			}
+		})
+	}
+	visits.Wait()
 }

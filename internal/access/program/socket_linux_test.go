@@ -18,7 +18,7 @@ import (
 
 func TestAProgramKeepsLittleInTheKernelForAVisitor(t *testing.T) {
 	listener := listen(t, "tcp", "127.0.0.1:0")
-	conn, err := New(home.Service{Target: listener.Addr().String()}).Connect(t.Context(), Visitor{})
+	conn, err := local(home.Service{Target: listener.Addr().String()}).Connect(t.Context(), Visitor{})
 	check(t, err)
 	defer conn.Close()
 	visitor, err := listener.Accept()
@@ -38,7 +38,7 @@ func TestCheckLeavesAProgramUndisturbed(t *testing.T) {
 	if _, listens := network.Machine.Listener("tcp", netip.MustParseAddrPort(listener.Addr().String())); listens != network.Present {
 		t.Skip("this kernel tells nothing of its sockets")
 	}
-	p := New(home.Service{Target: listener.Addr().String()})
+	p := local(home.Service{Target: listener.Addr().String()})
 	check(t, p.Check(t.Context()))
 	check(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(50*time.Millisecond)))
 	if _, err := listener.Accept(); err == nil {
@@ -56,7 +56,7 @@ func TestUDPOnEitherLocalhost(t *testing.T) {
 		if _, listens := network.Machine.Listener("udp", netip.MustParseAddrPort(address)); err != nil || listens == network.Unknown {
 			t.Skip("no IPv6, or this kernel tells nothing of its sockets")
 		}
-		p := New(home.Service{UDP: true, Target: onLocalhost(socket.LocalAddr())})
+		p := local(home.Service{UDP: true, Target: onLocalhost(socket.LocalAddr())})
 		conn, err := p.Connect(t.Context(), Visitor{})
 		check(t, err)
 		if conn.Close(); conn.RemoteAddr().String() != socket.LocalAddr().String() {
@@ -78,7 +78,7 @@ func TestWhereVisitorsComeFrom(t *testing.T) {
 		_, port, _ := net.SplitHostPort(listener.Addr().String())
 		for _, host := range []string{"127.0.0.1", "LocalHost", "0.0.0.0", "::ffff:127.0.0.1"} {
 			service.Target = net.JoinHostPort(host, port)
-			conn, err := New(service).Connect(t.Context(), Visitor{})
+			conn, err := local(service).Connect(t.Context(), Visitor{})
 			check(t, err)
 			if conn.Close(); !netip.MustParsePrefix(want).Contains(netip.MustParseAddrPort(conn.LocalAddr().String()).Addr()) {
 				t.Errorf("%s, port %d: from %s", host, service.Port, conn.LocalAddr())
@@ -104,18 +104,18 @@ func TestServersThatWouldGiveTheMachineAway(t *testing.T) {
 			}
 		}()
 		service := home.Service{Port: c.port, Target: onLocalhost(listener.Addr())}
-		if _, err := New(service).Examine(t.Context(), false); !errors.Is(err, c.want) {
+		if _, err := local(service).Examine(t.Context()); !errors.Is(err, c.want) {
 			t.Errorf("%+v: %v", c, err)
 		}
 		// The router judges it too, since it may never have been examined on this machine.
-		if err := New(service).Check(t.Context()); !errors.Is(err, c.want) {
+		if err := local(service).Check(t.Context()); !errors.Is(err, c.want) {
 			t.Errorf("%+v: the check gives %v", c, err)
 		}
-		if got := visit(t, New(service), Visitor{}, ""); (got == c.greeting) != (c.want == nil) {
+		if got := visit(t, local(service), Visitor{}, ""); (got == c.greeting) != (c.want == nil) {
 			t.Errorf("%+v: a visitor got %q", c, got)
 		}
 		service.Insist = true
-		if got := visit(t, New(service), Visitor{}, ""); got != c.greeting {
+		if got := visit(t, local(service), Visitor{}, ""); got != c.greeting {
 			t.Errorf("%+v: although the member insists, a visitor got %q", c, got)
 		}
 	}
@@ -124,8 +124,8 @@ func TestServersThatWouldGiveTheMachineAway(t *testing.T) {
 func TestLocalhostIsRefusedIfItMeansTwoPrograms(t *testing.T) {
 	first := listen(t, "tcp", "127.0.0.1:0")
 	second := listen(t, "tcp", fmt.Sprintf("[::1]:%d", first.Addr().(*net.TCPAddr).Port))
-	p := New(home.Service{Target: onLocalhost(first.Addr())})
-	if _, err := p.Examine(t.Context(), false); err != nil {
+	p := local(home.Service{Target: onLocalhost(first.Addr())})
+	if _, err := p.Examine(t.Context()); err != nil {
 		t.Errorf("one program on both: %v", err)
 	}
 	file, err := second.(*net.TCPListener).File()
@@ -134,7 +134,7 @@ func TestLocalhostIsRefusedIfItMeansTwoPrograms(t *testing.T) {
 	other.ExtraFiles = []*os.File{file}
 	check(t, errors.Join(other.Start(), file.Close(), second.Close()))
 	defer func() { _, _ = other.Process.Kill(), other.Wait() }()
-	if _, err := p.Examine(t.Context(), false); len(p.listeners()) > 0 && !errors.Is(err, ErrTwoPrograms) {
+	if _, err := p.Examine(t.Context()); len(p.listeners()) > 0 && !errors.Is(err, ErrTwoPrograms) {
 		t.Errorf("two programs: %v", err)
 	}
 }

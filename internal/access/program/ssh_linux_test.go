@@ -54,7 +54,7 @@ func TestAnSSHServerThatAnswersOutsideIsRefusedOnAnyPort(t *testing.T) {
 		for _, host := range c.hosts {
 			serve(fmt.Sprint(host, ":", port), c.key)
 		}
-		p := New(home.Service{Port: port, Target: fmt.Sprint("127.0.0.1:", port)})
+		p := local(home.Service{Port: port, Target: fmt.Sprint("127.0.0.1:", port)})
 		conn, err := begin(t, p, wiki)
 		check(t, err)
 		if _, err := io.ReadFull(conn, make([]byte, len("SSH-"))); (err == nil) != (c.want == nil) {

@@ -20,7 +20,7 @@ func (cutOff) OutOfTouch() bool { return true }
 func TestStalledDownloadsLeaveLittleInTheKernel(t *testing.T) {
 	const downloads, allowed, read = 450, 128 << 20, 8 << 20
 	listener := listen(t, "tcp", "127.0.0.1:0")
-	conn, err := New(home.Service{Target: listener.Addr().String()}).Connect(t.Context(), Visitor{})
+	conn, err := local(home.Service{Target: listener.Addr().String()}).Connect(t.Context(), Visitor{})
 	check(t, err)
 	defer conn.Close()
 	visitor, err := listener.Accept()
@@ -48,7 +48,7 @@ func TestOnlySoManyDownloadsStayStalled(t *testing.T) {
 			if open == &outOfTouch {
 				visit = cutOff{visit}
 			}
-			p := New(home.Service{Target: "localhost:1", Insist: true})
+			p := local(home.Service{Target: "localhost:1", Insist: true})
 			p.Stalls = &stalls
 			open.Add(1)
 			go p.Serve(t.Context(), Visitor{}, visit, conn)

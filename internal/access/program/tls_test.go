@@ -26,8 +26,8 @@ func TestAWebServerUnderTLSNeedsInsisting(t *testing.T) {
 	defer server.Close()
 	for _, service := range []home.Service{{Port: 443}, {Port: 9443}, {Port: 443, Insist: true}} {
 		service.Target = server.Listener.Addr().String()
-		p := New(service)
-		if _, err := p.Examine(t.Context(), false); (err != nil) != (service.Port == 443 && !service.Insist) {
+		p := local(service)
+		if _, err := p.Examine(t.Context()); (err != nil) != (service.Port == 443 && !service.Insist) {
 			t.Errorf("examining %+v gave %v", service, err)
 		}
 		browser := &http.Transport{
@@ -54,7 +54,7 @@ func TestAProgramUnderTLSThatTakesOneVisitAtATimeIsTriedBetweenThem(t *testing.T
 				conn.Close()
 			}
 		}()
-		p := New(home.Service{Port: 9443, Target: listener.Addr().String()})
+		p := local(home.Service{Port: 9443, Target: listener.Addr().String()})
 		for _, admitted := range []bool{false, want == nil} {
 			var got []byte
 			if conn, err := begin(t, p, wiki); err == nil {
@@ -82,7 +82,7 @@ func TestAPlainProgramKeepsItsVisitorsAfterAnAnswerThatLooksLikeTLS(t *testing.T
 			conn.Close()
 		}
 	}()
-	p := New(home.Service{Port: 7000, Target: listener.Addr().String()})
+	p := local(home.Service{Port: 7000, Target: listener.Addr().String()})
 	visit(t, p, wiki, "\x16\x03") // which cannot be told from a hello, and the program hangs up on the router's
 	for _, text := range []string{"hello", "\x16\x03some data"} {
 		if got := visit(t, p, wiki, text); got != text {
@@ -101,14 +101,14 @@ func TestOtherProgramsMaySpeakTLS(t *testing.T) {
 			go func() { fmt.Fprint(conn, "welcome"); conn.Close() }()
 		}
 	}()
-	p := New(home.Service{Port: 6697, Target: listener.Addr().String()})
+	p := local(home.Service{Port: 6697, Target: listener.Addr().String()})
 	conn, err := begin(t, p, wiki)
 	check(t, err)
 	if got, err := io.ReadAll(tls.Client(conn, &tls.Config{InsecureSkipVerify: true})); string(got) != "welcome" {
 		t.Errorf("a visitor got %q, %v", got, err)
 	}
 	check(t, p.Check(t.Context()))
-	if _, err := New(home.Service{Port: 465, Target: listener.Addr().String()}).Examine(t.Context(), false); !errors.Is(err, ErrMailServer) {
+	if _, err := local(home.Service{Port: 465, Target: listener.Addr().String()}).Examine(t.Context()); !errors.Is(err, ErrMailServer) {
 		t.Errorf("on the port of mail under TLS, examining gives %v", err)
 	}
 }

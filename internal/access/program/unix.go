@@ -38,7 +38,7 @@ func NeedsMarkedEnds(s home.Service) bool {
 // MayLackMarkedEnds reports whether a service NeedsMarkedEnds, and its port suggests none of those protocols.
 func MayLackMarkedEnds(s home.Service) bool {
 	p := New(s)
-	return NeedsMarkedEnds(s) && !p.onPort(webPorts) && !p.onPort(tlsPorts) && !p.onPort(sshPorts)
+	return NeedsMarkedEnds(s) && !s.SpeaksHTTP() && !p.onPort(webPorts) && !p.onPort(tlsPorts) && !p.onPort(sshPorts)
 }
 
 // withMarkedEnds returns a visit that breaks before its first byte unless its protocol marks its own ends.

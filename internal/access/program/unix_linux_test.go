@@ -17,7 +17,7 @@ func TestVisitorsWaitForRoomAtABusyUnixSocket(t *testing.T) {
 	raw, err := listener.(*net.UnixListener).SyscallConn()
 	check(t, err)
 	check(t, raw.Control(func(fd uintptr) { check(t, syscall.Listen(int(fd), 0)) })) // a queue of one
-	p := New(home.Service{Port: 80, Target: home.SocketPrefix + listener.Addr().String()})
+	p := local(home.Service{Port: 80, Target: home.SocketPrefix + listener.Addr().String()})
 	first, err := p.Connect(t.Context(), Visitor{})
 	check(t, err)
 	defer first.Close()

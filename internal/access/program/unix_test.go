@@ -28,7 +28,7 @@ func TestAUnixSocketGetsOnlyProtocolsThatShowACut(t *testing.T) {
 		{strings.Repeat("A", 2*longestOpening), false, false},
 		{"\x00half a file", true, true},
 	} {
-		visitor, err := begin(t, New(home.Service{Port: 80, Target: home.SocketPrefix + listener.Addr().String(), Insist: c.insist}), Visitor{})
+		visitor, err := begin(t, local(home.Service{Port: 80, Target: home.SocketPrefix + listener.Addr().String(), Insist: c.insist}), Visitor{})
 		check(t, err)
 		go func() {
 			_, _ = io.WriteString(visitor, c.sent)

@@ -3,6 +3,8 @@ package relay
 import (
 	"io"
 	"net"
+
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 // Through returns a connection that reads from a filter of conn's bytes. To Join, it is otherwise conn.
@@ -58,6 +60,14 @@ func OutOfTouch(conn net.Conn) bool {
 func KeepsUp(conn net.Conn) bool {
 	visitor, ok := within[interface{ KeepsUp() bool }](conn)
 	return ok && visitor.KeepsUp()
+}
+
+// SpeechOf returns what the port speaks that a connection into the mesh leads to. It may wait for the site's word.
+func SpeechOf(conn net.Conn) claim.Speech {
+	if site, ok := within[interface{ Speech() claim.Speech }](conn); ok {
+		return site.Speech()
+	}
+	return claim.HTTP
 }
 
 // Caller names the machine from which a connection has come, and on Linux also which of this machine's users made it.

@@ -164,7 +164,7 @@ func (r *Router) Host(ctx context.Context, block string, site net.Addr, claimFla
 	if err != nil {
 		return "", err
 	}
-	if _, err := r.Wick(ctx, "serve", block, "80", site.String()); err != nil {
+	if _, err := r.Wick(ctx, "serve", block, "80", site.String(), "--from", "127.0.0.1"); err != nil {
 		return "", err
 	}
 	return host, r.AwaitReachable(ctx, host)

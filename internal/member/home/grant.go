@@ -108,6 +108,7 @@ var openings = []struct {
 }{
 	{listOpening, "the list of files", func(s *Service) *bool { return &s.Listed }},
 	{"show link", "--show-link", func(s *Service) *bool { return &s.ShowLink }},
+	{"raw", "--raw", func(s *Service) *bool { return &s.Raw }},
 	{"insist", "--insist", func(s *Service) *bool { return &s.Insist }},
 }
 

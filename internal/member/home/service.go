@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/store"
 )
 
@@ -27,6 +28,10 @@ type Service struct {
 	Target     string     `json:"target,omitempty"` // HOST:PORT, or SocketPrefix and an absolute path
 	From       netip.Addr `json:"from,omitzero"`    // where visitors seem to come from, if the member chose
 	TellReader Telling    `json:"tell_reader,omitempty"`
+	// HTTP and Raw say what the program speaks. With neither, a visit that needs an edit is reset unless the program answers the router in HTTP.
+	// Raw passes even those. It is off because a web server would then get secret links: journal/what-a-port-speaks.md.
+	HTTP bool `json:"http,omitempty"`
+	Raw  bool `json:"raw,omitempty"`
 	// ShowLink leaves a visitor's secret link in the requests that a web server gets. It is for one that writes its
 	// own address into its pages, and is off because servers log and store it: journal/visitors-address.md.
 	ShowLink bool `json:"show_link,omitempty"`
@@ -51,14 +56,36 @@ const (
 	MachinesSSH    Check = "ssh"
 	UnmarkedEnds   Check = "ends"      // on a Unix socket
 	OtherAddresses Check = "addresses" // on which the program listens too
+	LocalVisitors  Check = "local"     // whom the program would take for users of its machine
 )
 
 // Checks has all of them.
-var Checks = []Check{PrivatePages, WebUnderTLS, MailServer, MachinesSSH, UnmarkedEnds, OtherAddresses}
+var Checks = []Check{PrivatePages, WebUnderTLS, MailServer, MachinesSSH, UnmarkedEnds, OtherAddresses, LocalVisitors}
 
 // Lifts reports whether the member has insisted on the program in spite of a check.
 func (s Service) Lifts(check Check) bool {
 	return s.Insist && (s.InsistOn == "" || slices.Contains(strings.Split(s.InsistOn, ","), string(check)))
+}
+
+// Lifting returns the service with one more check lifted.
+func (s Service) Lifting(check Check) Service {
+	if !s.Lifts(check) {
+		s.Insist, s.InsistOn = true, strings.TrimPrefix(s.InsistOn+","+string(check), ",")
+	}
+	return s
+}
+
+// SpeaksHTTP reports whether the member's choices say so. Nothing that a visitor or a program sends has a part in that.
+func (s Service) SpeaksHTTP() bool {
+	return !s.UDP && !s.Raw && (s.Target == "" || s.Port == claim.WebPort || s.HTTP || s.ShowLink || s.TellReader == ByHeader)
+}
+
+// IsUnsaid reports whether the member has left open what a program speaks by TCP.
+func (s Service) IsUnsaid() bool { return !s.UDP && !s.Raw && !s.SpeaksHTTP() }
+
+// ContradictsItself reports whether a service is said both to speak HTTP and not to.
+func (s Service) ContradictsItself() bool {
+	return s.UDP && (s.HTTP || s.Raw) || s.Raw && (s.HTTP || s.Port == claim.WebPort || s.TellReader == ByHeader)
 }
 
 // SocketPrefix marks a target that is a Unix socket.
@@ -93,7 +120,7 @@ func (s Service) malformed() bool {
 		return s != Service{Port: InboxPort, Inbox: s.Inbox} || s.Inbox.Folder == "" || !s.Inbox.Valid()
 	}
 	_, socket := s.Socket()
-	return s.Port == 0 || (s.Target == "") == (s.Folder == "") || !s.TellReader.Known() ||
+	return s.Port == 0 || (s.Target == "") == (s.Folder == "") || !s.TellReader.Known() || s.ContradictsItself() ||
 		s.UDP && (s.Folder != "" || socket || s.TellReader != "") || s.From.IsValid() && !s.From.IsLoopback()
 }
 

@@ -37,12 +37,15 @@ type dialogue struct {
 	says, gets []string
 	ahead      bool // the client says all before it has had an answer
 	halfCloses bool // behind its last words
+	cut        bool // the program resets behind its own
 }
 
 // A manner limits conversations to those that a way carries, and says how it may change them.
 type manner struct {
 	oneRequest bool // and both messages are written anew
 	tells      bool // requests are written anew, and one may be quoted only in chunks
+	raw        bool // nothing is edited
+	unsaid     bool // the router must find out what the program speaks
 }
 
 func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
@@ -85,7 +88,7 @@ func someExchange(r *rand.Rand, m manner) (request, answer string) {
 
 func newDialogue(seed uint64, m manner) *dialogue {
 	r := rand.New(rand.NewPCG(seed, 0))
-	c := &dialogue{seed: seed, web: m != manner{} || seed%2 == 0, ahead: r.IntN(2) == 0, halfCloses: r.IntN(2) == 0}
+	c := &dialogue{seed: seed, web: m.oneRequest || m.tells || seed%2 == 0, ahead: r.IntN(2) == 0, halfCloses: r.IntN(2) == 0}
 	for turns := 1 + r.IntN(4); len(c.says) < turns && (len(c.says) == 0 || !m.oneRequest); {
 		says, gets := someText(r, true), "+"+someText(r, true)
 		if c.web {
@@ -139,6 +142,9 @@ func (c *dialogue) asProgram(conn net.Conn, from io.Reader) *transcript {
 			heard.unnamed += 1 - len(request.Header[serve.ReaderHeader])
 		}
 		sayInPieces(r, conn, c.gets[i])
+	}
+	if c.cut {
+		relay.Break(conn)
 	}
 	heard.meaning += drain(in)
 	return heard
@@ -219,12 +225,18 @@ func (s *stage) play(t *testing.T, c *dialogue, conn net.Conn, origin string) [2
 }
 
 // compare allows only the edits that docs/protocol/web.md lists.
-func (s *stage) compare(t *testing.T, m manner, enter way, typed, host string, port uint16) {
+func (s *stage) compare(t *testing.T, m manner, enter way, typed string, link claim.Link, port uint16) {
 	for seed := range uint64(conversationSeeds) {
 		c := newDialogue(seed, m)
-		direct := s.play(t, c.naming(host, quotedLink.Block.Host()), dialTCP(t, s.target), "")
+		told := c.naming(link.Block.Host(), quotedLink.Block.Host())
+		sent := c.naming(typed, quotedLink.Host())
+		if m.raw {
+			sent = c.naming(link.Host(), quotedLink.Host())
+			told = sent
+		}
+		direct := s.play(t, told, dialTCP(t, s.target), "")
 		conn, origin := enter(t, typed, port)
-		for i, got := range s.play(t, c.naming(typed, quotedLink.Host()), conn, origin) {
+		for i, got := range s.play(t, sent, conn, origin) {
 			who, want := []string{"client", "program"}[i], direct[i]
 			rewritten := m.oneRequest || m.tells && who == "program"
 			if got.meaning != want.meaning || !rewritten && got.String() != want.String() || m.tells && got.unnamed != 0 {
@@ -234,35 +246,82 @@ func (s *stage) compare(t *testing.T, m manner, enter way, typed, host string, p
 	}
 }
 
+// cutShort plays answers whose end only the connection's can show.
+func (s *stage) cutShort(t *testing.T, m manner, enter way, typed string, link claim.Link, port uint16) {
+	for seed := range uint64(conversationSeeds / 4) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		request, _ := someExchange(r, m)
+		c := &dialogue{seed: seed, web: true, cut: true, halfCloses: r.IntN(2) == 0, says: []string{request}, gets: []string{"HTTP/1.1 200 OK\r\n\r\n" + someText(r, true)}}
+		conn, origin := enter(t, typed, port)
+		if got, _, _ := strings.Cut(s.play(t, c.naming(link.Host(), quotedLink.Host()), conn, origin)[0].meaning, "\n"); strings.HasPrefix(got, "200") && strings.HasSuffix(got, "an end") {
+			t.Errorf("seed %d: of an answer that was cut, the client heard %s", seed, got)
+		}
+	}
+}
+
 func TestGeneratedConversationsArriveAsOverADirectConnection(t *testing.T) {
-	const plainly, nicknamed, withHeader = "plainly", "under a nickname", "with the reader's header"
+	const plainly, nicknamed, withHeader, raw, rawNicknamed = "plainly", "under a nickname", "with the reader's header", "raw", "raw under a nickname"
+	const unsaid, unsaidNicknamed = "unsaid", "unsaid under a nickname"
+	link := claim.BlockKey{1}.MainLink(testNetwork)
 	owner, reader := pair(t, Options{})
 	var services []home.Service
-	var runs []func(host string)
+	var runs []func()
 	for name, enter := range waysIn(reader) {
-		for _, how := range []string{plainly, nicknamed, withHeader} {
-			if how == nicknamed && (name == "a forward" || name == "the control socket") { // only proxies put links in the place of nicknames
+		for _, how := range []string{plainly, nicknamed, withHeader, raw, rawNicknamed, unsaid, unsaidNicknamed} {
+			typed, m := link.Host(), manner{oneRequest: name == "the HTTP proxy", tells: how == withHeader, raw: strings.HasPrefix(how, raw), unsaid: strings.HasPrefix(how, unsaid)}
+			if strings.HasSuffix(how, nicknamed) {
+				typed = "diary.wick"
+			}
+			if typed != link.Host() && name == "a forward" || m.raw && m.oneRequest { // a forward's client names no site
 				continue
 			}
-			s, m := newStage(t), manner{oneRequest: name == "the HTTP proxy", tells: how == withHeader}
-			service := home.Service{Port: uint16(len(services) + 1), Target: s.target}
+			s := newStage(t)
+			service := home.Service{Port: uint16(len(services) + 1000), Target: s.target, HTTP: !m.raw && !m.unsaid, Raw: m.raw}
 			if m.tells {
 				service.TellReader = home.ByHeader
 			}
-			services, runs = append(services, service), append(runs, func(host string) {
-				typed := host
-				if how == nicknamed {
-					typed = "diary.wick"
-				}
-				t.Run(name+"/"+how, func(t *testing.T) { s.compare(t, m, enter, typed, host, service.Port) })
+			services, runs = append(services, service), append(runs, func() {
+				t.Run(name+"/"+how, func(t *testing.T) {
+					s.compare(t, m, enter, typed, link, service.Port)
+					s.cutShort(t, m, enter, typed, link, service.Port)
+				})
 			})
 		}
 	}
-	host := owner.hold(0, services...)
-	check(t, reader.change(func(state *home.State) { state.Nicknames = []home.Nickname{{Name: "diary", Host: host}} }))
+	owner.hold(0, services...)
+	check(t, owner.change(func(state *home.State) { state.Blocks[0].Links.Main = home.Link{Link: link} }))
+	check(t, reader.change(func(state *home.State) { state.Nicknames = []home.Nickname{{Name: "diary", Host: link.Host()}} }))
 	var all sync.WaitGroup // they mostly wait, so all run at once
 	for _, run := range runs {
-		all.Go(func() { run(host) })
+		all.Go(run)
 	}
 	all.Wait()
+}
+
+func TestAPortOfUnknownProtocolChangesNoByteAndGetsNoSecret(t *testing.T) {
+	owner, reader := pair(t, Options{})
+	host := owner.hold(0, home.Service{Port: 7, Target: programAt(t, func(conn net.Conn) {
+		if got, _ := io.ReadAll(conn); bytes.Contains(got, []byte("diary")) || bytes.Contains(got, []byte(quotedLink.Host())) {
+			t.Errorf("the program got %q", got)
+		} else {
+			_, _ = conn.Write(got)
+		}
+	})})
+	check(t, reader.change(func(state *home.State) { state.Nicknames = []home.Nickname{{Name: "diary", Host: host}} }))
+	for _, name := range []string{"SOCKS", "CONNECT", "the control socket"} {
+		for field, passes := range map[string]bool{"Host: a": true, "Host: diary.wick": false, "Referer: http://a.wick/": false, "Note: " + quotedLink.Host(): false, "Upgrade: TLS/1.0": false} {
+			conn, _ := waysIn(reader)[name](t, "diary.wick", 7)
+			saved := "GET / HTTP/1.1\r\n" + field + "\r\n\r\n"
+			_ = conn.SetDeadline(time.Now().Add(playWait))
+			_, _ = io.WriteString(conn, saved)
+			_ = relay.CloseWrite(conn)
+			if got, err := io.ReadAll(conn); passes != (string(got) == saved) || !passes && len(got) > 0 {
+				t.Errorf("by %s, %q came back as %q and %v", name, saved, got, err)
+			}
+			conn.Close()
+		}
+	}
+	if !owner.status().Blocks[0].Services[0].ResetsWeb {
+		t.Error("the member is not told")
+	}
 }

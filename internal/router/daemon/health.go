@@ -50,6 +50,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 			state.Inode = s.files.Inode()
 		}
 		state.ResetsOthers = program.MayLackMarkedEnds(s.Service)
+		state.ResetsWeb = s.program != nil && s.program.HasResetWeb()
 		state.Telling = surveys[p](ctx)
 		state.SetBack = s.isSetBack()
 		found[p] = state
@@ -102,7 +103,7 @@ func (s *service) troubleOf(err error) control.Trouble {
 	case private:
 		return control.PrivatePage
 	case errors.Is(err, program.ErrRoutersOwn), errors.Is(err, program.ErrMachinesSSH), errors.Is(err, program.ErrMailServer),
-		errors.Is(err, program.ErrWebUnderTLS):
+		errors.Is(err, program.ErrWebUnderTLS), errors.Is(err, program.ErrPassesForLocal):
 		return control.GivesAway
 	case s.Target != "" && !errors.Is(err, fs.ErrPermission):
 		return control.NotListening

@@ -122,3 +122,18 @@ func (c *Conn) AwaitHandshake(ctx context.Context) error {
 func (c *Conn) AwaitVisitor(ctx context.Context) error {
 	return c.waitUntil(ctx, func() bool { return hiding.MayServe(c.stream) })
 }
+
+// Speech is for relay.SpeechOf. Only the holder knows that of any port but the web's own.
+func (c *Conn) Speech() claim.Speech {
+	if c.service.Port == claim.WebPort {
+		return claim.HTTP
+	}
+	c.Start()
+	_ = c.AwaitHandshake(context.Background()) // after a failure no byte passes
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	if c.stream == nil {
+		return claim.Raw
+	}
+	return c.stream.Speech()
+}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/web/hiding"
 	"lanternwick.org/wick/internal/web/message"
@@ -66,6 +68,7 @@ type Conn struct {
 	answer  answer // to the oldest request
 	ready   []byte // for the program
 	failure error  // behind that
+	heard   bool
 	heardAt time.Time
 	outage  *outage
 
@@ -259,9 +262,11 @@ func (c *Conn) note(part message.Part) error {
 
 // expectsAnswer comes with bytes from the site. If nothing has been asked, they are not HTTP.
 func (c *Conn) expectsAnswer() bool {
+	raw := !c.heard && relay.SpeechOf(c.from.stream) == claim.Raw
+	c.heard = true
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.requests.waiting) == 0 {
+	if len(c.requests.waiting) == 0 || raw {
 		c.requests.turnRaw()
 	}
 	return !c.requests.raw
@@ -328,6 +333,9 @@ func (c *Conn) OnlyAsks() bool {
 	defer c.mu.Unlock()
 	return !c.closed && c.requests.oldest(c.stream) != nil
 }
+
+// Speech is for relay.SpeechOf.
+func (c *Conn) Speech() claim.Speech { return relay.SpeechOf(c.current()) }
 
 // WhenOver is for relay.Join, which calls it once it has read the end.
 func (c *Conn) WhenOver(f func()) { c.current().WhenOver(f) }

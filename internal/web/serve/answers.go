@@ -32,6 +32,7 @@ type answerState struct {
 func (v *visit) readAnswers(p []byte) (int, error) {
 	v.change(func() { v.ending = v.ending && !v.answers.Drained() })
 	n, err := v.answers.Read(p)
+	n, err = v.sameAnswers.Check(p[:n], err)
 	if v.answer.held {
 		if final, asks := bytes.CutPrefix(p[:n], []byte(message.Continue)); asks {
 			_, _ = io.WriteString(v.visitor, message.Continue) // if the visitor has left, its requests end

@@ -26,12 +26,6 @@ func TestARangeOfAPageWithAPrivateNamePasses(t *testing.T) {
 	knownbug.Expect(t, "answer-at-a-private-pages-name-is-refused", breachIf(got != answer, got))
 }
 
-func TestASavedRequestReachesAnotherProgramUnchanged(t *testing.T) {
-	saved := "GET / HTTP/1.1\r\nHost: " + secret.Host() + "\r\n\r\n"
-	_, got := play(t, saying("stored"), ">"+saved, "stored")
-	knownbug.Expect(t, "raw-stream-that-is-a-request-is-edited", breachIf(got != saved, got))
-}
-
 func TestNoEndOfAnUploadIsARequestWithoutItsReader(t *testing.T) {
 	_, got := play(t, &Site{TellReader: true}, ">"+withBody("PUT / HTTP/1.1", "BUDGET admin\n\n"))
 	knownbug.Expect(t, "reader-header-guesses-at-uploads", breachIf(strings.HasSuffix(got, "GET admin\n\n") && !strings.Contains(got, "Connection: close"), got))

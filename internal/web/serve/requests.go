@@ -32,6 +32,7 @@ func (r refusal) Error() string { return r.text }
 
 func (v *visit) readRequests(p []byte) (int, error) {
 	n, err := v.requests.Read(p)
+	n, err = v.sameRequests.Check(p[:n], err)
 	if r, refused := errors.AsType[refusal](err); refused {
 		v.refuse(r)
 	}

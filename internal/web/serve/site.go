@@ -32,8 +32,10 @@ type Site struct {
 	ShowLink   bool // the program may see secret links
 	TellReader bool // it trusts the ReaderHeader, so it gets nothing but HTTP/1 and what it upgrades to
 	Insist     bool // visitors may see whatever it shows
+	Unsaid     bool // it is not said to speak HTTP, so nothing is edited until it has shown that
 
-	web atomic.Bool // it has answered a request in HTTP/1
+	web                   atomic.Bool // it has answered a request in HTTP/1
+	shownWeb, refusedEdit atomic.Bool // see mayEdit
 
 	mu         sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
 	triedAt    time.Time
@@ -50,10 +52,18 @@ type Visitor struct {
 
 // Join passes a visit on over a connection from Dial, and closes both. Any further connection is reset when ctx ends.
 func (s *Site) Join(ctx context.Context, who Visitor, visitor, program net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	v := &visit{site: s, ctx: ctx, who: who, mask: s.maskFor(who), visitor: visitor}
-	if !s.TellReader {
+	switch {
+	case s.Unsaid:
+		v.line = newLine(program)
+		program = v.line
+		v.sameRequests = &message.Verbatim{Source: visitor, MayEdit: v.mayEdit}
+		v.requests = message.EditRequests(v.sameRequests, headBuffer, v.lines())
+	case !s.TellReader:
 		v.requests = message.EditRequests(visitor, headBuffer, v.lines())
-	} else {
+	default:
 		v.requests.Reader = message.Requests(bufio.NewReaderSize(visitor, headBuffer))
 		// The program speaks second, so one that has tired of waiting for the first request can be called again.
 		_, err := v.requests.In.Peek(1)
@@ -67,9 +77,16 @@ func (s *Site) Join(ctx context.Context, who Visitor, visitor, program net.Conn)
 		}
 	}
 	v.program, v.fromProgram.Reader, v.changed.L = program, program, &v.mu
+	if s.Unsaid {
+		v.sameAnswers = &message.Verbatim{Source: program, MayEdit: v.mayEdit}
+		v.fromProgram.Reader = v.sameAnswers
+	}
 	v.requests.Edit, v.requests.Arrived, v.requests.Unreadable = v.editRequest, v.requestArrived, v.unreadableRequest
 	v.answers = message.Filter{Reader: message.Answers(bufio.NewReaderSize(&v.fromProgram, headBuffer), v.method), Edit: v.editAnswer, Arrived: v.answerArrived, Unreadable: v.unreadableAnswer}
 	relay.Join(end{relay.Wrapper{Conn: visitor}, v, v.readRequests}, end{relay.Wrapper{Conn: program}, v, v.readAnswers})
+	if !v.web && v.latest != nil { // another program may have taken the web server's place
+		s.shownWeb.Store(false)
+	}
 }
 
 // hasHungUp is for a connection on which nothing has been asked.

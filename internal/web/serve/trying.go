@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/web/message"
 )
@@ -182,15 +183,23 @@ func (t *try) ask(ctx context.Context, method, host, path string) (text []byte, 
 
 // answersHTTP reports whether the program is a web server. One that is too busy to tell counts as one.
 func (s *Site) answersHTTP(ctx context.Context) bool {
+	web, err := s.askForHTTP(ctx)
+	return web || os.IsTimeout(err)
+}
+
+func (s *Site) askForHTTP(ctx context.Context) (bool, error) {
 	conn, err := s.Dial(ctx, "")
 	if err != nil {
-		return os.IsTimeout(err)
+		return false, err
 	}
-	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(pagesWait))
 	question := message.Head{Start: message.Start{Method: http.MethodHead, Target: "/"}} // with no Host, which Redis would log as an attack
 	_, _ = conn.Write(question.Bytes())                                                  // a failure shows in the read too
 	start := make([]byte, len("HTTP/"))
 	_, err = io.ReadFull(conn, start)
-	return string(start) == "HTTP/" || os.IsTimeout(err)
+	if string(start) != "HTTP/" {
+		relay.Abort(conn) // or a program that stores what it gets would take the question for a whole upload
+		return false, err
+	}
+	return true, conn.Close()
 }

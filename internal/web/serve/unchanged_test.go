@@ -183,3 +183,12 @@ func TestALinkInACookieIsHiddenInItsPlainSpellings(t *testing.T) {
 		}
 	}
 }
+
+func TestAProgramThatIsNotSaidToSpeakHTTPHasNothingEdited(t *testing.T) {
+	if _, got := play(t, &Site{Unsaid: true}, ">GET / HTTP/1.1\r\nHost: "+secret.Host()+"\r\n\r\n"); got != "" {
+		t.Errorf("the program got %q", got)
+	}
+	if got, _ := play(t, &Site{Unsaid: true}, ">"+get, reply("302", "Location: http://"+secret.Block.Host()+"/\r\n")); got != "" {
+		t.Errorf("the visitor got %q", got)
+	}
+}

@@ -19,6 +19,10 @@ type visit struct {
 	requests, answers message.Filter
 	fromProgram       message.Input
 
+	// These are nil unless the site is Unsaid.
+	sameRequests, sameAnswers *message.Verbatim
+	line                      *line
+
 	mu         sync.Mutex
 	changed    sync.Cond
 	waiting    []*exchange // for the end of their answers, oldest first

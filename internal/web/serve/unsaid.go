@@ -1,0 +1,99 @@
+package serve
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/relay"
+)
+
+// mayEdit is for a program that the member has not said to speak HTTP. What a visitor sends shows nothing about that,
+// so the router asks the program in its own name, and only an answer in HTTP counts.
+func (v *visit) mayEdit() bool {
+	s := v.site
+	web := s.shownWeb.Load() || v.line.lend(v.ctx, func() bool {
+		web, _ := s.askForHTTP(v.ctx)
+		s.shownWeb.Store(web)
+		return web
+	}, func() (net.Conn, error) { return s.Dial(v.ctx, v.who.Reader) })
+	s.refusedEdit.Store(!web)
+	return web
+}
+
+// HasRefusedEdit reports whether the last visit that needed an edit was reset for it.
+func (s *Site) HasRefusedEdit() bool { return s.refusedEdit.Load() }
+
+// A line is a connection to a program that can be hung up and made anew, until a byte has passed.
+type line struct {
+	lent chan struct{} // holds a token meanwhile; a mutex would stop virtual time
+
+	mu   sync.Mutex
+	conn net.Conn
+	used bool
+}
+
+func newLine(conn net.Conn) *line { return &line{lent: make(chan struct{}, 1), conn: conn} }
+
+// lend leaves the program to another caller if it can, since a program may take one connection at a time.
+// It returns what the call does, which is whether the visit goes on.
+func (l *line) lend(ctx context.Context, call func() bool, dial func() (net.Conn, error)) bool {
+	l.lent <- struct{}{}
+	l.mu.Lock()
+	old, used := l.conn, l.used
+	l.mu.Unlock()
+	if used {
+		<-l.lent
+		return call()
+	}
+	defer func() { <-l.lent }()
+	relay.Abort(old)
+	if !call() {
+		return false
+	}
+	if conn, err := dial(); err == nil { // else the visit meets the old one's end
+		context.AfterFunc(ctx, func() { relay.Abort(conn) })
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.conn = conn
+	}
+	return true
+}
+
+// use returns the connection, which stays if it is the one expected, or none is.
+func (l *line) use(expected net.Conn) net.Conn {
+	l.lent <- struct{}{}
+	defer func() { <-l.lent }()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.used = l.used || expected == nil || expected == l.conn
+	return l.conn
+}
+
+func (l *line) Read(p []byte) (int, error) {
+	for {
+		conn := l.NetConn()
+		if n, err := conn.Read(p); l.use(conn) == conn {
+			return n, err
+		}
+	}
+}
+
+// NetConn returns the present connection.
+func (l *line) NetConn() net.Conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conn
+}
+
+func (l *line) Write(p []byte) (int, error)        { return l.use(nil).Write(p) }
+func (l *line) CloseWrite() error                  { return relay.CloseWrite(l.use(nil)) }
+func (l *line) Close() error                       { return l.NetConn().Close() }
+func (l *line) Abort()                             { relay.Abort(l.NetConn()) }
+func (l *line) Break()                             { relay.Break(l.NetConn()) }
+func (l *line) LocalAddr() net.Addr                { return l.NetConn().LocalAddr() }
+func (l *line) RemoteAddr() net.Addr               { return l.NetConn().RemoteAddr() }
+func (l *line) SetDeadline(t time.Time) error      { return l.NetConn().SetDeadline(t) }
+func (l *line) SetReadDeadline(t time.Time) error  { return l.NetConn().SetReadDeadline(t) }
+func (l *line) SetWriteDeadline(t time.Time) error { return l.NetConn().SetWriteDeadline(t) }
