@@ -29,6 +29,7 @@ const (
 	// catalogueFile is read like a front page, in a folder that has it.
 	catalogueFile = "/catalogue.txt"
 	frontPageID   = "/"
+	damageID      = "!"
 )
 
 var (
@@ -88,7 +89,7 @@ func (v visit) read(ctx context.Context) (title string, _ []Entry, _ error) {
 		return "", nil, err
 	}
 	front := readPage(frontPage)
-	_, entries := readFeed(feed)
+	_, entries, _ := readFeed(feed) // a program may answer anything at that path
 	if list := v.top.JoinPath(catalogueFile).String(); slices.ContainsFunc(entries, func(e Entry) bool { return e.Link == list }) {
 		catalogue, err := v.get(ctx, list, maxPage)
 		if err != nil {
@@ -102,8 +103,12 @@ func (v visit) read(ctx context.Context) (title string, _ []Entry, _ error) {
 		if err != nil {
 			return "", nil, err
 		}
-		if title, own := readFeed(named); len(own) > 0 {
+		title, own, fault := readFeed(named)
+		if len(own) > 0 {
 			front.title, entries = cmp.Or(title, front.title), own
+		}
+		if fault != nil && !named.html {
+			entries = append(entries, Entry{Title: "The site's feed is damaged, and may have further news", Link: v.top.String(), id: damageID, version: shortHash(string(named.text))})
 		}
 	}
 	if len(entries) == 0 && len(frontPage.text) > 0 {

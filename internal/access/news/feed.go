@@ -4,9 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/xml"
+	"errors"
+	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/html/charset"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"lanternwick.org/wick/internal/access/filelist"
 )
@@ -23,24 +28,54 @@ type item struct {
 	GUID    string `xml:"guid"`
 	Updated string `xml:"updated"`
 	PubDate string `xml:"pubDate"`
+
+	Description string `xml:"description"`
 }
 
-// readFeed returns what comes before the first fault.
-func readFeed(d document) (title string, entries []Entry) {
-	decoder := xml.NewDecoder(bytes.NewReader(d.text))
-	decoder.Strict, decoder.Entity, decoder.CharsetReader = false, xml.HTMLEntity, charset.NewReaderLabel
-	for token, err := decoder.Token(); err == nil && len(entries) < filelist.MaxFeedEntries; token, err = decoder.Token() {
+// readFeed returns what comes before the first fault, and that fault.
+func readFeed(d document) (title string, entries []Entry, fault error) {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), d.text) // it puts a mark for what it cannot read
+	marked := !bytes.Equal(text, d.text)
+	pasted := func(b byte) bool { return b < ' ' && b != '\t' && b != '\n' && b != '\r' }
+	decoder := xml.NewDecoder(bytes.NewReader(slices.DeleteFunc(text, pasted)))
+	decoder.Strict, decoder.Entity = false, xml.HTMLEntity
+	decoder.CharsetReader = func(label string, r io.Reader) (io.Reader, error) {
+		if marked {
+			return r, nil
+		}
+		return charset.NewReaderLabel(label, r)
+	}
+	var items []item
+	for fault == nil && len(items) < filelist.MaxFeedEntries {
+		var token xml.Token
+		token, fault = decoder.Token()
 		switch start, _ := token.(xml.StartElement); {
 		case start.Name.Local == "entry", start.Name.Local == "item":
 			var i item
-			if decoder.DecodeElement(&i, &start) == nil {
-				entries = append(entries, i.entry(d))
+			if fault = decoder.DecodeElement(&i, &start); fault == nil {
+				items = append(items, i)
 			}
 		case start.Name.Local == "title" && title == "":
-			_ = decoder.DecodeElement(&title, &start) // the next token fails too
+			fault = decoder.DecodeElement(&title, &start)
 		}
 	}
-	return tidy(title), entries
+	if errors.Is(fault, io.EOF) || len(d.text) == maxFeed {
+		fault = nil
+	}
+	return tidy(title), entriesOf(items, d), fault
+}
+
+// entriesOf tells items apart that have only one link between them. The last, which is mostly the oldest, is known by that alone.
+func entriesOf(items []item, in document) []Entry {
+	entries, met := make([]Entry, len(items)), map[string]bool{}
+	for n, i := range slices.Backward(items) {
+		e := i.entry(in)
+		if met[e.id] && i.ID+i.GUID == "" {
+			e.id = shortHash(e.id + i.Title + i.PubDate + i.Description)
+		}
+		entries[n], met[e.id] = e, true
+	}
+	return entries
 }
 
 // entry leads to the front page if the item's own link would leave the mesh.

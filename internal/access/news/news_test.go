@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"unicode"
 
+	utf "golang.org/x/text/encoding/unicode"
+
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/internal/web/server"
@@ -111,7 +113,7 @@ func FuzzDocument(f *testing.F) {
 	f.Add(`<rss><item><title>a</title><link>//` + there + `/x</link></item><entry><link href="javascript:1"/></entry>`)
 	f.Add(`<title>a</title><a href="http://` + there + `">b</a>`)
 	f.Fuzz(func(t *testing.T, text string) {
-		_, entries := readFeed(document{top, false, []byte(text)})
+		_, entries, _ := readFeed(document{top, false, []byte(text)})
 		for _, html := range []bool{false, true} {
 			entries = append(entries, readPage(document{top, html, []byte(text)}).listed...)
 		}
@@ -142,8 +144,19 @@ func TestOnlyWhatWasShownIsMarkedAsRead(t *testing.T) {
 }
 
 func TestAFeedIsReadInTheEncodingThatItDeclares(t *testing.T) {
-	_, entries := readFeed(document{top, false, []byte("<?xml version='1.0' encoding='ISO-8859-1'?><rss><item><title>\xc9t\xe9</title><link>/a</link></item></rss>")})
+	_, entries, _ := readFeed(document{top, false, []byte("<?xml version='1.0' encoding='ISO-8859-1'?><rss><item><title>\xc9t\xe9</title><link>/a</link></item></rss>")})
 	if got := describe(entries); got != "Été=/a" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestNoPostOfAnUnusualFeedIsLeftOut(t *testing.T) {
+	const feed = "<?xml version='1.0' encoding='UTF-8'?><rss><item><title>B</title><link>/b</link></item><item><title>A</title><link>/a</link></item></rss>"
+	wide, _ := utf.UTF16(utf.LittleEndian, utf.UseBOM).NewEncoder().String(strings.Replace(feed, "UTF-8", "UTF-16", 1))
+	for text, want := range map[string]int{wide: 2, strings.Replace(feed, "B", "B\v", 1): 2, strings.Replace(feed, "/b", "/a", 1): 2, strings.Replace(feed, "A", "< A", 1): 1} {
+		_, entries, fault := readFeed(document{top, false, []byte(text)})
+		if len(distinct(entries)) != want || (fault == nil) != (want == 2) {
+			t.Errorf("%q gives %s, %v", text, describe(entries), fault)
+		}
 	}
 }
