@@ -66,9 +66,9 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		copied := e.invite(first, second)
 		w.settled(first, second)
-		time.Sleep(10 * time.Second) // a second router's own times are off by up to this
+		time.Sleep(21 * time.Second) // a second router's own times are off by up to 10 s, and it doubts 10 s more
 		then, had := w.settled(first, second), map[string]string{"lamps.txt": "On lamps", "drafts/novel.md": "Chapter one", "oil.txt": "On oil"}
-		time.Sleep(10 * time.Second)
+		time.Sleep(21 * time.Second)
 		just := w.settled(first, second)
 
 		e.put("lamps.txt", "Spoilt")
@@ -236,4 +236,27 @@ func TestTheLogNamesNoSiteWhoseEditionCannotBeStored(t *testing.T) {
 			t.Error(first.Log())
 		}
 	})
+}
+
+func TestARestoreThatLacksTheFirstRoutersClockNamesWhatChangedAroundThen(t *testing.T) {
+	w, first, laptop := newRing(t, 6)
+	second, e := w.mesh[2], w.publishEssays(first)
+	copied := e.invite(first, second)
+	var times []string
+	for draft := range 3 {
+		e.put("oil.txt", strings.Repeat("x", draft))
+		times = append(times, w.settled(first, second))
+	}
+	doubts := func(r *localmesh.Router) {
+		w.fails(r, "second router saw", "history", "restore", "essays", t.TempDir(), "--at", times[1], "--only", "oil.txt")
+	}
+	doubts(second)
+	backup := filepath.Join(t.TempDir(), "sites.age")
+	w.follow(w.newMachine(first, ""), "wick backup "+backup)
+	first.Kill()
+	w.follow(w.newMachine(laptop, ""), "wick restore "+backup)
+	w.run(laptop, "rekey", "essays")
+	w.run(laptop, "publish", e.folder, "--as", "essays")
+	w.run(second, "holder", "join", w.run(laptop, "holder", "invite", "essays"), copied)
+	doubts(laptop)
 }

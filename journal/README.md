@@ -315,6 +315,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | lost data | 3 | open |
 | [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | not shown |
+| [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | lost data | 3 | open |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | exposure | 1 | fixed |
 | [erasure-leaves-the-text-under-a-links-name](bugs/erasure-leaves-the-text-under-a-links-name.md) | exposure | 1 | fixed |
@@ -525,6 +526,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [deleted-page-stays-while-its-inode-is-hashed](bugs/deleted-page-stays-while-its-inode-is-hashed.md) | wrong answer | 1 | fixed |
 | [failed-relay-closes-cleanly](bugs/failed-relay-closes-cleanly.md) | wrong answer | 1 | fixed |
 | [false-messages](bugs/false-messages.md) | wrong answer | 1 | fixed |
+| [feeds-hide-new-posts](bugs/feeds-hide-new-posts.md) | wrong answer | 1 | fixed |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | open |
 | [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
 | [follower-lacks-pages-behind-two-links](bugs/follower-lacks-pages-behind-two-links.md) | wrong answer | 1 | fixed |
@@ -573,6 +575,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-forgets-what-a-diskless-follower-missed](bugs/restore-forgets-what-a-diskless-follower-missed.md) | wrong answer | 1 | fixed |
 | [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | wrong answer | 1 | limit |
 | [restore-misses-a-version-across-a-restart](bugs/restore-misses-a-version-across-a-restart.md) | wrong answer | 1 | fixed |
+| [restore-on-second-router-misses-the-time](bugs/restore-on-second-router-misses-the-time.md) | wrong answer | 1 | fixed |
 | [restore-only-overwrites-another-folder](bugs/restore-only-overwrites-another-folder.md) | wrong answer | 1 | fixed |
 | [restore-passes-over-undone-changes](bugs/restore-passes-over-undone-changes.md) | wrong answer | 1 | fixed |
 | [restoring-one-file-takes-down-a-linked-folder](bugs/restoring-one-file-takes-down-a-linked-folder.md) | wrong answer | 1 | fixed |

@@ -242,9 +242,16 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 		return err
 	}
 	past, when := mirror.PastAt(recollections, at), at.Local().Format(time.RFC3339)
+	if blur := k.blurAt(at); blur > 0 {
+		whole, err := a.recall(ctx, keepers{sources: k.sources, offset: k.offset}, path, time.Time{})
+		if err != nil {
+			return err
+		}
+		past.Doubt(whole, at.Add(-blur), at.Add(blur))
+	}
 	began := past.Began.Format(time.RFC3339)
 	switch {
-	case len(past.Files)+len(past.Missing) == 0 && past.Partial:
+	case len(past.Files)+len(past.Missing) == 0 && past.Partial && len(past.Unsure) == 0:
 		return fmt.Errorf("nothing is kept from %s: the history begins at %s", when, began)
 	case len(past.Files)+len(past.Missing) == 0 && len(past.Unsure) > 0:
 		return fmt.Errorf("no second router saw what the site had at %q at %s, so nothing is written: %s", "/"+path, when, someNames(past.Unsure))

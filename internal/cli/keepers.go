@@ -25,6 +25,7 @@ type keepers struct {
 	sources []mirror.Source
 	absent  []string
 	offset  time.Duration // of the site's times from this machine's
+	since   time.Time     // earlier times may have another offset
 }
 
 // historyMeant returns the folder or copy that a member means by its path, or by its block.
@@ -93,7 +94,7 @@ func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, s
 			return a.router().DialKeeper(ctx, service.Folder, name)
 		}})
 	}
-	k.absent, k.offset = found.Absent, found.ClockOffset
+	k.absent, k.offset, k.since = found.Absent, found.ClockOffset, found.OffsetSince
 	switch {
 	case len(k.sources) > 0:
 		return k, nil
@@ -128,4 +129,14 @@ func (a *app) tellOfAbsent(k keepers) {
 	for _, name := range k.absent {
 		a.sayf("%s is out of reach, so what only it keeps is left out.", name)
 	}
+}
+
+// blurAt returns by how much the history's times around some time may be off.
+func (k keepers) blurAt(at time.Time) time.Duration {
+	if k.own {
+		return mirror.GreatestOffset
+	} else if at.Before(k.since) {
+		return mirror.GreatestOffset + k.offset.Abs()
+	}
+	return 0
 }

@@ -24,6 +24,7 @@ type Keepers struct {
 	Absent  []string `json:"absent,omitempty"`
 	// ClockOffset is what a first holder adds to the times that it gives them.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
+	OffsetSince time.Time     `json:"offset_since,omitzero"`
 }
 
 // A Mending has lines as in a folder's list, since names may not be UTF-8.

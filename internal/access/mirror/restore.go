@@ -25,6 +25,8 @@ import (
 const (
 	// historyPatience is long, since a follower first has to hash what an earlier release has put in its bin.
 	historyPatience = 30 * time.Minute
+	// GreatestOffset bounds what a first holder adds to its times, or takes off.
+	GreatestOffset = 10 * time.Second
 	// mostVersions bounds what a follower can make its first holder's machine hold.
 	mostVersions = 2 * filelist.MaxEntries
 )
@@ -209,6 +211,19 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 	}
 	past.makeTree()
 	return past
+}
+
+// Doubt makes each file unsure that changed between two times. The recollections must be of all times.
+func (past *Past) Doubt(recollections []Recollection, from, until time.Time) {
+	between := func(m Moment) bool { return from.UnixMilli() < m.Time && m.Time <= until.UnixMilli() }
+	for _, r := range recollections {
+		for _, v := range r.Versions {
+			if !v.IsFolder() && !v.IsWithheldFront() && (between(v.From) || v.End != Current && between(v.Until)) {
+				past.Unsure = append(past.Unsure, v.Name)
+			}
+		}
+	}
+	past.Unsure = slices.Compact(slices.Sorted(slices.Values(past.Unsure)))
 }
 
 // makeTree leaves out whatever would lie in a file. A folder's times are less exact than a file's.

@@ -92,7 +92,7 @@ func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keeper
 	for _, source := range f.keepers() {
 		found.Present = append(found.Present, source.Name)
 	}
-	found.ClockOffset = f.site.ClockOffset()
+	found.ClockOffset, found.OffsetSince = f.site.ClockOffset(), f.site.DatesSince()
 	found.Absent = slices.DeleteFunc(found.Absent, func(name string) bool { return slices.Contains(found.Present, name) })
 	return found, nil
 }

@@ -4,10 +4,11 @@ import (
 	"encoding/binary"
 	"time"
 
+	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-const greatestOffset = 10 * time.Second
+const greatestOffset = mirror.GreatestOffset
 
 // ClockOffset is what a first holder adds to the times of its changes. How wrong its clock is would tell followers which machine it is.
 func (s *Site) ClockOffset() time.Duration {

@@ -175,6 +175,7 @@ func (s *Site) load() bool {
 	if !s.first() || len(s.followers(v)) == 0 && !v.Awaiting {
 		v.SetUnconfirmed(false)
 	}
+	s.beginDating(v)
 	if b := s.block(); s.first() && b != nil {
 		v.Begin(newRun())
 		s.lead(v, b)
