@@ -18,6 +18,7 @@ func TestACrowdReadsAFolderFromShelves(t *testing.T) {
 		e := w.publishEssays(owner)
 		w.reads(w.mesh[5], e.main, "lamps.txt", "On lamps")
 		w.run(owner, "set", "limit_mbit", "2")
+		w.run(owner, "set", "shelves", "both")
 
 		edit := func(seed byte) string {
 			picture := make([]byte, size+int(seed))

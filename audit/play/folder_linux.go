@@ -72,6 +72,9 @@ func (r *router) follow(ctx context.Context, first int, title, folder string) er
 	if err == nil {
 		_, err = r.wick(ctx, "holder", "join", string(invitation), folder, "--as", "new-copy")
 	}
+	if err == nil {
+		_, err = r.wick(ctx, "claim", "new-copy", serveIslands)
+	}
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,6 +23,9 @@ import (
 // claimWait is how long a member waits under faults to hear that a claim is saved.
 const claimWait = "15s"
 
+// serveIslands is chosen for every block, since the checks want an answer on each side of a split.
+const serveIslands = "--stay-dark=false"
+
 const pingsAtOnce = 8
 
 func blockName(block int) string { return fmt.Sprintf("b%d", block) }
@@ -30,6 +34,9 @@ func blockName(block int) string { return fmt.Sprintf("b%d", block) }
 func (r *router) create(ctx context.Context, title string) error {
 	card, err := r.wick(ctx, "init", "--network", "audit", "--listen", r.tunnels().String(), "--proxy", r.proxy())
 	if err != nil {
+		return err
+	}
+	if err := r.chooseSettings(ctx); err != nil {
 		return err
 	}
 	if err := r.notices.post(title+"-"+routerName(r.id), []byte(card)); err != nil {
@@ -41,6 +48,17 @@ func (r *router) create(ctx context.Context, title string) error {
 		}
 	}
 	return nil
+}
+
+// chooseSettings has one router in three send its requests early, and all use shelves if the plan is to judge those.
+func (r *router) chooseSettings(ctx context.Context) (err error) {
+	if r.id%3 == 1 {
+		_, err = r.wick(ctx, "set", "first_requests", "early")
+	}
+	if err == nil && slices.Contains(r.plan.Aims, "shelved") {
+		_, err = r.wick(ctx, "set", "shelves", "both")
+	}
+	return err
 }
 
 func (r *router) befriend(ctx context.Context, friend int, title string) error {
@@ -105,7 +123,7 @@ func (r *router) claim(ctx context.Context, name string, unlisted bool, flags ..
 		flags = append(flags, "--public")
 	}
 	begin := r.clock.now()
-	link, err := r.wick(ctx, append([]string{"claim", name}, flags...)...)
+	link, err := r.wick(ctx, append([]string{"claim", name, serveIslands}, flags...)...)
 	return link, errors.Join(err, r.noteHolding(name, record.Holding{Begin: begin, Saved: err == nil}))
 }
 

@@ -1,16 +1,19 @@
 # island-shows-its-owners
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 2. Harm: exposure.
 
-A site that is cut off with a few routers is still served there, so they learn that its owner is among them. A guard in the island sees that even with `--stay-dark`. When two old meshes join, a site's heralds show for weeks which one it came from.
+A site that was cut off with a few routers was still served there, so they learned that its owner was among them.
 
 **Found by.** The project's own measurements of an earlier release.
 
 **How it showed.** After a split, flows named 1.4% of owners, against a limit of 0.5%. This was not measured again.
 
-**Cause.** Serving whoever can be reached and hiding who can be reached exclude each other, and serving is the default. See [islands](../islands-and-beacons.md).
+**Cause.** Serving whoever can be reached and hiding who can be reached exclude each other, and serving was the default. See [islands](../islands-and-beacons.md).
 
-**Tried and failed.** The default has no fix that keeps islands served. With `--stay-dark`, closing the leg to a guard in the island was argued and not built. A router knows of a split only when the routes have gone, and its guard hears of that as soon.
-A probe that the guard sent in between is answered from inside the island and not from outside. So closing would deceive only a guard that does not look, and would cut off the router's other sites.
+**Fix.** A site is neither served nor announced while most of the mesh is out of reach, unless its member gives `--stay-dark=false`. That holds for sites of earlier releases too, and `status` and `doctor` say when a site is dark.
+What is left has its own entries: [a guard in the island](guard-sees-its-owner-in-an-island.md), and [meshes of under 16 routers](tiny-mesh-serves-its-islands.md).
 
-**Test.** `node.TestAnIslandDoesNotLearnThatAnOwnerIsInIt`, which is expected to fail.
+**Cost.** Readers on the smaller side of a split lose the sites on their side too. New claims, rekeys and notices of revocations wait there, and their commands say that they are not saved. If over half of the doors that a router remembers go for good, its sites are dark for up to a month.
+A router in its first hour remembers any door, so by our reading a member who mints many and withdraws them could bring that about. [Safe defaults](../safe-defaults.md) has the figures.
+
+**Test.** `node.TestAnIslandDoesNotLearnThatAnOwnerIsInIt` failed before. `node.TestADarkBlockStopsItsDownloadsInAnIslandAndResumesAfter` and half the seeds of `node.TestRandomFaults` play faults with dark sites.

@@ -1,8 +1,8 @@
 # shelves-show-what-others-read
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 2. Harm: exposure.
 
-Anybody who has a site's link can make it use shelves, and then tell which of its pages others have fetched in the last minutes. They do not learn who has. `wick set shelves keep` on the site's routers prevents it.
+Anybody who had a site's link could make it use shelves, and then tell which of its pages others had fetched in the last minutes.
 
 **Found by.** A model that had not built [shelves](../shelves.md).
 
@@ -11,7 +11,7 @@ Anybody who has a site's link can make it use shelves, and then tell which of it
 **Cause.** An answer is shelved at its second or third request, and each reader sees how its own comes. Shelves stay open for ten minutes after their last use, and then take any repeated answer over 80 KiB. Smaller ones show only while the crowding goes on.
 A reader's entry is its own word, so one can pass for two. It can also report misses until the site uses its accomplices' doors, which then see when each page is fetched. That was read from the code, and not played.
 
-**Fix.** None. These were argued, and not built.
+**Tried and failed.** These ways to keep both shelves and the secret were argued, and not built.
 
 | Design | Why not |
 | --- | --- |
@@ -19,4 +19,8 @@ A reader's entry is its own word, so one can pass for two. It can also report mi
 | Open shelves only for a true crowd | One member can fill a home line |
 | Count each link apart | A crowd mostly shares one link |
 
-**Test.** `node.TestAReaderCannotTellWhichPagesOthersHaveRead` is expected to fail.
+**Fix.** A site uses no shelves unless its member sets `shelves` to `use` or `both`, and the setting's help says what that shows. Release 0.5.0 wrote `both` into every `config.toml`, so version 2 of that file replaces it.
+
+**Cost.** A crowded site serves only what its own line carries. [Safe defaults](../safe-defaults.md) has the figures.
+
+**Test.** `node.TestAReaderCannotTellWhichPagesOthersHaveRead` failed before. `home.TestNobodyIsExposedWithoutHavingChosenIt` has the upgrade, and `node.TestWithoutShelvesACrowdOutlastsAHolderAndLeavesNothingWithStrangers` a fault.

@@ -1,6 +1,6 @@
 # wrong-witnesses-allow-a-replay
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
 A recorded `GET` can reach a site again if its router restarts on an old disk with a slow clock, and the routers that it asks for the time are wrong too.
 
@@ -8,6 +8,8 @@ A recorded `GET` can reach a site again if its router restarts on an old disk wi
 
 **Cause.** A request travels with its hello, so only the disk and the time can show that it is a recording.
 
-**Fix.** None has been tried, for lack of time. A holder could take early data only under a key that it has made since its start, at the price of a round trip for each visit. `--after-handshake` spares one program.
+**Fix.** By default [no request travels with a hello](seizure-reads-link-and-path.md), so a recording has none. A reader who sets `first_requests` to `early` takes this risk for its own requests, as the promises say.
 
-**Test.** `node.TestWrongWitnessesLetNoRecordedRequestRepeat`, which is expected to fail.
+**Cost.** A round trip.
+
+**Test.** `node.TestWrongWitnessesLetNoRecordedRequestRepeat` failed before.

@@ -30,7 +30,10 @@ type shutOut struct {
 
 const sites, firstHolder = 20, 100
 
-func newShutOut(t *testing.T) *shutOut {
+func newShutOut(t *testing.T) *shutOut { return newShutOutWith(t, false, false) }
+
+// newShutOutWith says whether hellos have passes, and whether the sites have inner gates.
+func newShutOutWith(t *testing.T, hasty, gated bool) *shutOut {
 	t.Parallel()
 	w, err := workload.Generate(workload.NewRecipe(200, 2))
 	if err != nil {
@@ -39,17 +42,20 @@ func newShutOut(t *testing.T) *shutOut {
 	w.Events, w.Loads = nil, nil
 	s := &shutOut{entries: map[leg.Name]map[int]bool{}, friends: map[int]map[route.Friend]bool{}}
 	s.Sim = sim.New(w, sim.Options{Seed: 1, Ideal: true, Follow: []int{}, Warmup: 40 * time.Second, Workers: 1, Configure: func(r *sim.Router, c *node.Config) {
+		c.Hiding.Hasty = hasty
 		c.Hiding.Learn = func(_ time.Duration, f door.Fact) { s.learn(r.Number, f) }
 	}})
 	s.RunUntil(s.Warmup)
 	for i := range sites {
 		key, serving := claim.BlockKey{9, byte(i)}, claim.ServingKey{8, byte(i)}
 		main, c := key.MainLink(s.Network), key.Sign(s.Network, 1, serving)
-		s.Router(firstHolder + i).Do(func(now time.Duration, n *node.Node) {
-			n.Hold(now, owner.Holding{Claim: c, Key: serving, Legs: 2, Secret: main.Secret, Admits: func(l claim.Link) bool { return l == main }})
-		})
 		revoked := main
 		revoked.Pass[0]++
+		h := owner.Holding{Claim: c, Key: serving, Legs: 2, Secret: main.Secret, Admits: func(l claim.Link) bool { return l == main }}
+		if gated {
+			h.Passes, h.Revoked = []claim.Pass{main.Pass}, []claim.Pass{revoked.Pass}
+		}
+		s.Router(firstHolder + i).Do(func(now time.Duration, n *node.Node) { n.Hold(now, h) })
 		s.links, s.entries[leg.OpenName(&c)], s.friends[i] = append(s.links, revoked), map[int]bool{}, map[route.Friend]bool{}
 	}
 	s.RunUntil(s.Now() + 15*time.Second)
@@ -109,10 +115,15 @@ func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
 
 func TestARevokedReaderSetsOffNoTest(t *testing.T) {
 	long.Test(t)
-	s := newShutOut(t)
-	s.tests = 0
-	if s.try(); s.tests > 0 {
-		t.Errorf("revoked links brought about %d tests", s.tests)
+	t.Parallel()
+	for name, hasty := range map[string]bool{"by its pass": true, "by the inner gate": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newShutOutWith(t, hasty, !hasty)
+			s.tests = 0
+			if s.try(); s.tests > 0 {
+				t.Errorf("revoked links brought about %d tests", s.tests)
+			}
+		})
 	}
 }
 

@@ -43,8 +43,9 @@ type Options struct {
 	Public bool
 	// AllGuards sets owner.Holding.AllGuards on every block.
 	AllGuards bool
-	// AfterHandshake has readers send nothing early, as their setting first_requests can.
-	AfterHandshake bool
+	// StayDark serves no block in an island, as members' routers do unless told
+	// otherwise. It is off because workloads score the fetches on each side of a split.
+	StayDark bool
 	// Strangers lists, in ascending order, the routers that know no secret link.
 	Strangers []int
 	// Unfilled, if set, picks answers that get no filler, although real routers give it to all. Studies of leaks

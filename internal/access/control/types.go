@@ -128,6 +128,8 @@ type Block struct {
 	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it
 	// InPart says that it can be reached from only a part of the mesh, and so is not Reachable; see Friend.Apart.
 	InPart bool `json:"in_part,omitempty"`
+	// Dark says that it is not served because most of the mesh is out of reach, and it has --stay-dark.
+	Dark bool `json:"dark,omitempty"`
 	// Crowded says that within the last hour it has had more visitors than its path could carry.
 	Crowded bool `json:"crowded,omitempty"`
 	// Holders are the routers that this one has invited to serve the block too.

@@ -24,8 +24,12 @@ func Condition(b control.Block, running bool) string {
 		return "superseded"
 	case !running:
 		return "router stopped"
+	case !b.Saved && b.Dark:
+		return "not yet saved, " + dark
 	case !b.Saved:
 		return "not yet saved"
+	case b.Dark:
+		return "saved, unreachable, " + dark
 	case !b.Serves():
 		return "saved, unreachable"
 	case !Healthy(b):
@@ -34,8 +38,10 @@ func Condition(b control.Block, running bool) string {
 	return "saved, reachable"
 }
 
+const dark = "dark while most of the mesh is out of reach"
+
 func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
-	var superseded, retired, untold, unsaved, unreachable, crowded, exposed, paused []string
+	var superseded, retired, untold, hidden, unsaved, unreachable, crowded, exposed, paused []string
 	for _, b := range status.Blocks {
 		if b.Crowded {
 			crowded = append(crowded, b.Name)
@@ -48,6 +54,8 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 			retired = append(retired, b.Name)
 		case b.Superseded:
 			superseded = append(superseded, b.Name)
+		case connected && b.Dark:
+			hidden = append(hidden, b.Name)
 		case connected && !b.Saved:
 			unsaved = append(unsaved, b.Name)
 		case connected && !b.Serves() && !slices.ContainsFunc(b.Services, inTrouble):
@@ -72,13 +80,15 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 		"If you moved the site, run \"wick site forget NAME\". To take it back, run \"wick rekey NAME\".")
 	about(retired, true, "The owner of %s has signed a newer claim, which this router has not been given.",
 		"Unless the first router is only off, ask for a new invitation, or run \"wick site forget NAME\".")
+	about(hidden, true, "Most of the mesh is out of reach, so the router neither serves nor announces %s. The routers that are left would learn that the owner is among them.",
+		"Wait for the rest of the mesh, or add a friend in it. If those routers may know, run \"wick claim NAME --stay-dark=false\".")
 	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
 	about(untold, false, "The mesh has yet to hear of a revoked link to %s, so another router that serves it would accept the link.", "Keep the router running, with a friend up.")
 	if status.Untold > 0 {
 		findings = append(findings, Finding{Blocks, false, "No friend has yet stored all that you have taken back, so an older copy of this directory would undo it.", "Keep the router running, with a friend up."})
 	}
 	about(unreachable, true, "Readers cannot reach %s just now.",
-		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
+		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends.")
 	about(crowded, false, "Within the last hour, visitors have asked more of %s than its one hidden path can carry, so some waited or were turned away.",
 		"A second router would share them: its first router runs \"wick second-router invite NAME\". Smaller pages and pictures help too, and so does a faster line or a higher limit_mbit.")
 	about(paused, false, "Ports, readers' links or invitations of %s are paused, as they may have been taken back elsewhere.",

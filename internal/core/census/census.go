@@ -147,6 +147,9 @@ func (c *Census) hearsay() int {
 // or has been upgraded, in an island. A draw from those that it knows would show where it is.
 func (c *Census) Partial() bool { return short(len(c.Known), max(c.Expected, c.hearsay())) }
 
+// Tiny reports whether the whole mesh has too few doors to hide among.
+func (c *Census) Tiny() bool { return max(len(c.Known), c.Expected, c.hearsay()) < MinPool }
+
 // CutOff reports whether over a third of the mesh is out of reach.
 func (c *Census) CutOff() bool {
 	return c.Partial() || short(len(c.Known)-c.absences().lost, len(c.Known))

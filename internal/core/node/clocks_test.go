@@ -12,7 +12,6 @@ import (
 	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -31,7 +30,9 @@ func skipDays(m *nodemesh.Mesh, days int64) {
 	m.Run(20 * time.Second)
 }
 
-// recordUntilSeizure keeps a reader's hellos. Its result fails if a holder's disk shows the link in any, two days later.
+var somePass = claim.Pass{7}
+
+// recordUntilSeizure keeps a reader's hellos. Its result fails if a holder's disk shows somePass in any, two days later.
 func recordUntilSeizure(r *nodemesh.Router) (seize func(holder *nodemesh.Router) error) {
 	var hellos [][]byte
 	r.Node.OnHello(func(hello []byte) { hellos = append(hellos, hello) })
@@ -43,7 +44,7 @@ func recordUntilSeizure(r *nodemesh.Router) (seize func(holder *nodemesh.Router)
 		if err = errors.Join(err, unusable); err != nil || len(hellos) == 0 {
 			r.Mesh.T.Fatalf("with %d hellos: %v", len(hellos), err)
 		}
-		seized := session.Holder{Key: key, Keys: ring.Hold(held.Key)}
+		seized := session.Holder{Key: key, Keys: ring.Hold(held.Key), LinkSecret: claim.Secret{1}, Admits: func(l claim.Link) bool { return l.Pass == somePass }}
 		if i := slices.IndexFunc(hellos, seized.WouldAdmit); i >= 0 {
 			return fmt.Errorf("the disk opens hello %d of %d", i+1, len(hellos))
 		}
@@ -54,6 +55,7 @@ func recordUntilSeizure(r *nodemesh.Router) (seize func(holder *nodemesh.Router)
 // seizedAfterASlowVisit has a reader start with a wrong clock, and at once visit a holder that is silent for a while.
 func seizedAfterASlowVisit(t *testing.T, readersDays, holdersDays int64) error {
 	m := nodemesh.New(t, 8, 1)
+	m.Hasty = true
 	holder, reader := m.Routers[0], m.Routers[4]
 	holder.Skew = holdersDays * claim.DaySeconds
 	m.Start()
@@ -61,7 +63,7 @@ func seizedAfterASlowVisit(t *testing.T, readersDays, holdersDays int64) error {
 	rebootWith(reader, readersDays*claim.DaySeconds)
 	seize := recordUntilSeizure(reader)
 	holder.Paused = true
-	page := reader.Fetch(block, 1)
+	page := reader.Follow(claim.Link{Block: block, Pass: somePass}, 1)
 	m.Run(12 * time.Second)
 	holder.Resume()
 	page.From(holder, promised)
@@ -79,12 +81,15 @@ func TestASeizedDiskOpensNoEarlierDaysHello(t *testing.T) {
 
 func TestNoWrongDateKeepsAHelloOpen(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "wrong-date-keeps-links-readable", errors.Join(seizedAfterASlowVisit(t, 5, 0), seizedAfterASlowVisit(t, 0, 5)))
+	if err := errors.Join(seizedAfterASlowVisit(t, 5, 0), seizedAfterASlowVisit(t, 0, 5)); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestKeysThatAFastClockHasErasedAreFetchedAgain(t *testing.T) {
 	t.Parallel()
 	m := nodemesh.New(t, 8, 1)
+	m.Hasty = true
 	first, second, reader := m.Routers[0], m.Routers[2], m.Routers[4]
 	block := m.StartWithHolders((*nodemesh.Router).Serve, first, second)
 	m.Run(promised)
@@ -96,7 +101,10 @@ func TestKeysThatAFastClockHasErasedAreFetchedAgain(t *testing.T) {
 	m.Run(10 * time.Minute)
 	second.Kill()
 	seize := recordUntilSeizure(reader)
-	reader.Fetch(block, 1).From(first, promised)
+	page := reader.Follow(claim.Link{Block: block, Pass: somePass}, 1)
+	if page.From(first, promised); reader.Node.Counts().SecondTrips > 0 {
+		t.Error("the holder lacks the day's key")
+	}
 	if err := seize(first); err != nil {
 		t.Error(err)
 	}
@@ -130,21 +138,29 @@ func inAnIslandWithAWrongClock(m *nodemesh.Mesh, link claim.Link, holdersSkew, r
 func TestAWrongClockLocksNoReaderOutOfAPublicSiteInAnIsland(t *testing.T) {
 	t.Parallel()
 	for _, skews := range [][2]int64{{0, -2 * 60 * 60}, {claim.DaySeconds, 0}} {
-		m := nodemesh.New(t, 8, 1).Start()
+		m := nodemesh.New(t, 8, 1)
+		m.Hasty = true
+		m.Start()
 		inAnIslandWithAWrongClock(m, claim.Link{Block: m.Routers[0].Claim(2)}, skews[0], skews[1]).From(m.Routers[0], promised)
 	}
 }
 
 func TestAWrongClockLocksNoReaderOutOfAnUnlistedSiteInAnIsland(t *testing.T) {
 	t.Parallel()
-	m := nodemesh.New(t, 8, 1).Start()
+	m := nodemesh.New(t, 8, 1)
+	m.Hasty = true
+	m.Start()
 	link, _ := unlisted(m.Routers[0])
-	knownbug.Expect(t, "wrong-clock-locks-out-without-witnesses", inAnIslandWithAWrongClock(m, link, 0, -2*60*60).Late())
+	if err := inAnIslandWithAWrongClock(m, link, 0, -2*60*60).Late(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAFriendWithARightClockVouchesForNoWrongOne(t *testing.T) {
 	t.Parallel()
-	m := nodemesh.New(t, 2, 1).Start()
+	m := nodemesh.New(t, 2, 1)
+	m.Hasty = true
+	m.Start()
 	owner, reader := m.Routers[0], m.Routers[1]
 	block, replay := owner.Claim(1), reader.Node.RecordHellos()
 	m.Run(promised)

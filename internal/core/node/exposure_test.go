@@ -78,9 +78,29 @@ func TestAnIslandDoesNotLearnThatAnOwnerIsInIt(t *testing.T) {
 	m.Split(island, true)
 	fetches := []*nodemesh.Fetch{m.Routers[5].Fetch(inside, 1), m.Routers[5].Fetch(outside, 1)}
 	m.Run(promised)
-	var breach error
 	if slices.IndexFunc(fetches, func(f *nodemesh.Fetch) bool { return f.Body.Len() == 0 }) == 1 {
-		breach = fmt.Errorf("only one of two sites answers, so its owner is one of %d routers", island)
+		t.Errorf("only one of two sites answers, so its owner is one of %d routers", island)
 	}
-	knownbug.Expect(t, "island-shows-its-owners", breach)
+}
+
+// The site has revoked no link, and so has no inner gate. A withdrawn invitation for a second router is such a link.
+func TestALinkThatWasNeverGoodDoesNotLearnThatTheSiteIsUp(t *testing.T) {
+	t.Parallel()
+	attempts := func(up bool) int {
+		m := nodemesh.New(t, 8, 1).Start()
+		link, _ := unlisted(m.Routers[0])
+		link.Pass[0]++
+		if !up {
+			m.Routers[0].Kill()
+		}
+		m.Run(10 * time.Second)
+		f := m.Routers[4].Follow(link, 1)
+		m.Run(10 * time.Second)
+		return f.Stream.Attempts()
+	}
+	var breach error
+	if up, down := attempts(true), attempts(false); up > down+1 {
+		breach = fmt.Errorf("its hellos end %d times while the site is up, and %d while it is down", up, down)
+	}
+	knownbug.Expect(t, "withdrawn-invitation-sees-the-site-up", breach)
 }

@@ -1,10 +1,14 @@
 package node_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -32,7 +36,7 @@ func TestANewMemberWhoseFriendsAreCutOffNamesNoHeralds(t *testing.T) {
 	owner.Start()
 	other.Start()
 	m.Run(10 * time.Second)
-	block := owner.Claim(2)
+	block := serveIslands(owner)
 	m.Routers[5].Fetch(block, 1).From(owner, promised)
 	if m.Run(80 * time.Minute); len(owner.Node.Block(block).Heralds) > 0 {
 		t.Fatalf("in the island it names %v", owner.Node.Block(block).Heralds)
@@ -51,9 +55,7 @@ func TestADarkBlockStopsItsDownloadsInAnIslandAndResumesAfter(t *testing.T) {
 	}
 	ends := slices.DeleteFunc(slices.Clone(m.Routers[:island]), func(r *nodemesh.Router) bool { return !inside(r) })
 	owner, reader := ends[0], ends[1]
-	holding := m.Holding(m.Secret(), 1, 2)
-	holding.StayDark = true
-	download := reader.Fetch(owner.Hold(holding), 30<<10)
+	download := reader.Fetch(owner.Claim(2), 30<<10)
 	m.Must("the download begins", promised, func() bool { return download.Body.Len() > 0 })
 	m.Split(island, true)
 	m.Run(6 * time.Second)
@@ -63,4 +65,53 @@ func TestADarkBlockStopsItsDownloadsInAnIslandAndResumesAfter(t *testing.T) {
 	}
 	m.Split(island, false)
 	download.From(owner, 2*promised)
+}
+
+func serveIslands(r *nodemesh.Router) claim.Address {
+	holding := r.Mesh.Holding(r.Mesh.Secret(), 1, 2)
+	holding.ServesIslands = true
+	return r.Hold(holding)
+}
+
+func TestAGuardDoesNotLearnThatItsOwnerIsInItsIsland(t *testing.T) {
+	t.Parallel()
+	const island = 12
+	m := nodemesh.New(t, 30, 9).Start()
+	guardOf := func(r *nodemesh.Router) *nodemesh.Router { return m.DoorOwner(r.Node.Guards()[0]) }
+	owner := m.Routers[slices.IndexFunc(m.Routers[:island], func(r *nodemesh.Router) bool { return guardOf(r).Number < island })]
+	owner.Claim(2)
+	guard := guardOf(owner)
+	m.Split(island, true)
+	m.Run(10 * time.Minute)
+	var breach error
+	if n := guard.Node.Status().Duties.Guarded; n > 0 {
+		breach = fmt.Errorf("its guest still keeps %d tethers there", n)
+	}
+	knownbug.Expect(t, "guard-sees-its-owner-in-an-island", breach)
+}
+
+func TestInATinyMeshOnlyABlockThatIsToldToStaysDark(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 8, 1).Start()
+	owner, holding := m.Routers[0], m.Holding(m.Secret(), 1, 2)
+	holding.StayDark = true
+	plain, dark := owner.Claim(2), owner.Hold(holding)
+	m.Split(2, true)
+	m.Routers[1].Fetch(plain, 1).From(owner, promised)
+	unanswered := m.Routers[1].Fetch(dark, 1)
+	if m.Run(promised); unanswered.Body.Len() > 0 || !owner.Node.Block(dark).Dark {
+		t.Error("the dark block was served, or is not said to be dark")
+	}
+}
+
+func TestAnIslandOfATinyMeshDoesNotLearnThatAnOwnerIsInIt(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 8, 1).Start()
+	block := m.Routers[0].Claim(2)
+	m.Split(2, true)
+	var breach error
+	if m.Routers[1].Fetch(block, 1).Late() == nil {
+		breach = errors.New("the site answers, so its owner is the reader's one friend")
+	}
+	knownbug.Expect(t, "tiny-mesh-serves-its-islands", breach)
 }

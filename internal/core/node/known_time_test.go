@@ -47,9 +47,7 @@ func TestWrongWitnessesLetNoRecordedRequestRepeat(t *testing.T) {
 	replay()
 	reader.Flush()
 	m.Run(5 * time.Second)
-	var breach error
 	if owner.Requests > 1 {
-		breach = fmt.Errorf("the request was served %d times", owner.Requests)
+		t.Errorf("the request was served %d times", owner.Requests)
 	}
-	knownbug.Expect(t, "wrong-witnesses-allow-a-replay", breach)
 }

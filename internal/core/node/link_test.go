@@ -114,7 +114,9 @@ func TestAFallbackHeraldDoesNotLearnAnUnlistedBlock(t *testing.T) {
 		}
 	}
 	m.Start()
-	link, _ = unlisted(owner)
+	link, holding := unlisted(owner)
+	holding.ServesIslands = true
+	owner.Hold(holding)
 	m.Split(island, true)
 	t.Log(m.Routers[0].Follow(link, 50).From(owner, promised))
 }

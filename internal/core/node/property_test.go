@@ -26,23 +26,29 @@ var (
 // A session outlasts its other end by three minutes.
 const lingering = 4 * time.Minute
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { playStorms(t, false) }
+
+func TestRandomFaultsWithEarlyRequestsToPublicBlocks(t *testing.T) { playStorms(t, true) }
+
+func playStorms(t *testing.T, exposed bool) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newStorm(t, seed)
+			s := newStorm(t, seed, exposed)
 			for range 1 + s.Rand.IntN(14) {
 				s.browse()
 				s.Run(s.gap())
 				s.fault()
 			}
-			s.calm(seed%2 == 0)
+			s.calm(heals(seed))
 			s.mustServe()
 			s.mustGoIdle()
 			s.mustHaveBeenRight()
 		})
 	}
 }
+
+func heals(seed uint64) bool { return seed%2 == 0 }
 
 // storm is a mesh with three blocks, at first one for each number of legs, and a history of faults.
 type storm struct {
@@ -51,6 +57,8 @@ type storm struct {
 	backups map[*nodemesh.Router]backup
 	spies   map[*nodemesh.Router]*spy
 	visits  []visit
+
+	unlisted, dark bool // its blocks are
 }
 
 type stormBlock struct {
@@ -73,9 +81,10 @@ type visit struct {
 	known uint64
 }
 
-func newStorm(t *testing.T, seed uint64) *storm {
+func newStorm(t *testing.T, seed uint64, exposed bool) *storm {
 	sizes := [...]int{2, 3, 4, 5, 6, 7, 8, 10, 12, 16, 24}
 	s := &storm{Mesh: nodemesh.New(t, sizes[seed/2%uint64(len(sizes))], seed), backups: map[*nodemesh.Router]backup{}, spies: map[*nodemesh.Router]*spy{}}
+	s.Hasty, s.unlisted, s.dark = exposed, !exposed, !exposed && heals(seed)
 	s.Delay = time.Duration(2+s.Rand.IntN(60)) * time.Millisecond
 	for _, r := range s.Routers {
 		r.Skew = [...]int64{0, 0, 0, 2, -60, 60}[s.Rand.IntN(6)]
@@ -111,9 +120,20 @@ func (s *storm) logf(format string, args ...any) {
 
 func running(r *nodemesh.Router) bool { return r.Node != nil && !r.Paused }
 
+func (s *storm) link(b *stormBlock) claim.Link {
+	if s.unlisted {
+		return b.key.MainLink(nodemesh.Network)
+	}
+	return claim.Link{Block: b.address}
+}
+
 // give has r hold the block's current claim.
 func (s *storm) give(b *stormBlock, r *nodemesh.Router) {
 	s.logf("router %d holds version %d of block %d with %d legs", r.Number, b.current.Claim.Version(), slices.Index(s.blocks, b), b.current.Legs)
+	if link := s.link(b); s.unlisted {
+		b.current.Secret, b.current.Admits = link.Secret, func(l claim.Link) bool { return l == link }
+	}
+	b.current.StayDark, b.current.ServesIslands = s.dark, !s.dark
 	b.held[r.Number], b.latest = b.current.Claim.Version(), r.Number
 	r.Held = slices.DeleteFunc(r.Held, func(h nodemesh.Holding) bool { return h.Claim.Address(nodemesh.Network) == b.address })
 	r.Held = append(r.Held, b.current)
@@ -126,7 +146,7 @@ func (s *storm) give(b *stormBlock, r *nodemesh.Router) {
 
 func (s *storm) visit(r *nodemesh.Router, b *stormBlock, kib int) visit {
 	known, _ := r.Node.Directory().Name(b.address)
-	s.visits = append(s.visits, visit{r.Fetch(b.address, kib), b, known.Version()})
+	s.visits = append(s.visits, visit{r.Follow(s.link(b), kib), b, known.Version()})
 	return s.visits[len(s.visits)-1]
 }
 

@@ -151,6 +151,7 @@ func TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick(t *testing.T) 
 func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
 	t.Parallel()
 	m, visits := nodemesh.New(t, 48, 3), map[int]int{}
+	m.Hasty = true
 	for _, r := range m.Routers {
 		r.Adjust = func(c *node.Config) {
 			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {

@@ -14,6 +14,7 @@ import (
 func TestAPageTakesOneTripThroughWrongClocksRestartsAndSecondHolders(t *testing.T) {
 	t.Parallel()
 	m := nodemesh.New(t, 16, 1)
+	m.Hasty = true
 	first, second, reader := m.Routers[3], m.Routers[9], m.Routers[14]
 	var early bool
 	reader.Skew, first.Skew = -3*claim.DaySeconds, -60*60
@@ -124,7 +125,9 @@ func TestAShortcutToAHolderThatHasDiedCostsNoRetry(t *testing.T) {
 func TestAnOldDiskWithAWrongClockRepeatsNoRequest(t *testing.T) {
 	t.Parallel()
 	for _, allWrong := range []bool{false, true} {
-		m := nodemesh.New(t, 12, 1).Start()
+		m := nodemesh.New(t, 12, 1)
+		m.Hasty = true
+		m.Start()
 		owner, reader := m.Routers[0], m.Routers[6]
 		block, replay := owner.Claim(1), reader.Node.RecordHellos() // an honest guard would stop the recording
 		m.Run(promised)

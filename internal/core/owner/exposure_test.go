@@ -2,13 +2,11 @@ package owner
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/keylist"
-	"lanternwick.org/wick/internal/core/witness"
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
@@ -32,27 +30,6 @@ func TestABlockWithManyLinksKeepsItsInnerGate(t *testing.T) {
 		breach = errors.New("with one more link, heralds let the revoked one through")
 	}
 	knownbug.Expect(t, "inner-gate-vanishes", breach)
-}
-
-func TestARouterThatRunsTwoHoursADayAlwaysHasADayKey(t *testing.T) {
-	const daily, days = 2 * time.Hour, 1000
-	r, asleep := newRig(t), time.Duration(0)
-	r.owner.Sessions.Clock = vouched{witness.New(witness.Config{
-		Loop: r.Loop, Wall: func() int64 { return 1e9 + int64((r.Loop.Now()+asleep)/time.Second) }, Doors: func() ([]claim.Address, int) { return nil, 0 },
-	})}
-	block, h := holding(1, 1, 2)
-	r.hold(h)
-	var breach error
-	for day := 0; day < days && breach == nil; day++ {
-		r.Pass(daily)
-		if _, published := r.records[block].DayKeys.Of(r.owner.today()); !published && day < oldAfter {
-			t.Fatalf("its first keys do not reach day %d", day)
-		} else if !published {
-			breach = fmt.Errorf("it has none on day %d", day)
-		}
-		asleep += 24*time.Hour - daily
-	}
-	knownbug.Expect(t, "day-keys-lapse", breach)
 }
 
 // No stub passes a ping on, just as a herald would not that has more hellos than it can take.

@@ -9,7 +9,7 @@ import (
 
 // UseShelves says whether the router's crowded blocks may keep pieces at doors.
 func (o *Owner) UseShelves(use bool) {
-	o.noShelves = !use
+	o.usesShelves = use
 	for _, b := range o.order {
 		b.planShelves()
 	}
@@ -18,7 +18,7 @@ func (o *Owner) UseShelves(use bool) {
 // planShelves gives shelves only to a block that is behind the guard. The pieces of a less hidden one would show which guard its router has.
 func (b *block) planShelves() {
 	b.holder.Shelves = nil
-	if b.Legs == 2 && !b.o.noShelves {
+	if b.Legs == 2 && b.o.usesShelves {
 		b.holder.Shelves = &shelf.Mesh{Upload: b.o.upload, Draw: b.o.drawShelf, Whole: b.o.meshIsWhole}
 	}
 }

@@ -46,6 +46,7 @@ type attachment struct {
 	// At the reader.
 	pieces       pieces
 	askedReceipt bool
+	toldPass     bool
 	partial      int           // bytes that have come of the next record
 	partialAt    time.Duration // when the first of them came
 	slowSince    time.Duration // when the last record began that followed a quick one
@@ -87,7 +88,7 @@ func (s *Stream) receive() {
 					d.away = true
 				}
 				if a.channel.End.Closed() {
-					s.drop(a)
+					s.lose(a)
 				}
 				break
 			}

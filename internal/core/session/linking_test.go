@@ -1,11 +1,9 @@
 package session
 
 import (
-	"fmt"
 	"testing"
 
 	"lanternwick.org/wick/internal/core/channel"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestALaterPageIsNotLinkedToAnEmbeddedRequest(t *testing.T) {
@@ -24,9 +22,7 @@ func TestHellosDoNotShowASiteHowWrongItsReadersClockIs(t *testing.T) {
 	r.request(t, "GET /essay", Opening{})
 	_, outer, _ := channel.Answer(nil, nil, r.holder.Key, r.hellos[0])
 	o, _ := r.holder.unpack(outer)
-	var breach error
 	if ahead := o.Stamp - r.clock; ahead > wrongBy/2 {
-		breach = fmt.Errorf("the site sees a clock that is %d s ahead", ahead)
+		t.Errorf("the site sees a clock that is %d s ahead", ahead)
 	}
-	knownbug.Expect(t, "visits-are-linked", breach)
 }

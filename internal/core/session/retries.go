@@ -202,7 +202,7 @@ func (s *Stream) try() {
 	}
 	d.hurried = false
 	current, known := m.Lookup(s.link.Block)
-	if !known || s.awaitsWitnesses() || !s.attach(current) {
+	if !known || !s.attach(current) {
 		d.notBefore = now + m.timeout()
 		s.land()
 		return

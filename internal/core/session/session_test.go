@@ -73,7 +73,7 @@ func newRig() *rig {
 }
 
 func (r *rig) manager(floor int64) *Manager {
-	return New(Config{
+	m := New(Config{
 		Loop: &r.loop, Source: rand.NewChaCha8([32]byte{byte(len(r.hellos))}), EarlyFloor: floor,
 		Clock:     &clock{now: &r.clock, started: r.clock},
 		DayKeys:   func(claim.Address) claim.DayKeys { return r.holder.Published },
@@ -90,6 +90,8 @@ func (r *rig) manager(floor int64) *Manager {
 			return p
 		},
 	})
+	m.Hasty = true
+	return m
 }
 
 // plain returns the text of a hello that has no box.

@@ -49,6 +49,7 @@ type Mesh struct {
 	Loss    map[[2]int]float64
 	Delay   time.Duration // of every link
 	Sent    int           // bytes, on all links
+	Hasty   bool          // see session.Manager; for the routers that start from now on
 }
 
 // A Router is a node with its disk and its line. Node is nil while it is dead.
@@ -134,6 +135,7 @@ func (r *Router) Start() {
 	if r.Node, err = node.New(m.Loop.Now(), config); err != nil {
 		m.T.Fatal(err)
 	}
+	r.Node.SetHasty(m.Hasty)
 	for id := range r.Friends {
 		r.Befriend(id)
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 // version is that of config.toml.
-const version = 1
+const version = 2
 
 // Config is the content of config.toml. The table in settings.go explains each field.
 type Config struct {
@@ -38,8 +38,9 @@ type Config struct {
 	Metrics         string   `toml:"metrics"`
 }
 
-// The values of FirstRequests. AfterHandshake keeps a reader's paths from whoever records hellos and seizes a holder on the
-// same day. It is off because it makes every page 1.8 times slower: journal/one-round-trip.md.
+// The values of FirstRequests. Early saves a round trip, which is nearly half of a page's time. It is off because whoever
+// records hellos, and seizes a holder on the same day, reads their links and paths. Turn it on if you read nothing
+// that you would mind a site's captor knowing of; see journal/bugs/seizure-reads-link-and-path.md.
 const (
 	Early          = "early"
 	AfterHandshake = "after-handshake"
@@ -52,13 +53,18 @@ func Default() Config {
 		Network: "lanternwick",
 		Listen:  ":7465",
 		Proxy:   "127.0.0.1:7466",
-		Shelves: "both",
+		Shelves: "keep",
 
-		FirstRequests: Early,
+		FirstRequests: AfterHandshake,
 	}
 }
 
-// UsesShelves reports whether the router's crowded sites may leave pieces at doors.
+// SendsEarly reports whether hellos carry links and requests.
+func (c Config) SendsEarly() bool { return c.FirstRequests == Early }
+
+// UsesShelves reports whether the router's crowded sites may leave pieces at doors, and so serve several times what their
+// line carries. It is off because any reader can then tell which pages others have just fetched. Turn it on for a crowded
+// site whose readers need not hide that; see journal/bugs/shelves-show-what-others-read.md.
 func (c Config) UsesShelves() bool { return c.Shelves == "both" || c.Shelves == "use" }
 
 // KeepsShelf reports whether the router's door keeps such pieces for others.
@@ -173,11 +179,12 @@ func checkPassword(password string) error {
 	return nil
 }
 
-// Text returns the PlainText of a file, and refuses one that has been emptied.
+// Text returns the PlainText of a file in the present version, and refuses one that has been emptied.
 func Text(path string, data []byte) ([]byte, error) {
 	text, err := PlainText(data)
 	if err == nil && !hasEntry(text) {
 		return nil, fmt.Errorf("%s is empty: put back a copy, or write version = %d in it to take the defaults", path, version)
 	}
+	text, _ = Upgrade(text)
 	return text, err
 }

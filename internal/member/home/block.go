@@ -44,6 +44,8 @@ type Block struct {
 	Links     Links            `json:"links,omitzero"`
 	Holders   []Holder         `json:"holders,omitempty"`
 	InboxKeys InboxKeys        `json:"inbox_keys,omitzero"` // once it has had an inbox
+
+	ServesIslands bool `json:"serves_islands,omitempty"` // see owner.Holding
 }
 
 // Supersede records that these claims have lost. A block that was rekeyed meanwhile is left alone.
@@ -117,3 +119,6 @@ func (b *Block) UnmarshalJSON(data []byte) error {
 	b.Address, err = claim.ParseHost(stored.Host)
 	return errors.Join(err, decodeHex(b.Claim[:], []byte(stored.ClaimText)))
 }
+
+// ShowsInIslands reports whether the block's notices and signposts may be given while most of the mesh is out of reach.
+func (b *Block) ShowsInIslands() bool { return b.ServesIslands || b.Legs == 0 }

@@ -57,3 +57,22 @@ func (d *Dir) editedConfig(wanted config.Config, settings ...config.Setting) ([]
 	}
 	return config.Edit(d.Path(store.ConfigFile), text, wanted, settings...)
 }
+
+// UpgradeConfig stores config.toml in the present version, so that the member's later edits are read in that one.
+// If it cannot, the file is still read as if it had.
+func (d *Dir) UpgradeConfig() {
+	read := func() ([]byte, bool) {
+		data, _ := os.ReadFile(d.Path(store.ConfigFile))
+		text, _ := config.PlainText(data)
+		return config.Upgrade(text)
+	}
+	if _, old := read(); !old {
+		return
+	}
+	if unlock, err := d.Lock(); err == nil {
+		defer unlock()
+		if text, old := read(); old {
+			_ = d.Replace(store.ConfigFile, text)
+		}
+	}
+}

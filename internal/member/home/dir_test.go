@@ -82,7 +82,7 @@ func TestNewerAndDamagedFilesAreRefusedAndKept(t *testing.T) {
 			}
 		}
 	}
-	_, err := config.Parse(store.ConfigFile, []byte("version = 2\nnew_setting = 1"))
+	_, err := config.Parse(store.ConfigFile, []byte("version = 3\nnew_setting = 1"))
 	wantError(t, err, "upgrade wick")
 }
 

@@ -96,21 +96,24 @@ func (b *Block) Admits(link claim.Link) bool {
 	return link.Block == b.Address && (b.Public() || isMain || isReader)
 }
 
-// Passes returns those of every link that lets a reader or a holder in, and of those that have been revoked.
+// Passes returns those of every link that lets a reader or a holder in, and of those that have been revoked or paused.
 func (b *Block) Passes() (good, revoked []claim.Pass) {
 	good = []claim.Pass{b.HoldersPass()}
 	if main := b.Links.main(); b.Admits(main.Link) {
 		good = append(good, main.Pass)
 	}
-	for _, r := range b.Links.Readers {
-		if !r.Paused {
-			good = append(good, r.Link.Pass)
+	add := func(pass claim.Pass, paused bool) {
+		if paused {
+			revoked = append(revoked, pass)
+		} else {
+			good = append(good, pass)
 		}
 	}
+	for _, r := range b.Links.Readers {
+		add(r.Link.Pass, r.Paused)
+	}
 	for _, h := range b.Holders {
-		if !h.Paused {
-			good = append(good, claim.Pass(h.Pass))
-		}
+		add(claim.Pass(h.Pass), h.Paused)
 	}
 	for _, link := range b.Links.Revoked {
 		revoked = append(revoked, link.Pass)

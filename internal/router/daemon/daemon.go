@@ -152,6 +152,7 @@ func Run(ctx context.Context, path string, options Options) error {
 	}
 	defer socket.Close()
 
+	dir.UpgradeConfig()
 	config, err := dir.Config()
 	if err != nil {
 		return err

@@ -37,6 +37,7 @@ func TestAHelloAloneReachesNoProgramThatWaitsForTheHandshake(t *testing.T) {
 		}
 	}})
 	paused.Store(reader)
+	check(t, reader.configure(`first_requests = "early"`))
 	requests := make(chan string, 1)
 	host := owner.hold(0, home.Service{Port: 80, AfterHandshake: true, Target: programAt(t, func(conn net.Conn) {
 		line, _ := bufio.NewReader(conn).ReadString('\n')
@@ -113,6 +114,7 @@ func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 				}
 			}})
 			paused.Store(reader)
+			check(t, reader.configure(`first_requests = "early"`))
 			waiting := folderOn(t, 80)
 			waiting.AfterHandshake = true
 			host := owner.hold(0, waiting)

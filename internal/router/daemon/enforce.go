@@ -52,6 +52,7 @@ func (d *Daemon) enforce(read *stored) error {
 		d.applyFriends(now, d.state)
 		n.SetFirstHops(firstHops)
 		n.SetShelves(config.UsesShelves(), config.KeepsShelf())
+		n.SetHasty(config.SendsEarly())
 		d.applyBlocks(now, d.state)
 		d.applySites(offers)
 		d.applyServices()
@@ -149,6 +150,6 @@ func (d *Daemon) holding(b *home.Block) owner.Holding {
 	return owner.Holding{
 		Passes: passes, Revoked: revoked,
 		Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, AllGuards: b.AllGuards, Secret: b.Secret(), Admits: admits,
-		Shared: b.Copied || len(b.Holders) > 0 || follows, Follows: follows,
+		Shared: b.Copied || len(b.Holders) > 0 || follows, Follows: follows, ServesIslands: b.ServesIslands,
 	}
 }

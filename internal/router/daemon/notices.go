@@ -158,6 +158,7 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address, offered 
 			d.node.Directory().Offer(offered[owed.at])
 		case len(giving) < noticesAtOnce && !slices.Contains(giving, owed.at):
 			b := owed.Block(mesh.Network)
+			b.ServesIslands = servesIslands(d.state, owed.block)
 			d.node.Hold(now, d.holding(&b))
 			giving = append(giving, owed.at)
 		}
@@ -190,4 +191,12 @@ func (d *Daemon) keepHeeded() {
 			_ = d.reload(unasked) // keepLooking tries again
 		}
 	}
+}
+
+// servesIslands reports whether the notice of a block may be given in an island. One that names no block may be of any.
+func servesIslands(state *home.State, block claim.Address) bool {
+	if b := state.BlockAt(block); b != nil {
+		return b.ShowsInIslands()
+	}
+	return !slices.ContainsFunc(state.Blocks, func(b home.Block) bool { return !b.ShowsInIslands() })
 }

@@ -109,7 +109,7 @@ func (d *Daemon) blockStatus(b *home.Block) control.Block {
 	if b.Standing == home.Held {
 		held := d.node.Block(b.Address)
 		status.Saved, status.Reachable, status.Superseded = held.Saved, held.Reachable, held.Superseded
-		status.Crowded = held.Crowded
+		status.Crowded, status.Dark = held.Crowded, held.Dark
 	}
 	return status
 }

@@ -19,9 +19,6 @@ import (
 
 // Conn is a net.Conn around a stream. The engine's lock guards its fields.
 type Conn struct {
-	// NothingEarly keeps all bytes out of the hello. It is set under the lock, before the first Write.
-	NothingEarly bool
-
 	user     string // see session.Opening
 	chosen   bool   // see control.WithChosenVisit
 	e        *Engine

@@ -44,9 +44,6 @@ func (c *Conn) start(first []byte, opening session.Opening) int {
 		return 0
 	}
 	opening.User, opening.Continues = c.user, opening.Continues || c.chosen
-	if c.NothingEarly {
-		opening.Early = 0
-	}
 	c.attach(c.e.node.Open(c.e.Now(), c.link, c.service, first, opening))
 	if c.wantsReceipt {
 		c.stream.WantReceipt()

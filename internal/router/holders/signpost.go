@@ -98,6 +98,7 @@ func (s *Site) giveNotice(p *period, v *view, label string) bool {
 	}
 	defer s.Notify()
 	notice := home.Withdrawal{Notice: v.notice(label), StayDark: b.StayDark}.Block(s.Network)
+	notice.ServesIslands = b.ShowsInIslands()
 	return s.Announce(p, &notice) == nil
 }
 
@@ -231,7 +232,7 @@ func (s *Site) post(p *period) {
 		onlyBytes := !slices.ContainsFunc(followers, func(key home.Key) bool { return !v.acks[key].Covers(v.Edition().Latest()...) })
 		_, prepared = v.Prepare(onlyBytes, func(version uint64, list edition.Sum) edition.SignpostID {
 			b = notice.Block(s.Network)
-			b.StayDark = of.StayDark
+			b.StayDark, b.ServesIslands = of.StayDark, of.ShowsInIslands()
 			version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
 			b.Key = listKey(v.SignpostKey, version, files)
 			if list != (edition.Sum{}) {

@@ -21,6 +21,11 @@ func fillNarrowLine(t *testing.T, seed uint64, narrow int, kbit [2]time.Duration
 
 func fillNarrowLineWith(t *testing.T, count int, seed uint64, narrow int, kbit [2]time.Duration) (moved error) {
 	m := nodemesh.New(t, 24, seed)
+	m.Hasty = true
+	return fillNarrowLineIn(m, count, narrow, kbit)
+}
+
+func fillNarrowLineIn(m *nodemesh.Mesh, count, narrow int, kbit [2]time.Duration) (moved error) {
 	owner, reader := m.Routers[0], m.Routers[12]
 	m.Routers[narrow].ByteTime = 8 * time.Millisecond / kbit[0]
 	m.Start().Run(20 * time.Second)
@@ -90,7 +95,7 @@ func TestAProbeThatWaitsForItsTurnMovesNoGuard(t *testing.T) {
 func TestPicturesMoveNoEntryOrGuardWhateverTheDraws(t *testing.T) {
 	t.Parallel()
 	// The owner's line has just become slow. Few cases fail, and other draws make them other ones.
-	var breach error
+	breach := fillNarrowLineIn(nodemesh.New(t, 24, 4), 32, 0, narrowLines[1])
 	for seed := uint64(5); seed < 13 && breach == nil; seed++ {
 		breach = fillNarrowLineWith(t, 96, seed, 0, narrowLines[1])
 	}

@@ -1,0 +1,30 @@
+package home
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/member/config"
+	"lanternwick.org/wick/internal/member/store"
+)
+
+func TestNobodyIsExposedWithoutHavingChosenIt(t *testing.T) {
+	if c := config.Default(); c.SendsEarly() || c.UsesShelves() {
+		t.Errorf("the defaults are %+v", c)
+	}
+	d := newDir(t)
+	path := d.Path(store.ConfigFile)
+	check(t, os.WriteFile(path, []byte("# mine\nversion = 1\nfirst_requests = \"early\"\nshelves = \"both\"\nlimit_mbit = 3\n"), 0o600))
+	for range 2 {
+		if c := must(d.Config()); c.SendsEarly() || c.UsesShelves() || !c.KeepsShelf() || c.LimitMbit != 3 {
+			t.Errorf("the defaults of version 1 are read as %+v", c)
+		}
+		d.UpgradeConfig()
+	}
+	text := strings.NewReplacer("after-handshake", "early", "keep", "both").Replace(string(must(os.ReadFile(path))))
+	check(t, os.WriteFile(path, []byte(text), 0o600))
+	if c := must(d.Config()); !c.SendsEarly() || !c.UsesShelves() || !strings.HasPrefix(text, "# mine") {
+		t.Errorf("the member's edit is read as %+v, from %q", c, text)
+	}
+}
