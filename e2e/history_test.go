@@ -8,11 +8,14 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
@@ -259,4 +262,50 @@ func TestARestoreThatLacksTheFirstRoutersClockNamesWhatChangedAroundThen(t *test
 	w.run(laptop, "publish", e.folder, "--as", "essays")
 	w.run(second, "holder", "join", w.run(laptop, "holder", "invite", "essays"), copied)
 	doubts(laptop)
+}
+
+func TestAnErasureOutlastsARetirementAndAnUnpublishing(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		copied := e.invite(first, second)
+		e.invite(first, w.mesh[4])
+		e.put("lamps.txt", "Less candid")
+		w.settled(first, second)
+		w.run(first, "history", "erase", "essays", "lamps.txt")
+		time.Sleep(time.Minute)
+		e.put("lamps.txt", "Later")
+		w.settled(first, second)
+		w.run(first, "holder", "remove", "essays", w.mesh[4].Name)
+		time.Sleep(time.Minute)
+		w.tells(first, "will be erased", "history", "essays")
+		w.run(first, "unpublish", "essays")
+		time.Sleep(time.Minute)
+
+		orders := filepath.Join(copied, ".wick-mirror", "history", "orders.json")
+		text, err := os.ReadFile(orders)
+		w.check(err)
+		w.write(orders, regexp.MustCompile(`"due":"\d+`).ReplaceAllString(string(text), `"due":"2000`)) // a week would take too long
+		for _, r := range w.mesh[4:] {
+			r.Kill()
+		}
+		time.Sleep(time.Hour)
+		w.ctx = t.Context() // the world's own has run out
+		if bin := (&mirror.Copy{Folder: copied}).Bin(); bin.Bytes != int64(len("Less candid")) {
+			t.Errorf("the bin has %+v", bin)
+		}
+		w.fails(second, "its last version stays", "history", "erase", "essays", "lamps.txt", "--now")
+		w.tells(second, "No earlier version is kept", "history", "essays")
+	})
+}
+
+func TestAnUnpublishedSiteCanBeErased(t *testing.T) {
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		w.publishEssays(first).invite(first, w.mesh[2])
+		w.run(first, "unpublish", "essays")
+		_, breach = first.Wick(w.ctx, "history", "erase", "essays", "/")
+	})
+	knownbug.Expect(t, "unpublished-site-cannot-be-erased", breach)
 }

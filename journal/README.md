@@ -439,6 +439,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | exposure | 2 | fixed |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
 | [restored-router-passes-for-the-only-one](bugs/restored-router-passes-for-the-only-one.md) | exposure | 2 | fixed |
+| [retirement-cancels-an-erasure](bugs/retirement-cancels-an-erasure.md) | exposure | 2 | fixed |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | fixed |
 | [second-router-takes-form-beside-first](bugs/second-router-takes-form-beside-first.md) | exposure | 2 | fixed |
@@ -458,6 +459,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [undo-misses-files-out-of-reach](bugs/undo-misses-files-out-of-reach.md) | exposure | 2 | fixed |
 | [undo-on-old-disk-never-reaches-follower](bugs/undo-on-old-disk-never-reaches-follower.md) | exposure | 2 | fixed |
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
+| [unpublished-site-cannot-be-erased](bugs/unpublished-site-cannot-be-erased.md) | exposure | 2 | open |
 | [unset-clock-hides-withdrawal-from-renewed-disk](bugs/unset-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
 | [untold-revocation-passes-for-done](bugs/untold-revocation-passes-for-done.md) | exposure | 2 | fixed |
 | [upgrade-brings-back-erased-name](bugs/upgrade-brings-back-erased-name.md) | exposure | 2 | fixed |
@@ -587,7 +589,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [seen-edit-is-taken-back](bugs/seen-edit-is-taken-back.md) | wrong answer | 1 | fixed |
 | [signed-cookie-is-rewritten](bugs/signed-cookie-is-rewritten.md) | wrong answer | 1 | fixed |
 | [signed-token-is-rewritten-by-http2](bugs/signed-token-is-rewritten-by-http2.md) | wrong answer | 1 | fixed |
-| [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 1 | open |
+| [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 1 | fixed |
 | [stalled-meeting-serves-old-file](bugs/stalled-meeting-serves-old-file.md) | wrong answer | 1 | fixed |
 | [tun-visits-by-another-link](bugs/tun-visits-by-another-link.md) | wrong answer | 1 | fixed |
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | wrong answer | 1 | fixed |
@@ -617,6 +619,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [leap-puts-old-files-before-later-ones](bugs/leap-puts-old-files-before-later-ones.md) | wrong answer | 2 | fixed |
 | [lenders-old-disk-hides-a-follower](bugs/lenders-old-disk-hides-a-follower.md) | wrong answer | 2 | fixed |
+| [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
@@ -628,7 +631,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | wrong answer | 2 | fixed |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
-| [raw-stream-that-is-a-request-is-edited](bugs/raw-stream-that-is-a-request-is-edited.md) | wrong answer | 2 | open |
+| [raw-stream-that-is-a-request-is-edited](bugs/raw-stream-that-is-a-request-is-edited.md) | wrong answer | 2 | fixed |
 | [rclone-misses-edit](bugs/rclone-misses-edit.md) | wrong answer | 2 | open |
 | [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | wrong answer | 2 | open |
 | [recovery-loses-to-rekey](bugs/recovery-loses-to-rekey.md) | wrong answer | 2 | not shown |
@@ -710,6 +713,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [deep-overload-loses-tunnels](bugs/deep-overload-loses-tunnels.md) | crash or hang | 2 | not shown |
 | [early-reset-is-lost](bugs/early-reset-is-lost.md) | crash or hang | 2 | fixed |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
+| [full-site-keeps-visitors-waiting](bugs/full-site-keeps-visitors-waiting.md) | crash or hang | 2 | fixed |
 | [nickname-holds-a-raw-stream](bugs/nickname-holds-a-raw-stream.md) | crash or hang | 2 | fixed |
 | [overload-trace](bugs/overload-trace.md) | crash or hang | 2 | fixed |
 | [raw-stream-hangs](bugs/raw-stream-hangs.md) | crash or hang | 2 | fixed |
@@ -862,7 +866,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [header-in-pieces-holds-the-router](bugs/header-in-pieces-holds-the-router.md) | availability | 3 | fixed |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
-| [idle-data](bugs/idle-data.md) | availability | 3 | not shown |
+| [idle-data](bugs/idle-data.md) | availability | 3 | fixed |
 | [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | availability | 3 | fixed |
 | [leap-shuts-out-follower-in-step](bugs/leap-shuts-out-follower-in-step.md) | availability | 3 | fixed |
 | [long-header-asks-for-declined-upload](bugs/long-header-asks-for-declined-upload.md) | availability | 3 | fixed |

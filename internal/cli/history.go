@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -335,6 +337,8 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 	}
 	if len(untold) > 0 {
 		return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(untold, ", "))
+	} else if _, err := os.Lstat(filepath.Join(k.folder, path)); k.takenDown && !cancel && err == nil {
+		return fmt.Errorf("the site is unpublished, but its last version stays as %s: delete that to be rid of it", printable(filepath.Join(k.folder, path)))
 	} else if spared = slices.Compact(slices.Sorted(slices.Values(spared))); len(spared) > 0 {
 		return fmt.Errorf("the same text stays under %s: %s. To be rid of it, delete and erase those too", plural(len(spared), "other path"), someNames(spared))
 	}

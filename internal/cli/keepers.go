@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,21 +17,25 @@ import (
 
 // keepers are the copies that have a folder's history.
 type keepers struct {
-	state   *home.State
-	block   string
-	folder  string // where the site's top is on this machine
-	own     bool   // the one source is this follower's copy
-	sources []mirror.Source
-	absent  []string
-	offset  time.Duration // of the site's times from this machine's
-	since   time.Time     // earlier times may have another offset
+	state     *home.State
+	block     string
+	folder    string // where the site's top is on this machine
+	own       bool   // the one source is this follower's copy
+	takenDown bool   // and is no longer published
+	sources   []mirror.Source
+	absent    []string
+	offset    time.Duration // of the site's times from this machine's
+	since     time.Time     // earlier times may have another offset
 }
 
 // historyMeant returns the folder or copy that a member means by its path, or by its block.
 func historyMeant(state *home.State, typed string) (*home.Block, home.Service, error) {
 	foldersOf := func(b *home.Block) []home.Service {
 		if f := state.Following(b.Address); f != nil {
-			return f.Copies()
+			if copies := f.Copies(); len(copies) > 0 || (&mirror.Copy{Folder: string(f.Folder)}).Check() != nil {
+				return copies
+			}
+			return []home.Service{{Folder: string(f.Folder)}} // which has been taken down
 		}
 		return slices.DeleteFunc(slices.Clone(b.Services), func(s home.Service) bool { return s.Folder == "" })
 	}
@@ -82,17 +85,16 @@ func (a *app) findKeepers(ctx context.Context, typed string) (keepers, error) {
 
 func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, service home.Service) (keepers, error) {
 	k := keepers{state: state, block: b.Name, folder: topOf(service), own: state.Following(b.Address) != nil}
+	k.takenDown = k.own && service.Port == 0
 	found, err := a.router().Keepers(ctx, service.Folder)
-	if k.own && (errors.Is(err, control.ErrNotRunning) || err == nil && len(found.Present) == 0) { // nothing else writes it
+	if k.takenDown || k.own && (errors.Is(err, control.ErrNotRunning) || err == nil && len(found.Present) == 0) { // nothing else writes it
 		k.sources = []mirror.Source{(&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}).OwnSource()}
 		return k, nil
 	} else if err != nil {
 		return k, err
 	}
 	for _, name := range found.Present {
-		k.sources = append(k.sources, mirror.Source{Name: name, Dial: func(ctx context.Context) (net.Conn, error) {
-			return a.router().DialKeeper(ctx, service.Folder, name)
-		}})
+		k.sources = append(k.sources, a.keeperSource(service.Folder, name))
 	}
 	k.absent, k.offset, k.since = found.Absent, found.ClockOffset, found.OffsetSince
 	switch {

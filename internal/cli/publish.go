@@ -136,6 +136,9 @@ func unpublishCommand(a *app) *cobra.Command {
 			})
 			if err == nil && name != "" {
 				a.sayf("Unpublished. For the same link again, run \"wick %s FOLDER --as %s\".", again, naming.Quote(name))
+				if state, _ := a.state(); again == "publish" && state != nil && slices.ContainsFunc(state.Block(name).Holders, func(h home.Holder) bool { return h.Joined() }) {
+					a.sayf("Its second routers keep its files until their members delete them.")
+				}
 			}
 			if err == nil && outer != "" {
 				return fmt.Errorf("%s is still inside %s, which is published: move it out, or unpublish that", path, outer)

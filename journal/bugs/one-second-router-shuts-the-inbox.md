@@ -4,7 +4,7 @@ State: fixed. Rank 2. Harm: availability.
 
 While an inbox's first router was off, one second router with a full or stalled disk turned its share of senders away, although others had room.
 
-**Found by.** An independent check of a record against the promises, by a model, on real routers.
+**Found by.** An independent check of a record against the promises, by a model, on real routers. A test of writers' tools found it too.
 
 **Cause.** A follower answered whoever came, and a sender keeps to one holder.
 

@@ -208,6 +208,14 @@ func (c *Copy) NoteClaim(version uint64) {
 	c.history.claim = version
 }
 
+// SettleErasures is for a copy that does not run, since its folder has been taken down. The version is as for NoteClaim.
+func SettleErasures(ctx context.Context, folder, site string, version uint64) {
+	if c := (&Copy{Folder: folder, Site: site}); len(readOrders(folder).Erasures) > 0 && c.loadOnce() == nil {
+		c.NoteClaim(version)
+		c.settleErasures(ctx)
+	}
+}
+
 // settleErasures carries out the erasures that are due, and forgets those that are void.
 func (c *Copy) settleErasures(ctx context.Context) {
 	h := &c.history

@@ -27,6 +27,7 @@ import (
 //	GET versions?path=PATH&at=TIME      a Version's line after "kept " or "lost " for each that stood then, and "end"
 //	GET .wick/part/NAME?FROM+SIZE+HASH  bytes of a version that the last such reply has named as kept
 //	POST erasures?path=PATH&at=TIME     orders those that had ended by then to be erased; GET lists orders, and DELETE cancels
+//	PUT erasures?path=PATH&at=TIME      is POST, but takes no later change along that the follower has heard of
 const (
 	// HistoryPath begins the path of each of them. Nobody but the first holder may be answered.
 	HistoryPath   = "/.wick/history/"
@@ -129,8 +130,8 @@ func (c *Copy) serveHistory(w http.ResponseWriter, r *http.Request, own bool) {
 		switch {
 		case r.Method == http.MethodPost && own:
 			err = c.eraseNow(r.Context(), top)
-		case r.Method == http.MethodPost:
-			err = c.orderErasure(top, query.Get("at"))
+		case r.Method == http.MethodPost, r.Method == http.MethodPut:
+			err = c.orderErasure(top, query.Get("at"), r.Method == http.MethodPut)
 		case r.Method == http.MethodDelete:
 			err = c.cancelErasures(top)
 		}
@@ -223,20 +224,25 @@ func (c *Copy) erasures() []Erasure {
 	return slices.Clone(c.history.orders.Erasures)
 }
 
-func (c *Copy) orderErasure(top, at string) error {
+func (c *Copy) orderErasure(top, at string, exactly bool) error {
 	ended, _ := strconv.ParseInt(at, 10, 64) // without it, those that the follower has heard of go
 	h := &c.history
 	var refusal error
 	var e Erasure
 	now := time.Now().UTC().Truncate(time.Second)
 	err := c.changeOrders(func(o *orders) bool {
-		e = Erasure{filelist.Escape(top), max(ended, h.latest), now, now.AddDate(0, 0, ErasureDays), h.claim}
+		if !exactly {
+			ended = max(ended, h.latest)
+		}
+		e = Erasure{filelist.Escape(top), ended, now, now.AddDate(0, 0, ErasureDays), h.claim}
 		switch {
 		case h.claim == 0:
 			refusal = errors.New("it has not yet caught up with the mesh")
 		case len(o.Erasures) == mostErasures:
 			refusal = fmt.Errorf("%d erasures are waiting already", mostErasures)
-		case !slices.ContainsFunc(o.Erasures, func(other Erasure) bool { return other.Path == e.Path && other.Ended == e.Ended }):
+		case !slices.ContainsFunc(o.Erasures, func(other Erasure) bool {
+			return other.Path == e.Path && other.Ended == e.Ended && other.Claim == e.Claim
+		}):
 			o.Erasures = append(o.Erasures, e)
 			return true
 		}

@@ -18,6 +18,12 @@ func (d *Daemon) keepBins() {
 		for _, f := range (siteRouter{d}).State().Follows {
 			expiring.DoChan(string(f.Folder), func() (any, error) {
 				expireBins(&f)
+				d.engine.Lock()
+				site := d.sites[f.Link.Block]
+				d.engine.Unlock()
+				if site != nil {
+					site.SettleTakenDown(&f)
+				}
 				d.inboxes.spool(f.Folder).Expire()
 				return nil, nil
 			})

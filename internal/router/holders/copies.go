@@ -194,3 +194,12 @@ func (s *Site) preparePlace(c *replica) error {
 	}
 	return nil
 }
+
+// SettleTakenDown carries out the erasures that wait in copies which are no longer offered.
+func (s *Site) SettleTakenDown(f *home.Following) {
+	for _, place := range f.Places() {
+		if s.present() != nil && !slices.ContainsFunc(s.replicas(), func(c *replica) bool { return c.Folder == place }) {
+			mirror.SettleErasures(s.running, place, s.Block.Host(), s.Version(s.Block))
+		}
+	}
+}
