@@ -25,3 +25,21 @@ func TestAFeedWaitsForItsHolderIfTheOthersProgramIsDown(t *testing.T) {
 		v.gets(body, rest)
 	})
 }
+
+func TestAPortIsNotCalledClosedWhileItsOnlyHolderIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	body := film(1, 2*half)
+	for _, lacking := range [][]string{{"unserve", "library", "80"}, {"serve", "library", "80", "127.0.0.1:1"}} {
+		for _, after := range []time.Duration{0, 2 * time.Second, time.Minute} {
+			inVirtualTimeAs(t, lacking[0]+" "+after.String(), func(t testing.TB) {
+				c := newCinema(t, 2, func(s showing) { s.play("a length", "", body, nil) })
+				c.run(c.holders[0], lacking...)
+				cutOff(c.holders[1], after+15*time.Second)
+				time.Sleep(after)
+				v := c.view(c.reader, c.host)
+				v.ask("/film")
+				v.gets(body, v.begin(half))
+			})
+		}
+	}
+}

@@ -120,10 +120,10 @@ func (h *herald) admitted(wish *leg.Wish, hello []byte, gates map[claim.PublicKe
 }
 
 // order puts first the seats of the holder that the wish picks. All heralds
-// pick alike, so that the copies of a hello meet again.
-func (h *herald) order(wish *leg.Wish, seats []*seat) {
+// pick alike, so that the copies of a hello meet again. It returns those that may be asked.
+func (h *herald) order(wish *leg.Wish, seats []*seat) []*seat {
 	if len(seats) < 2 {
-		return
+		return seats
 	}
 	var holders [][4]byte
 	for _, s := range seats {
@@ -131,21 +131,21 @@ func (h *herald) order(wish *leg.Wish, seats []*seat) {
 			s.judge(false, h.loop.Now())
 		}
 		lately := !wish.Resumes && s.failures > 0 && h.loop.Now() < s.failedAt+holdFor
-		if !lately && s.guest.Leg() != nil && !slices.Contains(holders, s.Holder) {
+		if (wish.Only || !lately && s.guest.Leg() != nil) && !slices.Contains(holders, s.Holder) {
 			holders = append(holders, s.Holder)
 		}
 	}
 	slices.SortFunc(holders, func(a, b [4]byte) int { return bytes.Compare(a[:], b[:]) })
 	slices.SortStableFunc(seats, byDoubt)
 	if len(holders) == 0 {
-		return
+		return seats
 	}
 	holder := holders[int(wish.Pick)%len(holders)]
 	var picked, others []*seat
 	for _, s := range seats {
 		if s.Holder == holder && s.guest.Leg() != nil {
 			picked = append(picked, s)
-		} else {
+		} else if !wish.Only {
 			others = append(others, s)
 		}
 	}
@@ -155,7 +155,7 @@ func (h *herald) order(wish *leg.Wish, seats []*seat) {
 		equals++
 	}
 	first := int(wish.Turn+wish.Turn/4) % equals
-	copy(seats, slices.Concat(picked[first:], picked[:first], others))
+	return slices.Concat(picked[first:], picked[:first], others)
 }
 
 // knock takes a reader's hello. A stranger to an unlisted block meets just what
@@ -173,9 +173,7 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	var tried []*leg.Leg
 	var round round
 	h.join(end, &splice{width: 1, holds: &wish.Name, ended: func() { round.withdraw(h.loop.Now()) }, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
-		seats := h.admitted(&wish, hello, gates)
-		h.order(&wish, seats)
-		for _, s := range seats {
+		for _, s := range h.order(&wish, h.admitted(&wish, hello, gates)) {
 			if over := s.guest.Leg(); over != nil && !slices.Contains(tried, over) {
 				if !inner.pass(s, &wish, hello) {
 					return h.offerKeyList(s)
