@@ -1,13 +1,13 @@
 # several-ranges-are-not-taken-over
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-An answer with several ranges of a file is reset if its router is lost, although another has the folder.
+An answer with several ranges of a file was reset if its router was lost, although another had the folder.
 
 **Found by.** An independent test of the web layer, by a model.
 
-**Cause.** By reading, each such answer has a random boundary between its parts, so no two are the same.
+**Cause.** Each such answer had a random boundary between its parts, so no two were the same.
 
-**Tried and failed.** Nothing was built. A boundary made from the file's tag should do.
+**Fix.** The boundary comes from the file's hash, which the answer states anyway.
 
-**Test.** `fetch.TestSeveralRangesOfAFolderAreTakenOver` is expected to fail.
+**Test.** `folder.TestSeveralRangesAreAlwaysTheSameAnswer`. It replaces a test in which the reader was to join two different answers.

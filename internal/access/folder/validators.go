@@ -61,6 +61,9 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, sum [sha256.Size]
 		w.Header().Set("ETag", t.header())
 		w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
 		w.Header().Set("Wick-Resumable", "yes") // a program may give digests too, but is never asked twice
+		if strings.Contains(r.Header.Get("Range"), ",") {
+			w = &sameBoundary{ResponseWriter: w, sum: sum}
+		}
 	}
 	w.Header().Set("Cache-Control", "no-cache") // or a browser would keep a file with so old a date for years
 	isPage := strings.Contains(w.Header().Get("Content-Type"), "html")
