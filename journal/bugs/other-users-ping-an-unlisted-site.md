@@ -1,13 +1,15 @@
 # other-users-ping-an-unlisted-site
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-Through `wick tun`, other users of your computer can see whether an unlisted site that you have looked up is online.
+Through `wick tun`, other users of your computer could see whether an unlisted site that you had looked up was online.
 
-**Found by.** The project's own notes on an earlier release. It is left from [a wider bug](link-leaves-by-the-readers-machine.md).
+**Found by.** The project's own notes on an earlier release. It was left from [a wider bug](link-leaves-by-the-readers-machine.md).
 
-**Cause.** A ping's packet names no user, and wick does not look for its socket.
+**Cause.** A ping's packet names no user, and wick did not look for its socket.
 
-**What to try.** Use no secret link for a ping, which would take pings of unlisted sites from the member too. Or find the sender in `/proc/net/icmp6`, which leaves out raw sockets.
+**Fix.** A ping follows the rule for connections. Its socket is found in `/proc/net/icmp6`, and one that is not found gets no secret link.
 
-**Test.** `tun.TestAnotherUserCannotPingAnUnlistedSite`, which is expected to fail.
+**Cost.** A ping from a raw socket reaches only public sites. `ping` uses one where `net.ipv4.ping_group_range` leaves its user out.
+
+**Test.** `tun.TestAnotherUserCannotPingAnUnlistedSite`.

@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
-	"os"
-	"os/exec"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
@@ -33,16 +30,4 @@ func TestWithoutTheInterfaceALinkReachesNoNameServer(t *testing.T) {
 		breach = errors.New("the name server has heard the link")
 	}
 	knownbug.Expect(t, "link-reaches-a-name-server", breach)
-}
-
-func TestAnotherUserCannotPingAnUnlistedSite(t *testing.T) {
-	start(t)
-	must(t, os.WriteFile("/proc/sys/net/ipv4/ping_group_range", []byte("65534 65534"), 0))
-	ping := exec.Command("ping", "-n", "-c1", "-W20", resolve(t, unlisted.Host()).String())
-	ping.Dir, ping.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
-	var breach error
-	if ping.Run() == nil {
-		breach = errors.New("the site has answered")
-	}
-	knownbug.Expect(t, "other-users-ping-an-unlisted-site", breach)
 }

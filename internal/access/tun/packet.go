@@ -79,6 +79,8 @@ func (p packet) isEchoRequest() bool {
 	return p.protocol() == protocolICMP && p.body()[0] == typeEchoRequest
 }
 
+func (p packet) echoID() uint16 { return binary.BigEndian.Uint16(p.body()[4:]) }
+
 func (p packet) isSYN() bool      { return p.body()[tcpFlags]&(flagSYN|flagACK) == flagSYN }
 func (p packet) isACK() bool      { return p.body()[tcpFlags]&(flagRST|flagACK) == flagACK }
 func (p packet) sequence() uint32 { return binary.BigEndian.Uint32(p.body()[tcpSequence:]) }

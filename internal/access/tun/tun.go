@@ -126,7 +126,7 @@ func (i *Interface) ping(ctx context.Context, request packet) {
 		defer func() { <-i.pings }()
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		visit, err := i.names.visit(request.destination().Addr())
+		visit, _, err := i.visitOf(request)
 		if err == nil {
 			_, err = i.router.Ping(ctx, visit.Host)
 		}
