@@ -1,13 +1,15 @@
 # https-site-hears-links
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-If you accept a site's certificate to open it by `https://`, it can learn the links of other sites whose pages use it.
+If you accepted a site's certificate to open it by `https://`, it could learn the links of other sites whose pages used it.
 
-**Found by.** The project's own notes on an earlier release. It is left from [a wider bug](link-leaves-by-the-readers-machine.md).
+**Found by.** The project's own notes on an earlier release. It was left from [a wider bug](link-leaves-by-the-readers-machine.md).
 
 **Cause.** A browser names the asking page in `Origin`, and wick cannot edit what is inside TLS.
 
-**What to try.** `wick browse` could refuse all TLS, which would shut out the sites that their owners publish so. A security policy cannot do it, since one that allows `http:` allows `https:` too.
+**Fix.** `wick browse` passes TLS to a site only while the browser has used no other site's secret link since it started. The first such use resets the connections that are open.
 
-**Test.** `browser.TestASiteUnderTLSHearsNoOtherSitesLink`, which is expected to fail.
+**Cost.** A site under TLS needs a run of `wick browse` in which no other unlisted site is opened.
+
+**Test.** `browser.TestASiteUnderTLSHearsNoOtherSitesLink`.

@@ -28,6 +28,7 @@ const proxyWait = 5 * time.Second
 // A gate is the proxy that the browser is given. It passes requests on to the router's proxy, and holds the
 // rules that only a browser needs: there, it is pages that make requests, and they may be hostile.
 type gate struct {
+	sealed  sealedTunnels
 	address netip.AddrPort
 	forms   *forms // if the browser needs that
 	visits  visits
@@ -93,6 +94,7 @@ func (g *gate) needsPassword() bool {
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	host := (&url.URL{Host: r.Host}).Hostname()
 	link, err := claim.ParseLink(host)
+	g.sealed.noteLink(link)
 	if err == nil && g.forms != nil {
 		g.forms.name(r, link.Block)
 	}
@@ -106,14 +108,14 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case err != nil && !errors.Is(err, claim.ErrNotMesh):
 		g.offerNickname(w, r, err)
 	case r.Method == http.MethodConnect:
-		g.connect(w, r, discreet.NewVisit(host, strings.Clone)) // no page is at a nickname
+		g.connect(w, r, link.Block, discreet.NewVisit(host, strings.Clone)) // no page is at a nickname
 	default:
 		g.forward(w, r, link)
 	}
 }
 
 // connect leaves the answer to the router. The tunnel may hold a WebSocket, whose request names the page that opened it.
-func (g *gate) connect(w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
+func (g *gate) connect(w http.ResponseWriter, r *http.Request, block claim.Address, visit discreet.Visit) {
 	router, err := g.dialRouter(r)
 	if err != nil {
 		g.fail(w)
@@ -127,7 +129,9 @@ func (g *gate) connect(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 	}
 	r.Header.Set(control.VisitField, "")
 	_ = r.WriteProxy(router) // a dead router shows in the relay too
-	relay.Join(visit.FilterRequests(relay.Through(browser, buffered)), router)
+	defer g.sealed.forget(router)
+	sent := &beforeTLS{buffered.Reader, func() error { return g.sealed.admit(router, block) }}
+	relay.Join(visit.FilterRequests(relay.Through(browser, sent)), router)
 }
 
 func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) {
