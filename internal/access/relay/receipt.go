@@ -89,10 +89,14 @@ func stopProbing(source, program net.Conn) {
 }
 
 // BreakIfClosed follows a program's end, which may be a half-close. For as long as source owes it bytes, source is reset
-// once the program is known to have closed. A write would find that out only after the sender's own had succeeded.
+// unless the program is known to read on. A write would show a close only after the sender's own had succeeded.
 func BreakIfClosed(source, program net.Conn, owes func() bool) {
+	breakIfClosed(source, program, owes, true)
+}
+
+func breakIfClosed(source, program net.Conn, owes func() bool, inDoubt bool) {
 	for begun := time.Now(); owes(); time.Sleep(nextLook(begun)) {
-		if hasClosed(program) && owes() {
+		if closed, unknown := hasClosed(program); (closed || unknown && inDoubt) && owes() {
 			Disown(source)
 			Break(source)
 			return
@@ -104,6 +108,6 @@ func BreakIfClosed(source, program net.Conn, owes func() bool) {
 func GiveUpIfClosed(site, client net.Conn) {
 	_, canTell := within[syscall.Conn](client)
 	if asking, ok := within[interface{ OnlyAsks() bool }](site); ok && canTell && asking.OnlyAsks() {
-		go BreakIfClosed(site, client, asking.OnlyAsks)
+		go breakIfClosed(site, client, asking.OnlyAsks, false)
 	}
 }

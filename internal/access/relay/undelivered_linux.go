@@ -69,11 +69,11 @@ func ownFate(fd int) fate {
 	return taken
 }
 
-// hasClosed reports whether nobody can read what is written to conn. A program on another machine shows that only by a reset.
-func hasClosed(conn net.Conn) (closed bool) {
+// hasClosed reports whether nobody can read what is written to conn. That is unknown of a program on another machine, until it sends a reset.
+func hasClosed(conn net.Conn) (closed, unknown bool) {
 	socket, ok := within[syscall.Conn](conn)
 	if !ok {
-		return false
+		return false, false
 	}
 	raw, _ := socket.SyscallConn() // fails only for a nil connection
 	_ = raw.Control(func(fd uintptr) {
@@ -82,7 +82,8 @@ func hasClosed(conn net.Conn) (closed bool) {
 		closed = err == nil && state[0].Revents&unix.POLLHUP != 0
 	})
 	peer, found := peerOf(conn)
-	return closed || found && peer.Inode == 0 // no descriptor is left of it
+	_, isTCP := conn.RemoteAddr().(*net.TCPAddr)
+	return closed || found && peer.Inode == 0, isTCP && !found // without an inode, no descriptor is left of it
 }
 
 // userOf returns the user who has the other end of a connection, or "" unless that is known.

@@ -11,6 +11,6 @@ func undelivered(*net.TCPConn) int { return 1 }
 func fateOf(net.Conn) func() fate { return func() fate { return taken } }
 
 // hasClosed cannot tell a close from a half-close here.
-func hasClosed(net.Conn) bool { return false }
+func hasClosed(net.Conn) (closed, unknown bool) { return false, true }
 
 func userOf(net.Conn) string { return "" }
