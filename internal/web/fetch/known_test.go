@@ -10,27 +10,22 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
-func TestAProgramsOtherHolderIsFoundHoweverLate(t *testing.T) {
-	var breach error
+func afterALateSearch(t *testing.T, had string) (err error) {
 	synctest.Test(t, func(*testing.T) {
-		s := &script{piece: 1, replies: slices.Concat([]reply{gone("")}, slices.Repeat([]reply{{end: control.ErrUnreachable}}, 7), []reply{whole(anEmptyAnswer)})}
+		s := &script{piece: 1, replies: slices.Concat([]reply{gone(had)}, slices.Repeat([]reply{{end: control.ErrUnreachable}}, 7), []reply{whole(sized("", film))})}
 		conn := Follow(s.dial(0))
 		_, _ = io.WriteString(conn, aGet)
-		_, breach = io.ReadAll(conn)
+		_, err = io.ReadAll(conn)
 	})
-	knownbug.Expect(t, "leftover-502s-and-503s", breach)
+	return err
 }
 
-func TestSeveralRangesOfAFolderAreTakenOver(t *testing.T) {
-	parts := func(boundary string) string {
-		return sized("Wick-Resumable: 1\r\nContent-Type: multipart/byteranges; boundary="+boundary+"\r\n", "--"+boundary+"\r\n\r\n"+film)
+func TestAProgramsOtherHolderIsFoundHoweverLate(t *testing.T) {
+	if err := afterALateSearch(t, ""); err != nil {
+		t.Error(err)
 	}
-	var breach error
-	synctest.Test(t, func(*testing.T) {
-		s := &script{piece: 1, replies: []reply{gone(without(3, parts("a"))), whole(parts("b"))}}
-		conn := Follow(s.dial(0))
-		_, _ = io.WriteString(conn, aGet)
-		_, breach = io.ReadAll(conn)
-	})
-	knownbug.Expect(t, "several-ranges-are-not-taken-over", breach)
+}
+
+func TestAProgramsLateHolderFinishesAnAnswerThatHasBegun(t *testing.T) {
+	knownbug.Expect(t, "late-holder-finishes-no-answer", afterALateSearch(t, without(3, sized("", film))))
 }

@@ -67,7 +67,7 @@ func (c *Conn) outlast(cause error) error {
 		err := c.try(ctx, oldest, repeats, lost)
 		pause := o.pause
 		if lost && !mayPass(err) {
-			pause = min(pause, searchTime(own, cause)-time.Since(o.began))
+			pause = min(pause, searchTime(own, cause, c.answer.head != nil)-time.Since(o.began))
 		}
 		if pause <= 0 {
 			return cause
@@ -128,11 +128,11 @@ func mayPass(err error) bool {
 }
 
 // searchTime returns how long tries go on that find nobody to take the place of a lost stream. A folder's own holder may do so when it is back.
-func searchTime(own Stream, cause error) time.Duration {
+func searchTime(own Stream, cause error, begun bool) time.Duration {
 	switch {
 	case errors.Is(cause, session.ErrUnreachable): // it has looked for minutes
 		return 0
-	case isFolder(own):
+	case isFolder(own), !begun: // a new connection would wait too, so an error gains its program nothing
 		return session.LongSilence
 	}
 	return leastSearch
