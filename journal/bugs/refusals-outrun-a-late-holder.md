@@ -1,13 +1,15 @@
 # refusals-outrun-a-late-holder
 
-State: open. Rank 2. Harm: wrong answer.
+State: fixed. Rank 2. Harm: wrong answer.
 
-If a site's program runs on only one of its two routers, readers are refused at once while that one is out of reach, even for a moment.
+If a site's program ran on only one of its two routers, readers were told that the port is closed while that one was out of reach, even for a moment.
 
 **Found by.** Reading, after [the same fault of folders](holder-without-disk-refuses-readers.md).
 
-**Cause.** A herald that cannot reach a holder gives its hellos to another, which refuses them. A holder that is only [slow or silent](lone-follower-resets.md) is waited for.
+**Cause.** A herald that could not reach a holder gave its hellos to another, whose refusals then stood for both.
 
-**Tried and failed.** Nothing was built for the rest. A holder does not know which ports the others have, and a reader does not know whether a holder will return. Holders could tell each other their ports, and send readers on.
+**Fix.** After a refusal, the reader tells heralds to ask only the holder that each pick names. One that is out of reach is then silent, and [a silent pick is waited for](lone-follower-resets.md).
 
-**Test.** `session.TestAReaderThatIsRefusedWaitsForAHolderThatHeraldsPassOver` is expected to fail.
+**Cost.** A wish to a herald has one more byte. While one of a site's routers is off, a closed port is reported after 45 s, and as unreachable. That lasts until its guard forgets it, after one to three days.
+
+**Test.** `e2e.TestAPortIsNotCalledClosedWhileItsOnlyHolderIsOutOfReach`. It replaces a test of package `session`, whose stand-in for heralds always passed a holder over.

@@ -1,13 +1,17 @@
 # rekey-resets-a-get
 
-State: not shown. Rank 2. Harm: availability.
+State: fixed. Rank 2. Harm: availability.
 
-A page that is requested while its site is being rekeyed is sometimes reset.
+A program's page that was requested while its site was being rekeyed was sometimes reset.
 
-**Found by.** An independent record of clients' requests on twelve real routers under faults, by a model. Four runs of this release failed 3 of 390, 1 of 245, 0 of 219 and 0 of 378 such requests. Two runs of 0.5.0 failed 3 of 405 and 0 of 438.
+**Found by.** An independent record of clients' requests on twelve real routers under faults, by a model: 4 of 1,232 such requests failed, and 3 of 843 in 0.5.0. With a rekey every 5 s and no fault, 21 of 1,816 failed, all at the program.
 
-**Cause.** Not traced.
+**Cause.** A holder carried a stream over to the newer claim only if it had heard from the reader since the hello. A request that travels early reaches the program a round trip before that. The holder ended such a stream, and the reader may not ask the same program twice.
 
-**Tried and failed.** Without the fix of [revoked-connections-linger](revoked-connections-linger.md), three runs still failed 1 of 275, 1 of 211 and 0 of 277.
+**Fix.** The holder carries every stream that its program has read. A reader that has had no reply yet has no ticket, and the stream's ID would not do, since a retired holder may have read it. So the ID now comes from a seed, which the reader shows only under the newer claim.
 
-**Test.** It repeats on real routers, but no test in the project shows it yet.
+**Cost.** One hash for each stream. A stream is still reset if a second rekey comes within the round trip in which its seed was shown, since the holder that is then retired may have read that.
+
+**Tried and failed.** A field of its own for the seed made a hello with a request of 150 bytes one step longer.
+
+**Test.** `session.TestARequestThatANewerClaimOvertakesIsAnsweredOnce` and `TestARetiredHolderCannotTakeAnOvertakenRequestByItsID`.

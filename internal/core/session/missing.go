@@ -81,6 +81,7 @@ func (s *Stream) DialAnother(avoid ...*Stream) *Stream {
 	other := s.m.dial(id, s.link, s.service, nil)
 	other.wantsReceipt = s.wantsReceipt
 	d := other.dialer
+	d.seed = s.dialer.seed
 	d.pick, d.search = s.dialer.pick+1, &search{beside: s.ticket.Holder, since: s.m.Loop.Now()}
 	if s.dialer.misled > 0 && s.err == nil {
 		d.pick = s.dialer.other

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -11,6 +12,32 @@ import (
 // followers that it gives that claim. Each stream stands still until a handshake under the new claim has shown that its
 // holder has that too. The retired holder may have read the stream's ID and ticket in a hello. So this once the reader
 // resumes with a proof in place of the ticket's random half. That comes from the keys of its last attachment.
+// A reader that has had no answer yet, although a program has its request, shows the seed of the stream's ID instead.
+
+// A seed gives the start of a family's IDs, and is in no hello under the claim that the stream was dialled by.
+type seed [8]byte
+
+func (s seed) start(id streamID) []byte {
+	var key [32]byte
+	copy(key[:], s[:])
+	start := claim.Derive(key, "wick stream id 1", id.family()[len(s):])
+	return start[:len(s)]
+}
+
+// takeSeed returns the seed that a hello has in the place of a ticket's random half, or zeros.
+func (h *hello) takeSeed() (shown seed) {
+	if h.Resume.Holder == [8]byte{} || h.Repeats > 0 {
+		shown, h.Resume.Copy = h.Resume.Copy, [8]byte{}
+	}
+	return shown
+}
+
+// hearSeed reports false for a hello that asks for a visitor under a newer claim with neither a ticket nor the seed.
+func (s *Stream) hearSeed(h *hello, shown seed) bool {
+	right := shown != seed{} && bytes.HasPrefix(h.ID[:], shown.start(h.ID))
+	s.visitor.seedShown = s.visitor.seedShown || right
+	return right || s.carryUntil == 0 || s.established || h.Resume != ticket{}
+}
 
 // carryWait is how long a stream waits for a holder that may never have the newer claim.
 // One that has it waits as long as ever, since its reader may be cut off.
@@ -18,7 +45,7 @@ const carryWait = 30 * time.Second
 
 // mayCarry leaves out what a block's holders say to each other on port 0.
 func (s *Stream) mayCarry() bool {
-	return s.established && s.service.Port != 0 && !s.waiting()
+	return (s.established || s.visitor != nil && s.visitor.read && !s.visitor.seedShown) && s.service.Port != 0 && !s.waiting()
 }
 
 func (s *Stream) carry(wait time.Duration) {
@@ -37,6 +64,7 @@ func (m *Manager) Void(block claim.Address) {
 			continue
 		case !s.established:
 			s.detachAll()
+			s.dialer.overtaken = true
 		case s.mayCarry():
 			s.carry(carryWait)
 		default:

@@ -229,3 +229,41 @@ func retireInMidAnswer(answer []byte) (r *rig, s *Stream, follow func()) {
 		r.server.Carry(&r.holder, true)
 	}
 }
+
+// overtake gives the holder a newer claim so many steps after its program has read a request.
+func (r *rig) overtake(steps int) (reader *Stream, newer *claim.Claim, tell func()) {
+	reader = r.reader.Dial(claim.Link{}, Service{Port: 80}, []byte("GET /"))
+	for len(r.accepted) == 0 {
+		r.step(1)
+	}
+	_, _ = r.accepted[0].Read(make([]byte, 5))
+	r.step(steps)
+	newer, tell = r.rekey(2)
+	r.server.Carry(&r.holder, false)
+	return reader, newer, tell
+}
+
+func TestARequestThatANewerClaimOvertakesIsAnsweredOnce(t *testing.T) {
+	for steps := range 3 {
+		for newsAfter := range 4 {
+			r := newRig()
+			s, _, tell := r.overtake(steps)
+			r.step(newsAfter)
+			tell()
+			if client, server := r.finish(s, []byte("page")); string(client.in) != "page" || len(server.in) > 0 || len(r.accepted) != 1 {
+				t.Errorf("%d, %d: the reader has %q and %v, after %d visits", steps, newsAfter, client.in, client.err, len(r.accepted))
+			}
+		}
+	}
+}
+
+func TestARetiredHolderCannotTakeAnOvertakenRequestByItsID(t *testing.T) {
+	r := newRig()
+	reader, newer, _ := r.overtake(0)
+	near, end := r.flows.Pipe()
+	_, _ = channel.Dial(near, r.reader.Source, newer, 0, plain(&hello{ID: reader.id, Attempt: 99, Service: reader.service}))
+	record, _ := end.ReadRecord()
+	if r.server.Serve(end, bytes.Clone(record), &r.holder, claim.Address{}, func(*Note, bool) {}) != nil {
+		t.Error("the hello was attached")
+	}
+}

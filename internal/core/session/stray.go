@@ -30,7 +30,7 @@ func (m *Manager) adoptStray(h *hello, beside [8]byte, link claim.Link, holder *
 		return nil
 	}
 	at := slices.IndexFunc(m.pool.visitors, func(s *Stream) bool {
-		return s.id.familyKey() == h.ID.familyKey() && s.err == nil && !s.established && s.ticket.Holder != beside &&
+		return s.id.familyKey() == h.ID.familyKey() && s.err == nil && !s.established && s.carryUntil == 0 && s.ticket.Holder != beside &&
 			s.link == link && s.service == h.Service && s.received == uint64(h.Repeats)
 	})
 	if at < 0 {

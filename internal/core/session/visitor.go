@@ -58,6 +58,8 @@ func (o origin) byEntrance() origin { return origin{o.entrance, o.entrance} }
 
 // visitor is the holder's half of a stream.
 type visitor struct {
+	seedShown bool // in a hello, which a holder that is retired next may have read
+
 	state   visitState
 	from    origin
 	holder  *Holder
