@@ -65,15 +65,17 @@ func readFeed(d document) (title string, entries []Entry, fault error) {
 	return tidy(title), entriesOf(items, d), fault
 }
 
-// entriesOf tells items apart that have only one link between them. The last, which is mostly the oldest, is known by that alone.
-func entriesOf(items []item, in document) []Entry {
-	entries, met := make([]Entry, len(items)), map[string]bool{}
-	for n, i := range slices.Backward(items) {
-		e := i.entry(in)
-		if met[e.id] && i.ID+i.GUID == "" {
-			e.id = shortHash(e.id + i.Title + i.PubDate + i.Description)
+// entriesOf tells items apart that have only one link between them.
+func entriesOf(items []item, in document) (entries []Entry) {
+	sharing := map[string]int{}
+	for n, i := range items {
+		entries = append(entries, i.entry(in))
+		sharing[entries[n].id]++
+	}
+	for n, i := range items {
+		if id := entries[n].id; sharing[id] > 1 && i.ID+i.GUID == "" {
+			entries[n].id = shortHash(id + i.Title + i.PubDate + i.Description)
 		}
-		entries[n], met[e.id] = e, true
 	}
 	return entries
 }
