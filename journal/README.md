@@ -382,7 +382,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [caught-up-without-notices](bugs/caught-up-without-notices.md) | exposure | 2 | open |
 | [comment-authors-served](bugs/comment-authors-served.md) | exposure | 2 | fixed |
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | exposure | 2 | fixed |
-| [day-keys-lapse](bugs/day-keys-lapse.md) | exposure | 2 | open |
+| [day-keys-lapse](bugs/day-keys-lapse.md) | exposure | 2 | fixed |
 | [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | exposure | 2 | fixed |
 | [disk-from-before-renew-misses-withdrawals](bugs/disk-from-before-renew-misses-withdrawals.md) | exposure | 2 | fixed |
 | [door-key-opens-recorded-legs](bugs/door-key-opens-recorded-legs.md) | exposure | 2 | fixed |
@@ -405,7 +405,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [http2-logs-the-link](bugs/http2-logs-the-link.md) | exposure | 2 | fixed |
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
 | [inner-gate-vanishes](bugs/inner-gate-vanishes.md) | exposure | 2 | open |
-| [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 2 | open |
+| [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
 | [link-reaches-a-name-server](bugs/link-reaches-a-name-server.md) | exposure | 2 | open |
 | [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | exposure | 2 | open |
@@ -444,10 +444,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | fixed |
 | [second-router-takes-form-beside-first](bugs/second-router-takes-form-beside-first.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
-| [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | open |
+| [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | fixed |
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
-| [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md) | exposure | 2 | open |
+| [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md) | exposure | 2 | fixed |
 | [short-routes-locate-a-reader](bugs/short-routes-locate-a-reader.md) | exposure | 2 | open |
 | [slow-start-erases-day-keys](bugs/slow-start-erases-day-keys.md) | exposure | 2 | fixed |
 | [spare-link-outlives-revocation](bugs/spare-link-outlives-revocation.md) | exposure | 2 | fixed |
@@ -465,7 +465,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgrade-brings-back-erased-name](bugs/upgrade-brings-back-erased-name.md) | exposure | 2 | fixed |
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
 | [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
-| [wrong-date-keeps-links-readable](bugs/wrong-date-keeps-links-readable.md) | exposure | 2 | open |
+| [wrong-date-keeps-links-readable](bugs/wrong-date-keeps-links-readable.md) | exposure | 2 | fixed |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
 | [answer-without-length-has-odd-size](bugs/answer-without-length-has-odd-size.md) | exposure | 3 | fixed |
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
@@ -480,6 +480,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | exposure | 3 | open |
+| [guard-sees-its-owner-in-an-island](bugs/guard-sees-its-owner-in-an-island.md) | exposure | 3 | open |
 | [hostile-leg-tricks](bugs/hostile-leg-tricks.md) | exposure | 3 | open |
 | [https-site-hears-links](bugs/https-site-hears-links.md) | exposure | 3 | open |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | exposure | 3 | fixed |
@@ -513,13 +514,15 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-gateway-keeps-the-port](bugs/slow-gateway-keeps-the-port.md) | exposure | 3 | fixed |
 | [snapshot-revives-a-first-invitation](bugs/snapshot-revives-a-first-invitation.md) | exposure | 3 | open |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
+| [tiny-mesh-serves-its-islands](bugs/tiny-mesh-serves-its-islands.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
 | [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | exposure | 3 | fixed |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | exposure | 3 | open |
-| [visits-are-linked](bugs/visits-are-linked.md) | exposure | 3 | open |
+| [visits-are-linked](bugs/visits-are-linked.md) | exposure | 3 | fixed |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
 | [whole-address-tells-nickname](bugs/whole-address-tells-nickname.md) | exposure | 3 | fixed |
+| [withdrawn-invitation-sees-the-site-up](bugs/withdrawn-invitation-sees-the-site-up.md) | exposure | 3 | open |
 | [added-close-hides-cut-download](bugs/added-close-hides-cut-download.md) | wrong answer | 1 | fixed |
 | [after-handshake-get-reaches-both](bugs/after-handshake-get-reaches-both.md) | wrong answer | 1 | fixed |
 | [answers-while-alone](bugs/answers-while-alone.md) | wrong answer | 1 | fixed |
@@ -702,7 +705,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | open |
-| [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | open |
+| [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
@@ -830,7 +833,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgraded-follower-forgets-its-copy](bugs/upgraded-follower-forgets-its-copy.md) | availability | 2 | fixed |
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
 | [visitor-changes-address-and-is-logged-out](bugs/visitor-changes-address-and-is-logged-out.md) | availability | 2 | fixed |
-| [wrong-clock-locks-out-without-witnesses](bugs/wrong-clock-locks-out-without-witnesses.md) | availability | 2 | open |
+| [wrong-clock-locks-out-without-witnesses](bugs/wrong-clock-locks-out-without-witnesses.md) | availability | 2 | fixed |
 | [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
 | [answer-at-a-private-pages-name-is-refused](bugs/answer-at-a-private-pages-name-is-refused.md) | availability | 3 | open |
 | [big-owner-backlog](bugs/big-owner-backlog.md) | availability | 3 | open |
@@ -880,6 +883,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | availability | 3 | not shown |
 | [new-claim-blocks-mirror-from-follower](bugs/new-claim-blocks-mirror-from-follower.md) | availability | 3 | fixed |
 | [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
+| [old-disk-waits-for-every-follower](bugs/old-disk-waits-for-every-follower.md) | availability | 3 | open |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | open |
 | [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | availability | 3 | open |
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |

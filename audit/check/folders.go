@@ -285,7 +285,7 @@ func (h *history) lacks(file copiedFile, versions []version, stood, at record.Ti
 // someHolderStays reports whether one holder that is not retired, and has missed no edit, was joined to a reader throughout.
 func (h *history) someHolderStays(host string, reader int, from, until record.Time) bool {
 	return slices.ContainsFunc(h.folderHolders(host, reader, from), func(holder int) bool {
-		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.awaitsMerge(holder, host, from, until) &&
+		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.hasOldFolder(holder, host, from, until) &&
 			!slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Retired && f.Router == holder && f.At < until+slack })
 	})
 }
@@ -344,7 +344,7 @@ func filesAreServed(h *history, v *Verdict) {
 func mirrorsSucceed(h *history, v *Verdict) {
 	for _, c := range h.Copies {
 		if h.someHolderStays(c.Host, c.Reader, c.Begin, c.End+slack) {
-			v.judge(c.Error == "", c.Begin, "router %d's mirror of %s failed after %.1f s: %s", c.Reader, c.Host, (c.End - c.Begin).Seconds(), c.Error)
+			v.judgeLike(h.unmirroredBy(c), c.Error == "", c.Begin, "router %d's mirror of %s failed after %.1f s: %s", c.Reader, c.Host, (c.End - c.Begin).Seconds(), c.Error)
 		}
 		if c.Unchecked {
 			first := h.holdings[c.Host][0].Router

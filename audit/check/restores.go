@@ -19,11 +19,9 @@ func (h *history) isSetBack(router int, from, until record.Time) bool {
 		})
 }
 
-// awaitsMerge reports whether a holder is a first one with an old folder, or a follower that has not had its time to meet such a one.
-func (h *history) awaitsMerge(holder int, host string, from, until record.Time) bool {
-	first := h.holdings[host][0].Router
-	s, returned := h.lastAbsence(holder, from)
-	return h.isSetBack(first, from, until) && (holder == first || returned && from < s.until+followLimit)
+// hasOldFolder reports whether a holder is a first one that cannot vouch for its files.
+func (h *history) hasOldFolder(holder int, host string, from, until record.Time) bool {
+	return holder == h.holdings[host][0].Router && h.isSetBack(holder, from, until)
 }
 
 // lastWatched is the start of the latest stretch before a time in which a first holder ran for long enough to notice every edit.
