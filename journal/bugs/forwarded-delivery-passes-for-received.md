@@ -12,6 +12,6 @@ New manuscripts could land in `received before`, if a retired second router had 
 
 **Cost.** Its name starts with `perhaps received before` if it is collected from the follower that had sent it on, though it may be new.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** The tester's script wants the plain names, and so still fails. The inbox could tell a retired follower which router has taken a delivery, but that would show a seized follower when the owner is online.
 
 **Test.** `inbox.TestWhatHasOnlyGoneToAnotherFollowerIsNotCalledReceived`.
