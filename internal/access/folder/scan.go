@@ -252,7 +252,7 @@ func (h *Handler) addSums(t *tree, s *sight, all bool) {
 		f, trust := s.found[name], s.trustAt(name)
 		place := filepath.FromSlash(f.place)
 		switch restless[name] = h.snapshots.follow(f.place, f.Stamp); {
-		case trust == away, !all && trust >= unwatched && s.holder.Matched(h.pathOf(name)):
+		case trust == away, !all && trust >= unwatched && s.holder.Matched(h.pathOf(name)) && !h.mayBeRestored(s.holder.Edition(), name, f):
 		case f.hashed() && !restless[name]:
 			f.facts = h.hashAgainIfDue(ctx, t, place, f.facts)
 		case restless[name] || f.Stamp.Size > large || ctx.Err() != nil:

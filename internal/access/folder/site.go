@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
@@ -18,6 +19,8 @@ type Site interface {
 	Holder() *edition.Holder
 	// Change may turn out to change nothing. It is also called when other places are away than before.
 	Change(func(*edition.Holder))
+	// ClockOffset is what the first holder adds to the times of its changes.
+	ClockOffset() time.Duration
 	// Earlier returns the version of a page that a follower shows while it fetches the edition's.
 	Earlier(name string) (edition.Content, bool)
 	// EarlierElsewhere returns such a version that only another holder has.
@@ -85,6 +88,8 @@ func (s *loneSite) Change(change func(*edition.Holder)) {
 	}
 	change(&s.holder)
 }
+
+func (*loneSite) ClockOffset() time.Duration { return 0 }
 
 func (*loneSite) Earlier(string) (edition.Content, bool) { return edition.Content{}, false }
 

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
@@ -24,6 +25,7 @@ import (
 type testSite struct {
 	loneSite
 	follows bool
+	dated   bool // its changes bear times
 	other   *Handler
 	earlier map[string]edition.Content
 }
@@ -35,6 +37,15 @@ func (s *testSite) Holder() *edition.Holder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return new(s.holder)
+}
+
+func (s *testSite) Change(change func(*edition.Holder)) {
+	s.loneSite.Change(func(h *edition.Holder) {
+		if s.dated {
+			h.SetTime(time.Now())
+		}
+		change(h)
+	})
 }
 
 func (s *testSite) Followed() bool { return s.other != nil }

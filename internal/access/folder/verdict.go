@@ -42,6 +42,7 @@ func (h *Handler) judgeSight(s *sight, confirm bool) outcome {
 			delete(reports, place)
 		default:
 			h.trim(s.holder, r)
+			h.excuseMoves(s.holder.Edition(), r.Found)
 			if !confirm && !h.omitTruncated(s, r) {
 				o.lagging = true
 				delete(reports, place)
@@ -104,7 +105,7 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 			reports[place].now.Newest = s.records.places[place].Newest
 		}
 	}
-	add := func(name string, content edition.Content) *report {
+	add := func(name string, content edition.Content, stamp disk.Stamp) *report {
 		r := reports[s.records.placeOf(s.placeOf(name))]
 		found := edition.Found{Name: name, Content: content}
 		if entryOf(name, content).IsWithheldFront() && content.IsFile() {
@@ -112,6 +113,9 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 				r.fronts = append(r.fronts, found)
 			}
 			return r
+		}
+		if !s.records.chosen {
+			found = h.foundAs(e, name, content, stamp)
 		}
 		r.Found = append(r.Found, found)
 		if r.trust == watched {
@@ -128,7 +132,7 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 	moving := map[disk.Stamp]bool{} // the files that followers cannot know by their hashes yet
 	for _, name := range sortedKeys(s.found) {
 		f := s.found[name]
-		r := add(name, f.content())
+		r := add(name, f.content(), f.Stamp)
 		if f.content().Kind == edition.Unhashed && r.trust != away {
 			o.pending[name], moving[keptByRename(f.Stamp)] = f.Stamp.Size, true
 		}
@@ -140,7 +144,7 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 		if was := h.memory.get(filepath.FromSlash(name)); !s.heldBack[name] && was.hashed() && moving[keptByRename(was.Stamp)] && s.trustAt(name) == watched {
 			o.lagging = true // it keeps its old name until it can be had under the new one
 		} else {
-			add(name, edition.Content{})
+			add(name, edition.Content{}, disk.Stamp{})
 		}
 	}
 	return reports

@@ -120,7 +120,8 @@ func (v *view) note(sightings ...sighting) {
 		} else if may {
 			isNew = false
 		}
-		if (trust == unwatched || trust == replaced) && !isNew && !v.waited {
+		s.Restored = s.Restored && sure && !v.records.chosen
+		if ((trust == unwatched || trust == replaced) && !isNew || trust == watched && s.Restored) && !v.waited {
 			v.waited = true
 			v.nextScan(func(*scan) {}).awaitFor(v.ctx, v.errand, scanWait)
 			v.refresh()
@@ -240,7 +241,7 @@ func (v *view) rescan(t *target, patience time.Duration) error {
 		return errAway
 	}
 	file, listed, err := v.tree.find(t.name)
-	place, content := t.name, edition.Content{}
+	place := t.name
 	if err == nil {
 		t.item, t.name, place = file, listed, slashed(file.place)
 	} else if !isFault(err) && !v.OneFile {
@@ -255,9 +256,10 @@ func (v *view) rescan(t *target, patience time.Duration) error {
 		}
 		return nil
 	}
+	found := edition.Found{Name: t.name}
 	if err == nil {
 		if t.own, err = v.version(v.ctx, file, patience); err == nil {
-			content = contentOf(t.own.size, t.own.sum)
+			found = v.foundAs(v.holder.Edition(), t.name, contentOf(t.own.size, t.own.sum), file.stamp)
 		} else {
 			t.own = nil
 		}
@@ -267,7 +269,7 @@ func (v *view) rescan(t *target, patience time.Duration) error {
 	} else if t.name == "" {
 		return errAway
 	}
-	v.note(append(v.gone(t.name, place), sighting{edition.Found{Name: t.name, Content: content}, place})...)
+	v.note(append(v.gone(t.name, place), sighting{found, place})...)
 	return nil
 }
 
@@ -305,7 +307,7 @@ func (v *view) rescanNames(directory edition.Path, open *item, names []string) e
 	})
 	var sightings []sighting
 	for name, found := range f.found {
-		sightings = append(sightings, sighting{v.asKnown(&v.holder, edition.Found{Name: name, Content: found.content()}), found.place})
+		sightings = append(sightings, sighting{v.asKnown(&v.holder, v.foundAs(v.holder.Edition(), name, found.content(), found.Stamp)), found.place})
 	}
 	for name, content := range v.holder.Edition().Children(directory) {
 		bare := strings.TrimSuffix(name, "/")

@@ -432,6 +432,8 @@ func (n *namedSite) Published() edition.Vector { return n.Holder().Edition().Vec
 
 func (*namedSite) CatchUp(context.Context) bool { return true }
 
+func (*namedSite) ClockOffset() time.Duration { return 0 }
+
 func (*namedSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
 
 func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {

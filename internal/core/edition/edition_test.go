@@ -23,7 +23,7 @@ func firstHolder(run byte) *Holder {
 	return h
 }
 
-func (h *Holder) put(name string, c Content) { h.Scan(Scan{Found: []Found{{name, c}}}) }
+func (h *Holder) put(name string, c Content) { h.Scan(Scan{Found: []Found{{Name: name, Content: c}}}) }
 
 func (h *Holder) take(t testing.TB, from *Holder) {
 	t.Helper()
@@ -123,12 +123,12 @@ func TestTheListIsAlwaysATree(t *testing.T) {
 				if len(listed) > 0 && name <= listed[len(listed)-1].Name || known[bare] || !known[bare[:strings.LastIndex(bare, "/")+1]] {
 					t.Fatalf("seed %d: %q is out of its place after %v", seed, name, listed)
 				}
-				listed, known[name] = append(listed, Found{name, content}), true
+				listed, known[name] = append(listed, Found{Name: name, Content: content}), true
 			}
 			var walk func(dir string)
 			walk = func(dir string) {
 				for name, content := range h.Edition().Children(Path{Name: dir}) {
-					walked = append(walked, Found{name, content})
+					walked = append(walked, Found{Name: name, Content: content})
 					if content.Kind == Directory {
 						walk(name)
 					}
@@ -150,8 +150,8 @@ func TestTheListIsAlwaysATree(t *testing.T) {
 func TestFoldersOfOneBlockAreApart(t *testing.T) {
 	h, other := firstHolder(1), FolderAt(80, 1)
 	h.put("a", text("one"))
-	h.Scan(Scan{Folder: other, Found: []Found{{"a", text("two")}, {"b", text("three")}}})
-	h.Scan(Scan{Folder: other, Found: []Found{{Name: "a"}, {"b", text("three")}}, Replaced: true})
+	h.Scan(Scan{Folder: other, Found: []Found{{Name: "a", Content: text("two")}, {Name: "b", Content: text("three")}}})
+	h.Scan(Scan{Folder: other, Found: []Found{{Name: "a"}, {Name: "b", Content: text("three")}}, Replaced: true})
 	if got := maps.Collect(h.Edition().List(0)); !maps.Equal(got, map[string]Content{"a": text("one")}) {
 		t.Errorf("the first folder has %v", got)
 	}
@@ -163,7 +163,7 @@ func TestFoldersOfOneBlockAreApart(t *testing.T) {
 func TestARebuildWithANewNameDeletes(t *testing.T) {
 	h := firstHolder(1)
 	h.put("old", text("one"))
-	h.Scan(Scan{Found: []Found{{Name: "old"}, {"new", text("two")}}, Replaced: true})
+	h.Scan(Scan{Found: []Found{{Name: "old"}, {Name: "new", Content: text("two")}}, Replaced: true})
 	if !h.Edition().At(Path{Name: "old"}).Is(Content{}) {
 		t.Error("the dropped page is not deleted")
 	}
@@ -339,7 +339,7 @@ func siteOf(t testing.TB, files int) (first, follower *Holder) {
 	found := make([]Found, files)
 	for i := range found {
 		name := fmt.Sprintf("folder-%d/page-%d.html", i%500, i)
-		found[i] = Found{name, text(name)}
+		found[i] = Found{Name: name, Content: text(name)}
 	}
 	first.Scan(Scan{Found: found, Unwatched: true})
 	follower.take(t, first)
@@ -443,7 +443,7 @@ func TestAFirstFollowerLearnsNoNameThatIsGone(t *testing.T) {
 	h.put("kept", text("one"))
 	h.put("letter", text("private"))
 	h.put("letter", Content{})
-	h.Scan(Scan{Folder: 1, Found: []Found{{"taxes", text("private")}}})
+	h.Scan(Scan{Folder: 1, Found: []Found{{Name: "taxes", Content: text("private")}}})
 	before, loaded := *h, reloaded(disk{Holder: *h}).Holder
 	h.Conceal(func(f Folder) bool { return f == 0 })
 	follower.take(t, h)
@@ -462,7 +462,7 @@ func TestAFirstFollowerLearnsNoNameThatIsGone(t *testing.T) {
 		t.Error("a merge brings the letter back")
 	}
 	loaded.Begin(Run{2})
-	loaded.Scan(Scan{Found: []Found{{"kept", text("one")}, {"letter", text("private")}}, Replaced: true})
+	loaded.Scan(Scan{Found: []Found{{Name: "kept", Content: text("one")}, {Name: "letter", Content: text("private")}}, Replaced: true})
 	loaded = reloaded(disk{Holder: loaded}).Holder
 	if _, served := loaded.Edition().At(Path{Name: "letter"}).Sure(); served {
 		t.Error("a restore brings the letter back")

@@ -10,7 +10,7 @@ func TestImportsJoin(t *testing.T) {
 	imported := func(name, content string, earlier ...Content) Import {
 		return Import{Path: Path{Name: name}, Content: text(content), Earlier: earlier}
 	}
-	folder := []Found{{"same", text("s")}, {"edited", text("second")}, {"undone", text("first")}, {Name: "deleted"}}
+	folder := []Found{{Name: "same", Content: text("s")}, {Name: "edited", Content: text("second")}, {Name: "undone", Content: text("first")}, {Name: "deleted"}}
 	doubt := Content{Kind: Unknown}
 	for name, c := range map[string]struct {
 		merelyBehind []Run
@@ -42,7 +42,7 @@ func TestImportsJoin(t *testing.T) {
 }
 
 func TestAFolderThatIsKnownToBeOlderPassesForNothingNew(t *testing.T) {
-	folder := []Found{{"same", text("s")}, {"edited", text("first")}, {"withdrawn", text("w")}}
+	folder := []Found{{Name: "same", Content: text("s")}, {Name: "edited", Content: text("first")}, {Name: "withdrawn", Content: text("w")}}
 	hashing := slices.Clone(folder)
 	for i := range hashing {
 		hashing[i].Content = Content{Kind: Unhashed, Size: 1}

@@ -150,9 +150,9 @@ func (w *world) found() (s Scan, seen [paths]uint8) {
 			w.folder.hashed[p] = n
 		}
 		if seen[p] = n; n != 0 && n != w.folder.hashed[p] {
-			s.Found, seen[p] = append(s.Found, Found{pathOf(p).Name, Content{Kind: Unhashed, Size: 1}}), unhashed
+			s.Found, seen[p] = append(s.Found, Found{Name: pathOf(p).Name, Content: Content{Kind: Unhashed, Size: 1}}), unhashed
 		} else {
-			s.Found = append(s.Found, Found{pathOf(p).Name, contentOf(n)})
+			s.Found = append(s.Found, Found{Name: pathOf(p).Name, Content: contentOf(n)})
 		}
 	}
 	return s, seen
@@ -383,7 +383,7 @@ func (w *world) forge(p int, n uint8, run Run) {
 		w.giveUpLostTime()
 		w.prepared = [paths]fact{}
 	}
-	thief.Confirm(Scan{Found: []Found{{pathOf(p).Name, contentOf(n)}}})
+	thief.Confirm(Scan{Found: []Found{{Name: pathOf(p).Name, Content: contentOf(n)}}})
 	before := r.Edition()
 	_ = r.Merge(thief.Edition().Since(before.Vector()))
 	w.noteStamps(before, r.Edition(), forged)

@@ -21,6 +21,8 @@ type Scan struct {
 type Found struct {
 	Name    string
 	Content Content
+	// Restored has the path judged as in a replaced place.
+	Restored bool
 }
 
 // A sighting is what the folder last had at a path whose present stamps no scan has matched.
@@ -43,7 +45,7 @@ func (h *Holder) Scan(s Scan) {
 	})
 	h.scan(func(j *judge) {
 		for _, f := range s.Found {
-			j.judge(Path{s.Folder, f.Name}, f.Content, replaced, rebuilt)
+			j.judge(Path{s.Folder, f.Name}, f.Content, replaced || f.Restored, rebuilt)
 		}
 	})
 }
