@@ -68,6 +68,7 @@ func (v *view) awaitStamped(ctx context.Context, name string) (_ edition.Entries
 	if _, sure := v.holder.Edition().At(p).Sure(); !sure || has(before) {
 		return before, true
 	}
+	asked := time.Now()
 	for now := v.site().Holder().Edition().At(p); ; v.errand.sleep(hintCalm) {
 		if has(now) {
 			return now, true
@@ -79,7 +80,11 @@ func (v *view) awaitStamped(ctx context.Context, name string) (_ edition.Entries
 		}
 		now = v.site().Holder().Edition().At(p)
 		moved := !slices.EqualFunc(before, now, func(a, b edition.Entry) bool { return a.Stamp == b.Stamp })
-		if o := next.value.outcome; moved || !o.lagging && !o.filling || v.snapshots.isRestless(name) {
+		if kept, takenAt := v.snapshots.latest(name); kept.hashed() { // which may be older than what the request has found
+			if !takenAt.Before(asked) && now.Kept().Sum == kept.Sum {
+				return now, true
+			}
+		} else if o := next.value.outcome; moved || !o.lagging && !o.filling || v.snapshots.isRestless(name) {
 			return now, true
 		}
 	}

@@ -82,6 +82,14 @@ func (e Edition) lackedBy(v Vector) iter.Seq[Change] {
 	}
 }
 
+// PathOf returns the path that bears a stamp, unless a later change has replaced that.
+func (e Edition) PathOf(s Stamp) (_ Path, found bool) {
+	for stamp, p := range e.stampedAfter(Stamp{s.Run, s.Count - 1}) {
+		return p, stamp == s
+	}
+	return Path{}, false
+}
+
 // A Difference is what one edition has and a vector lacks. It is merged whole or not at all.
 type Difference struct {
 	Base    Vector // the vector that lacks it

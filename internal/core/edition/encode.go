@@ -285,7 +285,7 @@ func (d *Difference) readChanges(r *reader) {
 	d.Changes = readList(r, leastChange, func() Change {
 		p := r.path()
 		entries := readList(r, leastEntry, func() Entry { return r.entry(p, r.stampFrom(d.Seen, 1)) })
-		r.need(len(entries) > 0 && ascends(entries, func(a, b Entry) int { return compareStamps(a.Stamp, b.Stamp) }), "entries are missing or out of order")
+		r.need(len(entries) > 0 && ascends(entries, func(a, b Entry) int { return CompareStamps(a.Stamp, b.Stamp) }), "entries are missing or out of order")
 		return Change{p, entries}
 	})
 }

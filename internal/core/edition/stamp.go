@@ -18,7 +18,8 @@ type Stamp struct {
 
 func compareRuns(a, b Stamp) int { return bytes.Compare(a.Run[:], b.Run[:]) }
 
-func compareStamps(a, b Stamp) int { return cmp.Or(compareRuns(a, b), cmp.Compare(a.Count, b.Count)) }
+// CompareStamps orders stamps by their runs' names, and then by their counts.
+func CompareStamps(a, b Stamp) int { return cmp.Or(compareRuns(a, b), cmp.Compare(a.Count, b.Count)) }
 
 // A Vector is a version vector: the highest stamp seen of each run, in the order of the runs' names.
 // It is never changed in place.
@@ -72,6 +73,6 @@ func survivors[T any](ours, theirs []T, weSaw, theySaw Vector, stamp func(T) Sta
 			kept = append(kept, t)
 		}
 	}
-	slices.SortFunc(kept, func(a, b T) int { return compareStamps(stamp(a), stamp(b)) })
+	slices.SortFunc(kept, func(a, b T) int { return CompareStamps(stamp(a), stamp(b)) })
 	return slices.CompactFunc(kept, func(a, b T) bool { return stamp(a) == stamp(b) })
 }

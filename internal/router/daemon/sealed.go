@@ -55,3 +55,10 @@ func (r siteRouter) HeardFriends() bool {
 	defer r.d.engine.Unlock()
 	return r.d.sealing.Heard(r.d.node)
 }
+
+// HeardAllFriends implements holders.Router.
+func (r siteRouter) HeardAllFriends() bool {
+	r.d.engine.Lock()
+	defer r.d.engine.Unlock()
+	return r.d.sealing.HeardAll(r.d.state.Friends)
+}

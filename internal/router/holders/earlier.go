@@ -116,6 +116,54 @@ func (s *Site) noteCopied() {
 	})
 }
 
+// copying returns the changes from before which a follower may still show a file, in an order that stays the same.
+func (v *view) copying() (changes []edition.Stamp) {
+	for old := range v.replaced {
+		for _, e := range v.Edition().At(old.path) {
+			changes = append(changes, e.Stamp)
+		}
+	}
+	slices.SortFunc(changes, edition.CompareStamps)
+	return slices.Compact(changes)
+}
+
+func isAmong(e edition.Entry, sorted []edition.Stamp) bool {
+	_, found := slices.BinarySearchFunc(sorted, e.Stamp, edition.CompareStamps)
+	return found
+}
+
+// copiedOf returns those of another follower's copying whose bytes this one has.
+func (s *Site) copiedOf(v *view, changes []edition.Stamp) (copied []edition.Stamp) {
+	copies := map[edition.Folder]*replica{}
+	for port, c := range *s.copies.Load() {
+		copies[folderAt(port)] = c
+	}
+	for _, change := range changes {
+		if path, found := v.Edition().PathOf(change); found && copies[path.Folder] != nil {
+			if has, found := copies[path.Folder].Has(path.Name); found && has.Sum == v.Edition().At(path).Kept().Sum {
+				copied = append(copied, change)
+			}
+		}
+	}
+	return copied
+}
+
+// giveUpEarlier has a follower relay some changes from another that has copied them, so that both may show them.
+func (v *view) giveUpEarlier(copied []edition.Stamp) {
+	if len(copied) == 0 {
+		return
+	}
+	v.replaced = maps.Clone(v.replaced)
+	maps.DeleteFunc(v.replaced, func(old version, _ edition.Vector) bool {
+		return slices.ContainsFunc(v.Edition().At(old.path), func(e edition.Entry) bool { return isAmong(e, copied) })
+	})
+}
+
+// showsEarlier reports whether a follower is sure that no other holder takes it to be stopped, by the signpost or by a notice.
+func (s *Site) showsEarlier(v *view) bool {
+	return !v.Behind() && !v.ServesUnacknowledged() && (v.Abreast == idOf(&v.signpost) || !s.isGiven(v, outranLabel))
+}
+
 // changing counts the files that have just been replaced by others.
 func (v *view) changing() int {
 	paths := map[edition.Path]bool{}
@@ -138,13 +186,13 @@ func (p *Part) Earlier(name string) (earlier edition.Content, shown bool) {
 	}
 	now, sure := v.Answer(path)
 	_, replaced := v.replaced[version{path, earlier.Sum, earlier.Size}]
-	return earlier, replaced && !v.Behind() && sure && now.IsFile() && now != earlier
+	return earlier, replaced && sure && now.IsFile() && now != earlier && p.showsEarlier(v)
 }
 
 // EarlierElsewhere returns the latest version of a file that may still be shown, and that another follower has.
 func (p *Part) EarlierElsewhere(ctx context.Context, name string) (latest filelist.Entry, found bool) {
 	now, v, path := p.present(), p.view(), edition.Path{Folder: folderAt(p.id.Port), Name: name}
-	if content, sure := v.Answer(path); now == nil || v.Behind() || !sure || !content.IsFile() {
+	if content, sure := v.Answer(path); now == nil || !sure || !content.IsFile() || !p.showsEarlier(v) {
 		return latest, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*askEvery)

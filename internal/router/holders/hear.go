@@ -120,12 +120,14 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 		return false, err
 	}
 	v.show(before.shown().With(theirs.Published...))
+	v.elsewhere = v.elsewhere.With(theirs.Shown...)
 	if m.withFirst {
 		v.away = theirs.Away
 	}
 	if m.withFirst || !before.vector().Covers(d.Seen...) { // a follower that has just returned calls all changes firm
 		v.noteReplaced(&before, theirs.Firm)
 	}
+	v.giveUpEarlier(theirs.Copied)
 	if !v.Edition().Covers(theirs.Seen...) {
 		return theirs.Foreign, nil // which gives other followers nothing
 	}

@@ -78,8 +78,8 @@ func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *tes
 	})
 }
 
-func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
-	var breach error
+// servesAfterASnapshot fails if a follower serves old files because the first holder has forgotten its return. No friend who is up has a page from that time.
+func servesAfterASnapshot(t *testing.T, friendDown bool) (breach error) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -92,6 +92,7 @@ func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 		second.stop()
 		first.stop()
 		first.stored = snapshot
+		first.friendDown.Store(friendDown)
 		first.start()
 		time.Sleep(20 * time.Second)
 		first.put("corrected")
@@ -103,7 +104,17 @@ func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 			breach = fmt.Errorf("it serves %q", second.read("a.txt"))
 		}
 	})
-	knownbug.Expect(t, "old-disk-thinks-follower-is-shut-out", breach)
+	return breach
+}
+
+func TestASnapshotThatOnlyAnAbsentFriendCouldShowLetsNoFollowerServeOldFiles(t *testing.T) {
+	if err := servesAfterASnapshot(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
+	knownbug.Expect(t, "old-disk-thinks-follower-is-shut-out", servesAfterASnapshot(t, false))
 }
 
 func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
@@ -250,21 +261,4 @@ func TestAFileStaysUpThoughItsEditWasFirmBeforeItWasCopied(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
-}
-
-func TestFollowersAloneAgreeWhileOneStillCopies(t *testing.T) {
-	var breach error
-	play(t, func(t *testing.T) {
-		first := newFirst(t)
-		second, third := first.invite(), first.invite()
-		third.serves("one")
-		third.copiesNothing()
-		first.edit("later")
-		time.Sleep(2 * time.Second)
-		first.stop()
-		if second.shows("a.txt") == "later" && third.shows("a.txt") == "one" {
-			breach = errors.New("a reader gets the earlier version after the later one")
-		}
-	})
-	knownbug.Expect(t, "reader-goes-back-for-seconds", breach)
 }

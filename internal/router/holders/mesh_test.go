@@ -59,6 +59,7 @@ type stored struct {
 
 type holder struct {
 	slowFriends atomic.Bool
+	friendDown  atomic.Bool
 
 	*Site
 	m      *mesh
@@ -199,6 +200,8 @@ func (h *holder) Files(claim.Address) map[home.Port]Files {
 }
 
 func (h *holder) HeardFriends() bool { return !h.slowFriends.Load() }
+
+func (h *holder) HeardAllFriends() bool { return h.HeardFriends() && !h.friendDown.Load() }
 
 func (h *holder) InTouch(ctx context.Context) (context.Context, error) {
 	for ; ctx.Err() == nil; pause(ctx, 100*time.Millisecond, nil) {

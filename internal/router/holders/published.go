@@ -16,7 +16,10 @@ import (
 // Published returns the changes that this holder may show.
 func (s *Site) Published() edition.Vector {
 	if !s.first() {
-		return s.view().shown()
+		v := s.view()
+		if saved := s.saved.Load(); saved != nil { // or a crash would bring back what those changes have replaced
+			return v.shown().Within(saved.vector().With(v.elsewhere...))
+		}
 	} else if shown := s.shown.Load(); shown != nil {
 		return *shown
 	}
@@ -78,7 +81,7 @@ func (s *Site) publishedBut(one home.Key, p *period, v *view) edition.Vector {
 
 // reached returns the changes from before which a follower serves nothing, since it has them or is stopped.
 func (p *period) reached(key home.Key, v *view) edition.Vector {
-	changes, told := v.Has(nameOf(key)), v.Told([]string{nameOf(key)}, v.vector())
+	changes, told := v.Has(nameOf(key)), v.told([]home.Key{key}, v.vector())
 	var silent bool
 	p.note(func() { silent = slices.Contains(p.silent, key) })
 	switch m := p.with(key); {
@@ -88,7 +91,7 @@ func (p *period) reached(key home.Key, v *view) edition.Vector {
 		}
 	case told && silent:
 		changes = v.vector()
-	case v.Posted.ID == idOf(&v.signpost):
+	case told && v.Posted.ID == idOf(&v.signpost):
 		changes = changes.With(v.Posted.Seen...)
 	}
 	return changes
@@ -112,13 +115,26 @@ func (s *Site) hadByFollowers(p *period, v *view) edition.Vector {
 	if b == nil {
 		return nil
 	}
-	changes := v.vector()
+	changes := s.ready(p, v)
 	for _, key := range joined(b) {
 		if m := p.with(key); m != nil {
-			changes = changes.Within(m.heard().Seen)
+			changes = changes.Within(m.heard().Ready)
 		} else if key != s.key(v) {
 			return nil
 		}
+	}
+	return changes
+}
+
+// ready returns a follower's Ready.
+func (s *Site) ready(p *period, v *view) edition.Vector {
+	changes := s.saved.Load().vector().Within(v.vector())
+	for _, m := range p.meetingsThat(func(m *meeting) bool { return !m.withFirst && m.told.Load() != nil && m.fresh() }) {
+		theirs := m.heard()
+		if len(s.copiedOf(v, theirs.Copying)) > 0 {
+			return nil
+		}
+		changes = changes.Within(theirs.Seen)
 	}
 	return changes
 }
@@ -137,7 +153,8 @@ func (s *Site) publishAlone(p *period) {
 	p.note(func() { silence = time.Since(p.heardFirst) })
 	vouches := func(m *meeting) bool {
 		theirs := m.heard()
-		return m.merged.Load() && m.fresh() && v.Edition().Covers(theirs.Seen...) && (m.withFirst && theirs.Serving || theirs.Abreast == signpost)
+		agrees := len(v.replaced) == 0 || theirs.Ready.Covers(theirs.Seen...)
+		return m.merged.Load() && m.fresh() && agrees && v.Edition().Covers(theirs.Seen...) && (m.withFirst && theirs.Serving || theirs.Abreast == signpost)
 	}
 	switch {
 	case noticed == signpost && v.Abreast != signpost && p.find(vouches) != nil:

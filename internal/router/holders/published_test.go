@@ -150,6 +150,65 @@ func TestAMirrorIsUpToDateOnlyOnTheFirstHoldersWord(t *testing.T) {
 	})
 }
 
+// neverGoesBack expects that once one holder has shown "later", another does not show "one".
+func neverGoesBack(t *testing.T, ahead, behind *holder) {
+	t.Helper()
+	ahead.until(func() bool { return ahead.shows("a.txt") == "later" })
+	behind.servesOnly("later")
+}
+
+func TestFollowersAloneAgreeWhileOneStillCopies(t *testing.T) {
+	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		first.m.setSplit(split)
+		third.copiesNothing()
+		first.write(endless, strings.Repeat("film", 1<<20))
+		first.edit("later")
+		time.Sleep(2 * time.Second)
+		first.stop()
+		neverGoesBack(t, second, third)
+		if got := third.shows("a.txt"); got != "later" {
+			t.Errorf("the one that still copies shows %q", got)
+		}
+	})
+}
+
+func TestAFollowerThatIsCutOffAfterASignpostShowsNothingThatTheFirstHasReplaced(t *testing.T) {
+	for _, after := range []time.Duration{0, 3 * time.Second} {
+		play(t, func(t *testing.T) {
+			first, second, _ := threeWithOneAway(t)
+			time.Sleep(time.Minute)
+			second.copiesNothing()
+			first.edit("later")
+			first.until(func() bool { return len(first.view().Posted.Latest) > 0 })
+			second.hearsAllOf(first)
+			time.Sleep(after)
+			first.stalled.Store(true)
+			second.stalled.Store(true)
+			neverGoesBack(t, first, second)
+		})
+	}
+}
+
+func TestAFollowerShowsNoChangeThatACrashWouldTakeBack(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.hung.Store(true)
+		resume := second.copiesNothing()
+		first.edit("later")
+		second.until(func() bool { return second.shows("a.txt") == "later" })
+		first.stop()
+		second.stop()
+		resume()
+		second.hung.Store(false)
+		second.start().servesOnly("later")
+	})
+}
+
 // Routers stop and start at random while a page is edited and read.
 func TestReadersNeverGetAnEarlierVersionAfterALaterOne(t *testing.T) {
 	for seed := range *stories {

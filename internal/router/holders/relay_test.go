@@ -36,10 +36,12 @@ func TestARelayEndsAsSoonAsItsFileIsWithdrawn(t *testing.T) {
 }
 
 // copiesNothing locks a follower's copy.
-func (h *holder) copiesNothing() {
+func (h *holder) copiesNothing() (resume func()) {
 	lock := flock.New(filepath.Join(h.folder, filelist.MirrorFolder, "lock"))
 	must(0, lock.Lock())
-	h.m.Cleanup(func() { lock.Close() })
+	resume = func() { lock.Close() }
+	h.m.Cleanup(resume)
+	return resume
 }
 
 // mislead has all further visits of a holder lead back to itself.

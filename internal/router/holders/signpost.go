@@ -191,6 +191,14 @@ func (s *Site) watchSignpost(p *period) {
 	}
 }
 
+// told is Told, but counts on an inherited signpost for no later change. The disk may be a snapshot from before a follower acknowledged that.
+func (v *view) told(followers []home.Key, changes edition.Vector) bool {
+	if v.inherited != nil && !v.inherited.Covers(changes...) {
+		return v.AllHave(namesOf(followers), changes)
+	}
+	return v.Told(namesOf(followers), changes)
+}
+
 // keepTold has a first holder post a signpost whenever a follower would otherwise serve old files after an absence.
 // One that is there has time to catch up.
 func (s *Site) keepTold(p *period) {
@@ -198,6 +206,9 @@ func (s *Site) keepTold(p *period) {
 	for ; p.Err() == nil; pause(p, signpostEvery, p.aged) {
 		s.await(p, math.MaxInt64, func() bool { return len(s.followers(s.view())) > 0 })
 		v := s.current()
+		if v.inherited != nil && s.HeardAllFriends() {
+			v = s.change(func(v *view) { v.inherited = nil })
+		}
 		_, late := p.dates()
 		followers := s.followers(v)
 		for _, key := range followers {
@@ -209,7 +220,7 @@ func (s *Site) keepTold(p *period) {
 		s.noteSilent(p, v, away)
 		lagging := !v.AllHave(namesOf(followers), late) && s.isGiven(v, mergedLabel)
 		passed := len(away) > 0 && !v.Posted.Latest.Covers(v.Edition().Latest()...) && s.isGiven(v, passedLabel)
-		if lagging || passed || s.isGiven(v, outranLabel) || !v.Told(namesOf(followers), late) || !v.Told(namesOf(away), v.vector()) {
+		if lagging || passed || s.isGiven(v, outranLabel) || !v.told(followers, late) || !v.told(away, v.vector()) {
 			s.post(p)
 		}
 	}
@@ -241,6 +252,7 @@ func (s *Site) post(p *period) {
 			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)
 			id := idOf(&b.Claim)
 			v.Posted = posted{id, list, edition.Vector{}.With(v.Edition().Latest()...), v.vector()}
+			v.inherited = nil
 			return id
 		})
 	})

@@ -32,6 +32,8 @@ type Router interface {
 	InTouch(context.Context) (context.Context, error)
 	// HeardFriends reports whether the friends that are up have had their say on whether the disk was put back.
 	HeardFriends() bool
+	// HeardAllFriends reports whether every friend has had that since the router's start.
+	HeardAllFriends() bool
 	// Claim returns the best claim that the mesh has on a block, or a zero one.
 	Claim(context.Context, claim.Address) (claim.Claim, error)
 	// Version returns that of the mesh's claim on an address, or zero.

@@ -101,6 +101,9 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		ours.Paces = v.Memo(folder.PacesMemo)
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
 		ours.Trust = ours.Trust && !v.Unconfirmed() // or a follower that was shut out would serve the old disk's files
+		if shown := s.Published(); !m.heard().Stored.Covers(shown...) {
+			ours.Shown = shown
+		}
 		if scanned != nil {
 			ours.Check, ours.Whole = scanned.Check, scanned.Whole
 		}
@@ -116,6 +119,9 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		saved := s.saved.Load()
 		ours.Stored, ours.Check, ours.Forgotten, ours.Reports = saved.vector(), s.checks.Load(), f.Forgotten, s.reports()
 		ours.Firm, ours.Trust, ours.Published = v.firmHere(), saved.AllAcknowledged(), saved.shown()
+	} else if !m.withFirst {
+		ours.Copying, ours.Copied, ours.Ready = v.copying(), s.copiedOf(v, m.heard().Copying), s.ready(p, v).Within(m.heard().Seen)
+		ours.Shown = ours.Published
 	}
 	return ours
 }

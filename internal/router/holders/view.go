@@ -34,9 +34,11 @@ type view struct {
 	signpost   claim.Claim                 // the one that it has seen
 	signpostOf leader                      // whose that is
 	acks       map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
+	inherited  edition.Vector              // a first holder's at its start, until it has posted or no friend can show that its disk was put back
 	replaced   map[version]edition.Vector  // what a follower may show in place of later versions, with the last edition that had each
 	firm       edition.Vector              // the changes that it knows to be firm, or cannot date
 	copied     edition.Vector              // and those whose bytes it has had before that
+	elsewhere  edition.Vector              // the changes that another holder shows, so that a follower need not have stored them
 	outranAt   home.Key                    // the signpost, if the mesh has its notice of outranLabel
 	watching   bool                        // it has merged with the first holder in this period
 	away       []place                     // likewise
@@ -179,6 +181,7 @@ func (s *Site) load() bool {
 	if b := s.block(); s.first() && b != nil {
 		v.Begin(newRun())
 		s.lead(v, b)
+		v.inherited = v.vector()
 		v.Keep(&v.Holder)
 	} else if s.first() {
 		return false // it has just been forgotten

@@ -97,6 +97,13 @@ type position struct {
 	Firm edition.Vector `json:"firm,omitempty"`
 	// Published are the changes that a follower may show once it has them. To the first holder, it names those that it would show after a restart.
 	Published edition.Vector `json:"published,omitempty"`
+	// Shown are those that wait for nobody. The first holder names them only to a follower that has not stored them.
+	Shown edition.Vector `json:"shown,omitempty"`
+	// Between followers, Copying are the changes from before which the sender still shows a file, and Copied those of the other's
+	// whose bytes it has. Ready are those that it has stored, and of which it has no bytes that another is still Copying.
+	Copying []edition.Stamp `json:"copying,omitempty"`
+	Copied  []edition.Stamp `json:"copied,omitempty"`
+	Ready   edition.Vector  `json:"ready,omitempty"`
 	// A follower raises Check to ask for a scan. The first holder repeats it once Seen has that scan, and sets Whole if the scan was.
 	Check uint64 `json:"check,omitempty"`
 	Whole bool   `json:"whole,omitempty"`

@@ -128,6 +128,11 @@ func (e *Exchange) Heard(n *node.Node) bool {
 	return true
 }
 
+// HeardAll is Heard for some friends, whether or not they are up, at any time since the start.
+func (e *Exchange) HeardAll(friends []home.Friend) bool {
+	return !slices.ContainsFunc(friends, func(f home.Friend) bool { return e.examined[f.ID].Key != tunnel.PublicKey(f.Key) })
+}
+
 // Run works until ctx ends, and then gives each friend its last pages.
 func (e *Exchange) Run(ctx context.Context) {
 	e.stored = e.router.Dir.Histories()
