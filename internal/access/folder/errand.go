@@ -36,9 +36,45 @@ const (
 type errands struct {
 	sync.Mutex
 	inside map[*errand]bool
-	turns  chan struct{}
-	// Other holders have their own, since visitors may have used up all theirs on one share that hangs.
-	holdersTurns chan struct{}
+	turns  map[queue]chan struct{}
+}
+
+// A queue has diskTurns. Each disk in a folder has its own, so that one that hangs holds up no other.
+type queue struct {
+	disk    string // its mount point, or "."
+	holders bool   // visitors may have used up all theirs on a share that no scan has found yet
+}
+
+// join runs while the errand has no turn.
+func (e *errand) join(q queue) {
+	e.all.Lock()
+	defer e.all.Unlock()
+	if e.all.turns[q] == nil {
+		e.all.turns[q] = make(chan struct{}, diskTurns)
+	}
+	e.queue, e.turns = q, e.all.turns[q]
+}
+
+// moveTo gives up the errand's turn for one at another disk.
+func (e *errand) moveTo(disk string) error {
+	e.changing.Lock()
+	defer e.changing.Unlock()
+	select {
+	case <-e.givenUp:
+		return errStalled
+	default:
+	}
+	from := e.queue
+	if e.turns == nil || e.asides > 0 || from.disk == disk {
+		return nil
+	}
+	<-e.turns
+	if e.join(queue{disk, from.holders}); e.enter(e.givenUp) {
+		return nil
+	}
+	e.join(from)
+	e.enter(nil)
+	return errStalled
 }
 
 // An errand is one request's or one background job's use of a folder.
@@ -46,6 +82,7 @@ type errand struct {
 	all     *errands
 	stop    <-chan struct{}
 	turns   chan struct{} // nil unless it takes turns, which a job whose number is bounded otherwise need not
+	queue   queue
 	givenUp chan struct{} // closed once nobody waits for it
 	begun   atomic.Bool   // its reply has
 
@@ -59,18 +96,14 @@ type errand struct {
 	at, atName string
 }
 
-func (h *Handler) newErrand(takesTurns bool) *errand {
+func (h *Handler) newErrand() *errand {
 	all := &h.errands
 	all.Lock()
 	defer all.Unlock()
 	if all.turns == nil {
-		all.turns, all.holdersTurns, all.inside = make(chan struct{}, diskTurns), make(chan struct{}, diskTurns), map[*errand]bool{}
+		all.turns, all.inside = map[queue]chan struct{}{}, map[*errand]bool{}
 	}
-	e := &errand{all: all, stop: h.Stop, givenUp: make(chan struct{})}
-	if takesTurns {
-		e.turns = all.turns
-	}
-	return e
+	return &errand{all: all, stop: h.Stop, givenUp: make(chan struct{})}
 }
 
 func (e *errand) note(doing activity) {

@@ -74,6 +74,7 @@ type Handler struct {
 	stuckWalks  atomic.Int32
 	snapshots   snapshots
 	shortenings sync.Map // whether each that was compared is an edit
+	rebuilt     sync.Map // has the shortenings that came with new work, and with no loss
 	searches    rounds[[]edition.Found]
 	searched    sync.Map // whether each file that only others have is telling
 
@@ -168,7 +169,7 @@ func (h *Handler) Check() error {
 		if h.checking.Swap(true) { // the last one was given up, and has still not ended
 			return nil, errStalled
 		}
-		e := h.newErrand(false)
+		e := h.newErrand()
 		return nil, e.attend(func() error {
 			defer h.checking.Store(false)
 			return h.check(e)

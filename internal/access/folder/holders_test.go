@@ -203,6 +203,22 @@ func TestAMovedLargeFileKeepsItsOldNameUntilItIsHashed(t *testing.T) {
 	expectEdition(t, h, "a.txt", "b.txt", "moved", "scans/", "scans/c.txt")
 }
 
+func TestNoReaderGetsALaterVersionThanARestlessFilesSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := published(t, t.TempDir())
+		followerOf(t, h)
+		h.snapshots.markRestless("a.txt")
+		put(t, h, "a.txt", "earlier")
+		scanned(t, h)
+		h.snapshots.restless["a.txt"].rested = time.Now().Add(calmAfter / 2)
+		put(t, h, "a.txt", "later")
+		if got := get(h, "/a.txt").Body; h.Site.Holder().Edition().At(h.pathOf("a.txt")).Kept().Sum != sha256.Sum256(got.Bytes()) {
+			t.Errorf("a reader gets %q, which no follower would give", got)
+		}
+		time.Sleep(2 * keptRead)
+	})
+}
+
 func TestAFileThatChangesBeforeItIsFetchedIsStampedFromSnapshots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := published(t, t.TempDir())

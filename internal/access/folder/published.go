@@ -81,7 +81,7 @@ func (v *view) awaitStamped(ctx context.Context, name string) (_ edition.Entries
 		now = v.site().Holder().Edition().At(p)
 		moved := !slices.EqualFunc(before, now, func(a, b edition.Entry) bool { return a.Stamp == b.Stamp })
 		if kept, takenAt := v.snapshots.latest(name); kept.hashed() { // which may be older than what the request has found
-			if !takenAt.Before(asked) && now.Kept().Sum == kept.Sum {
+			if takenAt.After(asked) && now.Kept().Sum == kept.Sum {
 				return now, true
 			}
 		} else if o := next.value.outcome; moved || !o.lagging && !o.filling || v.snapshots.isRestless(name) {

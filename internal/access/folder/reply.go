@@ -40,10 +40,8 @@ func (r *reply) Write(p []byte) (n int, err error) {
 
 // inTurn has a request answered by an errand. The visitor of one that gets stuck is told so, or else cut off.
 func (h *Handler) inTurn(w http.ResponseWriter, holder bool, answer func(http.ResponseWriter, *errand)) {
-	e := h.newErrand(true)
-	if holder {
-		e.turns = e.all.holdersTurns
-	}
+	e := h.newErrand()
+	e.join(queue{".", holder})
 	r := &reply{errand: e, header: http.Header{}, to: w}
 	err := e.attend(func() error {
 		answer(r, e)

@@ -49,8 +49,9 @@ type tree struct {
 	errand   *errand
 	// displaced are the mount points that show what the member no longer has there.
 	displaced []string
-	shunned   losses // the places that it keeps away from, since they do not answer
-	alone     bool   // the errand ends with the tree
+	shunned   losses  // the places that it keeps away from, since they do not answer
+	disks     records // at which a request takes turns
+	alone     bool    // the errand ends with the tree
 }
 
 // binds are noted as the program starts, since a folder may be renamed before another is published in its place.
@@ -74,7 +75,7 @@ func (i *item) isDir() bool { return i.stamp.Type == fs.ModeDir }
 
 // openTree is for work that no visitor starts. That takes no turn, and waits for the disk however long it takes.
 func (h *Handler) openTree() (*tree, error) {
-	e := h.newErrand(false)
+	e := h.newErrand()
 	e.enter(nil)
 	t, err := h.openTreeFor(e)
 	if err != nil {
@@ -113,6 +114,15 @@ func (t *tree) Close() error {
 	}
 	t.host.tidy(t)
 	return t.Root.Close()
+}
+
+// turnTo comes before a place is used, and waits for a turn at its disk.
+func (t *tree) turnTo(place string) error {
+	t.errand.turnTo(place)
+	if len(t.disks.places) <= 1 {
+		return nil
+	}
+	return t.errand.moveTo(t.disks.placeOf(slashed(place)))
 }
 
 // find opens what a clean path leads to, and returns that as the directories list it. Every step must be published,
@@ -172,7 +182,7 @@ func (t *tree) leadsTo(urlPath string) string {
 		rest = rest[1:]
 		if next == place {
 			continue
-		} else if !filepath.IsLocal(next) || leftOut(filepath.Base(next)) {
+		} else if !filepath.IsLocal(next) || leftOut(filepath.Base(next)) || t.turnTo(next) != nil {
 			return ""
 		}
 		target, err := t.Readlink(next)
@@ -210,7 +220,9 @@ func (t *tree) step(directory, name string) (place, listed string, _ error) {
 	if err := judgeName(name); err != nil {
 		return "", "", err
 	}
-	t.errand.turnTo(filepath.Join(directory, name))
+	if err := t.turnTo(filepath.Join(directory, name)); err != nil {
+		return "", "", err
+	}
 	defer t.errand.progress()
 	spellings := &t.host.memory.spellings
 	info, err := t.Lstat(filepath.Join(directory, name))
@@ -228,6 +240,11 @@ func (t *tree) step(directory, name string) (place, listed string, _ error) {
 	}
 	// On Windows a link need not have the type of one.
 	place = filepath.Join(directory, name)
+	if info.Mode().Type() == fs.ModeSymlink && len(t.disks.places) > 1 {
+		if err := t.turnTo(cmp.Or(filepath.FromSlash(t.leadsTo(slashed(place))), place)); err != nil {
+			return "", "", err
+		}
+	}
 	target, err := filepath.EvalSymlinks(filepath.Join(t.top, place))
 	if err == nil && target != filepath.Join(t.top, place) {
 		place, err = t.placeOf(target)
@@ -278,7 +295,9 @@ func isASCII(text string) bool {
 }
 
 func (t *tree) open(place string) (*item, error) {
-	t.errand.turnTo(place)
+	if err := t.turnTo(place); err != nil {
+		return nil, err
+	}
 	defer t.errand.progress()
 	if t.isDisplaced(place) {
 		return nil, &LossError{slashed(place), Displaced}

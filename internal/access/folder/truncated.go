@@ -40,7 +40,21 @@ func (h *Handler) mayBeTruncated(e edition.Edition, f edition.Found) (shortening
 		return s, false
 	}
 	edited, _ := h.shortenings.Load(s)
-	return s, s.disk.Size%copyBlock == 0 || edited != true && s.site.Kind == edition.File && h.site().Followed()
+	return s, h.mayBeOfAnyVersion(s) || edited != true && s.site.Kind == edition.File && h.site().Followed()
+}
+
+// mayBeOfAnyVersion reports whether a file may be the start of an earlier version, so that to compare it with the site's shows nothing.
+func (h *Handler) mayBeOfAnyVersion(s shortening) bool {
+	_, rebuilt := h.rebuilt.Load(s)
+	return s.disk.Size%copyBlock == 0 && (!rebuilt || s.disk.Size == 0)
+}
+
+// hasNewWork reports whether some file of the site has a content that it never had, and that no copying would have broken off at.
+func (h *Handler) hasNewWork(e edition.Edition, found []edition.Found) bool {
+	return slices.ContainsFunc(found, func(f edition.Found) bool {
+		entries := e.At(h.pathOf(f.Name))
+		return f.Content.Kind == edition.File && f.Content.Size%copyBlock != 0 && entries.Kept().Kind == edition.File && entries.Kept() != f.Content && !entries.LeftBehind(f.Content)
+	})
 }
 
 // omitTruncated takes the files that may be truncated for missing. It reports whether it has compared all that it can.
@@ -69,6 +83,13 @@ func (h *Handler) omitTruncated(s *sight, r *report) bool {
 	if len(suspects) == 0 {
 		return true
 	}
+	if !hasLost() && h.hasNewWork(e, r.Found) { // a restore that breaks off brings nothing new, and seldom reaches its last file
+		for _, short := range suspects {
+			if !inDoubt(e, short.name) {
+				h.rebuilt.Store(short, true)
+			}
+		}
+	}
 	judged := after(without)
 	maps.DeleteFunc(suspects, func(_ int, short shortening) bool { return !inDoubt(judged, short.name) }) // the place was rebuilt
 	finished := h.compareEnds(s, slices.Collect(maps.Values(suspects)))
@@ -88,7 +109,7 @@ func (h *Handler) compareEnds(s *sight, all []shortening) bool {
 	var work errgroup.Group
 	work.SetLimit(mostCompared)
 	for _, short := range all {
-		if _, known := h.shortenings.Load(short); !known && short.disk.Size%copyBlock != 0 && ctx.Err() == nil {
+		if _, known := h.shortenings.Load(short); !known && !h.mayBeOfAnyVersion(short) && ctx.Err() == nil {
 			work.Go(func() error {
 				same, err := h.endsAlike(ctx, s.placeOf(short.name), short)
 				if err == nil {

@@ -63,7 +63,7 @@ func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, d
 		h.noteAway(lossBy(".", err))
 		return v, cancel
 	}
-	t.shunned, v.tree = stalled, t
+	t.shunned, t.disks, v.tree = stalled, v.records, t
 	return v, func() { cancel(); t.Close() }
 }
 

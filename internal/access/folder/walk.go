@@ -38,7 +38,9 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 			yield(e)
 			continue
 		}
-		t.errand.turnTo(e.place)
+		if err := t.turnTo(e.place); err != nil {
+			return err
+		}
 		stamp, err := disk.StampIn(directory.File, name)
 		t.errand.progress()
 		if errors.Is(err, fs.ErrNotExist) {
@@ -106,7 +108,7 @@ func goThrough[T any](h *Handler, work func(*tree) (T, error)) (none T, err erro
 	if stalled := h.stalls(); len(stalled) > 0 && (h.stuckWalks.Load() >= diskTurns || stalled.cover(".") && h.stuckWalks.Load() > 0) {
 		return none, stalled[0]
 	}
-	e, found, settled := h.newErrand(false), make(chan T, 1), atomic.Bool{}
+	e, found, settled := h.newErrand(), make(chan T, 1), atomic.Bool{}
 	err = e.attend(func() error {
 		defer func() {
 			if settled.Swap(true) {

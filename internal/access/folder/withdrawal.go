@@ -174,7 +174,7 @@ func (h *Handler) searchOthers(files *[]edition.Found) (rest time.Duration) {
 func (h *Handler) searchRelayed(e filelist.Entry) (metadata.Traces, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), searchWait)
 	defer cancel()
-	v := &view{Handler: h, ctx: ctx, errand: h.newErrand(false)}
+	v := &view{Handler: h, ctx: ctx, errand: h.newErrand()}
 	v.errand.enter(nil)
 	defer v.errand.leave(elsewhere)
 	file, err := v.relay(e, v.site().Relay)

@@ -18,6 +18,8 @@ const (
 	mostUnwritten = 100_000
 	// clockSlack is by how many milliseconds the time of a change may miss the span in which a follower has seen it happen.
 	clockSlack = 60_000
+	// ClocksAgree is how far apart two holders' clocks may seem, although both are right. The first holder hides 10 s of that.
+	ClocksAgree = 12 * time.Second
 )
 
 // A coverage says up to which changes the history has a line for every version that has ended.
@@ -50,7 +52,23 @@ func (cov coverage) vector() edition.Vector {
 type account struct {
 	*Copy
 	covered coverage
+	timed   stretch
 	lines   []Version
+}
+
+// A stretch has the changes that one vector covers, and another does not.
+type stretch struct{ after, upTo edition.Vector }
+
+func (s stretch) has(change edition.Stamp) bool {
+	return s.upTo.Covers(change) && !s.after.Covers(change)
+}
+
+// NoteTimed says that the changes between two vectors bear the times of a clock that agrees with this machine's.
+// Any other may have been made as late as the copy has heard of it.
+func (c *Copy) NoteTimed(after, upTo edition.Vector) {
+	c.history.mu.Lock()
+	defer c.history.mu.Unlock()
+	c.history.timed = stretch{after, upTo}
 }
 
 // accountFor returns the lines that the history lacks up to a goal, and the coverage that they give it.
@@ -58,7 +76,7 @@ func (c *Copy) accountFor(next followed) account {
 	c.lock()
 	last := c.noted
 	c.history.mu.Lock()
-	a := account{Copy: c, covered: c.history.covered}
+	a := account{Copy: c, covered: c.history.covered, timed: c.history.timed}
 	c.history.mu.Unlock()
 	c.mu.Unlock()
 	if len(last.known) == 0 {
@@ -125,6 +143,8 @@ func (a *account) addChanges(last, next followed, floor int64) (latest int64) {
 		a.addMissed(was, now)
 		if given, own := now.since.Time, time.Now().UnixMilli(); given > own+clockSlack || given < min(own, max(heard, last.current))-clockSlack {
 			a.addUnseen(name, min(given, own-clockSlack), Moment{Time: max(given, own+clockSlack, heard+clockSlack)})
+		} else if near := ClocksAgree.Milliseconds(); max(own-given, given-own) > near && !a.timed.has(now.since.Stamp) {
+			a.addUnseen(name, min(given, own-near), Moment{Time: max(given, own+near)})
 		}
 		if from, found := holes.before(now.since.Stamp); found {
 			a.addUnseen(name, max(from, floor, was.since.Time+1), now.since)

@@ -105,6 +105,7 @@ func TestARestoreSaysWhatNoFollowerSaw(t *testing.T) {
 		s.put(files{"once": "2"})
 		then := s.put(files{"twice": "2", "brief": "1"}, "withdrawn")
 		f.away = false
+		f.NoteTimed(nil, s.holder.Edition().Vector())
 		s.put(files{"twice": "3", "withdrawn": "2"}, "brief")
 		s.expectPast(then, files{"twice": "2", "once": "2", "brief": "1"})
 

@@ -80,6 +80,7 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 			}
 		}
 		c.NoteClaim(claimed)
+		c.NoteTimed(v.timedAfter, v.timed)
 		c.Sources(s.Sources(c.id.Port))
 		// A copy takes its first goal only once the first holder has judged what this router has brought.
 		if v.hasScanned(c.id) && (last.goal != nil || !v.Foreign || !s.meetsFirst()) {

@@ -76,7 +76,10 @@ func (s *Site) takeInAsFirst(m *meeting, got *message) (merged bool, err error) 
 }
 
 func (s *Site) takeInAsFollower(m *meeting, got *message) (merged bool, err error) {
-	e := s.change(func(v *view) { merged, err = v.hearHolder(m, got.Position, got.difference) }).Edition()
+	e := s.change(func(v *view) {
+		v.compareClocks(got.Clock, got.Position.Seen)
+		merged, err = v.hearHolder(m, got.Position, got.difference)
+	}).Edition()
 	if got.Differs {
 		s.seeNow(s.running)
 	}

@@ -77,6 +77,9 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 			next.Shared, t.shared, ours.Links = &links.Shared, links.Digest, links.serial
 		}
 	}
+	if t.first() && next.Differs {
+		next.Clock = t.readingAt(*v)
+	}
 	if t.first() && merged && !t.compared {
 		next.Digest, t.compared = v.Edition().Digest(), true
 	} else if m.diverged.Swap(false) {

@@ -44,6 +44,10 @@ type view struct {
 	away       []place                     // likewise
 	taken      bool                        // a follower has stored links since its start
 	untaken    error                       // why it could not store the last, as on a full disk
+
+	clockRead         time.Time
+	clockSet          edition.Vector // a reading's Since
+	timedAfter, timed edition.Vector // as mirror.Copy.NoteTimed is told
 }
 
 // Notes are what a Site stores with its edition.
@@ -212,7 +216,8 @@ func (s *Site) change(change func(*view)) *view {
 	defer s.changing.Unlock()
 	v := new(*s.now.Load())
 	v.made++
-	v.SetTime(time.Now().Add(s.ClockOffset()))
+	v.readClock(time.Now())
+	v.SetTime(v.clockRead.Add(s.ClockOffset()))
 	change(v)
 	v.Awaiting = v.Unconfirmed()
 	v.Keep(&v.Holder)

@@ -62,6 +62,7 @@ type message struct {
 	// Differs says that the difference follows, in a frame of its own.
 	Differs    bool `json:"differs,omitempty"`
 	difference edition.Difference
+	Clock      *reading `json:"clock,omitempty"` // with a first holder's difference
 	// Digest is that of the first holder's edition, once in each meeting. A follower that has the same
 	// vector and other entries sets Repair, and its difference is then its whole edition.
 	Digest home.Key `json:"digest,omitzero"`
