@@ -16,6 +16,8 @@ const (
 	PartPrefix   = "/.wick/part/"
 	PiecesPrefix = "/.wick/pieces/"
 	WholePrefix  = "/.wick/whole/"
+	// StampedPrefix is only for another holder. It gives 409 if the disk has a change at a name that the edition lacks.
+	StampedPrefix = "/.wick/stamped/"
 )
 
 // MaxFeedEntries bounds a feed. That of a larger folder has one entry, for all of it.

@@ -135,6 +135,10 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 		v.serveWhole(w, clean(name))
 	} else if r.URL.Path == filelist.BundlePath {
 		v.serveBundle(w, r)
+	} else if name, is := strings.CutPrefix(r.URL.Path, filelist.StampedPrefix); is && holder {
+		v.serveStamped(w, clean(name))
+	} else if !v.learnOf(clean(r.URL.Path)) {
+		unavailable(w)
 	} else {
 		v.servePath(w, r, clean(r.URL.Path))
 	}

@@ -30,7 +30,7 @@ func (h *Handler) notePace(took time.Duration) {
 		usual = took
 	}
 	h.walkTime.Store(int64(usual))
-	if !h.isLarge() {
+	if !h.isLarge() && usual <= slowWalk {
 		usual = 0
 	}
 	if told := Paces(h.site().Holder())[h.Folder]; (usual - told).Abs() > told/8+10*time.Millisecond {

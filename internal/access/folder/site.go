@@ -37,6 +37,8 @@ type Site interface {
 	AwaitCopied(ctx context.Context, changes []edition.Stamp) bool
 	// CatchUp reports whether a follower has got the changes that the first holder has found by a scan since the call.
 	CatchUp(context.Context) bool
+	// HasChanged reports whether the first holder is within reach, and has a change at a name that it has yet to stamp.
+	HasChanged(ctx context.Context, name string) bool
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// RelayPage also fails so after a few seconds, if an earlier state can be shown.
@@ -114,6 +116,8 @@ func (*loneSite) AwaitPublished(context.Context, []edition.Stamp) bool { return 
 func (*loneSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
 
 func (*loneSite) CatchUp(context.Context) bool { return true }
+
+func (*loneSite) HasChanged(context.Context, string) bool { return false }
 
 func (*loneSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, errAlone

@@ -286,15 +286,6 @@ func keepWatching(t *testing.T, h *Handler) {
 	}()
 }
 
-func TestAnUnreportedEditArrivesInTimeHoweverLongAWalkTakes(t *testing.T) {
-	const walk = 10 * time.Second
-	var breach error
-	if lag := walk + sweepRest(walk) + walk; lag > promisedLag {
-		breach = fmt.Errorf("it can take %v", lag)
-	}
-	knownbug.Expect(t, "slow-walk-delays-untold-edit", breach)
-}
-
 func TestAnAgreementThatIsTakenBackNeedsNoHint(t *testing.T) {
 	h, scanHinted := notified(t)
 	allowed := true

@@ -87,11 +87,11 @@ type history struct {
 	bySum     map[filelist.Sum]Version
 	listed    map[filelist.Sum]Version // those that the first holder was last told of, and may ask for
 	unwritten []Version
-	latest    int64 // the time of the latest change that the copy has heard of
-	timed     stretch
+	latest    int64     // the time of the latest change that the copy has heard of
 	unheld    []Version // see takeUnheld
 	pinch     pinch
 	covered   coverage // with the unwritten lines. The orders have what the disk covers
+	timed     stretch
 	orders    orders
 	claim     uint64
 }

@@ -434,6 +434,8 @@ func (*namedSite) CatchUp(context.Context) bool { return true }
 
 func (*namedSite) ClockOffset() time.Duration { return 0 }
 
+func (*namedSite) HasChanged(context.Context, string) bool { return false }
+
 func (*namedSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
 
 func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {

@@ -94,6 +94,18 @@ func (m *meeting) ask(ctx context.Context, port home.Port, url string, size int6
 	return &gift{Status: http.StatusServiceUnavailable}
 }
 
+// HasChanged reports whether the first holder is within reach, and has a change at a name that it has yet to stamp.
+func (p *Part) HasChanged(ctx context.Context, name string) bool {
+	now := p.present()
+	if now == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, overdue)
+	defer cancel()
+	m := now.first()
+	return m != nil && m.fresh() && m.ask(ctx, p.id.Port, filelist.StampedPrefix+filelist.Escape(name), 0).Status == http.StatusConflict
+}
+
 // hearAsking takes an ask or a gift, and waits for nothing.
 func (s *Site) hearAsking(p *period, m *meeting, got *message) error {
 	if got.Gift != nil {

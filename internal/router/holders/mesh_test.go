@@ -78,6 +78,7 @@ type holder struct {
 	stuck     atomic.Pointer[string] // the name of a file that it does not send
 	visits    atomic.Int64
 	slowWalk  atomic.Int64 // how long a scan that the site asks for takes
+	unwatched atomic.Bool  // from its next start, no walk comes by itself
 	applying  sync.Mutex
 
 	// The mesh's lock guards these.
@@ -110,6 +111,12 @@ func (f *published) Scan(ctx context.Context) error {
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+func (f *published) Watch(ctx context.Context) {
+	if !f.of.unwatched.Load() {
+		f.Handler.Watch(ctx)
 	}
 }
 

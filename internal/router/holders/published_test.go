@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/core/edition"
 )
 
 func TestAFollowerAloneGivesNothingOlderThanAReaderHasSeen(t *testing.T) {
@@ -206,6 +208,34 @@ func TestAFollowerShowsNoChangeThatACrashWouldTakeBack(t *testing.T) {
 		resume()
 		second.hung.Store(false)
 		second.start().servesOnly("later")
+	})
+}
+
+func TestAnUnreportedEditArrivesInTimeHoweverLongAWalkTakes(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.stop()
+		first.unwatched.Store(true)
+		first.start()
+		for _, step := range []struct {
+			change     func()
+			name, want string
+		}{
+			{func() { first.put("later") }, "a.txt", "later"},
+			{func() { first.write("b.txt", "new") }, "b.txt", "new"},
+			{func() { first.write("c.txt", "new") }, "", "c.txt"},
+			{func() { first.remove("a.txt") }, "a.txt", denied},
+		} {
+			time.Sleep(time.Minute)
+			first.Change(func(h *edition.Holder) { h.SetMemo(folder.PacesMemo, fmt.Sprintf(`{"80":%d}`, 10*time.Second)) })
+			step.change()
+			time.Sleep(longestLag)
+			if got := second.shows(step.name); !strings.Contains(got, step.want) {
+				t.Errorf("a reader of %q gets %.40q, and not %q", step.name, got, step.want)
+			}
+		}
 	})
 }
 
