@@ -18,8 +18,8 @@ const (
 	mostUnwritten = 100_000
 	// clockSlack is by how many milliseconds the time of a change may miss the span in which a follower has seen it happen.
 	clockSlack = 60_000
-	// ClocksAgree is how far apart two holders' clocks may seem, although both are right. The first holder hides 10 s of that.
-	ClocksAgree = 12 * time.Second
+	// ClocksAgree is how far apart two holders' clocks may seem, although both are right.
+	ClocksAgree = GreatestOffset + 2*time.Second
 )
 
 // A coverage says up to which changes the history has a line for every version that has ended.

@@ -104,6 +104,9 @@ func (s *Site) recognise(ctx context.Context, link claim.Link, g *greeting) (und
 	if h, err := holderIn(b); err != nil || h.Joined() {
 		return b.Claim, err
 	}
+	if !akin {
+		s.change(func(v *view) { v.know(v.unknown([]home.Key{g.Key})...) })
+	}
 	defer s.AwaitTold(ctx) // so that no copy of this disk takes the invitation for unused
 	return b.Claim, s.Update(func(state *home.State) error {
 		h, err := holderIn(state.BlockAt(s.Block))

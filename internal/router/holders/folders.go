@@ -161,6 +161,7 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 		wasHeld = s.LacksChanges() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && (r.Lost > 0 || r.Cramped) })
 		s.change(func(v *view) {
 			v.SetUnconfirmed(false)
+			v.Recalling, v.Known = false, nil
 			v.AcceptLosses(folderAt(port))
 			v.Mirrors.Numbers = upgrade.GiveUp(v.Mirrors.Numbers, port)
 			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil

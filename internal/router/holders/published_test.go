@@ -177,6 +177,19 @@ func TestFollowersAloneAgreeWhileOneStillCopies(t *testing.T) {
 	})
 }
 
+func TestAFollowerThatStillCopiesPublishesNothingToAnother(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		third.copiesNothing()
+		first.write("b.txt", "so that it meets the other follower")
+		time.Sleep(time.Minute)
+		first.edit("later")
+		neverGoesBack(t, second, third)
+	})
+}
+
 func TestAFollowerThatIsCutOffAfterASignpostShowsNothingThatTheFirstHasReplaced(t *testing.T) {
 	for _, after := range []time.Duration{0, 3 * time.Second} {
 		play(t, func(t *testing.T) {

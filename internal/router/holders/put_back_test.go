@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -431,5 +432,68 @@ func TestRetiringItsFollowerDoesNotConfirmAnOldDisk(t *testing.T) {
 		if !first.confirm() || first.shows("a.txt") != "one" {
 			t.Error("it does not go on")
 		}
+	})
+}
+
+func (h *holder) retire(other *holder) {
+	must(0, h.Update(func(s *home.State) error {
+		s.Blocks[0].Holders = slices.DeleteFunc(s.Blocks[0].Holders, func(h home.Holder) bool { return h.Key == publicKey(other.Following.Key) })
+		return nil
+	}))
+}
+
+func TestOnlyAFollowerOfTheLostTimeConfirmsAnOldDisk(t *testing.T) {
+	for _, other := range []string{"is new", "is behind"} {
+		play(t, func(t *testing.T) {
+			first, second, third := threeWithOneAway(t)
+			second.keepUp(first, 1)
+			old, text := first.onDisk(), first.read("a.txt")
+			second.keepUp(first, 2)
+			first.stop()
+			second.stop()
+			first.put(text)
+			first.putBack(old).start().onDisk()
+			first.retire(second)
+			if other == "is new" {
+				first.retire(third)
+				third = first.invite()
+			} else {
+				third.start()
+			}
+			first.servesOnly()
+			third.servesOnly()
+			first.confirm()
+			third.serves(text)
+		})
+	}
+}
+
+func TestAnOldDiskWaitsForAFollowerThatFriendsBringBack(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		time.Sleep(time.Second)
+		state, old := first.State(), first.onDisk()
+		second := first.invite()
+		latest, later := second.keepUp(first, 1), first.State()
+		first.stop()
+		second.stop()
+		first.put("one")
+		first.state = state
+		first.slowFriends.Store(true)
+		first.putBack(old).start()
+		if time.Sleep(time.Second); first.takesVisitors() {
+			t.Error("it serves before its friends have had their say")
+		}
+		must(0, first.Update(func(s *home.State) error {
+			s.Blocks[0].Holders = later.Blocks[0].Holders
+			return nil
+		}))
+		first.slowFriends.Store(false)
+		first.servesOnly()
+		if !first.isSetBack() {
+			t.Error("its member is told nothing")
+		}
+		second.start().servesOnly(latest)
+		first.servesOnly(latest)
 	})
 }

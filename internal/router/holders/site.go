@@ -158,6 +158,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 	work.Go(func() { s.keepPublished(p) })
 	if s.first() {
 		work.Go(func() { s.keepConfirmed(p) })
+		work.Go(func() { s.hearFriends(p) })
 		work.Go(func() {
 			s.awaitFolderOrFollowers(p)
 			work.Go(func() { s.keepDated(p) })
@@ -200,7 +201,7 @@ func (s *Site) Serves(b *home.Block, port home.Port, version func(claim.Address)
 		raise(s.reposted)
 		return false
 	} else if s.first() {
-		return s.hasWaited(b) && v.leads()
+		return s.hasWaited(b) && v.leads() && !v.asksFriends && len(v.unknown(joined(b))) == 0
 	}
 	c := (*s.copies.Load())[port]
 	return c != nil && v.hasScanned(c.id) && s.standsIn(v) && !s.mayBeAhead(c)
@@ -219,7 +220,7 @@ func (s *Site) hasWaited(b *home.Block) bool {
 
 // leads reports whether a first holder has anything to serve. One that is behind has only what it has stamped since.
 func (v *view) leads() bool {
-	return v.Serving() || v.AnswersSome()
+	return v.Serving() || v.AnswersSome() && (!v.Unscanned || !v.Unconfirmed())
 }
 
 // standsIn reports whether a follower may serve.

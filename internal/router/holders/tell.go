@@ -124,6 +124,9 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		ours.Firm, ours.Trust, ours.Published = v.firmHere(), saved.AllAcknowledged(), saved.shown()
 	} else if !m.withFirst {
 		ours.Copying, ours.Copied, ours.Ready = v.copying(), s.copiedOf(v, m.heard().Copying), s.ready(p, v).Within(m.heard().Seen)
+		if v.Abreast != idOf(&v.signpost) { // the first holder's word leaves out this follower itself
+			ours.Published = ours.Published.Within(v.firmHere()).Within(s.saved.Load().vector())
+		}
 		ours.Shown = ours.Published
 	}
 	return ours

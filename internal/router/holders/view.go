@@ -30,20 +30,21 @@ type view struct {
 	edition.Holder
 	Notes
 
-	made       uint64                      // how many came before it
-	signpost   claim.Claim                 // the one that it has seen
-	signpostOf leader                      // whose that is
-	acks       map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
-	inherited  edition.Vector              // a first holder's at its start, until it has posted or no friend can show that its disk was put back
-	replaced   map[version]edition.Vector  // what a follower may show in place of later versions, with the last edition that had each
-	firm       edition.Vector              // the changes that it knows to be firm, or cannot date
-	copied     edition.Vector              // and those whose bytes it has had before that
-	elsewhere  edition.Vector              // the changes that another holder shows, so that a follower need not have stored them
-	outranAt   home.Key                    // the signpost, if the mesh has its notice of outranLabel
-	watching   bool                        // it has merged with the first holder in this period
-	away       []place                     // likewise
-	taken      bool                        // a follower has stored links since its start
-	untaken    error                       // why it could not store the last, as on a full disk
+	made        uint64                      // how many came before it
+	signpost    claim.Claim                 // the one that it has seen
+	signpostOf  leader                      // whose that is
+	acks        map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
+	inherited   edition.Vector              // a first holder's at its start, until it has posted or no friend can show that its disk was put back
+	asksFriends bool                        // it has started on a copy of its directory, and has yet to hear them
+	replaced    map[version]edition.Vector  // what a follower may show in place of later versions, with the last edition that had each
+	firm        edition.Vector              // the changes that it knows to be firm, or cannot date
+	copied      edition.Vector              // and those whose bytes it has had before that
+	elsewhere   edition.Vector              // the changes that another holder shows, so that a follower need not have stored them
+	outranAt    home.Key                    // the signpost, if the mesh has its notice of outranLabel
+	watching    bool                        // it has merged with the first holder in this period
+	away        []place                     // likewise
+	taken       bool                        // a follower has stored links since its start
+	untaken     error                       // why it could not store the last, as on a full disk
 
 	clockRead         time.Time
 	clockSet          edition.Vector // a reading's Since
@@ -69,6 +70,10 @@ type Notes struct {
 	Published   []FolderID     `json:"published,omitempty"` // the last on each port
 	Restored    bool           `json:"restored,omitempty"`  // its directory has been put back
 	Awaiting    bool           `json:"awaiting,omitempty"`  // it is Unconfirmed, and had followers when that began
+	Awaited     []home.Key     `json:"awaited,omitempty"`   // the followers that may have what it has lost, retired ones too
+	Recalling   bool           `json:"recalling,omitempty"` // it has been put back, so a follower that is not Known is from the lost time
+	Known       []home.Key     `json:"known,omitempty"`
+	Unscanned   bool           `json:"unscanned,omitempty"` // it was put back with no whole scan, so any file would pass for new
 	Ahead       edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
 	Main        home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
 	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
@@ -113,42 +118,6 @@ func PutBack(h *edition.Holder) {
 	*h = v.Holder
 }
 
-// PutBack records that the router's directory has turned out to be a copy.
-func (s *Site) PutBack() {
-	knowsAll := s.knowsWhatFollowersHave()
-	s.change(func(v *view) {
-		v.putBack()
-		v.SetUnconfirmed(!knowsAll || v.Awaiting)
-	})
-}
-
-// knowsWhatFollowersHave reports whether a first holder has merged with all of them since its start, or is meeting one that may serve.
-func (s *Site) knowsWhatFollowersHave() bool {
-	v, p := s.view(), s.present()
-	unmet := func(key home.Key) bool {
-		_, met := v.acks[key]
-		return !met
-	}
-	serves := func(m *meeting) bool { return m.heard().Serving && v.Edition().Covers(m.heard().Seen...) }
-	return !s.first() || !slices.ContainsFunc(s.followers(v), unmet) || p != nil && p.find(serves) != nil
-}
-
-// keepConfirmed lets a first holder whose directory was put back go on once it has that evidence. Neither a wait nor their retirement takes its place.
-func (s *Site) keepConfirmed(p *period) {
-	s.onNews(p, func() {
-		if s.view().Unconfirmed() && s.HasOtherHolders() && s.knowsWhatFollowersHave() {
-			s.change(func(v *view) { v.SetUnconfirmed(false) })
-			s.seeNow(p)
-		}
-	})
-}
-
-func (v *view) putBack() {
-	v.Restored, v.Mirrors.Found, v.Passed, v.Abreast = true, nil, home.Key{}, home.Key{}
-	v.PutBack()
-	v.SetUnconfirmed(true)
-}
-
 // A FolderID stays the same for as long as a folder is published.
 type FolderID struct {
 	Port     home.Port `json:"port"`
@@ -178,12 +147,16 @@ func (s *Site) load() bool {
 	}
 	v := &view{Holder: stored, Notes: NotesOf(&stored)}
 	s.saved.Store(new(*v))
-	if !s.first() || len(s.followers(v)) == 0 && !v.Awaiting {
+	if !s.first() {
+		v.Recalling = false
 		v.SetUnconfirmed(false)
 	}
 	s.beginDating(v)
 	if b := s.block(); s.first() && b != nil {
 		v.Begin(newRun())
+		v.await(v.unknown(s.followers(v)))
+		v.asksFriends = v.Unconfirmed()
+		v.SetUnconfirmed(v.Unconfirmed() && (v.Awaiting || len(v.Awaited) > 0))
 		s.lead(v, b)
 		v.inherited = v.vector()
 		v.Keep(&v.Holder)
@@ -219,7 +192,9 @@ func (s *Site) change(change func(*view)) *view {
 	v.readClock(time.Now())
 	v.SetTime(v.clockRead.Add(s.ClockOffset()))
 	change(v)
-	v.Awaiting = v.Unconfirmed()
+	if v.Awaiting = v.Unconfirmed(); !v.Awaiting {
+		v.Awaited = nil
+	}
 	v.Keep(&v.Holder)
 	s.now.Store(v)
 	s.Notify()

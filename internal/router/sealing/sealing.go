@@ -249,6 +249,9 @@ func (e *Exchange) fetch() {
 			if e.recall(home.Key(l.friend), found.Items) {
 				e.copies.Stored(l.friend)
 			}
+			e.router.Engine.Lock()
+			e.examined[l.sequence.Friend] = l.sequence
+			e.router.Engine.Unlock()
 		}
 	}
 	if len(e.state.Recalled.Waiting) > 0 && e.state != e.reviewed && e.recall(home.Key{}, nil) {
@@ -267,9 +270,6 @@ func (e *Exchange) examine(l *link, marks []sealed.Mark) {
 			e.Changed()
 		}
 	}
-	e.router.Engine.Lock()
-	defer e.router.Engine.Unlock()
-	e.examined[l.sequence.Friend] = l.sequence
 }
 
 // recall reports whether the disk has taken some items in.
