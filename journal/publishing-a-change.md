@@ -43,5 +43,5 @@ That is one run each, and shows no gain by itself: the first column also counts 
 
 ## What is left
 
-- [An edit that nobody could learn of](bugs/follower-alone-serves-old-files.md), because it was never published, or was published in another part of a split mesh. `wick mirror` then gets the last published files. It cannot be told that the first holder is off, since that would let any reader time its absences.
-- [Some short windows](bugs/reader-goes-back-for-seconds.md).
+[An edit that nobody could learn of](bugs/follower-alone-serves-old-files.md), because it was never published, or was published in another part of a split mesh. `wick mirror` then gets the last published files, and [is told so](bugs/mirror-is-up-to-date-on-a-followers-word.md).
+[Four short windows](bugs/reader-goes-back-for-seconds.md) and [a leak between followers](bugs/second-routers-publish-to-each-other.md) were closed later.

@@ -24,6 +24,8 @@ In one run of the audit's plan `upgrade-followers` on 0.4.0, four routers restar
 A fault script on a folder's history found 29 answers and mirrored files that were 56 to 77 s old, although their first holder had run for 21 s without a lasting fault. Two replays of its faults, with tracing, gave 17 and 30 such breaches. The edits were made while that holder was cut off. After a restart it needed 16 s to catch up, as did the follower, while routers around them kept failing. It was then stopped after 4.8 s, and a signpost is due after 6. The follower found nobody, and served alone.
 In two more replays the first holder got round the cut by its spare port, posted in time, and nothing was old. To post at once after each return was not built. It would move the limit by 6 s, and tie a new record in the mesh to the moment at which the owner comes online.
 
+A mirror [is now told](mirror-is-up-to-date-on-a-followers-word.md) when the first holder could not be asked. A browser is not. That script also edits the folder while its router is killed for up to 50 s, and allows 40 s, so a run can still fail for a page.
+
 **Cost.** A site is down while its only holder that is up is out of date, until that one's member runs `wick confirm`.
 
 **Test.** `holders.TestAFollowerThatNoSignpostReachesServesNoOldFile`, which is expected to fail. `holders.TestAFollowerThatReturnsAloneServesNoOldFile` failed before the fix. The other tests in its file,

@@ -1,13 +1,17 @@
 # reader-goes-back-for-seconds
 
-State: open. Rank 2. Harm: wrong answer.
+State: fixed. Rank 2. Harm: wrong answer.
 
-After a reader has got a new version from one router, another can give the version before while it copies the new one, if the first router has failed just after the edit.
+After a reader had got a new version from one router, another could give the version before while it copied the new one, if the first router had failed just after the edit.
 
 **Found by.** Reading [the rule for publishing a change](../publishing-a-change.md), by the model that built it.
 
-**Cause.** Among themselves, followers count a change as had once its entry is, since nobody may have the bytes of some other change. Three more windows come from the code, and were not seen. A file that changes without rest is stamped from snapshots, which may be older than what the first holder serves. A follower that has merged a signpost but could not acknowledge it serves for some seconds after it is cut off, although it counts as stopped. And a follower that crashes before it has stored a change which it has just shown forgets it.
+**Cause.** There were four windows. Among themselves, followers counted a change as had once its entry was. The first holder served a restless file from the disk, and stamped it from an older snapshot. It took a silent follower to be stopped by a signpost which that had merged. And a follower showed a change before it had stored it.
 
-**Tried and failed.** Nothing was built. Followers could tell each other which paths they still show in an earlier version.
+**Fix.** Followers tell each other from before which changes they still show a file. One that has the bytes says so, the other then relays from it, and only then does either show the change. A request for a restless file waits for a snapshot from after it came. The first holder counts on a signpost only for a follower that has not acknowledged it, and one that has merged it unacknowledged shows no earlier version. A follower shows a change once it has stored it, or another holder shows it.
 
-**Test.** `holders.TestFollowersAloneAgreeWhileOneStillCopies`, which is expected to fail.
+**Cost.** A restless file whose snapshot takes over 2 s can give 503. A follower with a full disk shows an edit after 13 s. If the first holder fails within a round trip of a signpost, an edit that nobody has copied gives 503 in place of the version before.
+
+**Tried and failed.** Nothing else was built. To wait until a follower has copied everything would let one lost edit hold up all others.
+
+**Test.** `holders.TestFollowersAloneAgreeWhileOneStillCopies`, `holders.TestAFollowerThatIsCutOffAfterASignpostShowsNothingThatTheFirstHasReplaced`, `holders.TestAFollowerShowsNoChangeThatACrashWouldTakeBack` and `folder.TestNoReaderGetsALaterVersionThanARestlessFilesSnapshot`.

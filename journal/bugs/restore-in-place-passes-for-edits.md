@@ -1,17 +1,17 @@
 # restore-in-place-passes-for-edits
 
-State: limit. Rank 1. Harm: wrong answer.
+State: fixed. Rank 1. Harm: wrong answer.
 
-If you restore a backup into the very directory that you publish, that passes for your own edits, so readers and copies get the older files. A second router keeps the later ones until you confirm.
+If you restored a backup into the very directory that you publish, that passed for your own edits, so readers and copies got the older files.
 
-**Found by.** A reading of the documents, by a model. It is what was left of [whole-backup-sets-follower-back](whole-backup-sets-follower-back.md) and [older-backup-empties-follower](older-backup-empties-follower.md), and it still breaks the promise that no holder sets a copy back.
+**Found by.** A reading of the documents, by a model. It is what was left of [whole-backup-sets-follower-back](whole-backup-sets-follower-back.md) and [older-backup-empties-follower](older-backup-empties-follower.md).
 
-**Cause.** Such a restore leaves the disk just as an edit or an undo does. [The protocol](../../docs/protocol/holders.md#limits) lists the cases.
+**Cause.** Any change to a watched directory was believed. That was called a limit, since a restore on purpose looks like one by mistake. But that only means that both must be treated alike, and both can wait for the member. An undo does differ: it is written after the version that it replaces, whereas `tar`, `rsync -a`, `cp -a` and backup programs keep the date from before.
 
-**Fix.** The loss is ended for every version that the edition remembers: [one file that goes back](partial-restore-passes-for-edit.md) is kept until `wick confirm`, and the status says so. The older files are still served.
+**Fix.** A file that goes back to a content which its path has had, and is dated before the state that it replaces, is in doubt. That does not go for a move within the site, or for a file that returns just as it left. [A restore that leaves no such sign](undated-restore-passes-for-an-undo.md) is left.
 
-**Tried and failed.** To doubt every content that a path has had before would refuse each undo until the member confirms it, and would still miss a version that no edition recorded.
+**Cost.** A restore on purpose gives 503 for those files until `wick confirm`. So does an undo by a build that gives all files one fixed date.
 
-**An attempt to refute this.** A second model looked for a difference between the two. A writer who takes one page back from a backup on purpose runs the very command of one who does so by mistake, so neither times nor contents differ. The argument stands.
+**Tried and failed.** To doubt every older date was not built, since it would refuse any older photo or draft that is moved over a page.
 
-**Test.** `folder.TestARestoreIntoTheSameDirectorySetsNoCopyBack`, which is expected to fail.
+**Test.** `folder.TestARestoreIntoTheSameDirectorySetsNoCopyBack` and `folder.TestOrdinaryChangesWithOldDatesOrContentsAreBelieved`.
