@@ -8,7 +8,7 @@ A first router whose backup was from before its second router joined served the 
 
 **Cause.** A router that knew of no follower at its start waited for none. And to an edition with no scan, every file was new.
 
-**Fix.** After a directory is put back, any follower that did not join on this disk begins the wait. Folders are served only once the friends who are up have answered, or after 15 s. A disk with no whole scan serves nothing while it waits.
+**Fix.** After a directory is put back, any follower that did not join on this disk begins the wait. Folders are served only once the friends who are up have answered, or after 15 s. A disk with no whole scan serves nothing while it waits, and one with no edition then doubts every file in which the follower differs.
 
 **Cost.** A round trip to each friend after a restore. Such a router serves no new file either, until it has met the follower or its member confirms.
 

@@ -98,6 +98,11 @@ func (v *view) hearFollower(m *meeting, known bool, got *message) (err error) {
 		err = v.Repair(d)
 	case m.foreign && len(d.Seen) > 0:
 		v.Mirrors.Numbers, err = upgrade.Join(&v.Holder, d, v.Mirrors.Numbers, theirs.Imported)
+	case v.Blank && slices.Contains(v.Awaited, key) && len(d.Changes) > 0:
+		v.Blank, err = false, v.Join(d)
+		for _, id := range theirs.Scanned { // whose history begins after the folder's time, so it cannot show which contents are old
+			v.Outdate(folderAt(id.Port), d)
+		}
 	default:
 		err = v.Merge(d)
 	}

@@ -27,6 +27,7 @@ func (s *Site) PutBack() {
 func (v *view) putBack() {
 	v.Restored, v.Mirrors.Found, v.Passed, v.Abreast = true, nil, home.Key{}, home.Key{}
 	v.Recalling, v.Known, v.Unscanned = true, nil, len(v.Scanned) == 0 || v.Unscanned && v.Awaiting
+	v.Blank = len(v.vector()) == 0 || v.Blank && v.Awaiting
 	v.PutBack()
 	v.SetUnconfirmed(true)
 }

@@ -74,6 +74,7 @@ type Notes struct {
 	Recalling   bool           `json:"recalling,omitempty"` // it has been put back, so a follower that is not Known is from the lost time
 	Known       []home.Key     `json:"known,omitempty"`
 	Unscanned   bool           `json:"unscanned,omitempty"` // it was put back with no whole scan, so any file would pass for new
+	Blank       bool           `json:"blank,omitempty"`     // or with no edition at all, and has merged none since
 	Ahead       edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
 	Main        home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
 	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
