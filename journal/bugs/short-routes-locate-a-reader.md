@@ -1,8 +1,8 @@
 # short-routes-locate-a-reader
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 2. Harm: exposure.
 
-A site that you read can test whether your router is within a chosen distance of one of its own. Repeated from a few routers, that may name you.
+A site that you read could test whether your router was within a chosen distance of one of its own. Repeated from a few routers, that might have named you.
 
 **Found by.** A model that had found [the same in shelves](orders-locate-owner-and-reader.md).
 
@@ -11,6 +11,9 @@ A site that you read can test whether your router is within a chosen distance of
 **Cause.** Such a route reaches only nearby routers, and a reader lets its own table decide which heralds it calls, when it turns to the fallback heralds, and which those are.
 An owner's table likewise decides its fallback heralds and, slowly, its memory of doors. That was not played.
 
-**Fix.** None. Any limit on metrics has an edge, so refusing long routes would only move it. The entry could choose the fallback heralds, and the reader call all of a beacon's heralds unless it is cut off.
+**Fix.** A reader names all of a beacon's heralds, and its entry finds out which have routes, and which doors are the fallback heralds. So the site can measure only the entry, which it is told anyway.
+While over a third of the mesh is out of reach, a reader still leaves out the doors that it remembers and has lost. The owner's side is [still open](short-routes-locate-an-owner.md).
 
-**Test.** `node.TestASiteCannotTellWhichDoorsItsReaderHasRoutesTo` is expected to fail.
+**Cost.** If all of a site's heralds are gone from a mesh that is whole, each connection takes seven hellos, not one, until the next beacon.
+
+**Test.** `node.TestASiteCannotTellWhichDoorsItsReaderHasRoutesTo` failed before.

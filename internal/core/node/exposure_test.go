@@ -104,3 +104,17 @@ func TestALinkThatWasNeverGoodDoesNotLearnThatTheSiteIsUp(t *testing.T) {
 	}
 	knownbug.Expect(t, "withdrawn-invitation-sees-the-site-up", breach)
 }
+
+func TestASiteThatStallsAnEntryDoesNotMoveItsReader(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 16, 1).Start()
+	reader := m.Routers[8]
+	entry := m.DoorOwner(reader.Node.Entries()[0])
+	block := m.Routers[(entry.Number+1)%8].Claim(2)
+	entry.Paused = true
+	var breach error
+	if reader.Fetch(block, 1).Late() == nil {
+		breach = errors.New("the reader has come by another entry")
+	}
+	knownbug.Expect(t, "overwhelmed-guard-is-left", breach)
+}

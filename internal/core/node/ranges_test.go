@@ -1,7 +1,7 @@
 package node_test
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -97,9 +97,23 @@ func TestASiteCannotTellWhichDoorsItsReaderHasRoutesTo(t *testing.T) {
 		f.From(site, time.Minute)
 		return f.Stream.Attempts()
 	}
-	var breach error
 	if a, b := attempts(near), attempts(far); a != b {
-		breach = fmt.Errorf("the reader within the door's range came at attempt %d, and the other at %d", a, b)
+		t.Errorf("the reader within the door's range came at attempt %d, and the other at %d", a, b)
 	}
-	knownbug.Expect(t, "short-routes-locate-a-reader", breach)
+}
+
+func TestABeaconDoesNotShowWhichDoorsItsOwnerHasRoutesTo(t *testing.T) {
+	m := nodemesh.New(t, 16, 1).Start()
+	near, far := m.Routers[1], m.Routers[8]
+	for range 16 {
+		mintWithin(m.Routers[0], 6)
+	}
+	m.Run(time.Minute)
+	var breach error
+	for range 4 {
+		if slices.ContainsFunc(near.Node.Block(near.Claim(2)).Heralds, func(door claim.Address) bool { return !routes(far, door) }) {
+			breach = errors.New("it names a door that only routers near the minter have heard of")
+		}
+	}
+	knownbug.Expect(t, "short-routes-locate-an-owner", breach)
 }

@@ -32,12 +32,11 @@ func TestABlockWithManyLinksKeepsItsInnerGate(t *testing.T) {
 	knownbug.Expect(t, "inner-gate-vanishes", breach)
 }
 
-// No stub passes a ping on, just as a herald would not that has more hellos than it can take.
+// No stub passes a ping on or answers a control, just as a herald would not that has more hellos than it can take.
 func TestHeraldsThatPassNoPingMoveNoGuard(t *testing.T) {
 	r, guard, _ := underTest(t)
-	var breach error
+	r.flooded = true
 	if r.Until(time.Minute, guard.HeldDown) {
-		breach = errors.New("the owner has left a guard that no ping has reached")
+		t.Error("the owner has left a guard that no ping has reached")
 	}
-	knownbug.Expect(t, "flood-moves-guard", breach)
 }

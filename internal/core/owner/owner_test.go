@@ -25,6 +25,7 @@ type rig struct {
 	doors   []*solo.Stub
 	records map[claim.Address]*claim.Record
 	behind  bool
+	flooded bool // doors answer no control
 	// signedAt is when each block's newest record was posted.
 	signedAt map[claim.Address]time.Duration
 }
@@ -76,7 +77,11 @@ func (r *rig) Outranks(block claim.Address, c *claim.Claim) bool {
 
 // post takes a record straight into the directory.
 func (r *rig) post(_ *leg.Client, end *flow.End, header []byte) {
-	if _, errand, body := r.OpenControl(end, header); errand == leg.Post {
+	c, errand, body := r.OpenControl(end, header)
+	if c != nil && errand == leg.AskReply && !r.flooded {
+		c.Send(nil)
+	}
+	if errand == leg.Post {
 		record := new(claim.Record)
 		record.Decode(body)
 		block := record.Claim.Address(solo.Network)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
@@ -33,8 +34,9 @@ type tester struct {
 	tested, via *doorset.Member
 	block       *block
 	second      bool
-	keyLists    int // that this test has been sent
-	failures    int // in a row
+	keyLists    int                // that this test has been sent
+	failures    int                // in a row
+	controls    []*channel.Channel // to the heralds, beside a second ping
 	sent        time.Duration
 	dueAt       time.Duration
 	rtt         sched.Estimator
@@ -67,7 +69,26 @@ func (t *tester) stop() {
 		t.tested.Probe()
 		t.via.Probe()
 	}
+	t.closeControls()
 	t.ping, t.second, t.keyLists = nil, false, 0
+}
+
+func (t *tester) closeControls() {
+	for _, c := range t.controls {
+		c.End.Close()
+	}
+	t.controls = nil
+}
+
+// heraldsWork reports whether most heralds have answered their controls. One that has more hellos than it can take drops those with the pings.
+func (t *tester) heraldsWork() bool {
+	answers := 0
+	for _, c := range t.controls {
+		if _, answered := c.Next(); answered {
+			answers++
+		}
+	}
+	return 2*answers > len(t.controls)
 }
 
 func (t *tester) run() {
@@ -114,10 +135,12 @@ func (t *tester) judge() {
 	t.stop()
 }
 
-// failed blames the guard. If the last test failed too, the named heralds may be at fault,
+// failed blames the guard, unless the pings may not have got that far. If the last test failed too, the named heralds may be at fault,
 // so the fallback heralds serve for a while. Nothing that a visitor says brings them in.
 func (t *tester) failed() {
-	t.tested.Fault()
+	if t.heraldsWork() {
+		t.tested.Fault()
+	}
 	t.failures++
 	if t.failures > 1 {
 		t.block.fallBackUntil = t.o.loop.Now() + fallBackFor
@@ -143,6 +166,12 @@ func (t *tester) start() {
 	t.tested, t.via, t.sent = usable[0], via, o.loop.Now()
 	if t.second {
 		via.Probe()
+		t.closeControls()
+		for _, herald := range heralds {
+			if c := via.Control(herald, flow.Vary, leg.AskReply, nil); c != nil {
+				t.controls = append(t.controls, c)
+			}
+		}
 	}
 	t.ping = o.Sessions.Probe(link, func(current *claim.Claim, hello []byte) session.Way {
 		if !via.Up() {

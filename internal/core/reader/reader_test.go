@@ -18,6 +18,7 @@ import (
 type rig struct {
 	*solo.Mesh
 	reader  *Reader
+	doors   []*solo.Stub
 	link    claim.Link
 	record  claim.Record
 	last    sent
@@ -56,6 +57,7 @@ func newRig(t *testing.T) *rig {
 		}
 		doors = append(doors, door)
 	}
+	r.doors = doors
 	r.Settle()
 	dialer := r.Dialer()
 	sets := r.DoorSets(dialer, nil, doors[:2], doors[2:4])
@@ -84,26 +86,28 @@ func (r *rig) lose(heralds ...claim.Address) {
 	r.Until(time.Minute, func() bool { r.Settle(); return !slices.ContainsFunc(heralds, r.Census.Reaches) })
 }
 
-func (r *rig) wentToFallbacks(s sent) bool {
-	sorted := func(doors []claim.Address) []claim.Address {
-		return slices.SortedFunc(slices.Values(doors), claim.Address.Compare)
-	}
-	return slices.Equal(sorted(s.Doors()), sorted(r.Census.Closest(s.Name.Target(), leg.Fallbacks+1)))
-}
+func (r *rig) wentToFallbacks(s sent) bool { return len(s.Doors()) == 0 }
 
 // A stranger can mint doors to become a fallback herald.
 func TestFallbackHeraldsAreNeverTheFirstChoice(t *testing.T) {
 	r := newRig(t)
 	named := r.record.Beacon.Heralds()
 	r.lose(named[0])
-	if s := r.send(0); !slices.Equal(s.Doors(), named[1:]) || s.Name != leg.OpenName(&r.record.Claim) {
+	if s := r.send(0); !slices.Equal(s.Doors(), named) || s.Name != leg.OpenName(&r.record.Claim) {
 		t.Errorf("the first hello goes to %v", s.Doors())
 	}
 	if !r.wentToFallbacks(r.send(len(steps) - 1)) {
 		t.Error("they are not tried when the named ones fail")
 	}
-	if r.lose(named[1:]...); !r.wentToFallbacks(r.send(0)) {
-		t.Error("they are not tried when the named ones are lost")
+	if r.lose(named[1:]...); r.wentToFallbacks(r.send(0)) {
+		t.Error("the site can tell that the reader has no route to its heralds")
+	}
+	var others []claim.Address
+	for _, door := range r.doors[7:] {
+		others = append(others, door.Address)
+	}
+	if r.lose(others...); !r.wentToFallbacks(r.send(0)) {
+		t.Error("they are not tried when the named ones are beyond a split")
 	}
 }
 

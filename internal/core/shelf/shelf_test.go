@@ -254,7 +254,7 @@ func FuzzAShelfKeepsOnlyWhatIsTrueToItsName(f *testing.F) {
 				t.Error("it keeps a false piece")
 			}
 		}
-		if s.gets != 0 || s.arrivals != 0 || len(s.waiting)+len(s.copying) > 0 {
+		if len(s.gets.taken)+len(s.arrivals.taken) != 0 || len(s.waiting)+len(s.copying) > 0 {
 			t.Error("a transfer has not ended")
 		}
 	})

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A door keeps this much in memory, and the oldest pieces make way. Each counts as leastCost at least.
+	// A door keeps this much in memory. Each counts as leastCost at least.
 	maxStored, leastCost = 32 << 20, 4 << 10
 	// These bound the pieces that are being asked for, and those that are arriving.
 	maxGets, maxArrivals = 512, 64
@@ -32,13 +32,15 @@ type Store struct {
 	bytes          int
 	waiting        map[Name][]*sched.Task // gets of pieces that are not here
 	copying        map[Name]bool
-	gets, arrivals int
+	gets, arrivals places
+	brought        tally // of bytes
 	task           sched.Task
 }
 
 type stored struct {
-	name  Name
-	until time.Duration
+	name   Name
+	source int
+	until  time.Duration
 }
 
 // NewStore returns an empty shelf. Draw gives a random door, or zeros.
@@ -58,14 +60,28 @@ func (s *Store) SetOpen(open bool) {
 func (s *Store) Bytes() int { return s.bytes }
 
 func (s *Store) expire() {
-	for len(s.ages) > 0 && (s.closed || s.bytes > maxStored || s.loop.Now() >= s.ages[0].until) {
-		s.bytes -= max(len(s.pieces[s.ages[0].name]), leastCost)
-		delete(s.pieces, s.ages[0].name)
-		s.ages = s.ages[1:]
+	for len(s.ages) > 0 && (s.closed || s.loop.Now() >= s.ages[0].until) {
+		s.drop(0)
+	}
+	for s.bytes > maxStored {
+		source := s.brought.greediest()
+		s.drop(slices.IndexFunc(s.ages, func(piece stored) bool { return piece.source == source }))
 	}
 	if len(s.ages) > 0 {
 		s.loop.At(&s.task, s.ages[0].until)
 	}
+}
+
+func (s *Store) drop(at int) {
+	old := s.ages[at]
+	s.count(old.source, -max(len(s.pieces[old.name]), leastCost))
+	delete(s.pieces, old.name)
+	s.ages = slices.Delete(s.ages, at, at+1)
+}
+
+func (s *Store) count(source, bytes int) {
+	s.bytes += bytes
+	s.brought[source] += bytes
 }
 
 // Serve answers a request, and reports whether its flow goes on.
@@ -79,9 +95,9 @@ func (s *Store) Serve(c *channel.Channel, hello []byte) bool {
 		return false
 	case !ok || s.closed:
 		return false
-	case r.Kind == kindGet && s.gets < maxGets:
+	case r.Kind == kindGet:
 		s.get(c, r.Place)
-	case r.Kind == kindPut && s.arrivals < maxArrivals && r.Size <= MaxPiece:
+	case r.Kind == kindPut && r.Size <= MaxPiece:
 		s.put(c, &r)
 	default:
 		return false
@@ -108,10 +124,8 @@ func follow(loop *sched.Loop, end *flow.End, step func() (over bool), ended func
 
 // get sends a piece, and waits for one that is not here: its order may have overtaken it.
 func (s *Store) get(c *channel.Channel, p Place) {
-	var task *sched.Task
-	sent := false
-	s.gets++
-	task = follow(s.loop, c.End, func() bool {
+	at, sent := &place{source: sourceOf(c.End), end: c.End}, false
+	at.task = follow(s.loop, c.End, func() bool {
 		if piece, here := s.pieces[p.Name]; here && !sent {
 			sent = true
 			c.Send(nil)
@@ -119,22 +133,23 @@ func (s *Store) get(c *channel.Channel, p Place) {
 		}
 		return !sent && p.From != claim.Address{} && !s.copying[p.Name]
 	}, func() {
-		s.gets--
-		s.waiting[p.Name] = slices.DeleteFunc(s.waiting[p.Name], func(other *sched.Task) bool { return other == task })
+		s.gets.leave(at)
+		s.waiting[p.Name] = slices.DeleteFunc(s.waiting[p.Name], func(other *sched.Task) bool { return other == at.task })
 		if len(s.waiting[p.Name]) == 0 {
 			delete(s.waiting, p.Name)
 		}
 	})
+	s.gets.take(at, maxGets)
 	if _, here := s.pieces[p.Name]; here {
 		return
 	}
-	s.waiting[p.Name] = append(s.waiting[p.Name], task)
-	if p.From == (claim.Address{}) || s.copying[p.Name] || s.arrivals >= maxArrivals {
+	s.waiting[p.Name] = append(s.waiting[p.Name], at.task)
+	if p.From == (claim.Address{}) || s.copying[p.Name] {
 		return
 	}
 	if f := Get(Order{Door: channel.Peer{Address: p.From}, Place: Place{Name: p.Name, Bulk: p.Bulk}}, s.call); f != nil {
 		s.copying[p.Name] = true
-		s.take(p.Name, f.End(), f.receive, func(bool) { delete(s.copying, p.Name) })
+		s.take(p.Name, at.source, f.End(), f.receive, func(bool) { delete(s.copying, p.Name) })
 	}
 }
 
@@ -142,7 +157,7 @@ func (s *Store) get(c *channel.Channel, p Place) {
 func (s *Store) put(c *channel.Channel, r *request) {
 	c.Send(nil)
 	piece, got := make([]byte, r.Size), 0
-	s.take(r.Name, c.End, func() ([]byte, error) {
+	s.take(r.Name, sourceOf(c.End), c.End, func() ([]byte, error) {
 		got += c.End.Read(piece[got:])
 		if got < len(piece) {
 			return nil, nil
@@ -157,18 +172,19 @@ func (s *Store) put(c *channel.Channel, r *request) {
 }
 
 // take keeps a piece once receive gives it.
-func (s *Store) take(name Name, end *flow.End, receive func() ([]byte, error), ended func(whole bool)) {
+func (s *Store) take(name Name, source int, end *flow.End, receive func() ([]byte, error), ended func(whole bool)) {
 	var piece []byte
-	s.arrivals++
-	follow(s.loop, end, func() bool {
+	at := &place{source: source, end: end}
+	at.task = follow(s.loop, end, func() bool {
 		var err error
 		piece, err = receive()
 		return piece != nil || err != nil
 	}, func() {
-		s.arrivals--
+		s.arrivals.leave(at)
 		if _, here := s.pieces[name]; piece != nil && !here {
-			s.pieces[name], s.bytes = slices.Clone(piece), s.bytes+max(len(piece), leastCost)
-			s.ages = append(s.ages, stored{name, s.loop.Now() + Life})
+			s.pieces[name] = slices.Clone(piece)
+			s.count(source, max(len(piece), leastCost))
+			s.ages = append(s.ages, stored{name, source, s.loop.Now() + Life})
 			s.expire()
 		}
 		for _, task := range s.waiting[name] {
@@ -176,4 +192,5 @@ func (s *Store) take(name Name, end *flow.End, receive func() ([]byte, error), e
 		}
 		ended(piece != nil)
 	})
+	s.arrivals.take(at, maxArrivals)
 }
