@@ -107,6 +107,9 @@ func TestJoiningSurvivesAKillAtAnyMoment(t *testing.T) {
 			time.Sleep(time.Duration([]int{0, 4, 6, 20, 150, 300}[round/4]) * time.Millisecond)
 			killed.Kill()
 			w.check(killed.Start(w.ctx))
+			if strings.Contains(w.shows(inviter, "friend list", words), "waiting") && round%2 == 0 { // a restart with no friend to ask
+				w.run(inviter, "friend", "confirm", "ben")
+			}
 			if list := w.shows(inviter, "friend list", `ben +up`, words); strings.Contains(list, "invited") {
 				t.Errorf("the invitation is left:\n%s", list)
 			}
@@ -182,5 +185,36 @@ func TestAnOldDiskNamesTheInvitationsThatItHasLost(t *testing.T) {
 		if status := w.shows(inviter, "status", `wick\s+invite\s+cleo`); regexp.MustCompile(`invite\s+(earlier|unwanted)`).MatchString(status) {
 			t.Errorf("it names another too:\n%s", status)
 		}
+	})
+}
+
+func TestAFirstInvitationOutlastsAChangeOfMode(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 2, nil)
+		line := w.run(w.mesh[0], "invite", "ben")
+		w.check(os.Chmod(w.mesh[0].Dir+"/state.json", 0o600))
+		w.write(w.mesh[0].Dir+"/state.stamp", "1\n") // in case the file system's clock has not moved
+		w.run(w.mesh[1], "join", line)
+	})
+}
+
+// Nothing tells a restart from a snapshot of the time before the invitation was used.
+func TestAfterARestartAFirstInvitationWaitsForItsMember(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 2, nil)
+		inviter, newcomer := w.mesh[0], w.mesh[1]
+		line := w.run(inviter, "invite", "ben")
+		inviter.Kill()
+		w.check(inviter.Start(w.ctx))
+		w.fails(inviter, "has not joined", "friend", "confirm", "ben")
+		words := w.joinAfresh(newcomer, line)
+		w.fails(newcomer, unanswered, "join", line)
+		if got := w.status(newcomer).Counters.ReceivedDatagrams; got > 0 {
+			t.Errorf("the newcomer was sent %d datagrams", got)
+		}
+		w.shows(inviter, "status", `waits\s+to\s+join`)
+		w.shows(inviter, "friend list", `waiting .*"`+words+`"`)
+		w.run(inviter, "friend", "confirm", "ben")
+		w.shows(inviter, "friend list", `ben +up`)
 	})
 }

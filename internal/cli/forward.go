@@ -24,17 +24,9 @@ func forwardCommand(a *app) *cobra.Command {
 		Example: "wick forward list",
 		Args:    arguments(0, 0),
 		RunE: a.list(func(s *home.State) []string {
-			return collect(s.Forwards, func(f home.Forward) string { return fmt.Sprintf("%s\t%s:%d", localEnd(f), f.Host, f.Port) })
+			return collect(s.Forwards, func(f home.Forward) string { return fmt.Sprintf("%s\t%s:%d", f.LocalEnd(), f.Host, f.Port) })
 		}),
 	})
-}
-
-// localEnd names a forward in the form that parseLocalEnd reads.
-func localEnd(f home.Forward) string {
-	if f.UDP {
-		return f.Listen + "/udp"
-	}
-	return f.Listen
 }
 
 // parseLocalEnd reads [HOST:]PORT[/udp]. Only a host that is spelled out can be other than loopback.
@@ -85,12 +77,12 @@ func forwardAddCommand(a *app) *cobra.Command {
 // removeForward removes the forward with the same local end as f.
 func removeForward(s *home.State, f home.Forward) (found bool) {
 	before := len(s.Forwards)
-	s.Forwards = slices.DeleteFunc(s.Forwards, func(other home.Forward) bool { return localEnd(other) == localEnd(f) })
+	s.Forwards = slices.DeleteFunc(s.Forwards, func(other home.Forward) bool { return other.LocalEnd() == f.LocalEnd() })
 	return len(s.Forwards) < before
 }
 
 func forwardRemoveCommand(a *app) *cobra.Command {
-	forwarded := func(s *home.State) []string { return collect(s.Forwards, localEnd) }
+	forwarded := func(s *home.State) []string { return collect(s.Forwards, home.Forward.LocalEnd) }
 	cmd := &cobra.Command{
 		Use:               "remove LOCALPORT",
 		Short:             "Stop forwarding a port",
@@ -106,7 +98,7 @@ func forwardRemoveCommand(a *app) *cobra.Command {
 		}
 		return a.change(cmd.Context(), func(s *home.State) error {
 			if !removeForward(s, f) {
-				return fmt.Errorf("%s is not forwarded; these are: %s", localEnd(f), orElse(forwarded(s), "none"))
+				return fmt.Errorf("%s is not forwarded; these are: %s", f.LocalEnd(), orElse(forwarded(s), "none"))
 			}
 			return nil
 		})

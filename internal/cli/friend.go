@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -116,26 +115,26 @@ func friendResumeCommand(a *app) *cobra.Command {
 		Args:              arguments(1, unlimited),
 		ValidArgsFunction: a.complete(0, 0, friendNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.changeFriends(cmd.Context(), args, func(f *home.Friend) { f.Paused = false })
+			return a.change(cmd.Context(), func(s *home.State) error {
+				return changeFriends(s, args, func(f *home.Friend) { f.Paused = false })
+			})
 		},
 	}
 }
 
-func (a *app) changeFriends(ctx context.Context, names []string, change func(*home.Friend)) error {
-	return a.change(ctx, func(s *home.State) error {
-		for _, typed := range names {
-			name, err := naming.Clean("friend", typed)
-			if err != nil {
-				return err
-			}
-			f := s.Friend(name)
-			if f == nil {
-				return noSuchFriend(s, name)
-			}
-			change(f)
+func changeFriends(s *home.State, names []string, change func(*home.Friend)) error {
+	for _, typed := range names {
+		name, err := naming.Clean("friend", typed)
+		if err != nil {
+			return err
 		}
-		return nil
-	})
+		f := s.Friend(name)
+		if f == nil {
+			return noSuchFriend(s, name)
+		}
+		change(f)
+	}
+	return nil
 }
 
 func noSuchFriend(s *home.State, name string) error {
@@ -171,6 +170,9 @@ func (a *app) printFriends(indent string, state *home.State, status control.Stat
 		return err
 	}
 	rows := newTable(a.out)
+	toConfirm := func(condition, name string, key home.Key) {
+		fmt.Fprintf(rows, "\t%s\tif their check words are %q, run: wick friend confirm %s\n", condition, act.CheckWords(dir, key), naming.Quote(name))
+	}
 	for _, friend := range state.Friends {
 		condition := either(friend.Paused, "paused", "down")
 		if i := slices.IndexFunc(status.Friends, func(f control.Friend) bool { return f.Name == friend.Name && f.Up }); i >= 0 {
@@ -178,7 +180,7 @@ func (a *app) printFriends(indent string, state *home.State, status control.Stat
 		}
 		fmt.Fprintf(rows, "%s%s\t%s\t%s\n", indent, friend.Name, condition, orElse(friend.Addresses, "no address: they call you"))
 		if friend.Unconfirmed {
-			fmt.Fprintf(rows, "\tunconfirmed\tif their check words are %q, run: wick friend confirm %s\n", act.CheckWords(dir, friend.Key), naming.Quote(friend.Name))
+			toConfirm("unconfirmed", friend.Name, friend.Key)
 		} else if words {
 			fmt.Fprintf(rows, "\tcheck words\t%s\n", act.CheckWords(dir, friend.Key))
 		}
@@ -186,6 +188,9 @@ func (a *app) printFriends(indent string, state *home.State, status control.Stat
 	for _, i := range state.Invitations {
 		if !i.Received {
 			fmt.Fprintf(rows, "%s%s\tinvited\tuntil %s\n", indent, i.Name, i.Expires.Local().Format(expiryLayout))
+		}
+		if i.Applicant != (home.Key{}) {
+			toConfirm("waiting", i.Name, i.Applicant)
 		}
 	}
 	return rows.Flush()

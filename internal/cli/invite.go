@@ -108,7 +108,11 @@ func friendConfirmCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, friendNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			err := a.changeFriends(cmd.Context(), args, func(f *home.Friend) { f.Unconfirmed = false })
+			err := a.change(cmd.Context(), func(s *home.State) error {
+				name, _ := naming.Clean("friend", args[0]) // changeFriends reports that
+				s.Admit(name, time.Now())
+				return changeFriends(s, args, func(f *home.Friend) { f.Unconfirmed = false })
+			})
 			return a.sayDone(err, "Confirmed. Your own traffic may now pass through their router.")
 		},
 	}

@@ -44,7 +44,7 @@ func setCommand(a *app) *cobra.Command {
 			if err := checkSetting(dir, setting, value); err != nil {
 				return err
 			}
-			settings, err := dir.Set(setting, value)
+			settings, err := dir.Choose(setting, value)
 			if err != nil {
 				return err
 			}

@@ -162,6 +162,6 @@ func (a *app) awaitInviter(ctx context.Context, name string, grace time.Duration
 			received = status.Friends[i].ReceivedBytes
 		}
 	}
-	return fmt.Errorf("your friend's router does not answer: it is off or out of reach, or the invitation was used or withdrawn. Ask them.\n"+
+	return fmt.Errorf("your friend's router does not answer: it is off or out of reach, or waits until they confirm your check words, or the invitation was used or withdrawn. Ask them.\n"+
 		"A running router keeps trying. To stop that, run \"wick friend remove %s\"", naming.Quote(name))
 }

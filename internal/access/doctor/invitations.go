@@ -15,6 +15,10 @@ func invitationWarnings(status control.Status, state *home.State) []Finding {
 	hindered := status.Routes < status.Claims || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return !b.Superseded && !b.Serves() })
 	const confirm = "Compare the check words that \"wick friend list\" shows, then run \"wick friend confirm NAME\"."
 	switch {
+	case slices.ContainsFunc(state.Invitations, func(i home.Invitation) bool { return i.Applicant != home.Key{} }):
+		return []Finding{{
+			Friends, false, "An invitation from before the router started needs your word, as no friend could say that it is unused. Somebody waits to join.", confirm,
+		}}
 	case len(up) > 0 && !slices.ContainsFunc(up, confirmed):
 		return []Finding{{
 			Friends, true, fmt.Sprintf("You can neither read nor serve a site, since you have not confirmed %s, and no other friend is up.", list(up)), confirm,

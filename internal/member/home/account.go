@@ -85,8 +85,9 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 	}
 	gone, now := before.links, time.Now()
 	for _, g := range before.grants {
+		twins := s.dropTwins(g, kept)
 		if _, alone := s.Granted[g.within]; alone || g.within == "" {
-			for _, n := range append(g.owed(), s.closings(g, before.grants)...) {
+			for _, n := range slices.Concat(g.owed(), twins, s.closings(g, before.grants)) {
 				gone = append(gone, Withdrawal{Notice: n, Friend: g.friend, StayDark: g.stayDark, At: momentOf(now)})
 			}
 		}
@@ -96,6 +97,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 			s.Withdrawn, kept[w.Notice] = append(s.Withdrawn, w), true
 		}
 	}
+	s.heard = nil
 	s.keepLosses(now, after.grants)
 	s.keepRemarks(now)
 	s.keepAwakened()

@@ -511,3 +511,21 @@ func TestAnOldDiskLearnsOfAnUndoForAFolderThatItHasNotPublished(t *testing.T) {
 		t.Error("it keeps the agreement")
 	}
 }
+
+func TestASecondUpgradePausesWhatWasAddedUnderAReleaseThatHeardNoNotice(t *testing.T) {
+	d := granting(t)
+	first, second := asOfVersion3(t, d), asOfVersion3(t, d)
+	check(t, first.FinishUpgrade(Mesh{}))
+	alter(t, first, takeBack)
+	check(t, second.FinishUpgrade(Mesh{})) // it could not speak to its upgraded friends
+	heeds(t, "a directory that may be an old disk", second, meshOf(first), false)
+	check(t, second.CaughtUp())
+	if s := must(second.State()); s.Friend("ada") == nil || len(s.Losses) != 2 {
+		t.Fatalf("it has the friends %v, and shows %v", s.Friends, s.Losses)
+	}
+	alter(t, second, func(s *State, b *Block) { s.Friend("ada").Paused = false; b.Resume() })
+	heeds(t, "that directory, once it is resumed", second, meshOf(first), true)
+	old := copyOf(t, second.Path(""))
+	alter(t, second, takeBack)
+	heeds(t, "a copy of that", old, meshOf(first, second), false)
+}

@@ -16,7 +16,7 @@ import (
 type Grant struct {
 	Notice
 	History
-	Block claim.Address // zero for a friend or a shelved agreement
+	Block claim.Address // zero for a friend, a shortcut or a shelved agreement
 
 	id, within string // a grant needs no notice if the one that it is within goes too
 	what       string // as the member knows it
@@ -141,7 +141,7 @@ func (s *State) Grants() (grants []Grant) {
 			pause: func(s *State) { s.Friend(f.Name).Paused = true },
 			end:   func(s *State) { s.RemoveFriend(f.Name) }})
 	}
-	grants = append(grants, s.invitationGrants()...)
+	grants = slices.Concat(grants, s.invitationGrants(), s.shortcutGrants())
 	follows := map[claim.Address]*Following{}
 	for i := range s.Follows {
 		follows[s.Follows[i].Link.Block] = &s.Follows[i]

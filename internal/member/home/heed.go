@@ -42,6 +42,7 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 			g.pause(s)
 		}
 		if heard == stands || pauses {
+			s.passOver(&g, mesh)
 			s.outlive(&g, mesh)
 			s.dropGiven(&g, mesh)
 			continue
@@ -92,6 +93,7 @@ const (
 	stands verdict = iota
 	// doubted is for a withdrawal across a renewal. It counts if this directory is an old disk,
 	// and not if it is one of two routers that have parted. Only the member knows which.
+	// The same goes for a directory from a release without grants, under which the member may have granted it again.
 	doubted
 	ended
 )
@@ -111,12 +113,22 @@ func (s *State) hear(g *Grant, mesh Mesh) verdict {
 		doubt = doubt || !ours && s.mayPrecedeRenewal(at, i.Until)
 	}
 	switch {
+	case mesh.has(g.Notice) && s.JustUpgraded && !mesh.Settled:
+		return doubted
 	case mesh.has(g.Notice), echoed && s.Replaced:
 		return ended
 	case doubt:
 		return doubted
 	}
 	return stands
+}
+
+// passOver gives a grant that stays a notice which the mesh lacks.
+func (s *State) passOver(g *Grant, mesh Mesh) {
+	for mesh.has(g.Notice) {
+		g.Notice = claim.Derive(g.Notice, "wick next grant 1") // every copy must come to the same
+		s.Granted[g.id] = g.Notice
+	}
 }
 
 // dropGiven takes the notices that the mesh has out of a grant's history.
@@ -181,9 +193,8 @@ func (d *Dir) FinishUpgrade(known Mesh) error {
 	}
 	return d.Update(func(s *State) error {
 		for _, g := range s.Grants() {
-			for s.dropGiven(&g, known); known.has(s.Granted[g.id]); {
-				s.Granted[g.id] = claim.Derive(s.Granted[g.id], "wick next grant 1") // every copy must come to the same
-			}
+			s.dropGiven(&g, known)
+			s.passOver(&g, known)
 		}
 		s.Upgrading = false
 		return nil

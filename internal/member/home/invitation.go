@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ type Invitation struct {
 	Expires time.Time     `json:"expires"`
 	// Received says that this router is the newcomer.
 	Received bool `json:"received,omitempty"`
+	// Applicant is the first key that has come while the router could not tell whether a later disk has seen the invitation used.
+	Applicant Key `json:"applicant,omitzero"`
 }
 
 // Invitation returns the one for or from a name, or nil.
@@ -69,9 +72,27 @@ func (s *State) addInvitation(i Invitation) (_ Invitation, err error) {
 	return i, nil
 }
 
+func (s *State) standingInvitation(secret Key, now time.Time) *Invitation {
+	return find(s.Invitations, func(i *Invitation) bool { return i.Secret == secret && i.given() && now.Before(i.Expires) })
+}
+
+// Apply has a key wait for the member's word, unless another does.
+func (s *State) Apply(secret, key Key, now time.Time) {
+	if found := s.standingInvitation(secret, now); found != nil {
+		found.Applicant = cmp.Or(found.Applicant, key)
+	}
+}
+
+// Admit redeems the invitation for a name, if it has an Applicant.
+func (s *State) Admit(name string, now time.Time) {
+	if i := s.Invitation(name); i != nil && i.Applicant != (Key{}) {
+		s.Redeem(i.Secret, i.Applicant, now)
+	}
+}
+
 // Redeem puts a friend in the place of an invitation, if that still stands.
 func (s *State) Redeem(secret, key Key, now time.Time) {
-	found := find(s.Invitations, func(i *Invitation) bool { return i.Secret == secret && i.given() && now.Before(i.Expires) })
+	found := s.standingInvitation(secret, now)
 	if found == nil {
 		return
 	}

@@ -42,9 +42,6 @@ func (d *Dir) stateToChange() (*State, error) {
 	if err != nil || string(stamp) == d.stateStamp() {
 		return state, err
 	}
-	if len(state.Friends) == 0 {
-		state.Invitations = nil // nobody could say whether they have been used
-	}
 	if unread == nil {
 		state.PutBack, state.Replaced = true, state.Replaced || d.stateBornAfter(string(stamp))
 	}
@@ -79,11 +76,11 @@ func (d *Dir) NoteCopy() error {
 
 // CaughtUp records that the router has learnt from a friend what the mesh has.
 func (d *Dir) CaughtUp() error {
-	if state, err := d.stateToChange(); err != nil || !state.PutBack && !state.JustRenewed {
+	if state, err := d.stateToChange(); err != nil || !state.PutBack && !state.JustRenewed && !state.JustUpgraded {
 		return err
 	}
 	return d.Update(func(s *State) error {
-		s.PutBack, s.Replaced, s.Spares = false, false, nil
+		s.PutBack, s.Replaced, s.JustUpgraded, s.Spares = false, false, false, nil
 		s.settleRenewal(momentOf(time.Now()))
 		d.stampState() // as a state that stays the same is not written
 		return nil

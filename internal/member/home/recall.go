@@ -71,6 +71,7 @@ type recollection struct {
 	// own has the endings that this disk has given out or dealt with, and withdrawn those whose notices it owes.
 	own, withdrawn map[claim.Address]bool
 	renewals       map[claim.Address]int // the latest among each block's waiting readers
+	learnt         bool
 }
 
 func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) {
@@ -80,9 +81,9 @@ func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) 
 			r.own[item.Ending] = true
 		}
 	}
-	waiting := s.Recalled.Waiting
+	waiting, twins := s.Recalled.Waiting, r.takeTwins(items)
 	items = slices.DeleteFunc(slices.Clone(items), func(item sealed.Item) bool {
-		return item.Kind == sealed.Setting || r.own[item.Ending] || r.ended(item.Ending)
+		return item.Kind == sealed.Setting || isNotice(item) || r.own[item.Ending] || r.ended(item.Ending)
 	})
 	if len(items)+len(waiting) > 0 {
 		r.learnOwn()
@@ -96,7 +97,7 @@ func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) 
 	for _, item := range waiting {
 		r.take(item, true)
 	}
-	changed = len(s.Recalled.Waiting) != len(waiting)
+	changed = twins || len(s.Recalled.Waiting) != len(waiting)
 	for _, item := range items {
 		if !r.own[item.Ending] && r.take(item, false) {
 			r.own[item.Ending], changed = true, true
@@ -107,6 +108,10 @@ func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) 
 
 // learnOwn takes a key operation for each notice that the router has ever had, so it runs only if there may be news.
 func (r *recollection) learnOwn() {
+	if r.learnt {
+		return
+	}
+	r.learnt = true
 	notices := slices.Clone(r.Recalled.Former.Notices)
 	for _, g := range r.Grants() {
 		notices = append(notices, g.Former...)
@@ -155,6 +160,12 @@ func (r *recollection) take(item sealed.Item, waited bool) bool {
 		outcome = outdated
 	case item.Kind == sealed.Friend:
 		r.takeFriend(item)
+	case item.Kind == sealed.Nickname:
+		r.takeNickname(item)
+	case item.Kind == sealed.Subscription:
+		r.takeSubscription(item)
+	case item.Kind == sealed.Forward:
+		r.takeForward(item)
 	case item.Kind == sealed.Invitation:
 		r.remark(Remark{Text: fmt.Sprintf("A later invitation for %s does not work on this disk. Make another with \"wick invite %s\".", item.Name, naming.Quote(item.Name))})
 	case b == nil && (item.Kind == sealed.Holder || !waited && r.own[item.Within] && !r.awaits(item.Block)):

@@ -3,6 +3,7 @@ package home
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 
@@ -56,11 +57,38 @@ func (h Histories) with(s config.Setting, history sealed.History) Histories {
 // After returns the histories once the router runs with some settings.
 func (h Histories) After(c config.Config) Histories {
 	for _, s := range config.Settings {
-		if s.Name != "network" { // friends are on the same one
+		if isSealed(s) {
 			h = h.with(s, h.of(s).After(s.Shown(c)))
 		}
 	}
 	return h
+}
+
+// Chosen returns the histories once they have a state's choices. They must be After the settings that go with those.
+func (h Histories) Chosen(state *State) Histories {
+	for _, s := range config.Settings {
+		h = h.with(s, h.of(s).Chosen(state.Choices[s.Name]))
+	}
+	return h
+}
+
+// isSealed leaves out the network, since friends are on the same one.
+func isSealed(s config.Setting) bool { return s.Name != "network" }
+
+// Choose is Set for the member's own word, which no setting from another disk then overrules unless it is a later one.
+func (d *Dir) Choose(s config.Setting, typed string) (config.Config, error) {
+	settings, err := d.Set(s, typed)
+	if err != nil || !isSealed(s) {
+		return settings, err
+	}
+	_ = d.Update(func(state *State) error { // without this, it passes for an edit by hand
+		if state.Choices == nil {
+			state.Choices = map[string]sealed.Choices{}
+		}
+		state.Choices[s.Name] = state.Choices[s.Name].With(rand.Uint32())
+		return nil
+	})
+	return settings, nil
 }
 
 // Items returns what friends keep of them.
@@ -74,8 +102,13 @@ func (h Histories) Items() (items []sealed.Item) {
 // RecallSettings takes in the settings that a later disk had, given the histories After the present ones. As much of
 // each as restricts the router goes into config.toml, and the rest is left to the member. It reports whether there were any.
 func (d *Dir) RecallSettings(h Histories, c config.Config, items []sealed.Item) (_ Histories, changed bool, _ error) {
+	stored, err := d.State()
+	if err != nil {
+		return h, false, err
+	}
+	h = h.Chosen(stored)
 	for _, s := range config.Settings {
-		history, later := h.of(s).Latest(s.Name, items)
+		history, later := h.of(s).Latest(s.Name, items, stored.Choices[s.Name])
 		if !later {
 			continue
 		}

@@ -177,7 +177,7 @@ func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
 	}
 }
 
-func TestItemsHoldNoKeyAndNoSecret(t *testing.T) {
+func TestItemsHoldNothingThatLetsAnybodyIn(t *testing.T) {
 	d := granting(t)
 	check(t, mint(d, "poems"))
 	check(t, d.Update(func(s *State) error {
@@ -189,9 +189,6 @@ func TestItemsHoldNoKeyAndNoSecret(t *testing.T) {
 	s := must(d.State())
 	b, text := s.Block("poems"), string(must(json.Marshal(itemsOf(d))))
 	secrets := [][]byte{b.Key[:], b.Links.Main.Secret[:], b.Links.Main.Pass[:], b.Links.ReaderKey[:], b.Links.NoticeKey[:], b.Links.Readers[0].Link.Pass[:], b.Holders[0].Pass[:]}
-	for _, n := range s.Granted {
-		secrets = append(secrets, n[:])
-	}
 	for i, secret := range secrets {
 		if strings.Contains(text, hex.EncodeToString(secret)) {
 			t.Errorf("they have secret %d", i)
@@ -298,6 +295,29 @@ func TestRestrictionsReturnAtOnceAndOtherSettingsWait(t *testing.T) {
 		}
 		if agreed := must(old.Set(setting, trial.later)); trial.want != trial.later && len(must(old.State()).Remarks(agreed)) > 0 {
 			t.Errorf("%+v: it still waits", trial)
+		}
+	}
+}
+
+func TestAStricterSettingReturnsUnlessTheMemberHasChosenSince(t *testing.T) {
+	for _, byHand := range []bool{false, true} {
+		for since, want := range map[string]string{"": "50", "500": "500", "700": "700"} {
+			d, setting := newDir(t), must(config.Find("monthly_gb"))
+			set := d.Choose
+			if byHand {
+				set = d.Set
+			}
+			must(set(setting, "500")) // no router runs with this
+			old := copyOf(t, d.Path(""))
+			items := Histories{}.After(must(set(setting, "50"))).Chosen(must(d.State())).Items()
+			if since != "" {
+				must(old.Choose(setting, since))
+			}
+			settings := must(old.Config())
+			_, _, err := old.RecallSettings(Histories{}.After(settings), settings, items)
+			if got := setting.Shown(must(old.Config())); got != want || err != nil {
+				t.Errorf("by hand %v, and with %q since: the cap is %s, with %v", byHand, since, got, err)
+			}
 		}
 	}
 }

@@ -139,6 +139,7 @@ func (s *State) part(now Moment, seals map[string]Key) (invitations []string) {
 		}
 		s.setHistory(g.id, history)
 	}
+	s.partTwins()
 	s.Granted, s.JustRenewed = nil, true
 	s.account(ledger{}, func(string) Key { return RandomKey() })
 	return invitations

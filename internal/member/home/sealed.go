@@ -10,10 +10,19 @@ import (
 	"lanternwick.org/wick/internal/member/sealed"
 )
 
-// Items returns what friends keep of a state. It has the address of each notice and never the notice,
-// and each pass only under a secret of its block. It takes a key operation for each item.
+// Items returns what friends keep of a state. It has each pass only under a secret of its block,
+// and no other site's secret link. It takes a key operation for each item.
 func (s *State) Items(network claim.Network) (items []sealed.Item) {
-	ending := func(id string) claim.Address { return s.Granted[id].Address(network) }
+	endings := map[string]claim.Address{"": {}}
+	ending := func(id string) claim.Address {
+		if _, known := endings[id]; !known {
+			endings[id] = s.Granted[id].Address(network)
+		}
+		return endings[id]
+	}
+	// Notices go first, so that what returns can also be taken back.
+	notices := s.noticeItems(ending)
+	items = notices[claim.Address{}]
 	for _, f := range s.Friends {
 		details, _ := json.Marshal(sealedFriend{f.Addresses, f.Unconfirmed}) // these cannot fail
 		items = append(items, sealed.Item{Kind: sealed.Friend, Ending: ending(friendID(f.Key)), Name: f.Name, Data: string(f.Key[:]) + string(details)})
@@ -25,7 +34,7 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 	}
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
-		if b.Standing == GivenUp {
+		if items = append(items, notices[b.Address]...); b.Standing == GivenUp {
 			continue
 		}
 		within := ending(blockID(b.Address))
@@ -62,7 +71,7 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 			add(sealed.Holder, at, h.Name, sealed.Wrap(b.Key[:], at, secret))
 		}
 	}
-	return append(items, s.Recalled.Waiting...)
+	return slices.Concat(items, s.shortcutItems(ending), s.Recalled.Waiting)
 }
 
 // sealedFriend follows the key in a friend's item.

@@ -9,6 +9,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/member/sealed"
 	"lanternwick.org/wick/internal/member/store"
 )
 
@@ -31,6 +32,10 @@ type State struct {
 	Withdrawn []Withdrawal       `json:"withdrawn,omitempty"`
 	Losses    []Loss             `json:"losses,omitempty"`
 	Recalled  Recalled           `json:"recalled,omitzero"`
+	// Twins has the notices that grants have had on other disks, by their ids.
+	Twins map[string][]Twin `json:"twins,omitempty"`
+	// Choices has those of each setting that a command has changed.
+	Choices map[string]sealed.Choices `json:"choices,omitempty"`
 	// TakenOver and Unscreened are only read, and mean nothing.
 	Unscreened []Path     `json:"unscreened,omitempty"`
 	TakenOver  []Link     `json:"taken_over,omitempty"`
@@ -41,6 +46,8 @@ type State struct {
 	Spares []Link `json:"spares,omitempty"`
 	// Upgrading says that the grants come from a release that had none, and that FinishUpgrade has yet to run.
 	Upgrading bool `json:"upgrading,omitempty"`
+	// JustUpgraded says that they do, and that the router has not caught up since.
+	JustUpgraded bool `json:"just_upgraded,omitempty"`
 	// PutBack says that the state is known to be a copy, and that its router has not caught up since. Only a change finds that out.
 	PutBack bool `json:"put_back,omitempty"`
 	// Replaced is PutBack where it is certain, as a new owner or mode passes for a copy too.
@@ -88,6 +95,7 @@ func (d *Dir) State() (*State, error) {
 	// An older release's grants have no notices, and every copy of its directory must come to the same ones.
 	state.account(ledger{}, func(id string) Key { return claim.Derive(d.secret, "wick first grant 1", []byte(id)) })
 	state.Upgrading = state.Upgrading || state.Version < 4 && len(state.Granted) > 0 && !d.stamped()
+	state.JustUpgraded = state.JustUpgraded || state.Upgrading
 	state.Version = stateVersion // earlier versions only lack fields
 	if err := state.check(); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", d.Path(store.StateFile), err)

@@ -91,6 +91,11 @@ func (c *Copies) read(pages []Page) *copyAt {
 		at.add(pages[i].Nonce(), items)
 		if !ok && c.Former != (Key{}) {
 			mark, items, _ = c.Former.open(&pages[i])
+			for j := range items {
+				if items[j].Kind == Notice {
+					items[j].Kind = PartedNotice
+				}
+			}
 		}
 		at.found = Copy{append(at.found.Items, items...), append(at.found.Marks, mark)}
 	}

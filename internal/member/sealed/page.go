@@ -48,6 +48,12 @@ const (
 	Holder
 	Setting
 	Invitation
+	Notice
+	// PartedNotice is a Notice that a router with another identity may have too.
+	PartedNotice
+	Nickname
+	Subscription
+	Forward
 )
 
 // An Item is one decision of the member. It stands by itself, since any page may be lost.

@@ -159,15 +159,20 @@ func TestOnlyASettingThatContinuesThisDisksReturns(t *testing.T) {
 		}
 		random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
 		old, last := random.IntN(len(line)), line[len(line)-1]
-		got, later := line[old].Latest("cap", items)
+		got, later := line[old].Latest("cap", items, nil)
 		if later != (old < len(line)-1) || got.Value != last.Value || got.Here != line[old].Value {
 			t.Fatalf("seed %d: step %d of %d comes to %+v, and not to %+v", seed, old, len(line), got, last)
 		}
 		if again := got.After(got.Here); !slices.Equal(again.Steps, got.Steps) {
 			t.Fatalf("seed %d: a value that waits passes for a change", seed)
 		}
-		if _, later := line[old].After("chosen on the old disk").Latest("cap", items); later {
+		if _, later := line[old].After("chosen on the old disk").Chosen(Choices{7}).Latest("cap", items, Choices{7}); later {
 			t.Fatalf("seed %d: the member's last word is overruled", seed)
+		}
+		unsealed := line[old].After("no router ran with this")
+		got, later = unsealed.Latest("cap", items, nil)
+		if _, again := got.Latest("cap", append(items, unsealed.Item("cap")), nil); again || later != (old < len(line)-1) || later && got.Value != last.Value {
+			t.Fatalf("seed %d: a branch at step %d of %d comes to %+v, and not to %+v for good", seed, old, len(line), got, last)
 		}
 	}
 }
@@ -205,7 +210,7 @@ func FuzzItems(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		items := readItems(data)
-		History{}.After("5").Latest("cap", items)
+		History{}.After("5").Latest("cap", items, Choices{7})
 		for _, item := range items {
 			var again Item
 			if text, err := item.MarshalText(); err != nil || again.UnmarshalText(text) != nil || again != item {

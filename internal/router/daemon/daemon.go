@@ -128,6 +128,7 @@ type Daemon struct {
 	friendsChanged time.Duration // when one was last added, came up or went down
 
 	invitations map[string]*invitation // nil until the state has been read
+	withdrawals int                    // how many the last state had
 }
 
 var _ control.Router = (*Daemon)(nil)

@@ -14,9 +14,10 @@ const expiryGap = time.Minute
 // An invitation is one that the tunnels know of.
 type invitation struct {
 	home.Invitation
-	// atStart says that it was on the disk when the router started, so a later disk may have seen it used.
-	atStart bool
-	key     home.Key // the first that came with it
+	// old says that it was on the disk when the router started, or has come back with a copy. A later disk may have seen it used.
+	old bool
+	// key is the first that came with it. One that came while it was in doubt is only an applicant, until that is stored.
+	key, applicant home.Key
 }
 
 // dropInvitations frees the places of those that have gone from a state. It runs under the lock.
@@ -36,11 +37,14 @@ func (d *Daemon) addInvitations(now time.Duration, state *home.State) {
 	if atStart {
 		d.invitations = map[string]*invitation{}
 	}
+	putBack := len(state.Withdrawn) < d.withdrawals // none is ever dropped
+	d.withdrawals = len(state.Withdrawn)
 	for _, stored := range state.Invitations {
-		if d.invitations[stored.Name] != nil {
+		if known := d.invitations[stored.Name]; known != nil {
+			known.Applicant = stored.Applicant
 			continue
 		}
-		i, secret := &invitation{Invitation: stored, atStart: atStart}, tunnel.Invitation(stored.Secret)
+		i, secret := &invitation{Invitation: stored, old: atStart || putBack}, tunnel.Invitation(stored.Secret)
 		d.invitations[i.Name] = i
 		d.reach.SetFriend(i.ID, secret.StreamSecret())
 		if !i.Received {
@@ -62,8 +66,12 @@ func (d *Daemon) dialAt(now time.Duration, f *friend, addresses []netip.AddrPort
 
 // introduced is called by the tunnels, under the lock. A key that is passed over comes again.
 func (d *Daemon) introduced(i *invitation, key home.Key) {
-	if current := !i.atStart || d.settled.Load() || len(d.state.Friends) == 0; current && i.key == (home.Key{}) {
-		i.key = key
+	first := &i.key
+	if i.old && !d.settled.Load() {
+		first = &i.applicant
+	}
+	if *first == (home.Key{}) {
+		*first = key
 		d.changed.raise()
 	}
 }
@@ -71,7 +79,7 @@ func (d *Daemon) introduced(i *invitation, key home.Key) {
 // settleInvitations stores what has become of each, and returns when to look again.
 func (d *Daemon) settleInvitations() time.Duration {
 	now, wait := time.Now(), never
-	var ended []invitation
+	var ended, applied []invitation
 	d.engine.Lock()
 	for _, i := range d.invitations {
 		if f := d.friends[i.Name]; i.key != (home.Key{}) || f != nil && f.up || !now.Before(i.Expires) {
@@ -79,11 +87,17 @@ func (d *Daemon) settleInvitations() time.Duration {
 		} else {
 			wait = min(wait, i.Expires.Sub(now), expiryGap)
 		}
+		if i.applicant != (home.Key{}) && i.Applicant == (home.Key{}) {
+			applied = append(applied, *i)
+		}
 	}
 	d.engine.Unlock()
 	var err error
-	if len(ended) > 0 {
+	if len(ended)+len(applied) > 0 {
 		err = d.takeUp(d.dir.Update(func(s *home.State) error {
+			for _, i := range applied {
+				s.Apply(i.Secret, i.applicant, now)
+			}
 			for _, i := range ended {
 				if i.key != (home.Key{}) {
 					s.Redeem(i.Secret, i.key, now)

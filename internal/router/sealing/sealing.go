@@ -29,7 +29,7 @@ const (
 	// thriftyGap is the least time between two pages in a tunnel that saves traffic.
 	thriftyGap = 10 * time.Minute
 	// A router that stops gives each friend lastPages, and waits up to lastWait for them to leave.
-	lastPages = 4
+	lastPages = 8
 	lastWait  = 250 * time.Millisecond
 	// A friend can have the disk written only pagesPerGap times in a gap, and have no more messages wait than an honest one sends.
 	pagesPerGap = 2 * lastPages
@@ -321,7 +321,7 @@ func (e *Exchange) sendPage(l *link) {
 	if e.items == nil {
 		e.items = e.state.Items(claim.NetworkNamed(e.config.Network))
 	}
-	e.histories = e.histories.After(e.config)
+	e.histories = e.histories.After(e.config).Chosen(e.state)
 	if e.changed.Swap(false) {
 		e.histories.Marks = e.histories.Marks.Raised(e.run)
 	}
