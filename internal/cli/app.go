@@ -118,7 +118,11 @@ func (a *app) reload(ctx context.Context) error {
 }
 
 func (a *app) status(ctx context.Context) (control.Status, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	return a.statusWithin(ctx, answerWait)
+}
+
+func (a *app) statusWithin(ctx context.Context, wait time.Duration) (control.Status, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, wait, errNoAnswer)
 	defer cancel()
 	status, err := a.router().Status(ctx)
 	return status, withCause(ctx, err)

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/witness"
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -150,6 +152,7 @@ func (c *claiming) run(typed []string, format string) error {
 		if owner.Claimed, err = c.claimed(ctx); err != nil {
 			return err
 		}
+		owner.Behind = c.clockBehind(ctx)
 	}
 	up := c.followersUp(ctx, owner, names)
 	var awake []act.Awakened
@@ -159,7 +162,7 @@ func (c *claiming) run(typed []string, format string) error {
 		if c.choose != nil {
 			names = []string{c.choose(locked)}
 		}
-		locked.Lent, locked.Claimed = owner.Lent, owner.Claimed
+		locked.Lent, locked.Claimed, locked.Behind = owner.Lent, owner.Claimed, owner.Behind
 		seeds := len(locked.Ring.Seeds)
 		if awake, err = c.Awaken(locked, idle); err != nil {
 			return err
@@ -242,6 +245,23 @@ func (c *claiming) readFlags() {
 	}
 	if said("all-guards") {
 		c.AllGuards = &c.allGuards
+	}
+}
+
+// clockBehind returns by how much a claim would be dated too early. A router that has just started gets time to ask its witnesses.
+func (c *claiming) clockBehind(ctx context.Context) time.Duration {
+	for ; ; time.Sleep(startInterval) {
+		status, err := c.status(ctx)
+		if err != nil || status.ClockBehind == nil && time.Duration(status.UptimeSeconds)*time.Second >= witness.Patience {
+			return 0
+		} else if status.ClockBehind == nil {
+			continue
+		}
+		behind := time.Duration(*status.ClockBehind) * time.Second
+		if behind > home.MostBehind {
+			c.Notes = append(c.Notes, "This machine's clock is over a day behind other routers', so this claim may lose to an earlier one that no friend has seen. Set the clock, and rekey again.")
+		}
+		return behind
 	}
 }
 

@@ -25,6 +25,7 @@ func linkCommand(a *app) *cobra.Command {
 
 func linkAddCommand(a *app) *cobra.Command {
 	var old string
+	var unchecked bool
 	cmd := &cobra.Command{
 		Use:   "add NAME READER",
 		Short: "Print a reader's own link to a site",
@@ -36,16 +37,21 @@ func linkAddCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 	}
 	cmd.Flags().StringVar(&old, "link", "", "let in this old `LINK`, which the reader has sent you")
+	cmd.Flags().BoolVar(&unchecked, "unchecked", false, "go on if no friend can say whether the link was revoked")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		reader, err := naming.Clean("reader", args[1])
 		if err != nil {
 			return err
 		}
-		_, _, owner, keysErr := a.owner()
+		dir, _, owner, keysErr := a.owner()
 		if owner.State == nil {
 			return keysErr
 		}
-		mesh := a.newsWithin(cmd.Context(), linkGrace)
+		grace, unasked := linkGrace, error(nil)
+		if !unchecked && (old != "" || !dir.IsCopy()) { // a known copy gives a spare link
+			grace, unasked = 0, (&patience{app: a}).forNews(cmd.Context())
+		}
+		mesh := a.newsWithin(cmd.Context(), grace)
 		var link claim.Link
 		if old != "" {
 			if old, err = resolve(owner.State, old); err != nil {
@@ -59,11 +65,16 @@ func linkAddCommand(a *app) *cobra.Command {
 				return fmt.Errorf("%q stands for the site's main link: give the reader another name", reader)
 			}
 			if old != "" {
-				return b.AdoptReader(reader, link, mesh)
+				err = b.AdoptReader(reader, link, mesh)
+			} else {
+				learnReaderKey(owner, keysErr, b)
+				lasting = b.Links.ReaderKey != home.Key{}
+				link, spare, err = s.LinkFor(b, reader, mesh)
 			}
-			learnReaderKey(owner, keysErr, b)
-			lasting = b.Links.ReaderKey != home.Key{}
-			link, spare, err = s.LinkFor(b, reader, mesh)
+			if err == nil && !mesh.Current && !spare && !unchecked {
+				return fmt.Errorf("no link was made, since only the mesh can say whether it has been revoked, but %w.\n"+
+					"Run this again once a friend is up. If you have not put back an older disk, --unchecked does without", cmp.Or(unasked, errNoFriendUp))
+			}
 			return err
 		}); err != nil {
 			return err
@@ -162,7 +173,7 @@ func linkListCommand(a *app) *cobra.Command {
 		Example:           "wick link list essays",
 		Args:              arguments(0, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			names, err := cleanBlockNames(args)
 			if err != nil {
 				return err
@@ -184,6 +195,9 @@ func linkListCommand(a *app) *cobra.Command {
 				for _, r := range b.Links.Readers {
 					fmt.Fprintf(rows, "%s\t%s%s\t%s\n", name, r.Name, either(r.Paused, " (paused)", ""), r.Link.Host())
 				}
+			}
+			if status, _ := a.statusWithin(cmd.Context(), startGrace); len(names) > 0 && (!status.CaughtUp || !friendUp(status)) {
+				a.sayf("The mesh could not be asked, so this may list links that were revoked on another router or a later disk.")
 			}
 			return rows.Flush()
 		},

@@ -31,17 +31,27 @@ func nicknameCommand(a *app) *cobra.Command {
 
 func nicknameAddCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:     "add NAME LINK",
-		Short:   "Let NAME.wick stand for LINK",
-		Example: "wick nickname add library LINK",
-		Args:    arguments(2, unlimited),
+		Use:   "add NAME [LINK]",
+		Short: "Let NAME.wick stand for LINK",
+		Long: "Let NAME.wick stand for LINK. Without LINK, wick reads it from standard input, where\n" +
+			"this machine's other users cannot see it.",
+		Example: "wick nickname add library\nwick nickname add library LINK",
+		Args:    arguments(1, unlimited),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := home.CleanNickname(args[0])
 			if err != nil {
 				return err
 			}
+			typed := strings.Join(args[1:], " ") // a link that mail has folded may come in pieces
+			if len(args) == 1 {
+				if typed, err = a.readPasted("Paste the link, and press Enter:", maxMail, func(string) bool { return true }); err != nil {
+					return err
+				} else if typed = strings.TrimSpace(typed); typed == "" {
+					return usageError(cmd, "give a LINK, or paste one on standard input")
+				}
+			}
 			return a.change(cmd.Context(), func(s *home.State) error {
-				host, err := wholeSite(s, strings.Join(args[1:], " ")) // a link that mail has folded may come in pieces
+				host, err := wholeSite(s, typed)
 				if err != nil {
 					return err
 				}

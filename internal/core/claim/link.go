@@ -26,16 +26,24 @@ type Link struct {
 const secretLinkSize = AddressSize + len(Secret{}) + len(Pass{}) + checksumSize
 
 // MainLink returns the secret link that the block key alone can bring back.
-func (k BlockKey) MainLink(n Network) Link { return k.RenewedLink(n, 0) }
+func (k BlockKey) MainLink(n Network) Link { return k.RenewedLink(n, 0, 0) }
 
-// RenewedLink returns the main link of a block whose links have been replaced so many times.
-func (k BlockKey) RenewedLink(n Network, renewals int) Link {
+// RenewedLink returns the main link of a block whose links have been replaced so many times. The salt may be zero.
+func (k BlockKey) RenewedLink(n Network, renewals int, salt uint32) Link {
 	context := n[:]
 	if renewals > 0 {
 		context = binary.BigEndian.AppendUint32(context, uint32(renewals))
 	}
-	raw := Derive(k, "wick main link 1", context)
+	raw := Derive(k.Salted(salt), "wick main link 1", context)
 	return Link{k.Address(n), Secret(raw[:]), Pass(raw[len(Secret{}):])}
+}
+
+// Salted returns the key from which links with a salt derive.
+func (k BlockKey) Salted(salt uint32) [32]byte {
+	if salt == 0 {
+		return k
+	}
+	return Derive(k, "wick salted links 1", binary.BigEndian.AppendUint32(nil, salt))
 }
 
 // Bare reports whether l has no secret.

@@ -19,8 +19,8 @@ type catchUp struct {
 	began      time.Duration // when the first friend came up
 	ranAt      time.Duration
 	listenedAt time.Duration // the last review in which some friend was up
-	filled     bool          // since the start, we have had all the blocks of a router that had caught up
-	// informed says the same of this catch-up. Until then, the friends that have finished may know as little as we do.
+	// informed says that in this catch-up we have had all the blocks of a router that had caught up.
+	// Until then, the friends that have finished may know as little as we do.
 	informed bool
 }
 
@@ -160,7 +160,6 @@ func (d *Directory) review() {
 		c.level = 1
 	}
 	c.informed = c.informed || c.done() || most == topLevel
-	c.filled = c.filled || c.informed
 }
 
 func (f *friend) caughtUp() bool { return f.standing.told == topLevel }

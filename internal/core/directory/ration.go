@@ -107,11 +107,11 @@ func (d *Directory) rateOf(kind change) rate {
 }
 
 // rationed reports whether a change from f has to take its turn. A router that
-// is catching up needs every better claim, and at its start every block too,
+// is catching up needs every better claim, and every block too, as any may be a notice,
 // until it has all those of one friend that has caught up, and as many as most have.
 func (d *Directory) rationed(f *friend, kind change) bool {
 	if kind == newBlock {
-		return d.Len() >= freeBlocks && (f == &d.door || d.catchUp.filled && d.Len() >= d.rations.common)
+		return d.Len() >= freeBlocks && (f == &d.door || d.catchUp.informed && d.Len() >= d.rations.common)
 	}
 	return f == &d.door || d.catchUp.done()
 }

@@ -25,11 +25,9 @@ func TestABlockWithManyLinksKeepsItsInnerGate(t *testing.T) {
 	if !gated(keylist.MaxLinks - 1) {
 		t.Fatal("a full list makes no gate")
 	}
-	var breach error
 	if !gated(keylist.MaxLinks) {
-		breach = errors.New("with one more link, heralds let the revoked one through")
+		t.Error("with one more link, heralds let the revoked one through")
 	}
-	knownbug.Expect(t, "inner-gate-vanishes", breach)
 }
 
 // No stub passes a ping on or answers a control, just as a herald would not that has more hellos than it can take.

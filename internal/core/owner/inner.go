@@ -73,13 +73,14 @@ func (b *block) gate() bool {
 		return true
 	}
 	passes, revoked := b.gatedLinks()
-	if len(revoked) == 0 || b.Secret == (claim.Secret{}) || len(passes) >= keylist.MaxLinks {
+	if len(revoked) == 0 || b.Secret == (claim.Secret{}) {
 		b.gating = gating{gated: true}
 		return true
 	}
 	if b.openers == nil {
 		b.openers = map[claim.Link]keylist.Opener{}
 	}
+	passes = passes[:min(len(passes), keylist.MaxLinks-1)] // to go without a list would let every revoked link through
 	var openers []keylist.Opener
 	for _, pass := range append([]claim.Pass{b.holder.Probe}, passes...) {
 		link := claim.Link{Secret: b.Secret, Pass: pass}

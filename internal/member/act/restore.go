@@ -29,7 +29,7 @@ func Resume(s *home.State, b, wanted *home.Block, publishable Publishable) error
 		return err
 	}
 	b.ResumeAs(wanted)
-	return nil
+	return b.CheckRoom()
 }
 
 // Restore adds a backup that has been vetted to a router. With resume, it publishes what the backup does.

@@ -23,7 +23,7 @@ import (
 
 const (
 	kind    = "wick backup"
-	version = 5        // 1 lacks links and the origin, 2 the keys of links, 3 their eras and tag keys, and 4 inboxes
+	version = 6        // 1 lacks links and the origin, 2 the keys of links, 3 their eras and tag keys, 4 inboxes, and 5 salts and tallies
 	maxSize = 64 << 20 // about 80,000 blocks
 )
 

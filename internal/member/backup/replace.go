@@ -51,7 +51,7 @@ func lostOf(was, now *home.Block, sameRouter bool) (lost, ended []string) {
 			lost = append(lost, fmt.Sprintf("port %d of %s", service.Port, name))
 		}
 	}
-	renewed := now.Links.Renewals() > was.Links.Renewals()
+	renewed := now.Links.NewerThan(&was.Links)
 	for _, r := range was.Links.Readers {
 		kept := func(other home.Reader) bool { return other.Link == r.Link || renewed && other.Name == r.Name }
 		revoked := slices.Contains(now.Links.Revoked, r.Link) || renewed && sameRouter // new links keep no record of the old

@@ -51,6 +51,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 		if b := &s.Blocks[i]; len(b.Links.Revoked) > 0 {
 			b.advanceMain(Mesh{}) // a backup may have brought the revocation
 		}
+		s.fitGate(&s.Blocks[i])
 	}
 	for i := range s.Follows {
 		s.Follows[i].noteDeclined(s.BlockAt(s.Follows[i].Link.Block))

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -43,6 +44,11 @@ func (k *BlockKey) renewalTime(newest place, now time.Time) time.Time {
 
 // Renewals returns the count that the links derive from.
 func (l *Links) Renewals() int { return l.Era*countsPerEra + l.Leap + len(l.Ended) }
+
+// NewerThan reports whether the links have replaced others of their block.
+func (l *Links) NewerThan(other *Links) bool {
+	return cmp.Or(cmp.Compare(l.Renewals(), other.Renewals()), cmp.Compare(l.Salt, other.Salt)) > 0
+}
 
 // ending returns the notice that replaces all the links that the block has after so many renewals.
 // No links have an era's first count, so that notice only says that the era has begun.
@@ -101,11 +107,15 @@ func (b *Block) heedRenewals(key *BlockKey, mesh Mesh) {
 	if len(b.Links.Readers) == 0 {
 		return
 	}
-	counts := key.countsSince(mesh, b.Links.Renewals())
+	var since []Block
+	for _, n := range key.countsSince(mesh, b.Links.Renewals()) {
+		for _, salt := range key.salts(mesh, n, b) {
+			since = append(since, Block{Links: key.linkKeys(mesh.Network, n, salt)})
+		}
+	}
 	// A follower of release 0.3.1 has dropped its leap. What was revoked before that says nothing of its readers.
-	own := slices.IndexFunc(counts, func(n int) bool { return key.linkKeys(mesh.Network, n).Main == b.Links.Main })
-	for _, n := range counts[max(own, 0):] {
-		then := Block{Links: key.linkKeys(mesh.Network, n)}
+	own := slices.IndexFunc(since, func(then Block) bool { return then.Links.Main == b.Links.Main })
+	for _, then := range since[max(own, 0):] {
 		for _, r := range slices.Clone(b.Links.Readers) {
 			link := r.Link
 			if then.Links.Main != b.Links.Main {
@@ -144,7 +154,7 @@ func (o Owner) countRenewals(key *BlockKey, next place, renew bool) (left []Noti
 	}
 	key.heed(mesh, next)
 	if b != nil {
-		if own := b.Links.Renewals(); !renew && !b.Copied && own > 0 && key.Renewals > own && o.rivalled(key, b) {
+		if !renew && !b.Copied && b.Links.Renewals() > 0 && o.rivalled(key, b) {
 			return nil, fmt.Errorf("the links of %s were also replaced on a router that knew nothing of those here, and a thief may have either: run \"wick rekey %s --new-links\"", b.Name, naming.Quote(b.Name))
 		}
 		b.heedRenewals(key, mesh)
@@ -168,5 +178,7 @@ func (o Owner) countRenewals(key *BlockKey, next place, renew bool) (left []Noti
 
 // rivalled reports whether the key has come to later links than the block's, although nobody has ended those.
 func (o Owner) rivalled(key *BlockKey, b *Block) bool {
-	return o.Claimed != nil && b.Links.Ending != Link{} && !b.endedIn(o.Mesh()) && key.linkKeys(o.Network, key.Renewals).Main != b.Links.Main
+	salt := key.salt(o.Mesh(), b)
+	later := key.Renewals > b.Links.Renewals() || salt > b.Links.Salt
+	return later && o.Claimed != nil && b.Links.Ending != Link{} && !b.endedIn(o.Mesh()) && key.linkKeys(o.Network, key.Renewals, salt).Main != b.Links.Main
 }

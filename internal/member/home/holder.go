@@ -429,6 +429,7 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 		for _, link := range revoked {
 			b.Links.revoke(link)
 		}
+		b.Links.raiseTally(here.Links.Tally)
 	}
 	old, served := f.Copies(), slices.Clone(b.Services)
 	if f.Pending { // it would otherwise go on serving files that nothing keeps in step

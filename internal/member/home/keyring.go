@@ -52,7 +52,7 @@ func (k *BlockKey) Link(mesh Mesh) claim.Link {
 	if !k.Unlisted || mesh.Has == nil { // only the mesh knows which main links are revoked
 		return claim.Link{Block: k.Address()}
 	}
-	b := Block{Address: k.Address(), Links: k.linkKeys(mesh.Network, k.Renewals)}
+	b := Block{Address: k.Address(), Links: k.linkKeys(mesh.Network, k.Renewals, k.salt(mesh, nil))}
 	b.advanceMain(mesh)
 	return b.Link()
 }

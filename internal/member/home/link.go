@@ -11,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/keylist"
 	"lanternwick.org/wick/internal/member/naming"
 )
 
@@ -26,6 +25,8 @@ type Links struct {
 	Public  bool     `json:"public,omitempty"` // the bare host name works too
 	Readers []Reader `json:"readers,omitempty"`
 	Revoked []Link   `json:"revoked,omitempty"`
+	// Tally is the number of revocations, if that is more than this copy knows the links of.
+	Tally int `json:"tally,omitempty"`
 	// Successor stands in for Main once that is revoked.
 	Successor Link `json:"successor,omitzero"`
 	// KeptTagKey is the Block.TagKey from before the claim, if that was signed to retire a holder or keeps the followers.
@@ -41,6 +42,8 @@ type Links struct {
 	Ended []Notice `json:"ended,omitempty"`
 	Era   int      `json:"era,omitempty"`
 	Leap  int      `json:"leap,omitempty"`
+	// Salt tells them from a rival's with the same count.
+	Salt uint32 `json:"salt,omitempty"`
 	// Left has the notices of its leaps.
 	Left []Notice `json:"left,omitempty"`
 	// Ending is where the notice will be when these are. It takes the block key to make that one.
@@ -109,16 +112,16 @@ func (b *Block) Passes() (good, revoked []claim.Pass) {
 			good = append(good, pass)
 		}
 	}
-	for _, r := range b.Links.Readers {
-		add(r.Link.Pass, r.Paused)
-	}
 	for _, h := range b.Holders {
 		add(claim.Pass(h.Pass), h.Paused)
+	}
+	for _, r := range b.Links.Readers {
+		add(r.Link.Pass, r.Paused)
 	}
 	for _, link := range b.Links.Revoked {
 		revoked = append(revoked, link.Pass)
 	}
-	return good, revoked
+	return good, append(revoked, b.Links.unknownPasses()...)
 }
 
 // ReaderOf returns the name of the reader who was given a link, or "" for any other link.
@@ -139,13 +142,6 @@ func (b *Block) errPublic() error {
 	return fmt.Errorf("%s is public, so it needs no link and revoking one would shut nobody out: first run \"wick claim %s --unlisted\"", b.Name, naming.Quote(b.Name))
 }
 
-// maxReaders leaves room in a key list for the main link and the holders. Without a list, heralds would let revoked links through.
-const maxReaders = keylist.MaxLinks - 18
-
-func (b *Block) errFull() error {
-	return fmt.Errorf("%s has links for %d readers, and with more a revoked reader could look for its owner: remove one, or claim another site", b.Name, len(b.Links.Readers))
-}
-
 // AddReader returns a reader's link, which it makes or resumes if need be. A name gives the same
 // link on any router that has the block, until that link is revoked here or in the mesh.
 func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
@@ -164,14 +160,16 @@ func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
 		b.issue(name, mesh)
 	}
 	r := b.Links.reader(name)
-	r.Paused = false
-	return r.Link.Link, nil
+	return r.Link.Link, b.resumeReader(r)
 }
 
 // LinkFor is AddReader, but on a directory that is known to be a copy, and may lack a revocation, it returns a spare link.
 func (s *State) LinkFor(b *Block, name string, mesh Mesh) (_ claim.Link, spare bool, _ error) {
 	link, err := b.AddReader(name, mesh)
 	if err == nil && s.PutBack && !mesh.Current {
+		if b.Links.inForce() >= mostInForce {
+			return claim.Link{}, false, b.errFull()
+		}
 		link = b.AddSpare(name)
 		s.Spares = append(s.Spares, Link{link})
 		return link, true, nil
@@ -228,7 +226,7 @@ func (b *Block) AdoptReader(name string, link claim.Link, mesh Mesh) error {
 	case slices.Contains(l.Revoked, given) || b.revokedIn(mesh, given):
 		return errors.New("that link was revoked, and never works again: leave out --link to make another")
 	case owner != nil && owner.Name == name:
-		owner.Paused = false
+		return b.resumeReader(owner)
 	case owner != nil || named != nil:
 		return fmt.Errorf("%q already has another link, or that link another name: see \"wick link list %s\"", name, naming.Quote(b.Name))
 	case len(l.Readers) >= maxReaders:
@@ -241,17 +239,18 @@ func (b *Block) AdoptReader(name string, link claim.Link, mesh Mesh) error {
 
 // LearnReaderKey has the links that are made from now on come back with the block key.
 func (b *Block) LearnReaderKey(network claim.Network, key BlockKey) {
-	if links := key.linkKeys(network, b.Links.Renewals()); links.Main == b.Links.Main { // a follower of release 0.3.1 has dropped the era
+	if links := key.linkKeys(network, b.Links.Renewals(), b.Links.Salt); links.Main == b.Links.Main { // a follower of release 0.3.1 has dropped the era
 		b.Links.ReaderKey = links.ReaderKey
 	}
 }
 
 // links returns the links of a block that has been given new ones so many times, with no reader yet.
-func (k *BlockKey) links(network claim.Network, renewals int) Links {
-	l := k.linkKeys(network, renewals)
+func (k *BlockKey) links(network claim.Network, renewals int, salt uint32) Links {
+	l := k.linkKeys(network, renewals, salt)
 	l.Ending = Link{claim.Link{Block: k.ending(network, renewals).Address(network)}}
 	if renewals >= countsPerEra {
-		l.Era, l.Leap, l.Left = renewals/countsPerEra, renewals%countsPerEra, k.signposts(network, renewals)
+		l.Era, l.Leap, l.Salt = renewals/countsPerEra, renewals%countsPerEra, salt
+		l.Left = append(k.signposts(network, renewals), k.saltings(network, renewals, salt)...)
 		return l
 	}
 	for n := range renewals {
@@ -261,11 +260,12 @@ func (k *BlockKey) links(network claim.Network, renewals int) Links {
 }
 
 // linkKeys is links without the notices that end them.
-func (k *BlockKey) linkKeys(network claim.Network, renewals int) Links {
+func (k *BlockKey) linkKeys(network claim.Network, renewals int, salt uint32) Links {
+	salted := BlockKey{Key: claim.BlockKey(k.Key).Salted(salt)}
 	return Links{
-		Main:      Link{claim.BlockKey(k.Key).RenewedLink(network, renewals)},
-		ReaderKey: k.derive("wick reader key 1", network, renewals),
-		NoticeKey: k.derive("wick notice key 1", network, renewals),
+		Main:      Link{claim.BlockKey(k.Key).RenewedLink(network, renewals, salt)},
+		ReaderKey: salted.derive("wick reader key 1", network, renewals),
+		NoticeKey: salted.derive("wick notice key 1", network, renewals),
 	}
 }
 
@@ -275,12 +275,13 @@ func (k *BlockKey) derive(label string, network claim.Network, renewals int) Key
 
 // relink takes up the links that go with a new claim. If they are others, each reader gets a new one.
 func (b *Block) relink(links Links, mesh Mesh) {
+	defer b.heedTally(mesh)
 	defer b.advanceMain(mesh)
 	old := b.Links
 	links.Left = slices.Concat(old.Left, slices.DeleteFunc(links.Left, func(n Notice) bool { return slices.Contains(old.Left, n) }))
 	b.Links = links
 	if old.Main == links.Main {
-		b.Links.Readers, b.Links.Revoked = old.Readers, old.Revoked
+		b.Links.Readers, b.Links.Revoked, b.Links.Tally = old.Readers, old.Revoked, old.Tally
 		return
 	}
 	for _, r := range old.Readers {
@@ -294,7 +295,7 @@ func (b *Block) relink(links Links, mesh Mesh) {
 // RemoveReader revokes all of a reader's links for good, and reports whether there was one.
 func (b *Block) RemoveReader(name string) (found bool) {
 	for r := b.Links.reader(name); r != nil; r = b.Links.reader(name) {
-		b.Links.revoke(r.Link)
+		b.Links.revokeAnew(r.Link)
 		found = true
 	}
 	return found
@@ -327,11 +328,11 @@ func (l *Links) merge(other Links) {
 	switch {
 	case other.Main == l.Main && !l.Main.Bare():
 		if other.Renewals() > l.Renewals() { // release 0.3.1 has dropped the leap
-			l.Era, l.Leap, l.Ended, l.Left = other.Era, other.Leap, other.Ended, other.Left
+			l.Era, l.Leap, l.Salt, l.Ended, l.Left = other.Era, other.Leap, other.Salt, other.Ended, other.Left
 		}
-	case other.Renewals() < l.Renewals():
+	case l.NewerThan(&other):
 		return
-	case l.Main.Bare() || other.Renewals() > l.Renewals():
+	case l.Main.Bare() || other.NewerThan(l):
 		public := !other.Main.Bare() && (l.Public || l.Main.Bare())
 		*l = other
 		l.Public = public
@@ -343,6 +344,7 @@ func (l *Links) merge(other Links) {
 	for _, link := range other.Revoked {
 		l.revoke(link)
 	}
+	l.raiseTally(other.Tally)
 	for _, r := range other.Readers {
 		if !slices.Contains(l.Revoked, r.Link) && l.readerWith(r.Link) == nil {
 			if same := l.reader(r.Name); same == nil || other.readerWith(same.Link) == nil { // or it is that reader's spare
@@ -357,6 +359,9 @@ func (b *Block) checkLinks() error {
 	main := b.Links.Main
 	if l := &b.Links; l.Era < 0 || l.Era >= lastCount/countsPerEra || l.Leap < 0 || l.Leap >= countsPerEra {
 		return fmt.Errorf("the links of site %q are of the era %d and the leap %d, which is out of range", b.Name, l.Era, l.Leap)
+	}
+	if b.Links.Tally > mostTallied {
+		return fmt.Errorf("site %q counts %d revoked links, which is out of range", b.Name, b.Links.Tally)
 	}
 	if main.Bare() && (WasUnlisted(&b.Claim) || len(b.Links.Readers) > 0) || !main.Bare() && main.Block != b.Address {
 		return fmt.Errorf("site %q lacks its main link", b.Name)

@@ -97,7 +97,7 @@ func (b *Block) revocations(link Link) (notices []Notice) {
 
 // Notices returns all that the mesh should have of a block.
 func (b *Block) Notices() []Notice {
-	notices := slices.Concat(b.Links.Left, b.Links.Ended)
+	notices := slices.Concat(b.Links.Left, b.Links.Ended, b.Links.tallyings())
 	for _, link := range b.Links.Revoked {
 		given := b.revocations(link)
 		if b.Links.NoticeKey != (Key{}) {
@@ -130,6 +130,7 @@ func (b *Block) Heed(mesh Mesh) {
 			b.Links.revokeWithSpares(r)
 		}
 	}
+	b.heedTally(mesh)
 	if b.Standing == Held && b.endedIn(mesh) {
 		b.Standing = Superseded
 	}
@@ -141,6 +142,9 @@ func (b *Block) Awaited(network claim.Network) (addresses []claim.Address) {
 		for _, n := range b.revocations(r.Link) {
 			addresses = append(addresses, n.Address(network))
 		}
+	}
+	if n, ok := b.nextTallying(); ok {
+		addresses = append(addresses, n.Address(network))
 	}
 	if b.Standing == Held && b.Links.Ending != (Link{}) {
 		addresses = append(addresses, b.Links.Ending.Block)

@@ -23,6 +23,8 @@ type Owner struct {
 	Lent    *Keyring // keys to sign with and not to store; may be nil
 	// Claimed reports whether the mesh has a claim on an address. It is nil if the mesh was not asked.
 	Claimed func(claim.Address) bool `json:"-"`
+	// Behind is how far the machine's clock is behind the time that the mesh agrees on.
+	Behind time.Duration `json:"-"`
 }
 
 // Mesh returns what the owner knows of the mesh.
@@ -129,7 +131,7 @@ func (o Owner) Mint(name string, listing Listing) error {
 	if key.Unlisted {
 		version |= unlistedBit
 	}
-	o.hold(key, claim.BlockKey(key.Key).Sign(o.Network, version, serving), serving, key.Unlisted)
+	o.hold(key, claim.BlockKey(key.Key).Sign(o.Network, version, serving), serving, 0, key.Unlisted)
 	return nil
 }
 
@@ -168,7 +170,7 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	default:
 		best, unlisted, takeover = b.Claim, !b.Public(), b.Copied
 	}
-	now := time.Now()
+	now := signingTime(o.Behind)
 	if renew {
 		now = key.renewalTime(placeOf(&best), now)
 	}
@@ -181,7 +183,11 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 		return err
 	}
 	c, serving := claim.BlockKey(key.Key).SignRanked(o.Network, next.version|unlistedBit, next.rank, func() claim.ServingKey { return claim.ServingKey(RandomKey()) })
-	b := o.hold(key, c, serving, listing == Unlisted || listing == AsBefore && unlisted)
+	salt := saltOf(&c)
+	if !renew {
+		salt = key.salt(o.Mesh(), o.State.Block(name))
+	}
+	b := o.hold(key, c, serving, salt, listing == Unlisted || listing == AsBefore && unlisted)
 	b.Links.Left = slices.Concat(b.Links.Left, left)
 	if b.Public() && alwaysPublic(&best) {
 		// With no legs, everyone sees who has signed this claim at this moment.
@@ -230,7 +236,7 @@ func (o Owner) Key(name string) (BlockKey, error) {
 }
 
 // hold makes the router the only holder of a claim that it has just signed.
-func (o Owner) hold(key BlockKey, c claim.Claim, serving claim.ServingKey, unlisted bool) *Block {
+func (o Owner) hold(key BlockKey, c claim.Claim, serving claim.ServingKey, salt uint32, unlisted bool) *Block {
 	b := o.State.Block(key.Name)
 	if b == nil {
 		o.State.Blocks = append(o.State.Blocks, Block{Name: key.Name, Address: key.Address(), Legs: DefaultLegs, StayDark: o.State.awaitsDark(key.Address(), o.Mesh())})
@@ -244,7 +250,7 @@ func (o Owner) hold(key BlockKey, c claim.Claim, serving claim.ServingKey, unlis
 	o.State.Keep(b)
 	b.Claim, b.Key, b.Copied, b.Standing = c, serving, false, Held
 	if WasUnlisted(&b.Claim) {
-		b.relink(key.links(o.Network, key.Renewals), o.Mesh())
+		b.relink(key.links(o.Network, key.Renewals, salt), o.Mesh())
 		b.Links.Public = !unlisted
 	}
 	return b

@@ -101,7 +101,7 @@ func TestNoOldBackupMakesALinkForARevokedReader(t *testing.T) {
 func renewByOne(o Owner, b *Block) {
 	key := &o.Ring.Keys[0]
 	key.Renewals++
-	b.relink(key.links(network, key.Renewals), Mesh{})
+	b.relink(key.links(network, key.Renewals, 0), Mesh{})
 }
 
 func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
@@ -248,7 +248,7 @@ func TestAFollowerThatHasDroppedTheEraKeepsItsLinks(t *testing.T) {
 		for _, restores := range []bool{false, true} {
 			heir := heirOf(o, b, mesh)
 			got := heir.State.Block("essays")
-			got.Links.Era, got.Links.Leap, got.Links.Left = 0, 0, nil
+			got.Links.Era, got.Links.Leap, got.Links.Salt, got.Links.Left = 0, 0, 0, nil
 			heir.State.Follows = []Following{{Name: "essays", Link: b.Links.Main}}
 			if restores {
 				if heir.AddBlock(backup.Clone()); got.checkLinks() != nil || got.Link() != b.Link() {
