@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/memhost"
+	"lanternwick.org/wick/internal/member/card"
 )
 
 // A stallingStore finishes no write while it is stalled.
@@ -54,6 +55,27 @@ func newTakingBack(t testing.TB) *takingBack {
 	return b
 }
 
+// filled splits a command, and fills in its placeholders.
+func filled(command string, fill func(string) string) []string {
+	args := strings.Fields(command)
+	for i := range args {
+		args[i] = fill(args[i])
+	}
+	return args
+}
+
+// grantedBy has the command that must come first, for some that take something back.
+var grantedBy = map[string]string{
+	"friend remove absent":             "friend add absent CARD",
+	"nickname remove verse":            "nickname add verse MAIN",
+	"unfollow MAIN":                    "follow MAIN",
+	"forward remove LOCAL":             "forward add LOCAL MAIN:80",
+	"claim essays --unlisted":          "claim essays --public",
+	"claim essays --legs 2":            "claim essays --legs 1",
+	"allow --undo --name Quill FOLDER": "allow --name Quill FOLDER",
+	"unserve letters 80":               "inbox OTHER --as letters",
+}
+
 // sees returns what a command prints, or a file of the owner's directory.
 func (b *takingBack) sees(where string) string {
 	if strings.HasSuffix(where, ".json") {
@@ -67,6 +89,10 @@ func (b *takingBack) sees(where string) string {
 
 func TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 	t.Parallel()
+	absent, err := card.Card{Network: "local", Key: node.TunnelKey([32]byte{1}).Public()}.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
 	faults := []struct {
 		name     string
 		succeeds bool
@@ -96,6 +122,15 @@ func TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 		{"friend remove guest", "friend list", "guest"},
 		{"site give-up essays", "state.json", `"held"`},
 		{"site forget essays", "state.json", `"held"`},
+		{"friend remove absent", "friend list", "absent"},
+		{"nickname remove verse", "nickname list", "verse"},
+		{"unfollow MAIN", "follow", "MAIN"},
+		{"forward remove LOCAL", "forward list", "MAIN"},
+		{"claim essays --unlisted", "link list", "(public)"},
+		{"claim essays --legs 2", "state.json", `"legs": 1`},
+		{"publish FOLDER --no-list", "state.json", `"listed": true`},
+		{"allow --undo --name Quill FOLDER", "allowed.json", "Quill"},
+		{"unserve letters 80", "site list", "OTHER"},
 	} {
 		for column, fault := range faults {
 			if testing.Short() && row%len(faults) != column {
@@ -104,16 +139,16 @@ func TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 			t.Run(c.command+"/"+fault.name, func(t *testing.T) {
 				inVirtualTime(t, func(t testing.TB) {
 					b := newTakingBack(t)
-					fill := strings.NewReplacer("FOLDER", b.folder, "OTHER", t.TempDir(), "MAIN", b.main).Replace
+					fill := strings.NewReplacer("FOLDER", b.folder, "OTHER", t.TempDir(), "MAIN", b.main, "LOCAL", b.host.Address(), "CARD", absent).Replace
+					if first, ok := grantedBy[c.command]; ok {
+						b.run(b.owner, filled(first, fill)...)
+					}
 					granted := func() bool { return strings.Contains(b.sees(c.where), fill(c.grant)) }
 					putBack := b.copyDisk(b.owner)
 					if !granted() {
 						t.Fatalf("there is nothing to take back in:\n%s", b.sees(c.where))
 					}
-					args := strings.Fields(c.command)
-					for i := range args {
-						args[i] = fill(args[i])
-					}
+					args := filled(c.command, fill)
 					if fault.begin(b); fault.succeeds {
 						if b.run(b.owner, args...); b.stalled.Load() {
 							t.Error("it succeeded before the friend had stored anything")
@@ -129,7 +164,7 @@ func TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 					}
 					putBack()
 					b.check(b.owner.Await(b.ctx, func(s control.Status) bool { return s.CaughtUp }))
-					if time.Sleep(time.Second); granted() {
+					if time.Sleep(time.Second); granted() && !(c.grant == "(public)" && b.status(b.owner).Blocks[0].Superseded) { // a newer claim unlists
 						t.Errorf("the old disk has undone it:\n%s", b.sees(c.where))
 					}
 				})
@@ -146,4 +181,48 @@ func (b *takingBack) mend() {
 		b.check(r.Start(b.ctx))
 	}
 	b.check(b.owner.Await(b.ctx, func(s control.Status) bool { return s.CaughtUp && s.AllUntold() == 0 }))
+}
+
+func TestARekeySucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
+	for _, command := range []string{"rekey essays", "rekey essays --new-links", "second-router remove essays r1"} {
+		t.Run(command, func(t *testing.T) {
+			inVirtualTime(t, func(t testing.TB) {
+				b, args := newTakingBack(t), strings.Fields(command)
+				b.invite(b.owner, b.friend)
+				putBack := b.copyDisk(b.owner)
+				for _, r := range []*localmesh.Router{b.friend, b.owner} {
+					r.Kill()
+					time.Sleep(15 * time.Second)
+					b.fails(b.owner, "nothing was signed", args...)
+				}
+				b.mend()
+				b.stalled.Store(true)
+				time.AfterFunc(30*time.Second, b.owner.Process.Kill)
+				b.fails(b.owner, "exit status 3", args...)
+				b.mend()
+				b.run(b.owner, "claim", "essays")
+				putBack()
+				b.check(b.owner.Await(b.ctx, func(s control.Status) bool { return s.Blocks[0].Superseded }))
+			})
+		})
+	}
+}
+
+func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, friend := newPair(t)
+		w.publishEssays(owner)
+		add := []string{"link", "add", "essays", "ada"}
+		revoked, putBack := w.run(owner, add...), w.unnoticedCopy(owner)
+		w.run(owner, "link", "remove", "essays", "ada")
+		putBack()
+		w.fails(owner, "no link was made", add...)
+		friend.Kill()
+		w.check(owner.Start(w.ctx))
+		w.fails(owner, "no link was made", append(add, "--link", revoked)...)
+		w.check(friend.Start(w.ctx))
+		if w.run(owner, add...) == revoked {
+			t.Error("the link is the revoked one")
+		}
+	})
 }

@@ -33,7 +33,7 @@ func TestOneMessageLeadsToAFirstPage(t *testing.T) {
 		w.write(folder+"/lamps.txt", "On lamps")
 		w.fails(inviter, "no friends", "claim", "essays")
 		w.run(inviter, "serve", "essays", "80", folder)
-		link := w.run(inviter, "link", "add", "essays", "ben")
+		link := w.run(inviter, "link", "add", "essays", "ben", "--unchecked")
 		line := w.run(inviter, "invite", "Ben", "--link", link)
 
 		words := w.joinAfresh(newcomer, "> "+line[:70]+"=\n>", line[70:]+".")
@@ -110,7 +110,7 @@ func TestJoiningSurvivesAKillAtAnyMoment(t *testing.T) {
 			if strings.Contains(w.shows(inviter, "friend list", words), "waiting") && round%2 == 0 { // a restart with no friend to ask
 				w.run(inviter, "friend", "confirm", "ben")
 			}
-			if list := w.shows(inviter, "friend list", `ben +up`, words); strings.Contains(list, "invited") {
+			if list := w.shows(inviter, "friend list --words", `ben +up`, words); strings.Contains(list, "invited") {
 				t.Errorf("the invitation is left:\n%s", list)
 			}
 			w.shows(newcomer, "friend list", `inviter +up`)

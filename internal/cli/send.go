@@ -186,15 +186,21 @@ func (a *app) cancelDelivery(ctx context.Context, box outbox.Outbox, e outbox.En
 	dir, err := a.open()
 	if err != nil {
 		return err
-	} else if err := box.Remove(e.ID); err != nil {
-		return err
 	} else if !e.Delivered.IsZero() {
-		a.sayf("It had been delivered already, and cannot be taken back.")
-		return nil
+		return a.sayDone(box.Remove(e.ID), "It had been delivered already, and cannot be taken back.")
 	}
-	a.sayf("No more of it is sent. The inbox has it only if an earlier try has got all of it through.")
-	return a.change(ctx, func(s *home.State) error {
+	// The notice comes first: once the file has gone, the command cannot be repeated.
+	taken := a.beforeChange()
+	untold := dir.Update(func(s *home.State) error {
 		s.Withdrawn = append(s.Withdrawn, home.Withdrawal{Notice: outbox.Cancellation(dir.Secret(), e.ID)})
 		return nil
 	})
+	if err := box.Remove(e.ID); err != nil {
+		return err
+	}
+	a.sayf("No more of it is sent. The inbox has it only if an earlier try has got all of it through.")
+	if untold != nil {
+		return fmt.Errorf("an older copy of this directory would still send it: %w", untold)
+	}
+	return a.end(ctx, taken)
 }
