@@ -66,14 +66,14 @@ func filled(command string, fill func(string) string) []string {
 
 // grantedBy has the command that must come first, for some that take something back.
 var grantedBy = map[string]string{
-	"friend remove absent":             "friend add absent CARD",
-	"nickname remove verse":            "nickname add verse MAIN",
-	"unfollow MAIN":                    "follow MAIN",
-	"forward remove LOCAL":             "forward add LOCAL MAIN:80",
-	"claim essays --unlisted":          "claim essays --public",
-	"claim essays --legs 2":            "claim essays --legs 1",
-	"allow --undo --name Quill FOLDER": "allow --name Quill FOLDER",
-	"unserve letters 80":               "inbox OTHER --as letters",
+	"friend remove absent":              "friend add absent CARD",
+	"nickname remove verse":             "nickname add verse MAIN",
+	"unfollow MAIN":                     "follow MAIN",
+	"forward remove LOCAL":              "forward add LOCAL MAIN:80",
+	"claim essays --unlisted --wait 1m": "claim essays --public",
+	"claim essays --legs 2":             "claim essays --legs 1",
+	"allow --undo --name Quill FOLDER":  "allow --name Quill FOLDER",
+	"unserve letters 80":                "inbox OTHER --as letters",
 }
 
 // sees returns what a command prints, or a file of the owner's directory.
@@ -126,7 +126,7 @@ func TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 		{"nickname remove verse", "nickname list", "verse"},
 		{"unfollow MAIN", "follow", "MAIN"},
 		{"forward remove LOCAL", "forward list", "MAIN"},
-		{"claim essays --unlisted", "link list", "(public)"},
+		{"claim essays --unlisted --wait 1m", "link list", "(public)"},
 		{"claim essays --legs 2", "state.json", `"legs": 1`},
 		{"publish FOLDER --no-list", "state.json", `"listed": true`},
 		{"allow --undo --name Quill FOLDER", "allowed.json", "Quill"},

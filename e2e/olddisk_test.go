@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/launch"
+	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/memhost"
 )
 
 func TestAnOldDiskServesNoPortInAFormerManner(t *testing.T) {
@@ -104,5 +107,57 @@ func TestOfTwoFriendsWhoRekeyInTurnTheLaterWins(t *testing.T) {
 				t.Fatalf("rekey %d has not won", turn)
 			}
 		}
+	})
+}
+
+// twoHeirs returns two routers with one site's keys, each in a mesh of its own.
+func twoHeirs(t testing.TB) (w *world, owner, heir *localmesh.Router) {
+	w = newWorld(t, 4, [][2]int{{0, 1}, {2, 3}})
+	owner, heir = w.mesh[0], w.mesh[2]
+	w.run(owner, "claim", "essays")
+	backup := t.TempDir() + "/sites.age"
+	w.run(owner, "backup", backup, "--key-file", backup+".key")
+	w.run(heir, "restore", backup, "--key-file", backup+".key")
+	return w, owner, heir
+}
+
+func TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, heir := twoHeirs(t)
+		time.Sleep(time.Minute)
+		theirs := w.run(heir, "rekey", "essays", "--new-links")
+		time.Sleep(21 * time.Second) // an heir's lead
+		if w.run(owner, "rekey", "essays", "--new-links") == theirs {
+			t.Error("both have made the same link")
+		}
+		w.check(localmesh.Befriend(w.ctx, w.mesh[1], w.mesh[3]))
+		time.Sleep(10 * time.Second)
+		loser, winner := owner, heir
+		if w.status(heir).Blocks[0].Superseded {
+			loser, winner = heir, owner
+		}
+		w.shows(loser, "status", "superseded")
+		w.fails(loser, "wick rekey essays", "claim", "essays")
+		w.run(winner, "claim", "essays")
+	})
+}
+
+func TestARekeyGoesByItsWitnessesTime(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, heir := twoHeirs(t)
+		w.host.(*memhost.Host).Configure = func(_ string, config *node.Config) {
+			config.Unix = func() int64 { return time.Now().Add(time.Hour).Unix() }
+		}
+		witness := w.mesh[3]
+		witness.Kill()
+		heir.Kill()
+		w.check(witness.Start(w.ctx))
+		w.host.(*memhost.Host).Configure = nil
+		w.check(heir.Start(w.ctx))
+		w.run(heir, "rekey", "essays") // its clock is an hour behind, so this is the later one
+		time.Sleep(time.Minute)
+		w.run(owner, "rekey", "essays")
+		w.check(localmesh.Befriend(w.ctx, w.mesh[1], witness))
+		w.shows(owner, "status", "superseded")
 	})
 }
