@@ -27,9 +27,7 @@ In 60 more joins the command and one or both routers were killed within the firs
 An invitation is a [grant](old-disks.md), so its end gives a notice. That was not enough. With each of these rules taken out, a test lets a second person in:
 
 - One that was on the disk at the start is passed over until the router has caught up. So it waits while all other friends are off, and `wick status` says so.
-- A copy with no friends has nobody to ask, and drops its invitations.
-
-A snapshot of the whole file system of a router with no friends cannot be told from the original. Its invitation works again until it expires, and makes an unconfirmed friend.
+- A router with no friends has nobody to ask, so such an invitation [waits for its member](bugs/snapshot-revives-a-first-invitation.md).
 
 ## Unconfirmed friends
 

@@ -48,7 +48,7 @@ It is raised only after a change, so an idle router syncs nothing. A snapshot st
 ## What stays
 
 What no friend has got is lost. The copy has no keys, so a later block needs the phrase, and a router without its `identity.json` gets nothing.
-Between catching up and its friends' answers, an old disk may announce its blocks through any friend. A returned grant has a new notice, so the lost disk would not hear of its withdrawal if that came back in turn.
+Between catching up and its friends' answers, an old disk may announce its blocks through any friend. A returned grant [keeps its earlier notices too](bugs/old-disk-undoes-withdrawal-of-returned-grant.md).
 Beyond 64 pages, friends have only a part of the items at any time.
 
 ## Measured

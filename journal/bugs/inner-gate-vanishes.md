@@ -1,17 +1,15 @@
 # inner-gate-vanishes
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 2. Harm: exposure.
 
-A site with over 765 links lets a revoked reader send traffic towards its owner. That reader gets no page, but can [look for the owner](revoked-reader-can-look-for-the-owner.md), and nobody is told.
+A site with over 765 links let a revoked reader send traffic towards its owner. That reader got no page, but could [look for the owner](revoked-reader-can-look-for-the-owner.md), and nobody was told.
 
 **Found by.** [A reading of the code](../network-lesser-finds.md), by a model that had not written it.
 
-**Cause.** A key list must fit in one record. If the links do not fit, the owner goes without its inner gate, so as to shut no good reader out.
+**Cause.** A key list must fit in one record. If the links did not fit, the owner went without its inner gate, so as to shut no good reader out.
 
-**Fix.** In part. Commands add no reader beyond 750. A site can still have more links from an earlier release, from merged copies or spare links, or with over a dozen holders.
+**Fix.** The gate always stays. Commands add no reader beyond 750. If a site has more than 758 readers' links all the same, and has revoked one, the newest are paused and `wick status` says so. None is lost.
 
-**Cost.** A writer with more readers needs a second site.
+**Cost.** A writer with more readers needs a second site, even if an earlier release made the links.
 
-**What to try.** Send a list in several records. Giving each herald a part of it was argued and not built: a herald would see which part a reader's link is in.
-
-**Test.** `home.TestNoMoreReadersAreAddedThanAKeyListHolds`. `owner.TestABlockWithManyLinksKeepsItsInnerGate` is expected to fail.
+**Test.** `owner.TestABlockWithManyLinksKeepsItsInnerGate`, `home.TestLinksThatFitNoKeyListArePausedOnceOneIsNeeded` and `home.TestNoMoreReadersAreAddedThanAKeyListHolds`.

@@ -2,12 +2,12 @@
 
 State: open. Rank 2. Harm: exposure.
 
-Other users of your computer can see a link that you give to a command. On Linux that lasts an instant, and on macOS as long as the command runs.
+Other users of your computer can see a link that you give to a command. On Linux that lasts an instant, and on macOS as long as the command runs. To avoid it, paste the link into `wick nickname add NAME`, and use the nickname.
 
 **Found by.** The project's own notes on an earlier release. It is left from [a wider bug](link-leaves-by-the-readers-machine.md).
 
 **Cause.** The system lists a program's arguments before that program can overwrite them. Only on Linux does wick overwrite them, and only there can it keep other users from the address that leads a browser's `--screenshot` to the link.
 
-**What to try.** Refuse secret links as arguments, and ask for them. That would break every script and recipe that gives one. A nickname shows nothing once it has been added.
+**Fix.** None is possible in wick. The test holds the command at its first instruction, and the link shows already, so even a wick that refused such arguments would have shown them. `wick nickname add` now reads a link from standard input, so no link need ever be an argument.
 
 **Test.** `cli.TestNoLinkShowsAsACommandStarts`, which is expected to fail.

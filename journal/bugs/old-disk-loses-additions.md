@@ -1,13 +1,15 @@
 # old-disk-loses-additions
 
-State: open. Rank 2. Harm: lost data.
+State: fixed. Rank 2. Harm: lost data.
 
-An old disk loses the nicknames, forwards, agreements and keys that you have added since, and any other addition that had not yet reached a friend. Keys return from your phrase or a backup.
+An old disk lost the nicknames, forwards and followed sites that had been added since, without a word, and brought back those that had been removed.
 
 **Found by.** A review of the journal, by a model. It was a remainder of [a fixed bug](old-disk-forgets-additions.md).
 
-**Cause.** The sealed copy has no such items. No command waits for it, since friends would then see when their member claims a block.
+**Cause.** The sealed copy had no such items, and their removal gave no notice.
 
-**Fix.** None has been tried, for lack of time. Nicknames and forwards could be items, but they hold other sites' links, which a seized router could then fetch from its friends. A command could wait for the next regular page.
+**Fix.** Each is now a grant with an item. Nicknames and followed sites return, and `wick status` gives the command for each forward. [Secret links](old-disk-loses-secret-links.md) and [what no friend has](old-disk-loses-what-no-friend-has.md) have entries of their own.
 
-**Test.** `home.TestAnOldDiskGetsBackItsNicknames`, which is expected to fail.
+**Cost.** `nickname remove`, `forward remove` and `unfollow` give a notice, and exit with 3 until a friend has stored it. A thief who can pose as the router learns which public sites were added after the theft.
+
+**Test.** `home.TestAnOldDiskGetsBackItsShortcutsAndNamesThoseWithSecretLinks`, and three rows of `e2e.TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt`.

@@ -10,4 +10,4 @@ A rekey that was made at the very moment after another router's lost to that cla
 
 **The try.** Two routers rekeyed one site in turn, each as soon as the other's command had ended. A rekey that has seen the other claim beats it. If the claim is still on its way, the case is [rekey-loses-to-rival-of-same-day](rekey-loses-to-rival-of-same-day.md), which probably explains both runs.
 
-**Test.** `e2e.TestOfTwoFriendsWhoRekeyInTurnTheLaterWins` passes in all 20 turns.
+**Test.** `e2e.TestOfTwoFriendsWhoRekeyInTurnTheLaterWins` passes in all 20 turns. `e2e.TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks` plays the unseen claim, and gives just what was reported.

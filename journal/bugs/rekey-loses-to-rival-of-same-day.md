@@ -2,7 +2,7 @@
 
 State: limit. Rank 2. Harm: wrong answer.
 
-A rekey can lose to an earlier one that its router has not seen, if the two were made within half a minute, or if a clock was wrong, at either rekey or at the one before. The loser says that it is superseded, and a further rekey wins. Two routers whose clocks are both behind can also make the same new links, one time in 4,096.
+A rekey can lose to an earlier one that its router has not seen, if the two were made within half a minute, or if a clock was ahead, over a day behind, or behind together with those of the routers that it asked. The loser says that it is superseded, and a further rekey wins.
 
 **Found by.** A reading of the code and the documents, by a model.
 
@@ -22,6 +22,6 @@ The half minute is that lead. Without it, a seized router whose clock is a few s
 
 **Cost.** Signing takes about 20 ms for each block. An heir whose clock is hours behind can now lose to an unseen claim of the same day by the router that it replaces, which it used to beat.
 
-**An attempt to refute this.** A model that had not written the argument found one gap: a router signs a rekey only with a friend up, so it has more than its own clock, and could ask others for the time. That would make the case of a clock that is behind rarer, and is worth doing once routers ask for the time anyway. It does not remove the limit. Those who are asked can be wrong or lie, a rival on a seized router signs whatever time it likes, and nothing orders two rekeys within the lead. Friends are not asked, since a clock's error identifies a machine.
+**An attempt to refute this.** Two models that had not written the argument found one gap: a router signs a rekey only with a friend up, so it has more than its own clock. A rekey now goes by its witnesses' time if that is later, by up to a day, and says so if the clock is further behind. Witnesses can lie, so they never move it back. It waits up to 8 s after a start for them. The rest stood. A rekey could wait for a majority of the mesh, but routers can be made up for nothing, so both sides of a split can have one. And a rival with the keys signs whatever time it likes. So no command can know that it has won for good, and the loser can be told only once the other claim arrives, which `wick status` and `wick claim` then do.
 
-**Test.** `home.TestTheLaterOfTwoHeirsWins` fails without the fix. `home.TestTheLaterOfTwoHeirsWinsThoughItsClockIsBehind` is expected to fail. On real routers, two heirs rekeyed 24 blocks within a minute, unseen by each other, and the later won all of them. Before the fix it lost 12.
+**Test.** `home.TestTheLaterOfTwoHeirsWins`, `home.TestTheLaterOfTwoHeirsWinsByItsWitnessesTime` and `e2e.TestARekeyGoesByItsWitnessesTime` fail without the fixes. `e2e.TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks` shows that the loser is told. `home.TestTheLaterOfTwoHeirsWinsThoughItsClockAndItsWitnessesAreBehind` is expected to fail. On real routers, two heirs rekeyed 24 blocks within a minute, unseen by each other, and the later won all of them. Before the order by the clock it lost 12.
