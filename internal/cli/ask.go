@@ -50,7 +50,7 @@ func (c *claiming) borrowKeys(dir *home.Dir, network string, owner home.Owner, n
 			c.sayf("You did not type the words, so they are stored on this computer after all. " + onlyThisDisk)
 			return c.lender.lend()
 		}
-		return &home.Keyring{Seeds: []phrase.Seed{seed}}, err
+		return &home.Keyring{Seeds: []phrase.Seed{seed}, Typed: true}, err
 	}
 	_, err := c.ToBeat(owner, names)
 	lacksKey := errors.Is(err, home.ErrNoKey)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -187,14 +188,14 @@ func (c *claiming) run(typed []string, format string) error {
 		c.awaitFollowers(ctx, up, owner.State, blocks)
 	}
 	err = errors.Join(err, c.giveUpAgain(ctx, awake, err == nil), unasked)
-	switch {
+	switch source := cmp.Or(owner.Lent, owner.Ring); {
 	case firstEver:
 		c.sayf(onlyThisDisk)
 		c.sayBeyond(owner.Names())
 	case c.lender.paper && !c.Rekey:
 		c.sayBeyond(owner.BeyondPhrases(owner.Lent.Seeds...))
-	case owner.Lent == nil && len(owner.Ring.Seeds) > 0 && slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(owner.Names(), name) }):
-		c.sayBeyond(slices.DeleteFunc(owner.BeyondPhrases(owner.Ring.Seeds[0]), func(name string) bool { return !slices.Contains(owner.OwnNames(), name) }))
+	case len(source.Seeds) > 0 && (owner.Lent == nil || owner.Ring.Own == home.Key{}) && slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(owner.Names(), name) }):
+		c.sayBeyond(slices.DeleteFunc(owner.BeyondPhrases(source.Seeds[0]), func(name string) bool { return !slices.Contains(owner.OwnNames(), name) }))
 	}
 	c.sayShutOff(owner.State, blocks)
 	if c.all {

@@ -46,6 +46,9 @@ func keysRemoveCommand(a *app) *cobra.Command {
 			return err
 		}
 		ring, unowned := owner.Ring, owner.Ring.Unowned(owner.Network, owner.State.Blocks)
+		if *fresh && len(ring.Seeds) == 0 {
+			ring.Removed = false
+		}
 		switch {
 		case ring.Removed && len(ring.Seeds)+len(ring.Keys) == 0:
 			return errors.New("the keys are already off this router; \"wick restore FILE\" would bring them back")
@@ -56,7 +59,7 @@ func keysRemoveCommand(a *app) *cobra.Command {
 			_, err := a.moveKeysToPaper(cmd, dir, config.Network, owner)
 			return err
 		}
-		if err := a.moveKeysToFile(dir, config.Network, args[0], key); err != nil {
+		if err := a.moveKeysToFile(dir, config.Network, args[0], key, *fresh); err != nil {
 			return err
 		}
 		if len(unowned) > 0 {
@@ -146,6 +149,7 @@ func (a *app) eraseKeys(dir *home.Dir, network string, seed phrase.Seed) error {
 		if !onePhraseCovers(claim.NetworkNamed(network), present, seed) {
 			return errors.New("another command has just added keys: run this one again")
 		}
+		present.Removed = present.Removed && len(present.Seeds) > 0
 		present.AddSeed(seed) // which may never have been stored, and must be known again
 		return nil
 	})
@@ -182,7 +186,7 @@ func onePhraseCovers(network claim.Network, ring *home.Keyring, seed phrase.Seed
 }
 
 // moveKeysToFile erases the keys once a lasting disk has given them back.
-func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret) error {
+func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret, fresh bool) error {
 	for _, needed := range []string{path, key.keyFile} {
 		if err := checkSafeKeeping(dir, needed); err != nil {
 			return err
@@ -192,7 +196,8 @@ func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret) e
 		return err
 	}
 	err := dir.RemoveKeys(network, func(state *home.State, ring *home.Keyring) error {
-		if len(ring.Keys) == 0 { // beside keys that came without their phrase, a new one would mislead
+		if len(ring.Seeds) == 0 && (fresh || len(ring.Keys) == 0 && !ring.Removed) { // beside keys that came without their phrase, a new one would mislead
+			ring.Removed = false
 			ring.EnsureSeed()
 		}
 		contents, err := backup.Of(network, state, ring, nil)

@@ -29,7 +29,7 @@ func (l *lender) lend() (*home.Keyring, error) {
 	switch {
 	case l.paper:
 		seed, err := l.readPhrase(nil)
-		return &home.Keyring{Seeds: []phrase.Seed{seed}}, err
+		return &home.Keyring{Seeds: []phrase.Seed{seed}, Typed: true}, err
 	case l.file != "":
 		opened, err := l.secret.openBackup(l.file)
 		if err != nil {

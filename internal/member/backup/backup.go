@@ -23,7 +23,7 @@ import (
 
 const (
 	kind    = "wick backup"
-	version = 6        // 1 lacks links and the origin, 2 the keys of links, 3 their eras and tag keys, 4 inboxes, and 5 salts and tallies
+	version = 6        // 1 lacks links and the origin, 2 the keys of links, 3 their eras and tag keys, 4 inboxes, and 5 salts, tallies and whose the seeds are
 	maxSize = 64 << 20 // about 80,000 blocks
 )
 
@@ -44,6 +44,9 @@ type Backup struct {
 	Keys      []home.BlockKey `json:"keys,omitempty"`
 	Blocks    []home.Block    `json:"blocks,omitempty"`
 	Nicknames []home.Nickname `json:"nicknames,omitempty"`
+	// Removed and Own are the Keyring's. They say that the Seeds may be somebody else's.
+	Removed bool     `json:"removed,omitempty"`
+	Own     home.Key `json:"own,omitzero"`
 	// Followed names the blocks that the router served by invitation. Only a new invitation brings those back.
 	Followed []string `json:"followed,omitempty"`
 }
@@ -54,6 +57,7 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 	owner := home.Owner{Network: claim.NetworkNamed(network), State: state, Ring: ring}
 	if len(names) == 0 {
 		names, b.Seeds, b.Nicknames = owner.OwnNames(), ring.Seeds, state.Nicknames
+		b.Removed, b.Own = ring.Removed, ring.Own
 		for _, f := range state.Follows {
 			b.Followed = append(b.Followed, f.Name)
 		}
@@ -75,7 +79,9 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 }
 
 // Keyring returns the backup's seeds and block keys.
-func (b *Backup) Keyring() *home.Keyring { return &home.Keyring{Seeds: b.Seeds, Keys: b.Keys} }
+func (b *Backup) Keyring() *home.Keyring {
+	return &home.Keyring{Seeds: b.Seeds, Keys: b.Keys, Removed: b.Removed, Own: b.Own}
+}
 
 // Restored tells what became of one block.
 type Restored struct {
@@ -86,9 +92,7 @@ type Restored struct {
 // Restore adds the backup to a router, and takes nothing away from it but revoked links. Vet comes first.
 func (b *Backup) Restore(owner home.Owner) []Restored {
 	var restored []Restored
-	for _, seed := range b.Seeds {
-		owner.AddSeed(seed)
-	}
+	owner.AddSeeds(b.Keyring())
 	for _, block := range b.Blocks {
 		here := owner.AddBlock(block.Clone()).Clone()
 		restored = append(restored, Restored{here.Name, block.Name, here.Host(), &here})

@@ -150,6 +150,9 @@ func (r *Keyring) clone() *Keyring {
 // claim will bring back, since "wick rekey --all" would claim that block although the command had failed.
 func (r *Keyring) gaining(after *Keyring, state *State, network claim.Network) *Keyring {
 	gained := r.clone()
+	if after.Removed { // or a kill would leave another's seed as the first
+		gained.Removed, gained.Own = true, after.Own
+	}
 	for _, seed := range after.Seeds {
 		gained.AddSeed(seed)
 	}

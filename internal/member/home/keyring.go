@@ -22,6 +22,8 @@ type Keyring struct {
 	Keys    []BlockKey    `json:"keys,omitempty"`
 	// Own identifies the seed from which new blocks came until it was Removed. Version 2 did not store that.
 	Own Key `json:"own,omitzero"`
+	// Typed says that the member has just typed the one seed, and so has it on paper.
+	Typed bool `json:"-"`
 }
 
 // A BlockKey can sign claims on one block.
@@ -103,6 +105,33 @@ func (o Owner) AddSeed(seed phrase.Seed) {
 	o.Ring.AddSeed(seed)
 }
 
+// AddSeeds keeps those of a backup. If its router made no new block from them, neither does one that has no seed yet.
+func (o Owner) AddSeeds(from *Keyring) {
+	if r := o.Ring; from.Removed && len(from.Seeds) > 0 && len(r.Seeds) == 0 && !r.Removed {
+		r.Removed, r.Own = true, from.Own
+	}
+	for _, seed := range from.Seeds {
+		o.AddSeed(seed)
+	}
+}
+
+// mintingSeed returns the seed from which a new block comes, and makes the first if need be.
+func (o Owner) mintingSeed() (none phrase.Seed, _ error) {
+	source, where := o.Lent, "in that file"
+	if source == nil {
+		source, where = o.Ring, "on this router"
+		source.EnsureSeed()
+	} else if own := slices.IndexFunc(source.Seeds, o.isOwn); own >= 0 && o.Ring.Removed {
+		return source.Seeds[own], nil
+	}
+	if len(source.Seeds) == 0 {
+		return none, fmt.Errorf("a new site needs your keys, which are not %s: %w. If you have no phrase, \"wick keys remove --new\" makes one", where, ErrNoKey)
+	} else if source.Removed || o.Ring.Own != (Key{}) && !source.Typed {
+		return none, fmt.Errorf("a new site needs your keys, and those %s may be somebody else's: %w", where, ErrNoKey)
+	}
+	return source.Seeds[0], nil
+}
+
 // isOwn goes by the blocks that this router has signed for, if the removal has left no mark.
 func (o Owner) isOwn(seed phrase.Seed) bool {
 	if o.Ring.Own != (Key{}) {
@@ -115,9 +144,9 @@ func (o Owner) isOwn(seed phrase.Seed) bool {
 
 func markOf(seed phrase.Seed) Key { return claim.Derive(sha256.Sum256(seed[:]), "wick own seed 1") }
 
-// emptied returns what a removal leaves of the ring.
+// emptied returns what a removal leaves of the ring. A member who has never had a seed keeps none elsewhere.
 func (r *Keyring) emptied() Keyring {
-	left := Keyring{Version: keysVersion, Removed: true, Own: r.Own}
+	left := Keyring{Version: keysVersion, Removed: r.Removed || len(r.Seeds) > 0, Own: r.Own}
 	if !r.Removed && len(r.Seeds) > 0 {
 		left.Own = markOf(r.Seeds[0])
 	}
@@ -164,9 +193,9 @@ func (r *Keyring) KeyOf(network claim.Network, b *Block) (BlockKey, bool) {
 	return r.Derives(network, &b.Claim)
 }
 
-func (r *Keyring) mint(network claim.Network) BlockKey {
+func mintKey(seed phrase.Seed, network claim.Network) BlockKey {
 	random := RandomKey()
-	return deriveKey(r.Seeds[0], network, binary.BigEndian.Uint64(random[:])>>(64-serialBits))
+	return deriveKey(seed, network, binary.BigEndian.Uint64(random[:])>>(64-serialBits))
 }
 
 // Unowned names the blocks whose keys the ring neither has nor derives.

@@ -29,4 +29,3 @@ func TestAnOldDiskNeverMeetsARemovedFriend(t *testing.T) {
 	check(t, old.Heed(Mesh{Network: network})) // all that it can know before its first tunnel
 	knownbug.Expect(t, "old-disk-meets-removed-friend", breachIf(must(old.State()).Friend("ada") != nil, "the router starts with that friend"))
 }
-

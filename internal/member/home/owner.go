@@ -112,17 +112,11 @@ func (o Owner) Mint(name string, listing Listing) error {
 	if o.joining(name) != nil {
 		return fmt.Errorf("this router is still joining a site named %q: choose another name", name)
 	}
-	source := o.Lent
-	if source == nil {
-		source = o.Ring
-		source.EnsureSeed()
+	seed, err := o.mintingSeed()
+	if err != nil {
+		return err
 	}
-	if len(source.Seeds) == 0 {
-		return fmt.Errorf("a new site needs your keys, which are not on this router: %w", ErrNoKey)
-	} else if source.Removed {
-		return fmt.Errorf("a new site needs your keys, and those on this router may be somebody else's: %w", ErrNoKey)
-	}
-	key := source.mint(o.Network)
+	key := mintKey(seed, o.Network)
 	key.Name, key.Unlisted = name, listing != Public
 	if o.Lent == nil {
 		o.Ring.Keys = append(o.Ring.Keys, key)
