@@ -12,6 +12,6 @@ If a friend or folder returned to an old disk and was then taken back, a second 
 
 **Elsewhere.** The same happened to second routers' invitations, to options, to a grant that had been asked for again on the later disk, and to one that the member added by hand on both. Twins cover every grant.
 
-**Cost.** A thief of an old disk who can still pose as the router can end its later grants. Any fix allows that, since the thief has all that the member has. Each grant takes 88 bytes more in the copy, so a stopping router sends 8 pages and not 4. `state.json` has version 7.
+**Cost.** A thief of an old disk who can still pose as the router can end its later grants. Any fix allows that, since the thief has all that the member has. Each grant takes up to 120 bytes more in the copy, so a stopping router sends 8 pages and not 4. `state.json` has version 7.
 
 **Test.** `home.TestWhatIsTakenBackOnOneOldDiskStaysSoOnAnother` and `home.TestARenewedCopyTakesNothingLaterFromItsOriginal`.

@@ -259,7 +259,10 @@ func (s *State) remarkAbsent(block sealed.Item) {
 func (r *recollection) takeFriend(item sealed.Item) {
 	var key Key
 	var details sealedFriend
-	if json.Unmarshal([]byte(item.Data[copy(key[:], item.Data):]), &details) != nil || r.friendWith(key) != nil {
+	if json.Unmarshal([]byte(item.Data[copy(key[:], item.Data):]), &details) != nil {
+		return
+	}
+	if r.addTwin(friendID(key), Twin{Notice: item.EndingKey}); r.friendWith(key) != nil {
 		return
 	}
 	name := r.unusedFriendName(item.Name)
@@ -276,6 +279,7 @@ func (r *recollection) takePort(b *Block, item sealed.Item) {
 	if json.Unmarshal([]byte(item.Name), &service) != nil || service.malformed() {
 		return
 	}
+	r.addTwin(serviceID(b.Address, service), Twin{Notice: item.EndingKey})
 	endings := item.Data
 	for _, opening := range openings {
 		if open := opening.of(&service); *open {
@@ -335,6 +339,7 @@ func (r *recollection) takeHolder(b *Block, item sealed.Item) fate {
 		return outdated
 	}
 	h := Holder{Pass: Pass(secret), Key: Key(secret[len(Pass{}):])}
+	r.addTwin(invitationID(h.Pass), Twin{Notice: item.EndingKey})
 	switch here := find(b.Holders, func(other *Holder) bool { return other.Pass == h.Pass }); {
 	case here != nil:
 		here.Key = cmp.Or(here.Key, h.Key)

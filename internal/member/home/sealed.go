@@ -13,16 +13,14 @@ import (
 // Items returns what friends keep of a state. It has each pass only under a secret of its block,
 // and no other site's secret link. It takes a key operation for each item.
 func (s *State) Items(network claim.Network) (items []sealed.Item) {
-	endings := map[string]claim.Address{"": {}}
+	endings, keys := map[string]claim.Address{"": {}}, map[claim.Address]Notice{}
 	ending := func(id string) claim.Address {
 		if _, known := endings[id]; !known {
 			endings[id] = s.Granted[id].Address(network)
+			keys[endings[id]] = s.Granted[id]
 		}
 		return endings[id]
 	}
-	// Notices go first, so that what returns can also be taken back.
-	notices := s.noticeItems(ending)
-	items = notices[claim.Address{}]
 	for _, f := range s.Friends {
 		details, _ := json.Marshal(sealedFriend{f.Addresses, f.Unconfirmed}) // these cannot fail
 		items = append(items, sealed.Item{Kind: sealed.Friend, Ending: ending(friendID(f.Key)), Name: f.Name, Data: string(f.Key[:]) + string(details)})
@@ -34,7 +32,7 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 	}
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
-		if items = append(items, notices[b.Address]...); b.Standing == GivenUp {
+		if b.Standing == GivenUp {
 			continue
 		}
 		within := ending(blockID(b.Address))
@@ -71,7 +69,14 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 			add(sealed.Holder, at, h.Name, sealed.Wrap(b.Key[:], at, secret))
 		}
 	}
-	return slices.Concat(items, s.shortcutItems(ending), s.Recalled.Waiting)
+	items = append(items, s.shortcutItems(ending)...)
+	for i := range items {
+		if items[i].Kind != sealed.Block {
+			items[i].EndingKey = keys[items[i].Ending]
+		}
+	}
+	// The other notices go last, so that they hold up no addition.
+	return slices.Concat(items, s.Recalled.Waiting, s.noticeItems(ending))
 }
 
 // sealedFriend follows the key in a friend's item.

@@ -95,6 +95,7 @@ func (s *State) takeNickname(item sealed.Item) {
 		s.remark(Remark{Text: fmt.Sprintf("The nickname %s stood for %s, but keeps the link that this disk has.", name, item.Data)})
 	default:
 		s.Nicknames = append(s.Nicknames, Nickname{name, item.Data})
+		s.addTwin(Nickname{name, item.Data}.grantID(), Twin{Notice: item.EndingKey})
 	}
 }
 
@@ -102,6 +103,7 @@ func (s *State) takeSubscription(item sealed.Item) {
 	if openHost(item.Data) == "" {
 		s.remark(Remark{Text: fmt.Sprintf("%q, which you followed, %s. Get that again, and give it to \"wick follow\".", item.Name, noSecretLinks)})
 	} else if s.Subscription(item.Data) == nil {
+		s.addTwin(Subscription{Host: item.Data}.grantID(), Twin{Notice: item.EndingKey})
 		if err := s.Subscribe(Subscription{Host: item.Data, Name: item.Name}); err != nil {
 			s.remark(Remark{Text: fmt.Sprintf("%s is not on your home page again, since %v.", item.Data, err)})
 		}

@@ -80,12 +80,20 @@ func (r *recollection) takeTwins(items []sealed.Item) (news bool) {
 		if r.learnOwn(); r.ended(item.Ending) || r.ended(item.Within) || r.mesh.has(twin.Notice) || r.mesh.has(twin.given()) {
 			continue
 		}
-		if r.Twins == nil {
-			r.Twins = map[string][]Twin{}
-		}
-		r.Twins[id], news = append(r.Twins[id], twin), true
+		r.addTwin(id, twin)
+		news = true
 	}
 	return news
+}
+
+func (s *State) addTwin(id string, twin Twin) {
+	if twin.Notice == (Notice{}) || slices.Contains(s.Twins[id], twin) {
+		return
+	}
+	if s.Twins == nil {
+		s.Twins = map[string][]Twin{}
+	}
+	s.Twins[id] = append(s.Twins[id], twin)
 }
 
 // dropTwins returns what is to be given for the twins of a grant, if the member has just taken it back.
@@ -107,5 +115,8 @@ func (s *State) partTwins() {
 		for i := range twins {
 			twins[i].Parted = true
 		}
+	}
+	for i := range s.Recalled.Waiting {
+		s.Recalled.Waiting[i].EndingKey = Key{}
 	}
 }

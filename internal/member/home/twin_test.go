@@ -1,6 +1,7 @@
 package home
 
 import (
+	"encoding/json"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -65,7 +66,7 @@ func TestARenewedCopyTakesNothingLaterFromItsOriginal(t *testing.T) {
 		}
 		must(renewed.RenewIdentity())
 		for i := range items {
-			if items[i].Kind == sealed.Notice { // as sealed.Copies gives those of the former key
+			if items[i].EndingKey = (Key{}); items[i].Kind == sealed.Notice { // as sealed.Copies gives those of the former key
 				items[i].Kind = sealed.PartedNotice
 			}
 		}
@@ -75,4 +76,16 @@ func TestARenewedCopyTakesNothingLaterFromItsOriginal(t *testing.T) {
 		heeds(t, "the original", original, live(meshOf(original, renewed)), true)
 		heeds(t, "an old disk", lost, meshOf(original, renewed), false)
 	}
+}
+
+func TestWhatReturnsCanBeTakenBackThoughTheOtherPagesAreLost(t *testing.T) {
+	tuesday := granting(t)
+	alter(t, tuesday, takeBack)
+	monday := copyOf(t, tuesday.Path(""))
+	alter(t, tuesday, addAgain(Mesh{Current: true}))
+	var items []sealed.Item
+	check(t, json.Unmarshal(must(json.Marshal(itemsOf(tuesday))), &items))
+	must(monday.Recall(Key{2}, slices.DeleteFunc(items, isNotice), meshOf(tuesday)))
+	alter(t, monday, takeBack)
+	heeds(t, "the later disk", tuesday, meshOf(monday), false)
 }

@@ -92,7 +92,7 @@ func (c *Copies) read(pages []Page) *copyAt {
 		if !ok && c.Former != (Key{}) {
 			mark, items, _ = c.Former.open(&pages[i])
 			for j := range items {
-				if items[j].Kind == Notice {
+				if items[j].EndingKey = [32]byte{}; items[j].Kind == Notice {
 					items[j].Kind = PartedNotice
 				}
 			}

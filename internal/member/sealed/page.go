@@ -63,12 +63,28 @@ type Item struct {
 	// Ending is where the mesh will have a notice once the member has taken it back, and Within is that of its block.
 	Ending, Within claim.Address
 	Name, Data     string
+	// EndingKey is the notice of the Ending, or zero. It travels with the item, so that whatever returns can be taken back.
+	EndingKey [32]byte
 }
 
-func (i Item) size() int { return itemHead + len(i.Name) + len(i.Data) }
+// withEndingKey is added to the kind of an item that starts with its EndingKey.
+const withEndingKey Kind = 1 << 7
+
+func (i Item) endingKey() []byte {
+	if i.EndingKey == [32]byte{} {
+		return nil
+	}
+	return i.EndingKey[:]
+}
+
+func (i Item) size() int { return itemHead + len(i.endingKey()) + len(i.Name) + len(i.Data) }
 
 func (i Item) append(b *cryptobyte.Builder) {
+	if i.endingKey() != nil {
+		i.Kind |= withEndingKey
+	}
 	b.AddUint8(uint8(i.Kind))
+	b.AddBytes(i.endingKey())
 	for _, address := range []claim.Address{i.Block, i.Ending, i.Within} {
 		b.AddBytes(address[:])
 	}
@@ -79,9 +95,10 @@ func (i Item) append(b *cryptobyte.Builder) {
 
 func (i *Item) read(s *cryptobyte.String) bool {
 	var name, data cryptobyte.String
-	ok := s.ReadUint8((*uint8)(&i.Kind)) && i.Kind != 0 && s.CopyBytes(i.Block[:]) && s.CopyBytes(i.Ending[:]) && s.CopyBytes(i.Within[:]) &&
+	ok := s.ReadUint8((*uint8)(&i.Kind)) && i.Kind&^withEndingKey != 0 && (i.Kind < withEndingKey || s.CopyBytes(i.EndingKey[:])) &&
+		s.CopyBytes(i.Block[:]) && s.CopyBytes(i.Ending[:]) && s.CopyBytes(i.Within[:]) &&
 		s.ReadUint16LengthPrefixed(&name) && s.ReadUint16LengthPrefixed(&data)
-	i.Name, i.Data = string(name), string(data)
+	i.Kind, i.Name, i.Data = i.Kind&^withEndingKey, string(name), string(data)
 	return ok
 }
 
