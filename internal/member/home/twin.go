@@ -34,10 +34,10 @@ func (s *State) told(g *Grant) (twins []Twin) {
 	return append(twins, s.Twins[g.id]...)
 }
 
-// noticeItems returns an item for each of those, by the grant's block. Their endings are those of the grants around it,
+// noticeItems returns an item for each of those. Their endings are those of the grants around it,
 // with which it would go under no notice of its own.
-func (s *State) noticeItems(ending func(id string) claim.Address) map[claim.Address][]sealed.Item {
-	items, within := map[claim.Address][]sealed.Item{}, map[string]string{}
+func (s *State) noticeItems(ending func(id string) claim.Address) (items []sealed.Item) {
+	within := map[string]string{}
 	for _, g := range s.Grants() {
 		if within[g.id] = g.within; g.unshown { // a friend's invitation is on no other disk under another notice
 			continue
@@ -48,7 +48,7 @@ func (s *State) noticeItems(ending func(id string) claim.Address) map[claim.Addr
 			if twin.Parted {
 				item.Kind = sealed.PartedNotice
 			}
-			items[g.Block] = append(items[g.Block], item)
+			items = append(items, item)
 		}
 	}
 	return items
