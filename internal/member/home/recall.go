@@ -83,7 +83,7 @@ func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) 
 	}
 	waiting, twins := s.Recalled.Waiting, r.takeTwins(items)
 	items = slices.DeleteFunc(slices.Clone(items), func(item sealed.Item) bool {
-		return item.Kind == sealed.Setting || isNotice(item) || r.own[item.Ending] || r.ended(item.Ending)
+		return item.Kind == sealed.Setting || item.IsNotice() || r.own[item.Ending] || r.ended(item.Ending)
 	})
 	if len(items)+len(waiting) > 0 {
 		r.learnOwn()

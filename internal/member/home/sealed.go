@@ -75,7 +75,6 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 			items[i].EndingKey = keys[items[i].Ending]
 		}
 	}
-	// The other notices go last, so that they hold up no addition.
 	return slices.Concat(items, s.Recalled.Waiting, s.noticeItems(ending))
 }
 

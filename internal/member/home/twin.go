@@ -54,10 +54,6 @@ func (s *State) noticeItems(ending func(id string) claim.Address) (items []seale
 	return items
 }
 
-func isNotice(item sealed.Item) bool {
-	return item.Kind == sealed.Notice || item.Kind == sealed.PartedNotice
-}
-
 // takeTwins reports whether any of the items is a new twin. It keeps one whose grant is not here, which another friend may give back.
 func (r *recollection) takeTwins(items []sealed.Item) (news bool) {
 	known := r.State.withdrawn()
@@ -70,7 +66,7 @@ func (r *recollection) takeTwins(items []sealed.Item) (news bool) {
 		}
 	}
 	for _, item := range items {
-		if !isNotice(item) || len(item.Data) != len(Notice{}) {
+		if !item.IsNotice() || len(item.Data) != len(Notice{}) {
 			continue
 		}
 		id, twin := hex.EncodeToString([]byte(item.Name)), Twin{Notice([]byte(item.Data)), item.Kind == sealed.PartedNotice}

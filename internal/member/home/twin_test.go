@@ -85,7 +85,7 @@ func TestWhatReturnsCanBeTakenBackThoughTheOtherPagesAreLost(t *testing.T) {
 	alter(t, tuesday, addAgain(Mesh{Current: true}))
 	var items []sealed.Item
 	check(t, json.Unmarshal(must(json.Marshal(itemsOf(tuesday))), &items))
-	must(monday.Recall(Key{2}, slices.DeleteFunc(items, isNotice), meshOf(tuesday)))
+	must(monday.Recall(Key{2}, slices.DeleteFunc(items, sealed.Item.IsNotice), meshOf(tuesday)))
 	alter(t, monday, takeBack)
 	heeds(t, "the later disk", tuesday, meshOf(monday), false)
 }

@@ -133,8 +133,16 @@ func (c *Copies) KeepOnly(friends []Peer) {
 	maps.DeleteFunc(c.friends, func(friend Peer, _ *copyAt) bool { return !slices.Contains(friends, friend) })
 }
 
+func (i Item) turn() int {
+	if i.IsNotice() {
+		return 1
+	}
+	return 0
+}
+
 // Next returns the message with a page for a friend who is Ready. That has the items which the friend lacks or got
-// longest ago, and of those first the ones that fewest friends have. An item that fits no page is never sent.
+// longest ago, and of those first the decisions, by how few friends have them.
+// An item that fits no page is never sent.
 func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte {
 	at, spread := c.friends[friend], map[Item]int{}
 	for _, other := range c.friends {
@@ -145,7 +153,7 @@ func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte
 	var chosen []Item
 	left := room
 	for _, item := range slices.SortedStableFunc(slices.Values(items), func(a, b Item) int {
-		return cmp.Or(cmp.Compare(at.holds[a], at.holds[b]), cmp.Compare(spread[a], spread[b]))
+		return cmp.Or(cmp.Compare(at.holds[a], at.holds[b]), cmp.Compare(a.turn(), b.turn()), cmp.Compare(spread[a], spread[b]))
 	}) {
 		if item.size() <= left {
 			chosen, left = append(chosen, item), left-item.size()

@@ -70,6 +70,9 @@ type Item struct {
 // withEndingKey is added to the kind of an item that starts with its EndingKey.
 const withEndingKey Kind = 1 << 7
 
+// IsNotice reports whether the item is no decision, but only a notice for one.
+func (i Item) IsNotice() bool { return i.Kind == Notice || i.Kind == PartedNotice }
+
 func (i Item) endingKey() []byte {
 	if i.EndingKey == [32]byte{} {
 		return nil
