@@ -1,13 +1,11 @@
 package owner
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/keylist"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestABlockWithManyLinksKeepsItsInnerGate(t *testing.T) {
