@@ -18,6 +18,8 @@ const (
 	mostUnwritten = 100_000
 	// clockSlack is by how many milliseconds the time of a change may miss the span in which a follower has seen it happen.
 	clockSlack = 60_000
+	// someDeleted stands for a name that may have been erased on order.
+	someDeleted = "(a deleted file)"
 	// ClocksAgree is how far apart two holders' clocks may seem, although both are right.
 	ClocksAgree = GreatestOffset + 2*time.Second
 )
@@ -91,6 +93,9 @@ func (c *Copy) accountFor(next followed) account {
 		}
 	}
 	latest := a.addGap(seen, last)
+	if a.covered.guessed {
+		a.addTraceless(last)
+	}
 	floor := latest + 1
 	if a.covered.Lacked != 0 && !last.edition.Covers(seen...) {
 		floor = min(floor, a.covered.Lacked)
@@ -114,7 +119,7 @@ func (a *account) addGap(seen edition.Vector, last followed) (latest int64) {
 	for _, name := range changed {
 		now, had := last.at(name), a.record.get(name)
 		latest = max(latest, now.since.Time)
-		if a.covered.guessed && now.gone && had.Name == "" { // an erasure may have taken its lines
+		if a.covered.guessed && now.gone && had.Name == "" { // see addTraceless
 			continue
 		}
 		if a.covered.Lacked != 0 {
@@ -124,6 +129,25 @@ func (a *account) addGap(seen edition.Vector, last followed) (latest int64) {
 		}
 	}
 	return latest
+}
+
+// addTraceless deals with the deleted files of which a history without a coverage has no line. It has missed them, or erased them on order.
+func (a *account) addTraceless(last followed) {
+	a.covered.guessed = false
+	traced := map[string]bool{}
+	for v := range a.allEnded() {
+		traced[v.Name] = true
+	}
+	var until Moment
+	for _, name := range last.changedSince(nil) {
+		if now := last.at(name); now.gone && !now.IsFolder() && !traced[name] && a.record.get(name).Name == "" && now.since.Time > until.Time {
+			until = now.since
+		}
+	}
+	a.history.mu.Lock()
+	began := a.history.orders.Began
+	a.history.mu.Unlock()
+	a.addUnseen(someDeleted, began, until)
 }
 
 // addChanges deals with what has changed between two goals, none of it before floor. It returns the time of the latest change.

@@ -258,7 +258,7 @@ func TestAnUpgradeBringsNoErasedNameBack(t *testing.T) {
 		f.stop()
 		write(s, f.Folder, files{ordersFile: fmt.Sprintf(`{"version":1,"began":%d}`, began.UnixMilli())})
 		f.start()
-		if past, _ := s.restore(then, s.TempDir()); len(past.Unsure) > 0 {
+		if past, _ := s.restore(then, s.TempDir()); !slices.Equal(past.Unsure, []string{someDeleted}) {
 			s.Errorf("%+v", past)
 		}
 	})

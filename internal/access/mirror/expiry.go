@@ -20,7 +20,17 @@ import (
 // ErasureDays is how long an erasure waits. Whoever has seized the first holder can so not empty the bins before the member has rekeyed.
 const ErasureDays = 7
 
-const clockFile = ownFolder + "/clock" // see disk.BelievedTime
+const (
+	clockFile = ownFolder + "/clock" // see disk.BelievedTime
+	// expiredFile has the day before which the history has expired, whatever the clock says later.
+	expiredFile = ownFolder + "/expired"
+)
+
+func expiredUntil(root *os.Root) time.Time {
+	text, _ := root.ReadFile(expiredFile) // nothing has expired then
+	day, _ := time.Parse(time.DateOnly, string(text))
+	return day
+}
 
 // An Erasure is an order to erase the versions of a path that had ended when it was given.
 type Erasure struct {
@@ -153,6 +163,9 @@ func (c *Copy) expire(root *os.Root) {
 	}
 	for _, day := range c.historyDays() {
 		if isDue(day, now) {
+			if end := day.AddDate(0, 0, 1); end.After(expiredUntil(root)) {
+				_ = replace(root, expiredFile, bytes.NewBufferString(end.Format(time.DateOnly))) // the bin has just made room
+			}
 			_ = c.rewriteDay(root, day, func(v Version) bool { return held[v.Place] })
 		}
 	}

@@ -403,3 +403,21 @@ func TestALeapOfTheClockEmptiesNoBin(t *testing.T) {
 		f.expectBin()
 	})
 }
+
+func TestAHistoryClaimsNoTimeThatHasExpired(t *testing.T) {
+	var folder string
+	var then time.Time
+	onStage(t, func(s *stage) {
+		folder = filepath.Join(t.TempDir(), "copy")
+		f := s.follower(folder)
+		then = s.put(files{"a": "1", "b": "1"})
+		s.put(files{"a": "2"})
+		f.skip(BinDays + 2)
+	})
+	synctest.Test(t, func(t *testing.T) { // whose clock is years earlier
+		r, err := Recall(t.Context(), (&Copy{Folder: folder, Site: "site"}).OwnSource(), "", then, 0)
+		if must(t, err); !PastAt([]Recollection{r}, then).Partial {
+			t.Errorf("it claims to begin at %v", r.Began)
+		}
+	})
+}

@@ -51,7 +51,7 @@ func (v Version) stands(at int64) bool {
 func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter.Seq[Version] {
 	return func(yield func(Version) bool) {
 		give := func(v Version) bool {
-			if !isUnder(v.Name, top) || !pick(v) {
+			if !isUnder(v.Name, top) && (v.Name != someDeleted || v.End != Unseen) || !pick(v) {
 				return true
 			}
 			if info, err := root.Lstat(v.Place); err != nil || !info.Mode().IsRegular() || info.Size() != v.Size {
@@ -166,9 +166,10 @@ func (c *Copy) serveVersions(ctx context.Context, w http.ResponseWriter, top, at
 		return err
 	}
 	moment, undated := strconv.ParseInt(at, 10, 64)
+	expired := expiredUntil(root)
 	h, listed := &c.history, map[filelist.Sum]Version{}
 	h.mu.Lock()
-	began := max(h.orders.Began, time.Now().AddDate(0, 0, -BinDays).UnixMilli())
+	began := max(h.orders.Began, time.Now().AddDate(0, 0, -BinDays).UnixMilli(), expired.UnixMilli())
 	w.Header().Set(extentHeader, fmt.Sprint(began, h.latest, h.orders.Erased.From, h.orders.Erased.Until))
 	h.mu.Unlock()
 	lines := bufio.NewWriter(w)
