@@ -243,6 +243,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [keys-remove-erases-and-denies-it](bugs/keys-remove-erases-and-denies-it.md) | lost data | 1 | fixed |
 | [keys-remove-side-by-side-loses-keys](bugs/keys-remove-side-by-side-loses-keys.md) | lost data | 1 | fixed |
 | [leap-lets-follower-set-mirror-back](bugs/leap-lets-follower-set-mirror-back.md) | lost data | 1 | fixed |
+| [lent-backup-gives-site-to-anothers-phrase](bugs/lent-backup-gives-site-to-anothers-phrase.md) | lost data | 1 | fixed |
 | [lower-limit-strands-retired-deliveries](bugs/lower-limit-strands-retired-deliveries.md) | lost data | 1 | fixed |
 | [mending-at-once-wipes-follower](bugs/mending-at-once-wipes-follower.md) | lost data | 1 | fixed |
 | [mending-by-another-path-wipes-follower](bugs/mending-by-another-path-wipes-follower.md) | lost data | 1 | fixed |
@@ -289,7 +290,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connect-shuts-shared-output](bugs/connect-shuts-shared-output.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | lost data | 2 | fixed |
-| [first-invitation-vanishes](bugs/first-invitation-vanishes.md) | lost data | 2 | open |
+| [first-invitation-vanishes](bugs/first-invitation-vanishes.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
 | [full-disk-empties-the-bin](bugs/full-disk-empties-the-bin.md) | lost data | 2 | fixed |
 | [late-upload-is-refused-after-success](bugs/late-upload-is-refused-after-success.md) | lost data | 2 | fixed |
@@ -297,14 +298,16 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | lost data | 2 | fixed |
 | [new-router-sets-follower-back](bugs/new-router-sets-follower-back.md) | lost data | 2 | fixed |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | fixed |
-| [old-disk-loses-additions](bugs/old-disk-loses-additions.md) | lost data | 2 | open |
+| [old-disk-loses-additions](bugs/old-disk-loses-additions.md) | lost data | 2 | fixed |
 | [old-disk-loses-invitation](bugs/old-disk-loses-invitation.md) | lost data | 2 | fixed |
-| [old-disk-loses-stricter-setting](bugs/old-disk-loses-stricter-setting.md) | lost data | 2 | open |
+| [old-disk-loses-secret-links](bugs/old-disk-loses-secret-links.md) | lost data | 2 | open |
+| [old-disk-loses-stricter-setting](bugs/old-disk-loses-stricter-setting.md) | lost data | 2 | fixed |
+| [old-disk-loses-what-no-friend-has](bugs/old-disk-loses-what-no-friend-has.md) | lost data | 2 | open |
 | [pool-without-a-disk-empties-follower](bugs/pool-without-a-disk-empties-follower.md) | lost data | 2 | fixed |
 | [reader-header-closes-behind-an-upload](bugs/reader-header-closes-behind-an-upload.md) | lost data | 2 | fixed |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | lost data | 2 | fixed |
-| [second-upgrade-drops-additions](bugs/second-upgrade-drops-additions.md) | lost data | 2 | open |
+| [second-upgrade-drops-additions](bugs/second-upgrade-drops-additions.md) | lost data | 2 | fixed |
 | [tar-is-edited-as-http](bugs/tar-is-edited-as-http.md) | lost data | 2 | fixed |
 | [truncated-restore-replaces-whole-file](bugs/truncated-restore-replaces-whole-file.md) | lost data | 2 | fixed |
 | [whole-backup-sets-follower-back](bugs/whole-backup-sets-follower-back.md) | lost data | 2 | fixed |
@@ -314,7 +317,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | lost data | 3 | open |
-| [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | not shown |
+| [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | fixed |
 | [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | lost data | 3 | open |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | exposure | 1 | fixed |
@@ -379,7 +382,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | exposure | 2 | fixed |
 | [busy-tls-server-is-let-through](bugs/busy-tls-server-is-let-through.md) | exposure | 2 | fixed |
 | [cancelled-file-is-delivered](bugs/cancelled-file-is-delivered.md) | exposure | 2 | fixed |
-| [caught-up-without-notices](bugs/caught-up-without-notices.md) | exposure | 2 | open |
+| [caught-up-without-notices](bugs/caught-up-without-notices.md) | exposure | 2 | fixed |
 | [comment-authors-served](bugs/comment-authors-served.md) | exposure | 2 | fixed |
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | exposure | 2 | fixed |
 | [day-keys-lapse](bugs/day-keys-lapse.md) | exposure | 2 | fixed |
@@ -392,7 +395,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |
 | [first-beacon-shows-a-wrong-date](bugs/first-beacon-shows-a-wrong-date.md) | exposure | 2 | fixed |
 | [first-follower-learns-deleted-names](bugs/first-follower-learns-deleted-names.md) | exposure | 2 | fixed |
-| [flood-moves-guard](bugs/flood-moves-guard.md) | exposure | 2 | open |
+| [flood-moves-guard](bugs/flood-moves-guard.md) | exposure | 2 | fixed |
 | [floors-show-a-followers-absences](bugs/floors-show-a-followers-absences.md) | exposure | 2 | open |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [forward-on-a-published-port](bugs/forward-on-a-published-port.md) | exposure | 2 | fixed |
@@ -404,7 +407,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hellos-outlive-their-day](bugs/hellos-outlive-their-day.md) | exposure | 2 | fixed |
 | [http2-logs-the-link](bugs/http2-logs-the-link.md) | exposure | 2 | fixed |
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
-| [inner-gate-vanishes](bugs/inner-gate-vanishes.md) | exposure | 2 | open |
+| [inner-gate-vanishes](bugs/inner-gate-vanishes.md) | exposure | 2 | fixed |
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
 | [link-reaches-a-name-server](bugs/link-reaches-a-name-server.md) | exposure | 2 | open |
@@ -415,7 +418,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
 | [old-disk-republishes-held-back-file](bugs/old-disk-republishes-held-back-file.md) | exposure | 2 | fixed |
 | [old-disk-sends-cancelled-file](bugs/old-disk-sends-cancelled-file.md) | exposure | 2 | fixed |
-| [old-disk-undoes-withdrawal-of-returned-grant](bugs/old-disk-undoes-withdrawal-of-returned-grant.md) | exposure | 2 | open |
+| [old-disk-undoes-withdrawal-of-returned-grant](bugs/old-disk-undoes-withdrawal-of-returned-grant.md) | exposure | 2 | fixed |
 | [one-leg-leaves-by-forbidden-friend](bugs/one-leg-leaves-by-forbidden-friend.md) | exposure | 2 | fixed |
 | [other-holders-gate-moves-a-guard](bugs/other-holders-gate-moves-a-guard.md) | exposure | 2 | fixed |
 | [overflowing-line-counts-as-lossy](bugs/overflowing-line-counts-as-lossy.md) | exposure | 2 | fixed |
@@ -448,7 +451,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
 | [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md) | exposure | 2 | fixed |
-| [short-routes-locate-a-reader](bugs/short-routes-locate-a-reader.md) | exposure | 2 | open |
+| [short-routes-locate-a-reader](bugs/short-routes-locate-a-reader.md) | exposure | 2 | fixed |
 | [slow-start-erases-day-keys](bugs/slow-start-erases-day-keys.md) | exposure | 2 | fixed |
 | [spare-link-outlives-revocation](bugs/spare-link-outlives-revocation.md) | exposure | 2 | fixed |
 | [swallowed-controls-move-an-entry](bugs/swallowed-controls-move-an-entry.md) | exposure | 2 | fixed |
@@ -482,7 +485,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | exposure | 3 | open |
 | [guard-sees-its-owner-in-an-island](bugs/guard-sees-its-owner-in-an-island.md) | exposure | 3 | open |
 | [hostile-leg-tricks](bugs/hostile-leg-tricks.md) | exposure | 3 | open |
-| [https-site-hears-links](bugs/https-site-hears-links.md) | exposure | 3 | open |
+| [https-site-hears-links](bugs/https-site-hears-links.md) | exposure | 3 | fixed |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | exposure | 3 | fixed |
 | [keys-go-into-paused-folder](bugs/keys-go-into-paused-folder.md) | exposure | 3 | fixed |
 | [lan-address-publishes-the-routers-ports](bugs/lan-address-publishes-the-routers-ports.md) | exposure | 3 | fixed |
@@ -493,10 +496,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [minted-doors-see-more](bugs/minted-doors-see-more.md) | exposure | 3 | open |
 | [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 3 | open |
 | [no-legs-ignores-first-hop-friends](bugs/no-legs-ignores-first-hop-friends.md) | exposure | 3 | fixed |
-| [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | open |
+| [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | fixed |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
 | [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) | exposure | 3 | open |
-| [other-users-ping-an-unlisted-site](bugs/other-users-ping-an-unlisted-site.md) | exposure | 3 | open |
+| [other-users-ping-an-unlisted-site](bugs/other-users-ping-an-unlisted-site.md) | exposure | 3 | fixed |
+| [overwhelmed-guard-is-left](bugs/overwhelmed-guard-is-left.md) | exposure | 3 | open |
 | [partly-shelved-answer-shows-its-size](bugs/partly-shelved-answer-shows-its-size.md) | exposure | 3 | fixed |
 | [patient-observers-name-an-owner](bugs/patient-observers-name-an-owner.md) | exposure | 3 | open |
 | [programs-look-visitors-up](bugs/programs-look-visitors-up.md) | exposure | 3 | open |
@@ -508,11 +512,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | fixed |
 | [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) | exposure | 3 | open |
 | [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md) | exposure | 3 | open |
-| [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 3 | open |
+| [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 3 | fixed |
+| [short-routes-locate-an-owner](bugs/short-routes-locate-an-owner.md) | exposure | 3 | open |
 | [sites-of-one-owner-are-linked](bugs/sites-of-one-owner-are-linked.md) | exposure | 3 | open |
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | exposure | 3 | open |
 | [slow-gateway-keeps-the-port](bugs/slow-gateway-keeps-the-port.md) | exposure | 3 | fixed |
-| [snapshot-revives-a-first-invitation](bugs/snapshot-revives-a-first-invitation.md) | exposure | 3 | open |
+| [snapshot-revives-a-first-invitation](bugs/snapshot-revives-a-first-invitation.md) | exposure | 3 | fixed |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
 | [tiny-mesh-serves-its-islands](bugs/tiny-mesh-serves-its-islands.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
@@ -557,7 +562,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mesh-udp-ends-when-idle](bugs/mesh-udp-ends-when-idle.md) | wrong answer | 1 | fixed |
 | [mirror-back-before-meeting](bugs/mirror-back-before-meeting.md) | wrong answer | 1 | fixed |
 | [mirror-complete-behind-symlink](bugs/mirror-complete-behind-symlink.md) | wrong answer | 1 | fixed |
+| [mirror-is-up-to-date-on-a-followers-word](bugs/mirror-is-up-to-date-on-a-followers-word.md) | wrong answer | 1 | fixed |
+| [new-follower-confirms-an-old-disk](bugs/new-follower-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
 | [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
+| [old-disk-from-before-invitation-serves-old-files](bugs/old-disk-from-before-invitation-serves-old-files.md) | wrong answer | 1 | fixed |
 | [old-first-holder-serves-after-20s](bugs/old-first-holder-serves-after-20s.md) | wrong answer | 1 | fixed |
 | [old-follower-misses-changing-page](bugs/old-follower-misses-changing-page.md) | wrong answer | 1 | fixed |
 | [old-listener-takes-other-visitors](bugs/old-listener-takes-other-visitors.md) | wrong answer | 1 | fixed |
@@ -578,17 +586,20 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [request-served-while-alone](bugs/request-served-while-alone.md) | wrong answer | 1 | fixed |
 | [restart-doubts-edits-of-a-lone-site](bugs/restart-doubts-edits-of-a-lone-site.md) | wrong answer | 1 | fixed |
 | [restore-forgets-what-a-diskless-follower-missed](bugs/restore-forgets-what-a-diskless-follower-missed.md) | wrong answer | 1 | fixed |
-| [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | wrong answer | 1 | limit |
+| [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | wrong answer | 1 | fixed |
 | [restore-misses-a-version-across-a-restart](bugs/restore-misses-a-version-across-a-restart.md) | wrong answer | 1 | fixed |
 | [restore-on-second-router-misses-the-time](bugs/restore-on-second-router-misses-the-time.md) | wrong answer | 1 | fixed |
 | [restore-only-overwrites-another-folder](bugs/restore-only-overwrites-another-folder.md) | wrong answer | 1 | fixed |
 | [restore-passes-over-undone-changes](bugs/restore-passes-over-undone-changes.md) | wrong answer | 1 | fixed |
+| [restore-succeeds-without-files](bugs/restore-succeeds-without-files.md) | wrong answer | 1 | fixed |
 | [restoring-one-file-takes-down-a-linked-folder](bugs/restoring-one-file-takes-down-a-linked-folder.md) | wrong answer | 1 | fixed |
 | [retired-holder-makes-follower-stale](bugs/retired-holder-makes-follower-stale.md) | wrong answer | 1 | fixed |
 | [retiring-confirms-an-old-disk](bugs/retiring-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
+| [retiring-one-of-two-confirms-an-old-disk](bugs/retiring-one-of-two-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-damaged-peer](bugs/returning-follower-misses-damaged-peer.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-half-copied-peer](bugs/returning-follower-misses-half-copied-peer.md) | wrong answer | 1 | fixed |
 | [same-time-edit-waits-hours](bugs/same-time-edit-waits-hours.md) | wrong answer | 1 | fixed |
+| [second-routers-publish-to-each-other](bugs/second-routers-publish-to-each-other.md) | wrong answer | 1 | fixed |
 | [seen-edit-is-taken-back](bugs/seen-edit-is-taken-back.md) | wrong answer | 1 | fixed |
 | [signed-cookie-is-rewritten](bugs/signed-cookie-is-rewritten.md) | wrong answer | 1 | fixed |
 | [signed-token-is-rewritten-by-http2](bugs/signed-token-is-rewritten-by-http2.md) | wrong answer | 1 | fixed |
@@ -598,6 +609,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | wrong answer | 1 | fixed |
 | [unseen-unlisting-beats-rekey](bugs/unseen-unlisting-beats-rekey.md) | wrong answer | 1 | fixed |
 | [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | wrong answer | 1 | fixed |
+| [upgrade-hides-a-gap-in-history](bugs/upgrade-hides-a-gap-in-history.md) | wrong answer | 1 | fixed |
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | wrong answer | 1 | fixed |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | wrong answer | 2 | fixed |
@@ -615,7 +627,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
 | [full-follower-stops-its-clock](bugs/full-follower-stops-its-clock.md) | wrong answer | 2 | fixed |
 | [full-lender-hides-a-follower](bugs/full-lender-hides-a-follower.md) | wrong answer | 2 | fixed |
-| [history-misdated](bugs/history-misdated.md) | wrong answer | 2 | open |
+| [history-misdated](bugs/history-misdated.md) | wrong answer | 2 | fixed |
 | [in-step-after-one-slow-walk](bugs/in-step-after-one-slow-walk.md) | wrong answer | 2 | fixed |
 | [interim-answers-for-another-site](bugs/interim-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [large-folder-serves-deleted-page](bugs/large-folder-serves-deleted-page.md) | wrong answer | 2 | fixed |
@@ -636,9 +648,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [raw-stream-that-is-a-request-is-edited](bugs/raw-stream-that-is-a-request-is-edited.md) | wrong answer | 2 | fixed |
 | [rclone-misses-edit](bugs/rclone-misses-edit.md) | wrong answer | 2 | open |
-| [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | wrong answer | 2 | open |
+| [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | wrong answer | 2 | fixed |
 | [recovery-loses-to-rekey](bugs/recovery-loses-to-rekey.md) | wrong answer | 2 | not shown |
-| [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | open |
+| [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | limit |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
@@ -649,11 +661,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [slow-walk-delays-the-floor](bugs/slow-walk-delays-the-floor.md) | wrong answer | 2 | fixed |
 | [status-calls-a-silent-site-reachable](bugs/status-calls-a-silent-site-reachable.md) | wrong answer | 2 | fixed |
-| [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 2 | open |
+| [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 2 | fixed |
 | [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 2 | fixed |
 | [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | wrong answer | 2 | open |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
 | [two-retirements-hide-the-floor](bugs/two-retirements-hide-the-floor.md) | wrong answer | 2 | fixed |
+| [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | wrong answer | 2 | open |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
@@ -673,6 +686,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | fixed |
 | [further-folder-misses-passed-floor](bugs/further-folder-misses-passed-floor.md) | wrong answer | 3 | fixed |
 | [hashing-makes-in-step-early](bugs/hashing-makes-in-step-early.md) | wrong answer | 3 | fixed |
+| [history-is-seconds-off](bugs/history-is-seconds-off.md) | wrong answer | 3 | open |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
 | [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | wrong answer | 3 | fixed |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
@@ -697,7 +711,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-leap-falls-short-of-the-first](bugs/second-leap-falls-short-of-the-first.md) | wrong answer | 3 | fixed |
 | [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | wrong answer | 3 | fixed |
 | [shut-off-follower-says-it-serves](bugs/shut-off-follower-says-it-serves.md) | wrong answer | 3 | fixed |
-| [slow-walk-delays-untold-edit](bugs/slow-walk-delays-untold-edit.md) | wrong answer | 3 | open |
+| [slow-walk-delays-untold-edit](bugs/slow-walk-delays-untold-edit.md) | wrong answer | 3 | fixed |
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | fixed |
 | [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
@@ -731,6 +745,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | availability | 1 | fixed |
 | [crowd-and-kill-take-50s](bugs/crowd-and-kill-take-50s.md) | availability | 1 | fixed |
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | availability | 1 | fixed |
+| [given-site-bars-new-sites](bugs/given-site-bars-new-sites.md) | availability | 1 | fixed |
 | [honest-split-takes-50s](bugs/honest-split-takes-50s.md) | availability | 1 | fixed |
 | [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | availability | 1 | fixed |
 | [retirement-collects-nothing](bugs/retirement-collects-nothing.md) | availability | 1 | fixed |
@@ -760,12 +775,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
 | [holder-without-disk-refuses-readers](bugs/holder-without-disk-refuses-readers.md) | availability | 2 | fixed |
 | [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | availability | 2 | fixed |
-| [hung-share-takes-folder](bugs/hung-share-takes-folder.md) | availability | 2 | open |
+| [hung-share-takes-folder](bugs/hung-share-takes-folder.md) | availability | 2 | fixed |
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | availability | 2 | fixed |
 | [interrupted-closing-shuts-second-router](bugs/interrupted-closing-shuts-second-router.md) | availability | 2 | fixed |
 | [late-after-long-outage](bugs/late-after-long-outage.md) | availability | 2 | fixed |
 | [late-found-holder-gets-no-time](bugs/late-found-holder-gets-no-time.md) | availability | 2 | fixed |
-| [leftover-502s-and-503s](bugs/leftover-502s-and-503s.md) | availability | 2 | open |
+| [leftover-502s-and-503s](bugs/leftover-502s-and-503s.md) | availability | 2 | fixed |
 | [long-header-is-not-taken-over](bugs/long-header-is-not-taken-over.md) | availability | 2 | fixed |
 | [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | fixed |
 | [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
@@ -793,11 +808,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [prose-is-refused-as-a-request](bugs/prose-is-refused-as-a-request.md) | availability | 2 | open |
 | [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
-| [rebuild-doubts-pages-of-a-round-size](bugs/rebuild-doubts-pages-of-a-round-size.md) | availability | 2 | open |
+| [rebuild-doubts-pages-of-a-round-size](bugs/rebuild-doubts-pages-of-a-round-size.md) | availability | 2 | fixed |
 | [redirect-names-the-inner-port](bugs/redirect-names-the-inner-port.md) | availability | 2 | fixed |
 | [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
 | [refused-file-waits-for-weeks](bugs/refused-file-waits-for-weeks.md) | availability | 2 | fixed |
-| [rekey-resets-a-get](bugs/rekey-resets-a-get.md) | availability | 2 | not shown |
+| [rekey-resets-a-get](bugs/rekey-resets-a-get.md) | availability | 2 | fixed |
 | [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | availability | 2 | not shown |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
 | [reopened-inbox-shuts-second-router](bugs/reopened-inbox-shuts-second-router.md) | availability | 2 | fixed |
@@ -810,7 +825,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | fixed |
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
-| [shelf-abuse](bugs/shelf-abuse.md) | availability | 2 | open |
+| [shelf-abuse](bugs/shelf-abuse.md) | availability | 2 | fixed |
 | [shelf-resume-resets](bugs/shelf-resume-resets.md) | availability | 2 | fixed |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
 | [silent-link-takes-every-place](bugs/silent-link-takes-every-place.md) | availability | 2 | fixed |
@@ -871,7 +886,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
 | [idle-data](bugs/idle-data.md) | availability | 3 | fixed |
 | [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | availability | 3 | fixed |
+| [late-holder-finishes-no-answer](bugs/late-holder-finishes-no-answer.md) | availability | 3 | open |
 | [leap-shuts-out-follower-in-step](bugs/leap-shuts-out-follower-in-step.md) | availability | 3 | fixed |
+| [lone-page-of-a-round-size-is-doubted](bugs/lone-page-of-a-round-size-is-doubted.md) | availability | 3 | open |
 | [long-header-asks-for-declined-upload](bugs/long-header-asks-for-declined-upload.md) | availability | 3 | fixed |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
@@ -908,10 +925,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |
 | [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | availability | 3 | fixed |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | fixed |
-| [several-ranges-are-not-taken-over](bugs/several-ranges-are-not-taken-over.md) | availability | 3 | open |
+| [several-ranges-are-not-taken-over](bugs/several-ranges-are-not-taken-over.md) | availability | 3 | fixed |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | fixed |
 | [shortcut-outlives-its-guard](bugs/shortcut-outlives-its-guard.md) | availability | 3 | fixed |
 | [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | availability | 3 | fixed |
+| [site-aims-readers-at-a-shelf](bugs/site-aims-readers-at-a-shelf.md) | availability | 3 | open |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | fixed |
