@@ -102,18 +102,24 @@ func bulk(text string, mebibytes int) string {
 	return fmt.Sprintf("%-8s", text) + strings.Repeat("x", mebibytes<<20)
 }
 
-func TestAMirrorsBinGivesWayToNothing(t *testing.T) {
+func TestAMirrorsBinGivesWayOnlyWithDeletionsAndToWhatFits(t *testing.T) {
 	s := newScene(t, files{"page": "1"})
 	write(t, s.copy, files{daysAgo(3) + "c": bulk("3", 2), daysAgo(2) + "b": bulk("2", 2), daysAgo(1) + "a": bulk("1", 2)})
 	for size, wouldFit := range map[int]bool{9: false, 3: true} {
 		write(t, s.site.Path, files{"film": bulk("film", size)})
 		m := s.cramped(8 << 20)
+		m.Delete = !wouldFit
 		if _, err := m.Sync(t.Context()); err == nil || !strings.Contains(err.Error(), "no space") || m.Report().Cramped != wouldFit {
 			t.Errorf("%d MiB: %v, %+v", size, err, m.Report())
 		}
 		s.expect(files{"page": "1"})
 		s.expectBin("c=3       ", "b=2       ", "a=1       ")
 	}
+	write(t, s.site.Path, files{"film": bulk("film", 3)})
+	if got := s.sync(s.cramped(8 << 20)); got.Erased != 1 || s.mirror().Bin().Erased.IsZero() {
+		t.Errorf("nobody is told: %+v", got)
+	}
+	s.expectBin("b=2       ", "a=1       ")
 }
 
 func TestAFileThatKeepsChangingPushesNothingOutOfTheBin(t *testing.T) {

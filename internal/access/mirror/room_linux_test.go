@@ -124,17 +124,7 @@ func TestAMirrorReplacesASiteThatFitsItsDiskOnlyOnce(t *testing.T) {
 		for name := range 5 {
 			write(t, s.site.Path, files{fmt.Sprint(name): bulk(fmt.Sprint(edition, name), 1)})
 		}
-		for tries := 0; ; tries++ {
-			m := s.deleting()
-			result, err := m.Sync(t.Context())
-			if result.Erased > 0 || tries == 5 || m.Report().Cramped != (err != nil) {
-				t.Fatalf("try %d: %+v, %+v, %v", tries, result, m.Report(), err)
-			}
-			must(t, os.RemoveAll(filepath.Join(s.copy, BinFolder))) // as the member is told to
-			if err == nil {
-				break
-			}
-		}
+		s.sync(s.deleting())
 		s.expect(read(t, s.site.Path))
 	}
 }

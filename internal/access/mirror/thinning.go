@@ -38,14 +38,15 @@ type survey struct {
 	names   map[string]*versions
 	held    map[string]bool // the paths of a loss
 	forgone map[string]bool
+	all bool // are forgone, since a mirror's member has asked for deletions
 	// The room that the forgone versions take, and that all others do.
 	spare, kept int64
 }
 
-func (s survey) givesWay(v binnedFile) bool { return s.forgone[v.path] && !s.held[v.path] }
+func (s survey) givesWay(v binnedFile) bool { return (s.all || s.forgone[v.path]) && !s.held[v.path] }
 
 func (p *pass) surveyBin(place string) survey {
-	s := survey{place: place, held: p.heldPaths(p.unconfirmed()), forgone: p.forgone(), names: map[string]*versions{}}
+	s := survey{place: place, held: p.heldPaths(p.unconfirmed()), forgone: p.forgone(), all: p.Delete && !p.lasting && p.found == nil, names: map[string]*versions{}}
 	for v := range p.binned(place) {
 		h := cmp.Or(s.names[v.name], &versions{})
 		s.names[v.name] = h
