@@ -309,3 +309,23 @@ func TestAnUnpublishedSiteCanBeErased(t *testing.T) {
 	})
 	knownbug.Expect(t, "unpublished-site-cannot-be-erased", breach)
 }
+
+func TestABinExpiresInAFolderThatIsNoLongerACopy(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		e := w.publishEssays(first)
+		binned := func(days int) string {
+			path := filepath.Join(e.folder, mirror.BinFolder, time.Now().AddDate(0, 0, -days).Format(time.DateOnly), "120000.000", "a")
+			w.write(path, "Withdrawn")
+			return path
+		}
+		binned(33)
+		kept := binned(28)
+		first.Kill()
+		w.check(first.Start(w.ctx))
+		time.Sleep(time.Second)
+		if _, err := os.Stat(kept); err != nil || (&mirror.Copy{Folder: e.folder}).Bin().Files != 1 {
+			t.Errorf("the wrong files are left: %v", err)
+		}
+	})
+}

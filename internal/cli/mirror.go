@@ -40,7 +40,7 @@ func mirrorCommand(a *app) *cobra.Command {
 		Example: "wick mirror ada.wick ~/archive/ada\nwick mirror http://ada.wick/essays/ essays --delete",
 		Args:    arguments(2, 2),
 	}
-	cmd.Flags().BoolVar(&m.Delete, "delete", false, "remove files that the site has dropped")
+	cmd.Flags().BoolVar(&m.Delete, "delete", false, "remove files that the site has dropped, and let the bin make room")
 	cmd.Flags().BoolVar(&m.Verify, "verify", false, "have the site and the copy read all files again, to find damage and unnoticed edits")
 	cmd.Flags().BoolVar(&m.Older, "older", false, "take the site's files even if they are older than the copy's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -38,7 +38,7 @@ type survey struct {
 	names   map[string]*versions
 	held    map[string]bool // the paths of a loss
 	forgone map[string]bool
-	all bool // are forgone, since a mirror's member has asked for deletions
+	all     bool // are forgone, since a mirror's member has asked for deletions
 	// The room that the forgone versions take, and that all others do.
 	spare, kept int64
 }

@@ -15,7 +15,15 @@ const expireEvery = time.Hour
 func (d *Daemon) keepBins() {
 	var expiring singleflight.Group // nobody waits for a disk that hangs, and it holds one thread
 	for idle, more := newSignal(), true; more; more = idle.pause(d.running, expireEvery) {
-		for _, f := range (siteRouter{d}).State().Follows {
+		state := siteRouter{d}.State()
+		for _, b := range state.Blocks {
+			for _, s := range b.Services {
+				if s.Folder != "" && state.Following(b.Address) == nil { // it may have been a copy, or have been restored into
+					expiring.DoChan(s.Folder, func() (any, error) { mirror.Expire(s.Folder); return nil, nil })
+				}
+			}
+		}
+		for _, f := range state.Follows {
 			expiring.DoChan(string(f.Folder), func() (any, error) {
 				expireBins(&f)
 				d.engine.Lock()
