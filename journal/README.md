@@ -456,6 +456,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [spare-link-outlives-revocation](bugs/spare-link-outlives-revocation.md) | exposure | 2 | fixed |
 | [swallowed-controls-move-an-entry](bugs/swallowed-controls-move-an-entry.md) | exposure | 2 | fixed |
 | [tags-that-are-not-read](bugs/tags-that-are-not-read.md) | exposure | 2 | fixed |
+| [taken-over-bin-never-expires](bugs/taken-over-bin-never-expires.md) | exposure | 2 | fixed |
 | [takeover-serves-withdrawn-file](bugs/takeover-serves-withdrawn-file.md) | exposure | 2 | fixed |
 | [tun-lends-link-to-bound-socket](bugs/tun-lends-link-to-bound-socket.md) | exposure | 2 | fixed |
 | [tun-restart-tells-nickname](bugs/tun-restart-tells-nickname.md) | exposure | 2 | fixed |
