@@ -14,6 +14,7 @@ const (
 	request  Size = 0
 	page     Size = 1
 	download Size = 5 // over 640 KiB
+	long     Size = 7 // over 2,560 KiB
 	bulk          = Size(len(sizeLimits))
 	// A flow that outgrows its announced size is taken for one 16 times as large. With smaller
 	// steps, a full link would carry the start of every download and the end of none.
