@@ -62,6 +62,14 @@ func TestAShorterTransferGoesFirstAtEverySize(t *testing.T) {
 	}
 }
 
+func TestLongTransfersShareALink(t *testing.T) {
+	c := newChain()
+	pieces, film := c.downloads(3, 4<<20), c.transfer(100<<20, 100<<20)
+	if c.carry(2000, append(pieces, film)...); film.got < 2000*1350*2/5 {
+		t.Errorf("the longer one has %d bytes", film.got)
+	}
+}
+
 func TestTheLastBytesOfAClosedFlowDoNotWaitForShorterTransfers(t *testing.T) {
 	c := newChain()
 	long := c.transfer(20_000, 100<<20)
