@@ -207,22 +207,3 @@ func TestARekeySucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 		})
 	}
 }
-
-func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
-	inVirtualTime(t, func(t testing.TB) {
-		w, owner, friend := newPair(t)
-		w.publishEssays(owner)
-		add := []string{"link", "add", "essays", "ada"}
-		revoked, putBack := w.run(owner, add...), w.unnoticedCopy(owner)
-		w.run(owner, "link", "remove", "essays", "ada")
-		putBack()
-		w.fails(owner, "no link was made", add...)
-		friend.Kill()
-		w.check(owner.Start(w.ctx))
-		w.fails(owner, "no link was made", append(add, "--link", revoked)...)
-		w.check(friend.Start(w.ctx))
-		if w.run(owner, add...) == revoked {
-			t.Error("the link is the revoked one")
-		}
-	})
-}

@@ -33,7 +33,7 @@ func TestOneMessageLeadsToAFirstPage(t *testing.T) {
 		w.write(folder+"/lamps.txt", "On lamps")
 		w.fails(inviter, "no friends", "claim", "essays")
 		w.run(inviter, "serve", "essays", "80", folder)
-		link := w.run(inviter, "link", "add", "essays", "ben", "--unchecked")
+		link := w.run(inviter, "link", "add", "essays", "ben")
 		line := w.run(inviter, "invite", "Ben", "--link", link)
 
 		words := w.joinAfresh(newcomer, "> "+line[:70]+"=\n>", line[70:]+".")
@@ -216,5 +216,16 @@ func TestAfterARestartAFirstInvitationWaitsForItsMember(t *testing.T) {
 		w.shows(inviter, "friend list", `waiting .*"`+words+`"`)
 		w.run(inviter, "friend", "confirm", "ben")
 		w.shows(inviter, "friend list", `ben +up`)
+	})
+}
+
+func TestAFirstInvitationMayComeBeforeTheStart(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 2, nil)
+		inviter := w.mesh[0]
+		inviter.Kill()
+		line := w.run(inviter, "invite", "ben")
+		w.check(inviter.Start(w.ctx))
+		w.run(w.mesh[1], "join", line)
 	})
 }

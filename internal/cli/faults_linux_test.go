@@ -173,7 +173,7 @@ func TestACommandHappensWhollyOrNotAtAllWhereverItFails(t *testing.T) {
 	owner, _ := start.owner()
 	site := owner.Link("poems").Host()
 	for _, command := range []string{
-		"set listen 127.0.0.1:0", "friend add ada " + cards["ada"], "serve essays 80 " + essays, "link add essays ada --unchecked",
+		"set listen 127.0.0.1:0", "friend add ada " + cards["ada"], "serve essays 80 " + essays, "link add essays ada",
 		"holder invite essays attic", "nickname add verse " + site, "allow --always " + essays,
 	} {
 		if said, status := start.run(command); status != 0 {
@@ -187,7 +187,7 @@ func TestACommandHappensWhollyOrNotAtAllWhereverItFails(t *testing.T) {
 		"rekey": "rekey essays", "new links": "rekey essays --new-links",
 		"publish": "publish " + drafts + wait, "unpublish": "unpublish " + essays,
 		"serve": "serve essays 8000 " + drafts, "unserve": "unserve essays 80",
-		"link add": "link add essays ben --unchecked", "link remove": "link remove essays ada",
+		"link add": "link add essays ben", "link remove": "link remove essays ada",
 		"holder invite": "holder invite essays cellar", "holder remove": "holder remove essays attic",
 		"rename": "block rename poems verse", "give up": "block give-up poems", "forget": "block forget poems",
 		"nickname add": "nickname add rhymes " + site, "nickname remove": "nickname remove verse",

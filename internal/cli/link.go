@@ -25,7 +25,6 @@ func linkCommand(a *app) *cobra.Command {
 
 func linkAddCommand(a *app) *cobra.Command {
 	var old string
-	var unchecked bool
 	cmd := &cobra.Command{
 		Use:   "add NAME READER",
 		Short: "Print a reader's own link to a site",
@@ -37,21 +36,16 @@ func linkAddCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 	}
 	cmd.Flags().StringVar(&old, "link", "", "let in this old `LINK`, which the reader has sent you")
-	cmd.Flags().BoolVar(&unchecked, "unchecked", false, "go on if no friend can say whether the link was revoked")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		reader, err := naming.Clean("reader", args[1])
 		if err != nil {
 			return err
 		}
-		dir, _, owner, keysErr := a.owner()
+		_, _, owner, keysErr := a.owner()
 		if owner.State == nil {
 			return keysErr
 		}
-		grace, unasked := linkGrace, error(nil)
-		if !unchecked && (old != "" || !dir.IsCopy()) { // a known copy gives a spare link
-			grace, unasked = 0, (&patience{app: a}).forNews(cmd.Context())
-		}
-		mesh := a.newsWithin(cmd.Context(), grace)
+		mesh := a.newsWithin(cmd.Context(), linkGrace)
 		var link claim.Link
 		if old != "" {
 			if old, err = resolve(owner.State, old); err != nil {
@@ -65,16 +59,11 @@ func linkAddCommand(a *app) *cobra.Command {
 				return fmt.Errorf("%q stands for the site's main link: give the reader another name", reader)
 			}
 			if old != "" {
-				err = b.AdoptReader(reader, link, mesh)
-			} else {
-				learnReaderKey(owner, keysErr, b)
-				lasting = b.Links.ReaderKey != home.Key{}
-				link, spare, err = s.LinkFor(b, reader, mesh)
+				return b.AdoptReader(reader, link, mesh)
 			}
-			if err == nil && !mesh.Current && !spare && !unchecked {
-				return fmt.Errorf("no link was made, since only the mesh can say whether it has been revoked, but %w.\n"+
-					"Run this again once a friend is up. If you have not put back an older disk, --unchecked does without", cmp.Or(unasked, errNoFriendUp))
-			}
+			learnReaderKey(owner, keysErr, b)
+			lasting = b.Links.ReaderKey != home.Key{}
+			link, spare, err = s.LinkFor(b, reader, mesh)
 			return err
 		}); err != nil {
 			return err

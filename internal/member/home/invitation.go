@@ -19,6 +19,8 @@ type Invitation struct {
 	Expires time.Time     `json:"expires"`
 	// Received says that this router is the newcomer.
 	Received bool `json:"received,omitempty"`
+	// Unseen says that a friendless router has not run since the invitation was made, and that the directory has shown no sign of being a copy.
+	Unseen bool `json:"unseen,omitempty"`
 	// Applicant is the first key that has come while the router could not tell whether a later disk has seen the invitation used.
 	Applicant Key `json:"applicant,omitzero"`
 }
@@ -42,7 +44,7 @@ func (s *State) Invite(name string, expires time.Time) (Invitation, error) {
 	if s.Friend(name) != nil {
 		return Invitation{}, fmt.Errorf("you have a friend %q already: choose another name, or first run: wick friend remove %s", name, naming.Quote(name))
 	}
-	return s.addInvitation(Invitation{Name: name, Secret: RandomKey(), Expires: expires})
+	return s.addInvitation(Invitation{Name: name, Secret: RandomKey(), Expires: expires, Unseen: len(s.Friends) == 0})
 }
 
 // Accept makes a friend of an inviter, and returns their name, which is the wanted one if that is free.
@@ -76,10 +78,10 @@ func (s *State) standingInvitation(secret Key, now time.Time) *Invitation {
 	return find(s.Invitations, func(i *Invitation) bool { return i.Secret == secret && i.given() && now.Before(i.Expires) })
 }
 
-// Apply has a key wait for the member's word, unless another does.
-func (s *State) Apply(secret, key Key, now time.Time) {
+// Offered records that the running router offers an invitation. A key that is not zero waits for the member's word, unless another does.
+func (s *State) Offered(secret, key Key, now time.Time) {
 	if found := s.standingInvitation(secret, now); found != nil {
-		found.Applicant = cmp.Or(found.Applicant, key)
+		found.Unseen, found.Applicant = false, cmp.Or(found.Applicant, key)
 	}
 }
 

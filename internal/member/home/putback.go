@@ -42,6 +42,9 @@ func (d *Dir) stateToChange() (*State, error) {
 	if err != nil || string(stamp) == d.stateStamp() {
 		return state, err
 	}
+	for i := range state.Invitations {
+		state.Invitations[i].Unseen = false
+	}
 	if unread == nil {
 		state.PutBack, state.Replaced = true, state.Replaced || d.stateBornAfter(string(stamp))
 	}
@@ -66,9 +69,9 @@ func (d *Dir) IsCopy() bool {
 	return err == nil && state.PutBack
 }
 
-// NoteCopy stores that the state is Replaced, if it is, so that State says so too.
+// NoteCopy stores that the state is Replaced, if it is, and which invitations are Unseen, so that State says so too.
 func (d *Dir) NoteCopy() error {
-	if state, err := d.stateToChange(); err != nil || !state.Replaced {
+	if state, err := d.stateToChange(); err != nil || !state.Replaced && len(state.Invitations) == 0 {
 		return err
 	}
 	return d.Update(func(*State) error { return nil })

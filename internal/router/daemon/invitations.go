@@ -41,10 +41,10 @@ func (d *Daemon) addInvitations(now time.Duration, state *home.State) {
 	d.withdrawals = len(state.Withdrawn)
 	for _, stored := range state.Invitations {
 		if known := d.invitations[stored.Name]; known != nil {
-			known.Applicant = stored.Applicant
+			known.Invitation = stored
 			continue
 		}
-		i, secret := &invitation{Invitation: stored, old: atStart || putBack}, tunnel.Invitation(stored.Secret)
+		i, secret := &invitation{Invitation: stored, old: putBack || atStart && (!stored.Unseen || len(state.Friends) > 0)}, tunnel.Invitation(stored.Secret)
 		d.invitations[i.Name] = i
 		d.reach.SetFriend(i.ID, secret.StreamSecret())
 		if !i.Received {
@@ -79,7 +79,7 @@ func (d *Daemon) introduced(i *invitation, key home.Key) {
 // settleInvitations stores what has become of each, and returns when to look again.
 func (d *Daemon) settleInvitations() time.Duration {
 	now, wait := time.Now(), never
-	var ended, applied []invitation
+	var ended, offered []invitation
 	d.engine.Lock()
 	for _, i := range d.invitations {
 		if f := d.friends[i.Name]; i.key != (home.Key{}) || f != nil && f.up || !now.Before(i.Expires) {
@@ -87,16 +87,16 @@ func (d *Daemon) settleInvitations() time.Duration {
 		} else {
 			wait = min(wait, i.Expires.Sub(now), expiryGap)
 		}
-		if i.applicant != (home.Key{}) && i.Applicant == (home.Key{}) {
-			applied = append(applied, *i)
+		if i.Unseen || i.applicant != (home.Key{}) && i.Applicant == (home.Key{}) {
+			offered = append(offered, *i)
 		}
 	}
 	d.engine.Unlock()
 	var err error
-	if len(ended)+len(applied) > 0 {
+	if len(ended)+len(offered) > 0 {
 		err = d.takeUp(d.dir.Update(func(s *home.State) error {
-			for _, i := range applied {
-				s.Apply(i.Secret, i.applicant, now)
+			for _, i := range offered {
+				s.Offered(i.Secret, i.applicant, now)
 			}
 			for _, i := range ended {
 				if i.key != (home.Key{}) {
