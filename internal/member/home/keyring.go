@@ -138,6 +138,9 @@ func (o Owner) isOwn(seed phrase.Seed) bool {
 		return o.Ring.Own == markOf(seed)
 	}
 	signed := slices.DeleteFunc(slices.Clone(o.State.Blocks), func(b Block) bool { return b.Copied || o.State.Following(b.Address) != nil })
+	if made := slices.DeleteFunc(slices.Clone(signed), func(b Block) bool { return !isFirst(&b.Claim) }); len(made) > 0 {
+		signed = made // the others may have been taken over from somebody else
+	}
 	paper := Keyring{Seeds: []phrase.Seed{seed}}
 	return len(signed) > 0 && len(paper.Unowned(o.Network, signed)) == 0
 }

@@ -262,3 +262,20 @@ func TestAFollowerThatHasDroppedTheEraKeepsItsLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestWithoutAMarkTheOwnSeedIsTheOneThatHasMadeASiteHere(t *testing.T) {
+	ben, b := holder(t, AsBefore)
+	ada := Owner{Network: network, State: &State{}, Ring: &Keyring{}}
+	check(t, ada.Mint("mine", AsBefore))
+	hers := ada.Ring.Seeds[0]
+	ada.AddBlock(b.Clone())
+	check(t, ada.Reclaim(ada.AddKey(ben.Ring.Keys[0]), &b.Claim, AsBefore))
+	ada.Ring = &Keyring{Removed: true} // as release 0.5.0 leaves it
+	if ada.AddSeed(ben.Ring.Seeds[0]); ada.Mint("later", AsBefore) == nil {
+		t.Fatal("his phrase owns her new site")
+	}
+	ada.AddSeed(hers)
+	if check(t, ada.Mint("later", AsBefore)); len(ada.BeyondPhrases(hers)) != 1 {
+		t.Errorf("her phrase does not own %v", ada.BeyondPhrases(hers))
+	}
+}

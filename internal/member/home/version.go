@@ -52,6 +52,8 @@ func WasUnlisted(c *claim.Claim) bool { return c.Version()&unlistedBit != 0 }
 
 func firstVersion(serial uint64) uint64 { return serial<<generationBits + 1 }
 
+func isFirst(c *claim.Claim) bool { return c.Version()&^unlistedBit == firstVersion(serialOf(c)) }
+
 func serialOf(c *claim.Claim) uint64 { return serialIn(c.Version()) }
 
 func serialIn(version uint64) uint64 { return version &^ unlistedBit >> generationBits }
