@@ -1,8 +1,8 @@
 # pages-move-a-slow-entry-or-guard
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 2. Harm: exposure.
 
-If an owner's line suddenly becomes far slower, and its modem can queue seconds of traffic, a reader's requests can at times make that owner change its guard. That gives observers another chance.
+If an owner's line suddenly becomes far slower, and its modem can queue seconds of traffic, a reader's requests could at times make that owner change its guard. That gives observers another chance.
 
 **Found by.** The project's own measurements of an earlier release.
 
@@ -23,12 +23,16 @@ In one more case of 32 pictures, under each rule, they had not all come after fo
 A bound on the buffer does not end that. Of 45 cases with a line that has just fallen, the guard moved in one with a buffer of 3 s and in two with 10 s. The buffer stayed full, and a probe or a test got no answer for 30 s.
 A leg that is silent for over 30 s is given up, as it must be if the site is to come back in time. So that part was the tunnel's to mend.
 
-**Fix.** In part: the table's rules. An excuse by sessions lasts 16 s at most, since a dropper could pass one session of its own. The two waits rest on what the router measures itself.
+**Fix.** First came the table's rules. An excuse by sessions lasts 16 s at most, since a dropper could pass one session of its own. The two waits rest on what the router measures itself.
 
 The tunnel now [finds a line's new rate within a second](../crowded-lines.md#a-line-that-has-just-become-slow), and a probe also waits for four of the link's longest recent round trips. Of 48 cases with 96 pictures, the guard moved in one, against three. With other changes of the same hour it moved in five, and in none of 88 cases with 32 pictures.
-In the two of those that we traced, the line's buffer was empty again. The guard itself condemned the leg, since two pings had overtaken a probe whose echo was 9 to 13 s late. We suppose that it waited among the owner's pages. Left to try: answer no ping while an echo is unsent.
+In the two of those that we traced, the line's buffer was empty again. The guard itself condemned the leg, since two pings had overtaken a probe whose echo was 9 to 13 s late. We suppose that it waited among the owner's pages.
 
 Pings could also overtake a guard's probe on a full link, and condemn the leg. They no longer count once a session has got further. With 96 pictures on a line that has just fallen, the guard had moved in 2 of 32 draws, and now does in 1 of 112.
+
+The last cause lay at the owner's friend. The owner's first flight held its acknowledgements up for 5 s, and the friend's tunnel took their slow pace for that of its own packets.
+It cut its rate from 33,819 to 361 bytes a second, and needed 18 s to recover, while echoes and pongs waited behind 130 kB of retried hellos. That pace now goes by the receiver's clock, which a queue on the way back does not touch.
+Of 120 cases with 32 or 96 pictures, the guard had moved in 2, and now does in none. With early requests it moved in none of 112. In four of those the full site refused a picture.
 
 **Tried and failed.**
 
@@ -54,4 +58,4 @@ The tests of `lab/hostile` pass as before.
 | The ring of islands: longest loop; worst repair | Not run | None; 7.4 s |
 
 **Test.** `slowlines.TestAProbeThatWaitsBehindPicturesMovesNoEntry`, `slowlines.TestATestThatWaitsInAFullLineMovesNoGuard` and `slowlines.TestAProbeThatWaitsForItsTurnMovesNoGuard` each fail without their rule. `node.TestARemoteOwnerLeavesAGuardThatAnswersProbesAndDropsSessions` failed while the wait had no bound.
-`slowlines.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` plays 28 cases of 32 pictures, which must all pass. `slowlines.TestPicturesMoveNoEntryOrGuardWhateverTheDraws` plays eight cases of 96 until one fails, which is expected to fail.
+`slowlines.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` plays 28 cases of 32 pictures, which must all pass. `slowlines.TestPicturesMoveNoEntryOrGuardWhateverTheDraws` plays eight cases of 96. Both cases of `slowlines.TestAFullUplinkDoesNotThrottleTheWayIn` fail without the last change.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -94,10 +93,19 @@ func TestAProbeThatWaitsForItsTurnMovesNoGuard(t *testing.T) {
 
 func TestPicturesMoveNoEntryOrGuardWhateverTheDraws(t *testing.T) {
 	t.Parallel()
-	// The owner's line has just become slow. Few cases fail, and other draws make them other ones.
-	breach := fillNarrowLineIn(nodemesh.New(t, 24, 4), 32, 0, narrowLines[1])
-	for seed := uint64(5); seed < 13 && breach == nil; seed++ {
-		breach = fillNarrowLineWith(t, 96, seed, 0, narrowLines[1])
+	for seed := uint64(5); seed < 13; seed++ {
+		if err := fillNarrowLineWith(t, 96, seed, 0, narrowLines[1]); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
-	knownbug.Unsteady(t, "pages-move-a-slow-entry-or-guard", breach)
+}
+
+// The owner's pictures hold its acknowledgements up for 5 s. Its friend must not take that for a slow line towards the owner.
+func TestAFullUplinkDoesNotThrottleTheWayIn(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{4, 21} {
+		if err := fillNarrowLineIn(nodemesh.New(t, 24, seed), 32, 0, narrowLines[1]); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }

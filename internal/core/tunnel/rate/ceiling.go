@@ -41,7 +41,7 @@ func (c *ceiling) observe(now time.Duration, s Sample, news tally, rate float64)
 	if trip-s.LeastTrip > shortQueue {
 		c.queuedAt = now
 	}
-	if carried := c.backlog.observe(now, s, news, c.queuedAt == now); carried > 0 && carried < min(rate, slowPath) {
+	if carried := c.backlog.observe(s, news, c.queuedAt == now); carried > 0 && carried < min(rate, slowPath) {
 		c.rate = max(carried, Least)
 	}
 	if s.Number < c.from {
@@ -74,25 +74,24 @@ func (c *ceiling) observe(now time.Duration, s Sample, news tally, rate float64)
 
 // backlog follows packets that keep arriving, but at less than half the pace at which they were sent. A line that
 // has just become slow holds many seconds of them, and a round would end only after them all. Those that a stall held come at once.
+// Their pace is by the friend's clock, since a queue on the way back spreads the acknowledgements too.
 type backlog struct {
-	began, firstSent time.Duration
-	samples, bytes   int
+	first          Sample
+	begun          bool
+	samples, bytes int
 }
 
 // observe returns the rate at which they arrive, once that has gone on for a second, and otherwise 0.
-func (b *backlog) observe(now time.Duration, s Sample, news tally, queued bool) (carried float64) {
+func (b *backlog) observe(s Sample, news tally, queued bool) (carried float64) {
 	if news.packets > 0 {
 		b.samples, b.bytes = b.samples+1, b.bytes+news.bytes-news.lostBytes
 	}
-	if took := now - b.began; queued && b.began != 0 && took >= 2*(s.Sent-b.firstSent) {
+	if took := s.arrivedAfter(b.first); queued && b.begun && took >= 2*(s.Sent-b.first.Sent) {
 		if took < time.Second || b.samples < 2*minTrialSamples {
 			return 0
 		}
 		carried = float64(b.bytes) / took.Seconds()
 	}
-	*b = backlog{}
-	if queued {
-		b.began, b.firstSent = now, s.Sent
-	}
+	*b = backlog{first: s, begun: queued}
 	return carried
 }
