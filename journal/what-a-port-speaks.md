@@ -17,7 +17,7 @@ Both routers decided by the visitor's bytes, and so [edited both](bugs/raw-strea
 
 Port 80, folders, `--http`, an `http://` target, `--show-link` and `--tell-reader header` say HTTP. `--raw` gives a plain join. The holder's reply to a hello says which it is, or that it is unsaid.
 
-On an unsaid port, `message.Verbatim` compares what leaves each filter with what went in, so no list of edits has to be kept complete. At the first difference the holder sends `HEAD /` in its own name.
+On an unsaid port, `message.Verbatim` compares what leaves each filter with what went in, so no list of edits has to be kept complete. At the first difference the holder sends `HEAD /` in its own name, or the preface of HTTP/2 if the visitor speaks that.
 It first hangs up the visitor's connection if nothing has passed on it, since Python's plain server takes one at a time. An answer to a visitor does not count, because an echo can be made to give any.
 
 A reader cannot wait for that verdict, since the holder asks only when it has something to edit. So it adds a line behind its edit, which the holder must take out.

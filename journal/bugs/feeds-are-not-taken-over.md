@@ -8,6 +8,7 @@ When a site's router is lost, its other router does not finish an event stream, 
 
 **Cause.** The other program must repeat all that the reader already has. Without a length, it gets 25 s for that, since a live feed would never catch up.
 
-**Fix.** None has been tried, for lack of time. The reader could wait for as long as the second answer gains on the first.
+**Tried and failed.** Nothing was built, since two promises conflict. This bug's test and `e2e.TestAFeedEndsSoonAfterItsHolderIsLost` both send the same bytes at 2 KiB/s without a length, and lose their holder after 120 KiB. Only a type that any answer may have sets them apart. One wants a reset within 30 s, and the other a wait of 60 s. Waiting for as long as the second answer agrees with the first would end this bug and break **takeover**.
+A request behind a large upload cannot move, since its answer would pass for word that the upload has been read.
 
 **Test.** `e2e.TestASlowAnswerWithoutALengthIsTakenOver`, which is expected to fail.

@@ -10,4 +10,6 @@ A program that looks a link up by itself sends it to your provider's name server
 
 **What to try.** The Debian package could leave systemd-resolved a lasting rule for `.wick`. Only links that are no host names would end it everywhere, and links must stay valid.
 
+**Tried and failed.** Nothing was built. The test runs no code of wick between the program and the name server, so no change to the router can pass it while a link is a host name.
+
 **Test.** `tun.TestWithoutTheInterfaceALinkReachesNoNameServer`, which is expected to fail.

@@ -10,4 +10,6 @@ With `--tell-reader header`, a program that stops reading an upload within a wor
 
 **Tried and failed.** Closing behind each upload, and sending all in chunks, [break common programs](../holders-web-side.md). Refusing such lines too would refuse ordinary prose.
 
+Refusing every line that ends in `GET` and a word, which needs no guess, was built. It refused 7 of 100 uploads of 100 MiB of random bytes, which stand for any archive or film, so it was taken back. Watching what the program has read [fails behind a forwarder](prose-is-refused-as-a-request.md).
+
 **Test.** `serve.TestNoEndOfAnUploadIsARequestWithoutItsReader` is expected to fail.

@@ -19,7 +19,7 @@ func TestAServerHearsNoLinkByHTTP2(t *testing.T) {
 	server := &http.Server{Protocols: &second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Host+r.RequestURI) })}
 	go func() { _ = server.Serve(listener) }()
 	target, long := listener.Addr().String(), strings.Repeat("~", 20<<10) // which takes several frames
-	for _, service := range []home.Service{{Port: 80, Target: target}, {Port: 80, Target: target, Insist: true}, {Port: 80, Target: target, ShowLink: true}} {
+	for _, service := range []home.Service{{Port: 80, Target: target}, {Port: 50051, Target: target}, {Port: 80, Target: target, Insist: true}, {Port: 80, Target: target, ShowLink: true}} {
 		p, dialled := local(service), 0
 		visitor := &http.Transport{Protocols: &second, DialContext: func(context.Context, string, string) (net.Conn, error) {
 			dialled++

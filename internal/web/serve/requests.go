@@ -228,6 +228,7 @@ func (v *visit) unreadableRequest(held []byte, cause error) ([]byte, error) {
 	case v.site.TellReader:
 		return nil, refusal{http.StatusBadRequest, cause.Error() + "."}
 	case inFrames && (!v.site.Insist || v.mask.hides):
+		v.inFrames.Store(true)
 		v.requests.In = bufio.NewReaderSize(v.watchFrames(v.requests.In, len(http2.ClientPreface)-len(v.requests.Held())), headBuffer)
 		return held, message.ErrPassRest
 	}

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/web/message"
@@ -27,6 +29,8 @@ const (
 	ClosedFor = time.Second
 	// anyHost stands for a request that names none. Servers treat that as they do a name that they do not know.
 	anyHost = "wick.invalid"
+	// noSettings is the least that HTTP/2 wants behind its preface.
+	noSettings = "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 )
 
 // ServesAt says which link leads to the program.
@@ -183,21 +187,24 @@ func (t *try) ask(ctx context.Context, method, host, path string) (text []byte, 
 
 // answersHTTP reports whether the program is a web server. One that is too busy to tell counts as one.
 func (s *Site) answersHTTP(ctx context.Context) bool {
-	web, err := s.askForHTTP(ctx)
+	web, err := s.askForHTTP(ctx, false)
 	return web || os.IsTimeout(err)
 }
 
-func (s *Site) askForHTTP(ctx context.Context) (bool, error) {
+func (s *Site) askForHTTP(ctx context.Context, inFrames bool) (bool, error) {
 	conn, err := s.Dial(ctx, "")
 	if err != nil {
 		return false, err
 	}
 	_ = conn.SetDeadline(time.Now().Add(pagesWait))
-	question := message.Head{Start: message.Start{Method: http.MethodHead, Target: "/"}} // with no Host, which Redis would log as an attack
-	_, _ = conn.Write(question.Bytes())                                                  // a failure shows in the read too
+	question := (&message.Head{Start: message.Start{Method: http.MethodHead, Target: "/"}}).Bytes() // with no Host, which Redis would log as an attack
+	if inFrames {
+		question = []byte(http2.ClientPreface + noSettings)
+	}
+	_, _ = conn.Write(question) // a failure shows in the read too
 	start := make([]byte, len("HTTP/"))
 	_, err = io.ReadFull(conn, start)
-	if string(start) != "HTTP/" {
+	if settings := inFrames && start[0] == 0 && http2.FrameType(start[3]) == http2.FrameSettings; !settings && string(start) != "HTTP/" {
 		relay.Abort(conn) // or a program that stores what it gets would take the question for a whole upload
 		return false, err
 	}

@@ -14,7 +14,7 @@ import (
 func (v *visit) mayEdit() bool {
 	s := v.site
 	web := s.shownWeb.Load() || v.line.lend(v.ctx, func() bool {
-		web, _ := s.askForHTTP(v.ctx)
+		web, _ := s.askForHTTP(v.ctx, v.inFrames.Load())
 		s.shownWeb.Store(web)
 		return web
 	}, func() (net.Conn, error) { return s.Dial(v.ctx, v.who.Reader) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/web/message"
@@ -18,6 +19,7 @@ type visit struct {
 	visitor, program  net.Conn
 	requests, answers message.Filter
 	fromProgram       message.Input
+	inFrames          atomic.Bool // the visitor speaks HTTP/2
 
 	// These are nil unless the site is Unsaid.
 	sameRequests, sameAnswers *message.Verbatim
