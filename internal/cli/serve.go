@@ -179,7 +179,8 @@ func (a *app) examine(ctx context.Context, block string, service home.Service) e
 	found, err := p.Examine(ctx)
 	if errors.Is(err, program.ErrTwoPrograms) {
 		return err
-	} else if errors.Is(err, program.ErrPassesForLocal) {
+	}
+	if errors.Is(err, program.ErrPassesForLocal) {
 		return checkError{home.LocalVisitors, err, either(p.NeedsRoutes(), "Have root enable wick-visitors.service, as docs/programs.md says. Or if", "If") +
 			" it trusts local users no more than strangers"}
 	} else if err != nil {

@@ -14,4 +14,4 @@ A program's page that was requested while its site was being rekeyed was sometim
 
 **Tried and failed.** A field of its own for the seed made a hello with a request of 150 bytes one step longer.
 
-**Test.** `session.TestARequestThatANewerClaimOvertakesIsAnsweredOnce` and `TestARetiredHolderCannotTakeAnOvertakenRequestByItsID`.
+**Test.** `session.TestARequestThatANewerClaimOvertakesIsAnsweredOnce` and `TestARetiredHolderCannotTakeAnOvertakenRequestByItsID`. The run with a rekey every 5 s then failed none of 1,565 such requests.

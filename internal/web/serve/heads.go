@@ -23,7 +23,8 @@ func (v *visit) lines() message.Lines {
 func (v *visit) editLine(line message.Line) []byte {
 	if string(line.Text) == message.EditedMark {
 		return nil
-	} else if line.First {
+	}
+	if line.First {
 		v.asksForPage = slices.ContainsFunc(strings.Fields(string(line.Text)), namesAPage)
 	} else if slices.Contains(v.narrowedFields(), line.Name) {
 		line.Text = line.Edited(v.narrow)
@@ -32,7 +33,7 @@ func (v *visit) editLine(line message.Line) []byte {
 }
 
 func (v *visit) settled(line message.Line) int {
-	if !line.First && v.site.Unsaid && bytes.HasPrefix([]byte(message.EditedMark), line.Text) { //nolint:gocritic // the line is unfinished
+	if !line.First && v.site.Unsaid && bytes.HasPrefix([]byte(message.EditedMark), line.Text) {
 		return 0
 	}
 	if !line.First && slices.ContainsFunc(v.narrowedFields(), func(name string) bool {
