@@ -11,18 +11,21 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
-func TestWhoeverTakesOnlyLaterDatesSeesEachEdit(t *testing.T) {
-	h := folderOf(t, nil)
-	var copied time.Time
-	var breach error
-	for _, text := range "abcdefgaba" {
-		put(t, h, "a.txt", string(text))
+func TestDatesGoForwardAfterAnOldDisk(t *testing.T) {
+	dateOf := func(h *Handler, text string) time.Time {
+		put(t, h, "a.txt", text)
 		date, err := http.ParseTime(head(h, "/a.txt").Get("Last-Modified"))
 		must(t, err)
-		if !date.After(copied) {
-			breach = fmt.Errorf("an edit took the date from %v to %v", copied, date)
-		}
-		copied = date
+		return date
 	}
-	knownbug.Expect(t, "rclone-misses-edit", breach)
+	h := published(t, t.TempDir())
+	old := restarted(h)
+	for _, text := range "xyz" {
+		dateOf(h, string(text))
+	}
+	var breach error
+	if copied, date := dateOf(h, "c"), dateOf(old, "d"); !date.After(copied) {
+		breach = fmt.Errorf("an edit took the date from %v to %v", copied, date)
+	}
+	knownbug.Expect(t, "old-disk-sets-dates-back", breach)
 }

@@ -66,3 +66,17 @@ func TestConditionsOnDatesFollowRFC9110(t *testing.T) {
 		t.Errorf("wget would follow no link after %d %v", reply.Code, reply.Header())
 	}
 }
+
+func TestWhoeverTakesOnlyLaterDatesSeesEachEdit(t *testing.T) {
+	h := folderOf(t, nil)
+	var copied time.Time
+	for _, text := range "abcdefgaba" {
+		put(t, h, "a.txt", string(text))
+		date, err := http.ParseTime(head(h, "/a.txt").Get("Last-Modified"))
+		must(t, err)
+		if !date.After(copied) {
+			t.Errorf("an edit took the date from %v to %v", copied, date)
+		}
+		copied = date
+	}
+}

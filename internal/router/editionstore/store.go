@@ -20,7 +20,7 @@ import (
 
 const (
 	magic   = "wick edition\n"
-	version = 1
+	version = 2
 
 	frameHeader = 8
 	// slack is how much may be appended to even the smallest file before it is written anew.
@@ -41,6 +41,7 @@ type Store struct {
 	end       int64       // of the last whole frame
 	sum       uint32      // of all frames up to there
 	compactAt int64
+	outdated  bool // the file is of an earlier version
 	torn      bool // bytes of a write that failed may follow end
 }
 
@@ -58,8 +59,9 @@ func Open(path string) (*Store, edition.Holder, error) {
 	if ours && len(frames) > 0 && frames[0] > version {
 		return nil, s.saved, fmt.Errorf("%s has version %d, and this release reads %d: upgrade wick", path, frames[0], version)
 	}
-	if ours && len(frames) > 0 && frames[0] == version {
+	if ours && len(frames) > 0 && frames[0] > 0 {
 		s.replay(frames[1:])
+		s.outdated = frames[0] < version
 	}
 	end, asWritten := s.readStamp()
 	s.torn = s.end < int64(len(data))
@@ -117,7 +119,9 @@ func (s *Store) Save(h edition.Holder) error {
 	if len(frame) == frameHeader && !s.torn {
 		return nil
 	}
-	if s.end+int64(len(frame)) > s.compactAt {
+	if s.outdated {
+		return s.rewrite(h)
+	} else if s.end+int64(len(frame)) > s.compactAt {
 		if s.rewrite(h) == nil {
 			return nil
 		}
@@ -183,7 +187,7 @@ func (s *Store) rewrite(h edition.Holder) error {
 	if err != nil {
 		return err
 	}
-	s.file, s.compactAt = file, 2*int64(len(data))+slack
+	s.file, s.compactAt, s.outdated = file, 2*int64(len(data))+slack, false
 	s.note(h, int64(len(data)), sum)
 	return nil
 }

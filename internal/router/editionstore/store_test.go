@@ -180,3 +180,22 @@ func TestANewFollowerIsSavedToo(t *testing.T) {
 		t.Error("it does not open as it was")
 	}
 }
+
+func TestAFileOfVersion1OpensWholeAndIsWrittenAnew(t *testing.T) {
+	data, err := os.ReadFile("testdata/version-1")
+	must(t, err)
+	path, page := filepath.Join(t.TempDir(), "block"), edition.Path{Name: "page-0"}
+	must(t, os.WriteFile(path, data, 0o600))
+	s, h := open(t, path)
+	if entries := h.Edition().At(page); s.Damaged() || !entries.Is(file("", "edited").Content) || !entries.LeftBehind(file("", "0").Content) {
+		t.Fatalf("it has %+v", entries)
+	}
+	h.Begin(edition.Run{2})
+	edit(&h, page.Name, "again")
+	must(t, s.Save(h))
+	data, err = os.ReadFile(path)
+	must(t, err)
+	if _, again := open(t, path); data[len(magic)] != version || whole(again) != whole(h) || again.Edition().At(page)[0].Revision != 1 {
+		t.Errorf("it is of version %d, and has %+v", data[len(magic)], again.Edition().At(page))
+	}
+}
