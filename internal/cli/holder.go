@@ -118,7 +118,7 @@ func holderRemoveCommand(a *app) *cobra.Command {
 				site = b
 				return errJoined
 			}
-			b.Holders = slices.Delete(b.Holders, i, i+1)
+			b.Uninvite(b.Holders[i].Pass)
 			return nil
 		})
 		if errors.Is(err, errJoined) {

@@ -14,6 +14,6 @@ That key must be on disk, or restarts would show.
 **Fix.** A hello now has neither the link's pass nor a request. The holder completes the handshake and asks for the pass, which comes with the request under keys that no seizure gives. Only then does it say anything of its ports.
 The [inner gate](../inner-gates.md) keeps revoked links from hearing that question, and now stops paused ones too. A reader who sets `first_requests` to `early` has the old way, under [day keys](../one-round-trip.md). Release 0.5.0 wrote that value into every `config.toml`, so version 2 of that file replaces it.
 
-**Cost.** A page takes two round trips. At an unlisted site, a request that is not safe to repeat takes three, and a ping two. [Safe defaults](../safe-defaults.md) has the figures. [A link that was never good](withdrawn-invitation-sees-the-site-up.md) can now hear the question.
+**Cost.** A page takes two round trips. At an unlisted site, a request that is not safe to repeat takes three, and a ping two. [Safe defaults](../safe-defaults.md) has the figures. At first [a withdrawn invitation](withdrawn-invitation-sees-the-site-up.md) could hear the question.
 
 **Test.** `session.TestAHolderThatIsSeizedOnTheSameDayOpensNoHello` failed before. The rest of `pass_test.go` has revocations and bad passes between the two trips, and `node.TestRandomFaults` now plays unlisted sites with the default.

@@ -83,28 +83,6 @@ func TestAnIslandDoesNotLearnThatAnOwnerIsInIt(t *testing.T) {
 	}
 }
 
-// The site has revoked no link, and so has no inner gate. A withdrawn invitation for a second router is such a link.
-func TestALinkThatWasNeverGoodDoesNotLearnThatTheSiteIsUp(t *testing.T) {
-	t.Parallel()
-	attempts := func(up bool) int {
-		m := nodemesh.New(t, 8, 1).Start()
-		link, _ := unlisted(m.Routers[0])
-		link.Pass[0]++
-		if !up {
-			m.Routers[0].Kill()
-		}
-		m.Run(10 * time.Second)
-		f := m.Routers[4].Follow(link, 1)
-		m.Run(10 * time.Second)
-		return f.Stream.Attempts()
-	}
-	var breach error
-	if up, down := attempts(true), attempts(false); up > down+1 {
-		breach = fmt.Errorf("its hellos end %d times while the site is up, and %d while it is down", up, down)
-	}
-	knownbug.Expect(t, "withdrawn-invitation-sees-the-site-up", breach)
-}
-
 func TestASiteThatStallsAnEntryDoesNotMoveItsReader(t *testing.T) {
 	t.Parallel()
 	m := nodemesh.New(t, 16, 1).Start()

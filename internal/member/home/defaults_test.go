@@ -2,6 +2,7 @@ package home
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,5 +27,20 @@ func TestNobodyIsExposedWithoutHavingChosenIt(t *testing.T) {
 	check(t, os.WriteFile(path, []byte(text), 0o600))
 	if c := must(d.Config()); !c.SendsEarly() || !c.UsesShelves() || !strings.HasPrefix(text, "# mine") {
 		t.Errorf("the member's edit is read as %+v, from %q", c, text)
+	}
+}
+
+func TestAnInnerGateStopsPausedAndWithdrawnInvitations(t *testing.T) {
+	for name, end := range map[string]func(*Block){
+		"paused":    func(b *Block) { b.Holders[0].Paused = true },
+		"withdrawn": func(b *Block) { b.Uninvite(b.Holders[0].Pass) },
+	} {
+		_, b := holder(t, Unlisted)
+		_, link, err := b.Invite("attic")
+		check(t, err)
+		end(b)
+		if good, revoked := b.Passes(); slices.Contains(good, link.Pass) || !slices.Contains(revoked, link.Pass) {
+			t.Errorf("the %s one passes heralds", name)
+		}
 	}
 }

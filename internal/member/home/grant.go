@@ -266,9 +266,7 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 			g := Grant{id: invitationID(h.Pass), within: block, what: "the invitation for " + h.Name}
 			add(b.pausing(g, h.Paused, func(b *Block) {
 				find(b.Holders, func(other *Holder) bool { return other.Pass == h.Pass }).Paused = true
-			}), func(b *Block) {
-				b.Holders = slices.DeleteFunc(b.Holders, func(other Holder) bool { return other.Pass == h.Pass })
-			})
+			}), func(b *Block) { b.Uninvite(h.Pass) })
 		}
 	}
 	return grants

@@ -189,6 +189,14 @@ func (b *Block) AdmitsHolder(link claim.Link) bool {
 	return b.HolderWith(link) != nil || b.IsHoldersPass(link)
 }
 
+// Uninvite withdraws an invitation that has not been used.
+func (b *Block) Uninvite(pass Pass) {
+	b.Holders = slices.DeleteFunc(b.Holders, func(h Holder) bool { return h.Pass == pass })
+	if !b.Links.Main.Bare() {
+		b.Links.Uninvited = pass
+	}
+}
+
 // Invite returns the link with which one more router can join. An empty name is filled in.
 func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 	named := func(name string) *Holder { return find(b.Holders, func(h *Holder) bool { return h.Name == name }) }

@@ -25,6 +25,8 @@ type Links struct {
 	Public  bool     `json:"public,omitempty"` // the bare host name works too
 	Readers []Reader `json:"readers,omitempty"`
 	Revoked []Link   `json:"revoked,omitempty"`
+	// Uninvited is the pass of the last invitation that was withdrawn. The inner gate that stops it stops the earlier ones too.
+	Uninvited Pass `json:"uninvited,omitzero"`
 	// Tally is the number of revocations, if that is more than this copy knows the links of.
 	Tally int `json:"tally,omitempty"`
 	// Successor stands in for Main once that is revoked.
@@ -120,6 +122,9 @@ func (b *Block) Passes() (good, revoked []claim.Pass) {
 	}
 	for _, link := range b.Links.Revoked {
 		revoked = append(revoked, link.Pass)
+	}
+	if b.Links.Uninvited != (Pass{}) {
+		revoked = append(revoked, claim.Pass(b.Links.Uninvited))
 	}
 	return good, append(revoked, b.Links.unknownPasses()...)
 }
@@ -281,7 +286,7 @@ func (b *Block) relink(links Links, mesh Mesh) {
 	links.Left = slices.Concat(old.Left, slices.DeleteFunc(links.Left, func(n Notice) bool { return slices.Contains(old.Left, n) }))
 	b.Links = links
 	if old.Main == links.Main {
-		b.Links.Readers, b.Links.Revoked, b.Links.Tally = old.Readers, old.Revoked, old.Tally
+		b.Links.Readers, b.Links.Revoked, b.Links.Tally, b.Links.Uninvited = old.Readers, old.Revoked, old.Tally, old.Uninvited
 		return
 	}
 	for _, r := range old.Readers {
@@ -345,6 +350,7 @@ func (l *Links) merge(other Links) {
 		l.revoke(link)
 	}
 	l.raiseTally(other.Tally)
+	l.Uninvited = cmp.Or(l.Uninvited, other.Uninvited)
 	for _, r := range other.Readers {
 		if !slices.Contains(l.Revoked, r.Link) && l.readerWith(r.Link) == nil {
 			if same := l.reader(r.Name); same == nil || other.readerWith(same.Link) == nil { // or it is that reader's spare

@@ -122,12 +122,12 @@ func (s *State) part(now Moment, seals map[string]Key) (invitations []string) {
 	})
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
-		b.Holders = slices.DeleteFunc(b.Holders, func(h Holder) bool {
+		for _, h := range slices.Clone(b.Holders) {
 			if !h.Joined() {
 				invitations = append(invitations, h.Name+" ("+b.Name+")")
+				b.Uninvite(h.Pass)
 			}
-			return !h.Joined()
-		})
+		}
 	}
 	for _, g := range s.Grants() {
 		history := History{Parted: slices.Concat(g.Parted, g.own()), Seal: cmp.Or(g.Seal, seals[g.id])}
