@@ -15,13 +15,13 @@ func TestALeapOfTheClockCountsOnlyAfterThirtyDays(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer root.Close()
-		for _, c := range []struct{ steps, days, lag time.Duration }{{3, 1, 0}, {1, 40, 39}, {29, 1, 39}, {1, 1, 0}, {1, 35, 34}, {5, 35, 34}} {
+		for _, c := range []struct{ steps, days, lag int }{{3, 1, 0}, {1, 40, 39}, {29, 1, 39}, {1, 1, 0}, {1, 35, 34}, {5, 35, 34}} {
 			var lag time.Duration
 			for range c.steps {
-				time.Sleep(c.days * day)
+				time.Sleep(time.Duration(c.days) * day)
 				lag = time.Since(BelievedTime(root, "clock"))
 			}
-			if lag != c.lag*day {
+			if lag != time.Duration(c.lag)*day {
 				t.Errorf("after %d steps of %d days it lags by %v", c.steps, c.days, lag)
 			}
 		}

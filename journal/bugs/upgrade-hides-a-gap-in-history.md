@@ -12,6 +12,6 @@ A restore from a history that 0.5.0 had written silently left out a file that ha
 
 **Cost.** Every restore to that stretch fails with that doubt, also if the file was only erased. It still writes all that is kept.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** The tester's script wants the file's name, and so still fails. That name may be one that was erased.
 
 **Test.** `mirror.TestAnUpgradeBringsNoErasedNameBack` now demands just that doubt.
