@@ -17,14 +17,14 @@ Both routers decided by the visitor's bytes, and so [edited both](bugs/raw-strea
 
 Port 80, folders, `--http`, an `http://` target, `--show-link` and `--tell-reader header` say HTTP. `--raw` gives a plain join. The holder's reply to a hello says which it is, or that it is unsaid.
 
-On an unsaid port, `message.Verbatim` compares what leaves each filter with what went in, so no list of edits has to be kept complete. At the first difference the holder sends `HEAD /` in its own name, or the preface of HTTP/2 if the visitor speaks that.
-It first hangs up the visitor's connection if nothing has passed on it, since Python's plain server takes one at a time. An answer to a visitor does not count, because an echo can be made to give any.
+On an unsaid port, `message.Verbatim` compares what leaves each filter with what went in, so no list of edits has to be kept complete. At the first difference the holder sends a `HEAD` for a page that nobody has, in its own name, or the preface of HTTP/2 if the visitor speaks that.
+After a second it hangs up the visitor's connection if no more than a part of a head has passed on it, since Python's plain server takes one at a time. An answer to a visitor counts for that visit alone.
 
 A reader cannot wait for that verdict, since the holder asks only when it has something to edit. So it adds a line behind its edit, which the holder must take out.
 
 ## Cost
 
 - Under a nickname, a connection to any port but 80 waits for the handshake before its first edit.
-- The first edited visit to an unsaid port waits for one `HEAD`, for up to 3 s.
+- The first edited visit to an unsaid port waits for one `HEAD`, for up to 30 s.
 - A program that speaks no HTTP gets that question, followed by a reset, at each visit that would need an edit.
 - A raw stream that begins as a request with the nickname in it is reset. It passes under the link.

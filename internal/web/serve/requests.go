@@ -33,6 +33,9 @@ func (r refusal) Error() string { return r.text }
 func (v *visit) readRequests(p []byte) (int, error) {
 	n, err := v.requests.Read(p)
 	n, err = v.sameRequests.Check(p[:n], err)
+	if v.line != nil && !v.requests.Midway() { // no web server acts on a part of a head
+		v.line.use(nil)
+	}
 	if r, refused := errors.AsType[refusal](err); refused {
 		v.refuse(r)
 	}

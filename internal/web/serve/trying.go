@@ -187,17 +187,23 @@ func (t *try) ask(ctx context.Context, method, host, path string) (text []byte, 
 
 // answersHTTP reports whether the program is a web server. One that is too busy to tell counts as one.
 func (s *Site) answersHTTP(ctx context.Context) bool {
-	web, err := s.askForHTTP(ctx, false)
+	web, err := s.askForHTTP(ctx, anyHost, false, pagesWait)
 	return web || os.IsTimeout(err)
 }
 
-func (s *Site) askForHTTP(ctx context.Context, inFrames bool) (bool, error) {
+func (s *Site) askForHTTP(ctx context.Context, host string, inFrames bool, wait time.Duration) (bool, error) {
 	conn, err := s.Dial(ctx, "")
 	if err != nil {
 		return false, err
 	}
-	_ = conn.SetDeadline(time.Now().Add(pagesWait))
-	question := (&message.Head{Start: message.Start{Method: http.MethodHead, Target: "/"}}).Bytes() // with no Host, which Redis would log as an attack
+	defer context.AfterFunc(ctx, func() { relay.Abort(conn) })()
+	_ = conn.SetDeadline(time.Now().Add(wait))
+	// Some programs crash without a Host, and a front page may be slow.
+	head := message.Head{Start: message.Start{Method: http.MethodHead, Target: "/wick-asks-for-http", Minor: 1}}
+	head.Add("Host", host)
+	head.Add("User-Agent", "wick")
+	head.Add("Connection", "close")
+	question := head.Bytes()
 	if inFrames {
 		question = []byte(http2.ClientPreface + noSettings)
 	}

@@ -1,17 +1,21 @@
 package serve
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
 	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -188,7 +192,29 @@ func TestAProgramThatIsNotSaidToSpeakHTTPHasNothingEdited(t *testing.T) {
 	if _, got := play(t, &Site{Unsaid: true}, ">GET / HTTP/1.1\r\nHost: "+secret.Host()+"\r\n\r\n"); got != "" {
 		t.Errorf("the program got %q", got)
 	}
-	if got, _ := play(t, &Site{Unsaid: true}, ">"+get, reply("302", "Location: http://"+secret.Block.Host()+"/\r\n")); got != "" {
+}
+
+func TestAnAnswerInHTTPNeedsNoFurtherQuestion(t *testing.T) {
+	if got, _ := play(t, &Site{Unsaid: true}, ">"+get, reply("302", "Location: http://"+secret.Block.Host()+"/\r\n")); !strings.Contains(got, secret.Host()) {
 		t.Errorf("the visitor got %q", got)
+	}
+}
+
+func TestABusyWebServerIsAskedUnderItsNameAndThenGetsTheWholeHead(t *testing.T) {
+	var heard []string
+	site := &Site{Unsaid: true, Dial: func(context.Context, string) (net.Conn, error) {
+		program, conn := pipes()
+		go func() {
+			defer program.Close()
+			if r, err := http.ReadRequest(bufio.NewReader(program)); err == nil && r.Host == secret.Block.Host() {
+				heard = append(heard, r.Method)
+				time.Sleep(10 * time.Second)
+				_, _ = io.WriteString(program, ok)
+			}
+		}()
+		return conn, nil
+	}}
+	if got, _ := play(t, site, ">GET / HTTP/1.1\r\n", ">Host: "+secret.Host()+"\r\n\r\n", pause); got != ok || !slices.Equal(heard, []string{"HEAD", "GET"}) {
+		t.Errorf("the visitor got %q, and the program %q", got, heard)
 	}
 }

@@ -7,14 +7,21 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/message"
 )
 
+// questionWait lets a busy web server answer. A program that only listens has its visitor reset after that.
+const questionWait = 30 * time.Second
+
 // mayEdit is for a program that the member has not said to speak HTTP. What a visitor sends shows nothing about that,
-// so the router asks the program in its own name, and only an answer in HTTP counts.
+// so the router asks the program in its own name, and only an answer in HTTP counts. One to a visitor counts for that visit alone.
 func (v *visit) mayEdit() bool {
 	s := v.site
-	web := s.shownWeb.Load() || v.line.lend(v.ctx, func() bool {
-		web, _ := s.askForHTTP(v.ctx, v.inFrames.Load())
+	v.mu.Lock()
+	web := v.web
+	v.mu.Unlock()
+	web = web || s.shownWeb.Load() || v.line.lend(v.ctx, func() bool {
+		web, _ := s.askForHTTP(v.ctx, v.who.Link.Block.Host(), v.inFrames.Load(), questionWait)
 		s.shownWeb.Store(web)
 		return web
 	}, func() (net.Conn, error) { return s.Dial(v.ctx, v.who.Reader) })
@@ -25,38 +32,49 @@ func (v *visit) mayEdit() bool {
 // HasRefusedEdit reports whether the last visit that needed an edit was reset for it.
 func (s *Site) HasRefusedEdit() bool { return s.refusedEdit.Load() }
 
-// A line is a connection to a program that can be hung up and made anew, until a byte has passed.
+// A line is a connection to a program that can be hung up and made anew, until the program has spoken or may have acted.
 type line struct {
 	lent chan struct{} // holds a token meanwhile; a mutex would stop virtual time
 
 	mu   sync.Mutex
 	conn net.Conn
 	used bool
+	sent []byte // until then
 }
 
 func newLine(conn net.Conn) *line { return &line{lent: make(chan struct{}, 1), conn: conn} }
 
-// lend leaves the program to another caller if it can, since a program may take one connection at a time.
+// lend hangs up if it can while a call is kept waiting, since a program may take one connection at a time.
 // It returns what the call does, which is whether the visit goes on.
 func (l *line) lend(ctx context.Context, call func() bool, dial func() (net.Conn, error)) bool {
+	verdict := make(chan bool, 1)
+	go func() { verdict <- call() }()
+	select {
+	case goesOn := <-verdict:
+		return goesOn
+	case <-time.After(message.Silence):
+	}
 	l.lent <- struct{}{}
 	l.mu.Lock()
-	old, used := l.conn, l.used
+	old, used, sent := l.conn, l.used, l.sent
 	l.mu.Unlock()
 	if used {
 		<-l.lent
-		return call()
+		return <-verdict
 	}
 	defer func() { <-l.lent }()
 	relay.Abort(old)
-	if !call() {
+	if !<-verdict {
 		return false
 	}
 	if conn, err := dial(); err == nil { // else the visit meets the old one's end
 		context.AfterFunc(ctx, func() { relay.Abort(conn) })
 		l.mu.Lock()
-		defer l.mu.Unlock()
 		l.conn = conn
+		l.mu.Unlock()
+		if len(sent) > 0 {
+			_, _ = conn.Write(sent) // a failure shows in the next
+		}
 	}
 	return true
 }
@@ -87,7 +105,16 @@ func (l *line) NetConn() net.Conn {
 	return l.conn
 }
 
-func (l *line) Write(p []byte) (int, error)        { return l.use(nil).Write(p) }
+func (l *line) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	conn := l.conn
+	if !l.used {
+		l.sent = append(l.sent, p...)
+	}
+	l.mu.Unlock()
+	return conn.Write(p)
+}
+
 func (l *line) CloseWrite() error                  { return relay.CloseWrite(l.use(nil)) }
 func (l *line) Close() error                       { return l.NetConn().Close() }
 func (l *line) Abort()                             { relay.Abort(l.NetConn()) }
