@@ -229,3 +229,21 @@ func TestAFirstInvitationMayComeBeforeTheStart(t *testing.T) {
 		w.run(w.mesh[1], "join", line)
 	})
 }
+
+func TestNobodyTakesThePlaceOfANewcomerWhoWaits(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 4, [][2]int{{0, 1}})
+		inviter, friend, newcomer, thief := w.mesh[0], w.mesh[1], w.mesh[2], w.mesh[3]
+		line := w.run(inviter, "invite", "ben")
+		friend.Kill()
+		inviter.Kill()
+		w.check(inviter.Start(w.ctx))
+		words := w.joinAfresh(newcomer, line)
+		w.shows(inviter, "friend list", words)
+		newcomer.Kill()
+		w.check(friend.Start(w.ctx))
+		w.fails(thief, unanswered, "join", line)
+		w.check(newcomer.Start(w.ctx))
+		w.shows(inviter, "friend list", `ben +up`, words)
+	})
+}

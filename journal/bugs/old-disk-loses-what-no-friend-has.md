@@ -8,6 +8,6 @@ An old disk loses an addition or a setting that had not yet reached a friend, wh
 
 **Cause.** Pages of the sealed copy leave at a fixed pace, or friends would see when their member claims a block. No command waits for one. The copy has no keys, since it must let nobody in. It has no agreements either, so their files are held back again and `wick status` names them.
 
-**Fix.** None has been built. Every command that adds or sets something could wait for the next page and an acknowledgement. That takes 10 to 20 s, or ten minutes on a costly line, and fails on a stopped router.
+**Fix.** None is possible for a router that is stopped or has no friend up, on which these commands must work: nothing then leaves the disk. On any other, every command that adds or sets something could wait for the next page and an acknowledgement. That takes 10 to 20 s, or ten minutes on a costly line, and has not been built.
 
 **Test.** `e2e.TestAnOldDiskKeepsWhatWasSetJustBeforeAKill`, which is expected to fail.

@@ -12,7 +12,7 @@ On an old disk, a friend whom you have removed since has a tunnel again until an
 
 **Fix.** In part. The notice's beacon is now made as that of any new block. Only the heralds that it names can tell, since no guard comes to them. The tunnel has no fix: the old disk is the same whichever friend was removed, so any first tunnel may be the wrong one.
 
-**Tried and failed.** Asking the member to confirm each friend on a copied directory was not built. It would keep an unattended router off the mesh, and would miss snapshots.
+**Tried and failed.** Pausing every friend of a directory that is known to be a copy was built. The router then never caught up without its member, so it never learnt what had been taken back, and all 20 rows that were played of the table of such commands failed. The member would also have to resume friends before the router could say which one was removed, and snapshots would be missed. To catch those too, every restart would need the member. It was not kept.
 
 **Elsewhere.** A removed friend who is the only one up can withhold the notice, as any only friend can withhold news. A router that has not yet counted the mesh's doors still names no heralds.
 

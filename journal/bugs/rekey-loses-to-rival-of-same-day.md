@@ -20,7 +20,7 @@ The half minute is that lead. Without it, a seized router whose clock is a few s
 
 **Elsewhere.** After a claim from a clock that was up to a day ahead, rivals tie until that time has come. One that was further ahead [seldom matters](clock-ahead-once-spoils-later-rekeys.md). A rekey by release 0.3.1 loses to any unseen claim of a later release. [An unseen unlisting](unseen-unlisting-beats-rekey.md) is fixed.
 
-**Cost.** Signing takes about 20 ms for each block. An heir whose clock is hours behind can now lose to an unseen claim of the same day by the router that it replaces, which it used to beat.
+**Cost.** Signing takes about 20 ms for each block. An heir whose clock is hours behind can now lose to an unseen claim of the same day by the router that it replaces, which it used to beat. Witnesses that are ahead have the effect of a clock that is, by up to a day.
 
 **An attempt to refute this.** Two models that had not written the argument found one gap: a router signs a rekey only with a friend up, so it has more than its own clock. A rekey now goes by its witnesses' time if that is later, by up to a day, and says so if the clock is further behind. Witnesses can lie, so they never move it back. It waits up to 8 s after a start for them. The rest stood. A rekey could wait for a majority of the mesh, but routers can be made up for nothing, so both sides of a split can have one. And a rival with the keys signs whatever time it likes. So no command can know that it has won for good, and the loser can be told only once the other claim arrives, which `wick status` and `wick claim` then do.
 

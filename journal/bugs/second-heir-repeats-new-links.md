@@ -18,4 +18,4 @@ Two routers that replaced a block's links without hearing of each other made the
 
 **Cost.** A renewal gives up to 10 notices for each block, and finding a salt takes 768 key operations. `state.json` has version 7, and backups have version 6. Earlier releases recover other links from paper.
 
-**Test.** `home.TestTwoHeirsOfOneMomentNeverMakeTheSameLinks`, `e2e.TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks`, `home.TestHeirsThatRenewInTurnNeverMakeTheSameLinks` and `home.TestAPlainRekeyNeverGoesToLinksThatARivalMadeUnseen`.
+**Test.** `home.TestTwoHeirsOfOneMomentNeverMakeTheSameLinks`, `home.TestHeirsThatRenewInTurnNeverMakeTheSameLinks` and `home.TestAPlainRekeyNeverGoesToLinksThatARivalMadeUnseen`.

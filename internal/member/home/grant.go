@@ -27,6 +27,7 @@ type Grant struct {
 	stays      bool   // if only the grant that it is within is ended
 	agreement  string // the folder, if it is the agreement for one
 	batch      bool   // if it is only for a Batch of that
+	host       string // that a shortcut leads to
 	friend     bool
 	unshown    bool // its end is no Loss
 	stayDark   bool

@@ -15,6 +15,8 @@ type Loss struct {
 	At    Moment `json:"at,omitempty"`
 	// Folder is set for an agreement, whose grant stays.
 	Folder Path `json:"folder,omitempty"`
+	// Host is that of a shortcut, which may return under another name.
+	Host string `json:"host,omitempty"`
 	// Paused says that the grant is only paused. That is shown until it is resumed or gone.
 	Paused bool `json:"paused,omitempty"`
 }
@@ -36,7 +38,7 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 		}
 		pauses := heard == doubted && g.pause != nil
 		if heard != stands && !along && !g.unshown {
-			s.lose(Loss{ID: g.id, Block: Link{claim.Link{Block: g.Block}}, What: g.what, Folder: Path(g.agreement), Paused: pauses})
+			s.lose(Loss{ID: g.id, Block: Link{claim.Link{Block: g.Block}}, What: g.what, Folder: Path(g.agreement), Host: g.host, Paused: pauses})
 		}
 		if pauses {
 			g.pause(s)

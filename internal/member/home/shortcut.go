@@ -37,15 +37,15 @@ func remove[T comparable](list []T, doomed T) []T {
 func (s *State) shortcutGrants() (grants []Grant) {
 	keep := func(*State) {}
 	for _, n := range s.Nicknames {
-		grants = append(grants, Grant{id: n.grantID(), friend: true, what: "the nickname " + n.Name, pause: keep,
+		grants = append(grants, Grant{id: n.grantID(), friend: true, host: n.Host, what: "the nickname " + n.Name, pause: keep,
 			end: func(s *State) { s.Nicknames = remove(s.Nicknames, n) }})
 	}
 	for _, f := range s.Subscriptions {
-		grants = append(grants, Grant{id: f.grantID(), friend: true, what: fmt.Sprintf("following %q", s.Label(f.Host, "")), pause: keep,
+		grants = append(grants, Grant{id: f.grantID(), friend: true, host: f.Host, what: fmt.Sprintf("following %q", s.Label(f.Host, "")), pause: keep,
 			end: func(s *State) { s.Subscriptions = remove(s.Subscriptions, f) }})
 	}
 	for _, f := range s.Forwards {
-		g := Grant{id: f.grantID(), friend: true, what: "the forward from " + f.LocalEnd(), end: func(s *State) { s.Forwards = remove(s.Forwards, f) }}
+		g := Grant{id: f.grantID(), friend: true, host: f.Host, what: "the forward from " + f.LocalEnd(), end: func(s *State) { s.Forwards = remove(s.Forwards, f) }}
 		if at, err := netip.ParseAddrPort(f.Listen); err == nil && at.Addr().IsLoopback() {
 			g.pause = keep
 		}
@@ -54,10 +54,41 @@ func (s *State) shortcutGrants() (grants []Grant) {
 	return grants
 }
 
-// openHost returns a host name, which may have a port, unless it has a secret. Whoever has an old disk can read the sealed copy.
-func openHost(host string) string {
+// veil starts the hash that stands for a secret link in the sealed copy, which whoever has an old disk can read.
+const veil = "#"
+
+// secretIn returns the secret link in a host name, which may have subdomains and a port, and what stands for that link.
+func secretIn(host string) (secret, veiled string) {
 	name, _, _ := strings.Cut(host, ":")
-	if link, err := claim.ParseLink(name); err != nil || !link.Bare() {
+	switch link, err := claim.ParseLink(name); {
+	case err != nil || !strings.Contains(host, link.Host()):
+		secret = host
+	case link.Bare():
+		return "", ""
+	default:
+		secret = link.Host()
+	}
+	return secret, veil + grantID("veiled link", secret)
+}
+
+func veiledHost(host string) string {
+	secret, veiled := secretIn(host)
+	return strings.Replace(host, secret, veiled, 1)
+}
+
+// unveiled undoes veiledHost if this disk has the link, or had it until a notice came. Otherwise it returns "".
+func (s *State) unveiled(host string) string {
+	try := func(known string) {
+		secret, veiled := secretIn(known)
+		host = strings.Replace(host, veiled, secret, 1)
+	}
+	for _, g := range s.shortcutGrants() {
+		try(g.host)
+	}
+	for _, loss := range s.Losses {
+		try(loss.Host)
+	}
+	if strings.Contains(host, veil) {
 		return ""
 	}
 	return host
@@ -65,18 +96,14 @@ func openHost(host string) string {
 
 func (s *State) shortcutItems(ending func(id string) claim.Address) (items []sealed.Item) {
 	for _, n := range s.Nicknames {
-		items = append(items, sealed.Item{Kind: sealed.Nickname, Ending: ending(n.grantID()), Name: n.Name, Data: openHost(n.Host)})
+		items = append(items, sealed.Item{Kind: sealed.Nickname, Ending: ending(n.grantID()), Name: n.Name, Data: veiledHost(n.Host)})
 	}
 	for _, f := range s.Subscriptions {
-		item := sealed.Item{Kind: sealed.Subscription, Ending: ending(f.grantID()), Name: f.Name, Data: openHost(f.Host)}
-		if item.Data == "" {
-			item.Name = s.Label(f.Host, "")
-		}
-		items = append(items, item)
+		items = append(items, sealed.Item{Kind: sealed.Subscription, Ending: ending(f.grantID()), Name: s.Label(f.Host, ""), Data: veiledHost(f.Host) + " " + f.Name})
 	}
 	for _, f := range s.Forwards {
 		at := ending(f.grantID())
-		f.Host = openHost(f.Host)
+		f.Host = veiledHost(f.Host)
 		text, _ := json.Marshal(f) // state.json has it
 		items = append(items, sealed.Item{Kind: sealed.Forward, Ending: at, Data: string(text)})
 	}
@@ -87,9 +114,10 @@ const noSecretLinks = "has not returned, since friends keep no secret link"
 
 func (s *State) takeNickname(item sealed.Item) {
 	name, err := CleanNickname(item.Name)
+	item.Data = s.unveiled(item.Data)
 	switch here := find(s.Nicknames, func(n *Nickname) bool { return n.Name == name }); {
-	case err != nil || here != nil && openHost(here.Host) == item.Data:
-	case openHost(item.Data) == "":
+	case err != nil || here != nil && here.Host == item.Data:
+	case item.Data == "":
 		s.remark(Remark{Text: fmt.Sprintf("The nickname %s %s. Get that again, and run \"wick nickname add %[1]s\".", name, noSecretLinks)})
 	case here != nil:
 		s.remark(Remark{Text: fmt.Sprintf("The nickname %s stood for %s, but keeps the link that this disk has.", name, item.Data)})
@@ -100,11 +128,12 @@ func (s *State) takeNickname(item sealed.Item) {
 }
 
 func (s *State) takeSubscription(item sealed.Item) {
-	if openHost(item.Data) == "" {
+	host, name, _ := strings.Cut(item.Data, " ")
+	if item.Data = s.unveiled(host); item.Data == "" {
 		s.remark(Remark{Text: fmt.Sprintf("%q, which you followed, %s. Get that again, and give it to \"wick follow\".", item.Name, noSecretLinks)})
 	} else if s.Subscription(item.Data) == nil {
 		s.addTwin(Subscription{Host: item.Data}.grantID(), Twin{Notice: item.EndingKey})
-		if err := s.Subscribe(Subscription{Host: item.Data, Name: item.Name}); err != nil {
+		if err := s.Subscribe(Subscription{Host: item.Data, Name: name}); err != nil {
 			s.remark(Remark{Text: fmt.Sprintf("%s is not on your home page again, since %v.", item.Data, err)})
 		}
 	}
@@ -113,7 +142,10 @@ func (s *State) takeSubscription(item sealed.Item) {
 // takeForward opens no port without the member's word.
 func (s *State) takeForward(item sealed.Item) {
 	var f Forward
-	if json.Unmarshal([]byte(item.Data), &f) == nil && !slices.Contains(s.Forwards, f) {
+	if json.Unmarshal([]byte(item.Data), &f) != nil {
+		return
+	}
+	if f.Host = s.unveiled(f.Host); !slices.Contains(s.Forwards, f) {
 		s.remark(Remark{Text: fmt.Sprintf("A later forward waits for your word: wick forward add %s %s:%d", naming.Quote(f.LocalEnd()), cmp.Or(f.Host, "LINK"), f.Port)})
 	}
 }

@@ -42,3 +42,17 @@ func TestAnOldDiskGetsBackItsShortcutsAndNamesThoseWithSecretLinks(t *testing.T)
 		}
 	}
 }
+
+func TestAnOldDiskKeepsASecretLinkThatWasGivenAnotherName(t *testing.T) {
+	d, secret := granting(t), claim.BlockKey{1}.MainLink(network).Host()
+	alter(t, d, func(s *State, _ *Block) { s.Nicknames = []Nickname{{"dairy", secret}} })
+	old := copyOf(t, d.Path(""))
+	alter(t, d, func(s *State, _ *Block) {
+		s.Nicknames, s.Subscriptions = []Nickname{{"diary", "www." + secret}}, []Subscription{{secret + ":81", "A diary"}}
+	})
+	check(t, old.Heed(meshOf(d)))
+	must(old.Recall(Key{1}, itemsOf(d), meshOf(d)))
+	if s, later := must(old.State()), must(d.State()); !slices.Equal(s.Nicknames, later.Nicknames) || !slices.Equal(s.Subscriptions, later.Subscriptions) {
+		t.Errorf("it has %v and %v", s.Nicknames, s.Subscriptions)
+	}
+}

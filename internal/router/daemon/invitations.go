@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -16,7 +17,7 @@ type invitation struct {
 	home.Invitation
 	// old says that it was on the disk when the router started, or has come back with a copy. A later disk may have seen it used.
 	old bool
-	// key is the first that came with it. One that came while it was in doubt is only an applicant, until that is stored.
+	// key is the first that came with it. One that came while it was in doubt is only an applicant.
 	key, applicant home.Key
 }
 
@@ -66,6 +67,9 @@ func (d *Daemon) dialAt(now time.Duration, f *friend, addresses []netip.AddrPort
 
 // introduced is called by the tunnels, under the lock. A key that is passed over comes again.
 func (d *Daemon) introduced(i *invitation, key home.Key) {
+	if cmp.Or(i.Applicant, i.applicant, key) != key { // the member may have seen the applicant's check words
+		return
+	}
 	first := &i.key
 	if i.old && !d.settled.Load() {
 		first = &i.applicant
