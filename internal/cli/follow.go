@@ -40,12 +40,13 @@ func followCommand(a *app) *cobra.Command {
 			return err
 		}
 		wanted.Name = strings.Join(strings.Fields(naming.Visible(wanted.Name)), " ")
-		known := false
+		known, mesh := false, a.news(cmd.Context())
 		if err := a.change(cmd.Context(), func(s *home.State) (err error) {
 			if wanted.Host, err = followedHost(s, strings.Join(args, " ")); err != nil { // a link that mail has folded may come in pieces
 				return err
 			}
 			known = s.Subscription(wanted.Host) != nil
+			s.ConfirmShortcut(wanted, mesh)
 			return s.Subscribe(wanted)
 		}); err != nil || known {
 			return err

@@ -55,6 +55,7 @@ func forwardAddCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		mesh := a.news(cmd.Context())
 		return a.change(cmd.Context(), func(s *home.State) error {
 			if f.Host, f.Port, err = resolveService(s, args[1:]); err != nil {
 				return err
@@ -67,6 +68,7 @@ func forwardAddCommand(a *app) *cobra.Command {
 					return fmt.Errorf("%w: choose another local port, since %s", err, config.WhyCannotListen(f.Listen, err, "wick forward add %s LINK:PORT"))
 				}
 			}
+			s.ConfirmShortcut(f, mesh)
 			s.Forwards = append(s.Forwards, f)
 			return nil
 		})

@@ -50,11 +50,13 @@ func nicknameAddCommand(a *app) *cobra.Command {
 					return usageError(cmd, "give a LINK, or paste one on standard input")
 				}
 			}
+			mesh := a.news(cmd.Context())
 			return a.change(cmd.Context(), func(s *home.State) error {
 				host, err := wholeSite(s, typed)
 				if err != nil {
 					return err
 				}
+				s.ConfirmShortcut(home.Nickname{Name: name, Host: host}, mesh)
 				if i := slices.Index(nicknames(s), name); i < 0 {
 					s.Nicknames = append(s.Nicknames, home.Nickname{Name: name, Host: host})
 				} else if s.Nicknames[i].Host != host {

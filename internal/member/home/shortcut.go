@@ -21,6 +21,11 @@ func (f Subscription) grantID() string { return grantID("subscription", f.Host) 
 
 func (f Forward) grantID() string { return grantID("forward", f.Listen, f.Host, f.Port, f.UDP) }
 
+// ConfirmShortcut is ConfirmFriend for one of those.
+func (s *State) ConfirmShortcut(shortcut interface{ grantID() string }, mesh Mesh) {
+	s.confirm(shortcut.grantID(), mesh)
+}
+
 // LocalEnd names a forward as its member types it.
 func (f Forward) LocalEnd() string {
 	if f.UDP {
