@@ -9,6 +9,7 @@ A router that returned sent requests to a replaced or seized holder, if the only
 **Cause.** A router waited only 6 s for a friend whose tunnel was down. Release 0.5 waited 20 s if over a third of the mesh was missing, but one router behind that friend is enough to make a rekey.
 
 **Fix.** A router listens for every friend for 20 s, whatever else it can reach, and also on an empty disk. That leaves 10 of the 30 s in which routes must work again. Listening from before an absence of under 20 s counts, so a short outage beside a friend who has long been off still costs 6 s.
+A friend that comes late, and waits for a friend of its own, gets only what is left of the 20 s, and at least 6. The two waits otherwise added up to 39 s (`directory.TestAFriendThatComesLateDoesNotAddItsOwnWaitToOurs`).
 
 Readers then needed up to 16 s more to find a holder that was back, since they try every 8 s. Now a hello waits at its guard or herald for 10 s, so the next has always come, and a holder that is catching up keeps its hellos unread until it has.
 It also no longer waits a further 2.5 s for a first hop that has been silent throughout. In virtual time, the last of ten waiting readers was served this long after the catch-up:

@@ -37,6 +37,7 @@ type standing struct {
 		open   int
 	}
 	awaitedUntil time.Duration // zero until it has been up in this catch-up
+	lateBy       time.Duration // how long after the first friend that was
 	lastUp       time.Duration
 	// silence is how long we have listened for it in vain, since it was up or we were long away.
 	silence time.Duration
@@ -176,13 +177,19 @@ func (f *friend) reached() uint8 {
 func (d *Directory) awaits(f *friend) bool {
 	s, now := &f.standing, d.loop.Now()
 	if f.up {
-		s.awaitedUntil, s.lastUp = cmp.Or(s.awaitedUntil, now+friendPatience), now
+		if s.awaitedUntil == 0 {
+			s.awaitedUntil, s.lateBy = now+friendPatience, now-d.catchUp.began
+		}
+		s.lastUp = now
 	}
 	longest := longestCatchUp
 	if !d.catchUp.informed {
 		longest = longestFill
 	}
 	until := min(cmp.Or(s.awaitedUntil, sched.Never), d.catchUp.began+longest)
+	if f.reached() > 0 && f.reached() == s.told && f.open == 0 { // it only waits for others, and we have done that before it came
+		until = min(until, s.awaitedUntil-min(s.lateBy, friendPatience-expectedWait))
+	}
 	if !f.up {
 		if d.config.Incompatible != nil && d.config.Incompatible(f.id) {
 			return false

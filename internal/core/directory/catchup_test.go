@@ -105,6 +105,24 @@ func TestAFriendThatIsOffIsWaitedForAnewOnlyAfterALongAbsence(t *testing.T) {
 	}
 }
 
+func TestAFriendThatComesLateDoesNotAddItsOwnWaitToOurs(t *testing.T) {
+	m := newMesh(t, 1)
+	stale, informed, rekey := staleAndInformed(m)
+	r, late := m.add(filled(500)), m.add(filled(500))
+	m.befriend(late, m.add(filled(500)), step)
+	ours, its := m.befriend(r, late, step), m.befriend(late, informed, step)
+	m.join(r, stale, step)
+	m.run(silentWait - time.Second)
+	m.connect(ours)
+	if m.until(3*time.Second, r.CaughtUp); r.CaughtUp() {
+		t.Fatal("the friend had no time for its own friends")
+	}
+	m.connect(its)
+	if took := m.knowsBeforeItAnswers(r, rekey); took > 4*time.Second {
+		t.Errorf("it took %v more", took)
+	}
+}
+
 func TestFriendsThatAreCatchingUpThemselvesAreWaitedFor(t *testing.T) {
 	m := newMesh(t, 1)
 	stale, last, rekey := staleAndInformed(m)
