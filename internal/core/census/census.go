@@ -155,10 +155,16 @@ func (c *Census) CutOff() bool {
 	return c.Partial() || short(len(c.Known)-c.absences().lost, len(c.Known))
 }
 
-// InIsland reports whether most of the mesh has no route, even if a repair may still bring one.
-func (c *Census) InIsland() bool {
-	a := c.absences()
-	return c.Partial() || a.lost+a.repairing > len(c.Known)/2
+// InIsland reports whether the router is Outnumbered, or its memory is Partial.
+func (c *Census) InIsland() bool { return c.Partial() || c.Outnumbered() }
+
+// Outnumbered reports whether most of the mesh has no route, even if a repair may still bring one.
+func (c *Census) Outnumbered() bool {
+	a, whole := c.absences(), len(c.Known)
+	if c.Partial() {
+		whole = max(c.Expected, c.hearsay())
+	}
+	return whole-len(c.Known)+a.lost+a.repairing > whole/2
 }
 
 // absences counts the remembered doors that have no route.

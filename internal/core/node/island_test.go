@@ -115,3 +115,19 @@ func TestAnIslandOfATinyMeshDoesNotLearnThatAnOwnerIsInIt(t *testing.T) {
 	}
 	knownbug.Expect(t, "tiny-mesh-serves-its-islands", breach)
 }
+
+func TestANewcomerOnTheLargerSideIsServed(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 23, 1)
+	for _, r := range m.Routers[1:] {
+		r.Start()
+	}
+	m.Run(time.Minute)
+	for _, r := range m.Routers[7:16] {
+		r.Kill()
+	}
+	m.Run(promised)
+	m.Routers[0].Start()
+	m.Run(promised)
+	m.Routers[3].Fetch(m.Routers[0].Claim(2), 1).From(m.Routers[0], promised)
+}
