@@ -29,3 +29,15 @@ No run had a loop. The crowd is that of `shelves_test.go` in `core/node`. The la
 | --- | --- |
 | None | Built first. [A mesh of four could not save a rekey](bugs/tiny-mesh-serves-its-islands.md) |
 | **Only those of meshes with under 16 doors** | Built. That is the fewest doors among which a router otherwise agrees to hide |
+
+## What observers learn
+
+This is [leak study](figures/leaks.md#runs) I with four coalitions, on seed 1. *Before* is f66920cf. *After* is eed914f0, which also has other fixes of the same day. Each figure is the share of right first guesses, and every change is within its 95% interval.
+
+| Who is named | Before | After |
+| --- | --- | --- |
+| An owner, by `routing-first-near`, where a blind guess has 0.105% | 0.08% | 0.17% |
+| An owner, by fetching | 4.30% | 4.32% |
+| A reader, by its site | 5.11% | 5.46% |
+| The site that a friend reads, from pooled records | 20.6% | 19.9% |
+| Two sites of one owner | 14.0% | 14.3% |

@@ -13,8 +13,11 @@ State: open. Rank 2. Harm: exposure.
 **Fix.** In part: the case in which most pages do so. The router [makes way for such a friend, or leaves her](../allowed-friends.md#friends-whose-routes-lead-back). With no other allowed friend the site is down, and `status` and `doctor` say why.
 What is left is the guard's routes to under half of the doors, and the pages that pass in the moment before the router notices.
 
-**Tried and failed.** An owner cannot refuse the rest. It does not know which forwarded flows are its own site's, and to treat them otherwise would mark it. A lasting handicap for every router with the setting
-would keep most of them away, and would bend the whole mesh's routes. Neither was built. A guard's flows can also reach that friend without crossing the owner.
+**Tried and failed.** An owner cannot refuse the rest. It does not know which forwarded flows are its own site's, and to treat them otherwise would mark it. A guard's flows can also reach that friend without crossing the owner.
+
+A lasting handicap of 256 for every router with the setting was built, and taken out again. In the test below, pages came back for none of 22 readers, against 6.
+But when the allowed friend lost her other link, 1.4 MB left by the other friend in one case of three, against under 50 KiB. With the setting at 20 of 30 routers, pages took 0.83 to 1.09 s, against 0.65 s.
+Above all, the metrics would always show the distrusted friend that this router has the setting, and so probably a site, while a page that comes back looks like anybody's.
 
 **Cost.** A site whose allowed friends reach under half of the mesh without its owner is down for all readers, those behind them included. The verdict can be wrong where many routers give handicaps: of 120 restricted routers in four random meshes, one lost its site so.
 

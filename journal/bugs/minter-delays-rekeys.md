@@ -14,6 +14,9 @@ A member who starts rekeying some 44,000 blocks can hold up another's rekey for 
 
 **Tried and failed.** Letting work count beside age was ruled out by reading. A block's work lasts for all its claims, so a minter would pay once and then outrank every block that had not. Storing the ages has not been built.
 
+Five classes of age that take turns were built, and taken out again. Beside a minter of 8,000 blocks, a second rekey then took 1 s, against over 60 s, and the test below passed.
+But a minter that had rekeyed each block once beforehand shared the victim's class, and held it up for 40 s, which should grow with its blocks. The rekeys of the other test took 3 and 4 s. Nothing that a block has is dearer for a minter than for a member.
+
 **Elsewhere.** New beacons keep the plain order by age. A router of 0.3.1 on the way does so for claims too.
 
 **Cost.** By arithmetic, a block that has had several new claims that day can wait for up to four of a fresh minter's rounds, where it waited for one.

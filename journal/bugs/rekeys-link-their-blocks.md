@@ -12,7 +12,8 @@ A member who watches new claims arrive can see which blocks are rekeyed together
 
 **Fix.** In part. Each block now [counts time from a secret start](../claims-by-the-clock.md), so a claim no longer says when it was signed. Only a member who was watching at the time can pair them. The help of `rekey`, the guide to keys and the threat model say so.
 
-**Tried and failed.** Holding claims back was not built. A few minutes between them would still link them if few members rekey that day, and days between them would leave a lost site down, or a thief serving, for those days.
+**Tried and failed.** Holding each further claim back by 1 to 24 hours was built, and taken out again. On three real routers, `wick rekey --all` for two sites then ended with "not yet saved", and the router that it was to shut out went on serving the second.
+That trades this leak for wrong answers from a thief. Other routers cannot give cover, since only a site's owner can sign its claim. A few minutes between them would still link them if few members rekey that day, and days between them would leave a lost site down, or a thief serving, for those days.
 
 **Elsewhere.** The notices that go with the claims arrive at the same moment. Claims that an earlier release signed show their day until they are replaced.
 

@@ -69,7 +69,7 @@ func (m *Memory) age(reachable []route.Door) {
 func (m *Memory) admit(doors []route.Door, forgotten int, now time.Duration, chance *rand.Rand) {
 	wary := m.Wary()
 	doors = slices.DeleteFunc(doors, func(d route.Door) bool {
-		return m.Remembers(d.Address) || wary && now-d.Since < matureAfter*round/2
+		return m.Remembers(d.Address) || wary && now-d.Since < matureAfter*round/2 || !WidelyKnown(d.Distance, chance.Uint64)
 	})
 	room := MaxKnown - len(m.Known)
 	if wary {

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,8 +8,8 @@ import (
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/directory"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -104,16 +103,42 @@ func TestASiteCannotTellWhichDoorsItsReaderHasRoutesTo(t *testing.T) {
 
 func TestABeaconDoesNotShowWhichDoorsItsOwnerHasRoutesTo(t *testing.T) {
 	m := nodemesh.New(t, 16, 1).Start()
-	near, far := m.Routers[1], m.Routers[8]
+	near, marked := m.Routers[1], map[claim.Address]bool{}
 	for range 16 {
-		mintWithin(m.Routers[0], 6)
+		marked[mintWithin(m.Routers[0], 6)] = true
 	}
 	m.Run(time.Minute)
-	var breach error
 	for range 4 {
-		if slices.ContainsFunc(near.Node.Block(near.Claim(2)).Heralds, func(door claim.Address) bool { return !routes(far, door) }) {
-			breach = errors.New("it names a door that only routers near the minter have heard of")
+		heralds := near.Node.Block(near.Claim(2)).Heralds
+		if len(heralds) == 0 || slices.ContainsFunc(heralds, func(door claim.Address) bool { return marked[door] }) {
+			t.Errorf("it has %d heralds, and only routers near the minter may have heard of one", len(heralds))
 		}
 	}
-	knownbug.Expect(t, "short-routes-locate-an-owner", breach)
+}
+
+func TestAnOwnerTakesNoFallbackHeraldThatOnlyItsNeighboursHearOf(t *testing.T) {
+	var marked []claim.Address
+	tethers := 0
+	m := learning(t, 16, 1, func(_ *nodemesh.Router, f door.Fact) {
+		if f.Kind == door.Guarded {
+			tethers++
+			if slices.Contains(marked, f.Herald) {
+				t.Error("it has taken one")
+			}
+		}
+	})
+	owner, usual := m.Routers[1], m.Routers[1].Adjust
+	owner.Adjust = func(c *node.Config) {
+		usual(c)
+		c.Hiding.Draw = func(claim.Address, []claim.Address) []claim.Address { return nil }
+	}
+	m.Start()
+	for range 32 {
+		marked = append(marked, mintWithin(m.Routers[0], 6))
+	}
+	m.Run(time.Minute)
+	owner.Claim(2)
+	if m.Run(time.Second); tethers == 0 {
+		t.Error("it has no tether")
+	}
 }

@@ -1,9 +1,11 @@
 package owner
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
@@ -57,7 +59,7 @@ func (b *block) wantedPosts() (posts []post) {
 		if blinded {
 			name = leg.BlindedName(b.Secret.Signer(leg.BlindKey, &b.Claim).Public())
 		}
-		for _, herald := range o.Census.ClosestOf(name.Target(), leg.Fallbacks, o.DoorSets.Serves) {
+		for _, herald := range o.Census.ClosestOf(name.Target(), leg.Fallbacks, o.suitsAsFallback) {
 			if blinded || !slices.Contains(b.heralds, herald) {
 				posts = append(posts, post{herald: herald, secret: b.Secret, inner: b.inner, blinded: blinded})
 			}
@@ -74,6 +76,14 @@ func (b *block) wantedPosts() (posts []post) {
 		}
 	}
 	return guarded
+}
+
+func (o *Owner) suitsAsFallback(door claim.Address) bool {
+	var hops [8]route.Hop
+	return o.DoorSets.Serves(door) && census.WidelyKnown(o.Dialer.Table.Route(door, hops[:0]).Metric, func() uint64 {
+		draw := claim.Derive(o.Secret, "wick fallback draw 1", door[:])
+		return binary.BigEndian.Uint64(draw[:])
+	})
 }
 
 func (b *block) guards() []*doorset.Member {
