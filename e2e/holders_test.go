@@ -408,8 +408,9 @@ func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
 		second.Kill()
 
 		putBack()
-		if conn, err := reader.Dial(w.ctx, "tcp", e.main, 7); !errors.Is(err, control.ErrRefused) {
-			t.Errorf("the closed port gives %v, %v", conn, err)
+		// The second router might have the port, so the reader may not be told yet that it is closed.
+		if conn, err := reader.Dial(w.ctx, "tcp", e.main, 7); !errors.Is(err, control.ErrRefused) && !errors.Is(err, control.ErrUnreachable) {
+			t.Errorf("while the second router is off, the closed port gives %v, %v", conn, err)
 		}
 		for _, invitation := range []string{withdrawn, used} {
 			w.fails(stranger, "invitation was withdrawn", "holder", "join", invitation, w.TempDir(), "--wait", "3s")
@@ -422,6 +423,9 @@ func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
 		e.put("lamps.txt", "After the return")
 		w.check(second.Start(w.ctx))
 		w.check(first.Await(w.ctx, func(s control.Status) bool { return len(s.Blocks[0].Holders) == 1 && s.Blocks[0].Holders[0].InStep }))
+		if conn, err := reader.Dial(w.ctx, "tcp", e.main, 7); !errors.Is(err, control.ErrRefused) {
+			t.Errorf("the closed port gives %v, %v", conn, err)
+		}
 		first.Kill()
 		w.reads(reader, e.main, "lamps.txt", "After the return")
 	})
