@@ -318,6 +318,12 @@ func (l *lane) adapt(answered asking) {
 	} else {
 		l.window = max(l.window-answered.weight, leastWindow)
 	}
+	if q := l.queue; l.helper == nil && !l.left && answered.weight >= partSize && time.Since(answered.at) < aheadTime/2 {
+		for q.lanes < q.wanted && len(q.waiting) > 0 {
+			q.startLane(l.pass, nil, nil)
+		}
+		q.wanted = 0
+	}
 	l.queue.change.Broadcast()
 }
 

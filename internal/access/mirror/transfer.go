@@ -49,6 +49,7 @@ type queue struct {
 	waiting waiting
 	weight  int64 // of what waits or is on its way
 	lanes   int
+	wanted  int   // the lanes that it starts once its line has shown itself to be fast
 	ahead   int64 // what one lane may have asked for
 
 	helpers map[string]*helper
@@ -132,12 +133,11 @@ func (t *transfer) add(ctx context.Context, p *pass, contents []*content, conn *
 		if conn != nil {                                               // any other would cost a round trip
 			count, q.ahead = min(lanes, 1+q.weight/laneAhead), laneAhead
 		}
-		for ; int64(q.lanes) < count; q.lanes++ {
-			l := &lane{pass: p, queue: q, conn: conn, unasked: unasked, stall: firstStall, window: laneAhead}
-			if q.weight > worthHelp {
-				l.window = firstWindow
-			}
-			p.workers.Go(l.run)
+		if p.lasting && q.round == 0 { // on a slow line, a follower's lanes would leave a reader's download little of it
+			count, q.wanted = 1, int(count)
+		}
+		for int64(q.lanes) < count {
+			q.startLane(p, conn, unasked)
 			conn = nil
 		}
 		q.change.Broadcast()
@@ -145,6 +145,16 @@ func (t *transfer) add(ctx context.Context, p *pass, contents []*content, conn *
 	if conn != nil {
 		conn.Close()
 	}
+}
+
+// startLane runs under the transfer's lock.
+func (q *queue) startLane(p *pass, conn *connection, unasked map[filelist.Entry]*content) {
+	l := &lane{pass: p, queue: q, conn: conn, unasked: unasked, stall: firstStall, window: laneAhead}
+	if q.weight > worthHelp {
+		l.window = firstWindow
+	}
+	q.lanes++
+	p.workers.Go(l.run)
 }
 
 func (t *transfer) queueFor(ctx context.Context, c *content, shared bool) *queue {
