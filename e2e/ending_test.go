@@ -164,7 +164,7 @@ func TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 					}
 					putBack()
 					b.check(b.owner.Await(b.ctx, func(s control.Status) bool { return s.CaughtUp }))
-					if time.Sleep(time.Second); granted() && !(c.grant == "(public)" && b.status(b.owner).Blocks[0].Superseded) { // a newer claim unlists
+					if time.Sleep(time.Second); granted() && (c.grant != "(public)" || !b.status(b.owner).Blocks[0].Superseded) { // a newer claim unlists
 						t.Errorf("the old disk has undone it:\n%s", b.sees(c.where))
 					}
 				})
