@@ -19,6 +19,7 @@ Port 80, folders, `--http`, an `http://` target, `--show-link` and `--tell-reade
 
 On an unsaid port, `message.Verbatim` compares what leaves each filter with what went in, so no list of edits has to be kept complete. At the first difference the holder sends a `HEAD` for a page that nobody has, in its own name, or the preface of HTTP/2 if the visitor speaks that.
 After a second it hangs up the visitor's connection if no more than a part of a head has passed on it, since Python's plain server takes one at a time. An answer to a visitor counts for that visit alone.
+The verdict lasts until Linux shows another listening socket, or a request has had no answer in HTTP.
 
 A reader cannot wait for that verdict, since the holder asks only when it has something to edit. So it adds a line behind its edit, which the holder must take out.
 

@@ -10,6 +10,6 @@ If a site's program ran on only one of its two routers, readers were told that t
 
 **Fix.** After a refusal, the reader tells heralds to ask only the holder that each pick names. One that is out of reach is then silent, and [a silent pick is waited for](lone-follower-resets.md).
 
-**Cost.** A wish to a herald has one more byte. While one of a site's routers is off, a closed port is reported after 45 s, and as unreachable. That lasts until its guard forgets it, after one to three days.
+**Cost.** A wish to a herald has one more byte. While one of a site's routers is off, a closed port is reported after 45 s, and as unreachable. That lasts until its guard forgets it, after one to three days. So any reader can see that one is off, which before took a changed router that reads the heralds' notices.
 
 **Test.** `e2e.TestAPortIsNotCalledClosedWhileItsOnlyHolderIsOutOfReach`. It replaces a test of package `session`, whose stand-in for heralds always passed a holder over.

@@ -32,6 +32,7 @@ type Program struct {
 	tlsVerdict, keyVerdict verdict
 
 	greetedInSSH, greetedAsMail atomic.Bool
+	listener                    atomic.Uint32 // the inode of its socket at the last visit
 }
 
 // A verdict is the outcome of a try that is too costly for every visit.
@@ -85,12 +86,22 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 	if err := cmp.Or(p.checkSource(), p.site.StillExposed(ctx)); err != nil {
 		return nil, err
 	}
+	p.noteListener()
 	_ = p.stillUnderTLS(ctx) // the verdict is for visits in TLS alone
 	conn, err := p.dialAsVisitor(ctx, v.Reader)
 	if err != nil || p.service.UDP || p.service.Insist && p.service.InsistOn == "" {
 		return conn, err
 	}
 	return &greeted{Wrapper: relay.Wrapper{Conn: conn}, program: p}, nil
+}
+
+func (p *Program) noteListener() {
+	if !p.service.IsUnsaid() {
+		return
+	}
+	if found := p.listeners(); found != nil && p.listener.Swap(found[0].Inode) != found[0].Inode {
+		p.site.Replaced()
+	}
 }
 
 // Serve passes a visit on over the connection from Connect, and closes both. Any further connections to the program are reset when ctx ends.

@@ -29,6 +29,9 @@ func (v *visit) mayEdit() bool {
 	return web
 }
 
+// Replaced says that another program may have taken the place of the one that was asked.
+func (s *Site) Replaced() { s.shownWeb.Store(false) }
+
 // HasRefusedEdit reports whether the last visit that needed an edit was reset for it.
 func (s *Site) HasRefusedEdit() bool { return s.refusedEdit.Load() }
 
