@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: wrong answer.
 
-A backup that is restored in place still passes for edits if it gives its files new dates, as plain `cp` does, or has versions that wick never saw. Files that it removes pass for deletions. A second router keeps the later ones.
+A backup that is restored in place still passes for edits if it gives its files new dates, as plain `cp` does, or has versions that wick never saw or that the site also keeps under another name. Files that it removes pass for deletions. A second router keeps the later ones.
 
 **Found by.** What is left of [restore-in-place-passes-for-edits](restore-in-place-passes-for-edits.md).
 

@@ -80,8 +80,9 @@ type memory struct {
 	unsaved time.Duration // of reading
 	urgent  bool          // a saved hash has turned out wrong
 	savedAt time.Time
-	written time.Time     // the saved file's time, when it was last read
-	busy    chan struct{} // while that is being read or written
+	written time.Time             // the saved file's time, when it was last read
+	busy    chan struct{}         // while that is being read or written
+	former  map[disk.Stamp]string // by keptByRename, where a file has lain, or "" if in several places
 
 	spellings spelling.Index // has its own lock
 }
@@ -115,6 +116,9 @@ func (m *memory) put(place string, f facts) {
 	m.Lock()
 	defer m.Unlock()
 	old := m.at(place)
+	if old.Stamp.Modified != 0 && keptByRename(old.Stamp) != keptByRename(f.Stamp) {
+		m.noteFormer(place, old.Stamp)
+	}
 	f.Again = 0
 	if old.Stamp.File == f.Stamp.File && old.Stamp != f.Stamp {
 		f.Again = time.Now().Add(writtenOut).UnixNano()

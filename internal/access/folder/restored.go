@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -45,18 +46,56 @@ func (h *Handler) foundAs(e edition.Edition, name string, content edition.Conten
 	return found
 }
 
-// excuseMoves believes the files that have come from another name in the site, since those keep their dates too.
-func (h *Handler) excuseMoves(e edition.Edition, found []edition.Found) {
-	if !slices.ContainsFunc(found, func(f edition.Found) bool { return f.Restored }) {
-		return
-	}
-	left := map[edition.Content]bool{}
-	for _, f := range found {
-		if was := e.At(h.pathOf(f.Name)).Kept(); was != f.Content {
-			left[was] = true
+// excuseMoves believes the files that have come from another name in the folder, since those keep their dates too.
+// That is the very file, as with an editor's backup, or a copy of one that the site still has.
+func (h *Handler) excuseMoves(s *sight, found []edition.Found) {
+	suspects, changed := map[edition.Content][]int{}, map[string]bool{}
+	e := s.holder.Edition()
+	for i, f := range found {
+		if f.Restored {
+			suspects[f.Content] = append(suspects[f.Content], i)
+			found[i].Restored = !h.memory.layElsewhere(filepath.FromSlash(s.placeOf(f.Name)), s.found[f.Name].Stamp)
 		}
 	}
-	for i, f := range found {
-		found[i].Restored = f.Restored && !left[f.Content]
+	if len(suspects) == 0 {
+		return
 	}
+	for _, f := range found {
+		changed[f.Name] = !e.At(h.pathOf(f.Name)).Is(f.Content)
+	}
+	for name, content := range e.Present(h.pathOf("")) {
+		for _, i := range suspects[content] {
+			from, to := h.memory.get(filepath.FromSlash(name)).Stamp, s.found[found[i].Name].Stamp
+			if keptByRename(from) == keptByRename(to) || !changed[name] && from.Modified == to.Modified {
+				found[i].Restored = false
+			}
+		}
+	}
+}
+
+// mostFormer bounds the memory of former places.
+const mostFormer = 50_000
+
+// noteFormer is told of a file that is not published at a place, or no longer lies there. It runs under the lock.
+func (m *memory) noteFormer(place string, stamp disk.Stamp) {
+	if m.former == nil || len(m.former) >= mostFormer {
+		m.former = map[disk.Stamp]string{}
+	}
+	if other, known := m.former[keptByRename(stamp)]; known && other != place {
+		place = ""
+	}
+	m.former[keptByRename(stamp)] = place
+}
+
+func (m *memory) noteLeftOut(place string, stamp disk.Stamp) {
+	m.Lock()
+	defer m.Unlock()
+	m.noteFormer(place, stamp)
+}
+
+func (m *memory) layElsewhere(place string, stamp disk.Stamp) bool {
+	m.Lock()
+	defer m.Unlock()
+	other, known := m.former[keptByRename(stamp)]
+	return known && other != place
 }

@@ -46,7 +46,7 @@ func keptBy(t *testing.T, follower *Handler) string {
 }
 
 func TestARestoreIntoTheSameDirectorySetsNoCopyBack(t *testing.T) {
-	for _, way := range []string{"scanned", "asked for", "glanced at", "while off", "after a deletion"} {
+	for _, way := range []string{"scanned", "asked for", "glanced at", "while off", "after a deletion", "after it was filed"} {
 		t.Run(way, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				h, follower, backup := revised(t)
@@ -54,8 +54,14 @@ func TestARestoreIntoTheSameDirectorySetsNoCopyBack(t *testing.T) {
 					must(t, os.Remove(filepath.Join(h.Path, "a.txt")))
 					scanned(t, h)
 				}
+				if way == "after it was filed" {
+					putDated(t, h, "filed.txt", backedUp, backup)
+					scanned(t, h)
+				}
 				putDated(t, h, "a.txt", backedUp, backup)
 				switch way {
+				case "after it was filed":
+					must(t, os.Remove(filepath.Join(h.Path, "filed.txt")))
 				case "scanned":
 					settle(t, h)
 				case "glanced at":
@@ -94,6 +100,18 @@ func TestOrdinaryChangesWithOldDatesOrContentsAreBelieved(t *testing.T) {
 			putDated(t, h, "first-draft.txt", backedUp, old)
 			scanned(t, h)
 			rename(t, h, "first-draft.txt", "a.txt")
+			return backedUp
+		},
+		"an editor's backup": func(t *testing.T, h *Handler, old time.Time) string {
+			putDated(t, h, "a.txt~", backedUp, old)
+			scanned(t, h)
+			rename(t, h, "a.txt~", "a.txt")
+			return backedUp
+		},
+		"a copy within the site": func(t *testing.T, h *Handler, old time.Time) string {
+			putDated(t, h, "first-draft.txt", backedUp, old)
+			scanned(t, h)
+			putDated(t, h, "a.txt", backedUp, old)
 			return backedUp
 		},
 		"a move out and in again": func(t *testing.T, h *Handler, _ time.Time) string {

@@ -42,7 +42,7 @@ func (h *Handler) judgeSight(s *sight, confirm bool) outcome {
 			delete(reports, place)
 		default:
 			h.trim(s.holder, r)
-			h.excuseMoves(s.holder.Edition(), r.Found)
+			h.excuseMoves(s, r.Found)
 			if !confirm && !h.omitTruncated(s, r) {
 				o.lagging = true
 				delete(reports, place)

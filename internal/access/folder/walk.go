@@ -48,7 +48,9 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 		}
 		e.Stamp, e.linked = stamp, stamp.Type == fs.ModeSymlink
 		e.err = judgeName(name)
-		if e.err == nil {
+		if e.err != nil && err == nil && stamp.Type.IsRegular() {
+			h.memory.noteLeftOut(e.place, stamp)
+		} else if e.err == nil {
 			switch known := h.memory.get(e.place); {
 			case err == nil && known.Stamp == stamp && h.allows(e.place, known, func(sum filelist.Sum) bool { return sum == known.Sum }):
 				e.facts = known
