@@ -27,7 +27,6 @@ func TestUnmodifiedProgramsThroughTheInterface(t *testing.T) {
 		r.background("tun")
 		eventually(t, "interface", func(context.Context) error { return r.do(exec.Command("getent", "ahostsv6", s.host).Run) })
 	}
-	s.reader.sh("echo 0 65535 >/proc/sys/net/ipv4/ping_group_range") // as systemd does
 	s.reader.wick("nickname", "add", "library", s.host)
 
 	// The owner runs a UDP service that it publishes, and a TCP service on every address that it does not.

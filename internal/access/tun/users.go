@@ -4,8 +4,6 @@ package tun
 
 import (
 	"os"
-	"strconv"
-	"strings"
 
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/sockets"
@@ -41,23 +39,4 @@ func (i *Interface) socketOf(p packet) (_ sockets.Socket, found bool) {
 		network, first, second = "udp", second, first
 	}
 	return sockets.FindOn(i.index, network, first, second)
-}
-
-// pingSocket finds none for a raw socket, which any user may have by way of a program with privileges.
-func pingSocket(id uint16) (s sockets.Socket, found bool) {
-	const localAt, userAt = 1, 7
-	table, _ := os.ReadFile("/proc/net/icmp6") // then none is found
-	for line := range strings.Lines(string(table)) {
-		fields := strings.Fields(line)
-		if len(fields) <= userAt {
-			continue
-		}
-		if user, err := strconv.ParseUint(fields[userAt], 10, 32); err == nil && socketAddress(fields[localAt]).Port() == id {
-			if found && s.User != uint32(user) { // sockets can share a number
-				return s, false
-			}
-			s.User, found = uint32(user), true
-		}
-	}
-	return s, found
 }
