@@ -24,9 +24,14 @@ func (s seed) start(id streamID) []byte {
 	return start[:len(s)]
 }
 
+// noHolder stands for a holder's mark beside a seed, unless the hello Repeats.
+var noHolder = [8]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+
 // takeSeed returns the seed that a hello has in the place of a ticket's random half, or zeros.
 func (h *hello) takeSeed() (shown seed) {
-	if h.Resume.Holder == [8]byte{} || h.Repeats > 0 {
+	if h.Resume.Holder == noHolder {
+		shown, h.Resume = h.Resume.Copy, ticket{}
+	} else if h.Repeats > 0 {
 		shown, h.Resume.Copy = h.Resume.Copy, [8]byte{}
 	}
 	return shown
