@@ -10,14 +10,13 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
-	"lanternwick.org/wick/internal/core/session"
 )
 
 const (
 	// holdFor is how long a leg may take to be opened again, and how long a guard can send an answer again by another subflow.
 	holdFor = 3 * time.Second
-	// waitFor is how long a hello waits for a way. Its reader's next has come by then, so a holder that returns always finds one.
-	waitFor = session.LongestGap + 2*time.Second
+	// waitFor is how long a hello waits for a way. Its reader sends the next within 8 s, so a holder that returns always finds one.
+	waitFor = 10 * time.Second
 )
 
 // part is what a splice needs to know of the part that its door is playing.

@@ -23,9 +23,6 @@ const (
 	legsInATrip = 3
 )
 
-// LongestGap is the most that lies between a stream's hellos while its holder is away.
-const LongestGap = longestWait
-
 // tries is what a stream has done since it last heard from its holder.
 type tries struct {
 	hellos    int
