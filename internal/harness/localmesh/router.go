@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"time"
 
@@ -164,7 +165,11 @@ func (r *Router) Host(ctx context.Context, block string, site net.Addr, claimFla
 	if err != nil {
 		return "", err
 	}
-	if _, err := r.Wick(ctx, "serve", block, "80", site.String(), "--from", "127.0.0.1"); err != nil {
+	serve := []string{"serve", block, "80", site.String()}
+	if runtime.GOOS != "linux" { // visitors may have no other address there
+		serve = append(serve, "--from", "127.0.0.1")
+	}
+	if _, err := r.Wick(ctx, serve...); err != nil {
 		return "", err
 	}
 	return host, r.AwaitReachable(ctx, host)
