@@ -261,6 +261,8 @@ func (c *claiming) clockBehind(ctx context.Context) time.Duration {
 		behind := time.Duration(*status.ClockBehind) * time.Second
 		if behind > home.MostBehind {
 			c.Notes = append(c.Notes, "This machine's clock is over a day behind other routers', so this claim may lose to an earlier one that no friend has seen. Set the clock, and rekey again.")
+		} else if behind < -time.Minute {
+			c.Notes = append(c.Notes, "This machine's clock is ahead of other routers', so this claim may beat a later one that has not seen it. Set the clock.")
 		}
 		return behind
 	}

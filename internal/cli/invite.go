@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
@@ -54,9 +55,12 @@ func inviteCommand(a *app) *cobra.Command {
 		var text string
 		var again bool
 		expires := time.Now().AddDate(0, 0, days)
+		_, silent := a.status(cmd.Context())
 		if err := a.change(cmd.Context(), func(s *home.State) (err error) {
 			again = s.Invitation(name) != nil
-			text, err = invite(s, name, card.Welcome{Card: own, Expires: expires}, links)
+			if text, err = invite(s, name, card.Welcome{Card: own, Expires: expires}, links); err == nil {
+				s.Invitation(name).Unseen = len(s.Friends) == 0 && errors.Is(silent, control.ErrNotRunning)
+			}
 			return err
 		}); err != nil {
 			return err

@@ -44,7 +44,7 @@ func (s *State) Invite(name string, expires time.Time) (Invitation, error) {
 	if s.Friend(name) != nil {
 		return Invitation{}, fmt.Errorf("you have a friend %q already: choose another name, or first run: wick friend remove %s", name, naming.Quote(name))
 	}
-	return s.addInvitation(Invitation{Name: name, Secret: RandomKey(), Expires: expires, Unseen: len(s.Friends) == 0})
+	return s.addInvitation(Invitation{Name: name, Secret: RandomKey(), Expires: expires})
 }
 
 // Accept makes a friend of an inviter, and returns their name, which is the wanted one if that is free.

@@ -45,7 +45,10 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 
 func TestASnapshotFromBeforeTheStartRevivesNoInvitation(t *testing.T) {
 	d := newDir(t)
-	alter(t, d, func(s *State, _ *Block) { must(s.Invite("ben", time.Now().Add(time.Hour))) })
+	alter(t, d, func(s *State, _ *Block) {
+		must(s.Invite("ben", time.Now().Add(time.Hour)))
+		s.Invitations[0].Unseen = true // as on a stopped router
+	})
 	trusted := func(snapshot bool) bool {
 		old := copyOf(t, d.Path(""))
 		if put(t, old, stampFile, "1\n"); snapshot {

@@ -229,7 +229,7 @@ func TestALaterBlocksPortsAndReadersWaitForIt(t *testing.T) {
 		if remarks := must(old.State()).Remarks(config.Default()); len(remarks) != 1 || !strings.Contains(remarks[0], "wick rekey poems") {
 			t.Fatalf("the member is told %q", remarks)
 		}
-		if !slices.Contains(itemsOf(old), itemsOf(d)[len(itemsOf(d))-1]) {
+		if kept := itemsOf(old); slices.ContainsFunc(itemsOf(d), func(i sealed.Item) bool { return !i.IsNotice() && !slices.Contains(kept, i) }) {
 			t.Error("friends would lose what waits")
 		}
 		check(t, own(old, func(o Owner) error {

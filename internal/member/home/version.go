@@ -42,7 +42,7 @@ var firstDay = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 // MostBehind bounds how far the mesh's word moves a claim's time. Witnesses may lie, and a claim from the future makes later rivals tie.
 const MostBehind = 24 * time.Hour
 
-// signingTime is never earlier than the machine's own, so no witness can make a claim lose.
+// signingTime is never earlier than the machine's own, so no witness can date a claim back.
 func signingTime(behind time.Duration) time.Time {
 	return time.Now().Add(min(max(behind, 0), MostBehind))
 }
