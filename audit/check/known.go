@@ -20,6 +20,7 @@ const (
 	starvedRouters    = "starved-routers-refuse-and-reset"
 	refusedAtLoss     = "follower-refuses-page-as-first-returns"
 	awaitsFollowers   = "old-disk-waits-for-every-follower"
+	restartedLacking  = "restarted-follower-refuses-an-edit"
 	followerAlone     = "follower-alone-serves-old-files"
 	historyMisdated   = "history-misdated"
 )
@@ -148,6 +149,8 @@ func (h *history) refusedBy(g record.Reading) string {
 		case holder == first || overdue:
 		case h.leftUncopied(g, versions):
 			return refusedAtLoss
+		case h.stoppedWhileCopying(holder, g, versions):
+			return restartedLacking
 		case h.searchedInVain(holder, g) && lacks(g.Begin):
 			return followerAlone
 		}
@@ -174,7 +177,18 @@ func (h *history) unmirroredBy(c record.Copy) string {
 	return ""
 }
 
-var mirrorRefusals = regexp.MustCompile(`503|not available|not serve|older|catching up`)
+var mirrorRefusals = regexp.MustCompile(`503|not available|not serve|\bolder\b|catching up`)
+
+// stoppedWhileCopying reports whether a follower was stopped soon after an edit that it still lacks, and has not had its time with the first holder since.
+func (h *history) stoppedWhileCopying(follower int, g record.Reading, versions []version) bool {
+	first := h.holdings[g.Host][0].Router
+	return slices.Equal(h.mayHaveAnswered(g), []int{follower}) && slices.ContainsFunc(h.faults[follower], func(f record.Fault) bool {
+		return (f.Kind == record.Stop || f.Kind == record.Kill) && f.At < g.End && g.Begin < h.joinedFor(followLimit, follower, first, f.At) &&
+			slices.ContainsFunc(versions, func(v version) bool {
+				return v.Begin < f.At+slack && f.At < v.End+followLimit && h.lacks(copiedFile{follower, g.Host, g.File}, versions, v.End+1, g.Begin)
+			})
+	})
+}
 
 // leftUncopied reports whether a reading met an absence of the first holder that began soon after an edit,
 // and every follower lacked an edit that was firm by then.

@@ -208,7 +208,7 @@ func cutElsewhere(r *record.Record, at time.Duration) {
 
 func plants(all ...func(*record.Record)) []func(*record.Record) { return all }
 
-var expectable = []string{awaitsFollowers, refusedAtLoss, uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, historyMisdated}
+var expectable = []string{awaitsFollowers, restartedLacking, refusedAtLoss, uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, historyMisdated}
 
 // expectOnly wants a record to have a breach, which passes under a bug's name or not at all, while all bugs are in one state.
 func expectOnly(t *testing.T, what string, r *record.Record, state, bug string, expected bool) {
@@ -261,5 +261,18 @@ func TestAnOldDiskIsExpectedOnlyToRefuseUntilItHasMetItsFollowers(t *testing.T) 
 		addFaults(r, record.Fault{At: 72*s + s/2, Kind: record.LostFolder})
 		r.Restorations = []record.Restoration{{Copy: record.Copy{Begin: 89 * s, End: 89 * s, Host: g.Host, Files: map[string]record.Body{g.File: content(r, 1)}}}}
 		expectOnly(t, what, r, "open", c.bug, c.bug != "")
+	}
+}
+
+func TestARestartedFollowerIsExpectedOnlyToRefuseWhatItWasCopying(t *testing.T) {
+	const s = time.Second
+	for copied, bug := range map[time.Duration]string{99 * s: restartedLacking, 50*s + s/2: ""} {
+		r := sample(t)
+		g, _ := addFolder(r)
+		g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503"}, nil
+		glimpse(r, copied)
+		addFaults(r, record.Fault{At: 51 * s, Kind: record.Stop, Router: 2}, record.Fault{At: 51*s + s/2, Kind: record.Up, Router: 2})
+		pause(r, 0, 51*s, 100*s)
+		expectOnly(t, "a refusal", r, "open", bug, bug != "")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -32,19 +33,20 @@ type item struct {
 	Description string `xml:"description"`
 }
 
+var declaration = regexp.MustCompile(`^\s*<\?xml[^>]*\sencoding\s*=\s*["']([^"']+)`)
+
 // readFeed returns what comes before the first fault, and that fault.
 func readFeed(d document) (title string, entries []Entry, fault error) {
 	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), d.text) // it puts a mark for what it cannot read
-	marked := !bytes.Equal(text, d.text)
+	if label := declaration.FindSubmatch(d.text); label != nil {              // which a byte order mark hides
+		if encoding, _ := charset.Lookup(string(label[1])); encoding != nil {
+			text, _ = encoding.NewDecoder().Bytes(text) // likewise
+		}
+	}
 	pasted := func(b byte) bool { return b < ' ' && b != '\t' && b != '\n' && b != '\r' }
 	decoder := xml.NewDecoder(bytes.NewReader(slices.DeleteFunc(text, pasted)))
 	decoder.Strict, decoder.Entity = false, xml.HTMLEntity
-	decoder.CharsetReader = func(label string, r io.Reader) (io.Reader, error) {
-		if marked {
-			return r, nil
-		}
-		return charset.NewReaderLabel(label, r)
-	}
+	decoder.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil }
 	var items []item
 	for fault == nil && len(items) < filelist.MaxFeedEntries {
 		var token xml.Token

@@ -160,3 +160,10 @@ func TestNoPostOfAnUnusualFeedIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEncodingsOwnControlCharactersStay(t *testing.T) {
+	_, entries, _ := readFeed(document{top, false, []byte("<?xml version='1.0' encoding='ISO-2022-JP'?><rss><item><title>\x1b$BF|\x1b(B</title><link>/a</link></item></rss>")})
+	if got := describe(entries); got != "日=/a" {
+		t.Errorf("got %q", got)
+	}
+}
