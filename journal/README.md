@@ -165,6 +165,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Fifty pictures at once](pictures.md) | Partly gone: [nothing travels by HTTP/2](greeter.md) now |
 | [Pictures at once, without HTTP/2](greeter.md) | In use |
 | [The bin](bin.md) | In use |
+| [What the fixes of 0.6 cost the main job](price-of-0.6.md) | Measured |
+| [The audit on fresh seeds](fresh-seeds.md) | Measured |
 | [Consent to erase](consent-to-erase.md) | In use |
 | [Turns at a folder's disk](disk-turns.md) | In use |
 | [One exchange for three HTTP hops](one-exchange.md) | Partly gone: holders no longer use it |
@@ -315,6 +317,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [busy-file-loses-versions](bugs/busy-file-loses-versions.md) | lost data | 3 | open |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
+| [old-disk-erases-a-secret-link-that-it-has](bugs/old-disk-erases-a-secret-link-that-it-has.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | lost data | 3 | open |
 | [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | fixed |
@@ -424,7 +427,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [overflowing-line-counts-as-lossy](bugs/overflowing-line-counts-as-lossy.md) | exposure | 2 | fixed |
 | [own-new-site-is-too-fast](bugs/own-new-site-is-too-fast.md) | exposure | 2 | fixed |
 | [page-saves-files-unasked](bugs/page-saves-files-unasked.md) | exposure | 2 | fixed |
-| [pages-move-a-slow-entry-or-guard](bugs/pages-move-a-slow-entry-or-guard.md) | exposure | 2 | open |
+| [pages-move-a-slow-entry-or-guard](bugs/pages-move-a-slow-entry-or-guard.md) | exposure | 2 | fixed |
 | [pdf-attachment-is-not-read](bugs/pdf-attachment-is-not-read.md) | exposure | 2 | fixed |
 | [pen-name-covers-a-second-name](bugs/pen-name-covers-a-second-name.md) | exposure | 2 | fixed |
 | [policy-report-carries-the-link](bugs/policy-report-carries-the-link.md) | exposure | 2 | fixed |
@@ -452,6 +455,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
 | [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md) | exposure | 2 | fixed |
 | [short-routes-locate-a-reader](bugs/short-routes-locate-a-reader.md) | exposure | 2 | fixed |
+| [short-routes-locate-an-owner](bugs/short-routes-locate-an-owner.md) | exposure | 2 | fixed |
 | [slow-start-erases-day-keys](bugs/slow-start-erases-day-keys.md) | exposure | 2 | fixed |
 | [spare-link-outlives-revocation](bugs/spare-link-outlives-revocation.md) | exposure | 2 | fixed |
 | [swallowed-controls-move-an-entry](bugs/swallowed-controls-move-an-entry.md) | exposure | 2 | fixed |
@@ -474,6 +478,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [answer-without-length-has-odd-size](bugs/answer-without-length-has-odd-size.md) | exposure | 3 | fixed |
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
 | [closed-inbox-is-retried-at-full-pace](bugs/closed-inbox-is-retried-at-full-pace.md) | exposure | 3 | fixed |
+| [confirm-takes-another-newcomer](bugs/confirm-takes-another-newcomer.md) | exposure | 3 | fixed |
 | [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | fixed |
 | [embedded-request-begins-a-visit](bugs/embedded-request-begins-a-visit.md) | exposure | 3 | fixed |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
@@ -514,11 +519,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) | exposure | 3 | open |
 | [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md) | exposure | 3 | open |
 | [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 3 | fixed |
-| [short-routes-locate-an-owner](bugs/short-routes-locate-an-owner.md) | exposure | 3 | open |
 | [sites-of-one-owner-are-linked](bugs/sites-of-one-owner-are-linked.md) | exposure | 3 | open |
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | exposure | 3 | open |
 | [slow-gateway-keeps-the-port](bugs/slow-gateway-keeps-the-port.md) | exposure | 3 | fixed |
 | [snapshot-revives-a-first-invitation](bugs/snapshot-revives-a-first-invitation.md) | exposure | 3 | fixed |
+| [snapshot-revives-an-unseen-invitation](bugs/snapshot-revives-an-unseen-invitation.md) | exposure | 3 | open |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
 | [tiny-mesh-serves-its-islands](bugs/tiny-mesh-serves-its-islands.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
@@ -528,7 +533,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [visits-are-linked](bugs/visits-are-linked.md) | exposure | 3 | fixed |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
 | [whole-address-tells-nickname](bugs/whole-address-tells-nickname.md) | exposure | 3 | fixed |
-| [withdrawn-invitation-sees-the-site-up](bugs/withdrawn-invitation-sees-the-site-up.md) | exposure | 3 | open |
+| [withdrawn-invitation-sees-the-site-up](bugs/withdrawn-invitation-sees-the-site-up.md) | exposure | 3 | fixed |
 | [added-close-hides-cut-download](bugs/added-close-hides-cut-download.md) | wrong answer | 1 | fixed |
 | [after-handshake-get-reaches-both](bugs/after-handshake-get-reaches-both.md) | wrong answer | 1 | fixed |
 | [answers-while-alone](bugs/answers-while-alone.md) | wrong answer | 1 | fixed |
@@ -552,6 +557,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hung-disk-splits-holders](bugs/hung-disk-splits-holders.md) | wrong answer | 1 | fixed |
 | [hung-follower-keeps-standing-in](bugs/hung-follower-keeps-standing-in.md) | wrong answer | 1 | fixed |
 | [in-step-said-too-early](bugs/in-step-said-too-early.md) | wrong answer | 1 | fixed |
+| [japanese-feed-is-called-damaged](bugs/japanese-feed-is-called-damaged.md) | wrong answer | 1 | fixed |
 | [killed-follower-restores-without-a-file](bugs/killed-follower-restores-without-a-file.md) | wrong answer | 1 | fixed |
 | [lagging-follower-lifts-another-over-the-floor](bugs/lagging-follower-lifts-another-over-the-floor.md) | wrong answer | 1 | fixed |
 | [latin-feed-brings-no-news](bugs/latin-feed-brings-no-news.md) | wrong answer | 1 | fixed |
@@ -591,6 +597,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-misses-a-version-across-a-restart](bugs/restore-misses-a-version-across-a-restart.md) | wrong answer | 1 | fixed |
 | [restore-on-second-router-misses-the-time](bugs/restore-on-second-router-misses-the-time.md) | wrong answer | 1 | fixed |
 | [restore-only-overwrites-another-folder](bugs/restore-only-overwrites-another-folder.md) | wrong answer | 1 | fixed |
+| [restore-passes-for-a-move](bugs/restore-passes-for-a-move.md) | wrong answer | 1 | fixed |
 | [restore-passes-over-undone-changes](bugs/restore-passes-over-undone-changes.md) | wrong answer | 1 | fixed |
 | [restore-succeeds-without-files](bugs/restore-succeeds-without-files.md) | wrong answer | 1 | fixed |
 | [restoring-one-file-takes-down-a-linked-folder](bugs/restoring-one-file-takes-down-a-linked-folder.md) | wrong answer | 1 | fixed |
@@ -648,7 +655,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [raw-stream-that-is-a-request-is-edited](bugs/raw-stream-that-is-a-request-is-edited.md) | wrong answer | 2 | fixed |
-| [rclone-misses-edit](bugs/rclone-misses-edit.md) | wrong answer | 2 | open |
+| [rclone-misses-edit](bugs/rclone-misses-edit.md) | wrong answer | 2 | fixed |
 | [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | wrong answer | 2 | fixed |
 | [recovery-loses-to-rekey](bugs/recovery-loses-to-rekey.md) | wrong answer | 2 | not shown |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | fixed |
@@ -662,7 +669,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [slow-walk-delays-the-floor](bugs/slow-walk-delays-the-floor.md) | wrong answer | 2 | fixed |
 | [status-calls-a-silent-site-reachable](bugs/status-calls-a-silent-site-reachable.md) | wrong answer | 2 | fixed |
-| [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 2 | fixed |
+| [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 2 | open |
 | [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 2 | fixed |
 | [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | wrong answer | 2 | open |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
@@ -702,6 +709,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nickname-drops-the-path](bugs/nickname-drops-the-path.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | fixed |
+| [old-disk-sets-dates-back](bugs/old-disk-sets-dates-back.md) | wrong answer | 3 | open |
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | wrong answer | 3 | fixed |
 | [rclone-keeps-an-old-page](bugs/rclone-keeps-an-old-page.md) | wrong answer | 3 | fixed |
 | [rekey-repeats-a-get](bugs/rekey-repeats-a-get.md) | wrong answer | 3 | fixed |
@@ -767,7 +775,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connection-never-moves-back](bugs/connection-never-moves-back.md) | availability | 2 | fixed |
 | [console-page-is-reset](bugs/console-page-is-reset.md) | availability | 2 | fixed |
 | [crowds-plan-fails](bugs/crowds-plan-fails.md) | availability | 2 | open |
-| [download-waits-behind-copy](bugs/download-waits-behind-copy.md) | availability | 2 | open |
+| [download-waits-behind-copy](bugs/download-waits-behind-copy.md) | availability | 2 | fixed |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |
 | [floor-takes-newest-folder-for-old](bugs/floor-takes-newest-folder-for-old.md) | availability | 2 | fixed |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | availability | 2 | fixed |
@@ -791,6 +799,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
 | [moved-inbox-silences-second-router](bugs/moved-inbox-silences-second-router.md) | availability | 2 | fixed |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
+| [newcomer-is-dark-on-the-larger-side](bugs/newcomer-is-dark-on-the-larger-side.md) | availability | 2 | fixed |
 | [nickname-resets-upload](bugs/nickname-resets-upload.md) | availability | 2 | fixed |
 | [no-recovery-after-overload](bugs/no-recovery-after-overload.md) | availability | 2 | not shown |
 | [offline-start-takes-newest-folder-down](bugs/offline-start-takes-newest-folder-down.md) | availability | 2 | fixed |
@@ -807,6 +816,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [parked-stand-in-resets-download](bugs/parked-stand-in-resets-download.md) | availability | 2 | fixed |
 | [paused-downloads-lost](bugs/paused-downloads-lost.md) | availability | 2 | fixed |
 | [prose-is-refused-as-a-request](bugs/prose-is-refused-as-a-request.md) | availability | 2 | open |
+| [question-breaks-web-servers](bugs/question-breaks-web-servers.md) | availability | 2 | fixed |
 | [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
 | [rebuild-doubts-pages-of-a-round-size](bugs/rebuild-doubts-pages-of-a-round-size.md) | availability | 2 | fixed |
@@ -844,9 +854,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tls-program-is-refused-for-good](bugs/tls-program-is-refused-for-good.md) | availability | 2 | fixed |
 | [tun-nickname-sticks](bugs/tun-nickname-sticks.md) | availability | 2 | fixed |
 | [udp-waits-for-dead-holder](bugs/udp-waits-for-dead-holder.md) | availability | 2 | fixed |
+| [undo-from-a-kept-file-is-refused](bugs/undo-from-a-kept-file-is-refused.md) | availability | 2 | fixed |
 | [unlisting-again-changes-tags](bugs/unlisting-again-changes-tags.md) | availability | 2 | fixed |
 | [unlisting-on-hand-holder-shuts-off-first](bugs/unlisting-on-hand-holder-shuts-off-first.md) | availability | 2 | fixed |
 | [upgraded-follower-forgets-its-copy](bugs/upgraded-follower-forgets-its-copy.md) | availability | 2 | fixed |
+| [upgraded-keys-of-two-phrases-make-no-site](bugs/upgraded-keys-of-two-phrases-make-no-site.md) | availability | 2 | fixed |
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
 | [visitor-changes-address-and-is-logged-out](bugs/visitor-changes-address-and-is-logged-out.md) | availability | 2 | fixed |
 | [wrong-clock-locks-out-without-witnesses](bugs/wrong-clock-locks-out-without-witnesses.md) | availability | 2 | fixed |
@@ -913,6 +925,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [relay-outlasts-its-file](bugs/relay-outlasts-its-file.md) | availability | 3 | fixed |
 | [reset-waits-for-a-slow-answer](bugs/reset-waits-for-a-slow-answer.md) | availability | 3 | fixed |
 | [restart-resets-a-slowly-read-download](bugs/restart-resets-a-slowly-read-download.md) | availability | 3 | fixed |
+| [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | availability | 3 | open |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | availability | 3 | fixed |
 | [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | availability | 3 | fixed |
 | [retired-router-keeps-deliveries](bugs/retired-router-keeps-deliveries.md) | availability | 3 | fixed |

@@ -243,6 +243,6 @@ A test of whole routers has no seed that would repeat it: keys, doors and the or
 
 - Starvation excused every breach of six checks, on an average over all routers. The record now has each router's lost time. That explains only an answer which is late by no more than its reader or one holder has lost, and a starved reader's own refusal. Forwarders' losses count for nothing, since the record does not show a request's way.
 - A restore to a time with a wrong clock was not judged. Its breaches are now printed under [that bug's name](bugs/history-misdated.md), and fail once it is fixed.
-- The shelves' crowds are 25 again, and the random test of hints has its eight seeds back. Both passed unchanged. The random test of `packed` keeps six seeds, since those make 126,000 steps where the ten made 40,000.
+- The shelves' crowds are 25 again, and the random test of hints has its eight seeds back. Both passed unchanged. So has that of `packed`.
 
-These remain: the 15 s of `awaitsMerge`, the busy follower's shorter download, and the missing plan `upgrade-followers`. Crawling uploads and resets beside another holder are still known by their looks, and not by their triggers.
+[Later work](fresh-seeds.md) ended the 15 s of `awaitsMerge`, and brought back the plan `upgrade-followers`. Resets beside another holder are still known by their looks, and not by their triggers.
