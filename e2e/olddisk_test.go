@@ -142,7 +142,7 @@ func TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks(t *testing.T) {
 	})
 }
 
-func TestARekeyGoesByItsWitnessesTime(t *testing.T) {
+func TestAWitnessWithAWrongClockMakesNoRekeyLose(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := twoHeirs(t)
 		w.host.(*memhost.Host).Configure = func(_ string, config *node.Config) {
@@ -154,10 +154,11 @@ func TestARekeyGoesByItsWitnessesTime(t *testing.T) {
 		w.check(witness.Start(w.ctx))
 		w.host.(*memhost.Host).Configure = nil
 		w.check(heir.Start(w.ctx))
-		w.run(heir, "rekey", "essays") // its clock is an hour behind, so this is the later one
+		w.shows(heir, "status --json", `"clock_behind_s": *3[56]`)
+		w.run(heir, "rekey", "essays")
 		time.Sleep(time.Minute)
 		w.run(owner, "rekey", "essays")
 		w.check(localmesh.Befriend(w.ctx, w.mesh[1], witness))
-		w.shows(owner, "status", "superseded")
+		w.shows(heir, "status", "superseded")
 	})
 }

@@ -13,7 +13,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/witness"
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -153,7 +152,7 @@ func (c *claiming) run(typed []string, format string) error {
 		if owner.Claimed, err = c.claimed(ctx); err != nil {
 			return err
 		}
-		owner.Behind = c.clockBehind(ctx)
+		c.noteClock(ctx)
 	}
 	up := c.followersUp(ctx, owner, names)
 	var awake []act.Awakened
@@ -163,7 +162,7 @@ func (c *claiming) run(typed []string, format string) error {
 		if c.choose != nil {
 			names = []string{c.choose(locked)}
 		}
-		locked.Lent, locked.Claimed, locked.Behind = owner.Lent, owner.Claimed, owner.Behind
+		locked.Lent, locked.Claimed = owner.Lent, owner.Claimed
 		seeds := len(locked.Ring.Seeds)
 		if awake, err = c.Awaken(locked, idle); err != nil {
 			return err
@@ -249,22 +248,11 @@ func (c *claiming) readFlags() {
 	}
 }
 
-// clockBehind returns by how much a claim would be dated too early. A router that has just started gets time to ask its witnesses.
-func (c *claiming) clockBehind(ctx context.Context) time.Duration {
-	for ; ; time.Sleep(startInterval) {
-		status, err := c.status(ctx)
-		if err != nil || status.ClockBehind == nil && time.Duration(status.UptimeSeconds)*time.Second >= witness.Patience {
-			return 0
-		} else if status.ClockBehind == nil {
-			continue
-		}
-		behind := time.Duration(*status.ClockBehind) * time.Second
-		if behind > home.MostBehind {
-			c.Notes = append(c.Notes, "This machine's clock is over a day behind other routers', so this claim may lose to an earlier one that no friend has seen. Set the clock, and rekey again.")
-		} else if behind < -time.Minute {
-			c.Notes = append(c.Notes, "This machine's clock is ahead of other routers', so this claim may beat a later one that has not seen it. Set the clock.")
-		}
-		return behind
+// noteClock tells if witnesses contradict the clock by which claims are ordered. They may be the wrong ones, so they change no claim.
+func (c *claiming) noteClock(ctx context.Context) {
+	status, _ := c.status(ctx) // without it, nothing is known
+	if apart := (time.Duration(status.ClockBehind) * time.Second).Abs(); apart > time.Minute {
+		c.Notes = append(c.Notes, fmt.Sprintf("This machine's clock differs from other routers' by %v, so of two rekeys that have not seen each other, the earlier may win. If it is wrong, set it and rekey again.", apart))
 	}
 }
 

@@ -40,8 +40,8 @@ type Status struct {
 	CaughtUp        bool        `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
 	Blocks          []Block     `json:"blocks"`
 	Follows         []Following `json:"follows,omitempty"`
-	// ClockBehind is how many seconds the machine's clock is behind its witnesses'. It is nil until they have answered.
-	ClockBehind *int64 `json:"clock_behind_s,omitempty"`
+	// ClockBehind is how many seconds the machine's clock is behind its witnesses'. It is 0 until they have answered.
+	ClockBehind int64 `json:"clock_behind_s,omitempty"`
 	// Untold counts what the member has withdrawn, other than the links of Blocks, and the mesh has yet to save.
 	Untold   int      `json:"untold_withdrawals,omitempty"`
 	Counters Counters `json:"counters"`

@@ -23,8 +23,6 @@ type Owner struct {
 	Lent    *Keyring // keys to sign with and not to store; may be nil
 	// Claimed reports whether the mesh has a claim on an address. It is nil if the mesh was not asked.
 	Claimed func(claim.Address) bool `json:"-"`
-	// Behind is how far the machine's clock is behind the time that the mesh agrees on.
-	Behind time.Duration `json:"-"`
 }
 
 // Mesh returns what the owner knows of the mesh.
@@ -164,7 +162,7 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	default:
 		best, unlisted, takeover = b.Claim, !b.Public(), b.Copied
 	}
-	now := signingTime(o.Behind)
+	now := time.Now()
 	if renew {
 		now = key.renewalTime(placeOf(&best), now)
 	}

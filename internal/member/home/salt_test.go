@@ -2,7 +2,6 @@ package home
 
 import (
 	"testing"
-	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -49,17 +48,4 @@ func TestTwoHeirsOfOneMomentNeverMakeTheSameLinks(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestTheLaterOfTwoHeirsWinsByItsWitnessesTime(t *testing.T) {
-	for clock, behind := range map[float64]time.Duration{-5: 5 * time.Hour, 0: -time.Hour} {
-		o, b := holder(t, AsBefore)
-		earlier, later := heirOf(o, b, Mesh{}), heirOf(o, b, Mesh{})
-		later.Behind = behind
-		at(t, 0, func() { check(t, earlier.Reclaim("essays", &b.Claim, AsBefore)) })
-		at(t, clock+0.01, func() { check(t, later.Reclaim("essays", &b.Claim, AsBefore)) })
-		if !later.State.Blocks[0].Claim.Beats(&earlier.State.Blocks[0].Claim) {
-			t.Errorf("it loses when witnesses say that it is %v behind", behind)
-		}
-	}
 }

@@ -39,14 +39,6 @@ const (
 
 var firstDay = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// MostBehind bounds how far the mesh's word moves a claim's time. Witnesses may lie, and a claim from the future makes later rivals tie.
-const MostBehind = 24 * time.Hour
-
-// signingTime is never earlier than the machine's own, so no witness can date a claim back.
-func signingTime(behind time.Duration) time.Time {
-	return time.Now().Add(min(max(behind, 0), MostBehind))
-}
-
 // WasUnlisted reports whether a claim's block may be unlisted or may ever have been.
 func WasUnlisted(c *claim.Claim) bool { return c.Version()&unlistedBit != 0 }
 

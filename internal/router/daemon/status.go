@@ -37,9 +37,7 @@ func (d *Daemon) statusWith(health health) control.Status {
 	if !d.node.Status().KnowsDate {
 		status.Problems = append(status.Problems, "this machine's date is a day or more from other routers', so a seizure could show which links were used: set its clock")
 	}
-	if _, vouched := d.node.Clock().Started(); vouched {
-		status.ClockBehind = new(d.node.Clock().Unix() - d.node.Clock().Own())
-	}
+	status.ClockBehind = d.node.Clock().Unix() - d.node.Clock().Own()
 	d.describeReach(&status)
 	status.Untold = d.untold(claim.Address{})
 	for i := range d.state.Blocks {
