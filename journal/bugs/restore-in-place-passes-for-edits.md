@@ -8,7 +8,7 @@ If you restored a backup into the very directory that you publish, that passed f
 
 **Cause.** Any change to a watched directory was believed. That was called a limit, since a restore on purpose looks like one by mistake. But that only means that both must be treated alike, and both can wait for the member. An undo does differ: it is written after the version that it replaces, whereas `tar`, `rsync -a`, `cp -a` and backup programs keep the date from before.
 
-**Fix.** A file that goes back to a content which its path has had, and is dated before the state that it replaces, is in doubt. That does not go for a move within the site, or for a file that returns just as it left. [A restore that leaves no such sign](undated-restore-passes-for-an-undo.md) is left.
+**Fix.** A file that goes back to a content which its path has had, and is dated before the state that it replaces, is in doubt. That does not go for a move within the site, or for a file that returns just as it left. [A restore that leaves no such sign](undated-restore-passes-for-an-undo.md) is left, and so is [one that dates its files last](restic-restore-passes-for-edits.md).
 
 **Cost.** A restore on purpose gives 503 for those files until `wick confirm`. So does an undo by a build that gives all files one fixed date.
 

@@ -73,8 +73,9 @@ type Handler struct {
 	watchers    atomic.Int32
 	stuckWalks  atomic.Int32
 	snapshots   snapshots
-	shortenings sync.Map // whether each that was compared is an edit
-	rebuilt     sync.Map // has the shortenings that came with new work, and with no loss
+	shortenings sync.Map        // whether each that was compared is an edit
+	rebuilt     sync.Map        // has the shortenings that came with new work, and with no loss
+	undos       map[string]undo // by name; only scans use it
 	searches    rounds[[]edition.Found]
 	searched    sync.Map // whether each file that only others have is telling
 

@@ -19,7 +19,7 @@ const (
 
 // isBackdated reports whether a file is dated before the state that the edition has for its name.
 func (h *Handler) isBackdated(entries edition.Entries, stamp disk.Stamp) bool {
-	if len(entries) == 0 || entries[0].At == 0 {
+	if len(entries) == 0 || entries[0].At == 0 || stamp.Modified == 0 {
 		return false
 	}
 	before := time.UnixMilli(entries[0].At).Add(-h.site().ClockOffset()).Sub(time.Unix(0, stamp.Modified))

@@ -46,7 +46,7 @@ func keptBy(t *testing.T, follower *Handler) string {
 }
 
 func TestARestoreIntoTheSameDirectorySetsNoCopyBack(t *testing.T) {
-	for _, way := range []string{"scanned", "asked for", "glanced at", "while off", "after a deletion", "after it was filed"} {
+	for _, way := range []string{"scanned", "asked for", "glanced at", "while off", "after a deletion", "after it was filed", "dated later"} {
 		t.Run(way, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				h, follower, backup := revised(t)
@@ -58,11 +58,15 @@ func TestARestoreIntoTheSameDirectorySetsNoCopyBack(t *testing.T) {
 					putDated(t, h, "filed.txt", backedUp, backup)
 					scanned(t, h)
 				}
+				if way == "dated later" {
+					putDated(t, h, "a.txt", backedUp, time.Now())
+					scanned(t, h)
+				}
 				putDated(t, h, "a.txt", backedUp, backup)
 				switch way {
 				case "after it was filed":
 					must(t, os.Remove(filepath.Join(h.Path, "filed.txt")))
-				case "scanned":
+				case "scanned", "dated later":
 					settle(t, h)
 				case "glanced at":
 					must(t, h.Glance(t.Context()))
@@ -143,4 +147,19 @@ func TestARestoreWithNewDatesSetsNoCopyBack(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "undated-restore-passes-for-an-undo", breach)
+}
+
+func TestARestoreThatDatesItsFilesLastShowsNoneMeanwhile(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		h, follower, backup := revised(t)
+		putDated(t, h, "a.txt", backedUp, time.Now())
+		if got := keptBy(t, follower); got == backedUp {
+			breach = fmt.Errorf("the follower has taken %.17q", got)
+		}
+		must(t, os.Chtimes(filepath.Join(h.Path, "a.txt"), backup, backup))
+		settle(t, h)
+		expectStatus(t, h, map[string]int{"/a.txt": http.StatusServiceUnavailable})
+	})
+	knownbug.Expect(t, "restic-restore-passes-for-edits", breach)
 }

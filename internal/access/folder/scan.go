@@ -141,6 +141,10 @@ func (h *Handler) scan(asked scan) outcome {
 		return outcome{away: true, lagging: !h.screenOthers()}
 	}
 	o := h.judgeSight(s, asked.confirm)
+	if asked.confirm {
+		clear(h.undos)
+	}
+	h.reviewUndos()
 	h.withdraw(s)
 	h.hints.add(h.unsettled(s)...)
 	for name, f := range s.found {

@@ -43,6 +43,7 @@ func (h *Handler) judgeSight(s *sight, confirm bool) outcome {
 		default:
 			h.trim(s.holder, r)
 			h.excuseMoves(s, r.Found)
+			h.noteUndos(s, r.Found)
 			if !confirm && !h.omitTruncated(s, r) {
 				o.lagging = true
 				delete(reports, place)

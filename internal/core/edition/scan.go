@@ -83,6 +83,15 @@ func (h *Holder) Withdraw(paths ...Path) {
 	})
 }
 
+// Reconsider puts a path in doubt whose last change has turned out to be a restore. The site had another content before that.
+func (h *Holder) Reconsider(p Path, before Content) {
+	h.scan(func(j *judge) {
+		entries := j.At(p)
+		j.stamp(p, Entry{Content: before, Earlier: entries.history(), Doubt: true})
+		j.sight(sighting{path: p, content: entries.Kept()})
+	})
+}
+
 // Matched reports whether the last scan of a path found it just as the edition has it now.
 // Only then is the folder's file the one that an Unhashed entry stands for.
 func (h *Holder) Matched(p Path) bool {
