@@ -156,14 +156,22 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address, offered 
 				offered[owed.at] = d.node.Unheld(b.Claim, b.Key)
 			}
 			d.node.Directory().Offer(offered[owed.at])
-		case len(giving) < noticesAtOnce && !slices.Contains(giving, owed.at):
-			b := owed.Block(mesh.Network)
-			b.ServesIslands = servesIslands(d.state, owed.block)
-			d.node.Hold(now, d.holding(&b))
+		case slices.Contains(giving, owed.at):
+			if d.node.Block(owed.at).Dark { // the member may since have chosen to serve islands
+				d.holdNotice(now, owed)
+			}
+		case len(giving) < noticesAtOnce:
+			d.holdNotice(now, owed)
 			giving = append(giving, owed.at)
 		}
 	}
 	return giving
+}
+
+func (d *Daemon) holdNotice(now time.Duration, owed owedNotice) {
+	b := owed.Block(d.mesh().Network)
+	b.ServesIslands = servesIslands(d.state, owed.block)
+	d.node.Hold(now, d.holding(&b))
 }
 
 // hearNotices reports whether there is something to enforce. That takes a while for many blocks, so it ends the visits of dead links at once.
