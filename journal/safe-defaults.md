@@ -5,7 +5,7 @@ Release 0.5.0 gave up secrecy for speed or availability in three places. Each is
 | Switch | Measured | On | Off, the default |
 | --- | --- | --- | --- |
 | [`first_requests = "early"`](bugs/seizure-reads-link-and-path.md) | Pages of 50 KiB among 300 routers: median; slowest 1%; failed, of 1,471 | 610 ms; 831 ms; 0 | 1,097 ms; 1,472 ms; 0 |
-| The same | The share of an overloaded leg that is finished pages | At least 70% | 68% |
+| The same | The share of an overloaded leg that is finished pages | At least 70% | 68% at first, and at least 70% after other fixes |
 | [`shelves = "both"`](bugs/shelves-show-what-others-read.md) | The slowest page, when a site on 2 Mbit/s is asked for 15 a second for 12 s | 5.5 s | 28.9 s |
 | [`--stay-dark=false`](bugs/island-shows-its-owners.md) | The ring of islands: failed, of 6,206; slowest 1% | 0; 4.8 s | 17; 31.3 s |
 

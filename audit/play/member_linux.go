@@ -23,7 +23,7 @@ import (
 // claimWait is how long a member waits under faults to hear that a claim is saved.
 const claimWait = "15s"
 
-// serveIslands is chosen for every block, since the checks want an answer on each side of a split.
+// serveIslands is chosen under faults, since the checks want an answer on each side of a split.
 const serveIslands = "--stay-dark=false"
 
 const pingsAtOnce = 8
@@ -122,8 +122,11 @@ func (r *router) claim(ctx context.Context, name string, unlisted bool, flags ..
 	if r.modern[r.program()] && !unlisted {
 		flags = append(flags, "--public")
 	}
+	if r.plan.Name != "steady" { // which has no fault, and so judges the default
+		flags = append(flags, serveIslands)
+	}
 	begin := r.clock.now()
-	link, err := r.wick(ctx, append([]string{"claim", name, serveIslands}, flags...)...)
+	link, err := r.wick(ctx, append([]string{"claim", name}, flags...)...)
 	return link, errors.Join(err, r.noteHolding(name, record.Holding{Begin: begin, Saved: err == nil}))
 }
 

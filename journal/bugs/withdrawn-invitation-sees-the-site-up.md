@@ -10,6 +10,6 @@ Somebody whose invitation to be a second router was withdrawn could tell whether
 
 **Fix.** A site remembers the last invitation that it has withdrawn, and counts it as revoked.
 
-**Cost.** Such a site has [an inner gate](../inner-gates.md) from then on.
+**Cost.** Such a site has [an inner gate](../inner-gates.md) from then on. By a reading of the code, a site that is recovered from its phrase forgets the withdrawal, and a second router knows of it only once it has met the first.
 
 **Test.** `home.TestAnInnerGateStopsPausedAndWithdrawnInvitations`. `node.TestARevokedLinksHelloGoesNoFurtherThanAHerald` has the gate.

@@ -31,8 +31,20 @@ func TestALargeMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
 }
 
 func TestWrongWitnessesLetNoRecordedRequestRepeat(t *testing.T) {
+	if err := replayBesideWrongWitnesses(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWrongWitnessesLetNoEarlyRequestRepeat(t *testing.T) {
+	knownbug.Expect(t, "wrong-witnesses-replay-an-early-request", replayBesideWrongWitnesses(t, true))
+}
+
+func replayBesideWrongWitnesses(t *testing.T, hasty bool) error {
 	t.Parallel()
-	m := nodemesh.New(t, 12, 1).Start()
+	m := nodemesh.New(t, 12, 1)
+	m.Hasty = hasty
+	m.Start()
 	owner, reader := m.Routers[0], m.Routers[6]
 	block, replay := owner.Claim(1), reader.Node.RecordHellos()
 	m.Run(promised)
@@ -48,6 +60,7 @@ func TestWrongWitnessesLetNoRecordedRequestRepeat(t *testing.T) {
 	reader.Flush()
 	m.Run(5 * time.Second)
 	if owner.Requests > 1 {
-		t.Errorf("the request was served %d times", owner.Requests)
+		return fmt.Errorf("the request was served %d times", owner.Requests)
 	}
+	return nil
 }

@@ -150,8 +150,13 @@ func TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick(t *testing.T) 
 
 func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
 	t.Parallel()
+	shareAmongGuards(t, 1)
+	shareAmongGuards(t, 2)
+}
+
+func shareAmongGuards(t *testing.T, trips time.Duration) {
 	m, visits := nodemesh.New(t, 48, 3), map[int]int{}
-	m.Hasty = true
+	m.Hasty = trips == 1
 	for _, r := range m.Routers {
 		r.Adjust = func(c *node.Config) {
 			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {
@@ -168,7 +173,7 @@ func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
 		block, served := owner.Hold(h), owner.Requests
 		clear(visits)
 		for i := range 30 {
-			m.Routers[1+i].Fetch(block, 1).From(owner, time.Second)
+			m.Routers[1+i].Fetch(block, 1).From(owner, trips*time.Second)
 		}
 		if len(visits) != want || owner.Requests != served+30 {
 			t.Errorf("%d requests came by the guards %v; wanted %d guards", owner.Requests-served, visits, want)

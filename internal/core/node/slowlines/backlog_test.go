@@ -10,10 +10,9 @@ import (
 
 // returnToABacklog starts an owner again whose links carry 1 Mbit/s, after a minute in which a page was asked for in every gap.
 // The crowd goes on asking for a while, and returns those pages.
-func returnToABacklog(t *testing.T, gap time.Duration, hasty bool) (crowd func(time.Duration) []*nodemesh.Fetch, backlog []*nodemesh.Fetch) {
-	m := nodemesh.New(t, 20, 1)
-	m.Hasty = hasty
-	owner := m.Start().Routers[0]
+func returnToABacklog(t *testing.T, gap time.Duration) (crowd func(time.Duration) []*nodemesh.Fetch, backlog []*nodemesh.Fetch) {
+	m := nodemesh.New(t, 20, 1).Start()
+	owner := m.Routers[0]
 	block := owner.Claim(2)
 	for _, friend := range owner.Friends {
 		m.Routers[friend].ByteTime = 8 * time.Microsecond
@@ -34,7 +33,7 @@ func returnToABacklog(t *testing.T, gap time.Duration, hasty bool) (crowd func(t
 
 func TestTheRetriesOfABacklogLeaveRoomToFinishPages(t *testing.T) {
 	t.Parallel()
-	crowd, _ := returnToABacklog(t, time.Second/2, false)
+	crowd, _ := returnToABacklog(t, time.Second/2)
 	pages, whole := crowd(time.Minute), 0
 	for _, page := range pages {
 		if page.Body.Len() == 50<<10 {
@@ -49,7 +48,7 @@ func TestTheRetriesOfABacklogLeaveRoomToFinishPages(t *testing.T) {
 // The readers ask for two thirds of what the leg carries.
 func TestAnOwnerThatReturnsToABacklogServesItsNewReaders(t *testing.T) {
 	t.Parallel()
-	crowd, _ := returnToABacklog(t, 2*time.Second/3, false)
+	crowd, _ := returnToABacklog(t, 2*time.Second/3)
 	for i, page := range crowd(40 * time.Second) {
 		if err := page.Late(); err != nil {
 			t.Errorf("page %d: %v", i, err)
@@ -61,7 +60,7 @@ func TestAnOwnerThatReturnsToABacklogServesItsNewReaders(t *testing.T) {
 func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T) {
 	t.Parallel()
 	const rate, seconds = 125_000, 40
-	crowd, backlog := returnToABacklog(t, time.Second/3, true)
+	crowd, backlog := returnToABacklog(t, time.Second/3)
 	pages, finished := crowd(seconds*time.Second), 0
 	for _, page := range append(backlog, pages...) {
 		if page.Body.Len() == 50<<10 {

@@ -20,11 +20,6 @@ func fillNarrowLine(t *testing.T, seed uint64, narrow int, kbit [2]time.Duration
 
 func fillNarrowLineWith(t *testing.T, count int, seed uint64, narrow int, kbit [2]time.Duration) (moved error) {
 	m := nodemesh.New(t, 24, seed)
-	m.Hasty = true
-	return fillNarrowLineIn(m, count, narrow, kbit)
-}
-
-func fillNarrowLineIn(m *nodemesh.Mesh, count, narrow int, kbit [2]time.Duration) (moved error) {
 	owner, reader := m.Routers[0], m.Routers[12]
 	m.Routers[narrow].ByteTime = 8 * time.Millisecond / kbit[0]
 	m.Start().Run(20 * time.Second)
@@ -104,7 +99,7 @@ func TestPicturesMoveNoEntryOrGuardWhateverTheDraws(t *testing.T) {
 func TestAFullUplinkDoesNotThrottleTheWayIn(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{4, 21} {
-		if err := fillNarrowLineIn(nodemesh.New(t, 24, seed), 32, 0, narrowLines[1]); err != nil {
+		if err := fillNarrowLine(t, seed, 0, narrowLines[1]); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
