@@ -154,7 +154,7 @@ func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
 	shareAmongGuards(t, 2)
 }
 
-func shareAmongGuards(t *testing.T, trips time.Duration) {
+func shareAmongGuards(t *testing.T, trips int) {
 	m, visits := nodemesh.New(t, 48, 3), map[int]int{}
 	m.Hasty = trips == 1
 	for _, r := range m.Routers {
@@ -173,7 +173,7 @@ func shareAmongGuards(t *testing.T, trips time.Duration) {
 		block, served := owner.Hold(h), owner.Requests
 		clear(visits)
 		for i := range 30 {
-			m.Routers[1+i].Fetch(block, 1).From(owner, trips*time.Second)
+			m.Routers[1+i].Fetch(block, 1).From(owner, time.Duration(trips)*time.Second)
 		}
 		if len(visits) != want || owner.Requests != served+30 {
 			t.Errorf("%d requests came by the guards %v; wanted %d guards", owner.Requests-served, visits, want)
