@@ -21,6 +21,8 @@ const (
 	// A router whose nearest friend is remoteTrip away adds its door only to fewer than fewestDoors.
 	remoteTrip  = 500 * time.Millisecond
 	fewestDoors = 8
+	// So does one whose every link has proved thinner than this. It opens after all others have.
+	thinKbit = 5000
 )
 
 // Need says whether the router names its own door as a herald, which then must be open.
@@ -75,13 +77,17 @@ func (d *Door) eagerness() float64 {
 // More doors make legs and their padding shorter, but a narrow line makes a poor one.
 // So does a remote one: in a small mesh others draw it however far it is, and their every page then crosses its line twice.
 func (d *Door) enough() int {
-	if d.remoteness() > 0 {
+	if d.remoteness() > 0 || d.thin() {
 		return min(d.MinDoors, fewestDoors)
 	}
 	if d.UplinkKbit != 0 && d.UplinkKbit < narrowKbit {
 		return d.MinDoors / 4
 	}
 	return d.MinDoors
+}
+
+func (d *Door) thin() bool {
+	return d.UplinkKbit == 0 && d.WidestKbit != nil && d.WidestKbit() > 0 && d.WidestKbit() < thinKbit
 }
 
 // remoteness returns the round trip to the nearest friend, or 0 if that is an ordinary one.
@@ -110,6 +116,10 @@ func (d *Door) decide() time.Duration {
 		d.openAt = now + time.Duration(d.luck/(d.luck+d.eagerness()*(1-d.luck))*float64(openWithin))
 		d.openAt += 3 * d.remoteness() // the others' doors take that long to become known
 	}
+	openAt := d.openAt
+	if d.thin() { // which may be known only since then
+		openAt += openWithin
+	}
 	switch {
 	case d.open && (regular || d.Census.Doors() < 2*d.MinDoors):
 		d.closeAt = 0
@@ -122,14 +132,14 @@ func (d *Door) decide() time.Duration {
 		d.Dialer.Table.Withdraw(now, d.Address())
 		d.open, d.WasOpen, d.closeAt = false, false, 0
 		d.Stored()
-	case regular || d.WasOpen || scarce && now >= d.openAt:
+	case regular || d.WasOpen || scarce && now >= openAt:
 		d.open = d.Dialer.Table.Originate(now, d.origin) == nil
 		d.WasOpen = d.WasOpen || d.open
 		d.Stored()
 	case d.needed:
 		return d.neededAt
 	case scarce:
-		return d.openAt
+		return openAt
 	}
 	return sched.Never
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
@@ -33,5 +34,27 @@ func TestVisitorsThatALegCannotCarryAreRefusedInTimeAndUnread(t *testing.T) {
 	}
 	if served != owner.Requests || served < 120 {
 		t.Errorf("the site has read %d requests, and %d were served", owner.Requests, served)
+	}
+}
+
+func TestNobodyDrawsADoorOnAThinLineWhileThereAreOthers(t *testing.T) {
+	t.Parallel()
+	for thin, wanted := range map[int]int{3: 0, 16: 8} {
+		m := nodemesh.New(t, 16, 1)
+		for _, r := range m.Routers[:thin] {
+			r.ByteTime = 4 * time.Microsecond // 2 Mbit/s, which no router has been told
+			r.Adjust = func(c *node.Config) { c.UplinkKbit = 0 }
+		}
+		m.Start().Run(10 * time.Second)
+		open := 0
+		for _, r := range m.Routers[:thin] {
+			if r.Node.Door().Open() {
+				open++
+			}
+		}
+		if open < wanted || wanted == 0 && open > 0 {
+			t.Errorf("%d of %d routers on thin lines have doors", open, thin)
+		}
+		m.Routers[8].Fetch(m.Routers[0].Claim(2), 50).From(m.Routers[0], promised)
 	}
 }

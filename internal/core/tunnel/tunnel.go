@@ -65,6 +65,8 @@ type Config struct {
 	Key        PrivateKey
 	Rand       *rand.ChaCha8 // seeded from the system's secure source, except in simulation
 	UplinkKbit int           // as configured by the member; 0 if unknown
+	// Measure has each tunnel try several times to find Info.ProbedKbit.
+	Measure bool
 }
 
 // Problem is the likeliest reason why a tunnel is not up.
@@ -95,6 +97,7 @@ type Info struct {
 	MinRTT, RTT    time.Duration
 	WorstRTT       time.Duration // the most that RTT has lately been
 	Rate           int           // estimate of what the path carries, in bytes a second
+	ProbedKbit     int           // what the path carried when it was first tried, before any load; 0 if unknown
 	PeerUplinkKbit int
 	PeerVersion    int            // wire version; 0 until heard from
 	Address        netip.AddrPort // where packets are sent
