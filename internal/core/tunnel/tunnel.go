@@ -97,7 +97,7 @@ type Info struct {
 	MinRTT, RTT    time.Duration
 	WorstRTT       time.Duration // the most that RTT has lately been
 	Rate           int           // estimate of what the path carries, in bytes a second
-	ProbedKbit     int           // what the path carried when it was first tried, before any load; 0 if unknown
+	ProbedKbit     int           // what the path carries, by probes alone; 0 if unknown
 	PeerUplinkKbit int
 	PeerVersion    int            // wire version; 0 until heard from
 	Address        netip.AddrPort // where packets are sent
