@@ -2,14 +2,27 @@
 
 State: open. Rank 2. Harm: availability.
 
-In a small mesh, a reader who asks for many pages may get them late or not at all, because its router has chosen a relay on a narrow line.
+In a small mesh, a reader who asks for many pages may get them late or not at all, if its relay's line has become narrow since that began to relay.
 
 **Found by.** [The audit's plan `crowds`](../audit-0.5.md). With the seed 284409839, 0.5.0 had 499 of 2,515 requests late or failed.
 
-**Cause.** A small mesh opens every router's door, and a router knows the width of its line only if its member has set it. An entry is drawn without regard to width, and all of a reader's pages cross it.
-The test shows that this is enough. That it is the only cause in the plan is not shown.
+**Cause.** A small mesh opened every router's door, and a router knew the width of its line only if its member had set it. An entry is drawn without regard to width, and all of a reader's pages cross it.
 
-**Fix.** None. After the fixes for [late visitors](honest-split-takes-50s.md) and [full holders](crowd-and-kill-take-50s.md), one run of that seed had 173 of 2,706 late or failed, and 58 unfinished. Runs differ by more than that.
-A reader must not change its entry under load, since a site could then move it at will. It would have to measure its two entries once, before it uses either.
+**Fix.** In part. Before its door first opens, a router measures each link by the gap between two pings. If all are under 5 Mbit/s, it opens last, and only while the mesh has fewer than eight doors.
+A door that is open stays so, also one that an earlier release opened. A reader must not leave its entry under load, since a site could then move it at will.
 
-**Test.** `node.TestACrowdIsServedThoughAReaderHasDrawnANarrowEntry` is expected to fail. No page is late in it if the entry's line is wide.
+Each figure is one run of the plan, with the time that its routers waited for a processor as a multiple of the time that they ran.
+
+| The two doors on 2 Mbit/s | Late or failed, of 1,800 to 3,300 |
+| --- | --- |
+| Open | 552 (2.9), 185 (5.1), 57 (2.3), 903 |
+| Shut, in a trial that shut the door of every router with one friend | 0, 1 |
+| **Shut by measurement** | 0 (6.5), 78 (10.2) |
+
+A third run of the last row stopped after 42 s, when the audit found a router's process gone. No log showed why.
+
+**Tried and failed.** The rule for routers with one friend was not kept: a mesh that grows by invitations has many, and fewer doors make each likelier to be a guard. The tunnel's own first probe gave no rate on real routers, since one answer often covers both its packets.
+
+**Cost.** Up to five more large packets for each tunnel after a start. A small mesh whose lines are all that narrow has about eight doors.
+
+**Test.** `node.TestACrowdIsServedThoughAReaderHasDrawnANarrowEntry` is expected to fail. No page is late in it if the entry's line is wide. `node.TestNobodyDrawsADoorOnAThinLineWhileThereAreOthers` shows the part that is fixed.

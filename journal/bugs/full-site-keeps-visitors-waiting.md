@@ -10,6 +10,7 @@ At a site that was asked for more than its path carries, visitors waited for man
 
 **Fix.** It tells one that is still unread after 27 s that the site is overloaded. No program has had that request. In the same case, 1,259 were refused within 30 s, and 169 had neither by then.
 The rest are [crowd-exceeds-one-leg](crowd-exceeds-one-leg.md). A reader who has waited for 8 s before it reaches the holder passes for an outage's backlog, which gets a minute.
+On eight real routers, a site on 2 Mbit/s was asked for 3,600 files in a minute, while three links were cut in turn. In one run each, about 2,000 requests were unfinished after two minutes before the fix, and 95 after.
 
 **Cost.** A page that would have come after more than 27 s is refused. The wire has one more record.
 

@@ -8,6 +8,6 @@ On routers that were very short of processor time, a site with second routers re
 
 **Cause.** Not traced. The times of the two 503s fit the 25 s after which a relay between holders gives up.
 
-**Tried and failed.** Nothing yet. It was not played again under such starvation.
+**Tried and failed.** The plan was played five times, with routers that waited three to five times as long as they ran. The run at f66920cf had one 503 after 7.5 s, which was not traced. The four with the longer wait for silent friends had no 503 and no hang.
 
 **Test.** None shows it. CI plays both plans with cores to spare.
