@@ -12,7 +12,8 @@ const (
 	dueAfter, promised = 12 * time.Second, 30 * time.Second
 	// That holds while no more wait than have had their turn in this time. Beyond it, all would be made late and none saved.
 	catchUpWithin = 20 * time.Second
-	// One that is still unread after refuseAfter is told that the site is overloaded. An outage's backlog, which comes all at once, gets longer.
+	// One that is still unread after refuseAfter is told that the site is overloaded. An outage's backlog, which comes all at once, gets longer
+	// unless others are being refused.
 	refuseAfter, refuseBacklogAfter = promised - freshFor, 2 * promised
 )
 
@@ -23,10 +24,18 @@ func (p *pool) overdue(s *Stream) bool {
 	if at, ever := p.crowdedAt[s.link.Block]; (!ever || now >= at+promised) && !p.order.overloaded(now) {
 		return false
 	}
-	if v.outwaited {
+	if v.outwaited && now >= p.refusingUntil {
 		return now >= v.queuedAt+refuseBacklogAfter
 	}
 	return now >= max(v.askedAt+refuseAfter, v.queuedAt+dueAfter)
+}
+
+// refuse sends an overdue visitor away. If it came fresh, the overload is a lasting one.
+func (p *pool) refuse(s *Stream) {
+	if !s.visitor.outwaited {
+		p.refusingUntil = p.loop.Now() + promised
+	}
+	s.leave(recordFull, ErrOverloaded)
 }
 
 // owed reports whether a visitor awaits its first turn, and can still have that in time.

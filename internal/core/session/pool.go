@@ -60,8 +60,9 @@ type pool struct {
 	sending    *Stream                 // whose turn it is on its leg
 	turns      []time.Duration         // when the latest visitors' answers began
 
-	crowdedAt map[claim.Address]time.Duration
-	shelves   map[*Holder]*shelves // those that are open
+	refusingUntil time.Duration // see refuse
+	crowdedAt     map[claim.Address]time.Duration
+	shelves       map[*Holder]*shelves // those that are open
 
 	reviewed time.Duration
 	task     sched.Task
@@ -225,7 +226,7 @@ func (p *pool) serveQueue() bool {
 		if p.admit(s, oldest) {
 			p.loop.Wake(&s.task)
 		} else if p.overdue(s) {
-			s.leave(recordFull, ErrOverloaded)
+			p.refuse(s)
 		}
 	}
 	return len(queue) > 0
