@@ -8,4 +8,4 @@ In one run on a starved machine, a second router was reported to be 43 s out of 
 
 **Cause.** It is not known. [A stalled meeting](stalled-meeting-serves-old-file.md) had a like effect and is fixed, but nothing ties the two.
 
-**The try.** The four tests of that fix passed five runs of five, in virtual time. No starved run of real routers was made for this entry.
+**The try.** The four tests of that fix passed five runs of five, in virtual time. Twelve real routers, of which three held a changing folder, were then run on one core. The oldest of 1,129 answers was 1.4 s old. With 24 busy loops on that core too, the oldest of 667 was 6.9 s old. That is one run each, with no other fault.

@@ -12,4 +12,4 @@ With two second routers and no fault, a reader could get a new version from one,
 
 **Cost.** A reader of a new version waits for the slowest follower, for up to 9 s, as was always meant.
 
-**Test.** `holders.TestAFollowerThatStillCopiesPublishesNothingToAnother`.
+**Test.** `holders.TestAFollowerThatStillCopiesPublishesNothingToAnother`. It fails only if followers also keep [an earlier version that another has replaced](reader-goes-back-for-seconds.md), since that fix covers the same case when lines are equally quick.
