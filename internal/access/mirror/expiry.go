@@ -39,6 +39,18 @@ type Erasure struct {
 	Given time.Time `json:"given"` // on the follower's
 	Due   time.Time `json:"due"`
 	Claim uint64    `json:"claim"` // the version of the block's claim then
+	// Beaten is the lowest rank with which another claim of that version wins. It is zero in an order of 0.5.0.
+	Beaten int `json:"beaten,omitempty"`
+}
+
+// A Standing is where a claim stands among those on its block.
+type Standing struct {
+	Version uint64
+	Rank    byte
+}
+
+func (s Standing) voids(e Erasure) bool {
+	return s.Version > e.Claim || s.Version == e.Claim && e.Beaten != 0 && int(s.Rank) >= e.Beaten
 }
 
 // isUnder reports whether a name is a path's, or lies in that folder.
@@ -213,18 +225,18 @@ func (h *history) forget(v Version) {
 	}
 }
 
-// NoteClaim gives the version of the mesh's claim on the block, or zero while the router is out of touch.
+// NoteClaim gives the standing of the mesh's claim on the block, or zero while the router is out of touch.
 // A newer claim cancels the erasures that were ordered under an older one, and none is carried out while it is zero.
-func (c *Copy) NoteClaim(version uint64) {
+func (c *Copy) NoteClaim(now Standing) {
 	c.history.mu.Lock()
 	defer c.history.mu.Unlock()
-	c.history.claim = version
+	c.history.claim = now
 }
 
-// SettleErasures is for a copy that does not run, since its folder has been taken down. The version is as for NoteClaim.
-func SettleErasures(ctx context.Context, folder, site string, version uint64) {
+// SettleErasures is for a copy that does not run, since its folder has been taken down. The standing is as for NoteClaim.
+func SettleErasures(ctx context.Context, folder, site string, now Standing) {
 	if c := (&Copy{Folder: folder, Site: site}); len(readOrders(folder).Erasures) > 0 && c.loadOnce() == nil {
-		c.NoteClaim(version)
+		c.NoteClaim(now)
 		c.settleErasures(ctx)
 	}
 }
@@ -236,7 +248,7 @@ func (c *Copy) settleErasures(ctx context.Context) {
 	claim, ordered := h.claim, h.orders.Erasures
 	h.mu.Unlock()
 	for _, e := range ordered {
-		if claim != 0 && (claim > e.Claim || !time.Now().Before(e.Due) && c.carryOut(ctx, e) == nil) {
+		if claim.Version != 0 && (claim.voids(e) || !time.Now().Before(e.Due) && c.carryOut(ctx, e) == nil) {
 			_ = c.changeOrders(func(o *orders) bool { // or else the next call does it
 				o.Erasures = slices.DeleteFunc(o.Erasures, func(other Erasure) bool { return other == e })
 				return true

@@ -93,7 +93,7 @@ type history struct {
 	covered   coverage // with the unwritten lines. The orders have what the disk covers
 	timed     stretch
 	orders    orders
-	claim     uint64
+	claim     Standing
 }
 
 // remember is called with mu held.

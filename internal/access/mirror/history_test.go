@@ -286,7 +286,8 @@ func TestAnErasureWaitsSevenDaysAndCanBeCancelled(t *testing.T) {
 			_, err := CancelErasures(s.Context(), f.remote(), "")
 			must(s, err)
 		}, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
-		"a newer claim": {func(_ *stage, f *follower) { f.NoteClaim(2); time.Sleep(2 * defaultPoll) }, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
+		"a newer claim of the same version": {func(_ *stage, f *follower) { f.NoteClaim(Standing{1, 1}); time.Sleep(2 * defaultPoll) }, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
+		"a newer claim":                     {func(_ *stage, f *follower) { f.NoteClaim(Standing{Version: 2}); time.Sleep(2 * defaultPoll) }, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
 		"its own member erases": {func(s *stage, f *follower) {
 			_, err := Erase(s.Context(), f.OwnSource(), "diary", time.Now().Add(-time.Second))
 			must(s, err)

@@ -235,14 +235,14 @@ func (c *Copy) orderErasure(top, at string, exactly bool) error {
 		if !exactly {
 			ended = max(ended, h.latest)
 		}
-		e = Erasure{filelist.Escape(top), ended, now, now.AddDate(0, 0, ErasureDays), h.claim}
+		e = Erasure{filelist.Escape(top), ended, now, now.AddDate(0, 0, ErasureDays), h.claim.Version, int(h.claim.Rank) + 1}
 		switch {
-		case h.claim == 0:
+		case h.claim.Version == 0:
 			refusal = errors.New("it has not yet caught up with the mesh")
 		case len(o.Erasures) == mostErasures:
 			refusal = fmt.Errorf("%d erasures are waiting already", mostErasures)
 		case !slices.ContainsFunc(o.Erasures, func(other Erasure) bool {
-			return other.Path == e.Path && other.Ended == e.Ended && other.Claim == e.Claim
+			return other.Path == e.Path && other.Ended == e.Ended && !h.claim.voids(other)
 		}):
 			o.Erasures = append(o.Erasures, e)
 			return true

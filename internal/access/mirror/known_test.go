@@ -44,13 +44,13 @@ func TestALeapOfTheClockHastensNoErasure(t *testing.T) {
 		f := s.follower("")
 		s.put(files{"a": "1"})
 		s.put(files{"a": "2"})
-		f.NoteClaim(1)
+		f.NoteClaim(Standing{Version: 1})
 		_, err := Erase(s.Context(), f.remote(), "a", time.Now().Add(leap)) // by the first holder's clock, which is right
 		must(s, err)
 		f.stop()
 		time.Sleep(leap)
 		f.start()
-		f.NoteClaim(1)
+		f.NoteClaim(Standing{Version: 1})
 		if time.Sleep(2 * defaultPoll); f.Bin().Files == 0 {
 			breach = errors.New("it is erased at once")
 		}

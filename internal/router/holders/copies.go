@@ -72,14 +72,12 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 	work.Go(func() { c.Run(ctx) })
 	for ctx.Err() == nil {
 		news, v, last := s.news.rung(), s.view(), c.reached.Load()
-		var claimed uint64
 		if p := s.present(); p != nil {
-			claimed = s.Version(s.Block) // the mesh's claim, since a follower that a rekey has shut off keeps its own
 			if m := p.first(); m != nil && m.merged.Load() {
 				c.NoteCurrent(m.heard().Seen, *m.heardAt.Load())
 			}
 		}
-		c.NoteClaim(claimed)
+		c.NoteClaim(s.standing(ctx))
 		c.NoteTimed(v.timedAfter, v.timed)
 		c.Sources(s.Sources(c.id.Port))
 		// A copy takes its first goal only once the first holder has judged what this router has brought.
@@ -199,8 +197,20 @@ func (s *Site) preparePlace(c *replica) error {
 // SettleTakenDown carries out the erasures that wait in copies which are no longer offered.
 func (s *Site) SettleTakenDown(f *home.Following) {
 	for _, place := range f.Places() {
-		if s.present() != nil && !slices.ContainsFunc(s.replicas(), func(c *replica) bool { return c.Folder == place }) {
-			mirror.SettleErasures(s.running, place, s.Block.Host(), s.Version(s.Block))
+		if !slices.ContainsFunc(s.replicas(), func(c *replica) bool { return c.Folder == place }) {
+			mirror.SettleErasures(s.running, place, s.Block.Host(), s.standing(s.running))
 		}
 	}
+}
+
+// standing returns that of the mesh's claim, since a follower that a rekey has shut off keeps its own. It is zero while the router is out of touch.
+func (s *Site) standing(ctx context.Context) (now mirror.Standing) {
+	ctx, cancel := context.WithTimeout(ctx, askEvery) // a stalled disk must stop no copy
+	defer cancel()
+	if s.present() != nil {
+		if best, err := s.Claim(ctx, s.Block); err == nil {
+			now = mirror.Standing{Version: best.Version(), Rank: best.Rank()}
+		}
+	}
+	return now
 }
