@@ -275,6 +275,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [renewed-old-disk-sets-follower-back](bugs/renewed-old-disk-sets-follower-back.md) | lost data | 1 | fixed |
 | [restore-across-a-restart-empties-follower](bugs/restore-across-a-restart-empties-follower.md) | lost data | 1 | fixed |
 | [restore-onto-new-share-empties-follower](bugs/restore-onto-new-share-empties-follower.md) | lost data | 1 | fixed |
+| [second-rekey-stops-no-erasure](bugs/second-rekey-stops-no-erasure.md) | lost data | 1 | fixed |
 | [second-upgrade-drops-friend-and-site](bugs/second-upgrade-drops-friend-and-site.md) | lost data | 1 | fixed |
 | [slow-clock-empties-the-bin](bugs/slow-clock-empties-the-bin.md) | lost data | 1 | fixed |
 | [takeover-drops-accepted-upload](bugs/takeover-drops-accepted-upload.md) | lost data | 1 | fixed |
@@ -659,11 +660,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | wrong answer | 2 | fixed |
 | [recovery-loses-to-rekey](bugs/recovery-loses-to-rekey.md) | wrong answer | 2 | not shown |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | fixed |
-| [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | limit |
+| [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [restart-loses-the-leap](bugs/restart-loses-the-leap.md) | wrong answer | 2 | fixed |
 | [restart-revives-dropped-page](bugs/restart-revives-dropped-page.md) | wrong answer | 2 | fixed |
+| [restic-restore-passes-for-edits](bugs/restic-restore-passes-for-edits.md) | wrong answer | 2 | open |
 | [returning-neighbours-end-catching-up](bugs/returning-neighbours-end-catching-up.md) | wrong answer | 2 | fixed |
 | [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
@@ -729,6 +731,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | open |
 | [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | fixed |
+| [wrong-witnesses-replay-an-early-request](bugs/wrong-witnesses-replay-an-early-request.md) | wrong answer | 3 | open |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
@@ -744,6 +747,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [overload-trace](bugs/overload-trace.md) | crash or hang | 2 | fixed |
 | [raw-stream-hangs](bugs/raw-stream-hangs.md) | crash or hang | 2 | fixed |
 | [rekey-all-panics-with-only-given-up-blocks](bugs/rekey-all-panics-with-only-given-up-blocks.md) | crash or hang | 2 | fixed |
+| [remedy-for-a-dark-site-hangs](bugs/remedy-for-a-dark-site-hangs.md) | crash or hang | 2 | fixed |
 | [retirement-stops-the-other-follower](bugs/retirement-stops-the-other-follower.md) | crash or hang | 2 | fixed |
 | [stalled-folder-piles-up-threads](bugs/stalled-folder-piles-up-threads.md) | crash or hang | 2 | fixed |
 | [starved-router-buries-old-connections](bugs/starved-router-buries-old-connections.md) | crash or hang | 2 | fixed |
