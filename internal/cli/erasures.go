@@ -55,7 +55,9 @@ func (a *app) renewErasures(ctx context.Context, source mirror.Source, cancelled
 		path, _ := url.PathUnescape(e.Path) // a follower has escaped it
 		waiting, err := mirror.EraseAgain(asking, source, path, e.Ended)
 		cancel()
-		waiting = slices.DeleteFunc(waiting, func(other mirror.Erasure) bool { return other.Path != e.Path || other.Claim == e.Claim && other.Beaten == e.Beaten })
+		waiting = slices.DeleteFunc(waiting, func(other mirror.Erasure) bool {
+			return other.Path != e.Path || other.Claim == e.Claim && other.Beaten == e.Beaten
+		})
 		if err != nil || len(waiting) == 0 {
 			return false
 		}
