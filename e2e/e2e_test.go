@@ -334,3 +334,13 @@ func (w *world) tool(program string, args ...string) []byte {
 	w.check(err)
 	return []byte(out)
 }
+
+// tells runs a command that must succeed, and expects some words in its output.
+func (w *world) tells(r *localmesh.Router, want string, args ...string) {
+	w.Helper()
+	got, err := r.Output(w.ctx, args...)
+	w.check(err)
+	if !strings.Contains(strings.Join(strings.Fields(got), " "), want) {
+		w.Fatalf("wick %v says %q, without %q", args, got, want)
+	}
+}

@@ -36,16 +36,6 @@ func (w *world) expectFiles(folder string, want map[string]string) {
 	}
 }
 
-// tells runs a command that must succeed, and expects some words in its output.
-func (w *world) tells(r *localmesh.Router, want string, args ...string) {
-	w.Helper()
-	got, err := r.Output(w.ctx, args...)
-	w.check(err)
-	if !strings.Contains(strings.Join(strings.Fields(got), " "), want) {
-		w.Fatalf("wick %v says %q, without %q", args, got, want)
-	}
-}
-
 // settled returns a time, as a member would type it, at which a follower has all changes so far and no later one.
 func (w *world) settled(first, second *localmesh.Router) string {
 	w.Helper()
