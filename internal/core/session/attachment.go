@@ -143,7 +143,7 @@ func (s *Stream) hear(a *attachment) {
 		s.land()
 	} else {
 		s.visitor.offered = nil
-		if !s.established && s.visitor.earlyStamp != 0 {
+		if !s.established && s.visitor.earlyStamp != 0 && !s.visitor.reopens { // its heir may be all that speaks
 			s.m.unheard.remove(s.id.familyKey())
 		}
 	}

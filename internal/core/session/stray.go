@@ -41,7 +41,7 @@ func (m *Manager) adoptStray(h *hello, beside [8]byte, link claim.Link, holder *
 	delete(m.accepted, s.id)
 	m.served.add(s.id, m.Loop.Now())
 	m.replays.spend(s.id, s.visitor.stamp, m.Clock.Unix())
-	s.id, m.accepted[h.ID], s.visitor.offered = h.ID, s, nil
+	s.id, m.accepted[h.ID], s.visitor.offered, s.visitor.reopens = h.ID, s, nil, true
 	s.issueTicket(holder)
 	return s
 }

@@ -70,6 +70,25 @@ func TestAHolderKnowsWhenATakeoverWouldRepeatAStrayHello(t *testing.T) {
 	}
 }
 
+// The reader never learns which holder such a try has reached, so it cannot avoid that.
+func TestAHolderRemembersATakeoverThatWasGivenUpBeforeItsReply(t *testing.T) {
+	r, _, s, stray := withStray(t)
+	first := s.DialAnother(s)
+	first.Reopen([]byte(strayRequest))
+	for stray.id != first.id && first.Err() == nil {
+		r.step(1)
+	}
+	r.blocked = func(p *path) bool { return p.try.Service.Kind == Ping } // the reset comes before the farewell
+	first.Abort()
+	if r.step(second); first.Established() || stray.Err() == nil {
+		t.Fatal("the reply did not come just after the try had ended")
+	}
+	s.DialAnother(s, first).Reopen([]byte(strayRequest))
+	if r.step(second); len(r.accepted) != 3 || !r.accepted[2].Repeats() {
+		t.Errorf("of %d visitors, the last would reach the program", len(r.accepted))
+	}
+}
+
 func TestATakeoverThatMeetsNoStrayIsServedAnew(t *testing.T) {
 	r, _, s := twoHolders()
 	s.DialAnother(s).Reopen([]byte(strayRequest))

@@ -109,7 +109,7 @@ func (s *Stream) Read(p []byte) (int, error) {
 	}
 	if v := s.visitor; v != nil && n > 0 {
 		v.read = true
-		if !s.established {
+		if !s.established || v.reopens {
 			s.m.unheard.add(s.id.familyKey(), s.m.Loop.Now())
 		}
 	}
