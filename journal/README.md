@@ -437,6 +437,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
 | [reader-floods-past-the-guards-window](bugs/reader-floods-past-the-guards-window.md) | exposure | 2 | fixed |
 | [reader-header-guesses-at-uploads](bugs/reader-header-guesses-at-uploads.md) | exposure | 2 | open |
+| [readers-see-a-holder-go-off](bugs/readers-see-a-holder-go-off.md) | exposure | 2 | open |
 | [recovered-site-relists-revoked-reader](bugs/recovered-site-relists-revoked-reader.md) | exposure | 2 | fixed |
 | [refused-own-visit-leaves-home](bugs/refused-own-visit-leaves-home.md) | exposure | 2 | fixed |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
@@ -621,6 +622,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgrade-hides-a-gap-in-history](bugs/upgrade-hides-a-gap-in-history.md) | wrong answer | 1 | fixed |
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | wrong answer | 1 | fixed |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
+| [abandoned-takeover-repeats-a-get](bugs/abandoned-takeover-repeats-a-get.md) | wrong answer | 2 | fixed |
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-from-before-upgrade-serves-old-files](bugs/backup-from-before-upgrade-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | wrong answer | 2 | fixed |
@@ -844,6 +846,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [shelf-resume-resets](bugs/shelf-resume-resets.md) | availability | 2 | fixed |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
 | [silent-link-takes-every-place](bugs/silent-link-takes-every-place.md) | availability | 2 | fixed |
+| [site-stays-full-after-a-crowd](bugs/site-stays-full-after-a-crowd.md) | availability | 2 | open |
 | [slow-disk-refuses-fresh-file](bugs/slow-disk-refuses-fresh-file.md) | availability | 2 | fixed |
 | [slow-holder-is-taken-for-lost](bugs/slow-holder-is-taken-for-lost.md) | availability | 2 | fixed |
 | [slow-line-return](bugs/slow-line-return.md) | availability | 2 | fixed |
