@@ -12,4 +12,6 @@ Thirty routers on one core that were offered 1,400 pages a second could collapse
 
 **Tried and failed.** With that fix, one run finished 204, 187 and 154 pages a second of 300, 400 and 1,400, and lost no tunnel. In virtual time, 1,400 a second gave 94, where 120 gave 102. One run cannot rule out what showed in one of three, and 154 is 75% of the best rate, where the target is 80%.
 
+**The try.** Three more runs, on a core that other work shared, lost no tunnel. Offered 1,400 pages a second, they finished 93, 150 and 153, where their best rates were 194, 212 and 200.
+
 **Test.** `engine.TestRoutersThatShareACoreKeepFinishingPagesInAnOverload`, and `e2e.BenchmarkOverload`.

@@ -9,8 +9,8 @@ At a site that was asked for more than its path carries, visitors waited for man
 **Cause.** A holder kept up to 2,048 visitors unread, however long their turn would take.
 
 **Fix.** It tells one that is still unread after 27 s that the site is overloaded. No program has had that request. In the same case, 1,259 were refused within 30 s, and 169 had neither by then.
-The rest are [crowd-exceeds-one-leg](crowd-exceeds-one-leg.md). A reader who has waited for 8 s before it reaches the holder passes for an outage's backlog, which gets a minute.
-On eight real routers, a site on 2 Mbit/s was asked for 3,600 files in a minute, while three links were cut in turn. In one run each, about 2,000 requests were unfinished after two minutes before the fix, and 95 after.
+The rest are [crowd-exceeds-one-leg](crowd-exceeds-one-leg.md). A reader who has waited for 8 s before it reaches the holder passes for an outage's backlog, which gets a minute unless others are being refused.
+On eight real routers, a site on 2 Mbit/s was asked for 3,600 files in a minute, while three links were cut in turn. In one run each, about 2,000 requests were unfinished after two minutes before the fix, and 95 after. But see [site-stays-full-after-a-crowd](site-stays-full-after-a-crowd.md).
 
 **Cost.** A page that would have come after more than 27 s is refused. The wire has one more record.
 
