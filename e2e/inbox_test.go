@@ -199,10 +199,16 @@ func takeSealedDeliveries(t *testing.T, lostAtOnce bool) {
 			t.Error("the link has changed")
 		}
 		o.addSecond()
-		if lostAtOnce { // each comes once, in either place: journal/bugs/last-collected-file-passes-for-new.md
+		if lostAtOnce { // each comes once, and never as new
 			time.Sleep(time.Minute)
 			earlier := filepath.Join(o.folder, inbox.EarlierPlace)
 			o.check(os.MkdirAll(earlier, 0o700))
+			for _, name := range []string{"manuscript.txt", "posted.txt"} {
+				if _, err := os.Stat(filepath.Join(o.folder, name)); err == nil {
+					t.Errorf("%s passes for new", name)
+				}
+				_ = os.Rename(filepath.Join(o.folder, inbox.PerhapsEarlier+name), filepath.Join(o.folder, name)) // or else it is among the earlier ones
+			}
 			o.check(os.CopyFS(o.folder, os.DirFS(earlier))) // which fails for a name that both have
 			o.check(os.RemoveAll(earlier))
 			o.expectFiles(0, both...)

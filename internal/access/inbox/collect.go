@@ -145,8 +145,8 @@ func (c client) fetch(d listing, into *Folder, terms Terms) error {
 	if err := into.admit(terms.InboxLimits); err != nil {
 		return err
 	}
-	var err error
-	if terms.past, err = into.pastOf(d); disk.Full(err) {
+	terms.past = d.past
+	if err := into.noteAsking(d); disk.Full(err) {
 		return errDiskFull
 	} else if err != nil {
 		return err

@@ -96,18 +96,14 @@ func exists(path string) (bool, error) {
 	return err == nil, err
 }
 
-// pastOf returns what a follower's listing means for a delivery that has no receipt here, and comes before the request for it.
-// One that the follower has given only to this folder is new.
-func (f *Folder) pastOf(d listing) (past, error) {
-	mark := filepath.Join(f.receipts(), d.id.String()+askedSuffix)
-	asked, err := exists(mark)
-	switch {
-	case d.past == unseen && !asked:
-		return unseen, cmp.Or(f.disk.Write(mark, strings.NewReader("")), f.disk.SyncDir(f.receipts()))
-	case d.past == perhapsSeen && asked:
-		return unseen, nil
+func (f *Folder) askedMark(id ID) string { return filepath.Join(f.receipts(), id.String()+askedSuffix) }
+
+// noteAsking comes before the request for a delivery. One that a follower has first given to this folder is new here, however it comes in the end.
+func (f *Folder) noteAsking(d listing) error {
+	if d.past != unseen {
+		return nil
 	}
-	return d.past, err
+	return cmp.Or(f.disk.Write(f.askedMark(d.id), strings.NewReader("")), f.disk.SyncDir(f.receipts()))
 }
 
 func (f *Folder) take(d Delivery, terms Terms) error { return f.keep(d, terms.Largest, terms) }
@@ -121,7 +117,7 @@ func (f *Folder) keep(d Delivery, most int64, terms Terms) error {
 		staged, remembered := id().String()+"-"+SafeName(d.Name), f.memoryOf(id(), terms)
 		if earlier, _ := exists(remembered); earlier || terms.past == seen {
 			staged = earlierMark + staged
-		} else if terms.past == perhapsSeen {
+		} else if asked, _ := exists(f.askedMark(id())); terms.past == perhapsSeen && !asked {
 			staged = id().String() + "-" + SafeName(PerhapsEarlier+SafeName(d.Name))
 		}
 		if err := draft.Install(staged); err != nil {
@@ -199,7 +195,7 @@ func (f *Folder) finish(staged string, id ID, into, name string) error {
 			return err
 		}
 	}
-	_ = f.disk.Remove(filepath.Join(f.receipts(), id.String()+askedSuffix)) // the receipt outranks it
+	_ = f.disk.Remove(f.askedMark(id)) // the receipt outranks it
 	return nil
 }
 

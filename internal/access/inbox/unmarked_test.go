@@ -70,3 +70,12 @@ func TestWhatHasOnlyGoneToAnotherFollowerIsNotCalledReceived(t *testing.T) {
 	check(t, err)
 	expectFiles(t, f, PerhapsEarlier+"a=1")
 }
+
+func TestADeliveryThatBrokeOffIsNewWhenItIsSentOn(t *testing.T) {
+	spool := spoolWith(t, parcel{"a", "1"})
+	f, h := newFolder(t)
+	brokenOff(t, spool, f)
+	_, _, err := forwardAll(t, spool, h, keeper)
+	check(t, err)
+	expectFiles(t, f, "a=1")
+}
