@@ -854,6 +854,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [split-fails-pages](bugs/split-fails-pages.md) | availability | 2 | not shown |
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | availability | 2 | open |
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | availability | 2 | not shown |
+| [starved-returns-by-tcp-are-late](bugs/starved-returns-by-tcp-are-late.md) | availability | 2 | not shown |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | availability | 2 | open |
 | [stray-hello-spoils-a-takeover](bugs/stray-hello-spoils-a-takeover.md) | availability | 2 | fixed |
 | [take-it-off-takes-off-another-site](bugs/take-it-off-takes-off-another-site.md) | availability | 2 | fixed |

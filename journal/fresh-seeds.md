@@ -23,9 +23,9 @@ Eighteen plans ran once each at f66920cf, on new seeds. They had four cores of a
 | `steady` | 157707079 | Passed |
 | `overload` | 487811445 | Passed |
 
-`merges` showed [a new bug](bugs/old-disk-waits-for-every-follower.md), which an excuse had mostly hidden. `return-tcp` had 14 late answers of 720 and two broken connections of 815, with 32 routers that waited twice as long as they ran.
+`merges` showed [a new bug](bugs/old-disk-waits-for-every-follower.md), which an excuse had mostly hidden. `return-tcp` had 14 late answers of 720 and two broken connections of 815, with 32 routers that waited twice as long as they ran. It is [not traced](bugs/starved-returns-by-tcp-are-late.md).
 
-`full`, `uneven`, `rough`, `crowds` and the two plans `outside` have had no fresh seed, and no plan has had three.
+`full`, `uneven`, `rough`, `crowds` and the two plans `outside` were not among them, and no plan has had three.
 
 ## Excuses
 
