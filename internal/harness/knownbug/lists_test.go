@@ -156,8 +156,11 @@ func summary(bugs []bug, causes []cause) string {
 	for _, b := range open {
 		lists[min(b.harm, len(lists)-1)] += fmt.Sprintf("- %s ([%s](journal/bugs/%s.md))\n", b.brief(), b.kind(), b.name)
 	}
-	text := fmt.Sprintf("\nThere are [%d known issues](docs/known-issues.md), each with a test that shows it. We know of no design that removes %d of them, the *limits*.\n",
-		len(inState(bugs, "open", "limit")), len(inState(bugs, "limit")))
+	text := fmt.Sprintf("\nThere are [%d known issues](docs/known-issues.md), each with a test that shows it.", len(inState(bugs, "open", "limit")))
+	if limits := inState(bugs, "limit"); len(limits) > 0 {
+		text += fmt.Sprintf(" We know of no design that removes %d of them, the *limits*.", len(limits))
+	}
+	text += "\n"
 	for i, list := range lists {
 		if list != "" {
 			text += "\n### " + titles[i] + "\n\n" + list
