@@ -735,6 +735,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | fixed |
 | [wrong-witnesses-replay-an-early-request](bugs/wrong-witnesses-replay-an-early-request.md) | wrong answer | 3 | open |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
+| [shrunken-path-stalls-a-tunnel](bugs/shrunken-path-stalls-a-tunnel.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
 | [bad-sector-hangs-mirror](bugs/bad-sector-hangs-mirror.md) | crash or hang | 2 | fixed |

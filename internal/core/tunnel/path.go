@@ -57,9 +57,12 @@ func (s *pathSize) passed(number uint64, size int) {
 	}
 }
 
-func (s *pathSize) lost(now time.Duration, payload *segment, size int) {
-	if payload.losses >= blackHoleLosses && size > s.least() && size <= s.datagram && s.lastFull < payload.packet {
-		payload.losses = 0
+func (s *pathSize) lost(now time.Duration, payload *segment, number uint64, size int) {
+	if s.lastFull > payload.packet { // its earlier losses had another cause
+		payload.packet, payload.run = number, 0
+	}
+	if payload.run++; payload.run >= blackHoleLosses && size > s.least() && size <= s.datagram && s.lastFull < payload.packet {
+		payload.losses, payload.run = 0, 0
 		s.restart(now, s.lastFull+1)
 	}
 }

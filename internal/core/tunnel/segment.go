@@ -28,12 +28,13 @@ func partOf(payload []byte, index int) []byte {
 // segment is a payload that was sent. Its bytes lie end to end with the others' in
 // transfer.copies, which is cheap to write to however many there are.
 type segment struct {
-	packet  uint64 // the number of the packet that first carried it
+	packet  uint64 // the number of the packet that first carried it, or that began its run
 	start   uint32 // the sizes of all earlier payloads; it wraps
 	size    uint16
 	missing partSet // not yet acknowledged
 	lost    partSet // to be sent again
 	losses  uint8
+	run     uint8 // of losses, with nothing as large passing
 }
 
 // keep stores a new payload until it is acknowledged, and returns its number.
