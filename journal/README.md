@@ -763,6 +763,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | availability | 1 | fixed |
 | [given-site-bars-new-sites](bugs/given-site-bars-new-sites.md) | availability | 1 | fixed |
 | [honest-split-takes-50s](bugs/honest-split-takes-50s.md) | availability | 1 | fixed |
+| [lost-heralds-cost-13s](bugs/lost-heralds-cost-13s.md) | availability | 1 | fixed |
 | [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | availability | 1 | fixed |
 | [retirement-collects-nothing](bugs/retirement-collects-nothing.md) | availability | 1 | fixed |
 | [revocation-shuts-a-site-without-a-guard](bugs/revocation-shuts-a-site-without-a-guard.md) | availability | 1 | fixed |

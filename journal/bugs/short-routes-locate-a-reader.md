@@ -14,6 +14,6 @@ An owner's table likewise decides its fallback heralds and, slowly, its memory o
 **Fix.** A reader names all of a beacon's heralds, and its entry finds out which have routes, and which doors are the fallback heralds. So the site can measure only the entry, which it is told anyway.
 While over a third of the mesh is out of reach, a reader still leaves out the doors that it remembers and has lost. The owner's side has [its own entry](short-routes-locate-an-owner.md).
 
-**Cost.** If all of a site's heralds are gone from a mesh that is whole, each connection takes seven hellos, not one, until the next beacon.
+**Cost.** If all of a site's heralds are gone from a mesh that is whole, each connection takes [four hellos](lost-heralds-cost-13s.md), not one, until the next beacon.
 
 **Test.** `node.TestASiteCannotTellWhichDoorsItsReaderHasRoutesTo` failed before.
