@@ -15,7 +15,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/mirror"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
@@ -272,10 +271,7 @@ func TestAnErasureOutlastsARetirementAndAnUnpublishing(t *testing.T) {
 		w.run(first, "unpublish", "essays")
 		time.Sleep(time.Minute)
 
-		orders := filepath.Join(copied, ".wick-mirror", "history", "orders.json")
-		text, err := os.ReadFile(orders)
-		w.check(err)
-		w.write(orders, regexp.MustCompile(`"due":"\d+`).ReplaceAllString(string(text), `"due":"2000`)) // a week would take too long
+		w.hastenErasures(copied)
 		for _, r := range w.mesh[4:] {
 			r.Kill()
 		}
@@ -289,15 +285,31 @@ func TestAnErasureOutlastsARetirementAndAnUnpublishing(t *testing.T) {
 	})
 }
 
+// hastenErasures makes those in a copy due, since a week would take too long.
+func (w *world) hastenErasures(copied string) {
+	orders := filepath.Join(copied, ".wick-mirror", "history", "orders.json")
+	text, err := os.ReadFile(orders)
+	w.check(err)
+	w.write(orders, regexp.MustCompile(`"due":"\d+`).ReplaceAllString(string(text), `"due":"2000`))
+}
+
 func TestAnUnpublishedSiteCanBeErased(t *testing.T) {
-	var breach error
 	inVirtualTime(t, func(t testing.TB) {
-		w, first, _ := newRing(t, 6)
-		w.publishEssays(first).invite(first, w.mesh[2])
+		w, first, _ := newRing(t, 4)
+		second := w.mesh[1]
+		copied := w.publishEssays(first).invite(first, second)
+		w.fails(first, "no second router within reach has", "history", "erase", "essays", "/", "--unpublished")
 		w.run(first, "unpublish", "essays")
-		_, breach = first.Wick(w.ctx, "history", "erase", "essays", "/")
+		w.fails(first, "no second router within reach has", "history", "erase", "essays", "typo.txt")
+		w.tells(first, "every version of / will be erased", "history", "erase", "essays", "/")
+		w.tells(second, "begins to erase", "status")
+		w.hastenErasures(copied)
+		time.Sleep(time.Hour)
+		w.ctx = t.Context() // the world's own has run out
+		if left, _ := filepath.Glob(filepath.Join(copied, "[^.]*")); len(left) > 0 {
+			t.Errorf("the copy still has %q", left)
+		}
 	})
-	knownbug.Expect(t, "unpublished-site-cannot-be-erased", breach)
 }
 
 func TestABinExpiresInAFolderThatIsNoLongerACopy(t *testing.T) {
@@ -309,8 +321,9 @@ func TestABinExpiresInAFolderThatIsNoLongerACopy(t *testing.T) {
 			w.write(path, "Withdrawn")
 			return path
 		}
-		binned(33)
 		kept := binned(28)
+		mirror.Expire(e.folder) // which notes the clock, so that it has not leapt
+		binned(33)
 		first.Kill()
 		w.check(first.Start(w.ctx))
 		time.Sleep(time.Second)

@@ -90,8 +90,10 @@ func TestAFollowerEmptiesItsBinWithNoHolderToFollow(t *testing.T) {
 			return folders
 		}
 		old, young := days(mirror.BinDays+3), days(mirror.BinDays-3)
-		for _, day := range slices.Concat(old, young) {
-			w.check(os.MkdirAll(day, 0o700))
+		for i := range young {
+			w.check(os.MkdirAll(young[i], 0o700))
+			mirror.Expire(filepath.Join(young[i], "../../..")) // which notes the clock, so that it has not leapt
+			w.check(os.MkdirAll(old[i], 0o700))
 		}
 		there := func(day string) bool { _, err := os.Stat(day); return err == nil }
 		w.check(second.Start(w.ctx))

@@ -19,6 +19,8 @@ A move is a rename, so it copies nothing. Where the disk has hard links, the old
 
 ## A full disk
 
+[Consent to erase](consent-to-erase.md) has since replaced this order, and [a rule for leaps](bugs/slow-clock-empties-the-bin.md) the trust in the clock.
+
 A disk's own figures mislead under quotas and compression. So a copy writes until a write fails, and only then reckons what fits. It makes room in this order:
 
 1. It shortens unfinished files that will not fit, since those can be fetched again.

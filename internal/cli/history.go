@@ -84,21 +84,29 @@ func historyRestoreCommand(a *app) *cobra.Command {
 }
 
 func historyEraseCommand(a *app) *cobra.Command {
-	var cancel, now bool
+	var cancel, now, unpublished bool
 	cmd := &cobra.Command{
 		Use:   "erase NAME PATH",
 		Short: "Have a site's second routers erase the earlier versions of a path",
 		Long: fmt.Sprintf("Have a site's second routers erase what they keep of PATH, but for its present version. \"/\" stands\nfor all. They do so after %d days, ", mirror.ErasureDays) +
-			"unless the site is rekeyed first, so that a thief of this\nrouter cannot empty their bins. A second router's own member can cancel that, or erase at once.",
+			"unless the site is rekeyed first, so that a thief of this\nrouter cannot empty their bins. A second router's own member can cancel that, or erase at once.\n" +
+			"If the site publishes no folder, they erase PATH from those that it had, with its last version.",
 		Example:           "wick history erase essays diary.md\nwick history erase essays diary.md --cancel",
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 	}
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "cancel the erasures that wait for PATH, and for all under it")
 	cmd.Flags().BoolVar(&now, "now", false, "on a second router, erase from its own bin at once")
+	cmd.Flags().BoolVar(&unpublished, "unpublished", false, "mean the folders that the site no longer publishes, though it has others")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "now")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		k, err := a.findKeepers(cmd.Context(), args[0])
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		var k keepers
+		if !unpublished {
+			k, err = a.findKeepers(cmd.Context(), args[0])
+		}
+		if unpublished || errors.Is(err, errNoFolder) {
+			k, err = a.findRemains(cmd.Context(), args[0])
+		}
 		if err != nil {
 			return err
 		}
@@ -218,19 +226,22 @@ func (a *app) listHistory(ctx context.Context, k keepers, path string) error {
 	}
 	for _, r := range recollections {
 		waiting, _ := mirror.Erasures(ctx, r.Source) // the list itself has come
-		a.sayErasures(r.Source, waiting)
+		a.sayErasures(k, r.Source, waiting)
 	}
 	return nil
 }
 
 func errNoHistory(k keepers, path string) error {
+	if k.takenDown && !k.own {
+		return fmt.Errorf("no second router within reach has %q in a folder that %s no longer publishes", "/"+path, k.block)
+	}
 	return fmt.Errorf("nothing is kept of %q: \"wick history %s\" lists the paths that have earlier versions", "/"+path, k.block)
 }
 
-func (a *app) sayErasures(source mirror.Source, waiting []mirror.Erasure) {
-	for _, e := range waiting {
+func (a *app) sayErasures(k keepers, source mirror.Source, waiting []mirror.Erasure) {
+	for _, e := range slices.CompactFunc(waiting, func(e, other mirror.Erasure) bool { return e.Path == other.Path && e.Due.Equal(other.Due) }) {
 		path, _ := url.PathUnescape(e.Path) // a follower has escaped it
-		a.printf("At %s, the earlier versions of %s will be erased at %s.", keeperName(source), printable("/"+path), e.Due.Local().Format(time.RFC3339))
+		a.printf("At %s, %s of %s will be erased at %s.", keeperName(source), either(e.Last && k.takenDown, "every version", "the earlier versions"), printable("/"+path), e.Due.Local().Format(time.RFC3339))
 	}
 }
 
@@ -312,7 +323,7 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 			a.sayf("wick cannot tell whether other paths have the same text: %v", err)
 		}
 		for _, r := range whole {
-			spared = append(spared, r.Spared(path)...)
+			spared = append(spared, r.Spared(path, k.takenDown)...)
 		}
 	}
 	untold := slices.Clone(k.absent)
@@ -333,11 +344,11 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		case k.own:
 			a.printf("The earlier versions of %s are erased from this router's bin.", printable("/"+path))
 		}
-		a.sayErasures(source, waiting)
+		a.sayErasures(k, source, waiting)
 	}
 	if len(untold) > 0 {
 		return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(untold, ", "))
-	} else if _, err := os.Lstat(filepath.Join(k.folder, path)); k.takenDown && !cancel && err == nil {
+	} else if _, err := os.Lstat(filepath.Join(k.folder, path)); k.takenDown && k.own && !cancel && err == nil {
 		return fmt.Errorf("the site is unpublished, but its last version stays as %s: delete that to be rid of it", printable(filepath.Join(k.folder, path)))
 	} else if spared = slices.Compact(slices.Sorted(slices.Values(spared))); len(spared) > 0 {
 		return fmt.Errorf("the same text stays under %s: %s. To be rid of it, delete and erase those too", plural(len(spared), "other path"), someNames(spared))

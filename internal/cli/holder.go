@@ -108,26 +108,19 @@ func holderRemoveCommand(a *app) *cobra.Command {
 			return err
 		}
 		errJoined := errors.New("the second router has the serving key")
-		var site *home.Block
 		err = a.changeOwnBlock(cmd.Context(), args[0], func(_ *home.State, b *home.Block) error {
 			i := slices.IndexFunc(b.Holders, func(h home.Holder) bool { return h.Name == c.Retiring })
 			switch {
 			case i < 0:
 				return fmt.Errorf("%s has no second router %q; it has: %s", b.Name, c.Retiring, orElse(collect(b.Holders, func(h home.Holder) string { return h.Name }), "none"))
 			case b.Holders[i].Joined():
-				site = b
 				return errJoined
 			}
 			b.Uninvite(b.Holders[i].Pass)
 			return nil
 		})
 		if errors.Is(err, errJoined) {
-			renew := a.noteErasures(cmd.Context(), site, c.Retiring)
-			err = c.run(args[:1], "%s")
-			if state, _ := a.state(); state != nil && state.Block(site.Name) != nil && state.Block(site.Name).Claim != site.Claim {
-				renew()
-			}
-			return err
+			return c.run(args[:1], "%s")
 		} else if err != nil {
 			return err
 		}

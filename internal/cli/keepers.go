@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,12 +22,14 @@ type keepers struct {
 	block     string
 	folder    string // where the site's top is on this machine
 	own       bool   // the one source is this follower's copy
-	takenDown bool   // and is no longer published
+	takenDown bool   // the folder is no longer published
 	sources   []mirror.Source
 	absent    []string
 	offset    time.Duration // of the site's times from this machine's
 	since     time.Time     // earlier times may have another offset
 }
+
+var errNoFolder = errors.New("publishes no folder, and only folders have a history")
 
 // historyMeant returns the folder or copy that a member means by its path, or by its block.
 func historyMeant(state *home.State, typed string) (*home.Block, home.Service, error) {
@@ -42,7 +45,7 @@ func historyMeant(state *home.State, typed string) (*home.Block, home.Service, e
 	if b := blockMeant(state, typed); b != nil {
 		folders := foldersOf(b)
 		if len(folders) == 0 {
-			return nil, home.Service{}, fmt.Errorf("%s publishes no folder, and only folders have a history", b.Name)
+			return nil, home.Service{}, fmt.Errorf("%s %w", b.Name, errNoFolder)
 		} else if len(folders) > 1 {
 			return nil, home.Service{}, fmt.Errorf("%s has several folders: give one of them in its place: %s", b.Name, someNames(collect(folders, func(s home.Service) string { return s.Folder })))
 		}
@@ -83,6 +86,24 @@ func (a *app) findKeepers(ctx context.Context, typed string) (keepers, error) {
 	return a.keepersOf(ctx, state, b, service)
 }
 
+// findRemains returns the second routers that may still have what a site has unpublished.
+func (a *app) findRemains(ctx context.Context, typed string) (keepers, error) {
+	state, err := a.state()
+	if err != nil {
+		return keepers{}, err
+	}
+	b := blockMeant(state, typed)
+	if b == nil || state.Following(b.Address) != nil {
+		return keepers{}, fmt.Errorf("%s is not the name of one of your own sites: \"wick site list\" shows them", home.Redact(typed))
+	}
+	k := keepers{state: state, block: b.Name, takenDown: true}
+	found, err := a.router().Keepers(ctx, b.Address.Host())
+	if err != nil {
+		return k, err
+	}
+	return a.withKeepers(k, b.Address.Host(), found)
+}
+
 func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, service home.Service) (keepers, error) {
 	k := keepers{state: state, block: b.Name, folder: topOf(service), own: state.Following(b.Address) != nil}
 	k.takenDown = k.own && service.Port == 0
@@ -93,17 +114,21 @@ func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, s
 	} else if err != nil {
 		return k, err
 	}
+	return a.withKeepers(k, service.Folder, found)
+}
+
+func (a *app) withKeepers(k keepers, path string, found control.Keepers) (keepers, error) {
 	for _, name := range found.Present {
-		k.sources = append(k.sources, a.keeperSource(service.Folder, name))
+		k.sources = append(k.sources, mirror.Source{Name: name, Dial: func(ctx context.Context) (net.Conn, error) { return a.router().DialKeeper(ctx, path, name) }})
 	}
 	k.absent, k.offset, k.since = found.Absent, found.ClockOffset, found.OffsetSince
 	switch {
 	case len(k.sources) > 0:
 		return k, nil
 	case len(k.absent) == 0:
-		return k, fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", b.Name)
+		return k, fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", k.block)
 	}
-	return k, fmt.Errorf("no second router of %s is within reach (%s): start one, and run the same command again", b.Name, strings.Join(k.absent, ", "))
+	return k, fmt.Errorf("no second router of %s is within reach (%s): start one, and run the same command again", k.block, strings.Join(k.absent, ", "))
 }
 
 // pathOf returns the site's name for a path, which may be typed from the site's top, as a path on this machine, or as a link.
@@ -115,10 +140,10 @@ func (k keepers) pathOf(typed string) (string, error) {
 	}
 	if inner, err := filepath.Rel(k.folder, path); err == nil && filepath.IsLocal(inner) { // first, so that a link keeps its own name
 		path = inner
-	} else if inner, inside := locate(path).placeIn(locate(k.folder)); filepath.IsAbs(path) && inside {
+	} else if inner, inside := locate(path).placeIn(locate(k.folder)); filepath.IsAbs(path) && inside && k.folder != "" {
 		path = inner
 	} else if strings.HasPrefix(typed, ".") || slices.Contains(strings.Split(filepath.ToSlash(typed), "/"), "..") {
-		return "", fmt.Errorf("%q is no path in %s: write it from the site's top, as in drafts/novel.md", typed, k.folder)
+		return "", fmt.Errorf("%q is no path in %s: write it from the site's top, as in drafts/novel.md", typed, cmp.Or(k.folder, k.block))
 	} else if strings.Contains(typed, ".wick/") {
 		path = pathIn(typed)
 	}

@@ -137,7 +137,7 @@ func unpublishCommand(a *app) *cobra.Command {
 			if err == nil && name != "" {
 				a.sayf("Unpublished. For the same link again, run \"wick %s FOLDER --as %s\".", again, naming.Quote(name))
 				if state, _ := a.state(); again == "publish" && state != nil && slices.ContainsFunc(state.Block(name).Holders, func(h home.Holder) bool { return h.Joined() }) {
-					a.sayf("Its second routers keep its files until their members delete them.")
+					a.sayf("Its second routers keep its files. To have them erased, run \"wick history erase %s / --unpublished\".", naming.Quote(name))
 				}
 			}
 			if err == nil && outer != "" {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -15,7 +16,13 @@ const (
 // BelievedTime returns the time by which kept files may be called old, and notes the clock's in a file.
 // It is to be called whenever such a file is dated, and before any is erased. A clock that leaps ahead may be wrong, or may have been,
 // so only a day of a leap counts at once, and the rest 30 days later.
-func BelievedTime(root *os.Root, name string) time.Time {
+// dates gives those of the files. It is called only if there is no note, as after an upgrade.
+func BelievedTime(folder, name string, dates func() []time.Time) time.Time {
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return time.Time{}
+	}
+	defer root.Close()
 	now := time.Now().Unix()
 	note := struct{ Last, Believed, Leap int64 }{now, now, 0}
 	file, err := OpenIn(root, name, os.O_RDWR|os.O_CREATE)
@@ -25,7 +32,12 @@ func BelievedTime(root *os.Root, name string) time.Time {
 		return time.Time{}
 	}
 	defer file.Close()
-	_ = binary.Read(file, binary.BigEndian, &note) // a new file is empty
+	if binary.Read(file, binary.BigEndian, &note) != nil { // a new file is empty
+		if all := dates(); len(all) > 0 && now-slices.MinFunc(all, time.Time.Compare).Unix() > leapWait+2*longestStep {
+			note.Last = slices.MaxFunc(all, time.Time.Compare).Unix() // a router that had run would have erased the oldest
+			note.Believed = note.Last
+		}
+	}
 	step := now - note.Last
 	if note.Leap != 0 && now-note.Leap >= leapWait {
 		note.Believed, note.Leap = max(note.Believed, min(note.Leap+leapWait, note.Last)), 0

@@ -8,10 +8,10 @@ Retiring one second router silently cancelled the erasures that waited at the ot
 
 **Cause.** A follower voids an order at any newer claim, and only a running copy settled its orders.
 
-**Fix.** A retirement reads the orders first, and gives exactly the same ones again under its claim. It names each follower for which it cannot. A follower also settles the orders of copies that are no longer published. An order that was repeated just after a rekey could be taken for the void one, which is mended too.
+**Fix.** An order names the invitation under which the follower took it. A newer claim stays it, and it goes on if the follower gets that claim's key by the same invitation, as after a retirement or an unlisting. A rekey ends every invitation. A follower also settles the orders of copies that are no longer published.
 
-**Cost.** The seven days begin anew. A retirement takes one more request for each other follower and folder.
+**Cost.** The stored order has one more field.
 
-**Tried and failed.** Repeating the ordinary order would also have erased what was replaced since, so the protocol got an exact one.
+**Tried and failed.** At first the retiring command read the orders and gave them again. That lost them if it was killed, or if a follower was off, and it forgot that an unlisting signs a claim too.
 
-**Test.** `e2e.TestAnErasureOutlastsARetirementAndAnUnpublishing`.
+**Test.** `e2e.TestAnErasureOutlastsARetirementAndAnUnpublishing` and `mirror.TestAnErasureOutlastsJustTheClaimsThatKeepItsFollower`.

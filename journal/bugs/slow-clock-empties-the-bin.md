@@ -8,7 +8,7 @@ If a second router ran for a moment with a date over 30 days behind, it erased t
 
 **Cause.** An age was the difference of two readings of the wall clock. A clock that leapt ahead emptied the whole bin in the same way.
 
-**Fix.** Bins and spools note the clock whenever they date or expire anything. Of a leap between two notes one day counts at once, and the rest 30 days later. [An ordered erasure](slow-clock-hastens-an-erasure.md) still goes by the wall clock.
+**Fix.** Bins and spools note the clock whenever they date or expire anything. Of a leap between two notes one day counts at once, and the rest 30 days later. [An ordered erasure](slow-clock-hastens-an-erasure.md) has a rule of its own.
 
 **Cost.** A router that was off for over a day, or a mirror that is run more rarely than daily, keeps files for longer than 30 days, since that looks like a leap. A monthly mirror keeps them for up to three runs.
 

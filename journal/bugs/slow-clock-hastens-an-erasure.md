@@ -1,13 +1,17 @@
 # slow-clock-hastens-an-erasure
 
-State: open. Rank 3. Harm: lost data.
+State: fixed. Rank 3. Harm: lost data.
 
-If an erasure is ordered while a second router's date is days behind, its wait of seven days is shorter by as much once the date is right.
+If an erasure was ordered while a second router's date was days behind, its wait of seven days was shorter by as much once the date was right.
 
 **Found by.** An independent check of a record against the promises, by a model, from reading.
 
-**Cause.** The erasure is due at a time on the wall clock.
+**Cause.** The erasure was due at a time on the follower's own clock.
 
-**Tried and failed.** [The bin's rule for leaps](slow-clock-empties-the-bin.md) would end it. But a router that was merely off would then keep a withdrawn text past the time that the command had named, which is far more common. It was not built. The mesh's witnesses could date the order instead.
+**Fix.** The wait counts from the latest of the follower's clock, the first holder's and the mesh's witnesses'. It ends by the earlier of the follower's and the witnesses'. So neither a thief nor a witness can shorten it. A follower that is a day or more behind refuses the order and says why, since it could not tell which versions the order covers. Until witnesses have answered, the follower's clock stands for theirs.
 
-**Test.** `mirror.TestALeapOfTheClockHastensNoErasure`, which is expected to fail.
+**Cost.** A wrong clock now delays or refuses an erasure.
+
+**Tried and failed.** [The bin's rule for leaps](slow-clock-empties-the-bin.md) would end it too. But a router that was merely off would then keep a withdrawn text past the time that the command had named, which is far more common. It was not built.
+
+**Test.** `mirror.TestALeapOfTheClockHastensNoErasure`.

@@ -9,6 +9,7 @@ import (
 
 // A Historian lets commands reach the copies of a published folder: those of its followers, or a follower's own.
 // Each method takes the path under which the router publishes that folder or copy.
+// For Keepers and DialKeeper, a block's host name stands for the folders that it has unpublished.
 type Historian interface {
 	// Keepers names the followers that are within reach, and the others. A follower names only itself, as "", and only while it writes that copy.
 	Keepers(ctx context.Context, path string) (Keepers, error)

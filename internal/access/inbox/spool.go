@@ -197,7 +197,10 @@ func (s *Spool) keep(id func() ID, sealed io.Reader, terms Terms) error {
 func (s *Spool) Expire() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all, _ := s.list("") // the next call tries again
+	all, _ := s.list("")                          // the next call tries again
+	if _, err := os.Stat(s.counted); err != nil { // nothing is written into a folder that has no spool
+		return
+	}
 	now := s.believedTime()
 	for _, d := range all {
 		if !d.Collected.IsZero() && now.Sub(d.Collected) > Kept {
@@ -206,15 +209,17 @@ func (s *Spool) Expire() {
 	}
 }
 
-// believedTime writes nothing into a folder that has no spool.
-func (s *Spool) believedTime() (now time.Time) {
-	if root, err := os.OpenRoot(filepath.Dir(s.counted)); err == nil {
-		defer root.Close()
-		if _, err := root.Stat(spoolPlace); err == nil {
-			now = disk.BelievedTime(root, clockFile)
+// believedTime runs under the lock.
+func (s *Spool) believedTime() time.Time {
+	return disk.BelievedTime(filepath.Dir(s.counted), clockFile, func() (dates []time.Time) {
+		all, _ := s.list("") // then nothing is erased either
+		for _, d := range all {
+			if !d.Collected.IsZero() {
+				dates = append(dates, d.Collected)
+			}
 		}
-	}
-	return now
+		return dates
+	})
 }
 
 // ForCollector returns what answers the first holder's Collector. Nobody else may reach it.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/edition"
-	"lanternwick.org/wick/internal/disk"
 )
 
 // No list makes a copy destroy bytes at once, since the list may come from an old or an unmounted disk. What the site
@@ -110,7 +109,7 @@ func (p *pass) placeInBin(name string) (string, error) {
 		}
 	}
 	p.batchTime = time.Now()
-	disk.BelievedTime(p.root, clockFile)
+	p.believedTime()
 	for at := p.batchTime.UTC(); ; at = at.Add(time.Millisecond) {
 		batch := place + BinFolder + "/" + at.Format(batchLayout)
 		if err := p.makeParents(batch); err != nil {

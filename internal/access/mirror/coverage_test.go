@@ -213,7 +213,7 @@ func TestAnErasureNamesEveryOtherPathWithItsTextAndTakesNone(t *testing.T) {
 		time.Sleep(time.Hour)
 		s.delete("2026/diary", "current/diary", "a")
 		r, err := Recall(s.Context(), f.remote(), "", time.Time{}, 0)
-		if spared := r.Spared("2026/diary"); err != nil || !slices.Equal(spared, []string{"current/diary", "last year"}) {
+		if spared := r.Spared("2026/diary", false); err != nil || !slices.Equal(spared, []string{"current/diary", "last year"}) {
 			s.Errorf("it would spare %q, %v", spared, err)
 		}
 		_, err = Erase(s.Context(), f.OwnSource(), "2026/diary", time.Now())

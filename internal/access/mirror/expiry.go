@@ -41,16 +41,36 @@ type Erasure struct {
 	Claim uint64    `json:"claim"` // the version of the block's claim then
 	// Beaten is the lowest rank with which another claim of that version wins. It is zero in an order of 0.5.0.
 	Beaten int `json:"beaten,omitempty"`
+	// Invitation is that of the Standing then.
+	Invitation string `json:"invitation,omitempty"`
+	// Last says that the last versions go too, unless the folder has been published again.
+	Last bool `json:"last,omitempty"`
 }
 
-// A Standing is where a claim stands among those on its block.
+// A Standing is what the mesh tells a follower about its orders.
 type Standing struct {
+	// Version and Rank are those of the best claim on the block.
 	Version uint64
 	Rank    byte
+	// Invitation names the one by which the follower has that claim's key. It is empty if it lacks the key.
+	Invitation string
+	// Behind is how much the follower's clock is behind other routers'.
+	Behind time.Duration
 }
 
+// stays reports whether a newer claim has come that has not kept the follower. A retirement keeps it, and no rekey does.
+func (s Standing) stays(e Erasure) bool {
+	newer := s.Version > e.Claim || s.Version == e.Claim && e.Beaten != 0 && int(s.Rank) >= e.Beaten
+	return newer && (e.Invitation == "" || e.Invitation != s.Invitation)
+}
+
+// voids reports whether an order is stayed for good.
 func (s Standing) voids(e Erasure) bool {
-	return s.Version > e.Claim || s.Version == e.Claim && e.Beaten != 0 && int(s.Rank) >= e.Beaten
+	return s.stays(e) && (e.Invitation == "" || s.Invitation != "")
+}
+
+func (s Standing) inForce(ordered []Erasure) []Erasure {
+	return slices.DeleteFunc(slices.Clone(ordered), s.stays)
 }
 
 // isUnder reports whether a name is a path's, or lies in that folder.
@@ -87,11 +107,11 @@ func (s span) isNear(at int64) bool {
 }
 
 // Spared returns the other paths under which an erasure of a path would leave one of its earlier texts, in the site or in the bin.
-// The recollection must be of the whole site.
-func (r Recollection) Spared(path string) []string {
+// The recollection must be of the whole site. With last, the erasure takes the last versions too.
+func (r Recollection) Spared(path string, last bool) []string {
 	erased, spared := map[filelist.Sum]bool{}, map[string]bool{}
 	for _, v := range r.Versions {
-		if v.End != Current && isUnder(v.Name, path) && v.Size > 0 && !v.Pending() {
+		if (last || v.End != Current) && isUnder(v.Name, path) && v.Size > 0 && !v.Pending() {
 			erased[v.Sum] = true
 		}
 	}
@@ -117,12 +137,12 @@ func Expire(folder string) {
 }
 
 func (c *Copy) believedTime() time.Time {
-	root, err := os.OpenRoot(c.Folder)
-	if err != nil {
-		return time.Time{}
-	}
-	defer root.Close()
-	return disk.BelievedTime(root, clockFile)
+	return disk.BelievedTime(c.Folder, clockFile, func() (dates []time.Time) {
+		for _, place := range c.allPlaces() {
+			dates = append(dates, c.daysIn(place+BinFolder)...)
+		}
+		return slices.DeleteFunc(dates, func(day time.Time) bool { return day.Year() < firstYear })
+	})
 }
 
 // heldPaths returns where the files of some losses lie.
@@ -156,17 +176,16 @@ func (c *Copy) expire(root *os.Root) {
 	if !slices.ContainsFunc(c.allPlaces(), func(place string) bool { _, err := root.Stat(place + BinFolder); return err == nil }) && c.historyDays() == nil {
 		return
 	}
-	now := disk.BelievedTime(root, clockFile)
+	now := c.believedTime()
 	held := c.heldPaths(slices.DeleteFunc(readOrders(c.Folder).Losses, func(l loss) bool { return l.isOver(now) }))
 	for _, place := range c.allPlaces() {
-		days, _ := fs.ReadDir(root.FS(), place+BinFolder)
-		for _, entry := range days {
-			if day, err := time.Parse(time.DateOnly, entry.Name()); err != nil || !isDue(day, now) {
+		for _, day := range c.daysIn(place + BinFolder) {
+			if !isDue(day, now) {
 				continue
 			} else if len(held) == 0 {
-				_ = root.RemoveAll(place + BinFolder + "/" + entry.Name())
+				_ = root.RemoveAll(place + BinFolder + "/" + day.Format(time.DateOnly))
 			}
-			for b := range c.binnedIn(place, entry.Name()) {
+			for b := range c.binnedIn(place, day.Format(time.DateOnly)) {
 				if !held[b.path] {
 					_ = eraseBinned(root, b.path)
 				}
@@ -226,32 +245,33 @@ func (h *history) forget(v Version) {
 }
 
 // NoteClaim gives the standing of the mesh's claim on the block, or zero while the router is out of touch.
-// A newer claim cancels the erasures that were ordered under an older one, and none is carried out while it is zero.
+// No erasure is carried out while it is zero.
 func (c *Copy) NoteClaim(now Standing) {
 	c.history.mu.Lock()
 	defer c.history.mu.Unlock()
 	c.history.claim = now
 }
 
-// SettleErasures is for a copy that does not run, since its folder has been taken down. The standing is as for NoteClaim.
-func SettleErasures(ctx context.Context, folder, site string, now Standing) {
-	if c := (&Copy{Folder: folder, Site: site}); len(readOrders(folder).Erasures) > 0 && c.loadOnce() == nil {
-		c.NoteClaim(now)
-		c.settleErasures(ctx)
-	}
-}
-
 // settleErasures carries out the erasures that are due, and forgets those that are void.
-func (c *Copy) settleErasures(ctx context.Context) {
+func (c *Copy) settleErasures(carryOut func(Erasure) error) {
 	h := &c.history
 	h.mu.Lock()
 	claim, ordered := h.claim, h.orders.Erasures
 	h.mu.Unlock()
+	now := time.Now().Add(min(claim.Behind, 0))
 	for _, e := range ordered {
-		if claim.Version != 0 && (claim.voids(e) || !time.Now().Before(e.Due) && c.carryOut(ctx, e) == nil) {
+		if claim.Version != 0 && (claim.voids(e) || !claim.stays(e) && !now.Before(e.Due) && carryOut(e) == nil) {
 			_ = c.changeOrders(func(o *orders) bool { // or else the next call does it
 				o.Erasures = slices.DeleteFunc(o.Erasures, func(other Erasure) bool { return other == e })
 				return true
+			})
+		} else if e.Invitation == "" && claim.Invitation != "" { // as in an order of 0.5.0
+			_ = c.changeOrders(func(o *orders) bool { // likewise
+				at := slices.Index(o.Erasures, e)
+				if at >= 0 {
+					o.Erasures[at].Invitation = claim.Invitation
+				}
+				return at >= 0
 			})
 		}
 	}

@@ -193,7 +193,7 @@ func (c *Copy) tick(ctx context.Context) {
 	now := time.Now()
 	c.retry(func(l *lack) bool { return !now.Before(l.until) })
 	c.sweep()
-	c.settleErasures(ctx)
+	c.settleErasures(func(e Erasure) error { return c.carryOut(ctx, e) })
 	c.settleLosses()
 }
 

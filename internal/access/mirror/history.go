@@ -208,8 +208,10 @@ func (p *pass) syncHistory() error {
 }
 
 // historyDays returns the days that have a file, in order.
-func (c *Copy) historyDays() (days []time.Time) {
-	files, _ := os.ReadDir(filepath.Join(c.Folder, historyFolder)) // a copy may have none
+func (c *Copy) historyDays() []time.Time { return c.daysIn(historyFolder) }
+
+func (c *Copy) daysIn(folder string) (days []time.Time) {
+	files, _ := os.ReadDir(filepath.Join(c.Folder, folder)) // a copy may have none
 	for _, file := range files {
 		if day, err := time.Parse(time.DateOnly, file.Name()); err == nil {
 			days = append(days, day)

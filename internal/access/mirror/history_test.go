@@ -286,8 +286,14 @@ func TestAnErasureWaitsSevenDaysAndCanBeCancelled(t *testing.T) {
 			_, err := CancelErasures(s.Context(), f.remote(), "")
 			must(s, err)
 		}, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
-		"a newer claim of the same version": {func(_ *stage, f *follower) { f.NoteClaim(Standing{1, 1}); time.Sleep(2 * defaultPoll) }, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
-		"a newer claim":                     {func(_ *stage, f *follower) { f.NoteClaim(Standing{Version: 2}); time.Sleep(2 * defaultPoll) }, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
+		"a newer claim of the same version": {func(_ *stage, f *follower) {
+			f.NoteClaim(Standing{Version: 1, Rank: 1, Invitation: "new"})
+			time.Sleep(2 * defaultPoll)
+		}, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
+		"a newer claim": {func(_ *stage, f *follower) {
+			f.NoteClaim(Standing{Version: 2, Invitation: "new"})
+			time.Sleep(2 * defaultPoll)
+		}, []string{"diary/a=1", "diary2=other", "diary/a=2"}},
 		"its own member erases": {func(s *stage, f *follower) {
 			_, err := Erase(s.Context(), f.OwnSource(), "diary", time.Now().Add(-time.Second))
 			must(s, err)
@@ -320,8 +326,12 @@ func TestAnErasureCoversWhatHadEndedThoughTheFollowerHadNotHeard(t *testing.T) {
 		s.put(files{"diary": "1", "later": "2", "a": "3", "b": "4"})
 		f.away = true
 		s.delete("diary")
-		_, err := Erase(s.Context(), f.remote(), "", time.Now().AddDate(1, 0, 0)) // as a thief would date it
+		_, err := Erase(s.Context(), f.remote(), "", time.Now())
 		must(s, err)
+		must(s, f.changeOrders(func(o *orders) bool { // as after a thief has dated a change far ahead
+			o.Erasures[0].Ended = time.Now().AddDate(1, 0, 0).UnixMilli()
+			return true
+		}))
 		f.skip(0)
 		f.skip(ErasureDays - 1)
 		f.away = false

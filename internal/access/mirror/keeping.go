@@ -27,7 +27,6 @@ import (
 //	GET versions?path=PATH&at=TIME      a Version's line after "kept " or "lost " for each that stood then, and "end"
 //	GET .wick/part/NAME?FROM+SIZE+HASH  bytes of a version that the last such reply has named as kept
 //	POST erasures?path=PATH&at=TIME     orders those that had ended by then to be erased; GET lists orders, and DELETE cancels
-//	PUT erasures?path=PATH&at=TIME      is POST, but takes no later change along that the follower has heard of
 const (
 	// HistoryPath begins the path of each of them. Nobody but the first holder may be answered.
 	HistoryPath   = "/.wick/history/"
@@ -123,15 +122,17 @@ func (c *Copy) serveHistory(w http.ResponseWriter, r *http.Request, own bool) {
 	case isPart:
 		c.servePart(w, name, r.URL.RawQuery)
 	case r.URL.Path == versionsPath:
-		err = c.serveVersions(r.Context(), w, top, query.Get("at"))
+		if err = c.writeVersions(r.Context(), w, top, query.Get("at")); err == nil {
+			_, _ = io.WriteString(w, endOfVersions+"\n") // the asker notices
+		}
 	case r.URL.Path != erasuresPath:
 		http.NotFound(w, r)
 	default:
 		switch {
 		case r.Method == http.MethodPost && own:
 			err = c.eraseNow(r.Context(), top)
-		case r.Method == http.MethodPost, r.Method == http.MethodPut:
-			err = c.orderErasure(top, query.Get("at"), r.Method == http.MethodPut)
+		case r.Method == http.MethodPost:
+			err = c.orderErasure(top, query.Get("at"), false)
 		case r.Method == http.MethodDelete:
 			err = c.cancelErasures(top)
 		}
@@ -156,7 +157,7 @@ func (c *Copy) servePart(w http.ResponseWriter, name, query string) {
 	_, _ = io.Copy(w, io.NewSectionReader(file, part.From, part.Size)) // a reply that is too short closes its connection
 }
 
-func (c *Copy) serveVersions(ctx context.Context, w http.ResponseWriter, top, at string) error {
+func (c *Copy) writeVersions(ctx context.Context, w http.ResponseWriter, top, at string) error {
 	root, err := os.OpenRoot(c.Folder)
 	if err != nil {
 		return err
@@ -207,7 +208,6 @@ func (c *Copy) serveVersions(ctx context.Context, w http.ResponseWriter, top, at
 		h.listed = listed
 		h.mu.Unlock()
 	}
-	_, _ = lines.WriteString(endOfVersions + "\n")
 	_ = lines.Flush()
 	return nil
 }
@@ -222,27 +222,31 @@ const (
 func (c *Copy) erasures() []Erasure {
 	c.history.mu.Lock()
 	defer c.history.mu.Unlock()
-	return slices.Clone(c.history.orders.Erasures)
+	return c.history.claim.inForce(c.history.orders.Erasures)
 }
 
-func (c *Copy) orderErasure(top, at string, exactly bool) error {
+// orderErasure counts the wait from the latest of three clocks: its own, the first holder's and the mesh's.
+func (c *Copy) orderErasure(top, at string, last bool) error {
 	ended, _ := strconv.ParseInt(at, 10, 64) // without it, those that the follower has heard of go
 	h := &c.history
 	var refusal error
 	var e Erasure
 	now := time.Now().UTC().Truncate(time.Second)
 	err := c.changeOrders(func(o *orders) bool {
-		if !exactly {
-			ended = max(ended, h.latest)
+		behind := max(time.UnixMilli(ended).Sub(now), h.claim.Behind, 0).Truncate(time.Minute)
+		e = Erasure{
+			Path: filelist.Escape(top), Ended: max(ended, h.latest), Given: now, Due: now.Add(behind).AddDate(0, 0, ErasureDays), Last: last,
+			Claim: h.claim.Version, Beaten: int(h.claim.Rank) + 1, Invitation: h.claim.Invitation,
 		}
-		e = Erasure{filelist.Escape(top), ended, now, now.AddDate(0, 0, ErasureDays), h.claim.Version, int(h.claim.Rank) + 1}
 		switch {
-		case h.claim.Version == 0:
+		case h.claim.Invitation == "":
 			refusal = errors.New("it has not yet caught up with the mesh")
+		case behind >= 24*time.Hour:
+			refusal = errors.New("its date is behind this router's or the mesh's: set the clock that is wrong")
 		case len(o.Erasures) == mostErasures:
 			refusal = fmt.Errorf("%d erasures are waiting already", mostErasures)
 		case !slices.ContainsFunc(o.Erasures, func(other Erasure) bool {
-			return other.Path == e.Path && other.Ended == e.Ended && !h.claim.voids(other)
+			return other.Path == e.Path && other.Ended == e.Ended && other.Last == last && !h.claim.stays(other)
 		}):
 			o.Erasures = append(o.Erasures, e)
 			return true

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
@@ -35,25 +34,4 @@ func TestEveryVersionOfABusyFileIsKept(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, "busy-file-loses-versions", breach)
-}
-
-func TestALeapOfTheClockHastensNoErasure(t *testing.T) {
-	const leap = (ErasureDays + 1) * 24 * time.Hour
-	var breach error
-	onStage(t, func(s *stage) {
-		f := s.follower("")
-		s.put(files{"a": "1"})
-		s.put(files{"a": "2"})
-		f.NoteClaim(Standing{Version: 1})
-		_, err := Erase(s.Context(), f.remote(), "a", time.Now().Add(leap)) // by the first holder's clock, which is right
-		must(s, err)
-		f.stop()
-		time.Sleep(leap)
-		f.start()
-		f.NoteClaim(Standing{Version: 1})
-		if time.Sleep(2 * defaultPoll); f.Bin().Files == 0 {
-			breach = errors.New("it is erased at once")
-		}
-	})
-	knownbug.Expect(t, "slow-clock-hastens-an-erasure", breach)
 }

@@ -189,10 +189,11 @@ func (c *Copy) settleLosses() {
 	if !follows {
 		return
 	}
+	justConfirmed := func(l loss) bool {
+		return l.Confirmed.IsZero() && goal.edition.LossAccepted(goal.folder, parseMoment(l.Last).Stamp)
+	}
 	c.history.mu.Lock()
-	due := slices.ContainsFunc(c.history.orders.Losses, func(l loss) bool {
-		return l.isOver(time.Now()) || l.Confirmed.IsZero() && goal.edition.LossAccepted(goal.folder, parseMoment(l.Last).Stamp)
-	})
+	due := slices.ContainsFunc(c.history.orders.Losses, func(l loss) bool { return l.isOver(time.Now()) || justConfirmed(l) })
 	c.history.mu.Unlock()
 	var now time.Time
 	if due { // an idle disk may sleep otherwise
@@ -203,7 +204,7 @@ func (c *Copy) settleLosses() {
 			last := parseMoment(l.Last)
 			if latest := goal.edition.Latest(); last.Stamp.Count == 0 && len(latest) > 0 { // as for files that the edition has never had
 				o.Losses[i].Last, changed = Moment{latest[0], last.Time}.String(), true
-			} else if l.Confirmed.IsZero() && goal.edition.LossAccepted(goal.folder, last.Stamp) {
+			} else if justConfirmed(l) {
 				o.Losses[i].Confirmed, changed = time.Now(), true
 			}
 		}
@@ -238,9 +239,10 @@ func (c *Copy) Report() (r Report) {
 	if h.pinch.unbinned > 0 {
 		r.Lost, r.LostAt = r.Lost+h.pinch.unbinned, cmp.Or(r.LostAt, time.UnixMilli(h.latest).UTC())
 	}
-	r.Cramped, r.Erasures = h.pinch.cramped, len(h.orders.Erasures)
+	waiting := h.claim.inForce(h.orders.Erasures)
+	r.Cramped, r.Erasures = h.pinch.cramped, len(waiting)
 	if r.Erasures > 0 {
-		r.ErasesAt = h.orders.Erasures[0].Due
+		r.ErasesAt = waiting[0].Due
 	}
 	return r
 }

@@ -117,11 +117,6 @@ func Erase(ctx context.Context, source Source, path string, ended time.Time) ([]
 	return askErasures(ctx, source, http.MethodPost, url.Values{"path": {path}, "at": {strconv.FormatInt(ended.UnixMilli(), 10)}})
 }
 
-// EraseAgain renews an Erasure that a newer claim has cancelled.
-func EraseAgain(ctx context.Context, source Source, path string, ended int64) ([]Erasure, error) {
-	return askErasures(ctx, source, http.MethodPut, url.Values{"path": {path}, "at": {strconv.FormatInt(ended, 10)}})
-}
-
 // CancelErasures cancels those of a path and of all under it, and returns the rest.
 func CancelErasures(ctx context.Context, source Source, path string) ([]Erasure, error) {
 	return askErasures(ctx, source, http.MethodDelete, url.Values{"path": {path}})

@@ -154,7 +154,7 @@ func (f *follower) start() {
 	c := &Copy{Folder: f.Folder, Site: "site", Delete: true, swept: f.swept}
 	c.Sources([]Source{f.stage.first.Source})
 	c.Follow(f.stage.holder.Edition(), 0)
-	c.NoteClaim(Standing{Version: 1})
+	c.NoteClaim(Standing{Version: 1, Invitation: "first"})
 	ctx, cancel := context.WithCancel(f.stage.Context())
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(ctx) })

@@ -30,7 +30,7 @@ func (d *Daemon) keepBins() {
 				site := d.sites[f.Link.Block]
 				d.engine.Unlock()
 				if site != nil {
-					site.SettleTakenDown(&f)
+					site.SettleRemains()
 				}
 				d.inboxes.spool(f.Folder).Expire()
 				return nil, nil

@@ -12,7 +12,9 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/router/holders"
 )
 
 const (
@@ -50,17 +52,61 @@ func (d *Daemon) ownCopy(path string) (_ *mirror.Copy, follows bool) {
 	return nil, false
 }
 
-func (f publishedFolder) keepers() []mirror.Source { return f.site.Sources(f.At()) }
+// A history is that of a first holder's folder, or of all that a block has unpublished.
+type history struct {
+	site    *holders.Site
+	keepers func() []mirror.Source
+	// settle gives followers a moment to take the latest changes, and names any that is of no use without them.
+	settle func(context.Context) []string
+}
 
-// awaitFollowers gives those that are there a moment to take the changes that the member has just made.
-func (f publishedFolder) awaitFollowers(ctx context.Context) {
+func (d *Daemon) historyAt(path string) (history, error) {
+	block, err := claim.ParseHost(path)
+	if err != nil {
+		f, err := d.heldFolder(path)
+		if err != nil {
+			return history{}, err
+		}
+		return history{f.site, func() []mirror.Source { return f.site.Sources(f.At()) }, f.settle}, nil
+	}
+	d.engine.Lock()
+	defer d.engine.Unlock()
+	s := d.sites[block]
+	if s == nil {
+		return history{}, errors.New("the router does not hold that site just now: \"wick status\" says why")
+	}
+	return history{s.Site, s.Remains, func(ctx context.Context) []string {
+		return awaitFollowers(ctx, s.Site, func(h control.Holder) bool { return h.HasLinks })
+	}}, nil
+}
+
+func (d *Daemon) clockBehind() time.Duration {
+	d.engine.Lock()
+	defer d.engine.Unlock()
+	return time.Duration(d.node.Clock().Unix()-d.node.Clock().Own()) * time.Second
+}
+
+func (f publishedFolder) settle(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, changeWait)
 	defer cancel()
 	_ = f.files.Scan(ctx) // a folder that cannot be read has no changes
-	lags := func(h control.Holder) bool { return h.IsUp() && !h.InStep }
-	for slices.ContainsFunc(f.site.Followers(ctx), lags) {
-		if !sleep(ctx, askAgain) {
-			return
+	awaitFollowers(ctx, f.site, func(h control.Holder) bool { return h.InStep })
+	return nil
+}
+
+// awaitFollowers gives those that are there a moment to become ready, and names the rest.
+func awaitFollowers(ctx context.Context, s *holders.Site, ready func(control.Holder) bool) (lagging []string) {
+	ctx, cancel := context.WithTimeout(ctx, changeWait)
+	defer cancel()
+	for {
+		lagging = nil
+		for _, h := range s.Followers(ctx) {
+			if h.IsUp() && !ready(h) {
+				lagging = append(lagging, h.Name)
+			}
+		}
+		if lagging == nil || !sleep(ctx, askAgain) {
+			return lagging
 		}
 	}
 }
@@ -72,11 +118,11 @@ func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keeper
 	} else if follows {
 		return found, nil
 	}
-	f, err := d.heldFolder(path)
+	f, err := d.historyAt(path)
 	if err != nil {
 		return found, err
 	}
-	if b := (siteRouter{d}).State().Block(f.block); b != nil {
+	if b := (siteRouter{d}).State().BlockAt(f.site.Block); b != nil {
 		for _, h := range b.Holders {
 			if h.Joined() {
 				found.Absent = append(found.Absent, h.Name)
@@ -88,9 +134,11 @@ func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keeper
 			return found, ctx.Err()
 		}
 	}
-	f.awaitFollowers(ctx)
+	lagging := f.settle(ctx)
 	for _, source := range f.keepers() {
-		found.Present = append(found.Present, source.Name)
+		if !slices.Contains(lagging, source.Name) {
+			found.Present = append(found.Present, source.Name)
+		}
 	}
 	found.ClockOffset, found.OffsetSince = f.site.ClockOffset(), f.site.DatesSince()
 	found.Absent = slices.DeleteFunc(found.Absent, func(name string) bool { return slices.Contains(found.Present, name) })
@@ -102,7 +150,7 @@ func (d *Daemon) DialKeeper(ctx context.Context, path, name string) (net.Conn, e
 	if c, _ := d.ownCopy(path); c != nil {
 		return c.OwnSource().Dial(ctx)
 	}
-	f, err := d.heldFolder(path)
+	f, err := d.historyAt(path)
 	if err != nil {
 		return nil, err
 	}

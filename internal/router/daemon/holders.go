@@ -79,7 +79,7 @@ func (d *Daemon) newSite(block claim.Address, following *home.Following, offer h
 	} else {
 		spool := d.inboxes.spool(following.Folder)
 		spool.Reopen()
-		c.Router, c.Spool = followingRouter{siteRouter{d}, block}, spool.ForCollector()
+		c.Router, c.Spool, c.ClockBehind = followingRouter{siteRouter{d}, block}, spool.ForCollector(), d.clockBehind
 	}
 	running, stop := context.WithCancel(d.running)
 	return &site{Site: holders.New(running, c), stop: stop}

@@ -49,6 +49,8 @@ func (s *Site) Answer(conn net.Conn, link claim.Link) {
 	switch {
 	case g.Files != home.Port{}:
 		s.serveFiles(conn, &g, under)
+	case g.Remains:
+		s.serveRemains(conn, &g, under)
 	case g.Collect:
 		s.serveSpool(conn, &g)
 	case g.Call:

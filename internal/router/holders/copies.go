@@ -193,24 +193,3 @@ func (s *Site) preparePlace(c *replica) error {
 	}
 	return nil
 }
-
-// SettleTakenDown carries out the erasures that wait in copies which are no longer offered.
-func (s *Site) SettleTakenDown(f *home.Following) {
-	for _, place := range f.Places() {
-		if !slices.ContainsFunc(s.replicas(), func(c *replica) bool { return c.Folder == place }) {
-			mirror.SettleErasures(s.running, place, s.Block.Host(), s.standing(s.running))
-		}
-	}
-}
-
-// standing returns that of the mesh's claim, since a follower that a rekey has shut off keeps its own. It is zero while the router is out of touch.
-func (s *Site) standing(ctx context.Context) (now mirror.Standing) {
-	ctx, cancel := context.WithTimeout(ctx, askEvery) // a stalled disk must stop no copy
-	defer cancel()
-	if s.present() != nil {
-		if best, err := s.Claim(ctx, s.Block); err == nil {
-			now = mirror.Standing{Version: best.Version(), Rank: best.Rank()}
-		}
-	}
-	return now
-}

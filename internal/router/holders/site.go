@@ -60,6 +60,8 @@ type Config struct {
 	Seal, Secret home.Key
 	// Spool gives the first holder the deliveries that a follower has taken. It may be nil.
 	Spool http.Handler
+	// ClockBehind returns how much this machine's clock is behind other routers'. It may be nil.
+	ClockBehind func() time.Duration
 }
 
 // A Site is one block, as one of its holders sees it.
@@ -73,6 +75,7 @@ type Site struct {
 	shown      atomic.Pointer[edition.Vector] // a first holder's Published
 	period     atomic.Pointer[period]
 	copies     atomic.Pointer[map[home.Port]*replica]
+	remaining  sync.Mutex         // is held while the remains are used
 	reading    singleflight.Group // of the copies for a status, so that a stalled disk holds one thread
 
 	sharing sync.Mutex // guards links, and comes before changing

@@ -180,7 +180,7 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	select {
 	case read := <-s.reading.DoChan("", func() (any, error) { return s.keptAside(), nil }):
 		kept, _ := read.Val.(control.Following)
-		f.SetAside, f.Bins = slices.Clone(kept.SetAside), slices.Clone(kept.Bins)
+		f.SetAside, f.Bins, f.ErasesAt = slices.Clone(kept.SetAside), slices.Clone(kept.Bins), cmp.Or(f.ErasesAt, kept.ErasesAt)
 	case <-time.After(diskWait):
 		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", diskWait))
 	}
@@ -297,6 +297,9 @@ func (s *Site) keptAside() (f control.Following) {
 		if bin := c.Bin(); bin.Files > 0 || !bin.Erased.IsZero() {
 			f.Bins = append(f.Bins, control.Bin(bin))
 		}
+	}
+	if waiting := s.remains(s.running).Erasures(); len(waiting) > 0 {
+		f.ErasesAt = waiting[0].Due
 	}
 	return f
 }

@@ -42,6 +42,8 @@ type greeting struct {
 	Files home.Port `json:"files,omitzero"`
 	// Collect says that it is to go on as HTTP for the deliveries that a follower has taken.
 	Collect bool `json:"collect,omitempty"`
+	// Remains says that it is to go on as HTTP for a follower's copies of unpublished folders.
+	Remains bool `json:"remains,omitempty"`
 	// Call says that the first holder is there, and wants to be visited.
 	Call bool `json:"call,omitempty"`
 }

@@ -1,0 +1,112 @@
+package mirror
+
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/web/server"
+)
+
+const pastTheWait = (ErasureDays + 1) * 24 * time.Hour
+
+func TestALeapOfTheClockHastensNoErasure(t *testing.T) {
+	for what, c := range map[string]struct{ firstAhead, meshAhead, meshAheadLater, leap time.Duration }{
+		"days behind the first holder":  {firstAhead: pastTheWait, leap: pastTheWait},
+		"hours behind the first holder": {firstAhead: 5 * time.Hour, leap: (ErasureDays*24 + 4) * time.Hour},
+		"days behind, as is a thief":    {meshAhead: pastTheWait, leap: pastTheWait},
+		"days ahead after the order":    {meshAheadLater: -pastTheWait, leap: pastTheWait},
+	} {
+		onStage(t, func(s *stage) {
+			f := s.follower("")
+			s.put(files{"a": "1"})
+			s.put(files{"a": "2"})
+			f.NoteClaim(Standing{Version: 1, Invitation: "first", Behind: c.meshAhead})
+			_, err := Erase(s.Context(), f.remote(), "a", time.Now().Add(c.firstAhead))
+			if (err != nil) != (max(c.firstAhead, c.meshAhead) == pastTheWait) {
+				s.Errorf("with a clock that is %s, the order gives %v", what, err)
+			}
+			f.stop()
+			time.Sleep(c.leap)
+			Remains{f.Site, []string{f.Folder}, Standing{Version: 1, Invitation: "first", Behind: c.meshAheadLater}}.Settle(s.Context())
+			if f.start(); f.Bin().Files == 0 {
+				s.Errorf("a clock that is %s erases too soon", what)
+			}
+		})
+	}
+}
+
+func TestAnErasureOutlastsJustTheClaimsThatKeepItsFollower(t *testing.T) {
+	for invitation, left := range map[string]int{"first": 0, "": 1, "new": 1} {
+		onStage(t, func(s *stage) {
+			f := s.follower("")
+			s.put(files{"a": "1"})
+			s.put(files{"a": "2"})
+			_, err := Erase(s.Context(), f.remote(), "a", time.Now())
+			must(s, err)
+			f.stop()
+			time.Sleep(pastTheWait)
+			Remains{f.Site, []string{f.Folder}, Standing{Version: 2}}.Settle(s.Context())
+			Remains{f.Site, []string{f.Folder}, Standing{Version: 2, Invitation: invitation}}.Settle(s.Context())
+			if f.start(); f.Bin().Files != left {
+				s.Errorf("with the key by invitation %q, the bin has %+v", invitation, f.Bin())
+			}
+		})
+	}
+}
+
+func TestAnErasureOfRemainsTakesJustTheSitesOwnLastVersions(t *testing.T) {
+	for _, publishedAgain := range []bool{false, true} {
+		onStage(t, func(s *stage) {
+			f := s.follower("")
+			site := files{"diary/secret": "1", "diary/hers": "2", "essay": "3"}
+			s.put(site)
+			f.stop()
+			remains := Remains{f.Site, []string{f.Folder}, Standing{Version: 1, Invitation: "first"}}
+			_, err := Erase(s.Context(), Source{Dial: func(ctx context.Context) (net.Conn, error) {
+				ours, theirs := net.Pipe()
+				go server.ServeHTTP(context.WithoutCancel(ctx), theirs, remains)
+				return ours, nil
+			}}, "diary", time.Now())
+			must(s, err)
+			has := func(name string) bool { _, err := os.Stat(filepath.Join(f.Folder, name)); return err == nil }
+			if remains.Settle(s.Context()); !has("diary/secret") {
+				s.Error("it has not waited")
+			}
+			if time.Sleep(pastTheWait); publishedAgain {
+				f.away = true
+			} else {
+				must(s, os.WriteFile(filepath.Join(f.Folder, "diary/hers"), []byte("9"), 0o600))
+				remains.Settle(s.Context())
+				record, err := os.ReadFile(filepath.Join(f.Folder, recordFile))
+				if err != nil || has("diary/secret") || !has("diary/hers") || !has("essay") || strings.Contains(string(record), "secret") {
+					s.Errorf("the wrong files are left: %s %v", record, err)
+				}
+			}
+			f.start()
+			time.Sleep(2 * defaultPoll)
+			if !has("diary/secret") || len(remains.Erasures()) > 0 {
+				s.Errorf("once it is published again, the copy lacks a file, or has the orders %v", remains.Erasures())
+			}
+		})
+	}
+}
+
+func TestAClockThatIsFastAtTheUpgradeEmptiesNoBin(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"a": "1"})
+		s.put(files{"a": "2"})
+		f.stop()
+		must(s, os.Remove(filepath.Join(f.Folder, clockFile)))
+		time.Sleep(2 * BinDays * 24 * time.Hour)
+		Expire(f.Folder)
+		f.expectBin("a=1")
+		f.skip(BinDays + 2)
+		f.expectBin()
+	})
+}
