@@ -56,6 +56,16 @@ func TestClosingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
 	})
 }
 
+func TestUnlistingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOfficeWithADeliveryWaiting(t)
+		o.second.Kill()
+		o.check(o.editor.Start(o.ctx))
+		_, _ = o.editor.Wick(o.ctx, "claim", "submissions", "--public") // which cannot tell the second router
+		o.says(o.editor, 0, "Deliveries may remain", "claim", "submissions", "--unlisted")
+	})
+}
+
 func TestASecondRouterThatTakesAnInboxOverOpensWhatItHasKept(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOfficeWithADeliveryWaiting(t)

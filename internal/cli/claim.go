@@ -130,7 +130,7 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
-	c.collectLast(ctx, owner.State, names)
+	c.collectLast(ctx, owner, names)
 	c.Newest = map[claim.Address]claim.Claim{}
 	if err := c.askClaims(ctx, toBeat); err != nil {
 		return err

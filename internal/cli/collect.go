@@ -19,10 +19,11 @@ import (
 // A command that parts an inbox from its second routers collects what they have first, or says where that remains.
 
 // collectLast is for the followers that a new claim is about to shut off.
-func (c *claiming) collectLast(ctx context.Context, state *home.State, names []string) {
+func (c *claiming) collectLast(ctx context.Context, owner home.Owner, names []string) {
+	state := owner.State
 	for _, name := range names {
 		switch b := state.Block(name); {
-		case !c.Rekey || b == nil:
+		case !c.ShutsOff(owner, name) || b == nil:
 		case state.Following(b.Address) != nil:
 			kept := string(state.Following(b.Address).Folder)
 			if n := len(spooledIn(kept, (*inbox.Spool).List)); n > 0 {
@@ -33,7 +34,7 @@ func (c *claiming) collectLast(ctx context.Context, state *home.State, names []s
 		case b.Copied:
 			c.Notes = append(c.Notes, unknownSpools(name))
 		default:
-			c.collectFrom(ctx, b, c.Retiring, either(c.NewLinks, "", "leave both routers running for some hours, or ")+joinAgain(name))
+			c.collectFrom(ctx, b, c.Retiring, either(c.NewLinks || b.Public() && c.Unlists(owner, name), "", "leave both routers running for some hours, or ")+joinAgain(name))
 		}
 	}
 }

@@ -156,6 +156,11 @@ func (c *Claim) Unlists(owner home.Owner, name string) bool {
 	return b != nil && b.Standing == home.Held && c.Listing == home.Unlisted
 }
 
+// ShutsOff reports whether a block is to get a claim that some or all of its other holders do not.
+func (c *Claim) ShutsOff(owner home.Owner, name string) bool {
+	return c.Rekey || c.Unlists(owner, name) && owner.State.Block(name).Public()
+}
+
 // maySign reports whether a block's key is at hand, and the router follows no other.
 func maySign(owner home.Owner, b *home.Block) bool {
 	_, err := owner.Key(b.Name)
