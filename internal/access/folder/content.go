@@ -55,9 +55,19 @@ func (v *version) content(name string, close func()) *content {
 
 // open returns the bytes of a file that a reader may have, from this holder or else from another.
 func (v *view) open(t target) (*content, error) {
-	if err := v.awaitPublished(t.name); err != nil {
-		return nil, err
-	} else if t.own != nil {
+	due := time.Now().Add(publishWait)
+	file, err := v.bytesOf(t) // first, so that the waits for a silent first holder do not add up
+	if unpublished := v.awaitPublishedBy(due, t.name); unpublished != nil {
+		if err == nil {
+			file.close()
+		}
+		return nil, unpublished
+	}
+	return file, err
+}
+
+func (v *view) bytesOf(t target) (*content, error) {
+	if t.own != nil {
 		return t.own.content(t.name, func() {}), nil
 	}
 	e := entryOf(t.name, t.content)

@@ -27,10 +27,14 @@ func (v *view) showsAtOnce() bool { return v.peer || v.Copy == nil && !v.site().
 
 // awaitPublished fails unless what the view has at some names may be shown.
 func (v *view) awaitPublished(names ...string) error {
+	return v.awaitPublishedBy(time.Now().Add(publishWait), names...)
+}
+
+func (v *view) awaitPublishedBy(due time.Time, names ...string) error {
 	if v.showsAtOnce() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(v.ctx, publishWait)
+	ctx, cancel := context.WithDeadline(v.ctx, due)
 	defer cancel()
 	var changes edition.Vector
 	for _, name := range names {

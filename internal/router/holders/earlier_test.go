@@ -151,6 +151,15 @@ func TestAFollowerRelaysTheVersionBeforeALostEditFromAnother(t *testing.T) {
 }
 
 func TestAnEarlierStateIsShownLongBeforeARelayGivesUp(t *testing.T) {
+	loseAnEdit(t, longestLag, func(*holder) { time.Sleep(firmAfter / 2) })
+}
+
+func TestAnEarlierStateIsShownAsSoonIfTheLostEditIsUnpublished(t *testing.T) {
+	loseAnEdit(t, outrunAfter+relayWait/2, func(first *holder) { must(0, first.files.Scan(first.alive)) })
+}
+
+// loseAnEdit has a first holder fail once a follower has heard all that it has found.
+func loseAnEdit(t *testing.T, limit time.Duration, find func(first *holder)) {
 	for name, want := range map[string]string{"a.txt": "later", "new.txt": "Not found.\n"} {
 		play(t, func(t *testing.T) {
 			first := newFirst(t)
@@ -162,11 +171,11 @@ func TestAnEarlierStateIsShownLongBeforeARelayGivesUp(t *testing.T) {
 			third.serves("later")
 			first.noFiles.Store(true)
 			first.write(name, "the last")
-			time.Sleep(firmAfter / 2)
+			find(first)
 			second.hearsAllOf(first)
 			first.stop()
 			began := time.Now()
-			if got := second.get("/" + name).Body.String(); got != want || time.Since(began) > longestLag {
+			if got := second.get("/" + name).Body.String(); got != want || time.Since(began) > limit {
 				t.Errorf("a reader of %s gets %q after %v", name, got, time.Since(began))
 			}
 		})
