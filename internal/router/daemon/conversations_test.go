@@ -260,9 +260,15 @@ func (s *stage) cutShort(t *testing.T, m manner, enter way, typed string, link c
 }
 
 func TestGeneratedConversationsArriveAsOverADirectConnection(t *testing.T) {
+	playConversations(t, waysIn)
+}
+
+var diary = claim.BlockKey{1}.MainLink(testNetwork)
+
+func playConversations(t *testing.T, waysIn func(*router) map[string]way) {
 	const plainly, nicknamed, withHeader, raw, rawNicknamed = "plainly", "under a nickname", "with the reader's header", "raw", "raw under a nickname"
 	const unsaid, unsaidNicknamed = "unsaid", "unsaid under a nickname"
-	link := claim.BlockKey{1}.MainLink(testNetwork)
+	link := diary
 	owner, reader := pair(t, Options{})
 	var services []home.Service
 	var runs []func()
