@@ -161,5 +161,5 @@ func TestARestoreThatDatesItsFilesLastShowsNoneMeanwhile(t *testing.T) {
 		settle(t, h)
 		expectStatus(t, h, map[string]int{"/a.txt": http.StatusServiceUnavailable})
 	})
-	knownbug.Expect(t, "restic-restore-passes-for-edits", breach)
+	knownbug.Expect(t, "undated-restore-passes-for-an-undo", breach)
 }

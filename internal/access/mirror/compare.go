@@ -53,7 +53,7 @@ func (p *pass) compare(ctx context.Context, round map[string]*lack) error {
 		if err := p.stopVouching(name); err != nil {
 			return err
 		}
-		switch w := p.aimed.at(name); {
+		switch w := p.wanted(name); {
 		case p.isAhead(w):
 			p.outcome(name, round[name], errAhead)
 		case w.gone:
@@ -84,6 +84,16 @@ func (p *pass) compare(ctx context.Context, round map[string]*lack) error {
 	}
 	p.asked = time.Now()
 	return cmp.Or(ctx.Err(), p.fetch(ctx, files, round))
+}
+
+// wanted is the goal's want. But a name that was set back, by a change which has since come into doubt, gets its version from the bin again.
+func (p *pass) wanted(name string) want {
+	w := p.aimed.at(name)
+	if w.leave && p.lasting {
+		last := p.history.last(name)
+		w.leave = last.End != SetBack || last.Entry != w.Entry || p.history.find(w.Sum).Place == ""
+	}
+	return w
 }
 
 func (p *pass) lackAt(name string) *lack {

@@ -497,3 +497,23 @@ func TestAnOldDiskWaitsForAFollowerThatFriendsBringBack(t *testing.T) {
 		first.servesOnly(latest)
 	})
 }
+
+func TestAFollowerGetsItsLaterFileBackOnceARestoreHasItsDate(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, backup := first.invite(), time.Now()
+		second.serves("one")
+		time.Sleep(5 * time.Minute)
+		for _, text := range []string{"later", "one"} {
+			first.put(text)
+			second.serves(text)
+		}
+		must(0, os.Chtimes(filepath.Join(first.folder, "a.txt"), backup, backup))
+		time.Sleep(longestLag)
+		if has, shows := second.read("a.txt"), second.shows("a.txt"); has != "later" || shows != "" {
+			t.Fatalf("the follower has %q, and shows %q", has, shows)
+		}
+		first.confirm()
+		second.serves("one")
+	})
+}
