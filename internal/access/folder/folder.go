@@ -69,6 +69,7 @@ type Handler struct {
 	hints       hints
 	walkTime    atomic.Int64 // that a whole walk usually takes
 	scanDue     atomic.Bool  // a timer will start one
+	incomplete  atomic.Bool
 	watch       watch
 	watchers    atomic.Int32
 	stuckWalks  atomic.Int32

@@ -42,6 +42,19 @@ type outcome struct {
 	faulty  bool // something that the edition has never had could not be read
 }
 
+// leavesOut reports whether the edition alone would give a list that passes over something.
+func (o outcome) leavesOut(h *Handler) bool {
+	for name := range o.pending {
+		if content, sure := h.site().Holder().Edition().At(h.pathOf(name)).Sure(); sure && content.Kind != edition.Unhashed {
+			return true
+		}
+	}
+	return o.err != nil || o.faulty || o.filling
+}
+
+// Incomplete reports whether the last Scan has seen a change of which the edition shows nothing yet.
+func (h *Handler) Incomplete() bool { return h.incomplete.Load() }
+
 func (h *Handler) nextScan(ask func(*scan)) *round[scan] {
 	return h.joinScan(func(s *scan) {
 		s.whole = true
@@ -54,6 +67,9 @@ func (h *Handler) joinScan(ask func(*scan)) *round[scan] {
 		began := time.Now()
 		s.outcome = h.scan(*s)
 		s.took = time.Since(began)
+		if s.whole && s.hashes {
+			h.incomplete.Store(s.leavesOut(h))
+		}
 		if s.hashes && s.err == nil {
 			h.rehashSlowly()
 		}

@@ -35,7 +35,7 @@ type Site interface {
 	AwaitPublished(ctx context.Context, changes []edition.Stamp) bool
 	// AwaitCopied is AwaitPublished for a follower's showing nothing Earlier than those changes, while it can get their bytes.
 	AwaitCopied(ctx context.Context, changes []edition.Stamp) bool
-	// CatchUp reports whether a follower has got the changes that the first holder has found by a scan since the call.
+	// CatchUp reports whether a follower has got all changes that were made to the first holder's folder before the call.
 	CatchUp(context.Context) bool
 	// HasChanged reports whether the first holder is within reach, and has a change at a name that it has yet to stamp.
 	HasChanged(ctx context.Context, name string) bool

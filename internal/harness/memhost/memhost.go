@@ -76,7 +76,7 @@ type Process struct {
 	*memnet.Process
 	// Daemon is nil if the router could not start.
 	Daemon *daemon.Daemon
-	stop   func()
+	stop   func(cause error)
 	exited chan struct{}
 }
 
@@ -86,7 +86,7 @@ func (h *Host) Start(dir, logPath string) (localmesh.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancelCause(context.Background())
 	p, ready := &Process{Process: h.machine.Process(), stop: stop, exited: make(chan struct{})}, make(chan *daemon.Daemon, 1)
 	options := daemon.Options{Log: slog.New(slog.NewTextHandler(log, nil)), Network: p.Process, Ready: func(d *daemon.Daemon) { ready <- d }}
 	if configure := h.Configure; configure != nil {
@@ -115,11 +115,12 @@ func (p *Process) Signal(s os.Signal) error {
 	switch s {
 	case os.Kill:
 		p.Process.Kill()
+		p.stop(daemon.ErrAtOnce)
 	case os.Interrupt, syscall.SIGTERM:
 	default:
 		return fmt.Errorf("a router in memory cannot be sent %v", s)
 	}
-	p.stop()
+	p.stop(nil)
 	return nil
 }
 

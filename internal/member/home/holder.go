@@ -72,6 +72,9 @@ type Offer struct {
 	GivenUp Link `json:"given_up,omitzero"`
 	// GivenUpEcho is where it will be if the first holder has been renewed by then.
 	GivenUpEcho Link `json:"given_up_echo,omitzero"`
+	// These say in which parts of a split mesh the first holder publishes no change to its folders.
+	AvoidsIslands bool `json:"avoids_islands,omitempty"`
+	StayDark      bool `json:"stay_dark,omitempty"`
 }
 
 // A Folder is one that followers copy.
@@ -373,6 +376,7 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 		if service.Folder == "" || len(offer.More) == MaxFolders-1 {
 			continue
 		}
+		offer.AvoidsIslands, offer.StayDark = !b.ShowsInIslands(), b.StayDark
 		folder := Folder{Files: service.At(), Listed: service.Listed}
 		if service.OneFile {
 			folder.File = filepath.Base(service.Folder)

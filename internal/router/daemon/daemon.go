@@ -161,19 +161,27 @@ func Run(ctx context.Context, path string, options Options) error {
 	if err := leaveOtherNetwork(dir, config.Network); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	d := newDaemon(ctx, dir, options)
+	started := context.AfterFunc(ctx, stop)
+	defer started()
+	d := newDaemon(running, dir, options)
 	if d.archive, err = store.Open(dir.Path(archiveFile), d.archived); err != nil {
 		return err
 	}
-	if err = d.start(presence{lock, socket}, config, options); err == nil {
+	if err = d.start(presence{lock, socket}, config, options); err == nil && started() {
 		<-ctx.Done()
+		if !errors.Is(context.Cause(ctx), ErrAtOnce) {
+			d.finishSites()
+		}
 	}
 	stop()
 	d.shutDown()
 	return errors.Join(err, d.archive.Close())
 }
+
+// ErrAtOnce, as the cause with which Run's context ends, has the router publish no last changes.
+var ErrAtOnce = errors.New("the router must stop at once")
 
 func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	log := cmp.Or(options.Log, slog.New(slog.DiscardHandler))

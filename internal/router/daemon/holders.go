@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/holders"
@@ -107,6 +108,27 @@ func (d *Daemon) startSite(s *site) {
 	})
 }
 
+// finishSites has the last changes to followed folders published. A dark site can publish none.
+func (d *Daemon) finishSites() {
+	var all sync.WaitGroup
+	d.engine.Lock()
+	for block, s := range d.sites {
+		if d.blocks[block] != nil && !d.node.Block(block).Dark {
+			all.Go(s.Finish)
+		}
+	}
+	d.engine.Unlock()
+	defer time.AfterFunc(time.Second, func() { d.log.Info("publishing the last changes before stopping, for up to 20 seconds") }).Stop()
+	all.Wait()
+}
+
+// firstHides reports whether a followed block's first holder would be dark in this part of the mesh.
+// No signpost can then stop the follower here, wherever that holder is. It runs under the lock.
+func (d *Daemon) firstHides(block claim.Address) bool {
+	f := d.state.Following(block)
+	return f != nil && d.node.Hides(&owner.Holding{Legs: home.DefaultLegs, StayDark: f.Offer.StayDark, ServesIslands: !f.Offer.AvoidsIslands})
+}
+
 // InTouch implements holders.Router.
 func (r siteRouter) InTouch(ctx context.Context) (inTouch context.Context, err error) {
 	d := r.d
@@ -170,7 +192,7 @@ func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bo
 		own.beginCheck() // for the visitor's next hello
 		return true
 	} else if own != nil && own.site != nil {
-		return !own.site.Serves(d.blocks[block], own.At(), d.versionOf)
+		return !own.site.Serves(d.blocks[block], own.At(), d.versionOf) || d.firstHides(block)
 	} else if own != nil && own.receiver != nil && own.receiver.followed != nil {
 		return !own.receiver.followed.TakesDeliveries()
 	}
@@ -221,6 +243,12 @@ func (d *Daemon) describeSites(ctx context.Context, status *control.Status) {
 		all.Go(func() {
 			status.Follows[i] = sites[f.Link.Block].Progress(ctx)
 			status.Follows[i].Name, status.Follows[i].Deliveries = f.Name, d.inboxes.spool(f.Folder).Waiting()
+			d.engine.Lock()
+			defer d.engine.Unlock()
+			if d.firstHides(f.Link.Block) {
+				status.Follows[i].Serving = false
+				status.Follows[i].Problem = "most of the mesh is out of reach, so the copy may be out of date: it is served here only if the first router has --stay-dark=false too"
+			}
 		})
 	}
 	all.Wait()
@@ -302,5 +330,13 @@ func (d *Daemon) versionOf(block claim.Address) uint64 {
 func (r siteRouter) Announce(ctx context.Context, b *home.Block) error {
 	r.d.With(func(now time.Duration, n *node.Node) { n.Hold(now, r.d.holding(b)) })
 	defer r.d.With(func(now time.Duration, n *node.Node) { n.Release(now, b.Address) })
-	return r.d.engine.Await(ctx, func() bool { return r.d.versionOf(b.Address) >= b.Claim.Version() })
+	return r.d.engine.Await(ctx, func() bool {
+		return r.d.versionOf(b.Address) >= b.Claim.Version() && r.d.node.Directory().HasSaved(b.Address)
+	})
+}
+
+func (r siteRouter) Saved(block claim.Address) bool {
+	r.d.engine.Lock()
+	defer r.d.engine.Unlock()
+	return r.d.node.Directory().HasSaved(block)
 }

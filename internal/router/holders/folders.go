@@ -19,6 +19,7 @@ import (
 type Files interface {
 	Watch(context.Context)
 	Scan(context.Context) error
+	Incomplete() bool
 	Glance(context.Context) error
 	Away() []*folder.LossError
 	ServeHolder(http.ResponseWriter, *http.Request)
@@ -130,15 +131,23 @@ func (s *Site) scanAll(ctx context.Context) (finished, whole bool) {
 			scans <- outcome{finished, finished && !isAway(all[f.Files])}
 		}()
 	}
-	whole = true
+	finished, whole = true, true
 	for _, f := range offered {
 		o := <-scans
-		if !o.finished {
-			return false, false
-		}
-		whole = whole && o.whole && s.view().hasScanned(IDOf(f))
+		finished, whole = finished && o.finished, whole && o.whole && s.view().hasScanned(IDOf(f))
 	}
-	return true, whole
+	return finished, whole
+}
+
+// incomplete returns the folders whose lists, after a scan, would pass over a change.
+func (s *Site) incomplete() (ports []home.Port) {
+	all := s.Files(s.Block)
+	for _, f := range s.share(serial{}).Offer.Folders() {
+		if all[f.Files] == nil || all[f.Files].Incomplete() {
+			ports = append(ports, f.Files)
+		}
+	}
+	return ports
 }
 
 // awayHere returns the places of a first holder's folders that are away.

@@ -39,7 +39,7 @@ type meeting struct {
 	merged   atomic.Bool              // this holder has had all that the other has told of
 	diverged atomic.Bool              // a follower owes its whole edition
 	pinged   atomic.Bool              // it owes a message
-	scanned  atomic.Pointer[position] // has the Check and Whole that a first holder owes
+	scanned  atomic.Pointer[position] // has the answer to a Check that a first holder owes
 }
 
 // heard returns the other holder's position, which is zero before it has told one.

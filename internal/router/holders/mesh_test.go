@@ -60,6 +60,7 @@ type stored struct {
 type holder struct {
 	slowFriends atomic.Bool
 	friendDown  atomic.Bool
+	unheard     atomic.Bool // no friend stores its claims
 
 	*Site
 	m      *mesh
@@ -249,6 +250,8 @@ func (h *holder) Version(block claim.Address) uint64 {
 	c := must(h.Claim(context.Background(), block))
 	return c.Version()
 }
+
+func (h *holder) Saved(claim.Address) bool { return !h.unheard.Load() }
 
 func (h *holder) Announce(ctx context.Context, b *home.Block) error {
 	for h.silent.Load() && ctx.Err() == nil {

@@ -31,6 +31,20 @@ func (s *Site) AwaitPublished(ctx context.Context, changes []edition.Stamp) bool
 	return s.await(ctx, math.MaxInt64, func() bool { return s.Published().Covers(changes...) })
 }
 
+// Finish comes before a router stops. It returns once the changes that a first holder's folders have had so far are
+// published, or have had their time. Followers would otherwise serve what those replace, until the router is back.
+func (s *Site) Finish() {
+	p := s.present()
+	if p == nil || !s.first() || len(s.followers(s.view())) == 0 || len(s.Files(s.Block)) == 0 || !s.view().leads() {
+		return
+	}
+	scanning, cancel := context.WithTimeout(p, scanWait)
+	defer cancel()
+	s.scan(scanning)
+	changes := s.view().Edition().Latest()
+	s.await(p, longestLag, func() bool { return s.Published().Covers(changes...) })
+}
+
 // AwaitCopied reports whether a follower has stopped showing what some changes replace, or has lost the first holder, before ctx ended.
 func (s *Site) AwaitCopied(ctx context.Context, changes []edition.Stamp) bool {
 	return s.await(ctx, math.MaxInt64, func() bool { return !s.meetsFirst() || s.view().firmHere().Covers(changes...) })
@@ -81,7 +95,7 @@ func (s *Site) publishedBut(one home.Key, p *period, v *view) edition.Vector {
 
 // reached returns the changes from before which a follower serves nothing, since it has them or is stopped.
 func (p *period) reached(key home.Key, v *view) edition.Vector {
-	changes, told := v.Has(nameOf(key)), v.told([]home.Key{key}, v.vector())
+	changes, told := v.Has(nameOf(key)), v.told([]home.Key{key}, v.vector()) && v.signpost == v.savedPost
 	var silent bool
 	p.note(func() { silent = slices.Contains(p.silent, key) })
 	switch m := p.with(key); {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -286,4 +287,37 @@ func TestReadersNeverGetAnEarlierVersionAfterALaterOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFollowersListWaitsUntilTheFirstHolderHasJudgedItsFolder(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, built := newFirst(t), &holder{folder: t.TempDir()}
+		second := first.invite()
+		second.serves("one")
+		built.put("later")
+		must(0, os.Rename(first.folder, first.folder+".old"))
+		time.Sleep(time.Minute)
+		must(0, os.Rename(built.folder, first.folder))
+		list := second.get(filelist.ListPath)
+		if !strings.Contains(list.Body.String(), " 5 a.txt") || list.Header().Get(filelist.UncheckedHeader) != "" {
+			t.Errorf("the list is %v %q", list.Header(), list.Body)
+		}
+	})
+}
+
+func TestASignpostPublishesNothingUntilAFriendHasStoredIt(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.unheard.Store(true)
+		second.miss(first, "later")
+		if got := first.shows("a.txt"); got != "" {
+			t.Errorf("it shows %q", got)
+		}
+		first.unheard.Store(false)
+		if got := first.shows("a.txt"); got != "later" {
+			t.Errorf("once a friend has the signpost, it shows %q", got)
+		}
+	})
 }

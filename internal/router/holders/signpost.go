@@ -176,7 +176,9 @@ func (s *Site) watchSignpost(p *period) {
 		if owed := s.owedNotice(v); owed != "" {
 			s.giveNotice(p, v, owed)
 		}
-		if !s.first() {
+		if s.first() {
+			s.noteSaved()
+		} else {
 			s.publishAlone(p)
 		}
 		if s.first() && len(s.followers(v)) == 0 {
@@ -264,6 +266,13 @@ func (s *Site) post(p *period) {
 	s.await(p, diskWait, func() bool { return s.saved.Load().vector().Covers(v.vector()...) })
 	_ = s.Announce(p, &b) // which fails only if the period has ended
 	s.seeNow(p)
+	s.noteSaved()
+}
+
+func (s *Site) noteSaved() {
+	if seen := s.view(); seen.signpost != seen.savedPost && s.Saved(seen.signpostOf.Signpost.Block) {
+		s.change(func(v *view) { v.savedPost = seen.signpost })
+	}
 }
 
 // recogniseSignpost has a first holder that is behind go on if it has just the files for which the signpost was posted,

@@ -38,7 +38,9 @@ type Router interface {
 	Claim(context.Context, claim.Address) (claim.Claim, error)
 	// Version returns that of the mesh's claim on an address, or zero.
 	Version(claim.Address) uint64
-	// Announce holds a throwaway block until the mesh has its claim.
+	// Saved reports whether a friend has stored that claim. Until then it may end with this router.
+	Saved(claim.Address) bool
+	// Announce holds a throwaway block until its claim is Saved.
 	Announce(context.Context, *home.Block) error
 	// Visit connects to Port within HandshakeWait, and sends a greeting. Heralds give each pick to another holder, until all have had one.
 	Visit(ctx context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error)

@@ -255,27 +255,41 @@ func (s *Site) askForScan() uint64 {
 	return s.checks.Add(1)
 }
 
-// CatchUp reports whether a follower has got the changes that the first holder has found by a scan since the call.
-// It waits for one that it has only just lost, or has yet to find.
-func (s *Site) CatchUp(ctx context.Context) bool {
+// CatchUp reports whether a follower has got all changes that were made to the first holder's folder before the call.
+func (p *Part) CatchUp(ctx context.Context) bool {
+	for began := time.Now(); ; pause(ctx, askEvery, nil) {
+		answer := p.check(ctx)
+		if answer != nil && !slices.Contains(answer.Incomplete, p.id.Port) {
+			return true
+		} else if answer == nil || time.Since(began) >= longestLag {
+			return false
+		}
+	}
+}
+
+// check returns the first holder's position after a scan since the call, once a follower has merged that, or else nil.
+// It waits for a first holder that it has only just lost, or has yet to find.
+func (s *Site) check(ctx context.Context) (theirs *position) {
 	p := s.present()
 	if p == nil {
-		return false
+		return nil
 	}
 	lost := p.began
 	p.note(func() { lost = cmp.Or(p.heardFirst, lost) })
 	asked := s.askForScan()
 	answered := func(m *meeting) bool {
-		theirs := m.heard()
-		return m.withFirst && theirs.Check >= asked && s.view().Edition().Covers(theirs.Seen...)
+		if told := m.heard(); m.withFirst && told.Check >= asked && s.view().Edition().Covers(told.Seen...) {
+			theirs = told
+		}
+		return theirs != nil
 	}
 	for due := lost.Add(longestRelay); !s.await(ctx, time.Until(due), func() bool { return p.find(answered) != nil }); {
 		p.note(func() { due = p.heardFirst.Add(longestRelay) })
 		if ctx.Err() != nil || time.Until(due) <= 0 {
-			return false
+			return nil
 		}
 	}
-	return true
+	return theirs
 }
 
 // Withholds reports whether a holder serves no folder, and will not until a better one is back or its member confirms.

@@ -108,7 +108,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 			ours.Shown = shown
 		}
 		if scanned != nil {
-			ours.Check, ours.Whole = scanned.Check, scanned.Whole
+			ours.Check, ours.Whole, ours.Incomplete = scanned.Check, scanned.Whole, scanned.Incomplete
 		}
 		return ours
 	}
@@ -138,7 +138,7 @@ func (s *Site) scanFor(ctx context.Context, m *meeting) {
 	s.onNews(ctx, func() {
 		if asked := m.heard().Check; asked > done {
 			done = asked
-			m.scanned.Store(&position{Check: asked, Whole: s.scan(ctx)})
+			m.scanned.Store(&position{Check: asked, Whole: s.scan(ctx), Incomplete: s.incomplete()})
 			s.Notify()
 		}
 	})

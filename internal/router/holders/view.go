@@ -33,6 +33,7 @@ type view struct {
 	made        uint64                      // how many came before it
 	signpost    claim.Claim                 // the one that it has seen
 	signpostOf  leader                      // whose that is
+	savedPost   claim.Claim                 // a first holder's last signpost that was Saved
 	acks        map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
 	inherited   edition.Vector              // a first holder's at its start, until it has posted or no friend can show that its disk was put back
 	asksFriends bool                        // it has started on a copy of its directory, and has yet to hear them

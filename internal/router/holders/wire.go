@@ -110,6 +110,8 @@ type position struct {
 	// A follower raises Check to ask for a scan. The first holder repeats it once Seen has that scan, and sets Whole if the scan was.
 	Check uint64 `json:"check,omitempty"`
 	Whole bool   `json:"whole,omitempty"`
+	// Incomplete are the folders in which that scan has seen a change of which Seen shows nothing.
+	Incomplete []home.Port `json:"incomplete,omitempty"`
 
 	// A follower's.
 	Imported  []upgrade.Numbers `json:"imported,omitempty"`
