@@ -26,6 +26,22 @@ func (s *Salt) Work(block Address) int {
 	return bits.LeadingZeros64(binary.BigEndian.Uint64(sum[:]))
 }
 
+// groundSize is how much of a Salt changes in grinding.
+const groundSize = 8
+
+// Dedicate ties s to one claim, so that work which is spent on it from now on cannot pass for another claim's.
+func (s *Salt) Dedicate(c *Claim) {
+	hash := c.Hash()
+	copy(s[groundSize:], hash[:])
+}
+
+// Dedicated reports whether s is tied to that claim.
+func (s *Salt) Dedicated(c *Claim) bool {
+	tied := *s
+	tied.Dedicate(c)
+	return tied == *s
+}
+
 // Grind changes s until it has this many bits of work for block, but gives up
 // after steps hashes. A later call goes on from there.
 func (s *Salt) Grind(block Address, bits, steps int) (done bool) {

@@ -71,6 +71,9 @@ const freeBlocks = 40_000
 // leastPrice is the price from freeBlocks on while nobody mints: about 10 ms.
 const leastPrice = 16
 
+// leastClaimPrice is that of a rekey while many others come. It is low, since those may all be one member's.
+const leastClaimPrice = 12
+
 // rate allows burst events at once, and then one in every gap.
 type rate struct {
 	gap   time.Duration
@@ -80,6 +83,7 @@ type rate struct {
 var (
 	blockRate  = rate{100 * time.Millisecond, 2048}  // new blocks at freeBlocks; slower in proportion beyond
 	changeRate = rate{20 * time.Millisecond, 32_768} // new claims of known blocks, and apart from them new beacons
+	paidRate   = rate{20 * time.Millisecond, 2048}   // more new claims, which have work of their own
 	checkRate  = rate{2 * time.Millisecond, 65_536}  // records verified for one friend
 	pushRate   = rate{10 * time.Millisecond, 64}     // records of one kind of change that are sent unasked
 	resyncRate = rate{time.Second, 1}                // Missed messages for news that was never queued

@@ -1,42 +1,63 @@
 package directory
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/core/claim"
 )
+
+func paidFor(r *claim.Record, bits int) *claim.Record {
+	salt := r.Beacon.Salt()
+	salt.Dedicate(&r.Claim)
+	copy(r.Beacon[4:], salt[:])
+	return withWork(r, bits)
+}
 
 // The minter's blocks stand for 44,000, and the young claim for one under 15 minutes old.
 func TestRekeysInTurnDoNotDelayTheRekeyOfAYoungClaim(t *testing.T) {
-	const blocks = 20_000
-	m := newMesh(t, 1)
-	line := m.line(2, filled(blocks))
-	m.run(time.Minute)
-	first, second := record(0, 2, 1, 0), record(0, 3, 1, 0)
-	line[0].Offer(first)
-	m.within(5*time.Second, "the first rekey arrives", func() bool { return line[1].holds(first) })
-	for _, r := range line {
-		for r.take(&r.rations.of[newClaim].budget, changeRate) {
-			continue
-		}
+	for name, pay := range map[string]func(*claim.Record) *claim.Record{
+		"free": func(r *claim.Record) *claim.Record { return r },
+		"paid": func(r *claim.Record) *claim.Record { return paidFor(r, leastClaimPrice) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const blocks = 20_000
+			m := newMesh(t, 1)
+			line := m.line(2, filled(blocks))
+			m.run(time.Minute)
+			first := record(0, 2, 1, 0)
+			line[0].Offer(first)
+			m.within(5*time.Second, "the first rekey arrives", func() bool { return line[1].holds(first) })
+			if price := line[1].ClaimPrice(); price != 0 {
+				t.Error("before the flood the price is", price)
+			}
+			for _, r := range line {
+				for r.take(&r.rations.of[newClaim].budget, changeRate) || r.take(&r.rations.of[paidClaim].budget, paidRate) {
+					continue
+				}
+			}
+			n := 0
+			m.watch = func() {
+				n++
+				line[0].Offer(pay(record(1+n%(blocks-1), uint64(2+n/blocks), 1, 0)))
+			}
+			m.run(2 * time.Second)
+			for version := range uint64(2) { // the second meets full rations
+				rekey := paidFor(record(0, 3+version, 1, 0), line[1].ClaimPrice())
+				line[0].Offer(rekey)
+				t.Log(line[1].ClaimPrice(), "bits:", m.within(5*time.Second, "a later rekey arrives", func() bool { return line[1].holds(rekey) }))
+				m.run(5 * time.Second)
+			}
+		})
 	}
-	n := 0
-	m.watch = func() {
-		n++
-		line[0].Offer(record(1+n%(blocks-1), uint64(2+n/blocks), 1, 0))
+}
+
+func TestWorkForOneClaimDoesNotCountForTheNext(t *testing.T) {
+	paid, next := paidFor(record(0, 2, 1, 0), 8), record(0, 3, 1, 0)
+	next.Beacon = paid.Beacon
+	if one, other := NameOf(network, paid), NameOf(network, next); !one.dedicated() || one.work() < 8 || other.dedicated() {
+		t.Errorf("their flags are %x and %x", one[nameFlags], other[nameFlags])
 	}
-	m.run(2 * time.Second)
-	for range 30 {
-		line[0].Offer(second)
-		m.run(time.Second)
-	}
-	var breach error
-	if !line[1].holds(second) {
-		breach = errors.New("the second rekey has not arrived after 30 s")
-	}
-	knownbug.Expect(t, "minter-delays-rekeys", breach)
 }
 
 func TestAMinterThatKeepsRekeyingDoesNotDelayAYoungClaim(t *testing.T) {

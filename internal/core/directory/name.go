@@ -18,8 +18,11 @@ const (
 	NameSize = nameFlags + 1
 )
 
-// storedFlag shares the last byte of a Name with the record's work.
-const storedFlag = 0x80
+// These share the last byte of a Name with the record's work.
+const (
+	storedFlag    = 0x80
+	dedicatedFlag = 0x40 // the work was done for this very claim
+)
 
 // Name stands for a record in memory and on the wire. The hashes in it are
 // whole and inverted, so of two records of a block the greater name wins.
@@ -32,6 +35,9 @@ func NameOf(network claim.Network, r *claim.Record) Name {
 	binary.BigEndian.PutUint32(n[nameSequence:], r.Beacon.Sequence())
 	invert(n[nameBeaconHash:], r.Beacon.Hash())
 	n[nameFlags] = byte(salt.Work(block))
+	if salt.Dedicated(&r.Claim) {
+		n[nameFlags] |= dedicatedFlag
+	}
 	return n
 }
 
@@ -68,7 +74,9 @@ func (n *Name) setStored(stored bool) {
 	}
 }
 
-func (n *Name) work() int { return int(n[nameFlags] &^ storedFlag) }
+func (n *Name) work() int { return int(n[nameFlags] &^ (storedFlag | dedicatedFlag)) }
+
+func (n *Name) dedicated() bool { return n[nameFlags]&dedicatedFlag != 0 }
 
 // compare orders two records of one block, and compareClaim their claims.
 func (n *Name) compare(other *Name) int { return bytes.Compare(n[:nameFlags], other[:nameFlags]) }

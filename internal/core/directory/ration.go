@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ const (
 	newBlock change = iota
 	newClaim
 	newBeacon
+	// paidClaim is a second ration for new claims, by the work that was done for each. A flooder's blocks
+	// can be older than a member's, but it must pay for every claim of its flood, and the member for one.
+	paidClaim
 	acknowledgement // only a kind of news: a claim has become durable
 )
 
@@ -37,6 +41,9 @@ func changeFrom(e *entry, known bool, to *Name) change {
 type ration struct {
 	budget  sched.Budget
 	waiting []candidate // best first
+	// The latest that were installed, from which prices are estimated.
+	sales [32]sale
+	sold  int
 }
 
 type candidate struct {
@@ -46,16 +53,13 @@ type candidate struct {
 
 type rations struct {
 	of [acknowledgement]ration
-	// The latest new blocks, from which Price is estimated.
-	sales [32]sale
-	sold  int
 	// common is how many blocks most friends have said that they know. Their own rations let those in.
 	common int
 }
 
 type sale struct {
-	at   time.Duration
-	work int
+	at    time.Duration
+	merit int
 }
 
 // stamp is a coarse time that wraps after six days. Zero is before the start.
@@ -126,12 +130,25 @@ func (d *Directory) countCommon() {
 	d.rations.common = counts[len(counts)/2]
 }
 
+// lanes yields the rations in which a change may wait, with its merit in each.
+func (d *Directory) lanes(name *Name) iter.Seq2[*ration, int] {
+	return func(yield func(*ration, int) bool) {
+		kind, merit := d.weigh(name)
+		if yield(&d.rations.of[kind], merit) && kind == newClaim && name.dedicated() {
+			yield(&d.rations.of[paidClaim], name.work())
+		}
+	}
+}
+
 // hasRoom reports whether a record is worth fetching now. If not, we come back for it.
 func (d *Directory) hasRoom(f *friend, name *Name) bool {
-	kind, merit := d.weigh(name)
-	waiting := d.rations.of[kind].waiting
-	if !d.rationed(f, kind) || len(waiting) < maxWaiting || merit > waiting[maxWaiting-1].merit {
+	if kind, _ := d.weigh(name); !d.rationed(f, kind) {
 		return true
+	}
+	for r, merit := range d.lanes(name) {
+		if len(r.waiting) < maxWaiting || merit > r.waiting[maxWaiting-1].merit {
+			return true
+		}
 	}
 	d.revisit(f)
 	return false
@@ -139,23 +156,37 @@ func (d *Directory) hasRoom(f *friend, name *Name) bool {
 
 // admit installs a verified record, or has it wait.
 func (d *Directory) admit(o *offer) {
-	kind, merit := d.weigh(&o.name)
-	r := &d.rations.of[kind]
-	if !d.rationed(o.from, kind) {
+	if kind, _ := d.weigh(&o.name); !d.rationed(o.from, kind) {
 		d.install(o)
 		return
 	}
 	o.from.count(o, -1)
 	o.state = waiting
-	i, _ := slices.BinarySearchFunc(r.waiting, merit, func(c candidate, merit int) int {
-		return cmp.Or(cmp.Compare(merit, c.merit), -1) // after its equals
-	})
-	r.waiting = slices.Insert(r.waiting, i, candidate{o, merit})
-	if len(r.waiting) > maxWaiting {
-		last := r.waiting[maxWaiting].offer
-		d.revisit(last.from)
-		d.close(last)
+	for r, merit := range d.lanes(&o.name) {
+		i, _ := slices.BinarySearchFunc(r.waiting, merit, func(c candidate, merit int) int {
+			return cmp.Or(cmp.Compare(merit, c.merit), -1) // after its equals
+		})
+		r.waiting = slices.Insert(r.waiting, i, candidate{o, merit})
 	}
+	for i := range d.rations.of {
+		d.trim(&d.rations.of[i])
+	}
+}
+
+// trim takes the worst out of a ration that is too full, and turns it away unless it waits in another.
+func (d *Directory) trim(r *ration) {
+	if len(r.waiting) <= maxWaiting {
+		return
+	}
+	last := r.waiting[maxWaiting].offer
+	r.waiting = slices.Delete(r.waiting, maxWaiting, maxWaiting+1)
+	for i := range d.rations.of {
+		if slices.ContainsFunc(d.rations.of[i].waiting, func(c candidate) bool { return c.offer == last }) {
+			return
+		}
+	}
+	d.revisit(last.from)
+	d.close(last)
 }
 
 func (rs *rations) remove(o *offer) {
@@ -166,36 +197,50 @@ func (rs *rations) remove(o *offer) {
 }
 
 func (d *Directory) serveRations() {
-	rs := &d.rations
-	for kind := range acknowledgement {
-		r := &rs.of[kind]
+	for kind := range change(len(d.rations.of)) {
+		r := &d.rations.of[kind]
 		for len(r.waiting) > 0 {
 			best := r.waiting[0]
 			if d.rationed(best.from, kind) && !d.take(&r.budget, d.rateOf(kind)) {
 				d.due(d.loop.Now() + d.rateOf(kind).gap/2)
 				break
 			}
-			if kind == newBlock {
-				rs.sales[rs.sold%len(rs.sales)] = sale{d.loop.Now(), best.merit}
-				rs.sold++
-			}
+			r.sales[r.sold%len(r.sales)] = sale{d.loop.Now(), best.merit}
+			r.sold++
 			d.install(best.offer)
 		}
 	}
 }
 
-// Price returns the bits of work that get a new block in promptly. While blocks
-// come as fast as their ration allows, that is one more than the cheaper of them have.
+// brisk reports whether changes of one kind come about as fast as their ration allows.
+func (d *Directory) brisk(kind change) bool {
+	r := &d.rations.of[kind]
+	oldest := r.sales[r.sold%len(r.sales)]
+	return r.sold >= len(r.sales) && d.loop.Now()-oldest.at <= 2*time.Duration(len(r.sales))*d.rateOf(kind).gap
+}
+
+// outbid returns one more bit of work than the cheaper of a brisk ration's records have, or else 0.
+func (d *Directory) outbid(kind change) int {
+	if !d.brisk(kind) {
+		return 0
+	}
+	sales := d.rations.of[kind].sales
+	slices.SortFunc(sales[:], func(a, b sale) int { return cmp.Compare(a.merit, b.merit) })
+	return sales[len(sales)/4].merit + 1
+}
+
+// Price returns the bits of work that get a new block in promptly.
 func (d *Directory) Price() int {
 	if d.Len() < freeBlocks-blockRate.burst { // a little early, as other routers may know more blocks
 		return 0
 	}
-	rs := &d.rations
-	sales := rs.sales
-	oldest := sales[rs.sold%len(sales)]
-	if rs.sold < len(sales) || d.loop.Now()-oldest.at > 2*time.Duration(len(sales))*d.rateOf(newBlock).gap {
-		return leastPrice
+	return max(d.outbid(newBlock), leastPrice)
+}
+
+// ClaimPrice is the Price of a known block's new claim, whose salt must be dedicated to it. It is 0 except in a flood.
+func (d *Directory) ClaimPrice() int {
+	if !d.brisk(newClaim) {
+		return 0
 	}
-	slices.SortFunc(sales[:], func(a, b sale) int { return cmp.Compare(a.work, b.work) })
-	return max(sales[len(sales)/4].work+1, leastPrice)
+	return max(d.outbid(paidClaim), leastClaimPrice)
 }

@@ -25,7 +25,9 @@ type rig struct {
 	doors   []*solo.Stub
 	records map[claim.Address]*claim.Record
 	behind  bool
-	flooded bool // doors answer no control
+	// The directory quotes price for a rekey, and takes none with less work than needed.
+	price, needed int
+	flooded       bool // doors answer no control
 	// signedAt is when each block's newest record was posted.
 	signedAt map[claim.Address]time.Duration
 }
@@ -67,6 +69,7 @@ func newRigWithGuards(t testing.TB, guards int) *rig {
 func (r *rig) CaughtUp() bool                         { return !r.behind }
 func (r *rig) Has(block claim.Address) bool           { return r.records[block] != nil }
 func (r *rig) Saved(claim.Address, *claim.Claim) bool { return false }
+func (r *rig) ClaimPrice() int                        { return r.price }
 func (r *rig) Price() int                             { return 0 }
 
 func (r *rig) Get(block claim.Address) (*claim.Record, bool) { return r.records[block], r.Has(block) }
@@ -85,6 +88,9 @@ func (r *rig) post(_ *leg.Client, end *flow.End, header []byte) {
 		record := new(claim.Record)
 		record.Decode(body)
 		block := record.Claim.Address(solo.Network)
+		if salt := record.Beacon.Salt(); r.needed > 0 && (!salt.Dedicated(&record.Claim) || salt.Work(block) < r.needed) {
+			return
+		}
 		r.records[block], r.signedAt[block] = record, r.Loop.Now()
 		r.owner.RecordChanged(block)
 	}
