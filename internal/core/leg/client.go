@@ -25,7 +25,8 @@ type Client struct {
 	role    Role
 	arrival uint64
 	via     route.Friend
-	ticket  ID // of its last leg
+	ticket  ID     // of its last leg
+	lastLeg uint64 // that one's number
 
 	leg      *serverEnd
 	rtt      sched.Estimator
@@ -46,6 +47,7 @@ type Client struct {
 // serverEnd is a door's end of a leg.
 type serverEnd struct {
 	Leg
+	number uint64 // in the order of the door's welcomes
 	// confirmBy is when the leg is closed if its guest has not spoken; 0 once it has.
 	confirmBy time.Duration
 	firstTrip time.Duration

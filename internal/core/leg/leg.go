@@ -23,7 +23,8 @@ const (
 	leastTimeout = 700 * time.Millisecond
 	// Headers are padded to a multiple of this, so their length says little.
 	headerUnit = 256
-	nonceSize  = 16
+	// A branch's nonce is random up to numberAt, and then counts the branches that its end has started.
+	nonceSize, numberAt = 16, 12
 )
 
 // Leg is either end of one standing flow.
@@ -35,6 +36,10 @@ type Leg struct {
 	rtt     *sched.Estimator
 
 	counts *Counts
+
+	side byte // guestSide or doorSide
+	// started counts this end's branches. Of the other's, taken have been counted, and highest is the greatest number.
+	started, taken, highest uint32
 
 	visits    int                     // since the door was last believed to be holding hellos back
 	leastTrip func() time.Duration    // nil at a door
@@ -55,16 +60,19 @@ type Leg struct {
 	heard     bool          // an authentic record has come
 }
 
+// The ends of a leg have different keys, or a router on the way could have one answer its own probe.
+const guestSide, doorSide = 0, 1
+
 // Each branch has its own key, which seals one header.
 var headerNonce [chacha20poly1305.NonceSize]byte
 
-func (l *Leg) keys(nonce []byte) (header cipher.AEAD, mask [32]byte) {
-	key := claim.Derive(l.channel.Secret, "wick branch key 1", nonce)
+func (l *Leg) keys(starter byte, nonce []byte) (header cipher.AEAD, mask [32]byte) {
+	key := claim.Derive(l.channel.Secret, "wick branch key 2", []byte{starter}, nonce)
 	header, err := chacha20poly1305.New(key[:])
 	if err != nil {
 		panic(err) // only for a key of the wrong length
 	}
-	return header, claim.Derive(l.channel.Secret, "wick branch mask 1", nonce)
+	return header, claim.Derive(l.channel.Secret, "wick branch mask 2", []byte{starter}, nonce)
 }
 
 // ticket returns what the guest's next hello shows.
@@ -83,7 +91,9 @@ func (l *Leg) namedBranch(kind byte, header []byte) (*flow.End, uint32) {
 	plain = append(plain, make([]byte, -len(plain)&(headerUnit-1))...)
 	record := make([]byte, nonceSize, nonceSize+len(plain)+chacha20poly1305.Overhead)
 	_, _ = l.source.Read(record)
-	key, mask := l.keys(record)
+	l.started++
+	binary.BigEndian.PutUint32(record[numberAt:], l.started)
+	key, mask := l.keys(l.side, record)
 	id := branchID(record)
 
 	l.branched()
@@ -117,10 +127,10 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 				end.Close()
 				return
 			}
-			key, mask := l.keys(record[:nonceSize])
+			key, mask := l.keys(guestSide+doorSide-l.side, record[:nonceSize])
 			plain, err := key.Open(nil, headerNonce[:], record[nonceSize:], nil)
 			end.Mask(mask)
-			if len(plain) == 0 || plain[0] != branchReport {
+			if len(plain) > 0 && l.accountsFor(record) && plain[0] != branchReport {
 				l.branched()
 			}
 			switch {
@@ -143,6 +153,19 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 			}
 		})
 	}
+}
+
+// accountsFor reports whether the other end has started enough branches for an authentic one not to be a repeat.
+// They may come in any order.
+func (l *Leg) accountsFor(nonce []byte) bool {
+	if number := binary.BigEndian.Uint32(nonce[numberAt:]); int32(number-l.highest) > 0 {
+		l.highest = number
+	}
+	if l.taken == l.highest {
+		return false
+	}
+	l.taken++
+	return true
 }
 
 // Await gives a flow's first record to then, or closes the flow if none comes.

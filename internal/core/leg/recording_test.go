@@ -15,7 +15,7 @@ import (
 
 // opens reports whether a secret is that of the leg which a branch's first record came by.
 func opens(secret [32]byte, record []byte) bool {
-	key, _ := (&Leg{channel: &channel.Channel{Secret: secret}}).keys(record[:nonceSize])
+	key, _ := (&Leg{channel: &channel.Channel{Secret: secret}}).keys(guestSide, record[:nonceSize])
 	_, err := key.Open(nil, headerNonce[:], record[nonceSize:], nil)
 	return err == nil
 }
@@ -89,7 +89,7 @@ func TestNoBranchIsTakenBeforeTheWelcome(t *testing.T) {
 	r := newRig(t)
 	r.Accept = func(end *flow.End) {
 		Await(r.Loop, end, func([]byte) {
-			(&Leg{loop: r.Loop, source: r.Source, channel: &channel.Channel{End: end}}).Branch(nil)
+			(&Leg{loop: r.Loop, source: r.Source, side: doorSide, channel: &channel.Channel{End: end}}).Branch(nil)
 		})
 	}
 	r.guest(1).Visit = func(*flow.End, *Leg, []byte) { t.Error("a router on the way has started a session") }
