@@ -22,7 +22,7 @@ func (r *rig) openShelves(random *rand.Rand, bad int) {
 		answer, request, _ := channel.Answer(far, r.reader.Source, r.holder.Key, sealed)
 		c.End = near
 		if stores[door] == nil {
-			stores[door] = shelf.NewStore(&r.loop, nil, call)
+			stores[door] = shelf.NewStore(&r.loop, shelf.StoreConfig{Self: func() claim.Address { return door.Address }, Call: call})
 		}
 		switch fault := random.IntN(15); {
 		case fault >= bad:

@@ -1,14 +1,14 @@
 package shelf
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/virtual"
 )
 
 func TestAStrangerCannotTakeAllOfAShelfsPlaces(t *testing.T) {
-	r := newRig(200)
+	r := newRig(1)
 	order := r.lend("an essay").Order
 	if got := r.get(order); got != "an essay" {
 		t.Fatalf("before the stranger, a reader got %q", got)
@@ -16,7 +16,7 @@ func TestAStrangerCannotTakeAllOfAShelfsPlaces(t *testing.T) {
 	for range maxGets {
 		Get(Order{Door: order.Door}, r.call)
 	}
-	if r.get(order) == "" {
+	if r.get(r.lend("an essay").Order) == "" {
 		t.Error("requests for a piece that is not there have shut a reader out")
 	}
 }
@@ -26,7 +26,7 @@ func TestAFloodByOneFriendPushesOutNothingThatCameByAnother(t *testing.T) {
 	s := r.stores[1]
 	bring := func(source int, name Name, piece *[]byte) {
 		end, _ := r.flows.Pipe()
-		s.take(name, source, end, func() ([]byte, error) { return *piece, nil }, func(bool) {})
+		s.take(&stored{name: name, source: source, until: Life}, end, func() ([]byte, error) { return *piece, nil }, func(bool) {})
 		r.loop.Run()
 	}
 	var never []byte
@@ -43,14 +43,31 @@ func TestAFloodByOneFriendPushesOutNothingThatCameByAnother(t *testing.T) {
 }
 
 func TestASiteCannotAimItsReadersAtOneShelf(t *testing.T) {
-	r := newRig(200)
-	order, given := r.lend("an essay").Order, 0
-	for given < 300 && r.get(order) != "" {
-		given++
+	const uplinkKbit, length = 20_000, 10 * time.Second
+	r := newRig(1)
+	given := 0
+	r.stores[1].UplinkKbit = func() int { return uplinkKbit }
+	var fetches []*Fetch
+	for range 1000 {
+		fetches = append(fetches, Get(r.lend("an essay").Order, r.call))
+		virtual.Pass(&r.loop, length/1000)
 	}
-	var breach error
-	if given == 300 {
-		breach = fmt.Errorf("it has given %d MiB within %v", given*MaxPiece>>20, r.loop.Now())
+	for _, f := range fetches {
+		if piece, _ := f.Open(); piece != nil {
+			given += MaxPiece
+		}
 	}
-	knownbug.Expect(t, "site-aims-readers-at-a-shelf", breach)
+	if share := float64(given) * 8 / length.Seconds() / (1000 * uplinkKbit); share < 0.2 || share > 0.3 {
+		t.Errorf("the shelf has taken %.0f%% of its router's uplink", 100*share)
+	}
+}
+
+func TestACrowdByOneFriendDelaysNoGetByAnother(t *testing.T) {
+	var gets places
+	for _, source := range []int{1, 1, 1, 0, 1} {
+		gets.take(&place{source: source, give: func() int { return 0 }}, maxGets)
+	}
+	if gets.next().source != 0 {
+		t.Error("the crowd goes first")
+	}
 }

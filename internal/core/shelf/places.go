@@ -31,7 +31,8 @@ type places struct {
 type place struct {
 	source int
 	end    *flow.End
-	task   *sched.Task // from follow
+	task   *sched.Task        // from follow
+	give   func() (bytes int) // sends the piece; nil unless that only waits for its turn
 }
 
 // take adds a transfer, and ends another if that makes more than most.

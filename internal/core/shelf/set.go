@@ -60,6 +60,7 @@ type ID [sha256.Size]byte
 type piece struct {
 	name    Name
 	key     [32]byte
+	secret  secret
 	until   time.Duration
 	sources [3]*door // the last that were seen to have it, newest first
 	putting bool
@@ -168,6 +169,8 @@ func (s *Set) Lend(w *Want) *Loan {
 	if l.from != nil {
 		l.From = l.from.Address
 	}
+	_, _ = s.Source.Read(l.Ticket.Serial[:])
+	l.Ticket.Tag = p.secret.tag(at.Address, l.Ticket.Serial)
 	l.count(1)
 	return l
 }
@@ -182,28 +185,20 @@ func (l *Loan) count(n int) {
 // put sends a new piece to its first door. The bytes follow the hello at once, so that they take their place in the leg's window.
 func (s *Set) put(at *door, w *Want) *piece {
 	p := &piece{until: s.Loop.Now() + Life - shunFor, sources: [3]*door{at}, putting: true}
-	r, sealed := request{Kind: kindPut, Size: uint32(w.Padded)}, make([]byte, w.Padded)
+	r, sealed := request{Kind: kindPut, Place: Place{Bulk: w.Bulk}, Size: uint32(w.Padded), LifeMS: uint32(Life.Milliseconds())}, make([]byte, w.Padded)
 	_, _ = s.Source.Read(p.key[:])
 	_, _ = s.Source.Read(r.Mask[:])
+	_, _ = s.Source.Read(r.Secret[:])
 	copy(sealed, w.Body())
 	crypt(p.key, sealed)
-	r.Name = sha256.Sum256(sealed)
+	r.Name = nameOf(r.Secret.mark(), sealed)
 	c := s.mesh.Upload(w.By, at.Peer, fixed.Append(nil, &r))
 	if c == nil {
 		s.missedAt(at, claim.Address{})
 		return nil
 	}
-	p.name, s.pieces[w.ID] = r.Name, p
-	crypt(r.Mask, sealed)
-	announce(c.End, sealed, w.Bulk)
-	c.End.Write(sealed)
-	replied, confirmed := false, false
-	follow(s.Loop, c.End, func() bool {
-		for _, ok := c.Next(); ok; _, ok = c.Next() {
-			replied, confirmed = true, replied
-		}
-		return confirmed
-	}, func() {
+	p.name, p.secret, s.pieces[w.ID] = r.Name, r.Secret, p
+	upload(s.Loop, c, &r, sealed, func(confirmed bool) {
 		p.putting = false
 		if !confirmed {
 			p.missedAt(at)

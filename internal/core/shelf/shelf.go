@@ -19,12 +19,13 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/sched"
 )
 
 const (
 	// MaxPiece is the most bytes in a piece, with its padding.
 	MaxPiece = 64 << 10
-	// Life is how long a door keeps a piece. Use does not prolong that, so an old order shows nothing of later readers.
+	// Life is how long doors keep a piece. Neither use nor copying prolongs that, so an old order shows nothing of later readers.
 	Life = 10 * time.Minute
 
 	recordSize = 8 << 10
@@ -35,14 +36,15 @@ const (
 // ErrMissed says that a door has not given the piece.
 var ErrMissed = errors.New("a shelf has not given its piece")
 
-// Name is the hash of a piece as doors have it.
+// Name is the hash of a piece as doors have it, with the mark of its secret.
 type Name [sha256.Size]byte
 
 // Place is all that a door is told of a piece that is wanted.
 type Place struct {
-	Name Name
-	From claim.Address // a door to copy it from if need be, or zeros
-	Bulk bool          // it is part of a long answer
+	Name   Name
+	From   claim.Address // a door to copy it from if need be, or zeros
+	Bulk   bool          // it is part of a long answer
+	Ticket Ticket
 }
 
 // An Order stands for a piece in a stream.
@@ -58,14 +60,19 @@ type request struct {
 	Kind byte
 	Place
 	// A put is followed by so many bytes. They are encrypted once more, or a guard that has the link could tell the page.
-	Size uint32
-	Mask [32]byte
+	Size   uint32
+	Mask   [32]byte
+	Secret secret
+	LifeMS uint32 // that the piece has left
+	// To is the door that a copy is for. It goes there as a put, so nobody else gains by asking.
+	To claim.Address
 }
 
 const (
 	kindGet byte = iota
 	kindPut
 	kindDraw
+	kindCopy
 )
 
 // Call seals a hello to a door and sends it there. It returns nil if there is no way.
@@ -98,11 +105,25 @@ func send(c *channel.Channel, piece []byte, bulk bool) {
 	}
 }
 
+// upload sends the piece of a put, which it overwrites, and tells ended whether the door has it.
+func upload(loop *sched.Loop, c *channel.Channel, r *request, piece []byte, ended func(confirmed bool)) {
+	crypt(r.Mask, piece)
+	announce(c.End, piece, r.Bulk)
+	c.End.Write(piece)
+	replied, confirmed := false, false
+	follow(loop, c.End, func() bool {
+		for _, ok := c.Next(); ok; _, ok = c.Next() {
+			replied, confirmed = true, replied
+		}
+		return confirmed
+	}, func() { ended(confirmed) })
+}
+
 // A Fetch is a request for the piece of one order.
 type Fetch struct {
 	order   Order
 	channel *channel.Channel
-	replied bool // the handshake is done
+	mark    []byte // the first record; nil until then
 	piece   []byte
 }
 
@@ -124,13 +145,14 @@ func (f *Fetch) Share() float64 { return min(1, float64(len(f.piece))/float64(ma
 // receive returns the piece as doors have it, once it is whole and true to its name.
 func (f *Fetch) receive() ([]byte, error) {
 	for record, ok := f.channel.Next(); ok; record, ok = f.channel.Next() {
-		if !f.replied {
-			f.replied = true
+		if f.mark == nil {
+			f.mark = make([]byte, sha256.Size)
+			copy(f.mark, record)
 			continue
 		}
 		f.piece = append(slices.Grow(f.piece, MaxPiece-len(f.piece)), record...)
 		if len(record) != recordSize || len(f.piece) > MaxPiece {
-			return f.order.Name.check(f.piece)
+			return f.order.Name.check(f.mark, f.piece)
 		}
 	}
 	if f.End().Closed() {
@@ -139,8 +161,8 @@ func (f *Fetch) receive() ([]byte, error) {
 	return nil, nil
 }
 
-func (n Name) check(piece []byte) ([]byte, error) {
-	if len(piece) > MaxPiece || sha256.Sum256(piece) != n {
+func (n Name) check(mark, piece []byte) ([]byte, error) {
+	if len(piece) > MaxPiece || nameOf(mark, piece) != n {
 		return nil, ErrMissed
 	}
 	return piece, nil

@@ -33,8 +33,8 @@ func newRig(doors int) *rig {
 	r, source := &rig{}, rand.NewChaCha8([32]byte{})
 	r.flows = flow.New(flow.Config{Loop: &r.loop})
 	draw := func() channel.Peer { return numbered(1 + rand.New(source).IntN(doors)) }
-	for range doors + 1 {
-		r.stores = append(r.stores, NewStore(&r.loop, draw, r.call))
+	for i := range doors + 1 {
+		r.stores = append(r.stores, NewStore(&r.loop, StoreConfig{Self: func() claim.Address { return numbered(i).Address }, Draw: draw, Call: r.call}))
 	}
 	r.Set = NewSet(&Common{Loop: &r.loop, Source: source}, Mesh{
 		Upload: func(_ *flow.Bundle, door channel.Peer, hello []byte) *channel.Channel {
@@ -90,7 +90,7 @@ func TestAPieceCrossesTheLegOnceAndSpreadsToAsManyDoorsAsItsReadersNeed(t *testi
 			t.Fatalf("a reader got %q", got)
 		}
 		doors[l.Door] = true
-		if bytes.Contains(r.stores[l.Door.Address[0]].pieces[l.Name], []byte("an essay")) {
+		if bytes.Contains(r.stores[l.Door.Address[0]].pieces[l.Name].bytes, []byte("an essay")) {
 			t.Fatal("the door can read it")
 		}
 	}
@@ -172,7 +172,7 @@ func TestADoorThatChangesAPieceGivesNoByteAndIsPassedOver(t *testing.T) {
 			l := r.lend("an essay")
 			virtual.Pass(&r.loop, 10*time.Millisecond)
 			pieces := r.stores[first.Door.Address[0]].pieces
-			pieces[l.Name] = change(pieces[l.Name])
+			pieces[l.Name].bytes = change(pieces[l.Name].bytes)
 			if got := r.get(l.Order); got != "" {
 				t.Fatalf("%s: a reader got %q", name, got)
 			}
@@ -238,10 +238,10 @@ func TestAShelfIsBoundedAndUseDoesNotProlongAPiece(t *testing.T) {
 
 func FuzzAShelfKeepsOnlyWhatIsTrueToItsName(f *testing.F) {
 	piece := []byte("a piece")
-	name := sha256.Sum256(piece)
+	name := nameOf(secret{}.mark(), piece)
 	crypt([32]byte{}, piece)
-	for _, kind := range []byte{kindGet, kindPut, kindDraw} {
-		f.Add(fixed.Append(nil, &request{Kind: kind, Place: Place{Name: name, From: claim.Address{1}}, Size: uint32(len(piece))}), piece)
+	for _, kind := range []byte{kindGet, kindPut, kindDraw, kindCopy} {
+		f.Add(fixed.Append(nil, &request{Kind: kind, Place: Place{Name: name, From: claim.Address{1}}, Size: uint32(len(piece)), LifeMS: 60_000}), piece)
 		f.Add(fixed.Append(nil, &request{Kind: kind}), piece)
 	}
 	f.Fuzz(func(t *testing.T, hello, piece []byte) {
@@ -250,11 +250,11 @@ func FuzzAShelfKeepsOnlyWhatIsTrueToItsName(f *testing.F) {
 		c.End.Write(slices.Clone(piece))
 		virtual.Pass(&r.loop, 2*transferWithin)
 		for name, kept := range s.pieces {
-			if sha256.Sum256(kept) != name {
+			if nameOf(kept.secret.mark(), kept.bytes) != name {
 				t.Error("it keeps a false piece")
 			}
 		}
-		if len(s.gets.taken)+len(s.arrivals.taken) != 0 || len(s.waiting)+len(s.copying) > 0 {
+		if len(s.gets.taken)+len(s.copies.taken)+len(s.arrivals.taken) != 0 || len(s.waiting)+len(s.copying) > 0 {
 			t.Error("a transfer has not ended")
 		}
 	})

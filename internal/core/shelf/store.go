@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,33 +21,47 @@ const (
 	transferWithin = 15 * time.Second
 )
 
+// StoreConfig connects a Store to its door.
+type StoreConfig struct {
+	Self func() claim.Address
+	Draw func() channel.Peer // gives a random door, or zeros
+	Call Call                // to other doors
+	// UplinkKbit gives the rate of the router's line. If nil, the shelf knows no limit.
+	UplinkKbit func() int
+}
+
 // Store is a door's shelf.
 type Store struct {
+	StoreConfig
 	loop *sched.Loop
-	draw func() channel.Peer
-	call Call // to other doors
 
-	closed         bool
-	pieces         map[Name][]byte
-	ages           []stored // oldest first
-	bytes          int
-	waiting        map[Name][]*sched.Task // gets of pieces that are not here
-	copying        map[Name]bool
-	gets, arrivals places
-	brought        tally // of bytes
-	task           sched.Task
+	closed                 bool
+	pieces                 map[Name]*stored
+	spent                  spent
+	ages                   []*stored // the first to expire first
+	bytes                  int
+	waiting                map[Name][]*sched.Task // gets of pieces that are not here
+	copying                map[Name]bool
+	gets, copies, arrivals places
+	brought                tally // of bytes
+	task                   sched.Task
+
+	spentUntil time.Duration // the shelf's share of the uplink
+	pacing     sched.Task
 }
 
 type stored struct {
 	name   Name
+	bytes  []byte
+	secret secret
 	source int
 	until  time.Duration
 }
 
-// NewStore returns an empty shelf. Draw gives a random door, or zeros.
-func NewStore(loop *sched.Loop, draw func() channel.Peer, call Call) *Store {
-	s := &Store{loop: loop, draw: draw, call: call, pieces: map[Name][]byte{}, waiting: map[Name][]*sched.Task{}, copying: map[Name]bool{}}
-	s.task.Run = s.expire
+// NewStore returns an empty shelf.
+func NewStore(loop *sched.Loop, config StoreConfig) *Store {
+	s := &Store{StoreConfig: config, loop: loop, pieces: map[Name]*stored{}, waiting: map[Name][]*sched.Task{}, copying: map[Name]bool{}}
+	s.task.Run, s.pacing.Run = s.expire, s.pace
 	return s
 }
 
@@ -65,7 +80,7 @@ func (s *Store) expire() {
 	}
 	for s.bytes > maxStored {
 		source := s.brought.greediest()
-		s.drop(slices.IndexFunc(s.ages, func(piece stored) bool { return piece.source == source }))
+		s.drop(slices.IndexFunc(s.ages, func(piece *stored) bool { return piece.source == source }))
 	}
 	if len(s.ages) > 0 {
 		s.loop.At(&s.task, s.ages[0].until)
@@ -74,7 +89,7 @@ func (s *Store) expire() {
 
 func (s *Store) drop(at int) {
 	old := s.ages[at]
-	s.count(old.source, -max(len(s.pieces[old.name]), leastCost))
+	s.count(old.source, -max(len(old.bytes), leastCost))
 	delete(s.pieces, old.name)
 	s.ages = slices.Delete(s.ages, at, at+1)
 }
@@ -90,13 +105,15 @@ func (s *Store) Serve(c *channel.Channel, hello []byte) bool {
 	_, ok := fixed.Cut(hello, &r)
 	switch {
 	case ok && r.Kind == kindDraw: // also if it keeps nothing: its guests have nobody else to ask
-		door := s.draw()
+		door := s.Draw()
 		c.Send(fixed.Append(nil, &door))
 		return false
 	case !ok || s.closed:
 		return false
 	case r.Kind == kindGet:
 		s.get(c, r.Place)
+	case r.Kind == kindCopy:
+		s.copy(c, &r)
 	case r.Kind == kindPut && r.Size <= MaxPiece:
 		s.put(c, &r)
 	default:
@@ -122,16 +139,72 @@ func follow(loop *sched.Loop, end *flow.End, step func() (over bool), ended func
 	return task
 }
 
-// get sends a piece, and waits for one that is not here: its order may have overtaken it.
+// get sends a piece, and has it copied here if need be.
 func (s *Store) get(c *channel.Channel, p Place) {
-	at, sent := &place{source: sourceOf(c.End), end: c.End}, false
-	at.task = follow(s.loop, c.End, func() bool {
-		if piece, here := s.pieces[p.Name]; here && !sent {
-			sent = true
-			c.Send(nil)
-			send(c, piece, p.Bulk)
+	s.honour(c, p, s.Self(), func(piece *stored, _ func()) {
+		c.Send(piece.secret.mark())
+		send(c, piece.bytes, p.Bulk)
+	})
+	if s.pieces[p.Name] != nil || p.From == (claim.Address{}) || s.copying[p.Name] {
+		return
+	}
+	r := request{Kind: kindCopy, Place: Place{Name: p.Name, Bulk: p.Bulk, Ticket: p.Ticket}, To: s.Self()}
+	asked := s.Call(channel.Peer{Address: p.From}, fixed.Append(nil, &r))
+	if asked == nil {
+		return
+	}
+	s.copying[p.Name] = true
+	at := &place{source: sourceOf(c.End), end: asked.End}
+	at.task = follow(s.loop, asked.End, func() bool { return false }, func() {
+		s.copies.leave(at)
+		delete(s.copying, p.Name)
+		s.wake(p.Name)
+	})
+	s.copies.take(at, maxArrivals)
+}
+
+// copy puts a piece at the door that a ticket is for, and then ends the request.
+func (s *Store) copy(c *channel.Channel, r *request) {
+	s.honour(c, r.Place, r.To, func(piece *stored, end func()) {
+		put := request{
+			Kind: kindPut, Place: Place{Name: r.Name, Bulk: r.Bulk}, Size: uint32(len(piece.bytes)), Secret: piece.secret,
+			Mask: claim.Derive(piece.secret, "wick shelf copy 1", r.Ticket.Tag[:]), LifeMS: uint32(max(0, piece.until-s.loop.Now()).Milliseconds()),
 		}
-		return !sent && p.From != claim.Address{} && !s.copying[p.Name]
+		if to := s.Call(channel.Peer{Address: r.To}, fixed.Append(nil, &put)); to != nil {
+			upload(s.loop, to, &put, slices.Clone(piece.bytes), func(bool) { end() })
+		} else {
+			end()
+		}
+	})
+}
+
+// honour calls give in its turn, if the ticket is for that door and unspent. It waits for a piece that is not here, since its order may have overtaken it.
+func (s *Store) honour(c *channel.Channel, p Place, door claim.Address, give func(piece *stored, end func())) {
+	at, found := &place{source: sourceOf(c.End), end: c.End}, false
+	end := func() {
+		c.End.Close()
+		s.loop.Wake(at.task)
+	}
+	at.task = follow(s.loop, c.End, func() bool {
+		piece := s.pieces[p.Name]
+		switch {
+		case found:
+			return false
+		case piece == nil:
+			return p.From != claim.Address{} && !s.copying[p.Name]
+		case !piece.secret.issued(p.Ticket, door):
+			return true
+		}
+		found, at.give = true, func() int {
+			if !s.spent.spend(s.loop.Now(), p.Ticket) {
+				end()
+				return 0
+			}
+			give(piece, end)
+			return len(piece.bytes)
+		}
+		s.pace()
+		return false
 	}, func() {
 		s.gets.leave(at)
 		s.waiting[p.Name] = slices.DeleteFunc(s.waiting[p.Name], func(other *sched.Task) bool { return other == at.task })
@@ -140,16 +213,8 @@ func (s *Store) get(c *channel.Channel, p Place) {
 		}
 	})
 	s.gets.take(at, maxGets)
-	if _, here := s.pieces[p.Name]; here {
-		return
-	}
-	s.waiting[p.Name] = append(s.waiting[p.Name], at.task)
-	if p.From == (claim.Address{}) || s.copying[p.Name] {
-		return
-	}
-	if f := Get(Order{Door: channel.Peer{Address: p.From}, Place: Place{Name: p.Name, Bulk: p.Bulk}}, s.call); f != nil {
-		s.copying[p.Name] = true
-		s.take(p.Name, at.source, f.End(), f.receive, func(bool) { delete(s.copying, p.Name) })
+	if s.pieces[p.Name] == nil {
+		s.waiting[p.Name] = append(s.waiting[p.Name], at.task)
 	}
 }
 
@@ -157,13 +222,14 @@ func (s *Store) get(c *channel.Channel, p Place) {
 func (s *Store) put(c *channel.Channel, r *request) {
 	c.Send(nil)
 	piece, got := make([]byte, r.Size), 0
-	s.take(r.Name, sourceOf(c.End), c.End, func() ([]byte, error) {
+	until := s.loop.Now() + min(time.Duration(r.LifeMS)*time.Millisecond, Life)
+	s.take(&stored{name: r.Name, secret: r.Secret, source: sourceOf(c.End), until: until}, c.End, func() ([]byte, error) {
 		got += c.End.Read(piece[got:])
 		if got < len(piece) {
 			return nil, nil
 		}
 		crypt(r.Mask, piece)
-		return r.Name.check(piece)
+		return r.Name.check(r.Secret.mark(), piece)
 	}, func(whole bool) {
 		if whole {
 			c.Send(nil)
@@ -171,26 +237,34 @@ func (s *Store) put(c *channel.Channel, r *request) {
 	})
 }
 
-// take keeps a piece once receive gives it.
-func (s *Store) take(name Name, source int, end *flow.End, receive func() ([]byte, error), ended func(whole bool)) {
-	var piece []byte
-	at := &place{source: source, end: end}
+// take keeps a piece once receive gives its bytes.
+func (s *Store) take(piece *stored, end *flow.End, receive func() ([]byte, error), ended func(whole bool)) {
+	at := &place{source: piece.source, end: end}
 	at.task = follow(s.loop, end, func() bool {
 		var err error
-		piece, err = receive()
-		return piece != nil || err != nil
+		piece.bytes, err = receive()
+		return piece.bytes != nil || err != nil
 	}, func() {
 		s.arrivals.leave(at)
-		if _, here := s.pieces[name]; piece != nil && !here {
-			s.pieces[name] = slices.Clone(piece)
-			s.count(source, max(len(piece), leastCost))
-			s.ages = append(s.ages, stored{name, source, s.loop.Now() + Life})
-			s.expire()
+		if piece.bytes != nil && s.pieces[piece.name] == nil {
+			s.keep(piece)
 		}
-		for _, task := range s.waiting[name] {
-			s.loop.Wake(task)
-		}
-		ended(piece != nil)
+		s.wake(piece.name)
+		ended(piece.bytes != nil)
 	})
 	s.arrivals.take(at, maxArrivals)
+}
+
+func (s *Store) keep(piece *stored) {
+	s.pieces[piece.name] = piece
+	s.count(piece.source, max(len(piece.bytes), leastCost))
+	at, _ := slices.BinarySearchFunc(s.ages, piece.until+1, func(other *stored, until time.Duration) int { return cmp.Compare(other.until, until) })
+	s.ages = slices.Insert(s.ages, at, piece)
+	s.expire()
+}
+
+func (s *Store) wake(name Name) {
+	for _, task := range s.waiting[name] {
+		s.loop.Wake(task)
+	}
 }
