@@ -1,13 +1,22 @@
 # hostile-leg-tricks
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-A hostile friend can keep itself from being avoided, disturb your next leg, or see when your links change.
+A hostile friend could keep itself from being avoided by forging traffic on your leg, or disturb your next leg.
 
-**Found by.** [A reading of the code](../network-lesser-finds.md), by a model that had not written it. Only the first was played.
+**Found by.** [A reading of the code](../network-lesser-finds.md), by a model that had not written it.
 
-**Cause.** Every branch counts towards the backlog that excuses a friend's silence, even a forged one. A guest's first record names no later leg, so a router that holds it back can use it once to displace one. And a change of links puts 4 KiB for each herald on the owner's leg, which a first hop can match with what a revoked reader sees.
+**How it showed.** Ten forged branches excused a friend's silence for 11.5 s. A name that was held back cost the guest its next leg.
 
-**What to try.** Number a guest's legs, and delay key lists at random. Counting only genuine branches was argued and not built: a hostile guard could then fill the queue with forged ones, and have an honest friend avoided.
+**Cause.** Every branch counted towards the backlog that excuses a friend, even a forged one. A door took a guest's first record whenever it came.
 
-**Test.** `leg.TestForgedBranchesExcuseNoFriendsSilence`, which is expected to fail. Ten forged branches excused a friend for 11.5 s.
+**Fix.** Each end numbers its branches, and only authentic ones count, up to the highest number seen. So a repeated one does not count either. A door refuses a name on a leg that it welcomed before that guest's last.
+
+**Tried and failed.** Counting forged branches had been kept so that a hostile guard could not fill a queue with them and have an honest friend avoided. It gave no such protection, since a guard's reports were never counted.
+
+**Elsewhere.** The test for repeats showed that [a guest answered its own probe](reflected-probe-passes.md). A friend that passes one control is [still not avoided](droppers-still-cost-pages.md).
+The entry also told of a first hop that sees key lists go out, which is [part of another](revoked-reader-learns-of-changes.md).
+
+**Cost.** None. The number takes the place of four of a branch's sixteen random bytes.
+
+**Test.** `leg.TestForgedBranchesExcuseNoFriendsSilence` and `leg.TestANameThatWasHeldBackDisplacesNoLaterLeg` fail without the fix.

@@ -1,24 +1,24 @@
 # minter-delays-rekeys
 
-State: open. Rank 2. Harm: availability.
+State: fixed. Rank 2. Harm: availability.
 
-A member who starts rekeying some 44,000 blocks can hold up another's rekey for about 15 minutes, if that block has had a new claim lately or the router has just started. If it has had several that day, the wait can be an hour. One who never stops making blocks grows every router's table for good.
+A member who started rekeying some 44,000 blocks could, at no cost, hold up another's rekey for about 15 minutes, if that block had had a new claim lately or the router had just started. If it had had several that day, the wait could be an hour.
 
 **Found by.** The project's own notes on an earlier release.
 
-**How it showed.** In a small model, a second rekey had not crossed one link after 30 s. Without the minter it arrives. The table would reach about 270,000 blocks in a day, by arithmetic.
+**How it showed.** Among three whole routers in virtual time, beside a minter of 30,000 blocks, a second rekey had not arrived after ten minutes.
 
-**Cause.** Blocks are free and never dropped. Rekeys wait in the order of the age of what they replace, which starts afresh with the router.
+**Cause.** Blocks are free. Rekeys waited in the order of the age of what they replace, and a minter's blocks can be as old as anybody's.
 
-**Fix.** In part. A block saves up to a day of age, and a new claim spends only six hours of it. So a minter's blocks are spent after four rounds, and from then on delay no block that has any age left. Beside a minter of 3,000 blocks that had run for three minutes, a second rekey took 1 s, and 64 s without this.
+**Fix.** A rekey can carry proof of work for that very claim, and then waits in a second ration too, in the order of that work. A minter must pay for 50 claims a second to fill it, and a member for one.
+An owner pays only while rekeys come in a flood, and goes on posting while it searches, since the block's age may get it in first. The rekey above now takes 80 ms. Beside a minter who pays the least price, one takes under 0.1 s to cross a link.
+A block also saves up to a day of age, of which a new claim spends six hours.
 
-**Tried and failed.** Letting work count beside age was ruled out by reading. A block's work lasts for all its claims, so a minter would pay once and then outrank every block that had not. Storing the ages has not been built.
+**Tried and failed.** Five classes of age that take turns were built, and taken out again. A minter that had rekeyed each block once beforehand shared the victim's class, and held it up for 40 s.
+A block's own work cannot count, since a minter would pay it once for all its claims.
 
-Five classes of age that take turns were built, and taken out again. Beside a minter of 8,000 blocks, a second rekey then took 1 s, against over 60 s, and the test below passed.
-But a minter that had rekeyed each block once beforehand shared the victim's class, and held it up for 40 s, which should grow with its blocks. The rekeys of the other test took 3 and 4 s. Nothing that a block has is dearer for a minter than for a member.
+**Elsewhere.** New beacons keep the plain order by age, since nobody waits for one. [A minter with many processors, or one who never stops](minter-outspends-members.md), has its own entry.
 
-**Elsewhere.** New beacons keep the plain order by age. A router of 0.3.1 on the way does so for claims too.
+**Cost.** A flood can bring in 100 claims a second, where it brought 50. In a flood, a rekey takes at least 4,096 hashes, and so may each block of a large `wick rekey --all`. No record or name has become longer.
 
-**Cost.** By arithmetic, a block that has had several new claims that day can wait for up to four of a fresh minter's rounds, where it waited for one.
-
-**Test.** `directory.TestAMinterThatKeepsRekeyingDoesNotDelayAYoungClaim` fails without the fix. `directory.TestRekeysInTurnDoNotDelayTheRekeyOfAYoungClaim` plays the minter's first round, and is expected to fail. Neither was played on real routers.
+**Test.** `node.TestAnOwnersSecondRekeyPassesAFloodOfOlderBlocks` and `directory.TestRekeysInTurnDoNotDelayTheRekeyOfAYoungClaim` fail without the fix. `owner.TestARekeyGetsTheWorkThatAFloodCallsFor` has the bidding. None was played on real routers.

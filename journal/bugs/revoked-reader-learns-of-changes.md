@@ -10,4 +10,6 @@ A revoked reader can tell that its link is revoked, and when the site's links ch
 
 **Fix.** None has been tried. Without the list, as in 0.4.0, such a reader learns nothing from the answers, but [can look for the owner](revoked-reader-can-look-for-the-owner.md), which is worse. `wick rekey --new-links` ends both.
 
+**Elsewhere.** A change of links puts 4 KiB for each herald on the owner's leg, which a first hop can match with what a revoked reader sees. A random delay would let the revoked link through for that long.
+
 **Test.** `keylist.TestAListProvesNothingToARevokedReader`, which is expected to fail.

@@ -10,7 +10,7 @@ A stranger could take all of a shelf's places, or push all its pieces out.
 Shelves can also link a site to its owner: `shelves = "none"` shows both at the door and at the site, and a router's sites share one limit on lent pieces.
 
 **Fix.** A full shelf no longer refuses a newcomer. It ends the oldest transfer, or drops the oldest piece, of the friend by which most have come. So a flood displaces only what comes by the same friends, and must outrun each transfer.
-[No site uses shelves by default](shelves-show-what-others-read.md), so none is linked by them unless its member chooses. [A site can still load a shelf's line](site-aims-readers-at-a-shelf.md).
+[No site uses shelves by default](shelves-show-what-others-read.md), so none is linked by them unless its member chooses. [A site could also load a shelf's line](site-aims-readers-at-a-shelf.md).
 
 **Cost.** In a true crowd of over 512 at one shelf, the slowest transfer is cut where the newest was refused. Either reader resumes at the holder.
 

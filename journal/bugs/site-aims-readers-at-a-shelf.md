@@ -1,13 +1,15 @@
 # site-aims-readers-at-a-shelf
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-A hostile site can send its readers to one router's shelf, and so fill that router's line up to its `limit_mbit`. `wick set shelves none` prevents it.
+A hostile site could send its readers to one router's shelf, and so fill that router's line.
 
-**Found by.** [A reading of the code](../shelves-lesser-finds.md), by a model that had not written it. It is what is left of [a wider bug](shelf-abuse.md).
+**Found by.** [A reading of the code](../shelves-lesser-finds.md), by a model that had not written it. It was left from [a wider bug](shelf-abuse.md).
 
-**Cause.** An order of 320 bytes draws 64 KiB from any shelf, and a shelf has no rate of its own. Each of its 512 transfers may also queue a copy of a piece, which is up to 32 MiB beside what it stores.
+**Cause.** An order of 320 bytes draws 64 KiB from any shelf, and a shelf had no rate of its own.
 
-**What to try.** Give a shelf a share of its router's uplink.
+**Fix.** A shelf sends at most a quarter of its router's uplink, as that is configured or measured, or else 5 Mbit/s. Other requests wait without a copy of their piece, and those by the friend with the fewest go first.
 
-**Test.** `shelf.TestASiteCannotAimItsReadersAtOneShelf`, which is expected to fail.
+**Cost.** A crowd needs more shelves for the same rate, which its holder draws as orders pile up. The crowds of 800 pages a second and more in [the journal](../shelves.md) were not played again.
+
+**Test.** `shelf.TestASiteCannotAimItsReadersAtOneShelf` fails without the fix. `shelf.TestACrowdByOneFriendDelaysNoGetByAnother` has the turns.

@@ -1,10 +1,12 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func paidFor(r *claim.Record, bits int) *claim.Record {
@@ -89,4 +91,21 @@ func TestAMinterThatKeepsRekeyingDoesNotDelayAYoungClaim(t *testing.T) {
 			t.Logf("rekey %d took %v", version+1, took)
 		}
 	}
+}
+
+func TestAMinterCannotGrowTheTableForGood(t *testing.T) {
+	m := newMesh(t, 1)
+	line, n := m.line(2, filled(freeBlocks)), 0
+	m.watch = func() {
+		n++
+		line[0].Offer(mint(n))
+	}
+	m.run(time.Minute)
+	before := line[1].Len()
+	m.run(time.Minute)
+	var breach error
+	if more := line[1].Len() - before; more > 0 {
+		breach = fmt.Errorf("its second minute has added %d blocks", more)
+	}
+	knownbug.Expect(t, "minter-outspends-members", breach)
 }
