@@ -133,6 +133,7 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		{"answered", "a late answer", func(r *record.Record) { r.Requests[get].Answered += 29 * time.Second }},
 		{"answered", "no answer after being alone", func(r *record.Record) { r.Requests[own].By = nil }},
 		{"alone", "it answers its own member", func(r *record.Record) { r.Arrivals[own].At = 114 * time.Second }},
+		{"dark", "a site answers in an island", func(r *record.Record) { addMainland(r, 13) }},
 		{"survives", "a reset", func(r *record.Record) { r.Requests[get].Error = "reset" }},
 		{"survives", "an unsigned answer is reset", func(r *record.Record) { r.Requests[get].By.Holder, r.Requests[get].Error = record.Anyone, "reset" }},
 		{"intact", "other bytes in an answer", func(r *record.Record) { r.Requests[get].Digest = r.Receipts[0].Digest }},

@@ -214,13 +214,15 @@ func (h *history) searchedInVain(follower int, g record.Reading) bool {
 		})
 }
 
-// resetBy names the bug that a broken connection looks like, if any. It had long been silent, and
-// another holder has answered it differently, or it is a UDP conversation at a site that has one.
+// resetBy names the bug that a broken connection looks like, if any. It had long been silent while its own holder was cut off,
+// and another holder has answered it differently, or it is a UDP conversation at a site that has one.
 func (h *history) resetBy(q *record.Request) string {
 	followed := slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Host == q.Host })
 	differed := repeatable(q.Order) && (q.Personal || !q.Unsigned) && len(h.reached[q.ID]) > 1
 	converses := q.Kind == record.Datagrams && (followed || len(h.holders(q.Host, q.End)) > 1)
-	if q.End-max(q.Answered, q.Heard) >= compareLimit && (differed || converses) {
+	heard := max(q.Answered, q.Heard)
+	cutOff := slices.ContainsFunc(h.answerers(q), func(own int) bool { return own != record.Anyone && h.parted(q.Reader, own, heard, q.End) >= leastLoss })
+	if cutOff && q.End-heard >= compareLimit && (differed || converses) {
 		return otherHolderResets
 	}
 	return ""

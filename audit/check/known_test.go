@@ -55,7 +55,11 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 			starve(r, r.Requests[get].Reader, s)
 			r.Requests[get].Digest = r.Receipts[0].Digest
 		}},
-		{"a reset beside another answer, whose own holder is only silent", otherHolderResets, func(r *record.Record) {
+		{"a reset beside another answer, whose own holder was cut off and is back", otherHolderResets, func(r *record.Record) {
+			loseHolder(r, true, 12, "reset")
+			addFaults(r, record.Fault{At: 52 * s, Kind: record.Resume, Router: 2})
+		}},
+		{"a reset beside another answer, whose own holder is only silent", "", func(r *record.Record) {
 			loseHolder(r, true, 10, "reset")
 			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Pause })
 		}},

@@ -91,6 +91,8 @@ func (h *history) owed(q *record.Request) bool {
 	for holder, held := range h.holders(q.Host, until) {
 		switch {
 		case held.Claim != best.Claim:
+		case h.mayBeDark(holder, q.Begin, until):
+			return false
 		case h.joined(q.Reader, holder, q.Begin, until):
 			some = true
 		case !h.always(q.Begin, min(until, q.Begin+repairLimit+slack), func(e epoch) bool { return !e.joins(q.Reader, holder) }):

@@ -14,6 +14,7 @@ var scenes = map[string]func(*Plan){
 	"steady":  (*Plan).stageSteadyReaders,
 	"holders": (*Plan).stageLostHolders,
 	"upgrade": (*Plan).stageUpgrade,
+	"dark":    (*Plan).stageDarkness,
 
 	"clients":       (*Plan).stageClients,
 	"disks":         (*Plan).stageDisks,
@@ -110,6 +111,23 @@ func (p *Plan) stageReturns() {
 		p.absent(leave, back, bridge, c.how)
 		p.rekey(rekey, seized, heir)
 		p.addWith(back-1, reader, Burst, seized)
+	}
+}
+
+// stageDarkness cuts a few routers off from a mesh that is large enough to hide in. They keep asking for each other's blocks.
+func (p *Plan) stageDarkness() {
+	const mainland, island, cut, mend = 16, 4, 10, 70
+	p.Length, p.StaysDark, p.Aims = 50*time.Second, true, []string{"dark", "answered"}
+	p.mainland(mainland)
+	bridge := p.attach(0, near, 0)
+	for range island - 1 {
+		p.attach(bridge, near, 0)
+	}
+	p.cut(cut, mend, 0, bridge)
+	p.cut(cut, mend, bridge, 0)
+	p.add(30, p.Routers-1, Kill, Start) // it must remember how large the mesh is
+	for i := range 20 {
+		p.addWith(float64(5*i), bridge+i%island, Visit, bridge+(i+1)%island)
 	}
 }
 
@@ -269,6 +287,7 @@ func (p *Plan) stageSeizures() {
 
 // stageSteadyReaders has no faults, but crowds that read slowly and never stop.
 func (p *Plan) stageSteadyReaders() {
+	p.StaysDark = true
 	p.Length, p.Aims = 80*time.Second, []string{"survives"}
 	p.mainland(MinRouters)
 	for block, crowd := range []struct {

@@ -23,7 +23,7 @@ import (
 // claimWait is how long a member waits under faults to hear that a claim is saved.
 const claimWait = "15s"
 
-// serveIslands is chosen under faults, since the checks want an answer on each side of a split.
+// serveIslands is chosen by most plans, since their checks want an answer on each side of a split.
 const serveIslands = "--stay-dark=false"
 
 const pingsAtOnce = 8
@@ -122,7 +122,7 @@ func (r *router) claim(ctx context.Context, name string, unlisted bool, flags ..
 	if r.modern[r.program()] && !unlisted {
 		flags = append(flags, "--public")
 	}
-	if r.plan.Name != "steady" { // which has no fault, and so judges the default
+	if !r.plan.StaysDark {
 		flags = append(flags, serveIslands)
 	}
 	begin := r.clock.now()

@@ -214,7 +214,7 @@ func (m *machine) setUp(lasting context.Context) error {
 	m.zero += time.Second
 	setting := &record.Setting{
 		Version: record.Version, Plan: m.plan.Name, Seed: m.plan.Seed, Routers: m.plan.Routers,
-		Machine: m.Index, Machines: len(m.Hosts), Zero: m.zero, Aims: m.plan.Aims,
+		Machine: m.Index, Machines: len(m.Hosts), Zero: m.zero, Aims: m.plan.Aims, StaysDark: m.plan.StaysDark,
 	}
 	if !m.modern[m.routers[0].program()] {
 		setting.Aims = slices.DeleteFunc(slices.Clone(setting.Aims), func(aim string) bool { return aim == "invited" || aim == "revoked" })

@@ -57,6 +57,8 @@ type Setting struct {
 	Aims []string
 	// Thin says that some links carry less than the load may ask of them.
 	Thin bool `json:",omitempty"`
+	// StaysDark says that no block was asked to serve the smaller side of a split.
+	StaysDark bool `json:",omitempty"`
 }
 
 // FaultKind says what happened to a router or link.
