@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -31,10 +32,13 @@ func pair() (first Owner, b *Block, second Owner) {
 func TestAFollowerLearnsNothingOfTheFirstHoldersMachine(t *testing.T) {
 	first, b, second := pair()
 	text := string(must(json.Marshal(first.Share(b))))
-	for _, secret := range []string{"/home", "essays", "127.0.0.1", "2222", "reader_key", string(must(b.Holders[0].Pass.MarshalText()))} {
+	for _, secret := range []string{"/home", "essays", "127.0.0.1", "reader_key", string(must(b.Holders[0].Pass.MarshalText()))} {
 		if strings.Contains(text, secret) {
 			t.Errorf("%q is in %s", secret, text)
 		}
+	}
+	if regexp.MustCompile(`\b2222\b`).MatchString(text) { // keys have those digits by chance
+		t.Errorf("the program's port is in %s", text)
 	}
 	check(t, second.Take(b.Address, first.Share(b)))
 	got := second.State.Block("copy")
