@@ -332,3 +332,54 @@ func TestABinExpiresInAFolderThatIsNoLongerACopy(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreIsUnsureOfATimeWithoutASecondRouter(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.put("oil.txt", "On oil")
+		e.invite(first, second)
+		time.Sleep(time.Second)
+		before := w.settled(first, second)
+		(&office{world: w}).says(first, 0, "Any erasure that waited there is cancelled", "rekey", "essays")
+		w.check(os.Remove(filepath.Join(e.folder, "oil.txt")))
+		time.Sleep(30 * time.Second)
+		between := time.Now().Format(time.RFC3339)
+		time.Sleep(30 * time.Second)
+		e.invite(first, second)
+		time.Sleep(time.Minute)
+		after := w.settled(first, second)
+		second.Kill()
+		w.fails(second, "unsure", "history", "restore", "essays", t.TempDir(), "--at", between)
+		w.check(second.Start(w.ctx))
+		w.fails(first, "unsure", "history", "restore", "essays", t.TempDir(), "--at", between)
+		w.run(first, "history", "restore", "essays", t.TempDir(), "--at", between, "--only", "lamps.txt")
+		w.run(first, "history", "restore", "essays", t.TempDir(), "--at", before)
+		w.run(first, "history", "restore", "essays", t.TempDir(), "--at", after)
+	})
+}
+
+func TestASecondRouterThatTakesOverKeepsControlOfItsBin(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.put("diary.txt", "Secret")
+		copied := &mirror.Copy{Folder: e.invite(first, second)}
+		w.check(os.Remove(filepath.Join(e.folder, "diary.txt")))
+		w.settled(first, second)
+		o := &office{world: w, editor: first}
+		o.recoverOn(second)
+		o.says(second, 0, "keeps 1 deleted file", "rekey", "essays")
+		w.run(second, "confirm", "essays")
+		if waited, err := copied.ConfirmLosses(); waited || err != nil {
+			t.Errorf("the deleted file still waits to be confirmed: %v", err)
+		}
+		w.tells(second, "deleted 6 B this router", "history", "essays")
+		time.Sleep(time.Minute)
+		w.fails(second, "nothing is kept", "history", "restore", "essays", t.TempDir(), "--at", "5s ago")
+		w.fails(second, "add --now", "history", "erase", "essays", "diary.txt")
+		if w.run(second, "history", "erase", "essays", "diary.txt", "--now"); copied.Bin().Files != 0 {
+			t.Error("the text is still there")
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAFileArrivesOnceHoweverItIsSent(t *testing.T) {
@@ -57,5 +58,24 @@ func TestANewFolderGetsNothingAsNewThatTheOldOneHad(t *testing.T) {
 		o.expectFiles(0, inbox.EarlierPlace+"=")
 		o.folder = filepath.Join(o.folder, inbox.EarlierPlace)
 		o.expectFiles(0, "a.txt=one")
+	})
+}
+
+func TestAnInboxThatMovesGetsNothingAgainThatCameMeanwhile(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOfficeWithADeliveryWaiting(t)
+		o.check(o.editor.Start(o.ctx))
+		o.expectFiles(time.Minute, "a.txt=one")
+		o.folder = t.TempDir() // as the command leaves it, if it has copied the receipts just before that file came
+		o.check(inbox.Prepare(o.folder))
+		dir, err := home.Open(o.editor.Dir)
+		o.check(err)
+		o.check(dir.Update(func(s *home.State) error {
+			s.Blocks[0].Services[0].Inbox.Folder = home.Path(o.folder)
+			return nil
+		}))
+		o.run(o.editor, "claim", "submissions")
+		time.Sleep(time.Minute)
+		o.expectFiles(0)
 	})
 }

@@ -116,6 +116,8 @@ func historyEraseCommand(a *app) *cobra.Command {
 			return err
 		case path == "" && args[1] != "/" && !cancel: // as a script's unset variable gives
 			return fmt.Errorf(`%q would erase the history of the whole site: write "/" if you mean that`, args[1])
+		case now && k.former:
+			k.sources, k.absent, k.own, k.former = k.sources[len(k.sources)-1:], nil, true, false
 		case now && !k.own:
 			return fmt.Errorf("only a second router's own member can erase at once: leave out --now, and the second routers erase after %d days", mirror.ErasureDays)
 		case k.own && !now && !cancel:
@@ -131,6 +133,9 @@ func (a *app) recall(ctx context.Context, k keepers, path string, at time.Time) 
 	a.tellOfAbsent(k)
 	for _, source := range k.sources {
 		if r, failed := mirror.Recall(ctx, source, path, at, k.offset); failed == nil {
+			if k.former && source.Name == "" {
+				r = r.UpToLatest(at)
+			}
 			all = append(all, r)
 		} else if err = fmt.Errorf("cannot read the history at %s: %w", keeperName(source), failed); len(k.sources) > 1 {
 			a.sayf("%s is left out: %v", keeperName(source), failed)
@@ -311,12 +316,16 @@ func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string,
 
 func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel bool) error {
 	var spared []string
+	var keptHere bool
 	if !cancel {
 		recollections, err := a.recall(ctx, keepers{sources: k.sources}, path, time.Time{})
 		if err != nil {
 			return err
 		} else if rows, _ := historyRows(recollections, true); len(rows) == 0 {
 			return errNoHistory(k, path)
+		}
+		if last := recollections[len(recollections)-1]; k.former && last.Name == "" {
+			keptHere = slices.ContainsFunc(last.Versions, func(v mirror.Recalled) bool { return v.End != mirror.Current && v.Kept && v.Size > 0 })
 		}
 		whole, err := a.recall(ctx, keepers{sources: k.sources}, "", time.Time{})
 		if err != nil {
@@ -325,6 +334,9 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		for _, r := range whole {
 			spared = append(spared, r.Spared(path, k.takenDown)...)
 		}
+	}
+	if k.former {
+		k.sources = k.sources[:len(k.sources)-1]
 	}
 	untold := slices.Clone(k.absent)
 	for _, source := range k.sources {
@@ -348,6 +360,8 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 	}
 	if len(untold) > 0 {
 		return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(untold, ", "))
+	} else if keptHere {
+		return errors.New("this router still keeps versions from when it was a second router: add --now to erase those at once, and for good")
 	} else if _, err := os.Lstat(filepath.Join(k.folder, path)); k.takenDown && k.own && !cancel && err == nil {
 		return fmt.Errorf("the site is unpublished, but its last version stays as %s: delete that to be rid of it", printable(filepath.Join(k.folder, path)))
 	} else if spared = slices.Compact(slices.Sorted(slices.Values(spared))); len(spared) > 0 {

@@ -23,12 +23,14 @@ type keepers struct {
 	folder    string // where the site's top is on this machine
 	own       bool   // the one source is this follower's copy
 	takenDown bool   // the folder is no longer published
+	former    bool   // the last source is the bin that this router has from before it took the site over
 	sources   []mirror.Source
 	absent    []string
 	offset    time.Duration // of the site's times from this machine's
 	since     time.Time     // earlier times may have another offset
 }
 
+var errNoKeeper = errors.New("no second router")
 var errNoFolder = errors.New("publishes no folder, and only folders have a history")
 
 // historyMeant returns the folder or copy that a member means by its path, or by its block.
@@ -83,7 +85,11 @@ func (a *app) findKeepers(ctx context.Context, typed string) (keepers, error) {
 	if err != nil {
 		return keepers{}, err
 	}
-	return a.keepersOf(ctx, state, b, service)
+	k, err := a.keepersOf(ctx, state, b, service)
+	if own := (&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}); !k.own && (err == nil || errors.Is(err, errNoKeeper)) && own.HasFollowed() {
+		k.sources, k.former, err = append(k.sources, own.OwnSource()), true, nil
+	}
+	return k, err
 }
 
 // findRemains returns the second routers that may still have what a site has unpublished.
@@ -126,9 +132,9 @@ func (a *app) withKeepers(k keepers, path string, found control.Keepers) (keeper
 	case len(k.sources) > 0:
 		return k, nil
 	case len(k.absent) == 0:
-		return k, fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", k.block)
+		return k, fmt.Errorf("%s has %w, and only second routers keep a site's files: \"wick second-router invite\" adds one", k.block, errNoKeeper)
 	}
-	return k, fmt.Errorf("no second router of %s is within reach (%s): start one, and run the same command again", k.block, strings.Join(k.absent, ", "))
+	return k, fmt.Errorf("%w of %s is within reach (%s): start one, and run the same command again", errNoKeeper, k.block, strings.Join(k.absent, ", "))
 }
 
 // pathOf returns the site's name for a path, which may be typed from the site's top, as a path on this machine, or as a link.

@@ -9,15 +9,19 @@ import (
 	"lanternwick.org/wick/internal/member/naming"
 )
 
+const erasuresStopped = `Any erasure that waited there is cancelled. Only a second router's own member can now erase, with "wick history erase --now".`
+
 // sayShutOff tells which routers the new claims have shut off.
 func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 	if c.Retiring != "" {
 		c.sayf("The second router %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.Retiring, naming.Quote(blocks[0].Name))
+		c.sayf(erasuresStopped)
 		return
 	}
 	for i := range blocks {
 		if was := before.BlockAt(blocks[i].Address); was != nil && len(was.Holders) > len(blocks[i].Holders) {
 			c.sayf("These second routers of %s are now shut off: %s.", was.Name, orElse(collect(was.Holders, func(h home.Holder) string { return h.Name }), ""))
+			c.sayf(erasuresStopped)
 		}
 	}
 	relinked := slices.ContainsFunc(blocks, func(b home.Block) bool {

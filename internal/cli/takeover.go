@@ -38,6 +38,9 @@ func pauseDoubtfulCopies(b *home.Block, was *home.Following, current []string) (
 		}
 		copied := &mirror.Copy{Folder: was.Place(offered), Site: b.Address.Host()}
 		held, unread := copied.Held()
+		if lost := copied.Report().Lost; lost > 0 {
+			notes = append(notes, fmt.Sprintf("The bin of %s keeps %s until 30 days after you run \"wick confirm\".", service.Folder, plural(lost, "deleted file")))
+		}
 		own, err := folder.Strangers(service.Folder, service.OneFile, copied, held)
 		switch err = cmp.Or(copied.Check(), unread, err); {
 		case err != nil:

@@ -20,6 +20,8 @@ const (
 	clockSlack = 60_000
 	// someDeleted stands for a name that may have been erased on order.
 	someDeleted = "(a deleted file)"
+	// anyFile stands for all that may have changed in a lapse.
+	anyFile = "(any file)"
 	// ClocksAgree is how far apart two holders' clocks may seem, although both are right.
 	ClocksAgree = GreatestOffset + 2*time.Second
 )
@@ -243,6 +245,42 @@ func (c *Copy) NoteCurrent(seen edition.Vector, at time.Time) {
 	if c.noted.known.Covers(seen...) {
 		c.noted.current = at.UnixMilli()
 	}
+}
+
+// NoteLapse says that the first holder did not watch the folder between two of its times.
+func (c *Copy) NoteLapse(from, until int64) {
+	h := &c.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if lapse := (span{from, until}); from < until && !slices.Contains(h.lapses, lapse) && len(h.lapses) < mostErasures {
+		h.lapses = append(h.lapses, lapse)
+	}
+}
+
+func (c *Copy) storeLapses() {
+	_ = c.changeOrders(func(o *orders) (changed bool) { // or else the next call does it
+		for _, lapse := range c.history.lapses {
+			if o.Began != 0 && !slices.Contains(o.Lapses, lapse) {
+				o.Lapses, changed = append(slices.Clip(o.Lapses), lapse), true
+			}
+		}
+		return changed
+	})
+}
+
+// unwatched returns a line for each lapse. One file is sure from the time since which it has been as it is.
+func (c *Copy) unwatched(top string, aimed goal) (lines []Version) {
+	c.history.mu.Lock()
+	lapses := slices.Concat(c.history.orders.Lapses, c.history.lapses)
+	c.history.mu.Unlock()
+	for _, lapse := range lapses {
+		name := anyFile
+		if had := c.record.get(top); had.Name != "" && (aimed == nil || aimed.at(top).Entry == had.Entry) {
+			name, lapse.Until = top, min(lapse.Until, had.since.Time)
+		}
+		lines = append(lines, Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: lapse.From}, Until: Moment{Time: lapse.Until}, End: Unseen})
+	}
+	return lines
 }
 
 // cover brings the history up to the pass's goal, so that no restore passes over a version in silence.

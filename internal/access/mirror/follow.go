@@ -195,6 +195,7 @@ func (c *Copy) tick(ctx context.Context) {
 	c.sweep()
 	c.settleErasures(func(e Erasure) error { return c.carryOut(ctx, e) })
 	c.settleLosses()
+	c.storeLapses()
 }
 
 // sweep looks at the next few of the copy's files, in case another program has changed them.

@@ -94,6 +94,7 @@ type history struct {
 	timed     stretch
 	orders    orders
 	claim     Standing
+	lapses    []span // as NoteLapse was told, under mu
 }
 
 // remember is called with mu held.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"math"
 	"net"
 	"net/http"
@@ -50,7 +51,7 @@ func (v Version) stands(at int64) bool {
 func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter.Seq[Version] {
 	return func(yield func(Version) bool) {
 		give := func(v Version) bool {
-			if !isUnder(v.Name, top) && (v.Name != someDeleted || v.End != Unseen) || !pick(v) {
+			if !isUnder(v.Name, top) && (v.Name != someDeleted && v.Name != anyFile || v.End != Unseen) || !pick(v) {
 				return true
 			}
 			if info, err := root.Lstat(v.Place); err != nil || !info.Mode().IsRegular() || info.Size() != v.Size {
@@ -61,16 +62,16 @@ func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter
 		c.lock()
 		aimed := c.goal
 		c.mu.Unlock()
-		var unnoted []Version
+		unnoted := c.unwatched(top, aimed)
 		if next, follows := aimed.(followed); follows { // a disk that takes no line must not hide what was missed
-			unnoted = c.accountFor(next).lines
+			unnoted = append(unnoted, c.accountFor(next).lines...)
 		}
 		// The present comes first. A version that ends meanwhile is then given twice, and not left out.
 		for _, name := range c.record.names() {
 			had := c.record.get(name)
 			v := Version{Entry: had.Entry, From: had.since, End: Current, Place: name}
 			if aimed != nil {
-				if w := aimed.at(name); !w.leave && (w.gone || w.Entry != had.Entry) {
+				if w := aimed.at(name); w.ends(had.Entry) {
 					v.Until, v.End, v.Place = w.since.orNow(), Replaced, ""
 				}
 			}
@@ -227,6 +228,12 @@ func (c *Copy) erasures() []Erasure {
 
 // orderErasure counts the wait from the latest of three clocks: its own, the first holder's and the mesh's.
 func (c *Copy) orderErasure(top, at string, last bool) error {
+	c.lock()
+	failed := maps.Collect(c.failures)
+	c.mu.Unlock()
+	if err := c.checkBinned(top, slices.Collect(maps.Keys(failed))); err != nil { // any other is on its way there
+		return err
+	}
 	ended, _ := strconv.ParseInt(at, 10, 64) // without it, those that the follower has heard of go
 	h := &c.history
 	var refusal error
@@ -275,5 +282,23 @@ func (c *Copy) eraseNow(ctx context.Context, top string) error {
 	if err := c.carryOut(ctx, Erasure{Path: filelist.Escape(top), Ended: math.MaxInt64}); err != nil {
 		return err
 	}
+	if err := c.checkBinned(top, c.record.names()); err != nil {
+		return err
+	}
 	return c.cancelErasures(top)
 }
+
+// checkBinned fails if a version that has ended still lies at its name, where no erasure would find it.
+func (c *Copy) checkBinned(top string, names []string) error {
+	c.lock()
+	aimed := c.goal
+	c.mu.Unlock()
+	for _, name := range names {
+		if had := c.record.get(name); had.Name != "" && aimed != nil && isUnder(name, top) && !had.IsFolder() && aimed.at(name).ends(had.Entry) {
+			return fmt.Errorf("an earlier version of %s has yet to reach its bin, as when its disk is full", name)
+		}
+	}
+	return nil
+}
+
+func (w want) ends(had filelist.Entry) bool { return !w.leave && (w.gone || w.Entry != had) }

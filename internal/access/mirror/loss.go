@@ -26,6 +26,7 @@ type orders struct {
 	Covered coverage `json:"covered,omitzero"`
 	// Erased spans the times at which the versions stood that have been erased on order.
 	Erased   span      `json:"erased,omitzero"`
+	Lapses   []span    `json:"lapses,omitempty"` // see NoteLapse
 	Losses   []loss    `json:"losses,omitempty"`
 	Erasures []Erasure `json:"erasures,omitempty"`
 }

@@ -168,7 +168,7 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 			k := known[i][v.Name]
 			kept[v.Sum] = kept[v.Sum] || v.Kept
 			switch {
-			case !v.stands(at.UnixMilli()) || v.IsWithheldFront():
+			case !v.stands(at.UnixMilli()) || v.IsWithheldFront() || v.Name == anyFile && v.End == Unseen && at.Before(r.Began):
 				continue
 			case v.End == Unseen:
 				k.unseen = true

@@ -215,3 +215,20 @@ func TestAConfirmedBinGivesWayOldestFirstAndOnlyToWhatFits(t *testing.T) {
 		}
 	})
 }
+
+func TestNoErasureSucceedsWhileAFullDiskKeepsTheTextAtItsName(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	onStage(t, func(s *stage) {
+		f := s.follower(filepath.Join(mountDisk(s.T, s.TempDir(), "size=6m"), "copy"))
+		s.put(files{"diary": bulk("old", 4)})
+		s.put(files{"diary": bulk("new", 4)})
+		f.expect(files{"diary": bulk("old", 4)})
+		for _, source := range []Source{f.remote(), f.OwnSource()} {
+			if _, err := Erase(s.Context(), source, "diary", time.Now()); err == nil {
+				s.Errorf("%q reports success", source.Name)
+			}
+		}
+	})
+}

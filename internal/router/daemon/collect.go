@@ -40,6 +40,21 @@ func (d *Daemon) spoolsOf(block claim.Address) map[string]inbox.Dial {
 	return spools
 }
 
+// succeed gives an inbox that has moved the receipts of what its old folder has taken since the command copied them. old may be nil.
+func (d *Daemon) succeed(s, old *service) {
+	if old == nil || old.receiver == nil || old.receiver.followed != nil || old.Inbox.Folder == s.Inbox.Folder {
+		return
+	}
+	copying, done := context.WithTimeout(s.published, keeperWait) // the old disk may hang
+	go func() {
+		defer done()
+		old.collectors.Wait()
+		_ = d.inboxes.folder(old.Inbox.Folder).Settle()                          // what stays unfinished gets no receipt
+		_ = inbox.CopyReceipts(string(old.Inbox.Folder), string(s.Inbox.Folder)) // or else they come as received before
+	}()
+	<-copying.Done()
+}
+
 // keepCollecting looks after the member's own inbox for as long as that is published.
 func (d *Daemon) keepCollecting(s *service, block claim.Address) {
 	folder, collecting := d.inboxes.folder(s.Inbox.Folder), map[string]context.CancelFunc{}
@@ -62,7 +77,11 @@ func (d *Daemon) keepCollecting(s *service, block claim.Address) {
 			if collecting[name] == nil {
 				var meeting context.Context
 				meeting, collecting[name] = context.WithCancel(s.published)
-				d.workers.Go(func() { d.collectFrom(meeting, s, name, func() inbox.Dial { return d.spoolsOf(block)[name] }) })
+				s.collectors.Add(1)
+				d.workers.Go(func() {
+					defer s.collectors.Done()
+					d.collectFrom(meeting, s, name, func() inbox.Dial { return d.spoolsOf(block)[name] })
+				})
 			}
 		}
 	}

@@ -63,7 +63,12 @@ func (d *Daemon) inboxService(b *home.Block, wanted home.Service, old *service) 
 	s := &service{Service: wanted, receiver: r}
 	s.published, s.withdraw = context.WithCancel(d.running)
 	if r.followed == nil {
-		d.workers.Go(func() { d.keepCollecting(s, b.Address) })
+		s.collectors.Add(1)
+		d.workers.Go(func() {
+			defer s.collectors.Done()
+			d.succeed(s, old)
+			d.keepCollecting(s, b.Address)
+		})
 	} else {
 		d.workers.Go(func() {
 			for sleep(s.published, collectEvery) {

@@ -75,6 +75,7 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 		if p := s.present(); p != nil {
 			if m := p.first(); m != nil && m.merged.Load() {
 				c.NoteCurrent(m.heard().Seen, *m.heardAt.Load())
+				c.noteLapses(m.heard().Lapses)
 			}
 		}
 		c.NoteClaim(s.standing(ctx))

@@ -42,7 +42,7 @@ func (s *Site) keepFolders() {
 				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil && (len(s.followers(v)) > 0 || v.awaitsList(f.Files) || v.Behind()) {
 					wanted[w] = func(ctx context.Context) { s.watch(ctx, w) }
 				} else if w.files != nil {
-					wanted[w.files] = func(ctx context.Context) { keepGlancing(ctx, w.files) }
+					wanted[w.files] = func(ctx context.Context) { s.beginLapse(f.Files); keepGlancing(ctx, w.files) }
 				}
 			}
 		}
@@ -76,7 +76,11 @@ func (s *Site) watch(ctx context.Context, w watched) {
 	s.onNews(ctx, func() {
 		for asked := s.rescans.Load() + 1; asked != done && ctx.Err() == nil; {
 			err := w.files.Scan(ctx)
-			if (err == nil || errors.Is(err, folder.ErrUnfinished)) && !s.view().hasScanned(w.id) && !isAway(w.files) {
+			walked := err == nil || errors.Is(err, folder.ErrUnfinished)
+			if walked {
+				s.endLapse(w.id.Port)
+			}
+			if walked && !s.view().hasScanned(w.id) && !isAway(w.files) {
 				s.change(func(v *view) { v.Scanned = withFolder(v.Scanned, w.id) })
 			}
 			if err != nil || !s.view().hasScanned(w.id) {

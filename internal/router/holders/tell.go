@@ -100,7 +100,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 	if s.first() {
 		ours.Firm, _ = p.dates()
 		ours.Published = s.publishedBut(m.key, p, v)
-		ours.Away = s.awayHere()
+		ours.Away, ours.Lapses = s.awayHere(), v.Lapses
 		ours.Paces = v.Memo(folder.PacesMemo)
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
 		ours.Trust = ours.Trust && !v.Unconfirmed() // or a follower that was shut out would serve the old disk's files

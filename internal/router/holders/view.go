@@ -78,7 +78,8 @@ type Notes struct {
 	Blank       bool           `json:"blank,omitempty"`     // or with no edition at all, and has merged none since
 	Ahead       edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
 	Main        home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
-	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
+	Lapses      []lapse        `json:"lapses,omitempty"`
+	Further     []home.Port    `json:"further,omitempty"` // the folders whose copies have ever lain elsewhere
 
 	// A follower's.
 	Passed  home.Key       `json:"passed,omitzero"`   // the signpost in spite of which its member has had it serve

@@ -121,6 +121,8 @@ type position struct {
 	Untaken   bool              `json:"untaken,omitempty"` // it could not store what was shared
 	Forgotten []home.Reminder   `json:"forgotten,omitempty"`
 	Reports   []report          `json:"reports,omitempty"`
+	// Lapses are a first holder's.
+	Lapses []lapse `json:"lapses,omitempty"`
 }
 
 // A place is a path in one of a first holder's folders.

@@ -1,0 +1,57 @@
+package holders
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A lapse is a time in which a first holder had no follower, as after a rekey. It then dates a folder's changes late, misses some,
+// and conceals deletions, so no history answers for that time. Its ends are Unix milliseconds, with the ClockOffset.
+type lapse struct {
+	Port  home.Port `json:"port"`
+	From  int64     `json:"from"`
+	Until int64     `json:"until,omitempty"` // zero while it lasts
+}
+
+func (s *Site) siteTime(at time.Time) int64 { return at.Add(s.ClockOffset()).UnixMilli() }
+
+// lastLapse returns the index of a folder's, or -1. The latest comes first.
+func (v *view) lastLapse(port home.Port) int {
+	return slices.IndexFunc(v.Lapses, func(l lapse) bool { return l.Port == port })
+}
+
+// beginLapse leaves a folder that has never been watched to endLapse.
+func (s *Site) beginLapse(port home.Port) {
+	if v := s.view(); v.lastLapse(port) >= 0 && v.Lapses[v.lastLapse(port)].Until != 0 {
+		s.change(func(v *view) {
+			expired := s.siteTime(time.Now().AddDate(0, 0, -2*mirror.BinDays))
+			v.Lapses = slices.DeleteFunc(append([]lapse{{Port: port, From: s.siteTime(time.Now())}}, v.Lapses...), func(l lapse) bool {
+				return l.Port == port && l.Until != 0 && l.Until < expired
+			})
+		})
+	}
+}
+
+// endLapse follows a whole scan of a folder that is watched.
+func (s *Site) endLapse(port home.Port) {
+	v, now, first := s.view(), s.siteTime(time.Now()), s.siteTime(s.DatesSince())
+	if at := v.lastLapse(port); at >= 0 && v.Lapses[at].Until == 0 {
+		s.change(func(v *view) {
+			v.Lapses = slices.Clone(v.Lapses)
+			v.Lapses[v.lastLapse(port)].Until = now
+		})
+	} else if at < 0 || v.Lapses[at].Until < first {
+		s.change(func(v *view) { v.Lapses = append([]lapse{{port, first, max(first, now)}}, v.Lapses...) })
+	}
+}
+
+func (c *replica) noteLapses(told []lapse) {
+	for _, l := range told {
+		if l.Port == c.id.Port && l.Until != 0 {
+			c.NoteLapse(l.From, l.Until)
+		}
+	}
+}
