@@ -113,7 +113,11 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 		unavailable(w)
 		return
 	}
-	v, done := h.newView(r.Context(), e, holder)
+	ctx := server.UntilBreak(r)
+	if holder { // which never half-closes
+		ctx = r.Context()
+	}
+	v, done := h.newView(ctx, e, holder)
 	defer done()
 	switch r.URL.Path {
 	case filelist.ListPath:

@@ -33,7 +33,7 @@ func Serve(ctx context.Context, listener net.Listener, router Router) {
 			http.Error(w, "Ask for metrics by IP address or as localhost.", http.StatusMisdirectedRequest)
 			return
 		}
-		status, err := router.Status(r.Context())
+		status, err := router.Status(context.WithoutCancel(r.Context())) // which a half-close would end
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return

@@ -2,6 +2,7 @@ package program
 
 import (
 	"net"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,4 +31,27 @@ func (c closesAsASocket) Read(p []byte) (n int, err error) {
 		err = net.ErrClosed
 	}
 	return n, err
+}
+
+type refusesAsASocket struct{ closesAsASocket }
+
+func (refusesAsASocket) Write([]byte) (int, error) { return 0, syscall.ECONNREFUSED }
+
+func TestAVisitorByUDPOutlastsARestartButNotAProgramThatHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		visitor, stream := net.Pipe()
+		socket, _ := net.Pipe()
+		defer visitor.Close()
+		go joinDatagrams(stream, refusesAsASocket{closesAsASocket{socket}})
+		var sent int
+		for ; sent < 30; sent++ {
+			if _, err := control.Datagrams(visitor).Write([]byte("x")); err != nil {
+				break
+			}
+			time.Sleep(time.Second)
+		}
+		if sent < 4 || sent > 10 {
+			t.Errorf("the visit has lasted %d s", sent)
+		}
+	})
 }
