@@ -8,10 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
-	"lanternwick.org/wick/internal/harness/memhost"
 )
 
 func TestAnOldDiskServesNoPortInAFormerManner(t *testing.T) {
@@ -125,9 +123,15 @@ func TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := twoHeirs(t)
 		time.Sleep(time.Minute)
-		theirs := w.run(heir, "rekey", "essays", "--new-links")
-		time.Sleep(21 * time.Second) // an heir's lead
-		if w.run(owner, "rekey", "essays", "--new-links") == theirs {
+		theirs := make(chan string, 1)
+		go func() {
+			link, err := heir.Wick(w.ctx, "rekey", "essays", "--new-links")
+			if err != nil {
+				t.Error(err)
+			}
+			theirs <- link
+		}()
+		if w.run(owner, "rekey", "essays", "--new-links") == <-theirs {
 			t.Error("both have made the same link")
 		}
 		w.check(localmesh.Befriend(w.ctx, w.mesh[1], w.mesh[3]))
@@ -145,18 +149,10 @@ func TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks(t *testing.T) {
 func TestAWitnessWithAWrongClockMakesNoRekeyLose(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := twoHeirs(t)
-		w.host.(*memhost.Host).Configure = func(_ string, config *node.Config) {
-			config.Unix = func() int64 { return time.Now().Add(time.Hour).Unix() }
-		}
 		witness := w.mesh[3]
-		witness.Kill()
-		heir.Kill()
-		w.check(witness.Start(w.ctx))
-		w.host.(*memhost.Host).Configure = nil
-		w.check(heir.Start(w.ctx))
+		w.besideAWitness(heir, witness, time.Hour)
 		w.shows(heir, "status --json", `"clock_behind_s": *3[56]`)
-		w.run(heir, "rekey", "essays")
-		time.Sleep(time.Minute)
+		w.fails(heir, "exit status 4", "rekey", "essays")
 		w.run(owner, "rekey", "essays")
 		w.check(localmesh.Befriend(w.ctx, w.mesh[1], witness))
 		w.shows(heir, "status", "superseded")

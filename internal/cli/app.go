@@ -32,6 +32,7 @@ type app struct {
 	// takesBack says that the command must be saved although the state shows no new withdrawal, as when it is repeated.
 	takesBack bool
 	unsaved   error // see settle
+	unordered error // see checkOrder
 }
 
 func (a *app) open() (*home.Dir, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -101,7 +102,7 @@ func cleanBlockNames(typed []string) (names []string, err error) {
 
 // run writes the claims, waits until they are saved, and prints each link in a format.
 func (c *claiming) run(typed []string, format string) error {
-	ctx := c.cmd.Context()
+	ctx, began := c.cmd.Context(), time.Now()
 	if c.legs < 0 || c.legs > home.MaxLegs {
 		return fmt.Errorf("--legs is 0 to %d", home.MaxLegs)
 	}
@@ -142,6 +143,15 @@ func (c *claiming) run(typed []string, format string) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	var ahead time.Duration
+	if len(c.Newest) > 0 || slices.ContainsFunc(names, func(name string) bool { return c.Unlists(owner, name) && owner.State.Block(name).Public() }) {
+		if ahead, err = c.awaitTurn(ctx, began); err != nil {
+			return err
+		}
+		if err := c.askClaims(ctx, slices.Collect(maps.Keys(c.Newest))); err != nil { // one may have come meanwhile
+			return err
+		}
+	}
 	c.Mesh = c.news(ctx)
 	current := c.currentCopies(ctx, owner.State)
 	c.TakenOver = func(b *home.Block, was *home.Following) {
@@ -152,7 +162,6 @@ func (c *claiming) run(typed []string, format string) error {
 		if owner.Claimed, err = c.claimed(ctx); err != nil {
 			return err
 		}
-		c.noteClock(ctx)
 	}
 	up := c.followersUp(ctx, owner, names)
 	var awake []act.Awakened
@@ -162,7 +171,7 @@ func (c *claiming) run(typed []string, format string) error {
 		if c.choose != nil {
 			names = []string{c.choose(locked)}
 		}
-		locked.Lent, locked.Claimed = owner.Lent, owner.Claimed
+		locked.Lent, locked.Claimed, locked.ClockAhead = owner.Lent, owner.Claimed, max(ahead, 0)
 		seeds := len(locked.Ring.Seeds)
 		if awake, err = c.Awaken(locked, idle); err != nil {
 			return err
@@ -174,6 +183,7 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
+	unordered := checkOrder(owner, blocks, ahead)
 	if err = c.apply(ctx); err == nil {
 		err = c.awaitSaved(ctx, blocks)
 	}
@@ -185,6 +195,7 @@ func (c *claiming) run(typed []string, format string) error {
 	}
 	if err == nil {
 		c.awaitFollowers(ctx, up, owner.State, blocks)
+		c.unordered = unordered
 	}
 	err = errors.Join(err, c.giveUpAgain(ctx, awake, err == nil), unasked)
 	switch source := cmp.Or(owner.Lent, owner.Ring); {
@@ -245,14 +256,6 @@ func (c *claiming) readFlags() {
 	}
 	if said("all-guards") {
 		c.AllGuards = &c.allGuards
-	}
-}
-
-// noteClock tells if witnesses contradict the clock by which claims are ordered. They may be the wrong ones, so they change no claim.
-func (c *claiming) noteClock(ctx context.Context) {
-	status, _ := c.status(ctx) // without it, nothing is known
-	if apart := (time.Duration(status.ClockBehind) * time.Second).Abs(); apart > time.Minute {
-		c.Notes = append(c.Notes, fmt.Sprintf("This machine's clock differs from other routers' by %v, so of two rekeys that have not seen each other, the earlier may win. If it is wrong, set it and rekey again.", apart))
 	}
 }
 

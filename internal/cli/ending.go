@@ -122,14 +122,14 @@ func (a *app) checkNewest(ctx context.Context, names []string) error {
 }
 
 // outcome returns all that is amiss with a command that has returned err.
-func (a *app) outcome(err error) error { return errors.Join(err, a.unsaved) }
+func (a *app) outcome(err error) error { return errors.Join(err, a.unsaved, a.unordered) }
 
 // exit reports how a command has ended, and returns its status.
 func (a *app) exit(err error) int {
 	status := 1
-	if err == nil || errors.As(err, new(unsavedError)) {
+	if err == nil && a.unsaved != nil || errors.As(err, new(unsavedError)) {
 		status = exitUnsaved
-	} else if errors.Is(err, errUnchecked) {
+	} else if err == nil || errors.Is(err, errUnchecked) {
 		status = exitUnchecked
 	}
 	if err = a.outcome(err); err == nil {

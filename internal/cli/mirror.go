@@ -23,7 +23,7 @@ import (
 	"lanternwick.org/wick/internal/member/naming"
 )
 
-// exitUnchecked is the status that errUnchecked gives.
+// exitUnchecked is the status that errUnchecked and errUnordered give.
 const exitUnchecked = 4
 
 var errUnchecked = errors.New("the files came from a second router that cannot reach the site's first router, which may have later ones: run the same command again later")

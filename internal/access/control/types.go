@@ -41,7 +41,8 @@ type Status struct {
 	Blocks          []Block     `json:"blocks"`
 	Follows         []Following `json:"follows,omitempty"`
 	// ClockBehind is how many seconds the machine's clock is behind its witnesses'. It is 0 until they have answered.
-	ClockBehind int64 `json:"clock_behind_s,omitempty"`
+	ClockBehind  int64 `json:"clock_behind_s,omitempty"`
+	ClockChecked bool  `json:"clock_checked,omitempty"` // they have
 	// Untold counts what the member has withdrawn, other than the links of Blocks, and the mesh has yet to save.
 	Untold   int      `json:"untold_withdrawals,omitempty"`
 	Counters Counters `json:"counters"`

@@ -34,12 +34,12 @@ func (k *BlockKey) countAt(p place) int {
 // renewalTime returns the time to sign new links at. Routers whose clocks are well behind the newest claim would all
 // count on from that, and make the same links, so each of them draws a time instead.
 func (k *BlockKey) renewalTime(newest place, now time.Time) time.Time {
-	const wellBehind, spread = 256, 4096 // ticks
+	const spread = 4096 // ticks
 	last := k.tickOf(newest)
 	if tickAt(now, last)+wellBehind > last && now.After(firstDay) {
 		return now
 	}
-	return firstDay.Add(time.Duration(last+rand.Uint64N(spread)) * tickLength)
+	return firstDay.Add(time.Duration(last+rand.Uint64N(spread)) * TickLength)
 }
 
 // Renewals returns the count that the links derive from.

@@ -16,6 +16,7 @@ func breachIf(broken bool, what string) error {
 	return nil
 }
 
+// Its witnesses are as far behind, so nothing corrects it.
 func TestTheLaterOfTwoHeirsWinsThoughItsClockIsBehind(t *testing.T) {
 	key, now := BlockKey{Serial: 5}, firstDay.AddDate(1, 0, 0)
 	earlier, _ := key.placeAfter(place{}, true, now)
@@ -61,11 +62,4 @@ func TestASnapshotFromBeforeTheStartRevivesNoInvitation(t *testing.T) {
 		t.Error("a copy honours it unasked")
 	}
 	knownbug.Expect(t, "snapshot-revives-an-unseen-invitation", breachIf(trusted(true), "a snapshot honours it unasked"))
-}
-
-func TestARekeyBeatsATakeoverOfFiveSecondsBefore(t *testing.T) {
-	key, now := BlockKey{Serial: 5}, firstDay.AddDate(1, 0, 0)
-	earlier, _ := key.placeAfter(place{}, true, now)
-	later, _ := key.placeAfter(place{}, false, now.Add(5*time.Second))
-	knownbug.Expect(t, "rekey-loses-to-rival-of-same-day", breachIf(!later.beats(earlier), "the rekey lost to the takeover's lead"))
 }

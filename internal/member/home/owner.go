@@ -23,6 +23,8 @@ type Owner struct {
 	Lent    *Keyring // keys to sign with and not to store; may be nil
 	// Claimed reports whether the mesh has a claim on an address. It is nil if the mesh was not asked.
 	Claimed func(claim.Address) bool `json:"-"`
+	// ClockAhead is taken off the machine's clock, to date a claim.
+	ClockAhead time.Duration `json:"-"`
 }
 
 // Mesh returns what the owner knows of the mesh.
@@ -162,7 +164,7 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	default:
 		best, unlisted, takeover = b.Claim, !b.Public(), b.Copied
 	}
-	now := time.Now()
+	now := time.Now().Add(-o.ClockAhead)
 	if renew {
 		now = key.renewalTime(placeOf(&best), now)
 	}

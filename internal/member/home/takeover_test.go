@@ -15,10 +15,20 @@ func heirOf(o Owner, b *Block, mesh Mesh) Owner {
 	return heir
 }
 
-func TestARekeyBeatsAnUnlistingThatNobodyHasSeen(t *testing.T) {
+// inTurn checks a signature, and lets the tick pass that the next command would wait for.
+func inTurn(t *testing.T, err error) {
+	t.Helper()
+	check(t, err)
+	time.Sleep(TickLength)
+}
+
+func TestARekeyBeatsAnUnlistingThatNobodyHasSeen(t *testing.T) { synctest.Test(t, rekeyAfterAnUnlisting) }
+
+func rekeyAfterAnUnlisting(t *testing.T) {
+	time.Sleep(time.Until(firstDay.AddDate(0, 0, 3)))
 	o, b := holder(t, Public)
 	first, heir := b.Claim, heirOf(o, b, Mesh{})
-	check(t, o.Reclaim("essays", &claim.Claim{}, Unlisted))
+	inTurn(t, o.Reclaim("essays", &claim.Claim{}, Unlisted))
 	check(t, heir.Renew("essays", &first, AsBefore))
 	got := heir.State.Block("essays")
 	if check(t, got.Verify(network)); !got.Claim.Beats(&b.Claim) || !got.Public() || !got.Link().Bare() {
@@ -106,6 +116,11 @@ func renewByOne(o Owner, b *Block) {
 
 func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, renewAfterMissedRenewals)
+}
+
+func renewAfterMissedRenewals(t *testing.T) {
+	time.Sleep(time.Until(firstDay.AddDate(0, 0, 3)))
 	for missed := range 2 * endedAhead {
 		for _, rekeysFirst := range []bool{false, true} {
 			o, b := holder(t, AsBefore)
@@ -114,7 +129,7 @@ func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
 				if byOne {
 					renewByOne(o, b)
 				} else {
-					check(t, o.Renew("essays", &claim.Claim{}, AsBefore))
+					inTurn(t, o.Renew("essays", &claim.Claim{}, AsBefore))
 				}
 			}
 			if rekeysFirst {

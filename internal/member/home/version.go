@@ -26,11 +26,15 @@ const (
 const (
 	rankBits    = 8
 	ticksPerDay = 1 << 16
-	tickLength  = 24 * time.Hour / ticksPerDay
+	// TickLength is how finely claims are ordered.
+	TickLength = 24 * time.Hour / ticksPerDay
 	// The count has room for four times lastTick. The first is for earlier releases, which counted whole days from zero.
 	// The start lies in the second, and the last is spare, whatever a wrong clock says.
 	lastTick = 1 << (generationBits + rankBits - 2)
-	// takeoverStep is the lead of a router that takes a block over, as its clock and the last holder's differ.
+	// Clocks that agree may still differ by slackTicks.
+	slackTicks = 4
+	// A clock that is wellBehind the newest claim orders nothing. A router that takes a block over then counts on by takeoverStep, and any other by one.
+	wellBehind   = 256
 	takeoverStep = 16
 	// A clock that is over a day behind the newest claim is moved on by whole laps. If that claim's clock was the wrong one,
 	// all right clocks move alike, and still order the claims that follow it.
@@ -79,11 +83,20 @@ func (k *BlockKey) tickOf(p place) uint64 {
 
 // tickAt returns what a clock says, for a claim that is to follow one with the tick last. A clock that was never set takes no lap.
 func tickAt(now time.Time, last uint64) uint64 {
-	tick := uint64(min(max(now.Sub(firstDay)/tickLength, 0), lastTick))
+	tick := uint64(min(max(now.Sub(firstDay)/TickLength, 0), lastTick))
 	for tick > 0 && tick+ticksPerDay < last && tick+lap <= lastTick {
 		tick += lap
 	}
 	return tick
+}
+
+// Lead returns how far a claim of this key's is dated ahead of a clock, or zero if they agree.
+func (k *BlockKey) Lead(c *claim.Claim, now time.Time) time.Duration {
+	last := k.tickOf(placeOf(c))
+	if tick := tickAt(now, last); last > tick+slackTicks {
+		return time.Duration(last-tick) * TickLength
+	}
+	return 0
 }
 
 // placeAfter returns the place of the claim that is to replace the newest, unless that has the last one.
@@ -93,10 +106,11 @@ func (k *BlockKey) placeAfter(newest place, takeover bool, now time.Time) (_ pla
 		step = takeoverStep
 	}
 	last := k.tickOf(newest)
-	tick := tickAt(now, last) + step
-	if tick <= last {
+	tick := tickAt(now, last) + 1
+	if tick+wellBehind <= last || !now.After(firstDay) {
 		tick = last + step
 	}
+	tick = max(tick, last+1)
 	count := k.start() + tick
 	next := place{(unlistedBit | k.Serial<<generationBits) + count>>rankBits, byte(count)}
 	if count <= math.MaxUint32 && next.beats(newest) {

@@ -15,13 +15,11 @@ func TestTheLaterOfTwoHeirsWins(t *testing.T) {
 		for round := range 16 {
 			o, b := holder(t, AsBefore)
 			for range round % 3 {
-				check(t, o.Reclaim("essays", &claim.Claim{}, AsBefore))
+				inTurn(t, o.Reclaim("essays", &claim.Claim{}, AsBefore))
 			}
 			earlier, later := heirOf(o, b, Mesh{}), heirOf(o, b, Mesh{})
-			check(t, earlier.Reclaim("essays", &b.Claim, AsBefore))
-			time.Sleep(2 * time.Second)
-			check(t, later.Reclaim("essays", &b.Claim, AsBefore))
-			time.Sleep(23 * time.Second)
+			inTurn(t, earlier.Reclaim("essays", &b.Claim, AsBefore))
+			inTurn(t, later.Reclaim("essays", &b.Claim, AsBefore))
 			check(t, o.Reclaim("essays", &claim.Claim{}, AsBefore))
 			if second := &later.State.Blocks[0].Claim; !second.Beats(&earlier.State.Blocks[0].Claim) || !b.Claim.Beats(second) {
 				t.Fatal("a later rekey has lost in round", round)
@@ -40,6 +38,21 @@ func TestRightClocksOrderTheClaimsAfterOneFromAClockThatWasAhead(t *testing.T) {
 	if later, _ := key.placeAfter(ahead, true, today.AddDate(0, 0, 1).Add(time.Minute)); !later.beats(unseen) {
 		t.Error("the later rekey loses")
 	}
+}
+
+func TestAClaimThatMustBeDatedAheadIsKnownAsSuch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(firstDay.AddDate(1, 0, 0)))
+		o, b := holder(t, AsBefore)
+		key := must(o.Key("essays"))
+		for _, step := range []struct{ clockAhead, lead time.Duration }{{0, 0}, {-time.Hour, time.Hour}, {0, time.Hour}} {
+			o.ClockAhead = step.clockAhead
+			check(t, o.Reclaim("essays", &claim.Claim{}, AsBefore))
+			if lead := key.Lead(&b.Claim, time.Now()); lead.Round(time.Minute) != step.lead || (lead == 0) != (step.lead == 0) {
+				t.Errorf("its lead is %v, and not %v", lead, step.lead)
+			}
+		}
+	})
 }
 
 func TestTheClaimsOfOneRekeyDoNotShowItsTime(t *testing.T) {
@@ -72,7 +85,7 @@ func TestRekeyBeatsClaimsThatNobodyNearHasSeen(t *testing.T) {
 		return p
 	}
 	byOlderRelease := place{unlistedBit | key.Serial<<generationBits + 365<<8 + 200, math.MaxUint8}
-	if !after(first, false, today).beats(unseen(200, today.Add(-5*time.Minute))) || !after(first, true, today).beats(unseen(takeoverStep-1, today)) ||
+	if !after(first, false, today).beats(unseen(200, today.Add(-5*time.Minute))) || !after(first, false, today.Add(TickLength)).beats(after(first, true, today)) ||
 		!after(first, false, today).beats(byOlderRelease) {
 		t.Error("an unseen claim wins")
 	}

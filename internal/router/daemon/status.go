@@ -38,6 +38,7 @@ func (d *Daemon) statusWith(health health) control.Status {
 		status.Problems = append(status.Problems, "this machine's date is a day or more from other routers', so a seizure could show which links were used: set its clock")
 	}
 	status.ClockBehind = d.node.Clock().Unix() - d.node.Clock().Own()
+	_, status.ClockChecked = d.node.Clock().Started()
 	d.describeReach(&status)
 	status.Untold = d.untold(claim.Address{})
 	for i := range d.state.Blocks {

@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/memhost"
+)
+
+// besideAWitness restarts a router beside its only friend, whose clock is then ahead by so much.
+func (w *world) besideAWitness(r, witness *localmesh.Router, ahead time.Duration) {
+	witness.Kill()
+	r.Kill()
+	w.host.(*memhost.Host).Configure = func(_ string, config *node.Config) {
+		config.Unix = func() int64 { return time.Now().Add(ahead).Unix() }
+	}
+	w.check(witness.Start(w.ctx))
+	w.host.(*memhost.Host).Configure = nil
+	w.check(r.Start(w.ctx))
+}
+
+func TestARekeyBeatsEveryUnseenOneThatHadEndedAsItBegan(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, heir := twoHeirs(t)
+		for turn, pair := range [][2]*localmesh.Router{{heir, owner}, {owner, heir}, {owner, heir}, {owner, heir}, {heir, owner}} {
+			host := w.run(pair[0], "rekey", "essays")
+			if later, earlier := w.knownClaim(pair[0], host), w.knownClaim(pair[1], host); !later.Beats(&earlier) {
+				t.Errorf("rekey %d has lost", turn)
+			}
+		}
+	})
+}
+
+// Every command here has one clock. So the witnesses stand for the true time, and each machine is off by the opposite.
+func TestARekeyIsDatedWithinItsRunIfItsWitnessesAreRight(t *testing.T) {
+	t.Parallel()
+	inVirtualTimeAs(t, "a clock that is a little off is waited out", func(t testing.TB) {
+		const off = 20 * time.Second
+		w, owner, heir := twoHeirs(t)
+		for _, ahead := range []time.Duration{-off, off} {
+			w.besideAWitness(heir, w.mesh[3], ahead)
+			host := w.run(owner, "rekey", "essays")
+			began := time.Now()
+			if w.run(heir, "rekey", "essays"); time.Since(began) < off {
+				t.Error("it has signed after", time.Since(began))
+			}
+			if later, earlier := w.knownClaim(heir, host), w.knownClaim(owner, host); !later.Beats(&earlier) {
+				t.Errorf("the later rekey has lost beside a witness that is %v ahead", ahead)
+			}
+		}
+	})
+	inVirtualTimeAs(t, "a clock that is far ahead spoils no later rekey", func(t testing.TB) {
+		w, owner, heir := twoHeirs(t)
+		w.besideAWitness(heir, w.mesh[3], -time.Hour)
+		host := w.run(owner, "rekey", "essays") // which is an hour later by that witness
+		w.fails(heir, "exit status 4", "rekey", "essays")
+		if later, earlier := w.knownClaim(owner, host), w.knownClaim(heir, host); !later.Beats(&earlier) {
+			t.Error("the claim is dated by the clock that is ahead")
+		}
+	})
+}
