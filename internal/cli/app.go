@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -82,13 +81,13 @@ func (a *app) state() (*home.State, error) {
 	return dir.State()
 }
 
-func (a *app) router() control.Client { return control.NewClient(a.path).On(a.network()) }
+func (a *app) router() control.Client { return control.NewClient(a.path).On(a.network()).Watchful() }
 
 func (a *app) network() network.Network { return cmp.Or(a.sockets, network.Machine) }
 
 // claimed asks the router which blocks have a claim. Nothing is asked of other routers.
 func (a *app) claimed(ctx context.Context) (func(claim.Address) bool, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	ctx, cancel := context.WithTimeoutCause(ctx, control.AnswerWait, control.ErrSilent)
 	defer cancel()
 	blocks, err := a.router().Blocks(ctx)
 	if err != nil {
@@ -107,23 +106,18 @@ func (a *app) printf(format string, args ...any) { fmt.Fprintf(a.out, format+"\n
 // sayf writes a line that is no part of the result.
 func (a *app) sayf(format string, args ...any) { fmt.Fprintf(a.progress, format+"\n", args...) }
 
-// answerWait is how long a router may take over a request that does not involve the mesh.
-const answerWait = 30 * time.Second
-
-var errNoAnswer = errors.New("the router does not answer: if it is paused or stuck, restart it")
-
 func (a *app) reload(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	ctx, cancel := context.WithTimeoutCause(ctx, control.AnswerWait, control.ErrSilent)
 	defer cancel()
 	return withCause(ctx, a.router().Reload(ctx))
 }
 
 func (a *app) status(ctx context.Context) (control.Status, error) {
-	return a.statusWithin(ctx, answerWait)
+	return a.statusWithin(ctx, control.AnswerWait)
 }
 
 func (a *app) statusWithin(ctx context.Context, wait time.Duration) (control.Status, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, wait, errNoAnswer)
+	ctx, cancel := context.WithTimeoutCause(ctx, wait, control.ErrSilent)
 	defer cancel()
 	status, err := a.router().Status(ctx)
 	return status, withCause(ctx, err)

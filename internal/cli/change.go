@@ -68,7 +68,7 @@ func restoredPorts(s *home.State) map[string]int {
 // something else, such as a forward whose port is taken, and fails no command.
 func (a *app) apply(ctx context.Context) error {
 	err := a.applyAll(ctx)
-	if err == nil || errors.Is(err, errNoAnswer) || errors.Is(err, control.ErrNoSocket) || errors.Is(err, control.ErrStale) {
+	if err == nil || errors.Is(err, control.ErrSilent) || errors.Is(err, control.ErrNoSocket) || errors.Is(err, control.ErrStale) {
 		return err
 	}
 	if status, silent := a.status(ctx); silent != nil {

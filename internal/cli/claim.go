@@ -267,7 +267,7 @@ func (c *claiming) askClaims(ctx context.Context, addresses []claim.Address) err
 	if err := c.patience.forNews(ctx); err != nil {
 		return fmt.Errorf("nothing was signed, since the claim to beat must come from the mesh, but %w.\nRun this again once a friend is up, or add --wait 10m", err)
 	}
-	asking, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	asking, cancel := context.WithTimeoutCause(ctx, control.AnswerWait, control.ErrSilent)
 	defer cancel()
 	claims, err := c.router().Claims(asking, addresses)
 	for i, known := range claims {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -58,7 +59,7 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 
 // sayLeftBehind counts the sites that "wick rekey --all" has missed because they are not here, such as those made after a backup.
 func (c *claiming) sayLeftBehind(ctx context.Context, owner home.Owner) {
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	ctx, cancel := context.WithTimeout(ctx, control.AnswerWait)
 	defer cancel()
 	seeds, missed := owner.Ring.Seeds, map[claim.Address]bool{}
 	if owner.Lent != nil {

@@ -16,17 +16,18 @@ import (
 // Client is the Router that runs in a directory. Each call makes its own
 // connection, and fails with ErrNotRunning if no router answers.
 type Client struct {
-	dir     string
-	sockets network.Network
+	dir      string
+	sockets  network.Network
+	watchful bool
 }
 
 var _ Router = Client{}
 
 // NewClient returns the client for the router in dir.
-func NewClient(dir string) Client { return Client{dir, network.Machine} }
+func NewClient(dir string) Client { return Client{dir: dir, sockets: network.Machine} }
 
 // On returns a client that finds its router on another network.
-func (c Client) On(sockets network.Network) Client { return Client{c.dir, sockets} }
+func (c Client) On(sockets network.Network) Client { return Client{c.dir, sockets, c.watchful} }
 
 // Status implements Router.
 func (c Client) Status(ctx context.Context) (Status, error) {
@@ -142,8 +143,8 @@ func (c Client) call(ctx context.Context, req request) (reply, error) {
 	return r, err
 }
 
-// open sends a request, and returns the reply and the connection after it.
-func (c Client) open(ctx context.Context, req request) (*Conn, reply, error) {
+// send sends a request, and returns the reply and the connection after it.
+func (c Client) send(ctx context.Context, req request) (*Conn, reply, error) {
 	socket, err := dialSocket(ctx, c.sockets, c.dir)
 	if err != nil {
 		return nil, reply{}, err

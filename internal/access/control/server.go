@@ -101,6 +101,7 @@ func (c *afterPeek) Read(p []byte) (int, error) {
 
 func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r reply, stream Stream, err error) {
 	switch req.Op {
+	case opProbe:
 	case opStatus:
 		r.Release = Release
 		r.Status, err = s.router.Status(ctx)

@@ -12,6 +12,7 @@ import (
 
 const (
 	opStatus       = "status"
+	opProbe        = "probe"
 	opWatch        = "watch"
 	opReload       = "reload"
 	opWaitSaved    = "wait-saved"
