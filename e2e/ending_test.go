@@ -1,14 +1,18 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/access/outbox"
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
@@ -34,11 +38,13 @@ type takingBack struct {
 	*essays
 	owner, friend *localmesh.Router
 	stalled       atomic.Bool // the friend's disk
+	copied        string      // the friend's copy of the site, if it has one
+	makeRoom      func()      // ends a full disk of the owner's
 }
 
 func newTakingBack(t testing.TB) *takingBack {
 	w, owner, friend := newPair(t)
-	b := &takingBack{owner: owner, friend: friend}
+	b := &takingBack{owner: owner, friend: friend, makeRoom: func() {}}
 	friend.Kill()
 	w.host.(*memhost.Host).Configure = func(dir string, config *node.Config) {
 		if dir == friend.Dir {
@@ -87,95 +93,120 @@ func (b *takingBack) sees(where string) string {
 	return out
 }
 
+// A mishap begins just before a command.
+type mishap struct {
+	name     string
+	succeeds bool
+	begin    func(*takingBack)
+}
+
+var mishaps = []mishap{
+	{"a slow friend", true, func(b *takingBack) {
+		b.stalled.Store(true)
+		time.AfterFunc(40*time.Second, func() { b.stalled.Store(false) })
+	}},
+	{"a friend's full disk", false, func(b *takingBack) { b.stalled.Store(true) }},
+	{"no friend", false, func(b *takingBack) { b.friend.Kill() }},
+	{"a stopped router", false, func(b *takingBack) { b.owner.Kill() }},
+	{"a kill", false, func(b *takingBack) {
+		b.stalled.Store(true)
+		time.AfterFunc(3*time.Second, b.owner.Process.Kill)
+	}},
+}
+
+// A takeBack is a command, and where the grant that it ends can be seen.
+type takeBack struct{ command, where, grant string }
+
+var takeBacks = []takeBack{
+	{"link remove essays ada", "link list", " ada "},
+	{"link remove essays main", "link list", "MAIN"},
+	{"unserve essays 80", "site list", "port 80"},
+	{"unpublish FOLDER", "site list", "port 80"},
+	{"serve essays 80 OTHER", "site list", "FOLDER"},
+	{"publish OTHER --as essays", "site list", "FOLDER"},
+	{"allow --undo FOLDER", "allowed.json", "signed.md"},
+	{"second-router remove essays attic", "second-router list", "attic"},
+	{"friend remove guest", "friend list", "guest"},
+	{"site give-up essays", "state.json", `"held"`},
+	{"site forget essays", "state.json", `"held"`},
+	{"friend remove absent", "friend list", "absent"},
+	{"nickname remove verse", "nickname list", "verse"},
+	{"unfollow MAIN", "follow", "MAIN"},
+	{"forward remove LOCAL", "forward list", "MAIN"},
+	{"claim essays --unlisted --wait 1m", "link list", "(public)"},
+	{"claim essays --legs 2", "state.json", `"legs": 1`},
+	{"publish FOLDER --no-list", "state.json", `"listed": true`},
+	{"allow --undo --name Quill FOLDER", "allowed.json", "Quill"},
+	{"unserve letters 80", "site list", "OTHER"},
+	{"outbox --cancel NUMBER", "outbox", "signed.md"},
+}
+
 func TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 	t.Parallel()
+	for row, c := range takeBacks {
+		for column, fault := range mishaps {
+			if !testing.Short() || row%len(mishaps) == column {
+				inVirtualTimeAs(t, c.command+"/"+fault.name, func(t testing.TB) { c.play(t, fault) })
+			}
+		}
+	}
+}
+
+func (c takeBack) play(t testing.TB, fault mishap) {
 	absent, err := card.Card{Network: "local", Key: node.TunnelKey([32]byte{1}).Public()}.Encode()
 	if err != nil {
 		t.Fatal(err)
 	}
-	faults := []struct {
-		name     string
-		succeeds bool
-		begin    func(*takingBack)
-	}{
-		{"a slow friend", true, func(b *takingBack) {
-			b.stalled.Store(true)
-			time.AfterFunc(40*time.Second, func() { b.stalled.Store(false) })
-		}},
-		{"a friend's full disk", false, func(b *takingBack) { b.stalled.Store(true) }},
-		{"no friend", false, func(b *takingBack) { b.friend.Kill() }},
-		{"a stopped router", false, func(b *takingBack) { b.owner.Kill() }},
-		{"a kill", false, func(b *takingBack) {
-			b.stalled.Store(true)
-			time.AfterFunc(3*time.Second, b.owner.Process.Kill)
-		}},
+	b := newTakingBack(t)
+	number := ""
+	if c.where == "outbox" {
+		away := b.run(b.friend, "claim", "away")
+		b.run(b.friend, "site", "give-up", "away")
+		b.owner.Kill() // so that it does not try for long
+		b.fails(b.owner, "waits in the outbox", "send", "--allow", filepath.Join(b.folder, "signed.md"), away)
+		number = strings.Fields(b.sees(c.where))[0]
 	}
-	for row, c := range []struct{ command, where, grant string }{
-		{"link remove essays ada", "link list", " ada "},
-		{"link remove essays main", "link list", "MAIN"},
-		{"unserve essays 80", "site list", "port 80"},
-		{"unpublish FOLDER", "site list", "port 80"},
-		{"serve essays 80 OTHER", "site list", "FOLDER"},
-		{"publish OTHER --as essays", "site list", "FOLDER"},
-		{"allow --undo FOLDER", "allowed.json", "signed.md"},
-		{"second-router remove essays attic", "second-router list", "attic"},
-		{"friend remove guest", "friend list", "guest"},
-		{"site give-up essays", "state.json", `"held"`},
-		{"site forget essays", "state.json", `"held"`},
-		{"friend remove absent", "friend list", "absent"},
-		{"nickname remove verse", "nickname list", "verse"},
-		{"unfollow MAIN", "follow", "MAIN"},
-		{"forward remove LOCAL", "forward list", "MAIN"},
-		{"claim essays --unlisted --wait 1m", "link list", "(public)"},
-		{"claim essays --legs 2", "state.json", `"legs": 1`},
-		{"publish FOLDER --no-list", "state.json", `"listed": true`},
-		{"allow --undo --name Quill FOLDER", "allowed.json", "Quill"},
-		{"unserve letters 80", "site list", "OTHER"},
-	} {
-		for column, fault := range faults {
-			if testing.Short() && row%len(faults) != column {
-				continue
-			}
-			t.Run(c.command+"/"+fault.name, func(t *testing.T) {
-				inVirtualTime(t, func(t testing.TB) {
-					b := newTakingBack(t)
-					fill := strings.NewReplacer("FOLDER", b.folder, "OTHER", t.TempDir(), "MAIN", b.main, "LOCAL", b.host.Address(), "CARD", absent).Replace
-					if first, ok := grantedBy[c.command]; ok {
-						b.run(b.owner, filled(first, fill)...)
-					}
-					granted := func() bool { return strings.Contains(b.sees(c.where), fill(c.grant)) }
-					putBack := b.copyDisk(b.owner)
-					if !granted() {
-						t.Fatalf("there is nothing to take back in:\n%s", b.sees(c.where))
-					}
-					args := filled(c.command, fill)
-					if fault.begin(b); fault.succeeds {
-						if b.run(b.owner, args...); b.stalled.Load() {
-							t.Error("it succeeded before the friend had stored anything")
-						}
-					} else {
-						b.fails(b.owner, "exit status 3", args...)
-					}
-					if granted() {
-						t.Error("it does not hold here")
-					}
-					if !fault.succeeds {
-						b.mend()
-					}
-					putBack()
-					b.check(b.owner.Await(b.ctx, func(s control.Status) bool { return s.CaughtUp }))
-					if time.Sleep(time.Second); granted() && (c.grant != "(public)" || !b.status(b.owner).Blocks[0].Superseded) { // a newer claim unlists
-						t.Errorf("the old disk has undone it:\n%s", b.sees(c.where))
-					}
-				})
-			})
+	fill := strings.NewReplacer("NUMBER", number, "FOLDER", b.folder, "OTHER", t.TempDir(), "MAIN", b.main, "LOCAL", b.host.Address(), "CARD", absent).Replace
+	if first, ok := grantedBy[c.command]; ok {
+		b.run(b.owner, filled(first, fill)...)
+	}
+	granted := func() bool { return strings.Contains(b.sees(c.where), fill(c.grant)) }
+	putBack := b.copyDisk(b.owner)
+	if !granted() {
+		t.Fatalf("there is nothing to take back in:\n%s", b.sees(c.where))
+	}
+	args := filled(c.command, fill)
+	if fault.begin(b); fault.succeeds {
+		if b.run(b.owner, args...); b.stalled.Load() {
+			t.Error("it succeeded before the friend had stored anything")
 		}
+	} else {
+		b.fails(b.owner, "exit status 3", args...)
+	}
+	if granted() {
+		t.Error("it does not hold here")
+	}
+	if !fault.succeeds {
+		b.mend()
+	}
+	b.makeRoom()
+	putBack()
+	b.check(b.owner.Await(b.ctx, func(s control.Status) bool { return s.CaughtUp }))
+	queued, _ := outbox.In(inbox.Machine, b.owner.Dir).List() // one that is not read stays, and fails the test
+	for _, e := range queued {
+		if err := inMemory(b.owner).Daemon.Deliver(b.ctx, e.ID.String()); err == nil || !strings.Contains(err.Error(), "you had cancelled") {
+			t.Error("the next try ends with:", err)
+		}
+	}
+	if time.Sleep(time.Second); granted() && (c.grant != "(public)" || !b.status(b.owner).Blocks[0].Superseded) { // a newer claim unlists
+		t.Errorf("the old disk has undone it:\n%s", b.sees(c.where))
 	}
 }
 
 // mend ends every fault, and waits until the router has told the mesh by itself.
 func (b *takingBack) mend() {
 	b.stalled.Store(false)
+	b.makeRoom()
 	for _, r := range b.mesh {
 		r.Kill()
 		b.check(r.Start(b.ctx))
@@ -206,4 +237,66 @@ func TestARekeySucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An erasure is stored by the second router that is to carry it out, so the friend's store of claims has no part in it.
+func TestAnErasureSucceedsOnlyOnceTheSecondRouterHasIt(t *testing.T) {
+	t.Parallel()
+	for _, fault := range mishaps {
+		for _, cancels := range []bool{false, true} {
+			inVirtualTimeAs(t, fmt.Sprint(fault.name, "/cancel=", cancels), func(t testing.TB) {
+				b := newErasing(t)
+				if cancels {
+					b.run(b.owner, eraseLamps...)
+				}
+				putBack := b.copyDisk(b.owner)
+				b.settled(b.owner, b.friend)
+				fault.begin(b)
+				_, err := b.owner.Wick(b.ctx, slices.Concat(eraseLamps, []string{fmt.Sprint("--cancel=", cancels)})...)
+				if reaches := fault.name != "no friend" && fault.name != "a stopped router"; (err == nil) != reaches && fault.name != "a kill" {
+					t.Error("it ends with:", err)
+				}
+				time.Sleep(5 * time.Second) // for the kill
+				b.mend()
+				putBack()
+				if b.settled(b.owner, b.friend); err == nil && b.erasureWaits() == cancels {
+					t.Error("it has not lasted")
+				}
+			})
+		}
+	}
+}
+
+var eraseLamps = []string{"history", "erase", "essays", "lamps.txt"}
+
+// newErasing is newTakingBack with a friend who follows the site, and keeps an earlier version of a file.
+func newErasing(t testing.TB) *takingBack {
+	b := newTakingBack(t)
+	b.copied = b.invite(b.owner, b.friend)
+	b.settled(b.owner, b.friend)
+	b.put("lamps.txt", "Less candid")
+	b.shows(b.friend, "history essays", "replaced")
+	return b
+}
+
+func (b *takingBack) erasureWaits() bool { return !b.status(b.friend).Follows[0].ErasesAt.IsZero() }
+
+// A setting travels in the sealed copy, for which no command waits: see TestAnOldDiskKeepsWhatWasSetJustBeforeAKill.
+func TestAStricterSettingReachesAFriendAfterAnyMishap(t *testing.T) {
+	t.Parallel()
+	for _, fault := range mishaps {
+		inVirtualTimeAs(t, fault.name, func(t testing.TB) { setDuring(t, fault) })
+	}
+}
+
+func setDuring(t testing.TB, fault mishap) {
+	b := newTakingBack(t)
+	putBack := b.copyDisk(b.owner)
+	fault.begin(b)
+	b.run(b.owner, "set", "limit_mbit", "50")
+	time.Sleep(5 * time.Second) // for the kill
+	b.mend()
+	time.Sleep(45 * time.Second) // for two pages
+	putBack()
+	b.shows(b.owner, "set limit_mbit", "= 50")
 }
