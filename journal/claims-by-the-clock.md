@@ -22,6 +22,15 @@ A clock that is far behind the newest claim [takes whole laps](bugs/clock-ahead-
 One claim tells nothing of its time. A member who sees two claims of a block arrive learns by how much the signers' clocks have changed between them, though never how wrong either is.
 If a machine's clock is left to drift, two of its blocks that are each rekeyed twice show the same drift. That was not measured.
 
+## Which time a claim has
+
+| Option | Verdict |
+| --- | --- |
+| The machine's, and 21 s more for a takeover | Replaced. The lead helps one rival by just as much as it harms the other |
+| That, and a takeover reports success only after 23 s | Built. An interrupted takeover still leads, and a wrong clock still decides |
+| The later of the machine's and its witnesses' | Built. One witness that is ahead spoils the rekeys after it, whose members are told nothing |
+| **The earlier of the two, after waiting for their difference and one tick** | Chosen. No claim is dated ahead unless both are. If the difference is over 30 s, only this rekey can lose, and it exits with 4 |
+
 ## The count of renewals
 
 Links derive from a count, which paper must find from the mesh's notices.

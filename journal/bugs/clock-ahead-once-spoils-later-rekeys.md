@@ -14,7 +14,7 @@ After one claim had been signed with the clock far ahead, a rekey with a right c
 
 **Tried and failed.** Nothing.
 
-**Elsewhere.** Once in each 256 days until the wrong date, the number of laps falls by one. A rekey after that day loses to an unseen one before it, which stays open [with the other effects of a wrong clock](rekey-loses-to-rival-of-same-day.md).
+**Elsewhere.** Once in each 256 days until the wrong date, the number of laps falls by one. A rekey after that day loses to an unseen one before it, which stays open [with the other effects of a wrong clock](wrong-witnesses-misorder-rekeys.md).
 
 **Cost.** A claim from a clock that really is over a day behind the newest one lands up to 256 days ahead, and beats later rekeys that have not seen it.
 

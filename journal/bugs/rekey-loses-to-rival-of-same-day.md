@@ -1,23 +1,21 @@
 # rekey-loses-to-rival-of-same-day
 
-State: open. Rank 2. Harm: wrong answer.
+State: fixed. Rank 2. Harm: wrong answer.
 
-A rekey can lose to an earlier one that its router has not seen, if the two were made within half a minute, or if a clock was wrong, at either rekey or at the one before. The loser says that it is superseded, and a further rekey wins.
+A rekey reported success, and later lost to an earlier one that its router had not seen. It took two rekeys within half a minute, or one wrong clock.
 
 **Found by.** A reading of the code and the documents, by a model.
 
-**How it showed.** Two heirs of one day signed the same version, and the hash decided.
+**How it showed.** Two heirs of one day signed the same version, and the hash decided. Once claims had a finer clock, a rekey still lost to a takeover of five seconds before.
 
-**Cause.** A version had only the day and a fixed step, because a finer clock in plain view would identify the machine.
+**Cause.** A version had only the day and a fixed step. Its first repair gave a takeover a lead of 21 s, and went by the machine's clock alone.
 
-**Fix.** In part. Claims are [ordered by the clock](../claims-by-the-clock.md), to 1.3 s, in a form that only the block's key can read. Of two heirs, the later wins if it is 2 s later. A takeover has a lead of 21 s over the router that it replaces, whose clock may be a little ahead. A rekey says so if its witnesses contradict its clock.
+**Fix.** Claims are [ordered by a hidden clock](../claims-by-the-clock.md), and none has a lead. A claim is dated by the earlier of the machine's clock and its witnesses, once that has passed what the later one said as the command began. So if either is right, a rekey beats every claim that was signed before it began. If the two are over 30 s apart, or the claim to beat is dated ahead, the rekey takes effect, but says that it could lose and exits with 4.
 
-**Tried and failed.** A rekey went by its witnesses' time if that was later. One witness whose clock was an hour ahead then made a later rekey lose although both signers' clocks were right, so that was undone. A router cannot sign again by itself, since its keys are elsewhere, and a spare claim would lie on a seized router too.
+**Tried and failed.** A rekey went by its witnesses' time if that was later. One witness whose clock was an hour ahead then made a later rekey lose although both signers' clocks were right. Waiting out the lead was built too, but cost each takeover 23 s, and did nothing for one that was interrupted.
 
-**Elsewhere.** After a claim from a clock that was up to a day ahead, rivals tie until that time has come. One that was further ahead [seldom matters](clock-ahead-once-spoils-later-rekeys.md). A rekey by release 0.3.1 loses to any unseen claim of a later release. [An unseen unlisting](unseen-unlisting-beats-rekey.md) is fixed.
+**Elsewhere.** An unlisting, a retirement and the claim of a site that was given up sign in the same way. A clock that is [wrong together with its witnesses](wrong-witnesses-misorder-rekeys.md) still misorders claims.
 
-**Cost.** Signing takes about 20 ms for each block. An heir whose clock is hours behind can now lose to an unseen claim of the same day by the router that it replaces, which it used to beat.
+**Cost.** Such a command takes 1.3 s at least, and as much longer as its clock is off, up to 32 s. It waits up to 8 s for witnesses that have not answered yet. Witnesses that are far behind can make it lose, which it then says.
 
-**What to try.** This was called a limit, which an independent test, by a model, has refuted in part. If a takeover reported success only after 23 s, every rekey that began afterwards would win. That was built, and passed the short end-to-end tests of rekeys but for one, whose 20 takeovers then outlast its three minutes. There was no time to play the audit and the workloads with it, so it is not in. A rekey could also refuse while witnesses contradict its clock, but one wrong witness could then hold up the rekey after a seizure. Only rekeys that overlap, and a clock that is wrong together with its witnesses, have no fix.
-
-**Test.** `home.TestTheLaterOfTwoHeirsWins` fails without the fix, and `e2e.TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks` shows that the loser is told. `home.TestTheLaterOfTwoHeirsWinsThoughItsClockIsBehind` and `home.TestARekeyBeatsATakeoverOfFiveSecondsBefore` are expected to fail. On real routers, two heirs rekeyed 24 blocks within a minute, unseen by each other, and the later won all of them. Before the fix it lost 12.
+**Test.** `e2e.TestARekeyBeatsEveryUnseenOneThatHadEndedAsItBegan`, `e2e.TestARekeyIsDatedWithinItsRunIfItsWitnessesAreRight` and `home.TestTheLaterOfTwoHeirsWins` fail without the fix. `e2e.TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks` shows that the loser of two that overlap is told.

@@ -21,7 +21,7 @@ func TestTheLaterOfTwoHeirsWinsThoughItsClockIsBehind(t *testing.T) {
 	key, now := BlockKey{Serial: 5}, firstDay.AddDate(1, 0, 0)
 	earlier, _ := key.placeAfter(place{}, true, now)
 	later, _ := key.placeAfter(place{}, true, now.Add(time.Minute-time.Hour))
-	knownbug.Expect(t, "rekey-loses-to-rival-of-same-day", breachIf(!later.beats(earlier), "the rekey lost to one from a minute before"))
+	knownbug.Expect(t, "wrong-witnesses-misorder-rekeys", breachIf(!later.beats(earlier), "the rekey lost to one from a minute before"))
 }
 
 func TestAnOldDiskNeverMeetsARemovedFriend(t *testing.T) {
