@@ -239,7 +239,7 @@ func TestARekeySucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 	}
 }
 
-// An erasure is stored by the second router that is to carry it out, so the friend's store of claims has no part in it.
+// An erasure is stored by the second router that is to carry it out, and only its cancellation needs the friend's store of claims too.
 func TestAnErasureSucceedsOnlyOnceTheSecondRouterHasIt(t *testing.T) {
 	t.Parallel()
 	for _, fault := range mishaps {
@@ -253,7 +253,7 @@ func TestAnErasureSucceedsOnlyOnceTheSecondRouterHasIt(t *testing.T) {
 				b.settled(b.owner, b.friend)
 				fault.begin(b)
 				_, err := b.owner.Wick(b.ctx, slices.Concat(eraseLamps, []string{fmt.Sprint("--cancel=", cancels)})...)
-				if reaches := fault.name != "no friend" && fault.name != "a stopped router"; (err == nil) != reaches && fault.name != "a kill" {
+				if succeeds := fault.succeeds || !cancels && fault.name == "a friend's full disk"; (err == nil) != succeeds && (cancels || fault.name != "a kill") {
 					t.Error("it ends with:", err)
 				}
 				time.Sleep(5 * time.Second) // for the kill

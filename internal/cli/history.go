@@ -338,12 +338,12 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 	if k.former {
 		k.sources = k.sources[:len(k.sources)-1]
 	}
-	untold := slices.Clone(k.absent)
+	untold, taken := slices.Clone(k.absent), a.beforeChange()
 	for _, source := range k.sources {
 		var waiting []mirror.Erasure
 		var err error
 		if cancel {
-			waiting, err = mirror.CancelErasures(ctx, source, path)
+			waiting, err = a.cancelErasures(ctx, source, path)
 		} else {
 			waiting, err = mirror.Erase(ctx, source, path, time.Now().Add(k.offset))
 		}
@@ -358,6 +358,11 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		}
 		a.sayErasures(k, source, waiting)
 	}
+	if a.takesBack = cancel; cancel {
+		if err := a.end(ctx, taken); err != nil {
+			return err
+		}
+	}
 	if len(untold) > 0 {
 		return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(untold, ", "))
 	} else if keptHere {
@@ -368,4 +373,28 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		return fmt.Errorf("the same text stays under %s: %s. To be rid of it, delete and erase those too", plural(len(spared), "other path"), someNames(spared))
 	}
 	return nil
+}
+
+// cancelErasures also owes the mesh their notices. Those come first: once the orders have gone, the command cannot be repeated.
+func (a *app) cancelErasures(ctx context.Context, source mirror.Source, path string) ([]mirror.Erasure, error) {
+	dir, err := a.open()
+	if err != nil {
+		return nil, err
+	}
+	waiting, err := mirror.Erasures(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	untold := dir.Update(func(s *home.State) error {
+		for _, token := range mirror.TokensUnder(waiting, path) {
+			if w := (home.Withdrawal{Notice: home.CancelledErasure(token)}); !slices.Contains(s.Withdrawn, w) {
+				s.Withdrawn = append(s.Withdrawn, w)
+			}
+		}
+		return nil
+	})
+	if waiting, err = mirror.CancelErasures(ctx, source, path); err == nil && untold != nil {
+		err = fmt.Errorf("it is cancelled, but an older copy of that router's disk would still erase: %w", untold)
+	}
+	return waiting, err
 }

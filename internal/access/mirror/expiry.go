@@ -45,6 +45,8 @@ type Erasure struct {
 	Invitation string `json:"invitation,omitempty"`
 	// Last says that the last versions go too, unless the folder has been published again.
 	Last bool `json:"last,omitempty"`
+	// Token is random. Whoever cancels the order gives the mesh its notice, so that an old disk cannot revive it. An order of 0.5.0 has none.
+	Token string `json:"token,omitempty"`
 }
 
 // A Standing is what the mesh tells a follower about its orders.
@@ -56,6 +58,8 @@ type Standing struct {
 	Invitation string
 	// Behind is how much the follower's clock is behind other routers'.
 	Behind time.Duration
+	// Cancelled reports whether the mesh has the notice of a Token. It may be nil.
+	Cancelled func(token string) bool
 }
 
 // stays reports whether a newer claim has come that has not kept the follower. A retirement keeps it, and no rekey does.
@@ -71,6 +75,16 @@ func (s Standing) voids(e Erasure) bool {
 
 func (s Standing) inForce(ordered []Erasure) []Erasure {
 	return slices.DeleteFunc(slices.Clone(ordered), s.stays)
+}
+
+// TokensUnder returns those of the erasures that cancelling a path takes back.
+func TokensUnder(waiting []Erasure, top string) (tokens []string) {
+	for _, e := range waiting {
+		if e.Token != "" && isUnder(e.Path, filelist.Escape(top)) && len(tokens) < mostErasures {
+			tokens = append(tokens, e.Token)
+		}
+	}
+	return tokens
 }
 
 // isUnder reports whether a name is a path's, or lies in that folder.
@@ -260,7 +274,8 @@ func (c *Copy) settleErasures(carryOut func(Erasure) error) {
 	h.mu.Unlock()
 	now := time.Now().Add(min(claim.Behind, 0))
 	for _, e := range ordered {
-		if claim.Version != 0 && (claim.voids(e) || !claim.stays(e) && !now.Before(e.Due) && carryOut(e) == nil) {
+		cancelled := e.Token != "" && claim.Cancelled != nil && claim.Cancelled(e.Token)
+		if cancelled || claim.Version != 0 && (claim.voids(e) || !claim.stays(e) && !now.Before(e.Due) && carryOut(e) == nil) {
 			_ = c.changeOrders(func(o *orders) bool { // or else the next call does it
 				o.Erasures = slices.DeleteFunc(o.Erasures, func(other Erasure) bool { return other == e })
 				return true

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -243,7 +244,7 @@ func (c *Copy) orderErasure(top, at string, last bool) error {
 		behind := max(time.UnixMilli(ended).Sub(now), h.claim.Behind, 0).Truncate(time.Minute)
 		e = Erasure{
 			Path: filelist.Escape(top), Ended: max(ended, h.latest), Given: now, Due: now.Add(behind).AddDate(0, 0, ErasureDays), Last: last,
-			Claim: h.claim.Version, Beaten: int(h.claim.Rank) + 1, Invitation: h.claim.Invitation,
+			Claim: h.claim.Version, Beaten: int(h.claim.Rank) + 1, Invitation: h.claim.Invitation, Token: rand.Text(),
 		}
 		switch {
 		case h.claim.Invitation == "":

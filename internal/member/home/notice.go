@@ -2,6 +2,7 @@ package home
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -170,4 +171,9 @@ func (r *Keyring) Recover(mesh Mesh, c *claim.Claim) (BlockKey, bool) {
 		key.Unlisted = !key.alwaysPublic(mesh, c)
 	}
 	return key, ours
+}
+
+// CancelledErasure returns the notice that takes back the erasure with some token.
+func CancelledErasure(token string) Notice {
+	return claim.Derive(sha256.Sum256([]byte(token)), "wick cancelled erasure 1")
 }

@@ -22,7 +22,9 @@ func inTurn(t *testing.T, err error) {
 	time.Sleep(TickLength)
 }
 
-func TestARekeyBeatsAnUnlistingThatNobodyHasSeen(t *testing.T) { synctest.Test(t, rekeyAfterAnUnlisting) }
+func TestARekeyBeatsAnUnlistingThatNobodyHasSeen(t *testing.T) {
+	synctest.Test(t, rekeyAfterAnUnlisting)
+}
 
 func rekeyAfterAnUnlisting(t *testing.T) {
 	time.Sleep(time.Until(firstDay.AddDate(0, 0, 3)))

@@ -82,6 +82,7 @@ func (s *Site) standing(ctx context.Context) (now mirror.Standing) {
 		invitation := claim.Derive(s.Following.Key, "wick erasure order 1", s.Following.Pass[:])
 		now.Invitation = hex.EncodeToString(invitation[:8])
 	}
+	now.Cancelled = func(token string) bool { return s.Version(home.CancelledErasure(token).Address(s.Network)) != 0 }
 	if s.ClockBehind != nil {
 		now.Behind = s.ClockBehind()
 	}
