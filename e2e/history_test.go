@@ -383,3 +383,34 @@ func TestASecondRouterThatTakesOverKeepsControlOfItsBin(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyHasNoHistoryFromItsFoldersEarlierUse(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, ben := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.put("diary.txt", "Secret")
+		copied := filepath.Join(t.TempDir(), "essays")
+		w.run(second, "mirror", e.main, copied)
+		e.put("lamps.txt", "Second draft")
+		time.Sleep(30 * time.Second)
+		then := time.Now().Format(time.RFC3339)
+		time.Sleep(30 * time.Second)
+		e.put("lamps.txt", "Third")
+		w.run(second, "mirror", e.main, copied)
+		w.run(second, "holder", "join", w.run(first, "holder", "invite", "essays", second.Name), copied)
+		w.fails(first, "nothing is", "history", "restore", "essays", t.TempDir(), "--at", then, "--only", "lamps.txt")
+
+		w.check(os.Remove(filepath.Join(e.folder, "diary.txt")))
+		w.settled(first, second)
+		w.tells(first, "diary.txt", "history", "essays")
+		w.run(second, "site", "forget", "essays")
+		poems := filepath.Join(t.TempDir(), "poems")
+		w.write(filepath.Join(poems, "a.txt"), "A poem")
+		w.run(ben, "publish", poems)
+		w.run(second, "holder", "join", w.run(ben, "holder", "invite", "poems", second.Name), copied)
+		w.tells(ben, "No earlier version is kept", "history", "poems")
+		if status, _ := ben.Output(w.ctx, "status"); strings.Contains(status, "deleted") {
+			t.Errorf("another site's loss is reported: %s", status)
+		}
+	})
+}

@@ -58,11 +58,16 @@ func TestClosingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
 
 func TestUnlistingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
-		o := newOfficeWithADeliveryWaiting(t)
+		o := newOffice(t)
+		o.run(o.editor, "claim", "submissions", "--public")
+		o.addSecond()
+		o.editor.Kill()
+		o.run(o.writer, "send", o.write("a.txt", "one"), o.link)
 		o.second.Kill()
 		o.check(o.editor.Start(o.ctx))
-		_, _ = o.editor.Wick(o.ctx, "claim", "submissions", "--public") // which cannot tell the second router
 		o.says(o.editor, 0, "Deliveries may remain", "claim", "submissions", "--unlisted")
+		o.check(o.second.Start(o.ctx))
+		o.expectFiles(6*time.Hour, "a.txt=one")
 	})
 }
 

@@ -95,9 +95,7 @@ func isUnder(name, top string) bool {
 
 // covers goes by the follower's own clock too, or an order with a time far ahead would erase files as soon as they had gone.
 func (e Erasure) covers(v Version) bool {
-	_, batch, _ := strings.Cut(v.Place, BinFolder+"/")
-	binned, _ := time.Parse(batchLayout, batch[:min(len(batch), len(batchLayout))]) // one that is not kept has no time
-	if !e.Given.IsZero() && binned.After(e.Given.AddDate(0, 0, 1)) {
+	if !e.Given.IsZero() && v.binnedAt().After(e.Given.AddDate(0, 0, 1)) {
 		return false
 	}
 	return v.End != Current && v.Until.Time <= e.Ended && isUnder(filelist.Escape(v.Name), e.Path)
@@ -303,7 +301,7 @@ func (c *Copy) carryOut(ctx context.Context, e Erasure) error {
 	}
 	var erased []Version
 	for v := range c.allEnded() {
-		if e.covers(v) {
+		if c.erases(e, v) {
 			erased = append(erased, v)
 		}
 	}
@@ -320,6 +318,11 @@ func (c *Copy) carryOut(ctx context.Context, e Erasure) error {
 	return nil
 }
 
+// erases lets only the copy's own member, whose erasure has no time, take what others have left.
+func (c *Copy) erases(e Erasure, v Version) bool {
+	return e.covers(v) && (e.Given.IsZero() || !c.isOthers(v))
+}
+
 func (c *Copy) eraseVersions(root *os.Root, e Erasure) (err error) {
 	c.history.writing.Lock()
 	defer c.history.writing.Unlock()
@@ -328,8 +331,8 @@ func (c *Copy) eraseVersions(root *os.Root, e Erasure) (err error) {
 	c.history.mu.Unlock()
 	for _, day := range c.historyDays() {
 		failed := c.rewriteDay(root, day, func(v Version) bool {
-			if !e.covers(v) || v.Place == "" {
-				return !e.covers(v)
+			if goes := c.erases(e, v); !goes || v.Place == "" {
+				return !goes
 			} else if failed := eraseBinned(root, v.Place); failed != nil && !errors.Is(failed, fs.ErrNotExist) {
 				err = failed
 				return true

@@ -85,11 +85,14 @@ func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter
 				return
 			}
 		}
-		for _, ended := range []iter.Seq[Version]{slices.Values(unnoted), c.allEnded()} {
-			for v := range ended {
-				if !give(v) {
-					return
-				}
+		for _, v := range unnoted {
+			if !give(v) {
+				return
+			}
+		}
+		for v := range c.allEnded() {
+			if (!c.isOthers(v) || v.End == Unseen && c.record.get(v.Name).Name != "") && !give(v) {
+				return
 			}
 		}
 	}

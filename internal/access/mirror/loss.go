@@ -22,8 +22,11 @@ const ordersFile = historyFolder + "/orders.json"
 type orders struct {
 	Version int `json:"version"`
 	// Began is when the copy began to keep versions, in Unix milliseconds.
-	Began   int64    `json:"began"`
-	Covered coverage `json:"covered,omitzero"`
+	Began int64 `json:"began"`
+	// Others is the time up to which the versions are another copy's, likewise.
+	Others      int64    `json:"others,omitempty"`
+	OthersWrote int64    `json:"others_wrote,omitempty"` // see othersUntil
+	Covered     coverage `json:"covered,omitzero"`
 	// Erased spans the times at which the versions stood that have been erased on order.
 	Erased   span      `json:"erased,omitzero"`
 	Lapses   []span    `json:"lapses,omitempty"` // see NoteLapse
@@ -37,11 +40,14 @@ type loss struct {
 	Last      string    `json:"last"` // a Moment
 	Confirmed time.Time `json:"confirmed,omitzero"`
 	Files     int       `json:"files"`
+	Others    bool      `json:"others,omitempty"` // it is another site's, so this one's member cannot confirm it
 }
 
 func (l loss) covers(v Version) bool {
 	return v.isLost() && l.From <= v.Until.Time && v.Until.Time <= parseMoment(l.Last).Time
 }
+
+func (l loss) waits() bool { return l.Confirmed.IsZero() && !l.Others }
 
 func (l loss) isOver(now time.Time) bool { return !l.Confirmed.IsZero() && isDue(l.Confirmed, now) }
 
@@ -95,7 +101,9 @@ func (c *Copy) changeOrders(change func(*orders) bool) error {
 // noteBeginning dates a new history. That of a copy from a release before 0.5 begins with its oldest file, if it has a bin.
 // One without may be from before there were bins.
 func (p *pass) noteBeginning(o *orders) bool {
-	if o.Began != 0 {
+	if p.noteOthers(o) {
+		return true
+	} else if o.Began != 0 {
 		return false
 	}
 	o.Began = time.Now().UnixMilli()
@@ -127,7 +135,7 @@ func (p *pass) holdLosses(ended []Version) error {
 	}
 	return p.changeOrders(func(o *orders) (changed bool) {
 		for _, v := range ended {
-			if v.isLost() {
+			if v.isLost() && !o.isOthers(v) {
 				o.hold(v)
 				changed = true
 			}
@@ -138,7 +146,7 @@ func (p *pass) holdLosses(ended []Version) error {
 
 // hold adds a version to the last loss, or begins another if that has been confirmed.
 func (o *orders) hold(v Version) {
-	if n := len(o.Losses); n == 0 || !o.Losses[n-1].Confirmed.IsZero() {
+	if n := len(o.Losses); n == 0 || !o.Losses[n-1].waits() {
 		o.Losses = append(o.Losses, loss{From: v.Until.Time, Last: v.Until.String()})
 	}
 	l := &o.Losses[len(o.Losses)-1]
@@ -191,7 +199,7 @@ func (c *Copy) settleLosses() {
 		return
 	}
 	justConfirmed := func(l loss) bool {
-		return l.Confirmed.IsZero() && goal.edition.LossAccepted(goal.folder, parseMoment(l.Last).Stamp)
+		return l.waits() && goal.edition.LossAccepted(goal.folder, parseMoment(l.Last).Stamp)
 	}
 	c.history.mu.Lock()
 	due := slices.ContainsFunc(c.history.orders.Losses, func(l loss) bool { return l.isOver(time.Now()) || justConfirmed(l) })
@@ -233,7 +241,7 @@ func (c *Copy) Report() (r Report) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, l := range h.orders.Losses {
-		if l.Confirmed.IsZero() {
+		if l.waits() {
 			r.Lost, r.LostAt = r.Lost+max(l.Files, 1), time.UnixMilli(parseMoment(l.Last).Time).UTC()
 		}
 	}

@@ -37,7 +37,9 @@ func (d *Daemon) retiredSpools() map[*inbox.Spool]outbox.Retired {
 	spools := map[*inbox.Spool]outbox.Retired{}
 	for _, f := range d.state.Follows {
 		if b := d.state.BlockAt(f.Link.Block); d.awaitsKey(f.Link.Block) {
-			spools[d.inboxes.spool(f.Folder)] = outbox.Retired{Keeper: inbox.Keeper{Claim: b.Claim, Key: b.Key}, Name: b.Name, Host: b.Host()}
+			unlisted := *b
+			unlisted.Links.Public = false // as the newer claim may have made it
+			spools[d.inboxes.spool(f.Folder)] = outbox.Retired{Keeper: inbox.Keeper{Claim: b.Claim, Key: b.Key}, Name: b.Name, Host: unlisted.Host()}
 		}
 	}
 	return spools

@@ -1,0 +1,64 @@
+package mirror
+
+import (
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// A folder may have been a mirror or another site's copy before. All have had the same bin, so only its time tells whose a version is.
+
+// othersUntil returns when another copy last wrote its record here, which it does after each change. It is zero if none has.
+func (c *Copy) othersUntil() (last time.Time) {
+	entries, _ := os.ReadDir(filepath.Join(c.Folder, ownFolder)) // then it has no history either
+	own := path.Base(c.own(recordFile))
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, path.Base(recordFile)) && name != own && path.Ext(name) == "" {
+			if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
+				last = info.ModTime()
+			}
+		}
+	}
+	return last
+}
+
+// binnedAt is zero for a version that is not kept.
+func (v Version) binnedAt() time.Time {
+	_, batch, _ := strings.Cut(v.Place, BinFolder+"/")
+	binned, _ := time.Parse(batchLayout, batch[:min(len(batch), len(batchLayout))])
+	return binned
+}
+
+// noteOthers has the history begin anew, if another copy has used the folder since the last call.
+func (p *pass) noteOthers(o *orders) bool {
+	wrote, now := p.othersUntil(), time.Now().UnixMilli()
+	if wrote.IsZero() || wrote.UnixMilli() == o.OthersWrote {
+		return false
+	}
+	o.OthersWrote, o.Others = wrote.UnixMilli(), now-1
+	for range p.record.from("") { // it has followed here under an earlier release
+		o.Others = min(o.Others, o.OthersWrote)
+		break
+	}
+	o.Began = max(o.Began, o.Others)
+	for i, l := range o.Losses {
+		o.Losses[i].Others = parseMoment(l.Last).Time <= o.Others+ClocksAgree.Milliseconds()
+	}
+	return true
+}
+
+// isOthers reports whether a version that has ended is another copy's.
+func (o *orders) isOthers(v Version) bool {
+	if v.Place != "" {
+		return o.Others != 0 && v.binnedAt().UnixMilli() <= o.Others
+	}
+	return o.Others != 0 && v.Until.Time <= o.Others+ClocksAgree.Milliseconds()
+}
+
+func (c *Copy) isOthers(v Version) bool {
+	c.history.mu.Lock()
+	defer c.history.mu.Unlock()
+	return c.history.orders.isOthers(v)
+}
