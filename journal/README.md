@@ -282,6 +282,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tell-reader-eats-upload](bugs/tell-reader-eats-upload.md) | lost data | 1 | fixed |
 | [unix-socket-cut-upload-looks-whole](bugs/unix-socket-cut-upload-looks-whole.md) | lost data | 1 | fixed |
 | [unix-socket-cut-upload](bugs/unix-socket-cut-upload.md) | lost data | 1 | fixed |
+| [unlisting-strands-deliveries](bugs/unlisting-strands-deliveries.md) | lost data | 1 | fixed |
 | [unmounted-disk-empties-follower](bugs/unmounted-disk-empties-follower.md) | lost data | 1 | fixed |
 | [unmounted-drive-wipes-follower](bugs/unmounted-drive-wipes-follower.md) | lost data | 1 | fixed |
 | [unreadable-subfolder-is-deleted](bugs/unreadable-subfolder-is-deleted.md) | lost data | 1 | fixed |
@@ -293,6 +294,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connect-shuts-shared-output](bugs/connect-shuts-shared-output.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | lost data | 2 | fixed |
+| [fast-clock-at-upgrade-empties-the-bin](bugs/fast-clock-at-upgrade-empties-the-bin.md) | lost data | 2 | fixed |
 | [first-invitation-vanishes](bugs/first-invitation-vanishes.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
 | [full-disk-empties-the-bin](bugs/full-disk-empties-the-bin.md) | lost data | 2 | fixed |
@@ -306,6 +308,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-loses-secret-links](bugs/old-disk-loses-secret-links.md) | lost data | 2 | open |
 | [old-disk-loses-stricter-setting](bugs/old-disk-loses-stricter-setting.md) | lost data | 2 | fixed |
 | [old-disk-loses-what-no-friend-has](bugs/old-disk-loses-what-no-friend-has.md) | lost data | 2 | open |
+| [old-disk-revives-a-cancelled-erasure](bugs/old-disk-revives-a-cancelled-erasure.md) | lost data | 2 | fixed |
 | [pool-without-a-disk-empties-follower](bugs/pool-without-a-disk-empties-follower.md) | lost data | 2 | fixed |
 | [reader-header-closes-behind-an-upload](bugs/reader-header-closes-behind-an-upload.md) | lost data | 2 | fixed |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
@@ -322,7 +325,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | lost data | 3 | open |
 | [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | fixed |
-| [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | lost data | 3 | open |
+| [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | lost data | 3 | fixed |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | exposure | 1 | fixed |
 | [erasure-leaves-the-text-under-a-links-name](bugs/erasure-leaves-the-text-under-a-links-name.md) | exposure | 1 | fixed |
@@ -364,6 +367,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-announces-with-no-legs](bugs/restore-announces-with-no-legs.md) | exposure | 1 | fixed |
 | [restore-revives-dropped-port](bugs/restore-revives-dropped-port.md) | exposure | 1 | fixed |
 | [resume-publishes-machines-ssh](bugs/resume-publishes-machines-ssh.md) | exposure | 1 | fixed |
+| [reused-copy-gives-away-another-history](bugs/reused-copy-gives-away-another-history.md) | exposure | 1 | fixed |
 | [revoked-link-works-again](bugs/revoked-link-works-again.md) | exposure | 1 | fixed |
 | [revoked-reader-served-while-catching-up](bugs/revoked-reader-served-while-catching-up.md) | exposure | 1 | fixed |
 | [seizure-skips-reclaimed-block](bugs/seizure-skips-reclaimed-block.md) | exposure | 1 | fixed |
@@ -403,6 +407,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [floors-show-a-followers-absences](bugs/floors-show-a-followers-absences.md) | exposure | 2 | open |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [forward-on-a-published-port](bugs/forward-on-a-published-port.md) | exposure | 2 | fixed |
+| [full-disk-erasure-leaves-the-text](bugs/full-disk-erasure-leaves-the-text.md) | exposure | 2 | fixed |
 | [git-pull-tells-the-provider](bugs/git-pull-tells-the-provider.md) | exposure | 2 | fixed |
 | [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | exposure | 2 | open |
 | [h2c-upgrade-takes-other-sites-requests](bugs/h2c-upgrade-takes-other-sites-requests.md) | exposure | 2 | fixed |
@@ -464,12 +469,14 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tags-that-are-not-read](bugs/tags-that-are-not-read.md) | exposure | 2 | fixed |
 | [taken-over-bin-never-expires](bugs/taken-over-bin-never-expires.md) | exposure | 2 | fixed |
 | [takeover-serves-withdrawn-file](bugs/takeover-serves-withdrawn-file.md) | exposure | 2 | fixed |
+| [takeover-strands-the-bin](bugs/takeover-strands-the-bin.md) | exposure | 2 | fixed |
 | [tun-lends-link-to-bound-socket](bugs/tun-lends-link-to-bound-socket.md) | exposure | 2 | fixed |
 | [tun-restart-tells-nickname](bugs/tun-restart-tells-nickname.md) | exposure | 2 | fixed |
 | [undo-misses-files-out-of-reach](bugs/undo-misses-files-out-of-reach.md) | exposure | 2 | fixed |
 | [undo-on-old-disk-never-reaches-follower](bugs/undo-on-old-disk-never-reaches-follower.md) | exposure | 2 | fixed |
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
-| [unpublished-site-cannot-be-erased](bugs/unpublished-site-cannot-be-erased.md) | exposure | 2 | open |
+| [unlisting-cancels-an-erasure](bugs/unlisting-cancels-an-erasure.md) | exposure | 2 | fixed |
+| [unpublished-site-cannot-be-erased](bugs/unpublished-site-cannot-be-erased.md) | exposure | 2 | fixed |
 | [unset-clock-hides-withdrawal-from-renewed-disk](bugs/unset-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
 | [untold-revocation-passes-for-done](bugs/untold-revocation-passes-for-done.md) | exposure | 2 | fixed |
 | [upgrade-brings-back-erased-name](bugs/upgrade-brings-back-erased-name.md) | exposure | 2 | fixed |
@@ -492,7 +499,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | exposure | 3 | open |
 | [guard-sees-its-owner-in-an-island](bugs/guard-sees-its-owner-in-an-island.md) | exposure | 3 | open |
-| [hostile-leg-tricks](bugs/hostile-leg-tricks.md) | exposure | 3 | open |
+| [hostile-leg-tricks](bugs/hostile-leg-tricks.md) | exposure | 3 | fixed |
 | [https-site-hears-links](bugs/https-site-hears-links.md) | exposure | 3 | fixed |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | exposure | 3 | fixed |
 | [keys-go-into-paused-folder](bugs/keys-go-into-paused-folder.md) | exposure | 3 | fixed |
@@ -504,6 +511,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [minted-doors-see-more](bugs/minted-doors-see-more.md) | exposure | 3 | open |
 | [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 3 | open |
 | [no-legs-ignores-first-hop-friends](bugs/no-legs-ignores-first-hop-friends.md) | exposure | 3 | fixed |
+| [old-disk-forgets-an-erasure](bugs/old-disk-forgets-an-erasure.md) | exposure | 3 | open |
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | fixed |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
 | [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) | exposure | 3 | open |
@@ -518,7 +526,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-publishes-inside-the-routers-directory](bugs/restore-publishes-inside-the-routers-directory.md) | exposure | 3 | fixed |
 | [resume-gives-away-a-followed-site](bugs/resume-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | fixed |
-| [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) | exposure | 3 | open |
+| [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) | exposure | 3 | fixed |
 | [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md) | exposure | 3 | open |
 | [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 3 | fixed |
 | [sites-of-one-owner-are-linked](bugs/sites-of-one-owner-are-linked.md) | exposure | 3 | open |
@@ -572,6 +580,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mirror-back-before-meeting](bugs/mirror-back-before-meeting.md) | wrong answer | 1 | fixed |
 | [mirror-complete-behind-symlink](bugs/mirror-complete-behind-symlink.md) | wrong answer | 1 | fixed |
 | [mirror-is-up-to-date-on-a-followers-word](bugs/mirror-is-up-to-date-on-a-followers-word.md) | wrong answer | 1 | fixed |
+| [mirror-lends-a-false-history](bugs/mirror-lends-a-false-history.md) | wrong answer | 1 | fixed |
+| [moved-inbox-gets-files-twice](bugs/moved-inbox-gets-files-twice.md) | wrong answer | 1 | fixed |
 | [new-follower-confirms-an-old-disk](bugs/new-follower-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
 | [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
 | [old-disk-from-before-invitation-serves-old-files](bugs/old-disk-from-before-invitation-serves-old-files.md) | wrong answer | 1 | fixed |
@@ -597,6 +607,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-forgets-what-a-diskless-follower-missed](bugs/restore-forgets-what-a-diskless-follower-missed.md) | wrong answer | 1 | fixed |
 | [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | wrong answer | 1 | fixed |
 | [restore-misses-a-version-across-a-restart](bugs/restore-misses-a-version-across-a-restart.md) | wrong answer | 1 | fixed |
+| [restore-misses-edits-after-a-rekey](bugs/restore-misses-edits-after-a-rekey.md) | wrong answer | 1 | fixed |
 | [restore-on-second-router-misses-the-time](bugs/restore-on-second-router-misses-the-time.md) | wrong answer | 1 | fixed |
 | [restore-only-overwrites-another-folder](bugs/restore-only-overwrites-another-folder.md) | wrong answer | 1 | fixed |
 | [restore-passes-for-a-move](bugs/restore-passes-for-a-move.md) | wrong answer | 1 | fixed |
@@ -615,6 +626,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [signed-token-is-rewritten-by-http2](bugs/signed-token-is-rewritten-by-http2.md) | wrong answer | 1 | fixed |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 1 | fixed |
 | [stalled-meeting-serves-old-file](bugs/stalled-meeting-serves-old-file.md) | wrong answer | 1 | fixed |
+| [stop-loses-the-last-edit](bugs/stop-loses-the-last-edit.md) | wrong answer | 1 | fixed |
 | [tun-visits-by-another-link](bugs/tun-visits-by-another-link.md) | wrong answer | 1 | fixed |
 | [unpublishing-hides-the-floor](bugs/unpublishing-hides-the-floor.md) | wrong answer | 1 | fixed |
 | [unseen-unlisting-beats-rekey](bugs/unseen-unlisting-beats-rekey.md) | wrong answer | 1 | fixed |
@@ -636,6 +648,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-43s-stale](bugs/follower-43s-stale.md) | wrong answer | 2 | not shown |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
+| [follower-serves-where-its-first-is-dark](bugs/follower-serves-where-its-first-is-dark.md) | wrong answer | 2 | fixed |
+| [followers-list-passes-over-an-unfinished-scan](bugs/followers-list-passes-over-an-unfinished-scan.md) | wrong answer | 2 | fixed |
 | [full-follower-stops-its-clock](bugs/full-follower-stops-its-clock.md) | wrong answer | 2 | fixed |
 | [full-lender-hides-a-follower](bugs/full-lender-hides-a-follower.md) | wrong answer | 2 | fixed |
 | [history-misdated](bugs/history-misdated.md) | wrong answer | 2 | fixed |
@@ -662,12 +676,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | wrong answer | 2 | fixed |
 | [recovery-loses-to-rekey](bugs/recovery-loses-to-rekey.md) | wrong answer | 2 | not shown |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | fixed |
-| [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
+| [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | fixed |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [restart-loses-the-leap](bugs/restart-loses-the-leap.md) | wrong answer | 2 | fixed |
 | [restart-revives-dropped-page](bugs/restart-revives-dropped-page.md) | wrong answer | 2 | fixed |
-| [restic-restore-passes-for-edits](bugs/restic-restore-passes-for-edits.md) | wrong answer | 2 | open |
+| [restic-restore-passes-for-edits](bugs/restic-restore-passes-for-edits.md) | wrong answer | 2 | fixed |
 | [returning-neighbours-end-catching-up](bugs/returning-neighbours-end-catching-up.md) | wrong answer | 2 | fixed |
 | [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
@@ -681,6 +695,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | wrong answer | 2 | open |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
+| [unsaved-signpost-publishes-an-edit](bugs/unsaved-signpost-publishes-an-edit.md) | wrong answer | 2 | fixed |
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
 | [wrong-clock-misdates-history](bugs/wrong-clock-misdates-history.md) | wrong answer | 2 | fixed |
 | [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | wrong answer | 3 | fixed |
@@ -733,6 +748,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | open |
 | [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | fixed |
+| [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | wrong answer | 3 | open |
 | [wrong-witnesses-replay-an-early-request](bugs/wrong-witnesses-replay-an-early-request.md) | wrong answer | 3 | open |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [shrunken-path-stalls-a-tunnel](bugs/shrunken-path-stalls-a-tunnel.md) | crash or hang | 1 | fixed |
@@ -757,6 +773,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tun-hangup-hangs-programs](bugs/tun-hangup-hangs-programs.md) | crash or hang | 2 | fixed |
 | [unfinished-headers-fill-a-holder](bugs/unfinished-headers-fill-a-holder.md) | crash or hang | 2 | fixed |
 | [each-change-pins-all-blocks](bugs/each-change-pins-all-blocks.md) | crash or hang | 3 | fixed |
+| [paused-router-leaves-commands-guessing](bugs/paused-router-leaves-commands-guessing.md) | crash or hang | 3 | fixed |
 | [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) | crash or hang | 3 | open |
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | availability | 1 | fixed |
 | [crowd-and-kill-take-50s](bugs/crowd-and-kill-take-50s.md) | availability | 1 | fixed |
@@ -790,6 +807,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-with-only-a-list-takes-the-readers](bugs/follower-with-only-a-list-takes-the-readers.md) | availability | 2 | fixed |
 | [followers-delay-resuming](bugs/followers-delay-resuming.md) | availability | 2 | fixed |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
+| [half-close-gets-503](bugs/half-close-gets-503.md) | availability | 2 | fixed |
 | [holder-without-disk-refuses-readers](bugs/holder-without-disk-refuses-readers.md) | availability | 2 | fixed |
 | [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | availability | 2 | fixed |
 | [hung-share-takes-folder](bugs/hung-share-takes-folder.md) | availability | 2 | fixed |
@@ -803,7 +821,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
 | [many-followers-hide-first-holder](bugs/many-followers-hide-first-holder.md) | availability | 2 | fixed |
 | [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |
-| [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 2 | open |
+| [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 2 | fixed |
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
 | [moved-inbox-silences-second-router](bugs/moved-inbox-silences-second-router.md) | availability | 2 | fixed |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
@@ -863,6 +881,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [takeover-resets-slow-reader](bugs/takeover-resets-slow-reader.md) | availability | 2 | fixed |
 | [tls-program-is-refused-for-good](bugs/tls-program-is-refused-for-good.md) | availability | 2 | fixed |
 | [tun-nickname-sticks](bugs/tun-nickname-sticks.md) | availability | 2 | fixed |
+| [udp-stays-with-a-lost-program](bugs/udp-stays-with-a-lost-program.md) | availability | 2 | fixed |
 | [udp-waits-for-dead-holder](bugs/udp-waits-for-dead-holder.md) | availability | 2 | fixed |
 | [undo-from-a-kept-file-is-refused](bugs/undo-from-a-kept-file-is-refused.md) | availability | 2 | fixed |
 | [unlisting-again-changes-tags](bugs/unlisting-again-changes-tags.md) | availability | 2 | fixed |
@@ -917,6 +936,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
 | [mending-a-second-disk-freezes-site](bugs/mending-a-second-disk-freezes-site.md) | availability | 3 | fixed |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |
+| [minter-outspends-members](bugs/minter-outspends-members.md) | availability | 3 | open |
 | [mirror-fails-when-edited-folder-becomes-file](bugs/mirror-fails-when-edited-folder-becomes-file.md) | availability | 3 | fixed |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
 | [misses-fill-a-holder](bugs/misses-fill-a-holder.md) | availability | 3 | fixed |
@@ -932,6 +952,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |
+| [reflected-probe-passes](bugs/reflected-probe-passes.md) | availability | 3 | fixed |
 | [relay-outlasts-its-file](bugs/relay-outlasts-its-file.md) | availability | 3 | fixed |
 | [reset-waits-for-a-slow-answer](bugs/reset-waits-for-a-slow-answer.md) | availability | 3 | fixed |
 | [restart-resets-a-slowly-read-download](bugs/restart-resets-a-slowly-read-download.md) | availability | 3 | fixed |
@@ -953,7 +974,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | fixed |
 | [shortcut-outlives-its-guard](bugs/shortcut-outlives-its-guard.md) | availability | 3 | fixed |
 | [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | availability | 3 | fixed |
-| [site-aims-readers-at-a-shelf](bugs/site-aims-readers-at-a-shelf.md) | availability | 3 | open |
+| [site-aims-readers-at-a-shelf](bugs/site-aims-readers-at-a-shelf.md) | availability | 3 | fixed |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | fixed |
@@ -970,6 +991,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [update-storm-at-30000](bugs/update-storm-at-30000.md) | availability | 3 | not shown |
 | [upgrade-on-full-disk-does-not-start](bugs/upgrade-on-full-disk-does-not-start.md) | availability | 3 | fixed |
 | [upgraded-holder-leaves-readers-waiting](bugs/upgraded-holder-leaves-readers-waiting.md) | availability | 3 | fixed |
+| [waits-for-a-lost-edit-add-up](bugs/waits-for-a-lost-edit-add-up.md) | availability | 3 | fixed |
 | [wrong-clock-at-renewal-takes-site-down](bugs/wrong-clock-at-renewal-takes-site-down.md) | availability | 3 | fixed |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | checks | 2 | fixed |
 | [audit-excuses-early-resets](bugs/audit-excuses-early-resets.md) | checks | 2 | fixed |
