@@ -2,7 +2,11 @@ package session
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 // fullSite has a leg that carries nothing, and no credit left for newcomers.
@@ -43,5 +47,28 @@ func TestAReaderOfAHolderThatStaysFullIsToldSoInTime(t *testing.T) {
 		if !errors.Is(v.err, ErrOverloaded) || v.took > promised {
 			t.Fatalf("page %d gave %v after %v", i, v.err, v.took)
 		}
+	}
+}
+
+func TestAnAcceptedPageResumesBeforeThoseThatAFullHolderHasNoRoomFor(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	w.leg.mbit = 0
+	w.flood(30, 0, page)
+	w.step(second)
+	var accepted []*Stream
+	for range 10 {
+		accepted = append(accepted, w.reader.Dial(claim.Link{}, Service{}, page))
+	}
+	w.step(second)
+	w.flood(mostCredit/visitorPrice, 0, page)
+	w.twoPagesASecond(10)
+	for _, s := range accepted {
+		s.attachments[0].channel.End.Close()
+		w.loop.Wake(&s.task)
+	}
+	w.twoPagesASecond(int(longestPause/time.Second) + 1)
+	if i := slices.IndexFunc(accepted, func(s *Stream) bool { return !s.attached() }); i >= 0 {
+		t.Errorf("page %d has not resumed: %v", i, accepted[i].Err())
 	}
 }

@@ -244,6 +244,6 @@ func (s *Stream) sendOrder(a *attachment, start uint64, loan *shelf.Loan) {
 	v.shelving.neededAt = s.m.Loop.Now()
 	s.goesAhead()
 	if q := s.m.pool.pacers[a.channel.End.Bundle()]; q != nil {
-		q.earn(int(loan.Length))
+		q.earn(v, int(loan.Length))
 	}
 }

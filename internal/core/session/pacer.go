@@ -50,7 +50,7 @@ func (o *order) overloaded(now time.Duration) bool {
 
 // late reports whether a visitor belongs to the backlog.
 func (v *visitor) late(now time.Duration) bool {
-	return !v.begun && (v.cameLate || now >= v.askedAt+lateAfter)
+	return !v.begun && !v.overtakes && (v.cameLate || now >= v.askedAt+lateAfter)
 }
 
 func last(yes bool) int {
@@ -127,7 +127,7 @@ func (s *Stream) awaitsRoom(b *flow.Bundle, crowded bool, size int) bool {
 	case b == nil || b.Closed():
 	case q == nil && !crowded:
 	case q != nil && p.sending == s && !crowded:
-		q.earn(size)
+		q.earn(v, size)
 	default:
 		if q == nil {
 			q = &pacer{pool: p, bundle: b, credit: mostCredit}
@@ -230,7 +230,10 @@ func (q *pacer) run() {
 	p.loop.At(&q.task, sched.Never)
 }
 
-func (q *pacer) earn(bytes int) { q.credit = min(q.credit+bytes, mostCredit) }
+func (q *pacer) earn(v *visitor, bytes int) {
+	q.credit = min(q.credit+bytes, mostCredit)
+	q.pool.overshoot.sent(v, bytes)
+}
 
 // full reports whether a new answer would have to wait for a leg, which may be nil, if that also carried the bytes that are lent.
 // Those are on their way for about twice as long as a window's.

@@ -62,9 +62,7 @@ func (w *site) page() *visit { return w.ask(w.reader.Dial(claim.Link{}, Service{
 func (w *site) pagesAt(rate, seconds int) []time.Duration {
 	took := make([]time.Duration, rate*seconds)
 	for i := range took {
-		if i*second/rate > (i-1)*second/rate {
-			w.step(1)
-		}
+		w.step(i*second/rate - (i-1)*second/rate)
 		end, asked := w.knock(hello{Attempt: 1, Stamp: w.clock}, page).End, w.loop.Now()
 		end.Watch(&sched.Task{Run: func() {
 			if took[i] == 0 && end.Buffered() > 50<<10 {

@@ -55,6 +55,8 @@ type pool struct {
 	stalled  int       // those of them that stalled visitors held at the last review
 	order    order     // of the accept queue
 
+	overshoot overshoot
+
 	pacers     map[*flow.Bundle]*pacer // of the legs for which answers wait
 	stragglers sched.Budget            // a few late visitors are no backlog
 	sending    *Stream                 // whose turn it is on its leg
@@ -143,9 +145,16 @@ func (p *pool) admit(s *Stream, oldest bool) bool {
 	v, now := s.visitor, p.loop.Now()
 	p.reviewSoon()
 	v.queuedAt = cmp.Or(v.queuedAt, now)
-	if v.late(now) && !v.due && !oldest && p.used.total[backlog] > maxBacklog/4 || !p.hasRoom(v.from) {
+	switch stale := v.late(now) && !v.due; {
+	case stale && !oldest && p.used.total[backlog] > maxBacklog/4:
+		return false
+	case p.hasRoom(v.from):
+	case !stale && p.overshoot.hasRoom() && p.used.allows(v.from, memory, maxMemory):
+		v.overtakes = true
+	default:
 		return false
 	}
+	p.overshoot.count(v, pageSize)
 	v.become(served, now)
 	v.reserved = true
 	p.used.add(v.from, load{memory: programCost + pageSize, backlog: pageSize})
@@ -199,15 +208,21 @@ func (p *pool) settle(s *Stream) {
 
 func (p *pool) count() {
 	p.visitors = slices.DeleteFunc(p.visitors, (*Stream).gone)
-	p.used, p.stalled = tally{}, 0
+	p.used, p.stalled, p.overshoot = tally{}, 0, overshoot{owed: p.overshoot.owed}
+	// A request may never be answered. So room is kept for its answer only briefly, unless others wait for a leg.
+	keptFor := 2 * reviewGap
+	if len(p.pacers) > 0 {
+		keptFor = longestWait
+	}
 	const share = maxBacklog*shareGain/(shareGain+1) + 1
 	var behind crowdCount
 	for _, s := range p.visitors {
 		if s.stalled() && (s.queued() || s.written() > s.acked) && behind.add(s) == crowd {
 			p.crowdedAt[s.link.Block] = p.loop.Now()
 		}
-		s.visitor.reserved = s.visitor.reserved && s.received > 0 && p.loop.Now() < s.visitor.since+2*reviewGap
+		s.visitor.reserved = s.visitor.reserved && s.received > 0 && p.loop.Now() < s.visitor.since+keptFor
 		l, from := s.load(), s.visitor.from
+		p.overshoot.count(s.visitor, l[backlog])
 		// A group that has overshot its share must not use up the others'.
 		l[backlog] = min(l[backlog], share-p.used.own(from, backlog))
 		p.used.add(from, l)

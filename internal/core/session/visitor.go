@@ -73,6 +73,7 @@ type visitor struct {
 	trickledAt time.Duration
 	rank       rank // as of the last sorting
 	reserved   bool // room in the backlog is kept for it, since its program has only just been given the request
+	overtakes  bool // it was admitted past an overshoot
 	cameLate   bool
 	outwaited  bool // its reader has sat out an outage
 	due        bool // as of the last review; see markDue

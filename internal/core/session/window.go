@@ -94,11 +94,7 @@ func (s *Stream) land() {
 		s.dialer.flying, s.dialer.landAt, w.flying = false, 0, w.flying-1
 	}
 	for len(w.waiting) > 0 && w.flying < w.size {
-		i := len(w.waiting) - 1
-		w.turn++
-		if w.turn%oldestEvery == 0 {
-			i = slices.Index(w.waiting, slices.MinFunc(w.waiting, func(a, b *Stream) int { return cmp.Compare(a.dialer.queuedAt, b.dialer.queuedAt) }))
-		}
+		i := w.next(s.m.Loop.Now())
 		next := w.waiting[i]
 		w.waiting = slices.Delete(w.waiting, i, i+1)
 		next.dequeue()
@@ -106,6 +102,20 @@ func (s *Stream) land() {
 			s.m.Loop.Wake(&next.task)
 		}
 	}
+}
+
+// next returns which of the waiting streams gets a place. A holder that is full still takes those that resume.
+func (w *window) next(now time.Duration) int {
+	if now < w.fullUntil {
+		if i := slices.IndexFunc(w.waiting, (*Stream).Established); i >= 0 {
+			return i
+		}
+	}
+	w.turn++
+	if w.turn%oldestEvery == 0 {
+		return slices.Index(w.waiting, slices.MinFunc(w.waiting, func(a, b *Stream) int { return cmp.Compare(a.dialer.queuedAt, b.dialer.queuedAt) }))
+	}
+	return len(w.waiting) - 1
 }
 
 func (s *Stream) dequeue() {

@@ -1,0 +1,36 @@
+package session
+
+// The size of an answer is not known when its request is admitted, and a slow program is given many before it answers one.
+// So the backlog can overshoot by minutes of its leg's time. Fresh visitors then overtake it, a few at a time.
+// See journal/bugs/site-stays-full-after-a-crowd.md.
+const (
+	overshotAbove = maxBacklog * 5 / 4
+	// Those who overtake may take this much of the backlog, and overtakersGain times as much of a leg as those who wait.
+	overtakersRoom, overtakersGain = maxBacklog / 4, 3
+)
+
+// overshoot shares the legs between a backlog that is far too long and the visitors who overtake it.
+type overshoot struct {
+	waiting, overtaking int // their parts of the backlog
+	owed                int // bytes that those who wait are owed, times overtakersGain
+}
+
+func (o *overshoot) count(v *visitor, backlog int) {
+	if v.overtakes {
+		o.overtaking += backlog
+	} else {
+		o.waiting += backlog
+	}
+}
+
+func (o *overshoot) hasRoom() bool {
+	return o.waiting > overshotAbove && o.overtaking < overtakersRoom && o.owed < overtakersRoom
+}
+
+func (o *overshoot) sent(v *visitor, bytes int) {
+	if v.overtakes {
+		o.owed = min(o.owed+bytes, maxBacklog)
+	} else {
+		o.owed = max(o.owed-overtakersGain*bytes, 0)
+	}
+}
