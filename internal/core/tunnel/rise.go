@@ -91,7 +91,7 @@ func (p *peer) followRise(now time.Duration, packet *sentPacket, a *ack) {
 		*run = rise{}
 	case run.ended >= riseRounds && least-2*all.swing() > limit: // a queue of others' making swings by about as much as it adds
 		p.rtt.steady, p.rtt.long, *run = least, rate.WindowedMin{}, rise{}
-		p.rtt.long.Add(now, longWindow, least)
+		p.rtt.long.Add(now, rate.LongWindow, least)
 	case run.ended%riseRounds == emptyAfter:
 		p.endpoint.emptyQueue(now, roundTrip-p.rtt.steady)
 	}

@@ -6,11 +6,8 @@ import (
 	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
-const (
-	longWindow = 5 * time.Minute
-	// steadyMargin is the change in the least round trip that jitter cannot explain.
-	steadyMargin = 6 * time.Millisecond
-)
+// steadyMargin is the change in the least round trip that jitter cannot explain.
+const steadyMargin = 6 * time.Millisecond
 
 // roundTrips estimates the delay of a path.
 type roundTrips struct {
@@ -28,7 +25,7 @@ type roundTrips struct {
 func (r *roundTrips) add(now, sample, ackDelay time.Duration) {
 	sample = max(sample, time.Microsecond)
 	r.recent.Add(now, rate.RecentWindow, sample)
-	r.long.Add(now, longWindow, sample)
+	r.long.Add(now, rate.LongWindow, sample)
 	if r.samples < samplesBeforeUp {
 		r.steady = r.long.Least()
 	} else if sample < r.steady-r.margin() {

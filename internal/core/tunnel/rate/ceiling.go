@@ -50,7 +50,8 @@ func (c *ceiling) observe(now time.Duration, s Sample, news tally, rate float64)
 	took := min(now-c.began, 2*(now-s.Sent)).Seconds() // the rest was idle
 	delivered := float64(c.bytes-c.lostBytes) / took
 	overflowed := c.quickest-s.LeastTrip > shortQueue && c.lostMoreThan(crowdedLoss, 0)
-	crowded := (overflowed || c.packets > 0 && c.quickest-s.LeastTrip > longQueue) && delivered < slowPath
+	long := c.quickest-s.LeastTrip > longQueue && s.outward > longQueue/4 // sending less shortens no queue on the way back
+	crowded := (overflowed || c.packets > 0 && long) && delivered < slowPath
 	switch {
 	case crowded && (c.crowded || rate <= Min): // a stall makes one such round
 		c.rate = max(crowdedCut*min(rate, max(delivered, MaxDatagram/took)), Least)

@@ -196,7 +196,7 @@ func (c *Controller) Count(number uint64, bytes int, lost bool) {
 // Observe takes the sample of an acknowledgement, after its packets were counted.
 func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duration) {
 	base := c.delay.base.Least()
-	s.queue = c.delay.queueing(now, s)
+	s.queue, s.outward = c.delay.queueing(now, s)
 	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.Least()-base) - s.Excused
 	c.guessRate(s, roundTrip)
 	s.heldUp = c.holdups.explains(now, s)

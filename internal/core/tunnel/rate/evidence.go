@@ -14,6 +14,7 @@ type Sample struct {
 	Trip         time.Duration // its round trip, less the time that it or the answer lay unread
 	LeastTrip    time.Duration // of the last minutes
 	queue        time.Duration // the delay that neither the path nor our burst explains
+	outward      time.Duration // all queues on the way there, roughly
 	heldUp       bool          // a holdup came between the sample before and this one
 	Probe        int           // its size on the wire, if it was padded to try the path
 	InFlight     int           // bytes, after the acknowledgement
@@ -32,16 +33,19 @@ func (s Sample) arrivedAfter(earlier Sample) time.Duration {
 type oneWayDelay struct {
 	origin uint32
 	base   WindowedMin
+	long   WindowedMin // outlasts a queue that stands for minutes, but the clocks drift by some milliseconds meanwhile
 }
 
-func (d *oneWayDelay) queueing(now time.Duration, s Sample) time.Duration {
+// queueing returns a sample's delay above the recent least, and above that of the last minutes.
+func (d *oneWayDelay) queueing(now time.Duration, s Sample) (recent, long time.Duration) {
 	oneWay := s.Arrival - uint32(s.Sent/time.Microsecond)
 	if !d.base.started {
 		d.origin = oneWay
 	}
 	delay := time.Duration(int32(oneWay-d.origin)) * time.Microsecond
 	d.base.Add(now, RecentWindow, delay)
-	return delay - d.base.Least() - s.Queued
+	d.long.Add(now, LongWindow, delay)
+	return delay - d.base.Least() - s.Queued, delay - d.long.Least()
 }
 
 // tally counts packets with payloads whose fate is known, the lost ones included.

@@ -2,8 +2,8 @@ package rate
 
 import "time"
 
-// RecentWindow is how long the least delay of a path is remembered.
-const RecentWindow = 15 * time.Second
+// The least delay of a path is remembered for RecentWindow, and also for LongWindow.
+const RecentWindow, LongWindow = 15 * time.Second, 5 * time.Minute
 
 // WindowedMin is the least value of the last one or two windows.
 type WindowedMin struct {
