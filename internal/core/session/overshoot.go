@@ -7,11 +7,14 @@ const (
 	overshotAbove = maxBacklog * 5 / 4
 	// Those who overtake may take this much of the backlog, and overtakersGain times as much of a leg as those who wait.
 	overtakersRoom, overtakersGain = maxBacklog / 4, 3
+	// While more fresh visitors than this are queued, the crowd is still there, and the backlog is better worked off.
+	mostFresh = 64
 )
 
 // overshoot shares the legs between a backlog that is far too long and the visitors who overtake it.
 type overshoot struct {
 	waiting, overtaking int // their parts of the backlog
+	fresh               int // visitors that are queued
 	owed                int // bytes that those who wait are owed, times overtakersGain
 }
 
@@ -24,7 +27,7 @@ func (o *overshoot) count(v *visitor, backlog int) {
 }
 
 func (o *overshoot) hasRoom() bool {
-	return o.waiting > overshotAbove && o.overtaking < overtakersRoom && o.owed < overtakersRoom
+	return o.fresh <= mostFresh && o.waiting > overshotAbove && o.overtaking < overtakersRoom && o.owed < overtakersRoom
 }
 
 func (o *overshoot) sent(v *visitor, bytes int) {

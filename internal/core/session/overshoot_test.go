@@ -68,3 +68,20 @@ func TestWhileAnswersWaitAProgramIsGivenNoMoreVisitorsThanItsLegSoonCarries(t *t
 		}
 	}
 }
+
+func TestAnswersThatHaveLostTheirLegKeepTheirRoom(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	w.leg.mbit = 0
+	w.flood(80, 0, page)
+	w.step(2 * second)
+	w.leg.bundle.Close()
+	w.leg = newModelLeg(&w.loop)
+	w.leg.mbit = 0
+	w.step(second)
+	before := w.unbegun()
+	w.flood(100, 0, page)
+	if w.step(second); w.unbegun() > before+5 {
+		t.Errorf("%d answers wait, where %d did", w.unbegun(), before)
+	}
+}

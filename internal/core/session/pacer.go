@@ -198,7 +198,7 @@ func (q *pacer) run() {
 	})
 	if q.bundle.Closed() {
 		for _, s := range q.waiting { // they resume by the next leg
-			s.visitor.pacer = nil
+			s.visitor.pacer, s.visitor.resumesBy = nil, p.loop.Now()+longestWait
 			s.detach(func(a *attachment) bool { return a.channel.End.Bundle() == q.bundle })
 			p.loop.Wake(&s.task)
 		}

@@ -223,6 +223,7 @@ func (p *pool) count() {
 		s.visitor.reserved = s.visitor.reserved && s.received > 0 && p.loop.Now() < s.visitor.since+keptFor
 		l, from := s.load(), s.visitor.from
 		p.overshoot.count(s.visitor, l[backlog])
+		p.overshoot.fresh += last(s.queued() && !s.visitor.late(p.loop.Now()))
 		// A group that has overshot its share must not use up the others'.
 		l[backlog] = min(l[backlog], share-p.used.own(from, backlog))
 		p.used.add(from, l)

@@ -70,6 +70,7 @@ type visitor struct {
 
 	pacer      *pacer        // at which its answer waits
 	queuedAt   time.Duration // in the accept queue, or once it has begun, there
+	resumesBy  time.Duration // its answer has lost its leg, and stays in the backlog until then
 	trickledAt time.Duration
 	rank       rank // as of the last sorting
 	reserved   bool // room in the backlog is kept for it, since its program has only just been given the request
@@ -128,7 +129,7 @@ func (s *Stream) load() load {
 	l, v := load{memory: s.memory()}, s.visitor
 	switch {
 	case s.err != nil:
-	case v.pacer != nil:
+	case v.pacer != nil, !s.attached() && s.m.Loop.Now() < v.resumesBy:
 		l[backlog] = l[memory]
 	case v.reserved:
 		l[backlog] = pageSize
