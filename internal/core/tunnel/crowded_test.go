@@ -55,7 +55,7 @@ func TestAQueueOnTheWayBackSlowsNoSender(t *testing.T) {
 	eachSeed(t, 8, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 20, delay: 600 * ms}, 0)
 		for i := range 400 {
-			b.line.delay = 600*ms + min(time.Duration(min(i, 399-i))*50*ms, 6*time.Second)
+			b.line.delay = 600*ms + min(time.Duration(min(i, 399-i))*100*ms, 5*time.Second)
 			a.send(2000)
 			n.run(100 * ms)
 		}

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -25,11 +26,11 @@ func swamp(t *testing.T, mbit float64, friends int, seeds uint64) (breach error)
 }
 
 func TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws(t *testing.T) {
-	if err := swamp(t, 1, 16, 16); err != nil {
+	if err := errors.Join(swamp(t, 1, 16, 16), swamp(t, 0.064, 3, 16)); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestFriendsStayUpBehindABufferOfOnePacket(t *testing.T) {
-	knownbug.Expect(t, "friends-swamp-a-slow-line", swamp(t, 0.064, 3, 16))
+	knownbug.Expect(t, "friends-swamp-a-slow-line", swamp(t, 0.064, 2, 32))
 }

@@ -7,6 +7,8 @@ const (
 	overflowRun = 3
 	// Runs of two friends within overflowWithin have one cause.
 	overflowWithin = time.Second
+	// Friends who have backed off soon try for more again.
+	overflowMemory = 30 * time.Second
 )
 
 // overflow notices that the buffer before our own line is full. That can drop every packet of one friend
@@ -14,7 +16,7 @@ const (
 type overflow struct {
 	friend PeerID // who last lost a run of packets
 	runAt  time.Duration
-	until  time.Duration
+	seenAt time.Duration
 }
 
 func (o *overflow) miss(now time.Duration, friend PeerID, packets uint64) {
@@ -22,10 +24,18 @@ func (o *overflow) miss(now time.Duration, friend PeerID, packets uint64) {
 		return
 	}
 	if friend != o.friend && o.runAt != 0 && now < o.runAt+overflowWithin {
-		o.until = now + overflowWithin
+		o.seenAt = now
 	}
 	o.friend, o.runAt = friend, now
 }
 
-// explains reports whether a silence that began at some time may be the overflow's doing.
-func (o *overflow) explains(began time.Duration) bool { return o.until != 0 && began < o.until }
+// explains returns how much of a silence that began at some time may be the overflow's doing.
+func (o *overflow) explains(began time.Duration) time.Duration {
+	switch {
+	case o.seenAt == 0 || began >= o.seenAt+overflowMemory:
+		return 0
+	case began < o.seenAt+overflowWithin:
+		return unansweredAfter
+	}
+	return longestStall
+}

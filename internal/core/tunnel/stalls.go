@@ -67,8 +67,8 @@ func (s *stalls) remembered(now time.Duration) time.Duration {
 
 // patience is how long a silence that began at some time may last.
 func (p *peer) patience(began time.Duration) time.Duration {
-	if p.endpoint.overflow.explains(began) {
-		return longestStall
+	if silence := p.endpoint.overflow.explains(began); silence > 0 {
+		return silence
 	}
 	return min(max(p.stalls.remembered(began)*3/2, p.slowness(began), downAfter), longestStall)
 }

@@ -47,7 +47,7 @@ func (p *peer) placeInTrain(now time.Duration, size int) place {
 	if due := sent + p.endpoint.leeway; t.packets == 0 || due < t.dueAt {
 		t.dueAt = due
 	}
-	if p.endpoint.leeway == 0 || sent+sending > t.dueAt || t.packets+1 >= maxTrain || p.inFlight+size >= c.Window() {
+	if p.endpoint.leeway == 0 || sent+sending > t.dueAt || t.packets+1 >= maxTrain || p.inFlight+size >= p.window() {
 		return endOfTrain
 	}
 	return inTrain
