@@ -63,7 +63,7 @@ func last(yes bool) int {
 // sort puts fresh visitors before the backlog, whose readers are late anyway and may have left. The fresh go in
 // the order of asking, which makes the longest wait least. But in an overload that would make every page late, so
 // then the newest go first, as they do in the backlog. Those that are due go before both.
-// A flood goes behind others, and long answers behind short ones.
+// A flood goes behind others, and long answers behind short ones. Among those of one size, overtakers go first.
 func (o *order) sort(p *pool, queue []*Stream) {
 	now := p.loop.Now()
 	for _, s := range queue {
@@ -80,7 +80,7 @@ func (o *order) sort(p *pool, queue []*Stream) {
 		if !v.due && (late || !v.begun && o.overloaded(now)) {
 			at = -at
 		}
-		v.rank = rank{last(late && !v.due)<<16 | last(p.floods(v.from))<<15 | int(s.attachments[0].channel.End.Announced())<<2 | last(!v.begun && !v.due)<<1 | last(!v.begun), at}
+		v.rank = rank{last(late && !v.due)<<16 | last(p.floods(v.from))<<15 | int(s.attachments[0].channel.End.Announced())<<3 | last(!v.overtakes)<<2 | last(!v.begun && !v.due)<<1 | last(!v.begun), at}
 	}
 	slices.SortStableFunc(queue, func(a, b *Stream) int {
 		return cmp.Or(cmp.Compare(a.visitor.rank.class, b.visitor.rank.class), cmp.Compare(a.visitor.rank.at, b.visitor.rank.at))
@@ -180,6 +180,9 @@ func (s *Stream) goesAhead() {
 	s.visitor.pacer, s.visitor.begun = nil, true
 }
 
+// losesTurn is for an answer whose flow has broken. It keeps its room for a while, or a second backlog would be admitted before it resumed.
+func (s *Stream) losesTurn() { s.visitor.pacer, s.visitor.resumesBy = nil, s.m.Loop.Now()+longestWait }
+
 func (q *pacer) run() {
 	p := q.pool
 	if p.loop.Now() >= q.offeredAt+reviewGap {
@@ -192,13 +195,13 @@ func (q *pacer) run() {
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(s *Stream) bool {
 		if s.visitor.pacer == q && (s.err != nil || !s.attached() || s.attachments[0].channel.End.Bundle() != q.bundle) {
-			s.visitor.pacer = nil
+			s.losesTurn()
 		}
 		return s.visitor.pacer != q
 	})
 	if q.bundle.Closed() {
 		for _, s := range q.waiting { // they resume by the next leg
-			s.visitor.pacer, s.visitor.resumesBy = nil, p.loop.Now()+longestWait
+			s.losesTurn()
 			s.detach(func(a *attachment) bool { return a.channel.End.Bundle() == q.bundle })
 			p.loop.Wake(&s.task)
 		}
