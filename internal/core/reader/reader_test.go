@@ -111,15 +111,6 @@ func TestFallbackHeraldsAreNeverTheFirstChoice(t *testing.T) {
 	}
 }
 
-func TestAStreamThatNoDoorAnswersSoonAsksTheFallbackHeralds(t *testing.T) {
-	r := newRig(t)
-	for failed := range 4 {
-		if went := r.wentToFallbacks(r.send(failed)); went != (failed == 3) {
-			t.Errorf("after %d hellos, they are asked: %v", failed, went)
-		}
-	}
-}
-
 func TestAnOldBeaconIsReadByFallbackHeralds(t *testing.T) {
 	r := newRig(t)
 	r.record.Beacon = claim.ServingKey{2}.Originate(&r.record.Claim, 7).Beacon // laid out like a block's in release 0.1

@@ -9,7 +9,7 @@ import (
 )
 
 // Only the reader retries. The gap between a stream's hellos is a share of the
-// silence so far, so it grows exponentially, up to Stream.longestGap.
+// silence so far, so it grows exponentially, up to Stream.longestGap. Time in which no hello could be sent is no silence.
 const (
 	// After a flow has closed, the gap is at least retryGap for each hello so far. After silence it is at least the timeout.
 	retryGap = 100 * time.Millisecond
@@ -30,6 +30,7 @@ type tries struct {
 	passed    uint32        // the newest attempt among those
 	last      time.Duration // when the newest was sent
 	notBefore time.Duration // set while there is no claim or way
+	wayAt     time.Duration // when there last came to be one; Never while there is none
 	away      bool          // a door has said that a holder is out of reach
 	hurried   bool          // the router has a new way, so the next is due now
 
@@ -144,7 +145,7 @@ func (s *Stream) silent() bool { return s.attached() && s.dialer.pinged > s.hear
 
 func (s *Stream) nextHello() time.Duration {
 	d := s.dialer
-	timeout, waited := max(s.m.timeout(), d.roundTrip*3/2), d.last-s.heard
+	timeout, waited := max(s.m.timeout(), d.roundTrip*3/2), d.last-max(s.heard, min(d.wayAt, d.last))
 	due := d.last + max(timeout, min(waited/2, s.longestGap()))
 	switch {
 	case d.hurried && len(s.attachments) > 0:
@@ -200,7 +201,7 @@ func (s *Stream) try() {
 	d.hurried = false
 	current, known := m.Lookup(s.link.Block)
 	if !known || !s.attach(current) {
-		d.notBefore = now + m.timeout()
+		d.notBefore, d.wayAt = now+m.timeout(), sched.Never
 		s.land()
 		return
 	}
@@ -209,7 +210,7 @@ func (s *Stream) try() {
 	if d.landAt == 0 {
 		d.tookOff, d.landAt = now, now+d.window.stay(m.timeout())
 	}
-	d.hellos, d.last, d.notBefore = d.hellos+1+scouts, now, 0
+	d.hellos, d.last, d.notBefore, d.wayAt = d.hellos+1+scouts, now, 0, min(d.wayAt, now)
 	m.Counts.Hellos++
 	if s.attempt != 1 {
 		m.Counts.Retries++

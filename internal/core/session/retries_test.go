@@ -131,3 +131,18 @@ func TestALoneStreamThatIsRefusedEverywhereBacksOff(t *testing.T) {
 		t.Error("it has no answer 9 s after the outage")
 	}
 }
+
+// The seventh hello is the first to go to the fallback heralds.
+func TestTimeWithoutAWayDoesNotSpreadTheHellosThatFollow(t *testing.T) {
+	r := newRig()
+	o := r.outage(failures["closes"])
+	send := r.reader.Send
+	r.reader.Send = func(claim.Link, Try, func(Note) []byte) Way { return nil }
+	r.dialMany(1)
+	r.step(20 * second)
+	r.reader.Send = send
+	r.reader.RetryAll()
+	if r.step(3 * second); o.hellos < 7 {
+		t.Errorf("%d hellos were sent in 3 s", o.hellos)
+	}
+}
