@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"time"
 
 	"lanternwick.org/wick/internal/core/sched"
@@ -34,16 +35,27 @@ type Bundle struct {
 // bundled is an End's part in a Bundle.
 type bundled struct {
 	*Bundle
-	id        uint32
-	written   int  // bytes in all
-	upTo      int  // the last of those that count
-	pending   int  // how many of them are in the window
-	size      Size // that they count as
-	writtenAt time.Duration
+	id      uint32
+	written int64         // bytes in all
+	upTo    uint32        // the last of those that count
+	pending int           // how many of them are in the window
+	size    Size          // that they count as
+	movedAt time.Duration // when the first of them was written, or some last arrived
 }
 
-// A Report says how many bytes of a branch have reached the far end.
+// A Report says how many bytes of a branch have reached the far end. The count wraps.
 type Report struct{ ID, Arrived uint32 }
+
+// AllArrived stands in a Report for all that was written.
+const AllArrived = math.MaxUint32
+
+// missing returns how many of the bytes up to some count have not arrived.
+func (r Report) missing(upTo uint32) int {
+	if r.Arrived == AllArrived {
+		return 0
+	}
+	return int(max(0, int32(upTo-r.Arrived)))
+}
 
 // NewBundle returns a bundle with no branches.
 func NewBundle(loop *sched.Loop) *Bundle {
@@ -66,7 +78,7 @@ func (e *End) Bundle() *Bundle {
 
 // Paced reports whether e's next bytes count in a bundle's window.
 func (e *End) Paced() bool {
-	return e.bundled != nil && (e.Announced() < download || e.bundled.written < int(sizeLimits[request]))
+	return e.bundled != nil && (e.Announced() < download || e.bundled.written < int64(sizeLimits[request]))
 }
 
 // Watch has t woken when there may be room, and when the bundle closes.
@@ -110,7 +122,7 @@ func (b *Bundle) Full() bool {
 	if now >= b.sweptAt+time.Second {
 		b.sweptAt = now
 		for _, e := range b.flying {
-			if now >= e.bundled.writtenAt+reportsLostAfter {
+			if now >= e.bundled.movedAt+reportsLostAfter {
 				e.unbundle()
 			}
 		}
@@ -132,7 +144,7 @@ func (b *Bundle) Hear(reports []Report, trip time.Duration) {
 	arrived := 0
 	for _, r := range reports {
 		if e := b.flying[r.ID]; e != nil {
-			arrived += e.bundled.settle(int(max(0, int64(e.bundled.upTo)-int64(r.Arrived))))
+			arrived += e.bundled.settle(r.missing(e.bundled.upTo))
 		}
 	}
 	b.window.Arrived(b.loop.Now(), arrived, trip)
@@ -142,9 +154,12 @@ func (b *Bundle) Hear(reports []Report, trip time.Duration) {
 // settle leaves at most so many bytes pending, and returns how many it took off.
 func (m *bundled) settle(left int) int {
 	n := max(0, m.pending-left)
+	if n == 0 {
+		return 0
+	}
 	m.bySize[m.size] -= n
-	m.pending -= n
-	if n > 0 && m.pending == 0 {
+	m.pending, m.movedAt = m.pending-n, m.loop.Now()
+	if m.pending == 0 {
 		delete(m.flying, m.id)
 	}
 	return n
@@ -156,9 +171,12 @@ func (e *End) count(n int) {
 	if m == nil || n == 0 {
 		return
 	}
-	m.written += n
+	m.written += int64(n)
 	if other := m.flying[m.id]; paced && (other == nil || other == e) {
-		m.flying[m.id], m.upTo, m.writtenAt = e, m.written, m.loop.Now()
+		m.flying[m.id], m.upTo = e, uint32(m.written)
+		if m.pending == 0 {
+			m.movedAt = m.loop.Now()
+		}
 		m.bySize[m.size] -= m.pending
 		m.pending, m.window.Flying, m.size = m.pending+n, m.window.Flying+n, e.pacedSize()
 		m.bySize[m.size] += m.pending

@@ -24,7 +24,7 @@ type End struct {
 	// OnBranch receives the branches that arrive along this flow. While it is
 	// nil they are refused.
 	OnBranch func(*End)
-	// OnArrival, if not nil, is told how many bytes have arrived in all, whenever that rises.
+	// OnArrival, if not nil, is told how many bytes have arrived in all, up to a GiB, whenever some do.
 	OnArrival func(total int)
 
 	s        *Switch
@@ -34,7 +34,7 @@ type End struct {
 	lag      *lag
 	bundled  *bundled
 	record   int32 // length of the record being waited for, plus one
-	arrivals int   // bytes
+	arrivals int64 // bytes
 	blocked  bool  // Room has been found short
 }
 
@@ -137,6 +137,9 @@ func (e *End) Read(p []byte) int {
 
 // Heard reports whether any byte has arrived.
 func (e *End) Heard() bool { return e.arrivals > 0 }
+
+// Arrived returns how many bytes have, as a Report counts them.
+func (e *End) Arrived() uint32 { return uint32(e.arrivals) }
 
 // Unsent returns how many bytes that were written are still in this router.
 func (e *End) Unsent() int { return e.port.other.queue.Len() }

@@ -61,7 +61,7 @@ func (b *serverEnd) reportOn(v *visit) {
 	r := b.reporter
 	v.end.OnArrival = func(total int) {
 		b.carried(total)
-		r.unreported, v.Arrived = min(r.unreported+total-int(v.Arrived), flow.ReportAfter), uint32(total)
+		r.unreported, v.Arrived = min(r.unreported+int(v.end.Arrived()-v.Arrived), flow.ReportAfter), v.end.Arrived()
 		if !v.listed {
 			if len(r.news) == cap(r.news) {
 				r.dropClosed()
@@ -100,7 +100,7 @@ func (b *serverEnd) report() {
 		for _, v := range visits {
 			report := v.Report
 			if !v.upload && v.end.Buffered() >= flow.ReportAfter { // the rest waits for its reader, and not for the leg
-				report.Arrived = math.MaxUint32
+				report.Arrived = flow.AllArrived
 			}
 			v.listed, header = false, fixed.Append(header, &report)
 		}
