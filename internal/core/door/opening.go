@@ -3,6 +3,7 @@ package door
 import (
 	"time"
 
+	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
@@ -21,8 +22,6 @@ const (
 	// A router whose nearest friend is remoteTrip away adds its door only to fewer than fewestDoors.
 	remoteTrip  = 500 * time.Millisecond
 	fewestDoors = 8
-	// So does one whose every link has proved thinner than this. It opens after all others have.
-	thinKbit = 5000
 )
 
 // Need says whether the router names its own door as a herald, which then must be open.
@@ -77,7 +76,7 @@ func (d *Door) eagerness() float64 {
 // More doors make legs and their padding shorter, but a narrow line makes a poor one.
 // So does a remote one: in a small mesh others draw it however far it is, and their every page then crosses its line twice.
 func (d *Door) enough() int {
-	if d.remoteness() > 0 || d.thin() {
+	if d.remoteness() > 0 || d.Thin() {
 		return min(d.MinDoors, fewestDoors)
 	}
 	if d.UplinkKbit != 0 && d.UplinkKbit < narrowKbit {
@@ -86,8 +85,9 @@ func (d *Door) enough() int {
 	return d.MinDoors
 }
 
-func (d *Door) thin() bool {
-	return d.UplinkKbit == 0 && d.WidestKbit != nil && d.WidestKbit() > 0 && d.WidestKbit() < thinKbit
+// Thin reports whether every link has proved so. Such a door too is added only to fewer than fewestDoors, and after all others.
+func (d *Door) Thin() bool {
+	return d.UplinkKbit == 0 && d.WidestKbit != nil && d.WidestKbit() > 0 && d.WidestKbit() < 1000*flow.ThinBelow
 }
 
 // remoteness returns the round trip to the nearest friend, or 0 if that is an ordinary one.
@@ -117,7 +117,7 @@ func (d *Door) decide() time.Duration {
 		d.openAt += 3 * d.remoteness() // the others' doors take that long to become known
 	}
 	openAt := d.openAt
-	if d.thin() { // which may be known only since then
+	if d.Thin() { // which may be known only since then
 		openAt += openWithin
 	}
 	switch {

@@ -232,7 +232,11 @@ func (t *Set) place(m *Member) int {
 func (t *Set) sort() {
 	places := map[*Member]int{}
 	for _, m := range t.members {
-		places[m] = t.place(m)
+		places[m] = 2 * t.place(m)
+		// Load has no part in a width, so no site can move a reader by it.
+		if t.Role == leg.Entry && m.Up() && m.Width() < flow.ThinBelow {
+			places[m]++
+		}
 	}
 	slices.SortStableFunc(t.members, func(a, b *Member) int { return cmp.Compare(places[a], places[b]) })
 }

@@ -5,6 +5,9 @@ import "time"
 // WideEnough is the most Mbit/s that a gauge tells apart. A finer one would narrow down who could have chosen a door.
 const WideEnough = 50
 
+// ThinBelow is the Mbit/s under which a line makes a poor relay.
+const ThinBelow = 5
+
 // Gauge has the other end told, before the next bytes, the narrowest uplink between them.
 // Only a door does this: each router then learns of the way ahead of it, and nothing of the opener.
 func (e *End) Gauge() { e.s.narrow(e.port.other, WideEnough) }
@@ -13,6 +16,9 @@ func (e *End) Gauge() { e.s.narrow(e.port.other, WideEnough) }
 func (e *End) Width() int { return int(e.port.width) }
 
 func (s *Switch) narrow(p *port, mbit uint8) {
+	if s.Thin != nil && s.Thin() {
+		mbit = min(mbit, ThinBelow-1)
+	}
 	p.width, p.widthOwed = uint8(min(int(mbit), s.UplinkMbit)), true
 }
 

@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,24 @@ func TestNobodyDrawsADoorOnAThinLineWhileThereAreOthers(t *testing.T) {
 			t.Errorf("%d of %d routers on thin lines have doors", open, thin)
 		}
 		m.Routers[8].Fetch(m.Routers[0].Claim(2), 50).From(m.Routers[0], promised)
+	}
+}
+
+func TestAReaderLeavesAnEntryThatHasFoundItsLineThin(t *testing.T) {
+	t.Parallel()
+	for _, byteTime := range []time.Duration{nodemesh.ByteTime, 4 * time.Microsecond} {
+		m := nodemesh.New(t, 16, 1).Start()
+		hasAStandby := func(r *nodemesh.Router) bool { return r.Number > 0 && len(r.Node.Entries()) == 3 }
+		reader, block := m.Routers[slices.IndexFunc(m.Routers, hasAStandby)], m.Routers[0].Claim(2)
+		door := reader.Node.Entries()[0]
+		entry := m.DoorOwner(door)
+		entry.Kill()
+		entry.ByteTime, entry.Adjust = byteTime, func(c *node.Config) { c.UplinkKbit = 0 }
+		entry.Start()
+		m.Run(time.Minute)
+		reader.Fetch(block, 50).From(m.Routers[0], promised)
+		if kept := reader.Node.Entries()[0] == door; kept != (byteTime == 0) {
+			t.Errorf("at %v for each byte, the entry is kept: %v", byteTime, kept)
+		}
 	}
 }
