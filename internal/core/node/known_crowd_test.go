@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -18,11 +17,9 @@ func TestShelvesServeACrowdBehindOneEntry(t *testing.T) {
 		c.Run(time.Second / 15)
 	}
 	c.Run(15 * time.Second)
-	var breach error
 	if late := slices.DeleteFunc(all, func(f *nodemesh.Fetch) bool { return f.Body.Len() >= 50<<10 }); len(late) > 0 {
-		breach = fmt.Errorf("%d pages are late, and %d routers keep shelves", len(late), len(c.keepers()))
+		t.Errorf("%d pages are late, and %d routers keep shelves", len(late), len(c.keepers()))
 	}
-	knownbug.Expect(t, "one-entry-opens-no-shelves", breach)
 }
 
 // The entry's line carries under five pages a second, which its router has not been told.

@@ -15,7 +15,7 @@ import (
 
 // A holder whose answers are late sends orders for shelves in place of their pieces. See journal/shelves.md.
 const (
-	// A block's shelves open once this many of its visitors are late, which takes two readers.
+	// A block's shelves open once this many of its visitors are late, which takes two readers, or an entry by which more keep coming.
 	lateVisitors = readersShare + 2
 	// While pages are late wherever they wait, all go by shelves. That lasts leastSpell, and twice as long each time that it was not enough.
 	leastSpell = 5 * time.Second
@@ -60,7 +60,7 @@ type body struct {
 // noteLate opens the shelves of blocks whose visitors are late, and forgets those that have not been needed.
 func (p *pool) noteLate() {
 	now := p.loop.Now()
-	var all, pages crowdCount
+	all, pages := crowdCount{spell: lateAfter}, crowdCount{}
 	for _, s := range p.visitors {
 		v := s.visitor
 		if v.holder.Shelves == nil || !s.attached() {

@@ -180,20 +180,31 @@ func (p *pool) review() {
 
 // crowdCount counts visitors by block, and each reader's only up to readersShare.
 type crowdCount struct {
-	sources map[group]int
+	// A crowd may share one entry. So unless spell is 0, those who asked that much later than a reader's first count as another's.
+	spell   time.Duration
+	sources map[group]readerCount
 	blocks  map[claim.Address]int
+}
+
+type readerCount struct {
+	visitors int
+	since    time.Duration
 }
 
 // add returns the count of a visitor's block, or 0 if it does not count.
 func (c *crowdCount) add(s *Stream) int {
 	if c.sources == nil {
-		c.sources, c.blocks = map[group]int{}, map[claim.Address]int{}
+		c.sources, c.blocks = map[group]readerCount{}, map[claim.Address]int{}
 	}
 	source := group{block: s.link.Block, entry: s.visitor.from.source.entry, pass: s.link.Pass} // one reader comes by every herald
-	if c.sources[source] >= readersShare {
+	r := c.sources[source]
+	if r.visitors == 0 || c.spell > 0 && s.visitor.askedAt >= r.since+c.spell && !s.visitor.begun {
+		r = readerCount{since: s.visitor.askedAt}
+	}
+	if r.visitors >= readersShare {
 		return 0
 	}
-	c.sources[source]++
+	c.sources[source] = readerCount{r.visitors + 1, r.since}
 	c.blocks[s.link.Block]++
 	return c.blocks[s.link.Block]
 }
