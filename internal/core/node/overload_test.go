@@ -73,7 +73,7 @@ func TestAReaderLeavesAnEntryThatHasFoundItsLineThin(t *testing.T) {
 		entry.Start()
 		m.Run(time.Minute)
 		reader.Fetch(block, 50).From(m.Routers[0], promised)
-		if kept := reader.Node.Entries()[0] == door; kept != (byteTime == 0) {
+		if kept := reader.Node.Entries()[0] == door; kept != (byteTime == nodemesh.ByteTime) {
 			t.Errorf("at %v for each byte, the entry is kept: %v", byteTime, kept)
 		}
 	}
