@@ -21,13 +21,13 @@ const (
 // One reader's page of pictures is not, since nothing overtakes it and its queue only shrinks.
 func (p *pool) overdue(s *Stream) bool {
 	v, now := s.visitor, p.loop.Now()
-	if at, ever := p.crowdedAt[s.link.Block]; (!ever || now >= at+promised) && !p.order.overloaded(now) {
+	if at, ever := p.crowdedAt[s.link.Block]; (!ever || now >= at+promised) && !p.order.overloaded(now) && now >= p.refusingUntil {
 		return false
 	}
 	if v.outwaited && now >= p.refusingUntil {
 		return now >= v.queuedAt+refuseBacklogAfter
 	}
-	return now >= max(v.askedAt+refuseAfter, v.queuedAt+dueAfter)
+	return now >= max(v.askedAt+refuseAfter, v.queuedAt+quiet)
 }
 
 // refuse sends an overdue visitor away. If it came fresh, the overload is a lasting one.

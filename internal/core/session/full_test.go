@@ -72,3 +72,21 @@ func TestAnAcceptedPageResumesBeforeThoseThatAFullHolderHasNoRoomFor(t *testing.
 		t.Errorf("page %d has not resumed: %v", i, accepted[i].Err())
 	}
 }
+
+func TestAVisitorWhoGetsInLateIsStillRefusedInTime(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	w.leg.mbit = 0
+	w.flood(200, 0, page)
+	w.step(4 * second)
+	for range 25 {
+		w.flood(1, 0, page)
+		w.step(second)
+	}
+	w.knock(hello{Attempt: 3, Waited: uint8(22 * time.Second / waitedUnit), Stamp: w.clock}, page)
+	visitors := w.server.pool.visitors
+	late := visitors[len(visitors)-1]
+	if w.step(8 * second); !late.visitor.outwaited || !errors.Is(late.err, ErrOverloaded) {
+		t.Errorf("after 30 s in all, it has %v", late.err)
+	}
+}
