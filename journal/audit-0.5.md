@@ -12,7 +12,7 @@ Another such model then [checked the release](#the-check-of-the-release).
 | [A restore gave a later version after a wrong clock](bugs/wrong-clock-misdates-history.md) | Wrong answer | Fixed at the second try. Errors of under a minute still pass |
 | [Collection was so slow that a retirement left deliveries behind](bugs/collection-is-slow.md) | Availability | Fixed |
 | Logs named [a block](bugs/log-names-edition.md) and [a second router](bugs/log-names-second-router.md) | Exposure | Fixed |
-| [A crowd behind one entry gets no shelves](bugs/one-entry-opens-no-shelves.md) | Availability | Open |
+| [A crowd behind one entry gets no shelves](bugs/one-entry-opens-no-shelves.md) | Availability | Fixed |
 | The promises said that a GET reaches each holder's program once. Earlier records had 12 repeats at one holder | Wrong document | It says again that a restart allows one more |
 
 No run of the real product gave a wrong byte, repeated a request within one run of a holder, admitted a revoked link or answered a void invitation.

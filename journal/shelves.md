@@ -111,7 +111,7 @@ On an idle machine, with the builds taking turns, that change showed no gain bey
 
 ## Not done
 
-Answers with no stated length are never shelved. [A crowd behind one entry](bugs/one-entry-opens-no-shelves.md) opens no shelves, and [a reader can tell which pages others have read](bugs/shelves-show-what-others-read.md).
+Answers with no stated length are never shelved. [A reader can tell which pages others have read](bugs/shelves-show-what-others-read.md).
 The mends in the last section were not each measured alone, nor were two changes to admission that came with shelves: retries leave half the credit to fresh readers, and a reader backs off once it has been sent away twice.
 
 ## The question for more machines

@@ -2,14 +2,15 @@
 
 State: open. Rank 2. Harm: availability.
 
-In a small mesh, a reader who asks for many pages may get them late or not at all, if its relay's line has become narrow since that began to relay.
+In a small mesh, a reader who asks for many pages may get them late or not at all, if its relay's line has become narrow since that router started.
 
 **Found by.** [The audit's plan `crowds`](../audit-0.5.md). With the seed 284409839, 0.5.0 had 499 of 2,515 requests late or failed.
 
 **Cause.** A small mesh opened every router's door, and a router knew the width of its line only if its member had set it. An entry is drawn without regard to width, and all of a reader's pages cross it.
 
 **Fix.** In part. Before its door first opens, a router measures each link by the gap between two pings. If all are under 5 Mbit/s, it opens last, and only while the mesh has fewer than eight doors.
-A door that is open stays so, also one that an earlier release opened. A reader must not leave its entry under load, since a site could then move it at will.
+A door that is open stays so, also one that an earlier release opened. But every router measures at each start, and its legs' gauges tell of a thin line. A reader then prefers its other entry behind the same friend, if it has one.
+In virtual time, four readers of six had one, and all four moved. A reader must not leave its entry under load, since a site could then move it at will. So a line that narrows while its router runs still goes unnoticed.
 
 Each figure is one run of the plan, with the time that its routers waited for a processor as a multiple of the time that they ran.
 
@@ -25,4 +26,4 @@ A third run of the last row stopped after 42 s, when the audit found a router's 
 
 **Cost.** Up to five more large packets for each tunnel after a start. A small mesh whose lines are all that narrow has about eight doors.
 
-**Test.** `node.TestACrowdIsServedThoughAReaderHasDrawnANarrowEntry` is expected to fail. No page is late in it if the entry's line is wide. `node.TestNobodyDrawsADoorOnAThinLineWhileThereAreOthers` shows the part that is fixed.
+**Test.** `node.TestACrowdIsServedThoughAReaderHasDrawnANarrowEntry` is expected to fail. No page is late in it if the entry's line is wide. `node.TestNobodyDrawsADoorOnAThinLineWhileThereAreOthers` and `node.TestAReaderLeavesAnEntryThatHasFoundItsLineThin` show the part that is fixed.

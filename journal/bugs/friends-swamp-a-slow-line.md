@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: crash or hang.
 
-When many friends all send at once into a slow line, one of their tunnels can go down for a moment. It takes a line of about 64 kbit/s whose buffer holds only one packet.
+When many friends all send at once into a slow line, one of their tunnels can go down for a moment. It takes a line of 64 to 128 kbit/s whose buffer holds only a few packets.
 
 **Found by.** The project's own measurements of an earlier release.
 
@@ -36,6 +36,19 @@ Real routers that each sent a large file for a minute showed the bug only mildly
 In each that was traced, the receiver gave up on a friend whose every packet had been dropped, mostly before the others had backed off. Now, when two friends lose three packets in a row within a second, a router allows a silence of 5 s.
 In a new set of 90 such cases, that leaves 3 in place of 13, all at 64 kbit/s with a buffer of 0.1 s. Counting runs of two packets left 4.
 
-**Cost.** A friend that dies while the line overflows is given up after 5 s, in place of 0.9. Routes leave it as soon as before.
+A harder set has nine lines of 64 to 256 kbit/s with 2 to 16 friends, of which eight have a buffer of 0.1 s. Each was played with 32 seeds.
 
-**Test.** `tunnel.TestFriendsWhoAllSendIntoASlowLineStayUp` plays five lines, which must pass. `tunnel.TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws` plays sixteen friends at 1 Mbit/s. `tunnel.TestFriendsStayUpBehindABufferOfOnePacket` is expected to fail.
+| An overflow is remembered for | It explains a silence of | Cases of 288 in which a tunnel went down |
+| --- | --- | --- |
+| 1 s | 5 s | 72 |
+| 1 s | 10 s | 39 |
+| 30 s | 5 s | 56 |
+| 30 s | 10 s | 22 |
+| **30 s** | **10 s while it lasts, and 5 s afterwards** | **23** |
+| 60 s, and one friend's losses count as one | 10 s | 5 |
+
+The last row was not kept, since one lossy link would then keep every dead friend up for 10 s. It does not end the bug either. In what is left, a friend is locked out before any loss can be seen, or the slow router's own answers are lost.
+
+**Cost.** A friend that dies while the line overflows is given up after 10 s, and in the next 30 s after 5 s, in place of 0.9. Routes leave it as soon as before.
+
+**Test.** `tunnel.TestFriendsWhoAllSendIntoASlowLineStayUp` plays five lines, which must pass. `tunnel.TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws` plays sixteen friends at 1 Mbit/s, and three at 64 kbit/s. `tunnel.TestFriendsStayUpBehindABufferOfOnePacket` plays two, and is expected to fail.

@@ -6,12 +6,13 @@ A site whose named heralds were all gone could take 13 s or more to answer, and 
 
 **Found by.** A run of CI, in the script `upgrade-0.2`. That then failed 4 of 18 runs.
 
-**Cause.** [A reader no longer judges heralds by its own table](short-routes-locate-a-reader.md), so only its seventh hello went to the fallback heralds. That took 3 s when the first six were turned down at once. Just after a start they often got no answer, which we did not trace further.
+**Cause.** [A reader no longer judges heralds by its own table](short-routes-locate-a-reader.md), so only its seventh hello goes to the fallback heralds. A trace showed that the first six were each turned down within 2 ms.
+But the gap between hellos was a quarter of the stream's age, which took in the time before the router could send any. After a wait of 4.5 s for an entry, six hellos took 9 s.
 
-**Fix.** A new stream that no door has told of a holder sends its fourth hello there too. That depends on nothing in the reader's table.
+**Fix.** Time without a claim or a way no longer counts. The seventh hello then leaves within 3 s of the first, however long the start took.
 
-**Cost.** That hello no longer goes round a router that drops it. The script then passed 30 runs of 30, in which the answer took 2.2 to 9.5 s.
+**Cost.** None that we measured.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Sending the fourth hello to the fallback heralds hid the fault, but took a turn from the ways round a dropper. It was undone.
 
-**Test.** `reader.TestAStreamThatNoDoorAnswersSoonAsksTheFallbackHeralds`.
+**Test.** `session.TestTimeWithoutAWayDoesNotSpreadTheHellosThatFollow`.

@@ -1,16 +1,28 @@
 # site-stays-full-after-a-crowd
 
-State: open. Rank 2. Harm: availability.
+State: fixed. Rank 2. Harm: availability.
 
-A site on a narrow line can go on refusing all visitors as overloaded for over a minute after a crowd has left.
+A site on a narrow line could go on refusing all visitors as overloaded for over a minute after a crowd had left.
 
 **Found by.** An independent test of the core, by a model, and reruns of its script. On eight real routers, a site on 2 Mbit/s was asked for 3,600 files in a minute, while three links were cut in turn.
-In two of six runs, on a busy machine, every request of the next 70 s was refused. In three, the slowest request made 30 s or more after the crowd took 31 to 37 s, and in one 22 s.
+In two of six runs, on a busy machine, every request of the next 70 s was refused.
 
-**Cause.** Not traced on real routers, where six runs that logged the holder's queues did not show it. One cause is shown in virtual time. A holder keeps room for an answer for only 0.1 s, so a program that stalls for seconds is given every visitor that comes meanwhile. None is admitted until those answers have left.
+**Cause.** A holder admitted nobody while over 4 MiB of answers waited, and that backlog could overshoot. Logs of its queues and tests in virtual time showed these faults.
 
-**Tried and failed.** Counting each waiting answer at its whole size did not help: one of the two bad runs had that.
+- Room was kept for an answer for only 0.1 s, so a program that stalled was given every visitor that came meanwhile.
+- Answers whose leg broke left the backlog, and a second one was admitted before they resumed.
+- At their readers, those streams waited for up to 50 s behind new ones that the site had no room for.
 
-**What to try.** Keep that room for longer, while other answers wait for the leg.
+**Fix.** While over 5 MiB wait and few newcomers are queued, a few at a time overtake the backlog, with up to three quarters of the leg. Room is kept for 8 s for an answer that has lost its leg, and while others wait, for one that is not written yet.
+Readers of a full site resume their accepted streams first. A visitor who gets in late is still refused within its 30 s.
 
-**Test.** `session.TestASlowProgramIsGivenNoMoreVisitorsThanItsLegSoonCarries` is expected to fail.
+After the crowd, the script asks for half of what the line carries. In four runs before the fix, 52 of the 240 requests made 10 to 30 s after the crowd were refused. In four runs with all but the last change, 24 were.
+Of the next 480, none and 3 were refused, and the slowest took 42 and 32 s. That remainder is [big-owner-backlog](big-owner-backlog.md). None of these runs stayed full, so that case is shown only in virtual time.
+
+**Cost.** Answers in such a backlog can wait up to four times as long. A request that is never answered takes a page's room for 8 s while the leg is full.
+
+**Tried and failed.** Counting each waiting answer at its whole size did not help. A limit on unanswered requests was not built, since it would hold back long polls and slow programs on wide lines.
+So a slow program can still be given more than its leg soon carries, which is [crowd-exceeds-one-leg](crowd-exceeds-one-leg.md).
+
+**Test.** In `session`: `TestNewcomersAreServedSoonAfterASlowProgramHasTakenInACrowd`, `TestWhileAnswersWaitAProgramIsGivenNoMoreVisitorsThanItsLegSoonCarries`, `TestAnswersThatHaveLostTheirLegKeepTheirRoom`,
+`TestAnAcceptedPageResumesBeforeThoseThatAFullHolderHasNoRoomFor` and `TestAVisitorWhoGetsInLateIsStillRefusedInTime`.
