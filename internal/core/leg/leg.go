@@ -38,7 +38,7 @@ type Leg struct {
 	counts *Counts
 
 	side byte // guestSide or doorSide
-	// started counts this end's branches. Of the other's, taken have been counted, and highest is the greatest number.
+	// started counts this end's branches. Of the other's, taken have been accepted, and highest is the greatest number.
 	started, taken, highest uint32
 
 	visits    int                     // since the door was last believed to be holding hellos back
@@ -129,13 +129,15 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 			}
 			key, mask := l.keys(guestSide+doorSide-l.side, record[:nonceSize])
 			plain, err := key.Open(nil, headerNonce[:], record[nonceSize:], nil)
+			if err != nil || len(plain) < 3 || len(plain) < 3+int(binary.BigEndian.Uint16(plain[1:])) || !l.accountsFor(record) {
+				end.Close()
+				return
+			}
 			end.Mask(mask)
-			if len(plain) > 0 && l.accountsFor(record) && plain[0] != branchReport {
+			if plain[0] != branchReport {
 				l.branched()
 			}
 			switch {
-			case err != nil || len(plain) < 3 || len(plain) < 3+int(binary.BigEndian.Uint16(plain[1:])):
-				end.Close()
 			case plain[0] == branchSession:
 				end.OnArrival = l.carried
 				l.bundleVisit(end, branchID(record))
@@ -156,7 +158,7 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 }
 
 // accountsFor reports whether the other end has started enough branches for an authentic one not to be a repeat.
-// They may come in any order.
+// They may come in any order, so a repeat can pass, but only in place of one that was lost.
 func (l *Leg) accountsFor(nonce []byte) bool {
 	if number := binary.BigEndian.Uint32(nonce[numberAt:]); int32(number-l.highest) > 0 {
 		l.highest = number

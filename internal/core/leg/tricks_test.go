@@ -11,18 +11,19 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
-func TestForgedBranchesExcuseNoFriendsSilence(t *testing.T) {
-	// recorded returns the first record of a branch that one end starts, which goes no further.
-	recorded := func(r *rig, from, to *Leg) (record []byte) {
-		accept := to.channel.End.OnBranch
-		to.channel.End.OnBranch = func(end *flow.End) {
-			Await(r.Loop, end, func(first []byte) { record = slices.Clone(first) })
-		}
-		from.Branch(nil)
-		r.pass(5 * time.Second)
-		to.channel.End.OnBranch = accept
-		return record
+// recorded returns the first record of a branch that one end starts, which goes no further.
+func recorded(r *rig, from, to *Leg) (record []byte) {
+	accept := to.channel.End.OnBranch
+	to.channel.End.OnBranch = func(end *flow.End) {
+		Await(r.Loop, end, func(first []byte) { record = slices.Clone(first) })
 	}
+	from.Branch(nil)
+	r.pass(5 * time.Second)
+	to.channel.End.OnBranch = accept
+	return record
+}
+
+func TestForgedBranchesExcuseNoFriendsSilence(t *testing.T) {
 	for name, forge := range map[string]func(r *rig, guest, door *Leg) []byte{
 		"made up":   func(*rig, *Leg, *Leg) []byte { return make([]byte, 100) },
 		"repeated":  func(r *rig, guest, door *Leg) []byte { return recorded(r, door, guest) },
@@ -76,5 +77,19 @@ func TestANameThatWasHeldBackDisplacesNoLaterLeg(t *testing.T) {
 	earlier.Send(append([]byte{opName}, g.name[:]...))
 	if r.pass(time.Second); g.legs != 1 || !g.Up() || !earlier.End.Closed() {
 		t.Errorf("the guest has needed %d legs", g.legs)
+	}
+}
+
+// Each repeat would have the entry knock at the same heralds, in a rhythm of the friend's choosing.
+func TestADoorTakesARecordedCallOnlyOnce(t *testing.T) {
+	r, calls := newRig(t), 0
+	g := r.settled()
+	r.host.Call = func(*Client, *flow.End, []byte) { calls++ }
+	record := recorded(r, g.Leg(), r.host.clients[g.name].Leg())
+	for range 10 {
+		g.end.channel.End.Branch().WriteRecord(slices.Clone(record))
+	}
+	if r.pass(time.Second); calls != 1 {
+		t.Errorf("it has taken it %d times", calls)
 	}
 }
