@@ -10,6 +10,6 @@ A flood of guests at a full door can push out a new owner, whose sites lose that
 
 **Cause.** A door cannot tell a stranger from an owner. It keeps a quarter of its room for those that came first, and shares the rest among its friends.
 
-**Tried and failed.** [Full doors](../full-doors.md) has the attempts.
+**Tried and failed.** [Full doors](../full-doors.md) has the attempts. Favouring tethers whose blocks are in the directory was ruled out by reading, since the first 40,000 blocks are free too.
 
 **Test.** `leg.TestAFloodAtAFullDoorPushesNoNewOwnerOut` is expected to fail.

@@ -19,6 +19,9 @@ A lasting handicap of 256 for every router with the setting was built, and taken
 But when the allowed friend lost her other link, 1.4 MB left by the other friend in one case of three, against under 50 KiB. With the setting at 20 of 30 routers, pages took 0.83 to 1.09 s, against 0.65 s.
 Above all, the metrics would always show the distrusted friend that this router has the setting, and so probably a site, while a page that comes back looks like anybody's.
 
+A guard that sends no answer back by the friend from whom its guest's leg comes was built too, and taken out again. Pages came back for 3 of the 22 readers, and for 2 if the guard also used friends that are not feasible.
+With the guard one hop beyond the allowed friend, 5 still did. Routers further on choose the rest of the way, and to tell them what to avoid would name the owner.
+
 **Cost.** A site whose allowed friends reach under half of the mesh without its owner is down for all readers, those behind them included. The verdict can be wrong where many routers give handicaps: of 120 restricted routers in four random meshes, one lost its site so.
 
 **Test.** `node.TestASiteIsDownWhileItsAllowedFriendHasNoOtherWay` and `node.TestPagesDoNotComeBackFromAnAllowedFriendWhoseOtherWayIsSlow` fail without the fix. `node.TestTwoFriendsWhoAllowOnlyEachOtherBothServe` failed with its first form. The finder's script passed three runs of three, and once without its trigger.

@@ -15,6 +15,6 @@ An owner whose three guards all dropped its calls could not read its own site. I
 
 **Tried and failed.** Nothing was built for the rest. The owner hears from readers whose pages have stalled, but any reader can say so, and could then try one guard after another.
 A test as long as a page would find a guard that cuts every page. But it shows as a page on two of the owner's legs at a time that a reader chooses, and on a slow line that reader can [make it late](pages-move-a-slow-entry-or-guard.md).
-[Polls](../polls.md) has what frequent tests gave away.
+A guard could also pass just that test's length. [Polls](../polls.md) has what frequent tests gave away.
 
 **Test.** `node.TestAnOwnerReadsItsSiteThoughItsGuardsDropItsCalls` and `node.TestASiteLeavesAGuardThatPassesTestsAndCutsPagesShort` fail without the fix. `node.TestASiteLeavesAGuardThatCutsOnlyItsVisitorsPagesShort` is expected to fail.

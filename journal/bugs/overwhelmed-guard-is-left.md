@@ -8,4 +8,6 @@ Whoever knows a router's guard or entry, and can overwhelm it, makes that router
 
 **Cause.** A door that is overwhelmed looks like one that has failed, and after a failure a site must be back within 30 s.
 
+**Tried and failed.** Nothing was built. A router that kept a silent entry or guard would be out for as long as any relay that has crashed.
+
 **Test.** `node.TestASiteThatStallsAnEntryDoesNotMoveItsReader`, which is expected to fail. A pause stands in for the flood.

@@ -7,10 +7,10 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
-func TestANameInTheMiddleOfACommentIsFound(t *testing.T) {
+func TestANameInAStyleSheetIsFound(t *testing.T) {
 	var breach error
-	if !heldBack("<p>Lamps<!-- this is what Ada Example saw -->") {
-		breach = errors.New("a page whose comment names somebody is served")
+	if find("a.css", "p { color: teal } /* as Ada Example likes it */") == (Traces{}) {
+		breach = errors.New("a style sheet whose comment names somebody is served")
 	}
 	knownbug.Expect(t, "names-that-no-pattern-finds", breach)
 }

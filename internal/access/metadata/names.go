@@ -32,6 +32,7 @@ var (
 		`(?m)^[ \t*-]*`+firstName+`(?:`+lastNames+`)?[:,] `,                    // who speaks, or is spoken to
 		`(?:TODO|FIXME|NOTE|XXX) ?\(@?(\pL+)\)`,
 		`\b(?i:ask|asked|tell|thanks?(?: to)?|cc|ping|check with|according to|signed),? `+firstName+`(?:\PL|$)`,
+		`(?:^|\PL)\p{Ll}+,? `+firstName+lastNames+`,? \p{Ll}`, // a full name inside a sentence
 	)
 	// In prose, comments label nothing, so a full name counts wherever it stands.
 	nameInProse = append(anyOf(`(?:^|\PL)`+firstName+lastNames+`(?:\PL|$)`), nameAlone...)

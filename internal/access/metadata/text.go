@@ -51,6 +51,7 @@ var (
 	markdownComments = anyOf(
 		`%%((?s).*?)%%`, `\{>>((?s).*?)<<\}`, `\{/\*((?s).*?)\*/\}`, `\{%-? *comment *-?%\}((?s).*?)\{%`,
 	)
+	texComments = anyOf(`(?m)(?:^|[^\\])%+(.*)`)
 	// headers are the other ways to start a text with its properties: those of Pandoc, Org, AsciiDoc and Pelican.
 	titleBlock = lazily(`\A%.*\n%[ \t]*(\S.*(?:\n[ \t]+\S.*)*)`)
 	keyword    = lazily(`(?m)^(?:#\+|:)[\w-]+:.*`)
@@ -113,9 +114,12 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 			s.fields(before)
 		}
 	}
-	// Only Markdown has comments of other kinds, and what it shows as code is not hidden.
+	// Markdown has comments of other kinds, and what it shows as code is not hidden.
 	kinds := comments
-	if markdown || matter != nil {
+	switch {
+	case extension == ".tex":
+		kinds = slices.Concat(comments, texComments)
+	case markdown || matter != nil || extension == ".txt":
 		kinds = slices.Concat(comments, markdownComments)
 	}
 	if bytes.Contains(rest, []byte("<!--")) || bytes.Contains(rest, []byte("<meta")) {
