@@ -27,7 +27,7 @@ func TestForgedBranchesExcuseNoFriendsSilence(t *testing.T) {
 	for name, forge := range map[string]func(r *rig, guest, door *Leg) []byte{
 		"made up":   func(*rig, *Leg, *Leg) []byte { return make([]byte, 100) },
 		"repeated":  func(r *rig, guest, door *Leg) []byte { return recorded(r, door, guest) },
-		"reflected": func(r *rig, guest, door *Leg) []byte { return recorded(r, guest, door) },
+		"reflected": recorded,
 	} {
 		r := newRig(t)
 		g, behindFriend := r.settled(), new(backlog)

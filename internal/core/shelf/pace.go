@@ -16,10 +16,10 @@ func (s *Store) pace() {
 		if next == nil {
 			return
 		}
-		bits := 8 * time.Duration(max(next.give(), leastCost))
+		bits := 8 * max(next.give(), leastCost)
 		next.give = nil
 		if s.UplinkKbit != nil {
-			s.spentUntil = max(s.spentUntil, now) + uplinkShare*bits*time.Millisecond/time.Duration(s.UplinkKbit())
+			s.spentUntil = max(s.spentUntil, now) + time.Duration(uplinkShare*bits)*time.Millisecond/time.Duration(s.UplinkKbit())
 		}
 	}
 	s.loop.At(&s.pacing, s.spentUntil-paceBurst)
