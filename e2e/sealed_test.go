@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -173,6 +174,23 @@ func (w *world) pagesKept(r *localmesh.Router) (counts []uint64) {
 		counts = append(counts, count)
 	}
 	return counts
+}
+
+func TestAnOldDiskGetsBackABatchOfReadersOnePageAfterTheLast(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, _ := newPair(t)
+		w.publishEssays(owner)
+		putBack := w.copyDisk(owner)
+		w.run(owner, "link", "add", "essays", "reader-0")
+		w.run(owner, "link", "remove", "essays", "reader-0") // so that its next link is not its name's first
+		var links []string
+		for n := range 130 {
+			links = append(links, w.run(owner, "link", "add", "essays", fmt.Sprint("reader-", n)))
+		}
+		time.Sleep(21 * time.Second)
+		putBack()
+		w.shows(owner, "link list", links...)
+	})
 }
 
 func TestABusyOwnerSendsItsPagesAtThePaceOfAnyRouter(t *testing.T) {

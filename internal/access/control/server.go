@@ -142,6 +142,10 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		} else {
 			err = errors.ErrUnsupported
 		}
+	case opWaitSealable:
+		if sealer, ok := s.router.(Sealer); ok {
+			err = sealer.WaitSealable(ctx)
+		}
 	case opKeepers, opDialKeeper, opMending:
 		return s.answerHistorian(ctx, req)
 	case opDeliver, opCollect:

@@ -17,6 +17,7 @@ const (
 	opReload       = "reload"
 	opWaitSaved    = "wait-saved"
 	opWaitCaughtUp = "wait-caught-up"
+	opWaitSealable = "wait-sealable"
 	opBlocks       = "blocks"
 	opClaims       = "claims"
 	opPing         = "ping"

@@ -313,9 +313,7 @@ func (r *recollection) mayBeRevoked(b *Block, name string, renewals int) bool {
 // takeReader goes by the name alone only for an item that has waited. Any other with older links may be this disk's own.
 func (r *recollection) takeReader(b *Block, item sealed.Item, waited bool) fate {
 	renewals, wrapped := splitReader(item)
-	link := b.Links.Main
-	pass, same := sealed.Unwrap(b.mainSecret(), item.Ending, wrapped)
-	copy(link.Pass[:], pass)
+	link, same := b.unsealedLink(r.mesh.Network, item, wrapped)
 	switch {
 	case naming.Check("reader", item.Name) != nil:
 		return outdated

@@ -57,7 +57,7 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 		for _, r := range b.Links.Readers {
 			if n, ok := b.NoticeOf(r.Link.Link); ok {
 				at, count := n.Address(network), binary.BigEndian.AppendUint32(nil, uint32(b.Links.Renewals()))
-				add(sealed.Reader, at, r.Name, string(count)+sealed.Wrap(b.mainSecret(), at, r.Link.Pass[:]))
+				add(sealed.Reader, at, r.Name, string(count)+b.sealedPass(r, at))
 			}
 		}
 		for _, h := range b.Holders {
@@ -86,6 +86,31 @@ type sealedFriend struct {
 
 // followedBlock is the data of a block that the router serves by invitation.
 const followedBlock = "\x01"
+
+// sealedPass returns one byte for a link that its reader's name gives, which says after how many others. Any other pass is wrapped.
+func (b *Block) sealedPass(r Reader, ending claim.Address) string {
+	const tried = 8
+	for n := range byte(tried) {
+		// Without the notice key, an older disk may lack the readers' key too.
+		if b.Links.NoticeKey != (Key{}) && b.Links.derived(b.Links.ReaderKey, r.Name, uint32(n)) == r.Link {
+			return string([]byte{n})
+		}
+	}
+	return sealed.Wrap(b.mainSecret(), ending, r.Link.Pass[:])
+}
+
+// unsealedLink undoes sealedPass, if the block has the same links.
+func (b *Block) unsealedLink(network claim.Network, item sealed.Item, sealedPass string) (link Link, same bool) {
+	if len(sealedPass) == 1 {
+		link = b.Links.derived(b.Links.ReaderKey, item.Name, uint32(sealedPass[0]))
+		n, _ := b.NoticeOf(link.Link) // one without a key has another address
+		return link, n.Address(network) == item.Ending
+	}
+	link = b.Links.Main
+	pass, same := sealed.Unwrap(b.mainSecret(), item.Ending, sealedPass)
+	copy(link.Pass[:], pass)
+	return link, same
+}
 
 func (b *Block) mainSecret() []byte {
 	return slices.Concat(b.Links.Main.Secret[:], b.Links.Main.Pass[:])

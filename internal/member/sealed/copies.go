@@ -140,23 +140,44 @@ func (i Item) turn() int {
 	return 0
 }
 
+// spread returns how many friends have each item.
+func (c *Copies) spread() map[Item]int {
+	spread := map[Item]int{}
+	for _, at := range c.friends {
+		for item := range at.holds {
+			spread[item]++
+		}
+	}
+	return spread
+}
+
+// Backlogged reports whether the items of a kind that no friend has fill more than a page, although a friend has room for all.
+func (c *Copies) Backlogged(items []Item, kind Kind) bool {
+	spread := c.spread()
+	unsent := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return item.Kind != kind || spread[item] > 0 })
+	return sizeOf(unsent) > room && sizeOf(items) <= Pages*room
+}
+
+func sizeOf(items []Item) (size int) {
+	var last Item
+	for _, item := range items {
+		size, last = size+item.sizeAfter(last), item
+	}
+	return size
+}
+
 // Next returns the message with a page for a friend who is Ready. That has the items which the friend lacks or got
 // longest ago, and of those first the decisions, by how few friends have them.
 // An item that fits no page is never sent.
 func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte {
-	at, spread := c.friends[friend], map[Item]int{}
-	for _, other := range c.friends {
-		for item := range other.holds {
-			spread[item]++
-		}
-	}
+	at, spread := c.friends[friend], c.spread()
 	var chosen []Item
-	left := room
+	left, last := room, Item{}
 	for _, item := range slices.SortedStableFunc(slices.Values(items), func(a, b Item) int {
 		return cmp.Or(cmp.Compare(at.holds[a], at.holds[b]), cmp.Compare(a.turn(), b.turn()), cmp.Compare(spread[a], spread[b]))
 	}) {
-		if item.size() <= left {
-			chosen, left = append(chosen, item), left-item.size()
+		if size := item.sizeAfter(last); size <= left {
+			chosen, left, last = append(chosen, item), left-size, item
 		}
 	}
 	page := c.Key.seal(random, mark, chosen)

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"math"
 
 	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/crypto/cryptobyte"
@@ -82,6 +83,44 @@ func (i Item) endingKey() []byte {
 
 func (i Item) size() int { return itemHead + len(i.endingKey()) + len(i.Name) + len(i.Data) }
 
+// likeLast takes the place of a kind in a page. The item has only its Ending and Name, and is otherwise the one before, as most readers are.
+const likeLast = 1<<7 - 1
+
+func (i Item) isLike(last Item) bool {
+	last.Ending, last.Name = i.Ending, i.Name
+	return i == last && len(i.Name) <= math.MaxUint8
+}
+
+// sizeAfter returns the room that an item takes in a page.
+func (i Item) sizeAfter(last Item) int {
+	if i.isLike(last) {
+		return 1 + claim.AddressSize + 1 + len(i.Name)
+	}
+	return i.size()
+}
+
+func (i Item) appendAfter(last Item, b *cryptobyte.Builder) {
+	if !i.isLike(last) {
+		i.append(b)
+		return
+	}
+	b.AddUint8(likeLast)
+	b.AddBytes(i.Ending[:])
+	b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes([]byte(i.Name)) })
+}
+
+// readNext replaces an item of a page with the one that follows it.
+func (i *Item) readNext(s *cryptobyte.String) bool {
+	if i.Kind == 0 || s.Empty() || (*s)[0] != likeLast {
+		*i = Item{}
+		return i.read(s)
+	}
+	var name cryptobyte.String
+	ok := s.Skip(1) && s.CopyBytes(i.Ending[:]) && s.ReadUint8LengthPrefixed(&name)
+	i.Name = string(name)
+	return ok
+}
+
 func (i Item) append(b *cryptobyte.Builder) {
 	if i.endingKey() != nil {
 		i.Kind |= withEndingKey
@@ -148,8 +187,10 @@ func (k Key) seal(nonce Nonce, mark Mark, items []Item) Page {
 	b.AddUint8(pageVersion)
 	b.AddUint64(mark.Run)
 	b.AddUint64(mark.Count)
+	var last Item
 	for _, item := range items {
-		item.append(b)
+		item.appendAfter(last, b)
+		last = item
 	}
 	return Page(k.cipher().Seal(nonce[:], nonce[:], plain, nil))
 }
@@ -165,7 +206,7 @@ func (k Key) open(page *Page) (_ Mark, _ []Item, ok bool) {
 }
 
 func readItems(s cryptobyte.String) (items []Item) {
-	for item := (Item{}); item.read(&s); {
+	for item := (Item{}); item.readNext(&s); {
 		items = append(items, item)
 	}
 	return items

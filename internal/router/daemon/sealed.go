@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"fmt"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -18,6 +19,9 @@ func (d *Daemon) newExchange() *sealing.Exchange {
 		Claimed: func(at claim.Address) bool { return d.node.Directory().Has(at) },
 	})
 }
+
+// WaitSealable implements control.Sealer.
+func (d *Daemon) WaitSealable(ctx context.Context) error { return d.sealing.WaitSealable(ctx) }
 
 // recalled puts into effect what friends have given back. The failures of a reload are noted as problems.
 func (d *Daemon) recalled(state, settings bool, err error) {

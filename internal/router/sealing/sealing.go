@@ -60,6 +60,8 @@ type Exchange struct {
 	inbox    [tunnel.MaxPeers]mail
 	news     bool
 	examined [tunnel.MaxPeers]node.Sequence // the last in which each friend has answered
+	// waits counts the calls of WaitSealable, and released those that may end. Only Run writes the second.
+	waits, released uint64
 
 	changed atomic.Bool // the disk has, since its mark was raised
 
@@ -76,6 +78,7 @@ type Exchange struct {
 	reviewed  *home.State   // the last whose waiting items were looked at
 	failed    bool          // since the last page
 	turn      int
+	waitsRead uint64
 	sweepAt   time.Time
 }
 
@@ -149,6 +152,7 @@ func (e *Exchange) Run(ctx context.Context) {
 				due = due.Add(gap())
 			}
 		}
+		e.release()
 	}
 	e.leave()
 }
@@ -184,7 +188,7 @@ func (e *Exchange) readMail() {
 	for i := range e.inbox {
 		e.inbox[i].messages = nil
 	}
-	e.news = false
+	e.news, e.waitsRead = false, e.waits
 	e.state, e.config, e.current = e.router.Look()
 	e.router.Engine.Unlock()
 
@@ -317,10 +321,14 @@ func (e *Exchange) tick(now time.Time) {
 	}
 }
 
-func (e *Exchange) sendPage(l *link) {
+func (e *Exchange) presentItems() []sealed.Item {
 	if e.items == nil {
 		e.items = e.state.Items(claim.NetworkNamed(e.config.Network))
 	}
+	return e.items
+}
+
+func (e *Exchange) sendPage(l *link) {
 	e.histories = e.histories.After(e.config).Chosen(e.state)
 	if e.changed.Swap(false) {
 		e.histories.Marks = e.histories.Marks.Raised(e.run)
@@ -328,7 +336,7 @@ func (e *Exchange) sendPage(l *link) {
 	_ = e.store() // the page then has the last mark that was stored, and the next one tries again
 	var nonce sealed.Nonce
 	_, _ = cryptorand.Read(nonce[:]) // documented never to fail
-	e.send(l, e.copies.Next(l.friend, e.stored.Marks.Last(), append(e.histories.Items(), e.items...), nonce))
+	e.send(l, e.copies.Next(l.friend, e.stored.Marks.Last(), append(e.histories.Items(), e.presentItems()...), nonce))
 }
 
 func (e *Exchange) store() error {
