@@ -160,7 +160,7 @@ var rules = []struct{ name, file, with, without, story string }{
 	},
 	{
 		"a follower that is alone needs a stored acknowledgement",
-		"signpost.go", " && h.edition.hasSignpost(h.mesh.ID, h.trusted)", "",
+		"signpost.go", " && h.edition.HasSignpost(h.mesh.ID, h.trusted)", "",
 		"delete a; prepare signpost; post signpost; only 1 hears 0; crash 1; edit b; start 1",
 	},
 	{

@@ -119,10 +119,10 @@ func (h *Holder) lacking() (ids []SignpostID) {
 	return ids
 }
 
-func (e Edition) covers(id SignpostID) bool { return e.hasSignpost(id, e.seen) }
+func (e Edition) covers(id SignpostID) bool { return e.HasSignpost(id, e.seen) }
 
-// hasSignpost reports whether the part of the edition that a vector covers has this signpost.
-func (e Edition) hasSignpost(id SignpostID, within Vector) bool {
+// HasSignpost reports whether the part of the edition that a vector covers has this signpost.
+func (e Edition) HasSignpost(id SignpostID, within Vector) bool {
 	return id == SignpostID{} || slices.ContainsFunc(e.At(id.path()), func(e Entry) bool { return within.Covers(e.Stamp) })
 }
 
@@ -148,7 +148,7 @@ func (h *Holder) Serving() bool {
 
 // Acknowledged reports whether the first holder has stored that a follower covers the signpost.
 func (h *Holder) Acknowledged() bool {
-	return h.mayTrust() && h.edition.hasSignpost(h.mesh.ID, h.trusted)
+	return h.mayTrust() && h.edition.HasSignpost(h.mesh.ID, h.trusted)
 }
 
 // AllAcknowledged is Acknowledged for every signpost that the edition has, though the mesh may have yet to show the last.
@@ -156,12 +156,15 @@ func (h *Holder) AllAcknowledged() bool {
 	for p := range h.edition.Under(Path{Folder: signposts}) {
 		var id SignpostID
 		copy(id[:], p.Name)
-		if !h.edition.hasSignpost(id, h.trusted) {
+		if !h.edition.HasSignpost(id, h.trusted) {
 			return false
 		}
 	}
 	return h.mayTrust()
 }
+
+// Trusted returns the changes for which the first holder has stored a follower's acknowledgement, and whether it has any.
+func (h *Holder) Trusted() (Vector, bool) { return h.trusted, h.mayTrust() }
 
 func (h *Holder) mayTrust() bool { return h.trusts && !h.putBack }
 
@@ -196,7 +199,7 @@ func (h *Holder) LoseTouch() { h.vouched = false }
 // What the follower has must have been merged first. Once the record is on the disk too, the follower may Trust that vector.
 func (h *Holder) Acknowledge(name string, has, firm Vector) {
 	old := h.followers[name]
-	f := follower{has: has.Within(firm), acked: old.acked || h.edition.hasSignpost(h.mine, has)}
+	f := follower{has: has.Within(firm), acked: old.acked || h.edition.HasSignpost(h.mine, has)}
 	if f.acked != old.acked || old.unheard || !slices.Equal(f.has, old.has) {
 		h.followers = with(h.followers, name, f)
 	}

@@ -4,10 +4,36 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 // A first holder whose directory was put back is Unconfirmed until it knows what the followers of the lost time have.
+
+// covered is the last signpost of the lost time, once an Unconfirmed holder has posted over it.
+type covered struct {
+	ID home.Key `json:"id"`
+	By home.Key `json:"by"`
+}
+
+// cover comes before a signpost is posted.
+func (v *view) cover(by home.Key) {
+	if now := home.Key(idOf(&v.signpost)); v.Covered.By != now {
+		v.Covered.ID = now
+	}
+	v.Covered.By = by
+	if !v.Unconfirmed() {
+		v.Covered = covered{}
+	}
+}
+
+// keptUp reports whether a follower would serve, but for the signposts that this holder has posted since its disk was put back.
+func (s *Site) keptUp(v *view, theirs *position) bool {
+	last := v.Covered.ID
+	acknowledged := len(theirs.Trusted) > 0 && (last == idOf(&claim.Claim{}) || v.Edition().HasSignpost(edition.SignpostID(last), theirs.Trusted))
+	return v.Covered.By == idOf(&v.signpost) && acknowledged && (theirs.Abreast == last || s.Version(v.noticeAt(last, outranLabel).Address(s.Network)) == 0)
+}
 
 // PutBack records that the router's directory has turned out to be a copy.
 func (s *Site) PutBack() {
@@ -27,7 +53,7 @@ func (s *Site) PutBack() {
 func (v *view) putBack() {
 	v.Restored, v.Mirrors.Found, v.Passed, v.Abreast = true, nil, home.Key{}, home.Key{}
 	v.Recalling, v.Known, v.Unscanned = true, nil, len(v.Scanned) == 0 || v.Unscanned && v.Awaiting
-	v.Blank = len(v.vector()) == 0 || v.Blank && v.Awaiting
+	v.Blank, v.Covered = len(v.vector()) == 0 || v.Blank && v.Awaiting, covered{}
 	v.PutBack()
 	v.SetUnconfirmed(true)
 }
@@ -64,7 +90,8 @@ func (s *Site) knowsWhatTheyHave(followers []home.Key) bool {
 		return !met
 	}
 	serves := func(m *meeting) bool {
-		return slices.Contains(followers, m.key) && m.heard().Serving && v.Edition().Covers(m.heard().Seen...)
+		theirs := m.heard()
+		return slices.Contains(followers, m.key) && (theirs.Serving || s.keptUp(v, theirs)) && v.Edition().Covers(theirs.Seen...)
 	}
 	return !slices.ContainsFunc(followers, unmet) || p != nil && p.find(serves) != nil
 }

@@ -81,8 +81,9 @@ const (
 	outranLabel = "wick signpost outran 1"
 )
 
-func (v *view) notice(label string) home.Notice {
-	signpost := idOf(&v.signpost)
+func (v *view) notice(label string) home.Notice { return v.noticeAt(idOf(&v.signpost), label) }
+
+func (v *view) noticeAt(signpost home.Key, label string) home.Notice {
 	return claim.Derive(v.Leader.Seal, label, signpost[:])
 }
 
@@ -255,6 +256,7 @@ func (s *Site) post(p *period) {
 			id := idOf(&b.Claim)
 			v.Posted = posted{id, list, edition.Vector{}.With(v.Edition().Latest()...), v.vector()}
 			v.inherited = nil
+			v.cover(id)
 			return id
 		})
 	})

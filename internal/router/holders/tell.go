@@ -122,6 +122,9 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		saved := s.saved.Load()
 		ours.Stored, ours.Check, ours.Forgotten, ours.Reports = saved.vector(), s.checks.Load(), f.Forgotten, s.reports()
 		ours.Firm, ours.Trust, ours.Published = v.firmHere(), saved.AllAcknowledged(), saved.shown()
+		if trusted, trusts := v.Trusted(); trusts && !ours.Serving && p.hasSearched() && !v.Foreign {
+			ours.Trusted = trusted
+		}
 	} else if !m.withFirst {
 		ours.Copying, ours.Copied, ours.Ready = v.copying(), s.copiedOf(v, m.heard().Copying), s.ready(p, v).Within(m.heard().Seen)
 		if v.Abreast != idOf(&v.signpost) { // the first holder's word leaves out this follower itself

@@ -72,6 +72,7 @@ type Notes struct {
 	Restored    bool           `json:"restored,omitempty"`  // its directory has been put back
 	Awaiting    bool           `json:"awaiting,omitempty"`  // it is Unconfirmed, and had followers when that began
 	Awaited     []home.Key     `json:"awaited,omitempty"`   // the followers that may have what it has lost, retired ones too
+	Covered     covered        `json:"covered,omitzero"`
 	Recalling   bool           `json:"recalling,omitempty"` // it has been put back, so a follower that is not Known is from the lost time
 	Known       []home.Key     `json:"known,omitempty"`
 	Unscanned   bool           `json:"unscanned,omitempty"` // it was put back with no whole scan, so any file would pass for new

@@ -115,7 +115,8 @@ type position struct {
 
 	// A follower's.
 	Imported  []upgrade.Numbers `json:"imported,omitempty"`
-	Abreast   home.Key          `json:"abreast,omitzero"` // as in Notes
+	Abreast   home.Key          `json:"abreast,omitzero"`  // as in Notes
+	Trusted   edition.Vector    `json:"trusted,omitempty"` // the last Stored that came with Trust, while a signpost stops it
 	Foreign   bool              `json:"foreign,omitempty"`
 	Lacking   bool              `json:"lacking,omitempty"` // its copies are not as Seen has them
 	Untaken   bool              `json:"untaken,omitempty"` // it could not store what was shared
