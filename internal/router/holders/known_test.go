@@ -79,7 +79,7 @@ func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *tes
 }
 
 // servesAfterASnapshot fails if a follower serves old files because the first holder has forgotten its return. No friend who is up has a page from that time.
-func servesAfterASnapshot(t *testing.T, friendDown bool) (breach error) {
+func servesAfterASnapshot(t *testing.T, friendDown bool, outlives time.Duration) (breach error) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -89,8 +89,9 @@ func servesAfterASnapshot(t *testing.T, friendDown bool) (breach error) {
 		time.Sleep(time.Minute)
 		snapshot := first.onDisk()
 		second.start().serves("later")
-		second.stop()
 		first.stop()
+		time.Sleep(outlives)
+		second.stop()
 		first.stored = snapshot
 		first.friendDown.Store(friendDown)
 		first.start()
@@ -108,13 +109,19 @@ func servesAfterASnapshot(t *testing.T, friendDown bool) (breach error) {
 }
 
 func TestASnapshotThatOnlyAnAbsentFriendCouldShowLetsNoFollowerServeOldFiles(t *testing.T) {
-	if err := servesAfterASnapshot(t, true); err != nil {
+	if err := servesAfterASnapshot(t, true, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFollowerThatOutlivesItsFirstHolderTellsASnapshotThatItHasCaughtUp(t *testing.T) {
+	if err := servesAfterASnapshot(t, false, longestLag); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
-	knownbug.Expect(t, "old-disk-thinks-follower-is-shut-out", servesAfterASnapshot(t, false))
+	knownbug.Expect(t, "old-disk-thinks-follower-is-shut-out", servesAfterASnapshot(t, false, 0))
 }
 
 func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {

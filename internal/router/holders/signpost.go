@@ -20,6 +20,8 @@ const (
 	signpostEvery = 500 * time.Millisecond
 	// handOver is how long followers that are there may take to merge a signpost before it is posted.
 	handOver = time.Second
+	// markedWithin is how soon a router's friends have a sealed page that shows its disk to have changed.
+	markedWithin = 20 * time.Second
 )
 
 // posted is the last signpost that a first holder has prepared.
@@ -75,7 +77,7 @@ func idOf(record *claim.Claim) [sha256.Size]byte { return sha256.Sum256(record[:
 const (
 	// passedLabel says that its member has had it serve. The next change then needs another signpost.
 	passedLabel = "wick signpost passed 1"
-	// mergedLabel stands for an acknowledgement that may never arrive.
+	// mergedLabel stands for an acknowledgement that may never arrive, or that a snapshot may lose.
 	mergedLabel = "wick signpost merged 1"
 	// outranLabel says that it shows changes which the first holder has left unpublished. That stops the followers which have not met it since.
 	outranLabel = "wick signpost outran 1"
@@ -109,7 +111,7 @@ func (s *Site) owedNotice(v *view) string {
 	case v.signpost == claim.Claim{}:
 	case v.Passed == idOf(&v.signpost) && !s.isGiven(v, passedLabel):
 		return passedLabel
-	case v.ServesUnacknowledged() && p != nil && p.isOnItsOwn(v) && !s.isGiven(v, mergedLabel):
+	case (v.ServesUnacknowledged() || v.Unmarked && v.Acknowledged()) && p != nil && p.isOnItsOwn(v) && !s.isGiven(v, mergedLabel):
 		return mergedLabel
 	}
 	return ""
@@ -118,7 +120,7 @@ func (s *Site) owedNotice(v *view) string {
 func (p *period) isOnItsOwn(v *view) (alone bool) {
 	p.note(func() {
 		heard := p.heardKnown
-		if len(v.replaced) > 0 { // only the first holder is sure to tell when those are firm
+		if len(v.replaced) > 0 || v.Unmarked && v.Acknowledged() { // only the first holder is sure to end either
 			heard = p.heardFirst
 		}
 		alone = min(time.Since(p.began), time.Since(heard)) >= overdue
