@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
@@ -149,9 +150,39 @@ func (s *Site) serveFiles(conn net.Conn, g *greeting, under claim.Claim) {
 		case c != nil && g.Key == s.view().Leader.Key && strings.HasPrefix(r.URL.Path, mirror.HistoryPath):
 			c.ServeHistory(w, r)
 		case files != nil:
-			files.ServeHolder(w, r)
+			files.ServeHolder(announcing(w, r, conn), r)
 		default:
 			http.Error(w, "No folder is published.", http.StatusServiceUnavailable)
 		}
 	}))
+}
+
+// longTransfer is a size from which transfers share a link with longer ones. Each shorter one goes before them.
+const longTransfer = 3 << 20
+
+type expecter interface{ Expect(n uint64) }
+
+// announcing has a piece of a large file sent as part of a long transfer. A run of short ones would starve readers' downloads.
+func announcing(w http.ResponseWriter, r *http.Request, conn net.Conn) http.ResponseWriter {
+	part, _ := filelist.ParsePart(r.URL.RawQuery)
+	if stream, ok := conn.(expecter); ok && part.Whole > longTransfer && part.Size == filelist.PieceSize {
+		return &pieceWriter{w, stream}
+	}
+	return w
+}
+
+type pieceWriter struct {
+	http.ResponseWriter
+	stream expecter // nil once it has been told
+}
+
+func (w *pieceWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *pieceWriter) Write(p []byte) (int, error) {
+	if w.stream != nil {
+		_ = http.NewResponseController(w.ResponseWriter).Flush() // the head announces its own length, and the write tells of a failure
+		w.stream.Expect(longTransfer)
+		w.stream = nil
+	}
+	return w.ResponseWriter.Write(p)
 }
