@@ -344,7 +344,7 @@ func filesAreServed(h *history, v *Verdict) {
 func mirrorsSucceed(h *history, v *Verdict) {
 	for _, c := range h.Copies {
 		if h.someHolderStays(c.Host, c.Reader, c.Begin, c.End+slack) {
-			v.judgeLike(h.unmirroredBy(c), c.Error == "", c.Begin, "router %d's mirror of %s failed after %.1f s: %s", c.Reader, c.Host, (c.End - c.Begin).Seconds(), c.Error)
+			v.judge(c.Error == "", c.Begin, "router %d's mirror of %s failed after %.1f s: %s", c.Reader, c.Host, (c.End - c.Begin).Seconds(), c.Error)
 		}
 		if c.Unchecked {
 			first := h.holdings[c.Host][0].Router

@@ -19,7 +19,6 @@ const (
 	uploadsCrawl      = "uploads-crawl-on-overloaded-links"
 	starvedRouters    = "starved-routers-refuse-and-reset"
 	refusedAtLoss     = "follower-refuses-page-as-first-returns"
-	awaitsFollowers   = "old-disk-waits-for-every-follower"
 	restartedLacking  = "restarted-follower-refuses-an-edit"
 	followerAlone     = "follower-alone-serves-old-files"
 	historyMisdated   = "history-misdated"
@@ -132,8 +131,6 @@ func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 func (h *history) refusedBy(g record.Reading) string {
 	if !strings.HasPrefix(g.Error, "503") {
 		return ""
-	} else if h.awaitsFollowers(g.Host, g.Reader, g.Begin, g.End) {
-		return awaitsFollowers
 	}
 	first := h.holdings[g.Host][0].Router
 	versions := h.versions[[2]string{g.Host, g.File}]
@@ -157,27 +154,6 @@ func (h *history) refusedBy(g record.Reading) string {
 	}
 	return ""
 }
-
-// awaitsFollowers reports whether every follower was away when a first holder's folder was put back, and one has not had its time to meet that since.
-func (h *history) awaitsFollowers(host string, reader int, from, until record.Time) bool {
-	holders := h.folderHolders(host, reader, from)
-	first, followers := holders[0], holders[1:]
-	return h.isSetBack(first, from, until) && slices.ContainsFunc(h.faults[first], func(f record.Fault) bool {
-		wasThere := func(follower int) bool { return h.joined(reader, follower, f.At, f.At) }
-		unmet := func(follower int) bool { return from < h.joinedFor(followLimit, follower, first, f.At) }
-		return f.Kind == record.LostFolder && f.At < until && !slices.ContainsFunc(followers, wasThere) && slices.ContainsFunc(followers, unmet)
-	})
-}
-
-// unmirroredBy names the bug that a mirror's failure looks like, if any.
-func (h *history) unmirroredBy(c record.Copy) string {
-	if mirrorRefusals.MatchString(c.Error) && h.awaitsFollowers(c.Host, c.Reader, c.Begin, c.End) {
-		return awaitsFollowers
-	}
-	return ""
-}
-
-var mirrorRefusals = regexp.MustCompile(`503|not available|not serve|\bolder\b|catching up`)
 
 // stoppedWhileCopying reports whether a follower was stopped soon after an edit that it still lacks, and has not had its time with the first holder since.
 func (h *history) stoppedWhileCopying(follower int, g record.Reading, versions []version) bool {

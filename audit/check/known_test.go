@@ -212,7 +212,7 @@ func cutElsewhere(r *record.Record, at time.Duration) {
 
 func plants(all ...func(*record.Record)) []func(*record.Record) { return all }
 
-var expectable = []string{awaitsFollowers, restartedLacking, refusedAtLoss, uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, historyMisdated}
+var expectable = []string{restartedLacking, refusedAtLoss, uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, historyMisdated}
 
 // expectOnly wants a record to have a breach, which passes under a bug's name or not at all, while all bugs are in one state.
 func expectOnly(t *testing.T, what string, r *record.Record, state, bug string, expected bool) {
@@ -242,29 +242,6 @@ func TestTheBugsThatCanBeExpectedAreInTheJournal(t *testing.T) {
 		if _, err := os.Stat("../../journal/bugs/" + bug + ".md"); err != nil {
 			t.Error(err)
 		}
-	}
-}
-
-func TestAnOldDiskIsExpectedOnlyToRefuseUntilItHasMetItsFollowers(t *testing.T) {
-	const s = time.Second
-	for what, c := range map[string]struct {
-		left, back   time.Duration
-		failure, bug string
-	}{
-		"a refusal soon after the return": {72 * s, 80 * s, "503", awaitsFollowers},
-		"a reset then":                    {72 * s, 80 * s, "reset", ""},
-		"a refusal long after it":         {72 * s, 73 * s, "503", ""},
-		"a follower that had been there":  {75 * s, 80 * s, "503", ""},
-	} {
-		r := sample(t)
-		g, _ := addFolder(r)
-		moveTo(g, 88)
-		g.Answered, g.Body, r.Copies = 0, record.Body{Error: c.failure}, nil
-		glimpse(r, 51*s)
-		pause(r, 2, c.left, c.back)
-		addFaults(r, record.Fault{At: 72*s + s/2, Kind: record.LostFolder})
-		r.Restorations = []record.Restoration{{Copy: record.Copy{Begin: 89 * s, End: 89 * s, Host: g.Host, Files: map[string]record.Body{g.File: content(r, 1)}}}}
-		expectOnly(t, what, r, "open", c.bug, c.bug != "")
 	}
 }
 

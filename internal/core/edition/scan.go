@@ -21,7 +21,7 @@ type Scan struct {
 type Found struct {
 	Name    string
 	Content Content
-	// Restored has the path judged as in a replaced place.
+	// Restored has the path judged as in a replaced place, if it has changed since its last scan.
 	Restored bool
 }
 
@@ -45,7 +45,7 @@ func (h *Holder) Scan(s Scan) {
 	})
 	h.scan(func(j *judge) {
 		for _, f := range s.Found {
-			j.judge(Path{s.Folder, f.Name}, f.Content, replaced || f.Restored, rebuilt)
+			j.judge(Path{s.Folder, f.Name}, f.Content, replaced, f.Restored, rebuilt)
 		}
 	})
 }
@@ -180,11 +180,11 @@ func (h *Holder) scan(do func(*judge)) {
 }
 
 // judge is the table of docs/protocol/holders.md.
-func (j *judge) judge(p Path, content Content, replaced, rebuilt bool) {
+func (j *judge) judge(p Path, content Content, replaced, restored, rebuilt bool) {
 	entries := j.holder.known(p)
 	now, sure := entries.Sure()
 	last, matched := j.holder.lastSeen(p, entries)
-	replaced = replaced || last.suspect
+	replaced = replaced || last.suspect || restored && content != last.content
 	changed, watched := content != last.content, matched && !replaced
 	switch {
 	case content.Kind == Unhashed && !watched:

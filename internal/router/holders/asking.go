@@ -44,6 +44,7 @@ type gift struct {
 	Status  int    `json:"status"`            // as in HTTP
 	Version string `json:"version,omitempty"` // of a file that has no hash yet
 	bytes   []byte
+	failure error // of the search for it
 }
 
 // asking is what a meeting needs for asks in both directions.

@@ -517,3 +517,24 @@ func TestAFollowerGetsItsLaterFileBackOnceARestoreHasItsDate(t *testing.T) {
 		second.serves("one")
 	})
 }
+
+func TestAnOldDiskWithItsOldFolderTakesNoFileOfAFollowerDown(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, backup := first.invite(), time.Now()
+		second.serves("one")
+		old := first.onDisk()
+		time.Sleep(5 * time.Minute)
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		first.put("one")
+		must(0, os.Chtimes(filepath.Join(first.folder, "a.txt"), backup, backup))
+		first.putBack(old).start()
+		time.Sleep(time.Minute)
+		second.serves("later")
+		if got := first.shows("a.txt"); got != "later" || !first.isSetBack() {
+			t.Errorf("the first holder shows %q, or asks its member nothing", got)
+		}
+	})
+}

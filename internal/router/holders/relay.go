@@ -2,6 +2,7 @@ package holders
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -72,12 +73,13 @@ func (p *Part) relay(ctx context.Context, file filelist.Entry, from, size int64,
 	if long {
 		first = longHead
 	}
-	head, giver, err := p.seek(ctx, file, from, first, nil, replaced)
+	head, giver, err := p.seek(ctx, file, from, first, nil, func(bool) bool { return replaced() })
 	if err != nil {
 		return nil, err
 	}
 	get := func(ctx context.Context, from, size int64) *gift {
-		g, _, _ := p.seek(ctx, file, from, size, giver, func() bool { return false }) // its status tells of a failure
+		g, _, err := p.seek(ctx, file, from, size, giver, func(refused bool) bool { return refused && p.hasMovedOn(file) })
+		g.failure = err
 		return g
 	}
 	if !long {
@@ -101,7 +103,8 @@ func (p *Part) hasCopied(file filelist.Entry) bool {
 }
 
 // seek asks one holder after another for a part of a file, the likeliest first, and any that is met meanwhile.
-func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, likeliest *meeting, replaced func() bool) (*gift, *meeting, error) {
+// replaced is told whether all that are there have refused.
+func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, likeliest *meeting, replaced func(refused bool) bool) (*gift, *meeting, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestRelay)
 	defer cancel()
 	type answer struct {
@@ -120,7 +123,7 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 			found = time.Now()
 		}
 		sought := len(there) > 0 && time.Since(found) < relayWait || now.isRegrouping(there)
-		if replaced() {
+		if replaced(len(there) > 0 && !slices.ContainsFunc(there, func(m *meeting) bool { return open[m] || asked[m].IsZero() })) {
 			return &gift{}, nil, folder.ErrReplaced
 		} else if len(open) == 0 && !sought {
 			break
@@ -191,7 +194,7 @@ func (r *giftReader) Read(p []byte) (int, error) {
 		next := <-r.coming[0]
 		if next.Status != http.StatusOK || next.Version != r.Version {
 			r.coming[0] <- next
-			return 0, errOutOfReach
+			return 0, cmp.Or(next.failure, errOutOfReach)
 		}
 		r.gift, r.coming = next, r.coming[1:]
 	}

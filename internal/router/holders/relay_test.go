@@ -201,3 +201,22 @@ func TestAReaderThatWaitsForAnAbsentFirstHolderGetsTheFileWhenItReturns(t *testi
 		}
 	})
 }
+
+func TestAPageThatIsReplacedBetweenThePartsOfARelayIsAskedForAnew(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		earlier, later := strings.Repeat("a", 2*maxGift), strings.Repeat("b", 2*maxGift+1)
+		first.edit(earlier)
+		time.Sleep(longestLag)
+		got := make(chan string)
+		go func() { got <- second.shows("a.txt") }()
+		time.Sleep(oneWay * 3 / 2) // its first part is on its way
+		first.edit(later)
+		if text := <-got; text != later && text != earlier {
+			t.Errorf("the reader gets %.9q", text)
+		}
+	})
+}
