@@ -227,3 +227,12 @@ func TestAMirrorGetsOneVersionOfAFileThatIsOverwritten(t *testing.T) {
 		}
 	})
 }
+
+func TestAnErrandThatWasGivenUpBeginsNoReply(t *testing.T) {
+	e, to := site(t).newErrand(), httptest.NewRecorder()
+	close(e.givenUp)
+	unavailable(&reply{errand: e, header: http.Header{}, to: to})
+	if e.begun.Load() || to.Body.Len() > 0 {
+		t.Errorf("the visitor has had %q, and would be cut off", to.Body)
+	}
+}

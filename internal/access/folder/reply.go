@@ -12,15 +12,25 @@ type reply struct {
 	header http.Header
 
 	mu sync.Mutex
-	to http.ResponseWriter // nil once the request has ended
+	to http.ResponseWriter
 }
 
 func (r *reply) Header() http.Header { return r.header }
 
+// isWanted runs under the lock.
+func (r *reply) isWanted() bool {
+	select {
+	case <-r.errand.givenUp:
+		return false
+	default:
+		return true
+	}
+}
+
 func (r *reply) WriteHeader(status int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.to != nil && !r.errand.begun.Swap(true) {
+	if r.isWanted() && !r.errand.begun.Swap(true) {
 		maps.Copy(r.to.Header(), r.header)
 		r.to.WriteHeader(status)
 	}
@@ -31,7 +41,7 @@ func (r *reply) Write(p []byte) (n int, err error) {
 	r.errand.aside(elsewhere, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if err = errStalled; r.to != nil {
+		if err = errStalled; r.isWanted() {
 			n, err = r.to.Write(p)
 		}
 	})
@@ -50,7 +60,6 @@ func (h *Handler) inTurn(w http.ResponseWriter, holder bool, answer func(http.Re
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.to = nil
 	if err != nil && e.begun.Load() {
 		panic(http.ErrAbortHandler)
 	} else if err != nil {
