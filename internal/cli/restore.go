@@ -59,10 +59,20 @@ func restoreCommand(a *app) *cobra.Command {
 			a.sayf("Their keys are now on this router: \"wick keys remove\" takes them off.")
 		}
 		a.sayOtherHolders(contents)
+		a.sayTakenNicknames(contents)
 		a.sayHidden(chosen, restored)
 		return a.printRestored(restored, a.news(cmd.Context()))
 	}
 	return cmd
+}
+
+func (a *app) sayTakenNicknames(contents *backup.Backup) {
+	state, err := a.state()
+	for _, wanted := range contents.Nicknames {
+		if err == nil && !slices.ContainsFunc(state.Nicknames, func(n home.Nickname) bool { return n.Host == wanted.Host }) {
+			a.sayf("The backup's nickname %q is left out, since it leads to another link here. Keep the backup, or remove yours and restore again.", wanted.Name)
+		}
+	}
 }
 
 // prepareFor makes a router if there is none, and checks that it is on the backup's network.

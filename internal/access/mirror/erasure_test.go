@@ -110,3 +110,23 @@ func TestAClockThatIsFastAtTheUpgradeEmptiesNoBin(t *testing.T) {
 		f.expectBin()
 	})
 }
+
+func TestAnErasureTakesWhatWasBinnedUnderAFastClock(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"a": "1"})
+		s.put(files{"a": "2"})
+		f.stop()
+		day, ahead := time.Now().UTC(), time.Now().UTC().AddDate(0, 0, 40).Format(time.DateOnly)
+		bin, lines := filepath.Join(f.Folder, BinFolder), filepath.Join(f.Folder, dayFile(day))
+		text, err := os.ReadFile(lines)
+		must(s, err)
+		must(s, os.WriteFile(lines, []byte(strings.ReplaceAll(string(text), day.Format(time.DateOnly), ahead)), 0o600))
+		must(s, os.Rename(filepath.Join(bin, day.Format(time.DateOnly)), filepath.Join(bin, ahead)))
+		f.start()
+		_, err = Erase(s.Context(), f.remote(), "a", time.Now())
+		must(s, err)
+		f.skip(ErasureDays + 1)
+		f.expectBin()
+	})
+}

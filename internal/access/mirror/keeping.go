@@ -243,10 +243,16 @@ func (c *Copy) orderErasure(top, at string, last bool) error {
 	var refusal error
 	var e Erasure
 	now := time.Now().UTC().Truncate(time.Second)
+	given := now
+	for v := range c.allEnded() { // the clock may have been fast for some
+		if v.binnedAt().After(given) {
+			given = v.binnedAt()
+		}
+	}
 	err := c.changeOrders(func(o *orders) bool {
 		behind := max(time.UnixMilli(ended).Sub(now), h.claim.Behind, 0).Truncate(time.Minute)
 		e = Erasure{
-			Path: filelist.Escape(top), Ended: max(ended, h.latest), Given: now, Due: now.Add(behind).AddDate(0, 0, ErasureDays), Last: last,
+			Path: filelist.Escape(top), Ended: max(ended, h.latest), Given: given, Due: now.Add(behind).AddDate(0, 0, ErasureDays), Last: last,
 			Claim: h.claim.Version, Beaten: int(h.claim.Rank) + 1, Invitation: h.claim.Invitation, Token: rand.Text(),
 		}
 		switch {
