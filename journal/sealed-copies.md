@@ -32,6 +32,8 @@ Settings have no notices, so each has a chain of hashes of its values. A chain t
 
 A pass cannot be left out, or a spare link and an invitation would not return. So it is encrypted once more, under a secret that opens its block already. An image of the directory gains no way in from it.
 
+Other sites' secret links have no such secret on the disk. They are [boxed for a phrase that was never stored](bugs/phrase-brings-back-no-secret-link.md), or else left out.
+
 ## Noticing a snapshot
 
 A snapshot has the bytes of a restart, so to catch one was thought to take a claim in the mesh after every start, which would show an owner's hours. The pages refute that: they are later than the disk, and cost no privacy.

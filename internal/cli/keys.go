@@ -145,9 +145,12 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 
 // eraseKeys is for a member who has just typed the seed.
 func (a *app) eraseKeys(dir *home.Dir, network string, seed phrase.Seed) error {
-	err := dir.RemoveKeys(network, func(_ *home.State, present *home.Keyring) error {
+	err := dir.RemoveKeys(network, func(state *home.State, present *home.Keyring) error {
 		if !onePhraseCovers(claim.NetworkNamed(network), present, seed) {
 			return errors.New("another command has just added keys: run this one again")
+		}
+		if len(present.Seeds) == 0 && present.Own == (home.Key{}) {
+			state.TrustPaper(seed)
 		}
 		present.Removed = present.Removed && len(present.Seeds) > 0
 		present.AddSeed(seed) // which may never have been stored, and must be known again

@@ -65,6 +65,9 @@ func TestWordsOnPaperOutlastEveryMistake(t *testing.T) {
 	if ring, err := dir.Keyring(); err != nil || !ring.Removed || len(ring.Seeds) > 0 {
 		t.Errorf("the router still has %+v, %v", ring, err)
 	}
+	if state, err := dir.State(); err != nil || state.Paper != (home.Key{}) {
+		t.Error("secret links are boxed for a phrase that was stored:", err)
+	}
 }
 
 func TestWordsAreVoidIfAnotherCommandMakesAPhraseMeanwhile(t *testing.T) {
@@ -119,6 +122,9 @@ func TestWordsOnPaperOutlastAKill(t *testing.T) {
 	marks, _ := filepath.Glob(dir.Path(shownFile))
 	if ring, err := dir.Keyring(); err != nil || !ring.Removed || len(ring.Seeds)+len(marks) > 0 {
 		t.Errorf("the router still has %+v and %v, %v", ring, marks, err)
+	}
+	if state, err := dir.State(); err != nil || state.Paper == (home.Key{}) {
+		t.Error("no secret link is boxed for the phrase:", err)
 	}
 }
 

@@ -90,7 +90,7 @@ func (a *app) sayBeyond(names []string) {
 }
 
 func recoverCommand(a *app) *cobra.Command {
-	var check bool
+	var check, links bool
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Bring back every site from the recovery phrase",
@@ -101,6 +101,8 @@ func recoverCommand(a *app) *cobra.Command {
 	}
 	wait := newPatience(a, cmd)
 	cmd.Flags().BoolVar(&check, "check", false, "only list the sites, to test your paper copy; store nothing")
+	cmd.Flags().BoolVar(&links, "links", false, "only bring back the secret links that an old disk lacks")
+	cmd.MarkFlagsMutuallyExclusive("check", "links")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, config, owner, err := a.owner()
 		if err != nil {
@@ -117,7 +119,9 @@ func recoverCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(keys) == 0 {
+		if links {
+			return a.openLinks(cmd.Context(), mesh, seed)
+		} else if len(keys) == 0 {
 			return fmt.Errorf("the phrase is valid, but owns no site that this router has heard of on the network %q: "+
 				"check the network's name, and that your friends are joined to the rest", config.Network)
 		}
@@ -158,10 +162,23 @@ func (a *app) findKeys(ctx context.Context, network claim.Network, seed phrase.S
 	return keys, mesh, nil
 }
 
+func (a *app) openLinks(ctx context.Context, mesh home.Mesh, seed phrase.Seed) error {
+	var opened, left int
+	if err := a.change(ctx, func(s *home.State) error { opened, left = s.OpenLinks(seed, mesh); return nil }); err != nil {
+		return err
+	}
+	a.sayf("The phrase has opened %s. \"wick status\" shows what is left to do.", plural(opened, "link"))
+	if left > 0 {
+		return fmt.Errorf("another phrase is needed for %s", plural(left, "link"))
+	}
+	return nil
+}
+
 func (a *app) keepRecovered(ctx context.Context, mesh home.Mesh, seed phrase.Seed, keys []home.BlockKey) error {
 	rows, idle := newTable(a.out), 0
 	err := a.changeBlocks(ctx, func(owner home.Owner) error {
 		owner.AddSeed(seed)
+		owner.State.OpenLinks(seed, mesh)
 		for _, key := range keys {
 			name := owner.AddKey(key)
 			owner.Claimed = mesh.Has

@@ -87,7 +87,7 @@ func (d *Dir) updateBoth(change func(*State, *Keyring) error, write func(state *
 // UpdateKeys is Update with the keyring.
 func (d *Dir) UpdateKeys(change func(*State, *Keyring) error) error {
 	return d.updateBoth(change, func(state *State, before, ring *Keyring) error {
-		if d.has(state) {
+		if state.distrustStored(ring); d.has(state) {
 			if err := d.commit(state); err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
+// Its member has no phrase that was never stored.
 func TestAnOldDiskGetsBackASecretLink(t *testing.T) {
 	d := granting(t)
 	old := copyOf(t, d.Path(""))

@@ -160,12 +160,8 @@ func (r *recollection) take(item sealed.Item, waited bool) bool {
 		outcome = outdated
 	case item.Kind == sealed.Friend:
 		r.takeFriend(item)
-	case item.Kind == sealed.Nickname:
-		r.takeNickname(item)
-	case item.Kind == sealed.Subscription:
-		r.takeSubscription(item)
-	case item.Kind == sealed.Forward:
-		r.takeForward(item)
+	case isShortcut(item):
+		outcome = r.takeShortcut(item, waited)
 	case item.Kind == sealed.Invitation:
 		r.remark(Remark{Text: fmt.Sprintf("A later invitation for %s does not work on this disk. Make another with \"wick invite %s\".", item.Name, naming.Quote(item.Name))})
 	case b == nil && (item.Kind == sealed.Holder || !waited && r.own[item.Within] && !r.awaits(item.Block)):
@@ -244,7 +240,8 @@ func (s *State) remark(r Remark) {
 // keepRemarks drops those that need not be shown any more.
 func (s *State) keepRemarks(now time.Time) {
 	s.Recalled.Remarks = slices.DeleteFunc(s.Recalled.Remarks, func(r Remark) bool {
-		return r.At < momentOf(now.Add(-lossShown)) || r.Absent != Link{} && (!s.awaits(r.Absent.Block) || s.BlockAt(r.Absent.Block) != nil)
+		return r.At < momentOf(now.Add(-lossShown)) || r.Text == linksAwaitPaper && !slices.ContainsFunc(s.Recalled.Waiting, isShortcut) ||
+			r.Absent != Link{} && (!s.awaits(r.Absent.Block) || s.BlockAt(r.Absent.Block) != nil)
 	})
 }
 

@@ -101,18 +101,41 @@ func (s *State) unveiled(host string) string {
 
 func (s *State) shortcutItems(ending func(id string) claim.Address) (items []sealed.Item) {
 	for _, n := range s.Nicknames {
-		items = append(items, sealed.Item{Kind: sealed.Nickname, Ending: ending(n.grantID()), Name: n.Name, Data: veiledHost(n.Host)})
+		items = append(items, sealed.Item{Kind: sealed.Nickname, Ending: ending(n.grantID()), Name: n.Name + s.boxOf(n.Host), Data: veiledHost(n.Host)})
 	}
 	for _, f := range s.Subscriptions {
-		items = append(items, sealed.Item{Kind: sealed.Subscription, Ending: ending(f.grantID()), Name: s.Label(f.Host, ""), Data: veiledHost(f.Host) + " " + f.Name})
+		items = append(items, sealed.Item{Kind: sealed.Subscription, Ending: ending(f.grantID()), Name: s.Label(f.Host, "") + s.boxOf(f.Host), Data: veiledHost(f.Host) + " " + f.Name})
 	}
 	for _, f := range s.Forwards {
-		at := ending(f.grantID())
+		at, box := ending(f.grantID()), s.boxOf(f.Host)
 		f.Host = veiledHost(f.Host)
 		text, _ := json.Marshal(f) // state.json has it
-		items = append(items, sealed.Item{Kind: sealed.Forward, Ending: at, Data: string(text)})
+		items = append(items, sealed.Item{Kind: sealed.Forward, Ending: at, Name: box, Data: string(text)})
 	}
 	return items
+}
+
+func isShortcut(item sealed.Item) bool {
+	return item.Kind == sealed.Nickname || item.Kind == sealed.Subscription || item.Kind == sealed.Forward
+}
+
+func (s *State) takeShortcut(item sealed.Item, waited bool) fate {
+	var hasBox bool
+	item.Name, _, hasBox = strings.Cut(item.Name, boxed)
+	switch host, _, _ := strings.Cut(item.Data, " "); {
+	case hasBox && s.unveiled(host) == "":
+		if !waited {
+			s.remark(Remark{Text: linksAwaitPaper})
+		}
+		return waits
+	case item.Kind == sealed.Nickname:
+		s.takeNickname(item)
+	case item.Kind == sealed.Subscription:
+		s.takeSubscription(item)
+	default:
+		s.takeForward(item)
+	}
+	return taken
 }
 
 const noSecretLinks = "has not returned, since friends keep no secret link"

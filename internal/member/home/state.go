@@ -32,6 +32,8 @@ type State struct {
 	Withdrawn []Withdrawal       `json:"withdrawn,omitempty"`
 	Losses    []Loss             `json:"losses,omitempty"`
 	Recalled  Recalled           `json:"recalled,omitzero"`
+	// Paper is the public key of a phrase that has never been on this disk, if there is one.
+	Paper Key `json:"paper,omitzero"`
 	// Twins has the notices that grants have had on other disks, by their ids.
 	Twins map[string][]Twin `json:"twins,omitempty"`
 	// Choices has those of each setting that a command has changed.

@@ -1,0 +1,48 @@
+package home
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/config"
+	"lanternwick.org/wick/internal/member/phrase"
+	"lanternwick.org/wick/internal/member/sealed"
+)
+
+func TestAPhraseThatWasNeverStoredBringsSecretLinksBack(t *testing.T) {
+	d, seed := granting(t), phrase.Seed{7}
+	kept, removed := claim.BlockKey{1}.MainLink(network).Host(), claim.BlockKey{2}.MainLink(network).Host()
+	alter(t, d, func(s *State, _ *Block) { s.TrustPaper(seed) })
+	old := copyOf(t, d.Path(""))
+	alter(t, d, func(s *State, _ *Block) {
+		s.Nicknames = []Nickname{{"gazette", "www." + kept}, {"gossip", removed}}
+		s.Subscriptions = []Subscription{{kept + ":81", "The #1 Gazette"}}
+		s.Forwards = []Forward{{Listen: "127.0.0.1:2222", Host: kept, Port: 22}}
+	})
+	must(old.Recall(Key{1}, itemsOf(d), meshOf(d)))
+	if s := must(old.State()); strings.Contains(fmt.Sprint(s, itemsOf(d)), kept) || !slices.Equal(s.Remarks(config.Default()), []string{linksAwaitPaper}) {
+		t.Fatalf("without the phrase, the old disk has %+v", s)
+	}
+	alter(t, d, func(s *State, _ *Block) { s.Nicknames = s.Nicknames[:1] })
+	alter(t, old, func(s *State, _ *Block) {
+		if opened, left := s.OpenLinks(phrase.Seed{8}, meshOf(d)); opened != 0 || left != 4 {
+			t.Errorf("another phrase opens %d, and leaves %d", opened, left)
+		}
+		s.OpenLinks(seed, meshOf(d))
+	})
+	got, want := must(old.State()), must(d.State())
+	if remarks := got.Remarks(config.Default()); !slices.Equal(got.Nicknames, want.Nicknames) || !slices.Equal(got.Subscriptions, want.Subscriptions) ||
+		len(got.Forwards) > 0 || len(remarks) != 1 || !strings.HasSuffix(remarks[0], kept+":22") {
+		t.Errorf("it has %v, %v and %v, and says %q", got.Nicknames, got.Subscriptions, got.Forwards, remarks)
+	}
+	if strings.Contains(fmt.Sprint(itemsOf(old)), kept) {
+		t.Error("friends are now sent the link")
+	}
+	check(t, own(d, func(o Owner) error { o.AddSeed(seed); return nil }))
+	if slices.ContainsFunc(itemsOf(d), func(i sealed.Item) bool { return isShortcut(i) && strings.Contains(i.Name, boxed) }) {
+		t.Error("links are boxed for a phrase that is on the disk")
+	}
+}
