@@ -10,7 +10,7 @@ A program's page that was requested while its site was being rekeyed was sometim
 
 **Fix.** The holder carries every stream that its program has read. A reader that has had no reply yet has no ticket, and the stream's ID would not do, since a retired holder may have read it. So the ID now comes from a seed, which the reader shows only under the newer claim.
 
-**Cost.** One hash for each stream. A stream is still reset if a second rekey comes within the round trip in which its seed was shown, since the holder that is then retired may have read that.
+**Cost.** One hash for each stream. [A second rekey within one round trip](two-rekeys-fail-a-get.md) has its own entry.
 
 **Tried and failed.** A field of its own for the seed made a hello with a request of 150 bytes one step longer.
 

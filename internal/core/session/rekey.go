@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -15,7 +16,30 @@ import (
 // A reader that has had no answer yet, although a program has its request, shows the seed of the stream's ID instead.
 
 // A seed gives the start of a family's IDs, and is in no hello under the claim that the stream was dialled by.
+// The holder that is retired next may read it. So each seed is the hash of a deeper one, which the reader shows under the next claim.
 type seed [8]byte
+
+// deepestSeed is how many claims may overtake one request.
+const deepestSeed = 16
+
+func (s seed) shallower(by int) seed {
+	for range by {
+		sum := sha256.Sum256(append([]byte("wick stream seed 1\x00"), s[:]...))
+		s = seed(sum[:])
+	}
+	return s
+}
+
+// depth returns 1 for the seed that gives an ID, more for deeper ones, and 0 for any other.
+func (s seed) depth(id streamID) int {
+	for depth := 1; depth <= deepestSeed && s != (seed{}); depth++ {
+		if bytes.HasPrefix(id[:], s.start(id)) {
+			return depth
+		}
+		s = s.shallower(1)
+	}
+	return 0
+}
 
 func (s seed) start(id streamID) []byte {
 	var key [32]byte
@@ -37,11 +61,11 @@ func (h *hello) takeSeed() (shown seed) {
 	return shown
 }
 
-// hearSeed reports false for a hello that asks for a visitor under a newer claim with neither a ticket nor the seed.
+// hearSeed reports false for a hello that asks for a visitor under a newer claim with neither a ticket nor a fresh seed.
 func (s *Stream) hearSeed(h *hello, shown seed) bool {
-	right := shown != seed{} && bytes.HasPrefix(h.ID[:], shown.start(h.ID))
-	s.visitor.seedShown = s.visitor.seedShown || right
-	return right || s.carryUntil == 0 || s.established || h.Resume != ticket{}
+	v, depth := s.visitor, shown.depth(h.ID)
+	v.seedShown = max(v.seedShown, depth)
+	return depth > v.seedSpent || s.carryUntil == 0 || s.established || h.Resume != ticket{}
 }
 
 // carryWait is how long a stream waits for a holder that may never have the newer claim.
@@ -50,7 +74,7 @@ const carryWait = 30 * time.Second
 
 // mayCarry leaves out what a block's holders say to each other on port 0.
 func (s *Stream) mayCarry() bool {
-	return (s.established || s.visitor != nil && s.visitor.read && !s.visitor.seedShown) && s.service.Port != 0 && !s.waiting()
+	return (s.established || s.visitor != nil && s.visitor.read && s.visitor.seedShown < deepestSeed) && s.service.Port != 0 && !s.waiting()
 }
 
 func (s *Stream) carry(wait time.Duration) {
@@ -69,7 +93,7 @@ func (m *Manager) Void(block claim.Address) {
 			continue
 		case !s.established:
 			s.detachAll()
-			s.dialer.overtaken = true
+			s.dialer.overtaken = min(s.dialer.overtaken+1, deepestSeed)
 		case s.mayCarry():
 			s.carry(carryWait)
 		default:
@@ -115,6 +139,7 @@ func (m *Manager) carryVisitors(block claim.Address, wait time.Duration, reticke
 		switch {
 		case s.link.Block != block || s.dialer != nil:
 		case s.mayCarry():
+			s.visitor.seedSpent = s.visitor.seedShown
 			s.carry(wait)
 			reticket(s)
 		case !s.visitor.read: // its reader can start again, but may hear of the claim before it hears that

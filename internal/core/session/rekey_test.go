@@ -267,3 +267,42 @@ func TestARetiredHolderCannotTakeAnOvertakenRequestByItsID(t *testing.T) {
 		t.Error("the hello was attached")
 	}
 }
+
+func TestARequestThatSeveralClaimsOvertakeIsAnsweredOnce(t *testing.T) {
+	for gap := range 6 {
+		r := newRig()
+		s, _, tell := r.overtake(0)
+		for version := range byte(4) {
+			tell()
+			r.step(gap)
+			_, tell = r.rekey(3 + version)
+			r.server.Carry(&r.holder, false)
+		}
+		tell()
+		if client, server := r.finish(s, []byte("page")); string(client.in) != "page" || len(server.in) > 0 || len(r.accepted) != 1 {
+			t.Errorf("%d steps apart: the reader has %q and %v, after %d visits", gap, client.in, client.err, len(r.accepted))
+		}
+	}
+}
+
+func TestAHolderThatIsRetiredNextCannotTakeARequestByTheSeedThatItHasRead(t *testing.T) {
+	r := newRig()
+	_, _, tell := r.overtake(0)
+	tell()
+	for before := len(r.hellos); len(r.hellos) == before; {
+		r.step(1)
+	}
+	_, message, _ := channel.Answer(nil, nil, r.holder.Key, r.hellos[len(r.hellos)-1])
+	read, _ := r.holder.unpack(message)
+	if read.Resume.Holder != noHolder {
+		t.Fatal("the hello has no seed")
+	}
+	newest, _ := r.rekey(3)
+	r.server.Carry(&r.holder, false)
+	near, end := r.flows.Pipe()
+	_, _ = channel.Dial(near, r.reader.Source, newest, 0, plain(&hello{ID: read.ID, Attempt: 99, Service: read.Service, Resume: read.Resume}))
+	record, _ := end.ReadRecord()
+	if r.server.Serve(end, bytes.Clone(record), &r.holder, claim.Address{}, func(*Note, bool) {}) != nil {
+		t.Error("the hello was attached")
+	}
+}

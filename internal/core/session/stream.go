@@ -259,6 +259,9 @@ func (s *Stream) run() {
 	if s.err == nil && s.dialer == nil {
 		s.m.pool.admit(s, false)
 	}
+	if s.err == nil && s.unanswered() {
+		s.tendUnanswered()
+	}
 	if s.err == nil && s.carryUntil != 0 {
 		s.tendCarry()
 	}

@@ -58,7 +58,7 @@ func (o origin) byEntrance() origin { return origin{o.entrance, o.entrance} }
 
 // visitor is the holder's half of a stream.
 type visitor struct {
-	seedShown bool // in a hello, which a holder that is retired next may have read
+	seedShown, seedSpent int // the depth of the deepest seed in any hello, and in one under an earlier claim
 
 	state   visitState
 	from    origin

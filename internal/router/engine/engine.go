@@ -44,6 +44,7 @@ type Engine struct {
 	owesFlush  bool
 	alarmAt    time.Duration
 	slept      time.Duration // how far the wall clock has run ahead of now
+	uptimeLead time.Duration // likewise for uptime, as of the last sleep
 	waiters    []*waiter
 	admission  admission
 	contention contention
@@ -53,7 +54,7 @@ type Engine struct {
 
 // New returns an engine that does nothing until Start and Bind. The end of running resets its connections.
 func New(running context.Context, options Options) *Engine {
-	e := &Engine{options: options, started: time.Now(), running: running, unflushed: make(chan struct{}, 1)}
+	e := &Engine{options: options, started: time.Now(), uptimeLead: uptime(), running: running, unflushed: make(chan struct{}, 1)}
 	e.wire.sent, e.contention.tell = &e.counts.Sent, options.Contended
 	return e
 }

@@ -22,6 +22,11 @@ func (e *Engine) noticeSleep() time.Duration {
 	if slept > e.slept+time.Second {
 		e.node.Directory().Resync()
 	}
+	if (slept - e.slept).Abs() > time.Second {
+		lead := uptime() - now
+		e.node.Slept(max(0, lead-e.uptimeLead))
+		e.uptimeLead = lead
+	}
 	e.slept = slept
 	e.node.Advance(now)
 	return now

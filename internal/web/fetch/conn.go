@@ -194,8 +194,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 // isLost reports whether a stream has failed for its holder's sake. A program's own reset is final.
+// So is the end of a stream that was never answered, since nothing says which holder a second try must avoid.
 func isLost(err error) bool {
-	return errors.Is(err, session.ErrGone) || errors.Is(err, session.ErrReplaced) || errors.Is(err, session.ErrUnreachable)
+	return errors.Is(err, session.ErrGone) || errors.Is(err, session.ErrReplaced) ||
+		errors.Is(err, session.ErrUnreachable) && !errors.Is(err, session.ErrUnanswered)
 }
 
 // take follows bytes from the site. It reports whether the program gets just those, and otherwise makes ready what it does get.

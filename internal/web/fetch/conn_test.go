@@ -321,3 +321,16 @@ func FuzzBytesPassAsTheyAre(f *testing.F) {
 		}
 	})
 }
+
+func TestARequestThatAnUnknownHolderMayHaveHadIsNotRepeated(t *testing.T) {
+	for _, replies := range [][]reply{{{"", session.ErrUnanswered}}, {gone(""), {"", session.ErrUnanswered}}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &script{replies: append(replies, whole(anEmptyAnswer)), piece: 100}
+			conn := Follow(s.dial(0))
+			_, _ = io.WriteString(conn, aGet)
+			if _, err := io.ReadAll(conn); err == nil || len(s.streams) != len(replies) {
+				t.Errorf("the program has %v, after %d streams", err, len(s.streams))
+			}
+		})
+	}
+}

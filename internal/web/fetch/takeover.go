@@ -234,6 +234,8 @@ func (c *Conn) retry(ctx context.Context, r *request, o *outage) error {
 	}
 	t.stream.Abort()
 	switch {
+	case errors.Is(err, session.ErrUnanswered) && !ofFolder(c.answer.head):
+		o.settled, o.patience = true, Patience{Found: time.Now(), Long: true}
 	case errors.Is(err, errNoRange):
 		c.answer.whole = true
 	case errors.Is(err, errDiffers), errors.Is(err, errAlike), errors.Is(err, os.ErrDeadlineExceeded):
