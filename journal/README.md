@@ -258,6 +258,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [new-router-sets-mirror-back](bugs/new-router-sets-mirror-back.md) | lost data | 1 | fixed |
 | [new-site-belongs-to-restored-phrase](bugs/new-site-belongs-to-restored-phrase.md) | lost data | 1 | fixed |
 | [old-disk-after-an-edit](bugs/old-disk-after-an-edit.md) | lost data | 1 | fixed |
+| [old-disk-loses-a-batch-of-readers](bugs/old-disk-loses-a-batch-of-readers.md) | lost data | 1 | fixed |
 | [old-disk-loses-reader-of-unlisted-site](bugs/old-disk-loses-reader-of-unlisted-site.md) | lost data | 1 | fixed |
 | [old-disk-undoes-new-commands](bugs/old-disk-undoes-new-commands.md) | lost data | 1 | fixed |
 | [old-disk-unnoticed-while-hashing](bugs/old-disk-unnoticed-while-hashing.md) | lost data | 1 | fixed |
@@ -309,6 +310,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-loses-stricter-setting](bugs/old-disk-loses-stricter-setting.md) | lost data | 2 | fixed |
 | [old-disk-loses-what-no-friend-has](bugs/old-disk-loses-what-no-friend-has.md) | lost data | 2 | open |
 | [old-disk-revives-a-cancelled-erasure](bugs/old-disk-revives-a-cancelled-erasure.md) | lost data | 2 | fixed |
+| [phrase-brings-back-no-secret-link](bugs/phrase-brings-back-no-secret-link.md) | lost data | 2 | fixed |
 | [pool-without-a-disk-empties-follower](bugs/pool-without-a-disk-empties-follower.md) | lost data | 2 | fixed |
 | [reader-header-closes-behind-an-upload](bugs/reader-header-closes-behind-an-upload.md) | lost data | 2 | fixed |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
@@ -400,6 +402,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [emptied-hiding-state-draws-new-guards](bugs/emptied-hiding-state-draws-new-guards.md) | exposure | 2 | fixed |
 | [emptied-settings-lift-the-caps](bugs/emptied-settings-lift-the-caps.md) | exposure | 2 | fixed |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | exposure | 2 | fixed |
+| [fast-clock-hides-from-an-erasure](bugs/fast-clock-hides-from-an-erasure.md) | exposure | 2 | fixed |
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |
 | [first-beacon-shows-a-wrong-date](bugs/first-beacon-shows-a-wrong-date.md) | exposure | 2 | fixed |
 | [first-follower-learns-deleted-names](bugs/first-follower-learns-deleted-names.md) | exposure | 2 | fixed |
@@ -573,6 +576,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [latin-feed-brings-no-news](bugs/latin-feed-brings-no-news.md) | wrong answer | 1 | fixed |
 | [lone-follower-ignores-newer-one](bugs/lone-follower-ignores-newer-one.md) | wrong answer | 1 | fixed |
 | [lone-follower-resets](bugs/lone-follower-resets.md) | wrong answer | 1 | fixed |
+| [long-sleep-repeats-a-get](bugs/long-sleep-repeats-a-get.md) | wrong answer | 1 | fixed |
 | [lost-disk-repeats-a-stale-list](bugs/lost-disk-repeats-a-stale-list.md) | wrong answer | 1 | fixed |
 | [mark-as-read-hides-unseen-news](bugs/mark-as-read-hides-unseen-news.md) | wrong answer | 1 | fixed |
 | [mesh-close-resets-a-paused-reader](bugs/mesh-close-resets-a-paused-reader.md) | wrong answer | 1 | fixed |
@@ -682,6 +686,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restart-loses-the-leap](bugs/restart-loses-the-leap.md) | wrong answer | 2 | fixed |
 | [restart-revives-dropped-page](bugs/restart-revives-dropped-page.md) | wrong answer | 2 | fixed |
 | [restic-restore-passes-for-edits](bugs/restic-restore-passes-for-edits.md) | wrong answer | 2 | fixed |
+| [restore-skips-a-nickname](bugs/restore-skips-a-nickname.md) | wrong answer | 2 | fixed |
 | [returning-neighbours-end-catching-up](bugs/returning-neighbours-end-catching-up.md) | wrong answer | 2 | fixed |
 | [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
@@ -751,6 +756,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | wrong answer | 3 | open |
 | [wrong-witnesses-replay-an-early-request](bugs/wrong-witnesses-replay-an-early-request.md) | wrong answer | 3 | open |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
+| [gigabyte-connection-jams-a-site](bugs/gigabyte-connection-jams-a-site.md) | crash or hang | 1 | fixed |
 | [shrunken-path-stalls-a-tunnel](bugs/shrunken-path-stalls-a-tunnel.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
@@ -866,7 +872,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [shelf-resume-resets](bugs/shelf-resume-resets.md) | availability | 2 | fixed |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
 | [silent-link-takes-every-place](bugs/silent-link-takes-every-place.md) | availability | 2 | fixed |
-| [site-stays-full-after-a-crowd](bugs/site-stays-full-after-a-crowd.md) | availability | 2 | open |
+| [site-stays-full-after-a-crowd](bugs/site-stays-full-after-a-crowd.md) | availability | 2 | fixed |
 | [slow-disk-refuses-fresh-file](bugs/slow-disk-refuses-fresh-file.md) | availability | 2 | fixed |
 | [slow-holder-is-taken-for-lost](bugs/slow-holder-is-taken-for-lost.md) | availability | 2 | fixed |
 | [slow-line-return](bugs/slow-line-return.md) | availability | 2 | fixed |
@@ -874,13 +880,14 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [split-fails-pages](bugs/split-fails-pages.md) | availability | 2 | not shown |
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | availability | 2 | open |
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | availability | 2 | not shown |
-| [starved-returns-by-tcp-are-late](bugs/starved-returns-by-tcp-are-late.md) | availability | 2 | not shown |
+| [starved-returns-by-tcp-are-late](bugs/starved-returns-by-tcp-are-late.md) | availability | 2 | fixed |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | availability | 2 | open |
 | [stray-hello-spoils-a-takeover](bugs/stray-hello-spoils-a-takeover.md) | availability | 2 | fixed |
 | [take-it-off-takes-off-another-site](bugs/take-it-off-takes-off-another-site.md) | availability | 2 | fixed |
 | [takeover-resets-slow-reader](bugs/takeover-resets-slow-reader.md) | availability | 2 | fixed |
 | [tls-program-is-refused-for-good](bugs/tls-program-is-refused-for-good.md) | availability | 2 | fixed |
 | [tun-nickname-sticks](bugs/tun-nickname-sticks.md) | availability | 2 | fixed |
+| [two-rekeys-fail-a-get](bugs/two-rekeys-fail-a-get.md) | availability | 2 | fixed |
 | [udp-stays-with-a-lost-program](bugs/udp-stays-with-a-lost-program.md) | availability | 2 | fixed |
 | [udp-waits-for-dead-holder](bugs/udp-waits-for-dead-holder.md) | availability | 2 | fixed |
 | [undo-from-a-kept-file-is-refused](bugs/undo-from-a-kept-file-is-refused.md) | availability | 2 | fixed |
@@ -908,6 +915,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
+| [download-fell-silent-under-faults](bugs/download-fell-silent-under-faults.md) | availability | 3 | not shown |
 | [droppers-still-cost-pages](bugs/droppers-still-cost-pages.md) | availability | 3 | open |
 | [earlier-page-comes-late](bugs/earlier-page-comes-late.md) | availability | 3 | fixed |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | availability | 3 | fixed |
@@ -943,8 +951,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | availability | 3 | not shown |
 | [new-claim-blocks-mirror-from-follower](bugs/new-claim-blocks-mirror-from-follower.md) | availability | 3 | fixed |
 | [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
-| [old-disk-waits-for-every-follower](bugs/old-disk-waits-for-every-follower.md) | availability | 3 | open |
-| [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | open |
+| [old-disk-takes-followers-files-down](bugs/old-disk-takes-followers-files-down.md) | availability | 3 | fixed |
+| [old-disk-waits-for-every-follower](bugs/old-disk-waits-for-every-follower.md) | availability | 3 | fixed |
+| [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | fixed |
 | [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | availability | 3 | open |
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | availability | 3 | fixed |
@@ -968,6 +977,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [room-is-counted-in-the-wrong-unit](bugs/room-is-counted-in-the-wrong-unit.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |
+| [second-edit-refuses-a-relayed-page](bugs/second-edit-refuses-a-relayed-page.md) | availability | 3 | fixed |
 | [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | availability | 3 | fixed |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | fixed |
 | [several-ranges-are-not-taken-over](bugs/several-ranges-are-not-taken-over.md) | availability | 3 | fixed |
@@ -976,8 +986,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | availability | 3 | fixed |
 | [site-aims-readers-at-a-shelf](bugs/site-aims-readers-at-a-shelf.md) | availability | 3 | fixed |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
+| [slow-copy-starves-a-download](bugs/slow-copy-starves-a-download.md) | availability | 3 | fixed |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | fixed |
+| [stalled-disk-resets-in-place-of-503](bugs/stalled-disk-resets-in-place-of-503.md) | availability | 3 | fixed |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | availability | 3 | fixed |
 | [stop-leaves-busy-feed-hanging](bugs/stop-leaves-busy-feed-hanging.md) | availability | 3 | fixed |
 | [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | availability | 3 | fixed |
