@@ -367,6 +367,7 @@ func TestASecondRouterThatTakesOverKeepsControlOfItsBin(t *testing.T) {
 		copied := &mirror.Copy{Folder: e.invite(first, second)}
 		w.check(os.Remove(filepath.Join(e.folder, "diary.txt")))
 		w.settled(first, second)
+		w.run(first, "history", "erase", "essays", "diary.txt")
 		o := &office{world: w, editor: first}
 		o.recoverOn(second)
 		o.says(second, 0, "keeps 1 deleted file", "rekey", "essays")
@@ -375,6 +376,11 @@ func TestASecondRouterThatTakesOverKeepsControlOfItsBin(t *testing.T) {
 			t.Errorf("the deleted file still waits to be confirmed: %v", err)
 		}
 		w.tells(second, "deleted 6 B this router", "history", "essays")
+		if list, _ := second.Output(w.ctx, "history", "essays"); strings.Contains(list, "will be erased") {
+			t.Errorf("it promises a cancelled erasure: %s", list)
+		}
+		o.says(second, 0, "keeps 1 earlier version until you delete", "unpublish", "essays")
+		w.run(second, "publish", copied.Folder, "--as", "essays")
 		time.Sleep(time.Minute)
 		w.fails(second, "nothing is kept", "history", "restore", "essays", t.TempDir(), "--at", "5s ago")
 		w.fails(second, "add --now", "history", "erase", "essays", "diary.txt")

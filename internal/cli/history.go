@@ -230,6 +230,9 @@ func (a *app) listHistory(ctx context.Context, k keepers, path string) error {
 		return nil
 	}
 	for _, r := range recollections {
+		if k.former && r.Name == "" { // the takeover has cancelled those
+			continue
+		}
 		waiting, _ := mirror.Erasures(ctx, r.Source) // the list itself has come
 		a.sayErasures(k, r.Source, waiting)
 	}

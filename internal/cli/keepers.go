@@ -30,11 +30,11 @@ type keepers struct {
 	since     time.Time     // earlier times may have another offset
 }
 
-var errNoKeeper = errors.New("no second router")
 var errNoFolder = errors.New("publishes no folder, and only folders have a history")
 
 // historyMeant returns the folder or copy that a member means by its path, or by its block.
 func historyMeant(state *home.State, typed string) (*home.Block, home.Service, error) {
+	noFolder := func(s home.Service) bool { return s.Folder == "" }
 	foldersOf := func(b *home.Block) []home.Service {
 		if f := state.Following(b.Address); f != nil {
 			if copies := f.Copies(); len(copies) > 0 || (&mirror.Copy{Folder: string(f.Folder)}).Check() != nil {
@@ -42,7 +42,10 @@ func historyMeant(state *home.State, typed string) (*home.Block, home.Service, e
 			}
 			return []home.Service{{Folder: string(f.Folder)}} // which has been taken down
 		}
-		return slices.DeleteFunc(slices.Clone(b.Services), func(s home.Service) bool { return s.Folder == "" })
+		if folders := slices.DeleteFunc(slices.Clone(b.Services), noFolder); len(folders) > 0 {
+			return folders
+		}
+		return slices.DeleteFunc(slices.Clone(b.Paused), noFolder)
 	}
 	if b := blockMeant(state, typed); b != nil {
 		folders := foldersOf(b)
@@ -86,7 +89,10 @@ func (a *app) findKeepers(ctx context.Context, typed string) (keepers, error) {
 		return keepers{}, err
 	}
 	k, err := a.keepersOf(ctx, state, b, service)
-	if own := (&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}); !k.own && (err == nil || errors.Is(err, errNoKeeper)) && own.HasFollowed() {
+	if own := (&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}); !k.own && own.HasFollowed() {
+		if err != nil {
+			k.absent = collect(slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return !h.Joined() }), func(h home.Holder) string { return h.Name })
+		}
 		k.sources, k.former, err = append(k.sources, own.OwnSource()), true, nil
 	}
 	return k, err
@@ -132,9 +138,9 @@ func (a *app) withKeepers(k keepers, path string, found control.Keepers) (keeper
 	case len(k.sources) > 0:
 		return k, nil
 	case len(k.absent) == 0:
-		return k, fmt.Errorf("%s has %w, and only second routers keep a site's files: \"wick second-router invite\" adds one", k.block, errNoKeeper)
+		return k, fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", k.block)
 	}
-	return k, fmt.Errorf("%w of %s is within reach (%s): start one, and run the same command again", errNoKeeper, k.block, strings.Join(k.absent, ", "))
+	return k, fmt.Errorf("no second router of %s is within reach (%s): start one, and run the same command again", k.block, strings.Join(k.absent, ", "))
 }
 
 // pathOf returns the site's name for a path, which may be typed from the site's top, as a path on this machine, or as a link.

@@ -114,6 +114,7 @@ func unpublishCommand(a *app) *cobra.Command {
 			a.soundOut(path)
 			again := "publish"
 			if state, err := a.state(); err == nil {
+				defer a.sayBinsLeft(state)
 				if b := inboxMeant(state, path, args[0]); b != nil {
 					a.collectBeforeClosing(cmd.Context(), b)
 					again = "inbox"

@@ -57,3 +57,17 @@ func pauseDoubtfulCopies(b *home.Block, was *home.Following, current []string) (
 	}
 	return notes
 }
+
+// sayBinsLeft is for the folders that are no longer published, whose bins the router now leaves alone.
+func (a *app) sayBinsLeft(before *home.State) {
+	after, err := a.state()
+	for _, was := range before.Folders() {
+		if err != nil || slices.ContainsFunc(after.Folders(), func(s home.Service) bool { return s.Folder == was.Folder }) ||
+			slices.ContainsFunc(after.Follows, func(f home.Following) bool { return f.Folder.Covers(was.Folder) }) || locateWithin(was.Folder, awakeTime).err != nil {
+			continue
+		}
+		if bin := (&mirror.Copy{Folder: topOf(was)}).Bin(); bin.Files > 0 {
+			a.sayf("%s keeps %s until you delete that folder.", printable(bin.Folder), plural(bin.Files, "earlier version"))
+		}
+	}
+}

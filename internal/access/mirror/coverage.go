@@ -272,7 +272,11 @@ func (c *Copy) storeLapses() {
 func (c *Copy) unwatched(top string, aimed goal) (lines []Version) {
 	c.history.mu.Lock()
 	lapses := slices.Concat(c.history.orders.Lapses, c.history.lapses)
+	lacked := c.history.orders.Covered.Lacked
 	c.history.mu.Unlock()
+	if aimed == nil && lacked != 0 { // only the edition says which file it was still to get
+		lines = append(lines, Version{Entry: filelist.Entry{Name: anyFile}, From: Moment{Time: lacked}, Until: Moment{Time: time.Now().UnixMilli() + clockSlack}, End: Unseen})
+	}
 	for _, lapse := range lapses {
 		name := anyFile
 		if had := c.record.get(top); had.Name != "" && (aimed == nil || aimed.at(top).Entry == had.Entry) {

@@ -67,11 +67,7 @@ func TestAnErasureOfRemainsTakesJustTheSitesOwnLastVersions(t *testing.T) {
 			s.put(site)
 			f.stop()
 			remains := Remains{f.Site, []string{f.Folder}, Standing{Version: 1, Invitation: "first"}}
-			_, err := Erase(s.Context(), Source{Dial: func(ctx context.Context) (net.Conn, error) {
-				ours, theirs := net.Pipe()
-				go server.ServeHTTP(context.WithoutCancel(ctx), theirs, remains)
-				return ours, nil
-			}}, "diary", time.Now())
+			_, err := Erase(s.Context(), remains.source(), "diary", time.Now())
 			must(s, err)
 			has := func(name string) bool { _, err := os.Stat(filepath.Join(f.Folder, name)); return err == nil }
 			if remains.Settle(s.Context()); !has("diary/secret") {
@@ -127,6 +123,33 @@ func TestAnErasureTakesWhatWasBinnedUnderAFastClock(t *testing.T) {
 		_, err = Erase(s.Context(), f.remote(), "a", time.Now())
 		must(s, err)
 		f.skip(ErasureDays + 1)
+		f.expectBin()
+	})
+}
+
+func (r Remains) source() Source {
+	return Source{Dial: func(ctx context.Context) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go server.ServeHTTP(context.WithoutCancel(ctx), theirs, r)
+		return ours, nil
+	}}
+}
+
+func TestAnErasureOfRemainsOutlastsPublishingAgainAndIsNoOtherSitesAffair(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"diary": "1", "essay": "2"})
+		f.stop()
+		remains := Remains{f.Site, []string{f.Folder}, Standing{Version: 1, Invitation: "first"}}
+		_, err := Erase(s.Context(), remains.source(), "diary", time.Now())
+		must(s, err)
+		remains.Site = "another"
+		if waiting, err := Erase(s.Context(), remains.source(), "", time.Now()); len(waiting) > 0 || err != nil {
+			s.Errorf("another site is told of %v, %v", waiting, err)
+		}
+		f.skip(2)
+		s.delete("diary")
+		f.skip(ErasureDays)
 		f.expectBin()
 	})
 }

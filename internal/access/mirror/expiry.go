@@ -95,7 +95,9 @@ func isUnder(name, top string) bool {
 
 // covers goes by the follower's own clock too, or an order with a time far ahead would erase files as soon as they had gone.
 func (e Erasure) covers(v Version) bool {
-	if !e.Given.IsZero() && v.binnedAt().After(e.Given.AddDate(0, 0, 1)) {
+	if e.Last && v.From.Time <= e.Ended { // it may have ended only when the folder was published again
+		return v.End != Current && isUnder(filelist.Escape(v.Name), e.Path)
+	} else if !e.Given.IsZero() && v.binnedAt().After(e.Given.AddDate(0, 0, 1)) {
 		return false
 	}
 	return v.End != Current && v.Until.Time <= e.Ended && isUnder(filelist.Escape(v.Name), e.Path)

@@ -32,16 +32,17 @@ func (v Version) binnedAt() time.Time {
 }
 
 // noteOthers has the history begin anew, if another copy has used the folder since the last call.
-func (p *pass) noteOthers(o *orders) bool {
-	wrote, now := p.othersUntil(), time.Now().UnixMilli()
+func (c *Copy) noteOthers(o *orders) bool {
+	wrote, now := c.othersUntil(), time.Now().UnixMilli()
 	if wrote.IsZero() || wrote.UnixMilli() == o.OthersWrote {
 		return false
 	}
-	o.OthersWrote, o.Others = wrote.UnixMilli(), now-1
-	for range p.record.from("") { // it has followed here under an earlier release
-		o.Others = min(o.Others, o.OthersWrote)
-		break
+	if o.OthersWrote == 0 && len(c.record.names()) > 0 { // it has followed here under an earlier release
+		o.Others = min(now-1, wrote.UnixMilli())
+	} else {
+		o.Others, o.Erasures, o.Lapses = now-1, nil, nil
 	}
+	o.OthersWrote = wrote.UnixMilli()
 	o.Began = max(o.Began, o.Others)
 	for i, l := range o.Losses {
 		o.Losses[i].Others = parseMoment(l.Last).Time <= o.Others+ClocksAgree.Milliseconds()

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -22,27 +23,30 @@ type Remains struct {
 	Standing
 }
 
-func (r Remains) open(folder string) (*Copy, error) {
-	c := &Copy{Folder: folder, Site: r.Site}
-	c.NoteClaim(r.Standing)
-	return c, c.loadOnce()
+// copies leaves out any folder that has only been another site's.
+func (r Remains) copies() (copies []*Copy) {
+	for _, folder := range r.Folders {
+		c := &Copy{Folder: folder, Site: r.Site}
+		if _, err := os.Lstat(filepath.Join(folder, c.own(recordFile))); !errors.Is(err, fs.ErrNotExist) {
+			c.NoteClaim(r.Standing)
+			copies = append(copies, c)
+		}
+	}
+	return copies
 }
 
 // Erasures returns those that are yet to take effect.
 func (r Remains) Erasures() (waiting []Erasure) {
-	for _, folder := range r.Folders {
-		waiting = append(waiting, r.inForce(readOrders(folder).Erasures)...)
+	for _, c := range r.copies() {
+		waiting = append(waiting, r.inForce(readOrders(c.Folder).Erasures)...)
 	}
 	return waiting
 }
 
 // Settle carries out the erasures that are due.
 func (r Remains) Settle(ctx context.Context) {
-	for _, folder := range r.Folders {
-		if len(readOrders(folder).Erasures) == 0 {
-			continue
-		}
-		if c, err := r.open(folder); err == nil {
+	for _, c := range r.copies() {
+		if len(readOrders(c.Folder).Erasures) > 0 && c.loadOnce() == nil {
 			c.settleErasures(func(e Erasure) error { return errors.Join(c.carryOut(ctx, e), c.eraseLast(e)) })
 		}
 	}
@@ -53,10 +57,13 @@ func (r Remains) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	query, lists := request.URL.Query(), request.URL.Path == versionsPath
 	top := strings.Trim(query.Get("path"), "/")
 	w.Header().Set(extentHeader, "0 0 0 0") // if there is none
-	for _, folder := range r.Folders {
-		c, err := r.open(folder)
+	for _, c := range r.copies() {
+		err := c.loadOnce()
+		if err == nil {
+			err = c.changeOrders(c.noteOthers)
+		}
 		switch {
-		case err != nil, c.Check() != nil:
+		case err != nil:
 		case lists:
 			err = c.writeVersions(request.Context(), w, top, "")
 		case request.Method == http.MethodPost:

@@ -232,3 +232,22 @@ func TestNoErasureSucceedsWhileAFullDiskKeepsTheTextAtItsName(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoppedCopyIsUnsureOfTheTimeSinceItHasLackedAFile(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	onStage(t, func(s *stage) {
+		f := s.follower(filepath.Join(mountDisk(s.T, s.TempDir(), "size=6m"), "copy"))
+		before := s.put(files{"film": bulk("old", 4)})
+		after := s.put(files{"film": bulk("new", 4)})
+		s.put(files{"page": "1"})
+		f.stop()
+		for _, at := range []time.Time{before, after} {
+			r, err := Recall(s.Context(), (&Copy{Folder: f.Folder, Site: f.Site}).OwnSource(), "", at, 0)
+			if past := PastAt([]Recollection{r}, at); err != nil || (len(past.Unsure) > 0) != at.Equal(after) {
+				s.Errorf("at %v it has %+v, %v", at, past, err)
+			}
+		}
+	})
+}
