@@ -61,3 +61,17 @@ func TestARekeyIsDatedWithinItsRunIfItsWitnessesAreRight(t *testing.T) {
 		}
 	})
 }
+
+func TestARouterGivesOutNoLinkToASiteThatItDoesNotServe(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, heir := newPair(t)
+		w.run(owner, "claim", "essays")
+		w.copyBlocks(owner, heir)
+		w.run(heir, "rekey", "essays")
+		w.shows(owner, "status", "superseded")
+		w.fails(owner, "would open nothing", "link", "add", "essays", "ada")
+		w.run(heir, "link", "add", "essays", "ada")
+		w.run(heir, "site", "give-up", "essays")
+		w.fails(heir, "would open nothing", "link", "add", "essays", "ben")
+	})
+}

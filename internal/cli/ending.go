@@ -112,13 +112,18 @@ func (a *app) checkNewest(ctx context.Context, names []string) error {
 		return err
 	}
 	for _, name := range names {
-		b := state.Block(name)
-		if b != nil && b.Standing == home.Superseded || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }) {
+		if isSuperseded(state, status, name) {
 			return fmt.Errorf("that is done on this router only, which no longer serves %s. The router with the newer claim may go on as before:"+
 				" run this command there, or take the site back with \"wick rekey %s\"", name, naming.Quote(name))
 		}
 	}
 	return nil
+}
+
+// isSuperseded goes by the status too, since the router may have yet to store what it has heard.
+func isSuperseded(state *home.State, status control.Status, name string) bool {
+	b := state.Block(name)
+	return b != nil && b.Standing == home.Superseded || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded })
 }
 
 // outcome returns all that is amiss with a command that has returned err.

@@ -53,8 +53,12 @@ func linkAddCommand(a *app) *cobra.Command {
 			}
 			link, _ = claim.ParseLink(old) // it has been resolved
 		}
+		status, _ := a.statusWithin(cmd.Context(), linkGrace) // without it, the state says all that is known
 		lasting, spare := true, false
 		if err := a.changeOwnBlock(cmd.Context(), args[0], func(s *home.State, b *home.Block) (err error) {
+			if b.Standing != home.Held || isSuperseded(s, status, b.Name) {
+				return fmt.Errorf("this router does not serve %s, so a link from here would open nothing: run this on the router that does, or first run \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
+			}
 			if meansMainLink(reader) && !slices.ContainsFunc(b.Links.Readers, func(r home.Reader) bool { return r.Name == reader }) {
 				return fmt.Errorf("%q stands for the site's main link: give the reader another name", reader)
 			}
