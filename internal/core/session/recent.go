@@ -35,3 +35,9 @@ func (r *recent) age(now time.Duration) {
 		*r = recent{old: r.young, since: min(now, r.since+maxSilence)}
 	}
 }
+
+// lasting is a recent in which no time passes, so that only its size makes it forget.
+type lasting struct{ set recent }
+
+func (l *lasting) add(id streamID)      { l.set.add(id, 0) }
+func (l *lasting) has(id streamID) bool { return l.set.has(id, 0) }

@@ -113,3 +113,14 @@ func TestATakeoverSparesTheReadersOwnStreamThoughItsHolderHasNotHeardFromIt(t *t
 		t.Errorf("the reader has %v, and the holder %v", s.Err(), r.accepted[0].Err())
 	}
 }
+
+// A long answer or a sleep can put any time between a stray hello and the takeover.
+func TestAHolderRemembersAStrayHelloLongAfterItsStreamHasEnded(t *testing.T) {
+	r, _, s, stray := withStray(t)
+	stray.Abort()
+	r.step(600 * second)
+	s.DialAnother(s).Reopen([]byte(strayRequest))
+	if r.step(5 * second); len(r.accepted) != 3 || !r.accepted[2].Repeats() {
+		t.Errorf("of %d visitors, the last would reach the program", len(r.accepted))
+	}
+}
