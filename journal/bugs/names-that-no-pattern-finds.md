@@ -10,11 +10,11 @@ A file can be served although it names somebody: by one word in the middle of a 
 
 **Cause.** The search is by patterns, in known places, and knows no names.
 
-**Fix.** In part. A full name inside a sentence now counts in any comment that wick reads, and it reads those of TeX, and Markdown's in a `.txt` file. `metadata.TestANameInTheMiddleOfACommentIsFound` fails without that.
+**Fix.** In part. A full name inside a sentence now counts in any comment that wick reads. `metadata.TestANameInTheMiddleOfACommentIsFound` fails without that.
 
-**Cost.** Of 1,508 HTML, SVG and XML files with comments, from Go's modules and Debian, the rule for sentences held back one more, wrongly. The other two were not measured.
+**Cost.** Of 1,508 HTML, SVG and XML files with comments, from Go's modules and Debian, the rule for sentences held back one more, wrongly.
 
-**Tried and failed.** Encrypted documents, long documents and archives [are now held back or read whole](archive-hides-a-photo.md). So are a GIF's comments, a tar in its oldest form and a ZIP behind other bytes. Reading the comments of style sheets and scripts would hold back nearly every library, for its licence. Any two capitalised words in an HTML comment would hold back most templates; see [the options](../held-back.md#old-office-documents-and-bare-names).
+**Tried and failed.** Encrypted documents, long documents and archives [are now held back or read whole](archive-hides-a-photo.md). So are a GIF's comments, a tar in its oldest form and a ZIP behind other bytes. Reading TeX's comments, and Markdown's in a `.txt` file, [held back plain headings](upgrade-holds-back-plain-tex.md). Reading the comments of style sheets and scripts would hold back nearly every library, for its licence. Any two capitalised words in an HTML comment would hold back most templates; see [the options](../held-back.md#old-office-documents-and-bare-names).
 
 **What to try.** A list of names that the member gives, searched for in every unpacked byte.
 

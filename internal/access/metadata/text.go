@@ -51,7 +51,6 @@ var (
 	markdownComments = anyOf(
 		`%%((?s).*?)%%`, `\{>>((?s).*?)<<\}`, `\{/\*((?s).*?)\*/\}`, `\{%-? *comment *-?%\}((?s).*?)\{%`,
 	)
-	texComments = anyOf(`(?m)(?:^|[^\\])%+(.*)`)
 	// headers are the other ways to start a text with its properties: those of Pandoc, Org, AsciiDoc and Pelican.
 	titleBlock = lazily(`\A%.*\n%[ \t]*(\S.*(?:\n[ \t]+\S.*)*)`)
 	keyword    = lazily(`(?m)^(?:#\+|:)[\w-]+:.*`)
@@ -114,12 +113,9 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 			s.fields(before)
 		}
 	}
-	// Markdown has comments of other kinds, and what it shows as code is not hidden.
+	// Only Markdown has comments of other kinds, and what it shows as code is not hidden.
 	kinds := comments
-	switch {
-	case extension == ".tex":
-		kinds = slices.Concat(comments, texComments)
-	case markdown || matter != nil || extension == ".txt":
+	if markdown || matter != nil {
 		kinds = slices.Concat(comments, markdownComments)
 	}
 	if bytes.Contains(rest, []byte("<!--")) || bytes.Contains(rest, []byte("<meta")) {
