@@ -8,8 +8,6 @@ After a busy site comes back from an outage, some of its readers wait for over 3
 
 **Cause.** The pages that waited through the outage share [one leg](crowd-exceeds-one-leg.md) with the new ones. A leg that is nine tenths full needs nine times the outage to work them off, in any order.
 
-The same follows [a crowd](site-stays-full-after-a-crowd.md): in one of four runs on a half-full line of 2 Mbit/s, 3 of 30 requests were still refused 30 to 40 s after it.
-
 **Fix.** None yet. Readers who find no place at the holder are now [told that it is overloaded](crowd-and-kill-take-50s.md). Those who have one are [told so after a minute](full-site-keeps-visitors-waiting.md).
 
 **Test.** `slowlines.TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages` is expected to fail.

@@ -14,4 +14,4 @@ Once one connection had carried 1 GiB, a few pages on it stopped all sites of th
 
 **Tried and failed.** Nothing.
 
-**Test.** `flow.TestReportsSettleAFlowThatHasCarriedGigabytes` and `flow.TestUnreportedBytesLeaveTheWindowThoughTheirFlowWritesOn`.
+**Test.** `flow.TestReportsSettleAFlowThatHasCarriedGigabytes` and `flow.TestUnreportedBytesLeaveTheWindowThoughTheirFlowWritesOn`. The finder's script passed once with its trigger, and once without.

@@ -9,7 +9,7 @@ A site whose named heralds were all gone could take 13 s or more to answer, and 
 **Cause.** [A reader no longer judges heralds by its own table](short-routes-locate-a-reader.md), so only its seventh hello goes to the fallback heralds. A trace showed that the first six were each turned down within 2 ms.
 But the gap between hellos was a quarter of the stream's age, which took in the time before the router could send any. After a wait of 4.5 s for an entry, six hellos took 9 s.
 
-**Fix.** Time without a claim or a way no longer counts. The seventh hello then leaves within 3 s of the first, however long the start took.
+**Fix.** Time without a claim or a way no longer counts. The seventh hello then leaves within 3 s of the first, however long the start took. The script then passed 30 runs of 30.
 
 **Cost.** None that we measured.
 

@@ -16,8 +16,15 @@ In two of six runs, on a busy machine, every request of the next 70 s was refuse
 **Fix.** While over 5 MiB wait and few newcomers are queued, a few at a time overtake the backlog, with up to three quarters of the leg. Room is kept for 8 s for an answer that has lost its leg, and while others wait, for one that is not written yet.
 Readers of a full site resume their accepted streams first. A visitor who gets in late is still refused within its 30 s.
 
-After the crowd, the script asks for half of what the line carries. In four runs before the fix, 52 of the 240 requests made 10 to 30 s after the crowd were refused. In four runs with all but the last change, 24 were.
-Of the next 480, none and 3 were refused, and the slowest took 42 and 32 s. That remainder is [big-owner-backlog](big-owner-backlog.md). None of these runs stayed full, so that case is shown only in virtual time.
+After the crowd, the script asks for about half of what the line carries. Each row is four runs. None of them stayed full, so that case is shown only in virtual time.
+
+| | Refused, of 240 asked 10 to 30 s after the crowd | Of 480 asked later | The slowest of those |
+| --- | --- | --- | --- |
+| Before | 52 | 0 | 42 s |
+| Overtaking, room for slow programs, and resuming first | 0 | 0 | 30 s |
+| No overtaking during the crowd | 21 | 2 | 51 s |
+| Room for answers that are cut off, and overtakers first among their size | 24 | 3 | 32 s |
+| **Late visitors are refused in time** | 1 | 0 | 20 s |
 
 **Cost.** Answers in such a backlog can wait up to four times as long. A request that is never answered takes a page's room for 8 s while the leg is full.
 

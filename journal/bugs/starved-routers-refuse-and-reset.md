@@ -25,6 +25,8 @@ Three runs of that plan on one core then had 0, 0 and 15 failed requests.
 
 With the last, 700 to 900 connections were open when the overload ended in its first four runs, against 1,200 to 4,300 in the other runs. These are five runs and not ten.
 
+No rule of admission can end the rest. The test's 30 routers share a processor that finishes all of 60 pages a second. Of 70, 80, 120 and 200, it finishes 66, 64, 59 and 63 in time. The others can only wait or be refused.
+
 **Elsewhere.** The resets did not show in `steady` and `overload --seed 10` with all routers on one core. They did in overload-trace, during the overload. A follower that still runs 0.3.1 also serves old files while it is starved, and the audit prints those under this name.
 
 **Cost.** A connection may wait for 15 s before the first is refused, and a router holds back for up to 15 s after an overload.
