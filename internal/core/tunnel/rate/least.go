@@ -3,7 +3,10 @@ package rate
 import "time"
 
 // The least delay of a path is remembered for RecentWindow, and also for LongWindow.
-const RecentWindow, LongWindow = 15 * time.Second, 5 * time.Minute
+const (
+	RecentWindow = 15 * time.Second
+	LongWindow   = 5 * time.Minute
+)
 
 // WindowedMin is the least value of the last one or two windows.
 type WindowedMin struct {
