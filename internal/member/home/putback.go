@@ -65,6 +65,15 @@ func (d *Dir) stateBornAfter(stamp string) bool {
 
 // IsCopy reports whether the state is known to be a copy whose router has not caught up since.
 func (d *Dir) IsCopy() bool {
+	if !d.looksCopied() {
+		return false
+	} else if unlock, err := d.Lock(); err == nil { // a command may have been between its write and its stamp
+		defer unlock()
+	}
+	return d.looksCopied()
+}
+
+func (d *Dir) looksCopied() bool {
 	state, err := d.stateToChange()
 	return err == nil && state.PutBack
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/member/store"
 )
@@ -26,5 +27,17 @@ func TestABackupThatIsCopiedOverADirectoryIsNoticed(t *testing.T) {
 		return errors.Join(os.WriteFile(path, must(os.ReadFile(path)), 0o600), os.Chtimes(path, written, written))
 	}).IsCopy() {
 		t.Error("it passes for the original")
+	}
+}
+
+func TestAStateThatACommandIsWritingIsNoCopy(t *testing.T) {
+	d := touched(t, func(path string) error { return os.WriteFile(path, must(os.ReadFile(path)), 0o600) })
+	unlock := must(d.Lock())
+	isCopy := make(chan bool)
+	go func() { isCopy <- must(Open(d.Path(""))).IsCopy() }()
+	time.Sleep(100 * time.Millisecond)
+	d.stampState()
+	if unlock(); <-isCopy {
+		t.Error("a router that starts meanwhile takes it for one")
 	}
 }
