@@ -18,7 +18,7 @@ whatever breaks it is an open bug. Restoring a sentence fixes nothing, so the ta
 | Recordings cannot be replayed | Open: [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) |
 | Releases work side by side | Neither restored nor a bug. That was said of three named releases. Fixes change the wire, and each changelog says whether friends must upgrade together |
 | Nobody can tell what a reader reads | Open: [shelves-show-what-others-read](bugs/shelves-show-what-others-read.md), [short-routes-locate-a-reader](bugs/short-routes-locate-a-reader.md), [visits-are-linked](bugs/visits-are-linked.md), [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) |
-| A revoked reader learns nothing | Open: [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md), [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) |
+| A revoked reader learns nothing | Open: [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md). Since fixed: [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) |
 | A restore gives the site as it was | "To within a minute" is gone. Open: [history-misdated](bugs/history-misdated.md) |
 | Plain clauses excused droppers, late edits, feeds and remote programs | Each has an entry: [droppers-still-cost-pages](bugs/droppers-still-cost-pages.md), [same-time-edit-waits-hours](bugs/same-time-edit-waits-hours.md), [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) and, not shown, [remote-program-takes-upload](bugs/remote-program-takes-upload.md) |
 | Nothing is published by accident; the budget of memory; one guard; no growth under churn; 50 downloads at 20 kB/s | Stated again, and not measured again. The budget was missed by 5 MiB in the largest run. See [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) |
@@ -38,7 +38,7 @@ whatever breaks it is an open bug. Restoring a sentence fixes nothing, so the ta
 | Paths can be hidden | It stands, so that is no limit |
 | A link is revoked for good | It stands. The command now fails until a friend has the news |
 | A revoked reader cannot search for the owner | It stands: [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md), [inner-gate-vanishes](bugs/inner-gate-vanishes.md) |
-| Shelves admit no revoked link | It stands: [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) |
+| Shelves admit no revoked link | Since fixed: [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) |
 | A reader cannot tell revocation from absence | It stands: [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md) |
 | A `GET` whose router is lost breaks within 30 s | It stands for a router that stops: a folder's download broke in time in 11 runs of 11, and `e2e.TestADownloadFromAFolderBreaksSoonIfItsOnlyHolderStops` keeps that. It is impossible when the only router falls silent, since that looks like a cut, which connections outlast for three minutes |
 | A request arrives at most once | It stands for recordings, and for all that is not safe to repeat. A reader cannot know whether a lost router had passed a `GET` on, so it cannot both finish that and never repeat it. `--after-handshake` chooses the second |
