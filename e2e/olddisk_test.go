@@ -146,7 +146,7 @@ func TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks(t *testing.T) {
 	})
 }
 
-func TestAWitnessWithAWrongClockMakesNoRekeyLose(t *testing.T) {
+func TestAWitnessWhoseClockIsAheadMakesNoRekeyLose(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := twoHeirs(t)
 		witness := w.mesh[3]

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/memhost"
 )
@@ -59,6 +61,37 @@ func TestARekeyIsDatedWithinItsRunIfItsWitnessesAreRight(t *testing.T) {
 		if later, earlier := w.knownClaim(owner, host), w.knownClaim(heir, host); !later.Beats(&earlier) {
 			t.Error("the claim is dated by the clock that is ahead")
 		}
+	})
+}
+
+// rekeyBesideASlowWitness fails if an heir's rekey loses to the owner's from before.
+func rekeyBesideASlowWitness(t testing.TB, rekey func(*world, *localmesh.Router)) error {
+	w, owner, heir := twoHeirs(t)
+	w.besideAWitness(heir, w.mesh[3], -time.Hour)
+	host := w.run(owner, "rekey", "essays")
+	rekey(w, heir)
+	if later, earlier := w.knownClaim(heir, host), w.knownClaim(owner, host); !later.Beats(&earlier) {
+		return errors.New("the later rekey has lost")
+	}
+	return nil
+}
+
+func TestAMembersWordOverrulesASlowWitness(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		if err := rekeyBesideASlowWitness(t, func(w *world, heir *localmesh.Router) {
+			w.fails(heir, "--clock-is-right", "rekey", "essays")
+			w.run(heir, "rekey", "essays", "--clock-is-right")
+		}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestASlowWitnessMakesNoRekeyLose(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		knownbug.Expect(t, "slow-witnesses-fail-a-rekey", rekeyBesideASlowWitness(t, func(w *world, heir *localmesh.Router) {
+			w.fails(heir, "exit status 4", "rekey", "essays")
+		}))
 	})
 }
 

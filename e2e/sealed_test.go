@@ -193,6 +193,25 @@ func TestAnOldDiskGetsBackABatchOfReadersOnePageAfterTheLast(t *testing.T) {
 	})
 }
 
+func TestAnOldDiskGetsBackReadersWhoWereAddedSideBySide(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, _ := newPair(t)
+		w.publishEssays(owner)
+		putBack := w.copyDisk(owner)
+		// Such commands have all written before the first page leaves, as have these.
+		owner.Kill()
+		var links []string
+		for n := range 60 {
+			links = append(links, w.run(owner, "link", "add", "essays", fmt.Sprint(strings.Repeat("r", 55), n)))
+		}
+		w.check(owner.Start(w.ctx))
+		links = append(links, w.run(owner, "link", "add", "essays", "last"))
+		time.Sleep(21 * time.Second)
+		putBack()
+		w.shows(owner, "link list", links...)
+	})
+}
+
 func TestABusyOwnerSendsItsPagesAtThePaceOfAnyRouter(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})

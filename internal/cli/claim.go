@@ -24,7 +24,7 @@ type claiming struct {
 	*app
 	act.Claim
 	cmd                 *cobra.Command
-	all                 bool
+	all, clockIsRight   bool
 	legs                int
 	stayDark, allGuards bool
 	public, unlisted    bool
@@ -78,6 +78,8 @@ func rekeyCommand(a *app) *cobra.Command {
 	c.Rekey = true
 	cmd.Flags().BoolVar(&c.all, "all", false, "every site here; one that you have given up stays so")
 	cmd.Flags().BoolVar(&c.NewLinks, "new-links", false, "also replace the main link and every reader's")
+	cmd.Flags().BoolVar(&c.clockIsRight, "clock-is-right", false, "go by this machine's clock, whatever other routers say")
+	forExperts(cmd, "clock-is-right")
 	cmd.Args = func(cmd *cobra.Command, names []string) error {
 		if c.all {
 			return arguments(0, 0)(cmd, names)

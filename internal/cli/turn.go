@@ -21,7 +21,7 @@ var errUnordered = errors.New("the new claim is saved, but could lose to an earl
 
 // awaitTurn waits until a claim can be dated later than began. It returns how far the machine's clock is ahead of its witnesses'.
 func (c *claiming) awaitTurn(ctx context.Context, began time.Time) (ahead time.Duration, _ error) {
-	for giveUp := time.Now().Add(witness.Patience); ; time.Sleep(startInterval) {
+	for giveUp := time.Now().Add(witness.Patience); !c.clockIsRight; time.Sleep(startInterval) {
 		status, err := c.status(ctx) // without it, there is only the machine's clock
 		if err != nil || status.ClockChecked || !friendUp(status) || time.Now().After(giveUp) {
 			ahead = -time.Duration(status.ClockBehind) * time.Second
@@ -54,7 +54,7 @@ func checkOrder(before home.Owner, blocks []home.Block, ahead time.Duration) err
 			continue
 		}
 		if ahead.Abs() > mostApart {
-			return fmt.Errorf("%w, since this machine's clock is %v %s other routers'. If it is wrong, set it and rekey again",
+			return fmt.Errorf("%w, since this machine's clock is %v %s other routers'. Set it and rekey again, or rekey with --clock-is-right",
 				errUnordered, ahead.Abs(), either(ahead > 0, "ahead of", "behind"))
 		}
 		if lead := key.Lead(&b.Claim, time.Now()); lead > 0 {

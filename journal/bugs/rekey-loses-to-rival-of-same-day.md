@@ -16,6 +16,6 @@ A rekey reported success, and later lost to an earlier one that its router had n
 
 **Elsewhere.** An unlisting, a retirement and the claim of a site that was given up sign in the same way. A clock that is [wrong together with its witnesses](wrong-witnesses-misorder-rekeys.md) still misorders claims.
 
-**Cost.** Such a command takes 1.3 s at least, and as much longer as its clock is off, up to 32 s. It waits up to 8 s for witnesses that have not answered yet. Witnesses that are far behind can make it lose, which it then says.
+**Cost.** Such a command takes 1.3 s at least, and as much longer as its clock is off, up to 32 s. It waits up to 8 s for witnesses that have not answered yet. Witnesses that are far behind [can make it lose](slow-witnesses-fail-a-rekey.md), which it then says.
 
 **Test.** `e2e.TestARekeyBeatsEveryUnseenOneThatHadEndedAsItBegan`, `e2e.TestARekeyIsDatedWithinItsRunIfItsWitnessesAreRight` and `home.TestTheLaterOfTwoHeirsWins` fail without the fix. `e2e.TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks` shows that the loser of two that overlap is told.

@@ -4,7 +4,7 @@ import "context"
 
 // A Sealer sends friends a sealed copy of its member's decisions, at a fixed pace.
 type Sealer interface {
-	// WaitSealable waits for one page at most, if the next cannot take all the readers that no friend has.
+	// WaitSealable waits, while pages leave, until the next can take all the readers that no friend has.
 	WaitSealable(context.Context) error
 }
 

@@ -18,7 +18,16 @@ func (e *Exchange) WaitSealable(ctx context.Context) error {
 		e.waits++
 		turn, e.news = e.waits, true
 	})
-	return e.router.Engine.AwaitFor(ctx, 2*leastGap, func() bool { return e.released >= turn })
+	for range sealed.Pages {
+		sent, over := e.sent.Load(), false
+		if err := e.router.Engine.AwaitFor(ctx, 3*leastGap, func() bool {
+			over = e.released >= turn
+			return over || e.sent.Load() != sent
+		}); err != nil || over {
+			return err
+		}
+	}
+	return nil
 }
 
 // release ends the waits that had begun when Run last read the state, unless waiting helps.

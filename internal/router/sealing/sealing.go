@@ -63,7 +63,8 @@ type Exchange struct {
 	// waits counts the calls of WaitSealable, and released those that may end. Only Run writes the second.
 	waits, released uint64
 
-	changed atomic.Bool // the disk has, since its mark was raised
+	changed atomic.Bool   // the disk has, since its mark was raised
+	sent    atomic.Uint64 // pages
 
 	// The rest is Run's own.
 	links     [tunnel.MaxPeers]*link
@@ -336,6 +337,7 @@ func (e *Exchange) sendPage(l *link) {
 	_ = e.store() // the page then has the last mark that was stored, and the next one tries again
 	var nonce sealed.Nonce
 	_, _ = cryptorand.Read(nonce[:]) // documented never to fail
+	e.sent.Add(1)
 	e.send(l, e.copies.Next(l.friend, e.stored.Marks.Last(), append(e.histories.Items(), e.presentItems()...), nonce))
 }
 

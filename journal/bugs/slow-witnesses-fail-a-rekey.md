@@ -1,0 +1,15 @@
+# slow-witnesses-fail-a-rekey
+
+State: open. Rank 3. Harm: availability.
+
+If the routers that tell yours the time are over 30 s slow, a rekey can lose to an earlier one that it has not seen. It says so and exits with 4, and then wins with `--clock-is-right`.
+
+**Found by.** An independent review of the fix for [rekey-loses-to-rival-of-same-day](rekey-loses-to-rival-of-same-day.md), by a model. Before that fix, such a rekey won.
+
+**Cause.** A claim is dated by the earlier of the machine's clock and its witnesses. In a small island, that may be one router.
+
+**Fix.** None is possible without the member's word. A right clock beside slow witnesses looks just like a fast clock beside right ones. Going by the clock wins here, but there it makes somebody's later rekey lose, which has reported success. Going by the earlier time harms only the rekey that can say so.
+
+**Tried and failed.** Going by the machine's clock is what the router did before, and `e2e.TestARekeyIsDatedWithinItsRunIfItsWitnessesAreRight` fails with it.
+
+**Test.** `e2e.TestASlowWitnessMakesNoRekeyLose` is expected to fail. `e2e.TestAMembersWordOverrulesASlowWitness` shows the remedy.
