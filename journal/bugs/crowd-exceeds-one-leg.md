@@ -15,6 +15,5 @@ When a crowd asks a site for more different answers than its one path into the m
 **Tried and failed.** [Nine wider designs](../crowded-sites.md) named more owners, or slowed pages.
 A request that the site's program has already had cannot be refused, and took up to 124 s on a simulated leg of 1 Mbit/s that was asked for twice that. Putting all such requests first after 12 s made it 86 s.
 But 129 of 400 pages were then whole within 30 s, against 146, and the test that some pages stay quick in an overload failed.
-A program that stalls as a crowd arrives is given all of it, and those answers then take minutes. [Newcomers overtake them](site-stays-full-after-a-crowd.md).
 
 **Test.** `node.TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks`, in virtual time, which is expected to fail.

@@ -13,7 +13,7 @@ In two of six runs, on a busy machine, every request of the next 70 s was refuse
 - Answers whose leg broke left the backlog, and a second one was admitted before they resumed.
 - At their readers, those streams waited for up to 50 s behind new ones that the site had no room for.
 
-**Fix.** While over 5 MiB wait and few newcomers are queued, a few at a time overtake the backlog, with up to three quarters of the leg. Room is kept for 8 s for an answer that has lost its leg, and while others wait, for one that is not written yet.
+**Fix.** While over 5 MiB wait and few newcomers are queued, a few at a time overtake the backlog, with up to three quarters of the leg. Room is kept for 8 s for an answer that has lost its leg.
 Readers of a full site resume their accepted streams first. A visitor who gets in late is still refused within its 30 s.
 
 After the crowd, the script asks for about half of what the line carries. Each row is four runs. None of them stayed full, so that case is shown only in virtual time.
@@ -26,10 +26,10 @@ After the crowd, the script asks for about half of what the line carries. Each r
 | Room for answers that are cut off, and overtakers first among their size | 24 | 3 | 32 s |
 | **Late visitors are refused in time** | 1 | 0 | 20 s |
 
-**Cost.** Answers in such a backlog can wait up to four times as long. A request that is never answered takes a page's room for 8 s while the leg is full.
+**Cost.** Answers in such a backlog can wait up to four times as long.
 
-**Tried and failed.** Counting each waiting answer at its whole size did not help. A limit on unanswered requests was not built, since it would hold back long polls and slow programs on wide lines.
-So a slow program can still be given more than its leg soon carries, which is [crowd-exceeds-one-leg](crowd-exceeds-one-leg.md).
+**Tried and failed.** Counting each waiting answer at its whole size did not help. Every row above but the first also kept room for 8 s for a slow program's answers. That [shut out long polls](long-polls-fill-a-busy-site.md), and was undone.
+So a slow program can still be given more than its leg soon carries, which is [slow-program-takes-in-a-crowd](slow-program-takes-in-a-crowd.md).
 
-**Test.** In `session`: `TestNewcomersAreServedSoonAfterASlowProgramHasTakenInACrowd`, `TestWhileAnswersWaitAProgramIsGivenNoMoreVisitorsThanItsLegSoonCarries`, `TestAnswersThatHaveLostTheirLegKeepTheirRoom`,
+**Test.** In `session`: `TestNewcomersAreServedSoonAfterASlowProgramHasTakenInACrowd`, `TestAnswersThatHaveLostTheirLegKeepTheirRoom`,
 `TestAnAcceptedPageResumesBeforeThoseThatAFullHolderHasNoRoomFor` and `TestAVisitorWhoGetsInLateIsStillRefusedInTime`.

@@ -1,5 +1,7 @@
 package session
 
+import "time"
+
 // The size of an answer is not known when its request is admitted, and a slow program is given many before it answers one.
 // So the backlog can overshoot by minutes of its leg's time. Fresh visitors then overtake it, a few at a time.
 // See journal/bugs/site-stays-full-after-a-crowd.md.
@@ -36,4 +38,13 @@ func (o *overshoot) sent(v *visitor, bytes int) {
 	} else {
 		o.owed = max(o.owed-overtakersGain*bytes, 0)
 	}
+}
+
+// roomKeptFor is how long an answer that is not written yet counts in the backlog. That is brief, or long polls would take all of it.
+// Overtakers can take only their own room.
+func (v *visitor) roomKeptFor() time.Duration {
+	if v.overtakes {
+		return longestWait
+	}
+	return 2 * reviewGap
 }

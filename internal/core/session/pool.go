@@ -220,18 +220,13 @@ func (p *pool) settle(s *Stream) {
 func (p *pool) count() {
 	p.visitors = slices.DeleteFunc(p.visitors, (*Stream).gone)
 	p.used, p.stalled, p.overshoot = tally{}, 0, overshoot{owed: p.overshoot.owed}
-	// A request may never be answered. So room is kept for its answer only briefly, unless others wait for a leg.
-	keptFor := 2 * reviewGap
-	if len(p.pacers) > 0 {
-		keptFor = longestWait
-	}
 	const share = maxBacklog*shareGain/(shareGain+1) + 1
 	var behind crowdCount
 	for _, s := range p.visitors {
 		if s.stalled() && (s.queued() || s.written() > s.acked) && behind.add(s) == crowd {
 			p.crowdedAt[s.link.Block] = p.loop.Now()
 		}
-		s.visitor.reserved = s.visitor.reserved && s.received > 0 && p.loop.Now() < s.visitor.since+keptFor
+		s.visitor.reserved = s.visitor.reserved && s.received > 0 && p.loop.Now() < s.visitor.since+s.visitor.roomKeptFor()
 		l, from := s.load(), s.visitor.from
 		p.overshoot.count(s.visitor, l[backlog])
 		p.overshoot.fresh += last(s.queued() && !s.visitor.late(p.loop.Now()))
