@@ -16,7 +16,7 @@ const (
 // overshoot shares the legs between a backlog that is far too long and the visitors who overtake it.
 type overshoot struct {
 	waiting, overtaking int // their parts of the backlog
-	fresh               int // visitors that are queued
+	queued, fresh       int // visitors
 	owed                int // bytes that those who wait are owed, times overtakersGain
 }
 
@@ -28,8 +28,10 @@ func (o *overshoot) count(v *visitor, backlog int) {
 	}
 }
 
-func (o *overshoot) hasRoom() bool {
-	return o.fresh <= mostFresh && o.waiting > overshotAbove && o.overtaking < overtakersRoom && o.owed < overtakersRoom
+// hasRoom also holds for a few who have been kept waiting. Open connections ask again without being admitted, and can keep the backlog full for good.
+func (o *overshoot) hasRoom(waited time.Duration) bool {
+	needed := o.fresh <= mostFresh && o.waiting > overshotAbove || o.queued < crowd && waited >= quiet
+	return needed && o.overtaking < overtakersRoom && o.owed < overtakersRoom
 }
 
 func (o *overshoot) sent(v *visitor, bytes int) {

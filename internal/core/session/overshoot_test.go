@@ -105,3 +105,34 @@ func TestAnswersThatHaveLostTheirLegKeepTheirRoom(t *testing.T) {
 		t.Errorf("%d answers wait, where %d did", w.unbegun(), before)
 	}
 }
+
+// A connection that is kept alive asks again without being admitted, so enough of them keep the backlog full for good.
+func TestAFewNewcomersGetPastABacklogThatStaysFull(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	w.leg.mbit = 2
+	accept := w.server.Accept
+	var kept []*Stream
+	w.server.Accept = func(s *Stream) { kept = append(kept, s) }
+	for range 38 {
+		w.page()
+	}
+	w.step(2 * second)
+	w.server.Accept = accept
+	var newcomers []*visit
+	for step := range 30 * second {
+		for _, s := range kept {
+			if s.sent == s.written() {
+				s.visitor.askedAt = w.loop.Now()
+				_, _ = s.Write(make([]byte, 50<<10))
+			}
+		}
+		if step%second == 0 && step >= 5*second && step < 15*second {
+			newcomers = append(newcomers, w.ask(w.dial(), []byte{0, 2}))
+		}
+		w.step(1)
+	}
+	for _, v := range newcomers {
+		v.expect(t, "a newcomer's page", 2, 3*time.Second)
+	}
+}

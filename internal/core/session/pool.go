@@ -149,7 +149,7 @@ func (p *pool) admit(s *Stream, oldest bool) bool {
 	case stale && !oldest && p.used.total[backlog] > maxBacklog/4:
 		return false
 	case p.hasRoom(v.from):
-	case !stale && p.overshoot.hasRoom() && p.used.allows(v.from, memory, maxMemory):
+	case !stale && p.overshoot.hasRoom(now-v.queuedAt) && p.used.allows(v.from, memory, maxMemory):
 		v.overtakes = true
 	default:
 		return false
@@ -229,6 +229,7 @@ func (p *pool) count() {
 		s.visitor.reserved = s.visitor.reserved && s.received > 0 && p.loop.Now() < s.visitor.since+s.visitor.roomKeptFor()
 		l, from := s.load(), s.visitor.from
 		p.overshoot.count(s.visitor, l[backlog])
+		p.overshoot.queued += last(s.queued())
 		p.overshoot.fresh += last(s.queued() && !s.visitor.late(p.loop.Now()))
 		// A group that has overshot its share must not use up the others'.
 		l[backlog] = min(l[backlog], share-p.used.own(from, backlog))
