@@ -15,6 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
@@ -419,4 +420,43 @@ func TestACopyHasNoHistoryFromItsFoldersEarlierUse(t *testing.T) {
 			t.Errorf("another site's loss is reported: %s", status)
 		}
 	})
+}
+
+func TestARestoreIsUnsureOfWhatASecondRouterMissedBeforeARekey(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.put("diary.txt", "Secret")
+		copied := e.invite(first, second)
+		time.Sleep(time.Minute)
+		second.Kill()
+		w.check(os.Remove(filepath.Join(e.folder, "diary.txt")))
+		time.Sleep(90 * time.Second)
+		between := time.Now().Format(time.RFC3339)
+		time.Sleep(90 * time.Second)
+		w.ctx = t.Context() // the world's own would run out
+		w.run(first, "rekey", "essays")
+		e.invite(first, w.mesh[4])
+		w.check(second.Start(w.ctx))
+		w.run(second, "holder", "join", w.run(first, "holder", "invite", "essays", second.Name), copied)
+		w.fails(first, "unsure", "history", "restore", "essays", t.TempDir(), "--at", between)
+	})
+}
+
+func TestARetiredSecondRouterStillErases(t *testing.T) {
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.invite(first, second)
+		e.put("lamps.txt", "Less candid")
+		w.settled(first, second)
+		w.run(first, "history", "erase", "essays", "lamps.txt")
+		(&office{world: w}).says(first, 0, "Any erasure that waited there is cancelled", "holder", "remove", "essays", second.Name)
+		time.Sleep(time.Minute)
+		if status, _ := second.Output(w.ctx, "status"); !strings.Contains(status, "begins to erase") {
+			breach = errors.New("the erasure no longer waits")
+		}
+	})
+	knownbug.Expect(t, "retired-follower-erases-nothing", breach)
 }

@@ -63,18 +63,20 @@ func TestANewFolderGetsNothingAsNewThatTheOldOneHad(t *testing.T) {
 
 func TestAnInboxThatMovesGetsNothingAgainThatCameMeanwhile(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
-		o := newOfficeWithADeliveryWaiting(t)
+		o, next := newOfficeWithADeliveryWaiting(t), t.TempDir()
+		o.check(inbox.Prepare(next)) // these are the command's steps, with a delivery in between
+		o.check(inbox.CopyReceipts(o.folder, next))
 		o.check(o.editor.Start(o.ctx))
 		o.expectFiles(time.Minute, "a.txt=one")
-		o.folder = t.TempDir() // as the command leaves it, if it has copied the receipts just before that file came
-		o.check(inbox.Prepare(o.folder))
+		o.editor.Kill()
+		o.folder = next
 		dir, err := home.Open(o.editor.Dir)
 		o.check(err)
 		o.check(dir.Update(func(s *home.State) error {
 			s.Blocks[0].Services[0].Inbox.Folder = home.Path(o.folder)
 			return nil
 		}))
-		o.run(o.editor, "claim", "submissions")
+		o.check(o.editor.Start(o.ctx))
 		time.Sleep(time.Minute)
 		o.expectFiles(0)
 	})

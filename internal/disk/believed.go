@@ -33,8 +33,8 @@ func BelievedTime(folder, name string, dates func() []time.Time) time.Time {
 	}
 	defer file.Close()
 	if binary.Read(file, binary.BigEndian, &note) != nil { // a new file is empty
-		if all := dates(); len(all) > 0 && now-slices.MinFunc(all, time.Time.Compare).Unix() > leapWait+2*longestStep {
-			note.Last = slices.MaxFunc(all, time.Time.Compare).Unix() // a router that had run would have erased the oldest
+		if all := dates(); len(all) > 0 && now-slices.MinFunc(all, time.Time.Compare).Unix() > leapWait {
+			note.Last = slices.MaxFunc(all, time.Time.Compare).Unix() // so that nothing goes on this clock's word alone
 			note.Believed = note.Last
 		}
 	}

@@ -8,10 +8,10 @@ If a second router's date was a month ahead when it first ran this release, it e
 
 **Cause.** A leap is judged against a note of the clock, and earlier releases left none.
 
-**Fix.** Without a note, a file that is overdue by two days shows a leap, since a router that had run would have erased it. The leap then counts from the newest file's date. Spools use the same rule.
+**Fix.** Without a note, a file that seems over 30 days old is taken for the sign of a leap. The leap then counts from the newest file's date. Spools use the same rule.
 
 **Cost.** A copy with such a file, or with a deletion that has long waited for `wick confirm`, keeps its files for up to 30 days more, once.
 
-**Tried and failed.** Always counting from the newest file was weighed and not built. It would delay the erasures of nearly every copy at its upgrade.
+**Tried and failed.** The first version wanted 32 days, and a reviewer lost a file at 31. Always counting from the newest file was weighed and not built. It would delay the erasures of nearly every copy at its upgrade.
 
 **Test.** `mirror.TestAClockThatIsFastAtTheUpgradeEmptiesNoBin`.

@@ -10,8 +10,8 @@ If you moved an inbox while it was collecting from a second router, some files c
 
 **Fix.** The router copies them again once the old folder's collectors have ended, and only then collects into the new one.
 
-**Cost.** If the old disk hangs, collection waits for 20 s. Such files then come as "received before", as they do if the router is killed just then.
+**Cost.** The new folder has the old one's path until then. An old disk that hangs for 20 s counts as lost.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** The first fix kept that path only in memory, and a reviewer saw that a kill would lose it.
 
 **Test.** `e2e.TestAnInboxThatMovesGetsNothingAgainThatCameMeanwhile`.

@@ -10,7 +10,7 @@ Making a public site unlisted, or retiring a second router, cancelled the erasur
 
 **Fix.** Every command that shuts a follower off says that its erasures are cancelled, and who can still erase.
 
-**Cost.** The erasure is still cancelled. It can be ordered again once the router has joined again.
+**Cost.** Only the silence is mended: [the erasure is still cancelled](retired-follower-erases-nothing.md). It can be ordered again once the router has joined again.
 
 **Tried and failed.** Letting the first holder exempt an order from the next claim was weighed and not built. A thief would exempt all of his.
 

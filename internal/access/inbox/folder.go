@@ -20,6 +20,7 @@ import (
 const (
 	ownPlace     = home.InboxPlace
 	receiptPlace = "receipts"
+	movedFile    = "moved" // has the path of the folder before, until FinishMove
 	// EarlierPlace is for deliveries that the router once put in a folder which has since been lost or replaced.
 	EarlierPlace = "received before"
 	earlierMark  = "+" // starts the staged name of such a one
@@ -43,8 +44,26 @@ type Folder struct {
 // Prepare makes a folder ready to receive. The router never does, so it writes nothing where a disk is not mounted.
 func Prepare(path string) error { return disk.MakeDir(filepath.Join(path, ownPlace, receiptPlace)) }
 
-// CopyReceipts lets a prepared folder go on where another has left off, if that is still there.
+// CopyReceipts lets a prepared folder go on where another has left off, if that is still there. FinishMove must follow once that takes no more.
 func CopyReceipts(from, to string) error {
+	own := filepath.Join(to, ownPlace)
+	return errors.Join(Machine.Write(filepath.Join(own, movedFile), strings.NewReader(from)), disk.SyncDir(own), copyReceipts(from, to))
+}
+
+// FinishMove copies the receipts that have come since CopyReceipts.
+func FinishMove(to string) error {
+	note := filepath.Join(to, ownPlace, movedFile)
+	from, err := os.ReadFile(note)
+	if err == nil {
+		err = copyReceipts(string(from), to)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(note)
+}
+
+func copyReceipts(from, to string) error {
 	old, next := NewFolder(Machine, from, ""), NewFolder(Machine, to, "")
 	receipts, _ := os.ReadDir(old.receipts())
 	staged, _ := os.ReadDir(old.arriving)

@@ -77,7 +77,9 @@ func TestNoListDestroysAVersion(t *testing.T) {
 
 func TestTheBinKeepsThirtyDays(t *testing.T) {
 	s := newScene(t, files{"a": "1"})
-	write(t, s.copy, files{daysAgo(BinDays+1) + "a": "due", daysAgo(BinDays) + "a": "not due", BinFolder + "/1970-01-01/000100/a": "no clock"})
+	write(t, s.copy, files{BinFolder + "/1970-01-01/000100/a": "no clock"})
+	Expire(s.copy) // which notes the clock, so that it has not leapt
+	write(t, s.copy, files{daysAgo(BinDays+1) + "a": "due", daysAgo(BinDays) + "a": "not due"})
 	s.sync(s.mirror())
 	s.expectBin("a=no clock", "a=not due")
 }

@@ -93,18 +93,20 @@ func TestAnErasureOfRemainsTakesJustTheSitesOwnLastVersions(t *testing.T) {
 }
 
 func TestAClockThatIsFastAtTheUpgradeEmptiesNoBin(t *testing.T) {
-	onStage(t, func(s *stage) {
-		f := s.follower("")
-		s.put(files{"a": "1"})
-		s.put(files{"a": "2"})
-		f.stop()
-		must(s, os.Remove(filepath.Join(f.Folder, clockFile)))
-		time.Sleep(2 * BinDays * 24 * time.Hour)
-		Expire(f.Folder)
-		f.expectBin("a=1")
-		f.skip(BinDays + 2)
-		f.expectBin()
-	})
+	for _, days := range []int{BinDays, BinDays + 1, BinDays + 2, 2 * BinDays} {
+		onStage(t, func(s *stage) {
+			f := s.follower("")
+			s.put(files{"a": "1"})
+			s.put(files{"a": "2"})
+			f.stop()
+			must(s, os.Remove(filepath.Join(f.Folder, clockFile)))
+			time.Sleep(time.Duration(days) * 24 * time.Hour)
+			Expire(f.Folder)
+			f.expectBin("a=1")
+			f.skip(BinDays + 2)
+			f.expectBin()
+		})
+	}
 }
 
 func TestAnErasureTakesWhatWasBinnedUnderAFastClock(t *testing.T) {

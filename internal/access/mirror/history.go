@@ -94,7 +94,8 @@ type history struct {
 	timed     stretch
 	orders    orders
 	claim     Standing
-	lapses    []span // as NoteLapse was told, under mu
+	lapses    map[span]edition.Vector // as NoteLapse was told, under mu
+	found     *coverage               // on the disk at the start, likewise
 }
 
 // remember is called with mu held.
@@ -283,7 +284,7 @@ func (c *Copy) readHistory(found *record) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.byName, h.bySum, h.unheld, h.orders, h.latest = read.byName, read.bySum, read.unheld, read.orders, max(h.latest, read.latest)
-	h.covered = read.covered
+	h.covered, h.found = read.covered, cmp.Or(h.found, &read.orders.Covered)
 }
 
 // adoptBin gives a line to each file in the bin that has none, as after a crash, or from a release before 0.5. It has to read them.

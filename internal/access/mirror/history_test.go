@@ -321,24 +321,28 @@ func TestAnErasureWaitsSevenDaysAndCanBeCancelled(t *testing.T) {
 }
 
 func TestAnErasureCoversWhatHadEndedThoughTheFollowerHadNotHeard(t *testing.T) {
-	onStage(t, func(s *stage) {
-		f := s.follower("")
-		s.put(files{"diary": "1", "later": "2", "a": "3", "b": "4"})
-		f.away = true
-		s.delete("diary")
-		_, err := Erase(s.Context(), f.remote(), "", time.Now())
-		must(s, err)
-		must(s, f.changeOrders(func(o *orders) bool { // as after a thief has dated a change far ahead
-			o.Erasures[0].Ended = time.Now().AddDate(1, 0, 0).UnixMilli()
-			return true
-		}))
-		f.skip(0)
-		f.skip(ErasureDays - 1)
-		f.away = false
-		s.delete("later")
-		f.skip(1)
-		f.expectBin("later=2")
-	})
+	for _, thief := range []bool{false, true} {
+		onStage(t, func(s *stage) {
+			f := s.follower("")
+			s.put(files{"diary": "1", "later": "2", "a": "3", "b": "4"})
+			f.away = true
+			s.delete("diary")
+			_, err := Erase(s.Context(), f.remote(), "", time.Now())
+			must(s, err)
+			must(s, f.changeOrders(func(o *orders) bool { // as after a thief has dated a change far ahead
+				if thief {
+					o.Erasures[0].Ended = time.Now().AddDate(1, 0, 0).UnixMilli()
+				}
+				return thief
+			}))
+			f.skip(0)
+			f.skip(ErasureDays - 1)
+			f.away = false
+			s.delete("later")
+			f.skip(1)
+			f.expectBin("later=2")
+		})
+	}
 }
 
 func TestACopyWithoutABinHasNoHistoryFromBeforeItsUpgrade(t *testing.T) {

@@ -42,15 +42,13 @@ func (d *Daemon) spoolsOf(block claim.Address) map[string]inbox.Dial {
 
 // succeed gives an inbox that has moved the receipts of what its old folder has taken since the command copied them. old may be nil.
 func (d *Daemon) succeed(s, old *service) {
-	if old == nil || old.receiver == nil || old.receiver.followed != nil || old.Inbox.Folder == s.Inbox.Folder {
-		return
-	}
 	copying, done := context.WithTimeout(s.published, keeperWait) // the old disk may hang
 	go func() {
 		defer done()
-		old.collectors.Wait()
-		_ = d.inboxes.folder(old.Inbox.Folder).Settle()                          // what stays unfinished gets no receipt
-		_ = inbox.CopyReceipts(string(old.Inbox.Folder), string(s.Inbox.Folder)) // or else they come as received before
+		if old != nil {
+			old.collectors.Wait()
+		}
+		_ = inbox.FinishMove(string(s.Inbox.Folder)) // most have not moved, and else the files come as received before
 	}()
 	<-copying.Done()
 }

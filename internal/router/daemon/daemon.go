@@ -180,7 +180,7 @@ func Run(ctx context.Context, path string, options Options) error {
 	return errors.Join(err, d.archive.Close())
 }
 
-// ErrAtOnce, as the cause with which Run's context ends, has the router publish no last changes.
+// ErrAtOnce has the router publish no last changes, if it is the cause with which the context of Run ends.
 var ErrAtOnce = errors.New("the router must stop at once")
 
 func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -14,6 +15,8 @@ type lapse struct {
 	Port  home.Port `json:"port"`
 	From  int64     `json:"from"`
 	Until int64     `json:"until,omitempty"` // zero while it lasts
+	// Seen are the changes before it. Deletions among those are concealed too.
+	Seen edition.Vector `json:"seen,omitempty"`
 }
 
 func (s *Site) siteTime(at time.Time) int64 { return at.Add(s.ClockOffset()).UnixMilli() }
@@ -28,7 +31,7 @@ func (s *Site) beginLapse(port home.Port) {
 	if v := s.view(); v.lastLapse(port) >= 0 && v.Lapses[v.lastLapse(port)].Until != 0 {
 		s.change(func(v *view) {
 			expired := s.siteTime(time.Now().AddDate(0, 0, -2*mirror.BinDays))
-			v.Lapses = slices.DeleteFunc(append([]lapse{{Port: port, From: s.siteTime(time.Now())}}, v.Lapses...), func(l lapse) bool {
+			v.Lapses = slices.DeleteFunc(append([]lapse{{Port: port, From: s.siteTime(time.Now()), Seen: changesOf(v.Edition(), folderAt(port))}}, v.Lapses...), func(l lapse) bool {
 				return l.Port == port && l.Until != 0 && l.Until < expired
 			})
 		})
@@ -44,14 +47,28 @@ func (s *Site) endLapse(port home.Port) {
 			v.Lapses[v.lastLapse(port)].Until = now
 		})
 	} else if at < 0 || v.Lapses[at].Until < first {
-		s.change(func(v *view) { v.Lapses = append([]lapse{{port, first, max(first, now)}}, v.Lapses...) })
+		s.change(func(v *view) {
+			v.Lapses = append([]lapse{{Port: port, From: first, Until: max(first, now)}}, v.Lapses...)
+		})
 	}
 }
 
 func (c *replica) noteLapses(told []lapse) {
 	for _, l := range told {
 		if l.Port == c.id.Port && l.Until != 0 {
-			c.NoteLapse(l.From, l.Until)
+			c.NoteLapse(l.From, l.Until, l.Seen)
 		}
 	}
+}
+
+// changesOf leaves out those of other folders, which no history of this one covers.
+func changesOf(e edition.Edition, f edition.Folder) (seen edition.Vector) {
+	for _, entries := range e.Under(edition.Path{Folder: f}) {
+		for _, entry := range entries {
+			if !seen.Covers(entry.Stamp) {
+				seen = seen.With(entry.Stamp)
+			}
+		}
+	}
+	return seen
 }
