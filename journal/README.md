@@ -260,6 +260,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-after-an-edit](bugs/old-disk-after-an-edit.md) | lost data | 1 | fixed |
 | [old-disk-loses-a-batch-of-readers](bugs/old-disk-loses-a-batch-of-readers.md) | lost data | 1 | fixed |
 | [old-disk-loses-reader-of-unlisted-site](bugs/old-disk-loses-reader-of-unlisted-site.md) | lost data | 1 | fixed |
+| [old-disk-loses-readers-added-side-by-side](bugs/old-disk-loses-readers-added-side-by-side.md) | lost data | 1 | fixed |
 | [old-disk-undoes-new-commands](bugs/old-disk-undoes-new-commands.md) | lost data | 1 | fixed |
 | [old-disk-unnoticed-while-hashing](bugs/old-disk-unnoticed-while-hashing.md) | lost data | 1 | fixed |
 | [other-inbox-spends-kept-deliveries](bugs/other-inbox-spends-kept-deliveries.md) | lost data | 1 | fixed |
@@ -276,6 +277,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [renewed-old-disk-sets-follower-back](bugs/renewed-old-disk-sets-follower-back.md) | lost data | 1 | fixed |
 | [restore-across-a-restart-empties-follower](bugs/restore-across-a-restart-empties-follower.md) | lost data | 1 | fixed |
 | [restore-onto-new-share-empties-follower](bugs/restore-onto-new-share-empties-follower.md) | lost data | 1 | fixed |
+| [reused-copy-opens-to-an-inbox](bugs/reused-copy-opens-to-an-inbox.md) | lost data | 1 | fixed |
 | [second-rekey-stops-no-erasure](bugs/second-rekey-stops-no-erasure.md) | lost data | 1 | fixed |
 | [second-upgrade-drops-friend-and-site](bugs/second-upgrade-drops-friend-and-site.md) | lost data | 1 | fixed |
 | [slow-clock-empties-the-bin](bugs/slow-clock-empties-the-bin.md) | lost data | 1 | fixed |
@@ -409,6 +411,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [flood-moves-guard](bugs/flood-moves-guard.md) | exposure | 2 | fixed |
 | [floors-show-a-followers-absences](bugs/floors-show-a-followers-absences.md) | exposure | 2 | open |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
+| [former-bin-outlasts-erasures](bugs/former-bin-outlasts-erasures.md) | exposure | 2 | fixed |
 | [forward-on-a-published-port](bugs/forward-on-a-published-port.md) | exposure | 2 | fixed |
 | [full-disk-erasure-leaves-the-text](bugs/full-disk-erasure-leaves-the-text.md) | exposure | 2 | fixed |
 | [git-pull-tells-the-provider](bugs/git-pull-tells-the-provider.md) | exposure | 2 | fixed |
@@ -453,6 +456,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | exposure | 2 | open |
 | [release-button-lets-out-a-later-edit](bugs/release-button-lets-out-a-later-edit.md) | exposure | 2 | fixed |
 | [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | exposure | 2 | fixed |
+| [republishing-spares-an-erased-text](bugs/republishing-spares-an-erased-text.md) | exposure | 2 | fixed |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
 | [restored-router-passes-for-the-only-one](bugs/restored-router-passes-for-the-only-one.md) | exposure | 2 | fixed |
 | [retirement-cancels-an-erasure](bugs/retirement-cancels-an-erasure.md) | exposure | 2 | fixed |
@@ -528,6 +532,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
 | [restore-publishes-inside-the-routers-directory](bugs/restore-publishes-inside-the-routers-directory.md) | exposure | 3 | fixed |
 | [resume-gives-away-a-followed-site](bugs/resume-gives-away-a-followed-site.md) | exposure | 3 | fixed |
+| [retired-follower-erases-nothing](bugs/retired-follower-erases-nothing.md) | exposure | 3 | open |
 | [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | fixed |
 | [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) | exposure | 3 | fixed |
 | [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md) | exposure | 3 | open |
@@ -569,6 +574,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [get-arrives-twice-by-its-name](bugs/get-arrives-twice-by-its-name.md) | wrong answer | 1 | fixed |
 | [hung-disk-splits-holders](bugs/hung-disk-splits-holders.md) | wrong answer | 1 | fixed |
 | [hung-follower-keeps-standing-in](bugs/hung-follower-keeps-standing-in.md) | wrong answer | 1 | fixed |
+| [idle-copy-restores-a-replaced-file](bugs/idle-copy-restores-a-replaced-file.md) | wrong answer | 1 | fixed |
 | [in-step-said-too-early](bugs/in-step-said-too-early.md) | wrong answer | 1 | fixed |
 | [japanese-feed-is-called-damaged](bugs/japanese-feed-is-called-damaged.md) | wrong answer | 1 | fixed |
 | [killed-follower-restores-without-a-file](bugs/killed-follower-restores-without-a-file.md) | wrong answer | 1 | fixed |
@@ -605,6 +611,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [recovered-inbox-gets-old-files-as-new](bugs/recovered-inbox-gets-old-files-as-new.md) | wrong answer | 1 | fixed |
 | [recovery-kills-public-link](bugs/recovery-kills-public-link.md) | wrong answer | 1 | fixed |
 | [refusal-of-upload-is-lost](bugs/refusal-of-upload-is-lost.md) | wrong answer | 1 | fixed |
+| [rejoining-misdates-deletions](bugs/rejoining-misdates-deletions.md) | wrong answer | 1 | fixed |
 | [rekey-makes-everything-new](bugs/rekey-makes-everything-new.md) | wrong answer | 1 | fixed |
 | [request-served-while-alone](bugs/request-served-while-alone.md) | wrong answer | 1 | fixed |
 | [restart-doubts-edits-of-a-lone-site](bugs/restart-doubts-edits-of-a-lone-site.md) | wrong answer | 1 | fixed |
@@ -681,6 +688,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [recovery-loses-to-rekey](bugs/recovery-loses-to-rekey.md) | wrong answer | 2 | not shown |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | fixed |
+| [replaced-router-gives-out-a-dead-link](bugs/replaced-router-gives-out-a-dead-link.md) | wrong answer | 2 | fixed |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [restart-loses-the-leap](bugs/restart-loses-the-leap.md) | wrong answer | 2 | fixed |
@@ -721,6 +729,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [history-is-seconds-off](bugs/history-is-seconds-off.md) | wrong answer | 3 | open |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
 | [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | wrong answer | 3 | fixed |
+| [late-takeover-repeats-a-stray-request](bugs/late-takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
 | [lost-identity-hides-the-floor](bugs/lost-identity-hides-the-floor.md) | wrong answer | 3 | fixed |
@@ -803,6 +812,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | availability | 2 | fixed |
 | [closed-port-passes-for-unreachable](bugs/closed-port-passes-for-unreachable.md) | availability | 2 | fixed |
 | [collapse-when-starved](bugs/collapse-when-starved.md) | availability | 2 | not shown |
+| [command-at-start-passes-for-an-old-disk](bugs/command-at-start-passes-for-an-old-disk.md) | availability | 2 | fixed |
 | [connection-never-moves-back](bugs/connection-never-moves-back.md) | availability | 2 | fixed |
 | [console-page-is-reset](bugs/console-page-is-reset.md) | availability | 2 | fixed |
 | [crowds-plan-fails](bugs/crowds-plan-fails.md) | availability | 2 | open |
@@ -823,6 +833,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [late-found-holder-gets-no-time](bugs/late-found-holder-gets-no-time.md) | availability | 2 | fixed |
 | [leftover-502s-and-503s](bugs/leftover-502s-and-503s.md) | availability | 2 | fixed |
 | [long-header-is-not-taken-over](bugs/long-header-is-not-taken-over.md) | availability | 2 | fixed |
+| [long-polls-fill-a-busy-site](bugs/long-polls-fill-a-busy-site.md) | availability | 2 | fixed |
 | [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | fixed |
 | [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
 | [many-followers-hide-first-holder](bugs/many-followers-hide-first-holder.md) | availability | 2 | fixed |
@@ -838,6 +849,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-returns-dead-inbox](bugs/old-disk-returns-dead-inbox.md) | availability | 2 | fixed |
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
 | [one-second-router-shuts-the-inbox](bugs/one-second-router-shuts-the-inbox.md) | availability | 2 | fixed |
+| [open-connections-shut-out-newcomers](bugs/open-connections-shut-out-newcomers.md) | availability | 2 | fixed |
 | [ordinary-words-shut-a-site](bugs/ordinary-words-shut-a-site.md) | availability | 2 | fixed |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | availability | 2 | open |
 | [overtaken-downloads-are-evicted](bugs/overtaken-downloads-are-evicted.md) | availability | 2 | fixed |
@@ -893,6 +905,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [undo-from-a-kept-file-is-refused](bugs/undo-from-a-kept-file-is-refused.md) | availability | 2 | fixed |
 | [unlisting-again-changes-tags](bugs/unlisting-again-changes-tags.md) | availability | 2 | fixed |
 | [unlisting-on-hand-holder-shuts-off-first](bugs/unlisting-on-hand-holder-shuts-off-first.md) | availability | 2 | fixed |
+| [upgrade-holds-back-plain-tex](bugs/upgrade-holds-back-plain-tex.md) | availability | 2 | fixed |
 | [upgraded-follower-forgets-its-copy](bugs/upgraded-follower-forgets-its-copy.md) | availability | 2 | fixed |
 | [upgraded-keys-of-two-phrases-make-no-site](bugs/upgraded-keys-of-two-phrases-make-no-site.md) | availability | 2 | fixed |
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
@@ -988,7 +1001,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
 | [slow-copy-starves-a-download](bugs/slow-copy-starves-a-download.md) | availability | 3 | fixed |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
+| [slow-program-takes-in-a-crowd](bugs/slow-program-takes-in-a-crowd.md) | availability | 3 | open |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | fixed |
+| [slow-witnesses-fail-a-rekey](bugs/slow-witnesses-fail-a-rekey.md) | availability | 3 | open |
 | [stalled-disk-resets-in-place-of-503](bugs/stalled-disk-resets-in-place-of-503.md) | availability | 3 | fixed |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | availability | 3 | fixed |
 | [stop-leaves-busy-feed-hanging](bugs/stop-leaves-busy-feed-hanging.md) | availability | 3 | fixed |
