@@ -8,9 +8,9 @@ An erasure in an unpublished folder did nothing if the folder was published agai
 
 **Cause.** The deletion was dated at the publishing, and so after the order.
 
-**Fix.** Such an order covers each version that had begun when it was given, and has ended when it is due.
+**Fix.** Such an order covers each version that had begun when it was given, and has ended [when the copy runs again](erasure-takes-a-later-accident.md).
 
-**Cost.** A version that is replaced in those seven days goes too.
+**Cost.** None.
 
 **Tried and failed.** Nothing.
 

@@ -8,7 +8,7 @@ If an erasure was ordered while a second router's date was days behind, its wait
 
 **Cause.** The erasure was due at a time on the follower's own clock.
 
-**Fix.** The wait counts from the latest of the follower's clock, the first holder's and the mesh's witnesses'. It ends by the earlier of the follower's and the witnesses'. So neither a thief nor a witness can shorten it. A follower that is a day or more behind refuses the order and says why, since it could not tell which versions the order covers. Until witnesses have answered, the follower's clock stands for theirs.
+**Fix.** The wait counts from the latest of the follower's clock, the first holder's and the mesh's witnesses'. It ends by the earlier of the follower's and the witnesses'. So neither a thief nor a witness can shorten it. A follower that is a day or more behind refuses the order and says why, since it could not tell which versions the order covers. [Without witnesses](fast-clock-hastens-an-erasure.md) there is a further rule.
 
 **Cost.** A wrong clock now delays or refuses an erasure.
 

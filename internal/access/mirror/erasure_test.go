@@ -143,15 +143,57 @@ func TestAnErasureOfRemainsOutlastsPublishingAgainAndIsNoOtherSitesAffair(t *tes
 		s.put(files{"diary": "1", "essay": "2"})
 		f.stop()
 		remains := Remains{f.Site, []string{f.Folder}, Standing{Version: 1, Invitation: "first"}}
-		_, err := Erase(s.Context(), remains.source(), "diary", time.Now())
+		_, err := Erase(s.Context(), remains.source(), "", time.Now())
 		must(s, err)
 		remains.Site = "another"
 		if waiting, err := Erase(s.Context(), remains.source(), "", time.Now()); len(waiting) > 0 || err != nil {
 			s.Errorf("another site is told of %v, %v", waiting, err)
 		}
-		f.skip(2)
+		time.Sleep(48 * time.Hour)
+		f.away = true
 		s.delete("diary")
+		f.away = false
+		f.skip(0)
+		f.skip(2)
+		s.delete("essay")
 		f.skip(ErasureDays)
+		f.expectBin("essay=2")
+	})
+}
+
+func TestAFastClockWithoutWitnessesHastensNoErasure(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"a": "1"})
+		s.put(files{"a": "2"})
+		_, err := Erase(s.Context(), f.remote(), "a", time.Now())
+		must(s, err)
+		f.stop()
+		remains := Remains{f.Site, []string{f.Folder}, Standing{Version: 1, Invitation: "first", Unvouched: true}}
+		time.Sleep(pastTheWait)
+		remains.Settle(s.Context())
+		f.expectBin("a=1")
+		for range ErasureDays {
+			time.Sleep(24 * time.Hour)
+			remains.Settle(s.Context())
+		}
 		f.expectBin()
+	})
+}
+
+func TestACopyKeepsItsHistoryThoughAnothersRecordGetsANewDate(t *testing.T) {
+	onStage(t, func(s *stage) {
+		folder, other := s.TempDir(), recordFile+"-0"
+		must(s, os.Mkdir(filepath.Join(folder, ownFolder), 0o700))
+		must(s, os.WriteFile(filepath.Join(folder, other), []byte("a mirror's"), 0o600))
+		f := s.follower(folder)
+		s.put(files{"a": "1"})
+		s.put(files{"a": "2"})
+		_, err := Erase(s.Context(), f.remote(), "a", time.Now().Add(-time.Second))
+		must(s, err)
+		must(s, os.Chtimes(filepath.Join(folder, other), time.Now(), time.Now()))
+		s.put(files{"a": "3"})
+		f.skip(ErasureDays + 1)
+		f.expectBin("a=2")
 	})
 }

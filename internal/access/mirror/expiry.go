@@ -58,6 +58,8 @@ type Standing struct {
 	Invitation string
 	// Behind is how much the follower's clock is behind other routers'.
 	Behind time.Duration
+	// Unvouched says that too few of them have told.
+	Unvouched bool
 	// Cancelled reports whether the mesh has the notice of a Token. It may be nil.
 	Cancelled func(token string) bool
 }
@@ -272,21 +274,38 @@ func (c *Copy) settleErasures(carryOut func(Erasure) error) {
 	h.mu.Lock()
 	claim, ordered := h.claim, h.orders.Erasures
 	h.mu.Unlock()
-	now := time.Now().Add(min(claim.Behind, 0))
+	isDue := func(e Erasure) bool {
+		return !time.Now().Add(min(claim.Behind, 0)).Before(e.Due) && (!claim.Unvouched || !c.believedTime().Before(e.Due))
+	}
 	for _, e := range ordered {
 		cancelled := e.Token != "" && claim.Cancelled != nil && claim.Cancelled(e.Token)
-		if cancelled || claim.Version != 0 && (claim.voids(e) || !claim.stays(e) && !now.Before(e.Due) && carryOut(e) == nil) {
+		if cancelled || claim.Version != 0 && (claim.voids(e) || !claim.stays(e) && isDue(e) && carryOut(e) == nil) {
 			_ = c.changeOrders(func(o *orders) bool { // or else the next call does it
 				o.Erasures = slices.DeleteFunc(o.Erasures, func(other Erasure) bool { return other == e })
 				return true
 			})
 		} else if e.Invitation == "" && claim.Invitation != "" { // as in an order of 0.5.0
-			_ = c.changeOrders(func(o *orders) bool { // likewise
-				at := slices.Index(o.Erasures, e)
-				if at >= 0 {
-					o.Erasures[at].Invitation = claim.Invitation
-				}
-				return at >= 0
+			c.amend(e, func(e *Erasure) { e.Invitation = claim.Invitation })
+		}
+	}
+}
+
+func (c *Copy) amend(e Erasure, change func(*Erasure)) {
+	_ = c.changeOrders(func(o *orders) bool { // or else the next change stores it
+		at := slices.Index(o.Erasures, e)
+		if at >= 0 {
+			change(&o.Erasures[at])
+		}
+		return at >= 0
+	})
+}
+
+// notePublished makes plain erasures of those that were ordered while the folder was not published. They take what it has come back without.
+func (c *Copy) notePublished() {
+	for _, e := range c.erasures() {
+		if now := time.Now().UTC().Truncate(time.Second); e.Last && c.Status().Read {
+			c.amend(e, func(e *Erasure) {
+				e.Last, e.Given, e.Ended = false, slices.MaxFunc([]time.Time{now, e.Given}, time.Time.Compare), max(e.Ended, c.history.latest, now.UnixMilli()+clockSlack)
 			})
 		}
 	}

@@ -193,6 +193,7 @@ func (c *Copy) tick(ctx context.Context) {
 	now := time.Now()
 	c.retry(func(l *lack) bool { return !now.Before(l.until) })
 	c.sweep()
+	c.notePublished()
 	c.settleErasures(func(e Erasure) error { return c.carryOut(ctx, e) })
 	c.settleLosses()
 	c.storeLapses()

@@ -243,6 +243,7 @@ func (c *Copy) orderErasure(top, at string, last bool) error {
 	var refusal error
 	var e Erasure
 	now := time.Now().UTC().Truncate(time.Second)
+	c.believedTime()
 	given := now
 	for v := range c.allEnded() { // the clock may have been fast for some
 		if v.binnedAt().After(given) {

@@ -25,7 +25,8 @@ type orders struct {
 	Began int64 `json:"began"`
 	// Others is the time up to which the versions are another copy's, likewise.
 	Others      int64    `json:"others,omitempty"`
-	OthersWrote int64    `json:"others_wrote,omitempty"` // see othersUntil
+	OthersWrote int64    `json:"others_wrote,omitempty"` // see otherRecords
+	OthersSum   string   `json:"others_sum,omitempty"`
 	Covered     coverage `json:"covered,omitzero"`
 	// Erased spans the times at which the versions stood that have been erased on order.
 	Erased   span      `json:"erased,omitzero"`

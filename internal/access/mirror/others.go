@@ -1,27 +1,38 @@
 package mirror
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
 
 // A folder may have been a mirror or another site's copy before. All have had the same bin, so only its time tells whose a version is.
 
-// othersUntil returns when another copy last wrote its record here, which it does after each change. It is zero if none has.
-func (c *Copy) othersUntil() (last time.Time) {
+// otherRecords returns when another copy last wrote its record here, which it does after each change, and a hash of those records.
+func (c *Copy) otherRecords() (last time.Time, sum func() string) {
 	entries, _ := os.ReadDir(filepath.Join(c.Folder, ownFolder)) // then it has no history either
 	own := path.Base(c.own(recordFile))
+	entries = slices.DeleteFunc(entries, func(e os.DirEntry) bool {
+		return !strings.HasPrefix(e.Name(), path.Base(recordFile)) || e.Name() == own || path.Ext(e.Name()) != ""
+	})
 	for _, entry := range entries {
-		if name := entry.Name(); strings.HasPrefix(name, path.Base(recordFile)) && name != own && path.Ext(name) == "" {
-			if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
-				last = info.ModTime()
-			}
+		if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
+			last = info.ModTime()
 		}
 	}
-	return last
+	return last, func() string {
+		hash := sha256.New()
+		for _, entry := range entries {
+			text, _ := os.ReadFile(filepath.Join(c.Folder, ownFolder, entry.Name())) // then it counts as changed
+			hash.Write(text)
+		}
+		return hex.EncodeToString(hash.Sum(nil))
+	}
 }
 
 // binnedAt is zero for a version that is not kept.
@@ -33,9 +44,14 @@ func (v Version) binnedAt() time.Time {
 
 // noteOthers has the history begin anew, if another copy has used the folder since the last call.
 func (c *Copy) noteOthers(o *orders) bool {
-	wrote, now := c.othersUntil(), time.Now().UnixMilli()
+	wrote, sum := c.otherRecords()
 	if wrote.IsZero() || wrote.UnixMilli() == o.OthersWrote {
 		return false
+	}
+	now, before := time.Now().UnixMilli(), o.OthersSum
+	if o.OthersSum = sum(); o.OthersSum == before { // the folder has only been copied
+		o.OthersWrote = wrote.UnixMilli()
+		return true
 	}
 	if o.OthersWrote == 0 && len(c.record.names()) > 0 { // it has followed here under an earlier release
 		o.Others = min(now-1, wrote.UnixMilli())

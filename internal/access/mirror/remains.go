@@ -47,6 +47,7 @@ func (r Remains) Erasures() (waiting []Erasure) {
 func (r Remains) Settle(ctx context.Context) {
 	for _, c := range r.copies() {
 		if len(readOrders(c.Folder).Erasures) > 0 && c.loadOnce() == nil {
+			c.believedTime() // it may have no bin whose expiry would note the clock
 			c.settleErasures(func(e Erasure) error { return errors.Join(c.carryOut(ctx, e), c.eraseLast(e)) })
 		}
 	}

@@ -80,10 +80,11 @@ func (d *Daemon) historyAt(path string) (history, error) {
 	}}, nil
 }
 
-func (d *Daemon) clockBehind() time.Duration {
+func (d *Daemon) clockBehind() (_ time.Duration, unvouched bool) {
 	d.engine.Lock()
 	defer d.engine.Unlock()
-	return time.Duration(d.node.Clock().Unix()-d.node.Clock().Own()) * time.Second
+	_, vouched := d.node.Clock().Started()
+	return time.Duration(d.node.Clock().Unix()-d.node.Clock().Own()) * time.Second, !vouched
 }
 
 func (f publishedFolder) settle(ctx context.Context) []string {

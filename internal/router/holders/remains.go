@@ -84,7 +84,7 @@ func (s *Site) standing(ctx context.Context) (now mirror.Standing) {
 	}
 	now.Cancelled = func(token string) bool { return s.Version(home.CancelledErasure(token).Address(s.Network)) != 0 }
 	if s.ClockBehind != nil {
-		now.Behind = s.ClockBehind()
+		now.Behind, now.Unvouched = s.ClockBehind()
 	}
 	return now
 }

@@ -63,7 +63,7 @@ type Config struct {
 	// Spool gives the first holder the deliveries that a follower has taken. It may be nil.
 	Spool http.Handler
 	// ClockBehind returns how much this machine's clock is behind other routers'. It may be nil.
-	ClockBehind func() time.Duration
+	ClockBehind func() (_ time.Duration, unvouched bool)
 }
 
 // A Site is one block, as one of its holders sees it.
