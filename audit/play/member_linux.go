@@ -145,6 +145,7 @@ func (r *router) rekey(ctx context.Context, block int) {
 		begin := r.clock.now()
 		_, err := r.wick(ctx, append([]string{"rekey", name, "--wait", claimWait}, r.keyFlags()...)...) // a rival may win first
 		if _, after, missing := r.stored(name); missing == nil && after != before {
+			r.resumeAfterRival(ctx, block)
 			_ = r.noteHolding(name, record.Holding{Begin: begin, Saved: err == nil, Rekey: true}) // it has just been read
 			return
 		}
@@ -154,6 +155,16 @@ func (r *router) rekey(ctx context.Context, block int) {
 			}
 			return
 		}
+	}
+}
+
+// resumeAfterRival does what a rekey asks for if a rival's claim has come before it signed, since that may have closed ports.
+func (r *router) resumeAfterRival(ctx context.Context, block int) {
+	if !slices.ContainsFunc(r.plan.Heirs, func(heir [2]int) bool { return heir[0] == block && heir[1] != r.id }) {
+		return
+	}
+	if list, _ := r.output(ctx, "", "block", "list"); strings.Contains(list, "resume "+blockName(block)+`"`) {
+		_, _ = r.wick(ctx, "block", "resume", blockName(block)) // readers then tell of a failure
 	}
 }
 
