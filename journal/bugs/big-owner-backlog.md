@@ -2,11 +2,12 @@
 
 State: open. Rank 3. Harm: availability.
 
-After a busy site comes back from an outage, some of its readers wait for over 30 s more, if its path has little room to spare.
+After a busy site comes back from an outage or a crowd has left it, some of its readers wait for over 30 s more, if its path has little room to spare.
 
 **Found by.** [A run of 9,000 routers](../full-size-0.5.md), in which the slowest 1% of one owner's pages took 55.8 s after its return.
 
 **Cause.** The pages that waited through the outage share [one leg](crowd-exceeds-one-leg.md) with the new ones. A leg that is nine tenths full needs nine times the outage to work them off, in any order.
+After [a crowd on a line of 2 Mbit/s](site-stays-full-after-a-crowd.md), the slowest request made 30 s or more later took 24 to 66 s in four runs.
 
 **Fix.** None yet. Readers who find no place at the holder are now [told that it is overloaded](crowd-and-kill-take-50s.md). Those who have one are [told so after a minute](full-site-keeps-visitors-waiting.md).
 

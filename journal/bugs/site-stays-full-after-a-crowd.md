@@ -24,11 +24,14 @@ After the crowd, the script asks for about half of what the line carries. Each r
 | Overtaking, room for slow programs, and resuming first | 0 | 0 | 30 s |
 | No overtaking during the crowd | 21 | 2 | 51 s |
 | Room for answers that are cut off, and overtakers first among their size | 24 | 3 | 32 s |
-| **Late visitors are refused in time** | 1 | 0 | 20 s |
+| Late visitors are refused in time | 1 | 0 | 20 s |
+| **No room for slow programs, and [a few may always overtake](open-connections-shut-out-newcomers.md)** | 5 | 0 | 66 s |
+
+The last row shared its cores with other tests. In three of its runs, some requests still took over 30 s while the backlog was worked off. That is [big-owner-backlog](big-owner-backlog.md).
 
 **Cost.** Answers in such a backlog can wait up to four times as long.
 
-**Tried and failed.** Counting each waiting answer at its whole size did not help. Every row above but the first also kept room for 8 s for a slow program's answers. That [shut out long polls](long-polls-fill-a-busy-site.md), and was undone.
+**Tried and failed.** Counting each waiting answer at its whole size did not help. The four middle rows also kept room for 8 s for a slow program's answers. That [shut out long polls](long-polls-fill-a-busy-site.md), and was undone.
 So a slow program can still be given more than its leg soon carries, which is [slow-program-takes-in-a-crowd](slow-program-takes-in-a-crowd.md).
 
 **Test.** In `session`: `TestNewcomersAreServedSoonAfterASlowProgramHasTakenInACrowd`, `TestAnswersThatHaveLostTheirLegKeepTheirRoom`,
