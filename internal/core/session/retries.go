@@ -15,6 +15,8 @@ const (
 	retryGap = 100 * time.Millisecond
 	// The longest gap grows by this for each block that the router is reading.
 	gapPerBlock = 125 * time.Millisecond
+	// A holder that is back may take 20 s to catch up. So from lastCallsFrom until its answer is due, a new stream asks every lastCallGap.
+	lastCallsFrom, lastCallGap = 21 * time.Second, 3 * time.Second
 
 	// usualRoundTrip is assumed until the mesh has shown better.
 	usualRoundTrip = 750 * time.Millisecond
@@ -170,6 +172,9 @@ func (s *Stream) nextHello() time.Duration {
 	default:
 		// A trickle shows a queue, and is no progress. Another path may have a shorter one.
 		due = max(s.attachments[0].slowSince, d.last) + sched.Doubled(max(timeout, longestWait), d.trickles, maxSilence)
+	}
+	if call := max(d.dialled+lastCallsFrom, d.last+max(lastCallGap, timeout)); d.away && !s.established && call < d.dialled+promised {
+		due = min(due, max(call, d.landAt))
 	}
 	return max(due, d.notBefore)
 }

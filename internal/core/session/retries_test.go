@@ -146,3 +146,23 @@ func TestTimeWithoutAWayDoesNotSpreadTheHellosThatFollow(t *testing.T) {
 		t.Errorf("%d hellos were sent in 3 s", o.hellos)
 	}
 }
+
+func TestAHolderThatHasHadToCatchUpIsSoonFound(t *testing.T) {
+	for back := 20 * second; back <= 26*second; back += second {
+		r := newRig()
+		send, hellos, away := r.reader.Send, 0, true
+		r.reader.Send = func(link claim.Link, try Try, seal func(Note) []byte) Way {
+			way := send(link, try, seal)
+			r.paths[len(r.paths)-1].stalled = away
+			hellos++
+			return way
+		}
+		stream := r.reader.Dial(claim.Link{}, Service{}, nil)
+		stream.dialer.away = true // as its herald says
+		r.step(back)
+		away = false
+		if r.step(7 * second / 2); !stream.Established() || hellos > 11 {
+			t.Errorf("of a holder that is back after %v, %d hellos have found: %v", back, hellos, stream.Established())
+		}
+	}
+}
