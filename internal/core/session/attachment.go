@@ -85,7 +85,7 @@ func (s *Stream) receive() {
 			if !ok {
 				s.hearPart(a)
 				if d := s.dialer; d != nil && !a.ready && a.channel.Notified {
-					d.away = true
+					d.away, d.held = true, max(d.held, a.attempt)
 				}
 				if a.channel.End.Closed() {
 					s.lose(a)

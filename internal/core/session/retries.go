@@ -34,6 +34,7 @@ type tries struct {
 	notBefore time.Duration // set while there is no claim or way
 	wayAt     time.Duration // when there last came to be one; Never while there is none
 	away      bool          // a door has said that a holder is out of reach
+	held      uint32        // the newest attempt of which it has said so
 	hurried   bool          // the router has a new way, so the next is due now
 
 	othersFollow bool // a holder has said so; see Manager.Carry
@@ -58,9 +59,10 @@ func (m *Manager) timeout() time.Duration {
 
 // longestGap is short while few blocks are wanted, so that an outage's end is soon noticed.
 // But if a guard has lost its holder, all who wait for that holder's blocks meet there, and must not drown it.
+// A hello waits there until the next has come. So one that has gone elsewhere, as to the fallback heralds, is soon followed.
 func (s *Stream) longestGap() time.Duration {
 	gap := min(gapPerBlock*time.Duration(len(s.m.windows)), longestWait)
-	if s.dialer.away && !s.established {
+	if d := s.dialer; d.away && !s.established && (d.held == 0 || s.attempt != d.held+1) {
 		gap = longestWait
 	}
 	return max(s.m.timeout()*3/2, gap)
