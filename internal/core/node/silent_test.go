@@ -35,8 +35,9 @@ func TestAReturningRouterWaitsForTheSilentFriendBehindWhomMuchOfTheMeshLies(t *t
 // Its wait for a friend that is off takes 20 of the promised 30 s, so its readers have no time to wait for their next try.
 func TestWaitingReadersAreServedAsSoonAsAHolderHasCaughtUp(t *testing.T) {
 	for _, how := range []string{"killed", "paused"} {
-		for _, secret := range []claim.Secret{{}, {7}} {
-			t.Run(fmt.Sprint(how, secret[0]), func(t *testing.T) {
+		for i := range 6 {
+			secret, away := claim.Secret{byte(i % 2 * 7)}, time.Duration(30+i/2*8)*time.Second
+			t.Run(fmt.Sprint(how, secret[0], away), func(t *testing.T) {
 				t.Parallel()
 				m := nodemesh.New(t, 24, 8).Start()
 				owner, holding := m.Routers[0], m.Holding(m.Secret(), 1, 2)
@@ -56,7 +57,7 @@ func TestWaitingReadersAreServedAsSoonAsAHolderHasCaughtUp(t *testing.T) {
 						pages = append(pages, reader.Follow(link, 5))
 					}
 				}
-				if m.Run(30 * time.Second); owner.Paused {
+				if m.Run(away); owner.Paused {
 					owner.Resume()
 				} else {
 					owner.Start()
