@@ -10,9 +10,10 @@ If a first router's disk was put back while all its second routers were away, re
 
 **Fix.** The first holder remembers which signpost it has posted over. A follower that had acknowledged that one has all that was published in the lost time, and confirms it.
 One that has missed a change still confirms nothing, since its files are known to be old.
+For its first 25 s in the mesh, such a holder also has readers wait for the files that it cannot vouch for, since a follower may still be catching up.
 
-**Cost.** None.
+**Cost.** If no follower comes, those refusals and the pages of folders are up to 19 s late.
 
 **Tried and failed.** A slow first meeting was suspected. With one follower, that took 0.6 to 1.4 s in 24 runs in virtual time.
 
-**Test.** `e2e.TestASiteOnAnOldDiskIsUpOnceAFollowerThatKeptUpIsBack`.
+**Test.** `e2e.TestASiteOnAnOldDiskIsUpOnceAFollowerThatKeptUpIsBack` and `holders.TestAnOldDiskRefusesNoReaderWhileItsFollowerMayBeCatchingUp`.

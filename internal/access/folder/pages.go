@@ -17,6 +17,10 @@ import (
 // servePath answers a request for a file or a directory.
 func (v *view) servePath(w http.ResponseWriter, r *http.Request, name string) {
 	t, err := v.resolve(name, v.patienceFor(r))
+	if (errors.Is(err, errUnsure) || t.content == aDirectory) && v.awaitConfirmed() {
+		t.close()
+		t, err = v.resolve(name, v.patienceFor(r))
+	}
 	if err != nil {
 		v.refuse(w, err)
 		return
@@ -31,6 +35,19 @@ func (v *view) servePath(w http.ResponseWriter, r *http.Request, name string) {
 	default:
 		v.serveDirectory(w, r, t)
 	}
+}
+
+// awaitConfirmed reports whether the view was of an old disk, and has since learned what the followers have.
+func (v *view) awaitConfirmed() bool {
+	if v.peer || !v.holder.Unconfirmed() {
+		return false
+	}
+	v.errand.aside(elsewhere, func() { v.site().AwaitConfirmed(v.ctx) })
+	if v.site().Holder().Unconfirmed() {
+		return false
+	}
+	v.refresh()
+	return true
 }
 
 func (v *view) patienceFor(r *http.Request) time.Duration {

@@ -35,6 +35,8 @@ type Site interface {
 	AwaitPublished(ctx context.Context, changes []edition.Stamp) bool
 	// AwaitCopied is AwaitPublished for a follower's showing nothing Earlier than those changes, while it can get their bytes.
 	AwaitCopied(ctx context.Context, changes []edition.Stamp) bool
+	// AwaitConfirmed waits while a first holder is Unconfirmed, and followers that have returned with it may still be catching up.
+	AwaitConfirmed(context.Context)
 	// CatchUp reports whether a follower has got all changes that were made to the first holder's folder before the call.
 	CatchUp(context.Context) bool
 	// HasChanged reports whether the first holder is within reach, and has a change at a name that it has yet to stamp.
@@ -114,6 +116,8 @@ func (s *loneSite) Published() edition.Vector {
 func (*loneSite) AwaitPublished(context.Context, []edition.Stamp) bool { return true }
 
 func (*loneSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
+
+func (*loneSite) AwaitConfirmed(context.Context) {}
 
 func (*loneSite) CatchUp(context.Context) bool { return true }
 

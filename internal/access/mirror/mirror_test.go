@@ -436,6 +436,8 @@ func (*namedSite) ClockOffset() time.Duration { return 0 }
 
 func (*namedSite) HasChanged(context.Context, string) bool { return false }
 
+func (*namedSite) AwaitConfirmed(context.Context) {}
+
 func (*namedSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
 
 func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {

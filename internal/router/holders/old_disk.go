@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -108,6 +109,13 @@ func (s *Site) keepConfirmed(p *period) {
 			s.seeNow(p)
 		}
 	})
+}
+
+// AwaitConfirmed implements folder.Site.
+func (s *Site) AwaitConfirmed(ctx context.Context) {
+	if p := s.present(); p != nil {
+		s.await(ctx, longestRelay-time.Since(p.began), func() bool { return len(s.view().Awaited) == 0 })
+	}
 }
 
 // hearFriends gives a first holder's friends time to bring back the followers that its directory knows nothing of.

@@ -538,3 +538,26 @@ func TestAnOldDiskWithItsOldFolderTakesNoFileOfAFollowerDown(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOldDiskRefusesNoReaderWhileItsFollowerMayBeCatchingUp(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		second.stop()
+		first.stop()
+		first.putBack(old).start()
+		first.write("new.txt", "new")
+		time.Sleep(longestLag)
+		if got := first.shows("new.txt"); got != "new" {
+			t.Fatalf("it shows %q of a new file", got)
+		}
+		got := make(chan string)
+		go func() { got <- first.get("/a.txt").Body.String() }()
+		second.start()
+		if text := <-got; text != "one" {
+			t.Errorf("the reader gets %q", text)
+		}
+	})
+}
