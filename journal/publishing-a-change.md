@@ -4,7 +4,7 @@ In 0.5.0 the first holder served an edit as soon as its disk had it, and told fo
 
 ## The rule
 
-A change is *published* once each follower has it, or the mesh has a signpost that stops that follower. No holder shows it before. That goes for a file, a 404, a folder's page, a list and "in step".
+A change is *published* once each follower has it, or a friend has stored a signpost that stops that follower. No holder shows it before. That goes for a file, a 404, a folder's page, a list and "in step".
 
 - A request that finds an unstamped change on the disk has it scanned, and then waits. Only requests for what has changed wait. After 20 s they get 503.
 - A follower *has* a change once it has stored it and has stopped showing the version before.

@@ -2,7 +2,7 @@
 
 State: open. Rank 1. Harm: wrong answer.
 
-A second router that serves alone gives out older files if it could not hear of a change. It cannot know of a change that the first holder has published in another part of a split mesh. Nor can it know of an edit that was never published, and that [no reader has therefore seen](seen-edit-is-taken-back.md). Nor does it notice a snapshot of its own file system, if no friend who is up has had a sealed page from after that. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
+A second router that serves alone gives out older files if it could not hear of a change. It cannot know of a change that the first holder has published in another part of a split mesh, if both parts are served: that takes under 16 routers, two equal halves, or `--stay-dark=false` on the first router. Nor can it know of an edit that was never published, and that [no reader has therefore seen](seen-edit-is-taken-back.md). Nor does it notice a snapshot of its own file system, if no friend who is up has had a sealed page from after that. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
 
 **Found by.** The audit, in its plan `followers`.
 
@@ -15,7 +15,13 @@ A follower learns of its own snapshot from [its friends' sealed pages](../sealed
 
 **An attempt to refute this.** Snapshots were first part of the limit, since only a claim in the mesh for every change seemed to catch them. A second model refuted that by the sealed copies. It found no way round the rest: a follower gets the same packets from a first holder that is dead and from one that is cut off and editing, so it must [serve in both cases or in neither](../floors.md#what-no-fix-can-do).
 
-**What to try.** It is no limit, since a follower could serve in neither case, under a short lease from the first holder. The price is that no site outlasts its first router unattended.
+**Tried and failed.** A lease was built, under which a follower serves only while it is meeting its first holder. Of the first 22 tests of package `holders`, 8 failed, and the run then hung. No site would outlast its first router, which is all that a second router is for.
+
+**Why nothing less will do.** Let a follower serve at any time at which it has not heard from its first holder for 15 s. Now take the same history, but let the member edit the folder just after the last word, with her router off. No packet anywhere differs, so the follower serves again, and its file is older than promised.
+So every design that serves while the first router is off can give such a page. What a design can ensure is that no reader has seen the later one. That holds, unless both sides of a split are served. There it needs one side to give up, which the smaller does by default among 16 routers or more.
+In a smaller mesh that would stop edits and second routers whenever most of a few friends are off, and it was not built.
+
+**Parts that a price has removed.** [A stop](stop-loses-the-last-edit.md), [a signpost that no friend had](unsaved-signpost-publishes-an-edit.md) and [a first holder that is dark](follower-serves-where-its-first-is-dark.md).
 
 **Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder.
 

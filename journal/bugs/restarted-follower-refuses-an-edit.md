@@ -8,6 +8,6 @@ If a second router restarts while it is copying an edit, and then cannot reach t
 
 **Cause.** A follower that has restarted cannot know whether readers have seen the edit, so it shows no earlier version. It lacks the new one.
 
-**Tried and failed.** Nothing was built. Showing the earlier version could set a reader back.
+**Tried and failed.** Nothing was built. A follower could store which versions it still shows. But its first holder may be up on the other side of a split, as during an upgrade, and have published the edit there. The follower would then serve a file that it knows to be old, which is worse than the refusal.
 
 **Test.** `holders.TestAFileStaysUpThoughItsFollowerRestartedBeforeItWasCopied`, which is expected to fail.
