@@ -8,6 +8,6 @@ If one of a program's two routers stops in the middle of an answer, and the othe
 
 **Cause.** A reader is not told whether a program has another holder, so it cannot tell this from the stop of a lone one.
 
-**Tried and failed.** Searching for 25 s would delay the error at every lone program's stop, which `e2e.TestAnAnswerBreaksSoonIfItsOnlyHolderStops` forbids.
+**Tried and failed.** Searching for 25 s would delay the error at every lone program's stop, which `e2e.TestAnAnswerBreaksSoonIfItsOnlyHolderStops` forbids. A holder could say in its reply that it has others, but every visitor would then learn which sites have a second router, so that was not built.
 
 **Test.** `fetch.TestAProgramsLateHolderFinishesAnAnswerThatHasBegun` is expected to fail.

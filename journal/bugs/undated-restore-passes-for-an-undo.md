@@ -6,7 +6,7 @@ A backup that is restored in place still passes for edits if it gives its files 
 
 **Found by.** What is left of [restore-in-place-passes-for-edits](restore-in-place-passes-for-edits.md).
 
-**Cause.** The same system calls write the same bytes as an undo in an editor, a new text or a deletion.
+**Cause.** The same system calls write the same bytes as an undo in an editor, a new text or a deletion. A date that comes over a day later, or after the router has restarted, is missed too, since undos are watched only in memory. Those files stay published.
 
 **Tried and failed.** To doubt every content that a path has had before was built. Each undo then gave 503 until `wick confirm`, which breaks the promise that a folder is live, and `folder.TestAfterAnyEditsTheFirstHolderAnswersAsItsFollowerWill` failed at its first seed. It would still miss a version that no edition recorded.
 
