@@ -1,7 +1,10 @@
+//go:build unix
+
 package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -9,6 +12,48 @@ import (
 
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
+
+// An erasure is stored by the second router that is to carry it out, and only its cancellation needs the friend's store of claims too.
+func TestAnErasureSucceedsOnlyOnceTheSecondRouterHasIt(t *testing.T) {
+	t.Parallel()
+	for _, fault := range mishaps {
+		for _, cancels := range []bool{false, true} {
+			inVirtualTimeAs(t, fmt.Sprint(fault.name, "/cancel=", cancels), func(t testing.TB) {
+				b := newErasing(t)
+				if cancels {
+					b.run(b.owner, eraseLamps...)
+				}
+				putBack := b.copyDisk(b.owner)
+				b.settled(b.owner, b.friend)
+				fault.begin(b)
+				_, err := b.owner.Wick(b.ctx, slices.Concat(eraseLamps, []string{fmt.Sprint("--cancel=", cancels)})...)
+				if succeeds := fault.succeeds || !cancels && fault.name == "a friend's full disk"; (err == nil) != succeeds && (cancels || fault.name != "a kill") {
+					t.Error("it ends with:", err)
+				}
+				time.Sleep(5 * time.Second) // for the kill
+				b.mend()
+				putBack()
+				if b.settled(b.owner, b.friend); err == nil && b.erasureWaits() == cancels {
+					t.Error("it has not lasted")
+				}
+			})
+		}
+	}
+}
+
+var eraseLamps = []string{"history", "erase", "essays", "lamps.txt"}
+
+// newErasing is newTakingBack with a friend who follows the site, and keeps an earlier version of a file.
+func newErasing(t testing.TB) *takingBack {
+	b := newTakingBack(t)
+	b.copied = b.invite(b.owner, b.friend)
+	b.settled(b.owner, b.friend)
+	b.put("lamps.txt", "Less candid")
+	b.shows(b.friend, "history essays", "replaced")
+	return b
+}
+
+func (b *takingBack) erasureWaits() bool { return !b.status(b.friend).Follows[0].ErasesAt.IsZero() }
 
 // waitsOnAnOldDisk puts the second router's whole disk back to before a step, and reports whether an erasure then waits there.
 func (b *takingBack) waitsOnAnOldDisk(step func()) bool {
