@@ -10,6 +10,8 @@ If the first router failed just after it had told its followers of an edit, a re
 
 **Fix.** The bytes are sought while the edit waits to be published. Nothing is shown before that, as before.
 
+Our first form of this began a large file whose giver had gone during that wait, so the answer broke. After a wait of a second, such a file is now sought anew, and so is one that was not found. `holders.TestALargeEditThatIsLostWhileAReaderWaitsGivesWayToTheEarlierState` fails 8 runs of 8 without that.
+
 **Cost.** Bytes may be relayed for a request that is then refused.
 
 **Tried and failed.** Looking for other followers as soon as the first router is overdue changed nothing (52 of 1,000 runs failed), since they had met already.

@@ -24,6 +24,8 @@ const (
 	mostReplaced = 16
 	// A reader who has waited for longer gets an earlier state, if that may be shown.
 	worthAskingAnew = 5 * time.Second
+	// After a longer wait, a file's bytes may lie elsewhere than before it.
+	worthSeekingAnew = time.Second
 	// anySize stands for the size of a content that is asked for by its hash alone.
 	anySize = -1
 )
@@ -57,13 +59,25 @@ func (v *version) content(name string, close func()) *content {
 func (v *view) open(t target) (*content, error) {
 	due := time.Now().Add(publishWait)
 	file, err := v.bytesOf(t) // first, so that the waits for a silent first holder do not add up
+	sought := time.Now()
 	if unpublished := v.awaitPublishedBy(due, t.name); unpublished != nil {
 		if err == nil {
 			file.close()
 		}
 		return nil, unpublished
 	}
-	return file, err
+	switch {
+	case t.own != nil || time.Since(sought) < worthSeekingAnew || err == nil && file.size <= relayedWhole:
+		return file, err
+	case errors.Is(err, ErrReplaced):
+		if copied, lack := v.held(entryOf(t.name, t.content)); lack == nil {
+			return copied, nil
+		}
+		return nil, err
+	case err == nil: // whoever gave its head may have gone
+		file.close()
+	}
+	return v.bytesOf(t)
 }
 
 func (v *view) bytesOf(t target) (*content, error) {

@@ -2,6 +2,7 @@ package holders
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 )
@@ -180,4 +181,26 @@ func loseAnEdit(t *testing.T, limit time.Duration, find func(first *holder)) {
 			}
 		})
 	}
+}
+
+func TestALargeEditThatIsLostWhileAReaderWaitsGivesWayToTheEarlierState(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		second.serves("one")
+		third.serves("one")
+		second.copiesNothing()
+		third.stalled.Store(true) // so the edit stays unpublished
+		first.write("new.txt", strings.Repeat("long", 1<<19))
+		must(0, first.files.Scan(first.alive))
+		second.hearsAllOf(first)
+		status := make(chan int)
+		go func() { status <- second.get("/new.txt").Code }()
+		time.Sleep(3 * oneWay)
+		first.stop()
+		third.stalled.Store(false)
+		if got := <-status; got != http.StatusNotFound {
+			t.Errorf("a reader gets %d", got)
+		}
+	})
 }
