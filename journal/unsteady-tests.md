@@ -245,4 +245,21 @@ A test of whole routers has no seed that would repeat it: keys, doors and the or
 - A restore to a time with a wrong clock was not judged. Its breaches are now printed under [that bug's name](bugs/history-misdated.md), and fail once it is fixed.
 - The shelves' crowds are 25 again, and the random test of hints has its eight seeds back. Both passed unchanged. So has that of `packed`.
 
-[Later work](fresh-seeds.md) ended the 15 s of `awaitsMerge`, and brought back the plan `upgrade-followers`. Resets beside another holder are still known by their looks, and not by their triggers.
+[Later work](fresh-seeds.md) ended the 15 s of `awaitsMerge`, and brought back the plan `upgrade-followers`.
+A reset beside another holder is now expected only if its own holder was cut off during the silence. The short form of `rough` passed 5 runs of 5 so.
+The new plan `dark` judges that sites stay dark in an island. It passed 5 runs of 5, and had 51 breaches with sites that were told to serve there.
+
+## A hunt through every test
+
+Each of 2,363 tests ran in processes of its own, with 2, 8 or 32 threads on eight crowded cores, 583,000 times in all. Of those tests, 1,202 ran at least 100 times and 570 fewer than ten times, so a rare failure of a slow one would not have shown. The race detector was off.
+
+| What failed | Before | Cause | After |
+| --- | --- | --- | --- |
+| `holders.TestAnEarlierStateIsShownLongBeforeARelayGivesUp` | 17 of 480 | [Two waits added up](bugs/waits-for-a-lost-edit-add-up.md) | 0 of 960 |
+| The script `upgrade-0.3.1` | 2 of 70 | [A look without the lock](bugs/command-at-start-passes-for-an-old-disk.md) | 0 of 160 |
+| `home.TestAFollowerLearnsNothingOfTheFirstHoldersMachine` | 2 of 570 | It took four digits of a random key for a port | 0 of 2,000 |
+| The script `disk-from-before-renew` | 1 of 72 | [Not traced](bugs/old-disk-once-only-paused-a-port.md) | |
+| `short --seed 385417343` | 4 of 4 | A rekey that signs after a rival's pauses the ports, and the audit did not resume them | 0 of 3 |
+| `visits --seed 850197470` | 1 of 1 | **one-trip** counted all readers, though only two of five sent early. Now all do | 0 of 1 |
+
+`full --seed 295690379` ran once on those cores, and its routers waited 11 times as long as they ran. Beyond what open bugs explain, it broke **answered** 42 times, **invited** 14 times, **alone** twice, and **survives** and **takeover** once each. Those were not traced.

@@ -12,4 +12,4 @@ A router that started while a command was storing a change could say that its di
 
 **Cost.** A router that starts on a real copy waits for a command that is writing there.
 
-**Test.** `home.TestAStateThatACommandIsWritingIsNoCopy` fails 6 runs of 6 without the fix.
+**Test.** `home.TestAStateThatACommandIsWritingIsNoCopy` fails 6 runs of 6 without the fix. With it, `upgrade-0.3.0` and `upgrade-0.3.1` passed 160 runs of 160 each.

@@ -10,4 +10,6 @@ The test of the monthly cap once failed 2 runs in 24 on a busy core, and other t
 
 **The try.** Four copies of the test shared one core, six times each, beside other load. All 24 passed at 9ba3d34. What is under way at the cap still arrives, as [the manual says](../../docs/configuration.md). The other two tests were not run on a starved core.
 
+At ea0a1283 it passed 100 runs of 100, on eight cores that other tests kept full.
+
 **Test.** `e2e.TestMonthlyCapHolds`, unchanged.
