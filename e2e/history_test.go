@@ -460,3 +460,19 @@ func TestARetiredSecondRouterStillErases(t *testing.T) {
 	})
 	knownbug.Expect(t, "retired-follower-erases-nothing", breach)
 }
+
+func TestARestoreIsUnsureOfATimeWhenTheFolderWasNotPublished(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		e := w.publishEssays(first)
+		e.invite(first, w.mesh[1])
+		w.run(first, "unpublish", "essays")
+		e.put("lamps.txt", "Later")
+		time.Sleep(30 * time.Second)
+		w.run(first, "publish", e.folder, "--as", "essays")
+		time.Sleep(5 * time.Second)
+		after := w.settled(first, w.mesh[1])
+		w.fails(first, "unsure", "history", "restore", "essays", t.TempDir(), "--at", "25s ago")
+		w.run(first, "history", "restore", "essays", t.TempDir(), "--at", after)
+	})
+}

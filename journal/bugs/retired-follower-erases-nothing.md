@@ -6,7 +6,7 @@ A second router that you retire or shut off drops your erasures, and keeps your 
 
 **Found by.** An independent test of writers' tools, by a model. It is the rest of [unlisting-cancels-an-erasure](unlisting-cancels-an-erasure.md).
 
-**Cause.** It cannot tell that claim from a rekey after a theft, and no first holder can reach it any more.
+**Cause.** It cannot tell that claim from a rekey after a theft, and no first holder can reach it any more. One whose member runs `site forget` erases nothing either.
 
 **Tried and failed.** Nothing was built. Any exemption that the first router could give, its thief could give too.
 

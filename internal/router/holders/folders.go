@@ -38,6 +38,11 @@ func (s *Site) keepFolders() {
 		}
 		if v := s.view(); s.first() && (len(s.followers(v)) > 0 || v.Restored || v.Behind() || len(v.vector()) > 0) {
 			offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
+			for _, l := range v.Lapses {
+				if !slices.ContainsFunc(offered, func(f home.Folder) bool { return f.Files == l.Port }) {
+					wanted[l.Port] = func(context.Context) { s.beginLapse(l.Port) }
+				}
+			}
 			for _, f := range offered {
 				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil && (len(s.followers(v)) > 0 || v.awaitsList(f.Files) || v.Behind()) {
 					wanted[w] = func(ctx context.Context) { s.watch(ctx, w) }
