@@ -20,6 +20,6 @@ With [tunnels that sent their oldest lost payload first](../shares.md), which wa
 **A further try.** [Keeping the doors of thin lines shut](crowds-plan-fails.md) did not help. Two runs at a time shared four cores, so their routers waited 13 to 15 times as long as they ran, and requests of all kinds were late.
 With that change, 616 of 4,230 were, against 549 of 4,185 without. In a second pair, 536 of 4,035 were, against 515 of 4,561 at f66920cf. All four also failed **survives** and **invited**, which was not traced. A run that waited six times as long had 424 of 5,726.
 [Bounding the queues in TCP connections](starved-returns-by-tcp-are-late.md) did not end it either: 160 of 6,385 requests were late, in a run that waited 4.4 times as long as it ran.
-In that run a download's first 17 kB took 64 s to trickle through, and so kept arriving for 47 s after its link was revoked. We did not trace where they waited.
+That run also had [revoked-download-trickles-on](revoked-download-trickles-on.md).
 
 **Test.** `go test ./internal -run OverloadedLinks -rough` plays that plan, and is expected to fail. It takes five minutes, so CI leaves it out. Its one run, beside other load, had 80 late requests of 7,028.
