@@ -146,7 +146,7 @@ func (h *history) refusedBy(g record.Reading) string {
 		case holder == first || overdue:
 		case h.leftUncopied(g, versions):
 			return refusedAtLoss
-		case h.stoppedWhileCopying(holder, g, versions), h.returnedToAnEdit(holder, g, versions):
+		case h.stoppedWhileCopying(holder, g, versions):
 			return restartedLacking
 		case h.searchedInVain(holder, g) && lacks(g.Begin):
 			return followerAlone
@@ -163,19 +163,6 @@ func (h *history) stoppedWhileCopying(follower int, g record.Reading, versions [
 			slices.ContainsFunc(versions, func(v version) bool {
 				return v.Begin < f.At+slack && f.At < v.End+followLimit && h.lacks(copiedFile{follower, g.Host, g.File}, versions, v.End+1, g.Begin)
 			})
-	})
-}
-
-// returnedToAnEdit reports whether a follower lost the first holder within followLimit of its own return, and a reading met that loss.
-// It must lack an edit from that interval.
-func (h *history) returnedToAnEdit(follower int, g record.Reading, versions []version) bool {
-	first := h.holdings[g.Host][0].Router
-	s, returned := h.lastAbsence(follower, g.End)
-	return returned && slices.ContainsFunc([]record.Time{g.Begin, g.End}, func(at record.Time) bool {
-		lost := h.lastJoined(follower, first, at)
-		return lost < min(at, s.until+followLimit) && slices.ContainsFunc(versions, func(v version) bool {
-			return s.until <= v.End && v.Begin < lost && h.lacks(copiedFile{follower, g.Host, g.File}, versions, v.End+1, max(g.Begin, lost))
-		})
 	})
 }
 

@@ -257,19 +257,3 @@ func TestARestartedFollowerIsExpectedOnlyToRefuseWhatItWasCopying(t *testing.T) 
 		expectOnly(t, "a refusal", r, "open", bug, bug != "")
 	}
 }
-
-func TestAFollowerThatWasAwayIsExpectedToRefuseOnlyAnEditThatMetItsReturn(t *testing.T) {
-	const s = time.Second
-	for _, c := range []struct {
-		back, copied time.Duration
-		bug          string
-	}{{42 * s, 99 * s, restartedLacking}, {42 * s, 50*s + s/2, ""}, {35 * s, 99 * s, ""}} {
-		r := sample(t)
-		g, _ := addFolder(r)
-		g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503"}, nil
-		glimpse(r, c.copied)
-		pause(r, 2, 30*s, c.back)
-		pause(r, 0, 51*s, 100*s)
-		expectOnly(t, "a refusal", r, "open", c.bug, c.bug != "")
-	}
-}

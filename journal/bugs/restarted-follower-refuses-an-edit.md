@@ -7,7 +7,7 @@ If a second router restarts or returns amid an edit, and then cannot reach the f
 **Found by.** The audit's plan `upgrade-followers`, in one of its first two runs, with 16 of 2,187 readings refused.
 
 **Cause.** A follower that has restarted cannot know whether readers have seen the edit, so it shows no earlier version. It lacks the new one.
-The same goes for one that was cut off, and hears of an edit before it has caught up. That fits a run of `followers` on crowded cores, with 10 of 2,016 readings refused: a follower returned at 30.6 s, a file of 3 MB was made at 34.8 s, and the first router was cut off at 40.8 s, before any copy was whole. The follower's own state was not recorded. The audit now expects a refusal after that trigger too.
+The same goes for one that was cut off, and hears of an edit before it has caught up. That fits a run of `followers` on crowded cores, with 10 of 2,016 readings refused: a follower returned at 30.6 s, a file of 3 MB was made at 34.8 s, and the first router was cut off at 40.8 s, before any copy was whole. The follower's own state was not recorded. An excuse for that trigger was added to the audit, and taken out again on review, since the cause was only inferred.
 
 **Tried and failed.** Nothing was built. A follower could store which versions it still shows. But its first holder may be up on the other side of a split, as during an upgrade, and have published the edit there. The follower would then serve a file that it knows to be old, which is worse than the refusal.
 
