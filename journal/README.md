@@ -238,8 +238,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | lost data | 1 | fixed |
 | [curl-upload-is-cut-and-succeeds](bugs/curl-upload-is-cut-and-succeeds.md) | lost data | 1 | fixed |
 | [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | lost data | 1 | fixed |
+| [erasure-takes-a-later-accident](bugs/erasure-takes-a-later-accident.md) | lost data | 1 | fixed |
 | [erasure-takes-another-file](bugs/erasure-takes-another-file.md) | lost data | 1 | fixed |
 | [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) | lost data | 1 | fixed |
+| [fast-clock-hastens-an-erasure](bugs/fast-clock-hastens-an-erasure.md) | lost data | 1 | fixed |
 | [forgotten-inbox-swallows-deliveries](bugs/forgotten-inbox-swallows-deliveries.md) | lost data | 1 | fixed |
 | [init-overwrites-settings](bugs/init-overwrites-settings.md) | lost data | 1 | fixed |
 | [keys-remove-erases-and-denies-it](bugs/keys-remove-erases-and-denies-it.md) | lost data | 1 | fixed |
@@ -461,6 +463,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restored-router-passes-for-the-only-one](bugs/restored-router-passes-for-the-only-one.md) | exposure | 2 | fixed |
 | [retirement-cancels-an-erasure](bugs/retirement-cancels-an-erasure.md) | exposure | 2 | fixed |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
+| [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | exposure | 2 | not shown |
 | [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | fixed |
 | [second-router-takes-form-beside-first](bugs/second-router-takes-form-beside-first.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
@@ -591,6 +594,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mirror-complete-behind-symlink](bugs/mirror-complete-behind-symlink.md) | wrong answer | 1 | fixed |
 | [mirror-is-up-to-date-on-a-followers-word](bugs/mirror-is-up-to-date-on-a-followers-word.md) | wrong answer | 1 | fixed |
 | [mirror-lends-a-false-history](bugs/mirror-lends-a-false-history.md) | wrong answer | 1 | fixed |
+| [moved-copy-disowns-its-history](bugs/moved-copy-disowns-its-history.md) | wrong answer | 1 | fixed |
 | [moved-inbox-gets-files-twice](bugs/moved-inbox-gets-files-twice.md) | wrong answer | 1 | fixed |
 | [new-follower-confirms-an-old-disk](bugs/new-follower-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
 | [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
@@ -972,6 +976,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | availability | 3 | fixed |
 | [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
+| [reader-asks-too-late-after-a-catch-up](bugs/reader-asks-too-late-after-a-catch-up.md) | availability | 3 | fixed |
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |
 | [reflected-probe-passes](bugs/reflected-probe-passes.md) | availability | 3 | fixed |
@@ -985,7 +990,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retirement-ends-a-takeover-under-way](bugs/retirement-ends-a-takeover-under-way.md) | availability | 3 | fixed |
 | [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | availability | 3 | fixed |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | availability | 3 | fixed |
-| [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | availability | 3 | fixed |
 | [revoked-reader-misses-its-reset](bugs/revoked-reader-misses-its-reset.md) | availability | 3 | fixed |
 | [room-is-counted-in-the-wrong-unit](bugs/room-is-counted-in-the-wrong-unit.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
@@ -1033,6 +1037,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [full-size-results-are-old](bugs/full-size-results-are-old.md) | checks | 3 | fixed |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | checks | 3 | open |
 | [monthly-cap-test-is-unsteady](bugs/monthly-cap-test-is-unsteady.md) | checks | 3 | not shown |
+| [old-disk-once-only-paused-a-port](bugs/old-disk-once-only-paused-a-port.md) | checks | 3 | not shown |
 | [outage-figure-was-redated](bugs/outage-figure-was-redated.md) | checks | 3 | fixed |
 | [tests-pass-by-skipping](bugs/tests-pass-by-skipping.md) | checks | 3 | open |
 
