@@ -118,8 +118,12 @@ func (v *view) openPage(t target) (*content, error) {
 	}
 	var other filelist.Entry
 	v.errand.aside(elsewhere, func() { other, shown = v.site().EarlierElsewhere(v.ctx, t.name) })
-	if shown {
-		if file, err := v.relay(other, v.site().RelayEarlier); err == nil {
+	if shown && other == (filelist.Entry{}) {
+		return nil, fs.ErrNotExist
+	} else if shown {
+		if own, err := v.held(other); err == nil {
+			return own, nil
+		} else if file, err := v.relay(other, v.site().RelayEarlier); err == nil {
 			return file, nil
 		}
 	}

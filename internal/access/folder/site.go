@@ -23,7 +23,7 @@ type Site interface {
 	ClockOffset() time.Duration
 	// Earlier returns the version of a page that a follower shows while it fetches the edition's.
 	Earlier(name string) (edition.Content, bool)
-	// EarlierElsewhere returns such a version that only another holder has.
+	// EarlierElsewhere returns such a version that only another holder has or knows of. A zero one says that there was no file.
 	EarlierElsewhere(ctx context.Context, name string) (filelist.Entry, bool)
 	// RelayEarlier is Relay for that.
 	RelayEarlier(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -36,13 +37,16 @@ type ask struct {
 	ID   uint64    `json:"id"`
 	Port home.Port `json:"port"`
 	URL  string    `json:"url"`
+	// Earlier asks instead what a follower shows at a name in place of the edition's file.
+	Earlier home.Path `json:"earlier,omitempty"`
 }
 
 // A gift answers an ask. Its bytes follow in a frame of their own.
 type gift struct {
-	ID      uint64 `json:"id"`
-	Status  int    `json:"status"`            // as in HTTP
-	Version string `json:"version,omitempty"` // of a file that has no hash yet
+	ID      uint64           `json:"id"`
+	Status  int              `json:"status"`            // as in HTTP
+	Version string           `json:"version,omitempty"` // of a file that has no hash yet
+	Earlier *edition.Content `json:"earlier,omitempty"`
 	bytes   []byte
 	failure error // of the search for it
 }
@@ -71,6 +75,10 @@ func (m *meeting) send(next *message) error {
 
 // ask returns the other holder's answer. One that is out of reach counts as unavailable.
 func (m *meeting) ask(ctx context.Context, port home.Port, url string, size int64) *gift {
+	return m.put(ctx, ask{Port: port, URL: url}, size)
+}
+
+func (m *meeting) put(ctx context.Context, a ask, size int64) *gift {
 	id, weight, answered := m.count.Add(1), max(size, leastAsk), make(chan *gift, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -82,7 +90,8 @@ func (m *meeting) ask(ctx context.Context, port home.Port, url string, size int6
 			m.room.Release(weight)
 			answered <- g
 		})
-		_ = m.send(&message{Ask: &ask{id, port, url}}) // a failure ends the meeting
+		a.ID = id
+		_ = m.send(&message{Ask: &a}) // a failure ends the meeting
 	}()
 	select {
 	case g := <-answered:
@@ -134,6 +143,12 @@ func (s *Site) give(ctx context.Context, a *ask) (g *gift) {
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	g = &gift{ID: a.ID, Status: http.StatusServiceUnavailable}
+	if a.Earlier != "" {
+		if earlier, shown := s.earlierAt(a.Port, string(a.Earlier)); shown && s.standsIn(s.view()) {
+			g.Status, g.Earlier = http.StatusOK, &earlier
+		}
+		return g
+	}
 	files := s.Files(s.Block)[a.Port]
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.URL, nil)
 	if err != nil || files == nil {

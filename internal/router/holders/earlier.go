@@ -10,6 +10,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // A follower shows the state of a file from before a change while the new bytes are on their way, until the change is firm. It cannot time that
@@ -176,8 +177,10 @@ func (v *view) changing() int {
 }
 
 // Earlier returns what a follower's copy has at a name, if that may be shown in place of the edition's file.
-func (p *Part) Earlier(name string) (earlier edition.Content, shown bool) {
-	c, v, path := p.Copy(p.id.Port), p.view(), edition.Path{Folder: folderAt(p.id.Port), Name: name}
+func (p *Part) Earlier(name string) (edition.Content, bool) { return p.earlierAt(p.id.Port, name) }
+
+func (s *Site) earlierAt(port home.Port, name string) (earlier edition.Content, shown bool) {
+	c, v, path := s.Copy(port), s.view(), edition.Path{Folder: folderAt(port), Name: name}
 	if c == nil {
 		return earlier, false
 	}
@@ -186,11 +189,44 @@ func (p *Part) Earlier(name string) (earlier edition.Content, shown bool) {
 	}
 	now, sure := v.Answer(path)
 	_, replaced := v.replaced[version{path, earlier.Sum, earlier.Size}]
-	return earlier, replaced && sure && now.IsFile() && now != earlier && p.showsEarlier(v)
+	return earlier, replaced && sure && now.IsFile() && now != earlier && s.showsEarlier(v)
 }
 
-// EarlierElsewhere returns the latest version of a file that may still be shown, and that another follower has.
-func (p *Part) EarlierElsewhere(ctx context.Context, name string) (latest filelist.Entry, found bool) {
+// EarlierElsewhere implements folder.Site.
+func (p *Part) EarlierElsewhere(ctx context.Context, name string) (filelist.Entry, bool) {
+	if had, found := p.earlierHad(ctx, name); found {
+		return had, true
+	}
+	return p.earlierShown(ctx, name)
+}
+
+// earlierShown returns what another follower would show the reader just now. One that has only just returned cannot tell that itself.
+func (p *Part) earlierShown(ctx context.Context, name string) (_ filelist.Entry, found bool) {
+	now := p.present()
+	if now == nil || p.first() {
+		return filelist.Entry{}, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayWait)
+	defer cancel()
+	others := slices.DeleteFunc(now.heard(), func(m *meeting) bool { return m.withFirst || !m.fresh() })
+	answers := make(chan *edition.Content, len(others))
+	for _, m := range others {
+		go func() { answers <- m.put(ctx, ask{Port: p.id.Port, Earlier: home.Path(name)}, 0).Earlier }()
+	}
+	for range others {
+		switch shown := <-answers; {
+		case shown == nil:
+		case shown.Kind == edition.Absent:
+			return filelist.Entry{}, true
+		case shown.Kind == edition.File && shown.Size >= 0 && shown.Size <= filelist.MaxSize:
+			return filelist.Entry{Name: name, Size: shown.Size, Sum: shown.Sum}, true
+		}
+	}
+	return filelist.Entry{}, false
+}
+
+// earlierHad returns the latest version of a file that this follower may still show, and that another has.
+func (p *Part) earlierHad(ctx context.Context, name string) (latest filelist.Entry, found bool) {
 	now, v, path := p.present(), p.view(), edition.Path{Folder: folderAt(p.id.Port), Name: name}
 	if content, sure := v.Answer(path); now == nil || !sure || !content.IsFile() || !p.showsEarlier(v) {
 		return latest, false

@@ -204,3 +204,30 @@ func TestALargeEditThatIsLostWhileAReaderWaitsGivesWayToTheEarlierState(t *testi
 		}
 	})
 }
+
+func TestAFollowerThatHasJustReturnedShowsWhatTheOtherStillDoes(t *testing.T) {
+	for name, want := range map[string]string{"a.txt": "one", "new.txt": denied} {
+		play(t, func(t *testing.T) {
+			first, second, third := threeWithOneAway(t)
+			second.copiesNothing()
+			first.stuck.Store(&name)
+			first.write(name, "later")
+			must(0, first.files.Scan(first.alive))
+			third.start()
+			time.Sleep(4 * time.Second)
+			first.stop()
+			for range 2 {
+				if got := third.shows(name); got != want {
+					t.Errorf("%s is %q, want %q", name, got, want)
+				}
+				time.Sleep(time.Minute)
+			}
+			first.stuck.Store(nil)
+			first.start()
+			time.Sleep(longestLag)
+			if got := third.shows(name); got != "later" {
+				t.Errorf("with the first holder back, %s is %q", name, got)
+			}
+		})
+	}
+}
