@@ -15,5 +15,6 @@ For its first 25 s in the mesh, such a holder also has readers wait for the file
 **Cost.** If no follower comes, those refusals and the pages of folders are up to 19 s late.
 
 **Tried and failed.** A slow first meeting was suspected. With one follower, that took 0.6 to 1.4 s in 24 runs in virtual time.
+The first version forgot that signpost when a late friend told of the old disk again, which failed 1 run of 24.
 
 **Test.** `e2e.TestASiteOnAnOldDiskIsUpOnceAFollowerThatKeptUpIsBack` and `holders.TestAnOldDiskRefusesNoReaderWhileItsFollowerMayBeCatchingUp`.

@@ -21,7 +21,7 @@ type covered struct {
 // cover comes before a signpost is posted.
 func (v *view) cover(by home.Key) {
 	if now := home.Key(idOf(&v.signpost)); v.Covered.By != now {
-		v.Covered.ID = now
+		v.Covered.ID, v.hasCovered = now, true
 	}
 	v.Covered.By = by
 	if !v.Unconfirmed() {
@@ -54,7 +54,10 @@ func (s *Site) PutBack() {
 func (v *view) putBack() {
 	v.Restored, v.Mirrors.Found, v.Passed, v.Abreast = true, nil, home.Key{}, home.Key{}
 	v.Recalling, v.Known, v.Unscanned = true, nil, len(v.Scanned) == 0 || v.Unscanned && v.Awaiting
-	v.Blank, v.Covered = len(v.vector()) == 0 || v.Blank && v.Awaiting, covered{}
+	v.Blank = len(v.vector()) == 0 || v.Blank && v.Awaiting
+	if !v.hasCovered { // each friend may tell of the same snapshot
+		v.Covered = covered{}
+	}
 	v.PutBack()
 	v.SetUnconfirmed(true)
 }

@@ -561,3 +561,20 @@ func TestAnOldDiskRefusesNoReaderWhileItsFollowerMayBeCatchingUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerThatKeptUpConfirmsAnOldDiskThoughAFriendTellsOfThatAgain(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, _ := threeWithOneAway(t)
+		second.serves("one")
+		old := first.onDisk()
+		second.stop()
+		first.stop()
+		first.putBack(old).start()
+		first.write("new.txt", "new")
+		time.Sleep(time.Minute)
+		first.PutBack()
+		second.start()
+		time.Sleep(time.Minute) // it first looks for the other follower
+		second.serves("one")
+	})
+}

@@ -36,6 +36,7 @@ type view struct {
 	savedPost   claim.Claim                 // a first holder's last signpost that was Saved
 	acks        map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
 	inherited   edition.Vector              // a first holder's at its start, until it has posted or no friend can show that its disk was put back
+	hasCovered  bool                        // its Covered is from since its start
 	asksFriends bool                        // it has started on a copy of its directory, and has yet to hear them
 	replaced    map[version]edition.Vector  // what a follower may show in place of later versions, with the last edition that had each
 	firm        edition.Vector              // the changes that it knows to be firm, or cannot date
