@@ -660,6 +660,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doubtful-first-holder-raises-no-floor](bugs/doubtful-first-holder-raises-no-floor.md) | wrong answer | 2 | fixed |
 | [edit-revives-dropped-page](bugs/edit-revives-dropped-page.md) | wrong answer | 2 | fixed |
 | [edit-that-keeps-its-time-is-never-copied](bugs/edit-that-keeps-its-time-is-never-copied.md) | wrong answer | 2 | fixed |
+| [fallback-herald-speaks-for-an-absent-holder](bugs/fallback-herald-speaks-for-an-absent-holder.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-43s-stale](bugs/follower-43s-stale.md) | wrong answer | 2 | not shown |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
@@ -941,6 +942,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | availability | 3 | open |
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | open |
+| [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | availability | 3 | not shown |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
@@ -990,6 +992,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retirement-ends-a-takeover-under-way](bugs/retirement-ends-a-takeover-under-way.md) | availability | 3 | fixed |
 | [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | availability | 3 | fixed |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | availability | 3 | fixed |
+| [returned-follower-refuses-what-another-shows](bugs/returned-follower-refuses-what-another-shows.md) | availability | 3 | fixed |
 | [revoked-reader-misses-its-reset](bugs/revoked-reader-misses-its-reset.md) | availability | 3 | fixed |
 | [room-is-counted-in-the-wrong-unit](bugs/room-is-counted-in-the-wrong-unit.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
