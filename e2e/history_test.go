@@ -476,3 +476,23 @@ func TestARestoreIsUnsureOfATimeWhenTheFolderWasNotPublished(t *testing.T) {
 		w.run(first, "history", "restore", "essays", t.TempDir(), "--at", after)
 	})
 }
+
+func TestARekeyStopsAnErasureWhileTheFirstRouterIsOff(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, heir := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.invite(first, second)
+		e.put("lamps.txt", "Spoilt")
+		w.settled(first, second)
+		w.run(first, "history", "erase", "essays", "/")
+		first.Kill()
+		time.Sleep(3 * time.Minute)
+		w.ctx = t.Context() // the world's own would run out
+		(&office{world: w, editor: first}).recoverOn(heir)
+		w.run(heir, "rekey", "essays")
+		time.Sleep(time.Minute)
+		if status, err := second.Output(w.ctx, "status"); err != nil || strings.Contains(status, "begins to erase") {
+			t.Errorf("the thief's erasure still waits: %s %v", status, err)
+		}
+	})
+}

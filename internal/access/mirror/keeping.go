@@ -223,6 +223,13 @@ const (
 	lostMark      = "lost "
 )
 
+// HasOrders reports whether any erasure depends on what NoteClaim is told.
+func (c *Copy) HasOrders() bool {
+	c.history.mu.Lock()
+	defer c.history.mu.Unlock()
+	return len(c.history.orders.Erasures) > 0
+}
+
 // erasures returns those that are yet to take effect, the earliest first.
 func (c *Copy) erasures() []Erasure {
 	c.history.mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/edition"
@@ -97,7 +98,12 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 			}
 		}
 		pause(ctx, tellEvery/2, nil)
+		var again <-chan time.Time
+		if c.HasOrders() { // a newer claim is no news by itself
+			again = time.After(lookEvery)
+		}
 		select {
+		case <-again:
 		case <-news:
 		case <-c.moved:
 		case <-ctx.Done():
