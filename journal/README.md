@@ -271,6 +271,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [partial-restore-passes-for-edit](bugs/partial-restore-passes-for-edit.md) | lost data | 1 | fixed |
 | [proxy-cuts-accepted-upload](bugs/proxy-cuts-accepted-upload.md) | lost data | 1 | fixed |
 | [proxy-drops-trailers](bugs/proxy-drops-trailers.md) | lost data | 1 | fixed |
+| [quiet-follower-misses-a-rekey](bugs/quiet-follower-misses-a-rekey.md) | lost data | 1 | fixed |
 | [reader-header-hides-breaks](bugs/reader-header-hides-breaks.md) | lost data | 1 | fixed |
 | [reader-header-holes-upload](bugs/reader-header-holes-upload.md) | lost data | 1 | fixed |
 | [removed-mount-point-empties-follower](bugs/removed-mount-point-empties-follower.md) | lost data | 1 | fixed |
