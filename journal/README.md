@@ -168,6 +168,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [What the fixes of 0.6 cost the main job](price-of-0.6.md) | Measured |
 | [The audit on fresh seeds](fresh-seeds.md) | Measured |
 | [Consent to erase](consent-to-erase.md) | In use |
+| [Lapses and remains](lapses-and-remains.md) | In use |
 | [Turns at a folder's disk](disk-turns.md) | In use |
 | [One exchange for three HTTP hops](one-exchange.md) | Partly gone: holders no longer use it |
 | [The holder's side of the web](holders-web-side.md) | In use |
@@ -284,6 +285,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-rekey-stops-no-erasure](bugs/second-rekey-stops-no-erasure.md) | lost data | 1 | fixed |
 | [second-upgrade-drops-friend-and-site](bugs/second-upgrade-drops-friend-and-site.md) | lost data | 1 | fixed |
 | [slow-clock-empties-the-bin](bugs/slow-clock-empties-the-bin.md) | lost data | 1 | fixed |
+| [takeover-confirms-anothers-losses](bugs/takeover-confirms-anothers-losses.md) | lost data | 1 | fixed |
 | [takeover-drops-accepted-upload](bugs/takeover-drops-accepted-upload.md) | lost data | 1 | fixed |
 | [tell-reader-eats-upload](bugs/tell-reader-eats-upload.md) | lost data | 1 | fixed |
 | [unix-socket-cut-upload-looks-whole](bugs/unix-socket-cut-upload-looks-whole.md) | lost data | 1 | fixed |

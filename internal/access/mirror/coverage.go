@@ -16,6 +16,8 @@ import (
 const (
 	// mostUnwritten is how many lines may wait for a disk before the coverage stops advancing.
 	mostUnwritten = 100_000
+	// mostLapses bounds those that a first holder can make a copy note in one run.
+	mostLapses = 1000
 	// clockSlack is by how many milliseconds the time of a change may miss the span in which a follower has seen it happen.
 	clockSlack = 60_000
 	// someDeleted stands for a name that may have been erased on order.
@@ -255,7 +257,7 @@ func (c *Copy) NoteLapse(from, until int64, before edition.Vector) {
 	if h.lapses == nil {
 		h.lapses = map[span]edition.Vector{}
 	}
-	if from <= until && len(h.lapses) < mostErasures {
+	if from <= until && len(h.lapses) < mostLapses {
 		h.lapses[span{from, until}] = before
 	}
 }

@@ -199,3 +199,27 @@ func TestACopyKeepsItsHistoryThoughAnothersRecordGetsANewDate(t *testing.T) {
 		f.expectBin("a=2")
 	})
 }
+
+func TestAConfirmationAfterATakeoverLeavesAnotherSitesLosses(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"hers": "1", "ours": "2", "rest": "3"})
+		s.delete("hers")
+		f.stop()
+		time.Sleep(time.Minute)
+		other := filepath.Join(f.Folder, recordFile+"-0")
+		must(s, os.WriteFile(other, []byte("her site's"), 0o600))
+		must(s, os.Chtimes(other, time.Now(), time.Now()))
+		time.Sleep(time.Minute)
+		f.skip(0)
+		s.delete("ours")
+		f.stop()
+		for _, waits := range []bool{true, false} {
+			if waited, err := (&Copy{Folder: f.Folder}).ConfirmLosses(); waited != waits || err != nil {
+				s.Errorf("a confirmation gives %v, %v", waited, err)
+			}
+		}
+		f.skip(BinDays + 2)
+		f.expectBin("hers=1")
+	})
+}

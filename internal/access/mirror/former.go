@@ -14,7 +14,7 @@ func (c *Copy) HasFollowed() bool {
 
 // ConfirmLosses starts the time of the deleted files in a folder's own bin.
 func (c *Copy) ConfirmLosses() (waited bool, err error) {
-	if len(c.unconfirmed()) == 0 {
+	if !slices.ContainsFunc(c.unconfirmed(), loss.waits) {
 		return false, nil
 	} else if err := c.loadOnce(); err != nil {
 		return true, err
@@ -22,7 +22,7 @@ func (c *Copy) ConfirmLosses() (waited bool, err error) {
 	c.believedTime()
 	return true, c.changeOrders(func(o *orders) bool {
 		for i := range o.Losses {
-			if o.Losses[i].Confirmed.IsZero() {
+			if o.Losses[i].waits() {
 				o.Losses[i].Confirmed = time.Now()
 			}
 		}

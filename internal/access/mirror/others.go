@@ -61,7 +61,7 @@ func (c *Copy) noteOthers(o *orders) bool {
 	o.OthersWrote = wrote.UnixMilli()
 	o.Began = max(o.Began, o.Others)
 	for i, l := range o.Losses {
-		o.Losses[i].Others = parseMoment(l.Last).Time <= o.Others+ClocksAgree.Milliseconds()
+		o.Losses[i].Others = o.wasOthersAt(parseMoment(l.Last))
 	}
 	return true
 }
@@ -71,7 +71,12 @@ func (o *orders) isOthers(v Version) bool {
 	if v.Place != "" {
 		return o.Others != 0 && v.binnedAt().UnixMilli() <= o.Others
 	}
-	return o.Others != 0 && v.Until.Time <= o.Others+ClocksAgree.Milliseconds()
+	return o.wasOthersAt(v.Until)
+}
+
+// wasOthersAt takes a moment on a first holder's clock.
+func (o *orders) wasOthersAt(m Moment) bool {
+	return o.Others != 0 && m.Time <= o.Others+ClocksAgree.Milliseconds()
 }
 
 func (c *Copy) isOthers(v Version) bool {

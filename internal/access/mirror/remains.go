@@ -105,7 +105,7 @@ func (c *Copy) eraseLast(e Erasure) error {
 		c.record.set(name, copied{})
 		c.record.unfit = true
 	}
-	for _, place := range c.allPlaces() {
+	for _, place := range c.allPlaces() { // nothing says which path an unfinished download was for
 		err = errors.Join(err, root.RemoveAll(place+partsFolder))
 	}
 	return errors.Join(err, c.rewrite(root))

@@ -83,8 +83,8 @@ func (d *Daemon) historyAt(path string) (history, error) {
 func (d *Daemon) clockBehind() (_ time.Duration, unvouched bool) {
 	d.engine.Lock()
 	defer d.engine.Unlock()
-	_, vouched := d.node.Clock().Started()
-	return time.Duration(d.node.Clock().Unix()-d.node.Clock().Own()) * time.Second, !vouched
+	seconds, vouched := d.checkClock()
+	return time.Duration(seconds) * time.Second, !vouched
 }
 
 func (f publishedFolder) settle(ctx context.Context) []string {

@@ -37,8 +37,7 @@ func (d *Daemon) statusWith(health health) control.Status {
 	if !d.node.Status().KnowsDate {
 		status.Problems = append(status.Problems, "this machine's date is a day or more from other routers', so a seizure could show which links were used: set its clock")
 	}
-	status.ClockBehind = d.node.Clock().Unix() - d.node.Clock().Own()
-	_, status.ClockChecked = d.node.Clock().Started()
+	status.ClockBehind, status.ClockChecked = d.checkClock()
 	d.describeReach(&status)
 	status.Untold = d.untold(claim.Address{})
 	for i := range d.state.Blocks {
@@ -179,4 +178,11 @@ func (d *Daemon) Blocks(context.Context) ([]claim.Address, error) {
 	d.engine.Lock()
 	defer d.engine.Unlock()
 	return d.node.Directory().Blocks(), nil
+}
+
+// checkClock returns by how many seconds this machine's clock is behind other routers', and whether enough of them have told.
+// The caller holds the engine.
+func (d *Daemon) checkClock() (behind int64, vouched bool) {
+	_, vouched = d.node.Clock().Started()
+	return d.node.Clock().Unix() - d.node.Clock().Own(), vouched
 }
