@@ -10,6 +10,6 @@ If a file changes several times a day and a copy's disk is nearly full, the copy
 
 **Fix.** Only in part. Such a file used to lose its oldest versions first, and so the one that had stood for long. Now a version goes only if it followed another within a day, and is not the latest in the bin.
 
-**Tried and failed.** A copy could stop instead, as it does for other files. But the first holder overwrites each version, so those made while the copy stands still are lost just the same, and the whole site would be out of step besides. That was not built.
+**Tried and failed.** A copy was made to stop instead, as it does for other files. The test below then saw no erasure, but the copy never got the last two of its seven versions. The first holder overwrites each, so as many are lost, and the present one is among them. Five of the package's other 117 tests failed, as when four other files were not copied. It was undone.
 
 **Test.** `mirror.TestEveryVersionOfABusyFileIsKept`, which is expected to fail.

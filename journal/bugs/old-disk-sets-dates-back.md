@@ -8,6 +8,6 @@ State: open. Rank 3. Harm: wrong answer.
 
 **Cause.** A date stands for a count of the file's changes, which such a disk has lost. It also begins anew before it would lie in the future.
 
-**Tried and failed.** Nothing was built. With the count lost, only a clock could give a later date, and readers must not see the holder's.
+**Tried and failed.** With the count lost, only a clock can give a later date. So a revision was made at least the number of 18-hour steps on the holder's clock. The test below still took a date back by two and a half days, since its four edits had run ahead of that clock. Each date also showed readers within 18 hours when the file was written. Steps of a second would keep ahead of any edits, and show that very second. It was undone.
 
 **Test.** `folder.TestDatesGoForwardAfterAnOldDisk`, which is expected to fail.

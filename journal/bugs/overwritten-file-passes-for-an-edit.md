@@ -8,6 +8,6 @@ If an accident overwrites a file with something that wick never saw, that passes
 
 **Cause.** The disk is then just as after an edit, so both must be treated alike.
 
-**Tried and failed.** Every replaced version could wait for `wick confirm` as deleted ones do, which is one line in `isLost`. A sentence that a writer takes out would then stay on a friend's disk for good unless she confirms, against the promise that it is erased after 30 days. That price is paid in secrecy, so it was not built.
+**Tried and failed.** Every replaced version was made to wait for `wick confirm` as deleted ones do, by one line in `isLost`. That mended the test below, and failed five of the package's other 117. A sentence that a writer took out then stayed on a friend's disk for good unless she confirmed, against the promise that it is erased after 30 days. Each edit also counted as a loss in her status, so a real one no longer stood out. That price is paid in secrecy, so it was undone.
 
 **Test.** `mirror.TestAnOverwrittenFileIsKeptUntilConfirmed`, which is expected to fail.
