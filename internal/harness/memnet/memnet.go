@@ -74,8 +74,17 @@ func (p *Process) Sockets() int {
 func (p *Process) Listener(kind string, at netip.AddrPort) (sockets.Socket, network.Presence) {
 	p.machine.mu.Lock()
 	defer p.machine.mu.Unlock()
-	if kind == "udp" && find(p.machine.sockets, at) == nil || kind != "udp" && find(p.machine.listeners, at) == nil {
+	if kind == "udp" {
+		return listenerAt(p.machine.sockets, at)
+	}
+	return listenerAt(p.machine.listeners, at)
+}
+
+func listenerAt[S any](taken map[netip.AddrPort]*S, at netip.AddrPort) (sockets.Socket, network.Presence) {
+	if find(taken, at) == nil {
 		return sockets.Socket{}, network.Absent
+	} else if taken[at] == nil {
+		return sockets.Socket{Bound: netip.IPv4Unspecified()}, network.Present
 	}
 	return sockets.Socket{Bound: at.Addr()}, network.Present
 }
