@@ -70,14 +70,15 @@ func TestScripts(t *testing.T) {
 	})
 }
 
-// tellsBirths reports whether the system says when a temporary file was made.
+// tellsBirths reports whether the system says when a temporary file was made. A directory from a disk image may have no such time.
 func tellsBirths() bool {
-	directory, err := os.Open(os.TempDir())
+	file, err := os.CreateTemp("", "birth")
 	if err != nil {
 		return false
 	}
-	defer directory.Close()
-	footing, _ := disk.FootingOf(directory)
+	defer func() { _ = os.Remove(file.Name()) }() // it is empty
+	defer file.Close()
+	footing, _ := disk.FootingOf(file)
 	return footing.Born != 0
 }
 

@@ -1,12 +1,19 @@
 # old-disk-once-only-paused-a-port
 
-State: not shown. Rank 3. Harm: checks.
+State: fixed. Rank 3. Harm: checks.
 
-In one run of a script, a copy from before `wick renew` paused a port that had been taken back, where it should have dropped it. Readers were kept out all the same.
+A script sometimes found a port paused on a copy from before `wick renew`, where it expected none. The router was right.
 
 **Found by.** Repeated runs of the script `disk-from-before-renew` of `cli` on crowded cores, in 1 of 72.
 
-**The try.** A form that would print the stamp and the state passed 300 runs of 300. We guessed that the friend had brought back the port which another copy resumed, but 22 runs with pauses to let it do so all passed.
-A copy that is made within one tick of the last write, or whose stamp is empty, is not known to be one, and would do the same. Neither was seen.
+**Cause.** The script first had a snapshot resume the port, and then started the copy. That dropped the port, as it should. But a friend [gives back](../sealed-copies.md) what a later disk has granted, paused. So the script passed only if the snapshot had not told the friend yet, or if it looked in between.
 
-**Test.** The script, unchanged.
+It also skipped that part unless the system knew when the temporary directory itself was made, which it does not for one from a disk image. With that mended, the script failed 11 runs of 20, and 4 of 4 with pauses for the friend.
+
+**Fix.** The copy has a script and a mesh of its own, and must still lack the port once it has caught up. The condition looks at a new file.
+
+**Cost.** One more script.
+
+**Tried and failed.** Starting the copy first failed 4 runs of 20, in which the snapshot then dropped the port too. Earlier, 322 runs showed nothing, perhaps since they skipped that part.
+
+**Test.** The scripts `disk-from-before-renew` and `copy-from-before-renew`.
