@@ -55,3 +55,37 @@ func TestAVisitorByUDPOutlastsARestartButNotAProgramThatHasGone(t *testing.T) {
 		}
 	})
 }
+
+// refusesAtTimes refuses the datagrams that begin with 1.
+type refusesAtTimes struct{ closesAsASocket }
+
+func (refusesAtTimes) Write(p []byte) (int, error) {
+	if p[0] == 1 {
+		return 0, syscall.ECONNREFUSED
+	}
+	return len(p), nil
+}
+
+func TestTheRestartsOfASilentProgramDoNotAddUp(t *testing.T) {
+	// Another machine may report only one refusal a second.
+	for tenths, lasts := range map[int]bool{70: true, 30: true, 11: false} {
+		synctest.Test(t, func(t *testing.T) {
+			visitor, stream := net.Pipe()
+			socket, _ := net.Pipe()
+			defer visitor.Close()
+			go joinDatagrams(stream, refusesAtTimes{closesAsASocket{socket}})
+			var err error
+			for sent := 0; sent < 300 && err == nil; sent++ {
+				datagram := []byte{0}
+				if sent%tenths == 0 {
+					datagram[0] = 1
+				}
+				_, err = control.Datagrams(visitor).Write(datagram)
+				time.Sleep(time.Second / 10)
+			}
+			if lasts != (err == nil) {
+				t.Errorf("with one of %d datagrams refused, the last gave %v", tenths, err)
+			}
+		})
+	}
+}
