@@ -942,6 +942,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | availability | 3 | fixed |
 | [feeds-are-not-taken-over](bugs/feeds-are-not-taken-over.md) | availability | 3 | open |
 | [first-copy-says-nobody-is-in-reach](bugs/first-copy-says-nobody-is-in-reach.md) | availability | 3 | fixed |
+| [first-word-get-resets-a-stream](bugs/first-word-get-resets-a-stream.md) | availability | 3 | open |
 | [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | availability | 3 | open |
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | open |
@@ -1023,6 +1024,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [stopped-holder-is-not-taken-over](bugs/stopped-holder-is-not-taken-over.md) | availability | 3 | fixed |
 | [stopped-original-ignores-hand-holder](bugs/stopped-original-ignores-hand-holder.md) | availability | 3 | fixed |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
+| [two-brief-restarts-reset-udp](bugs/two-brief-restarts-reset-udp.md) | availability | 3 | fixed |
 | [udp-forward-answers-from-another-address](bugs/udp-forward-answers-from-another-address.md) | availability | 3 | fixed |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | availability | 3 | open |
 | [update-storm-at-30000](bugs/update-storm-at-30000.md) | availability | 3 | not shown |
@@ -1043,7 +1045,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [full-size-results-are-old](bugs/full-size-results-are-old.md) | checks | 3 | fixed |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | checks | 3 | open |
 | [monthly-cap-test-is-unsteady](bugs/monthly-cap-test-is-unsteady.md) | checks | 3 | not shown |
-| [old-disk-once-only-paused-a-port](bugs/old-disk-once-only-paused-a-port.md) | checks | 3 | not shown |
+| [old-disk-once-only-paused-a-port](bugs/old-disk-once-only-paused-a-port.md) | checks | 3 | fixed |
 | [outage-figure-was-redated](bugs/outage-figure-was-redated.md) | checks | 3 | fixed |
 | [tests-pass-by-skipping](bugs/tests-pass-by-skipping.md) | checks | 3 | open |
 

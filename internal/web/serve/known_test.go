@@ -1,7 +1,9 @@
 package serve
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 
@@ -34,4 +36,14 @@ func TestNoEndOfAnUploadIsARequestWithoutItsReader(t *testing.T) {
 func TestProseIsNotRefusedAsARequest(t *testing.T) {
 	got, _ := play(t, &Site{TellReader: true}, ">"+withBody("POST / HTTP/1.1", "GET OUT!\n"), ok)
 	knownbug.Expect(t, "prose-is-refused-as-a-request", breachIf(got != ok, got))
+}
+
+func TestAProgramThatTakesOneVisitAtATimeMayAnswerGet(t *testing.T) {
+	const answer = "VALUE 42\n"
+	busy := &Site{Unsaid: true, Dial: func(context.Context, string) (net.Conn, error) { conn, _ := net.Pipe(); return conn, nil }}
+	if got, _ := play(t, busy, ">keep key\n", answer, pause); got != answer {
+		t.Fatalf("after another word, %q arrived", got)
+	}
+	got, _ := play(t, busy, ">get key\n", answer, pause)
+	knownbug.Expect(t, "first-word-get-resets-a-stream", breachIf(got != answer, got))
 }
