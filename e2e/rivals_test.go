@@ -35,6 +35,30 @@ func TestARekeyBeatsEveryUnseenOneThatHadEndedAsItBegan(t *testing.T) {
 	})
 }
 
+func TestRekeysAtOnceOnOneRouterSucceedAndSpoilNoLaterOne(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, heir := twoHeirs(t)
+		for _, atOnce := range []int{4, 8} {
+			ended := make(chan error)
+			for range atOnce {
+				go func() {
+					_, err := owner.Wick(w.ctx, "rekey", "essays")
+					ended <- err
+				}()
+			}
+			for range atOnce {
+				if err := <-ended; err != nil {
+					t.Error(err)
+				}
+			}
+			host := w.run(heir, "rekey", "essays")
+			if later, earlier := w.knownClaim(heir, host), w.knownClaim(owner, host); !later.Beats(&earlier) {
+				t.Errorf("a rekey has lost to %d that had ended as it began", atOnce)
+			}
+		}
+	})
+}
+
 // Every command here has one clock. So the witnesses stand for the true time, and each machine is off by the opposite.
 func TestARekeyIsDatedWithinItsRunIfItsWitnessesAreRight(t *testing.T) {
 	t.Parallel()

@@ -145,35 +145,25 @@ func (c *claiming) run(typed []string, format string) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	var ahead time.Duration
-	if len(c.Newest) > 0 || slices.ContainsFunc(names, func(name string) bool { return c.Unlists(owner, name) && owner.State.Block(name).Public() }) {
-		if ahead, err = c.awaitTurn(ctx, began); err != nil {
-			return err
-		}
-		if err := c.askClaims(ctx, slices.Collect(maps.Keys(c.Newest))); err != nil { // one may have come meanwhile
-			return err
-		}
+	var ahead, wait time.Duration
+	dated := len(c.Newest) > 0 || slices.ContainsFunc(names, func(name string) bool { return c.Unlists(owner, name) && owner.State.Block(name).Public() })
+	if dated {
+		ahead, wait = c.firstTurn(ctx, began)
 	}
-	c.Mesh = c.news(ctx)
-	current := c.currentCopies(ctx, owner.State)
-	c.TakenOver = func(b *home.Block, was *home.Following) {
-		c.Notes = append(c.Notes, pauseDoubtfulCopies(b, was, current)...)
-	}
-	owner.Claimed = c.Mesh.Has
-	if len(c.Newest) > 0 {
-		if owner.Claimed, err = c.claimed(ctx); err != nil {
-			return err
-		}
-	}
-	up := c.followersUp(ctx, owner, names)
+	var up map[follower]bool
 	var awake []act.Awakened
 	var blocks []home.Block
 	firstEver := false
-	err = dir.UpdateOwner(config.Network, func(locked home.Owner) (err error) {
+	write := func(locked home.Owner) (err error) {
 		if c.choose != nil {
 			names = []string{c.choose(locked)}
 		}
 		locked.Lent, locked.Claimed, locked.ClockAhead = owner.Lent, owner.Claimed, max(ahead, 0)
+		if dated {
+			if wait = c.nextTurn(locked, slices.Concat(names, idle)); wait > 0 {
+				return errOutOfTurn
+			}
+		}
 		seeds := len(locked.Ring.Seeds)
 		if awake, err = c.Awaken(locked, idle); err != nil {
 			return err
@@ -181,7 +171,17 @@ func (c *claiming) run(typed []string, format string) error {
 		blocks, err = c.Write(locked, names)
 		firstEver = len(locked.Ring.Seeds) > seeds
 		return err
-	})
+	}
+	for err = errOutOfTurn; errors.Is(err, errOutOfTurn); {
+		if err := awaitTurn(ctx, wait); err != nil {
+			return err
+		}
+		if owner.Claimed, err = c.lastNews(ctx, owner.State); err != nil {
+			return err
+		}
+		up = c.followersUp(ctx, owner, names)
+		err = dir.UpdateOwner(config.Network, write)
+	}
 	if err != nil {
 		return err
 	}
@@ -222,6 +222,22 @@ func (c *claiming) run(typed []string, format string) error {
 		c.printf(format, blocks[i].Host())
 	}
 	return err
+}
+
+// lastNews asks the router what a claim is to go by, and returns what tells whether the mesh has a record.
+func (c *claiming) lastNews(ctx context.Context, state *home.State) (func(claim.Address) bool, error) {
+	if err := c.askClaims(ctx, slices.Collect(maps.Keys(c.Newest))); err != nil { // one may have come during a wait
+		return nil, err
+	}
+	c.Mesh = c.news(ctx)
+	current := c.currentCopies(ctx, state)
+	c.TakenOver = func(b *home.Block, was *home.Following) {
+		c.Notes = append(c.Notes, pauseDoubtfulCopies(b, was, current)...)
+	}
+	if len(c.Newest) > 0 {
+		return c.claimed(ctx)
+	}
+	return c.Mesh.Has, nil
 }
 
 // sayWhoVisits is sayListing that promises no more than an unlisting has done.

@@ -19,8 +19,10 @@ const mostApart = 30 * time.Second
 
 var errUnordered = errors.New("the new claim is saved, but could lose to an earlier one that this router has not heard of")
 
-// awaitTurn waits until a claim can be dated later than began. It returns how far the machine's clock is ahead of its witnesses'.
-func (c *claiming) awaitTurn(ctx context.Context, began time.Time) (ahead time.Duration, _ error) {
+var errOutOfTurn = errors.New("another claim has just taken this tick")
+
+// firstTurn returns how far the machine's clock is ahead of its witnesses', and how long it is until a claim can be dated later than began.
+func (c *claiming) firstTurn(ctx context.Context, began time.Time) (ahead, wait time.Duration) {
 	for giveUp := time.Now().Add(witness.Patience); !c.clockIsRight; time.Sleep(startInterval) {
 		status, err := c.status(ctx) // without it, there is only the machine's clock
 		if err != nil || status.ClockChecked || !friendUp(status) || time.Now().After(giveUp) {
@@ -28,18 +30,31 @@ func (c *claiming) awaitTurn(ctx context.Context, began time.Time) (ahead time.D
 			break
 		}
 	}
-	wait := home.TickLength
+	wait = home.TickLength
 	if ahead != 0 && ahead.Abs() <= mostApart {
 		wait += ahead.Abs() + 2*time.Second // witnesses tell whole seconds
 	}
 	if wait -= time.Since(began); wait > home.TickLength {
 		c.sayf("Waiting %v, since this machine's clock differs from other routers'...", wait.Round(time.Second))
 	}
+	return ahead, wait
+}
+
+// nextTurn returns how much longer claims on the named blocks must wait, because of others that were signed meanwhile.
+func (c *claiming) nextTurn(owner home.Owner, names []string) (wait time.Duration) {
+	for _, name := range names {
+		address, _ := owner.Find(name)
+		wait = max(wait, owner.UntilTurn(name, c.Newest[address]))
+	}
+	return wait
+}
+
+func awaitTurn(ctx context.Context, wait time.Duration) error {
 	select {
 	case <-time.After(wait):
 	case <-ctx.Done():
 	}
-	return ahead, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 // checkOrder fails if one of the claims that a command has signed may not have its place in time.

@@ -99,6 +99,24 @@ func (k *BlockKey) Lead(c *claim.Claim, now time.Time) time.Duration {
 	return 0
 }
 
+// UntilTurn returns how long a claim on a named block must wait, so as to beat ours and newest without being dated ahead.
+// Claims in quick succession would otherwise outrun the clock, and beat later ones. It is zero if no short wait helps, as Lead then tells.
+func (o Owner) UntilTurn(name string, newest claim.Claim) time.Duration {
+	key, err := o.Key(name)
+	if err != nil {
+		return 0
+	}
+	if b := o.State.Block(name); b != nil && b.Claim.Beats(&newest) {
+		newest = b.Claim
+	}
+	last := key.tickOf(placeOf(&newest))
+	tick := tickAt(time.Now().Add(-o.ClockAhead), last)
+	if stopped := tick == 0 || tick == lastTick; stopped || last <= tick || last > tick+slackTicks {
+		return 0
+	}
+	return time.Duration(last-tick) * TickLength
+}
+
 // placeAfter returns the place of the claim that is to replace the newest, unless that has the last one.
 func (k *BlockKey) placeAfter(newest place, takeover bool, now time.Time) (_ place, ok bool) {
 	step := uint64(1)
