@@ -25,7 +25,7 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 		err := change(s)
 		taken.elsewhere = s.NoLongerServed(shared)
 		for name, has := range breadths(s) {
-			if has < had[name] {
+			if was, ok := had[name]; ok && (has.parts < was.parts || has.main != was.main) {
 				taken.narrowed = append(taken.narrowed, name)
 			}
 		}
@@ -42,12 +42,18 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 	return a.end(ctx, taken)
 }
 
-// breadths counts each block's ports, readers and holders, by its name.
-func breadths(s *home.State) map[string]int {
-	counts := map[string]int{}
+// A breadth is what a block can lose: so many ports, readers and holders, and its main link.
+type breadth struct {
+	parts int
+	main  home.Link
+}
+
+// breadths returns that of each block, by its name.
+func breadths(s *home.State) map[string]breadth {
+	counts := map[string]breadth{}
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
-		counts[b.Name] = len(b.Services) + len(b.Paused) + len(b.Links.Readers) + len(b.Holders)
+		counts[b.Name] = breadth{len(b.Services) + len(b.Paused) + len(b.Links.Readers) + len(b.Holders), b.Links.Successor}
 	}
 	return counts
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -112,12 +113,23 @@ func (a *app) checkNewest(ctx context.Context, names []string) error {
 		return err
 	}
 	for _, name := range names {
-		if isSuperseded(state, status, name) {
+		if isSuperseded(state, status, name) || a.hasMovedOn(ctx, state.Block(name)) {
 			return fmt.Errorf("that is done on this router only, which no longer serves %s. The router with the newer claim may go on as before:"+
 				" run this command there, or take the site back with \"wick rekey %s\"", name, naming.Quote(name))
 		}
 	}
 	return nil
+}
+
+// hasMovedOn reports whether the mesh has a newer claim or newer links than a given-up block, for which the router does not watch.
+func (a *app) hasMovedOn(ctx context.Context, b *home.Block) bool {
+	if b == nil || b.Standing != home.GivenUp {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, control.AnswerWait)
+	defer cancel()
+	known, err := a.router().Claims(ctx, []claim.Address{b.Address, b.Links.Ending.Block})
+	return err == nil && len(known) == 2 && (known[0].Beats(&b.Claim) || known[1] != claim.Claim{})
 }
 
 // isSuperseded goes by the status too, since the router may have yet to store what it has heard.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -119,28 +118,11 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			a.takesBack = true
-			var block *home.Block
-			_, _, owner, keysErr := a.owner()
-			var mesh home.Mesh
-			main := meansMainLink(reader)
-			if main {
-				mesh = a.newsWithin(cmd.Context(), linkGrace)
-			}
-			if err := a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error {
-				learnReaderKey(owner, keysErr, b)
-				block = b
-				if b.RemoveReader(reader) {
-					main = false
-					return nil
-				} else if main {
-					return cmp.Or(s.CheckFirst(b), b.ReplaceMain(mesh))
-				}
-				readers := collect(b.Links.Readers, func(r home.Reader) string { return r.Name })
-				return fmt.Errorf("%s has no link for %q; it has links for: %s", b.Name, reader, orElse(readers, "nobody"))
-			}); err != nil {
+			r := &revoking{app: a, site: args[0], reader: reader, main: meansMainLink(reader)}
+			if err := r.run(cmd.Context()); err != nil {
 				return err
 			}
+			block, main := r.block, r.main
 			switch {
 			case block.Public():
 				a.sayf("Revoked, but %s is public, so anyone can still visit it. To change that, run \"wick claim %s --unlisted\".", block.Name, naming.Quote(block.Name))

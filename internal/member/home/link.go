@@ -306,6 +306,21 @@ func (b *Block) RemoveReader(name string) (found bool) {
 	return found
 }
 
+// RevokedElsewhere reports whether the mesh has revoked a link that a reader still has here.
+func (b *Block) RevokedElsewhere(name string, mesh Mesh) bool {
+	return slices.ContainsFunc(b.Links.Readers, func(r Reader) bool { return r.Name == name && b.revokedIn(mesh, r.Link) })
+}
+
+// RemoveNext revokes the link that AddReader would give a name, since another copy of the block may have done that.
+// It reports whether this copy can work that link out.
+func (b *Block) RemoveNext(name string, mesh Mesh) bool {
+	if b.Links.ReaderKey == (Key{}) {
+		return false
+	}
+	b.issue(name, mesh)
+	return b.RemoveReader(name)
+}
+
 func (l *Links) revoke(link Link) {
 	if !slices.Contains(l.Revoked, link) {
 		l.Revoked = append(l.Revoked, link)

@@ -25,6 +25,7 @@ func (b *Block) ReplaceMain(mesh Mesh) error {
 	} else if b.Links.NoticeKey == (Key{}) || b.Links.ReaderKey == (Key{}) {
 		return fmt.Errorf("the links of %s were made by an older release or another router: first run \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
 	}
+	b.advanceMain(mesh)
 	b.Links.revokeAnew(b.Links.main())
 	b.advanceMain(mesh)
 	return nil
