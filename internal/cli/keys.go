@@ -149,7 +149,7 @@ func (a *app) eraseKeys(dir *home.Dir, network string, seed phrase.Seed) error {
 		if !onePhraseCovers(claim.NetworkNamed(network), present, seed) {
 			return errors.New("another command has just added keys: run this one again")
 		}
-		if len(present.Seeds) == 0 && present.Own == (home.Key{}) {
+		if present.NeverHadSeed() {
 			state.TrustPaper(seed)
 		}
 		present.Removed = present.Removed && len(present.Seeds) > 0

@@ -164,7 +164,7 @@ func (a *app) findKeys(ctx context.Context, network claim.Network, seed phrase.S
 
 func (a *app) openLinks(ctx context.Context, mesh home.Mesh, seed phrase.Seed) error {
 	var opened, left int
-	if err := a.change(ctx, func(s *home.State) error { opened, left = s.OpenLinks(seed, mesh); return nil }); err != nil {
+	if err := a.changeBlocks(ctx, func(o home.Owner) error { opened, left = o.OpenLinks(seed, mesh); return nil }); err != nil {
 		return err
 	}
 	a.sayf("The phrase has opened %s. \"wick status\" shows what is left to do.", plural(opened, "link"))

@@ -51,6 +51,19 @@ func (s *State) boxOf(host string) string {
 	return boxed + string(closed)
 }
 
+// OpenLinks is State.OpenLinks for a seed that stays on paper. A box that it opens shows that a later disk trusted it, as this one then does.
+func (o Owner) OpenLinks(seed phrase.Seed, mesh Mesh) (opened, left int) {
+	waiting := len(o.State.Recalled.Waiting)
+	opened, left = o.State.OpenLinks(seed, mesh)
+	if len(o.State.Recalled.Waiting) < waiting && o.Ring.NeverHadSeed() {
+		o.State.TrustPaper(seed)
+	}
+	return opened, left
+}
+
+// NeverHadSeed reports whether no phrase of the member's has been on this disk, as far as the ring shows.
+func (r *Keyring) NeverHadSeed() bool { return len(r.Seeds) == 0 && r.Own == Key{} }
+
 // OpenLinks brings back the shortcuts that wait for a seed, and counts them and those that it does not open.
 func (s *State) OpenLinks(seed phrase.Seed, mesh Mesh) (opened, left int) {
 	public, private := paperKeys(seed)

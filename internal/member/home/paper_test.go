@@ -46,3 +46,29 @@ func TestAPhraseThatWasNeverStoredBringsSecretLinksBack(t *testing.T) {
 		t.Error("links are boxed for a phrase that is on the disk")
 	}
 }
+
+func TestADiskFromBeforeThePhraseBoxesLinksOnceItHasOpenedOne(t *testing.T) {
+	for _, stored := range []bool{false, true} {
+		d, seed := must(Create(t.TempDir(), config.Default())), phrase.Seed{7}
+		old := copyOf(t, d.Path(""))
+		check(t, d.Update(func(s *State) error {
+			s.TrustPaper(seed)
+			s.Nicknames = []Nickname{{"gazette", claim.BlockKey{1}.MainLink(network).Host()}}
+			return nil
+		}))
+		must(old.Recall(Key{1}, itemsOf(d), meshOf(d)))
+		check(t, own(old, func(o Owner) error {
+			if o.OpenLinks(phrase.Seed{8}, meshOf(d)); o.State.Paper != (Key{}) {
+				t.Error("it trusts a phrase that has opened nothing")
+			}
+			if stored {
+				o.Ring.Removed, o.Ring.Own = true, markOf(seed)
+			}
+			o.OpenLinks(seed, meshOf(d))
+			return nil
+		}))
+		if boxes := slices.ContainsFunc(itemsOf(old), func(i sealed.Item) bool { return isShortcut(i) && strings.Contains(i.Name, boxed) }); boxes == stored {
+			t.Errorf("the phrase was stored: %v; links are boxed: %v", stored, boxes)
+		}
+	}
+}
