@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
@@ -316,5 +317,40 @@ func TestAFirstHolderOnASnapshotTellsAFollowerAgainThatItHasMissedAChange(t *tes
 		time.Sleep(30 * time.Second)
 		first.Kill()
 		e.servesNoOldFile(second, reader)
+	})
+}
+
+// withOnlyFriendAddedAgain returns a site's owner on a disk from before it removed its friend and added it again.
+func withOnlyFriendAddedAgain(t testing.TB) (w *world, owner, friend *localmesh.Router, host string) {
+	w, owner, friend = newPair(t)
+	_, host = w.publishFolder(owner, map[string]string{"a.txt": "text"})
+	putBack := w.copyDisk(owner)
+	w.fails(owner, "exit status 3", "friend", "remove", friend.Name)
+	w.check(localmesh.Befriend(w.ctx, owner, friend))
+	time.Sleep(45 * time.Second)
+	putBack()
+	time.Sleep(time.Minute)
+	return w, owner, friend, host
+}
+
+func TestAnOldDiskKeepsTheCardOfItsOnlyFriendWhoWasAddedAgain(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, friend, host := withOnlyFriendAddedAgain(t)
+		advice := regexp.MustCompile("again since, run: wick (.*)")
+		command := advice.FindStringSubmatch(w.shows(owner, "status", advice.String()))[1]
+		if w.status(friend).Friends[0].Up {
+			t.Error("the friend has a tunnel before the member has said so")
+		}
+		w.run(owner, strings.Fields(command)...)
+		w.check(owner.AwaitReachable(w.ctx, host))
+		w.reads(friend, host, "a.txt", "text")
+	})
+}
+
+func TestAnOldDiskGetsBackItsOnlyFriendWhoWasAddedAgain(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, friend, _ := withOnlyFriendAddedAgain(t)
+		_, err := owner.Wick(w.ctx, "friend", "resume", friend.Name)
+		knownbug.Expect(t, "old-disk-loses-a-friend-who-was-added-again", err)
 	})
 }

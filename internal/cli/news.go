@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // news returns what the router knows of the mesh now. A stopped router knows nothing.
@@ -42,6 +45,17 @@ func (a *app) printLosses(state *home.State) {
 			what = b.Name + ": " + what
 		}
 		a.printf("  %s", what)
+		if loss.LastFriend != nil {
+			a.printWayBack(loss.LastFriend)
+		}
+	}
+}
+
+// printWayBack shows the card of a friend who was removed. That of one who was never confirmed may be a stranger's.
+func (a *app) printWayBack(f *home.Friend) {
+	_, config, _ := a.settings() // a warning tells of those that cannot be read
+	if line, err := (card.Card{Network: config.Network, Key: tunnel.PublicKey(f.Key), Addresses: f.Addresses}).Encode(); err == nil && !f.Unconfirmed {
+		a.printf("    If you had added them again since, run: wick friend add %s %s", naming.Quote(f.Name), line)
 	}
 }
 

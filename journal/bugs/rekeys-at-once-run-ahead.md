@@ -4,7 +4,7 @@ State: fixed. Rank 2. Harm: wrong answer.
 
 After several rekeys at once on one router, a later rekey elsewhere could report success and lose to them. Beyond about four at once, they exited with 4 although every clock was right.
 
-**Found by.** A lead from an independent test, by a model.
+**Found by.** A lead from an independent test, and then an independent test of keys and links, both by models.
 
 **How it showed.** Of eight rekeys at once, three or four exited with 4. After four at once, an heir in another island rekeyed, and was superseded when the islands met. Both happened in 2 of 2 runs, and neither if the rekeys ran one by one.
 

@@ -19,6 +19,8 @@ type Loss struct {
 	Host string `json:"host,omitempty"`
 	// Paused says that the grant is only paused. That is shown until it is resumed or gone.
 	Paused bool `json:"paused,omitempty"`
+	// LastFriend is set if no other was left. The member may have added this one again, and no other friend can then give it back.
+	LastFriend *Friend `json:"last_friend,omitempty"`
 }
 
 const lossShown = 30 * 24 * time.Hour
@@ -38,7 +40,11 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 		}
 		pauses := heard == doubted && g.pause != nil
 		if heard != stands && !along && !g.unshown {
-			s.lose(Loss{ID: g.id, Block: Link{claim.Link{Block: g.Block}}, What: g.what, Folder: Path(g.agreement), Host: g.host, Paused: pauses})
+			loss := Loss{ID: g.id, Block: Link{claim.Link{Block: g.Block}}, What: g.what, Folder: Path(g.agreement), Host: g.host, Paused: pauses}
+			if g.friend && !pauses && len(s.Friends) == 1 {
+				loss.LastFriend = new(s.Friends[0])
+			}
+			s.lose(loss)
 		}
 		if pauses {
 			g.pause(s)
