@@ -330,6 +330,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [busy-file-loses-versions](bugs/busy-file-loses-versions.md) | lost data | 3 | open |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
+| [old-disk-ends-boxing-of-secret-links](bugs/old-disk-ends-boxing-of-secret-links.md) | lost data | 3 | fixed |
 | [old-disk-erases-a-secret-link-that-it-has](bugs/old-disk-erases-a-secret-link-that-it-has.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | lost data | 3 | open |
@@ -620,6 +621,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [refusal-of-upload-is-lost](bugs/refusal-of-upload-is-lost.md) | wrong answer | 1 | fixed |
 | [rejoining-misdates-deletions](bugs/rejoining-misdates-deletions.md) | wrong answer | 1 | fixed |
 | [rekey-makes-everything-new](bugs/rekey-makes-everything-new.md) | wrong answer | 1 | fixed |
+| [replaced-router-confirms-main-revocation](bugs/replaced-router-confirms-main-revocation.md) | wrong answer | 1 | fixed |
 | [request-served-while-alone](bugs/request-served-while-alone.md) | wrong answer | 1 | fixed |
 | [restart-doubts-edits-of-a-lone-site](bugs/restart-doubts-edits-of-a-lone-site.md) | wrong answer | 1 | fixed |
 | [restore-forgets-what-a-diskless-follower-missed](bugs/restore-forgets-what-a-diskless-follower-missed.md) | wrong answer | 1 | fixed |
@@ -637,6 +639,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retiring-one-of-two-confirms-an-old-disk](bugs/retiring-one-of-two-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-damaged-peer](bugs/returning-follower-misses-damaged-peer.md) | wrong answer | 1 | fixed |
 | [returning-follower-misses-half-copied-peer](bugs/returning-follower-misses-half-copied-peer.md) | wrong answer | 1 | fixed |
+| [revocation-before-catch-up-hits-a-dead-link](bugs/revocation-before-catch-up-hits-a-dead-link.md) | wrong answer | 1 | fixed |
 | [same-time-edit-waits-hours](bugs/same-time-edit-waits-hours.md) | wrong answer | 1 | fixed |
 | [second-routers-publish-to-each-other](bugs/second-routers-publish-to-each-other.md) | wrong answer | 1 | fixed |
 | [seen-edit-is-taken-back](bugs/seen-edit-is-taken-back.md) | wrong answer | 1 | fixed |
@@ -696,6 +699,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [recovery-loses-to-rekey](bugs/recovery-loses-to-rekey.md) | wrong answer | 2 | not shown |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | fixed |
+| [rekeys-at-once-run-ahead](bugs/rekeys-at-once-run-ahead.md) | wrong answer | 2 | fixed |
 | [replaced-router-gives-out-a-dead-link](bugs/replaced-router-gives-out-a-dead-link.md) | wrong answer | 2 | fixed |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
@@ -974,6 +978,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | availability | 3 | not shown |
 | [new-claim-blocks-mirror-from-follower](bugs/new-claim-blocks-mirror-from-follower.md) | availability | 3 | fixed |
 | [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
+| [old-disk-loses-a-friend-who-was-added-again](bugs/old-disk-loses-a-friend-who-was-added-again.md) | availability | 3 | open |
 | [old-disk-takes-followers-files-down](bugs/old-disk-takes-followers-files-down.md) | availability | 3 | fixed |
 | [old-disk-waits-for-every-follower](bugs/old-disk-waits-for-every-follower.md) | availability | 3 | fixed |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | fixed |
