@@ -46,12 +46,18 @@ func (v *view) scanForList(w http.ResponseWriter, r *http.Request) (o outcome, o
 			return o, false
 		}
 	}
-	v.errand.aside(elsewhere, func() {
-		if !v.catchUp() {
+	unchecked := v.unchecked
+	scan := func() {
+		if v.unchecked = unchecked; !v.catchUp() {
 			o = v.awaitScan(v.ctx, withHashes)
 		}
+		v.refresh()
+	}
+	v.errand.aside(elsewhere, func() {
+		if scan(); v.hasContested() { // the merge that brought those may have come after the scan
+			scan()
+		}
 	})
-	v.refresh()
 	if v.Copy != nil {
 		return outcome{}, true
 	}
@@ -67,6 +73,15 @@ func (v *view) scanForList(w http.ResponseWriter, r *http.Request) (o outcome, o
 		return o, true
 	}
 	return o, false
+}
+
+func (v *view) hasContested() bool {
+	for _, entries := range v.stamped.Under(v.pathOf("")) {
+		if entries.Contested() {
+			return true
+		}
+	}
+	return false
 }
 
 // catchUp reports whether the first holder has scanned in a follower's place. Whoever gets no list must not time whether that is off.

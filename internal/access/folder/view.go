@@ -191,6 +191,8 @@ func (v *view) resolve(name string, patience time.Duration) (target, error) {
 	t, unknown := target{name: v.spelled(name)}, error(nil)
 	if v.Copy == nil {
 		unknown = v.rescan(&t, patience)
+	} else if !v.peer {
+		v.awaitJudged(t.name)
 	}
 	directory := v.pathOf(prefixOf(cmp.Or(t.name, ".")))
 	content, sure := v.holder.Answer(v.pathOf(t.name))
@@ -220,6 +222,14 @@ func (v *view) resolve(name string, patience time.Duration) (target, error) {
 		return target{}, err
 	}
 	return t, nil
+}
+
+// awaitJudged gives the first holder time to choose between rivals that a follower has just merged.
+// It asks nothing of that holder, since a reader must not time whether it is off.
+func (v *view) awaitJudged(name string) {
+	for due := time.Now().Add(scanWait); v.stamped.At(v.pathOf(name)).Contested() && v.ctx.Err() == nil && time.Now().Before(due); v.refresh() {
+		v.errand.sleep(hintCalm)
+	}
 }
 
 // spelled returns the edition's name for a path, which may have its accents written the other way.

@@ -96,6 +96,12 @@ func (r Entries) Sure() (Content, bool) {
 	return r[0].Content, true
 }
 
+// Contested reports whether rivals put the path in doubt. The first holder's next scan mostly ends that.
+func (r Entries) Contested() bool {
+	_, sure := r.Sure()
+	return len(r) > 1 && !sure
+}
+
 // Is reports whether the path surely has this content.
 func (r Entries) Is(c Content) bool {
 	now, sure := r.Sure()

@@ -1,11 +1,13 @@
 package holders
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -577,4 +579,50 @@ func TestAFollowerThatKeptUpConfirmsAnOldDiskThoughAFriendTellsOfThatAgain(t *te
 		time.Sleep(time.Minute) // it first looks for the other follower
 		second.serves("one")
 	})
+}
+
+func TestAFollowerRefusesNobodyWhileAnOldDiskSettlesRivalVersions(t *testing.T) {
+	for name, ask := range map[string]func(*holder) error{
+		"page": func(h *holder) error {
+			if h.shows("a.txt") == "" && h.takesVisitors() {
+				return errors.New("the page is refused")
+			}
+			return nil
+		},
+		"mirror": func(h *holder) error {
+			_, err := h.mirror(h.m.TempDir())
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(t *testing.T) {
+				first := newFirst(t)
+				second := first.invite()
+				second.serves("one")
+				old := first.onDisk()
+				first.put("later")
+				second.serves("later")
+				first.stop()
+				first.put("one")
+				first.offline = true
+				first.putBack(old).start()
+				time.Sleep(5 * time.Second)
+				first.put("a rival")
+				time.Sleep(5 * time.Second)
+
+				first.catchUp()
+				var readers sync.WaitGroup
+				for range 25 {
+					readers.Go(func() {
+						if err := ask(second); err != nil {
+							t.Error(err)
+						}
+					})
+					time.Sleep(2 * oneWay)
+				}
+				readers.Wait()
+				second.serves("a rival")
+			})
+		})
+	}
 }
