@@ -73,6 +73,29 @@ func TestAnAcceptedPageResumesBeforeThoseThatAFullHolderHasNoRoomFor(t *testing.
 	}
 }
 
+func TestStreamsWhoseHolderIsGoneHoldUpNoPageOnceAnotherHasRoom(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	gone := Service{Port: 22}
+	for range 4 {
+		w.reader.Dial(claim.Link{}, gone, nil)
+	}
+	w.step(second)
+	w.blocked = func(p *path) bool { return p.try.Service == gone }
+	w.breakPaths()
+	w.leg.mbit = 0
+	w.flood(30, 0, page)
+	w.step(second)
+	w.flood(mostCredit/visitorPrice, 0, page)
+	w.twoPagesASecond(8)
+	w.leg.mbit = 100
+	pages := w.twoPagesASecond(8)
+	w.step(30 * second)
+	for _, v := range pages {
+		v.expect(t, "a page", 50, longestWait)
+	}
+}
+
 func TestAVisitorWhoGetsInLateIsStillRefusedInTime(t *testing.T) {
 	t.Parallel()
 	w := newSite()

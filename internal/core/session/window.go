@@ -105,13 +105,15 @@ func (s *Stream) land() {
 }
 
 // next returns which of the waiting streams gets a place. A holder that is full still takes those that resume.
+// But theirs may be gone, so those that have tried in vain go first only at every other turn.
 func (w *window) next(now time.Duration) int {
+	w.turn++
 	if now < w.fullUntil {
-		if i := slices.IndexFunc(w.waiting, (*Stream).Established); i >= 0 {
+		resumes := func(s *Stream) bool { return s.Established() && (s.dialer.hellos == 0 || w.turn%2 == 1) }
+		if i := slices.IndexFunc(w.waiting, resumes); i >= 0 {
 			return i
 		}
 	}
-	w.turn++
 	if w.turn%oldestEvery == 0 {
 		return slices.Index(w.waiting, slices.MinFunc(w.waiting, func(a, b *Stream) int { return cmp.Compare(a.dialer.queuedAt, b.dialer.queuedAt) }))
 	}
