@@ -938,6 +938,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
 | [ctrl-c-leaves-the-terminal-silent](bugs/ctrl-c-leaves-the-terminal-silent.md) | availability | 3 | fixed |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
+| [dead-streams-hold-up-a-busy-site](bugs/dead-streams-hold-up-a-busy-site.md) | availability | 3 | fixed |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
 | [download-fell-silent-under-faults](bugs/download-fell-silent-under-faults.md) | availability | 3 | not shown |
@@ -950,6 +951,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | availability | 3 | open |
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | open |
+| [follower-refuses-rivals-too-soon](bugs/follower-refuses-rivals-too-soon.md) | availability | 3 | fixed |
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | availability | 3 | not shown |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
