@@ -77,6 +77,8 @@ var featureCases = []struct {
 		s.Outcome, s.Error = "", "the inbox is full"
 		addFaults(r, record.Fault{At: s.End + 10*time.Second, Kind: record.FullDisk, Router: s.Inbox, Detail: "the machine's"})
 	}},
+	{"", "it is called full, and the disk is nearly so", func(r *record.Record) { refuseOnTightDisk(r, "the inbox is full") }},
+	{"taken", "it fails otherwise on such a disk", func(r *record.Record) { refuseOnTightDisk(r, "no space left") }},
 	{"taken", "it takes 31 s", func(r *record.Record) { r.Sendings[0].End += 30 * time.Second }},
 	{"sealed", "the second router has its text", func(r *record.Record) { r.Finds[2].Parcel = r.Finds[0].Parcel }},
 
@@ -125,4 +127,10 @@ func TestInboxesInvitationsRestoresAndVisitsAreJudged(t *testing.T) {
 			t.Errorf("%s: broken are %v, and not %q", c.name, got, c.check)
 		}
 	}
+}
+
+func refuseOnTightDisk(r *record.Record, failure string) {
+	s := &r.Sendings[0]
+	s.Outcome, s.Error = "", failure
+	addFaults(r, record.Fault{At: s.Begin, Kind: record.TightDisk, Router: s.Inbox, Detail: "the machine's"})
 }

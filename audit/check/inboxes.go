@@ -75,10 +75,11 @@ func inboxesTakeFiles(h *history, v *Verdict) {
 	for _, s := range h.Sendings {
 		toldFull := strings.Contains(s.Error, "is full") || strings.Contains(s.Error, "no space left")
 		unfit := func(f record.Fault) bool {
-			if f.Kind == record.FullDisk && f.Detail == "the machine's" && toldFull {
+			full := f.Kind == record.FullDisk || f.Kind == record.TightDisk && f.Router == s.Inbox && strings.Contains(s.Error, "inbox is full")
+			if full && f.Detail == "the machine's" && toldFull {
 				f.At -= time.Second + slack // the audit looks once a second for a disk that is filled from outside
 			}
-			return (f.Kind == record.FullDisk || f.Kind == record.LostFolder) && f.At < s.End
+			return (full || f.Kind == record.LostFolder) && f.At < s.End
 		}
 		if s.Via == "send" && s.End != 0 && h.joined(s.Sender, s.Inbox, s.Begin, min(s.End, s.Begin+repairLimit)+slack) &&
 			!slices.ContainsFunc(h.faults[s.Sender], unfit) && !slices.ContainsFunc(h.faults[s.Inbox], unfit) {

@@ -63,14 +63,17 @@ func (m *machine) noteForAll(f record.Fault) {
 
 func (m *machine) watchResources(ctx context.Context) {
 	const nearlyNothing, pressedAbove = 16, 50 // blocks, percent
+	const inboxReserve = 256 << 20
 	seen := map[record.FaultKind]bool{}
 	var threads map[string]record.Usage
 	for sleep(ctx, time.Second) { // also after the plan's end, while clients finish
 		threads = m.noteUsage(threads)
 		var disk unix.Statfs_t
+		measured := unix.Statfs(m.Disks, &disk) == nil
 		for kind, now := range map[record.FaultKind]bool{
 			record.WrongClock: m.clock.skew().Abs() > time.Second,
-			record.FullDisk:   unix.Statfs(m.Disks, &disk) == nil && disk.Bavail < nearlyNothing,
+			record.FullDisk:   measured && disk.Bavail < nearlyNothing,
+			record.TightDisk:  measured && disk.Bavail < min(inboxReserve/uint64(disk.Bsize), disk.Blocks/20),
 			record.SlowDisk:   pressure("io") > pressedAbove,
 			record.Starved:    pressure("cpu") > pressedAbove,
 		} {

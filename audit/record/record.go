@@ -79,6 +79,7 @@ const (
 	EmptyDisk  FaultKind = "empty disk"
 	LostFolder FaultKind = "lost folder" // a published one is replaced by an old copy, or an inbox's by none
 	FullDisk   FaultKind = "full disk"
+	TightDisk  FaultKind = "tight disk" // it has less room than an inbox leaves free
 	SlowDisk   FaultKind = "slow disk"
 	WrongClock FaultKind = "wrong clock"
 	Unmount    FaultKind = "unmount" // of the disk with its folder or copy
