@@ -340,6 +340,15 @@ func filesAreServed(h *history, v *Verdict) {
 	}
 }
 
+// justCaughtUp reports whether a router has lately started, and has had no time since it caught up to meet other holders.
+// A silent friend holds it up for 20 s.
+func (h *history) justCaughtUp(router int, at record.Time) bool {
+	s, returned := h.lastAbsence(router, at)
+	return returned && at < s.until+repairLimit && slices.ContainsFunc(h.censuses[router], func(c *record.Census) bool {
+		return c.Occasion == record.CaughtUp && at-copyLimit < c.Begin && c.Begin < s.until+repairLimit
+	})
+}
+
 // mirrorsSucceed leaves the files themselves to the checks on versions.
 func mirrorsSucceed(h *history, v *Verdict) {
 	for _, c := range h.Copies {
@@ -350,7 +359,7 @@ func mirrorsSucceed(h *history, v *Verdict) {
 			first := h.holdings[c.Host][0].Router
 			v.judge(slices.ContainsFunc(h.folderHolders(c.Host, c.Reader, c.Begin), func(holder int) bool {
 				return holder != first && !h.joined(holder, first, c.Begin-followLimit-copyLimit, c.End)
-			}) || h.changedHands(c.Host, c.Begin-followLimit, c.End+slack), c.Begin, "router %d's mirror of %s was told that the first holder is out of reach", c.Reader, c.Host)
+			}) || h.justCaughtUp(first, c.Begin) || h.changedHands(c.Host, c.Begin-followLimit, c.End+slack), c.Begin, "router %d's mirror of %s was told that the first holder is out of reach", c.Reader, c.Host)
 		}
 	}
 }

@@ -264,6 +264,9 @@ var folderCases = []struct {
 		c.Unchecked = true
 		pause(r, 0, c.Begin-time.Second, c.End)
 	}},
+	{"", "or has only just caught up", func(r *record.Record, _ *record.Reading, c *record.Copy) { uncheckedAfter(r, c, 22, 2) }},
+	{"mirror", "it caught up at once", func(r *record.Record, _ *record.Reading, c *record.Copy) { uncheckedAfter(r, c, 22, 21) }},
+	{"mirror", "it took over 30 s for that", func(r *record.Record, _ *record.Reading, c *record.Copy) { uncheckedAfter(r, c, 35, 2) }},
 	{"forward", "a follower that is behind sets a mirror back", func(r *record.Record, _ *record.Reading, _ *record.Copy) { setBack(r) }},
 	{"revoked", "a port has been closed", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		revokeFolder(r, g, 64)
@@ -287,4 +290,14 @@ func TestFoldersAreJudgedRightly(t *testing.T) {
 			t.Errorf("%s: broken are %v, not %q", c.what, got, c.check)
 		}
 	}
+}
+
+// uncheckedAfter has the first holder return and catch up, each so many seconds before a mirror that finds it out of reach.
+func uncheckedAfter(r *record.Record, c *record.Copy, returned, caughtUp int) {
+	back, at := c.Begin-time.Duration(returned)*time.Second, c.Begin-time.Duration(caughtUp)*time.Second
+	c.Unchecked = true
+	pause(r, 0, back-time.Second, back)
+	census := r.Censuses[slices.IndexFunc(r.Censuses, func(c record.Census) bool { return c.Router == 0 && c.Occasion == record.Final })]
+	census.Begin, census.End, census.Occasion = at, at, record.CaughtUp
+	r.Censuses = append(r.Censuses, census)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -97,11 +98,16 @@ func (r *router) recoverInbox(ctx context.Context) error {
 	return err
 }
 
-// insist repeats a command until it succeeds, as a member would who is told to try later.
+// insist repeats a command until it succeeds, as a member would who is told to try later, or to vouch for a clock that is right.
 func (r *router) insist(ctx context.Context, args ...string) error {
+	const vouch = "--clock-is-right"
 	for {
-		if _, err := r.wick(ctx, args...); err == nil || !r.running(ctx, time.Second) {
+		_, err := r.wick(ctx, args...)
+		if err == nil || !r.running(ctx, time.Second) {
 			return err
+		} else if exitedWith(err, 4) && strings.Contains(err.Error(), vouch) {
+			fmt.Fprintf(r.Progress, "router %d has drawn witnesses whose clocks are wrong, and rekeys with %s\n", r.id, vouch)
+			args = []string{"rekey", inboxName, vouch}
 		}
 	}
 }
