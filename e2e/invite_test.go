@@ -69,16 +69,44 @@ func TestAnInvitationMakesOneFriendOfTwoWhoTry(t *testing.T) {
 	})
 }
 
+// expireIn stands in for a change of the inviter's clock.
+func (w *world) expireIn(inviter *localmesh.Router, left time.Duration) {
+	state, err := os.ReadFile(inviter.Dir + "/state.json")
+	w.check(err)
+	date := time.Now().Add(left).UTC().Format(time.RFC3339)
+	w.write(inviter.Dir+"/state.json", regexp.MustCompile(`("expires": *")[^"]*`).ReplaceAllString(string(state), "${1}"+date))
+	w.run(inviter, "reload")
+}
+
+func TestAnInvitationIsErasedOnlyOnceWitnessesSayThatItHasExpired(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		const day = 24 * time.Hour
+		w := newWorld(t, 3, [][2]int{{0, 1}})
+		inviter, newcomer := w.mesh[0], w.mesh[2]
+		line := w.run(inviter, "invite", "ben")
+		w.besideAWitness(inviter, w.mesh[1], -30*day)
+		time.Sleep(30 * time.Second)
+		w.expireIn(inviter, -23*day)
+		w.fails(newcomer, unanswered, "join", line)
+		w.expireIn(inviter, day)
+		w.shows(inviter, "friend list", `ben +up`)
+
+		w.run(inviter, "invite", "cy")
+		time.Sleep(10 * time.Second)
+		w.expireIn(inviter, -31*day)
+		time.Sleep(5 * time.Second)
+		if list := w.shows(inviter, "friend list", `ben +up`); strings.Contains(list, "invited") {
+			t.Error("an expired invitation is kept:", list)
+		}
+	})
+}
+
 func TestAnInvitationEnds(t *testing.T) {
 	for name, end := range map[string]func(w *world, inviter *localmesh.Router){
 		"withdrawn": func(w *world, inviter *localmesh.Router) { w.run(inviter, "friend", "remove", "ben") },
 		"replaced":  func(w *world, inviter *localmesh.Router) { w.run(inviter, "invite", "ben") },
 		"by the inviter's clock": func(w *world, inviter *localmesh.Router) {
-			state, err := os.ReadFile(inviter.Dir + "/state.json")
-			w.check(err)
-			soon := time.Now().Add(time.Second).UTC().Format(time.RFC3339)
-			w.write(inviter.Dir+"/state.json", regexp.MustCompile(`("expires": *")[^"]*`).ReplaceAllString(string(state), "${1}"+soon))
-			w.run(inviter, "reload")
+			w.expireIn(inviter, time.Second)
 			time.Sleep(2 * time.Second)
 		},
 	} {

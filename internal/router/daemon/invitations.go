@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -19,14 +20,15 @@ type invitation struct {
 	old bool
 	// key is the first that came with it. One that came while it was in doubt is only an applicant.
 	key, applicant home.Key
+	// lapsed says that it has expired by this machine's clock. The tunnels then lack it, but it is kept until other routers' clocks agree.
+	lapsed bool
 }
 
 // dropInvitations frees the places of those that have gone from a state. It runs under the lock.
 func (d *Daemon) dropInvitations(now time.Duration, state *home.State) {
 	for name, i := range d.invitations {
 		if next := state.Invitation(name); next == nil || next.ID != i.ID || next.Secret != i.Secret {
-			d.node.Tunnels().RemovePeer(now, i.ID)
-			d.reach.RemoveFriend(i.ID)
+			d.withhold(now, i)
 			delete(d.invitations, name)
 		}
 	}
@@ -45,22 +47,47 @@ func (d *Daemon) addInvitations(now time.Duration, state *home.State) {
 			known.Invitation = stored
 			continue
 		}
-		i, secret := &invitation{Invitation: stored, old: putBack || atStart && (!stored.Unseen || len(state.Friends) > 0)}, tunnel.Invitation(stored.Secret)
+		i := &invitation{Invitation: stored, old: putBack || atStart && (!stored.Unseen || len(state.Friends) > 0)}
 		d.invitations[i.Name] = i
-		d.reach.SetFriend(i.ID, secret.StreamSecret())
-		if !i.Received {
-			d.node.Tunnels().Invite(now, i.ID, secret, func(key tunnel.PublicKey) { d.introduced(i, home.Key(key)) })
-		} else if f := d.friends[i.Name]; f != nil {
-			d.dialAt(now, f, f.dialled)
-		}
+		d.offer(now, i)
 	}
+}
+
+// offer gives the tunnels an invitation. It runs under the lock.
+func (d *Daemon) offer(now time.Duration, i *invitation) {
+	secret := tunnel.Invitation(i.Secret)
+	d.reach.SetFriend(i.ID, secret.StreamSecret())
+	if !i.Received {
+		d.node.Tunnels().Invite(now, i.ID, secret, func(key tunnel.PublicKey) { d.introduced(i, home.Key(key)) })
+	} else if f := d.friends[i.Name]; f != nil {
+		d.dialAt(now, f, f.dialled)
+	}
+}
+
+// withhold undoes offer.
+func (d *Daemon) withhold(now time.Duration, i *invitation) {
+	d.node.Tunnels().RemovePeer(now, i.ID)
+	d.reach.RemoveFriend(i.ID)
+}
+
+// checkExpiry offers an invitation only while the machine's clock allows it, and reports whether it has expired for good. It runs under the lock.
+func (d *Daemon) checkExpiry(now time.Duration, i *invitation, date time.Time) bool {
+	was := i.lapsed
+	if i.lapsed = !date.Before(i.Expires); i.lapsed && !was {
+		d.withhold(now, i)
+		i.key, i.applicant = home.Key{}, home.Key{}
+	} else if was && !i.lapsed {
+		d.offer(now, i)
+	}
+	behind, vouched := d.checkClock()
+	return i.lapsed && vouched && date.Unix()+behind >= i.Expires.Unix()
 }
 
 // dialAt gives the tunnels a friend's addresses. It runs under the lock.
 func (d *Daemon) dialAt(now time.Duration, f *friend, addresses []netip.AddrPort) {
 	f.dialled = addresses
 	d.node.SetFriend(now, f.ID, tunnel.PublicKey(f.Key), addresses)
-	if i := d.invitations[f.Name]; i != nil && i.Received {
+	if i := d.invitations[f.Name]; i != nil && i.Received && !i.lapsed {
 		d.node.Tunnels().Introduce(now, i.ID, tunnel.Invitation(i.Secret), addresses)
 	}
 }
@@ -84,18 +111,21 @@ func (d *Daemon) introduced(i *invitation, key home.Key) {
 func (d *Daemon) settleInvitations() time.Duration {
 	now, wait := time.Now(), never
 	var ended, offered []invitation
-	d.engine.Lock()
-	for _, i := range d.invitations {
-		if f := d.friends[i.Name]; i.key != (home.Key{}) || f != nil && f.up || !now.Before(i.Expires) {
-			ended = append(ended, *i)
-		} else {
-			wait = min(wait, i.Expires.Sub(now), expiryGap)
+	d.engine.With(func(turn time.Duration, _ *node.Node) {
+		for _, i := range d.invitations {
+			if f := d.friends[i.Name]; d.checkExpiry(turn, i, now) || i.key != (home.Key{}) || f != nil && f.up {
+				ended = append(ended, *i)
+			} else if i.lapsed {
+				wait = min(wait, expiryGap)
+				continue
+			} else {
+				wait = min(wait, i.Expires.Sub(now), expiryGap)
+			}
+			if i.Unseen || i.applicant != (home.Key{}) && i.Applicant == (home.Key{}) {
+				offered = append(offered, *i)
+			}
 		}
-		if i.Unseen || i.applicant != (home.Key{}) && i.Applicant == (home.Key{}) {
-			offered = append(offered, *i)
-		}
-	}
-	d.engine.Unlock()
+	})
 	var err error
 	if len(ended)+len(offered) > 0 {
 		err = d.takeUp(d.dir.Update(func(s *home.State) error {
