@@ -132,3 +132,33 @@ func TestARouterGivesOutNoLinkToASiteThatItDoesNotServe(t *testing.T) {
 		w.fails(heir, "would open nothing", "link", "add", "essays", "ben")
 	})
 }
+
+func TestAnUnlistingBeforeTheCatchUpTakesNoSiteBack(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
+		old, heir := w.mesh[0], w.mesh[2]
+		w.run(old, "claim", "essays", "--public")
+		w.copyBlocks(old, heir)
+		old.Kill()
+		host := w.run(heir, "rekey", "essays", "--unlisted")
+		moved := w.knownClaim(heir, host)
+		w.fails(old, "exit status 3", "claim", "essays", "--unlisted")
+		w.check(old.Start(w.ctx))
+		if time.Sleep(time.Minute); w.knownClaim(heir, host) != moved || !w.status(old).Blocks[0].Superseded {
+			t.Error("the old router has the site again")
+		}
+	})
+}
+
+func TestOneOfTwoRivalsServesThoughTheEarlierMadeNewLinks(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, heir := twoHeirs(t)
+		w.run(owner, "rekey", "essays", "--new-links")
+		w.run(heir, "rekey", "essays")
+		w.check(localmesh.Befriend(w.ctx, w.mesh[1], w.mesh[3]))
+		time.Sleep(time.Minute)
+		_, err := heir.Wick(w.ctx, "claim", "essays")
+		w.check(owner.AwaitReachable(w.ctx, w.run(owner, "rekey", "essays"))) // the remedy
+		knownbug.Expect(t, "rival-rekeys-both-lose", err)
+	})
+}

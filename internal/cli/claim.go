@@ -146,7 +146,8 @@ func (c *claiming) run(typed []string, format string) error {
 		return context.Cause(ctx)
 	}
 	var ahead, wait time.Duration
-	dated := len(c.Newest) > 0 || slices.ContainsFunc(names, func(name string) bool { return c.Unlists(owner, name) && owner.State.Block(name).Public() })
+	toShut := c.ToShut(owner, names)
+	dated := len(c.Newest)+len(toShut) > 0
 	if dated {
 		ahead, wait = c.firstTurn(ctx, began)
 	}
@@ -178,6 +179,9 @@ func (c *claiming) run(typed []string, format string) error {
 		}
 		if owner.Claimed, err = c.lastNews(ctx, owner.State); err != nil {
 			return err
+		}
+		if c.Mesh.Current {
+			_ = c.readClaims(ctx, toShut) // they are shut even if that fails
 		}
 		up = c.followersUp(ctx, owner, names)
 		err = dir.UpdateOwner(config.Network, write)
@@ -285,6 +289,11 @@ func (c *claiming) askClaims(ctx context.Context, addresses []claim.Address) err
 	if err := c.patience.forNews(ctx); err != nil {
 		return fmt.Errorf("nothing was signed, since the claim to beat must come from the mesh, but %w.\nRun this again once a friend is up, or add --wait 10m", err)
 	}
+	return c.readClaims(ctx, addresses)
+}
+
+// readClaims is askClaims for a router that has caught up.
+func (c *claiming) readClaims(ctx context.Context, addresses []claim.Address) error {
 	asking, cancel := context.WithTimeoutCause(ctx, control.AnswerWait, control.ErrSilent)
 	defer cancel()
 	claims, err := c.router().Claims(asking, addresses)
@@ -303,7 +312,7 @@ func (c *claiming) awaitSaved(ctx context.Context, blocks []home.Block) error {
 			err = c.patience.wait(ctx, "for a friend to save the claim", func(ctx context.Context) error { return c.router().WaitSaved(ctx, b.Name) })
 		}
 		if errors.Is(err, control.ErrSuperseded) {
-			superseded = append(superseded, naming.Quote(b.Name))
+			b.Standing, superseded = home.Superseded, append(superseded, naming.Quote(b.Name))
 		} else if err != nil {
 			return unsavedError{fmt.Errorf("the claim on %s is written but not yet saved: %w.\nThe router offers it to the mesh once a friend is up; \"wick claim %s\" tells how that went", b.Name, err, naming.Quote(b.Name))}
 		}

@@ -57,6 +57,16 @@ func (c *Claim) ToUnlist(owner home.Owner, names []string) (addresses []claim.Ad
 	return addresses
 }
 
+// ToShut returns those of the blocks that are public here, and are to be unlisted without waiting for the mesh.
+func (c *Claim) ToShut(owner home.Owner, names []string) (addresses []claim.Address) {
+	for _, name := range names {
+		if b := owner.State.Block(name); c.Unlists(owner, name) && b.Public() {
+			addresses = append(addresses, b.Address)
+		}
+	}
+	return addresses
+}
+
 // Write signs what the named blocks need, and returns them as they then are.
 func (c *Claim) Write(owner home.Owner, names []string) (blocks []home.Block, _ error) {
 	for _, name := range names {
@@ -170,7 +180,11 @@ func maySign(owner home.Owner, b *home.Block) bool {
 // unlist signs that claim. A block that is public here needs no news, as it must be shut at once. For any other the followers
 // carry on, so no newer claim may have retired one. A holder from a backup shuts the first off only if the block is known to be open.
 func (c *Claim) unlist(owner home.Owner, b *home.Block, newest *claim.Claim, asked bool) error {
-	if b.Public() {
+	if b.Public() && newest.Beats(&b.Claim) {
+		b.Standing = home.Superseded // as the router is about to store
+		return nil
+	} else if b.Public() {
+		owner.Undated = !asked // or it would take back a block that has moved
 		return owner.Reclaim(b.Name, newest, home.Unlisted)
 	}
 	if !asked || !maySign(owner, b) || newest.Beats(&b.Claim) || b.Copied && !b.OpenedIn(owner.Mesh()) {
