@@ -14,7 +14,15 @@ The times are modelled, since the simulator has no folders. A site that changes 
 
 **Cause.** A floor is raised only while a follower is away, and all its claims are of one block, which every member sees. Friends see a router's absences, and everybody sees those of a door.
 
-**Tried and failed.** Nothing was built. A follower that returns alone must find the news in the mesh within seconds of the change, so the claim can be neither delayed nor hidden.
+**Tried and failed.** A follower that returns alone must find the news in the mesh within seconds of the change, so the claim cannot be delayed.
+We tried to hide it among decoys, which the first holder posts at random times. They were added to the model, and scored on the logs of [study P](../leaks-0.6.md).
+
+| Decoys a day | 0 | 1 | 4 | 24 | 96 |
+| --- | --- | --- | --- | --- | --- |
+| Followers named, % | 10.4 | 8.4 | 4.0 | 0.43 | 0.14 |
+| Its 95% interval | 8.3 to 13.0 | 6.7 to 10.6 | 2.9 to 5.6 | 0.18 to 1.05 | 0.03 to 0.81 |
+
+It takes about a hundred decoys for each real post to come near a blind guess of 0.105%. Every router would receive and store each of them, for every site with a second router. That is cover traffic across the whole mesh, so no router was changed.
 
 | Change | Why not |
 | --- | --- |

@@ -10,4 +10,6 @@ Other users of your computer can see a link that you give to a command. On Linux
 
 **Fix.** None is possible in wick. The test holds the command at its first instruction, and the link shows already, so even a wick that refused such arguments would have shown them. `wick nickname add` now reads a link from standard input, so no link need ever be an argument.
 
+**Tried and failed.** The arguments were overwritten before the other packages had started. On a busy Linux machine, the link then showed for a median of 6 ms in place of 17 ms. But a program that kept looking at the process still read it in 199 of 200 runs, against 200 before, so that was not kept.
+
 **Test.** `cli.TestNoLinkShowsAsACommandStarts`, which is expected to fail.

@@ -131,3 +131,31 @@ func TestANewcomerOnTheLargerSideIsServed(t *testing.T) {
 	m.Run(promised)
 	m.Routers[3].Fetch(m.Routers[0].Claim(2), 1).From(m.Routers[0], promised)
 }
+
+// sevenOfTwelveRead fails if a site is dark among seven routers, once five have stopped of which some had taken others' places.
+func sevenOfTwelveRead(t *testing.T, replaced int) error {
+	m := nodemesh.New(t, 12+replaced, 1)
+	for _, r := range m.Routers[:12] {
+		r.Start()
+	}
+	m.Run(time.Minute)
+	block := m.Routers[0].Claim(2)
+	for i := range replaced {
+		m.Routers[11-i].Kill()
+		m.Routers[len(m.Routers)-1-i].Start()
+		m.Run(time.Minute)
+	}
+	for _, r := range slices.Concat(m.Routers[7:12-replaced], m.Routers[12:]) {
+		r.Kill()
+	}
+	m.Run(promised)
+	return m.Routers[3].Fetch(block, 1).Late()
+}
+
+func TestRoutersThatWereReplacedDarkenNoSite(t *testing.T) {
+	t.Parallel()
+	if err := sevenOfTwelveRead(t, 0); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "reinstalled-routers-darken-a-small-mesh", sevenOfTwelveRead(t, 4))
+}
