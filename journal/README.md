@@ -102,6 +102,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [An owner's first visit](first-visits.md) | In use |
 | [Stopping a revoked link at the herald](inner-gates.md) | In use |
 | [The leak studies of 0.5](leaks-0.5.md) | In use |
+| [The leak studies of 0.6](leaks-0.6.md) | In use |
 
 ## The running router
 
@@ -337,6 +338,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | fixed |
 | [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | lost data | 3 | fixed |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
+| [wrong-date-erases-invitations](bugs/wrong-date-erases-invitations.md) | lost data | 3 | fixed |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | exposure | 1 | fixed |
 | [erasure-leaves-the-text-under-a-links-name](bugs/erasure-leaves-the-text-under-a-links-name.md) | exposure | 1 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
@@ -391,6 +393,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [takeover-publishes-followers-own-files](bugs/takeover-publishes-followers-own-files.md) | exposure | 1 | fixed |
 | [tiny-mesh-trusts-an-unconfirmed-friend](bugs/tiny-mesh-trusts-an-unconfirmed-friend.md) | exposure | 1 | fixed |
 | [undo-on-old-disk-serves-held-back-file](bugs/undo-on-old-disk-serves-held-back-file.md) | exposure | 1 | fixed |
+| [unlisting-before-catch-up-takes-a-site-back](bugs/unlisting-before-catch-up-takes-a-site-back.md) | exposure | 1 | fixed |
 | [unlisting-on-old-disk-readmits-retired-holder](bugs/unlisting-on-old-disk-readmits-retired-holder.md) | exposure | 1 | fixed |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | exposure | 1 | fixed |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 1 | open |
@@ -993,6 +996,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |
 | [reflected-probe-passes](bugs/reflected-probe-passes.md) | availability | 3 | fixed |
+| [reinstalled-routers-darken-a-small-mesh](bugs/reinstalled-routers-darken-a-small-mesh.md) | availability | 3 | open |
 | [relay-outlasts-its-file](bugs/relay-outlasts-its-file.md) | availability | 3 | fixed |
 | [reset-waits-for-a-slow-answer](bugs/reset-waits-for-a-slow-answer.md) | availability | 3 | fixed |
 | [restart-resets-a-slowly-read-download](bugs/restart-resets-a-slowly-read-download.md) | availability | 3 | fixed |
@@ -1005,6 +1009,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | availability | 3 | fixed |
 | [returned-follower-refuses-what-another-shows](bugs/returned-follower-refuses-what-another-shows.md) | availability | 3 | fixed |
 | [revoked-reader-misses-its-reset](bugs/revoked-reader-misses-its-reset.md) | availability | 3 | fixed |
+| [rival-rekeys-both-lose](bugs/rival-rekeys-both-lose.md) | availability | 3 | open |
 | [room-is-counted-in-the-wrong-unit](bugs/room-is-counted-in-the-wrong-unit.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |
