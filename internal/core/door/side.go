@@ -78,10 +78,10 @@ func (s *side) stopLogging() {
 }
 
 // prune drops the subflows that have ended. With drain, a subflow stays until all
-// that came on it has been read.
+// that came on it has been read, unless that is so much that it would hold back the news of the break.
 func (s *side) prune(drain bool) {
 	s.subflows = slices.DeleteFunc(s.subflows, func(t *subflow) bool {
-		ended := t.end.Closed() && (!drain || !t.readable())
+		ended := t.end.Closed() && (!drain || !t.readable()) || t.end.Broken()
 		if ended {
 			t.end.Close()
 		}

@@ -116,6 +116,9 @@ func (e *End) Gathered() int {
 // Closed reports whether the flow has ended. Read may still have bytes.
 func (e *End) Closed() bool { return e.port.closed && (e.lag == nil || len(e.lag.arrivals) == 0) }
 
+// Broken reports whether the flow has ended with more unread than a closed one passes on.
+func (e *End) Broken() bool { return e.Closed() && e.Buffered() > lastWords }
+
 // Close ends the flow. Bytes still on their way may be lost, unless they are few.
 func (e *End) Close() {
 	e.task, e.OnBranch = nil, nil
