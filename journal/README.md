@@ -233,6 +233,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [backup-advises-force-and-loses-more](bugs/backup-advises-force-and-loses-more.md) | lost data | 1 | fixed |
 | [backup-replaces-other-claims](bugs/backup-replaces-other-claims.md) | lost data | 1 | fixed |
 | [block-forget-wipes-key-first](bugs/block-forget-wipes-key-first.md) | lost data | 1 | fixed |
+| [cancel-misses-an-unpublished-folder](bugs/cancel-misses-an-unpublished-folder.md) | lost data | 1 | fixed |
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | lost data | 1 | fixed |
 | [connect-cuts-upload-and-succeeds](bugs/connect-cuts-upload-and-succeeds.md) | lost data | 1 | fixed |
 | [connect-succeeds-after-an-early-reset](bugs/connect-succeeds-after-an-early-reset.md) | lost data | 1 | fixed |
@@ -470,7 +471,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restored-router-passes-for-the-only-one](bugs/restored-router-passes-for-the-only-one.md) | exposure | 2 | fixed |
 | [retirement-cancels-an-erasure](bugs/retirement-cancels-an-erasure.md) | exposure | 2 | fixed |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
-| [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | exposure | 2 | not shown |
+| [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | exposure | 2 | fixed |
 | [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | fixed |
 | [second-router-takes-form-beside-first](bugs/second-router-takes-form-beside-first.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
@@ -568,6 +569,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [backup-overstates-restored-phrase](bugs/backup-overstates-restored-phrase.md) | wrong answer | 1 | fixed |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | wrong answer | 1 | fixed |
 | [deleted-page-stays-while-its-inode-is-hashed](bugs/deleted-page-stays-while-its-inode-is-hashed.md) | wrong answer | 1 | fixed |
+| [erasure-misses-a-doubted-deletion](bugs/erasure-misses-a-doubted-deletion.md) | wrong answer | 1 | fixed |
 | [failed-relay-closes-cleanly](bugs/failed-relay-closes-cleanly.md) | wrong answer | 1 | fixed |
 | [false-messages](bugs/false-messages.md) | wrong answer | 1 | fixed |
 | [feeds-hide-new-posts](bugs/feeds-hide-new-posts.md) | wrong answer | 1 | fixed |

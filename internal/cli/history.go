@@ -95,13 +95,15 @@ func historyEraseCommand(a *app) *cobra.Command {
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 	}
-	cmd.Flags().BoolVar(&cancel, "cancel", false, "cancel the erasures that wait for PATH, and for all under it")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "cancel the erasures that wait for PATH and all under it, in each of the site's folders")
 	cmd.Flags().BoolVar(&now, "now", false, "on a second router, erase from its own bin at once")
 	cmd.Flags().BoolVar(&unpublished, "unpublished", false, "mean the folders that the site no longer publishes, though it has others")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "now")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		var k keepers
-		if !unpublished {
+		if cancel && !unpublished {
+			k, err = a.findAllKeepers(cmd.Context(), args[0])
+		} else if !unpublished {
 			k, err = a.findKeepers(cmd.Context(), args[0])
 		}
 		if unpublished || errors.Is(err, errNoFolder) {
@@ -236,6 +238,13 @@ func (a *app) listHistory(ctx context.Context, k keepers, path string) error {
 		waiting, _ := mirror.Erasures(ctx, r.Source) // the list itself has come
 		a.sayErasures(k, r.Source, waiting)
 	}
+	rest := a.unpublishedBeside(ctx, k)
+	for _, source := range rest.sources {
+		if waiting, _ := mirror.Erasures(ctx, source); len(waiting) > 0 { // likewise
+			a.printf("In a folder that is no longer published:")
+			a.sayErasures(rest, source, waiting)
+		}
+	}
 	return nil
 }
 
@@ -342,7 +351,7 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		k.sources = k.sources[:len(k.sources)-1]
 	}
 	untold, taken := slices.Clone(k.absent), a.beforeChange()
-	for _, source := range k.sources {
+	for i, source := range k.sources {
 		var waiting []mirror.Erasure
 		var err error
 		if cancel {
@@ -354,6 +363,7 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		case err != nil:
 			a.sayf("%s: %v", keeperName(source), err)
 			untold = append(untold, keeperName(source))
+		case cancel && (slices.Contains(untold, keeperName(source)) || slices.ContainsFunc(k.sources[i+1:], func(s mirror.Source) bool { return s.Name == source.Name })):
 		case cancel:
 			a.printf("At %s, no erasure now waits for %s itself or for anything under it.", keeperName(source), printable("/"+path))
 		case k.own:
@@ -367,7 +377,10 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		}
 	}
 	if len(untold) > 0 {
-		return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(untold, ", "))
+		return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(slices.Compact(slices.Sorted(slices.Values(untold))), ", "))
+	} else if doubted := k.doubtedUnder(path); len(doubted) > 0 && !cancel {
+		return fmt.Errorf("the last version of %s stays, since wick cannot tell whether you meant to be rid of it: %s. Run \"wick confirm %s\" if you did, and then this command again",
+			plural(len(doubted), "file"), someNames(doubted), k.block)
 	} else if keptHere {
 		return errors.New("this router still keeps versions from when it was a second router: add --now to erase those at once, and for good")
 	} else if _, err := os.Lstat(filepath.Join(k.folder, path)); k.takenDown && k.own && !cancel && err == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,29 +27,44 @@ type keepers struct {
 	former    bool   // the last source is the bin that this router has from before it took the site over
 	sources   []mirror.Source
 	absent    []string
+	doubted   []string      // see control.Keepers
 	offset    time.Duration // of the site's times from this machine's
 	since     time.Time     // earlier times may have another offset
 }
 
 var errNoFolder = errors.New("publishes no folder, and only folders have a history")
 
+// historiesOf returns a site's folders or copies. A second router that follows none has those that were taken down.
+func historiesOf(state *home.State, b *home.Block) []home.Service {
+	noFolder := func(s home.Service) bool { return s.Folder == "" }
+	if f := state.Following(b.Address); f != nil && len(f.Copies()) > 0 {
+		return f.Copies()
+	} else if f != nil {
+		return takenDown(f)
+	} else if folders := slices.DeleteFunc(slices.Clone(b.Services), noFolder); len(folders) > 0 {
+		return folders
+	}
+	return slices.DeleteFunc(slices.Clone(b.Paused), noFolder)
+}
+
+// takenDown returns a second router's copies of folders that are no longer published. They have no port.
+func takenDown(f *home.Following) (copies []home.Service) {
+	if f == nil {
+		return nil
+	}
+	for _, place := range f.Places() {
+		isOffered := slices.ContainsFunc(f.Offer.Folders(), func(of home.Folder) bool { return f.Place(of) == place })
+		if !isOffered && (&mirror.Copy{Folder: place}).Check() == nil {
+			copies = append(copies, home.Service{Folder: place})
+		}
+	}
+	return copies
+}
+
 // historyMeant returns the folder or copy that a member means by its path, or by its block.
 func historyMeant(state *home.State, typed string) (*home.Block, home.Service, error) {
-	noFolder := func(s home.Service) bool { return s.Folder == "" }
-	foldersOf := func(b *home.Block) []home.Service {
-		if f := state.Following(b.Address); f != nil {
-			if copies := f.Copies(); len(copies) > 0 || (&mirror.Copy{Folder: string(f.Folder)}).Check() != nil {
-				return copies
-			}
-			return []home.Service{{Folder: string(f.Folder)}} // which has been taken down
-		}
-		if folders := slices.DeleteFunc(slices.Clone(b.Services), noFolder); len(folders) > 0 {
-			return folders
-		}
-		return slices.DeleteFunc(slices.Clone(b.Paused), noFolder)
-	}
 	if b := blockMeant(state, typed); b != nil {
-		folders := foldersOf(b)
+		folders := historiesOf(state, b)
 		if len(folders) == 0 {
 			return nil, home.Service{}, fmt.Errorf("%s %w", b.Name, errNoFolder)
 		} else if len(folders) > 1 {
@@ -62,9 +78,10 @@ func historyMeant(state *home.State, typed string) (*home.Block, home.Service, e
 	}
 	soundOut(state, path)
 	for i := range state.Blocks {
-		for _, s := range foldersOf(&state.Blocks[i]) {
+		b := &state.Blocks[i]
+		for _, s := range slices.Concat(historiesOf(state, b), takenDown(state.Following(b.Address))) {
 			if sameFolder(s.Folder, path) {
-				return &state.Blocks[i], s, nil
+				return b, s, nil
 			}
 		}
 	}
@@ -91,7 +108,7 @@ func (a *app) findKeepers(ctx context.Context, typed string) (keepers, error) {
 	k, err := a.keepersOf(ctx, state, b, service)
 	if own := (&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}); !k.own && own.HasFollowed() {
 		if err != nil {
-			k.absent = collect(slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return !h.Joined() }), func(h home.Holder) string { return h.Name })
+			k.absent = secondRoutersOf(b)
 		}
 		k.sources, k.former, err = append(k.sources, own.OwnSource()), true, nil
 	}
@@ -116,6 +133,68 @@ func (a *app) findRemains(ctx context.Context, typed string) (keepers, error) {
 	return a.withKeepers(k, b.Address.Host(), found)
 }
 
+// findAllKeepers takes a site's name for all its folders, published or not. No source is a former one, where no order stands.
+func (a *app) findAllKeepers(ctx context.Context, typed string) (all keepers, _ error) {
+	state, err := a.state()
+	if err != nil {
+		return all, err
+	}
+	b := blockMeant(state, typed)
+	if b == nil {
+		return a.findKeepers(ctx, typed)
+	}
+	folders := historiesOf(state, b)
+	if len(folders) == 0 {
+		return a.findRemains(ctx, typed)
+	}
+	for _, service := range folders {
+		k, err := a.keepersOf(ctx, state, b, service)
+		if err != nil {
+			return all, err
+		}
+		all = k.with(all)
+	}
+	return all.with(a.unpublishedBeside(ctx, all)), nil
+}
+
+func (k keepers) with(more keepers) keepers {
+	k.sources = slices.Concat(k.sources, more.sources)
+	k.absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.absent, more.absent))))
+	return k
+}
+
+// unpublishedBeside returns the keepers of the folders that a site has had besides a published one.
+func (a *app) unpublishedBeside(ctx context.Context, k keepers) keepers {
+	b, rest := k.state.Block(k.block), keepers{takenDown: true}
+	if k.takenDown {
+		return rest
+	} else if k.own {
+		for _, s := range takenDown(k.state.Following(b.Address)) {
+			rest.sources = append(rest.sources, (&mirror.Copy{Folder: s.Folder, Site: b.Address.Host()}).OwnSource())
+		}
+		return rest
+	}
+	rest, err := a.findRemains(ctx, k.block)
+	if err != nil {
+		rest.absent = secondRoutersOf(b)
+	}
+	return rest
+}
+
+func secondRoutersOf(b *home.Block) []string {
+	return collect(slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return !h.Joined() }), func(h home.Holder) string { return h.Name })
+}
+
+// doubtedUnder returns the files at a path that an erasure would take for present versions.
+func (k keepers) doubtedUnder(path string) (names []string) {
+	for _, escaped := range k.doubted {
+		if name, _ := url.PathUnescape(escaped); mirror.IsUnder(name, path) { // the router has escaped it
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, service home.Service) (keepers, error) {
 	k := keepers{state: state, block: b.Name, folder: topOf(service), own: state.Following(b.Address) != nil}
 	k.takenDown = k.own && service.Port == 0
@@ -133,7 +212,7 @@ func (a *app) withKeepers(k keepers, path string, found control.Keepers) (keeper
 	for _, name := range found.Present {
 		k.sources = append(k.sources, mirror.Source{Name: name, Dial: func(ctx context.Context) (net.Conn, error) { return a.router().DialKeeper(ctx, path, name) }})
 	}
-	k.absent, k.offset, k.since = found.Absent, found.ClockOffset, found.OffsetSince
+	k.absent, k.doubted, k.offset, k.since = found.Absent, found.Doubted, found.ClockOffset, found.OffsetSince
 	switch {
 	case len(k.sources) > 0:
 		return k, nil

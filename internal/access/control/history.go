@@ -23,6 +23,8 @@ type Historian interface {
 type Keepers struct {
 	Present []string `json:"present,omitempty"`
 	Absent  []string `json:"absent,omitempty"`
+	// Doubted are files that they take for present, though the folder lacks them or has others. Each is percent-encoded.
+	Doubted []string `json:"doubted,omitempty"`
 	// ClockOffset is what a first holder adds to the times that it gives them.
 	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
 	OffsetSince time.Time     `json:"offset_since,omitzero"`

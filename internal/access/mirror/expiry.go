@@ -82,15 +82,15 @@ func (s Standing) inForce(ordered []Erasure) []Erasure {
 // TokensUnder returns those of the erasures that cancelling a path takes back.
 func TokensUnder(waiting []Erasure, top string) (tokens []string) {
 	for _, e := range waiting {
-		if e.Token != "" && isUnder(e.Path, filelist.Escape(top)) && len(tokens) < mostErasures {
+		if e.Token != "" && IsUnder(e.Path, filelist.Escape(top)) && len(tokens) < mostErasures {
 			tokens = append(tokens, e.Token)
 		}
 	}
 	return tokens
 }
 
-// isUnder reports whether a name is a path's, or lies in that folder.
-func isUnder(name, top string) bool {
+// IsUnder reports whether a name is a path's, or lies in that folder.
+func IsUnder(name, top string) bool {
 	rest, found := strings.CutPrefix(name, top)
 	return found && (top == "" || rest == "" || rest[0] == '/')
 }
@@ -98,11 +98,11 @@ func isUnder(name, top string) bool {
 // covers goes by the follower's own clock too, or an order with a time far ahead would erase files as soon as they had gone.
 func (e Erasure) covers(v Version) bool {
 	if e.Last && v.From.Time <= e.Ended { // it may have ended only when the folder was published again
-		return v.End != Current && isUnder(filelist.Escape(v.Name), e.Path)
+		return v.End != Current && IsUnder(filelist.Escape(v.Name), e.Path)
 	} else if !e.Given.IsZero() && v.binnedAt().After(e.Given.AddDate(0, 0, 1)) {
 		return false
 	}
-	return v.End != Current && v.Until.Time <= e.Ended && isUnder(filelist.Escape(v.Name), e.Path)
+	return v.End != Current && v.Until.Time <= e.Ended && IsUnder(filelist.Escape(v.Name), e.Path)
 }
 
 // A span is a stretch of Unix milliseconds on the first holder's clock.
@@ -127,12 +127,12 @@ func (s span) isNear(at int64) bool {
 func (r Recollection) Spared(path string, last bool) []string {
 	erased, spared := map[filelist.Sum]bool{}, map[string]bool{}
 	for _, v := range r.Versions {
-		if (last || v.End != Current) && isUnder(v.Name, path) && v.Size > 0 && !v.Pending() {
+		if (last || v.End != Current) && IsUnder(v.Name, path) && v.Size > 0 && !v.Pending() {
 			erased[v.Sum] = true
 		}
 	}
 	for _, v := range r.Versions {
-		if v.Kept && erased[v.Sum] && !isUnder(v.Name, path) {
+		if v.Kept && erased[v.Sum] && !IsUnder(v.Name, path) {
 			spared[v.Name] = true
 		}
 	}

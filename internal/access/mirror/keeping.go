@@ -52,7 +52,7 @@ func (v Version) stands(at int64) bool {
 func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter.Seq[Version] {
 	return func(yield func(Version) bool) {
 		give := func(v Version) bool {
-			if !isUnder(v.Name, top) && (v.Name != someDeleted && v.Name != anyFile || v.End != Unseen) || !pick(v) {
+			if !IsUnder(v.Name, top) && (v.Name != someDeleted && v.Name != anyFile || v.End != Unseen) || !pick(v) {
 				return true
 			}
 			if info, err := root.Lstat(v.Place); err != nil || !info.Mode().IsRegular() || info.Size() != v.Size {
@@ -291,7 +291,7 @@ func (c *Copy) orderErasure(top, at string, last bool) error {
 func (c *Copy) cancelErasures(top string) error {
 	return c.changeOrders(func(o *orders) bool {
 		before := len(o.Erasures)
-		o.Erasures = slices.DeleteFunc(o.Erasures, func(e Erasure) bool { return isUnder(e.Path, filelist.Escape(top)) })
+		o.Erasures = slices.DeleteFunc(o.Erasures, func(e Erasure) bool { return IsUnder(e.Path, filelist.Escape(top)) })
 		return len(o.Erasures) < before
 	})
 }
@@ -312,7 +312,7 @@ func (c *Copy) checkBinned(top string, names []string) error {
 	aimed := c.goal
 	c.mu.Unlock()
 	for _, name := range names {
-		if had := c.record.get(name); had.Name != "" && aimed != nil && isUnder(name, top) && !had.IsFolder() && aimed.at(name).ends(had.Entry) {
+		if had := c.record.get(name); had.Name != "" && aimed != nil && IsUnder(name, top) && !had.IsFolder() && aimed.at(name).ends(had.Entry) {
 			return fmt.Errorf("an earlier version of %s has yet to reach its bin, as when its disk is full", name)
 		}
 	}

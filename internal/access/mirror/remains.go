@@ -96,7 +96,7 @@ func (c *Copy) eraseLast(e Erasure) error {
 	defer root.Close()
 	for _, name := range slices.Backward(c.record.names()) { // so that a folder follows its files
 		had := c.record.get(name)
-		if had.since.Time > e.Ended || !isUnder(filelist.Escape(name), e.Path) {
+		if had.since.Time > e.Ended || !IsUnder(filelist.Escape(name), e.Path) {
 			continue
 		} else if failed := removeUnchanged(root, had.Entry); failed != nil && !errors.Is(failed, fs.ErrNotExist) {
 			err = failed

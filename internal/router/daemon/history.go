@@ -57,7 +57,8 @@ type history struct {
 	site    *holders.Site
 	keepers func() []mirror.Source
 	// settle gives followers a moment to take the latest changes, and names any that is of no use without them.
-	settle func(context.Context) []string
+	settle  func(context.Context) []string
+	doubted func() []string
 }
 
 func (d *Daemon) historyAt(path string) (history, error) {
@@ -67,7 +68,7 @@ func (d *Daemon) historyAt(path string) (history, error) {
 		if err != nil {
 			return history{}, err
 		}
-		return history{f.site, func() []mirror.Source { return f.site.Sources(f.At()) }, f.settle}, nil
+		return history{f.site, func() []mirror.Source { return f.site.Sources(f.At()) }, f.settle, f.doubted}, nil
 	}
 	d.engine.Lock()
 	defer d.engine.Unlock()
@@ -77,7 +78,7 @@ func (d *Daemon) historyAt(path string) (history, error) {
 	}
 	return history{s.Site, s.Remains, func(ctx context.Context) []string {
 		return awaitFollowers(ctx, s.Site, func(h control.Holder) bool { return h.HasLinks })
-	}}, nil
+	}, func() []string { return nil }}, nil
 }
 
 func (d *Daemon) clockBehind() (_ time.Duration, unvouched bool) {
@@ -141,7 +142,7 @@ func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keeper
 			found.Present = append(found.Present, source.Name)
 		}
 	}
-	found.ClockOffset, found.OffsetSince = f.site.ClockOffset(), f.site.DatesSince()
+	found.Doubted, found.ClockOffset, found.OffsetSince = f.doubted(), f.site.ClockOffset(), f.site.DatesSince()
 	found.Absent = slices.DeleteFunc(found.Absent, func(name string) bool { return slices.Contains(found.Present, name) })
 	return found, nil
 }
@@ -195,22 +196,9 @@ func (d *Daemon) Mending(ctx context.Context, path string) (m control.Mending, _
 	if h.SurelyBehind() {
 		return m, errors.New("the site has had later changes than this router knows of: start a second router that has them, and run the same command again")
 	}
-	e, names := h.Edition(), slices.Collect(h.Unsettled(f.files.Folder))
-	for _, loss := range f.files.Away() {
-		top := edition.Path{Folder: f.files.Folder}
-		if loss.Place != "." {
-			top.Name = loss.Place + "/"
-		}
-		for p, entries := range e.Under(top) {
-			if !entries.Is(edition.Content{}) {
-				names = append(names, p.Name)
-			}
-		}
-	}
-	slices.Sort(names)
 	m.Had = map[string][]uint64{}
-	for _, name := range slices.Compact(names) {
-		entries := e.At(edition.Path{Folder: f.files.Folder, Name: name})
+	for _, name := range f.unmended(h) {
+		entries := h.Edition().At(edition.Path{Folder: f.files.Folder, Name: name})
 		kept, escaped := entries.Kept(), filelist.Escape(name)
 		for _, entry := range entries {
 			for _, short := range entry.Earlier {
@@ -227,4 +215,33 @@ func (d *Daemon) Mending(ctx context.Context, path string) (m control.Mending, _
 		}
 	}
 	return m, nil
+}
+
+// unmended returns the paths at which the folder differs from the edition, is in doubt or is away.
+func (f publishedFolder) unmended(h *edition.Holder) []string {
+	e, names := h.Edition(), slices.Collect(h.Unsettled(f.files.Folder))
+	for _, loss := range f.files.Away() {
+		top := edition.Path{Folder: f.files.Folder}
+		if loss.Place != "." {
+			top.Name = loss.Place + "/"
+		}
+		for p, entries := range e.Under(top) {
+			if !entries.Is(edition.Content{}) {
+				names = append(names, p.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// doubted returns those of them that are files which only the member's word would end, percent-encoded.
+func (f publishedFolder) doubted() (names []string) {
+	h := f.site.Holder()
+	for _, name := range f.unmended(h) {
+		if h.Edition().At(edition.Path{Folder: f.files.Folder, Name: name}).Kept().Kind == edition.File {
+			names = append(names, filelist.Escape(name))
+		}
+	}
+	return names
 }

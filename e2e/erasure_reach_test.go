@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAnErasureSaysThatItLeavesDeletionsThatAreInDoubt(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		second, e := w.mesh[1], w.publishEssays(first)
+		for _, day := range []string{"1", "2", "3", "4", "5"} {
+			e.put("diary/"+day+".txt", "Secret "+day)
+		}
+		e.invite(first, second)
+		w.settled(first, second)
+		first.Kill()
+		w.check(os.RemoveAll(filepath.Join(e.folder, "diary")))
+		w.check(first.Start(w.ctx))
+		time.Sleep(20 * time.Second)
+		w.fails(first, "the last version of 5 files stays", "history", "erase", "essays", "diary")
+		w.run(first, "history", "erase", "essays", "lamps.txt")
+		w.run(first, "confirm", "essays")
+		w.run(first, "history", "erase", "essays", "diary")
+	})
+}
+
+func TestACancellationReachesEveryFolderOfItsSite(t *testing.T) {
+	for name, c := range map[string]struct{ bySecond, publishedAgain bool }{
+		"second": {true, false}, "second, beside a published one": {true, true}, "first, beside a published one": {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(t testing.TB) {
+				w, first, _ := newRing(t, 4)
+				second, e, drafts := w.mesh[1], w.publishEssays(first), t.TempDir()
+				w.write(filepath.Join(drafts, "novel.txt"), "Chapter one")
+				w.run(first, "serve", "essays", "8000", drafts)
+				e.invite(first, second)
+				w.settled(first, second)
+				w.run(first, "unpublish", "essays")
+				w.run(first, "history", "erase", "essays", "novel.txt")
+				by := first
+				if c.bySecond {
+					by = second
+				}
+				if c.publishedAgain {
+					w.run(first, "publish", e.folder, "--as", "essays")
+					time.Sleep(5 * time.Second)
+					w.settled(first, second)
+					w.tells(by, "every version of /novel.txt will be erased", "history", "essays")
+				}
+				w.tells(second, "begins to erase", "status")
+				w.run(by, "history", "erase", "essays", "/", "--cancel")
+				if status, err := second.Output(w.ctx, "status"); err != nil || strings.Contains(status, "begins to erase") {
+					t.Errorf("an erasure still waits: %s %v", status, err)
+				}
+			})
+		})
+	}
+}
