@@ -61,3 +61,47 @@ func TestACancellationReachesEveryFolderOfItsSite(t *testing.T) {
 		})
 	}
 }
+
+func TestASecondRouterLeavesNoErasureBehindInAFormerFolder(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		second, e, elsewhere := w.mesh[1], w.publishEssays(first), filepath.Join(t.TempDir(), "essays")
+		invitation := w.run(first, "holder", "invite", "essays", second.Name)
+		w.run(second, "holder", "join", invitation, filepath.Join(t.TempDir(), "essays"))
+		e.put("lamps.txt", "Less candid")
+		w.settled(first, second)
+		w.run(first, "history", "erase", "essays", "lamps.txt")
+		w.fails(second, "an erasure waits", "holder", "join", invitation, elsewhere)
+		w.run(second, "history", "erase", "essays", "/", "--cancel")
+		(&office{world: w}).says(second, 0, "keeps 1 earlier version", "holder", "join", invitation, elsewhere)
+	})
+}
+
+func TestAnOverdueErasureOfAnUnpublishedFolderHappensAtTheStart(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		second := w.mesh[1]
+		copied := w.publishEssays(first).invite(first, second)
+		w.run(first, "unpublish", "essays")
+		w.run(first, "history", "erase", "essays", "/")
+		second.Kill()
+		w.hastenErasures(copied)
+		w.check(second.Start(w.ctx))
+		time.Sleep(30 * time.Second)
+		w.expectFiles(copied, nil)
+	})
+}
+
+func TestAnErasureNamesTheFoldersOwnBin(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		e := w.publishEssays(first)
+		e.invite(first, w.mesh[1])
+		time.Sleep(time.Second)
+		then := w.settled(first, w.mesh[1])
+		e.put("lamps.txt", "Too candid")
+		w.settled(first, w.mesh[1])
+		w.run(first, "history", "restore", "essays", e.folder, "--at", then)
+		(&office{world: w}).says(first, 0, "This leaves 1 earlier version", "history", "erase", "essays", "/")
+	})
+}

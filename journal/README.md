@@ -438,6 +438,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [link-reaches-a-name-server](bugs/link-reaches-a-name-server.md) | exposure | 2 | open |
 | [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | exposure | 2 | open |
 | [log-names-edition](bugs/log-names-edition.md) | exposure | 2 | fixed |
+| [moved-copy-drops-an-erasure](bugs/moved-copy-drops-an-erasure.md) | exposure | 2 | fixed |
 | [no-list-on-old-disk-misses-follower](bugs/no-list-on-old-disk-misses-follower.md) | exposure | 2 | fixed |
 | [old-disk-after-give-up](bugs/old-disk-after-give-up.md) | exposure | 2 | fixed |
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
@@ -508,6 +509,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [confirm-takes-another-newcomer](bugs/confirm-takes-another-newcomer.md) | exposure | 3 | fixed |
 | [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | fixed |
 | [embedded-request-begins-a-visit](bugs/embedded-request-begins-a-visit.md) | exposure | 3 | fixed |
+| [erasure-passes-over-the-folders-own-bin](bugs/erasure-passes-over-the-folders-own-bin.md) | exposure | 3 | fixed |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
 | [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | exposure | 3 | fixed |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
@@ -556,6 +558,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
 | [tiny-mesh-serves-its-islands](bugs/tiny-mesh-serves-its-islands.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
+| [unpublished-erasure-waits-for-an-hour-up](bugs/unpublished-erasure-waits-for-an-hour-up.md) | exposure | 3 | fixed |
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
 | [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | exposure | 3 | fixed |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | exposure | 3 | open |
@@ -569,6 +572,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [backup-overstates-restored-phrase](bugs/backup-overstates-restored-phrase.md) | wrong answer | 1 | fixed |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | wrong answer | 1 | fixed |
 | [deleted-page-stays-while-its-inode-is-hashed](bugs/deleted-page-stays-while-its-inode-is-hashed.md) | wrong answer | 1 | fixed |
+| [deleted-text-returns-when-name-is-reused](bugs/deleted-text-returns-when-name-is-reused.md) | wrong answer | 1 | fixed |
 | [erasure-misses-a-doubted-deletion](bugs/erasure-misses-a-doubted-deletion.md) | wrong answer | 1 | fixed |
 | [failed-relay-closes-cleanly](bugs/failed-relay-closes-cleanly.md) | wrong answer | 1 | fixed |
 | [false-messages](bugs/false-messages.md) | wrong answer | 1 | fixed |
@@ -623,12 +627,14 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [recover-prints-revoked-main-link](bugs/recover-prints-revoked-main-link.md) | wrong answer | 1 | fixed |
 | [recovered-inbox-gets-old-files-as-new](bugs/recovered-inbox-gets-old-files-as-new.md) | wrong answer | 1 | fixed |
 | [recovery-kills-public-link](bugs/recovery-kills-public-link.md) | wrong answer | 1 | fixed |
+| [recovery-swaps-two-folders-histories](bugs/recovery-swaps-two-folders-histories.md) | wrong answer | 1 | fixed |
 | [refusal-of-upload-is-lost](bugs/refusal-of-upload-is-lost.md) | wrong answer | 1 | fixed |
 | [rejoining-misdates-deletions](bugs/rejoining-misdates-deletions.md) | wrong answer | 1 | fixed |
 | [rekey-makes-everything-new](bugs/rekey-makes-everything-new.md) | wrong answer | 1 | fixed |
 | [replaced-router-confirms-main-revocation](bugs/replaced-router-confirms-main-revocation.md) | wrong answer | 1 | fixed |
 | [request-served-while-alone](bugs/request-served-while-alone.md) | wrong answer | 1 | fixed |
 | [restart-doubts-edits-of-a-lone-site](bugs/restart-doubts-edits-of-a-lone-site.md) | wrong answer | 1 | fixed |
+| [restore-forgets-a-takeover](bugs/restore-forgets-a-takeover.md) | wrong answer | 1 | fixed |
 | [restore-forgets-what-a-diskless-follower-missed](bugs/restore-forgets-what-a-diskless-follower-missed.md) | wrong answer | 1 | fixed |
 | [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | wrong answer | 1 | fixed |
 | [restore-misses-a-version-across-a-restart](bugs/restore-misses-a-version-across-a-restart.md) | wrong answer | 1 | fixed |
@@ -638,6 +644,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-passes-for-a-move](bugs/restore-passes-for-a-move.md) | wrong answer | 1 | fixed |
 | [restore-passes-over-undone-changes](bugs/restore-passes-over-undone-changes.md) | wrong answer | 1 | fixed |
 | [restore-succeeds-without-files](bugs/restore-succeeds-without-files.md) | wrong answer | 1 | fixed |
+| [restore-trusts-a-lost-laptops-gap](bugs/restore-trusts-a-lost-laptops-gap.md) | wrong answer | 1 | fixed |
 | [restoring-one-file-takes-down-a-linked-folder](bugs/restoring-one-file-takes-down-a-linked-folder.md) | wrong answer | 1 | fixed |
 | [retired-holder-makes-follower-stale](bugs/retired-holder-makes-follower-stale.md) | wrong answer | 1 | fixed |
 | [retiring-confirms-an-old-disk](bugs/retiring-confirms-an-old-disk.md) | wrong answer | 1 | fixed |

@@ -11,6 +11,7 @@ The first holder then dates changes late, and conceals deletions from its next f
 | Scan as closely without a follower as with one | The deletions would still be concealed, and every lone site would pay for the scans. |
 | Let the follower doubt all since its last change when it is invited anew | It needs no message, but doubts the very restore that follows a seizure. |
 | Let the first holder note each such time as a *lapse*, and tell its followers | Chosen. A restore within a lapse ends with status 1, even if nothing had changed. |
+| Also let the follower begin each lapse when it last heard from a first holder | Chosen, after [a new first holder](bugs/restore-trusts-a-lost-laptops-gap.md) was found to begin it too late. It doubts only the time of silence, and not all since the last change. |
 
 A first holder forgets lapses that are over 60 days old when it begins another. A follower keeps all of its own, at about 45 bytes each: to drop one by a wrong clock would make an unsure restore pass for sure.
 

@@ -95,7 +95,7 @@ func historyEraseCommand(a *app) *cobra.Command {
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 	}
-	cmd.Flags().BoolVar(&cancel, "cancel", false, "cancel the erasures that wait for PATH and all under it, in each of the site's folders")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "cancel the erasures that wait for PATH, and for all under it")
 	cmd.Flags().BoolVar(&now, "now", false, "on a second router, erase from its own bin at once")
 	cmd.Flags().BoolVar(&unpublished, "unpublished", false, "mean the folders that the site no longer publishes, though it has others")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "now")
@@ -370,6 +370,11 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 			a.printf("The earlier versions of %s are erased from this router's bin.", printable("/"+path))
 		}
 		a.sayErasures(k, source, waiting)
+	}
+	if !cancel && !k.own && !k.former && k.folder != "" && locateWithin(k.folder, awakeTime).err == nil {
+		if bin := (&mirror.Copy{Folder: k.folder}).Bin(); bin.Files > 0 { // as after a restore into it
+			a.sayf("This leaves %s in %s on this machine: delete what you want to be rid of.", plural(bin.Files, "earlier version"), printable(bin.Folder))
+		}
 	}
 	if a.takesBack = cancel; cancel {
 		if err := a.end(ctx, taken); err != nil {

@@ -69,6 +69,8 @@ func holderJoinCommand(a *app) *cobra.Command {
 			before = &home.State{Follows: slices.Clone(owner.State.Follows)}
 			if err := checkSpools(owner.State, invitation.Link.Block, folder); err != nil {
 				return err
+			} else if err := checkErasures(owner.State.Following(invitation.Link.Block), invitation.Link, folder); err != nil {
+				return err
 			} else if name, err = owner.Join(invitation.Link, name, folder); err != nil {
 				return err
 			}
@@ -90,6 +92,11 @@ func holderJoinCommand(a *app) *cobra.Command {
 			return fmt.Errorf("%s is not served here yet: %w.\nA running router keeps trying, and \"wick status\" tells how that goes. To stop it, run \"wick site forget %s\"", name, err, naming.Quote(name))
 		}
 		a.sayf("This router now serves %s too, and keeps %s in step.", name, folder)
+		if f := before.Following(invitation.Link.Block); f != nil && !sameFolder(string(f.Folder), folder) && locateWithin(string(f.Folder), awakeTime).err == nil {
+			for _, place := range f.Places() {
+				a.sayBinLeft(place)
+			}
+		}
 		if state, err := a.state(); err == nil && state.Block(name) != nil {
 			a.sayPaused(state.Block(name))
 		}

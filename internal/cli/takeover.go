@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -66,8 +67,21 @@ func (a *app) sayBinsLeft(before *home.State) {
 			slices.ContainsFunc(after.Follows, func(f home.Following) bool { return f.Folder.Covers(was.Folder) }) || locateWithin(was.Folder, awakeTime).err != nil {
 			continue
 		}
-		if bin := (&mirror.Copy{Folder: topOf(was)}).Bin(); bin.Files > 0 {
-			a.sayf("%s keeps %s until you delete that folder.", printable(bin.Folder), plural(bin.Files, "earlier version"))
-		}
+		a.sayBinLeft(topOf(was))
 	}
+}
+
+func (a *app) sayBinLeft(top string) {
+	if bin := (&mirror.Copy{Folder: top}).Bin(); bin.Files > 0 {
+		a.sayf("%s keeps %s until you delete that folder.", printable(bin.Folder), plural(bin.Files, "earlier version"))
+	}
+}
+
+// checkErasures refuses to leave a copy in which an order waits. A new invitation voids those anyway. The Following may be nil.
+func checkErasures(f *home.Following, invitation claim.Link, path string) error {
+	if f == nil || f.Invitation() != invitation || locateWithin(string(f.Folder), awakeTime).err != nil || sameFolder(string(f.Folder), path) ||
+		len(mirror.Remains{Site: f.Link.Block.Host(), Folders: f.Places()}.Erasures()) == 0 {
+		return nil
+	}
+	return fmt.Errorf("an erasure waits in %s, and would never happen: join with that folder, or first move all of it to the new place, or delete it", printable(string(f.Folder)))
 }

@@ -249,60 +249,6 @@ func (c *Copy) NoteCurrent(seen edition.Vector, at time.Time) {
 	}
 }
 
-// NoteLapse says that the first holder did not watch the folder between two of its times, and which changes came before.
-func (c *Copy) NoteLapse(from, until int64, before edition.Vector) {
-	h := &c.history
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.lapses == nil {
-		h.lapses = map[span]edition.Vector{}
-	}
-	if from <= until && len(h.lapses) < mostLapses {
-		h.lapses[span{from, until}] = before
-	}
-}
-
-// toldLapses has each begin with the copy's last change, if it had missed any before. The caller holds mu.
-func (h *history) toldLapses() (lapses []span) {
-	for lapse, before := range h.lapses {
-		if h.found != nil && len(h.found.Seen) > 0 && !h.found.vector().Covers(before...) {
-			lapse.From = min(lapse.From, h.found.Latest+1)
-		}
-		lapses = append(lapses, lapse)
-	}
-	return lapses
-}
-
-func (c *Copy) storeLapses() {
-	_ = c.changeOrders(func(o *orders) (changed bool) { // or else the next call does it
-		for _, lapse := range c.history.toldLapses() {
-			if o.Began != 0 && !slices.Contains(o.Lapses, lapse) {
-				o.Lapses, changed = append(slices.Clip(o.Lapses), lapse), true
-			}
-		}
-		return changed
-	})
-}
-
-// unwatched returns a line for each lapse. One file is sure from the time since which it has been as it is.
-func (c *Copy) unwatched(top string, aimed goal) (lines []Version) {
-	c.history.mu.Lock()
-	lapses := slices.Concat(c.history.orders.Lapses, c.history.toldLapses())
-	lacked := c.history.orders.Covered.Lacked
-	c.history.mu.Unlock()
-	if aimed == nil && lacked != 0 { // only the edition says which file it was still to get
-		lines = append(lines, Version{Entry: filelist.Entry{Name: anyFile}, From: Moment{Time: lacked}, Until: Moment{Time: time.Now().UnixMilli() + clockSlack}, End: Unseen})
-	}
-	for _, lapse := range lapses {
-		name := anyFile
-		if had := c.record.get(top); had.Name != "" && (aimed == nil || aimed.at(top).Entry == had.Entry) {
-			name, lapse.Until = top, min(lapse.Until, had.since.Time)
-		}
-		lines = append(lines, Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: lapse.From}, Until: Moment{Time: lapse.Until}, End: Unseen})
-	}
-	return lines
-}
-
 // cover brings the history up to the pass's goal, so that no restore passes over a version in silence.
 func (p *pass) cover() {
 	next, follows := p.aimed.(followed)

@@ -196,7 +196,7 @@ func (c *Copy) tick(ctx context.Context) {
 	c.notePublished()
 	c.settleErasures(func(e Erasure) error { return c.carryOut(ctx, e) })
 	c.settleLosses()
-	c.storeLapses()
+	c.StoreLapses(false)
 }
 
 // sweep looks at the next few of the copy's files, in case another program has changed them.

@@ -94,8 +94,9 @@ type history struct {
 	timed     stretch
 	orders    orders
 	claim     Standing
-	lapses    map[span]edition.Vector // as NoteLapse was told, under mu
-	found     *coverage               // on the disk at the start, likewise
+	lapses    map[span]toldLapse // as NoteLapse was told, under mu
+	watch     watch              // likewise
+	found     *orders            // on the disk at the start, likewise
 }
 
 // remember is called with mu held.
@@ -284,7 +285,7 @@ func (c *Copy) readHistory(found *record) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.byName, h.bySum, h.unheld, h.orders, h.latest = read.byName, read.bySum, read.unheld, read.orders, max(h.latest, read.latest)
-	h.covered, h.found = read.covered, cmp.Or(h.found, &read.orders.Covered)
+	h.covered, h.found = read.covered, cmp.Or(h.found, new(read.orders))
 }
 
 // adoptBin gives a line to each file in the bin that has none, as after a crash, or from a release before 0.5. It has to read them.

@@ -30,7 +30,8 @@ type orders struct {
 	Covered     coverage `json:"covered,omitzero"`
 	// Erased spans the times at which the versions stood that have been erased on order.
 	Erased   span      `json:"erased,omitzero"`
-	Lapses   []span    `json:"lapses,omitempty"` // see NoteLapse
+	Lapses   []span    `json:"lapses,omitempty"`  // see NoteLapse
+	Watched  int64     `json:"watched,omitempty"` // see NoteWatched
 	Losses   []loss    `json:"losses,omitempty"`
 	Erasures []Erasure `json:"erasures,omitempty"`
 }

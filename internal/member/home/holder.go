@@ -128,6 +128,20 @@ func (o Offer) Folders() []Folder {
 	return slices.DeleteFunc(append([]Folder{o.Folder}, o.More...), func(f Folder) bool { return f.Files == Port{} })
 }
 
+// WithMain returns the offer with the folder at a port as its main one, or with none.
+func (o Offer) WithMain(port Port) Offer {
+	folders := o.Folders()
+	o.Folder, o.More = Folder{}, nil
+	for _, f := range folders {
+		if f.Files == port {
+			o.Folder = f
+		} else {
+			o.More = append(o.More, f)
+		}
+	}
+	return o
+}
+
 // A Port is where on a block a service is.
 type Port struct {
 	Port uint16 `json:"port"`
@@ -262,7 +276,28 @@ func (f *Following) Place(of Folder) string {
 	if of.Files == f.Offer.Files {
 		return string(f.Folder)
 	}
-	return filepath.Join(string(f.Folder), morePlace, fmt.Sprintf("%d-%d", of.Files.Port, of.Files.Host))
+	return f.furtherPlace(of.Files)
+}
+
+func (f *Following) furtherPlace(port Port) string {
+	return filepath.Join(string(f.Folder), morePlace, fmt.Sprintf("%d-%d", port.Port, port.Host))
+}
+
+// KeepPlaces returns an offer under which each copy stays where it lies, with its history. A new first holder does not know those places.
+// It reads the disk only if the member has just named the folder.
+func (f *Following) KeepPlaces(offer Offer) Offer {
+	has := func(folders []Folder, port Port) bool {
+		return slices.ContainsFunc(folders, func(of Folder) bool { return of.Files == port })
+	}
+	isFurther := func(of Folder) bool {
+		return has(f.Offer.More, of.Files) || f.Pending && slices.Contains(f.Places(), f.furtherPlace(of.Files))
+	}
+	if has(offer.Folders(), f.Offer.Files) {
+		return offer.WithMain(f.Offer.Files)
+	} else if !isFurther(offer.Folder) {
+		return offer
+	}
+	return offer.WithMain(append(slices.DeleteFunc(offer.Folders(), isFurther), Folder{})[0].Files)
 }
 
 // Places returns where the disk has copies, also of folders that are no longer offered.

@@ -70,13 +70,17 @@ func (s *Site) Copy(port home.Port) *mirror.Copy {
 func (s *Site) keepCopy(ctx context.Context, c *replica) {
 	var work sync.WaitGroup
 	defer work.Wait()
-	work.Go(func() { c.Run(ctx) })
+	work.Go(func() {
+		if c.Run(ctx); s.running.Err() != nil { // or else the remains may be writing there already
+			c.StoreLapses(true)
+		}
+	})
 	for ctx.Err() == nil {
 		news, v, last := s.news.rung(), s.view(), c.reached.Load()
 		if p := s.present(); p != nil {
 			if m := p.first(); m != nil && m.merged.Load() {
 				c.NoteCurrent(m.heard().Seen, *m.heardAt.Load())
-				c.noteLapses(m.heard().Lapses)
+				c.noteLapses(m)
 			}
 		}
 		c.NoteClaim(s.standing(ctx))

@@ -89,6 +89,9 @@ func (v *view) noteReplaced(before *view, firm edition.Vector) {
 		return
 	}
 	v.replaced = map[version]edition.Vector{}
+	defer maps.DeleteFunc(v.replaced, func(old version, _ edition.Vector) bool { // a deletion shows at once
+		return old.sum != edition.Sum{} && v.Edition().At(old.path).Is(edition.Content{})
+	})
 	for old, stood := range before.replaced {
 		if stood.Covers(v.firm...) || slices.ContainsFunc(v.away, func(p place) bool { return folderAt(p.Port) == old.path.Folder && p.Name.Covers(old.path.Name) }) {
 			v.replaced[old] = stood

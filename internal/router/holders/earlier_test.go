@@ -231,3 +231,22 @@ func TestAFollowerThatHasJustReturnedShowsWhatTheOtherStillDoes(t *testing.T) {
 		})
 	}
 }
+
+func TestADeletedTextDoesNotStandInForItsNamesNextFile(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		first.write("b.txt", "stays")
+		first.write("c.txt", "stays too")
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		first.remove("a.txt")
+		must(0, first.files.Scan(first.alive))
+		second.until(func() bool { return second.shows("a.txt") == denied })
+		first.edit("another")
+		second.hearsAllOf(first)
+		if got := second.shows("a.txt"); got == "one" {
+			t.Error("a reader who has been told that it is gone gets it again")
+		}
+	})
+}

@@ -83,6 +83,9 @@ func (s *Site) takeInAsFollower(m *meeting, got *message) (merged bool, err erro
 		v.compareClocks(got.Clock, got.Position.Seen)
 		merged, err = v.hearHolder(m, got.Position, got.difference)
 	}).Edition()
+	if got.Clock != nil {
+		m.ahead.Store(new(time.Until(time.Unix(got.Clock.Now, 0))))
+	}
 	if got.Differs {
 		s.seeNow(s.running)
 	}

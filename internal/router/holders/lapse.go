@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,13 +23,18 @@ type lapse struct {
 func (s *Site) siteTime(at time.Time) int64 { return at.Add(s.ClockOffset()).UnixMilli() }
 
 // lastLapse returns the index of a folder's, or -1. The latest comes first.
-func (v *view) lastLapse(port home.Port) int {
-	return slices.IndexFunc(v.Lapses, func(l lapse) bool { return l.Port == port })
+func lastLapse(lapses []lapse, port home.Port) int {
+	return slices.IndexFunc(lapses, func(l lapse) bool { return l.Port == port })
+}
+
+func isWatched(lapses []lapse, port home.Port) bool {
+	at := lastLapse(lapses, port)
+	return at >= 0 && lapses[at].Until != 0
 }
 
 // beginLapse leaves a folder that has never been watched to endLapse.
 func (s *Site) beginLapse(port home.Port) {
-	if v := s.view(); v.lastLapse(port) >= 0 && v.Lapses[v.lastLapse(port)].Until != 0 {
+	if isWatched(s.view().Lapses, port) {
 		s.change(func(v *view) {
 			expired := s.siteTime(time.Now().AddDate(0, 0, -2*mirror.BinDays))
 			v.Lapses = slices.DeleteFunc(append([]lapse{{Port: port, From: s.siteTime(time.Now()), Seen: changesOf(v.Edition(), folderAt(port))}}, v.Lapses...), func(l lapse) bool {
@@ -41,10 +47,10 @@ func (s *Site) beginLapse(port home.Port) {
 // endLapse follows a whole scan of a folder that is watched.
 func (s *Site) endLapse(port home.Port) {
 	v, now, first := s.view(), s.siteTime(time.Now()), s.siteTime(s.DatesSince())
-	if at := v.lastLapse(port); at >= 0 && v.Lapses[at].Until == 0 {
+	if at := lastLapse(v.Lapses, port); at >= 0 && v.Lapses[at].Until == 0 {
 		s.change(func(v *view) {
 			v.Lapses = slices.Clone(v.Lapses)
-			v.Lapses[v.lastLapse(port)].Until = now
+			v.Lapses[lastLapse(v.Lapses, port)].Until = now
 		})
 	} else if at < 0 || v.Lapses[at].Until < first {
 		s.change(func(v *view) {
@@ -53,11 +59,29 @@ func (s *Site) endLapse(port home.Port) {
 	}
 }
 
-func (c *replica) noteLapses(told []lapse) {
+// loseTime begins a lapse for each folder of a first holder that has been put back. Only its followers know since when.
+func (v *view) loseTime() {
+	for _, l := range v.Lapses {
+		if isWatched(v.Lapses, l.Port) {
+			v.Lapses = append([]lapse{{Port: l.Port}}, v.Lapses...)
+		}
+	}
+}
+
+// vouchedFor is how long a first holder's message speaks for its folders. The next is due by then, and no change is published sooner without the follower.
+const vouchedFor = 2*pingEvery + time.Second
+
+func (c *replica) noteLapses(first *meeting) {
+	heard, told := *first.heardAt.Load(), first.heard().Lapses
 	for _, l := range told {
 		if l.Port == c.id.Port && l.Until != 0 {
-			c.NoteLapse(l.From, l.Until, l.Seen)
+			c.NoteLapse(cmp.Or(l.From, l.Until), l.Until, l.Seen)
 		}
+	}
+	if ahead := first.ahead.Load(); !isWatched(told, c.id.Port) {
+		c.NoteUnwatched()
+	} else if ahead != nil {
+		c.NoteWatched(heard.Add(*ahead + vouchedFor))
 	}
 }
 

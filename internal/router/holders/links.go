@@ -66,14 +66,11 @@ func (s *Site) arrange(offer *home.Offer) {
 	if main < 0 {
 		main = slices.IndexFunc(folders, func(f home.Folder) bool { return !slices.Contains(v.Further, f.Files) })
 	}
-	offer.Folder, offer.More = home.Folder{}, nil
+	if *offer = offer.WithMain(home.Port{}); main >= 0 {
+		*offer = offer.WithMain(folders[main].Files)
+	}
 	further := slices.Clip(v.Further)
-	for i, f := range folders {
-		if i == main {
-			offer.Folder = f
-			continue
-		}
-		offer.More = append(offer.More, f)
+	for _, f := range offer.More {
 		if !slices.Contains(further, f.Files) {
 			further = append(further, f.Files)
 		}
@@ -105,8 +102,10 @@ func (s *Site) take(shared *home.Shared, theirs serial, from *meeting) {
 		}
 		return
 	}
-	if f := state.Following(s.Block); f != nil && f.Pending { // the member has just named the folder
-		s.change(func(v *view) { v.Disk = "" })
+	if f := state.Following(s.Block); f != nil {
+		if shared.Offer = f.KeepPlaces(shared.Offer); f.Pending { // the member has just named the folder
+			s.change(func(v *view) { v.Disk = "" })
+		}
 	}
 	err := s.Update(func(state *home.State) error {
 		return home.Owner{Network: s.Network, State: state}.Take(s.Block, *shared)

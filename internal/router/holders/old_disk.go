@@ -49,6 +49,8 @@ func (s *Site) PutBack() {
 			v.await(followers)
 		}
 	})
+	s.rescans.Add(1) // which ends the lapse
+	s.Notify()
 }
 
 func (v *view) putBack() {
@@ -59,6 +61,7 @@ func (v *view) putBack() {
 		v.Covered = covered{}
 	}
 	v.PutBack()
+	v.loseTime()
 	v.SetUnconfirmed(true)
 }
 

@@ -171,6 +171,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 		})
 		s.keepCalling(p)
 	} else {
+		go s.SettleRemains() // nobody waits for a disk that hangs
 		s.keepLooking(p)
 	}
 }

@@ -77,7 +77,7 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 			next.Shared, t.shared, ours.Links = &links.Shared, links.Digest, links.serial
 		}
 	}
-	if t.first() && next.Differs {
+	if t.first() && (next.Differs || t.last == nil) {
 		next.Clock = t.readingAt(*v)
 	}
 	if t.first() && merged && !t.compared {

@@ -1,0 +1,100 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// beyondBlur is more than the 20 s by which a new first router's times may differ from the last one's, and the 20 s that it doubts for that.
+const beyondBlur = 45 * time.Second
+
+func TestARestoreIsUnsureOfWhatOnlyALostRouterHad(t *testing.T) {
+	for _, mishap := range []string{"lost", "put back", "replaced for a time"} {
+		t.Run(mishap, func(t *testing.T) {
+			inVirtualTime(t, func(t testing.TB) {
+				w, first, heir := newRing(t, 6)
+				w.ctx = t.Context() // the world's own would run out
+				second, e, saved := w.mesh[2], w.publishEssays(first), filepath.Join(t.TempDir(), "saved")
+				copied := e.invite(first, second)
+				time.Sleep(beyondBlur)
+				before := w.settled(first, second)
+				time.Sleep(beyondBlur)
+				first.Kill()
+				w.check(os.CopyFS(saved, os.DirFS(first.Dir)))
+				time.Sleep(20 * time.Second) // so the second router notes when it last heard
+				second.Kill()
+				editor, edited := first, e.folder
+				if mishap == "replaced for a time" {
+					editor, edited = heir, t.TempDir()
+					w.write(filepath.Join(edited, "index.txt"), "Moved")
+					(&office{world: w, editor: first}).recoverOn(heir)
+					w.run(heir, "rekey", "essays")
+					w.run(heir, "publish", edited, "--as", "essays")
+				} else {
+					w.check(first.Start(w.ctx))
+				}
+				w.write(filepath.Join(edited, "new.txt"), "New")
+				time.Sleep(20 * time.Second)
+				then := time.Now().Format(time.RFC3339)
+				time.Sleep(20 * time.Second)
+				editor.Kill()
+				w.check(second.Start(w.ctx))
+				switch mishap {
+				case "lost":
+					(&office{world: w, editor: first}).recoverOn(heir)
+					first = heir
+				case "put back":
+					w.check(os.RemoveAll(first.Dir))
+					w.check(os.CopyFS(first.Dir, os.DirFS(saved)))
+					fallthrough
+				default:
+					w.check(first.Start(w.ctx))
+				}
+				if time.Sleep(30 * time.Second); mishap == "put back" {
+					w.run(first, "confirm", "essays")
+				} else {
+					w.run(first, "rekey", "essays")
+					w.run(first, "publish", e.folder, "--as", "essays")
+					w.run(second, "holder", "join", w.run(first, "holder", "invite", "essays", second.Name), copied)
+				}
+				time.Sleep(25 * time.Second)
+				after := w.settled(first, second)
+				w.fails(first, "unsure", "history", "restore", "essays", t.TempDir(), "--at", then)
+				w.run(first, "history", "restore", "essays", t.TempDir(), "--at", after)
+				w.run(first, "history", "restore", "essays", t.TempDir(), "--at", before)
+			})
+		})
+	}
+}
+
+func TestEachFolderKeepsItsHistoryUnderANewFirstRouter(t *testing.T) {
+	for name, forgets := range map[string]bool{"following": false, "forgotten": true} {
+		t.Run(name, func(t *testing.T) {
+			inVirtualTime(t, func(t testing.TB) {
+				w, first, heir := newRing(t, 6)
+				w.ctx = t.Context() // the world's own would run out
+				second, e, drafts, restored := w.mesh[2], w.publishEssays(first), t.TempDir(), t.TempDir()
+				w.write(filepath.Join(drafts, "novel.txt"), "Chapter one")
+				w.run(first, "serve", "essays", "8000", drafts)
+				copied := e.invite(first, second)
+				time.Sleep(beyondBlur)
+				then := w.settled(first, second)
+				time.Sleep(beyondBlur)
+				w.run(first, "unpublish", e.folder)
+				first.Kill()
+				time.Sleep(20 * time.Second)
+				if forgets {
+					w.run(second, "site", "forget", "essays")
+				}
+				(&office{world: w, editor: first}).recoverOn(heir)
+				w.run(heir, "rekey", "essays")
+				w.run(heir, "serve", "essays", "8000", drafts)
+				w.run(second, "holder", "join", w.run(heir, "holder", "invite", "essays", second.Name), copied)
+				w.run(heir, "history", "restore", "essays", restored, "--at", then)
+				w.expectFiles(restored, map[string]string{"novel.txt": "Chapter one"})
+			})
+		})
+	}
+}

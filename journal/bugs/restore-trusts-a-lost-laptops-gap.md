@@ -1,0 +1,17 @@
+# restore-trusts-a-lost-laptops-gap
+
+State: fixed. Rank 1. Harm: wrong answer.
+
+If the first router was lost or put back after a change that its second router had missed, a restore to that time lacked the change, and reported success.
+
+**Found by.** An independent test of operators' tools, by a model, on real routers.
+
+**Cause.** Only the first holder said when [a lapse](../lapses-and-remains.md) had begun. One that is new or on an old disk cannot know that, and the latter began none at all.
+
+**Fix.** A follower notes up to when a first holder has spoken for the folder, on that holder's clock: its last message, and the 7 s in which the next is due. Each lapse begins no later than that. A first holder that is put back begins one, and one that still lasts counts too.
+
+**Cost.** Restores to all the time between end with status 1, even if nothing changed. A follower stores that time only when it stops or the first falls silent, so that its disk may sleep. After a crash it doubts from its last change. A meeting's first message has the clock's reading.
+
+**Tried and failed.** Nothing.
+
+**Test.** `e2e.TestARestoreIsUnsureOfWhatOnlyALostRouterHad`.
