@@ -239,7 +239,7 @@ func (r *router) mirror(ctx context.Context, block int) {
 	c := record.Copy{Begin: r.clock.now(), Reader: r.id, Host: r.hosts[block]}
 	folder := r.folder("mirror")
 	if _, err := r.wick(ctx, "mirror", r.folderAddress(block, record.Kept), folder, "--delete"); exitedWith(err, 4) {
-		c.Unchecked = true
+		c.Unchecked = !strings.Contains(err.Error(), "lacks changes that this copy has had") // either way its files are judged as after a success
 	} else if err != nil {
 		c.Error = err.Error()
 	}

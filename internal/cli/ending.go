@@ -146,7 +146,7 @@ func (a *app) exit(err error) int {
 	status := 1
 	if err == nil && a.unsaved != nil || errors.As(err, new(unsavedError)) {
 		status = exitUnsaved
-	} else if err == nil || errors.Is(err, errUnchecked) {
+	} else if err == nil || errors.Is(err, errUnchecked) || errors.Is(err, errAhead) {
 		status = exitUnchecked
 	}
 	if err = a.outcome(err); err == nil {

@@ -23,8 +23,10 @@ import (
 	"lanternwick.org/wick/internal/member/naming"
 )
 
-// exitUnchecked is the status that errUnchecked and errUnordered give.
+// exitUnchecked is the status that errUnchecked, errAhead and errUnordered give.
 const exitUnchecked = 4
+
+var errAhead = errors.New("the router that answers lacks changes that this copy has had, so its files may be older: run the same command again once the site's owner has confirmed them, or add --older to take them")
 
 var errUnchecked = errors.New("the files came from a second router that cannot reach the site's first router, which may have later ones: run the same command again later")
 
@@ -64,8 +66,7 @@ func mirrorCommand(a *app) *cobra.Command {
 		if result.Unchecked {
 			state, err = "complete, but may be out of date", errUnchecked
 		} else if result.Ahead {
-			state = "newer than the site"
-			a.sayf("The router that answers has older files than this copy. If the site has lost its later ones for good, --older takes what it has.")
+			state, err = "left as it was, and may be out of date", errAhead
 		}
 		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), state, plural(result.Files, "file"), folder.Size(result.Bytes),
 			plural(result.Fetched, "file"), folder.Size(result.Received))

@@ -253,6 +253,9 @@ func (h *history) forget(v Version) {
 	if h.bySum[v.Sum].Place == v.Place {
 		delete(h.bySum, v.Sum)
 	}
+	if h.listed[v.Sum].Place == v.Place {
+		delete(h.listed, v.Sum)
+	}
 	if recent := slices.DeleteFunc(h.byName[v.Name], func(other Version) bool { return other.Place == v.Place }); len(recent) > 0 {
 		h.byName[v.Name] = recent
 	} else {

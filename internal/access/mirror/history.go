@@ -85,7 +85,7 @@ type history struct {
 	mu        sync.Mutex // guards the rest, and is never held while the disk is used
 	byName    map[string][]Version
 	bySum     map[filelist.Sum]Version
-	listed    map[filelist.Sum]Version // those that the first holder was last told of, and may ask for
+	listed    map[filelist.Sum]Version // those that the first holder has been told of, and may ask for
 	unwritten []Version
 	latest    int64     // the time of the latest change that the copy has heard of
 	unheld    []Version // see takeUnheld

@@ -436,3 +436,20 @@ func TestAHistoryClaimsNoTimeThatHasExpired(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreOutlastsTheStartOfAnother(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f, folder := s.follower(""), s.TempDir()
+		then := s.put(files{"a": "the first"})
+		for i := range 2 * recentVersions {
+			s.put(files{"a": fmt.Sprint(i)})
+		}
+		r, err := Recall(s.Context(), f.remote(), "", then, 0)
+		must(s, err)
+		s.restore(time.Now(), s.TempDir())
+		_, err = (&Copy{Folder: folder}).Restore(s.Context(), []Source{f.remote()}, PastAt([]Recollection{r}, then), "")
+		if got := read(s, folder); err != nil || got["a"] != "the first" {
+			s.Errorf("it gives %q, %v", got, err)
+		}
+	})
+}

@@ -27,7 +27,7 @@ import (
 // The requests by which a first holder reads and erases a follower's history.
 //
 //	GET versions?path=PATH&at=TIME      a Version's line after "kept " or "lost " for each that stood then, and "end"
-//	GET .wick/part/NAME?FROM+SIZE+HASH  bytes of a version that the last such reply has named as kept
+//	GET .wick/part/NAME?FROM+SIZE+HASH  bytes of a version that such a reply has named as kept
 //	POST erasures?path=PATH&at=TIME     orders those that had ended by then to be erased; GET lists orders, and DELETE cancels
 const (
 	// HistoryPath begins the path of each of them. Nobody but the first holder may be answered.
@@ -210,7 +210,10 @@ func (c *Copy) writeVersions(ctx context.Context, w http.ResponseWriter, top, at
 	}
 	if undated == nil {
 		h.mu.Lock()
-		h.listed = listed
+		if h.listed == nil {
+			h.listed = listed
+		}
+		maps.Copy(h.listed, listed) // another restore may still be running
 		h.mu.Unlock()
 	}
 	_ = lines.Flush()

@@ -85,7 +85,7 @@ func (f publishedFolder) editionProblems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("some %s, so second routers and mirrors keep theirs, and readers get the later version or none (%s): fetch those back with \"wick mirror LINK %s\"%s",
 			older, strings.Join(names, ", "), naming.Quote(f.Folder), orConfirm))
 	case f.site.MirrorIsAhead():
-		problems = append(problems, "the "+older+", so a mirror keeps its own: bring the later ones back from there"+orConfirm)
+		problems = append(problems, "wick cannot tell whether the "+older+", so a mirror keeps its own: bring any later ones back from there"+orConfirm)
 	}
 	if h.Displaced() {
 		problems = append(problems, fmt.Sprintf("another router is the first one of %s too, as when a copy of this directory runs, so second routers that were away may serve old files: stop one of the two", f.block))
