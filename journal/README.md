@@ -611,6 +611,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [moved-inbox-gets-files-twice](bugs/moved-inbox-gets-files-twice.md) | wrong answer | 1 | fixed |
 | [new-follower-confirms-an-old-disk](bugs/new-follower-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
 | [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
+| [old-disk-freezes-mirrors](bugs/old-disk-freezes-mirrors.md) | wrong answer | 1 | fixed |
 | [old-disk-from-before-invitation-serves-old-files](bugs/old-disk-from-before-invitation-serves-old-files.md) | wrong answer | 1 | fixed |
 | [old-first-holder-serves-after-20s](bugs/old-first-holder-serves-after-20s.md) | wrong answer | 1 | fixed |
 | [old-follower-misses-changing-page](bugs/old-follower-misses-changing-page.md) | wrong answer | 1 | fixed |
@@ -1012,6 +1013,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | availability | 3 | open |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | availability | 3 | fixed |
 | [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | availability | 3 | fixed |
+| [restores-at-once-fail](bugs/restores-at-once-fail.md) | availability | 3 | fixed |
 | [retired-router-keeps-deliveries](bugs/retired-router-keeps-deliveries.md) | availability | 3 | fixed |
 | [retirement-ends-a-takeover-under-way](bugs/retirement-ends-a-takeover-under-way.md) | availability | 3 | fixed |
 | [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | availability | 3 | fixed |
