@@ -24,6 +24,7 @@ func TestADarkSiteSaysSoAndTheRemedyReleasesWhatWaited(t *testing.T) {
 		if _, err := owner.Wick(soon, "link", "remove", "essays", "ben"); err == nil || w.status(owner).Blocks[0].Untold == 0 {
 			t.Fatal("no revocation waits:", err)
 		}
+		w.fails(owner, "Most of the mesh is out of reach", "claim", "poems", "--wait", "5s")
 		w.run(owner, "claim", "essays", "--stay-dark=false", "--wait", "30s")
 		w.reads(w.mesh[2], e.main, "lamps.txt", "On lamps")
 		if untold := w.status(owner).Blocks[0].Untold; untold > 0 {

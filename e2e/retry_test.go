@@ -409,31 +409,36 @@ func TestADownloadOutlastsALongSilenceThoughTheOtherAnswerDiffers(t *testing.T) 
 	knownbug.Expect(t, "other-holder-resets-an-answer", breach)
 }
 
-// The first outage has used up the one request that the other program may get.
+// secondOutage cuts a download's holder off twice. The first outage uses up the one request that the other program may get.
+func secondOutage(t testing.TB, length time.Duration) (c *cinema, v *viewer, body []byte, rest func() ([]byte, error)) {
+	body, interval, retryEnded := film(1, 2*half), make(chan struct{}), make(chan error, 1)
+	c = newCinema(t, 2, func(s showing) {
+		if s.turn > 0 { // it is slow
+			_, err := io.Copy(io.Discard, s)
+			retryEnded <- err
+			return
+		}
+		s.play("a length", "", film(1, 2*half), interval)
+	})
+	v = c.view(c.reader, c.host)
+	v.ask("/film")
+	rest = v.begin(half)
+	cutOff(c.asked()[0], 8*time.Second)
+	time.Sleep(20 * time.Second)
+	c.wasAsked(2)
+	if len(retryEnded) == 0 || <-retryEnded == nil { // a program that is stalled may cut its answer short with an orderly end
+		t.Error("the retry was not reset when the first holder returned")
+	}
+	cutOff(c.asked()[0], length)
+	close(interval)
+	return c, v, body, rest
+}
+
 func TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks(t *testing.T) {
 	t.Parallel()
 	for _, second := range []time.Duration{15 * time.Second, time.Hour} {
 		inVirtualTimeAs(t, second.String(), func(t testing.TB) {
-			body, interval, retryEnded := film(1, 2*half), make(chan struct{}), make(chan error, 1)
-			c := newCinema(t, 2, func(s showing) {
-				if s.turn > 0 { // it is slow
-					_, err := io.Copy(io.Discard, s)
-					retryEnded <- err
-					return
-				}
-				s.play("a length", "", body, interval)
-			})
-			v := c.view(c.reader, c.host)
-			v.ask("/film")
-			rest := v.begin(half)
-			cutOff(c.asked()[0], 8*time.Second)
-			time.Sleep(20 * time.Second)
-			c.wasAsked(2)
-			if len(retryEnded) == 0 || <-retryEnded == nil { // a program that is stalled may cut its answer short with an orderly end
-				t.Error("the retry was not reset when the first holder returned")
-			}
-			cutOff(c.asked()[0], second)
-			close(interval)
+			c, v, body, rest := secondOutage(t, second)
 			if second < repairPromise {
 				v.gets(body, rest)
 			} else if took := v.breaks(body, rest, func() {}); took > repairPromise {
@@ -442,6 +447,19 @@ func TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks(t *testing.T) {
 			c.wasAsked(2)
 		})
 	}
+}
+
+func TestADownloadFromAProgramOutlastsALongSecondOutage(t *testing.T) {
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		c, _, body, rest := secondOutage(t, 44*time.Second)
+		var got []byte
+		if got, breach = rest(); !bytes.HasPrefix(body, got) || breach == nil && len(got) != len(body) {
+			t.Errorf("the reader has %d wrong bytes", len(got))
+		}
+		c.wasAsked(2)
+	})
+	knownbug.Expect(t, "second-outage-resets-an-answer", breach)
 }
 
 func TestAFeedEndsSoonAfterItsHolderIsLost(t *testing.T) {

@@ -903,6 +903,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | fixed |
 | [returning-follower-takes-the-site-down](bugs/returning-follower-takes-the-site-down.md) | availability | 2 | fixed |
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | fixed |
+| [second-outage-resets-an-answer](bugs/second-outage-resets-an-answer.md) | availability | 2 | open |
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
 | [shelf-abuse](bugs/shelf-abuse.md) | availability | 2 | fixed |
@@ -950,6 +951,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [collection-is-slow](bugs/collection-is-slow.md) | availability | 3 | fixed |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
 | [ctrl-c-leaves-the-terminal-silent](bugs/ctrl-c-leaves-the-terminal-silent.md) | availability | 3 | fixed |
+| [dark-command-waits-unexplained](bugs/dark-command-waits-unexplained.md) | availability | 3 | fixed |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [dead-streams-hold-up-a-busy-site](bugs/dead-streams-hold-up-a-busy-site.md) | availability | 3 | fixed |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |

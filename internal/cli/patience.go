@@ -126,6 +126,9 @@ func (p *patience) watch(ctx context.Context, what string, limit time.Duration) 
 		}
 		if ticks == 2 {
 			p.sayf("Waiting %s...", what)
+			if err == nil && slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Dark }) {
+				p.sayf("Most of the mesh is out of reach, and a dark site's changes wait for it. \"wick status\" tells what you can do.")
+			}
 		}
 	}
 }

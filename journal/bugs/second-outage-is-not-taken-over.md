@@ -12,6 +12,6 @@ At a site with two routers, a download gets the other router's help only once. I
 
 **Tried and failed.** Keeping the stand-in with a window of 0 mended the simulated case, and was undone because it [cut downloads short](parked-stand-in-truncates-download.md). Asking a holder again under a new id would break the promise of at most once. A holder that has restarted could be asked, but a reader cannot tell it from one that has forgotten the stream.
 
-**Fix.** [A takeover is now a retry above the session](../takeover-by-retry.md). A folder's download goes on with a request for the remaining range, at any holder and as often as needed. A program still gets a request only once at each holder, which is a stated limit. If all have had it, the connection is reset after 25 s of silence, and no longer after 226 s.
+**Fix.** [A takeover is now a retry above the session](../takeover-by-retry.md). A folder's download goes on with a request for the remaining range, at any holder and as often as needed. A program still gets a request only once at each holder, which is a stated limit. If all have had it, the connection is [reset after 25 s of silence](second-outage-resets-an-answer.md), and no longer after 226 s.
 
 **Test.** `e2e.TestADownloadFromAFolderMovesAsOftenAsNeeded` and `e2e.TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks`.
