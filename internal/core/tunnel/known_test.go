@@ -3,6 +3,7 @@ package tunnel
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -33,4 +34,22 @@ func TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws(t *testing.T) {
 
 func TestFriendsStayUpBehindABufferOfOnePacket(t *testing.T) {
 	knownbug.Expect(t, "friends-swamp-a-slow-line", swamp(t, 0.064, 2, 32))
+}
+
+// One seed in 400 shows it, and another processor may round its way past that.
+func TestSpikesThatHaveEndedLeaveNoQueue(t *testing.T) {
+	n, a, b := connect(t, 60, line{mbit: 5, delay: 15 * ms, queue: time.Second}, 0)
+	starved := func(r *rand.Rand) (hold, calm time.Duration) {
+		return 10*ms + scaled(90*ms, r.Float64()), scaled(80*ms, r.ExpFloat64())
+	}
+	n.spike(starved, true, &a.line, &b.line)
+	saturate(n, a, b, 4*time.Second)
+	a.line.spikes, b.line.spikes = nil, nil
+	saturate(n, a, b, 4*time.Second)
+	saturate(n, a, b, 8*time.Second)
+	var breach error
+	if median := quantile(a.line.waits, 0.5); median > 40*ms {
+		breach = fmt.Errorf("packets wait %v on a calm line", median.Round(ms))
+	}
+	knownbug.Unsteady(t, "stalls-leave-a-standing-queue", breach)
 }
