@@ -458,7 +458,7 @@ func TestARetiredSecondRouterStillErases(t *testing.T) {
 			breach = errors.New("the erasure no longer waits")
 		}
 	})
-	knownbug.Unsteady(t, "retired-follower-erases-nothing", breach)
+	knownbug.Expect(t, "retired-follower-erases-nothing", breach)
 }
 
 func TestARestoreIsUnsureOfATimeWhenTheFolderWasNotPublished(t *testing.T) {

@@ -12,4 +12,4 @@ A second router that you retire or shut off drops your erasures, and keeps your 
 
 **What to try.** The retiring command has the site's key, which a thief lacks once it is on paper. It could sign the orders that are to stand.
 
-**Test.** `e2e.TestARetiredSecondRouterStillErases`, which is expected to fail. In 1 of 23 runs the erasure still waited, which was not traced, so such a run passes.
+**Test.** `e2e.TestARetiredSecondRouterStillErases`, which is expected to fail. It has shown the bug in 280 runs of 280 since [a quiet follower notices a new claim](quiet-follower-misses-a-rekey.md).
