@@ -1036,6 +1036,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [site-aims-readers-at-a-shelf](bugs/site-aims-readers-at-a-shelf.md) | availability | 3 | fixed |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
 | [slow-copy-starves-a-download](bugs/slow-copy-starves-a-download.md) | availability | 3 | fixed |
+| [slow-holder-finishes-no-answer](bugs/slow-holder-finishes-no-answer.md) | availability | 3 | open |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
 | [slow-program-takes-in-a-crowd](bugs/slow-program-takes-in-a-crowd.md) | availability | 3 | open |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | fixed |

@@ -1,10 +1,12 @@
 package fetch
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/knownbug"
@@ -28,4 +30,21 @@ func TestAProgramsOtherHolderIsFoundHoweverLate(t *testing.T) {
 
 func TestAProgramsLateHolderFinishesAnAnswerThatHasBegun(t *testing.T) {
 	knownbug.Expect(t, "late-holder-finishes-no-answer", afterALateSearch(t, without(3, sized("", film))))
+}
+
+func TestAHolderOnAFullLineFinishesTheSameAnswerHoweverSlowly(t *testing.T) {
+	const answer = "HTTP/1.1 200 OK\r\n\r\n" + film
+	var err error
+	synctest.Test(t, func(*testing.T) {
+		s := &script{replies: []reply{{without(10, answer), ErrMissing}, whole(answer)}, piece: 7}
+		own := &missed{scripted: s.dial(0), silence: 7 * time.Second}
+		own.other = &lagging{scripted: s.dial(1), due: time.Now().Add(28 * time.Second)}
+		conn := Follow(own)
+		_, _ = io.WriteString(conn, aGet)
+		_, err = io.ReadAll(conn)
+	})
+	if err != nil && !errors.Is(err, control.ErrReset) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "slow-holder-finishes-no-answer", err)
 }
