@@ -227,7 +227,7 @@ func (s *Stream) take(a *attachment, data []byte) error {
 	s.received += uint64(len(data))
 	s.active = s.heard
 	if v := s.visitor; v != nil && len(data) > 0 && v.begun && s.sent == s.written() {
-		v.askedAt = s.heard // a further request
+		v.asksAgain(s.heard)
 	}
 	if !s.closed {
 		s.in.Write(data)

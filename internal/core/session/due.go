@@ -18,10 +18,10 @@ const (
 )
 
 // overdue reports whether a visitor that has found no room is to be refused.
-// One reader's page of pictures is not, since nothing overtakes it and its queue only shrinks.
+// One reader's page of pictures is not, since nothing overtakes it and its queue only shrinks, unless open connections keep asking.
 func (p *pool) overdue(s *Stream) bool {
 	v, now := s.visitor, p.loop.Now()
-	if at, ever := p.crowdedAt[s.link.Block]; (!ever || now >= at+promised) && !p.order.overloaded(now) && now >= p.refusingUntil {
+	if at, ever := p.crowdedAt[s.link.Block]; (!ever || now >= at+promised) && !p.order.overloaded(now) && now >= p.refusingUntil && !p.overshoot.lasts() {
 		return false
 	}
 	if v.outwaited && now >= p.refusingUntil {

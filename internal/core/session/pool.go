@@ -31,6 +31,8 @@ const (
 	spared = 16 << 20
 	// While the answers that wait take this much, further requests wait unread, which costs far less.
 	maxBacklog = 4 << 20
+	// Late visitors wait while those answers take more than this.
+	lateBacklog = maxBacklog / 4
 
 	// A group gets at most this many times what is left.
 	shareGain = 4
@@ -145,11 +147,14 @@ func (p *pool) admit(s *Stream, oldest bool) bool {
 	v, now := s.visitor, p.loop.Now()
 	p.reviewSoon()
 	v.queuedAt = cmp.Or(v.queuedAt, now)
+	mayOvertake := p.overshoot.hasRoom(now-v.queuedAt) && p.used.allows(v.from, memory, maxMemory)
 	switch stale := v.late(now) && !v.due; {
-	case stale && !oldest && p.used.total[backlog] > maxBacklog/4:
+	case mayOvertake && v.late(now) && p.overshoot.lasts() && p.overshoot.queued < crowd:
+		v.overtakes = true
+	case stale && !oldest && p.used.total[backlog] > lateBacklog:
 		return false
 	case p.hasRoom(v.from):
-	case !stale && p.overshoot.hasRoom(now-v.queuedAt) && p.used.allows(v.from, memory, maxMemory):
+	case !stale && mayOvertake:
 		v.overtakes = true
 	default:
 		return false

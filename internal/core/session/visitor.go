@@ -74,7 +74,9 @@ type visitor struct {
 	trickledAt time.Duration
 	rank       rank // as of the last sorting
 	reserved   bool // room in the backlog is kept for it, since its program has only just been given the request
-	overtakes  bool // it was admitted past an overshoot
+	overtakes  bool // it was admitted past an overshoot, and has not asked again
+	askedAgain bool // its latest request came by the open connection, and so was never admitted
+	overtook   bool // before it asked again
 	cameLate   bool
 	outwaited  bool // its reader has sat out an outage
 	due        bool // as of the last review; see markDue
@@ -94,6 +96,12 @@ type visitor struct {
 
 func (v *visitor) become(state visitState, now time.Duration) {
 	v.state, v.since, v.paidTo = state, now, now
+}
+
+// asksAgain notes a further request. Only a visitor's first answer overtakes.
+func (v *visitor) asksAgain(now time.Duration) {
+	v.askedAt, v.askedAgain = now, true
+	v.overtook, v.overtakes = v.overtook || v.overtakes, false
 }
 
 // OutOfTouch reports whether a visitor's reader may have sent bytes that an outage holds up: it has missed a ping, or only just resumed.
