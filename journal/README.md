@@ -802,6 +802,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [early-reset-is-lost](bugs/early-reset-is-lost.md) | crash or hang | 2 | fixed |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
 | [full-site-keeps-visitors-waiting](bugs/full-site-keeps-visitors-waiting.md) | crash or hang | 2 | fixed |
+| [newcomer-gets-neither-page-nor-refusal](bugs/newcomer-gets-neither-page-nor-refusal.md) | crash or hang | 2 | fixed |
 | [nickname-holds-a-raw-stream](bugs/nickname-holds-a-raw-stream.md) | crash or hang | 2 | fixed |
 | [overload-trace](bugs/overload-trace.md) | crash or hang | 2 | fixed |
 | [raw-stream-hangs](bugs/raw-stream-hangs.md) | crash or hang | 2 | fixed |
