@@ -186,6 +186,9 @@ func (c takeBack) play(t testing.TB, fault mishap) {
 	}
 	if !fault.succeeds {
 		b.mend()
+		if c.grant == "(public)" { // the command has said that its claim is not saved, and the status shows that apart
+			b.check(b.owner.Await(b.ctx, func(s control.Status) bool { return s.Blocks[0].Saved }))
+		}
 	}
 	b.makeRoom()
 	putBack()
