@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"context"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -29,6 +31,41 @@ func TestADarkSiteSaysSoAndTheRemedyReleasesWhatWaited(t *testing.T) {
 		w.reads(w.mesh[2], e.main, "lamps.txt", "On lamps")
 		if untold := w.status(owner).Blocks[0].Untold; untold > 0 {
 			t.Errorf("%d notices still wait", untold)
+		}
+	})
+}
+
+func TestTheRevocationsOfADarkSiteHoldUpNoneOfASiteThatServesIslands(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		const readers = 33 // more than a router gives notices of at once
+		w, owner, _ := newRing(t, 17)
+		w.publishEssays(owner)
+		w.run(owner, "claim", "poems", "--stay-dark=false")
+		w.run(owner, "link", "add", "poems", "ben")
+		for i := range readers {
+			w.run(owner, "link", "add", "essays", "reader"+strconv.Itoa(i))
+		}
+		time.Sleep(10 * time.Second)
+		for _, r := range w.mesh[5:] {
+			r.Kill()
+		}
+		time.Sleep(30 * time.Second)
+		remove := func(site, reader string, within time.Duration) {
+			soon, cancel := context.WithTimeout(t.Context(), within)
+			defer cancel()
+			if _, err := owner.Wick(soon, "link", "remove", site, reader); err != nil && !strings.Contains(err.Error(), "holds on this router") {
+				t.Fatal(err)
+			}
+		}
+		for i := range readers {
+			remove("essays", "reader"+strconv.Itoa(i), time.Second/4)
+		}
+		if untold := w.status(owner).Blocks[0].Untold; untold < readers {
+			t.Fatalf("only %d notices wait", untold)
+		}
+		remove("poems", "ben", 30*time.Second)
+		if b := w.status(owner).Blocks[1]; b.Untold > 0 {
+			t.Errorf("%d notices of %s still wait", b.Untold, b.Name)
 		}
 	})
 }

@@ -953,6 +953,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
 | [ctrl-c-leaves-the-terminal-silent](bugs/ctrl-c-leaves-the-terminal-silent.md) | availability | 3 | fixed |
 | [dark-command-waits-unexplained](bugs/dark-command-waits-unexplained.md) | availability | 3 | fixed |
+| [dark-notices-hold-up-a-revocation](bugs/dark-notices-hold-up-a-revocation.md) | availability | 3 | fixed |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [dead-streams-hold-up-a-busy-site](bugs/dead-streams-hold-up-a-busy-site.md) | availability | 3 | fixed |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |

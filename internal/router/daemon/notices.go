@@ -10,8 +10,15 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// noticesAtOnce bounds the throwaway blocks that the router holds while it gives notices.
+// noticesAtOnce bounds the throwaway blocks that the router holds while it gives notices, for each islandRule.
 const noticesAtOnce = 32
+
+// islandRule is what decides whether a notice may be given in an island. Those that must wait take no room from others.
+type islandRule struct{ stayDark, servesIslands bool }
+
+func (d *Daemon) ruleOf(owed owedNotice) islandRule {
+	return islandRule{owed.StayDark, servesIslands(d.state, owed.block)}
+}
 
 // notices is what one state has to tell the mesh about dead links and grants, and listens for. See home.Notice.
 type notices struct {
@@ -147,6 +154,12 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address, offered 
 		}
 		return given
 	})
+	held := map[islandRule]int{}
+	for _, owed := range d.notices.owed {
+		if slices.Contains(giving, owed.at) {
+			held[d.ruleOf(owed)]++
+		}
+	}
 	for _, owed := range slices.Backward(d.notices.owed) {
 		switch {
 		case mesh.Has(owed.at):
@@ -160,7 +173,8 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address, offered 
 			if d.node.Block(owed.at).Dark { // the member may since have chosen to serve islands
 				d.holdNotice(now, owed)
 			}
-		case len(giving) < noticesAtOnce:
+		case held[d.ruleOf(owed)] < noticesAtOnce:
+			held[d.ruleOf(owed)]++
 			d.holdNotice(now, owed)
 			giving = append(giving, owed.at)
 		}
