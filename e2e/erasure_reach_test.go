@@ -105,3 +105,39 @@ func TestAnErasureNamesTheFoldersOwnBin(t *testing.T) {
 		(&office{world: w}).says(first, 0, "This leaves 1 earlier version", "history", "erase", "essays", "/")
 	})
 }
+
+func TestACancellationTakesAPathInAnyOfTheSitesFolders(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		second, e, drafts := w.mesh[1], w.publishEssays(first), t.TempDir()
+		w.write(filepath.Join(drafts, "lamps.txt"), "A draft")
+		w.run(first, "serve", "essays", "8000", drafts)
+		e.invite(first, second)
+		w.settled(first, second)
+		for _, folder := range []string{e.folder, drafts} {
+			w.run(first, "history", "erase", folder, filepath.Join(folder, "lamps.txt"))
+			w.run(first, "history", "erase", "essays", filepath.Join(folder, "lamps.txt"), "--cancel")
+			if listed, err := first.Output(w.ctx, "history", folder); err != nil || strings.Contains(listed, "will be erased") {
+				t.Errorf("an erasure still waits: %s %v", listed, err)
+			}
+		}
+	})
+}
+
+func TestAnErasureNamesItsTextInAFoldersFormerCopy(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		second, e, drafts := w.mesh[1], w.publishEssays(first), t.TempDir()
+		w.write(filepath.Join(drafts, "diary.txt"), "Too candid")
+		w.run(first, "serve", "essays", "8000", drafts)
+		e.invite(first, second)
+		w.settled(first, second)
+		w.run(first, "unpublish", drafts)
+		w.run(first, "serve", "essays", "8080", drafts)
+		time.Sleep(5 * time.Second)
+		w.settled(first, second)
+		w.write(filepath.Join(drafts, "diary.txt"), "Less so")
+		w.settled(first, second)
+		w.fails(first, "diary.txt in another or an --unpublished folder", "history", "erase", drafts, "diary.txt")
+	})
+}

@@ -102,7 +102,7 @@ func historyEraseCommand(a *app) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		var k keepers
 		if cancel && !unpublished {
-			k, err = a.findAllKeepers(cmd.Context(), args[0])
+			k, err = a.findAllKeepers(cmd.Context(), args[0], args[1])
 		} else if !unpublished {
 			k, err = a.findKeepers(cmd.Context(), args[0])
 		}
@@ -339,13 +339,7 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		if last := recollections[len(recollections)-1]; k.former && last.Name == "" {
 			keptHere = slices.ContainsFunc(last.Versions, func(v mirror.Recalled) bool { return v.End != mirror.Current && v.Kept && v.Size > 0 })
 		}
-		whole, err := a.recall(ctx, keepers{sources: k.sources}, "", time.Time{})
-		if err != nil {
-			a.sayf("wick cannot tell whether other paths have the same text: %v", err)
-		}
-		for _, r := range whole {
-			spared = append(spared, r.Spared(path, k.takenDown)...)
-		}
+		spared = a.spared(ctx, k, path)
 	}
 	if k.former {
 		k.sources = k.sources[:len(k.sources)-1]
@@ -394,6 +388,25 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		return fmt.Errorf("the same text stays under %s: %s. To be rid of it, delete and erase those too", plural(len(spared), "other path"), someNames(spared))
 	}
 	return nil
+}
+
+// spared returns the other paths, in any of a site's folders, under which an erasure would leave one of its texts.
+func (a *app) spared(ctx context.Context, k keepers, path string) (names []string) {
+	whole, err := a.recall(ctx, keepers{sources: k.sources}, "", time.Time{})
+	others, unreached := a.besides(ctx, k)
+	elsewhere, unread := a.recall(ctx, keepers{sources: others.sources}, "", time.Time{})
+	if err := cmp.Or(err, unreached, unread); err != nil {
+		a.sayf("wick cannot tell whether other paths have the same text: %v", err)
+	}
+	for _, r := range whole {
+		names = append(names, r.Spared(path, k.takenDown)...)
+		for _, other := range elsewhere {
+			for _, name := range other.Keeping(r.ErasedWith(path, k.takenDown)) {
+				names = append(names, name+" in another or an --unpublished folder")
+			}
+		}
+	}
+	return names
 }
 
 // cancelErasures also owes the mesh their notices. Those come first: once the orders have gone, the command cannot be repeated.

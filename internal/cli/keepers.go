@@ -134,7 +134,8 @@ func (a *app) findRemains(ctx context.Context, typed string) (keepers, error) {
 }
 
 // findAllKeepers takes a site's name for all its folders, published or not. No source is a former one, where no order stands.
-func (a *app) findAllKeepers(ctx context.Context, typed string) (all keepers, _ error) {
+// Its folder is the one in which a path lies, if that is typed as one on this machine.
+func (a *app) findAllKeepers(ctx context.Context, typed, path string) (all keepers, _ error) {
 	state, err := a.state()
 	if err != nil {
 		return all, err
@@ -152,7 +153,11 @@ func (a *app) findAllKeepers(ctx context.Context, typed string) (all keepers, _ 
 		if err != nil {
 			return all, err
 		}
-		all = k.with(all)
+		if local, _ := filepath.Abs(path); all.folder == "" || within(local, k.folder) && !within(all.folder, k.folder) { // without a working directory, pathOf refuses it
+			all = k.with(all)
+		} else {
+			all = all.with(k)
+		}
 	}
 	return all.with(a.unpublishedBeside(ctx, all)), nil
 }
@@ -179,6 +184,19 @@ func (a *app) unpublishedBeside(ctx context.Context, k keepers) keepers {
 		rest.absent = secondRoutersOf(b)
 	}
 	return rest
+}
+
+// besides returns the keepers of a site's other folders, published or not.
+func (a *app) besides(ctx context.Context, k keepers) (others keepers, err error) {
+	b := k.state.Block(k.block)
+	others = a.unpublishedBeside(ctx, k)
+	for _, service := range historiesOf(k.state, b) {
+		if topOf(service) != k.folder {
+			more, failed := a.keepersOf(ctx, k.state, b, service)
+			others, err = others.with(more), errors.Join(err, failed)
+		}
+	}
+	return others, err
 }
 
 func secondRoutersOf(b *home.Block) []string {

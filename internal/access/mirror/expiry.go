@@ -122,21 +122,31 @@ func (s span) isNear(at int64) bool {
 	return s != span{} && s.From-clockSlack <= at && at < s.Until+clockSlack
 }
 
-// Spared returns the other paths under which an erasure of a path would leave one of its earlier texts, in the site or in the bin.
-// The recollection must be of the whole site. With last, the erasure takes the last versions too.
+// Spared returns the other paths under which an erasure of a path would leave one of its texts. The recollection must be of the whole folder.
 func (r Recollection) Spared(path string, last bool) []string {
-	erased, spared := map[filelist.Sum]bool{}, map[string]bool{}
+	return slices.DeleteFunc(r.Keeping(r.ErasedWith(path, last)), func(name string) bool { return IsUnder(name, path) })
+}
+
+// ErasedWith returns the texts that an erasure of a path takes. With last, those are the last versions too.
+func (r Recollection) ErasedWith(path string, last bool) map[filelist.Sum]bool {
+	erased := map[filelist.Sum]bool{}
 	for _, v := range r.Versions {
 		if (last || v.End != Current) && IsUnder(v.Name, path) && v.Size > 0 && !v.Pending() {
 			erased[v.Sum] = true
 		}
 	}
+	return erased
+}
+
+// Keeping returns the paths under which any of some texts is kept, in the site or in the bin.
+func (r Recollection) Keeping(texts map[filelist.Sum]bool) []string {
+	names := map[string]bool{}
 	for _, v := range r.Versions {
-		if v.Kept && erased[v.Sum] && !IsUnder(v.Name, path) {
-			spared[v.Name] = true
+		if v.Kept && texts[v.Sum] {
+			names[v.Name] = true
 		}
 	}
-	return slices.Sorted(maps.Keys(spared))
+	return slices.Sorted(maps.Keys(names))
 }
 
 // isDue reports whether what went to a bin on some day has had its time.
