@@ -233,6 +233,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [backup-advises-force-and-loses-more](bugs/backup-advises-force-and-loses-more.md) | lost data | 1 | fixed |
 | [backup-replaces-other-claims](bugs/backup-replaces-other-claims.md) | lost data | 1 | fixed |
 | [block-forget-wipes-key-first](bugs/block-forget-wipes-key-first.md) | lost data | 1 | fixed |
+| [cancel-misreads-a-local-path](bugs/cancel-misreads-a-local-path.md) | lost data | 1 | fixed |
 | [cancel-misses-an-unpublished-folder](bugs/cancel-misses-an-unpublished-folder.md) | lost data | 1 | fixed |
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | lost data | 1 | fixed |
 | [connect-cuts-upload-and-succeeds](bugs/connect-cuts-upload-and-succeeds.md) | lost data | 1 | fixed |
@@ -414,6 +415,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [emptied-hiding-state-draws-new-guards](bugs/emptied-hiding-state-draws-new-guards.md) | exposure | 2 | fixed |
 | [emptied-settings-lift-the-caps](bugs/emptied-settings-lift-the-caps.md) | exposure | 2 | fixed |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | exposure | 2 | fixed |
+| [erasure-misses-a-folders-former-copy](bugs/erasure-misses-a-folders-former-copy.md) | exposure | 2 | fixed |
 | [fast-clock-hides-from-an-erasure](bugs/fast-clock-hides-from-an-erasure.md) | exposure | 2 | fixed |
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |
 | [first-beacon-shows-a-wrong-date](bugs/first-beacon-shows-a-wrong-date.md) | exposure | 2 | fixed |
