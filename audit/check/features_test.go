@@ -78,7 +78,8 @@ var featureCases = []struct {
 		addFaults(r, record.Fault{At: s.End + 10*time.Second, Kind: record.FullDisk, Router: s.Inbox, Detail: "the machine's"})
 	}},
 	{"", "it is called full, and the disk is nearly so", func(r *record.Record) { refuseOnTightDisk(r, "the inbox is full") }},
-	{"taken", "it fails otherwise on such a disk", func(r *record.Record) { refuseOnTightDisk(r, "no space left") }},
+	{"", "the system finds no room for it there", func(r *record.Record) { refuseOnTightDisk(r, "no space left") }},
+	{"taken", "it fails otherwise on such a disk", func(r *record.Record) { refuseOnTightDisk(r, "it was refused") }},
 	{"taken", "it takes 31 s", func(r *record.Record) { r.Sendings[0].End += 30 * time.Second }},
 	{"sealed", "the second router has its text", func(r *record.Record) { r.Finds[2].Parcel = r.Finds[0].Parcel }},
 

@@ -75,7 +75,7 @@ func inboxesTakeFiles(h *history, v *Verdict) {
 	for _, s := range h.Sendings {
 		toldFull := strings.Contains(s.Error, "is full") || strings.Contains(s.Error, "no space left")
 		unfit := func(f record.Fault) bool {
-			full := f.Kind == record.FullDisk || f.Kind == record.TightDisk && f.Router == s.Inbox && strings.Contains(s.Error, "inbox is full")
+			full := f.Kind == record.FullDisk || f.Kind == record.TightDisk && toldFull
 			if full && f.Detail == "the machine's" && toldFull {
 				f.At -= time.Second + slack // the audit looks once a second for a disk that is filled from outside
 			}

@@ -6,10 +6,12 @@ The audit blamed an inbox that rightly called itself full.
 
 **Found by.** `audit/power-loss --plan outside-inboxes --seed 837957702`, with 3 of 168 sendings. They came as the script filled the disks, and 1.3 to 3.9 s before the audit noted that.
 
-**Cause.** An inbox leaves 256 MiB or a twentieth of its disk free, whichever is less. The audit noted a disk only once it saw under 16 free blocks there.
+**Cause.** An inbox leaves 256 MiB or a twentieth of its disk free, whichever is less. The audit noted a disk only once it saw under 16 free blocks there. A disk that has been filled can stay above that for seconds.
 
-**Fix.** It also records when a disk has less room than that. This excuses only an inbox's own word that it is full.
+**Fix.** It also records when a disk has less room than that. This excuses only a sending that says that there is no room.
 
 **Cost.** None.
 
-**Test.** Two planted cases in `audit/check/features_test.go`. Any other failure on such a disk is still a breach.
+**Tried and failed.** At first it excused only the inbox's own word. In a replay, the system refused a sender 286 kB on such a disk, 3.3 s before the audit called that full.
+
+**Test.** Three planted cases in `audit/check/features_test.go`. Any other failure on such a disk is still a breach.
