@@ -12,5 +12,6 @@ The audit's plan `inboxes` met it with the seed 994643666. Three of its twelve r
 **Fix.** None is possible without the member's word. A right clock beside slow witnesses looks just like a fast clock beside right ones. Going by the clock wins here, but there it makes somebody's later rekey lose, which has reported success. Going by the earlier time harms only the rekey that can say so.
 
 **Tried and failed.** Going by the machine's clock is what the router did before, and `e2e.TestARekeyIsDatedWithinItsRunIfItsWitnessesAreRight` fails with it.
+Ignoring only witnesses that are over 30 s behind ended this bug in 10 of 10 runs, but a fast clock then spoilt a later rekey in 10 of 10. Letting them set a claim back by at most 30 s left the bug in all 10.
 
 **Test.** `e2e.TestASlowWitnessMakesNoRekeyLose` is expected to fail. `e2e.TestAMembersWordOverrulesASlowWitness` shows the remedy.
