@@ -4,8 +4,9 @@
 
 ## Every run
 
-Each study ran with seed 1 among 1,000 routers, with [the manual's flags](../docs/lab.md#leak-studies), on one core. 0.6 is 7c4f6dd5. A figure is the percentage named by the best analysis of its kind, with its 95% interval.
-The column for 0.5.0 has the published figures. H was run again on ad57a016, and gave the same.
+Each study but R had seed 1. All ran among 1,000 routers, with [the manual's flags](../docs/lab.md#leak-studies), on one core. 0.6 is 7c4f6dd5. A figure is the percentage named by the best analysis of its kind, with its 95% interval.
+H, both forms of I, M, P and R were also run on 0.5.0 (ad57a016), and gave its published figures. For C, D, N and O that column only quotes those.
+I and N were repeated on 6904dc69, after a change to doors, and gave the same figures as 7c4f6dd5.
 
 | Study | Observers name | 0.5.0 | 0.6 |
 | --- | --- | --- | --- |
@@ -20,9 +21,12 @@ The column for 0.5.0 has the published figures. H was run again on ad57a016, and
 | | A reader; what a friend reads, pooled | 8.2; 84 | 8.2 (5.5 to 11.9); 84 |
 | M | Either of two holders, by fetching | 6.9 | 7.1 (6.2 to 8.1) |
 | N | A crowded owner | 5.0 | 4.6 (3.3 to 6.3) |
+| O | Either of two unlisted holders in a day | 3.4 | 2.6 (1.9 to 3.5) |
 | P | A follower, by its signpost | 10.4 | 10.4 (8.3 to 13.0) |
+| R, seeds 1001 to 1003 | An owner, from routing | 0.24; 0.21; 0.10 | 0.17; 0.14; 0.07 |
+| | From flows | 0.52; 0.41; 0.31 | 0.42; 0.38; 0.17 |
 
-**No figure has moved beyond its interval.** One seed cannot show a change of under about a point near 5%.
-A, B and J need 9,000 routers, and were not repeated for lack of processor time.
+**No figure has risen beyond its interval.** One seed cannot show a change of under about a point near 5%.
+A, B and J need 9,000 routers, and were not repeated for lack of processor time. Nor were R's other 27 meshes, so its bound is still that of 0.5.
 
 One fix has added a leak that none of these scores: [a mirror tells when a first router is off](bugs/readers-see-a-holder-go-off.md).
