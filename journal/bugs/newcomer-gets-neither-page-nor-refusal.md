@@ -13,7 +13,7 @@ While open connections kept a site's line full, a new visitor could wait for goo
 - One reader's visitors were not refused unless more kept coming.
 
 **Fix.** Only a connection's first answer overtakes. While further requests hold over 1 MiB of the backlog, a few late visitors may overtake too, and any that finds no room is refused in time.
-In two runs of the script, all 70 connections were served, and every newcomer had its page within a second.
+In eight runs of the script, all 70 connections were served, and every newcomer had its page within 1.5 s. One run had half the usual answers a second, for a reason that was not traced.
 
 **Cost.** More connections share the line, so each waits longer for its next answer. A reader whose own open connections fill the line can have further ones refused.
 
