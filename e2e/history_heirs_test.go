@@ -72,7 +72,7 @@ func TestARestoreIsUnsureOfWhatOnlyALostRouterHad(t *testing.T) {
 }
 
 func TestEachFolderKeepsItsHistoryUnderANewFirstRouter(t *testing.T) {
-	for name, forgets := range map[string]bool{"following": false, "forgotten": true} {
+	for _, name := range []string{"following", "forgotten", "joined first"} {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, func(t testing.TB) {
 				w, first, heir := newRing(t, 6)
@@ -87,13 +87,17 @@ func TestEachFolderKeepsItsHistoryUnderANewFirstRouter(t *testing.T) {
 				w.run(first, "unpublish", e.folder)
 				first.Kill()
 				time.Sleep(20 * time.Second)
-				if forgets {
+				if name == "forgotten" {
 					w.run(second, "site", "forget", "essays")
 				}
 				(&office{world: w, editor: first}).recoverOn(heir)
 				w.run(heir, "rekey", "essays")
-				w.run(heir, "serve", "essays", "8000", drafts)
+				if name != "joined first" {
+					w.run(heir, "serve", "essays", "8000", drafts)
+				}
 				w.run(second, "holder", "join", w.run(heir, "holder", "invite", "essays", second.Name), copied)
+				w.run(heir, "serve", "essays", "8000", drafts)
+				time.Sleep(5 * time.Second)
 				w.run(heir, "history", "restore", "essays", restored, "--at", then)
 				w.expectFiles(restored, map[string]string{"novel.txt": "Chapter one"})
 			})

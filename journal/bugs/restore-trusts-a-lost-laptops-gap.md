@@ -10,7 +10,7 @@ If the first router was lost or put back after a change that its second router h
 
 **Fix.** A follower notes up to when a first holder has spoken for the folder, on that holder's clock: its last message, and the 7 s in which the next is due. Each lapse begins no later than that. A first holder that is put back begins one, and one that still lasts counts too.
 
-**Cost.** Restores to all the time between end with status 1, even if nothing changed. A follower stores that time only when it stops or the first falls silent, so that its disk may sleep. After a crash it doubts from its last change. A meeting's first message has the clock's reading.
+**Cost.** Restores to all the time between end with status 1, even if nothing changed. A follower stores that time only with a change, or when it stops or the first falls silent, so that its disk may sleep. After a crash it doubts from its last change. A meeting's first message has the clock's reading.
 
 **Tried and failed.** Nothing.
 

@@ -297,6 +297,6 @@ func (p *pass) storeCoverage() error {
 		}
 		changed := now.Lacked != o.Covered.Lacked || !slices.Equal(now.Seen, o.Covered.Seen)
 		o.Covered = now
-		return changed
+		return p.history.addLapses(o, changed) || changed
 	})
 }

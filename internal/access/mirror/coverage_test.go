@@ -263,3 +263,22 @@ func TestAnUpgradeBringsNoErasedNameBack(t *testing.T) {
 		}
 	})
 }
+
+func TestALapseBeginsAtTheLastWatchThoughLaterChangesAndACrashCameFirst(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		before := s.put(files{"a": "1"})
+		time.Sleep(time.Minute)
+		f.NoteWatched(time.Now())
+		time.Sleep(time.Minute)
+		gap := time.Now()
+		time.Sleep(time.Minute)
+		s.put(files{"b": "2"})
+		f.restart()
+		f.NoteLapse(time.Now().UnixMilli(), time.Now().UnixMilli(), nil)
+		s.expectPast(before, files{"a": "1"})
+		if past, _ := s.restore(gap, s.TempDir()); len(past.Unsure) == 0 {
+			s.Error("it is sure of a time for which no first holder has spoken")
+		}
+	})
+}

@@ -76,22 +76,30 @@ func (h *history) watchedBefore() int64 {
 	if h.found == nil || len(h.found.Covered.Seen) == 0 {
 		return 0
 	}
-	return max(h.found.Watched, h.found.Covered.Latest+1)
+	return cmp.Or(h.found.Watched, h.found.Covered.Latest+1)
 }
 
-// StoreLapses stores the watch only at the last call, or once the first holder has fallen silent, so that an idle disk may sleep.
+// StoreLapses stores the watch by itself only at the last call, or once the first holder has fallen silent, so that an idle disk may sleep.
 func (c *Copy) StoreLapses(last bool) {
-	_ = c.changeOrders(func(o *orders) (changed bool) { // or else the next call does it
-		if w := c.history.watch; o.Began != 0 && w.until != 0 && w.until != o.Watched && (last || time.Since(w.moved) > silentAfter) {
-			o.Watched, changed = w.until, true
-		}
-		for _, lapse := range c.history.toldLapses() {
-			if o.Began != 0 && !slices.Contains(o.Lapses, lapse) {
-				o.Lapses, changed = append(slices.Clip(o.Lapses), lapse), true
-			}
-		}
-		return changed
+	_ = c.changeOrders(func(o *orders) bool { // or else the next call does it
+		return c.history.addLapses(o, last || time.Since(c.history.watch.moved) > silentAfter)
 	})
+}
+
+// addLapses reports whether the orders lacked any, or the watch if that is wanted. The caller holds mu.
+func (h *history) addLapses(o *orders, withWatch bool) (changed bool) {
+	if o.Began == 0 {
+		return false
+	}
+	if until := cmp.Or(h.watch.until, h.watchedBefore()); withWatch && until != 0 && until != o.Watched {
+		o.Watched, changed = until, true
+	}
+	for _, lapse := range h.toldLapses() {
+		if !slices.Contains(o.Lapses, lapse) {
+			o.Lapses, changed = append(slices.Clip(o.Lapses), lapse), true
+		}
+	}
+	return changed
 }
 
 // unwatched returns a line for each lapse. One file is sure from the time since which it has been as it is.

@@ -284,13 +284,13 @@ func (f *Following) furtherPlace(port Port) string {
 }
 
 // KeepPlaces returns an offer under which each copy stays where it lies, with its history. A new first holder does not know those places.
-// It reads the disk only if the member has just named the folder.
+// It reads the disk only for a folder that the last offer lacked.
 func (f *Following) KeepPlaces(offer Offer) Offer {
 	has := func(folders []Folder, port Port) bool {
 		return slices.ContainsFunc(folders, func(of Folder) bool { return of.Files == port })
 	}
 	isFurther := func(of Folder) bool {
-		return has(f.Offer.More, of.Files) || f.Pending && slices.Contains(f.Places(), f.furtherPlace(of.Files))
+		return has(f.Offer.More, of.Files) || of.Files != (Port{}) && slices.Contains(f.Places(), f.furtherPlace(of.Files))
 	}
 	if has(offer.Folders(), f.Offer.Files) {
 		return offer.WithMain(f.Offer.Files)
