@@ -572,6 +572,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [after-handshake-get-reaches-both](bugs/after-handshake-get-reaches-both.md) | wrong answer | 1 | fixed |
 | [answers-while-alone](bugs/answers-while-alone.md) | wrong answer | 1 | fixed |
 | [backup-overstates-restored-phrase](bugs/backup-overstates-restored-phrase.md) | wrong answer | 1 | fixed |
+| [crash-after-join-forgets-a-lapse](bugs/crash-after-join-forgets-a-lapse.md) | wrong answer | 1 | fixed |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | wrong answer | 1 | fixed |
 | [deleted-page-stays-while-its-inode-is-hashed](bugs/deleted-page-stays-while-its-inode-is-hashed.md) | wrong answer | 1 | fixed |
 | [deleted-text-returns-when-name-is-reused](bugs/deleted-text-returns-when-name-is-reused.md) | wrong answer | 1 | fixed |
@@ -595,6 +596,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [idle-copy-restores-a-replaced-file](bugs/idle-copy-restores-a-replaced-file.md) | wrong answer | 1 | fixed |
 | [in-step-said-too-early](bugs/in-step-said-too-early.md) | wrong answer | 1 | fixed |
 | [japanese-feed-is-called-damaged](bugs/japanese-feed-is-called-damaged.md) | wrong answer | 1 | fixed |
+| [join-before-publish-swaps-histories](bugs/join-before-publish-swaps-histories.md) | wrong answer | 1 | fixed |
 | [killed-follower-restores-without-a-file](bugs/killed-follower-restores-without-a-file.md) | wrong answer | 1 | fixed |
 | [lagging-follower-lifts-another-over-the-floor](bugs/lagging-follower-lifts-another-over-the-floor.md) | wrong answer | 1 | fixed |
 | [latin-feed-brings-no-news](bugs/latin-feed-brings-no-news.md) | wrong answer | 1 | fixed |
