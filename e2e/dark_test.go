@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestADarkSiteSaysSoAndTheRemedyReleasesWhatWaited(t *testing.T) {
@@ -68,4 +70,28 @@ func TestTheRevocationsOfADarkSiteHoldUpNoneOfASiteThatServesIslands(t *testing.
 			t.Errorf("%d notices of %s still wait", b.Untold, b.Name)
 		}
 	})
+}
+
+func TestARevocationSucceedsBesideOneThatADarkSiteHoldsBack(t *testing.T) {
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, _ := newRing(t, 17)
+		w.publishEssays(owner)
+		w.run(owner, "claim", "poems", "--stay-dark=false")
+		sites := []string{"essays", "poems"}
+		for _, site := range sites {
+			w.run(owner, "link", "add", site, "ben")
+		}
+		time.Sleep(10 * time.Second)
+		for _, r := range w.mesh[5:] {
+			r.Kill()
+		}
+		time.Sleep(30 * time.Second)
+		for _, site := range sites {
+			if _, breach = owner.Wick(t.Context(), "link", "remove", site, "ben"); breach != nil && !strings.Contains(breach.Error(), "holds on this router") {
+				t.Fatal(breach)
+			}
+		}
+	})
+	knownbug.Expect(t, "dark-site-makes-others-exit-3", breach)
 }

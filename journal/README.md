@@ -758,6 +758,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [history-is-seconds-off](bugs/history-is-seconds-off.md) | wrong answer | 3 | open |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
 | [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | wrong answer | 3 | fixed |
+| [late-noticed-snapshot-shortens-a-lapse](bugs/late-noticed-snapshot-shortens-a-lapse.md) | wrong answer | 3 | not shown |
 | [late-takeover-repeats-a-stray-request](bugs/late-takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
@@ -958,6 +959,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [ctrl-c-leaves-the-terminal-silent](bugs/ctrl-c-leaves-the-terminal-silent.md) | availability | 3 | fixed |
 | [dark-command-waits-unexplained](bugs/dark-command-waits-unexplained.md) | availability | 3 | fixed |
 | [dark-notices-hold-up-a-revocation](bugs/dark-notices-hold-up-a-revocation.md) | availability | 3 | fixed |
+| [dark-site-makes-others-exit-3](bugs/dark-site-makes-others-exit-3.md) | availability | 3 | open |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [dead-streams-hold-up-a-busy-site](bugs/dead-streams-hold-up-a-busy-site.md) | availability | 3 | fixed |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |

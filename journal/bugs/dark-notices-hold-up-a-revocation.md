@@ -10,7 +10,7 @@ While most of the mesh was out of reach, many revocations at a dark site could k
 
 **Fix.** Notices have 32 places for each setting of `--stay-dark`.
 
-**Elsewhere.** On a router that also has a dark site, `wick link remove` still exits with 3 and says that the mesh has not been told, although the site's own notices have been stored.
+**Elsewhere.** [The command still waits for them](dark-site-makes-others-exit-3.md).
 
 **Cost.** A router can hold more throwaway blocks at once.
 

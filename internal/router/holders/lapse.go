@@ -68,8 +68,8 @@ func (v *view) loseTime() {
 	}
 }
 
-// vouchedFor is how long a first holder's message speaks for its folders. The next is due by then, and no change is published sooner without the follower.
-const vouchedFor = 2*pingEvery + time.Second
+// vouchedFor is how long a first holder's message speaks for its folders. No change is published so soon without the follower.
+const vouchedFor = 4 * time.Second
 
 func (c *replica) noteLapses(first *meeting) {
 	heard, told := *first.heardAt.Load(), first.heard().Lapses
