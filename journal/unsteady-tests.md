@@ -258,8 +258,30 @@ Each of 2,363 tests ran in processes of its own, with 2, 8 or 32 threads on eigh
 | `holders.TestAnEarlierStateIsShownLongBeforeARelayGivesUp` | 17 of 480 | [Two waits added up](bugs/waits-for-a-lost-edit-add-up.md) | 0 of 960 |
 | The script `upgrade-0.3.1` | 2 of 70 | [A look without the lock](bugs/command-at-start-passes-for-an-old-disk.md) | 0 of 160 |
 | `home.TestAFollowerLearnsNothingOfTheFirstHoldersMachine` | 2 of 570 | It took four digits of a random key for a port | 0 of 2,000 |
-| The script `disk-from-before-renew` | 1 of 72 | [Not traced](bugs/old-disk-once-only-paused-a-port.md) | |
+| The script `disk-from-before-renew` | 1 of 72 | [A friend gave back what another copy had resumed](bugs/old-disk-once-only-paused-a-port.md) | 0 of 30, for each half |
 | `short --seed 385417343` | 4 of 4 | A rekey that signs after a rival's pauses the ports, and the audit did not resume them | 0 of 3 |
 | `visits --seed 850197470` | 1 of 1 | **one-trip** counted all readers, though only two of five sent early. Now all do | 0 of 1 |
 
 `full --seed 295690379` ran once on those cores, and its routers waited 11 times as long as they ran. Beyond what open bugs explain, it broke **answered** 42 times, **invited** 14 times, **alone** twice, and **survives** and **takeover** once each. Those were not traced.
+
+## A hunt through the slow tests
+
+Each test again ran in processes of its own, on four crowded cores, in a network with nothing but loopback. The rows overlap.
+
+| Tests | Runs of each, at least | Under the race detector |
+| --- | --- | --- |
+| The newest 27, outside `core` | 10 to 30 | 4 to 7 |
+| 27 of histories and erasures in `e2e` | 10 | 1 |
+| All of `holders` | 7 | 1 |
+| All of `e2e` and `daemon` | 6 | 1 |
+| `cli`, `e2e/homenet`, `lab/run` and `lab/shape` | 2 | 0 |
+| `node` | 1 | 0 |
+
+That was about 6,200 runs, and no race was reported. A failure in one run of twenty could still hide in most of these tests.
+
+| What failed | Before | Cause | After |
+| --- | --- | --- | --- |
+| `e2e.TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt`, at an unlisting on a stopped router | 1 of 4, and 0 of 80 for that case alone | The command had said that its claim was not saved. The test put the old disk back once the notices were, which came first in 25 runs of 100. It now waits for the claim too | 0 of 20 for the unlistings |
+| `e2e.TestPublishingAProgram` | 21 of 21 | The network in memory did not say that a socket was bound to every address, so the test needed a real one besides loopback | 0 of 10 |
+
+`e2e.TestARetiredSecondRouterStillErases` showed its bug in 280 runs of 280, and now must. Five tests may still pass without showing theirs. Two depend on the machine, two on the core's random draws, and one on the timing of real routers.
