@@ -77,9 +77,11 @@ var featureCases = []struct {
 		s.Outcome, s.Error = "", "the inbox is full"
 		addFaults(r, record.Fault{At: s.End + 10*time.Second, Kind: record.FullDisk, Router: s.Inbox, Detail: "the machine's"})
 	}},
-	{"", "it is called full, and the disk is nearly so", func(r *record.Record) { refuseOnTightDisk(r, "the inbox is full") }},
-	{"", "the system finds no room for it there", func(r *record.Record) { refuseOnTightDisk(r, "no space left") }},
-	{"taken", "it fails otherwise on such a disk", func(r *record.Record) { refuseOnTightDisk(r, "it was refused") }},
+	{"", "it is called full as the disk fills", func(r *record.Record) { refuseOnTightDisk(r, "the inbox is full", r.Sendings[0].Inbox, 4) }},
+	{"", "its sender finds no room on such a disk", func(r *record.Record) { refuseOnTightDisk(r, "no space left", r.Sendings[0].Sender, 4) }},
+	{"taken", "it fails otherwise there", func(r *record.Record) { refuseOnTightDisk(r, "it was refused", r.Sendings[0].Inbox, 4) }},
+	{"taken", "only the sender's disk fills", func(r *record.Record) { refuseOnTightDisk(r, "the inbox is full", r.Sendings[0].Sender, 4) }},
+	{"taken", "the disk is full only much later", func(r *record.Record) { refuseOnTightDisk(r, "the inbox is full", r.Sendings[0].Inbox, 10) }},
 	{"taken", "it takes 31 s", func(r *record.Record) { r.Sendings[0].End += 30 * time.Second }},
 	{"sealed", "the second router has its text", func(r *record.Record) { r.Finds[2].Parcel = r.Finds[0].Parcel }},
 
@@ -130,8 +132,9 @@ func TestInboxesInvitationsRestoresAndVisitsAreJudged(t *testing.T) {
 	}
 }
 
-func refuseOnTightDisk(r *record.Record, failure string) {
+func refuseOnTightDisk(r *record.Record, failure string, router, fullAfter int) {
 	s := &r.Sendings[0]
 	s.Outcome, s.Error = "", failure
-	addFaults(r, record.Fault{At: s.Begin, Kind: record.TightDisk, Router: s.Inbox, Detail: "the machine's"})
+	addFaults(r, record.Fault{At: s.End, Kind: record.TightDisk, Router: router, Detail: "the machine's"},
+		record.Fault{At: s.End + time.Duration(fullAfter)*time.Second, Kind: record.FullDisk, Router: router, Detail: "the machine's"})
 }

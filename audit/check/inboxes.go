@@ -69,13 +69,24 @@ func queuedIsKept(h *history, v *Verdict) {
 	}
 }
 
+// fillLimit is how long a disk that has been filled from outside may go on showing a few free blocks.
+const fillLimit = 6 * time.Second
+
+// isFilling reports whether a fault is the start of a full disk, at the router that a sending says has no room.
+func (h *history) isFilling(f record.Fault, s record.Sending) bool {
+	blamed := f.Router == s.Inbox && strings.Contains(s.Error, "inbox is full") || f.Router == s.Sender && strings.Contains(s.Error, "no space left")
+	return f.Kind == record.TightDisk && blamed && slices.ContainsFunc(h.faults[f.Router], func(full record.Fault) bool {
+		return full.Kind == record.FullDisk && f.At <= full.At && full.At < f.At+fillLimit
+	})
+}
+
 // inboxesTakeFiles leaves out routers that have had a full disk or lost the folder, since the record does not show when that was mended.
 // A form may be broken off by another holder's loss, and is not sent again.
 func inboxesTakeFiles(h *history, v *Verdict) {
 	for _, s := range h.Sendings {
 		toldFull := strings.Contains(s.Error, "is full") || strings.Contains(s.Error, "no space left")
 		unfit := func(f record.Fault) bool {
-			full := f.Kind == record.FullDisk || f.Kind == record.TightDisk && toldFull
+			full := f.Kind == record.FullDisk || h.isFilling(f, s)
 			if full && f.Detail == "the machine's" && toldFull {
 				f.At -= time.Second + slack // the audit looks once a second for a disk that is filled from outside
 			}

@@ -21,6 +21,7 @@ const (
 	refusedAtLoss     = "follower-refuses-page-as-first-returns"
 	restartedLacking  = "restarted-follower-refuses-an-edit"
 	followerAlone     = "follower-alone-serves-old-files"
+	slowWitnesses     = "slow-witnesses-fail-a-rekey"
 	historyMisdated   = "history-misdated"
 )
 
@@ -200,6 +201,16 @@ func (h *history) resetBy(q *record.Request) string {
 	cutOff := slices.ContainsFunc(h.answerers(q), func(own int) bool { return own != record.Anyone && h.parted(q.Reader, own, heard, q.End) >= leastLoss })
 	if cutOff && q.End-heard >= compareLimit && (differed || converses) {
 		return otherHolderResets
+	}
+	return ""
+}
+
+// blamedBy names the bug that a wrongly blamed clock looks like, if another router's had been slow by over 30 s.
+func (h *history) blamedBy(blame record.Fault) string {
+	if slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+		return f.Kind == record.WrongClock && f.Router != blame.Router && f.At < blame.At && h.clockOf(f.Router, f.At) < f.At-30*time.Second
+	}) {
+		return slowWitnesses
 	}
 	return ""
 }

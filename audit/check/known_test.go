@@ -198,6 +198,16 @@ func TestARefusalIsNotExpectedOfAFollowerThatHasStoppedCopying(t *testing.T) {
 	expectOnly(t, "the edit was 26 s old when a holder left", r, "open", followerAlone, false)
 }
 
+func TestARekeyIsExpectedToBlameARightClockOnlyBesideASlowOne(t *testing.T) {
+	for off, expected := range map[string]bool{"-24h": true, "24h": false, "0s": false} {
+		r := sample(t)
+		addFaults(r, record.Fault{At: 50 * time.Second, Kind: record.WrongClock, Router: 1, Detail: off}, record.Fault{At: time.Minute, Kind: record.BlamedClock})
+		for _, state := range []string{"open", "fixed"} {
+			expectOnly(t, "another clock is off by "+off, r, state, slowWitnesses, expected && state == "open")
+		}
+	}
+}
+
 // starve has a router lose so much of every second.
 func starve(r *record.Record, router int, lost time.Duration) {
 	for at := time.Second; at < 200*time.Second; at += time.Second {
@@ -212,7 +222,7 @@ func cutElsewhere(r *record.Record, at time.Duration) {
 
 func plants(all ...func(*record.Record)) []func(*record.Record) { return all }
 
-var expectable = []string{restartedLacking, refusedAtLoss, uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, historyMisdated}
+var expectable = []string{restartedLacking, refusedAtLoss, uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, historyMisdated, slowWitnesses}
 
 // expectOnly wants a record to have a breach, which passes under a bug's name or not at all, while all bugs are in one state.
 func expectOnly(t *testing.T, what string, r *record.Record, state, bug string, expected bool) {

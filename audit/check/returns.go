@@ -62,6 +62,11 @@ func returnsAreInformed(h *history, v *Verdict) {
 
 // rekeysWin excuses only a loss to another heir, if the two had not been joined for long enough to tell each other.
 func rekeysWin(h *history, v *Verdict) {
+	for _, f := range h.Faults {
+		if f.Kind == record.BlamedClock {
+			v.judgeLike(h.blamedBy(f), h.clockOf(f.Router, f.At) != f.At, f.At, "router %d's rekey blamed its clock, which is right", f.Router)
+		}
+	}
 	for _, rekey := range h.Holdings {
 		if !rekey.Rekey {
 			continue

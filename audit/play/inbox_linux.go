@@ -5,7 +5,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -106,8 +105,8 @@ func (r *router) insist(ctx context.Context, args ...string) error {
 		if err == nil || !r.running(ctx, time.Second) {
 			return err
 		} else if exitedWith(err, 4) && strings.Contains(err.Error(), vouch) {
-			fmt.Fprintf(r.Progress, "router %d has drawn witnesses whose clocks are wrong, and rekeys with %s\n", r.id, vouch)
-			args = []string{"rekey", inboxName, vouch}
+			r.note(record.BlamedClock, 0, "")
+			args = []string{"rekey", inboxName, vouch} // as the message says: the command itself has taken effect
 		}
 	}
 }

@@ -66,25 +66,26 @@ type FaultKind string
 
 // Kill, Stop, PowerLoss and Crash last until Up, Pause until Resume, and Cut until Mend.
 const (
-	Kill       FaultKind = "kill"
-	Stop       FaultKind = "stop"
-	PowerLoss  FaultKind = "power loss"
-	Crash      FaultKind = "crash" // the router ended, or would not start, by itself
-	Up         FaultKind = "up"
-	Pause      FaultKind = "pause"
-	Resume     FaultKind = "resume"
-	Cut        FaultKind = "cut" // Router's datagrams do not reach Friend
-	Mend       FaultKind = "mend"
-	OldDisk    FaultKind = "old disk"
-	EmptyDisk  FaultKind = "empty disk"
-	LostFolder FaultKind = "lost folder" // a published one is replaced by an old copy, or an inbox's by none
-	FullDisk   FaultKind = "full disk"
-	TightDisk  FaultKind = "tight disk" // it has less room than an inbox leaves free
-	SlowDisk   FaultKind = "slow disk"
-	WrongClock FaultKind = "wrong clock"
-	Unmount    FaultKind = "unmount" // of the disk with its folder or copy
-	Remount    FaultKind = "remount"
-	Starved    FaultKind = "starved of CPU" // by other programs; it excuses nothing
+	Kill        FaultKind = "kill"
+	Stop        FaultKind = "stop"
+	PowerLoss   FaultKind = "power loss"
+	Crash       FaultKind = "crash" // the router ended, or would not start, by itself
+	Up          FaultKind = "up"
+	Pause       FaultKind = "pause"
+	Resume      FaultKind = "resume"
+	Cut         FaultKind = "cut" // Router's datagrams do not reach Friend
+	Mend        FaultKind = "mend"
+	OldDisk     FaultKind = "old disk"
+	EmptyDisk   FaultKind = "empty disk"
+	LostFolder  FaultKind = "lost folder" // a published one is replaced by an old copy, or an inbox's by none
+	FullDisk    FaultKind = "full disk"
+	TightDisk   FaultKind = "tight disk" // it has less room than an inbox leaves free
+	SlowDisk    FaultKind = "slow disk"
+	WrongClock  FaultKind = "wrong clock"
+	BlamedClock FaultKind = "blamed clock" // a rekey has failed, saying that its router's is wrong
+	Unmount     FaultKind = "unmount"      // of the disk with its folder or copy
+	Remount     FaultKind = "remount"
+	Starved     FaultKind = "starved of CPU" // by other programs; it excuses nothing
 )
 
 // Fault is dated before it starts, and its end after it has ended.

@@ -7,7 +7,7 @@ If the routers that tell yours the time are over 30 s slow, a rekey can lose to 
 **Found by.** An independent review of the fix for [rekey-loses-to-rival-of-same-day](rekey-loses-to-rival-of-same-day.md), by a model. Before that fix, such a rekey won.
 
 **Cause.** A claim is dated by the earlier of the machine's clock and its witnesses. In a small island, that may be one router.
-The audit's plan `inboxes` met it with the seed 994643666. Three of its twelve routers are a day slow, so about one draw of five witnesses in 16 has them all. A router keeps their word for about 12 hours, or until it restarts. That plan's member now does as the message says.
+The audit's plan `inboxes` met it in both runs of the seed 994643666, and with 159609285. Three of its twelve routers are a day slow, and three witnesses of five decide. An even draw should have all three far less often than that, and why it did was not traced. A router keeps their word for about 12 hours, or until it restarts. That plan's member does as the message says, and the audit counts a breach of **rekey** under this bug's name.
 
 **Fix.** None is possible without the member's word. A right clock beside slow witnesses looks just like a fast clock beside right ones. Going by the clock wins here, but there it makes somebody's later rekey lose, which has reported success. Going by the earlier time harms only the rekey that can say so.
 
