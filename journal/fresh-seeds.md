@@ -1,5 +1,58 @@
 # The audit on fresh seeds
 
+The 26 plans had 71 runs on new random seeds, at commits from 7c4f6dd5 to 1005019e, and 63 passed. Seven plans lack a third seed.
+
+They had 8 to 12 cores, with four or five routers a core at most. Go tests ran beside some first seeds. Each cell has the share of their time for which the routers waited for a processor, on average.
+Over a quarter counts as starved, so `full` has yet to run with cores to spare. *Known* counts the breaches that passed under an open bug's name.
+
+| Plan | First seed | Second | Third |
+| --- | --- | --- | --- |
+| `clients` | 838290199: passed, 1%, 1 known | 652638006: passed, 2% | 732072121: passed, 1% |
+| `crowds` | 910565742: **failed**, 2%, 1 known | 841551610: **failed**, 5%, 5 known | Not run |
+| `dark` | 869359912: passed, 2% | 114420251: passed, 2% | 356423243: passed, 1% |
+| `disks` | 624085325: passed, 8% | 850222302: passed, 3% | 714817722: passed, 4% |
+| `followers` | 140031608: **failed**, 10% | 961563670: passed, 6% | Not run |
+| `full` | 676006016: passed, 31%, starved, 4 known | 359068376: passed, 26%, starved, 7 known | Not run |
+| `histories` | 356309354: passed, 7% | 902648591: passed, 3% | 511072313: passed, 1% |
+| `holders` | 134575937: passed, 3% | 789150669: passed, 2% | 378229835: passed, 1% |
+| `inboxes` | 994643666: **failed**, 2% | 159609285: passed, 3%, 1 known | 179374625: passed, 1% |
+| `invitations` | 468580041: passed, 1% | 376234951: passed, 0% | 607862275: passed, 1% |
+| `merges` | 550245074: **failed**, 2% | 626233481: passed, 6% | 224173755: passed, 1% |
+| `old-disks` | 525910742: passed, 2% | 243657147: passed, 1% | 435118945: passed, 3% |
+| `outside` | 992708183: passed, 21% | 668859621: passed, 16% | Not run |
+| `outside-inboxes` | 837957702: **failed**, 2% | 703788309: passed, 3% | Not run |
+| `overload` | 863053517: passed, 3% | 127981334: passed, 2%, 1 known | 927906644: passed, 2%, 13 known |
+| `return` | 260535819: passed, 1% | 959547882: passed, 1% | 428140088: passed, 1% |
+| `return-tcp` | 260095317: passed, 1% | 325176891: passed, 3% | 102196729: passed, 1% |
+| `rough` | 726796811: **failed**, 21%, 59 known | 423931273: **failed**, 19%, 145 known | Not run |
+| `seizure` | 473357688: passed, 2% | 968549771: passed, 2% | 761830467: passed, 2% |
+| `short` | 849945117: passed, 5% | 384862326: passed, 12% | 437889958: passed, 4% |
+| `steady` | 318012231: passed, 9% | 823363749: passed, 19% | 342561519: passed, 8% |
+| `uneven` | 671637270: passed, 17%, 2 known | 531637710: passed, 14% | Not run |
+| `upgrade` | 955392333: passed, 5% | 569325749: passed, 9% | 878282459: passed, 2% |
+| `upgrade-first` | 525112485: passed, 6% | 660324292: passed, 5% | 564987997: passed, 2% |
+| `upgrade-followers` | 340770387: passed, 8% | 821656128: passed, 4% | 220992398: passed, 3% |
+| `visits` | 509163848: passed, 2% | 305814344: passed, 1% | 169637909: passed, 1% |
+
+## Failures and replays
+
+A seed fixes the graph and the faults, but not the requests, so a replay can differ.
+
+| Plan and seed | Breaches | Entry | Replays |
+| --- | --- | --- | --- |
+| `merges` 283865580, an earlier seed | 1 mirror of 56 | [Fixed](bugs/follower-refuses-rivals-too-soon.md) | One passed. |
+| `merges` 573364221, an earlier seed | None | Its earlier refusal of a held-back page did not recur, and is not traced. | None |
+| `merges` 550245074 | 1 mirror of 58 | [The audit's fault](bugs/audit-forgets-a-first-holders-catch-up.md) | Its record now passes. |
+| `crowds` 910565742 | 3 late of 3,158 | [Fixed](bugs/dead-streams-hold-up-a-busy-site.md) | Without the fix, 145 and 0 were late or refused. With it, 45, 0 and 1 were. |
+| `crowds` 841551610 | 56 late or refused of 2,577 | These and the 45 look like [a full leg](bugs/crowd-exceeds-one-leg.md) and [its backlog](bugs/big-owner-backlog.md), but were not traced singly. | None |
+| `followers` 140031608 | 3 late of 2,400 | [Open](bugs/follower-refuses-page-as-first-returns.md) | None |
+| `inboxes` 994643666 | A rekey kept failing. | [Open](bugs/slow-witnesses-fail-a-rekey.md) | Two passed, and one of those met the bug again. |
+| `outside-inboxes` 837957702 | 3 sendings of 168 | [The audit's fault](bugs/audit-misses-a-nearly-full-disk.md) | One failed after a first fix, and its record now passes. |
+| `rough` 726796811 | 11 refused of 7,625 | [Open](bugs/crowd-exceeds-one-leg.md) | None |
+| `rough` 423931273 | 9 of **survives** and **takeover**; 62 of **answered** in 6,196 | The 9 are [new and open](bugs/slow-holder-finishes-no-answer.md). The 62 were not traced singly. Those printed look like [full legs](bugs/crowd-exceeds-one-leg.md). | None |
+
+## Earlier runs
+
 Eighteen plans ran once each at f66920cf, on new seeds. They had four cores of a busy machine, which is too few for the larger ones.
 
 | Plan | Seed | Result |
@@ -23,9 +76,7 @@ Eighteen plans ran once each at f66920cf, on new seeds. They had four cores of a
 | `steady` | 157707079 | Passed |
 | `overload` | 487811445 | Passed |
 
-`merges` showed [a new bug](bugs/old-disk-waits-for-every-follower.md), which an excuse had mostly hidden. `return-tcp` had 14 late answers of 720 and two broken connections of 815, with 32 routers that waited twice as long as they ran. It is [not traced](bugs/starved-returns-by-tcp-are-late.md).
-
-`full`, `uneven`, `rough`, `crowds` and the two plans `outside` were not among them, and no plan has had three.
+`merges` showed [a new bug](bugs/old-disk-waits-for-every-follower.md), which an excuse had mostly hidden. `return-tcp` had 14 late answers of 720 and two broken connections of 815, with 32 routers that waited twice as long as they ran. It has since been [fixed](bugs/starved-returns-by-tcp-are-late.md).
 
 ## Excuses
 
