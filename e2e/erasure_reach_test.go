@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 func TestAnErasureSaysThatItLeavesDeletionsThatAreInDoubt(t *testing.T) {
@@ -142,4 +145,59 @@ func TestAnErasureNamesItsTextInAFoldersFormerCopy(t *testing.T) {
 		w.settled(first, second)
 		w.fails(first, "diary.txt in another or an --unpublished folder", "history", "erase", drafts, "diary.txt")
 	})
+}
+
+// twoFolders has a diary with an earlier version on ports 80 and 8000.
+func twoFolders(t testing.TB) (w *world, first *localmesh.Router, essays, drafts string, settle func()) {
+	w, first, _ = newRing(t, 4)
+	e, drafts := w.publishEssays(first), t.TempDir()
+	settle = func() {
+		time.Sleep(5 * time.Second)
+		w.settled(first, w.mesh[1])
+	}
+	for i, text := range []string{"Too candid in ", "Less so in "} {
+		e.put("diary.txt", text+"essays")
+		if w.write(filepath.Join(drafts, "diary.txt"), text+"drafts"); i == 0 {
+			w.run(first, "serve", "essays", "8000", drafts)
+			e.invite(first, w.mesh[1])
+		}
+		settle()
+	}
+	return w, first, e.folder, drafts, settle
+}
+
+func TestACancellationByAPathOnThisMachineMeansJustThatFolder(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, essays, drafts, _ := twoFolders(t)
+		w.run(first, "history", "erase", drafts, "diary.txt")
+		w.run(first, "history", "erase", "essays", essays, "--cancel")
+		w.tells(first, "will be erased", "history", drafts)
+		w.run(first, "unpublish", drafts)
+		w.fails(first, "lies in no folder", "history", "erase", "essays", filepath.Join(drafts, "diary.txt"), "--cancel")
+	})
+}
+
+func TestAnErasureNamesItsPathInAFoldersFormerCopy(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _, drafts, settle := twoFolders(t)
+		w.run(first, "unpublish", drafts)
+		w.run(first, "serve", "essays", "8080", drafts)
+		settle()
+		w.fails(first, "diary.txt in another or an --unpublished folder", "history", "erase", drafts, "diary.txt")
+	})
+}
+
+func TestAnErasureAndItsCancellationReachAFolderOnEachOfItsPorts(t *testing.T) {
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _, drafts, settle := twoFolders(t)
+		w.run(first, "serve", "essays", "8080", drafts)
+		settle()
+		for _, args := range [][]string{{drafts, "diary.txt"}, {"essays", "/", "--cancel"}} {
+			if _, breach = first.Wick(w.ctx, append([]string{"history", "erase"}, args...)...); breach != nil && !strings.Contains(breach.Error(), "is on several ports") {
+				t.Fatal(breach)
+			}
+		}
+	})
+	knownbug.Expect(t, "erasure-reaches-one-port-of-a-folder", breach)
 }

@@ -3,10 +3,13 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 // beyondBlur is more than the 20 s by which a new first router's times may differ from the last one's, and the 20 s that it doubts for that.
@@ -103,4 +106,22 @@ func TestEachFolderKeepsItsHistoryUnderANewFirstRouter(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFolderOnANewPortHasNoOtherFoldersHistory(t *testing.T) {
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, essays, drafts, settle := twoFolders(t)
+		then := w.settled(first, w.mesh[1])
+		w.run(first, "unpublish", essays)
+		w.run(first, "unpublish", drafts)
+		w.run(first, "serve", "essays", "8080", drafts)
+		settle()
+		restored := t.TempDir()
+		_, err := first.Wick(w.ctx, "history", "restore", drafts, restored, "--at", then)
+		if text, _ := os.ReadFile(filepath.Join(restored, "diary.txt")); string(text) == "Less so in essays" {
+			breach = errors.Join(errors.New("it gives the other folder's diary"), err)
+		}
+	})
+	knownbug.Expect(t, "new-port-inherits-a-history", breach)
 }

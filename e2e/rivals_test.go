@@ -162,3 +162,68 @@ func TestOneOfTwoRivalsServesThoughTheEarlierMadeNewLinks(t *testing.T) {
 		knownbug.Expect(t, "rival-rekeys-both-lose", err)
 	})
 }
+
+// unlistTwice has a site unlisted on its stopped router, and then on one from an earlier backup. It fails if that takes the site over.
+func unlistTwice(t testing.TB, again func(w *world, friend, copied *localmesh.Router)) error {
+	w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
+	owner, copied := w.mesh[0], w.mesh[2]
+	w.run(owner, "claim", "essays", "--public")
+	backup := t.TempDir() + "/sites.age"
+	w.run(owner, "backup", backup, "--key-file", backup+".key")
+	w.run(copied, "restore", backup, "--key-file", backup+".key")
+	w.run(copied, "site", "resume", "essays")
+	copied.Kill()
+	owner.Kill()
+	w.fails(owner, "exit status 3", "claim", "essays", "--unlisted")
+	w.check(owner.Start(w.ctx))
+	w.run(owner, "claim", "essays")
+	again(w, w.mesh[1], copied)
+	if time.Sleep(40 * time.Second); w.status(owner).Blocks[0].Superseded {
+		return errors.New("the router from the backup has taken the site over")
+	}
+	return nil
+}
+
+func TestAnUnlistingWaitsForAFriendThatIsLate(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		if err := unlistTwice(t, func(w *world, friend, copied *localmesh.Router) {
+			friend.Kill()
+			w.check(copied.Start(w.ctx))
+			defer w.startAfter(friend, 8*time.Second)()
+			w.fails(copied, "exit status 1", "claim", "essays", "--unlisted")
+		}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// startAfter returns a function that waits for the start.
+func (w *world) startAfter(r *localmesh.Router, wait time.Duration) (await func()) {
+	started := make(chan error, 1)
+	time.AfterFunc(wait, func() { started <- r.Start(w.ctx) })
+	return func() { w.check(<-started) }
+}
+
+func TestTheSecondOfTwoUnlistingsWithoutNewsTakesNoSiteBack(t *testing.T) {
+	var breach error
+	inVirtualTime(t, func(t testing.TB) {
+		breach = unlistTwice(t, func(w *world, _, copied *localmesh.Router) {
+			w.fails(copied, "exit status 3", "claim", "essays", "--unlisted")
+			w.check(copied.Start(w.ctx))
+		})
+	})
+	knownbug.Expect(t, "two-blind-unlistings-take-a-site-back", breach)
+}
+
+func TestAnUnlistingWithoutNewsSaysThatItCouldLose(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 2, [][2]int{{0, 1}})
+		owner, friend := w.mesh[0], w.mesh[1]
+		w.run(owner, "claim", "essays", "--public")
+		friend.Kill()
+		time.Sleep(15 * time.Second)
+		defer w.startAfter(friend, 40*time.Second)()
+		w.fails(owner, "exit status 4", "claim", "essays", "--unlisted", "--wait", "2m")
+		w.run(owner, "claim", "essays", "--unlisted")
+	})
+}

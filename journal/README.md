@@ -384,6 +384,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reused-copy-gives-away-another-history](bugs/reused-copy-gives-away-another-history.md) | exposure | 1 | fixed |
 | [revoked-link-works-again](bugs/revoked-link-works-again.md) | exposure | 1 | fixed |
 | [revoked-reader-served-while-catching-up](bugs/revoked-reader-served-while-catching-up.md) | exposure | 1 | fixed |
+| [second-undated-unlisting-takes-a-site-back](bugs/second-undated-unlisting-takes-a-site-back.md) | exposure | 1 | fixed |
 | [seizure-skips-reclaimed-block](bugs/seizure-skips-reclaimed-block.md) | exposure | 1 | fixed |
 | [set-proxy-publishes-the-proxy](bugs/set-proxy-publishes-the-proxy.md) | exposure | 1 | fixed |
 | [short-names-open-hidden-files](bugs/short-names-open-hidden-files.md) | exposure | 1 | fixed |
@@ -394,6 +395,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [superseded-router-confirms-revocation](bugs/superseded-router-confirms-revocation.md) | exposure | 1 | fixed |
 | [takeover-publishes-followers-own-files](bugs/takeover-publishes-followers-own-files.md) | exposure | 1 | fixed |
 | [tiny-mesh-trusts-an-unconfirmed-friend](bugs/tiny-mesh-trusts-an-unconfirmed-friend.md) | exposure | 1 | fixed |
+| [undated-unlisting-loses-to-an-earlier-rekey](bugs/undated-unlisting-loses-to-an-earlier-rekey.md) | exposure | 1 | fixed |
 | [undo-on-old-disk-serves-held-back-file](bugs/undo-on-old-disk-serves-held-back-file.md) | exposure | 1 | fixed |
 | [unlisting-before-catch-up-takes-a-site-back](bugs/unlisting-before-catch-up-takes-a-site-back.md) | exposure | 1 | fixed |
 | [unlisting-on-old-disk-readmits-retired-holder](bugs/unlisting-on-old-disk-readmits-retired-holder.md) | exposure | 1 | fixed |
@@ -404,6 +406,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [wrapped-phpinfo-is-published](bugs/wrapped-phpinfo-is-published.md) | exposure | 1 | fixed |
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | exposure | 2 | fixed |
 | [busy-tls-server-is-let-through](bugs/busy-tls-server-is-let-through.md) | exposure | 2 | fixed |
+| [cancel-hits-another-folders-erasure](bugs/cancel-hits-another-folders-erasure.md) | exposure | 2 | fixed |
 | [cancelled-file-is-delivered](bugs/cancelled-file-is-delivered.md) | exposure | 2 | fixed |
 | [caught-up-without-notices](bugs/caught-up-without-notices.md) | exposure | 2 | fixed |
 | [comment-authors-served](bugs/comment-authors-served.md) | exposure | 2 | fixed |
@@ -416,6 +419,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [emptied-settings-lift-the-caps](bugs/emptied-settings-lift-the-caps.md) | exposure | 2 | fixed |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | exposure | 2 | fixed |
 | [erasure-misses-a-folders-former-copy](bugs/erasure-misses-a-folders-former-copy.md) | exposure | 2 | fixed |
+| [erasure-misses-an-edit-before-a-move](bugs/erasure-misses-an-edit-before-a-move.md) | exposure | 2 | fixed |
+| [erasure-reaches-one-port-of-a-folder](bugs/erasure-reaches-one-port-of-a-folder.md) | exposure | 2 | open |
 | [fast-clock-hides-from-an-erasure](bugs/fast-clock-hides-from-an-erasure.md) | exposure | 2 | fixed |
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |
 | [first-beacon-shows-a-wrong-date](bugs/first-beacon-shows-a-wrong-date.md) | exposure | 2 | fixed |
@@ -560,6 +565,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
 | [tiny-mesh-serves-its-islands](bugs/tiny-mesh-serves-its-islands.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
+| [two-blind-unlistings-take-a-site-back](bugs/two-blind-unlistings-take-a-site-back.md) | exposure | 3 | open |
 | [unpublished-erasure-waits-for-an-hour-up](bugs/unpublished-erasure-waits-for-an-hour-up.md) | exposure | 3 | fixed |
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
 | [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | exposure | 3 | fixed |
@@ -577,6 +583,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [deleted-page-stays-while-its-inode-is-hashed](bugs/deleted-page-stays-while-its-inode-is-hashed.md) | wrong answer | 1 | fixed |
 | [deleted-text-returns-when-name-is-reused](bugs/deleted-text-returns-when-name-is-reused.md) | wrong answer | 1 | fixed |
 | [erasure-misses-a-doubted-deletion](bugs/erasure-misses-a-doubted-deletion.md) | wrong answer | 1 | fixed |
+| [erasure-misses-a-folders-other-port](bugs/erasure-misses-a-folders-other-port.md) | wrong answer | 1 | fixed |
 | [failed-relay-closes-cleanly](bugs/failed-relay-closes-cleanly.md) | wrong answer | 1 | fixed |
 | [false-messages](bugs/false-messages.md) | wrong answer | 1 | fixed |
 | [feeds-hide-new-posts](bugs/feeds-hide-new-posts.md) | wrong answer | 1 | fixed |
@@ -614,6 +621,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [moved-copy-disowns-its-history](bugs/moved-copy-disowns-its-history.md) | wrong answer | 1 | fixed |
 | [moved-inbox-gets-files-twice](bugs/moved-inbox-gets-files-twice.md) | wrong answer | 1 | fixed |
 | [new-follower-confirms-an-old-disk](bugs/new-follower-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
+| [new-port-inherits-a-history](bugs/new-port-inherits-a-history.md) | wrong answer | 1 | open |
 | [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
 | [old-disk-freezes-mirrors](bugs/old-disk-freezes-mirrors.md) | wrong answer | 1 | fixed |
 | [old-disk-from-before-invitation-serves-old-files](bugs/old-disk-from-before-invitation-serves-old-files.md) | wrong answer | 1 | fixed |

@@ -102,6 +102,9 @@ func cleanBlockNames(typed []string) (names []string, err error) {
 	return names, nil
 }
 
+// shutWithin is how long the unlisting of a public site waits for news. A router that starts has it by then if any friend answers.
+const shutWithin = 25 * time.Second
+
 // run writes the claims, waits until they are saved, and prints each link in a format.
 func (c *claiming) run(typed []string, format string) error {
 	ctx, began := c.cmd.Context(), time.Now()
@@ -142,11 +145,16 @@ func (c *claiming) run(typed []string, format string) error {
 		return err
 	}
 	unasked := c.askClaims(ctx, c.ToUnlist(owner, names))
+	toShut := c.ToShut(owner, names)
+	soon, cancel := context.WithTimeout(ctx, shutWithin)
+	defer cancel()
+	if len(toShut) > 0 {
+		_ = c.patience.forNews(soon) // they are shut even if that fails
+	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	var ahead, wait time.Duration
-	toShut := c.ToShut(owner, names)
 	dated := len(c.Newest)+len(toShut) > 0
 	if dated {
 		ahead, wait = c.firstTurn(ctx, began)
@@ -190,6 +198,9 @@ func (c *claiming) run(typed []string, format string) error {
 		return err
 	}
 	unordered := checkOrder(owner, blocks, ahead)
+	if len(c.Undated) > 0 {
+		unordered = fmt.Errorf("%w, since it had yet to catch up. Run the same command again, or %s could become public again", errUnordered, strings.Join(c.Undated, ", "))
+	}
 	if err = c.apply(ctx); err == nil {
 		err = c.awaitSaved(ctx, blocks)
 	}

@@ -118,6 +118,8 @@ func historyEraseCommand(a *app) *cobra.Command {
 			return err
 		case path == "" && args[1] != "/" && !cancel: // as a script's unset variable gives
 			return fmt.Errorf(`%q would erase the history of the whole site: write "/" if you mean that`, args[1])
+		case cancel && k.mistakes(args[1]):
+			return fmt.Errorf("%s lies in no folder that %s publishes: write the path from the site's top, with no slash in front", printable(args[1]), k.block)
 		case now && k.former:
 			k.sources, k.absent, k.own, k.former = k.sources[len(k.sources)-1:], nil, true, false
 		case now && !k.own:
@@ -380,6 +382,8 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 	} else if doubted := k.doubtedUnder(path); len(doubted) > 0 && !cancel {
 		return fmt.Errorf("the last version of %s stays, since wick cannot tell whether you meant to be rid of it: %s. Run \"wick confirm %s\" if you did, and then this command again",
 			plural(len(doubted), "file"), someNames(doubted), k.block)
+	} else if k.unreached != nil {
+		return k.unreached
 	} else if keptHere {
 		return errors.New("this router still keeps versions from when it was a second router: add --now to erase those at once, and for good")
 	} else if _, err := os.Lstat(filepath.Join(k.folder, path)); k.takenDown && k.own && !cancel && err == nil {
@@ -393,16 +397,24 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 // spared returns the other paths, in any of a site's folders, under which an erasure would leave one of its texts.
 func (a *app) spared(ctx context.Context, k keepers, path string) (names []string) {
 	whole, err := a.recall(ctx, keepers{sources: k.sources}, "", time.Time{})
+	const inAnother = " in another or an --unpublished folder"
 	others, unreached := a.besides(ctx, k)
-	elsewhere, unread := a.recall(ctx, keepers{sources: others.sources}, "", time.Time{})
+	rest := a.unpublishedBeside(ctx, k)
+	elsewhere, unread := a.recall(ctx, keepers{sources: others.with(rest).sources}, "", time.Time{})
 	if err := cmp.Or(err, unreached, unread); err != nil {
 		a.sayf("wick cannot tell whether other paths have the same text: %v", err)
+	}
+	left, _ := a.recall(ctx, keepers{sources: rest.sources}, path, time.Time{}) // it has just been asked
+	for _, r := range left {
+		for _, name := range r.Keeping(r.ErasedWith(path, true)) { // the folder may have been there before
+			names = append(names, name+inAnother)
+		}
 	}
 	for _, r := range whole {
 		names = append(names, r.Spared(path, k.takenDown)...)
 		for _, other := range elsewhere {
 			for _, name := range other.Keeping(r.ErasedWith(path, k.takenDown)) {
-				names = append(names, name+" in another or an --unpublished folder")
+				names = append(names, name+inAnother)
 			}
 		}
 	}

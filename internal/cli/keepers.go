@@ -27,6 +27,8 @@ type keepers struct {
 	former    bool   // the last source is the bin that this router has from before it took the site over
 	sources   []mirror.Source
 	absent    []string
+	published string        // the folder or file that is published
+	unreached error         // says that there is a further copy of it
 	doubted   []string      // see control.Keepers
 	offset    time.Duration // of the site's times from this machine's
 	since     time.Time     // earlier times may have another offset
@@ -134,7 +136,7 @@ func (a *app) findRemains(ctx context.Context, typed string) (keepers, error) {
 }
 
 // findAllKeepers takes a site's name for all its folders, published or not. No source is a former one, where no order stands.
-// Its folder is the one in which a path lies, if that is typed as one on this machine.
+// A path that is typed as one on this machine means only its own folder.
 func (a *app) findAllKeepers(ctx context.Context, typed, path string) (all keepers, _ error) {
 	state, err := a.state()
 	if err != nil {
@@ -148,22 +150,23 @@ func (a *app) findAllKeepers(ctx context.Context, typed, path string) (all keepe
 	if len(folders) == 0 {
 		return a.findRemains(ctx, typed)
 	}
+	if local, err := filepath.Abs(path); err == nil && (filepath.IsAbs(path) || strings.HasPrefix(path, ".")) {
+		if around := slices.DeleteFunc(slices.Clone(folders), func(s home.Service) bool { return !within(local, s.Folder) }); len(around) > 0 {
+			return a.keepersOf(ctx, state, b, slices.MaxFunc(around, func(x, y home.Service) int { return len(x.Folder) - len(y.Folder) }))
+		}
+	}
 	for _, service := range folders {
 		k, err := a.keepersOf(ctx, state, b, service)
 		if err != nil {
 			return all, err
 		}
-		if local, _ := filepath.Abs(path); all.folder == "" || within(local, k.folder) && !within(all.folder, k.folder) { // without a working directory, pathOf refuses it
-			all = k.with(all)
-		} else {
-			all = all.with(k)
-		}
+		all = k.with(all)
 	}
 	return all.with(a.unpublishedBeside(ctx, all)), nil
 }
 
 func (k keepers) with(more keepers) keepers {
-	k.sources = slices.Concat(k.sources, more.sources)
+	k.sources, k.unreached = slices.Concat(k.sources, more.sources), cmp.Or(k.unreached, more.unreached)
 	k.absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.absent, more.absent))))
 	return k
 }
@@ -186,12 +189,11 @@ func (a *app) unpublishedBeside(ctx context.Context, k keepers) keepers {
 	return rest
 }
 
-// besides returns the keepers of a site's other folders, published or not.
+// besides returns the keepers of a site's other published folders.
 func (a *app) besides(ctx context.Context, k keepers) (others keepers, err error) {
 	b := k.state.Block(k.block)
-	others = a.unpublishedBeside(ctx, k)
 	for _, service := range historiesOf(k.state, b) {
-		if topOf(service) != k.folder {
+		if service.Folder != k.published {
 			more, failed := a.keepersOf(ctx, k.state, b, service)
 			others, err = others.with(more), errors.Join(err, failed)
 		}
@@ -215,7 +217,10 @@ func (k keepers) doubtedUnder(path string) (names []string) {
 
 func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, service home.Service) (keepers, error) {
 	k := keepers{state: state, block: b.Name, folder: topOf(service), own: state.Following(b.Address) != nil}
-	k.takenDown = k.own && service.Port == 0
+	k.takenDown, k.published = k.own && service.Port == 0, service.Folder
+	if slices.ContainsFunc(b.Services, func(s home.Service) bool { return s.Folder == service.Folder && s.At() != service.At() }) {
+		k.unreached = fmt.Errorf("%s is on several ports, and this has reached only the copy for the lowest: ask each second router's member to do the same there", printable(service.Folder))
+	}
 	found, err := a.router().Keepers(ctx, service.Folder)
 	if k.takenDown || k.own && (errors.Is(err, control.ErrNotRunning) || err == nil && len(found.Present) == 0) { // nothing else writes it
 		k.sources = []mirror.Source{(&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}).OwnSource()}
@@ -257,6 +262,12 @@ func (k keepers) pathOf(typed string) (string, error) {
 		path = pathIn(typed)
 	}
 	return strings.Trim(filepath.ToSlash(filepath.Clean("/"+path)), "/"), nil
+}
+
+// mistakes reports whether pathOf would read a path on this machine as one from the site's top.
+func (k keepers) mistakes(typed string) bool {
+	above := filepath.Dir(filepath.Clean(typed))
+	return filepath.IsAbs(typed) && above != filepath.Dir(above) && (k.folder == "" || !within(typed, k.folder)) && locateWithin(above, awakeTime).err == nil
 }
 
 func keeperName(s mirror.Source) string { return cmp.Or(s.Name, "this router") }

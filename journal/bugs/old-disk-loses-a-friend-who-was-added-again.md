@@ -15,4 +15,6 @@ Keeping the tunnel until the copy has come was not built, since a removed friend
 
 **Cost.** `state.json` has a further key, and a removed friend's address stays on that disk for 30 days more.
 
+**Elsewhere.** If the old disk loses several friends, the status has only the last one's card, who may be one that was removed for good. A tester saw that once.
+
 **Test.** `e2e.TestAnOldDiskGetsBackItsOnlyFriendWhoWasAddedAgain` is expected to fail. `e2e.TestAnOldDiskKeepsTheCardOfItsOnlyFriendWhoWasAddedAgain` shows the remedy.

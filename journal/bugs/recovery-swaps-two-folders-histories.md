@@ -8,7 +8,7 @@ After a site with several folders was recovered on another router, a restore of 
 
 **Cause.** One folder's copy lies at the top of a second router's folder, and only the first router remembered which. A new one chose afresh, so that copy's history passed for another folder's.
 
-**Fix.** The second router keeps each copy where it lies, whatever is offered. It goes by its last offer, and else by the copies on its disk. That also covers a takeover, and a first router whose directory is lost.
+**Fix.** The second router keeps each copy where it lies, whatever is offered. It goes by its last offer, and else by the copies on its disk. That also covers a takeover, and a first router whose directory is lost. [A port that it has never had still takes the top copy](new-port-inherits-a-history.md).
 
 **Cost.** Two second routers of one site may lay their copies out differently.
 

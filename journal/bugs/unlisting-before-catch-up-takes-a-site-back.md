@@ -14,6 +14,6 @@ On a router that had yet to hear that its public site had moved, `wick claim --u
 
 **Elsewhere.** Every other command that signs for an existing site waits for the claim to beat.
 
-**Cost.** Such an unlisting also loses to a later claim that has left the site public. The command then fails, or has exited with 3, and `wick status` says that the site is superseded.
+**Cost.** Such an unlisting also loses to any other claim that has left the site public. The command then fails, or [has exited with 3 or 4](undated-unlisting-loses-to-an-earlier-rekey.md), and `wick status` says that the site is superseded.
 
 **Test.** `e2e.TestAnUnlistingBeforeTheCatchUpTakesNoSiteBack` fails without the fix. The finder's script passed once with its trigger and once without.

@@ -29,6 +29,7 @@ type Claim struct {
 
 	// Write sets the rest.
 	Unsigned []string // blocks that are unlisted here, and for which it could sign no claim to shut other holders
+	Undated  []string // those whose claims it has signed without news, so that they lose to any rekey
 	Notes    []string // for the member
 }
 
@@ -57,7 +58,7 @@ func (c *Claim) ToUnlist(owner home.Owner, names []string) (addresses []claim.Ad
 	return addresses
 }
 
-// ToShut returns those of the blocks that are public here, and are to be unlisted without waiting for the mesh.
+// ToShut returns those of the blocks that are public here, and are to be unlisted even if the mesh cannot be asked.
 func (c *Claim) ToShut(owner home.Owner, names []string) (addresses []claim.Address) {
 	for _, name := range names {
 		if b := owner.State.Block(name); c.Unlists(owner, name) && b.Public() {
@@ -184,7 +185,9 @@ func (c *Claim) unlist(owner home.Owner, b *home.Block, newest *claim.Claim, ask
 		b.Standing = home.Superseded // as the router is about to store
 		return nil
 	} else if b.Public() {
-		owner.Undated = !asked // or it would take back a block that has moved
+		if owner.Undated = !asked; !asked { // or it would take back a block that has moved
+			c.Undated = append(c.Undated, b.Name)
+		}
 		return owner.Reclaim(b.Name, newest, home.Unlisted)
 	}
 	if !asked || !maySign(owner, b) || newest.Beats(&b.Claim) || b.Copied && !b.OpenedIn(owner.Mesh()) {
