@@ -201,3 +201,23 @@ func TestAnErasureAndItsCancellationReachAFolderOnEachOfItsPorts(t *testing.T) {
 	})
 	knownbug.Expect(t, "erasure-reaches-one-port-of-a-folder", breach)
 }
+
+func TestAnErasureAfterATakeoverNamesItsTextInAnotherFoldersBin(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		second, e, drafts := w.mesh[1], w.publishEssays(first), t.TempDir()
+		w.write(filepath.Join(drafts, "novel.txt"), "Chapter one")
+		w.run(first, "serve", "essays", "8000", drafts)
+		copied := e.invite(first, second)
+		for _, text := range []string{"Too candid", "Less so"} {
+			e.put("diary.txt", text)
+			w.write(filepath.Join(drafts, "diary.txt"), text)
+			w.settled(first, second)
+		}
+		keys := t.TempDir() + "/sites.age"
+		w.run(first, "backup", keys, "--key-file", keys+".key")
+		first.Kill()
+		w.run(second, "rekey", "essays", "--keys", keys, "--key-file", keys+".key")
+		w.fails(second, "diary.txt in another", "history", "erase", copied, "diary.txt", "--now")
+	})
+}

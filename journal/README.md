@@ -420,6 +420,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | exposure | 2 | fixed |
 | [erasure-misses-a-folders-former-copy](bugs/erasure-misses-a-folders-former-copy.md) | exposure | 2 | fixed |
 | [erasure-misses-an-edit-before-a-move](bugs/erasure-misses-an-edit-before-a-move.md) | exposure | 2 | fixed |
+| [erasure-misses-an-heirs-other-bin](bugs/erasure-misses-an-heirs-other-bin.md) | exposure | 2 | fixed |
 | [erasure-reaches-one-port-of-a-folder](bugs/erasure-reaches-one-port-of-a-folder.md) | exposure | 2 | open |
 | [fast-clock-hides-from-an-erasure](bugs/fast-clock-hides-from-an-erasure.md) | exposure | 2 | fixed |
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |

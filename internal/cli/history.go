@@ -19,6 +19,7 @@ import (
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func historyCommand(a *app) *cobra.Command {
@@ -381,7 +382,7 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 		return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(slices.Compact(slices.Sorted(slices.Values(untold))), ", "))
 	} else if doubted := k.doubtedUnder(path); len(doubted) > 0 && !cancel {
 		return fmt.Errorf("the last version of %s stays, since wick cannot tell whether you meant to be rid of it: %s. Run \"wick confirm %s\" if you did, and then this command again",
-			plural(len(doubted), "file"), someNames(doubted), k.block)
+			plural(len(doubted), "file"), someNames(doubted), naming.Quote(k.block))
 	} else if k.unreached != nil {
 		return k.unreached
 	} else if keptHere {

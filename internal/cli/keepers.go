@@ -194,7 +194,7 @@ func (a *app) besides(ctx context.Context, k keepers) (others keepers, err error
 	b := k.state.Block(k.block)
 	for _, service := range historiesOf(k.state, b) {
 		if service.Folder != k.published {
-			more, failed := a.keepersOf(ctx, k.state, b, service)
+			more, failed := a.findKeepers(ctx, service.Folder)
 			others, err = others.with(more), errors.Join(err, failed)
 		}
 	}

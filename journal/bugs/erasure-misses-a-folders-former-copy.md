@@ -6,7 +6,7 @@ After a folder had moved to another port, `history erase` reported success, alth
 
 **Found by.** An independent test of the fixes, by a model, on real routers.
 
-**Cause.** Each port has its own copy and history, and the command looked for the text in that one alone.
+**Cause.** The moved folder had another copy and history, and the command looked for the text in that one alone.
 
 **Fix.** It looks in all of the site's copies, published or not. If the text stays there, it names the path and fails, as it does for another name in the same folder.
 
