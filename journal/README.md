@@ -669,6 +669,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [same-time-edit-waits-hours](bugs/same-time-edit-waits-hours.md) | wrong answer | 1 | fixed |
 | [second-routers-publish-to-each-other](bugs/second-routers-publish-to-each-other.md) | wrong answer | 1 | fixed |
 | [seen-edit-is-taken-back](bugs/seen-edit-is-taken-back.md) | wrong answer | 1 | fixed |
+| [shrunk-file-stays-in-doubt](bugs/shrunk-file-stays-in-doubt.md) | wrong answer | 1 | not shown |
 | [signed-cookie-is-rewritten](bugs/signed-cookie-is-rewritten.md) | wrong answer | 1 | fixed |
 | [signed-token-is-rewritten-by-http2](bugs/signed-token-is-rewritten-by-http2.md) | wrong answer | 1 | fixed |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 1 | fixed |
