@@ -1,7 +1,9 @@
 package docs
 
 import (
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -9,21 +11,24 @@ import (
 // bugLists are not counted, since they must have every open bug however many there are.
 var bugLists = regexp.MustCompile(`(?s)<!-- From journal/bugs.*<!-- End of the list\. -->`)
 
-func TestTheREADMEAndTheManualStayShort(t *testing.T) {
-	for _, text := range []struct {
-		name  string
-		pages []string
-		limit int
-	}{
-		{"the README", []string{"../README.md"}, 800},
-		{"the manual", pagesIn(t, "."), 28_000},
-	} {
-		words := 0
-		for _, page := range text.pages {
-			words += len(strings.Fields(bugLists.ReplaceAllString(read(t, page), "")))
+// references are the pages that are looked things up in, as those of the protocol are. A member reads any other whole.
+var references = []string{
+	"architecture.md", "audit.md", "lab.md", "performance.md", "promises.md", "stored-formats.md", "threat-model.md",
+}
+
+func TestTheREADMEAndEachMembersPageStayShort(t *testing.T) {
+	limits := map[string]int{"../README.md": 800}
+	for _, page := range pagesIn(t, ".") {
+		if filepath.Dir(page) == "." && !slices.Contains(references, page) {
+			limits[page] = 900
 		}
-		if words >= text.limit {
-			t.Errorf("%s has %d words, and must have under %d", text.name, words, text.limit)
+	}
+	if limits["quick-start.md"] == 0 {
+		t.Fatalf("the quick start is not among %v", limits)
+	}
+	for page, limit := range limits {
+		if words := len(strings.Fields(bugLists.ReplaceAllString(read(t, page), ""))); words >= limit {
+			t.Errorf("%s has %d words, and must have under %d", page, words, limit)
 		}
 	}
 }

@@ -16,7 +16,7 @@ Two earlier fixes stay. Fewer legs, all guards and serving while cut off are gra
 
 **Tried and failed.** A sealed copy was first ruled out by reading: if a command waited for it, friends would see when their member claims a block. The answer is that no command waits. A notice cannot carry an addition, as it has 39 bits and stays on every router for good.
 
-**Elsewhere.** A command must work with the router stopped or cut off, and what it adds is then on that one disk. No design can bring that back. The copy also leaves out nicknames, forwards, agreements and keys, which [the manual](../../docs/keys.md#an-old-disk) says. What was taken back under 0.3.0 or earlier still returns, other than links and claims. A disk from a line that was itself abandoned has keys that the present disk never had, so it misses their withdrawal.
+**Elsewhere.** A command must work with the router stopped or cut off, and what it adds is then on that one disk. No design can bring that back. The copy also leaves out nicknames, forwards, agreements and keys, which [the manual](../../docs/old-disks.md) says. What was taken back under 0.3.0 or earlier still returns, other than links and claims. A disk from a line that was itself abandoned has keys that the present disk never had, so it misses their withdrawal.
 
 **Cost.** See [the measurements](../sealed-copies.md#measured).
 
