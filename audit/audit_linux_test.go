@@ -90,7 +90,7 @@ func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
 }
 
 func TestPromisesHoldThroughTheShortPlan(t *testing.T) {
-	if testing.Short() {
+	if testing.Short() || os.Getenv("WICK_SKIP_HEAVY") != "" {
 		t.Skip("runs real routers for about a minute")
 	}
 	options := play.Options{Wick: filepath.Join(t.TempDir(), "wick"), Out: t.ArtifactDir(), Disks: t.TempDir(), Progress: t.Output()}

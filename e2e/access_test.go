@@ -12,9 +12,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAProxyIsNeverOpenToOtherMachinesWithoutAPassword(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	if _, err := reader.Wick(w.ctx, "set", "proxy", "0.0.0.0:0"); err == nil || !strings.Contains(err.Error(), "proxy_password") {
@@ -49,6 +51,7 @@ func TestAProxyIsNeverOpenToOtherMachinesWithoutAPassword(t *testing.T) {
 }
 
 func TestASiteNeverHearsItsNickname(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	program := w.serveTCP(func(conn tcpConn) {
 		if request, err := http.ReadRequest(bufio.NewReader(conn)); err == nil && request.URL.Path == "/" {
@@ -81,6 +84,7 @@ func TestASiteNeverHearsItsNickname(t *testing.T) {
 }
 
 func TestAForwardIsNeverPublished(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	_, secret := w.publishFolder(reader, map[string]string{"index.html": "secret"})
 	forwarded := w.forward(owner, secret, "80")

@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/browsertest"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // publishFolder puts files on the mesh, and returns their folder and host name.
@@ -28,6 +29,7 @@ func (w *world) publishFolder(owner *localmesh.Router, files map[string]string) 
 }
 
 func TestChromiumReadsAFolderThroughTheProxy(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newRing(t, 6)
 	_, host := w.publishFolder(owner, map[string]string{
 		"index.html": `<!doctype html><link rel="stylesheet" href="look.css"><body><script src="note.js"></script>`,
@@ -55,6 +57,7 @@ func (w *world) servePage(r *localmesh.Router) string {
 }
 
 func TestThePageOnAPortGivesAnOrdinaryBrowserNoLinkToClick(t *testing.T) {
+	long.Test(t)
 	w, owner, _ := newPair(t)
 	_, host := w.publishFolder(owner, map[string]string{"lamps.txt": "On lamps"})
 	w.run(owner, "follow", host)
@@ -67,6 +70,7 @@ func TestThePageOnAPortGivesAnOrdinaryBrowserNoLinkToClick(t *testing.T) {
 }
 
 func TestHomePageAndDoctorTellTheSamePresentTruth(t *testing.T) {
+	long.Test(t)
 	w, owner, _ := newPair(t)
 	folder, _ := w.publishFolder(owner, nil)
 	link := w.servePage(owner)
@@ -90,6 +94,7 @@ func TestHomePageAndDoctorTellTheSamePresentTruth(t *testing.T) {
 }
 
 func TestDoctorSuggestsASecondHolderForACrowdedSite(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	advised := func() bool {
@@ -117,6 +122,7 @@ func TestDoctorSuggestsASecondHolderForACrowdedSite(t *testing.T) {
 }
 
 func TestFolderKeepsItsClockPrivateAndIsMissedWhenGone(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	folder, host := w.publishFolder(owner, map[string]string{"poem.txt": "0123456789"})
 	request, err := http.NewRequestWithContext(w.ctx, http.MethodGet, "http://"+host+"/poem.txt", nil)

@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func (w *world) knownClaim(r *localmesh.Router, host string) claim.Claim {
@@ -29,6 +30,7 @@ func (w *world) copyBlocks(from, to *localmesh.Router) {
 }
 
 func TestSavedClaimSurvivesTheKillOfEveryRouter(t *testing.T) {
+	long.Test(t)
 	// The owner has one friend, so that is who has saved the claim.
 	w := newWorld(t, 5, [][2]int{{0, 1}, {1, 2}, {2, 3}, {3, 4}, {4, 1}})
 	owner, friend, reader := w.mesh[0], w.mesh[1], w.mesh[3]
@@ -58,6 +60,7 @@ func TestSavedClaimSurvivesTheKillOfEveryRouter(t *testing.T) {
 // The old holder is away during the rekey, and returns as the reader's friend,
 // still believing in its claim.
 func TestOutdatedHolderGetsNothing(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, legs := range []string{"0", "2"} {
 		t.Run(legs+" legs", func(t *testing.T) {
@@ -97,6 +100,7 @@ func TestOutdatedHolderGetsNothing(t *testing.T) {
 }
 
 func TestSecondHolderTakesOver(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 10)
 		second := w.mesh[2]

@@ -12,9 +12,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestATakeoverPublishesNoFileOfTheFollowersMember(t *testing.T) {
+	long.Test(t)
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
@@ -38,6 +40,7 @@ func TestATakeoverPublishesNoFileOfTheFollowersMember(t *testing.T) {
 }
 
 func TestATakeoverPublishesNoCopyThatIsOutOfDate(t *testing.T) {
+	long.Test(t)
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
@@ -60,6 +63,7 @@ func TestATakeoverPublishesNoCopyThatIsOutOfDate(t *testing.T) {
 }
 
 func TestADownloadOutlastsChangesToTheBlocksOtherFolders(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		e := w.publishEssays(first)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -41,6 +42,7 @@ func (o *office) recoverOn(heir *localmesh.Router) {
 }
 
 func TestTheLinkThatPublishPrintsCanBeRevoked(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		page := o.write("page.txt", "a page")
@@ -85,6 +87,7 @@ func TestTheLinkThatPublishPrintsCanBeRevoked(t *testing.T) {
 }
 
 func TestPublishingAProgram(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		_, port, _ := net.SplitHostPort(o.newSite(0).Listener.Addr().String())
@@ -113,6 +116,7 @@ func TestPublishingAProgram(t *testing.T) {
 }
 
 func TestAReaderWithNoFriendUpIsToldSo(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.writer.Kill()

@@ -9,9 +9,11 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestARouterOutOfDescriptorsSaysSoAndObeysCommands(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	const limit = 80

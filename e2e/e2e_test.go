@@ -23,6 +23,7 @@ import (
 
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memhost"
 	"lanternwick.org/wick/internal/harness/memnet"
 )
@@ -88,7 +89,7 @@ func hostFor(t testing.TB) localmesh.Host {
 		t.Cleanup(host.Close)
 		return host
 	case *testing.T:
-		if testing.Short() {
+		if long.SkipHeavy() {
 			t.Skip("real processes take long")
 		}
 		test.Parallel()

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // ownFullDisk moves the owner's directory to a small disk, and fills that while the router runs.
@@ -39,9 +40,7 @@ var ownFullDisk = mishap{"its own full disk", true, func(b *takingBack) {
 }}
 
 func TestACommandTakesBackOnItsRoutersFullDisk(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it plays every command")
-	}
+	long.Heavy(t)
 	if !isolate.Test(t) {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memhost"
 	"lanternwick.org/wick/internal/member/card"
 )
@@ -140,10 +141,11 @@ var takeBacks = []takeBack{
 }
 
 func TestACommandSucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for row, c := range takeBacks {
 		for column, fault := range mishaps {
-			if !testing.Short() || row%len(mishaps) == column {
+			if !long.SkipHeavy() || row%len(mishaps) == column {
 				inVirtualTimeAs(t, c.command+"/"+fault.name, func(t testing.TB) { c.play(t, fault) })
 			}
 		}
@@ -216,6 +218,7 @@ func (b *takingBack) mend() {
 }
 
 func TestARekeySucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
+	long.Test(t)
 	for _, command := range []string{"rekey essays", "rekey essays --new-links", "second-router remove essays r1"} {
 		t.Run(command, func(t *testing.T) {
 			inVirtualTime(t, func(t testing.TB) {
@@ -242,6 +245,7 @@ func TestARekeySucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 
 // A setting travels in the sealed copy, for which no command waits: see TestAnOldDiskKeepsWhatWasSetJustBeforeAKill.
 func TestAStricterSettingReachesAFriendAfterAnyMishap(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, fault := range mishaps {
 		inVirtualTimeAs(t, fault.name, func(t testing.TB) { setDuring(t, fault) })

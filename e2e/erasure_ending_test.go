@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // An erasure is stored by the second router that is to carry it out, and only its cancellation needs the friend's store of claims too.
 func TestAnErasureSucceedsOnlyOnceTheSecondRouterHasIt(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, fault := range mishaps {
 		for _, cancels := range []bool{false, true} {
@@ -73,6 +75,7 @@ func (b *takingBack) waitsOnAnOldDisk(step func()) bool {
 }
 
 func TestASecondRoutersOldDiskRevivesNoCancelledErasure(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	cancel := slices.Concat(eraseLamps, []string{"--cancel"})
 	for name, step := range map[string]func(*takingBack){

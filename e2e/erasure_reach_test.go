@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAnErasureSaysThatItLeavesDeletionsThatAreInDoubt(t *testing.T) {
@@ -34,6 +35,7 @@ func TestAnErasureSaysThatItLeavesDeletionsThatAreInDoubt(t *testing.T) {
 }
 
 func TestACancellationReachesEveryFolderOfItsSite(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct{ bySecond, publishedAgain bool }{
 		"second": {true, false}, "second, beside a published one": {true, true}, "first, beside a published one": {false, true},
 	} {

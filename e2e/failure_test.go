@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memhost"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/daemon"
@@ -63,6 +64,7 @@ func (w *world) parts(owner *daemon.Daemon, host string) parts {
 
 // Each case fails one router that is carrying a download.
 func TestFailureOnThePath(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	roles := map[string]func(parts, *localmesh.Router) bool{
 		"guard":  func(p parts, r *localmesh.Router) bool { return slices.Contains(p.guard, r) },

@@ -17,9 +17,11 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestFetchAcrossTheMesh(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, legs := range []string{"0", "1", "2"} {
 		t.Run(legs+" legs", func(t *testing.T) {
@@ -34,6 +36,7 @@ func TestFetchAcrossTheMesh(t *testing.T) {
 }
 
 func TestTwoRouters(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	w.fetch(reader, s)
@@ -55,6 +58,7 @@ func TestTwoRouters(t *testing.T) {
 }
 
 func TestOnlyPublishedPortsOfMeshNamesAnswer(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	s.visits.Store(0) // "wick serve" has looked for private pages
@@ -80,6 +84,7 @@ func TestOnlyPublishedPortsOfMeshNamesAnswer(t *testing.T) {
 }
 
 func TestForwardCarriesAnyProtocol(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	// This server speaks first, and answers only after the client's half-close.
@@ -103,6 +108,7 @@ func TestForwardCarriesAnyProtocol(t *testing.T) {
 }
 
 func TestUDPService(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	echo, err := net.ListenPacket("udp", "127.0.0.1:0")
@@ -142,6 +148,7 @@ func TestUDPService(t *testing.T) {
 // A response without a length ends when its connection does, so only a reset
 // tells the reader that it was cut off.
 func TestBrokenDownloadNeverLooksComplete(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	type scene struct {
 		w             *world
@@ -178,6 +185,7 @@ func TestBrokenDownloadNeverLooksComplete(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	out, err := exec.CommandContext(t.Context(), wick(t), "demo").CombinedOutput()
 	if err != nil || strings.Count(string(out), "fetched all") != 2 {

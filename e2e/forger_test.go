@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/hostile"
 )
 
@@ -37,6 +38,7 @@ func (t *wiretap) hears(text []byte) bool {
 }
 
 func TestForgerGetsNothingReadable(t *testing.T) {
+	long.Test(t)
 	// The stranger is the reader's only friend for the first fetch, and then its shortest way to the owner.
 	w := newWorld(t, 6, [][2]int{{0, 1}, {1, 2}, {0, 3}, {3, 4}, {4, 5}})
 	owner, stranger, reader := w.mesh[0], w.mesh[1], w.mesh[2]

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAReaderWhoHalfClosesGetsAFreshEdit(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		e := w.publishEssays(first)

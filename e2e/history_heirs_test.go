@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // beyondBlur is more than the 20 s by which a new first router's times may differ from the last one's, and the 20 s that it doubts for that.
 const beyondBlur = 45 * time.Second
 
 func TestARestoreIsUnsureOfWhatOnlyALostRouterHad(t *testing.T) {
+	long.Test(t)
 	for _, mishap := range []string{"lost", "put back", "replaced for a time"} {
 		t.Run(mishap, func(t *testing.T) {
 			inVirtualTime(t, func(t testing.TB) {
@@ -75,6 +77,7 @@ func TestARestoreIsUnsureOfWhatOnlyALostRouterHad(t *testing.T) {
 }
 
 func TestEachFolderKeepsItsHistoryUnderANewFirstRouter(t *testing.T) {
+	long.Test(t)
 	for _, name := range []string{"following", "forgotten", "joined first"} {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, func(t testing.TB) {

@@ -17,6 +17,7 @@ import (
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // expectFiles compares all of a folder but its hidden files.
@@ -46,6 +47,7 @@ func (w *world) settled(first, second *localmesh.Router) string {
 }
 
 func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		// It has ended by every router's clock. The word would name another day if midnight came during the test.
 		yesterday := time.Now().Add(-time.Minute).AddDate(0, 0, -1).Format(time.DateOnly)
@@ -100,6 +102,7 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 }
 
 func TestTheFirstRouterTellsOfALargeLossUntilItIsConfirmed(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -127,6 +130,7 @@ func TestTheFirstRouterTellsOfALargeLossUntilItIsConfirmed(t *testing.T) {
 }
 
 func TestAnErasureWaitsAndARekeyOrTheFollowerCancelsIt(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -159,6 +163,7 @@ func TestAnErasureWaitsAndARekeyOrTheFollowerCancelsIt(t *testing.T) {
 }
 
 func TestAMendingBringsBackWhatAnyFollowerHasAndNamesTheRest(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -198,6 +203,7 @@ func TestAMendingBringsBackWhatAnyFollowerHasAndNamesTheRest(t *testing.T) {
 }
 
 func TestAMendingThatHasMetNoFollowerCallsNoFolderUpToDate(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -232,6 +238,7 @@ func TestTheLogNamesNoSiteWhoseEditionCannotBeStored(t *testing.T) {
 }
 
 func TestARestoreThatLacksTheFirstRoutersClockNamesWhatChangedAroundThen(t *testing.T) {
+	long.Test(t)
 	w, first, laptop := newRing(t, 6)
 	second, e := w.mesh[2], w.publishEssays(first)
 	copied := e.invite(first, second)
@@ -255,6 +262,7 @@ func TestARestoreThatLacksTheFirstRoutersClockNamesWhatChangedAroundThen(t *test
 }
 
 func TestAnErasureOutlastsARetirementAndAnUnpublishing(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -295,6 +303,7 @@ func (w *world) hastenErasures(copied string) {
 }
 
 func TestAnUnpublishedSiteCanBeErased(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 4)
 		second := w.mesh[1]
@@ -335,6 +344,7 @@ func TestABinExpiresInAFolderThatIsNoLongerACopy(t *testing.T) {
 }
 
 func TestARestoreIsUnsureOfATimeWithoutASecondRouter(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -361,6 +371,7 @@ func TestARestoreIsUnsureOfATimeWithoutASecondRouter(t *testing.T) {
 }
 
 func TestASecondRouterThatTakesOverKeepsControlOfItsBin(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -392,6 +403,7 @@ func TestASecondRouterThatTakesOverKeepsControlOfItsBin(t *testing.T) {
 }
 
 func TestACopyHasNoHistoryFromItsFoldersEarlierUse(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, ben := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -423,6 +435,7 @@ func TestACopyHasNoHistoryFromItsFoldersEarlierUse(t *testing.T) {
 }
 
 func TestARestoreIsUnsureOfWhatASecondRouterMissedBeforeARekey(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -478,6 +491,7 @@ func TestARestoreIsUnsureOfATimeWhenTheFolderWasNotPublished(t *testing.T) {
 }
 
 func TestARekeyStopsAnErasureWhileTheFirstRouterIsOff(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, heir := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)

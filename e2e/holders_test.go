@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // essays is a published folder.
@@ -96,6 +97,7 @@ func (w *world) fails(r *localmesh.Router, want string, args ...string) {
 }
 
 func TestAFollowerServesWhatTheFirstHolderDid(t *testing.T) {
+	long.Test(t)
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
@@ -143,6 +145,7 @@ func TestAMirrorSaysThatTheFirstRouterMayHaveLaterFiles(t *testing.T) {
 }
 
 func TestAReturningFollowerCatchesUpBeforeItAnswers(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 7)
 		second, third := w.mesh[2], w.mesh[5]
@@ -181,6 +184,7 @@ func TestAReturningFollowerCatchesUpBeforeItAnswers(t *testing.T) {
 }
 
 func TestRevokingReachesAHolderFromABackup(t *testing.T) {
+	long.Test(t)
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
@@ -207,6 +211,7 @@ func TestRevokingReachesAHolderFromABackup(t *testing.T) {
 }
 
 func TestRetiringAHolderKeepsTheOthers(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 7)
 		second, third := w.mesh[2], w.mesh[5]
@@ -228,6 +233,7 @@ func TestRetiringAHolderKeepsTheOthers(t *testing.T) {
 }
 
 func TestRetiringAHolderKeepsTheFirstHoldersConnections(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]
@@ -269,6 +275,7 @@ func TestRetiringAHolderKeepsTheFirstHoldersConnections(t *testing.T) {
 }
 
 func TestRetiringAHolderKeepsAnotherFollowersConnections(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 7)
 		stays, retired := w.mesh[2], w.mesh[5]
@@ -321,6 +328,7 @@ func TestRetiringAHolderKeepsAnotherFollowersConnections(t *testing.T) {
 }
 
 func TestAFollowerPassesOnTheVisitorsOfAProgram(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]
@@ -344,6 +352,7 @@ func TestAFollowerPassesOnTheVisitorsOfAProgram(t *testing.T) {
 }
 
 func TestOnlyTheFirstHolderSaysThatAPortIsClosed(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 7)
 		e := w.publishEssays(first)
@@ -393,6 +402,7 @@ func (w *world) copyDisk(r *localmesh.Router) (putBack func()) {
 }
 
 func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 7)
 		second, stranger := w.mesh[2], w.mesh[5]
@@ -490,6 +500,7 @@ func TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo(t *testing.T) 
 }
 
 func TestAFollowerOnAnOldDiskDoesNotServeAlone(t *testing.T) {
+	long.Test(t)
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
@@ -539,6 +550,7 @@ func TestAFollowerAnswersForNoAddressThatItHasNotHeardOf(t *testing.T) {
 }
 
 func TestAnEditOnADiskFromBeforeTheFirstInvitationReachesTheFollower(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second := w.mesh[2]
@@ -559,6 +571,7 @@ func TestAnEditOnADiskFromBeforeTheFirstInvitationReachesTheFollower(t *testing.
 }
 
 func TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 7)
 		second, third := w.mesh[2], w.mesh[5]
@@ -586,6 +599,7 @@ func TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo(t *testing.T) {
 }
 
 func TestAMirrorIntoThePublishedFolderBringsBackWhatIsLostAndUndoesNoEdit(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second := w.mesh[2]
@@ -616,6 +630,7 @@ func TestAMirrorIntoThePublishedFolderBringsBackWhatIsLostAndUndoesNoEdit(t *tes
 }
 
 func TestConfirmingOneFolderOfAnOldDiskServesNoOther(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]

@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func (w *world) status(r *localmesh.Router) control.Status {
@@ -52,6 +53,7 @@ func TestFriendsComeAndGoWithoutARestart(t *testing.T) {
 }
 
 func TestOneRouterPerDirectory(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	if _, err := owner.Wick(w.ctx, "run"); err == nil || !strings.Contains(err.Error(), "already running") {
 		t.Errorf("a second run ended with %v", err)
@@ -77,6 +79,7 @@ func TestBandwidthCapHolds(t *testing.T) {
 }
 
 func TestMonthlyCapHolds(t *testing.T) {
+	long.Test(t)
 	// One way is through the volunteer, and the way round opens once it is capped.
 	const capBytes, slack = 5e6, 1e6
 	w := newWorld(t, 6, localmesh.Ring(6, 1))

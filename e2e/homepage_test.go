@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/browsertest"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 var screenshots = flag.String("screenshots", "", "the `folder` for pictures of the home page")
@@ -88,6 +89,7 @@ func (w *world) add(owner *localmesh.Router, folder, host string, files map[stri
 }
 
 func TestAWriterDoesEveryJobOnTheHomePageByKeyboard(t *testing.T) {
+	long.Test(t)
 	inEachBrowser(t, func(t *testing.T, kind string) {
 		w := newWorld(t, 3, [][2]int{{0, 1}})
 		writer, other, newcomer := w.mesh[0], w.mesh[1], w.mesh[2]
@@ -207,6 +209,7 @@ const pryingFeed = `<rss><item><title>&lt;a id=planted href=x&gt;Essay&lt;/a&gt;
 <item><title>Nickname</title><link>http://library.wick/</link></item><item><title>Home</title><link>//wick.internal/</link></item></rss>`
 
 func TestNoPageAndNoOtherUserReachesTheHomePage(t *testing.T) {
+	long.Test(t)
 	inEachBrowser(t, func(t *testing.T, kind string) {
 		w, owner, reader := newPair(t)
 		var heard sync.Map

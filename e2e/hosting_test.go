@@ -17,6 +17,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/mesh"
 )
 
@@ -28,6 +29,7 @@ func (w *world) expect(reader *localmesh.Router, address, want string) {
 }
 
 func TestWgetMirrorsOnlyWhatChanged(t *testing.T) {
+	long.Test(t)
 	need(t, "wget")
 	w, owner, reader := newPair(t)
 	folder, host := w.publishFolder(owner, map[string]string{"a.txt": "0", "b (1).md": "# b", "c.pdf": "c"})
@@ -63,6 +65,7 @@ func (w *world) startApache(address string) {
 }
 
 func TestApachesStatusPageNeedsInsisting(t *testing.T) {
+	long.Test(t)
 	need(t, "/usr/sbin/apache2")
 	w, owner, reader := newPair(t)
 	address, host := localmesh.FreeAddress(), w.publish(owner).host
@@ -95,6 +98,7 @@ func TestApachesStatusPageNeedsInsisting(t *testing.T) {
 }
 
 func TestEachAddressHasItsOwnServices(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	_, host := w.publishFolder(owner, map[string]string{"index.html": "usual"})
 	w.run(owner, "claim", "essays", "--public")
@@ -122,6 +126,7 @@ func TestEachAddressHasItsOwnServices(t *testing.T) {
 }
 
 func TestUnpublishEndsVisitsAndRetiresTheLink(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	var folders []string
 	for range 2 {
@@ -153,6 +158,7 @@ func TestUnpublishEndsVisitsAndRetiresTheLink(t *testing.T) {
 }
 
 func TestAProgramLearnsWhoseLinkWasUsed(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	own := w.publish(owner).host
 	bos := w.run(owner, "link", "add", "library", "bo")

@@ -5,9 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestTheInboxFormInBrowsers(t *testing.T) {
+	long.Test(t)
 	inEachBrowser(t, func(t *testing.T, kind string) {
 		folder := filepath.Join(t.TempDir(), "submissions")
 		w, editor, writer := newPair(t)

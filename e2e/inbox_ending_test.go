@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // newOfficeWithADeliveryWaiting leaves the editor's router off, and a.txt on the second.
@@ -22,6 +23,7 @@ func newOfficeWithADeliveryWaiting(t testing.TB) *office {
 }
 
 func TestAClosedInboxIsNeverServed(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.run(o.writer, "send", o.write("a.txt", "one"), o.link)
@@ -43,6 +45,7 @@ func TestAClosedInboxIsNeverServed(t *testing.T) {
 }
 
 func TestClosingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOfficeWithADeliveryWaiting(t)
 		o.second.Kill()
@@ -57,6 +60,7 @@ func TestClosingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
 }
 
 func TestUnlistingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.run(o.editor, "claim", "submissions", "--public")
@@ -72,6 +76,7 @@ func TestUnlistingAnInboxCollectsFirstOrSaysWhatMayRemain(t *testing.T) {
 }
 
 func TestASecondRouterThatTakesAnInboxOverOpensWhatItHasKept(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOfficeWithADeliveryWaiting(t)
 		o.recoverOn(o.second)
@@ -91,6 +96,7 @@ func TestARestoredInboxTellsOfItsOldSecondRouter(t *testing.T) {
 }
 
 func TestARecoveredInboxTellsOfItsOldSecondRouter(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOfficeWithADeliveryWaiting(t)
 		o.recoverOn(o.mesh[2])
@@ -117,6 +123,7 @@ func TestAClosedInboxCountsAsOneThatRefuses(t *testing.T) {
 }
 
 func TestASenderCannotTellWhetherTheFirstRouterIsOn(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()

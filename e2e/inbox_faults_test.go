@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/harness/inboxtest"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memhost"
 )
 
@@ -117,6 +118,7 @@ func (s *story) change(r *localmesh.Router) {
 }
 
 func TestDeliveredMeansStoredOnceThroughFaults(t *testing.T) {
+	long.Test(t)
 	for seed := range *inboxSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inVirtualTime(t, func(t testing.TB) {

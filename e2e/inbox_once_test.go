@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAFileArrivesOnceHoweverItIsSent(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		own, revoked := o.run(o.editor, "link", "add", "submissions", "ada"), o.run(o.editor, "link", "add", "submissions", "bo")
@@ -43,6 +45,7 @@ func TestAFileArrivesOnceHoweverItIsSent(t *testing.T) {
 }
 
 func TestANewFolderGetsNothingAsNewThatTheOldOneHad(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOfficeWithADeliveryWaiting(t)
 		o.check(o.editor.Start(o.ctx))
@@ -62,6 +65,7 @@ func TestANewFolderGetsNothingAsNewThatTheOldOneHad(t *testing.T) {
 }
 
 func TestAnInboxThatMovesGetsNothingAgainThatCameMeanwhile(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o, next := newOfficeWithADeliveryWaiting(t), t.TempDir()
 		o.check(inbox.Prepare(next)) // these are the command's steps, with a delivery in between

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestADeliveryOutlivesEveryChangeOfItsInbox(t *testing.T) {
+	long.Test(t)
 	long := strings.Repeat("x", 5000)
 	for what, change := range map[string]func(*office){
 		"a move": func(o *office) {
@@ -47,6 +49,7 @@ func TestADeliveryOutlivesEveryChangeOfItsInbox(t *testing.T) {
 }
 
 func TestNoJoiningStrandsADelivery(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		invitation := o.run(o.editor, "holder", "invite", "submissions")
@@ -62,6 +65,7 @@ func TestNoJoiningStrandsADelivery(t *testing.T) {
 }
 
 func TestAnOldDiskSendsNoCancelledFile(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.editor.Kill()
@@ -87,6 +91,7 @@ func TestAnOldDiskSendsNoCancelledFile(t *testing.T) {
 }
 
 func TestAnInboxIsNotForgottenWhileASecondRouterTakesDeliveries(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -97,6 +102,7 @@ func TestAnInboxIsNotForgottenWhileASecondRouterTakesDeliveries(t *testing.T) {
 }
 
 func TestASecondRouterTakesDeliveriesForAReopenedInbox(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -109,6 +115,7 @@ func TestASecondRouterTakesDeliveriesForAReopenedInbox(t *testing.T) {
 }
 
 func TestASecondRouterTakesDeliveriesForAnInboxThatMovedWhileItWasOff(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -123,6 +130,7 @@ func TestASecondRouterTakesDeliveriesForAnInboxThatMovedWhileItWasOff(t *testing
 }
 
 func TestASecondRouterTakesNothingForAnInboxThatMovedAndClosedWhileItWasOff(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -141,6 +149,7 @@ func TestASecondRouterTakesNothingForAnInboxThatMovedAndClosedWhileItWasOff(t *t
 }
 
 func TestAKeptConnectionBringsASecondRouterNoFormBesideTheFirst(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -159,6 +168,7 @@ func TestAKeptConnectionBringsASecondRouterNoFormBesideTheFirst(t *testing.T) {
 }
 
 func TestAnInboxLeavesAnothersDeliveriesAlone(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -177,6 +187,7 @@ func TestAnInboxLeavesAnothersDeliveriesAlone(t *testing.T) {
 }
 
 func TestAClosingThatIsGivenUpLeavesTheSecondRouterTakingDeliveries(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -191,6 +202,7 @@ func TestAClosingThatIsGivenUpLeavesTheSecondRouterTakingDeliveries(t *testing.T
 }
 
 func TestAFullSecondRouterLeavesSendersToAnother(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t, "--room", "64kB")
 		o.addSecond()

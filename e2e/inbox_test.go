@@ -19,6 +19,7 @@ import (
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/cli"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -96,6 +97,7 @@ func (o *office) expectFiles(within time.Duration, want ...string) {
 }
 
 func TestAnInboxOnOneRouter(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t, "--max-size", "1 kB")
 		o.says(o.writer, 0, "Delivered a.txt.", "send", o.write("a.txt", "one"), "<"+o.link+">.")
@@ -150,6 +152,7 @@ func (o *office) awaitOutboxes(routers ...*localmesh.Router) {
 }
 
 func TestASecondRouterTakesSealedDeliveries(t *testing.T) {
+	long.Test(t)
 	t.Run("the first is lost at once", func(t *testing.T) { takeSealedDeliveries(t, true) })
 	t.Run("the first is lost later", func(t *testing.T) { takeSealedDeliveries(t, false) })
 }
@@ -221,6 +224,7 @@ func takeSealedDeliveries(t *testing.T, lostAtOnce bool) {
 }
 
 func TestRetiringASecondRouterCollectsFirstOrNamesWhatRemains(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t, "--room", "4kB")
 		o.addSecond()
@@ -253,6 +257,7 @@ func TestRetiringASecondRouterCollectsFirstOrNamesWhatRemains(t *testing.T) {
 }
 
 func TestARetiredSecondRouterSendsOnWhatRemains(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()
@@ -268,6 +273,7 @@ func TestARetiredSecondRouterSendsOnWhatRemains(t *testing.T) {
 }
 
 func TestASecondRouterThatWasOffHearsThatTheInboxIsClosed(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		o.addSecond()

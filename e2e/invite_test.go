@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 const unanswered = "does not answer"
@@ -26,6 +27,7 @@ func (w *world) joinAfresh(r *localmesh.Router, invitation ...string) string {
 }
 
 func TestOneMessageLeadsToAFirstPage(t *testing.T) {
+	long.Test(t)
 	bothWays(t, func(t testing.TB) {
 		w := newWorld(t, 2, nil)
 		inviter, newcomer := w.mesh[0], w.mesh[1]
@@ -102,6 +104,7 @@ func TestAnInvitationIsErasedOnlyOnceWitnessesSayThatItHasExpired(t *testing.T) 
 }
 
 func TestAnInvitationEnds(t *testing.T) {
+	long.Test(t)
 	for name, end := range map[string]func(w *world, inviter *localmesh.Router){
 		"withdrawn": func(w *world, inviter *localmesh.Router) { w.run(inviter, "friend", "remove", "ben") },
 		"replaced":  func(w *world, inviter *localmesh.Router) { w.run(inviter, "invite", "ben") },
@@ -127,6 +130,7 @@ func TestAnInvitationEnds(t *testing.T) {
 }
 
 func TestJoiningSurvivesAKillAtAnyMoment(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		for round := range 24 {
 			w := newWorld(t, 3, [][2]int{{0, 2}}[:round%2])
@@ -148,6 +152,7 @@ func TestJoiningSurvivesAKillAtAnyMoment(t *testing.T) {
 }
 
 func TestAnOldDiskRevivesNoInvitation(t *testing.T) {
+	long.Test(t)
 	for name, links := range map[string][][2]int{"with a friend": {{0, 1}}, "with none": nil} {
 		t.Run(name, func(t *testing.T) {
 			inVirtualTime(t, func(t testing.TB) {

@@ -11,9 +11,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestTheFirstHolderMayStopAsSoonAsAnotherIsRetired(t *testing.T) {
+	long.Test(t)
 	w, first, reader := newRing(t, 7)
 	stays, retired := w.mesh[2], w.mesh[5]
 	e := w.publishEssays(first)
@@ -26,6 +28,7 @@ func TestTheFirstHolderMayStopAsSoonAsAnotherIsRetired(t *testing.T) {
 }
 
 func TestUnlistingAgainKeepsTheTagsAndTheFollower(t *testing.T) {
+	long.Test(t)
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
@@ -54,6 +57,7 @@ func TestUnlistingAgainKeepsTheTagsAndTheFollower(t *testing.T) {
 }
 
 func TestAnUndoOnAnOldDiskReachesTheFollower(t *testing.T) {
+	long.Test(t)
 	for _, lost := range []string{"nothing of it", "a later version", "the file and the agreement"} {
 		t.Run(lost, func(t *testing.T) {
 			inVirtualTime(t, func(t testing.TB) {

@@ -9,6 +9,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/recipe"
 )
 
@@ -51,6 +52,7 @@ func (w *world) says(out string, patterns ...string) {
 }
 
 func TestTheRecipeForASecondRouter(t *testing.T) {
+	long.Test(t)
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
@@ -76,6 +78,7 @@ func TestTheRecipeForASecondRouter(t *testing.T) {
 }
 
 func TestTheRecipeForALostLaptop(t *testing.T) {
+	long.Test(t)
 	w, lost, reader := newRing(t, 5)
 	e := w.publishEssays(lost)
 	paper := w.keysToPaper(lost)
@@ -98,6 +101,7 @@ func TestTheRecipeForALostLaptop(t *testing.T) {
 }
 
 func TestTheRecipeForASeizure(t *testing.T) {
+	long.Test(t)
 	w, seized, reader := newRing(t, 6)
 	second, heir := w.mesh[2], w.mesh[4]
 	e := w.publishEssays(seized)
@@ -133,6 +137,7 @@ func TestTheRecipeForASeizure(t *testing.T) {
 }
 
 func TestTheRecipeForASeizureWithTheKeys(t *testing.T) {
+	long.Test(t)
 	w, heir, reader := newPair(t)
 	link := w.follow(w.newMachine(heir, "A new essay"), w.recipe("keys.md", "A seizure with the keys", 1)[0])
 	w.reads(reader, link, "lamps.txt", "A new essay")

@@ -5,9 +5,12 @@ package e2e
 import (
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestASiteOnAnOldDiskIsUpOnceAFollowerThatKeptUpIsBack(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, keptUp := range map[string]bool{"it has kept up": true, "it has missed an edit": false} {
 		inVirtualTimeAs(t, name, func(t testing.TB) {

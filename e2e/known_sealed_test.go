@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAnOldDiskKeepsWhatWasSetJustBeforeAKill(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, friend := newPair(t)
 		putBack := w.copyDisk(owner)

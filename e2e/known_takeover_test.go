@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestADownloadFromAFolderBreaksSoonIfItsOnlyHolderStops(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		l := newLibrary(t, 1, 4<<20)
 		v, rest := l.downloadFrom(l.holders[0])

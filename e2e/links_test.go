@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // shutOut expects that none of the hosts reaches the site. A holder ignores them, so it can only wait a while.
@@ -41,6 +42,7 @@ func (w *world) echoes(conn net.Conn) bool {
 }
 
 func TestRevokingALinkShutsOutThatReaderAlone(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, reader := newRing(t, 6)
 		s := w.publish(owner)

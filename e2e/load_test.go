@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 var loadKills = flag.Int("load-kills", 3, "how many routers are killed and restarted under load")
@@ -20,6 +21,7 @@ var loadKills = flag.Int("load-kills", 3, "how many routers are killed and resta
 // Readers fetch, upload and hang up rudely while other routers are killed one
 // at a time. Nothing may fail, change, arrive twice or be left open.
 func TestLoadWhileRoutersFail(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		loadWhileRoutersFail(t, repairPromise, func(_ *world, r *localmesh.Router) int { return inMemory(r).Sockets() })
 	})

@@ -14,9 +14,11 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAMemberReadsANewSiteFromItsFollowerOnceTheFolderIsGone(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second := w.mesh[2]
@@ -106,6 +108,7 @@ func TestAFollowerEmptiesItsBinWithNoHolderToFollow(t *testing.T) {
 
 // Heralds pass over a holder that has been late, so every pick may lead to the other for a while.
 func TestAHolderWithoutItsDiskEndsNoRequestWhileAnotherIsSlow(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, name := range []string{"the first holder", "the follower"} {
 		inVirtualTimeAs(t, name, func(t testing.TB) {

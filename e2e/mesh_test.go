@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/mesh"
 )
 
@@ -44,6 +45,7 @@ func (w *world) expectError(what string, err, want error) {
 }
 
 func TestGoProgramsOverTCP(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	listener := w.listen(owner, "tcp")
 	client, server := w.connect(reader, listener)
@@ -87,6 +89,7 @@ func TestGoProgramsOverTCP(t *testing.T) {
 }
 
 func TestGoProgramsOverUDP(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	client, server := w.connect(reader, w.listen(owner, "udp"))
 	datagrams := []string{"one", "", strings.Repeat("three", 10000)}

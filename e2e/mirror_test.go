@@ -7,9 +7,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestTheRecipesForAFolderAndItsMirror(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	ada, bo := w.terminal(owner), w.terminal(reader)
 	essays, archive := filepath.Join(ada.Home, "essays"), filepath.Join(bo.Home, "archive", "essays")

@@ -10,6 +10,7 @@ import (
 
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAnOldDiskServesNoPortInAFormerManner(t *testing.T) {
@@ -61,6 +62,7 @@ func TestAnOldDiskGetsBackAReaderOfASiteThatWasPublic(t *testing.T) {
 }
 
 func TestARecoveryPrintsNoRevokedMainLink(t *testing.T) {
+	long.Test(t)
 	w, owner, heir := newPair(t)
 	e := w.publishEssays(owner)
 	next := w.run(owner, "link", "remove", "essays", "main")

@@ -6,9 +6,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAPenNameHoldsBackNoFileOfItsSite(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t)
 		site := filepath.Join(filepath.Dir(o.folder), "essays")

@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestTheWikiRecipe(t *testing.T) {
+	long.Test(t)
 	if need(t, "fossil"); !isolate.Test(t, "-wick", wick(t)) {
 		return
 	}
@@ -55,6 +57,7 @@ func TestTheWikiRecipe(t *testing.T) {
 }
 
 func TestTheGitAndSFTPRecipe(t *testing.T) {
+	long.Test(t)
 	if need(t, "git", "ssh", "scp", "sftp", "/usr/sbin/sshd", "/usr/sbin/useradd"); !isolate.Test(t, "-wick", wick(t)) {
 		return
 	}

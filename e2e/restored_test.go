@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestARestoredRouterSaysWhatItLeavesToOthers(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, lost, reader := newRing(t, 6)
 		o, second, heir := &office{world: w}, w.mesh[2], w.mesh[4]

@@ -22,6 +22,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func film(seed byte, size int) []byte {
@@ -198,6 +199,7 @@ func inVirtualTimeAs(t *testing.T, name string, test func(t testing.TB)) {
 }
 
 func TestAnotherHolderFinishesTheSameAnswer(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	body := film(1, 2*half)
 	for framing := range framings {
@@ -222,6 +224,7 @@ func TestAnotherHolderFinishesTheSameAnswer(t *testing.T) {
 }
 
 func TestAnAnswerIsTakenOverByEveryWayIn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, way := range []string{"http", "socks5h", "the control socket"} {
 		inVirtualTimeAs(t, way, func(t testing.TB) {
@@ -247,6 +250,7 @@ func TestAnAnswerIsTakenOverByEveryWayIn(t *testing.T) {
 }
 
 func TestAKeptConnectionPaysForOneHandshake(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		c := newCinema(t, 1, func(s showing) { _, _ = io.WriteString(s, "HTTP/1.1 204 Done\r\n\r\n") })
 		before := c.status(c.holders[0]).Counters.Accepted
@@ -262,6 +266,7 @@ func TestAKeptConnectionPaysForOneHandshake(t *testing.T) {
 }
 
 func TestAReaderThatIsAWholeWindowBehindIsTakenOver(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		body := film(1, 14<<20)
 		c := newCinema(t, 2, func(s showing) { s.play("a length", "", body, nil) })
@@ -277,6 +282,7 @@ func TestAReaderThatIsAWholeWindowBehindIsTakenOver(t *testing.T) {
 }
 
 func TestADifferenceThatShowsLateDoesNotPutOffTheReset(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		body, began := film(1, 2*half), make(chan time.Time, 1)
 		c := newCinema(t, 2, func(s showing) {
@@ -301,6 +307,7 @@ func TestADifferenceThatShowsLateDoesNotPutOffTheReset(t *testing.T) {
 }
 
 func TestLaterAndPipelinedRequestsAreTakenOverToo(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		body := film(1, 2*half)
 		c := newCinema(t, 2, func(s showing) {
@@ -333,6 +340,7 @@ func TestLaterAndPipelinedRequestsAreTakenOverToo(t *testing.T) {
 }
 
 func TestAnAnswerThatDiffersIsNeverJoined(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	body := film(1, 2*half)
 	lastByte := slices.Clone(body)
@@ -383,6 +391,7 @@ func outlastsACut(t testing.TB, holders int, request string, cut time.Duration) 
 }
 
 func TestAnAnswerWaitsForItsOwnHolder(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, wait := range map[string]struct {
 		holders int
@@ -435,6 +444,7 @@ func secondOutage(t testing.TB, length time.Duration) (c *cinema, v *viewer, bod
 }
 
 func TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, second := range []time.Duration{15 * time.Second, time.Hour} {
 		inVirtualTimeAs(t, second.String(), func(t testing.TB) {
@@ -463,6 +473,7 @@ func TestADownloadFromAProgramOutlastsALongSecondOutage(t *testing.T) {
 }
 
 func TestAFeedEndsSoonAfterItsHolderIsLost(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	feed := film(1, 1<<20)
 	for kind, asked := range map[string]int{"text/event-stream": 1, "application/x-ndjson": 2} {
@@ -492,6 +503,7 @@ func TestAFeedEndsSoonAfterItsHolderIsLost(t *testing.T) {
 }
 
 func TestADownloadThatStatesItsLengthMayTakeLongToCatchUp(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		body := film(1, 2*half)
 		c := newCinema(t, 2, func(s showing) {
@@ -513,6 +525,7 @@ func TestADownloadThatStatesItsLengthMayTakeLongToCatchUp(t *testing.T) {
 }
 
 func TestAnAnswerBreaksSoonIfItsOnlyHolderStops(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, loss := range []string{"stops", "restarts"} {
 		inVirtualTimeAs(t, loss, func(t testing.TB) {
@@ -531,6 +544,7 @@ func TestAnAnswerBreaksSoonIfItsOnlyHolderStops(t *testing.T) {
 
 // A reset would make a program drop the end of the answer, if that is still in its buffer.
 func TestARestartSendsNoResetBehindAWholeAnswer(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		body := film(1, 2*half)
 		c := newCinema(t, 2, func(s showing) { s.play("a length", "", body, nil) })
@@ -546,6 +560,7 @@ func TestARestartSendsNoResetBehindAWholeAnswer(t *testing.T) {
 }
 
 func TestARequestDoesNotLeaveAnUploadBehindThatWasAnsweredEarly(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for size, moves := range map[int]bool{100: true, 200 << 10: false} {
 		inVirtualTimeAs(t, fmt.Sprint(size), func(t testing.TB) {
@@ -612,6 +627,7 @@ func (l *library) downloadFrom(holder *localmesh.Router) (*viewer, func() ([]byt
 }
 
 func TestADownloadFromAFolderMovesAsOftenAsNeeded(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		l := newLibrary(t, 2, 12<<20)
 		v, rest := l.downloadFrom(l.holders[0])
@@ -640,6 +656,7 @@ func (c impatient) Read(p []byte) (int, error) {
 }
 
 func TestADownloadFromAFolderOutlastsTheRestartOfItsOnlyHolder(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		l := newLibrary(t, 1, 2<<20)
 		v, rest := l.downloadFrom(l.holders[0])
@@ -649,6 +666,7 @@ func TestADownloadFromAFolderOutlastsTheRestartOfItsOnlyHolder(t *testing.T) {
 }
 
 func TestATakeoverThatIsUnderWayOutlastsARetirement(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, delay := range []time.Duration{0, time.Second, 2 * time.Second, 4 * time.Second} {
 		inVirtualTimeAs(t, delay.String(), func(t testing.TB) {
@@ -663,6 +681,7 @@ func TestATakeoverThatIsUnderWayOutlastsARetirement(t *testing.T) {
 }
 
 func TestAReaderWaitsForAFollowerThatIsBusyCopying(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		l := newLibrary(t, 2, 2<<20) // shorter than the copy's pieces, or links would finish those first
 		l.put("larger.bin", string(film(2, 20<<20)))
@@ -704,6 +723,7 @@ func converse(t testing.TB) (c *cinema, ended <-chan error, serve func(*localmes
 }
 
 func TestAStreamOfDatagramsEndsWhenOnlyAnotherHolderAnswers(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		c, ended, serve := converse(t)
 		serve(c.holders[1])
@@ -720,6 +740,7 @@ func TestAStreamOfDatagramsEndsWhenOnlyAnotherHolderAnswers(t *testing.T) {
 }
 
 func TestDatagramsWaitForTheirHolderIfNoOtherWouldTakeThem(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		c, ended, serve := converse(t)
 		inMemory(c.holders[0]).CutOff(true)

@@ -3,6 +3,8 @@ package e2e
 import (
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestARouterThatASiteHasLeftConfirmsNoRevocation(t *testing.T) {
@@ -25,6 +27,7 @@ func TestARouterThatASiteHasLeftConfirmsNoRevocation(t *testing.T) {
 }
 
 func TestARevocationBeforeTheCatchUpReachesTheLaterLink(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, reader := range []string{"ada", "main"} {
 		inVirtualTimeAs(t, reader, func(t testing.TB) {

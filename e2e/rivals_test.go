@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memhost"
 )
 
@@ -24,6 +25,7 @@ func (w *world) besideAWitness(r, witness *localmesh.Router, ahead time.Duration
 }
 
 func TestARekeyBeatsEveryUnseenOneThatHadEndedAsItBegan(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := twoHeirs(t)
 		for turn, pair := range [][2]*localmesh.Router{{heir, owner}, {owner, heir}, {owner, heir}, {owner, heir}, {heir, owner}} {
@@ -36,6 +38,7 @@ func TestARekeyBeatsEveryUnseenOneThatHadEndedAsItBegan(t *testing.T) {
 }
 
 func TestRekeysAtOnceOnOneRouterSucceedAndSpoilNoLaterOne(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := twoHeirs(t)
 		for _, atOnce := range []int{4, 8} {
@@ -151,6 +154,7 @@ func TestAnUnlistingBeforeTheCatchUpTakesNoSiteBack(t *testing.T) {
 }
 
 func TestOneOfTwoRivalsServesThoughTheEarlierMadeNewLinks(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := twoHeirs(t)
 		w.run(owner, "rekey", "essays", "--new-links")

@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // shows waits until a command prints all the patterns, and returns its output.
@@ -66,6 +67,7 @@ func bothWays(t *testing.T, test func(testing.TB)) {
 }
 
 func TestAnOldDiskGetsBackWhatWasAddedSince(t *testing.T) {
+	long.Test(t)
 	bothWays(t, func(t testing.TB) {
 		w := newWorld(t, 5, [][2]int{{0, 1}, {1, 2}, {2, 3}, {1, 3}, {3, 4}})
 		owner, later, reader, second := w.mesh[0], w.mesh[2], w.mesh[3], w.mesh[4]
@@ -112,6 +114,7 @@ func TestAnOldDiskGetsBackWhatWasAddedSince(t *testing.T) {
 
 // The disk has nothing but the router's identity and one friend, and so has lost its blocks' keys too.
 func TestAnEmptyDiskGetsBackItsFriendsAndItsBlocksParts(t *testing.T) {
+	long.Test(t)
 	bothWays(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
 		owner, reader := w.mesh[0], w.mesh[2]
@@ -135,6 +138,7 @@ func TestAnEmptyDiskGetsBackItsFriendsAndItsBlocksParts(t *testing.T) {
 }
 
 func TestAnOldDiskThatIsRenewedGetsBackWhatWasAddedAndItsImageLearnsNoMore(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, friend := newPair(t)
 		w.publishEssays(owner)
@@ -178,6 +182,7 @@ func (w *world) pagesKept(r *localmesh.Router) (counts []uint64) {
 }
 
 func TestAnOldDiskGetsBackABatchOfReadersOnePageAfterTheLast(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, _ := newPair(t)
 		w.publishEssays(owner)
@@ -195,6 +200,7 @@ func TestAnOldDiskGetsBackABatchOfReadersOnePageAfterTheLast(t *testing.T) {
 }
 
 func TestAnOldDiskGetsBackReadersWhoWereAddedSideBySide(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, _ := newPair(t)
 		w.publishEssays(owner)
@@ -214,6 +220,7 @@ func TestAnOldDiskGetsBackReadersWhoWereAddedSideBySide(t *testing.T) {
 }
 
 func TestABusyOwnerSendsItsPagesAtThePaceOfAnyRouter(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
 		owner, friend := w.mesh[0], w.mesh[1]
@@ -274,6 +281,7 @@ func (e *essays) servesNoOldFile(follower, reader *localmesh.Router) {
 }
 
 func TestAFollowerOnASnapshotDoesNotServeAlone(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]
@@ -296,6 +304,7 @@ func TestAFollowerOnASnapshotDoesNotServeAlone(t *testing.T) {
 }
 
 func TestAFirstHolderOnASnapshotTellsAFollowerAgainThatItHasMissedAChange(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]

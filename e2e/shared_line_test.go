@@ -4,11 +4,14 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // The download is longer than a piece of the copy. Its start would take 4 s of the holder's line, but a route
 // may cross that line several times. So it is also measured against what the copy gains meanwhile.
 func TestADownloadStartsWhileAFollowerCopies(t *testing.T) {
+	long.Test(t)
 	const size, start = 20 << 20, 400 << 10
 	for name, lead := range map[string]int64{"early": 0, "after three pieces": 3 << 20} {
 		inVirtualTimeAs(t, name, func(t testing.TB) {

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestACrowdReadsAFolderFromShelves(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		const readers, size = 36, 50 << 10
 		w, owner, _ := newRing(t, 10)

@@ -6,9 +6,12 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestConnectionsSurviveASleep(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, sleeper := range map[string]int{"owner": 0, "reader": 3} {
 		t.Run(name, func(t *testing.T) {

@@ -9,9 +9,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestOnlyDownloadsThatNobodyReadsMakeRoom(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const downloads, mostStalled = 100, 85
 	for name, c := range map[string]struct {

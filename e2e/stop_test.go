@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // A reset may have to wait for its turn on the line, and the router must not end before that.
 func TestAStoppingRouterResetsAReaderOverAFullLine(t *testing.T) {
+	long.Test(t)
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	w.run(owner, "set", "limit_mbit", "1")
@@ -75,6 +77,7 @@ func (w *world) lateTCP(address string, delay time.Duration) string {
 
 // A download's reset is dropped with the bytes ahead of it, so its reader must ask, which takes over a second here.
 func TestAStoppingRouterWaitsForTheOtherEndOverALongLineOfTCP(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, stops := range map[string]int{"the owner stops": 0, "the reader stops": 1} {
 		t.Run(name, func(t *testing.T) {

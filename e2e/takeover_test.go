@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // Readers choose among holders at random, so each round goes on until the one that cannot serve has been asked often.
 func TestAHealthyHolderTakesOverFromOneWhoseSiteIsGone(t *testing.T) {
+	long.Test(t)
 	w, first, reader := newRing(t, 10)
 	second := w.mesh[2]
 	s := w.publish(first)

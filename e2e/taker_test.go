@@ -3,10 +3,13 @@ package e2e
 import (
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // A holder takes a stream before it finds that its program is down.
 func TestAFeedWaitsForItsHolderIfTheOthersProgramIsDown(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		body, interval := film(1, 2*half), make(chan struct{})
 		c := newCinema(t, 2, func(s showing) { s.play("a length", "Content-Type: text/event-stream\r\n", body, interval) })
@@ -27,6 +30,7 @@ func TestAFeedWaitsForItsHolderIfTheOthersProgramIsDown(t *testing.T) {
 }
 
 func TestAPortIsNotCalledClosedWhileItsOnlyHolderIsOutOfReach(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	body := film(1, 2*half)
 	for _, lacking := range [][]string{{"unserve", "library", "80"}, {"serve", "library", "80", "127.0.0.1:1"}} {

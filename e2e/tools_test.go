@@ -22,6 +22,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 var rsyncMiB = flag.Int("rsync-mib", 32, "the size of the file that rsync copies")
@@ -50,6 +51,7 @@ func (w *world) inetd(owner, reader *localmesh.Router, program string, args ...s
 }
 
 func TestCurl(t *testing.T) {
+	long.Test(t)
 	need(t, "curl")
 	w, owner, reader := newRing(t, 6)
 	s := w.publish(owner)
@@ -61,6 +63,7 @@ func TestCurl(t *testing.T) {
 }
 
 func TestGitClone(t *testing.T) {
+	long.Test(t)
 	need(t, "git")
 	w, owner, reader := newRing(t, 6)
 	dir := t.TempDir()
@@ -96,6 +99,7 @@ func TestSSH(t *testing.T) {
 }
 
 func TestRsyncSurvivesARoutersDeath(t *testing.T) {
+	long.Test(t)
 	need(t, "rsync")
 	w, owner, reader := newRing(t, 10)
 	dir, size := t.TempDir(), *rsyncMiB<<20

@@ -4,11 +4,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 const signedText = "---\nauthor: Ada Quill\n---\nSigned"
 
 func TestAnUndoEndsOnlyOnceAFollowerThatIsOffIsStopped(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)
@@ -28,6 +31,7 @@ func TestAnUndoEndsOnlyOnceAFollowerThatIsOffIsStopped(t *testing.T) {
 }
 
 func TestAnUndoFailsWhileOnlyAFollowerThatIsOffHasTheFile(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)

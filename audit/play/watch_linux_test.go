@@ -32,6 +32,9 @@ func watched(t *testing.T) (m *machine, faults func() []record.Fault) {
 }
 
 func TestOnlyLostBeatsCountAsACut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes long")
+	}
 	m, faults := watched(t)
 	var sockets [2]*net.UDPConn
 	for i := range sockets {

@@ -5,11 +5,13 @@ import (
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 )
 
 // A simulation's records stand in for a real run's, with every wait stretched.
 func TestCompareFailsWhenTheMediansDiffer(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	file, out := filepath.Join(t.TempDir(), "w.json"), t.TempDir()
 	for _, args := range [][]string{

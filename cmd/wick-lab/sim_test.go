@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternwick.org/wick/lab/long"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/report"
 )
 
@@ -20,6 +20,7 @@ func execute(t *testing.T, args ...string) error {
 
 // A deadline shorter than many round trips fails fetches, and breaks no promise.
 func TestFailedFetchesFailASimulationOnlyWhenAsked(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct{ deadline, flag, want string }{
 		{"10s", "--failed-below=0.1", ""},
 		{"200ms", "--failed-below=0.1", "scored fetches of 51200 bytes failed"},
@@ -39,7 +40,7 @@ func TestFailedFetchesFailASimulationOnlyWhenAsked(t *testing.T) {
 
 // The planted fault is a link that takes long to notice that it is cut.
 func TestBoundsOnRepairAndUpdatesFailASimulation(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	for _, c := range []struct{ flag, want string }{
 		{"--detect=1s", ""}, {"--detect=20s", "an outage lasted"}, {"--updates-below=1000", "updates, and the limit"},
 	} {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -12,6 +13,7 @@ import (
 const smallWorkload = "../../workloads/small.json"
 
 func TestFlagsVaryTheWorkloadThatIsPlayedAndSaved(t *testing.T) {
+	long.Test(t)
 	out := t.TempDir()
 	if err := execute(t, "sim", smallWorkload, "--out", out, "--warmup=30s", "--until=4s", "--delay=7ms", "--mix=150000", "--mix-percent=50", "--spikes=100"); err != nil {
 		t.Fatal(err)

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // onePort is an owner who cannot be dialled, behind the least friendly kind of gateway, and a reader who forwards a port.
@@ -34,6 +36,7 @@ func ipv6Only(net *internet) *site {
 
 // The fixtures must be obstacles, or the other tests would prove nothing.
 func TestGatewaysLetNothingInUnasked(t *testing.T) {
+	long.Test(t)
 	net := newInternet(t)
 	a, b := net.addHome(symmetric), net.addHome(symmetric)
 	ada, ben := a.startRouter(a.public4), b.startRouter(b.public4)
@@ -64,15 +67,20 @@ func (r *router) expectFriendAt(ip string) {
 	}
 }
 
-func TestTwoOrdinaryGateways(t *testing.T) { twoGateways(newInternet(t)).download(func() {}) }
+func TestTwoOrdinaryGateways(t *testing.T) {
+	long.Test(t)
+	twoGateways(newInternet(t)).download(func() {})
+}
 
 func TestPublicAddressChangesMidTransfer(t *testing.T) {
+	long.Test(t)
 	s := onePort(newInternet(t))
 	s.download(func() { s.owner.renumber("99") })
 	s.reader.expectFriendAt(s.owner.public4)
 }
 
 func TestReachableSideMovesAndItsHostNameFollows(t *testing.T) {
+	long.Test(t)
 	net := newInternet(t)
 	closed, open := net.addHome(symmetric), net.addHome(masquerade).forwardPort()
 	publishName := func() { must(t, os.WriteFile(closed.hosts, []byte(open.public4+" home.test\n"), 0o644)) }
@@ -86,6 +94,7 @@ func TestReachableSideMovesAndItsHostNameFollows(t *testing.T) {
 }
 
 func TestIPv6AddressChangesMidTransfer(t *testing.T) {
+	long.Test(t)
 	s := ipv6Only(newInternet(t))
 	// A firewall lets in only addresses that have been sent to, so the side that stays needs an open port.
 	s.reader.gateway.sh("nft add rule inet gateway through udp dport %s accept", tunnelPort)
@@ -94,6 +103,7 @@ func TestIPv6AddressChangesMidTransfer(t *testing.T) {
 }
 
 func TestIPv4TakesOverFromIPv6(t *testing.T) {
+	long.Test(t)
 	net := newInternet(t)
 	a, b := net.addHome(masquerade), net.addHome(masquerade)
 	owner, reader := a.startRouter(""), b.startRouter("")
@@ -108,6 +118,7 @@ func TestIPv4TakesOverFromIPv6(t *testing.T) {
 }
 
 func TestWakingFromSleepAtANewAddress(t *testing.T) {
+	long.Test(t)
 	s := onePort(newInternet(t))
 	s.download(func() {
 		must(t, s.owner.process.Signal(syscall.SIGSTOP))
@@ -126,6 +137,7 @@ var absence = flag.Duration("absence", 5*time.Second, "how long a computer is aw
 
 // Neither side can be dialled, so both must keep knocking for as long as the other is away.
 func TestTwoGatewaysMeetAgainAfterAnAbsence(t *testing.T) {
+	long.Test(t)
 	s := twoGateways(newInternet(t))
 	must(t, s.reader.process.Signal(syscall.SIGSTOP))
 	time.Sleep(*absence)
@@ -136,6 +148,7 @@ func TestTwoGatewaysMeetAgainAfterAnAbsence(t *testing.T) {
 }
 
 func TestSmallestPathMTUs(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		connect func(*internet) *site

@@ -12,9 +12,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestUnmodifiedProgramsThroughTheInterface(t *testing.T) {
+	long.Test(t)
 	for _, program := range []string{"curl", "ping", "bash"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skip("needs", program)
@@ -63,6 +66,7 @@ func TestUnmodifiedProgramsThroughTheInterface(t *testing.T) {
 }
 
 func TestTheInterfaceGivesUpRoot(t *testing.T) {
+	long.Test(t)
 	const member = 4242
 	r := &router{home: &home{machine: newMachine(t)}, dir: filepath.Join(t.TempDir(), "wick")}
 	r.wick("init")

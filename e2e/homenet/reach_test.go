@@ -15,6 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/launch"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func (h *home) withoutIPv6() *home {
@@ -52,6 +53,7 @@ func (r *router) awaitStart() {
 }
 
 func TestANetworkThatPassesOnlyTCPPort443(t *testing.T) {
+	long.Test(t)
 	net := newInternet(t)
 	campus, open := net.addHome(symmetric).withoutIPv6(), net.addHome(masquerade).withoutIPv6()
 	open.gateway.sh("nft 'add rule inet gateway arriving iifname wan meta l4proto { tcp, udp } th dport 443 dnat ip to %s'", private4)
@@ -72,6 +74,7 @@ func TestANetworkThatPassesOnlyTCPPort443(t *testing.T) {
 }
 
 func TestADeadGatewayEntry(t *testing.T) {
+	long.Test(t)
 	s := onePort(newInternet(t))
 	s.download(func() { s.owner.filter("iifname lan udp sport " + tunnelPort) })
 	eventually(t, "spare port", s.owner.tunnelRunsOn(control.SparePort))
@@ -79,6 +82,7 @@ func TestADeadGatewayEntry(t *testing.T) {
 
 // Neither has ever been given a public address of the other's.
 func TestAFriendInCommonBringsTwoGatewaysTogether(t *testing.T) {
+	long.Test(t)
 	net := newInternet(t)
 	a, b, c := net.addHome(masquerade).withoutIPv6(), net.addHome(masquerade).withoutIPv6(), net.addHome(masquerade).forwardPort()
 	owner, reader, common := a.startRouter(""), b.startRouter(""), c.startRouter(c.public4)

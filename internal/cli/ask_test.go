@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -31,6 +32,7 @@ func atTerminal(answers []string, ways ...func([]string) string) (*answerer, *ap
 }
 
 func TestAtATerminalKeysGoOntoPaperAndListsStayHidden(t *testing.T) {
+	long.Test(t)
 	right, giveUp := func(words []string) string { return strings.Join(words, " ") }, func([]string) string { return "" }
 	for keptHere, ways := range map[bool][]func([]string) string{false: {right, right}, true: {giveUp}} {
 		dir, err := home.Create(t.TempDir(), config.Default())
@@ -58,6 +60,7 @@ func TestAtATerminalKeysGoOntoPaperAndListsStayHidden(t *testing.T) {
 }
 
 func TestARouterWithAnothersSitesStoresNoKeyEither(t *testing.T) {
+	long.Test(t)
 	run := func(a *app, dir string, args ...string) error {
 		cmd := rootCommand(a)
 		cmd.SetArgs(append([]string{"--dir", dir}, args...))
@@ -99,6 +102,7 @@ func TestARouterWithAnothersSitesStoresNoKeyEither(t *testing.T) {
 }
 
 func TestUnlistingAsksForAPhraseThatIsOnPaper(t *testing.T) {
+	long.Test(t)
 	right := func(words []string) string { return strings.Join(words, " ") }
 	dir, err := home.Create(t.TempDir(), config.Default())
 	if err != nil {

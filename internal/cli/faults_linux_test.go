@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/daemon"
@@ -154,7 +155,8 @@ func (m member) awaitEnforced(router *daemon.Daemon) {
 }
 
 func TestACommandHappensWhollyOrNotAtAllWhereverItFails(t *testing.T) {
-	if out, err := exec.Command("strace", "-o", os.DevNull, "true").CombinedOutput(); err != nil || testing.Short() {
+	long.Test(t)
+	if out, err := exec.Command("strace", "-o", os.DevNull, "true").CombinedOutput(); err != nil || long.SkipHeavy() {
 		t.Skipf("takes a while, and needs strace: %v %s", err, out)
 	}
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/phrase"
@@ -45,6 +46,7 @@ func runKeysRemove(path string, ways ...func([]string) string) (*typist, error) 
 }
 
 func TestWordsOnPaperOutlastEveryMistake(t *testing.T) {
+	long.Test(t)
 	dir, err := home.Create(t.TempDir(), config.Default())
 	if err != nil {
 		t.Fatal(err)
@@ -129,6 +131,7 @@ func TestWordsOnPaperOutlastAKill(t *testing.T) {
 }
 
 func TestOtherWordsComeOnlyWithAWarning(t *testing.T) {
+	long.Test(t)
 	right := func(words []string) string { return strings.Join(words, " ") }
 	for name, meanwhile := range map[string]func(*home.Dir) []func([]string) string{
 		"the paper is lost": func(*home.Dir) []func([]string) string {

@@ -11,10 +11,12 @@ import (
 
 	"lanternwick.org/wick/internal/harness/foreigndisk"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAShareThatHangsKeepsNothingFromBeingTakenBack(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}
@@ -54,6 +56,7 @@ func TestAShareThatHangsKeepsNothingFromBeingTakenBack(t *testing.T) {
 }
 
 func TestARestoreWaitsForAShareThatHangsBeforeItTakesTheLock(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}

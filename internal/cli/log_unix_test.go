@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestARouterRunsAndStopsWhateverBecomesOfItsLog(t *testing.T) {
+	long.Test(t)
 	for name, spoil := range map[string]func(out, in *os.File) error{
 		"closed": func(out, _ *os.File) error { return out.Close() },
 		"blocked": func(_, in *os.File) error {

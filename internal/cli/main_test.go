@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/router/gateway"
 
 	"lanternwick.org/wick/internal/disk"
@@ -48,6 +49,7 @@ func visit() {
 }
 
 func TestScripts(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestServeTriesPrivatePagesUnderTheSitesOwnName(t *testing.T) {
+	long.Test(t)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.Host, ".wick") && r.URL.Path == "/server-status" {
 			_, _ = io.WriteString(w, "<h1>Apache Server Status for marta.example (via 127.0.0.1)</h1>")

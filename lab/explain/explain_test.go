@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/explain"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"
@@ -76,6 +77,7 @@ func guardOf(run *record.Run) record.Leg {
 }
 
 func TestAFaultPlantedInTheMeshIsBlamedForTheSlowestPage(t *testing.T) {
+	long.Test(t)
 	uplink := fmt.Sprintf("router %d to ", holder)
 	guard := guardOf(play(t, calm(t))).Door()
 	for _, c := range []struct {

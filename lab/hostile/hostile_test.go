@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/hostile"
-	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
@@ -56,10 +56,11 @@ func try(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline wo
 }
 
 func TestMisdeedsThatMustCostNoFetch(t *testing.T) {
+	long.Test(t)
 	for _, misdeed := range []hostile.Misdeed{hostile.Replay, hostile.Mute, hostile.Flap, hostile.Garbage, hostile.SeizeFallbacks, hostile.LieDigests} {
 		t.Run(string(misdeed), func(t *testing.T) {
 			if misdeed != hostile.Replay && misdeed != hostile.Garbage {
-				long.Test(t)
+				long.Heavy(t)
 			}
 			t.Parallel()
 			if result := try(t, misdeed, 2, 30_000, 30_000); result.Failed > 0 {
@@ -70,7 +71,7 @@ func TestMisdeedsThatMustCostNoFetch(t *testing.T) {
 }
 
 func TestFloodsCostNoFetch(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	for _, misdeed := range []hostile.Misdeed{
 		hostile.FloodBlocks, hostile.FloodDoors, hostile.FloodClaims, hostile.FloodBeacons,
 		hostile.FloodFlows, hostile.FloodHandshakes, hostile.FloodHellos,
@@ -86,7 +87,7 @@ func TestFloodsCostNoFetch(t *testing.T) {
 
 // Every fetch must get round the best connected router.
 func TestReadersAndOwnersGoRoundDroppers(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	for _, misdeed := range []hostile.Misdeed{
 		hostile.Forge, hostile.Lie, hostile.BlackHole, hostile.Deaf,
 		hostile.DropTransit, hostile.DropSessions, hostile.DropBulk,

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/hostile"
-	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
@@ -16,7 +16,7 @@ import (
 
 // Whether a reader is caught in so small a mesh depends on the random draws.
 func TestMintedDoorsHoldUpNoReaderOfAYoungMesh(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	recipe := workload.NewRecipe(80, 11)
 	recipe.Split, recipe.Fetching = true, 100_000
@@ -25,7 +25,7 @@ func TestMintedDoorsHoldUpNoReaderOfAYoungMesh(t *testing.T) {
 
 // Which paths cross one depends on the random draws.
 func TestPagesGoRoundManyBlackHoles(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	recipe := workload.NewRecipe(80, 23)
 	recipe.Fetching = 60_000

@@ -8,7 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/lab/long"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
@@ -47,7 +47,7 @@ const newEvery = 8
 
 // In a mature mesh one router mints doors, and then every other claims a block.
 func TestAPatientMinterGetsFewHeralds(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	routers := *mintRouters
 	w, err := workload.Generate(workload.NewRecipe(routers, 3))

@@ -8,8 +8,8 @@ import (
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/hostile"
-	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/trial"
@@ -36,7 +36,7 @@ func (w witness) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
 // The small workload replaces claims, and restarts routers with old and empty disks.
 // Beacons are replaced lazily, so they start as those of release 0.1, and the run goes on a while.
 func TestOldClaimsAndBeaconsDoNotComeBack(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	w, err := workload.Open("../../workloads/small.json")
 	if err != nil {

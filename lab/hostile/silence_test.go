@@ -11,7 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/session"
-	"lanternwick.org/wick/lab/long"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
@@ -86,7 +86,7 @@ func (s *shutOut) try() {
 }
 
 func TestASilentSiteHearsOneEntryAndOneFriend(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	s := newShutOut(t)
 	for i := range sites / 2 { // the rest are up, and answer nothing
 		s.Apply(workload.Event{Do: workload.Kill, Router: firstHolder + i})
@@ -106,7 +106,7 @@ func TestASilentSiteHearsOneEntryAndOneFriend(t *testing.T) {
 }
 
 func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	s := newShutOut(t)
 	if s.try(); s.blinded > 0 {
 		t.Errorf("revoked links brought about %d tethers at fallback heralds", s.blinded)
@@ -114,7 +114,7 @@ func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
 }
 
 func TestARevokedReaderSetsOffNoTest(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	for name, hasty := range map[string]bool{"by its pass": true, "by the inner gate": false} {
 		t.Run(name, func(t *testing.T) {
@@ -129,7 +129,7 @@ func TestARevokedReaderSetsOffNoTest(t *testing.T) {
 
 // Anyone can crowd a public site, and make its readers retry. That may set off tests, and nothing more.
 func TestACrowdMovesNoGuardAndBringsInNoFallbackHerald(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	const routers, holder = 60, 7
 	w, err := workload.Generate(workload.NewRecipe(routers, 2))

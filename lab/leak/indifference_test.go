@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -160,6 +161,7 @@ func messagesWith(t *testing.T, owners []int, legs int, victims []int) map[[2]in
 }
 
 func TestMovingBlocksChangesNoRoutingMessage(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	scattered, hoarded := make([]int, movedBlocks), slices.Repeat([]int{41}, movedBlocks)
 	for block := range scattered {

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/workload"
 )
 
 func TestPlacementIsEvenLocalAndRepeatable(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		file     string
 		machines int

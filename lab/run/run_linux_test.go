@@ -28,8 +28,8 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/router/daemon"
-	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/place"
 	"lanternwick.org/wick/lab/record"
@@ -148,7 +148,7 @@ func expectNoProcessUses(t *testing.T, dir string) {
 }
 
 func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	w := ring(24_000,
 		workload.Event{At: 100, Do: workload.Forge, Block: 0, Router: 4},
@@ -205,6 +205,7 @@ func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
 }
 
 func TestDocumentsLaterPagesASleeperAndAGradualCut(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const sleeper = 6
 	w := ring(24_000,
@@ -249,7 +250,7 @@ func TestReaderAcceptsProseThatIsCompressedOnTheWay(t *testing.T) {
 }
 
 func TestForgerFoolsRoutersThatCheckNothingAndIsCaught(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	options := optionsFor(t, ring(10_000, workload.Event{Do: workload.Forge, Block: 1, Router: 4}), gullibleName)
 	if err := Play(t.Context(), options); err != nil {
@@ -262,7 +263,7 @@ func TestForgerFoolsRoutersThatCheckNothingAndIsCaught(t *testing.T) {
 }
 
 func TestTheDoorOfBlocksOfNoLegsIsSeenToBeWithdrawn(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	w := ring(20_000, workload.Event{At: 3000, Do: workload.Kill, Router: 2})
 	w.Loads = nil
@@ -281,6 +282,7 @@ func TestTheDoorOfBlocksOfNoLegsIsSeenToBeWithdrawn(t *testing.T) {
 }
 
 func TestInterruptedRunLeavesARecordAndNoProcess(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	options := optionsFor(t, ring(60_000), "wick")
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
@@ -295,7 +297,7 @@ func TestInterruptedRunLeavesARecordAndNoProcess(t *testing.T) {
 }
 
 func TestAMachineWithNoFetchLeftStaysForTheOthers(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	w := ring(1000)
 	w.Loads[0].End, w.Loads[0].PerS, w.Loads[0].Deadline, w.Loads[0].Sizes[0].Bytes = 1000, 1, 60_000, 1<<20
@@ -328,7 +330,7 @@ func playOnTwo(t *testing.T, w *workload.Workload) *report.Report {
 }
 
 func TestSparesAreLeftOutBeforeTheStartAndListed(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	w, hosts := ring(8000), []string{localmesh.FreeAddress(), localmesh.FreeAddress(), localmesh.FreeAddress()}
 	var machines sync.WaitGroup

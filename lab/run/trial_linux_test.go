@@ -3,8 +3,8 @@ package run
 import (
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/hostile"
-	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -22,7 +22,7 @@ func tryOnRing(t *testing.T, wick string, misdeed hostile.Misdeed, duration work
 }
 
 func TestReplaysCostRealRoutersNothing(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	if result := tryOnRing(t, "wick", hostile.Replay, 16_000); result.Failed > 0 || result.Stolen() > 0 {
 		t.Errorf("%+v", result)
@@ -30,7 +30,7 @@ func TestReplaysCostRealRoutersNothing(t *testing.T) {
 }
 
 func TestAFloodShowsInWhatRealRoutersHold(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	result := tryOnRing(t, "wick", hostile.FloodBlocks, 6000)
 	if result.Stolen() > 0 || result.Claims < 100 || result.Claims > 4+result.Acts+400 || result.MemoryKiB == 0 || result.MeanCPU == 0 {
@@ -39,7 +39,7 @@ func TestAFloodShowsInWhatRealRoutersHold(t *testing.T) {
 }
 
 func TestATrialCatchesRoutersThatCheckNothing(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	if result := tryOnRing(t, gullibleName, hostile.Forge, 10_000); result.Misdelivered == 0 || result.Dispossessed == 0 {
 		t.Errorf("%+v", result)

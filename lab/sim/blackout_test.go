@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )
 
 func TestABlackoutLosesNothingAndPagesAreNormalAMinuteLater(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := tiny(t, 20, 90_000)
 	w.Notices, w.Loads[0].PerS = 1000, 3

@@ -3,11 +3,13 @@ package sim_test
 import (
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim"
 )
 
 func TestRoutersCanBeginWithAnotherRunsGuardsAndEntries(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := tiny(t, 12, 1000)
 	drawn := func(run *record.Run) (first [12][2]int) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
@@ -38,6 +39,7 @@ func TestAFollowerCopiesChangesAcrossAbsences(t *testing.T) {
 }
 
 func TestAFollowerThatLacksFilesAnswersOnlyWhileItCanRelay(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := followedMesh(t, sim.Followed{Lacking: true}, workload.Event{At: 30_000, Do: workload.Kill, Router: firstHolder})
 	relayed := map[bool]int{} // by whether the first holder was on

@@ -9,6 +9,7 @@ import (
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
@@ -42,6 +43,7 @@ type verdict struct {
 func (v verdict) Signed(_ claim.Network, r *claim.Record) bool { return v.on(r) }
 
 func TestAForgerThatIsBelievedShows(t *testing.T) {
+	long.Test(t)
 	gullible := everywhere(func(c *node.Config) { c.Verifier = verdict{c.Verifier, func(*claim.Record) bool { return true }} })
 	if r := planted(t, gullible, workload.Event{Do: workload.Forge, Block: 0, Router: 3}); r.Misdelivered == 0 {
 		t.Error("nothing was misdelivered")
@@ -81,6 +83,7 @@ func TestASavedClaimThatIsLostShows(t *testing.T) {
 }
 
 func TestSlowRepairShows(t *testing.T) {
+	long.Test(t)
 	// An owner's self-test would replace the dead herald, and so mend the planted fault. The legs' probes sometimes do too.
 	o := sim.Options{Detect: 40 * time.Second, Hiding: node.Policy{SelfTest: -1, Keepalive: time.Hour}}
 	r := planted(t, o, workload.Event{At: 5000, Do: workload.Kill, Router: 7})
@@ -137,6 +140,7 @@ func (h hasty) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 }
 
 func TestALoopShows(t *testing.T) {
+	long.Test(t)
 	o := everywhere(func(c *node.Config) {
 		c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 			return hasty{h, map[uint32]claim.Address{}, map[tunnel.PeerID]map[claim.Address]uint32{}}

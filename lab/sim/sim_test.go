@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/lab/long"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
@@ -42,7 +42,7 @@ func play(t *testing.T, w *workload.Workload, o sim.Options) *record.Run {
 }
 
 func TestEveryKindOfEventKeepsThePromises(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	for _, o := range []sim.Options{{}, {Ideal: true}, {Ideal: true, Warm: true, Public: true}, {Ideal: true, Legs: new(1)}, {Ideal: true, Legs: new(0)}} {
 		t.Run(fmt.Sprint("ideal=", o.Ideal, ",default-legs=", o.Legs == nil, ",warm=", o.Warm), func(t *testing.T) {
 			t.Parallel()
@@ -61,7 +61,7 @@ func TestEveryKindOfEventKeepsThePromises(t *testing.T) {
 }
 
 func TestOneSeedGivesOneResult(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	recipe := workload.NewRecipe(100, 5)
 	recipe.BlocksEach, recipe.Fetching, recipe.Deadline, recipe.FaultsPerS = 0.3, 10_000, 5000, 0.01
 	w, err := workload.Generate(recipe)
@@ -88,7 +88,7 @@ func TestOneSeedGivesOneResult(t *testing.T) {
 }
 
 func TestDeparture(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	for _, legs := range []int{0, 2} {
 		t.Run(fmt.Sprint("legs=", legs), func(t *testing.T) {
 			t.Parallel()
@@ -120,7 +120,7 @@ func TestDeparture(t *testing.T) {
 }
 
 func TestTenTimesTheBlocksCostAsManyUpdates(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	updates := func(blocks int) float64 {
 		w := open(t, "islands-600.json.gz")
@@ -135,7 +135,7 @@ func TestTenTimesTheBlocksCostAsManyUpdates(t *testing.T) {
 }
 
 func TestOneFailureOpensNoCrowdOfDoors(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	w := open(t, "crowd-300.json.gz")
 	s := sim.New(w, sim.Options{Ideal: true, Seed: 1, Follow: []int{}, Warmup: 15 * time.Second})

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/lab/long"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
@@ -49,7 +49,7 @@ func TestARouterThatWakesWithStaleBeaconsFetchesThemAgain(t *testing.T) {
 }
 
 func TestARouterReadsAndServesAfterHoursOfSleep(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	t.Parallel()
 	const wake = 2 * 3600 * 1000
 	w := tiny(t, 6, 10_000)

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 type trusting struct{ claim.Signatures }
@@ -31,6 +32,7 @@ func heap() int {
 }
 
 func TestRoutersThatLearnTheSameShareIt(t *testing.T) {
+	long.Test(t)
 	const routers, blocks, changes = 200, 25_000, 200
 	full := NewStore()
 	records := make([]*claim.Record, blocks)

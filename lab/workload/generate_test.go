@@ -1,8 +1,13 @@
 package workload
 
-import "testing"
+import (
+	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
+)
 
 func TestGeneratedWorkloadsAreValidAndRepeatable(t *testing.T) {
+	long.Test(t)
 	for _, shape := range []Shape{Lanternwick, Thin, Lossy} {
 		for seed := range uint64(60) {
 			recipe := NewRecipe(minRouters+int(seed*seed/8), seed)

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 const smallPath = "../../workloads/small.json"
@@ -42,6 +44,7 @@ func TestSmallMatchesTheFiguresOfTheFormat(t *testing.T) {
 }
 
 func TestShippedFilesSurviveSaving(t *testing.T) {
+	long.Test(t)
 	paths, _ := filepath.Glob("../../workloads/*.json*")
 	if len(paths) < 5 {
 		t.Fatalf("found only %v", paths)

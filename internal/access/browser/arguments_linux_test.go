@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // noteArguments looks for the secret link in the list of running programs.
@@ -35,11 +36,12 @@ func checkArguments(t *testing.T, f *findings) {
 }
 
 func TestOtherUsersSeeNoLinkAmongABrowsersArguments(t *testing.T) {
+	long.Test(t)
 	for _, k := range kinds {
 		for mode, args := range map[string][]string{"window": nil, "screenshot": {"--screenshot=/mnt/page.png"}} {
 			t.Run(k.name+"-"+mode, func(t *testing.T) {
 				b, err := Find(k.name)
-				if err != nil || testing.Short() {
+				if err != nil || long.SkipHeavy() {
 					t.Skip("needs time, and", k.name)
 				}
 				if !isolated(t) {

@@ -28,6 +28,7 @@ import (
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 //go:embed testdata/page.html
@@ -308,6 +309,7 @@ func chooseGerman(t *testing.T, chromium, firefox string) {
 }
 
 func TestRealBrowsersKeepToTheMesh(t *testing.T) {
+	long.Test(t)
 	want := map[string]string{
 		"direct": "", "own ports": "", "referrer": "", "search engine": "",
 		"typed": "/", "language": "en en-US,en en-US 1,234.5", "zone": "0", "secure": "32",
@@ -318,7 +320,7 @@ func TestRealBrowsersKeepToTheMesh(t *testing.T) {
 		for _, mode := range []string{"guarded", "control"} {
 			t.Run(k.name+"-"+mode, func(t *testing.T) {
 				b, err := Find(k.name)
-				if err != nil || testing.Short() {
+				if err != nil || long.SkipHeavy() {
 					t.Skip("needs time, and", k.name)
 				}
 				if !isolated(t) {

@@ -15,11 +15,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestChromiumsAddressBarSearchesAtTheHomePage(t *testing.T) {
+	long.Test(t)
 	b, err := Find("chromium")
-	if err != nil || testing.Short() {
+	if err != nil || long.SkipHeavy() {
 		t.Skip("needs time, and chromium")
 	}
 	if !isolated(t) {

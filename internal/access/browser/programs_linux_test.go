@@ -7,9 +7,12 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAPageStartsNoProgram(t *testing.T) {
+	long.Test(t)
 	const page = `<iframe></iframe><script>
 const wait = () => new Promise(done => setTimeout(done, 700));
 const frame = document.querySelector("iframe"), told = new Promise(done => onmessage = done);

@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // inEachBrowser opens a link whose pages come from serve, and lets watch follow what happens.
@@ -16,7 +17,7 @@ func inEachBrowser(t *testing.T, link string, serve func(*findings, http.Respons
 	for _, k := range kinds {
 		t.Run(k.name, func(t *testing.T) {
 			b, err := Find(k.name)
-			if err != nil || testing.Short() {
+			if err != nil || long.SkipHeavy() {
 				t.Skip("needs time, and", k.name)
 			}
 			inBrowser(t, b, link, serve, watch)
@@ -27,7 +28,7 @@ func inEachBrowser(t *testing.T, link string, serve func(*findings, http.Respons
 // inChromiumWindow is inEachBrowser for the kind of window that a flag of Chromium's asks for.
 func inChromiumWindow(t *testing.T, flag, link string, serve func(*findings, http.ResponseWriter, *http.Request), watch func(*testing.T, *findings)) {
 	b, err := Find("chromium")
-	if err != nil || testing.Short() {
+	if err != nil || long.SkipHeavy() {
 		t.Skip("needs time, and chromium")
 	}
 	inBrowser(t, b, link, serve, watch, flag)
@@ -66,6 +67,7 @@ func watchBrowser(t *testing.T, b Browser, s Session, watch func()) {
 
 // The page, a download and half of the pictures have begun to arrive. The other pictures have only been asked for.
 func TestEverythingUnderWayOutlastsAChangeOfAddress(t *testing.T) {
+	long.Test(t)
 	const picture = `<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"/>`
 	inEachBrowser(t, "http://"+other+"/", func(f *findings, w http.ResponseWriter, r *http.Request) {
 		var first, second string
@@ -111,10 +113,14 @@ func TestEverythingUnderWayOutlastsAChangeOfAddress(t *testing.T) {
 // A wiki logs its reader in. Then its own page, another site's, one that another site redirects, and a sandbox each send it a form.
 // The browser was started at the wiki, and the other site tries to find that out.
 func TestAPublicSiteKnowsItsOwnFormsAndNobodyKnowsTheStart(t *testing.T) {
+	long.Test(t)
 	sendForms(t, "/", "login=1")
 }
 
-func TestASiteKnowsItsOwnFormsWithoutACookie(t *testing.T) { sendForms(t, "/start", "") }
+func TestASiteKnowsItsOwnFormsWithoutACookie(t *testing.T) {
+	long.Test(t)
+	sendForms(t, "/start", "")
+}
 
 func sendForms(t *testing.T, start, cookie string) {
 	form := func(to string) string {
@@ -170,6 +176,7 @@ func sendForms(t *testing.T, start, cookie string) {
 }
 
 func TestNoKindOfWindowTellsASiteTheLinkOfTheLast(t *testing.T) {
+	long.Test(t)
 	for _, kind := range []string{"guest", "incognito"} {
 		t.Run(kind, func(t *testing.T) {
 			inChromiumWindow(t, "--"+kind, "http://"+diary+"/", func(_ *findings, w http.ResponseWriter, r *http.Request) {
@@ -189,6 +196,7 @@ func TestNoKindOfWindowTellsASiteTheLinkOfTheLast(t *testing.T) {
 
 // A reader turns a page of one site, and goes on to another, which embeds the first in every way.
 func TestOnlyASitesOwnPagesShareItsVisit(t *testing.T) {
+	long.Test(t)
 	inEachBrowser(t, "http://"+typed+"/start", func(f *findings, w http.ResponseWriter, r *http.Request) {
 		label, _ := f.labels.Load(r.RemoteAddr)
 		f.note(r.URL.Path, fmt.Sprintf("[%s]", label))

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // awaitFile returns the first file under the disk's stand-in, or else in memory, that has a text.
@@ -34,6 +36,7 @@ func awaitFile(t *testing.T, ending, text string) (found string) {
 }
 
 func TestADownloadStaysInMemoryUntilTheReaderAgrees(t *testing.T) {
+	long.Test(t)
 	const text = "unmistakable-essay-text"
 	for name, kind := range map[string]string{"picture": "image/webp", "other": "application/octet-stream"} {
 		t.Run(name, func(t *testing.T) {
@@ -65,8 +68,9 @@ func TestADownloadStaysInMemoryUntilTheReaderAgrees(t *testing.T) {
 }
 
 func TestACrashedTabIsDumpedOnlyInMemory(t *testing.T) {
+	long.Test(t)
 	b, err := Find("chromium")
-	if err != nil || testing.Short() {
+	if err != nil || long.SkipHeavy() {
 		t.Skip("needs time, and chromium")
 	}
 	inBrowser(t, b, "http://"+diary+"/", func(_ *findings, w http.ResponseWriter, _ *http.Request) {

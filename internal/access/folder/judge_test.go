@@ -14,6 +14,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -39,6 +40,7 @@ func leaks(h *Handler, name string) (ways []string) {
 }
 
 func TestAHeldBackFileLeaksNowhere(t *testing.T) {
+	long.Test(t)
 	for _, size := range append([]int64{int64(len(signed))}, sizes...) {
 		for _, name := range []string{"essay.md", "index.md"} {
 			h := folderOf(t, map[string]string{name: "Text"})
@@ -61,6 +63,7 @@ func TestAHeldBackFileLeaksNowhere(t *testing.T) {
 }
 
 func TestAFileThatTurnsTellingMidwayIsCutOff(t *testing.T) {
+	long.Test(t)
 	const size, author = large + 1, "/Author (Ada)"
 	for _, path := range []string{"/a.pdf", filelist.PartURL("a.pdf", size-3*pieceSize, 3*pieceSize)} {
 		h := folderOf(t, nil)

@@ -19,6 +19,7 @@ import (
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/foreigndisk"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAFolderWhoseDiskIsNotMountedIsMissing(t *testing.T) {
@@ -152,6 +153,7 @@ func TestADiskThatTakesItsMountPointAlongIsMissing(t *testing.T) {
 }
 
 func TestAShareThatHangsOrDiesUnderAFolderLosesNoFile(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}

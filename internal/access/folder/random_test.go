@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func editedNames() []string {
@@ -58,6 +59,7 @@ func editAtRandom(random *rand.Rand, top string) (story string) {
 
 // A request, a scan and a follower work out each answer in their own ways.
 func TestAfterAnyEditsTheFirstHolderAnswersAsItsFollowerWill(t *testing.T) {
+	long.Test(t)
 	names := editedNames()
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -10,9 +10,11 @@ import (
 
 	"lanternwick.org/wick/internal/harness/foreigndisk"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAShareThatHangsLeavesTheRestOfItsFolderUp(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // folderOf publishes files that all have one time, as reproducible builds make them.
@@ -45,6 +46,7 @@ func patch(t *testing.T, name string, size, at int64, value byte) {
 var sizes = []int64{3 * pieceSize, alwaysRead + 1, large + 1}
 
 func TestAChangeThatKeepsSizeAndTimeIsSeen(t *testing.T) {
+	long.Test(t)
 	for _, size := range sizes {
 		h := folderOf(t, nil)
 		name := filepath.Join(h.Path, "book")
@@ -109,6 +111,7 @@ func TestAReplyNeverJoinsTwoVersions(t *testing.T) {
 }
 
 func TestTagsMatchBodiesDuringRenames(t *testing.T) {
+	long.Test(t)
 	h := folderOf(t, map[string]string{"a": "first", "b": "other", "page": "first"})
 	tags := map[string]string{"first": get(h, "/a").Header().Get("ETag"), "other": get(h, "/b").Header().Get("ETag")}
 	done := make(chan struct{})
@@ -174,6 +177,7 @@ func withoutSum(h *Handler, place string) {
 }
 
 func TestADownloadSurvivesWhatLeavesItsBytesAlone(t *testing.T) {
+	long.Test(t)
 	const size = large + 1
 	for what, c := range map[string]struct {
 		change func(name string)

@@ -22,6 +22,7 @@ import (
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/isolate"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // notified returns a first holder, and what has it scan by the hints for all that has happened so far.
@@ -55,6 +56,7 @@ func isAsOnDisk(h *Handler) bool {
 }
 
 func TestHintsAloneKeepTheEditionAsAWholeScanWould(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(8) {
 		random, story := rand.New(rand.NewPCG(seed, 0)), ""
 		h, scanHinted := notified(t)
@@ -100,6 +102,7 @@ func TestAChangeArrivesWithoutItsHint(t *testing.T) {
 }
 
 func TestWatchSweepsForWhatNoHintTells(t *testing.T) {
+	long.Test(t)
 	h, outside := published(t, t.TempDir()), filepath.Join(t.TempDir(), "link")
 	h.sweepRest = time.Millisecond
 	must(t, os.Link(filepath.Join(h.Path, "a.txt"), outside))
@@ -184,6 +187,7 @@ func untoldArrives(t *testing.T, edit func(t *testing.T, h *Handler, path string
 }
 
 func TestAnEditThatNoDirectoryTellsOfNeedsNoWholeScan(t *testing.T) {
+	long.Test(t)
 	for name, edit := range map[string]func(*testing.T, *Handler, string, func()){
 		"by a new link": func(t *testing.T, _ *Handler, path string, rest func()) {
 			rest()
@@ -251,6 +255,7 @@ func TestFilesThatWereOnlyReadAreNotSuspected(t *testing.T) {
 }
 
 func TestAnEditThatLinuxCannotReportArrivesInTime(t *testing.T) {
+	long.Test(t)
 	withNoSpareWatch(t)
 	h := published(t, t.TempDir())
 	for i := range 100_000 { // by which it takes the folder for a large one
@@ -324,6 +329,7 @@ func TestAFollowerTakesAsLongForAListAsTheFirstHolder(t *testing.T) {
 }
 
 func TestAWriteThatKeepsItsStampArrivesAtOnce(t *testing.T) {
+	long.Test(t)
 	h := published(t, t.TempDir())
 	h.slow.busy.Store(true) // as in a large folder, where the file's turn is far off
 	h.hints.sharedAt = time.Now()

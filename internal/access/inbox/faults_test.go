@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"lanternwick.org/wick/internal/harness/inboxtest"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // sweepFaults has a disk fail before each of a delivery's steps, and after the last. The owner empties the
@@ -45,12 +46,14 @@ func sweepFaults(t *testing.T, planted inboxtest.Fault, spooled bool) error {
 }
 
 func TestADeliveryIsStoredOnceWhereverTheDiskFails(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		check(t, errors.Join(sweepFaults(t, "", false), sweepFaults(t, "", true)))
 	})
 }
 
 func TestTheRecordShowsPlantedFaults(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		expect(t, "a folder that skips syncs", sweepFaults(t, inboxtest.SkipsSyncs, false), inboxtest.ErrLost)
 		expect(t, "a spool that skips syncs", sweepFaults(t, inboxtest.SkipsSyncs, true), inboxtest.ErrLost)

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/net/html"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func render(source string) (string, error) {
@@ -56,6 +58,7 @@ func filled(start, unit string) string {
 }
 
 func TestNoTextCostsMuchMemory(t *testing.T) {
+	long.Test(t)
 	texts := []string{
 		strings.Repeat("|a", 2000) + "\n" + strings.Repeat("|-", 2000) + "\n" + strings.Repeat("x\n", 2000),
 		filled("> a|b\n> -|-\n", "> c|d\n"), filled("[a]: /"+strings.Repeat("x", 500_000)+"\n\n", "[a]"+strings.Repeat(" ", 20)),

@@ -15,6 +15,8 @@ import (
 
 	"github.com/bep/imagemeta"
 	"golang.org/x/text/encoding/unicode"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // find leaves out the names, which authors_test.go is about.
@@ -153,6 +155,7 @@ var texts = map[Traces][]string{
 }
 
 func TestTextsHoweverTheyAreSaved(t *testing.T) {
+	long.Test(t)
 	for want, list := range texts {
 		for _, text := range list {
 			windows := strings.ReplaceAll(text, "\n", "\r\n")

@@ -10,6 +10,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // saved returns the files that testdata/make.sh had real programs save.
@@ -85,6 +87,7 @@ func TestAHalfWrittenArchiveIsHeldBack(t *testing.T) {
 }
 
 func TestWhatLiesFarInsideIsFound(t *testing.T) {
+	long.Test(t)
 	files, filler := saved(t), noise(5*reach)
 	photo, essay := files["telling/EXIF-GPSLatitude.jpg"], files["telling/comment.docx"]
 	long := "<w:body>" + strings.Repeat("<w:p>Lamps</w:p>", reach/8)

@@ -17,6 +17,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // inBin returns "NAME=TEXT" for each file in the bin, oldest first.
@@ -125,6 +126,7 @@ func TestAMirrorsBinGivesWayOnlyWithDeletionsAndToWhatFits(t *testing.T) {
 }
 
 func TestAFileThatKeepsChangingPushesNothingOutOfTheBin(t *testing.T) {
+	long.Test(t)
 	s := newScene(t, files{"only": bulk("only", 1), "log": bulk("0", 1)})
 	s.sync(s.mirror())
 	s.drop("only")

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // expectPastOrWord wants each file as it was, or else named. It returns how many were named.
@@ -127,6 +128,7 @@ func TestTheRecordForgetsNoVersionThatTheHistoryCannotStore(t *testing.T) {
 }
 
 func TestEveryRestoreIsRightOrSaysThatItMayNotBe(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(12) {
 		onStage(t, func(s *stage) {
 			random, f, site, had := rand.New(rand.NewPCG(seed, 0)), s.follower(""), files{}, map[time.Time]files{}

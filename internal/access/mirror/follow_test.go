@@ -24,6 +24,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func (s *stage) silence(http.ResponseWriter, *http.Request) bool {
@@ -308,6 +309,7 @@ func TestAFollowerMendsItsOwnCopy(t *testing.T) {
 }
 
 func TestWorkFollowsTheChange(t *testing.T) {
+	long.Test(t)
 	onStage(t, func(s *stage) {
 		site := files{}
 		for i := range 2000 {
@@ -332,6 +334,7 @@ func TestWorkFollowsTheChange(t *testing.T) {
 }
 
 func TestAFollowerReachesEveryGoalThroughBreaksAndRestarts(t *testing.T) {
+	long.Test(t)
 	names := []string{"a", "b", "a/c", "a/d", "b/e/f", "g"}
 	for seed := range uint64(12) {
 		onStage(t, func(s *stage) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // narrow gives an origin a line on which each part takes a time.
@@ -29,6 +30,7 @@ func (o *origin) narrow(each time.Duration) *origin {
 }
 
 func TestAnotherHolderHelpsAsMuchAsItCan(t *testing.T) {
+	long.Test(t)
 	const parts = 40
 	film := noise(1, parts*partSize)
 	for name, c := range map[string]struct {
@@ -81,6 +83,7 @@ func (o *origin) bundles() {
 }
 
 func TestAFirstCopyOfManyFilesComesInBundles(t *testing.T) {
+	long.Test(t)
 	onStage(t, func(s *stage) {
 		site := files{}
 		for i := range atOnce + 500 {

@@ -28,6 +28,7 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/web/server"
 )
 
@@ -502,6 +503,7 @@ func TestAnEditOrAnAppendCostsOnlyItsPieces(t *testing.T) {
 }
 
 func TestFalseHashesOfPiecesOnlyCostTime(t *testing.T) {
+	long.Test(t)
 	old, film := noise(1, 2*partSize), noise(2, 2*partSize)
 	s := newScene(t, files{"film": old})
 	s.sync(s.mirror())

@@ -14,6 +14,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // rotten makes a copy, damages one file so that its stamp does not tell, and returns a mirror with --verify.
@@ -93,6 +94,7 @@ func TestReadingTheCopyUsesUpNoPatience(t *testing.T) {
 }
 
 func TestVerifyNamesDamageThatTheSiteCannotRepair(t *testing.T) {
+	long.Test(t)
 	s := newScene(t, files{"a": "right", "b": "whole"})
 	m := s.rotten("a")
 	s.drop("a", "b")

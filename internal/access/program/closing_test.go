@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -79,6 +80,7 @@ func upload(t *testing.T, p *Program, body string, chunked bool) int {
 }
 
 func TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads(t *testing.T) {
+	long.Test(t)
 	p, stored := realProgram(t, "node", "-e", answersFirst)
 	for _, size := range []int{100_000, 900_000, 5_000_000} {
 		for _, chunked := range []bool{false, true} {
@@ -137,6 +139,7 @@ func (c halfClosing) Write(p []byte) (int, error) { return len(p), nil }
 func (c halfClosing) CloseWrite() error           { return nil }
 
 func TestNoBodyCanPassForARequestWithAnotherReader(t *testing.T) {
+	long.Test(t)
 	p, heard := realProgram(t, "python3", "-c", skipsBodies)
 	send := func(pieces ...string) {
 		var input []io.Reader

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/web/serve"
 )
@@ -97,6 +98,7 @@ func TestLocalhostOnIPv6AndUnixSockets(t *testing.T) {
 }
 
 func TestAStatusPageKeepsVisitorsOutUntilItIsClosed(t *testing.T) {
+	long.Test(t)
 	var closed atomic.Bool
 	service := home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Server", "Apache")
@@ -234,6 +236,7 @@ func get(web http.RoundTripper, address string) ([]byte, error) {
 }
 
 func TestAWebServerThatTakesOneConnectionAtATimeNeedsNoWordOnItsProtocol(t *testing.T) {
+	long.Test(t)
 	listener := listen(t, "tcp", "127.0.0.1:0")
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

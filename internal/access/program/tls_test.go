@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/web/serve"
 )
@@ -44,6 +45,7 @@ func TestAWebServerUnderTLSNeedsInsisting(t *testing.T) {
 }
 
 func TestAProgramUnderTLSThatTakesOneVisitAtATimeIsTriedBetweenThem(t *testing.T) {
+	long.Test(t)
 	for protocol, want := range map[string]error{"http/1.1": ErrWebUnderTLS, "irc": nil} {
 		lender := httptest.NewTLSServer(nil) // of its certificate
 		lender.Close()

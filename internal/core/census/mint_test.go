@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // mintedShare plays a mature router's rounds for a week, beside a member who keeps 1,000 doors open
@@ -36,6 +37,7 @@ func mintedShare(honest, replaced int) float64 {
 
 // Heralds are drawn evenly from the memory, so this is the minter's share of those.
 func TestAWeekOfMintingTakesNoMoreThanTheMemoryMayGrow(t *testing.T) {
+	long.Test(t)
 	for _, mesh := range []struct {
 		honest, replaced int
 		most             float64

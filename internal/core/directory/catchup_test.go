@@ -6,6 +6,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // staleAndInformed returns two routers that have caught up in their own islands.
@@ -244,6 +245,7 @@ func TestNobodyCatchesUpWithoutAFriendThatFinishes(t *testing.T) {
 }
 
 func TestAnEmptyDiskFetchesEachRecordAboutOnce(t *testing.T) {
+	long.Test(t)
 	m := newMesh(t, 1)
 	friends := m.line(5, filled(25_000))
 	r := m.add(NewMemoryStore())

@@ -3,10 +3,13 @@ package directory
 import (
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // The slow link stands for 250,000 records on a home line.
 func TestEmptyNeighboursDoNotVouchForEachOther(t *testing.T) {
+	long.Test(t)
 	const blocks = 16_000
 	m := newMesh(t, 1)
 	full := m.line(2, filled(blocks))[0]
@@ -45,6 +48,7 @@ func TestBlocksThatMostFriendsHaveAreNotRationed(t *testing.T) {
 
 // Two routers of one household return together, and their other friends are behind a slow line.
 func TestNeighboursThatReturnTogetherMissNoRekey(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		rekeys  int
 		delay   time.Duration

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func withWork(r *claim.Record, bits int) *claim.Record {
@@ -73,6 +74,7 @@ func honestChangesGetThrough(m *mesh, line []*router) (slowest time.Duration) {
 func mint(n int) *claim.Record { return record(1_000_000+n, 1, 1, 0) }
 
 func TestMintingIsRationedAndRoutersAgreeAfterwards(t *testing.T) {
+	long.Test(t)
 	m := newMesh(t, 1)
 	line := m.line(4, filled(25_000))
 	if line[0].Price() != 0 {
@@ -96,6 +98,7 @@ func TestMintingIsRationedAndRoutersAgreeAfterwards(t *testing.T) {
 }
 
 func TestThePriceOutbidsAMinterWhoWorks(t *testing.T) {
+	long.Test(t)
 	m := newMesh(t, 1)
 	line := m.line(3, filled(freeBlocks))
 	for _, r := range line {
@@ -121,6 +124,7 @@ func TestThePriceOutbidsAMinterWhoWorks(t *testing.T) {
 }
 
 func TestRestlessBlocksDelayNoOthers(t *testing.T) {
+	long.Test(t)
 	for name, made := range map[string]func(int) *claim.Record{
 		"claims":    func(n int) *claim.Record { return record(1_000_000+n%5000, uint64(n), 1, 0) },
 		"beacons":   func(n int) *claim.Record { return record(1_000_000+n%5000, 1, uint32(n), 0) },

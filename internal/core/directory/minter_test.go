@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func paidFor(r *claim.Record, bits int) *claim.Record {
@@ -18,6 +19,7 @@ func paidFor(r *claim.Record, bits int) *claim.Record {
 
 // The minter's blocks stand for 44,000, and the young claim for one under 15 minutes old.
 func TestRekeysInTurnDoNotDelayTheRekeyOfAYoungClaim(t *testing.T) {
+	long.Test(t)
 	for name, pay := range map[string]func(*claim.Record) *claim.Record{
 		"free": func(r *claim.Record) *claim.Record { return r },
 		"paid": func(r *claim.Record) *claim.Record { return paidFor(r, leastClaimPrice) },

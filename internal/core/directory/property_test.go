@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // storm plays random offers, kills, cuts, pauses and disks that stall, go back or
@@ -135,6 +136,7 @@ func duplicated(offered []*claim.Record, i int) bool {
 }
 
 func TestRoutersAgreeOnTheBestRecordsAfterAnyStorm(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(60) {
 		if broken := storm(t, seed, func(*router) {}); broken != nil {
 			t.Errorf("seed %d: %v", seed, broken)
@@ -143,6 +145,7 @@ func TestRoutersAgreeOnTheBestRecordsAfterAnyStorm(t *testing.T) {
 }
 
 func TestTheStormCatchesAFalseSaved(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(60) {
 		if storm(t, seed, func(r *router) { r.saving.vetted = true }) != nil {
 			return

@@ -9,11 +9,13 @@ import (
 	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/solo"
 )
 
 // Each door that a router keeps is one more chance for observers.
 func TestAGuardIsLetGoWhenItIsGoneNeedlessOrOurOwn(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		doomed      int
 		change      func(*solo.Mesh, *doorset.Member)

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 var (
@@ -145,6 +147,7 @@ func wander(seed uint64, urn story, found *findings) (taken int) {
 }
 
 func TestRandomStories(t *testing.T) {
+	long.Test(t)
 	if *told != "" {
 		if broken := parseStory(t, *told).play(faults{strict: *strict}); broken != "" {
 			t.Errorf("%s is broken", broken)
@@ -159,7 +162,7 @@ func TestRandomStories(t *testing.T) {
 		}
 	}
 	found, workers, count := newFindings(faults{strict: *strict}), runtime.GOMAXPROCS(0), *stories
-	if testing.Short() {
+	if long.SkipHeavy() {
 		count /= 10
 	}
 	taken := make([]int, workers)
@@ -203,12 +206,13 @@ func (w *world) key(seed maphash.Seed) uint64 {
 }
 
 func TestEveryShortStory(t *testing.T) {
+	long.Test(t)
 	if *told != "" {
 		return
 	}
 	t.Parallel()
 	found, list, most := newFindings(faults{strict: *strict}), actionsOn(2), *depth
-	if testing.Short() {
+	if long.SkipHeavy() {
 		most--
 	}
 	seed, left := maphash.MakeSeed(), map[uint64]int{}

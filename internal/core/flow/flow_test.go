@@ -9,6 +9,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
+	mark "lanternwick.org/wick/internal/harness/long"
 )
 
 const back, ahead route.Friend = 0, 1
@@ -231,6 +232,7 @@ func TestLagDelaysBytesAndClose(t *testing.T) {
 }
 
 func TestAFloodPushesOutOnlyItself(t *testing.T) {
+	mark.Test(t)
 	c := newChain()
 	honest, _ := c.open()
 	middle, data := c.switches[1], make([]byte, 40<<10)

@@ -6,6 +6,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
+	mark "lanternwick.org/wick/internal/harness/long"
 )
 
 func liveHeap() int {
@@ -18,6 +19,7 @@ func liveHeap() int {
 
 // The heap itself is weighed, so this also finds memory that the limits do not know of.
 func TestFloodsTowardsAStalledLinkPinLittleMemory(t *testing.T) {
+	mark.Test(t)
 	const friends, most = 8, 105 << 20
 	for name, flood := range map[string]struct {
 		flows, bytes    int

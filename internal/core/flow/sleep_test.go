@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	mark "lanternwick.org/wick/internal/harness/long"
 )
 
 // crowd opens enough flows for the middle switch to put them to sleep.
@@ -78,6 +79,7 @@ func TestSleepingFlowsBreakWithTheirLink(t *testing.T) {
 }
 
 func TestSleepingFlowsCountTowardsTheLimitAndTakeLittleRoom(t *testing.T) {
+	mark.Test(t)
 	before, s := liveHeap(), gate(t)
 	if each := (liveHeap() - before) / maxPorts; each > 220 {
 		t.Errorf("each takes %d bytes", each)

@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -89,6 +90,7 @@ func (s slowFriend) barredCarries(block claim.Address) bool {
 }
 
 func TestASiteGoesOnByAnAllowedFriendWhoIsTheWayToNoDoor(t *testing.T) {
+	long.Test(t)
 	for seed, benKbit := range []int{800, 600, 500} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -104,6 +106,7 @@ func TestASiteGoesOnByAnAllowedFriendWhoIsTheWayToNoDoor(t *testing.T) {
 }
 
 func TestRoutesAreTheShortestAgainOnceNoGuardNeedsOtherwise(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := newSlowFriend(t, 1, 800)
 	block, door := s.owner.Claim(2), s.Routers[0].Node.Door().Address()
@@ -171,6 +174,7 @@ func (d detour) keepsToAda(block claim.Address) {
 }
 
 func TestPagesDoNotComeBackFromAnAllowedFriendWhoseOtherWayIsSlow(t *testing.T) {
+	long.Test(t)
 	for legs := range 3 {
 		t.Run(fmt.Sprint(legs), func(t *testing.T) {
 			t.Parallel()
@@ -186,6 +190,7 @@ func TestPagesDoNotComeBackFromAnAllowedFriendWhoseOtherWayIsSlow(t *testing.T) 
 }
 
 func TestASiteIsDownWhileItsAllowedFriendHasNoOtherWay(t *testing.T) {
+	long.Test(t)
 	for legs := range 3 {
 		t.Run(fmt.Sprint(legs), func(t *testing.T) {
 			t.Parallel()
@@ -211,6 +216,7 @@ func TestASiteIsDownWhileItsAllowedFriendHasNoOtherWay(t *testing.T) {
 }
 
 func TestEveryLegStartsAtAFeasibleAllowedFriendAndLeavesALossyOne(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -252,6 +258,7 @@ func TestEveryLegStartsAtAFeasibleAllowedFriendAndLeavesALossyOne(t *testing.T) 
 }
 
 func TestASiteWithFewLegsIsDownWithAllItsAllowedFriends(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(8) {
 		m := nodemesh.New(t, 6, seed).Start() // so few doors that the owner's own may be a herald
 		owner, ada := m.Routers[0], m.Routers[1]
@@ -269,6 +276,7 @@ func TestASiteWithFewLegsIsDownWithAllItsAllowedFriends(t *testing.T) {
 }
 
 func TestADownloadLeavesAFriendWhoIsNoLongerAllowed(t *testing.T) {
+	long.Test(t)
 	s := newSlowFriend(t, 1, 20_000)
 	allowOnly(s.owner, s.Routers[0])
 	s.Run(15 * time.Second)
@@ -282,6 +290,7 @@ func TestADownloadLeavesAFriendWhoIsNoLongerAllowed(t *testing.T) {
 }
 
 func TestTwoFriendsWhoAllowOnlyEachOtherBothServe(t *testing.T) {
+	long.Test(t)
 	for legs := 1; legs <= 2; legs++ {
 		t.Run(fmt.Sprint(legs), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -36,6 +37,7 @@ func behindALeaf(t *testing.T, seed uint64) (m *nodemesh.Mesh, owner *nodemesh.R
 }
 
 func TestACappedOwnerKeepsToTheLargerPartOfTheMesh(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(3) {
 		m, owner := behindALeaf(t, seed)
 		key, first := claim.BlockKey(m.Secret()), owner.Node.Guards()[0]
@@ -65,6 +67,7 @@ func TestASiteWithNoLegsOutlastsItsRoutersCap(t *testing.T) {
 }
 
 func TestACappedOwnerServesTheLargerOfTwoLikeParts(t *testing.T) {
+	long.Test(t)
 	for legs := range 3 {
 		t.Run(fmt.Sprint(legs), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -71,6 +72,7 @@ func seizedAfterASlowVisit(t *testing.T, readersDays, holdersDays int64) error {
 }
 
 func TestASeizedDiskOpensNoEarlierDaysHello(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, days := range []int64{0, -3, -11_000, 400} {
 		if err := seizedAfterASlowVisit(t, days, 0); err != nil {
@@ -80,6 +82,7 @@ func TestASeizedDiskOpensNoEarlierDaysHello(t *testing.T) {
 }
 
 func TestNoWrongDateKeepsAHelloOpen(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if err := errors.Join(seizedAfterASlowVisit(t, 5, 0), seizedAfterASlowVisit(t, 0, 5)); err != nil {
 		t.Error(err)
@@ -87,6 +90,7 @@ func TestNoWrongDateKeepsAHelloOpen(t *testing.T) {
 }
 
 func TestKeysThatAFastClockHasErasedAreFetchedAgain(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 8, 1)
 	m.Hasty = true
@@ -177,6 +181,7 @@ func TestAFriendWithARightClockVouchesForNoWrongOne(t *testing.T) {
 }
 
 func TestAMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 8, 1)
 	m.Routers[0].Skew, m.Routers[1].Skew = -3*claim.DaySeconds, -3*claim.DaySeconds

@@ -8,11 +8,13 @@ import (
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // The owner's links carry 256 kbit/s each way, so the smallest answers' hellos alone are more than they carry.
 func TestAnOverloadedSiteKeepsItsGuardAndFillsItsLegWithFinishedAnswers(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const rate, length = 32_000, 40 * time.Second
 	for _, c := range []struct{ kib, times int }{{4, 10}, {16, 2}, {50, 10}} {
@@ -59,6 +61,7 @@ func TestAnOverloadedSiteKeepsItsGuardAndFillsItsLegWithFinishedAnswers(t *testi
 
 // After a first burst, the reader sends three times what the owner's links carry.
 func TestOneReadersHellosMoveNoGuard(t *testing.T) {
+	long.Test(t)
 	const size = 3500
 	for name, c := range map[string]struct {
 		seed   uint64

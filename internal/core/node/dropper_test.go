@@ -9,6 +9,7 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -62,6 +63,7 @@ func besideADropper(t *testing.T) (m *nodemesh.Mesh, victim *nodemesh.Router, dr
 }
 
 func TestAReaderFindsItsOtherFriend(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, reader, dropping := besideADropper(t)
 	var blocks []claim.Address
@@ -75,6 +77,7 @@ func TestAReaderFindsItsOtherFriend(t *testing.T) {
 }
 
 func TestAnOwnerFindsAGuardBehindItsOtherFriend(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, owner, dropping := besideADropper(t)
 	block := owner.Claim(2)
@@ -112,6 +115,7 @@ func claimApart(r *nodemesh.Router, admits func(claim.Link) bool) claim.Address 
 }
 
 func TestASwallowedSecondLegStraysBriskly(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var guard *nodemesh.Router
 	var herald claim.Address
@@ -137,6 +141,7 @@ func TestASwallowedSecondLegStraysBriskly(t *testing.T) {
 }
 
 func TestAnOwnerWhoseLegsAreAllSwallowedDrawsFewGuards(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var owner *nodemesh.Router
 	m := watched(t, func(from *nodemesh.Router, f *flow.Frame) bool { return from == owner && starts(f) })

@@ -11,10 +11,12 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAPageOfDeadSitesShowsNoSecondEntry(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	guests := map[leg.ID]bool{} // a reader has another name at each entry
 	m := learning(t, 24, 1, func(_ *nodemesh.Router, f door.Fact) {
@@ -46,6 +48,7 @@ func TestAPageOfDeadSitesShowsNoSecondEntry(t *testing.T) {
 
 // Each retry sets off controls, so a site can have them sent until its helpers happen to swallow several in a row.
 func TestASilentSiteAndDoorsThatSwallowControlsMoveNoEntry(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	swallowing := map[claim.Address]bool{}
 	m := watched(t, func(_ *nodemesh.Router, f *flow.Frame) bool { return f.Kind == flow.KindOpen && swallowing[f.Address] })
@@ -76,6 +79,7 @@ func TestASilentSiteAndDoorsThatSwallowControlsMoveNoEntry(t *testing.T) {
 }
 
 func TestAReaderGetsPastAnEntryThatPassesControlsAndDropsItsHellos(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 24, 1)
 	var entry *nodemesh.Router

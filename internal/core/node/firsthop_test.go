@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -81,6 +82,7 @@ func (w *twoWays) carrier() *nodemesh.Router {
 }
 
 func TestAFailureBeyondTheFirstHopBringsInNoOtherFriend(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		w, beyond := newTwoWays(t, seed/2), 1+seed%2
@@ -96,6 +98,7 @@ func TestAFailureBeyondTheFirstHopBringsInNoOtherFriend(t *testing.T) {
 }
 
 func TestALegForAnOutageIsPaddedFurther(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newTwoWays(t, 1)
 	first := w.carrier()
@@ -108,6 +111,7 @@ func TestALegForAnOutageIsPaddedFurther(t *testing.T) {
 }
 
 func TestAStandbyThatDropsPollsBringsAboutNoTest(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var standby *nodemesh.Router
 	var heralds []claim.Address
@@ -145,6 +149,7 @@ func TestAnOwnerReadsItsBlockThoughItsFirstGuardsPassNoCallOn(t *testing.T) {
 }
 
 func TestAReaderWhoseEntriesAllGoDeafDrawsAnother(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, deaf := nodemesh.New(t, 40, 1), []claim.Address(nil)
 	for _, r := range m.Routers {

@@ -8,10 +8,12 @@ import (
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAnOwnerReachesTheOtherHolderOfANewBlock(t *testing.T) {
+	long.Test(t)
 	for name, turnAway := range map[string]func(*node.Config){
 		"sent on": func(c *node.Config) { c.Elsewhere = func(claim.Address, session.Service) bool { return true } },
 		"refused": func(c *node.Config) { c.Accept = (*session.Stream).Refuse },

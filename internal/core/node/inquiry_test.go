@@ -8,11 +8,13 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // A change of metrics that a reader could bring about would name the owner.
 func TestNoCrowdHasAFriendShunnedWhoseOwnWayOnIsSlow(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, others := withOutsiders(t, 20, 5, 1)
 	owner, friend, narrow, other, between := others[0], others[1], others[2], others[3], others[4]
@@ -53,6 +55,7 @@ func besideABlackHole(t *testing.T) (*nodemesh.Mesh, *nodemesh.Router, claim.Add
 
 // Its own sessions excuse a silence, and that must not add up for ever.
 func TestABusyOwnerGoesRoundABlackHole(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, owner, block, dropping := besideABlackHole(t)
 	for i := range 300 {
@@ -64,6 +67,7 @@ func TestABusyOwnerGoesRoundABlackHole(t *testing.T) {
 }
 
 func TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, owner, block, dropping := besideABlackHole(t)
 	*dropping = true

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestShelvesServeACrowdBehindOneEntry(t *testing.T) {
+	long.Test(t)
 	c := newCrowdedSite(t, 1)
 	var all []*nodemesh.Fetch
 	for range 15 * 12 {

@@ -10,10 +10,12 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAnOfflineSiteLeavesAReaderItsEntryWhenTheMeshTurnsSlow(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := newSlowMesh(t)
 	m.Routers[0].Kill()
@@ -29,6 +31,7 @@ func TestAnOfflineSiteLeavesAReaderItsEntryWhenTheMeshTurnsSlow(t *testing.T) {
 
 // The friend that a leg came by might otherwise see which heralds its guest asks for.
 func TestAnEntrySeldomSendsAHelloBackTheWayItCame(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	returned := func(backtrack bool) (n int) {
 		m := nodemesh.New(t, 24, 1)

@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -25,6 +26,7 @@ func (v believesMinted) Signed(n claim.Network, r *claim.Record) bool {
 }
 
 func TestAnOwnersSecondRekeyPassesAFloodOfOlderBlocks(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const blocks = 30_000
 	m, records := nodemesh.New(t, 3, 1), make([]*claim.Record, blocks)

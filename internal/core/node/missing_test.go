@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAPageOutlastsAShortOutageOfItsHolder(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	outage := func(holders ...int) error {
 		m := nodemesh.New(t, 24, 8)

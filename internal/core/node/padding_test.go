@@ -8,11 +8,13 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // An owner hangs from one friend, which provokes it and times what it sends next on that flow.
 func TestAFriendCannotProvokeAnUnpaddedReaction(t *testing.T) {
+	long.Test(t)
 	const unpadded = nodemesh.LinkDelay + 5*time.Millisecond
 	for name, provocation := range map[string]struct {
 		late    time.Duration

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -68,6 +69,7 @@ func (m *slowMesh) guards() (all []claim.Address) {
 }
 
 func TestASlowMeshKeepsItsLegsAndGuards(t *testing.T) {
+	long.Test(t)
 	for _, ms := range []int{50, 150, 250, 500, 1000, 2000} { // at 1,000 ms a leg's round trip is up to 10 s
 		t.Run(fmt.Sprint(ms), func(t *testing.T) { keepsItsLegsAndGuards(t, time.Duration(ms)*time.Millisecond) })
 	}
@@ -93,6 +95,7 @@ func keepsItsLegsAndGuards(t *testing.T, delay time.Duration) {
 }
 
 func TestLegsThatBreakInASlowMeshAreReopened(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := newSlowMesh(t)
 	m.delay = 4 * time.Second
@@ -106,6 +109,7 @@ func TestLegsThatBreakInASlowMeshAreReopened(t *testing.T) {
 
 // Few routers could have drawn the same two guards, so using both would name a busy owner.
 func TestPagesThatQueueKeepToOneGuard(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := newSlowMesh(t)
 	guards, legs := m.guards(), len(m.legs)
@@ -123,6 +127,7 @@ func TestPagesThatQueueKeepToOneGuard(t *testing.T) {
 }
 
 func TestASiteThatIsOfflineLeavesAReaderItsEntry(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, told := nodemesh.New(t, 48, 1), map[int]bool{}
 	var name leg.Name

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -63,6 +64,7 @@ func TestAClaimIsSavedThoughNoGuardPassesAnythingOn(t *testing.T) {
 
 // Whoever can keep a record from coming back must not be able to try one guard after another.
 func TestLostPostsMoveNoGuardThatPassesItsControls(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 24, 1).Start()
 	owner, holding := m.Routers[0], m.Holding(m.Secret(), 1, 2)
 	guards := owner.Node.Guards()

@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -44,6 +45,7 @@ func doorsOnlyFor(r *nodemesh.Router, target *nodemesh.Router) (doors []claim.Ad
 }
 
 func TestOrdersDoNotShowWhichDoorsTheHolderHasRoutesTo(t *testing.T) {
+	long.Test(t)
 	c := newCrowdedSite(t, 1)
 	holder := c.Routers[0]
 	minter := &nodemesh.Router{Mesh: c.Mesh, Number: len(c.Routers), Friends: []int{0}, Archive: directory.NewMemoryStore(), Busy: map[int]time.Duration{}}

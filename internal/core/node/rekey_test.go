@@ -8,11 +8,13 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // Retiring a holder signs a newer claim at the router that stays.
 func TestADownloadOutlastsANewerClaimOfItsOwnHolder(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 12, 7).Start()
 	key := claim.BlockKey(m.Secret())
 	block := m.Routers[0].Hold(m.Holding(key, 1, 2))
@@ -27,6 +29,7 @@ func TestADownloadOutlastsANewerClaimOfItsOwnHolder(t *testing.T) {
 
 // A follower hears of the newer claim before it is given its key, and the retired one is never given it.
 func TestADownloadOutlastsANewerClaimThatItsHolderGetsLater(t *testing.T) {
+	long.Test(t)
 	for _, retired := range []bool{false, true} {
 		m := nodemesh.New(t, 12, 7).Start()
 		key := claim.BlockKey(m.Secret())

@@ -4,9 +4,12 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestNobodysPagesGoByTheDoorOfARouterBehindASlowLine(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(3) {
 		m, remote := withOutsiders(t, 10, 4, seed)
 		for i, r := range remote {

@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -47,6 +48,7 @@ func sleep(m *nodemesh.Mesh, d time.Duration) {
 }
 
 func TestOutgrownGuardsAreReplacedHoursLaterBehindTheSameFriend(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, island, before := joinedAfter(t, 84*time.Second)
 	owner := island[0]
@@ -82,6 +84,7 @@ func TestOutgrownGuardsAreReplacedHoursLaterBehindTheSameFriend(t *testing.T) {
 }
 
 func TestANewRouterDrawsAgainIfItsTableHadOnlyPaused(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, island, _ := joinedAfter(t, 10*time.Second)
 	for i, r := range island {

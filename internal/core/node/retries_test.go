@@ -12,10 +12,12 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestDelayDoesNotMakeTheMeshSendMuchMoreForAPage(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	bytesFor := func(delay time.Duration) int {
 		m := newSlowMesh(t)
@@ -42,6 +44,7 @@ func TestDelayDoesNotMakeTheMeshSendMuchMoreForAPage(t *testing.T) {
 }
 
 func TestLegsOpenOnceOverLinksThatAreAllSlow(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 24, 1)
 	m.Delay = time.Second
@@ -79,6 +82,7 @@ func TestAnEntryThatCannotReachAnyHeraldTakesADetour(t *testing.T) {
 }
 
 func TestAPageComesByAHeraldIfItsStraightWayIsSwallowed(t *testing.T) {
+	long.Test(t)
 	for _, kib := range []int{50, 1024} {
 		t.Run(fmt.Sprint(kib), func(t *testing.T) {
 			t.Parallel()
@@ -121,6 +125,7 @@ func bulkDropper(t *testing.T) (m *nodemesh.Mesh, dropper **nodemesh.Router) {
 }
 
 func TestADoorThatPassesOnlyRepliesIsLeftForGood(t *testing.T) {
+	long.Test(t)
 	for _, role := range []leg.Role{leg.Guard, leg.Entry} {
 		t.Run(fmt.Sprint(role), func(t *testing.T) {
 			t.Parallel()
@@ -149,6 +154,7 @@ func TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick(t *testing.T) 
 }
 
 func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	shareAmongGuards(t, 1)
 	shareAmongGuards(t, 2)
@@ -182,6 +188,7 @@ func shareAmongGuards(t *testing.T, trips int) {
 }
 
 func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 48, 2)
 	for _, r := range m.Routers {
@@ -209,6 +216,7 @@ func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {
 }
 
 func TestReadersOfADeadOwnerBackOffAndAreServedSoonAfterItsReturn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 24, 8).Start()
 	owner, reader := m.Routers[0], m.Routers[16]
@@ -229,6 +237,7 @@ func TestReadersOfADeadOwnerBackOffAndAreServedSoonAfterItsReturn(t *testing.T) 
 
 // A holder with a new disk lacks both the day key and the streams, so each download takes three hellos to find that out.
 func TestDownloadsSoonNoticeAHolderThatReturnsWithoutItsDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		m := nodemesh.New(t, 16, seed).Start()

@@ -9,6 +9,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -30,6 +31,7 @@ func numberedLink(block claim.Address, n byte) claim.Link {
 }
 
 func TestARevokedLinksHelloGoesNoFurtherThanAHerald(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	passed := 0
 	m := learning(t, 16, 1, func(_ *nodemesh.Router, f door.Fact) {
@@ -80,6 +82,7 @@ func TestAddingALinkHoldsUpNoOther(t *testing.T) {
 }
 
 func TestHoldersThatDisagreeOnLinksAreAllReached(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 16, 1).Start()
 	first, second, reader, holding := m.Routers[0], m.Routers[5], m.Routers[10], m.Holding(m.Secret(), 1, 2)
@@ -135,6 +138,7 @@ func TestASiteWithoutAGuardServesAfterARevocation(t *testing.T) {
 
 // Heralds put the other holder first in about half of all draws.
 func TestAnotherHoldersInnerGateConvictsNoGuard(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -183,6 +187,7 @@ func TestAReaderThatMissesTheResetOfItsRevokedLinkIsToldAgain(t *testing.T) {
 }
 
 func TestAReaderThatIsLongOutOfTouchLosesOnlyTheConnectionOfARevokedLink(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 12, 1).Start()
 	owner, reader, holding := m.Routers[0], m.Routers[6], m.Holding(m.Secret(), 1, 2)

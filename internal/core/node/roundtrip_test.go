@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -52,6 +53,7 @@ func browse(r *nodemesh.Router, link claim.Link, user string) *nodemesh.Fetch {
 }
 
 func TestLaterPagesSkipTheHeraldsWhileTheShortcutLasts(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	knocks, admitted := 0, true
 	m := learning(t, 16, 1, func(_ *nodemesh.Router, f door.Fact) {

@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/shelf"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -96,6 +97,7 @@ func (c *crowdedSite) allCome(all []*nodemesh.Fetch, within time.Duration) {
 }
 
 func TestShelvesServeACrowdThatOneLegCannot(t *testing.T) {
+	long.Test(t)
 	c := newCrowdedSite(t, 1)
 	c.allCome(c.crowd(50, 2, 5), 2*time.Second)
 	if len(c.keepers()) > 0 {
@@ -111,6 +113,7 @@ func TestShelvesServeACrowdThatOneLegCannot(t *testing.T) {
 }
 
 func TestShelvesThatFailAtThePeakCostOnlyTime(t *testing.T) {
+	long.Test(t)
 	for name, fail := range map[string]func(*nodemesh.Router){
 		"refusing": func(r *nodemesh.Router) { r.Node.SetShelves(true, false) },
 		"dead": func(r *nodemesh.Router) {
@@ -131,6 +134,7 @@ func TestShelvesThatFailAtThePeakCostOnlyTime(t *testing.T) {
 }
 
 func TestHeraldsThatDieAtThePeakCostOnlyTime(t *testing.T) {
+	long.Test(t)
 	c := newCrowdedSite(t, 1)
 	all, record, dead := c.crowd(50, 15, 5), c.Routers[0].Record(c.block), 0
 	for _, herald := range record.Beacon.Heralds() {
@@ -146,6 +150,7 @@ func TestHeraldsThatDieAtThePeakCostOnlyTime(t *testing.T) {
 }
 
 func TestOneOfTwoHoldersServesTheCrowdWhenTheOtherDiesAtItsPeak(t *testing.T) {
+	long.Test(t)
 	c := newCrowdedSite(t, 2)
 	before := c.crowd(50, 25, 10)
 	c.Routers[1].Kill()
@@ -158,6 +163,7 @@ func TestOneOfTwoHoldersServesTheCrowdWhenTheOtherDiesAtItsPeak(t *testing.T) {
 }
 
 func TestAnswersOfOneNameShareAPieceOnlyIfTheyAreEqual(t *testing.T) {
+	long.Test(t)
 	for _, readers := range []int{1, 5} { // of each edition
 		t.Run(fmt.Sprint(readers), func(t *testing.T) {
 			c, seen := newCrowdedSite(t, 1), map[byte]int{}
@@ -178,6 +184,7 @@ func TestAnswersOfOneNameShareAPieceOnlyIfTheyAreEqual(t *testing.T) {
 }
 
 func TestARevokedLinkGetsNothingFromWarmShelves(t *testing.T) {
+	long.Test(t)
 	c := newCrowdedSite(t, 1)
 	c.allCome(c.crowd(50, 25, 4), 30*time.Second)
 	c.holding.Admits = func(claim.Link) bool { return false }
@@ -198,6 +205,7 @@ func TestASiteThatOptsOutUsesNoShelf(t *testing.T) {
 
 // Two readers open a calm site's shelves with a burst of six seconds. A minute later one asks once for each of two pages.
 func TestAReaderCannotTellWhichPagesOthersHaveRead(t *testing.T) {
+	long.Test(t)
 	c := newSiteWithoutShelves(t, 1)
 	for i := range 90 {
 		c.Routers[8+i%2].Fetch(c.block, 70)
@@ -220,6 +228,7 @@ func TestAReaderCannotTellWhichPagesOthersHaveRead(t *testing.T) {
 }
 
 func TestWithoutShelvesACrowdOutlastsAHolderAndLeavesNothingWithStrangers(t *testing.T) {
+	long.Test(t)
 	c := newSiteWithoutShelves(t, 2)
 	c.crowd(50, 15, 4)
 	c.Routers[1].Kill()

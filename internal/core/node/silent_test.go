@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -34,6 +35,7 @@ func TestAReturningRouterWaitsForTheSilentFriendBehindWhomMuchOfTheMeshLies(t *t
 
 // Its wait for a friend that is off takes 20 of the promised 30 s, so its readers have no time to wait for their next try.
 func TestWaitingReadersAreServedAsSoonAsAHolderHasCaughtUp(t *testing.T) {
+	long.Test(t)
 	for _, how := range []string{"killed", "paused"} {
 		for i := range 6 {
 			secret, away := claim.Secret{byte(i % 2 * 7)}, time.Duration(30+i/2*8)*time.Second

@@ -7,10 +7,12 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestAnUnconfirmedFriendCarriesNoOwnSessionEvenAlone(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newTwoWays(t, 1)
 	site := w.Routers[20]

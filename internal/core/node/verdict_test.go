@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -60,6 +61,7 @@ func spoiledMesh(t *testing.T, seed uint64) (*nodemesh.Mesh, *spoiler) {
 }
 
 func TestAGuardThatDropsSessionsIsLeftThoughItAnswersLateAndCuts(t *testing.T) {
+	long.Test(t)
 	for _, cutsAt := range []time.Duration{time.Second, 15 * time.Second, 35 * time.Second} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(cutsAt, seed), func(t *testing.T) {
@@ -79,6 +81,7 @@ func TestAGuardThatDropsSessionsIsLeftThoughItAnswersLateAndCuts(t *testing.T) {
 }
 
 func TestAGuardThatCutsEveryInquiryShortIsLeft(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -113,6 +116,7 @@ func TestAQuickGuardThatDropsSessionsGetsNoGrace(t *testing.T) {
 }
 
 func TestDroppersBesideTheStandbysConvictNoSoundGuard(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var standbys []*nodemesh.Router
 	var heralds []claim.Address
@@ -135,6 +139,7 @@ func TestDroppersBesideTheStandbysConvictNoSoundGuard(t *testing.T) {
 
 // A round trip of this owner's lines is so long that the wait for a full link would outlast the test.
 func TestARemoteOwnerLeavesAGuardThatAnswersProbesAndDropsSessions(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, s := spoiledMesh(t, 1)
 	owner := m.Routers[0].Node

@@ -6,9 +6,11 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/keylist"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestABlockWithManyLinksKeepsItsInnerGate(t *testing.T) {
+	long.Test(t)
 	gated := func(links int) bool {
 		r := newRig(t)
 		_, h := holding(1, 1, 2)

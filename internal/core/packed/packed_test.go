@@ -6,9 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAMapAndItsSnapshotsAgreeWithPlainOnes(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		word := func() (text string) {

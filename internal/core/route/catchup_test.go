@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // star returns a mesh in which router 0 has friends that also form a chain.
@@ -51,6 +52,7 @@ func TestARestartedRouterHasItsRoutesInSeconds(t *testing.T) {
 }
 
 func TestAWholeMeshThatRestartsHasItsRoutesInSeconds(t *testing.T) {
+	long.Test(t)
 	const routers, doors = 100, 900
 	m := randomMesh(t, 5, routers, 150)
 	for _, r := range m.routers {

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestHandicapsFormNoLoopAndLoseNoRoute(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(*seeds / 4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

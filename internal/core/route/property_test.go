@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 var seeds = flag.Int("seeds", 300, "how many random meshes TestRandomFaults runs")
@@ -219,6 +220,7 @@ func (r *router) hasDownFriend() bool {
 }
 
 func TestRandomFaults(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

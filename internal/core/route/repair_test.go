@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func ladder(t *testing.T, rungs int) *mesh {
@@ -156,6 +158,7 @@ func TestALinkThatFlapsSlowlyIsNotTrustedBetweenFlaps(t *testing.T) {
 
 // Overloaded routers pass updates on late, while link costs stay what they were.
 func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
+	long.Test(t)
 	// In the slowest mesh a hop takes up to 2 s, and the longest chain of next hops 17 s.
 	for _, lateness := range []time.Duration{60 * ms, 150 * ms, 500 * ms} {
 		t.Run(lateness.String(), func(t *testing.T) {
@@ -179,6 +182,7 @@ func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
 }
 
 func TestADeadRouteIsNotPassedRoundForEver(t *testing.T) {
+	long.Test(t)
 	for _, seed := range []uint64{7, 15, 18} { // meshes whose slowest chain outlasts the first hold-down
 		if left := routesLeftInASlowMesh(t, seed, time.Minute); left > 0 {
 			t.Errorf("in mesh %d, %d routers still know the door after a minute", seed, left)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // minter sends each of its friends fresh doors, 4 a second, from the highest
@@ -57,6 +58,7 @@ func flooded(t *testing.T, honest int) (*mesh, *minter) {
 }
 
 func TestAnHourOfMintingPushesOutNoRememberedDoor(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const honest = 12
 	m, mi := flooded(t, honest)
@@ -88,6 +90,7 @@ func TestAnHourOfMintingPushesOutNoRememberedDoor(t *testing.T) {
 }
 
 func TestANewDoorGetsThroughAFlood(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, mi := flooded(t, 12)
 	mi.doors = mi.doors[len(mi.doors)-2000:] // the best that it has found
@@ -134,6 +137,7 @@ func TestDoorsWithoutRoutesGiveWayToAnyNewOne(t *testing.T) {
 
 // A young router remembers what it has a route to, so its room follows the mesh.
 func TestAYoungMeshMayGrowEightfold(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const routers, doors = 12, 8 * usualDoors
 	m := randomMesh(t, 2, routers, routers/2).start()

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // Two holders have the same answer, and each hello reaches either. Paths stall and break, and crowds come and go.
 func TestNoMixOfHoldersBreaksAndCrowdsSpoilsAnAnswerOrLeavesAnythingBehind(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	answer := bulk(1)[:40<<10]
 	for seed := range uint64(24) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAPortThatOneHolderLacksIsAskedForAtTheNext(t *testing.T) {
@@ -125,6 +126,7 @@ func TestAReaderThatIsRefusedWaitsForAHolderThatIsSilent(t *testing.T) {
 
 // The first hello goes to a holder that lacks the port, whatever its pick, as it does if the other has just been late.
 func TestEveryFirstPickLeadsToTheOneHolderWithThePort(t *testing.T) {
+	long.Test(t)
 	for holders := 2; holders <= picksEach+1; holders++ {
 		for n := range 32 * holders {
 			r, pick, working := newRig(), byte(n%32-24), n/32

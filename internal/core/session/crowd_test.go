@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 const heralds = 8
@@ -28,6 +29,7 @@ func (w *site) start(herald byte, note Note, request []byte) *channel.Channel {
 }
 
 func TestAFloodFromOneEntryAtEveryHeraldCostsTheOthersNothing(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	var pages []*visit
@@ -50,6 +52,7 @@ func TestAFloodFromOneEntryAtEveryHeraldCostsTheOthersNothing(t *testing.T) {
 
 // Each slow reader names another entry, so that nothing tells them from a crowd on a narrow line.
 func TestSlowlyAcknowledgedPagesHoldUpNobody(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, perAck := range []uint64{1, slowestRate / 2} {
 		for _, v := range pagesAmongSlowReaders(10, perAck) {
@@ -59,6 +62,7 @@ func TestSlowlyAcknowledgedPagesHoldUpNobody(t *testing.T) {
 }
 
 func TestManySlowlyAcknowledgedPagesHoldUpNobody(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, v := range pagesAmongSlowReaders(60, slowestRate/2) {
 		v.expect(t, "a page", 50, 2*time.Second)

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAnswersTakeOneOfAFewSizes(t *testing.T) {
+	long.Test(t)
 	random, sizes := rand.New(rand.NewPCG(1, 1)), map[int]bool{}
 	for i := range 300 {
 		r, answer := newRig(), make([]byte, 1+random.IntN(1<<(8+i%11)))

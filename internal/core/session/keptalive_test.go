@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // keepAsking opens connections one by one. Each asks for another answer as soon as it has the last.
@@ -92,6 +93,7 @@ func TestALateNewcomerGetsPastOpenConnections(t *testing.T) {
 }
 
 func TestConnectionsThatKeepAskingAreNotAdmittedWithoutEnd(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newKeptBusySite(250)
 	if o := w.server.pool.overshoot; o.waiting+o.overtaking > 4*maxBacklog {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func bulk(seed byte) []byte {
@@ -175,6 +176,7 @@ func TestASearchSaysWhyItHasFailed(t *testing.T) {
 }
 
 func TestAnOverloadRefusesNoSearchForAnotherHolder(t *testing.T) {
+	long.Test(t)
 	r, all, s := twoHolders()
 	all[0] = nil
 	r.blocked = func(*path) bool { return true }

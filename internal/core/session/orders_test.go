@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/shelf"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // openShelves has every answer go by doors, of which so many in 15 lie, refuse or are silent.
@@ -54,6 +55,7 @@ func (r *rig) openShelves(random *rand.Rand, bad int) {
 
 // Each stream carries the same three answers one after another, with heads of its own.
 func TestEveryByteArrivesOnceThroughBadShelvesAndBreaks(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range 10 {
 		source := rand.NewChaCha8([32]byte{byte(seed)})

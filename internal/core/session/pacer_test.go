@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // modelLeg reports the bytes of a holder's flows in the order that they were written, at a fixed rate.
@@ -94,6 +95,7 @@ func TestInALastingOverloadTheNewestVisitorGoesFirst(t *testing.T) {
 }
 
 func TestALegsQueueStaysShortAndNeverRunsDry(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, mbit := range []int{2, 10, 50} {
 		w := newSite()

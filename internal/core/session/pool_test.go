@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 const (
@@ -120,6 +121,7 @@ func (v *visit) expect(t *testing.T, what string, kib int, within time.Duration)
 }
 
 func TestStalledDownloadsTakeBoundedMemoryAndSlowNobody(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	alone := w.ask(w.dial(), download)
@@ -140,6 +142,7 @@ func TestStalledDownloadsTakeBoundedMemoryAndSlowNobody(t *testing.T) {
 }
 
 func TestIdleStreamsCannotLockReadersOut(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, request := range map[string][]byte{"silent": nil, "with a short answer": {0, 1}} {
 		t.Run(name, func(t *testing.T) { testFlood(t, request) })
@@ -169,6 +172,7 @@ func testFlood(t *testing.T, request []byte) {
 }
 
 func TestAFloodAtOneHeraldCostsTheOthersNothing(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	var pages []*visit
@@ -189,6 +193,7 @@ func TestAFloodAtOneHeraldCostsTheOthersNothing(t *testing.T) {
 }
 
 func TestAnEvictedStreamIsBrokenAtBothEnds(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	accept := w.server.Accept
@@ -309,6 +314,7 @@ func TestAnEvictedReaderHearsOfItOnlyAfterTheBytesOnTheirWay(t *testing.T) {
 }
 
 func TestReadersInTheLobbyAreNotEvictedForWaiting(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	var readers []*Stream
@@ -340,6 +346,7 @@ func (w *site) knock(h hello, early []byte) *channel.Channel {
 }
 
 func TestUnconfirmedHellosCannotLockReadersOut(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, kind := range []Kind{Ping, TCP} {
 		w := newSite()
@@ -395,6 +402,7 @@ func TestFreshPagesGoBeforeABacklog(t *testing.T) {
 
 // Programs take their bytes in bursts, since the kernel buffers megabytes for them.
 func TestSlowSteadyDownloadsAreNeverEvicted(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	var streams []*Stream

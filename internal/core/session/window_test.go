@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // The holder answers 100 hellos a second, in order, and 300 come.
 func TestAnOverloadedHolderIsSentWhatItCanAnswerAndRecoversAtOnce(t *testing.T) {
+	long.Test(t)
 	r, room := newRig(), 0
 	r.blocked = func(p *path) bool {
 		if p.far == nil {

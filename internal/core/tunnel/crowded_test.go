@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestFriendsWhoAllSendIntoASlowLineStayUp(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		kbit    float64
 		friends int

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // machine is a router's Host. Its TCP is only another kind of datagram, which gateways let back in.
@@ -81,6 +83,7 @@ func upBy(a, b *router, stream bool) func() bool {
 }
 
 func TestTakesTCPWhereUDPIsBlockedAndGoesBack(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 48, func(t *testing.T, seed uint64) {
 		n, a, b := oneDials(t, seed)
 		if seed&1 != 0 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/virtual"
 )
 
@@ -49,6 +50,7 @@ func connectByTCP(t *testing.T, seed uint64, delay time.Duration, room int) (n *
 }
 
 func TestADownloadLeavesNoLongQueueInATCPConnection(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 8, func(t *testing.T, seed uint64) {
 		n, a, b := connectByTCP(t, seed, 600*ms, 64)
 		for range 40 {

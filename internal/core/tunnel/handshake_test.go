@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func twoRouters(t *testing.T, seed uint64) (n *network, a, b *router) {
@@ -103,6 +105,7 @@ func TestRoamingInMidTransfer(t *testing.T) {
 }
 
 func TestRekeyingGoesUnnoticed(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 4, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 10, delay: 15 * ms, loss: 0.05, reorder: 0.05}, 10)
 		a.drift = 100e-6
@@ -138,6 +141,7 @@ func TestSilentToStrangers(t *testing.T) {
 }
 
 func TestReplaysAreIgnored(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 8, func(t *testing.T, seed uint64) {
 		n, a, b := twoRouters(t, seed)
 		var recorded []datagram
@@ -223,6 +227,7 @@ func TestMismatchIsDiagnosedOnBothSides(t *testing.T) {
 }
 
 func TestCopiedIdentityIsReportedAndHarmless(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 8, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 10, delay: 15 * ms, loss: 0.02}, 10)
 		twin := n.addRouter(homeLine, 10)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // swamp has all friends send into a line with a shallow buffer, and returns an error if a tunnel goes down.
@@ -27,6 +28,7 @@ func swamp(t *testing.T, mbit float64, friends int, seeds uint64) (breach error)
 }
 
 func TestFriendsWhoSendIntoASlowLineStayUpWhateverTheDraws(t *testing.T) {
+	long.Test(t)
 	if err := errors.Join(swamp(t, 1, 16, 16), swamp(t, 0.064, 3, 16)); err != nil {
 		t.Error(err)
 	}

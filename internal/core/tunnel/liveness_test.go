@@ -3,6 +3,8 @@ package tunnel
 import (
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // eachSeed runs a scenario with either friend as leader, and many phases of their ticks.
@@ -15,6 +17,7 @@ func eachSeed(t *testing.T, seeds uint64, scenario func(t *testing.T, seed uint6
 }
 
 func TestSilentFailureIsNoticedOnBothSides(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 40, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, homeLine, 10)
 		if seed&1 != 0 {
@@ -62,6 +65,7 @@ func TestLongOutageStartsAfresh(t *testing.T) {
 }
 
 func TestRestartIsQuickAndFresh(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 32, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, homeLine, 10)
 		a.send(1 << 20)
@@ -86,6 +90,7 @@ func TestRestartIsQuickAndFresh(t *testing.T) {
 }
 
 func TestBadLinkIsNotMistakenForADeadOne(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 6, func(t *testing.T, seed uint64) {
 		bad := line{mbit: 4, delay: 185 * ms, jitter: 6 * ms, loss: 0.1}
 		n, a, b := connect(t, seed, bad, 1000)
@@ -178,6 +183,7 @@ func TestIdleTunnelsAreCheapAndShareWakeUps(t *testing.T) {
 }
 
 func TestMinRTTIsGoodAtOnceAndIgnoresLoad(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 20, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 4, delay: 15 * ms, jitter: 3 * ms, loss: 0.01}, 4)
 		first := a.info().MinRTT
@@ -206,6 +212,7 @@ func TestMinRTTRecoversFromABadStart(t *testing.T) {
 }
 
 func TestMinRTTFollowsALastingRiseAtAnyLoad(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 12, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 4, delay: 10 * ms, jitter: 3 * ms, loss: 0.01}, 4)
 		load, delay := []int{0, 2000, 1 << 30}[seed%3], []time.Duration{160 * ms, 40 * ms}[seed%2]
@@ -237,6 +244,7 @@ func TestMinRTTFollowsALastingRiseAtAnyLoad(t *testing.T) {
 
 // The queue of a shared uplink delays an idle tunnel too, which has few samples.
 func TestMinRTTIgnoresOtherTunnelsLoad(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 12, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, seed)
 		narrow := line{mbit: []float64{0.5, 2, 8}[seed%3], delay: 5 * ms, jitter: 2 * ms, queue: time.Second}

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestALineThatOverflowsIsNotTakenForALossyOne(t *testing.T) {
+	long.Test(t)
 	for _, kbit := range []float64{96, 128, 256, 1000, 5000} {
 		for _, queue := range []time.Duration{0, ms, 10 * ms, 100 * ms} {
 			t.Run(fmt.Sprint(kbit, queue), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/tunnel/locate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // chain returns two friends behind gateways, who have each other's key and no
@@ -261,6 +262,7 @@ func FuzzFriendsControlFrames(f *testing.F) {
 
 // A spread note shows observers where it began. That must not be its writer, nor another place for each note.
 func TestANoteBeginsToSpreadAwayFromItsWriter(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const routers = 24
 	n := newNetwork(t, 1)

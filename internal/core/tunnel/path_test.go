@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAPathThatShrinksIsNoticedThoughOlderPayloadsWereLostBefore(t *testing.T) {
+	long.Test(t)
 	for _, mbit := range []float64{1, 10, 300} {
 		for _, spell := range []time.Duration{5 * ms, 40 * ms, 300 * ms} {
 			for seed := range uint64(3) {

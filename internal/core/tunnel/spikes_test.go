@@ -7,6 +7,8 @@ import (
 	"sort"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // spikes are times in which a line holds all packets. A radio also sends nothing
@@ -83,6 +85,7 @@ func (s *spikes) calmShare(from, to time.Duration) float64 {
 }
 
 func TestSpikesAreNotTakenForOurQueue(t *testing.T) {
+	long.Test(t)
 	for name, shape := range spikeShapes {
 		for i, l := range []line{{mbit: 2, delay: 40 * ms, jitter: 2 * ms}, {mbit: 10, delay: 3 * ms, jitter: 2 * ms}, {mbit: 25, delay: 15 * ms}} {
 			t.Run(fmt.Sprintf("%s, line %d", name, i), func(t *testing.T) {
@@ -103,6 +106,7 @@ func TestSpikesAreNotTakenForOurQueue(t *testing.T) {
 }
 
 func TestALineBehindARadioIsKeptBusyThroughShortHolds(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 50, delay: 15 * ms, jitter: ms}, 0)
 		a.friends[0].leeway = 12 * ms

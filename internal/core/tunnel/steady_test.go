@@ -3,6 +3,8 @@ package tunnel
 import (
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // leftAfter cuts the first friend off for a while, and returns how long routes stayed with it.
@@ -38,6 +40,7 @@ func TestRoutesLeaveALinkSoonerOnlyWhileItIsSteady(t *testing.T) {
 }
 
 func TestARoutersOwnStallIsNotItsFriendsSilence(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 40, func(t *testing.T, seed uint64) {
 		n, home, _ := seededStar(t, seed, line{mbit: 10, delay: 15 * ms, queue: 100 * ms}, 3)
 		n.run(2 * steadyAfter)

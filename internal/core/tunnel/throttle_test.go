@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/tunnel/rate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // policer drops UDP beyond a rate, and leaves TCP alone.
@@ -24,6 +25,7 @@ func (n *network) policer(kbit float64) func(datagram) bool {
 }
 
 func TestUDPThatIsThrottledGivesWayToTCP(t *testing.T) {
+	long.Test(t)
 	for _, filter := range []string{"64 kbit/s", "256 kbit/s", "1500 kbit/s", "400 bytes"} {
 		t.Run(filter, func(t *testing.T) {
 			eachSeed(t, 8, func(t *testing.T, seed uint64) {
@@ -53,6 +55,7 @@ func TestUDPThatIsThrottledGivesWayToTCP(t *testing.T) {
 }
 
 func TestALineThatIsSlowForTCPTooStaysOnUDP(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 6, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, seed)
 		slow := line{mbit: []float64{0.3, 2}[seed%2], delay: 15 * ms, jitter: 2 * ms, queue: time.Second}

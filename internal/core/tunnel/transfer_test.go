@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/tunnel/rate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // payloadShare is the part of a full packet on the wire that is payload.
@@ -30,6 +31,7 @@ func lineTime(l line, size int) time.Duration {
 }
 
 func TestFillsTheLineAndKeepsItsQueueShort(t *testing.T) {
+	long.Test(t)
 	for i, l := range []line{
 		{mbit: 4, delay: 15 * ms, jitter: 6 * ms},
 		{mbit: 10, delay: 15 * ms, jitter: 2 * ms, loss: 0.02},
@@ -57,6 +59,7 @@ func TestFillsTheLineAndKeepsItsQueueShort(t *testing.T) {
 }
 
 func TestHeavyJitterDoesNotStarveATunnel(t *testing.T) {
+	long.Test(t)
 	for _, jitter := range []time.Duration{30 * ms, 50 * ms, 100 * ms} {
 		t.Run(jitter.String(), func(t *testing.T) {
 			eachSeed(t, 3, func(t *testing.T, seed uint64) {
@@ -84,6 +87,7 @@ func TestFillsAGigabit(t *testing.T) {
 }
 
 func TestQueueStaysShortForMinutesBothWays(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	n, a, b := connect(t, 1, line{mbit: 4, delay: 15 * ms, jitter: 2 * ms, queue: 2 * time.Second}, 0)
 	a.drift = 100e-6
@@ -103,6 +107,7 @@ func TestQueueStaysShortForMinutesBothWays(t *testing.T) {
 }
 
 func TestTunnelsShareOneUplink(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 6, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, seed)
 		hub := n.addRouter(homeLine, float64(seed%2)*homeLine.mbit)
@@ -134,6 +139,7 @@ func TestTunnelsShareOneUplink(t *testing.T) {
 }
 
 func TestFollowsAChangingPath(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	n, a, b := connect(t, 1, line{mbit: 25, delay: 15 * ms, jitter: 2 * ms}, 25)
 	for _, step := range []struct {
@@ -203,6 +209,7 @@ func stall(n *network, a, b *router, longest, total time.Duration, each func()) 
 }
 
 func TestBusyProcessorsDoNotMoveTheRate(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 4, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 25, delay: 15 * ms, jitter: 2 * ms}, 25)
 		sum, count := 0.0, 0.0
@@ -220,6 +227,7 @@ func TestBusyProcessorsDoNotMoveTheRate(t *testing.T) {
 }
 
 func TestBusyProcessorsStillFillTheLine(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 25, delay: 15 * ms, jitter: 2 * ms}, 25)
 		a.send(1 << 30)
@@ -272,6 +280,7 @@ func TestALostRequestIsRepeatedAfterOneRoundTrip(t *testing.T) {
 
 // Each search for more than the line carries fills its queue, and pages wait in it.
 func TestAnUplinkThatProvedRightIsNotTriedAgainSoon(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 6, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 10, delay: 15 * ms, jitter: 2 * ms}, 10)
 		saturate(n, a, b, 3*time.Second)
@@ -340,6 +349,7 @@ func TestRateLimitHoldsAndIsShared(t *testing.T) {
 
 // The Handler checks order and content throughout; this makes the link as nasty as it can.
 func TestExactlyOnceThroughEveryFault(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 60, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, homeLine, 10)
 		for range 60 {

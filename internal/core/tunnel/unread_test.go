@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // reading is a router's processor and socket, whose kernel tells how long each datagram has waited.
@@ -45,6 +47,7 @@ func starve(n *network, a, b *router, shape spikeShape, total time.Duration) (us
 }
 
 func TestAFriendThatIsShortOfProcessorTimeIsKeptBusyAndQuick(t *testing.T) {
+	long.Test(t)
 	sharing := func(r *rand.Rand) (hold, calm time.Duration) { return 10*ms + scaled(50*ms, r.Float64()), 10 * ms }
 	collecting := func(r *rand.Rand) (hold, calm time.Duration) {
 		return 50*ms + scaled(200*ms, r.Float64()), scaled(150*ms, r.ExpFloat64())

@@ -11,9 +11,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestEverySkipIsNamedAndNoFailureIsLost(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		body, printed string
 		lacking       int

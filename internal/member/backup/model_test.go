@@ -12,6 +12,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -329,6 +330,7 @@ func (m *member) step() {
 }
 
 func TestNoDiskBackupOrPaperOverrulesTheMembersLastWord(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 var draftsFolder = Service{Port: 81, Folder: "/drafts", Listed: true}
@@ -38,6 +40,7 @@ func draftsAt(t *testing.T, follower *Dir, dirs ...*Dir) string {
 }
 
 func TestWhatAnOldDiskHasPublishedAgainEndsAtAFollowerThatWasOff(t *testing.T) {
+	long.Test(t)
 	for what, c := range map[string]struct {
 		end  func(*State, *Block)
 		left string

@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/store"
 )
 
@@ -455,6 +456,7 @@ func TestASpareLinkOutlastsOnlyARevocationFromBeforeIt(t *testing.T) {
 }
 
 func TestNothingThatAnOldDiskDoesToAFolderBringsBackAFileThatWasHeldBack(t *testing.T) {
+	long.Test(t)
 	moved := essaysFolder
 	moved.Port = 81
 	reconsider := func(s *State, _ *Block) { s.Reconsider("/essays") }

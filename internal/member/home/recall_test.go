@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/sealed"
 )
@@ -131,6 +132,7 @@ func TestARoutersOwnEarlierItemsChangeNothing(t *testing.T) {
 }
 
 func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(20) {
 		random, o, kept := rand.New(rand.NewPCG(seed, 4)), twoBlocks(t), map[sealed.Item]bool{}
 		var old *State

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // heirOf is another router with a copy of a block and its seeds.
@@ -78,6 +79,7 @@ func TestPaperRevivesNoRevokedLinkOfAnUpgradedBlock(t *testing.T) {
 }
 
 func TestNoOldBackupMakesALinkForARevokedReader(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, age := range []func(*Block){func(*Block) {}, asOfVersion2} {
 		for renewalsBefore := range 3 {
@@ -117,6 +119,7 @@ func renewByOne(o Owner, b *Block) {
 }
 
 func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	synctest.Test(t, renewAfterMissedRenewals)
 }
@@ -204,6 +207,7 @@ func TestAPlainRekeyNeverGoesToLinksThatARivalMadeUnseen(t *testing.T) {
 }
 
 func TestHeirsThatRenewInTurnNeverMakeTheSameLinks(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, apart := range []time.Duration{2 * time.Second, 4 * time.Minute, 24 * time.Hour} {
 		t.Run(apart.String(), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // A friend keeps pages as an honest one does.
@@ -49,6 +50,7 @@ func nonceFrom(random *rand.Rand) (n Nonce) {
 }
 
 func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(12) {
 		random, made := rand.New(rand.NewPCG(seed, 1)), 0
 		draw := func() Item {

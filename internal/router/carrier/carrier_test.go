@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/network"
 )
 
@@ -126,6 +127,7 @@ func TestNoBitOrLengthIsFixed(t *testing.T) {
 }
 
 func TestAStrangerGetsNeitherAByteNorAnEarlyClose(t *testing.T) {
+	long.Test(t)
 	b, recorded := newEnd(t), opening(t)
 	damaged := slices.Clone(recorded)
 	damaged[len(damaged)-1]++

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAFollowerClosesTheListAndTheBareNameWithoutTheDisk(t *testing.T) {
+	long.Test(t)
 	first, follower := pair(t, Options{})
 	essays := folderOn(t, 80)
 	essays.Listed = true

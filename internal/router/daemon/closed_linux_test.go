@@ -12,6 +12,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -28,6 +29,7 @@ func awaitClose(conn net.Conn) bool {
 
 // Node.js closes 5 s after its answer, even during an upload. A sender that hears of it only after its last write reports success.
 func TestAnAcceptedUploadIsEndedByACloseButNotByAHalfClose(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	stored := make(chan string, 1)
 	handle := func(conn net.Conn) {

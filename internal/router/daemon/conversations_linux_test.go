@@ -12,9 +12,11 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/tun"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestGeneratedConversationsCrossTheInterface(t *testing.T) {
+	long.Test(t)
 	if os.Geteuid() != 0 {
 		t.Skip("needs root, for a network interface")
 	} else if !isolate.Test(t) {

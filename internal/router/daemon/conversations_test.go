@@ -17,6 +17,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/web/serve"
 )
@@ -260,6 +261,7 @@ func (s *stage) cutShort(t *testing.T, m manner, enter way, typed string, link c
 }
 
 func TestGeneratedConversationsArriveAsOverADirectConnection(t *testing.T) {
+	long.Test(t)
 	playConversations(t, waysIn)
 }
 
@@ -305,6 +307,7 @@ func playConversations(t *testing.T, waysIn func(*router) map[string]way) {
 }
 
 func TestAPortOfUnknownProtocolChangesNoByteAndGetsNoSecret(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	host := owner.hold(0, home.Service{Port: 7, Target: programAt(t, func(conn net.Conn) {
 		in := bufio.NewReader(conn)

@@ -22,6 +22,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memnet"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
@@ -160,6 +161,7 @@ func pair(t *testing.T, ownerOptions Options) (owner, reader *router) {
 }
 
 func TestConnIsANetConn(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	host := owner.hold(0)
 	listener, err := owner.Listen(t.Context(), "tcp", "library", 7)
@@ -213,6 +215,7 @@ func localProgram(t *testing.T) (home.Service, func() net.Conn) {
 }
 
 func TestRequestTravelsWithTheHello(t *testing.T) {
+	long.Test(t)
 	const request = "GET / HTTP/1.0\r\n\r\n"
 	// As a stream is announced, we note what has arrived although its reader has said only hello.
 	type arrival struct {
@@ -267,6 +270,7 @@ func TestRequestTravelsWithTheHello(t *testing.T) {
 }
 
 func TestVisitorThatVanishesAfterItsHalfCloseIsLetGo(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	service, visitor := localProgram(t)
 	near, err := reader.Dial(t.Context(), "tcp", owner.hold(0, service), 80)

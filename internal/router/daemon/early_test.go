@@ -17,12 +17,14 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/engine"
 )
 
 // The reader stands still once its hello has left, so the holder has no more than a recording would give it.
 func TestAHelloAloneReachesNoProgramThatWaitsForTheHandshake(t *testing.T) {
+	long.Test(t)
 	const request = "GET / HTTP/1.0\r\n\r\n"
 	var paused atomic.Pointer[router]
 	early := make(chan bool, 1)
@@ -67,6 +69,7 @@ func TestAHelloAloneReachesNoProgramThatWaitsForTheHandshake(t *testing.T) {
 
 // As above, for a folder that waits, and for the port of other holders. A recorded question would tell a holder of files that its follower no longer has.
 func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
+	long.Test(t)
 	const request = "GET / HTTP/1.0\r\n\r\n"
 	for name, call := range map[string]func(t *testing.T, owner, reader *router, host string) (io.Closer, error){
 		"a folder": func(t *testing.T, _, reader *router, host string) (io.Closer, error) {
@@ -134,6 +137,7 @@ func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 }
 
 func TestAFolderGoesByWhatChangedDuringALongHandshake(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	host := owner.hold(0, folderOn(t, 80))
 	listener, err := owner.Listen(t.Context(), "tcp", "library", 7)
@@ -164,6 +168,7 @@ func TestAFolderGoesByWhatChangedDuringALongHandshake(t *testing.T) {
 }
 
 func TestAHolderThatFallsBehindDuringARequestSendsItsReaderOn(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	host := owner.hold(0, folderOn(t, 80))
 	listener, err := owner.Listen(t.Context(), "tcp", "library", 7)
@@ -189,6 +194,7 @@ func TestAHolderThatFallsBehindDuringARequestSendsItsReaderOn(t *testing.T) {
 
 // A follower times an answer from the visit's return, so the round trip of the handshake must not count towards it.
 func TestAVisitToAHolderReturnsAfterItsHandshake(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	owner.hold(0, folderOn(t, 80))
 	b := &owner.enforced().Blocks[0]

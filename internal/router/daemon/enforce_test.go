@@ -19,6 +19,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memnet"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
@@ -179,6 +180,7 @@ func TestADeletedControlSocketHidesNoRouter(t *testing.T) {
 }
 
 func TestAPortIsWithdrawnWithoutTheDiskAndOthersStay(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	essays, drafts := folderOn(t, 80), folderOn(t, 8000)
 	host := owner.hold(0, essays, drafts)
@@ -199,6 +201,7 @@ func TestAPortIsWithdrawnWithoutTheDiskAndOthersStay(t *testing.T) {
 }
 
 func TestEveryRevokedReaderIsShutOutWhileTheDiskHangs(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	owner.hold(0, folderOn(t, 80))
 	hosts := map[string]string{}

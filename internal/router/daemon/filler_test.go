@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAnHTTPAnswerGetsFillerHoweverItEnds(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	body := strings.Repeat("x", 33<<10)
 	answers := [][]string{
@@ -48,6 +50,7 @@ func TestAnHTTPAnswerGetsFillerHoweverItEnds(t *testing.T) {
 }
 
 func TestAnAnswerThatEndsLateTakesOneOfTheSizes(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	body := strings.Repeat("x", 33<<10)
 	host := owner.hold(0)
@@ -77,6 +80,7 @@ func TestAnAnswerThatEndsLateTakesOneOfTheSizes(t *testing.T) {
 }
 
 func TestAnAnswerWithATrailerGetsFiller(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	body := strings.Repeat("x", 33<<10)
 	answer := fmt.Sprintf("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\nSum: 1\r\n\r\n", len(body), body)

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAForwardOnAllAddressesAnswersFromTheOneThatWasAsked(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -43,6 +44,7 @@ func garbled(random *rand.Rand) []byte {
 
 // A panic on the way from a program to a site, or back, would end this process.
 func TestNothingThatAProgramOrSiteSendsEndsARouter(t *testing.T) {
+	long.Test(t)
 	const rounds, plainPort, headerPort, soundPort = 40, 1, 2, 3
 	owner, reader := pair(t, Options{})
 	var mu sync.Mutex

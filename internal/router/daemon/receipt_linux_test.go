@@ -9,10 +9,12 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAReceiptSaysWhetherAProgramReadAllOfTheUpload(t *testing.T) {
+	long.Test(t)
 	const tcpPort, unixPort, goPort = 1, 2, 3
 	owner, reader := pair(t, Options{})
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")

@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/store"
 )
 
 // Such a disk may be an old copy, and the file may have come since.
 func TestADiskFromBeforeFilesWereHeldBackServesNoneThatNamesItsAuthor(t *testing.T) {
+	long.Test(t)
 	owner, reader := pair(t, Options{})
 	host, essays := owner.hold(0), folderOn(t, 80)
 	check(t, os.WriteFile(filepath.Join(essays.Folder, "signed.md"), []byte("---\nauthor: Ada Quill\n---\ntext"), 0o600))

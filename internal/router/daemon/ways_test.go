@@ -19,6 +19,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -303,6 +304,7 @@ func waysIn(reader *router) map[string]way {
 }
 
 func TestEveryWayInBehavesAsADirectConnection(t *testing.T) {
+	long.Test(t)
 	const plainPort, headerPort, withHeader = 1, 2, " with the reader's header"
 	owner, reader := pair(t, Options{})
 	visits := make(chan func(net.Conn, *bufio.Reader, *http.Request), 1)

@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/udp"
 	"lanternwick.org/wick/internal/web/fetch"
@@ -62,6 +63,7 @@ func pair(t *testing.T) (reader *Engine, link claim.Link, visitors chan *Conn) {
 }
 
 func TestAStarvedRouterHoldsConnectionsBack(t *testing.T) {
+	long.Test(t)
 	reader, link, _ := pair(t)
 	var taken []*place
 	reader.With(func(time.Duration, *node.Node) {
@@ -82,6 +84,7 @@ func TestAStarvedRouterHoldsConnectionsBack(t *testing.T) {
 }
 
 func TestAnAnswerEndsALinksSilence(t *testing.T) {
+	long.Test(t)
 	reader, link, _ := pair(t)
 	reader.With(func(time.Duration, *node.Node) {
 		now := time.Now()
@@ -103,6 +106,7 @@ func TestAnAnswerEndsALinksSilence(t *testing.T) {
 }
 
 func TestAPageKeepsItsPlaceUntilItHasCome(t *testing.T) {
+	long.Test(t)
 	const aGet, anEmptyAnswer = "GET /film HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"
 	reader, link, visitors := pair(t)
 	for opening, keeps := range map[string]bool{aGet: true, "SSH-2.0-x\r\n": false, "PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n": false} {

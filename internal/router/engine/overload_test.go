@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/virtual"
 )
 
@@ -179,6 +180,7 @@ func (c *sharedCore) offer(perSecond, seconds int) int {
 }
 
 func TestRoutersThatShareACoreKeepFinishingPagesInAnOverload(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const bearable = 40
 	c := newSharedCore(t, 30)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAReturningFollowerTakesFromOneThatLacksALargeFile(t *testing.T) {
@@ -74,6 +76,7 @@ func TestLooksThatMissTheFollowerAheadLetNoOldFileOut(t *testing.T) {
 func (m *mesh) lookSize() int { return len(m.up[0].state.Blocks[0].Holders) + 1 }
 
 func TestALoneFollowerYieldsAtOnceToOneThatReturnsWithLaterFiles(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.m.setSplit(true)

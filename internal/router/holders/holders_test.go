@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -48,6 +49,7 @@ func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
 
 // The first holder fails at every moment of a change in turn. Whatever one follower has by then, the other gets.
 func TestFollowersAgreeWheneverTheFirstHolderFails(t *testing.T) {
+	long.Test(t)
 	for after := time.Duration(0); after < 7*time.Second; after += 250 * time.Millisecond {
 		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
@@ -83,6 +85,7 @@ func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
 }
 
 func TestALongAbsenceIsCheapAndEndsPromptly(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -277,6 +280,7 @@ func TestAFollowerThatLacksAFileServesTheOthersThroughout(t *testing.T) {
 }
 
 func TestFollowingResumesWhenASplitHeals(t *testing.T) {
+	long.Test(t)
 	for _, smallerSide := range []string{"first", "second"} {
 		play(t, func(t *testing.T) {
 			first := newFirst(t)

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAFollowerAloneGivesNothingOlderThanAReaderHasSeen(t *testing.T) {
@@ -255,6 +256,7 @@ func TestAnUnreportedEditArrivesInTimeHoweverLongAWalkTakes(t *testing.T) {
 
 // Routers stop and start at random while a page is edited and read.
 func TestReadersNeverGetAnEarlierVersionAfterALaterOne(t *testing.T) {
+	long.Test(t)
 	for seed := range *stories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

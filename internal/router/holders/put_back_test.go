@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -299,6 +300,7 @@ func TestAFollowerIsToldAfterTheSameDirectoryWasPutBackTwice(t *testing.T) {
 
 // Routers stop, start and have their directories put back at random. After that no follower may serve alone what the first holder has long replaced.
 func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
+	long.Test(t)
 	for seed := range *stories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -425,6 +426,7 @@ func TestAFollowerOnAnOldDiskWaitsForAHolderToVouchForIt(t *testing.T) {
 
 // No signpost tells of a change whose entry the follower has had.
 func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T) {
+	long.Test(t)
 	for _, copying := range []time.Duration{8 * time.Second, 18 * time.Second} {
 		play(t, func(t *testing.T) {
 			first := newFirst(t)

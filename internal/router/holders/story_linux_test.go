@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestCopiesLoseNothingAndAgreeOnDisksThatFill(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t, fmt.Sprint("-stories=", *stories)) {
 		return
 	}

@@ -19,6 +19,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // A story is a first holder, two followers and a mirror, to which random things happen.
@@ -366,6 +367,7 @@ func playStories(t *testing.T, seeds uint64, newDisk func(*testing.T) string, fi
 var stories = flag.Uint64("stories", 6, "how many seeds to play")
 
 func TestCopiesLoseNothingAndAgreeWhateverHappens(t *testing.T) {
+	long.Test(t)
 	playStories(t, *stories, (*testing.T).TempDir, nil)
 }
 

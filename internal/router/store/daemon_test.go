@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/daemon"
@@ -61,6 +62,7 @@ func (r router) hold(t *testing.T, name string) claim.Address {
 }
 
 func TestAStalledDiskDropsNoTunnelAndAcknowledgesNothing(t *testing.T) {
+	long.Test(t)
 	disk := new(store.Stalling)
 	file, err := disk.Open()
 	check(t, err)

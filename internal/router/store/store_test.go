@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // flakyDisk is a file in memory that knows which writes are not yet synced.
@@ -229,6 +230,7 @@ func lostToPowerCuts(t *testing.T, seed uint64, wrap func(*flakyDisk) medium) (l
 }
 
 func TestPowerLossKeepsEveryAcknowledgedRecord(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		for seed := range uint64(100) {
 			if lost := lostToPowerCuts(t, seed, func(d *flakyDisk) medium { return d }); lost > 0 {

@@ -4,12 +4,14 @@ import (
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/leak/study/studytest"
 )
 
 func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	// The last run is judged alone, and all three are judged together, which shows smaller leaks.
 	var r *leak.Results
@@ -37,6 +39,7 @@ func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
 }
 
 func TestTrustedFirstHopsHideOwnersBehindTheirFriends(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) { s.Trust = true })
 	studytest.NamesAtLeast(t, r, 0.02, "traffic-behind")
 	if share := r.Naming["traffic-volume"].All; share.High > 0.1 {
@@ -45,6 +48,7 @@ func TestTrustedFirstHopsHideOwnersBehindTheirFriends(t *testing.T) {
 }
 
 func TestStrangersCannotTraceAnUnlistedBlock(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) { s.Options.Public = false })
 	for name, n := range r.Naming {
 		if strings.HasPrefix(name, "traffic-") && n.All.Low > 2*n.All.Blind {

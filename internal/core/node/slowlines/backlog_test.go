@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -32,6 +33,7 @@ func returnToABacklog(t *testing.T, gap time.Duration) (crowd func(time.Duration
 }
 
 func TestTheRetriesOfABacklogLeaveRoomToFinishPages(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	crowd, _ := returnToABacklog(t, time.Second/2)
 	pages, whole := crowd(time.Minute), 0
@@ -47,6 +49,7 @@ func TestTheRetriesOfABacklogLeaveRoomToFinishPages(t *testing.T) {
 
 // The readers ask for two thirds of what the leg carries.
 func TestAnOwnerThatReturnsToABacklogServesItsNewReaders(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	crowd, _ := returnToABacklog(t, 2*time.Second/3)
 	for i, page := range crowd(40 * time.Second) {
@@ -82,6 +85,7 @@ func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T
 }
 
 func TestAnOwnerThatReturnsBehindALongLossyLineAnswersItsBacklog(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(2) {
 		m := nodemesh.New(t, 10, seed)

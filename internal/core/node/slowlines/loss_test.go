@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestASiteGoesRoundALinkThatLosesMostOfItsPackets(t *testing.T) {
+	long.Test(t)
 	for percent := 30; percent <= 95; percent += 5 {
 		for i, ways := range []string{"out", "in", "both"} {
 			t.Run(fmt.Sprint(percent, ways), func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -44,6 +45,7 @@ func fillNarrowLineWith(t *testing.T, count int, seed uint64, narrow int, kbit [
 }
 
 func TestPicturesThatFillANarrowLineMoveNoEntryOrGuard(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := uint64(1); seed <= 7; seed++ {
 		for _, narrow := range []int{0, 12} {
@@ -60,6 +62,7 @@ func TestPicturesThatFillANarrowLineMoveNoEntryOrGuard(t *testing.T) {
 }
 
 func TestAProbeThatWaitsBehindPicturesMovesNoEntry(t *testing.T) {
+	long.Test(t)
 	for _, seed := range []uint64{2, 4, 10, 14} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -72,6 +75,7 @@ func TestAProbeThatWaitsBehindPicturesMovesNoEntry(t *testing.T) {
 
 // The line's buffer holds 4 to 8 s, and the test's second ping leaves by an idle link.
 func TestATestThatWaitsInAFullLineMovesNoGuard(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if err := fillNarrowLine(t, 5, 0, narrowLines[1]); err != nil {
 		t.Fatal(err)
@@ -80,6 +84,7 @@ func TestATestThatWaitsInAFullLineMovesNoGuard(t *testing.T) {
 
 // The starts of so many pictures take turns with a probe, and one round of those lasts 7 s.
 func TestAProbeThatWaitsForItsTurnMovesNoGuard(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if err := fillNarrowLineWith(t, 96, 2, 0, narrowLines[0]); err != nil {
 		t.Fatal(err)
@@ -87,6 +92,7 @@ func TestAProbeThatWaitsForItsTurnMovesNoGuard(t *testing.T) {
 }
 
 func TestPicturesMoveNoEntryOrGuardWhateverTheDraws(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := uint64(5); seed < 13; seed++ {
 		if err := fillNarrowLineWith(t, 96, seed, 0, narrowLines[1]); err != nil {
@@ -97,6 +103,7 @@ func TestPicturesMoveNoEntryOrGuardWhateverTheDraws(t *testing.T) {
 
 // The owner's pictures hold its acknowledgements up for 5 s. Its friend must not take that for a slow line towards the owner.
 func TestAFullUplinkDoesNotThrottleTheWayIn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, seed := range []uint64{4, 21} {
 		if err := fillNarrowLine(t, seed, 0, narrowLines[1]); err != nil {

@@ -7,10 +7,12 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestARevokedDownloadDoesNotWaitItsTurnOnAFullLine(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, narrow := range []int{0, 12} {
 		m := nodemesh.New(t, 24, 1)

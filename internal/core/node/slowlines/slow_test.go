@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 // Lost self-tests once made the owners of an overloaded mesh sign beacons, which overloaded it more.
 func TestOwnersInASlowMeshKeepTheirHeralds(t *testing.T) {
+	long.Test(t)
 	for _, delay := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond} {
 		m := nodemesh.New(t, 24, 21).Start()
 		var blocks []claim.Address

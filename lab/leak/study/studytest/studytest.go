@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
-	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
@@ -38,7 +38,7 @@ func Run(t *testing.T, legs int, change func(*study.Study)) (*Experiment, *leak.
 // RunHere plays and scores a study, after change has set it up.
 func RunHere(t *testing.T, legs int, change func(*study.Study)) (*Experiment, *leak.Results) {
 	t.Helper()
-	long.Test(t)
+	long.Heavy(t)
 	w, err := workload.Generate(workload.NewRecipe(Routers, 1))
 	if err != nil {
 		t.Fatal(err)

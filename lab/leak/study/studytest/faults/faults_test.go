@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/leak/study/studytest"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestHostileDoorsLearnNothingFromRouting(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.Shares, s.Mint, s.Crash, s.Mute, s.Length, s.Probes = []float64{0.05}, 2, true, true, 2*time.Minute, 0
 		s.Steer = 10 * time.Second
@@ -24,6 +26,7 @@ func TestHostileDoorsLearnNothingFromRouting(t *testing.T) {
 }
 
 func TestSplitsShowNothing(t *testing.T) {
+	long.Test(t)
 	var doors sync.Map
 	x, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.Length, s.Split, s.Island, s.Probes, s.Owners = 2*time.Minute, 8*time.Second, 3, 0, 60

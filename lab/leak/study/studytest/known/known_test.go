@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/leak/study/studytest"
@@ -21,11 +22,13 @@ func aboveBlind(share *leak.Share) error {
 }
 
 func TestAFriendCannotTellAPageByItsSize(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) { s.Pages, s.PageSizes, s.Probes, s.Owners = 300, true, 0, 125 })
 	knownbug.Expect(t, "friend-knows-a-page-by-its-size", aboveBlind(r.Readers["friend-size"]))
 }
 
 func TestAFollowersVisitsNameNoHolderOfAnUnlistedBlock(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.Followed, s.Probes, s.Each, s.Largest, s.Length = 24, 0, 1, 1, time.Minute
 		s.Options.Warm, s.Options.Public = true, false
@@ -40,6 +43,7 @@ func TestAFollowersVisitsNameNoHolderOfAnUnlistedBlock(t *testing.T) {
 }
 
 func TestSignpostsNameNoFollower(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.Followed, s.Unmet, s.Probes, s.Each, s.Largest = 1, true, 0, 1, 1
 		s.Length, s.Uptime, s.Downtime = 20*time.Minute, 20*time.Minute, 40*time.Second

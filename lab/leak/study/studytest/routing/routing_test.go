@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/leak/study/studytest"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestRoutingAnalysesNameOwnersThatOriginate(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 0, func(s *study.Study) { s.ClaimLate, s.Probes = true, 0 })
 	studytest.NamesAtLeast(t, r, 0.5, "routing-fit", "routing-centre")
 	studytest.NamesAtLeast(t, r, 0.15, "routing-lowest")
@@ -34,6 +36,7 @@ func plant(s *study.Study, change func(own claim.Address, policy *node.Policy)) 
 }
 
 func TestRecordsThatEnterAtTheirOwnerNameIt(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.ClaimLate, s.Probes, s.Options.Hiding.DoorShare = true, 0, 1
 		plant(s, func(own claim.Address, policy *node.Policy) { policy.PostAt = own })
@@ -49,6 +52,7 @@ func TestRecordsThatEnterAtTheirOwnerNameIt(t *testing.T) {
 }
 
 func TestRecordsThatEnterAtAFriendNameTheOwner(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.ClaimLate, s.Probes, s.Options.Hiding.DoorShare = true, 0, 1
 		var doors sync.Map
@@ -65,6 +69,7 @@ func TestRecordsThatEnterAtAFriendNameTheOwner(t *testing.T) {
 }
 
 func TestPlantedMarksAreFound(t *testing.T) {
+	long.Test(t)
 	x, _ := studytest.Run(t, 2, func(s *study.Study) {
 		s.Probes, s.Options.Hiding.DoorShare = 0, 1
 		plant(s, func(own claim.Address, policy *node.Policy) { policy.PostAt = own })
@@ -103,12 +108,14 @@ func churn(s *study.Study) {
 }
 
 func TestBlocksThatVanishWithARouterNameIt(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 0, func(s *study.Study) { churn(s); s.Probes = 0 })
 	studytest.NamesAtLeast(t, r, 0.15, "routing-coincidence")
 	studytest.Finds(t, r.Linking, "routing-together")
 }
 
 func TestPollingNamesOwnersThatGoAway(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners = 32, 50 })
 	studytest.NamesAtLeast(t, r, 0.1, "traffic-uptime", "traffic-uptime-if-public", "traffic-and-uptime")
 	studytest.NamesAtLeast(t, r, 0, "flows-uptime")
@@ -116,6 +123,7 @@ func TestPollingNamesOwnersThatGoAway(t *testing.T) {
 }
 
 func TestOwnersThatHeraldThemselvesAreNeverReplaced(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.Length, s.Uptime, s.Downtime, s.Probes = 4*time.Hour, 10*time.Hour, 3*time.Hour, 0
 		s.Options.Hiding.Keepalive, s.Options.Hiding.DoorShare = time.Hour, 0.5

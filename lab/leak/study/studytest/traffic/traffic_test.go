@@ -7,17 +7,20 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/leak/study/studytest"
 )
 
 func TestHeraldsNameOwnersWithOneLeg(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 1, func(s *study.Study) { s.OpenDoors = true })
 	studytest.NamesAtLeast(t, r, 0.1, "flows-herald")
 	studytest.Finds(t, r.Owning, "traffic-volume")
 }
 
 func TestGuardsNameOwnersWhenObserversRunMostDoors(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.OpenDoors, s.Probes, s.Largest = true, 0, 2
 		s.Options.Hiding = node.Policy{DoorShare: 0.01, MinDoors: 1, SelfTest: -1}
@@ -26,6 +29,7 @@ func TestGuardsNameOwnersWhenObserversRunMostDoors(t *testing.T) {
 }
 
 func TestHeraldsFindOwnersThatHaveAGuardToThemselves(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.Shares, s.Owners, s.Probes, s.Options.Hiding.DoorShare = []float64{0.3}, studytest.Routers, 0, 1
 	})
@@ -33,6 +37,7 @@ func TestHeraldsFindOwnersThatHaveAGuardToThemselves(t *testing.T) {
 }
 
 func TestClocksNameOwnersThatDoNotPad(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.Owners, s.Options.Hiding.NoPad, s.Options.Hiding.Wait = studytest.Routers, true, -1
 		s.Options.Hiding.DoorShare, s.Options.Hiding.MinDoors = 0.1, 1 // with more doors, guards are too near for a clock to add much
@@ -41,6 +46,7 @@ func TestClocksNameOwnersThatDoNotPad(t *testing.T) {
 }
 
 func TestOwnersThatDoNotPadShowWhatTheyRead(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.Pages, s.Probes, s.OpenDoors = 30, 0, true
 		s.Options.Hiding = node.Policy{DoorShare: 0.01, MinDoors: 1, SelfTest: -1, NoPad: true}
@@ -51,6 +57,7 @@ func TestOwnersThatDoNotPadShowWhatTheyRead(t *testing.T) {
 }
 
 func TestFirstVisitsNameOwnersThatDoNotPad(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.ClaimLate, s.OwnVisit, s.Probes, s.Options.Hiding.NoPad = true, true, 0, true
 		s.Options.Hiding.NoHome = true
@@ -71,6 +78,7 @@ func TestTwoSitesRecogniseAReader(t *testing.T) {
 }
 
 func TestCrowdedOwnersAreScoredAsBusyAndTheirGuardsAreFound(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) { s.Owners, s.Each, s.Largest, s.Flood = 24, 1, 1, 32 })
 	busy, all := r.Naming["traffic-guards"].Busy, r.Naming["traffic-guards"].All
 	if busy == nil || busy.Of == all.Of || r.NamedBusy()["traffic-guards"] != busy.Value {

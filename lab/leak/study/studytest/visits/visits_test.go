@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/leak/study/studytest"
 )
@@ -13,6 +14,7 @@ import (
 func reading(s *study.Study) { s.Pages, s.Lured, s.Probes = 30, 60, 0 }
 
 func TestReadersWithoutAnEntryAreNamed(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) { reading(s); s.Options.Hiding.NoEntry = true })
 	studytest.Finds(t, r.Readers, "friend-flows", "friend-alone", "friend-pooled")
 	if share := r.Readers["site-opens"]; share.Low < 0.4 {
@@ -21,6 +23,7 @@ func TestReadersWithoutAnEntryAreNamed(t *testing.T) {
 }
 
 func TestEntriesLeaveTheFirstHopAndThePageSize(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) { reading(s); s.PageSizes, s.NoFiller = true, true })
 	studytest.Finds(t, r.Readers, "friend-size", "site-volume", "site-padded", "friend-pooled")
 	if share := r.Readers["friend-flows"]; share.Leaks() {
@@ -34,6 +37,7 @@ func TestEntriesLeaveTheFirstHopAndThePageSize(t *testing.T) {
 }
 
 func TestFirstVisitsThatStayAtHomeNameNobody(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.ClaimLate, s.OwnVisit, s.Probes, s.Options.Hiding.NoPad = true, true, 0, true
 	})
@@ -43,6 +47,7 @@ func TestFirstVisitsThatStayAtHomeNameNobody(t *testing.T) {
 }
 
 func TestHoldersArePairedOnlyWhereBothCanBeNamed(t *testing.T) {
+	long.Test(t)
 	_, r := studytest.Run(t, 2, func(s *study.Study) {
 		s.Followed, s.Probes, s.Each, s.Largest, s.Length, s.Options.Warm = 24, 0, 1, 1, 2*time.Minute, true
 	})
