@@ -16,7 +16,7 @@ import (
 const (
 	formatVersion = 1
 	keysVersion   = 3
-	stateVersion  = 7
+	stateVersion  = 8
 )
 
 // Errors that callers tell apart.
