@@ -588,6 +588,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [failed-relay-closes-cleanly](bugs/failed-relay-closes-cleanly.md) | wrong answer | 1 | fixed |
 | [false-messages](bugs/false-messages.md) | wrong answer | 1 | fixed |
 | [feeds-hide-new-posts](bugs/feeds-hide-new-posts.md) | wrong answer | 1 | fixed |
+| [firefox-saves-the-error-as-the-file](bugs/firefox-saves-the-error-as-the-file.md) | wrong answer | 1 | fixed |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | open |
 | [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
 | [follower-lacks-pages-behind-two-links](bugs/follower-lacks-pages-behind-two-links.md) | wrong answer | 1 | fixed |
@@ -784,6 +785,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | fixed |
 | [old-disk-sets-dates-back](bugs/old-disk-sets-dates-back.md) | wrong answer | 3 | open |
+| [proxy-changes-the-address](bugs/proxy-changes-the-address.md) | wrong answer | 3 | fixed |
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | wrong answer | 3 | fixed |
 | [rclone-keeps-an-old-page](bugs/rclone-keeps-an-old-page.md) | wrong answer | 3 | fixed |
 | [rekey-repeats-a-get](bugs/rekey-repeats-a-get.md) | wrong answer | 3 | fixed |

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/message"
 )
 
 // A Session is what a browser is started with.
@@ -94,7 +94,7 @@ func Find(choice string) (Browser, error) {
 
 // CanSecure reports whether a page's site can count as secure without showing a secret link to the machine's other users.
 func (b Browser) CanSecure(page string) bool {
-	address, err := url.Parse(page)
+	address, err := message.ParseAddress(page)
 	if err != nil {
 		return false
 	}

@@ -12,6 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"lanternwick.org/wick/internal/web/message"
 )
 
 var chromiumKept = []keptFiles{
@@ -96,7 +98,7 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 		fmt.Sprintf("--host-resolver-rules=MAP *.wick %s, MAP *.gate.invalid %s, MAP * ~NOTFOUND", greeter.address, g.address),
 		"--ignore-certificate-errors-spki-list=" + greeter.keyHash,
 	}, chromiumFlags...)
-	if link, err := url.Parse(s.Link); err == nil && s.Secure {
+	if link, err := message.ParseAddress(s.Link); err == nil && s.Secure {
 		args = append(args, secureFlag(link))
 	}
 	if !s.showsOnePage() {

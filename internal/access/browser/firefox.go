@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+
+	"lanternwick.org/wick/internal/web/message"
 )
 
 //go:embed firefox.js
@@ -35,7 +36,7 @@ func linesWithoutSites(text []byte) []byte {
 
 func prepareFirefox(_ context.Context, profile string, s Session, g *gate) ([]string, error) {
 	var secure string
-	if link, err := url.Parse(s.Link); err == nil && s.Secure {
+	if link, err := message.ParseAddress(s.Link); err == nil && s.Secure {
 		secure = link.Hostname()
 	}
 	text := firefoxPreferences + firefoxProxy(g.address) + s.firefoxHome() + fmt.Sprintf("user_pref(\"dom.securecontext.allowlist\", %q);\n", secure)

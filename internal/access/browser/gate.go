@@ -19,6 +19,7 @@ import (
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/web/fetch"
+	"lanternwick.org/wick/internal/web/message"
 	"lanternwick.org/wick/internal/web/server"
 )
 
@@ -52,7 +53,7 @@ func openGate(router netip.AddrPort, unnamedForms bool) (*gate, error) {
 	g.toRouter = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: router.String()}), DisableKeepAlives: true, DisableCompression: true}
 	var open context.Context
 	open, g.close = context.WithCancel(context.Background())
-	go relay.Accept(open, listener, func(ctx context.Context, conn net.Conn) { server.ServeHTTP(ctx, conn, g) })
+	go relay.Accept(open, listener, func(ctx context.Context, conn net.Conn) { server.ServeProxy(ctx, conn, g) })
 	return g, nil
 }
 
@@ -73,12 +74,9 @@ func (g *gate) askRouter(address string, credentials []string) (status int, head
 func (g *gate) head(address string, fields http.Header) (status int, header http.Header, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), proxyWait)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, address, nil)
-	if err != nil {
-		return 0, nil, err
-	}
-	request.Header = fields
-	answer, err := g.toRouter.RoundTrip(request)
+	host, _ := message.SplitTarget(address)
+	verbatim := &url.URL{Scheme: "http", Host: host, Opaque: strings.TrimPrefix(address, "http:")}
+	answer, err := g.toRouter.RoundTrip((&http.Request{Method: http.MethodHead, URL: verbatim, Header: fields}).WithContext(ctx))
 	if err != nil {
 		return 0, nil, err
 	}
@@ -118,13 +116,13 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (g *gate) connect(w http.ResponseWriter, r *http.Request, block claim.Address, visit discreet.Visit) {
 	router, err := g.dialRouter(r)
 	if err != nil {
-		g.fail(w)
+		g.fail(w, r)
 		return
 	}
 	browser, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		_ = router.Close()
-		g.fail(w)
+		g.fail(w, r)
 		return
 	}
 	r.Header.Set(control.VisitField, "")
@@ -134,8 +132,16 @@ func (g *gate) connect(w http.ResponseWriter, r *http.Request, block claim.Addre
 	relay.Join(visit.FilterRequests(relay.Through(browser, sent)), router)
 }
 
+// targetOf returns the whole address that a request asks for, as the browser has written it.
+func targetOf(r *http.Request) string {
+	return "http://" + r.Host + strings.TrimPrefix(fetch.PathAndQuery(r), "*")
+}
+
+// mayBeSaved reports whether the answer may be taken for a file, whatever its status. Firefox does so when it retries a download.
+func mayBeSaved(r *http.Request) bool { return r.Method == http.MethodGet && !opensPage(r) }
+
 func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) {
-	target, header := "http://"+r.Host+strings.TrimPrefix(fetch.PathAndQuery(r), "*"), fetch.Onward(r)
+	target, header := targetOf(r), fetch.Onward(r)
 	v, note := g.visits.of(r, g.isOwn(r)), func(*fetch.Answer) {}
 	header.Del(ownField)
 	header.Set(control.VisitField, v.label)
@@ -154,11 +160,11 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) 
 	}
 	router, err := g.dialRouter(r)
 	if err != nil {
-		g.fail(w)
+		g.fail(w, r)
 		return
 	}
 	fetch.Exchange{
-		Target: target, Host: r.Host, Header: header, ToProxy: true, FromBrowser: true,
+		Target: target, Host: r.Host, Header: header, ToProxy: true, FromBrowser: true, NoExcuses: mayBeSaved(r),
 		EditAnswer: func(answer *fetch.Answer) {
 			confine(answer, link)
 			note(answer)
@@ -181,7 +187,13 @@ func (g *gate) dialRouter(r *http.Request) (net.Conn, error) {
 // noRouter never quotes an error: a page can read it, and the system's errors hold both machines' addresses.
 const noRouter = "wick: the router's proxy does not answer.\n\nRun \"wick doctor\"."
 
-func (g *gate) fail(w http.ResponseWriter) { http.Error(w, noRouter, http.StatusBadGateway) }
+func (g *gate) fail(w http.ResponseWriter, r *http.Request) {
+	if mayBeSaved(r) {
+		server.BreakOff(w)
+	} else {
+		http.Error(w, noRouter, http.StatusBadGateway)
+	}
+}
 
 // confine keeps other sites' scripts and frames out of a page whose address is a secret, since they could read it.
 // It also stops the reports that a page may ask of the browser, which quote that address.

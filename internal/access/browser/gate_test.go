@@ -20,6 +20,7 @@ import (
 	"lanternwick.org/wick/internal/access/proxy"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/message"
 )
 
 var (
@@ -86,10 +87,10 @@ func tattle(w http.ResponseWriter, r *http.Request) {
 
 func TestTheGateTellsASiteNothingMore(t *testing.T) {
 	g := gateTo(t, "", tattle)
-	for _, target := range []string{"/", "//a", "/a%2Fb;c?d=%zz;e", "/%7e|?", "/../a"} {
+	for _, target := range []string{"/", "//a", "/a%2Fb;c?d=%zz;e", "/%7e|?", "/../a", "/search?"} {
 		request := "GET http://" + other + ":81" + target + " HTTP/1.1\r\nHost: x\r\nUser-Agent: a\r\nCookie: b=1; c=2"
 		_, _, want := ask(t, g.router, request)
-		if _, header, got := ask(t, g.address, request); got != want || header["Content-Type"] != nil {
+		if _, header, got := ask(t, g.address, request); got != want || !strings.Contains(got, ":81"+target+"map[") || header["Content-Type"] != nil {
 			t.Errorf("the site heard %s, not %s, and answered %v", got, want, header)
 		}
 	}
@@ -144,6 +145,11 @@ func TestOnlyAClickFollowsANickname(t *testing.T) {
 	const opens = "\r\nUpgrade-Insecure-Requests: 1\r\nSec-Fetch-Site: none" // as after a typed link's redirect
 	for _, form := range []string{"GET http://%s.wick/a HTTP/1.1", "POST http://www.%s.wick:81/ HTTP/1.1", "OPTIONS http://%s.wick/ HTTP/1.1"} {
 		for _, fields := range []string{"", opens} {
+			if strings.HasPrefix(form, "GET") && fields == "" {
+				expectNoAnswer(t, g, fmt.Sprintf(form, "diary"))
+				expectNoAnswer(t, g, fmt.Sprintf(form, "dairy"))
+				continue
+			}
 			status, header, body := ask(t, g.address, fmt.Sprintf(form, "diary")+"\r\nHost: x"+fields)
 			wrongStatus, wrongHeader, _ := ask(t, g.address, fmt.Sprintf(form, "dairy")+"\r\nHost: x"+fields)
 			header.Del("Content-Length")
@@ -156,8 +162,8 @@ func TestOnlyAClickFollowsANickname(t *testing.T) {
 	if status, _, _ := ask(t, g.address, "CONNECT diary.wick:80 HTTP/1.1\r\nHost: x"); status != http.StatusForbidden {
 		t.Errorf("a WebSocket got %d", status)
 	}
-	_, _, body := ask(t, g.address, "GET http://www.diary.wick:81/a?<b> HTTP/1.1\r\nHost: x"+opens)
-	if !strings.Contains(body, `href="http://www.`+diary+`:81/a?%3cb%3e"`) {
+	_, _, body := ask(t, g.address, "GET http://www.diary.wick:81/5%|?<b>\" HTTP/1.1\r\nHost: x"+opens)
+	if !strings.Contains(body, `href="http://www.`+diary+`:81/5%|?&lt;b&gt;&#34;"`) {
 		t.Error(body)
 	}
 }
@@ -219,6 +225,26 @@ func TestABrokenAnswerNeverLooksWhole(t *testing.T) {
 		defer answer.Body.Close()
 		if body, err := io.ReadAll(answer.Body); err == nil && answer.StatusCode == http.StatusOK {
 			t.Errorf("%q looked whole", body)
+		}
+	}
+}
+
+func TestTheGatePassesAnAddressAsItWasSent(t *testing.T) {
+	listener, router, err := listen()
+	must(t, err)
+	go relay.Accept(t.Context(), listener, func(_ context.Context, conn net.Conn) {
+		if part, err := message.Requests(bufio.NewReader(conn)).Next(nil); err == nil {
+			fmt.Fprint(conn, "HTTP/1.1 204 OK\r\nHeard: "+part.Head.Target+"\r\n\r\n")
+		}
+	})
+	g, err := openGate(router, false)
+	must(t, err)
+	defer g.close()
+	for _, path := range []string{"/search?", "/100%_cotton", "/%/%25%2|"} {
+		address := "http://" + other + path
+		_, passed, _ := ask(t, g.address, "GET "+address+" HTTP/1.1\r\nHost: x")
+		if _, own, err := g.head(address, http.Header{}); passed.Get("Heard") != address || own.Get("Heard") != address {
+			t.Errorf("%s became %v, and in the gate's own request %v (%v)", path, passed, own, err)
 		}
 	}
 }

@@ -3,11 +3,14 @@ package browser
 import (
 	"html/template"
 	"net/http"
+	"strings"
+
+	"lanternwick.org/wick/internal/web/server"
 )
 
 var nicknamePage = template.Must(template.New("").Parse(`<!doctype html>
 <meta charset="utf-8"><meta name="color-scheme" content="light dark"><title>wick</title>
-{{if .Address}}<h1><a href="{{.Address}}">Open {{.Typed}}</a></h1>
+{{if .Address}}<h1><a {{.Address}}>Open {{.Typed}}</a></h1>
 <p>This is one of your nicknames. If you did not type it yourself, go back: a page may be guessing at them.
 {{else}}<h1>{{.Typed}} leads nowhere</h1>
 <p>You have no such nickname, and {{.Cause}}.{{end}}`))
@@ -22,13 +25,16 @@ func (g *gate) offerNickname(w http.ResponseWriter, r *http.Request, cause error
 	} {
 		w.Header().Set(name, value)
 	}
-	if !opensPage(r) {
+	if mayBeSaved(r) {
+		server.BreakOff(w)
+		return
+	} else if !opensPage(r) {
 		w.WriteHeader(http.StatusForbidden)
 		return
 	}
-	status, header, err := g.askRouter("http://"+r.Host+r.URL.RequestURI(), r.Header["Proxy-Authorization"])
+	status, header, err := g.askRouter(targetOf(r), r.Header["Proxy-Authorization"])
 	if err != nil {
-		g.fail(w)
+		g.fail(w, r)
 		return
 	}
 	if status == http.StatusProxyAuthRequired {
@@ -36,6 +42,10 @@ func (g *gate) offerNickname(w http.ResponseWriter, r *http.Request, cause error
 		w.WriteHeader(status)
 		return
 	}
+	var address template.HTMLAttr // as a URL, it would be written anew
+	if to := header.Get("Location"); strings.HasPrefix(to, "http://") {
+		address = template.HTMLAttr(`href="` + template.HTMLEscapeString(to) + `"`)
+	}
 	w.WriteHeader(http.StatusForbidden)
-	_ = nicknamePage.Execute(w, map[string]any{"Typed": r.Host, "Address": header.Get("Location"), "Cause": cause}) // the browser may have left
+	_ = nicknamePage.Execute(w, map[string]any{"Typed": r.Host, "Address": address, "Cause": cause}) // the browser may have left
 }

@@ -3,8 +3,9 @@ package browser
 import (
 	"crypto/rand"
 	"net/http"
-	"net/url"
 	"sync"
+
+	"lanternwick.org/wick/internal/web/message"
 )
 
 const (
@@ -53,7 +54,7 @@ func opensPage(r *http.Request) bool { return r.Header.Get("Upgrade-Insecure-Req
 // isOwn reports whether the browser shows that a site's own page has made a request. Chromium sends no referrers. But it
 // sends no cookie with what another site embeds, which helps where it loads no extension: see writeMarker.
 func (g *gate) isOwn(r *http.Request) bool {
-	from, err := url.Parse(r.Referer())
+	from, err := message.ParseAddress(r.Referer())
 	return err == nil && from.Host == r.Host || r.Header.Get(ownField) != "" || r.Header.Get("Sec-Fetch-Site") == "same-origin" ||
 		g.forms != nil && r.Header.Get("Cookie") != ""
 }

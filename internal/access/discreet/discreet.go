@@ -74,7 +74,7 @@ func (v Visit) Field(name, value string) string {
 	address := &url.URL{Host: value}
 	if name != "Host" {
 		var err error
-		if address, err = url.Parse(value); err != nil {
+		if address, err = message.ParseAddress(value); err != nil {
 			return ""
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/web/message"
 	"lanternwick.org/wick/internal/web/server"
 )
 
@@ -155,7 +156,7 @@ func catchingUp(w http.ResponseWriter) {
 }
 
 func unavailable(w http.ResponseWriter) {
-	http.Error(w, "This site is not available just now.", http.StatusServiceUnavailable)
+	message.Excuse(w, "This site is not available just now.", http.StatusServiceUnavailable)
 }
 
 // refuse answers for a file that could not be had. Readers take "not found" as final, so nothing else gives that.

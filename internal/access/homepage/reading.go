@@ -2,7 +2,6 @@ package homepage
 
 import (
 	"iter"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/access/news"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/web/message"
 )
 
 // Of a site's entries, the first are shown, and further ones are folded away. A search finds the rest.
@@ -114,6 +114,6 @@ func typedLink(typed string) (link string, ok bool) {
 	if !strings.HasPrefix(strings.ToLower(link), "http://") {
 		link = "http://" + link
 	}
-	address, err := url.Parse(link)
+	address, err := message.ParseAddress(link)
 	return link, err == nil && strings.HasSuffix(strings.TrimSuffix(strings.ToLower(address.Hostname()), "."), claim.Suffix)
 }

@@ -15,6 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/message"
 )
 
 func TestAnAnswerWithEndlessFieldsIsGivenUp(t *testing.T) {
@@ -244,5 +245,34 @@ const bodyInChunks = "Transfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n"
 func TestASiteThatHeedsACloseKeepsAnUploadInChunks(t *testing.T) {
 	if got := keptOf(t, bodyInChunks, false); got != "body" {
 		t.Errorf("the site has %q", got)
+	}
+}
+
+// RFC 9110, 7.7.
+func TestAnAddressReachesTheSiteAsItWasSent(t *testing.T) {
+	site, proxy := listen(t), listen(t)
+	background(t, func(ctx context.Context) {
+		relay.Accept(ctx, site, func(_ context.Context, conn net.Conn) {
+			if part, err := message.Requests(bufio.NewReader(conn)).Next(nil); err == nil {
+				_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n"+part.Head.Target+" "+part.Head.Get("Referer"))
+			}
+		})
+	})
+	background(t, func(ctx context.Context) {
+		proxyFor(func(context.Context, string, uint16) (control.Stream, error) { return dialSite(site) }).Serve(ctx, proxy)
+	})
+	for _, path := range []string{"/search?", "/wiki/100%_cotton", "/a;b%2Fc", "/%", "/%25%2%zz%41?%", "/a|b^", "/" + strings.Repeat("%", 5000)} {
+		for _, before := range []string{"", "GET / HTTP/1.1\r\nHost: a.wick\r\n\r\n"} {
+			conn := send(t, proxy.Addr().String(), before)
+			in := bufio.NewReader(conn)
+			if before != "" {
+				readResponse(t, in)
+			}
+			_, _ = io.WriteString(conn, "GET http://a.wick"+path)
+			_, _ = io.WriteString(conn, " HTTP/1.1\r\nHost: a.wick\r\nReferer: http://a.wick"+path+"\r\n\r\n")
+			if status, _, got := readResponse(t, in); got != path+" http://a.wick"+path {
+				t.Errorf("%.40s became %d %.90q", path, status, got)
+			}
+		}
 	}
 }

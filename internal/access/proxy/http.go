@@ -12,6 +12,8 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/fetch"
+	"lanternwick.org/wick/internal/web/message"
 	"lanternwick.org/wick/internal/web/server"
 )
 
@@ -34,7 +36,7 @@ func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r.Close = true
 		w.Header().Set("Connection", "close")
 	}
-	refuse := func(status int, text string) { http.Error(w, text, status) }
+	refuse := func(status int, text string) { message.Excuse(w, text, status) }
 	switch {
 	case r.URL.Host == "":
 		refuse(http.StatusBadRequest, "This is wick's proxy, not a site. To read sites in a browser, run \"wick browse\".")
@@ -47,10 +49,8 @@ func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusForbidden, "wick: pages cannot use your nicknames. Type it into the address bar yourself.")
 	case visit.ByNickname() && opensPage(r):
 		// A page's scripts can read the address bar, so the nickname must leave that too.
-		link := *r.URL
-		link.Host = visit.Field("Host", link.Host)
-		w.Header().Set("Location", link.String())
-		refuse(http.StatusTemporaryRedirect, "wick: this nickname stands for "+visit.Host)
+		w.Header().Set("Location", "http://"+visit.Field("Host", r.URL.Host)+fetch.PathAndQuery(r))
+		http.Error(w, "wick: this nickname stands for "+visit.Host, http.StatusTemporaryRedirect)
 	default:
 		p.forward(ctx, w, r, visit)
 	}
@@ -122,7 +122,7 @@ func (p Proxy) dial(ctx context.Context, host, digits string) (control.Stream, e
 // become markup.
 func showFailure(w http.ResponseWriter, err error) {
 	status, text := explain(err)
-	http.Error(w, text, status)
+	message.Excuse(w, text, status)
 }
 
 var errNoAnswer = errors.New("no usable answer came")

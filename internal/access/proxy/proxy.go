@@ -48,7 +48,7 @@ func (p Proxy) serveClient(ctx context.Context, conn net.Conn) {
 	case first[0] == socks4Version:
 		c.refuse(socks4Refusal)
 	default:
-		server.ServeHTTP(ctx, c, p)
+		server.ServeProxy(ctx, c, p)
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 
 var (
 	errUnasked = errors.New("the site switched to a protocol that was not asked for")
+	errExcuse  = errors.New("wick has answered in the site's place")
 	// errUndelivered says that a copy failed at its destination, and not at its source.
 	errUndelivered = errors.New("the recipient takes no more")
 )
@@ -66,6 +67,8 @@ type Exchange struct {
 	ToProxy bool
 	// FromBrowser says that the client never half-closes, so its end means that it has left.
 	FromBrowser bool
+	// NoExcuses says that the client may take any page for the site's file. In the place of one of wick's own, its answer breaks off.
+	NoExcuses bool
 }
 
 // exchange is an Exchange under way.
@@ -267,6 +270,8 @@ func (e *exchange) nextAnswer() (*Answer, *message.Head, error) {
 	head := part.Head
 	a := &Answer{Minor: head.Minor, Status: head.Status, Header: head.Header()}
 	switch {
+	case e.NoExcuses && message.IsExcuse(a.Header):
+		return nil, nil, errExcuse
 	case a.Status == http.StatusResetContent:
 		// Browsers read no body after a 205, and would take one for their next answer, which may be another site's. Other clients need its length.
 		a.Header.Set("Content-Length", "0")
@@ -386,6 +391,10 @@ func (e *exchange) finishBroken(cause error) {
 	e.stopReading()
 	if e.status.Load() != 0 {
 		relay.Break(e.client)
+		return
+	}
+	if e.NoExcuses {
+		server.BreakBeforeHead(e.client)
 		return
 	}
 	status, text := e.Explain(cause)

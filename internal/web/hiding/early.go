@@ -3,7 +3,6 @@ package hiding
 import (
 	"bytes"
 	"encoding/binary"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -53,13 +52,13 @@ func mayHoldCredential(head *message.Head) bool {
 }
 
 func hasUserOrQuery(address string) bool {
-	u, err := url.Parse(address)
+	u, err := message.ParseAddress(address)
 	return err != nil || u.User != nil || u.RawQuery != ""
 }
 
 // mayBeTimed reports whether another site's page may have made a browser send a request. Its time must not show an earlier visit.
 func mayBeTimed(head *message.Head) bool {
-	from, err := url.Parse(head.Get("Referer"))
+	from, err := message.ParseAddress(head.Get("Referer"))
 	own := err == nil && from.Host != "" && strings.EqualFold(from.Host, head.Get("Host"))
 	site := head.Get("Sec-Fetch-Site")
 	browser := strings.HasPrefix(head.Get("User-Agent"), "Mozilla/") || site != ""

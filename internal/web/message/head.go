@@ -82,12 +82,13 @@ func (h *Head) Closes() bool {
 	return h.Length == ToTheEnd || h.HasToken("Connection", "close") || h.Minor == 0 && !h.HasToken("Connection", "keep-alive")
 }
 
-// Page returns a whole answer with a line of plain text, which ends its connection.
+// Page returns an excuse as a whole answer with a line of plain text, which ends its connection.
 func Page(method string, status int, text string) []byte {
 	h := Head{Start: Start{Status: status, Minor: 1}}
 	h.Add("Connection", "close")
 	h.Add("Content-Length", strconv.Itoa(len(text)+1))
 	h.Add("Content-Type", "text/plain; charset=utf-8")
+	h.Add(excuseField, excuser)
 	h.Add("X-Content-Type-Options", "nosniff")
 	if method == http.MethodHead {
 		return h.Bytes()

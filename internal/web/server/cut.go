@@ -1,8 +1,12 @@
 package server
 
 import (
+	"io"
+	"net"
 	"net/http"
 	"strconv"
+
+	"lanternwick.org/wick/internal/access/relay"
 )
 
 // counted knows how much of its stated length an answer still owes. net/http would close in good order behind a short one.
@@ -54,4 +58,19 @@ func IsCut(w http.ResponseWriter) bool {
 		}
 		w = outer.Unwrap()
 	}
+}
+
+// BreakOff is BreakBeforeHead for a handler that has written nothing.
+func BreakOff(w http.ResponseWriter) {
+	client, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	BreakBeforeHead(client)
+}
+
+// BreakBeforeHead fails a request with no answer that could be kept. One begins, since a browser repeats a request that has got no byte.
+func BreakBeforeHead(client net.Conn) {
+	_, _ = io.WriteString(client, "HTTP/1.1 502 Bad Gateway\r\n") // the client may have left
+	relay.Break(client)
 }

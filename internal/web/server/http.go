@@ -33,12 +33,17 @@ var errLongHeader = errors.New("the header is too long")
 // that gives up midway, or writes less than it has stated, resets the connection:
 // a response that was cut must not end as a whole one does.
 func ServeHTTP(ctx context.Context, conn net.Conn, handler http.Handler) {
-	one := &oneConn{Wrapper: relay.Wrapper{Conn: conn}, closed: make(chan struct{}), free: make(chan struct{}, 1)}
+	serveOne(ctx, conn, handler, nil)
+}
+
+func serveOne(ctx context.Context, conn net.Conn, handler http.Handler, t *target) {
+	one := &oneConn{Wrapper: relay.Wrapper{Conn: conn}, target: t, closed: make(chan struct{}), free: make(chan struct{}, 1)}
 	one.unbroken, one.noteBreak = context.WithCancel(ctx)
 	defer one.noteBreak()
 	server := http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			one.inHeader.Store(false)
+			t.restore(r)
 			finished := false
 			defer func() {
 				if !finished {
@@ -96,6 +101,7 @@ type oneConn struct {
 	lines     atomic.Int64 // read since the header began
 	prolonged atomic.Int64 // by how much the wait for it has been
 
+	target     *target
 	unread     []byte // what a handler that took the connection over had read ahead
 	handedBack atomic.Bool
 	free       chan struct{} // holds a token while net/http is to take the connection up
@@ -106,15 +112,27 @@ func (c *oneConn) Read(p []byte) (n int, err error) {
 	if c.inHeader.Load() && c.lines.Load() > maxFields {
 		return 0, errLongHeader
 	}
+	if c.target != nil && c.inHeader.Load() && !c.begun.Load() {
+		c.escapeTarget()
+	}
 	if len(c.unread) > 0 {
 		n = copy(p, c.unread)
 		c.unread = c.unread[n:]
-	} else if n, err = c.readPatiently(p); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded) {
-		c.noteBreak()
+	} else {
+		n, err = c.readNoting(p)
 	}
 	if c.inHeader.Load() {
 		c.lines.Add(int64(bytes.Count(p[:n], []byte("\n"))))
 		c.begun.CompareAndSwap(false, !isBlank(p[:n]))
+	}
+	return n, err
+}
+
+// readNoting reads the connection itself, and notes a break.
+func (c *oneConn) readNoting(p []byte) (int, error) {
+	n, err := c.readPatiently(p)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.noteBreak()
 	}
 	return n, err
 }
