@@ -600,7 +600,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [full-follower-forgets-the-floor](bugs/full-follower-forgets-the-floor.md) | wrong answer | 1 | fixed |
 | [full-follower-stays-stale](bugs/full-follower-stays-stale.md) | wrong answer | 1 | fixed |
 | [get-arrives-twice-by-its-name](bugs/get-arrives-twice-by-its-name.md) | wrong answer | 1 | fixed |
-| [get-reaches-one-holder-twice](bugs/get-reaches-one-holder-twice.md) | wrong answer | 1 | not shown |
+| [get-reaches-one-holder-twice](bugs/get-reaches-one-holder-twice.md) | wrong answer | 1 | fixed |
 | [hung-disk-splits-holders](bugs/hung-disk-splits-holders.md) | wrong answer | 1 | fixed |
 | [hung-follower-keeps-standing-in](bugs/hung-follower-keeps-standing-in.md) | wrong answer | 1 | fixed |
 | [idle-copy-restores-a-replaced-file](bugs/idle-copy-restores-a-replaced-file.md) | wrong answer | 1 | fixed |

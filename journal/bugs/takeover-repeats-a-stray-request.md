@@ -14,4 +14,4 @@ A program on a site's second router could get the same `GET` twice. This was in 
 
 **Test.** `session.TestAHolderKnowsWhenATakeoverWouldRepeatAStrayHello` covers the memory. Only the audit covers the refusal.
 
-**Since then.** A takeover [takes up the stray stream](stray-hello-spoils-a-takeover.md) if its request is the same.
+**Since then.** A takeover [takes up the stray stream](stray-hello-spoils-a-takeover.md) if its request is the same. [One memory of requests](get-reaches-one-holder-twice.md) has replaced this one.

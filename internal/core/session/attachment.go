@@ -143,9 +143,6 @@ func (s *Stream) hear(a *attachment) {
 		s.land()
 	} else {
 		s.visitor.offered = nil
-		if !s.established && s.visitor.earlyStamp != 0 && !s.visitor.reopens { // its heir may be all that speaks
-			s.m.unheard.remove(s.id.familyKey())
-		}
 	}
 	s.heard, s.established, s.proof, s.carryUntil = s.m.Loop.Now(), true, a.channel.Proof, 0
 	if len(s.attachments) > 1 {

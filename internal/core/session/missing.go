@@ -78,6 +78,7 @@ type search struct {
 func (s *Stream) DialAnother(avoid ...*Stream) *Stream {
 	id := s.id
 	_, _ = s.m.Source.Read(id[len(id.family()):])
+	id[len(id)-1] |= 1 // see streamID.first
 	other := s.m.dial(id, s.link, s.service, nil)
 	other.wantsReceipt = s.wantsReceipt
 	d := other.dialer

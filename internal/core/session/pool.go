@@ -144,6 +144,10 @@ func (p *pool) admit(s *Stream, oldest bool) bool {
 	if !s.queued() {
 		return false
 	}
+	if s.repeatsRequest() {
+		s.Refuse()
+		return false
+	}
 	v, now := s.visitor, p.loop.Now()
 	p.reviewSoon()
 	v.queuedAt = cmp.Or(v.queuedAt, now)
@@ -253,7 +257,7 @@ func (p *pool) serveQueue() bool {
 		s, oldest := p.order.next(&rest)
 		if p.admit(s, oldest) {
 			p.loop.Wake(&s.task)
-		} else if p.overdue(s) {
+		} else if s.err == nil && p.overdue(s) {
 			p.refuse(s)
 		}
 	}

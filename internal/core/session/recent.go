@@ -17,11 +17,6 @@ func (r *recent) add(id streamID, now time.Duration) {
 	r.young[id] = now + maxSilence
 }
 
-func (r *recent) remove(id streamID) {
-	delete(r.young, id)
-	delete(r.old, id)
-}
-
 func (r *recent) has(id streamID, now time.Duration) bool {
 	r.age(now)
 	return now < max(r.young[id], r.old[id])
@@ -35,9 +30,3 @@ func (r *recent) age(now time.Duration) {
 		*r = recent{old: r.young, since: min(now, r.since+maxSilence)}
 	}
 }
-
-// lasting is a recent in which no time passes, so that only its size makes it forget.
-type lasting struct{ set recent }
-
-func (l *lasting) add(id streamID)      { l.set.add(id, 0) }
-func (l *lasting) has(id streamID) bool { return l.set.has(id, 0) }

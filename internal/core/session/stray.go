@@ -46,12 +46,6 @@ func (m *Manager) adoptStray(h *hello, beside [8]byte, link claim.Link, holder *
 	return s
 }
 
-// Repeats reports whether a new visitor asks what this holder's program has read from a stray that it could not adopt.
-func (s *Stream) Repeats() bool {
-	family := s.id.familyKey()
-	return s.visitor.reopens && (s.m.unheard.has(family, s.m.Loop.Now()) || s.m.strays.has(family))
-}
-
 func (m *Manager) repetition(block claim.Address, service Service) Repetition {
 	if m.Repetition == nil {
 		return AtOtherHolders

@@ -64,8 +64,8 @@ func TestAHolderKnowsWhenATakeoverWouldRepeatAStrayHello(t *testing.T) {
 		default:
 			_, _ = other.Write([]byte(strayRequest)) // a later request
 		}
-		if r.step(second); len(r.accepted) != 3 || r.accepted[2].Repeats() != c.reopens {
-			t.Errorf("%+v: of %d visitors, the last is not marked accordingly", c, len(r.accepted))
+		if r.step(second); (len(r.accepted) == 2) != c.reopens || c.reopens && len(other.dialer.refusals) == 0 {
+			t.Errorf("%+v: the programs have had %d visitors, and the takeover has %v", c, len(r.accepted), other.Err())
 		}
 	}
 }
@@ -83,16 +83,17 @@ func TestAHolderRemembersATakeoverThatWasGivenUpBeforeItsReply(t *testing.T) {
 	if r.step(second); first.Established() || stray.Err() == nil {
 		t.Fatal("the reply did not come just after the try had ended")
 	}
-	s.DialAnother(s, first).Reopen([]byte(strayRequest))
-	if r.step(second); len(r.accepted) != 3 || !r.accepted[2].Repeats() {
-		t.Errorf("of %d visitors, the last would reach the program", len(r.accepted))
+	other := s.DialAnother(s, first)
+	other.Reopen([]byte(strayRequest))
+	if r.step(second); len(r.accepted) != 2 || len(other.dialer.refusals) == 0 {
+		t.Errorf("the programs have had %d visitors, and the takeover has %v", len(r.accepted), other.Err())
 	}
 }
 
 func TestATakeoverThatMeetsNoStrayIsServedAnew(t *testing.T) {
 	r, _, s := twoHolders()
 	s.DialAnother(s).Reopen([]byte(strayRequest))
-	if r.step(second); len(r.accepted) != 2 || r.accepted[1].Repeats() || r.accepted[1].in.Len() != len(strayRequest) {
+	if r.step(second); len(r.accepted) != 2 || readAll(r.accepted[1]) != strayRequest {
 		t.Errorf("of %d visitors, the last does not bring a new request", len(r.accepted))
 	}
 }
@@ -119,8 +120,9 @@ func TestAHolderRemembersAStrayHelloLongAfterItsStreamHasEnded(t *testing.T) {
 	r, _, s, stray := withStray(t)
 	stray.Abort()
 	r.step(600 * second)
-	s.DialAnother(s).Reopen([]byte(strayRequest))
-	if r.step(5 * second); len(r.accepted) != 3 || !r.accepted[2].Repeats() {
-		t.Errorf("of %d visitors, the last would reach the program", len(r.accepted))
+	other := s.DialAnother(s)
+	other.Reopen([]byte(strayRequest))
+	if r.step(5 * second); len(r.accepted) != 2 || len(other.dialer.refusals) == 0 {
+		t.Errorf("the programs have had %d visitors, and the takeover has %v", len(r.accepted), other.Err())
 	}
 }

@@ -101,17 +101,18 @@ func (s *Stream) EarlyStamp() int64 {
 // Read returns 0 and nil if nothing has arrived. It returns io.EOF only after
 // all that the other end meant to send.
 func (s *Stream) Read(p []byte) (int, error) {
+	if s.visitor != nil && s.repeatsRequest() {
+		s.Refuse()
+	}
 	n := s.in.Read(p)
 	s.hold(-n)
 	if s.err == nil && n > 0 {
 		s.moved(n)
 		s.m.Loop.Wake(&s.task)
 	}
-	if v := s.visitor; v != nil && n > 0 {
+	if v := s.visitor; v != nil && n > 0 && !v.read {
 		v.read = true
-		if !s.established || v.reopens {
-			s.m.unheard.add(s.id.familyKey(), s.m.Loop.Now())
-		}
+		s.noteRequest()
 	}
 	switch {
 	case n > 0 || s.in.Len() > 0:

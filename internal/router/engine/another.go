@@ -42,6 +42,11 @@ func (c *Conn) AwaitHolder(ctx context.Context, patience fetch.Patience) error {
 	}
 }
 
+// AwaitTaken implements fetch.Stream, for a conn that has started.
+func (c *Conn) AwaitTaken(ctx context.Context, n uint64) error {
+	return c.waitUntil(ctx, func() bool { return c.stream.Readable() || c.stream.Err() == nil && c.stream.Taken() >= n })
+}
+
 // DialAnother implements fetch.Stream, for a conn that has started. The new one needs no place: it continues work that has had one.
 func (c *Conn) DialAnother(opening []byte, avoid ...fetch.Stream) fetch.Stream {
 	c.e.mu.Lock()

@@ -42,6 +42,8 @@ type Stream interface {
 	ReadOrMiss(p []byte) (int, error)
 	// AwaitHolder returns nil once the holder is no longer missing, and ErrMissing once patience has run out.
 	AwaitHolder(ctx context.Context, patience Patience) error
+	// AwaitTaken returns nil once the holder is known to have read n bytes, or there is something to read.
+	AwaitTaken(ctx context.Context, n uint64) error
 	// DialAnother starts a stream to the same service; see session.Stream.DialAnother.
 	// If it repeats the connection's first request, that is its opening, and need not be written.
 	DialAnother(opening []byte, avoid ...Stream) Stream

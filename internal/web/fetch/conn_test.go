@@ -76,6 +76,7 @@ func (s *scripted) DialAnother(opening []byte, avoid ...Stream) Stream {
 func (s *scripted) Send(p []byte, _ session.Opening, _ bool) (int, error) { return s.Write(p) }
 func (s *scripted) Taken() uint64                                         { return uint64(len(s.heard)) }
 func (*scripted) AwaitHolder(context.Context, Patience) error             { return nil }
+func (*scripted) AwaitTaken(context.Context, uint64) error                { return nil }
 func (*scripted) SetReadDeadline(time.Time) error                         { return nil }
 func (*scripted) SetWriteDeadline(time.Time) error                        { return nil }
 func (s *scripted) Expect(n uint64)                                       { s.expected = len(s.heard) + int(n) }

@@ -162,14 +162,19 @@ func (c *Conn) beginStep() (ctx context.Context, oldest *request, idle bool, sto
 	return ctx, oldest, c.requests.idle(c.stream), stop
 }
 
-// try asks another holder, unless the connection's own returns meanwhile.
+// try asks another holder, unless the connection's own returns meanwhile and reads the request. Until then it may still
+// give that back, and the other holder, whose program has it by now, would refuse a second copy.
 func (c *Conn) try(ctx context.Context, oldest *request, repeats, lost bool) error {
 	o, own := c.outage, c.from.stream
+	var unread uint64
+	if repeats && c.answer.head == nil {
+		unread = c.written() - 1 // a holder that owes a receipt stays one byte short
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	returned := make(chan bool, 1)
 	go func() {
 		back := !lost && own.AwaitHolder(ctx, Patience{}) == nil
-		if back {
+		if back && (unread == 0 || own.AwaitTaken(ctx, unread) == nil) {
 			cancel()
 		}
 		returned <- back
@@ -185,6 +190,12 @@ func (c *Conn) try(ctx context.Context, oldest *request, repeats, lost bool) err
 		c.outage = nil
 	}
 	return err
+}
+
+func (c *Conn) written() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.requests.written
 }
 
 // findTaker only finds out whether another holder would take a new connection.
