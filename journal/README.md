@@ -441,7 +441,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [http2-logs-the-link](bugs/http2-logs-the-link.md) | exposure | 2 | fixed |
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
 | [inner-gate-vanishes](bugs/inner-gate-vanishes.md) | exposure | 2 | fixed |
-| [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
 | [link-reaches-a-name-server](bugs/link-reaches-a-name-server.md) | exposure | 2 | open |
 | [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | exposure | 2 | open |
@@ -526,10 +525,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | exposure | 3 | open |
-| [guard-sees-its-owner-in-an-island](bugs/guard-sees-its-owner-in-an-island.md) | exposure | 3 | open |
 | [hostile-leg-tricks](bugs/hostile-leg-tricks.md) | exposure | 3 | fixed |
 | [https-site-hears-links](bugs/https-site-hears-links.md) | exposure | 3 | fixed |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | exposure | 3 | fixed |
+| [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 3 | limit |
 | [keys-go-into-paused-folder](bugs/keys-go-into-paused-folder.md) | exposure | 3 | fixed |
 | [lan-address-publishes-the-routers-ports](bugs/lan-address-publishes-the-routers-ports.md) | exposure | 3 | fixed |
 | [link-in-a-body-reaches-the-program](bugs/link-in-a-body-reaches-the-program.md) | exposure | 3 | open |
@@ -564,7 +563,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [snapshot-revives-a-first-invitation](bugs/snapshot-revives-a-first-invitation.md) | exposure | 3 | fixed |
 | [snapshot-revives-an-unseen-invitation](bugs/snapshot-revives-an-unseen-invitation.md) | exposure | 3 | open |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
-| [tiny-mesh-serves-its-islands](bugs/tiny-mesh-serves-its-islands.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
 | [two-blind-unlistings-take-a-site-back](bugs/two-blind-unlistings-take-a-site-back.md) | exposure | 3 | open |
 | [unpublished-erasure-waits-for-an-hour-up](bugs/unpublished-erasure-waits-for-an-hour-up.md) | exposure | 3 | fixed |
@@ -1029,7 +1027,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |
 | [reflected-probe-passes](bugs/reflected-probe-passes.md) | availability | 3 | fixed |
-| [reinstalled-routers-darken-a-small-mesh](bugs/reinstalled-routers-darken-a-small-mesh.md) | availability | 3 | open |
+| [reinstalled-routers-darken-a-small-mesh](bugs/reinstalled-routers-darken-a-small-mesh.md) | availability | 3 | fixed |
 | [relay-outlasts-its-file](bugs/relay-outlasts-its-file.md) | availability | 3 | fixed |
 | [reset-waits-for-a-slow-answer](bugs/reset-waits-for-a-slow-answer.md) | availability | 3 | fixed |
 | [restart-resets-a-slowly-read-download](bugs/restart-resets-a-slowly-read-download.md) | availability | 3 | fixed |

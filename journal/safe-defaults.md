@@ -1,5 +1,7 @@
 # Safe defaults
 
+*Partly gone: [sites are no longer dark by default](nights.md).*
+
 Release 0.5.0 gave up secrecy for speed or availability in three places. Each is now a switch that is off. Every figure is from one run in virtual time, with only that switch changed.
 
 | Switch | Measured | On | Off, the default |
@@ -27,7 +29,7 @@ No run had a loop. The crowd is that of `shelves_test.go` in `core/node`. The la
 
 | Design | Verdict |
 | --- | --- |
-| None | Built first. [A mesh of four could not save a rekey](bugs/tiny-mesh-serves-its-islands.md) |
+| None | Built first. A mesh of four could not save a rekey |
 | **Only those of meshes with under 16 doors** | Built. That is the fewest doors among which a router otherwise agrees to hide |
 
 ## What observers learn

@@ -6,12 +6,8 @@ import (
 	"lanternwick.org/wick/audit/record"
 )
 
-const (
-	// darkLimit covers the end of the tunnels, and of the routes behind them.
-	darkLimit = 5 * time.Second
-	// leastHiding is the smallest mesh in which sites stay dark by default.
-	leastHiding = 16
-)
+// darkLimit covers the end of the tunnels, and of the routes behind them.
+const darkLimit = 5 * time.Second
 
 // darkens reports whether a router's sites are not to be served, since most of the mesh is out of its reach.
 func (h *history) darkens(e epoch, router int) bool {
@@ -21,7 +17,7 @@ func (h *history) darkens(e epoch, router int) bool {
 			reached++
 		}
 	}
-	return h.StaysDark && h.Routers >= leastHiding && 2*reached < h.Routers
+	return h.StaysDark && 2*reached < h.Routers
 }
 
 func (h *history) mayBeDark(router int, from, until record.Time) bool {

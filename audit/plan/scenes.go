@@ -114,7 +114,7 @@ func (p *Plan) stageReturns() {
 	}
 }
 
-// stageDarkness cuts a few routers off from a mesh that is large enough to hide in. They keep asking for each other's blocks.
+// stageDarkness cuts a few routers off from a mesh whose blocks have --stay-dark. They keep asking for each other's blocks.
 func (p *Plan) stageDarkness() {
 	const mainland, island, cut, mend = 16, 4, 10, 70
 	p.Length, p.StaysDark, p.Aims = 50*time.Second, true, []string{"dark", "answered"}
@@ -287,7 +287,6 @@ func (p *Plan) stageSeizures() {
 
 // stageSteadyReaders has no faults, but crowds that read slowly and never stop.
 func (p *Plan) stageSteadyReaders() {
-	p.StaysDark = true
 	p.Length, p.Aims = 80*time.Second, []string{"survives"}
 	p.mainland(MinRouters)
 	for block, crowd := range []struct {

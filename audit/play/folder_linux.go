@@ -73,7 +73,7 @@ func (r *router) follow(ctx context.Context, first int, title, folder string) er
 		_, err = r.wick(ctx, "holder", "join", string(invitation), folder, "--as", "new-copy")
 	}
 	if err == nil {
-		_, err = r.wick(ctx, "claim", "new-copy", serveIslands)
+		_, err = r.wick(ctx, "claim", "new-copy")
 	}
 	return err
 }

@@ -57,7 +57,7 @@ type Setting struct {
 	Aims []string
 	// Thin says that some links carry less than the load may ask of them.
 	Thin bool `json:",omitempty"`
-	// StaysDark says that no block was asked to serve the smaller side of a split.
+	// StaysDark says that every block was claimed with --stay-dark.
 	StaysDark bool `json:",omitempty"`
 }
 

@@ -1,20 +1,18 @@
 # island-shows-its-owners
 
-State: fixed. Rank 2. Harm: exposure.
+State: limit. Rank 3. Harm: exposure.
 
-A site that was cut off with a few routers was still served there, so they learned that its owner was among them.
+When the mesh splits, a router that has a site's link, or is its guard or herald, can tell which side the owner is on. When two old meshes join, a site's heralds show for weeks which one it came from.
 
-**Found by.** The project's own measurements of an earlier release.
+**Found by.** The project's own measurements of an earlier release. Two further entries, on a guard in the island and on meshes of under 16 routers, were parts of this one.
 
-**How it showed.** After a split, flows named 1.4% of owners, against a limit of 0.5%. This was not measured again.
+**Why no price removes it.** A site that answers a reader is joined to that reader. To hide this on the larger side, every site there would have to stop whenever any router is cut off, and some router always is.
+So the larger side sees which sites have gone, and those are the smaller side's. Darkness on the smaller side withholds the fact only from observers who are all there, and not even from a guard among them: its probe is answered before the owner has heard of the split.
 
-**Cause.** Serving whoever can be reached and hiding who can be reached exclude each other, and serving was the default. See [islands](../islands-and-beacons.md).
+**Tried and failed.** Release 0.6.0 kept every site dark while most of the mesh was out of reach. It hid little and [turned a mesh of laptops off each night](../nights.md).
 
-**Fix.** A site is neither served nor announced while most of the mesh is out of reach, unless its member gives `--stay-dark=false`. That holds for sites of earlier releases too, and `status` and `doctor` say when a site is dark.
-What is left has its own entries: [a guard in the island](guard-sees-its-owner-in-an-island.md), and [meshes of under 16 routers](tiny-mesh-serves-its-islands.md).
+**An attempt to refute this.** A second model looked for a way round. Another router could answer in the owner's place, but only with a copy of the site, and it is then a second router with a side of its own. That blurs which router is the first, and is what the threat model advises.
 
-**Cost.** Readers on the smaller side of a split lose the sites on their side too. New claims, rekeys and notices of revocations wait there, and their commands say that they are not saved. If over half of the doors that a router remembers go for good, its sites are dark for up to a month.
-An upgrade that changes the wire version is such a split, so those who upgrade first are dark until half the mesh has, as an independent test showed. Serving them would show whose sites they are.
-A router in its first hour remembers any door, so by our reading a member who mints many and withdraws them could bring that about. [Safe defaults](../safe-defaults.md) has the figures.
+**What a member can choose.** `--stay-dark` takes a site down on the smaller side, in a mesh of any size.
 
-**Test.** `node.TestAnIslandDoesNotLearnThatAnOwnerIsInIt` failed before. `node.TestADarkBlockStopsItsDownloadsInAnIslandAndResumesAfter` and half the seeds of `node.TestRandomFaults` play faults with dark sites.
+**Test.** `node.TestASplitDoesNotShowWhichSideAnOwnerIsOn`, which is expected to fail. `node.TestAnIslandDoesNotLearnThatAnOwnerIsInIt`, `node.TestADarkBlockStopsItsDownloadsInAnIslandAndResumesAfter` and half the seeds of `node.TestRandomFaults` cover `--stay-dark`.

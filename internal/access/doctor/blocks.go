@@ -80,8 +80,8 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 		"If you moved the site, run \"wick site forget NAME\". To take it back, run \"wick rekey NAME\".")
 	about(retired, true, "The owner of %s has signed a newer claim, which this router has not been given.",
 		"Unless the first router is only off, ask for a new invitation, or run \"wick site forget NAME\".")
-	about(hidden, true, "Most of the mesh is out of reach, so the router neither serves nor announces %s. The routers that are left would learn that the owner is among them.",
-		"Wait for the rest of the mesh, or add a friend in it. If those routers may know, run \"wick claim NAME --stay-dark=false\".")
+	about(hidden, true, "Most of the mesh is out of reach, so the router neither serves nor announces %s, as you chose with --stay-dark.",
+		"Wait for the rest of the mesh, or add a friend in it. If the routers that are left may learn that the owner is among them, run \"wick claim NAME --stay-dark=false\".")
 	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
 	about(untold, false, "The mesh has yet to hear of a revoked link to %s, so another router that serves it would accept the link.", "Keep the router running, with a friend up.")
 	if status.Untold > 0 {
