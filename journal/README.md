@@ -330,7 +330,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [truncated-restore-replaces-whole-file](bugs/truncated-restore-replaces-whole-file.md) | lost data | 2 | fixed |
 | [whole-backup-sets-follower-back](bugs/whole-backup-sets-follower-back.md) | lost data | 2 | fixed |
 | [accepted-upload-without-100-is-lost](bugs/accepted-upload-without-100-is-lost.md) | lost data | 3 | fixed |
-| [busy-file-loses-versions](bugs/busy-file-loses-versions.md) | lost data | 3 | open |
+| [busy-file-loses-versions](bugs/busy-file-loses-versions.md) | lost data | 3 | fixed |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
 | [old-disk-ends-boxing-of-secret-links](bugs/old-disk-ends-boxing-of-secret-links.md) | lost data | 3 | fixed |

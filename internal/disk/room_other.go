@@ -6,6 +6,3 @@ import "errors"
 
 // Room cannot tell on this system.
 func Room(string) (free, total int64, err error) { return 0, 0, errors.ErrUnsupported }
-
-// FileRoom knows of no limit on the number of files on this system.
-func FileRoom(string) (free, total int64) { return 0, 0 }

@@ -22,12 +22,3 @@ func roomIn(s *unix.Statfs_t) (free, total int64) {
 	}
 	return int64(s.Bavail) * blockUnit(s), int64(s.Blocks) * blockUnit(s)
 }
-
-// FileRoom returns how many more files that disk can take, and how many in all. Both are zero if it has no such limit.
-func FileRoom(path string) (free, total int64) {
-	var s unix.Statfs_t
-	if unix.Statfs(path, &s) != nil {
-		return 0, 0
-	}
-	return int64(s.Ffree), int64(s.Files)
-}

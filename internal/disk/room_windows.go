@@ -11,6 +11,3 @@ func Room(path string) (free, total int64, err error) {
 	}
 	return int64(available), int64(all), err
 }
-
-// FileRoom knows of no limit on the number of files on this system.
-func FileRoom(string) (free, total int64) { return 0, 0 }

@@ -12,4 +12,4 @@ The versions of a small file that kept changing could use up the inodes of a cop
 
 **Fix.** It also thins such a file's versions while under a tenth of the inodes, and under 100,000, are free.
 
-**Test.** `mirror.TestAFileThatKeepsChangingUsesUpNoDisksInodes`.
+**Test.** None is left. The thinning that this fix used [is deleted](busy-file-loses-versions.md), so a bin may again fill its disk, and the copy then stops.

@@ -17,7 +17,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/harness/long"
 )
 
 // inBin returns "NAME=TEXT" for each file in the bin, oldest first.
@@ -105,56 +104,6 @@ func bulk(text string, mebibytes int) string {
 	return fmt.Sprintf("%-8s", text) + strings.Repeat("x", mebibytes<<20)
 }
 
-func TestAMirrorsBinGivesWayOnlyWithDeletionsAndToWhatFits(t *testing.T) {
-	s := newScene(t, files{"page": "1"})
-	write(t, s.copy, files{daysAgo(3) + "c": bulk("3", 2), daysAgo(2) + "b": bulk("2", 2), daysAgo(1) + "a": bulk("1", 2)})
-	for size, wouldFit := range map[int]bool{9: false, 3: true} {
-		write(t, s.site.Path, files{"film": bulk("film", size)})
-		m := s.cramped(8 << 20)
-		m.Delete = !wouldFit
-		if _, err := m.Sync(t.Context()); err == nil || !strings.Contains(err.Error(), "no space") || m.Report().Cramped != wouldFit {
-			t.Errorf("%d MiB: %v, %+v", size, err, m.Report())
-		}
-		s.expect(files{"page": "1"})
-		s.expectBin("c=3       ", "b=2       ", "a=1       ")
-	}
-	write(t, s.site.Path, files{"film": bulk("film", 3)})
-	if got := s.sync(s.cramped(8 << 20)); got.Erased != 1 || s.mirror().Bin().Erased.IsZero() {
-		t.Errorf("nobody is told: %+v", got)
-	}
-	s.expectBin("b=2       ", "a=1       ")
-}
-
-func TestAFileThatKeepsChangingPushesNothingOutOfTheBin(t *testing.T) {
-	long.Test(t)
-	s := newScene(t, files{"only": bulk("only", 1), "log": bulk("0", 1)})
-	s.sync(s.mirror())
-	s.drop("only")
-	for i := range 8 {
-		write(t, s.site.Path, files{"log": bulk(fmt.Sprint(i+1), 1)})
-		s.sync(s.cramped(11 << 19))
-	}
-	s.expectBin("log=0       ", "only=only    ", "log=6       ", "log=7       ")
-	write(t, s.site.Path, files{"new": bulk("new", 1)})
-	s.sync(s.cramped(11 << 19))
-	s.expectBin("log=0       ", "only=only    ", "log=7       ")
-}
-
-func TestAFileThatKeepsChangingFillsNoDisk(t *testing.T) {
-	s := newScene(t, files{"only": "only", "log": "0"})
-	s.sync(s.mirror())
-	s.drop("only")
-	for i := range sparedVersions + 5 {
-		write(t, s.site.Path, files{"log": fmt.Sprint(i + 1)})
-		m := s.deleting()
-		m.measure = func() (free, total int64, _ error) { return 1 << 20, 1 << 30, nil }
-		s.sync(m)
-	}
-	if got := s.inBin(); len(got) != sparedVersions+3 || !slices.Equal(got[:3], []string{"log=0", "only=only", "log=4"}) {
-		t.Errorf("the bin has %q", got)
-	}
-}
-
 func TestACopyServesJustWhatCameFromTheSite(t *testing.T) {
 	const signed = `{\rtf1{\info{\author Ada}}}`
 	s := newScene(t, files{"agreed.rtf": signed, "held.rtf": signed + " ", "edited": "1", "touched": "2", "withdrawn": "3"})
@@ -188,4 +137,39 @@ func TestACopyServesJustWhatCameFromTheSite(t *testing.T) {
 			t.Errorf("%s gives %d: %s", path, reply.Code, text)
 		}
 	}
+}
+
+func TestEveryVersionOfABusyFileIsKept(t *testing.T) {
+	s := newScene(t, files{"log": bulk("0", 1)})
+	s.sync(s.mirror())
+	for i := range 6 {
+		write(t, s.site.Path, files{"log": bulk(fmt.Sprint(i+1), 1)})
+		m := s.cramped(11 << 19)
+		m.Delete = false
+		if _, err := m.Sync(t.Context()); (err != nil) != (i >= 4) || m.Report().Cramped != (i >= 4) {
+			t.Errorf("version %d gives %v, %+v", i+1, err, m.Report())
+		}
+	}
+	s.expect(files{"log": bulk("4", 1)})
+	s.expectBin("log=0       ", "log=1       ", "log=2       ", "log=3       ")
+}
+
+func TestAMirrorsBinGivesWayOnlyWithDeletionsAndToWhatFits(t *testing.T) {
+	s := newScene(t, files{"page": "1"})
+	write(t, s.copy, files{daysAgo(3) + "c": bulk("3", 2), daysAgo(2) + "b": bulk("2", 2), daysAgo(1) + "a": bulk("1", 2)})
+	for size, wouldFit := range map[int]bool{9: false, 3: true} {
+		write(t, s.site.Path, files{"film": bulk("film", size)})
+		m := s.cramped(8 << 20)
+		m.Delete = !wouldFit
+		if _, err := m.Sync(t.Context()); err == nil || !strings.Contains(err.Error(), "no space") || m.Report().Cramped != wouldFit {
+			t.Errorf("%d MiB: %v, %+v", size, err, m.Report())
+		}
+		s.expect(files{"page": "1"})
+		s.expectBin("c=3       ", "b=2       ", "a=1       ")
+	}
+	write(t, s.site.Path, files{"film": bulk("film", 3)})
+	if got := s.sync(s.cramped(8 << 20)); got.Erased != 1 || s.mirror().Bin().Erased.IsZero() {
+		t.Errorf("nobody is told: %+v", got)
+	}
+	s.expectBin("b=2       ", "a=1       ")
 }

@@ -298,9 +298,6 @@ func (p *pass) wait(l *lack) {
 // flush makes the changes of names durable, and only then counts them as done.
 func (p *pass) flush() error {
 	p.closeFolders()
-	if len(p.batch) > 0 && len(p.touched) > 0 {
-		p.keepSlack()
-	}
 	if time.Since(p.batchTime) > time.Minute {
 		clear(p.batch)
 	}

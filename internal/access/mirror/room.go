@@ -18,15 +18,9 @@ import (
 )
 
 // A disk's own figures can be wrong either way, as under a quota or with compression. So a copy writes until a write
-// fails, and only then reckons what fits. Unfinished files that do not fit give way first, and then the brief versions
-// of files that keep changing. The rest of the bin does so only once the member has confirmed.
-const (
-	blockSize = 4 << 10
-	// While a disk has less than a tenth or than is ample free, in bytes or in files, a file that keeps changing keeps only so many versions.
-	ampleRoom      = 2 << 30
-	ampleFiles     = 100_000
-	sparedVersions = 20
-)
+// fails, and only then reckons what fits. Unfinished files that do not fit give way first. The bin does so only
+// as far as the member has agreed, and otherwise the copy goes without the new files.
+const blockSize = 4 << 10
 
 // errNoRoom is for a file that was not even begun.
 var errNoRoom = fmt.Errorf("%w", syscall.ENOSPC)
@@ -36,11 +30,10 @@ func weigh(size int64) int64 { return (size/blockSize + 1) * blockSize }
 
 // shortage is what a Copy remembers of a full disk.
 type shortage struct {
-	overflow error     // of a write, since a pass last began
-	at       time.Time // of the last such write, or zero once all has fitted
-	stalls   int       // passes in a row that lacked room and gained nothing
-	mayHelp  bool      // the last pass lacked room that the next may find
-	nextThin time.Time
+	overflow error           // of a write, since a pass last began
+	at       time.Time       // of the last such write, or zero once all has fitted
+	stalls   int             // passes in a row that lacked room and gained nothing
+	mayHelp  bool            // the last pass lacked room that the next may find
 	unbinned map[string]bool // see pinch
 }
 
@@ -155,16 +148,11 @@ func (p *pass) fitIn(place string, begun []*content, fits map[string]bool) {
 	budget, need, takes := free+bin.spare, -free, false
 	for _, c := range begun {
 		budget += c.Size - c.missing.Load()
-		for name := range c.wants {
-			bin.expect(name)
-		}
 	}
-	thinnable := bin.thinnable()
-	budget += thinnable
 	cost := func(c *content) int64 { return weigh(c.Size) * int64(len(c.wants)) }
 	for _, c := range slices.SortedStableFunc(slices.Values(begun), func(a, b *content) int { return cmp.Compare(cost(a), cost(b)) }) {
 		if cost(c) > budget {
-			p.cramped = p.cramped || cost(c) <= budget+bin.kept-thinnable
+			p.cramped = p.cramped || cost(c) <= budget+bin.kept
 			break
 		}
 		budget, need, takes, fits[c.path()] = budget-cost(c), need+cost(c)-(c.Size-c.missing.Load()), true, true
@@ -176,9 +164,44 @@ func (p *pass) fitIn(place string, begun []*content, fits map[string]bool) {
 
 // emptyBin spares what the member has not done without. The copy then lacks what does not fit.
 func (p *pass) emptyBin(bin survey, need int64) {
-	if p.erase(bin.place, p.thin(bin, need, 0), bin.givesWay) > 0 && bin.kept >= need {
-		p.cramped = true
+	before := p.result.Erased
+	for v := range p.binned(bin.place) {
+		if need <= 0 {
+			break
+		} else if bin.givesWay(v) && eraseBinned(p.root, v.path) == nil {
+			p.result.Erased++
+			need -= weigh(v.info.Size())
+		}
 	}
+	if p.result.Erased > before {
+		const note = "Some files were erased from this folder, because the disk needed the room and its member had agreed.\n"
+		_ = p.root.WriteFile(erasedFile, []byte(note), 0o666) // even an empty one tells
+	}
+	p.cramped = p.cramped || need > 0 && bin.kept >= need
+}
+
+// A survey says how much room the bin of one place can make.
+type survey struct {
+	place   string
+	held    map[string]bool // the paths of a loss
+	forgone map[string]bool
+	all     bool // are forgone, since a mirror's member has asked for deletions
+	// The room that the forgone versions take, and that all others do.
+	spare, kept int64
+}
+
+func (s survey) givesWay(v binnedFile) bool { return (s.all || s.forgone[v.path]) && !s.held[v.path] }
+
+func (p *pass) surveyBin(place string) survey {
+	s := survey{place: place, held: p.heldPaths(p.unconfirmed()), forgone: p.forgone(), all: p.Delete && !p.lasting && p.found == nil}
+	for v := range p.binned(place) {
+		if weight := weigh(v.info.Size()); s.givesWay(v) {
+			s.spare += weight
+		} else {
+			s.kept += weight
+		}
+	}
+	return s
 }
 
 // shortenParts cuts the ends off unfinished files, which can be fetched again, and returns how much room is still needed.
@@ -215,20 +238,4 @@ func (p *pass) truncate(name string, size int64) error {
 		err = file.Truncate(size)
 	}
 	return errors.Join(err, file.Close())
-}
-
-// keepSlack stops a file that keeps changing from filling a disk that others write to as well.
-func (p *pass) keepSlack() {
-	began := time.Now()
-	if began.Before(p.shortage.nextThin) {
-		return
-	}
-	for place := range p.batch {
-		free, total, err := p.room(place)
-		freeFiles, allFiles := disk.FileRoom(filepath.Join(p.Folder, place))
-		if need := max(min(total/10, ampleRoom)-free, (min(allFiles/10, ampleFiles)-freeFiles)*blockSize); err == nil && need > 0 {
-			p.thin(p.surveyBin(place), need, sparedVersions)
-			p.shortage.nextThin = time.Now().Add(10 * time.Since(began))
-		}
-	}
 }

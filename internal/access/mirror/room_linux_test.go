@@ -96,7 +96,7 @@ func TestALargeLossGivesWayToNothingUntilItIsConfirmed(t *testing.T) {
 			free, _, err := disk.Room(top)
 			must(s, err)
 			write(s, top, files{"other": noise(1, int(free))})
-			for left, _ := disk.FileRoom(top); inodes && left > 3; left-- {
+			for left := filesLeft(s.T, top); inodes && left > 3; left-- {
 				write(s, top, files{fmt.Sprint(left): ""})
 			}
 			s.delete("a", "d/b", "e/c")
@@ -111,21 +111,6 @@ func TestALargeLossGivesWayToNothingUntilItIsConfirmed(t *testing.T) {
 				f.expect(files{"page": "1", "film": bulk("film", 1)})
 			}
 		})
-	}
-}
-
-func TestAMirrorReplacesASiteThatFitsItsDiskOnlyOnce(t *testing.T) {
-	if !isolate.Test(t) {
-		return
-	}
-	s := newScene(t, nil)
-	s.onSmallDisk("size=7m")
-	for edition := range 3 {
-		for name := range 5 {
-			write(t, s.site.Path, files{fmt.Sprint(name): bulk(fmt.Sprint(edition, name), 1)})
-		}
-		s.sync(s.deleting())
-		s.expect(read(t, s.site.Path))
 	}
 }
 
@@ -147,24 +132,6 @@ func TestAFollowerGoesOnOnceAnotherProgramFreesTheDisk(t *testing.T) {
 		time.Sleep(2 * defaultPoll)
 		f.expect(files{"page": "2"})
 	})
-}
-
-func TestAFileThatKeepsChangingUsesUpNoDisksInodes(t *testing.T) {
-	if !isolate.Test(t) {
-		return
-	}
-	s := newScene(t, nil)
-	top := s.onSmallDisk("size=64m,nr_inodes=400")
-	for i := range 280 {
-		write(t, top, files{fmt.Sprint("other", i): ""})
-	}
-	for i := range 60 {
-		write(t, s.site.Path, files{"log": fmt.Sprint(i)})
-		s.sync(s.deleting())
-		if free, _ := disk.FileRoom(top); free < 35 {
-			t.Fatalf("after %d versions, the disk can take %d more files", i, free)
-		}
-	}
 }
 
 func TestAMirrorFillsADiskThatIsMountedInItsFolder(t *testing.T) {
@@ -250,4 +217,25 @@ func TestAStoppedCopyIsUnsureOfTheTimeSinceItHasLackedAFile(t *testing.T) {
 			}
 		}
 	})
+}
+
+func filesLeft(t *testing.T, top string) int {
+	var figures unix.Statfs_t
+	must(t, unix.Statfs(top, &figures))
+	return int(figures.Ffree)
+}
+
+func TestAMirrorReplacesASiteThatFitsItsDiskOnlyOnce(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	s := newScene(t, nil)
+	s.onSmallDisk("size=7m")
+	for edition := range 3 {
+		for name := range 5 {
+			write(t, s.site.Path, files{fmt.Sprint(name): bulk(fmt.Sprint(edition, name), 1)})
+		}
+		s.sync(s.deleting())
+		s.expect(read(t, s.site.Path))
+	}
 }
