@@ -515,6 +515,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [closed-inbox-is-retried-at-full-pace](bugs/closed-inbox-is-retried-at-full-pace.md) | exposure | 3 | fixed |
 | [confirm-takes-another-newcomer](bugs/confirm-takes-another-newcomer.md) | exposure | 3 | fixed |
 | [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | fixed |
+| [doors-reply-is-a-byte-shorter](bugs/doors-reply-is-a-byte-shorter.md) | exposure | 3 | fixed |
 | [embedded-request-begins-a-visit](bugs/embedded-request-begins-a-visit.md) | exposure | 3 | fixed |
 | [erasure-passes-over-the-folders-own-bin](bugs/erasure-passes-over-the-folders-own-bin.md) | exposure | 3 | fixed |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |

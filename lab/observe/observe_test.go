@@ -136,7 +136,7 @@ var recorded = &observe.Log{
 	Updates: []observe.Update{
 		{At: 10 * ms, Friend: 7, Metric: 9, Form: observe.Named | observe.Routed, Size: 33},
 		{At: 15 * ms, Friend: 7, Name: 1, Form: observe.Named, Size: 93},
-		{At: 15 * ms, Friend: 7, Name: 2, Form: observe.Named | observe.HasRecord | observe.Saved | observe.Answer, Size: 333, Place: 2},
+		{At: 15 * ms, Friend: 7, Name: 2, Form: observe.Named | observe.HasRecord | observe.Saved | observe.Answer, Size: 334, Place: 2},
 		{At: 20 * ms, Friend: 7, Metric: 70, Form: observe.Routed, Size: 4, Place: 1},
 	},
 	Flows: []observe.Flow{

@@ -12,7 +12,7 @@ const DaySeconds = 24 * 60 * 60
 func DayOf(unix int64) Day { return Day(max(unix, 0) / DaySeconds) }
 
 const (
-	// Days is how many day keys come with a beacon. One more would take a quarter more room on disk.
+	// Days is how many day keys come with a beacon.
 	Days = 15
 	// DayKeysSize is the length of DayKeys that are not empty.
 	DayKeysSize = 4 + Days*32

@@ -47,6 +47,6 @@ func (k ServingKey) Originate(c *Claim, sequence uint32) Origin {
 		commitment := b.commit(token)
 		copy(b[beaconCheckpoints+i*TokenSize:], commitment[:])
 	}
-	copy(b[beaconSignature:], sign(k, b.signed(c, "")))
+	b.Sign(k, c, "")
 	return o
 }

@@ -61,7 +61,7 @@ func (batch *Batch) Add(n Network, r *Record) {
 	c, b := &r.Claim, &r.Beacon
 	batch.malformed = batch.malformed || !c.knownKind()
 	batch.signatures.Add(c.blockKey(), c.signed(n), c[claimSignature:])
-	batch.signatures.Add(c.servingKey(), b.signed(c, r.DayKeys), b[beaconSignature:])
+	batch.signatures.Add(c.servingKey(), b.signed(c, r.DayKeys), b.signature())
 }
 
 // Verify reports whether everything added would pass its own Verify. It uses

@@ -50,8 +50,9 @@ type Message struct {
 	Keys   string
 }
 
+// bodySize has the least length of each kind's body. Only a record's can be longer.
 var bodySize = map[Kind]int{
-	KindNews: NameSize, KindListed: NameSize, KindPush: 1 + claim.RecordSize, KindAnswer: 1 + claim.RecordSize,
+	KindNews: NameSize, KindListed: NameSize, KindPush: 1 + claim.MinPackedSize, KindAnswer: 1 + claim.MinPackedSize,
 	KindLevel: 1 + 4, KindExpand: 1 + claim.AddressSize, KindDigest: len(claim.Hash{}),
 	KindPull: claim.AddressSize, KindMissing: claim.AddressSize, KindKeys: claim.DayKeysSize / 2,
 }
@@ -72,7 +73,10 @@ func (m *Message) Append(to []byte) []byte {
 		if m.Stored {
 			flags = storedFlag
 		}
-		return (&claim.Record{Claim: m.Record.Claim, Beacon: m.Record.Beacon}).Append(append(to, flags))
+		body := len(to)
+		to = m.Record.Pack(append(to, flags))
+		binary.BigEndian.PutUint16(to[body-2:], uint16(len(to)-body))
+		return to
 	case KindKeys:
 		return append(to, m.Keys...)
 	case KindLevel:
@@ -105,8 +109,10 @@ func (m *Message) Cut(batch []byte) (rest []byte, err error) {
 	case KindNews, KindListed:
 		m.Name = Name(body)
 	case KindPush, KindAnswer:
-		m.Stored, m.Record = body[0]&storedFlag != 0, new(claim.Record)
-		m.Record.Decode(body[1:][:claim.RecordSize])
+		m.Stored = body[0]&storedFlag != 0
+		if m.Record, _ = claim.Unpack(body[1:]); m.Record == nil {
+			return nil, ErrMalformed
+		}
 	case KindKeys:
 		m.Keys = string(body[:bodySize[KindKeys]])
 	case KindLevel:

@@ -180,7 +180,7 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 				}
 				tried, s.askedAt = append(tried, over), cmp.Or(s.askedAt, h.loop.Now())
 				round.asked, round.askedAt = s, h.loop.Now()
-				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof, Inner: wish.Inner}), hello...)
+				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof, Inner: wish.Inner, Spare: wish.Spare}), hello...)
 				return &subflow{end: s.guest.Visit(header), judged: func(good bool) { round.judge(s, good, h.loop.Now()) }}
 			}
 		}

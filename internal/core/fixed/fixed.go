@@ -4,6 +4,10 @@ package fixed
 
 import "encoding/binary"
 
+// Spare is room in a message for later releases, so that using it changes no length. This release writes zeros,
+// which will always mean what the message means today, and reads none of it.
+type Spare [16]byte
+
 // Append encodes message after buf.
 func Append(buf []byte, message any) []byte {
 	buf, err := binary.Append(buf, binary.BigEndian, message)

@@ -20,6 +20,9 @@ const (
 	KindClose
 	KindWidth // the narrowest uplink since the door
 	KindSize  // how long the transfer is, so that links can order it
+	// This kind and all above it are for later releases. Each has the length of its body, and is skipped. It is never
+	// forwarded, since it could mark a flow. So a new kind may go only to a friend whose tunnel.Features have its bit.
+	firstLaterKind
 )
 
 // Label names a flow on one link, from the point of view of whoever writes or
@@ -54,6 +57,7 @@ var errFrame = errors.New("malformed flow frame")
 //
 // A frame is its kind (1 byte), its label as a varint, and a body. Open has the path (1), the door and the rank (2).
 // Branch has the parent's label, and Credit a varint. Data has a length (2) and the bytes. Width and Size have one byte.
+// A later kind has a varint, and that many bytes.
 func (f *Frame) Append(buf []byte) []byte {
 	buf = append(buf, byte(f.Kind))
 	label := uint64(f.Label)
@@ -76,8 +80,10 @@ func (f *Frame) Append(buf []byte) []byte {
 		return append(buf, f.Width)
 	case KindSize:
 		return append(buf, byte(f.Size))
-	default:
+	case KindClose:
 		return buf
+	default:
+		return append(buf, 0) // a later kind's body is not kept
 	}
 }
 
@@ -128,6 +134,10 @@ func (f *Frame) Parse(buf []byte) (rest []byte, err error) {
 		}
 	case KindClose:
 		return buf, nil
+	default:
+		if size, n := binary.Uvarint(buf); f.Kind >= firstLaterKind && n > 0 && size <= uint64(len(buf)-n) {
+			return buf[n+int(size):], nil
+		}
 	}
 	return nil, errFrame
 }

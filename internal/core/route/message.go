@@ -92,11 +92,11 @@ const (
 	maxControlSize = 1 + binary.MaxVarintLen32
 	maxBareSize    = 1 + 3 + 1 + 2 + claim.TokenSize
 	// MaxMessageSize is the length of the longest message.
-	MaxMessageSize = maxBareSize + claim.RecordSize
+	MaxMessageSize = maxBareSize + claim.MaxPackedSize
 )
 
 func (m *Message) sizeAtMost() int {
-	return maxBareSize + when(m.Named, claim.AddressSize+nameHashSize) + when(m.Record != nil, claim.RecordSize)
+	return maxBareSize + when(m.Named, claim.AddressSize+nameHashSize) + when(m.Record != nil, claim.MaxPackedSize)
 }
 
 // Encoder writes one batch of messages: the bytes of one Fill and one Receive.
@@ -118,7 +118,7 @@ func (e *Encoder) Append(to []byte, m *Message) []byte {
 	}
 	to = e.appendID(append(to, m.head()), m.ID)
 	if m.Record != nil {
-		to = m.Record.Append(to)
+		to = m.Record.Pack(to)
 	} else if m.Named {
 		to = append(append(to, m.Name.Address[:]...), m.Name.Hash[:]...)
 	}
@@ -196,8 +196,8 @@ func (d *Decoder) update(m *Message, head byte) {
 	case formName:
 		m.Named, m.Name = true, Name{claim.Address(d.take(claim.AddressSize)), [nameHashSize]byte(d.take(nameHashSize))}
 	case formRecord:
-		m.Record = new(claim.Record)
-		m.Record.Decode(d.take(claim.RecordSize))
+		m.Record, d.Rest = claim.Unpack(d.Rest)
+		d.bad = d.bad || m.Record == nil
 	}
 	m.Ask, m.Answer, m.Doubted = head&bitAsk != 0, head&bitAnswer != 0, head&bitDoubted != 0
 	if m.Ask || m.Answer {

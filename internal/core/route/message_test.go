@@ -30,7 +30,7 @@ func sampleMessages() []Message {
 }
 
 func TestTheStoredSampleStillDecodes(t *testing.T) {
-	text, err := os.ReadFile("testdata/batch-v2.hex")
+	text, err := os.ReadFile("testdata/batch-v6.hex")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +48,7 @@ func TestTheStoredSampleStillDecodes(t *testing.T) {
 
 func TestSizes(t *testing.T) {
 	longest := advertisement(MaxID-1, fakeDoor(1), 0)
-	longest.Ask = true
+	longest.Ask, longest.Record.Beacon[claim.BeaconSize-1] = true, 1
 	if got := len(encode(longest)); got != MaxMessageSize {
 		t.Errorf("the longest record has %d bytes, not %d", got, MaxMessageSize)
 	}

@@ -182,7 +182,9 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 	case recordGone:
 		s.finish(ErrGone)
 	default:
-		s.finish(ErrReset)
+		if kind < firstSkippedRecord {
+			s.finish(ErrReset)
+		}
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func (e *Endpoint) leads(friend PublicKey) bool {
 var cipherSuite = noise.NewCipherSuite(curve.X25519, noise.CipherAESGCM, noise.HashSHA256)
 
 const (
-	termsSize        = 25
+	termsSize        = 31
 	noiseMessageSize = 32 + termsSize + tagSize
 	attemptSize      = 8
 
@@ -46,12 +46,14 @@ type settings struct {
 }
 
 // terms is the payload of both Noise messages.
-// It has the index (4 bytes), the uplink in kbit/s (4), the incarnation (8), the sequence's name (8), and whether the sender is thrifty (1).
+// It has the index (4 bytes), the uplink in kbit/s (4), the incarnation (8), the sequence's name (8), whether the sender is thrifty (1),
+// its features (4), and two unread bytes, with which the messages divide into equal parts.
 type terms struct {
 	index uint32 // the sender's name for the session
 	settings
 	incarnation uint64
 	sequence    uint64 // the one that the sender could resume, or 0
+	features    Features
 }
 
 func (t terms) encode() []byte {
@@ -59,10 +61,11 @@ func (t terms) encode() []byte {
 	b = binary.BigEndian.AppendUint32(b, t.uplinkKbit)
 	b = binary.BigEndian.AppendUint64(b, t.incarnation)
 	b = binary.BigEndian.AppendUint64(b, t.sequence)
+	var thrifty byte
 	if t.thrifty {
-		return append(b, 1)
+		thrifty = 1
 	}
-	return append(b, 0)
+	return append(binary.BigEndian.AppendUint32(append(b, thrifty), uint32(t.features)), 0, 0)
 }
 
 func decodeTerms(b [termsSize]byte) terms {
@@ -71,6 +74,7 @@ func decodeTerms(b [termsSize]byte) terms {
 		settings:    settings{min(binary.BigEndian.Uint32(b[4:]), math.MaxInt32), b[24]&1 != 0},
 		incarnation: binary.BigEndian.Uint64(b[8:]),
 		sequence:    binary.BigEndian.Uint64(b[16:]),
+		features:    Features(binary.BigEndian.Uint32(b[25:])),
 	}
 }
 
@@ -118,7 +122,7 @@ func (p *peer) ourTerms() terms {
 	for p.sessionByIndex(index) != nil {
 		index = e.newIndex(p.id)
 	}
-	return terms{index, e.settings(), p.incarnation, p.sequence}
+	return terms{index, e.settings(), p.incarnation, p.sequence, e.features}
 }
 
 func (e *Endpoint) settings() settings {

@@ -34,6 +34,13 @@ const (
 	Never = time.Duration(math.MaxInt64)
 )
 
+// Features has a bit for each addition to the wire that a router understands. Friends use only those that both have.
+// The bits depend on the release alone, never on a setting, so they tell a friend nothing else.
+type Features uint32
+
+// knownFeatures are this release's. No bit has a meaning yet.
+const knownFeatures Features = 0
+
 // Wire is where an Endpoint writes datagrams.
 type Wire interface {
 	// Buffer returns room for one datagram: at least MaxDatagram bytes long.
@@ -100,6 +107,7 @@ type Info struct {
 	ProbedKbit     int           // what the path carries, by probes alone; 0 if unknown
 	PeerUplinkKbit int
 	PeerVersion    int            // wire version; 0 until heard from
+	Features       Features       // those that both friends have
 	Address        netip.AddrPort // where packets are sent
 	Carrier        Carrier        // and how
 	Datagram       int            // largest UDP payload known to pass

@@ -44,7 +44,7 @@ func (s *Site) Answer(conn net.Conn, link claim.Link) {
 		_ = send(conn, welcome{Refusal: usedUp}) // nothing follows either way
 	}
 	v := s.current()
-	if err != nil || send(conn, welcome{Key: s.key(v), Period: p.name, Leader: v.Leader}) != nil || g.Key == s.key(v) {
+	if err != nil || send(conn, welcome{Key: s.key(v), Period: p.name, Leader: v.Leader, Features: knownFeatures}) != nil || g.Key == s.key(v) {
 		return
 	}
 	switch {

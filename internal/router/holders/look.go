@@ -82,7 +82,7 @@ func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick byte,
 		link = s.Following.Invitation() // the holders' pass ends with its claim, and a wrong pass gets no reply
 	}
 	v := s.view()
-	g.Seal, g.Period = v.Leader.Seal, p.name
+	g.Seal, g.Period, g.Features = v.Leader.Seal, p.name, knownFeatures
 	g.Key, g.Proof = prove(s.secret(v), &to.under)
 	if to.Conn, err = s.Visit(ctx, link, pick, frame(g)); err != nil {
 		return nil, err

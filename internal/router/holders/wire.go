@@ -32,12 +32,19 @@ const (
 	silentAfter = 14 * time.Second
 )
 
+// features has a bit for each addition to meetings that a holder understands. Two holders use only those that both have.
+type features uint32
+
+// knownFeatures are this release's. No bit has a meaning yet.
+const knownFeatures features = 0
+
 // A greeting starts each visit.
 type greeting struct {
-	Key    home.Key `json:"key"`
-	Proof  []byte   `json:"proof"` // Key's signature of the current claim, so that a retired holder cannot repeat it
-	Seal   home.Key `json:"seal,omitzero"`
-	Period uint64   `json:"period,omitempty"`
+	Key      home.Key `json:"key"`
+	Proof    []byte   `json:"proof"` // Key's signature of the current claim, so that a retired holder cannot repeat it
+	Seal     home.Key `json:"seal,omitzero"`
+	Period   uint64   `json:"period,omitempty"`
+	Features features `json:"features,omitempty"`
 	// Files is the port of a folder, if the connection is to go on as HTTP for that.
 	Files home.Port `json:"files,omitzero"`
 	// Collect says that it is to go on as HTTP for the deliveries that a follower has taken.
@@ -50,10 +57,11 @@ type greeting struct {
 
 // A welcome answers a greeting. Unless that asks for files, the visitor may then begin a meeting.
 type welcome struct {
-	Refusal string   `json:"refusal,omitempty"`
-	Key     home.Key `json:"key,omitzero"`
-	Period  uint64   `json:"period,omitempty"`
-	Leader  leader   `json:"leader,omitzero"`
+	Refusal  string   `json:"refusal,omitempty"`
+	Key      home.Key `json:"key,omitzero"`
+	Period   uint64   `json:"period,omitempty"`
+	Leader   leader   `json:"leader,omitzero"`
+	Features features `json:"features,omitempty"`
 }
 
 func (w *welcome) fromFirst() bool { return w.Key == w.Leader.Key }

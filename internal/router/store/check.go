@@ -18,7 +18,7 @@ func Check(path string) error {
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err == nil && !isVersion1(file) {
+	if err == nil && oldCellSize(file) == 0 {
 		_, err = readHeader(file, info.Size())
 	}
 	if err != nil {

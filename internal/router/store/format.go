@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ const (
 	cellsPerPage = pageSize / cellSize
 
 	magic   = "wick claims\n"
-	version = 2
+	version = 3
 )
 
 // Errors from Open.
@@ -45,7 +46,9 @@ func cellsIn(size int64) position {
 	return position(int(size/pageSize)*cellsPerPage + int(size%pageSize)/cellSize)
 }
 
-func header() []byte { return binary.BigEndian.AppendUint32([]byte(magic), version) }
+func header() []byte { return headerOf(version) }
+
+func headerOf(version uint32) []byte { return binary.BigEndian.AppendUint32([]byte(magic), version) }
 
 // checkHeader reports whether the header is whole. A crash while the file is
 // created may leave any part of it as zeros, and no records.
@@ -75,11 +78,14 @@ func appendCell(to []byte, r *claim.Record) []byte {
 
 func decodeCell(cell []byte, into *claim.Record) bool { return decodeSummed(cell[:cellSize], into) }
 
-// decodeSummed reads a record that ends with its checksum.
+// decodeSummed reads a whole cell of any version.
 func decodeSummed(cell []byte, into *claim.Record) bool {
 	record := cell[:len(cell)-crc32.Size]
 	if crc32.Checksum(record, castagnoli) != binary.BigEndian.Uint32(cell[len(record):]) {
 		return false
+	}
+	if len(cell) != cellSize {
+		record = withSpareBytes(record)
 	}
 	into.Decode(record)
 	return true
@@ -87,10 +93,7 @@ func decodeSummed(cell []byte, into *claim.Record) bool {
 
 // Records yields every whole record in the content of a store of any version, which need not be closed. A block may have several.
 func Records(content []byte) iter.Seq[*claim.Record] {
-	size := cellSize
-	if isVersion1(bytes.NewReader(content)) {
-		size = cellSize1
-	}
+	size := cmp.Or(oldCellSize(bytes.NewReader(content)), cellSize)
 	return func(yield func(*claim.Record) bool) {
 		for page := range slices.Chunk(content[min(pageSize, len(content)):], pageSize) {
 			for cell := range slices.Chunk(page, size) {

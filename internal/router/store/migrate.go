@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -14,19 +15,26 @@ import (
 	files "lanternwick.org/wick/internal/member/store"
 )
 
-// Version 1 had no room for day keys.
+// Before version 3 beacons had no spare bytes, and version 1 had no room for day keys.
 const (
-	header1   = magic + "\x00\x00\x00\x01"
-	cellSize1 = cellSize - claim.DayKeysSize
+	cellSize2 = cellSize - claim.BeaconSpareSize
+	cellSize1 = cellSize2 - claim.DayKeysSize
 )
 
-func isVersion1(file io.ReaderAt) bool {
-	found := make([]byte, len(header1))
+// oldCellSize returns 0 unless the file has an earlier version.
+func oldCellSize(file io.ReaderAt) int {
+	found := make([]byte, len(header()))
 	n, _ := file.ReadAt(found, 0) // open reports an unreadable file
-	return string(found[:n]) == header1
+	return map[string]int{string(headerOf(1)): cellSize1, string(headerOf(2)): cellSize2}[string(found[:n])]
 }
 
-// oldFile is a store of version 1, which it shows from memory in the present format. The first write that finds
+// withSpareBytes brings a record of an earlier version into the present form, in which its signatures still hold.
+func withSpareBytes(record []byte) []byte {
+	const end = claim.RecordSize - claim.BeaconSpareSize
+	return slices.Concat(record[:end], make([]byte, claim.BeaconSpareSize), record[end:])
+}
+
+// oldFile is a store of an earlier version, which it shows from memory in the present format. The first write that finds
 // room replaces the file, atomically. So a full disk keeps no router from starting after an upgrade.
 type oldFile struct {
 	path     string
@@ -34,7 +42,7 @@ type oldFile struct {
 	replaced *os.File
 }
 
-// openOld reads a store of version 1, closes its file, and returns the size that it has in the present format.
+// openOld reads a store of an earlier version, closes its file, and returns the size that it has in the present format.
 func openOld(file *os.File) (*oldFile, int64, error) {
 	err := file.Sync() // as in open
 	disk.DropCache(file)

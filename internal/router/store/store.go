@@ -79,7 +79,7 @@ func openFile(file *os.File, finished func()) (*File, error) {
 	if err = errors.Join(err, disk.SyncDir(filepath.Dir(file.Name()))); err != nil {
 		return nil, err
 	}
-	if !isVersion1(file) {
+	if oldCellSize(file) == 0 {
 		return open(osFile{file}, info.Size(), finished)
 	}
 	old, size, err := openOld(file)

@@ -333,7 +333,7 @@ func TestADamagedCellIsNoticedAndCostsOnlyItself(t *testing.T) {
 }
 
 func TestOtherFilesAreRefusedAndLeftAlone(t *testing.T) {
-	for content, want := range map[string]error{"my diary": ErrNotStore, magic + "\x00\x00\x00\x03": ErrVersion} {
+	for content, want := range map[string]error{"my diary": ErrNotStore, magic + "\x00\x00\x00\x04": ErrVersion} {
 		path := filepath.Join(t.TempDir(), "claims")
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
@@ -420,6 +420,35 @@ func TestTheStoredSampleLoads(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The sample is from release 0.6.0. It has seven blocks on two pages, and the odd ones have day keys.
+func TestAStoreWithoutSpareBytesOpensWhole(t *testing.T) {
+	sample, err := os.ReadFile("testdata/claims-v2")
+	path := filepath.Join(t.TempDir(), "claims")
+	if err := errors.Join(err, os.WriteFile(path, sample, 0o600), Check(path), reopen(path), reopen(path)); err != nil {
+		t.Fatal(err)
+	}
+	upgraded, err := os.ReadFile(path)
+	records := slices.Collect(Records(upgraded))
+	if err != nil || !bytes.HasPrefix(upgraded, header()) || len(records) != 7 {
+		t.Fatalf("%d records: %v", len(records), err)
+	}
+	for i, r := range records {
+		block := byte(i + 1)
+		if !(claim.Signatures{}).Signed(claim.Network{}, r) || r.Claim != (claim.BlockKey{block}).Sign(claim.Network{}, 1, claim.ServingKey{block}) ||
+			!slices.Equal(r.Beacon.Heralds(), []claim.Address{{block}}) || (r.DayKeys != "") != (block%2 == 1) {
+			t.Errorf("block %d: %v", block, r)
+		}
+	}
+}
+
+func TestSpareBytesAreStored(t *testing.T) {
+	want, got := record(1, 1), new(claim.Record)
+	copy(want.Beacon[claim.BeaconSize-claim.BeaconSpareSize:], bytes.Repeat([]byte{0xff}, claim.BeaconSpareSize))
+	if !decodeCell(appendCell(nil, want), got) || *got != *want {
+		t.Errorf("%v became %v", want, got)
+	}
 }
 
 // FuzzOpen checks that any file either is refused or works as a store.

@@ -1,0 +1,67 @@
+package node_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/nodemesh"
+)
+
+// laterFriends makes each payload look like one from a later release, with unknown kinds in all its parts.
+type laterFriends struct{ tunnel.Handler }
+
+func (l laterFriends) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
+	parts, _ := node.SplitPayload(payload)
+	parts.Directory = slices.Concat([]byte{0xff, 0, 1, 0xff}, parts.Directory)
+	parts.Frames = slices.Concat([]byte{0x7f, 0, 1, 0xff}, parts.Frames)
+	l.Handler.Deliver(now, p, parts.Append([]byte{0x80, 0, 1, 0xff}))
+}
+
+func withEverySpareByte(r claim.Record, key claim.ServingKey) *claim.Record {
+	copy(r.Beacon[claim.BeaconSize-claim.BeaconSpareSize:], bytes.Repeat([]byte{0xff}, claim.BeaconSpareSize))
+	r.Beacon.Sign(key, &r.Claim, r.DayKeys)
+	return &r
+}
+
+func TestAMeshWithALaterReleaseAgreesAndServes(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 10, 1)
+	for _, r := range m.Routers[:5] {
+		r.Adjust = func(c *node.Config) {
+			c.Intercept = func(h tunnel.Handler) tunnel.Handler { return laterFriends{h} }
+		}
+	}
+	m.Start()
+	owner, later, late := m.Routers[0], m.Routers[3], m.Routers[7]
+	block := owner.Claim(2)
+	late.Kill()
+
+	record, key := later.Record(block), owner.Held[0].Key
+	record.Beacon = key.Announce(&record.Claim, &record.Beacon, record.Beacon.Salt(), record.Beacon.Heralds(), record.DayKeys)
+	want := withEverySpareByte(record, key)
+	later.Node.Directory().Offer(want)
+	origin, doorKey := claim.NewDoor(nodemesh.Network, m.Secret())
+	origin.Beacon = withEverySpareByte(claim.Record{Claim: origin.Claim, Beacon: origin.Beacon}, doorKey).Beacon
+	if err := later.Node.Table().Originate(m.Loop.Now(), origin); err != nil {
+		t.Fatal(err)
+	}
+	later.Flush()
+	m.Run(5 * time.Second)
+	late.Start()
+	m.Run(10 * time.Second)
+
+	for _, r := range m.Routers {
+		if got := r.Record(block); got != *want || r.Node.Directory().Digest() != owner.Node.Directory().Digest() {
+			t.Errorf("router %d has the beacon %x", r.Number, got.Beacon)
+		}
+		if way := r.Node.Table().Route(origin.Claim.Address(nodemesh.Network), nil); !way.Local && len(way.Hops) == 0 {
+			t.Errorf("router %d has no route to the later door", r.Number)
+		}
+	}
+	late.Fetch(block, 100).From(owner, promised)
+}

@@ -1,0 +1,47 @@
+# Room for later releases
+
+## Problem
+
+Friends must have equal wire versions, and the version had risen four times by 0.6.0. Each time all members had to upgrade together.
+The last rise protected only a few new fields in `leg.Wish` and in a session's `hello` and `reply`. Payload sections, routing and directory
+messages and leg records already skipped unknown kinds. Tunnels, flow frames, beacons, fixed messages and session records did not.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Two whole protocols side by side | Not built. Each router would keep and test both |
+| A version in each hello or beacon | Not built. A friend could match its change to a restart, and name the owner or reader |
+| Fields of variable length | Not built. A later release's messages would differ in length, and so mark its routers |
+| Feature bits, spare bytes and skipped kinds | Chosen. [The protocol](../docs/protocol/later.md) lists them |
+
+## Price
+
+| Where | Before | After |
+| --- | --- | --- |
+| Each of a handshake's two messages | 25 bytes of terms | 31 |
+| A record between friends, without day keys | 329 bytes | 330 |
+| A record in memory or in a post | 329 | 393 |
+| A block in `claims.db` | 819, five to a page | 1,024, four to a page |
+| `Call`, `Knock` | | 32 more each |
+| `Visit`, `Tether`, `reply` | | 16 more each |
+| The shortest hello | 400 | 412, with 4 bytes less for early data |
+
+A leg pads a branch's header to a multiple of 256 bytes. With the shortest hello, a call still takes 768 and a visit 512, which it now fills exactly.
+A call with two inner signatures takes 1,024, where it took 768.
+
+## Wrong guesses
+
+- Sending all 64 spare bytes of each beacon looked harmless. A newcomer's catch-up of 25,000 records then took 14.6 MB, over its test's limit of 13.
+  Friends now send a count and leave out the last zeros. Every router sends a record in the same form, so its length names no sender.
+- The hash of a beacon first covered its zeros too. That changed which of two stored beacons wins a tie, and the lab's stored logs. Both the hash and the
+  signature now leave unused spare bytes out, so what 0.6.0 stored holds unchanged.
+- Four bytes of feature bits would have made terms of 29 bytes. A handshake's message goes in three equal parts, so the terms have 31.
+- A hello of 400 bytes no longer held a request of 150, which `session.TestAHellosLengthSaysLittleOfItsPath` demands.
+
+Comparing lengths also found that [a door's reply was a byte too short](bugs/doors-reply-is-a-byte-shorter.md).
+
+## Tests
+
+Each layer has a `later_test.go`, in which a peer sets every spare byte or bit, or sends unknown kinds. In `node.TestAMeshWithALaterReleaseAgreesAndServes`,
+ten routers must store such a beacon unchanged, also one that was off, and have a route to such a door.
