@@ -24,7 +24,7 @@ messages and leg records already skipped unknown kinds. Tunnels, flow frames, be
 | A record in memory or in a post | 329 | 393 |
 | A block in `claims.db` | 819, five to a page | 1,024, four to a page |
 | `Call`, `Knock` | | 32 more each |
-| `Visit`, `Tether`, `reply` | | 16 more each |
+| `Visit`, `Tether` | | 16 more each |
 | The shortest hello | 400 | 412, with 4 bytes less for early data |
 
 A leg pads a branch's header to a multiple of 256 bytes. With the shortest hello, a call still takes 768 and a visit 512, which it now fills exactly.
@@ -36,6 +36,10 @@ A call with two inner signatures takes 1,024, where it took 768.
   Friends now send a count and leave out the last zeros. Every router sends a record in the same form, so its length names no sender.
 - The hash of a beacon first covered its zeros too. That changed which of two stored beacons wins a tie, and the lab's stored logs. Both the hash and the
   signature now leave unused spare bytes out, so what 0.6.0 stored holds unchanged.
+- Replies first got 16 further bytes (25d46a64). A holder sends two for each visit, and under a tenfold overload at 256 kbit/s the share of its leg that is
+  finished answers fell from 73.3% to 72.3%, over 24 seeds. `node.TestAnOverloadedSiteKeepsItsGuardAndFillsItsLegWithFinishedAnswers` then failed, with 68% for 70%.
+  A reply needs none: one that attaches nothing has 24 unread bytes, and one that attaches can be followed by skipped records. The share is then 73.2%.
+  That test counts whole pages of 4% each, and 3 of those seeds fail it with 0.6.0 too, so other changes may well tip it.
 - Four bytes of feature bits would have made terms of 29 bytes. A handshake's message goes in three equal parts, so the terms have 31.
 - A hello of 400 bytes no longer held a request of 150, which `session.TestAHellosLengthSaysLittleOfItsPath` demands.
 

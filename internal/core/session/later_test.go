@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"errors"
+	"math"
 	"testing"
 
 	"lanternwick.org/wick/internal/core/channel"
@@ -27,7 +28,7 @@ func TestAHelloWithEverySpareByteSetIsAnswered(t *testing.T) {
 
 func TestAReplyWithEverySpareByteSetIsUnderstood(t *testing.T) {
 	r := newRig()
-	s := r.reader.Dial(claim.Link{}, Service{Port: 80}, nil)
+	s := r.reader.Dial(claim.Link{}, Service{Kind: Ping}, nil)
 	r.blocked = func(*path) bool { return true }
 	r.step(1)
 	end, far := r.flows.Pipe()
@@ -36,7 +37,7 @@ func TestAReplyWithEverySpareByteSetIsUnderstood(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.Send(fixed.Append(nil, &reply{Outcome: outcomeAttached, Spare: allSet}))
+	c.Send(fixed.Append(nil, &reply{Outcome: outcomePong, Received: math.MaxUint64, Ticket: ticket{[8]byte(allSet[:]), [8]byte(allSet[:])}}))
 	answer, _ := end.ReadRecord()
 	r.paths[0].near.WriteRecord(answer)
 	if r.step(2); !s.Established() {
