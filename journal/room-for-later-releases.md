@@ -19,7 +19,7 @@ messages and leg records already skipped unknown kinds. Tunnels, flow frames, be
 
 | Where | Before | After |
 | --- | --- | --- |
-| Each of a handshake's two messages | 25 bytes of terms | 31 |
+| Each of a handshake's two messages | 25 bytes of terms | 25 |
 | A record between friends, without day keys | 329 bytes | 330 |
 | A record in memory or in a post | 329 | 393 |
 | A block in `claims.db` | 819, five to a page | 1,024, four to a page |
@@ -40,7 +40,11 @@ A call with two inner signatures takes 1,024, where it took 768.
   finished answers fell from 73.3% to 72.3%, over 24 seeds. `node.TestAnOverloadedSiteKeepsItsGuardAndFillsItsLegWithFinishedAnswers` then failed, with 68% for 70%.
   A reply needs none: one that attaches nothing has 24 unread bytes, and one that attaches can be followed by skipped records. The share is then 73.2%.
   That test counts whole pages of 4% each, and 3 of those seeds fail it with 0.6.0 too, so other changes may well tip it.
-- Four bytes of feature bits would have made terms of 29 bytes. A handshake's message goes in three equal parts, so the terms have 31.
+- The terms first grew by six bytes, since a handshake's message goes in three equal parts. They now keep their length: the sender's incarnation, which the hello
+  has anyway, is bound by the pre-shared key, and its eight bytes hold the bits and four spare ones.
+  The six bytes moved every seeded run of a tunnel, and two tests then failed, for faults that 0.6.0 has too. Neither fault is fixed.
+  Three friends on a line of 64 kbit/s [lost a tunnel](bugs/friends-swamp-a-slow-line.md) with 7 of 200 seeds, and with 11 in 0.6.0, so that test's 16 seeds pass about half of all changes.
+  In one run of `tunnel.TestExactlyOnceThroughEveryFault`, a ping was still due after `Flush`, which costs one wake-up.
 - A hello of 400 bytes no longer held a request of 150, which `session.TestAHellosLengthSaysLittleOfItsPath` demands.
 
 Comparing lengths also found that [a door's reply was a byte too short](bugs/doors-reply-is-a-byte-shorter.md).

@@ -24,7 +24,7 @@ func (e *Endpoint) leads(friend PublicKey) bool {
 var cipherSuite = noise.NewCipherSuite(curve.X25519, noise.CipherAESGCM, noise.HashSHA256)
 
 const (
-	termsSize        = 31
+	termsSize        = 25
 	noiseMessageSize = 32 + termsSize + tagSize
 	attemptSize      = 8
 
@@ -46,12 +46,11 @@ type settings struct {
 }
 
 // terms is the payload of both Noise messages.
-// It has the index (4 bytes), the uplink in kbit/s (4), the incarnation (8), the sequence's name (8), whether the sender is thrifty (1),
-// its features (4), and two unread bytes, with which the messages divide into equal parts.
+// It has the index (4 bytes), the uplink in kbit/s (4), the features (4), spare bytes (4), the sequence's name (8), and whether the sender is thrifty (1).
 type terms struct {
 	index uint32 // the sender's name for the session
 	settings
-	incarnation uint64
+	incarnation uint64 // it comes in the hello, and presharedKey vouches for it
 	sequence    uint64 // the one that the sender could resume, or 0
 	features    Features
 }
@@ -59,22 +58,21 @@ type terms struct {
 func (t terms) encode() []byte {
 	b := binary.BigEndian.AppendUint32(make([]byte, 0, termsSize), t.index)
 	b = binary.BigEndian.AppendUint32(b, t.uplinkKbit)
-	b = binary.BigEndian.AppendUint64(b, t.incarnation)
+	b = append(binary.BigEndian.AppendUint32(b, uint32(t.features)), 0, 0, 0, 0)
 	b = binary.BigEndian.AppendUint64(b, t.sequence)
-	var thrifty byte
 	if t.thrifty {
-		thrifty = 1
+		return append(b, 1)
 	}
-	return append(binary.BigEndian.AppendUint32(append(b, thrifty), uint32(t.features)), 0, 0)
+	return append(b, 0)
 }
 
-func decodeTerms(b [termsSize]byte) terms {
+func decodeTerms(b [termsSize]byte, incarnation uint64) terms {
 	return terms{
 		index:       binary.BigEndian.Uint32(b[:]) & indexMask,
 		settings:    settings{min(binary.BigEndian.Uint32(b[4:]), math.MaxInt32), b[24]&1 != 0},
-		incarnation: binary.BigEndian.Uint64(b[8:]),
+		incarnation: incarnation,
 		sequence:    binary.BigEndian.Uint64(b[16:]),
-		features:    Features(binary.BigEndian.Uint32(b[25:])),
+		features:    Features(binary.BigEndian.Uint32(b[8:])),
 	}
 }
 
@@ -223,12 +221,12 @@ func (p *peer) respond(now time.Duration, incarnation uint64, initiation []byte)
 		return nil
 	}
 	secret, ciphertext := p.followersSecret(now, attemptName(initiation), payload[termsSize:])
-	if state.SetPresharedKey(secret.key) != nil {
+	if state.SetPresharedKey(secret.presharedKey(incarnation, p.incarnation)) != nil {
 		return nil
 	}
-	ours, theirs := p.ourTerms(), decodeTerms([termsSize]byte(payload))
+	ours, theirs := p.ourTerms(), decodeTerms([termsSize]byte(payload), incarnation)
 	response, fromLeader, toLeader, err := state.WriteMessage(ciphertext, ours.encode())
-	if err != nil || theirs.incarnation != incarnation {
+	if err != nil {
 		return nil
 	}
 	s := newSession(now, state, toLeader, fromLeader, ours, theirs)
@@ -252,16 +250,16 @@ func (p *peer) receiveResponse(now time.Duration, from Way, h hello) bool {
 	p.attempt = nil // Noise forbids going on after a failure, too
 	split := len(message) - noiseMessageSize
 	secret := p.leadersSecret(now, a, message[:split])
-	if a.state.SetPresharedKey(secret.key) != nil {
+	if a.state.SetPresharedKey(secret.presharedKey(p.incarnation, h.incarnation)) != nil {
 		return false
 	}
 	payload, toFollower, fromFollower, err := a.state.ReadMessage(nil, message[split:])
 	if err != nil {
 		return false
 	}
-	s := newSession(now, a.state, toFollower, fromFollower, a.ours, decodeTerms([termsSize]byte(payload)))
+	s := newSession(now, a.state, toFollower, fromFollower, a.ours, decodeTerms([termsSize]byte(payload), h.incarnation))
 	s.secret, s.settledAt = secret, a.message.settledAt(now)
-	if s.theirs.incarnation != h.incarnation || !p.adopt(now, s, from) {
+	if !p.adopt(now, s, from) {
 		return false
 	}
 	p.ping(now)

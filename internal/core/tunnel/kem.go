@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"crypto/mlkem"
+	"fmt"
 	"time"
 )
 
@@ -18,6 +19,15 @@ type kemSecret struct {
 	attempt attemptName // in which it was agreed
 	key     []byte
 	made    time.Duration
+}
+
+// presharedKey ties a handshake to both friends' incarnations, so it fails if the hellos around it name others. It is nil for an empty secret.
+func (s kemSecret) presharedKey(leader, follower uint64) []byte {
+	if s.key == nil {
+		return nil
+	}
+	key := derive(s.key, fmt.Sprintf("wick tunnel incarnations %016x %016x", leader, follower))
+	return key[:]
 }
 
 // secret returns that of the current session, or else the zero value.

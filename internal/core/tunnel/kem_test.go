@@ -17,6 +17,16 @@ func leaderFirst(t *testing.T, seed uint64) (n *network, leader, follower *route
 }
 
 // A leader that has lost its ML-KEM key knows all that a recorder would who can break X25519.
+func TestThePresharedKeyDependsOnBothIncarnations(t *testing.T) {
+	secret, keys := kemSecret{key: []byte{1}}, map[string]bool{}
+	for _, pair := range [][2]uint64{{1, 3}, {3, 1}, {1, 5}, {5, 3}} {
+		keys[string(secret.presharedKey(pair[0], pair[1]))] = true
+	}
+	if len(keys) != 4 || (kemSecret{}).presharedKey(1, 3) != nil {
+		t.Errorf("there are %d keys, or an empty secret gives one", len(keys))
+	}
+}
+
 func TestEveryX25519KeyTogetherOpensNoSession(t *testing.T) {
 	for _, hasKEMKey := range []bool{true, false} {
 		n, leader, follower := leaderFirst(t, 1)
