@@ -82,7 +82,25 @@ func toldOffline(q *record.Request, s spell) bool {
 
 // hasNoTunnel reports whether a router has been alone for long enough to know it.
 func (h *history) hasNoTunnel(router int, at record.Time) bool {
-	return slices.ContainsFunc(h.spells[router], func(s spell) bool { return s.from+tunnelLimit < at && at < s.until-slack })
+	return slices.ContainsFunc(h.spells[router], func(s spell) bool { return s.from+tunnelLimit < at && at < s.until-slack }) &&
+		!h.hadStoppingFriend(router, at-tunnelLimit, at)
+}
+
+// hadStoppingFriend reports whether, at some moment of a stretch, a router had a link that was not cut
+// to a friend who had been told to stop, and had yet to send its last word on that link.
+func (h *history) hadStoppingFriend(router int, from, until record.Time) bool {
+	for _, friend := range h.friends(router) {
+		var stopped record.Time
+		cut := func(e epoch) bool { return e.cuts[[2]int{router, friend}]+e.cuts[[2]int{friend, router}] > 0 }
+		for _, f := range h.faults[friend] {
+			if f.Kind == record.Stop {
+				stopped = f.At
+			} else if begin, end := max(from, stopped), min(until, f.At); f.Kind == record.LastWord && f.Friend == router && begin <= end && !h.always(begin, end, cut) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func aloneAnswersNobody(h *history, v *Verdict) {

@@ -237,6 +237,38 @@ func TestOnlyTheTimeAloneIsExcusedAndNothingIsAnsweredInIt(t *testing.T) {
 	}
 }
 
+func TestAStoppingFriendIsGoneWithItsLastWord(t *testing.T) {
+	const s = time.Second
+	lastWord := func(at time.Duration, to int) record.Fault {
+		return record.Fault{At: at, Kind: record.LastWord, Router: 1, Friend: to}
+	}
+	cut := func(at time.Duration) record.Fault {
+		return record.Fault{At: at, Kind: record.Cut, Router: 2, Friend: 1}
+	}
+	// Router 2's only friend is told to stop at 110 s, and router 2 answers its member at 120 s.
+	for name, c := range map[string]struct {
+		faults []record.Fault
+		breach bool
+	}{
+		"it says nothing more":             {nil, true},
+		"it still speaks":                  {[]record.Fault{lastWord(125*s, 2)}, false},
+		"it spoke 1.9 s before":            {[]record.Fault{lastWord(118*s+s/10, 2)}, false},
+		"it spoke 2.1 s before":            {[]record.Fault{lastWord(118*s-s/10, 2)}, true},
+		"it speaks only to another":        {[]record.Fault{lastWord(125*s, 0)}, true},
+		"it has been deaf for 1.9 s":       {[]record.Fault{lastWord(125*s, 2), cut(118*s + s/10)}, false},
+		"it has been deaf for 2.1 s":       {[]record.Fault{lastWord(125*s, 2), cut(118*s - s/10)}, true},
+		"it lingers only at its next stop": {[]record.Fault{{At: 130 * s, Kind: record.Up, Router: 1}, {At: 131 * s, Kind: record.Stop, Router: 1}, lastWord(135*s, 2)}, true},
+	} {
+		r := sample(t)
+		r.Faults = r.Faults[:len(r.Faults)-2] // without the cut and the mend
+		addFaults(r, append(c.faults, record.Fault{At: 110 * s, Kind: record.Stop, Router: 1}, record.Fault{At: 146 * s, Kind: record.Up, Router: 1})...)
+		r.Arrivals[own].At = 120 * s
+		if got := broken(t, r); slices.Contains(got, "alone") != c.breach {
+			t.Errorf("%s: broken are %v", name, got)
+		}
+	}
+}
+
 const offline = "the site cannot be reached just now: your router is offline, with no friend up"
 
 func TestAnOfflineReaderIsExcusedOnlyIfItWasToldSo(t *testing.T) {

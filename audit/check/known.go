@@ -205,12 +205,31 @@ func (h *history) resetBy(q *record.Request) string {
 	return ""
 }
 
-// blamedBy names the bug that a wrongly blamed clock looks like, if another router's had been slow by over 30 s.
+// leastWitnesses is how many routers must agree on a time before another takes their word.
+const leastWitnesses = 3
+
+// clockLead finds, in a rekey's complaint, how far its router's clock was said to be ahead.
+var clockLead = regexp.MustCompile(`clock is (\S+) ahead of`)
+
+// blamedBy names the bug that a wrongly blamed clock looks like. Since its router last started,
+// enough routers to outvote the rest were joined to it at once, each as slow as the rekey has said.
 func (h *history) blamedBy(blame record.Fault) string {
-	if slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
-		return f.Kind == record.WrongClock && f.Router != blame.Router && f.At < blame.At && h.clockOf(f.Router, f.At) < f.At-30*time.Second
-	}) {
-		return slowWitnesses
+	said := clockLead.FindStringSubmatch(blame.Detail)
+	if said == nil {
+		return ""
+	}
+	lead, _ := time.ParseDuration(said[1]) // what is no duration is no lead
+	for _, e := range h.epochs[h.epochAt(h.lastUp(blame.Router, blame.At)) : h.epochAt(blame.At)+1] {
+		witnesses := 0
+		for other := range h.Routers {
+			slow := e.from - h.clockOf(other, e.from)
+			if e.joins(blame.Router, other) && slow > 30*time.Second && (slow-lead).Abs() <= 2*time.Second {
+				witnesses++
+			}
+		}
+		if witnesses >= leastWitnesses {
+			return slowWitnesses
+		}
 	}
 	return ""
 }

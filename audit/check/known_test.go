@@ -198,12 +198,40 @@ func TestARefusalIsNotExpectedOfAFollowerThatHasStoppedCopying(t *testing.T) {
 	expectOnly(t, "the edit was 26 s old when a holder left", r, "open", followerAlone, false)
 }
 
-func TestARekeyIsExpectedToBlameARightClockOnlyBesideASlowOne(t *testing.T) {
-	for off, expected := range map[string]bool{"-24h": true, "24h": false, "0s": false} {
+func TestARekeyIsExpectedToBlameARightClockOnlyOnTheWordOfThreeSlowOnes(t *testing.T) {
+	const s, aDayAhead = time.Second, "this machine's clock is 24h0m1s ahead of other routers'"
+	slow := []string{"-24h", "-24h", "-24h"}
+	for _, c := range []struct {
+		name     string
+		clocks   []string
+		said     string
+		faults   []record.Fault
+		expected bool
+	}{
+		{"three are a day slow", slow, aDayAhead, nil, true},
+		{"one of them has left since", slow, aDayAhead, []record.Fault{{At: 55 * s, Kind: record.Kill, Router: 3}}, true},
+		{"two are", []string{"-24h", "-24h", "0s"}, aDayAhead, nil, false},
+		{"three are fast", []string{"24h", "24h", "24h"}, aDayAhead, nil, false},
+		{"three slow ones disagree", []string{"-24h", "-24h", "-1h"}, aDayAhead, nil, false},
+		{"it names another lead", slow, "this machine's clock is 1h0m0s ahead of other routers'", nil, false},
+		{"it calls the clock slow", slow, "this machine's clock is 24h0m0s behind other routers'", nil, false},
+		{"they are too little slow to fail a rekey", []string{"-20s", "-20s", "-20s"}, "clock is 20s ahead of", nil, false},
+		{"one was out of reach", slow, aDayAhead, []record.Fault{{At: 49 * s, Kind: record.Cut, Router: 3}}, false},
+		{"the router has restarted since one left", slow, aDayAhead, []record.Fault{
+			{At: 55 * s, Kind: record.Kill, Router: 3}, {At: 56 * s, Kind: record.Kill}, {At: 57 * s, Kind: record.Up},
+		}, false},
+	} {
 		r := sample(t)
-		addFaults(r, record.Fault{At: 50 * time.Second, Kind: record.WrongClock, Router: 1, Detail: off}, record.Fault{At: time.Minute, Kind: record.BlamedClock})
+		for _, off := range c.clocks {
+			router, final := r.Settings[0].Routers, *census(r, record.Final, 1)
+			final.Router = router
+			r.Settings[0].Routers++
+			r.Settings[0].Links, r.Censuses = append(r.Settings[0].Links, [2]int{0, router}), append(r.Censuses, final)
+			addFaults(r, record.Fault{At: 50 * s, Kind: record.WrongClock, Router: router, Detail: off}, record.Fault{At: 51 * s, Kind: record.Up, Router: router})
+		}
+		addFaults(r, append(c.faults, record.Fault{At: time.Minute, Kind: record.BlamedClock, Detail: c.said})...)
 		for _, state := range []string{"open", "fixed"} {
-			expectOnly(t, "another clock is off by "+off, r, state, slowWitnesses, expected && state == "open")
+			expectOnly(t, c.name, r, state, slowWitnesses, c.expected && state == "open")
 		}
 	}
 }

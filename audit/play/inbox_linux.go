@@ -105,7 +105,7 @@ func (r *router) insist(ctx context.Context, args ...string) error {
 		if err == nil || !r.running(ctx, time.Second) {
 			return err
 		} else if exitedWith(err, 4) && strings.Contains(err.Error(), vouch) {
-			r.note(record.BlamedClock, 0, "")
+			r.note(record.BlamedClock, 0, err.Error())
 			args = []string{"rekey", inboxName, vouch} // as the message says: the command itself has taken effect
 		}
 	}

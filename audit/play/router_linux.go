@@ -179,6 +179,18 @@ func (r *router) start(ctx context.Context) error {
 	return nil
 }
 
+// stop asks the router to end, and records for how long it then kept each tunnel.
+func (r *router) stop() {
+	asked := r.clock.now()
+	r.note(record.Stop, 0, "")
+	r.end(syscall.SIGTERM)
+	for _, friend := range r.plan.Friends(r.id) {
+		if last := r.clock.Booted + record.Time(r.wires[[2]int{r.id, friend}].lastSent.Load()); last > asked {
+			r.record.Add(record.Entry{Fault: &record.Fault{At: last, Kind: record.LastWord, Router: r.id, Friend: friend}})
+		}
+	}
+}
+
 // end signals the router, kills its member's commands, and waits for all of them.
 func (r *router) end(signal os.Signal) {
 	r.mu.Lock()

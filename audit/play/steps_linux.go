@@ -24,8 +24,7 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		r.note(record.Kill, 0, "")
 		r.end(os.Kill)
 	case plan.Stop:
-		r.note(record.Stop, 0, "")
-		r.end(syscall.SIGTERM)
+		r.stop()
 	case plan.Start:
 		r.restarted.Store(true)
 		return r.start(ctx)

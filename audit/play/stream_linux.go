@@ -64,7 +64,9 @@ func (w *wire) pump(ctx context.Context, from, to net.Conn, fromRouter bool) {
 		defer close(delayed)
 		for buffer, err := make([]byte, piece), error(nil); err == nil; {
 			var n int
-			n, err = from.Read(buffer)
+			if n, err = from.Read(buffer); fromRouter && n > 0 {
+				w.lastSent.Store(int64(sinceBoot()))
+			}
 			delayed <- datagram{time.Now().Add(delay), bytes.Clone(buffer[:n])}
 		}
 	}()

@@ -24,6 +24,7 @@ type wire struct {
 	plugged     *atomic.Bool  // the router's switch for all its wires
 	sent        *atomic.Int64 // the router's count of bytes
 	cuts        atomic.Int32  // of what the router sends
+	lastSent    atomic.Int64  // when the router last sent anything, by sinceBoot
 }
 
 type datagram struct {
@@ -81,6 +82,7 @@ func (w *wire) run() {
 		case from == w.router && w.cuts.Load() == 0 && rand.Float64() >= w.Loss && len(delayed) < wireQueue:
 			if due, fits := path.carry(time.Now(), n); fits {
 				w.sent.Add(int64(n))
+				w.lastSent.Store(int64(sinceBoot()))
 				delayed <- datagram{due, bytes.Clone(buffer[:n])}
 			}
 		}

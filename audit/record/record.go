@@ -68,6 +68,7 @@ type FaultKind string
 const (
 	Kill        FaultKind = "kill"
 	Stop        FaultKind = "stop"
+	LastWord    FaultKind = "last word" // the last that Router sent to Friend, if that was after its Stop
 	PowerLoss   FaultKind = "power loss"
 	Crash       FaultKind = "crash" // the router ended, or would not start, by itself
 	Up          FaultKind = "up"
@@ -82,7 +83,7 @@ const (
 	TightDisk   FaultKind = "tight disk" // it has less room than an inbox leaves free
 	SlowDisk    FaultKind = "slow disk"
 	WrongClock  FaultKind = "wrong clock"
-	BlamedClock FaultKind = "blamed clock" // a rekey has failed, saying that its router's is wrong
+	BlamedClock FaultKind = "blamed clock" // a rekey has failed, saying in Detail that its router's is wrong
 	Unmount     FaultKind = "unmount"      // of the disk with its folder or copy
 	Remount     FaultKind = "remount"
 	Starved     FaultKind = "starved of CPU" // by other programs; it excuses nothing
