@@ -39,3 +39,5 @@ require (
 	github.com/pmezard/go-difflib v1.0.0 // indirect
 	golang.org/x/tools v0.53.0 // indirect
 )
+
+ignore ./out

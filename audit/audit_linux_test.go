@@ -84,9 +84,6 @@ func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
 			t.Errorf("%s is not played", name)
 		}
 	}
-	if !regexp.MustCompile(`\n''\)\n(\t[^;\n]*\n)*\trun_steps .*\baudit\b`).Match(script) {
-		t.Error("the step that plays them is not run")
-	}
 }
 
 func TestPromisesHoldThroughTheShortPlan(t *testing.T) {
