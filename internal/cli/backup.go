@@ -11,9 +11,10 @@ func backupCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE [NAME...]",
 		Short: "Write your sites' keys and services to an encrypted file",
-		Long: "Write your sites' keys, links and what they publish to an encrypted file: all sites, or just\n" +
-			"those named. The passphrase may come from $WICK_PASSPHRASE. The published files\nthemselves, your friends and this router's identity are not in it.",
-		Example:           "wick backup /media/stick/sites.age",
+		Long: "Write your sites' keys, links and what they publish to a new encrypted file: all sites, or just\n" +
+			"those named. If FILE is a folder, the file goes there, named by the time. The passphrase may come\n" +
+			"from $WICK_PASSPHRASE. The published files, your friends and this router's identity are not in it.",
+		Example:           "wick backup /media/stick",
 		Args:              arguments(1, unlimited),
 		ValidArgsFunction: a.complete(1, unlimited, blockNames),
 	}
@@ -34,13 +35,17 @@ func backupCommand(a *app) *cobra.Command {
 			return err
 		}
 		contents.Origin = backup.OriginOf(dir)
+		path, err := key.placeBackup(args[0])
+		if err != nil {
+			return err
+		}
 		if err := key.forWriting(recipients); err != nil {
 			return err
 		}
-		if err := key.writeBackup(args[0], contents); err != nil {
+		if err := key.writeBackup(path, contents); err != nil {
 			return err
 		}
-		a.sayf("Wrote %s and %s to %s. The published files are not in it.", plural(len(contents.Blocks), "site"), plural(len(contents.Keys), "site key"), args[0])
+		a.sayf("Wrote %s and %s to %s. The published files are not in it.", plural(len(contents.Blocks), "site"), plural(len(contents.Keys), "site key"), path)
 		if len(contents.Seeds) > 0 && owner.Ring.Removed {
 			a.sayf("It also holds a recovery phrase that you have restored here. That owns none of the sites that you claim later.")
 		} else if len(contents.Seeds) > 0 {

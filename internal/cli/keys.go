@@ -190,6 +190,10 @@ func onePhraseCovers(network claim.Network, ring *home.Keyring, seed phrase.Seed
 
 // moveKeysToFile erases the keys once a lasting disk has given them back.
 func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret, fresh bool) error {
+	path, err := key.placeBackup(path)
+	if err != nil {
+		return err
+	}
 	for _, needed := range []string{path, key.keyFile} {
 		if err := checkSafeKeeping(dir, needed); err != nil {
 			return err
@@ -198,7 +202,7 @@ func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret, f
 	if err := key.forWriting(nil); err != nil {
 		return err
 	}
-	err := dir.RemoveKeys(network, func(state *home.State, ring *home.Keyring) error {
+	err = dir.RemoveKeys(network, func(state *home.State, ring *home.Keyring) error {
 		if len(ring.Seeds) == 0 && (fresh || len(ring.Keys) == 0 && !ring.Removed) { // beside keys that came without their phrase, a new one would mislead
 			ring.Removed = false
 			ring.EnsureSeed()

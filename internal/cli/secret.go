@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"filippo.io/age"
-	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 	"golang.org/x/text/unicode/norm"
@@ -48,7 +47,7 @@ func readingSecret(a *app, cmd *cobra.Command) *secret {
 // writingSecret gives cmd the flags for writing one.
 func writingSecret(a *app, cmd *cobra.Command) *secret {
 	s := readingSecret(a, cmd)
-	cmd.Flags().BoolVar(&s.force, "force", false, "replace FILE even if something in it is then lost")
+	cmd.Flags().BoolVar(&s.force, "force", false, "replace FILE, and lose whatever it holds")
 	return s
 }
 
@@ -209,87 +208,47 @@ func (s *secret) checkUnpublished(path string) error {
 	return nil
 }
 
-// writeBackup replaces an older backup only if nothing is lost with it, and returns once the disk has given the new one back.
+// placeBackup returns the file that a backup will go to. In a folder that is a new one, named by the time.
+// A file that exists is never written without --force: no router can tell that what it lacks was given up on purpose.
+func (s *secret) placeBackup(path string) (string, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, time.Now().Format("sites-2006-01-02-150405.000")+".age")
+	}
+	if _, err := os.Lstat(path); err == nil && !s.force {
+		return "", backupExists(path)
+	}
+	return path, s.checkUnpublished(path)
+}
+
+func backupExists(path string) error {
+	return fmt.Errorf("%s exists, and may hold what this router has lost: choose another name, or name a folder to get a new file each time", path)
+}
+
+// writeBackup returns once the disk has given the backup back. The path is one that placeBackup returned.
 func (s *secret) writeBackup(path string, contents *backup.Backup) error {
-	if err := s.checkUnpublished(path); err != nil {
-		return err
-	}
-	unlock, err := takeTurnAt(path)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	info, err := os.Stat(path)
-	write := store.WriteFile
-	if _, absent := os.Lstat(path); absent != nil {
-		write = store.CreateFile // another machine may be making it too
-	}
-	if key, missing := os.Stat(s.keyFile); err == nil && missing == nil && os.SameFile(info, key) {
-		return fmt.Errorf("%s cannot be both the backup and its key file", path)
-	}
-	if err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a file: name one, such as sites.age", path)
-	}
-	if err == nil && info.Size() > 0 && !s.force {
-		if old, err := s.openBackup(path); err != nil {
-			return fmt.Errorf("%s exists, and is not a backup that opens the same way: choose another name, or add --force", path)
-		} else if err := checkReplaces(contents, old); err != nil {
-			return fmt.Errorf("%s %w", path, err)
+	write := store.CreateFile
+	if info, err := os.Stat(path); err == nil && s.force {
+		if key, err := os.Stat(s.keyFile); err == nil && os.SameFile(info, key) {
+			return fmt.Errorf("%s cannot be both the backup and its key file", path)
 		}
+		if !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is not a file: name one, such as sites.age", path)
+		}
+		write = store.WriteFile
 	}
 	sealed, err := contents.Seal(s.recipients...)
 	if err != nil {
 		return err
 	}
-	if err := write(path, sealed); err != nil {
+	if err := write(path, sealed); errors.Is(err, fs.ErrExist) {
+		return backupExists(path)
+	} else if err != nil {
 		return err
 	}
 	if stored, err := disk.ReadBack(path); err != nil || !bytes.Equal(stored, sealed) {
 		return fmt.Errorf("the disk does not give back what was written to %s: use another disk", path)
 	}
 	return nil
-}
-
-// checkReplaces names all that --force would give up, in words that follow the old backup's path.
-func checkReplaces(contents, old *backup.Backup) error {
-	lost, ended := contents.Lacks(old)
-	all := strings.Join(slices.Concat(lost, ended), ", ")
-	switch {
-	case !contents.Replaces(old):
-		return fmt.Errorf("holds keys that this router does not, which would be lost%s: choose another name, or add --force", either(all != "", ", and so would "+all, ""))
-	case len(lost) > 0:
-		return fmt.Errorf("holds %s, which the new backup lacks, so that would be lost: restore it first, choose another name, or add --force", all)
-	case len(ended) > 0:
-		return fmt.Errorf("holds %s. New links have ended that, and this router does not list whoever had it. "+
-			"If they are to read on, first run \"wick link add\". If not, add --force this once", all)
-	}
-	return nil
-}
-
-// backupTurn is how long a command waits for another that writes the same backup.
-const backupTurn = time.Minute
-
-// takeTurnAt has the commands of all routers take turns at a backup, or one could replace what it has not checked.
-// The lock is a file of ours, since a member's script may have locked the backup or its folder.
-func takeTurnAt(path string) (done func(), _ error) {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), backupTurn)
-	defer cancel()
-	for {
-		lock := flock.New(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".wick-lock"))
-		_, err := lock.TryLockContext(ctx, 20*time.Millisecond)
-		if errors.Is(err, context.DeadlineExceeded) {
-			return nil, fmt.Errorf("another command is still writing %s: try again when it has ended", path)
-		}
-		held, _ := lock.Stat()
-		// Not every disk has locks, and a backup must be possible there too. Whoever had the lock before has removed its file.
-		if there, _ := os.Stat(lock.Path()); err != nil || os.SameFile(held, there) {
-			return func() { _, _ = os.Remove(lock.Path()), lock.Close() }, nil
-		}
-		_ = lock.Close()
-	}
 }
 
 func (s *secret) openBackup(path string) (*backup.Backup, error) {

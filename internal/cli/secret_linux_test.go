@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/internal/harness/foreigndisk"
+	"lanternwick.org/wick/internal/harness/isolate"
 )
 
 func TestCtrlCAtAPassphraseLeavesTheTerminalAsItWas(t *testing.T) {
@@ -41,5 +44,11 @@ func TestCtrlCAtAPassphraseLeavesTheTerminalAsItWas(t *testing.T) {
 	m.check(err)
 	if err := cmd.Wait(); err == nil || !echoes() {
 		t.Errorf("the command ends with %v, and the terminal shows what is typed: %v", err, echoes())
+	}
+}
+
+func TestOfRoutersThatWriteOneBackupToAStickOnlyOneSucceeds(t *testing.T) {
+	if isolate.Test(t) {
+		writeSideBySide(t, foreigndisk.ExFAT(t))
 	}
 }

@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,17 +16,16 @@ import (
 )
 
 func TestOfRoutersThatWriteOneBackupSideBySideOnlyOneSucceeds(t *testing.T) {
-	for _, there := range []bool{false, runtime.GOOS != "windows"} {
-		stick := t.TempDir()
-		file := filepath.Join(stick, "blocks.age")
-		if there {
-			if err := os.WriteFile(file, nil, 0o600); err != nil {
-				t.Fatal(err)
-			}
-		}
-		script := flock.New(stick, flock.SetFlag(os.O_RDONLY))
-		_ = script.Lock() // as "flock FOLDER wick backup" does, where a folder can be locked
-		defer script.Close()
+	writeSideBySide(t, t.TempDir())
+}
+
+func writeSideBySide(t *testing.T, stick string) {
+	keyFile := filepath.Join(t.TempDir(), "key")
+	script := flock.New(stick, flock.SetFlag(os.O_RDONLY))
+	_ = script.Lock() // as "flock FOLDER wick backup" does, where a folder can be locked
+	defer script.Close()
+	for round := range 10 {
+		file := filepath.Join(stick, fmt.Sprint(round, ".age"))
 		var all sync.WaitGroup
 		var written atomic.Int32
 		for range 8 {
@@ -35,7 +34,7 @@ func TestOfRoutersThatWriteOneBackupSideBySideOnlyOneSucceeds(t *testing.T) {
 				t.Fatal(err)
 			}
 			cmd := backupCommand(&app{out: io.Discard, progress: io.Discard, path: dir.Path("")})
-			cmd.SetArgs([]string{file, "--key-file", filepath.Join(stick, "key")})
+			cmd.SetArgs([]string{file, "--key-file", keyFile})
 			cmd.SilenceErrors, cmd.SilenceUsage = true, true
 			all.Go(func() {
 				if cmd.Execute() == nil {

@@ -103,12 +103,9 @@ func TestContentIsChecked(t *testing.T) {
 
 func TestPartialBackupOwnsNothingElse(t *testing.T) {
 	owner := router(t, "essays", "poems")
-	whole, part := of(owner), of(owner, "poems")
+	part := of(owner, "poems")
 	if len(part.Seeds) != 0 || len(part.Keys) != 1 || len(part.Blocks) != 1 || part.Keys[0].Name != "poems" {
 		t.Errorf("the backup of poems is %+v", part)
-	}
-	if !whole.Replaces(part) || !whole.Replaces(whole) || part.Replaces(whole) || part.Replaces(of(owner, "essays")) {
-		t.Error("a backup replaces exactly those whose keys it has")
 	}
 }
 

@@ -43,7 +43,15 @@ func CreateFile(path string, data []byte) error {
 		if err == nil || errors.Is(err, fs.ErrExist) {
 			return errors.Join(err, os.Remove(from))
 		}
-		return os.Rename(from, to) // a memory stick's file system has no links
+		// A memory stick's file system has no links. There an empty file wins the name first.
+		empty, err := os.OpenFile(to, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+		if err != nil {
+			return err
+		}
+		if err = errors.Join(empty.Close(), os.Rename(from, to)); err != nil {
+			discard(to)
+		}
+		return err
 	})
 }
 
