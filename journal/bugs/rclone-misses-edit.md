@@ -8,7 +8,7 @@ State: fixed. Rank 2. Harm: wrong answer.
 
 **Cause.** A file's date was made up from its content, since a true one would tell when the writer is awake. So it went backwards at half of all changes.
 
-**Fix.** Each entry of the edition has a revision, which begins at random and rises with each change. The date of a `HEAD` moves on by 18 hours with each, and the content picks the second. A `HEAD` that finds a change waits up to 5 s for a scan to stamp it. [An old disk still sets it back](old-disk-sets-dates-back.md).
+**Fix.** Each entry of the edition has a revision, which begins at random and rises with each change. The date of a `HEAD` moves on by 18 hours with each, and the content picks the second. A `HEAD` that finds a change waits up to 5 s for a scan to stamp it. An old disk still set it back, so [revisions are gone](old-disk-sets-dates-back.md).
 
 **Cost.** A reader who asks twice learns how often the file changed in between, as one who kept asking always could. Editions are stored in version 2. Every date changes once, so `rclone sync` fetches all files again.
 

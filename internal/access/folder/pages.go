@@ -124,7 +124,6 @@ func (v *view) serveFile(w http.ResponseWriter, r *http.Request, t target, asPag
 		return
 	}
 	defer file.close()
-	v.noteRevision(r, t.name, file)
 	if v.OneFile {
 		w.Header().Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": file.name}))
 	}

@@ -10,23 +10,16 @@ import (
 	"net/http"
 	"strings"
 	"time"
-
-	"lanternwick.org/wick/internal/core/edition"
-	"lanternwick.org/wick/internal/disk"
 )
 
 // Programs such as wget know no entity tags, and ask only whether a file is newer than the date that came with their
 // copy. A true date would tell when the writer is awake. So the date is made up from the content: of all the seconds
-// in each period, one stands for it. See journal/folder-versions.md.
+// in each period, one stands for it. The reader's own router dates the answer to a HEAD. See journal/folder-versions.md.
 const (
 	datePeriod = 1 << 24     // seconds; a changed file is mistaken for the old one once in so many changes
 	firstDate  = 323_000_000 // in 1980, before which ZIP archives and memory sticks have no dates
 	// lastDate, in 2020, ends the dates of downloads. So none lies in the future, and no clock is needed to tell.
 	lastDate = 1_600_000_000
-	// A HEAD's date moves on by revisionStep with each change to the file. It begins anew before it would reach 2027.
-	firstRising  = lastDate + datePeriod
-	revisionStep = 1 << 16
-	revisions    = 2400
 )
 
 // dateAfter returns the first date for a tag that is not before the date of the reader's copy. wget drops a reply
@@ -37,34 +30,6 @@ func (t tag) dateAfter(copied time.Time) time.Time {
 		date += (behind + datePeriod - 1) / datePeriod * datePeriod
 	}
 	return time.Unix(date, 0).UTC()
-}
-
-// risingDate returns the date of a HEAD for one revision of a file.
-func (v *view) risingDate(t tag) time.Time {
-	return time.Unix(firstRising+int64(v.revision%revisions)*revisionStep+int64(binary.BigEndian.Uint32(t[16:])%revisionStep), 0).UTC()
-}
-
-// noteRevision is told which file a reply has. A HEAD waits until that is stamped, or the next edit could get the same revision.
-func (v *view) noteRevision(r *http.Request, name string, file *content) {
-	p := v.pathOf(name)
-	entries, has := v.holder.Edition().At(p), contentOf(file.size, file.sum)
-	if r.Method == http.MethodHead && v.Copy == nil && has.Kind == edition.File && !v.stamped.At(p).Is(has) {
-		for due := time.Now().Add(scanWait); time.Now().Before(due) && v.ctx.Err() == nil; v.errand.sleep(disk.FineTick) {
-			v.hints.add(name)
-			v.joinScan(func(*scan) {}).awaitFor(v.ctx, v.errand, time.Until(due))
-			if now := v.site().Holder().Edition().At(p); len(now) > 0 && !v.stamped.Covers(now[0].Stamp) && now[0].Content.Kind != edition.Unhashed {
-				entries = now
-				break
-			}
-		}
-	}
-	v.revision = 0
-	for _, e := range entries {
-		v.revision = max(v.revision, e.Revision)
-	}
-	if !entries.Is(has) && v.revision > 0 { // it is the version before
-		v.revision--
-	}
 }
 
 // A tag stands for one content, at every holder of a site.
@@ -88,10 +53,8 @@ func isConditional(r *http.Request) bool {
 // send answers with content, a part of it, or the news that the reader's copy is current. Without a sum it has no tag.
 func (v *view) send(w http.ResponseWriter, r *http.Request, sum [sha256.Size]byte, content io.ReadSeeker) {
 	var t tag
-	var rising time.Time
 	if sum != [sha256.Size]byte{} {
 		t = v.tag(sum)
-		rising = v.risingDate(t)
 		w.Header().Set("ETag", t.header())
 		w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
 		w.Header().Set("Wick-Resumable", "yes") // a program may give digests too, but is never asked twice
@@ -101,22 +64,17 @@ func (v *view) send(w http.ResponseWriter, r *http.Request, sum [sha256.Size]byt
 	}
 	w.Header().Set("Cache-Control", "no-cache") // or a browser would keep a file with so old a date for years
 	isPage := strings.Contains(w.Header().Get("Content-Type"), "html")
-	if date, dated := t.dateFor(r, isPage, rising); dated {
+	if date, dated := t.dateFor(r, isPage); dated {
 		w.Header().Set("Last-Modified", date.Format(http.TimeFormat))
 	}
 	// If the content fails midway, the reply is shorter than it says, and its connection is closed.
-	http.ServeContent(w, t.withoutDates(r, isPage, rising), "", time.Time{}, content)
+	http.ServeContent(w, t.withoutDates(r, isPage), "", time.Time{}, content)
 }
 
 // dateFor returns the date that a reply gives, if any.
-func (t tag) dateFor(r *http.Request, isPage bool, rising time.Time) (_ time.Time, dated bool) {
+func (t tag) dateFor(r *http.Request, isPage bool) (_ time.Time, dated bool) {
 	if t == nil {
 		return time.Time{}, false
-	}
-	// Whoever asks with HEAD compares dates by itself. If it looks for a later one than its last HEAD had, as rclone can, it finds one at each
-	// change. If it looks for a later one than its download had, as wget can, it always finds one.
-	if r.Method == http.MethodHead {
-		return rising, true
 	}
 	// wget follows no link of a page whose date shows it to be current, so its mirror would go stale.
 	copied, err := http.ParseTime(r.Header.Get("If-Modified-Since")) // without one, any date is later
@@ -125,12 +83,12 @@ func (t tag) dateFor(r *http.Request, isPage bool, rising time.Time) (_ time.Tim
 }
 
 // withoutDates returns a request whose conditions name tags in place of dates, which cannot be compared as times.
-func (t tag) withoutDates(r *http.Request, isPage bool, rising time.Time) *http.Request {
+func (t tag) withoutDates(r *http.Request, isPage bool) *http.Request {
 	if !isConditional(r) {
 		return r
 	}
 	r = r.Clone(r.Context())
-	has := func(date time.Time) bool { return t != nil && (date.Equal(rising) || t.dateAfter(date).Equal(date)) }
+	has := func(date time.Time) bool { return t != nil && t.dateAfter(date).Equal(date) }
 	// Only the very date shows that a part belongs to the reader's copy. A whole reply joins nothing, whatever date is asked for.
 	if date, err := http.ParseTime(r.Header.Get("If-Unmodified-Since")); err == nil && r.Header.Get("Range") != "" && r.Header.Get("If-Match") == "" && !has(date) {
 		r.Header.Set("If-Match", `""`)

@@ -40,7 +40,7 @@ func TestWhoeverComparesTheDateOfAHeadSeesEachEdit(t *testing.T) {
 			must(t, err)
 			downloaded, err := http.ParseTime(get(h, "/"+name).Header().Get("Last-Modified"))
 			must(t, err)
-			if now == before || now != head(h, "/"+name).Get("Last-Modified") || downloaded.Year() != 1980 || asked.Year() < 2020 || asked.Year() > 2021 {
+			if now == before || now != head(h, "/"+name).Get("Last-Modified") || downloaded.Year() != 1980 || !asked.Equal(downloaded) {
 				t.Fatalf("%s: after %q came %q, and a download has %v", name, before, now, downloaded)
 			}
 			before = now
@@ -64,19 +64,5 @@ func TestConditionsOnDatesFollowRFC9110(t *testing.T) {
 	}
 	if reply := get(h, "/a.html", "If-Modified-Since", get(h, "/a.html").Header().Get("Last-Modified")); reply.Code != http.StatusOK || reply.Header().Get("Last-Modified") != "" {
 		t.Errorf("wget would follow no link after %d %v", reply.Code, reply.Header())
-	}
-}
-
-func TestWhoeverTakesOnlyLaterDatesSeesEachEdit(t *testing.T) {
-	h := folderOf(t, nil)
-	var copied time.Time
-	for _, text := range "abcdefgaba" {
-		put(t, h, "a.txt", string(text))
-		date, err := http.ParseTime(head(h, "/a.txt").Get("Last-Modified"))
-		must(t, err)
-		if !date.After(copied) {
-			t.Errorf("an edit took the date from %v to %v", copied, date)
-		}
-		copied = date
 	}
 }

@@ -36,7 +36,6 @@ type view struct {
 	stamped edition.Edition // the site's, without what the request has noted
 	// unchecked says that a reader wants the latest list, and a follower has yet to hear which that is.
 	unchecked bool
-	revision  uint64
 
 	// These are the first holder's.
 	tree      *tree // nil if the top is away

@@ -7,7 +7,6 @@
 package edition
 
 import (
-	"crypto/sha256"
 	"errors"
 	"iter"
 	"slices"
@@ -155,13 +154,6 @@ func (d *draft) stamp(p Path, e Entry) {
 	}
 	d.last.Count++
 	e.Stamp, e.At = d.last, d.now
-	replaced := d.At(p)
-	for _, before := range replaced {
-		e.Revision = min(max(e.Revision, before.Revision+1), maxRevision)
-	}
-	if len(replaced) == 0 { // readers see it, and must not learn how many drafts came before their first visit
-		e.Revision = uint64(sha256.Sum256(append(d.last.Run[:], p.Name...))[0])
-	}
 	d.set(p, Entries{e})
 	if p.Folder < reserved {
 		d.path = d.last

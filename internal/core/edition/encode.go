@@ -20,9 +20,8 @@ const (
 const (
 	maxCount  = 1 << 62
 	doubtFlag = 0x80
-	// An entry's revision shares a number with the length of its earlier contents, so those of version 1 have revision 0.
-	revisionUnit = 128
-	maxRevision  = 1 << 40
+	// The number of an entry's earlier contents is below earlierUnit. Stored editions may add a multiple of that, which means nothing.
+	earlierUnit = 128
 )
 
 // ErrMalformed is the error for bytes that no holder has written.
@@ -144,7 +143,7 @@ func appendChange(b []byte, c Change, seen Vector) []byte {
 
 // appendEntry leaves out the stamp.
 func appendEntry(b []byte, e Entry) []byte {
-	b = appendNumber(appendContent(binary.AppendVarint(b, e.At), e.Content, e.Doubt), uint64(len(e.Earlier))+e.Revision*revisionUnit)
+	b = appendNumber(appendContent(binary.AppendVarint(b, e.At), e.Content, e.Doubt), uint64(len(e.Earlier)))
 	for _, short := range e.Earlier {
 		b = binary.BigEndian.AppendUint64(b, uint64(short))
 	}
@@ -276,9 +275,9 @@ func (r *reader) content(p Path) (c Content, flag bool) {
 func (r *reader) entry(p Path, stamp Stamp) Entry {
 	e := Entry{Stamp: stamp, At: r.signed()}
 	e.Content, e.Doubt = r.content(p)
-	counts := r.number((maxRevision+1)*revisionUnit - 1)
-	e.Revision, e.Earlier = counts/revisionUnit, slices.Grow(e.Earlier, int(counts%revisionUnit))
-	for range counts % revisionUnit {
+	earlier := int(r.number(maxCount) % earlierUnit)
+	e.Earlier = slices.Grow(e.Earlier, earlier)
+	for range earlier {
 		e.Earlier = append(e.Earlier, ShortHash(binary.BigEndian.Uint64(r.bytes(8))))
 	}
 	r.need(len(e.Earlier) <= MaxEarlier, "an entry has too many earlier contents")

@@ -67,12 +67,11 @@ const MaxEarlier = 64
 
 // An Entry is one stamped state of a path.
 type Entry struct {
-	Stamp    Stamp
-	At       int64 // Unix milliseconds on the first holder's clock, or 0; only for history, never for order
-	Content  Content
-	Earlier  []ShortHash // the contents that the path had before, the most recent first
-	Revision uint64      // one more than the last entry's, from a random start
-	Doubt    bool        // the folder went back unwatched, and Content is what the site had until then
+	Stamp   Stamp
+	At      int64 // Unix milliseconds on the first holder's clock, or 0; only for history, never for order
+	Content Content
+	Earlier []ShortHash // the contents that the path had before, the most recent first
+	Doubt   bool        // the folder went back unwatched, and Content is what the site had until then
 }
 
 // isNew reports whether the entry has a file that the path has never had before.

@@ -195,7 +195,7 @@ func TestAFileOfVersion1OpensWholeAndIsWrittenAnew(t *testing.T) {
 	must(t, s.Save(h))
 	data, err = os.ReadFile(path)
 	must(t, err)
-	if _, again := open(t, path); data[len(magic)] != version || whole(again) != whole(h) || again.Edition().At(page)[0].Revision != 1 {
+	if _, again := open(t, path); data[len(magic)] != version || whole(again) != whole(h) || !again.Edition().At(page).Is(file("", "again").Content) {
 		t.Errorf("it is of version %d, and has %+v", data[len(magic)], again.Edition().At(page))
 	}
 }

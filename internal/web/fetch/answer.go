@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"lanternwick.org/wick/internal/web/message"
 )
@@ -55,6 +56,14 @@ func (a *answer) isFeed() bool {
 }
 
 func ofFolder(head *message.Head) bool { return head != nil && head.Has(resumable) && head.Has(digest) }
+
+// dateLook gives a folder's answer to a HEAD the reader's present time. Whoever asks so compares dates by itself, and only
+// "now" is never older than an edit. The holder cannot say it: that would show its clock.
+func dateLook(head *message.Head, method string) {
+	if method == http.MethodHead && ofFolder(head) {
+		head.Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+	}
+}
 
 // span is a range of a file, as in Content-Range.
 type span struct{ first, last, total int64 }

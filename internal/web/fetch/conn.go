@@ -253,6 +253,7 @@ func (c *Conn) note(part message.Part) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if part.Head != nil && !c.requests.raw {
+		dateLook(part.Head, c.requests.method())
 		c.answer = newAnswer(part.Head, c.requests.beginAnswer(part.Head))
 	}
 	if part.Last {
@@ -279,10 +280,7 @@ func (c *Conn) expectsAnswer() bool {
 func (c *Conn) asked() (method string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.requests.waiting) == 0 {
-		return ""
-	}
-	return c.requests.waiting[0].method
+	return c.requests.method()
 }
 
 func (c *Conn) turnRaw() {

@@ -79,6 +79,14 @@ func (rs *requests) add(head *message.Head, to Stream) {
 	rs.waiting, rs.kept = append(rs.waiting, r), rs.kept+r.size
 }
 
+// method is that of the request whose answer is due, if any.
+func (rs *requests) method() string {
+	if len(rs.waiting) == 0 {
+		return ""
+	}
+	return rs.waiting[0].method
+}
+
 // beginAnswer takes the head of the oldest request's final answer, and reports whether that request is safe to repeat.
 func (rs *requests) beginAnswer(head *message.Head) (safe bool) {
 	r := rs.waiting[0]
