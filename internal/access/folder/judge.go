@@ -60,7 +60,7 @@ func findTraces(file *item, content io.ReaderAt, size int64) (metadata.Traces, e
 	}
 	defer giveBack()
 	watched := &watchedReader{ReaderAt: content}
-	traces := metadata.Find(file.place, io.NewSectionReader(watched, 0, size))
+	traces := metadata.Find(withoutQuery(file.place), io.NewSectionReader(watched, 0, size))
 	return traces, watched.err
 }
 

@@ -4,6 +4,7 @@ package folder
 
 import (
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -29,9 +30,13 @@ func TestTypesStateOnlyWhatIsKnown(t *testing.T) {
 		{"ESSAY.DOCX", "PK\x03\x04", "application/vnd.openxmlformats-officedocument.wordprocessingml.document"},
 		{"drawing.kra", "PK\x03\x04", "application/octet-stream"},
 		{"letter.rtf", `{\rtf1}`, "application/rtf"},
+		{"menu.js?ver=3.7.1", "run()", "text/javascript; charset=utf-8"},
+		{"Style.CSS@ver=2", "p{}", "text/css; charset=utf-8"},
+		{"feed.xml?page=2.html", "<p>", "text/html; charset=utf-8"},
+		{"why?.draft", "<p>", "text/plain; charset=utf-8"},
 		{"empty", "", "text/plain; charset=utf-8"},
 	} {
-		reply := get(folderOf(t, map[string]string{c.name: c.text}), "/"+c.name)
+		reply := get(folderOf(t, map[string]string{c.name: c.text}), "/"+url.PathEscape(c.name))
 		if got := reply.Header().Get("Content-Type"); got != c.want || reply.Body.String() != c.text {
 			t.Errorf("%s went out as %q, with %d bytes", c.name, got, reply.Body.Len())
 		}

@@ -11,7 +11,7 @@ import (
 // contentType states only what is known of a file. A browser believes the header before the page's own word,
 // so it names an encoding only if the whole text is in it, and the text itself names no other.
 func contentType(name string, content *content) string {
-	extension := strings.ToLower(path.Ext(name))
+	extension := strings.ToLower(path.Ext(withoutQuery(name)))
 	kind, known := contentTypes[extension]
 	if !known {
 		kind, _, _ = strings.Cut(http.DetectContentType(content.head()), ";")
@@ -31,6 +31,17 @@ func contentType(name string, content *content) string {
 		}
 	}
 	return kind + "; charset=utf-8"
+}
+
+// withoutQuery returns the part of a name whose ending tells the file's type. Programs that archive a site keep an address's query in
+// the name, behind a question mark, or an at sign where a disk allows none. A known ending at the very end wins, since they add those too.
+func withoutQuery(name string) string {
+	isTyped := func(name string) bool { return contentTypes[strings.ToLower(path.Ext(name))] != "" }
+	folder, file := path.Split(name)
+	if query := strings.IndexAny(file, "?@"); query > 0 && !isTyped(file) && isTyped(file[:query]) {
+		return folder + file[:query]
+	}
+	return name
 }
 
 var declaration = regexp.MustCompile(`(?i)(?:<meta\s[^>]*charset\s*=|^<\?xml\s[^>]*encoding\s*=|^@charset)\s*["']?([\w-]+)`)
