@@ -24,15 +24,18 @@ func writeSideBySide(t *testing.T, stick string) {
 	script := flock.New(stick, flock.SetFlag(os.O_RDONLY))
 	_ = script.Lock() // as "flock FOLDER wick backup" does, where a folder can be locked
 	defer script.Close()
+	var routers [8]*home.Dir
+	for i := range routers {
+		var err error
+		if routers[i], err = home.Create(t.TempDir(), config.Default()); err != nil {
+			t.Fatal(err)
+		}
+	}
 	for round := range 10 {
 		file := filepath.Join(stick, fmt.Sprint(round, ".age"))
 		var all sync.WaitGroup
 		var written atomic.Int32
-		for range 8 {
-			dir, err := home.Create(t.TempDir(), config.Default())
-			if err != nil {
-				t.Fatal(err)
-			}
+		for _, dir := range routers {
 			cmd := backupCommand(&app{out: io.Discard, progress: io.Discard, path: dir.Path("")})
 			cmd.SetArgs([]string{file, "--key-file", keyFile})
 			cmd.SilenceErrors, cmd.SilenceUsage = true, true
