@@ -1,11 +1,17 @@
 # shrunk-file-stays-in-doubt
 
-State: not shown. Rank 1. Harm: wrong answer.
+State: fixed. Rank 1. Harm: wrong answer.
 
-After a first router's directory was put back, a file that had shrunk gave 503 for 120 s in spite of further edits, and a restore to that time gave an older version and reported success.
+A page that a rebuild had shortened gave 503 for good, in spite of further edits, if no router had the longer version. A restore to that time gave an older version and reported success.
 
-**Found by.** An independent check of a record of readers' requests, by a model, in one of five runs under faults. The restored version was 98 s out of date. In another run, a file whose deletion was in doubt was restored as present, 112 s after that deletion.
+**Found by.** An independent check of a record of readers' requests, by a model, in one of five runs under faults. A script then showed it in three of three: while the second router is off, a page is lengthened, the first router stops, and the site is built anew with that page a little shorter.
 
-**Cause.** It is not traced. `folder/truncated.go` compares a shorter file with the longer version, and probably never decides if no router has those bytes. A history has what was published, and a restore does not count a doubt as unsure.
+**Cause.** A shorter file may be a restore that broke off, so `folder/truncated.go` compares it with the longer version at another holder. It took "nobody has it" for "nobody is within reach", and tried again at each scan.
 
-**The try.** A probe on real routers showed the 503 in 1 of 5 runs, and `wick status` named the file. Its three controls passed. No script shows it reliably, and no fix has been tried.
+**Fix.** A relay now tells the two apart. Once every follower has said that it lacks the longer version, the shorter file is published, as it is at a site without followers. The restore's part belongs to [the history](../history.md).
+
+**Tried and failed.** To end the doubt at any write that the router watches was considered, and not built. A restore that is still running looks the same, and the rule above covers the case without it.
+
+**Elsewhere.** While a follower is off, the doubt stays, since it may have the longer version. `wick status` names the file, and `wick confirm` ends it.
+
+**Test.** `e2e.TestARebuiltPageIsServedIfNoRouterHasTheLongerOne` gets 503 without the fix.

@@ -41,7 +41,8 @@ type Site interface {
 	CatchUp(context.Context) bool
 	// HasChanged reports whether the first holder is within reach, and has a change at a name that it has yet to stamp.
 	HasChanged(ctx context.Context, name string) bool
-	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile.
+	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile,
+	// and with ErrNobodyHas once every other holder has said that it lacks the content.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// RelayPage also fails so after a few seconds, if an earlier state can be shown.
 	RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
@@ -52,6 +53,9 @@ type Site interface {
 
 // ErrReplaced says that a file could not be relayed, and that asking anew would give something else.
 var ErrReplaced = errors.New("the file has been replaced")
+
+// ErrNobodyHas says that a content could not be relayed, and that no holder which has it is merely out of reach.
+var ErrNobodyHas = errors.New("no router of the site has that version")
 
 // ErrOlder says that a mirror has had later files than this holder's.
 var ErrOlder = errors.New("this router's files are older")

@@ -3,6 +3,7 @@ package folder
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 
 // A restore that breaks off leaves a truncated file, whose content is new although nobody has written it. So where a missing
 // file would be in doubt, a shorter one counts as missing too, until another holder has shown that it ends otherwise.
+// If no holder has the longer version, there is nothing better to keep, just as at a site without followers.
 const (
 	// copyBlock divides the size of each write by the usual programs that copy, also if it is of an earlier version.
 	copyBlock = 512
@@ -128,7 +130,9 @@ func (h *Handler) endsAlike(ctx context.Context, place string, short shortening)
 	size := min(short.disk.Size, comparedEnd)
 	from, theirs := short.disk.Size-size, make([]byte, size)
 	stream, err := h.site().Relay(ctx, entryOf(short.name, short.site), from, size)
-	if err != nil {
+	if errors.Is(err, ErrNobodyHas) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	defer stream.Close()

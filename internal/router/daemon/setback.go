@@ -82,8 +82,12 @@ func (f publishedFolder) editionProblems() (problems []string) {
 		if count > len(names) {
 			names = append(names, fmt.Sprintf("and %d more", count-len(names)))
 		}
-		problems = append(problems, fmt.Sprintf("some %s, so second routers and mirrors keep theirs, and readers get the later version or none (%s): fetch those back with \"wick mirror LINK %s\"%s",
-			older, strings.Join(names, ", "), naming.Quote(f.Folder), orConfirm))
+		effect, remedy := "readers do not get them", "the site has no second router to fetch the later ones from, so put those back yourself"
+		if f.files.Site.Followed() {
+			effect = "second routers and mirrors keep theirs, and readers get the later version or none"
+			remedy = fmt.Sprintf("fetch those back with \"wick mirror LINK %s\"", naming.Quote(f.Folder))
+		}
+		problems = append(problems, fmt.Sprintf("some %s, so %s (%s): %s%s", older, effect, strings.Join(names, ", "), remedy, orConfirm))
 	case f.site.MirrorIsAhead():
 		problems = append(problems, "wick cannot tell whether the "+older+", so a mirror keeps its own: bring any later ones back from there"+orConfirm)
 	}

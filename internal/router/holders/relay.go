@@ -112,6 +112,7 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 		from *meeting
 	}
 	answers, open, asked := make(chan answer), map[*meeting]bool{}, map[*meeting]time.Time{}
+	lacking := map[home.Key]bool{}
 	for found, last := time.Now(), (time.Time{}); ctx.Err() == nil; {
 		news, now := p.news.rung(), p.present()
 		if now == nil {
@@ -148,11 +149,14 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 				return a.gift, a.from, nil
 			}
 			delete(open, a.from)
-			asked[a.from] = time.Now()
+			asked[a.from], lacking[a.from.key] = time.Now(), a.Status == http.StatusNotFound
 		case <-news:
 		case <-time.After(askEvery / 4):
 		case <-ctx.Done():
 		}
+	}
+	if p.first() && !slices.ContainsFunc(p.followers(p.view()), func(key home.Key) bool { return !lacking[key] }) {
+		return &gift{}, nil, folder.ErrNobodyHas
 	}
 	return &gift{}, nil, errOutOfReach
 }
