@@ -109,7 +109,11 @@ func (h *Handler) Scan(ctx context.Context) error {
 func (h *Handler) Glance(ctx context.Context) error { return h.awaitScan(ctx, func(*scan) {}).err }
 
 // Confirm takes the folder as it is now for what its member wants. It reports whether that has settled anything.
+// It also has every file read again, since an edit may have left no trace. In a large folder that goes on afterwards.
 func (h *Handler) Confirm(ctx context.Context) (changed bool, _ error) {
+	briefly, cancel := context.WithTimeout(ctx, h.patience())
+	defer cancel()
+	h.verify("").await(briefly)
 	before := h.awaitScan(ctx, withHashes) // so that a plain edit does not count
 	if before.err != nil {
 		return false, before.err

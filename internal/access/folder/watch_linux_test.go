@@ -347,6 +347,20 @@ func TestAWriteThatKeepsItsStampArrivesAtOnce(t *testing.T) {
 	expectArrival(t, h, "a.txt", strings.Repeat("x", 2*alwaysRead))
 }
 
+func TestToConfirmFindsAnEditThatLeavesNoTrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := published(t, t.TempDir())
+		put(t, h, "a.txt", "first")
+		settle(t, h)
+		sum := editUnseen(t, h, "a.txt")
+		settle(t, h)
+		_, err := h.Confirm(t.Context())
+		if must(t, err); h.Site.Holder().Edition().At(h.pathOf("a.txt")).Kept().Sum != sum {
+			t.Error("the site still has the old bytes")
+		}
+	})
+}
+
 func TestAnEditThatLeavesNoTraceArrivesInTime(t *testing.T) {
 	var breach error
 	synctest.Test(t, func(t *testing.T) {
