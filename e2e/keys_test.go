@@ -118,7 +118,7 @@ func TestTheRecipeForASeizure(t *testing.T) {
 	blocks := w.recipe("keys.md", "A seizure", 3)
 	w.answer(terminal, blocks[0], paper)
 	out := w.answer(terminal, blocks[1], "")
-	w.says(out, "the nickname poems", "second router is now shut off", `(?m)^essays +ada +\w+\.wick$`)
+	w.says(out, "the nickname poems", "second router is now shut off", "cut off from here can still reach the old holders", `(?m)^essays +ada +\w+\.wick$`)
 	w.answer(terminal, blocks[2], paper)
 	if strings.Contains(out, " ben ") {
 		t.Errorf("the revoked reader is back:\n%s", out)

@@ -223,7 +223,7 @@ The folder [reports](reports) has the summaries of runs that these entries cite.
 
 ## Bugs
 
-Each bug has a file that says who found it, how it showed, its cause, its fix and its test. Rank 1 is the worst. A bug that is *not shown* did not appear when it was tried.
+Each bug has a file that says who found it, how it showed, its cause, its fix and its test. Rank 1 is the worst. A bug that is *not shown* did not appear when it was tried, and a *closed* report was explained by another entry, or cannot be followed up. A *limit* is what no design removes.
 
 <!-- From journal/bugs, by "go test ./internal/harness/knownbug -update". -->
 

@@ -12,8 +12,14 @@ import (
 
 const erasuresStopped = `Any erasure that waited there is cancelled. Only a second router's own member can now erase, with "wick history erase --now".`
 
+// reachOfAClaim is all that a router can know of its new claim. The threat model has the reasons.
+const reachOfAClaim = "The new claim beats every one that this router has heard of. A router that is cut off from here can still reach the old holders, until it hears of it."
+
 // sayShutOff tells which routers the new claims have shut off.
 func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
+	if c.Rekey {
+		c.sayf(reachOfAClaim)
+	}
 	if c.Retiring != "" {
 		c.sayf("The second router %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.Retiring, naming.Quote(blocks[0].Name))
 		c.sayf(erasuresStopped)

@@ -1,6 +1,6 @@
 # early-refusals
 
-State: not shown. Rank 3. Harm: wrong answer.
+State: closed. Rank 3. Harm: wrong answer.
 
 An inbox said that it was full three times before the audit had seen it fill.
 
@@ -9,3 +9,5 @@ An inbox said that it was full three times before the audit had seen it fill.
 **Cause.** It is not known. The audit looks at a disk only once a second, so the fault may be its own. The same runs saw starved readers refuse connections early, which is [an open bug](starved-routers-refuse-and-reset.md).
 
 **The try.** Nothing was run, for lack of time.
+
+**Closed.** A later run had the same three early refusals, and there the cause was [the audit's own](audit-misses-a-nearly-full-disk.md). That this run had the same cause is an inference.

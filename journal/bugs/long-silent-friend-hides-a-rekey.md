@@ -1,6 +1,6 @@
 # long-silent-friend-hides-a-rekey
 
-State: open. Rank 2. Harm: wrong answer.
+State: limit. Rank 2. Harm: wrong answer.
 
 A router that returns can send requests to a replaced or seized holder, if the only friend who knows of the newer claim stays silent for over 20 s. A replaced holder that returns can answer in the same way, until it hears of the claim.
 
@@ -20,8 +20,10 @@ The reader can thus do nothing more, and neither can the old holder, which has n
 
 **Cost.** None.
 
-**An attempt to refute this.** A model that had not written the argument looked for anything that the returning router could have besides its friends' packets. The sealed copy that friends keep is its own past, and so lacks the rekey too. Asking far doors needs a route to them, and if one led to a router that knows, the claim would have come by it. Both meshes still look alike, so the argument stands. It is open all the same, since leases would remove it at a price in availability.
+**An attempt to refute this.** A model that had not written the argument looked for anything that the returning router could have besides its friends' packets. The sealed copy that friends keep is its own past, and so lacks the rekey too. Asking far doors needs a route to them, and if one led to a router that knows, the claim would have come by it. Both meshes still look alike, so the argument stands.
 
 **Tried and failed.** Waiting for every friend without a limit ended the bug in simulation. A router with one friend that was off or stalled then did not catch up, and two tests of that promise failed. Catching up again when a late friend comes would not help, since the requests leave before that.
+
+**A limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md), and wick now claims only what it can know.
 
 **Test.** `directory.TestAFriendThatIsLongSilentIsHeardFirst` is expected to fail.

@@ -1,6 +1,6 @@
 # old-disk-meets-removed-friend
 
-State: open. Rank 2. Harm: exposure.
+State: limit. Rank 2. Harm: exposure.
 
 On an old disk, a friend whom you have removed since has a tunnel again until another friend has brought the router up to date. Run `wick friend remove` before you start it. Up to eight routers, drawn at random, can also see that somebody has removed a friend.
 
@@ -17,5 +17,7 @@ On an old disk, a friend whom you have removed since has a tunnel again until an
 **Elsewhere.** A removed friend who is the only one up can withhold the notice, as any only friend can withhold news. A router that has not yet counted the mesh's doors still names no heralds.
 
 **Cost.** In a mesh of over 37,952 blocks the notice takes the work of a new block, about 10 ms.
+
+**A limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md), and wick now claims only what it can know.
 
 **Test.** `daemon.TestTheNoticeOfARemovedFriendLooksLikeAnyOther` fails without the fix. `home.TestAnOldDiskNeverMeetsARemovedFriend` is expected to fail.

@@ -1,6 +1,6 @@
 # wrong-witnesses-misorder-rekeys
 
-State: open. Rank 3. Harm: wrong answer.
+State: limit. Rank 3. Harm: wrong answer.
 
 A rekey can lose to an earlier one that its router has not seen, if one machine's clock was wrong and no other router contradicted it. The loser says that it is superseded, and a further rekey wins.
 
@@ -13,5 +13,7 @@ A rekey can lose to an earlier one that its router has not seen, if one machine'
 **Tried and failed.** A lead for the router that takes a site over covered 21 s of such an error, and made a rekey lose with right clocks by as much.
 
 **Elsewhere.** After a claim that was dated over 256 days ahead, [right clocks misorder claims once in each 256 days](clock-ahead-once-spoils-later-rekeys.md). A rekey by an earlier release loses to any unseen claim of this one.
+
+**A limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md), and wick now claims only what it can know.
 
 **Test.** `home.TestTheLaterOfTwoHeirsWinsThoughItsClockIsBehind`, which is expected to fail.

@@ -33,7 +33,7 @@ type bug struct {
 }
 
 var (
-	opening = regexp.MustCompile(`\A# (.+)\n\nState: (fixed|open|limit|not shown)\. Rank ([1-3])\. Harm: ([a-z ]+)\.\n\n((?:.+\n)+)`)
+	opening = regexp.MustCompile(`\A# (.+)\n\nState: (fixed|open|limit|not shown|closed)\. Rank ([1-3])\. Harm: ([a-z ]+)\.\n\n((?:.+\n)+)`)
 	marker  = regexp.MustCompile(`knownbug\.(?:Expect|Unsteady)\(\w+, "([^"]+)"`)
 	link    = regexp.MustCompile(`\[([^]]*)\]\([^)]*\)`)
 )
@@ -151,10 +151,15 @@ func summary(bugs []bug, causes []cause) string {
 			grouped += fmt.Sprintf("- **%s.** %s (%s)\n", c.title, link.ReplaceAllString(c.about, "$1"), strings.Join(links, ", "))
 		}
 	}
-	titles := []string{"Lost data", "Access and secrets", "Wrong answers", "Privacy, delays and failures"}
-	lists := []string{"", "", "", grouped}
+	const lesser, impossible = 3, 4
+	titles := []string{"Lost data", "Access and secrets", "Wrong answers", lesser: "Privacy, delays and failures", impossible: "What no design removes"}
+	lists := []string{lesser: grouped, impossible: ""}
 	for _, b := range open {
-		lists[min(b.harm, len(lists)-1)] += fmt.Sprintf("- %s ([%s](journal/bugs/%s.md))\n", b.brief(), b.kind(), b.name)
+		list := min(b.harm, lesser)
+		if b.state == "limit" {
+			list = impossible
+		}
+		lists[list] += fmt.Sprintf("- %s ([%s](journal/bugs/%s.md))\n", b.brief(), b.kind(), b.name)
 	}
 	text := fmt.Sprintf("\nThere are [%d known issues](docs/known-issues.md), each with a test that shows it.", len(inState(bugs, "open", "limit")))
 	if limits := inState(bugs, "limit"); len(limits) > 0 {
