@@ -2,6 +2,7 @@ package folder
 
 import (
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 
@@ -90,4 +91,15 @@ func numbered(pattern string) (all []string) {
 		all = append(all, pattern+string(digit))
 	}
 	return all
+}
+
+// withoutQuery returns the part of a name whose ending tells the file's type. Programs that archive a site keep an address's query in
+// the name, behind a question mark, or an at sign where a disk allows none. A known ending at the very end wins, since they add those too.
+func withoutQuery(name string) string {
+	isTyped := func(name string) bool { return contentTypes[strings.ToLower(path.Ext(name))] != "" }
+	folder, file := path.Split(name)
+	if query := strings.IndexAny(file, "?@"); query > 0 && !isTyped(file) && isTyped(file[:query]) {
+		return folder + file[:query]
+	}
+	return name
 }

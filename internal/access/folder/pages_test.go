@@ -4,7 +4,6 @@ package folder
 
 import (
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -36,7 +35,7 @@ func TestTypesStateOnlyWhatIsKnown(t *testing.T) {
 		{"why?.draft", "<p>", "text/plain; charset=utf-8"},
 		{"empty", "", "text/plain; charset=utf-8"},
 	} {
-		reply := get(folderOf(t, map[string]string{c.name: c.text}), "/"+url.PathEscape(c.name))
+		reply := get(folderOf(t, map[string]string{c.name: c.text}), "/"+c.name)
 		if got := reply.Header().Get("Content-Type"); got != c.want || reply.Body.String() != c.text {
 			t.Errorf("%s went out as %q, with %d bytes", c.name, got, reply.Body.Len())
 		}

@@ -33,17 +33,6 @@ func contentType(name string, content *content) string {
 	return kind + "; charset=utf-8"
 }
 
-// withoutQuery returns the part of a name whose ending tells the file's type. Programs that archive a site keep an address's query in
-// the name, behind a question mark, or an at sign where a disk allows none. A known ending at the very end wins, since they add those too.
-func withoutQuery(name string) string {
-	isTyped := func(name string) bool { return contentTypes[strings.ToLower(path.Ext(name))] != "" }
-	folder, file := path.Split(name)
-	if query := strings.IndexAny(file, "?@"); query > 0 && !isTyped(file) && isTyped(file[:query]) {
-		return folder + file[:query]
-	}
-	return name
-}
-
 var declaration = regexp.MustCompile(`(?i)(?:<meta\s[^>]*charset\s*=|^<\?xml\s[^>]*encoding\s*=|^@charset)\s*["']?([\w-]+)`)
 
 // contentTypes stands in for package mime, whose answers come from the operating system and so identify it.
