@@ -448,7 +448,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [moved-copy-drops-an-erasure](bugs/moved-copy-drops-an-erasure.md) | exposure | 2 | fixed |
 | [no-list-on-old-disk-misses-follower](bugs/no-list-on-old-disk-misses-follower.md) | exposure | 2 | fixed |
 | [old-disk-after-give-up](bugs/old-disk-after-give-up.md) | exposure | 2 | fixed |
-| [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
+| [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | limit |
 | [old-disk-republishes-held-back-file](bugs/old-disk-republishes-held-back-file.md) | exposure | 2 | fixed |
 | [old-disk-sends-cancelled-file](bugs/old-disk-sends-cancelled-file.md) | exposure | 2 | fixed |
 | [old-disk-undoes-withdrawal-of-returned-grant](bugs/old-disk-undoes-withdrawal-of-returned-grant.md) | exposure | 2 | fixed |
@@ -537,7 +537,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | exposure | 3 | fixed |
 | [log-names-second-router](bugs/log-names-second-router.md) | exposure | 3 | fixed |
 | [minted-doors-see-more](bugs/minted-doors-see-more.md) | exposure | 3 | open |
-| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 3 | open |
+| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 3 | limit |
 | [no-legs-ignores-first-hop-friends](bugs/no-legs-ignores-first-hop-friends.md) | exposure | 3 | fixed |
 | [old-disk-forgets-an-erasure](bugs/old-disk-forgets-an-erasure.md) | exposure | 3 | open |
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | fixed |
@@ -670,7 +670,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [same-time-edit-waits-hours](bugs/same-time-edit-waits-hours.md) | wrong answer | 1 | fixed |
 | [second-routers-publish-to-each-other](bugs/second-routers-publish-to-each-other.md) | wrong answer | 1 | fixed |
 | [seen-edit-is-taken-back](bugs/seen-edit-is-taken-back.md) | wrong answer | 1 | fixed |
-| [shrunk-file-stays-in-doubt](bugs/shrunk-file-stays-in-doubt.md) | wrong answer | 1 | not shown |
+| [shrunk-file-stays-in-doubt](bugs/shrunk-file-stays-in-doubt.md) | wrong answer | 1 | fixed |
 | [signed-cookie-is-rewritten](bugs/signed-cookie-is-rewritten.md) | wrong answer | 1 | fixed |
 | [signed-token-is-rewritten-by-http2](bugs/signed-token-is-rewritten-by-http2.md) | wrong answer | 1 | fixed |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 1 | fixed |
@@ -684,6 +684,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | wrong answer | 1 | fixed |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
 | [abandoned-takeover-repeats-a-get](bugs/abandoned-takeover-repeats-a-get.md) | wrong answer | 2 | fixed |
+| [archived-site-loses-its-scripts](bugs/archived-site-loses-its-scripts.md) | wrong answer | 2 | fixed |
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-from-before-upgrade-serves-old-files](bugs/backup-from-before-upgrade-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | wrong answer | 2 | fixed |
@@ -696,7 +697,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [edit-that-keeps-its-time-is-never-copied](bugs/edit-that-keeps-its-time-is-never-copied.md) | wrong answer | 2 | fixed |
 | [fallback-herald-speaks-for-an-absent-holder](bugs/fallback-herald-speaks-for-an-absent-holder.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
-| [follower-43s-stale](bugs/follower-43s-stale.md) | wrong answer | 2 | not shown |
+| [follower-43s-stale](bugs/follower-43s-stale.md) | wrong answer | 2 | closed |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
 | [follower-serves-where-its-first-is-dark](bugs/follower-serves-where-its-first-is-dark.md) | wrong answer | 2 | fixed |
 | [followers-list-passes-over-an-unfinished-scan](bugs/followers-list-passes-over-an-unfinished-scan.md) | wrong answer | 2 | fixed |
@@ -709,7 +710,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [leap-puts-old-files-before-later-ones](bugs/leap-puts-old-files-before-later-ones.md) | wrong answer | 2 | fixed |
 | [lenders-old-disk-hides-a-follower](bugs/lenders-old-disk-hides-a-follower.md) | wrong answer | 2 | fixed |
-| [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
+| [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) | wrong answer | 2 | limit |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
@@ -724,7 +725,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [raw-stream-that-is-a-request-is-edited](bugs/raw-stream-that-is-a-request-is-edited.md) | wrong answer | 2 | fixed |
 | [rclone-misses-edit](bugs/rclone-misses-edit.md) | wrong answer | 2 | fixed |
 | [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | wrong answer | 2 | fixed |
-| [recovery-loses-to-rekey](bugs/recovery-loses-to-rekey.md) | wrong answer | 2 | not shown |
+| [recovery-loses-to-rekey](bugs/recovery-loses-to-rekey.md) | wrong answer | 2 | closed |
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | fixed |
 | [rekeys-at-once-run-ahead](bugs/rekeys-at-once-run-ahead.md) | wrong answer | 2 | fixed |
@@ -742,10 +743,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [status-calls-a-silent-site-reachable](bugs/status-calls-a-silent-site-reachable.md) | wrong answer | 2 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 2 | open |
 | [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 2 | fixed |
-| [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | wrong answer | 2 | open |
+| [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | wrong answer | 2 | limit |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
 | [two-retirements-hide-the-floor](bugs/two-retirements-hide-the-floor.md) | wrong answer | 2 | fixed |
-| [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | wrong answer | 2 | open |
+| [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | wrong answer | 2 | limit |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [unsaved-signpost-publishes-an-edit](bugs/unsaved-signpost-publishes-an-edit.md) | wrong answer | 2 | fixed |
@@ -760,7 +761,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doctor-advises-mirror-of-wrong-port](bugs/doctor-advises-mirror-of-wrong-port.md) | wrong answer | 3 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [doctor-says-readers-wait-beside-a-follower](bugs/doctor-says-readers-wait-beside-a-follower.md) | wrong answer | 3 | fixed |
-| [early-refusals](bugs/early-refusals.md) | wrong answer | 3 | not shown |
+| [early-refusals](bugs/early-refusals.md) | wrong answer | 3 | closed |
 | [empty-neighbours-end-catching-up](bugs/empty-neighbours-end-catching-up.md) | wrong answer | 3 | fixed |
 | [follower-calls-stale-mirror-newer](bugs/follower-calls-stale-mirror-newer.md) | wrong answer | 3 | fixed |
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | fixed |
@@ -773,6 +774,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [late-takeover-repeats-a-stray-request](bugs/late-takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
+| [lone-site-is-told-to-fetch-from-nobody](bugs/lone-site-is-told-to-fetch-from-nobody.md) | wrong answer | 3 | fixed |
 | [lost-identity-hides-the-floor](bugs/lost-identity-hides-the-floor.md) | wrong answer | 3 | fixed |
 | [mending-replaces-links](bugs/mending-replaces-links.md) | wrong answer | 3 | fixed |
 | [mending-undoes-an-edit](bugs/mending-undoes-an-edit.md) | wrong answer | 3 | fixed |
@@ -783,7 +785,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nickname-drops-the-path](bugs/nickname-drops-the-path.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | fixed |
-| [old-disk-sets-dates-back](bugs/old-disk-sets-dates-back.md) | wrong answer | 3 | open |
+| [old-disk-sets-dates-back](bugs/old-disk-sets-dates-back.md) | wrong answer | 3 | fixed |
 | [proxy-changes-the-address](bugs/proxy-changes-the-address.md) | wrong answer | 3 | fixed |
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | wrong answer | 3 | fixed |
 | [rclone-keeps-an-old-page](bugs/rclone-keeps-an-old-page.md) | wrong answer | 3 | fixed |
@@ -804,7 +806,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | open |
 | [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | fixed |
-| [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | wrong answer | 3 | open |
+| [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | wrong answer | 3 | limit |
 | [wrong-witnesses-replay-an-early-request](bugs/wrong-witnesses-replay-an-early-request.md) | wrong answer | 3 | open |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [gigabyte-connection-jams-a-site](bugs/gigabyte-connection-jams-a-site.md) | crash or hang | 1 | fixed |
@@ -887,7 +889,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
 | [newcomer-is-dark-on-the-larger-side](bugs/newcomer-is-dark-on-the-larger-side.md) | availability | 2 | fixed |
 | [nickname-resets-upload](bugs/nickname-resets-upload.md) | availability | 2 | fixed |
-| [no-recovery-after-overload](bugs/no-recovery-after-overload.md) | availability | 2 | not shown |
+| [no-recovery-after-overload](bugs/no-recovery-after-overload.md) | availability | 2 | closed |
 | [offline-start-takes-newest-folder-down](bugs/offline-start-takes-newest-folder-down.md) | availability | 2 | fixed |
 | [old-disk-returns-dead-inbox](bugs/old-disk-returns-dead-inbox.md) | availability | 2 | fixed |
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
