@@ -1,6 +1,7 @@
 package news
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"lanternwick.org/wick/internal/access/filelist"
 )
@@ -47,7 +49,8 @@ type visit struct {
 type document struct {
 	at   *url.URL
 	html bool
-	text []byte
+	text []byte // in UTF-8
+	cut  bool   // it is longer than its limit
 }
 
 func (r *Reader) ask(ctx context.Context, host string) Site {
@@ -145,6 +148,10 @@ func (v visit) get(ctx context.Context, address string, limit int64) (document, 
 		err = errUnavailable
 	case reply.StatusCode == http.StatusOK && textual.MatchString(kind):
 		d.text, err = io.ReadAll(io.LimitReader(reply.Body, limit))
+		if d.cut = int64(len(d.text)) == limit; d.cut { // perhaps inside a letter
+			d.text = bytes.TrimRight(d.text, string(utf8.RuneError))
+		}
+		d.text = inUTF8(d.text, kind)
 	}
 	return d, err
 }

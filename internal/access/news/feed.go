@@ -6,68 +6,88 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
-	"regexp"
+	"net/url"
 	"slices"
 	"strings"
-
-	"golang.org/x/net/html/charset"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"lanternwick.org/wick/internal/access/filelist"
 )
 
-// An item is an entry of Atom, or an item of RSS.
+// An item is an entry of Atom, or an item of RSS. Extensions use the same names, so each field collects those of all namespaces.
 type item struct {
-	Title string `xml:"title"`
-	Links []struct {
-		Rel  string `xml:"rel,attr"`
-		Href string `xml:"href,attr"`
-		Text string `xml:",chardata"`
-	} `xml:"link"`
-	ID      string `xml:"id"`
-	GUID    string `xml:"guid"`
-	Updated string `xml:"updated"`
-	PubDate string `xml:"pubDate"`
+	XMLName xml.Name
+	Base    string  `xml:"base,attr"`
+	About   string  `xml:"about,attr"`
+	Title   []field `xml:"title"`
+	Links   []field `xml:"link"`
+	ID      []field `xml:"id"`
+	GUID    []field `xml:"guid"`
+	Updated []field `xml:"updated"`
+	PubDate []field `xml:"pubDate"`
 
-	Description string `xml:"description"`
+	Description []field `xml:"description"`
+
+	at *url.URL // the base of its links
 }
 
-var declaration = regexp.MustCompile(`^\s*<\?xml[^>]*\sencoding\s*=\s*["']([^"']+)`)
+// A parent is an element that is open, with the base of the links in it.
+type parent struct {
+	xml.Name
+	at *url.URL
+}
+
+const maxDepth = 1000
 
 // readFeed returns what comes before the first fault, and that fault.
 func readFeed(d document) (title string, entries []Entry, fault error) {
-	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), d.text) // it puts a mark for what it cannot read
-	if label := declaration.FindSubmatch(d.text); label != nil {              // which a byte order mark hides
-		if encoding, _ := charset.Lookup(string(label[1])); encoding != nil {
-			text, _ = encoding.NewDecoder().Bytes(text) // likewise
-		}
-	}
 	pasted := func(b byte) bool { return b < ' ' && b != '\t' && b != '\n' && b != '\r' }
-	decoder := xml.NewDecoder(bytes.NewReader(slices.DeleteFunc(text, pasted)))
+	decoder := xml.NewDecoder(bytes.NewReader(slices.DeleteFunc(slices.Clone(d.text), pasted)))
 	decoder.Strict, decoder.Entity = false, xml.HTMLEntity
-	decoder.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil }
+	decoder.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil } // a document is in UTF-8
 	var items []item
-	for fault == nil && len(items) < filelist.MaxFeedEntries {
+	for open := []parent{{at: d.at}}; fault == nil && len(items) < filelist.MaxFeedEntries; {
 		var token xml.Token
 		token, fault = decoder.Token()
-		switch start, _ := token.(xml.StartElement); {
-		case start.Name.Local == "entry", start.Name.Local == "item":
+		start, opens := token.(xml.StartElement)
+		switch name, inside := start.Name, open[len(open)-1]; {
+		case !opens:
+			if _, closes := token.(xml.EndElement); closes {
+				open = open[:max(len(open)-1, 1)]
+			}
+		case name.Local == "entry", name.Local == "item":
 			var i item
 			if fault = decoder.DecodeElement(&i, &start); fault == nil {
+				i.at = rebase(inside.at, i.Base)
 				items = append(items, i)
 			}
-		case start.Name.Local == "title" && title == "":
-			fault = decoder.DecodeElement(&title, &start)
+		case name == xml.Name{Space: inside.Space, Local: "title"} && title == "" && (inside.Local == "feed" || inside.Local == "channel"):
+			var f field
+			fault = decoder.DecodeElement(&f, &start)
+			title = f.words(inside.Local == "channel")
+		case len(open) > maxDepth:
+			fault = errors.New("the feed is nested too deeply")
+		default:
+			open = append(open, parent{name, rebase(inside.at, attributeOf(start, "base"))})
 		}
 	}
-	if errors.Is(fault, io.EOF) || len(d.text) == maxFeed {
+	if errors.Is(fault, io.EOF) || d.cut {
 		fault = nil
 	}
-	return tidy(title), entriesOf(items, d), fault
+	return title, entriesOf(items, d), fault
 }
 
-// entriesOf tells items apart that have only one link between them.
+// rebase applies an xml:base.
+func rebase(at *url.URL, base string) *url.URL {
+	if base == "" {
+		return at
+	}
+	if moved, err := at.Parse(strings.TrimSpace(base)); err == nil && len(moved.String()) <= maxLink {
+		return moved
+	}
+	return at
+}
+
+// entriesOf keeps apart the items that share an id. Those with a declared id and one address are versions of one entry.
 func entriesOf(items []item, in document) (entries []Entry) {
 	sharing := map[string]int{}
 	for n, i := range items {
@@ -75,26 +95,60 @@ func entriesOf(items []item, in document) (entries []Entry) {
 		sharing[entries[n].id]++
 	}
 	for n, i := range items {
-		if id := entries[n].id; sharing[id] > 1 && i.ID+i.GUID == "" {
-			entries[n].id = shortHash(id + i.Title + i.PubDate + i.Description)
+		if e := &entries[n]; sharing[e.id] > 1 && i.id() != "" {
+			e.id = shortHash(e.id + e.Link + cmp.Or(i.link().target(), e.Title))
+		} else if sharing[e.id] > 1 {
+			e.id = shortHash(e.id + i.own(i.Title).text + i.own(i.PubDate).text + i.own(i.Description).text)
 		}
 	}
 	return entries
 }
 
+// own returns the first field that is in the item's namespace.
+func (i item) own(fields []field) field {
+	return firstOf(fields, func(f field) bool { return f.space == i.XMLName.Space })
+}
+
+// borrowed is own, or else the first field from Atom or Dublin Core, with which RSS fills its gaps.
+func (i item) borrowed(fields []field) field {
+	if own := i.own(fields); strings.TrimSpace(own.text) != "" {
+		return own
+	}
+	return firstOf(fields, func(f field) bool { return f.space == atomSpace || f.space == dublinCoreSpace })
+}
+
+func (i item) id() string { return cmp.Or(i.borrowed(i.ID).text, i.own(i.GUID).text) }
+
+// link returns the field that has the item's address.
+func (i item) link() field {
+	links := slices.DeleteFunc(slices.Clone(i.Links), func(f field) bool { return f.target() == "" || f.rel != "" && f.rel != "alternate" })
+	links = append(slices.DeleteFunc(slices.Clone(links), func(f field) bool { return f.kind != "" && !strings.Contains(f.kind, "html") }), links...)
+	guid := i.own(i.GUID)
+	if !strings.Contains(guid.text, "://") && !strings.HasPrefix(guid.text, "/") || guid.permalink == "false" {
+		guid = field{}
+	}
+	return cmp.Or(i.own(links), firstOf(links, func(f field) bool { return f.space == atomSpace }), guid, field{href: i.About})
+}
+
 // entry leads to the front page if the item's own link would leave the mesh.
 func (i item) entry(in document) Entry {
-	var href string
-	for _, link := range i.Links {
-		if link.Rel == "" || link.Rel == "alternate" {
-			href = cmp.Or(href, link.Href, strings.TrimSpace(link.Text))
-		}
-	}
-	e, inMesh := in.entryFor(cmp.Or(href, "/"))
-	if !inMesh {
+	link := i.link()
+	e, inMesh := in.entryAt(rebase(i.at, link.base), link.target())
+	if !inMesh || link.target() == "" {
 		e, _ = in.entryFor("/")
 	}
-	e.Title = cmp.Or(tidy(i.Title), "Untitled")
-	e.id, e.version = shortHash(cmp.Or(i.ID, i.GUID, href, i.Title)), shortHash(i.Updated+i.PubDate)
+	title, description := i.borrowed(i.Title), i.own(i.Description)
+	description.kind = "html"
+	if e.Title = title.words(i.XMLName.Local == "item" && title.space != atomSpace); e.Title == "" {
+		e.Title = cmp.Or(description.words(true), "Untitled")
+	}
+	e.id, e.version = shortHash(cmp.Or(i.id(), link.target(), title.text)), shortHash(i.borrowed(i.Updated).text+i.own(i.PubDate).text)
 	return e
+}
+
+func firstOf(fields []field, wanted func(field) bool) field {
+	if at := slices.IndexFunc(fields, wanted); at >= 0 {
+		return fields[at]
+	}
+	return field{}
 }

@@ -1,6 +1,7 @@
 package news
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -32,9 +33,14 @@ func describe(entries []Entry) string {
 	return strings.NewReplacer("http://"+here, "", "http://"+there, "@").Replace(strings.Join(all, "; "))
 }
 
+func feedOf(text string) document {
+	return document{at: top, text: inUTF8([]byte(text), "application/xml")}
+}
+
 func TestCataloguesAsPeopleWriteThem(t *testing.T) {
 	for text, want := range map[string]string{
 		"\ufeffThe Shelf\r\n\r\nEssays @\r\n":                             "The Shelf: Essays=@/",
+		"Shelf\rEssays @\rPoems @/p\r":                                    "Shelf: Essays=@/; Poems=@/p",
 		"http://@/a\tEssays":                                              ": Essays=@/a",
 		"# Shelf\n- [Essays](http://@/), by Ada\n* Poems: <@/p>.":         "Shelf: Essays, by Ada=@/; Poems=@/p",
 		"Essays (new) — http://@/a.":                                      ": Essays (new)=@/a",
@@ -44,7 +50,7 @@ func TestCataloguesAsPeopleWriteThem(t *testing.T) {
 		"<title>/</title><h1>/</h1><p>Essays <a href=http://@/a>http://@/a</a><br>Poems @/p\nPlays @/q<script>'@'</script>":     ": Essays=@/a; Poems=@/p; Plays=@/q",
 		"<a href=http://@/a>One</a>, <a href=http://@/b>Two</a>":                                                                ": One=@/a; Two=@/b",
 	} {
-		p := readPage(document{top, text[0] == '<', []byte(strings.ReplaceAll(text, "@", there))})
+		p := readPage(document{at: top, html: text[0] == '<', text: []byte(strings.ReplaceAll(text, "@", there))})
 		if got := p.title + ": " + describe(p.listed); got != want {
 			t.Errorf("%q gives %q", text, got)
 		}
@@ -66,6 +72,7 @@ func readerOf(t *testing.T, dir string, pages map[string]string) *Reader {
 			case strings.HasPrefix(page, "http://"):
 				http.Redirect(w, r, page, http.StatusFound)
 			default:
+				w.Header().Set("Content-Type", cmp.Or(pages["type of "+r.URL.Path], strings.Split(http.DetectContentType([]byte(page)), ";")[0]))
 				fmt.Fprint(w, page)
 			}
 		}))
@@ -113,9 +120,9 @@ func FuzzDocument(f *testing.F) {
 	f.Add(`<rss><item><title>a</title><link>//` + there + `/x</link></item><entry><link href="javascript:1"/></entry>`)
 	f.Add(`<title>a</title><a href="http://` + there + `">b</a>`)
 	f.Fuzz(func(t *testing.T, text string) {
-		_, entries, _ := readFeed(document{top, false, []byte(text)})
+		_, entries, _ := readFeed(feedOf(text))
 		for _, html := range []bool{false, true} {
-			entries = append(entries, readPage(document{top, html, []byte(text)}).listed...)
+			entries = append(entries, readPage(document{at: top, html: html, text: []byte(text)}).listed...)
 		}
 		for _, e := range entries {
 			address, err := url.Parse(e.Link)
@@ -144,7 +151,7 @@ func TestOnlyWhatWasShownIsMarkedAsRead(t *testing.T) {
 }
 
 func TestAFeedIsReadInTheEncodingThatItDeclares(t *testing.T) {
-	_, entries, _ := readFeed(document{top, false, []byte("<?xml version='1.0' encoding='ISO-8859-1'?><rss><item><title>\xc9t\xe9</title><link>/a</link></item></rss>")})
+	_, entries, _ := readFeed(feedOf("<?xml version='1.0' encoding='ISO-8859-1'?><rss><item><title>\xc9t\xe9</title><link>/a</link></item></rss>"))
 	if got := describe(entries); got != "Été=/a" {
 		t.Errorf("got %q", got)
 	}
@@ -154,7 +161,7 @@ func TestNoPostOfAnUnusualFeedIsLeftOut(t *testing.T) {
 	const feed = "<?xml version='1.0' encoding='UTF-8'?><rss><item><title>B</title><link>/b</link></item><item><title>A</title><link>/a</link></item></rss>"
 	wide, _ := utf.UTF16(utf.LittleEndian, utf.UseBOM).NewEncoder().String(strings.Replace(feed, "UTF-8", "UTF-16", 1))
 	for text, want := range map[string]int{wide: 2, strings.Replace(feed, "B", "B\v", 1): 2, strings.Replace(feed, "/b", "/a", 1): 2, strings.Replace(feed, "A", "< A", 1): 1} {
-		_, entries, fault := readFeed(document{top, false, []byte(text)})
+		_, entries, fault := readFeed(feedOf(text))
 		if len(distinct(entries)) != want || (fault == nil) != (want == 2) {
 			t.Errorf("%q gives %s, %v", text, describe(entries), fault)
 		}
@@ -162,7 +169,7 @@ func TestNoPostOfAnUnusualFeedIsLeftOut(t *testing.T) {
 }
 
 func TestAnEncodingsOwnControlCharactersStay(t *testing.T) {
-	_, entries, _ := readFeed(document{top, false, []byte("<?xml version='1.0' encoding='ISO-2022-JP'?><rss><item><title>\x1b$BF|\x1b(B</title><link>/a</link></item></rss>")})
+	_, entries, _ := readFeed(feedOf("<?xml version='1.0' encoding='ISO-2022-JP'?><rss><item><title>\x1b$BF|\x1b(B</title><link>/a</link></item></rss>"))
 	if got := describe(entries); got != "日=/a" {
 		t.Errorf("got %q", got)
 	}

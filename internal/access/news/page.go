@@ -3,6 +3,7 @@ package news
 import (
 	"bytes"
 	"cmp"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -35,7 +36,7 @@ type page struct {
 
 // readPage lists each line that has a link to another site, under the rest of that line. A plain text's first line is its title.
 func readPage(d document) (p page) {
-	text := string(d.text)
+	text := strings.ReplaceAll(string(d.text), "\r", "\n")
 	if d.html {
 		p, text = readHTML(d)
 	} else if first, _, _ := strings.Cut(strings.TrimSpace(text), "\n"); !linkInText.MatchString(first) {
@@ -69,7 +70,7 @@ func withScheme(link string) string {
 func readHTML(d document) (p page, _ string) {
 	var text, heading strings.Builder
 	var opened, href string
-	headingTags := 0
+	headingTags, base := 0, d.at
 	for tokens := html.NewTokenizer(bytes.NewReader(d.text)); tokens.Next() != html.ErrorToken; {
 		token := tokens.Token()
 		switch isText := token.Type == html.TextToken; {
@@ -91,8 +92,10 @@ func readHTML(d document) (p page, _ string) {
 				text.WriteString("<" + href + ">")
 			}
 			href = attribute(token, "href")
-		case token.Data == "link" && attribute(token, "rel") == "alternate" && strings.HasSuffix(attribute(token, "type"), "+xml"):
-			feed, _ := d.entryFor(attribute(token, "href"))
+		case token.Data == "base" && base == d.at:
+			base = rebase(base, attribute(token, "href"))
+		case token.Data == "link" && namesFeed(token):
+			feed, _ := d.entryAt(base, strings.TrimSpace(attribute(token, "href")))
 			p.feed = cmp.Or(p.feed, feed.Link)
 		case slices.Contains(lineElements, token.Data):
 			text.WriteString("\n")
@@ -112,6 +115,12 @@ func readHTML(d document) (p page, _ string) {
 	return p, text.String()
 }
 
+var feedType = regexp.MustCompile(`(?i)(atom|rss|rdf)\+xml\b`)
+
+func namesFeed(link html.Token) bool {
+	return slices.Contains(strings.Fields(strings.ToLower(attribute(link, "rel"))), "alternate") && feedType.MatchString(attribute(link, "type"))
+}
+
 // fileTitle matches the titles that a published folder gives its own pages.
 var fileTitle = regexp.MustCompile(`(?i)^/$|\.(md|markdown)$`)
 
@@ -123,8 +132,11 @@ func attribute(token html.Token, name string) string {
 }
 
 // entryFor refuses all but a page of the mesh. A nickname would let a site find out what the member calls it.
-func (d document) entryFor(href string) (e Entry, inMesh bool) {
-	address, err := d.at.Parse(href)
+func (d document) entryFor(href string) (e Entry, inMesh bool) { return d.entryAt(d.at, href) }
+
+// entryAt is entryFor where the document has set another base for its links.
+func (d document) entryAt(base *url.URL, href string) (e Entry, inMesh bool) {
+	address, err := base.Parse(href)
 	if err != nil || len(href) > maxLink || address.Scheme != "http" && address.Scheme != "https" || address.User != nil {
 		return e, false
 	}

@@ -1,0 +1,119 @@
+package news
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/japanese"
+	"golang.org/x/text/encoding/unicode"
+)
+
+const (
+	extensions = ` xmlns:media="http://search.yahoo.com/mrss/" xmlns:dc="` + dublinCoreSpace + `" xmlns:atom="` + atomSpace + `"`
+	atomTop    = `<feed xmlns="` + atomSpace + `"` + extensions
+	rssTop     = `<rss` + extensions + `><channel>`
+)
+
+func atom(inside string) string { return atomTop + ">" + inside + "</feed>" }
+func rss(inside string) string  { return rssTop + inside + "</channel></rss>" }
+
+// seenOf returns what a follower sees of a site.
+func seenOf(t *testing.T, pages map[string]string) (site Site) {
+	synctest.Test(t, func(t *testing.T) { site = readerOf(t, t.TempDir(), pages).Look(t.Context(), here) })
+	return site
+}
+
+func lookAtFeed(t *testing.T, feed string) Site {
+	return seenOf(t, map[string]string{"/": `<html><link rel=alternate type=application/atom+xml href=/blog/feed>`, "/blog/feed": feed})
+}
+
+func TestATitleIsItsText(t *testing.T) {
+	for _, c := range []struct {
+		rss         bool
+		title, want string
+	}{
+		{false, `<title type="html">The keeper&amp;#39;s &lt;em&gt;log&lt;/em&gt;</title>`, "The keeper's log"},
+		{false, `<title type="html"><![CDATA[Salt &amp; <b>ro</b>pe<br>again<style>b{}</style>]]></title>`, "Salt & rope again"},
+		{false, `<title type="xhtml"><div xmlns="http://www.w3.org/1999/xhtml">Salt <em>roads</em> &lt;b&gt;</div></title>`, "Salt roads <b>"},
+		{false, `<title>The &lt;em&gt;&lt;/em&gt; tag &amp;amp; I</title>`, "The <em></em> tag &amp; I"},
+		{false, `<media:title>IMG_1.jpg</media:title><title>Fog</title><media:title>IMG_2.jpg</media:title>`, "Fog"},
+		{false, `<author><title>Dr</title></author><title>Fog</title>`, "Fog"},
+		{true, `<title>Fog</title><media:title>IMG_2.jpg</media:title>`, "Fog"},
+		{true, `<image><title>Logo</title></image><title>Fog</title>`, "Fog"},
+		{true, `<title><![CDATA[Ada&#8217;s <i>log</i>]]></title>`, "Ada’s log"},
+		{true, `<title>On &lt;table>&lt;/table></title>`, "On <table></table>"},
+		{true, `<title>Ada&amp;#8217;s R&amp;copy &lt;draft&gt;</title>`, "Ada’s R&copy <draft>"},
+	} {
+		feed := atom(c.title + "<entry>" + c.title + "</entry>")
+		if c.rss {
+			feed = rss(c.title + "<item>" + c.title + "</item>")
+		}
+		if site := lookAtFeed(t, feed); site.Title != c.want || describe(site.Entries) != c.want+"=/ new" {
+			t.Errorf("%s gives %q and %s", c.title, site.Title, describe(site.Entries))
+		}
+	}
+}
+
+func TestEachEntryLeadsToItsOwnPage(t *testing.T) {
+	for feed, want := range map[string]string{
+		atomTop + ` xml:base="/essays/"><entry><title>A</title><link href="a"/></entry><entry xml:base="old/"><title>B</title><link xml:base="2/" href="b"/></entry>` +
+			`<entry><title>C</title><link href="c"/></entry></feed>`: "A=/essays/a; B=/essays/old/2/b; C=/essays/c",
+		atom(`<entry><title>A</title><link href=" a "/></entry>`):                                                                              "A=/blog/a",
+		atom(`<entry><id>1</id><title>A</title><link href="/a"/></entry><entry><id>1</id><title>B</title><link href="/b"/></entry>`):           "A=/a; B=/b",
+		atom(`<entry><id>1</id><title>Revised</title><link href="/a"/></entry><entry><id>1</id><title>Draft</title><link href="/a"/></entry>`): "Revised=/a",
+		atom(`<entry><title>A</title><link rel="edit" href="/e"/><link type="application/pdf" href="/a.pdf"/><link href="/a"/></entry>`):       "A=/a",
+		atom(`<entry><title>A</title><link type="application/pdf" href="/a.pdf"/></entry>`):                                                    "A=/a.pdf",
+		atom(`<entry><id>1</id><media:id>x</media:id><title>A</title></entry><entry><id>2</id><media:id>x</media:id><title>B</title></entry>`): "A=/; B=/",
+		atom(`<entry xml:base="http://example.org/"><title>A</title><link href="a"/></entry>`):                                                 "A=/",
+		atom(`<entry xml:base="http://library.wick/"><title>A</title><link href="a"/></entry>`):                                                "A=/",
+		rss(`<atom:link href="/feed"><item><title>A</title><guid>1</guid></item><item><title>B</title><guid>1</guid></item>`):                  "A=/; B=/",
+		rss(`<item><title>A</title><media:link>/cover</media:link><link>/a</link></item>`):                                                     "A=/a",
+		rss(`<item><title>A</title><guid>/a</guid></item><item><title>B</title><guid isPermaLink="false">/b</guid></item>`):                    "A=/a; B=/",
+		rss(`<item><dc:title>A</dc:title><atom:link href="/a"/></item><item><description>&lt;p>A note&lt;/p></description></item>`):            "A=/a; A note=/",
+		`<r:RDF xmlns:r="rdf" xmlns="http://purl.org/rss/1.0/"><channel><title>T</title><items><r:Seq/></items></channel>` +
+			`<image><title>Logo</title></image><item r:about="/a"><title>A</title></item></r:RDF>`: "A=/a",
+	} {
+		if got := strings.ReplaceAll(describe(lookAtFeed(t, feed).Entries), " new", ""); got != want {
+			t.Errorf("%s gives %s", feed, got)
+		}
+	}
+}
+
+func TestTheFeedIsFoundWhereTheFrontPageSays(t *testing.T) {
+	front := `<html><base href="/blog/"><link rel=alternate type="text/xml+oembed+xml" href=/x><link rel="Alternate feed" type="application/RSS+xml; charset=utf-8" href=" feed ">`
+	if got := describe(seenOf(t, map[string]string{"/": front, "/blog/feed": rss(`<item><title>A</title><link>a</link></item>`)}).Entries); got != "A=/blog/a new" {
+		t.Error(got)
+	}
+}
+
+func TestEveryDocumentIsReadInItsOwnEncoding(t *testing.T) {
+	wide, padding := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "<!--"+strings.Repeat(" ", 2000)+"-->"
+	for _, c := range []struct {
+		in                      encoding.Encoding
+		path, kind, text, title string
+	}{
+		{charmap.Windows1251, "/", "text/html", `<meta charset="windows-1251"><title>@</title>`, "Гавань"},
+		{charmap.KOI8R, "/", "text/html; charset=koi8-r", `<title>@</title>`, "Гавань"},
+		{japanese.ShiftJIS, "/", "text/html", `<meta http-equiv="Content-Type" content="text/html; charset=Shift_JIS"><title>@</title>`, "港"},
+		{charmap.Windows1252, "/", "text/html", `<title>@</title>`, "Café"},
+		{unicode.UTF8, "/", "text/html", padding + `<title>@</title>`, "Гавань"},
+		{unicode.UTF8, "/", "text/html", padding + `<title>@</title> <!--` + strings.Repeat("я", maxPage/2), "Гавань"},
+		{wide, "/", "text/html", `<title>@</title>`, "Гавань"},
+		{wide, "/catalogue.txt", "text/plain", "@\r\n", "Гавань"},
+		{charmap.Windows1252, "/catalogue.txt", "text/plain", "@\r\n", "Café"},
+		{charmap.KOI8R, "/feed", "text/xml; charset=koi8-r", rss("<title>@</title><item/>"), "Гавань"},
+		{charmap.KOI8R, "/feed", "text/xml; charset=utf-8", `<?xml version="1.0" encoding="KOI8-R"?>` + rss("<title>@</title><item/>"), "Гавань"},
+		{unicode.UTF8, "/feed", "text/xml", `<?xml version="1.0" encoding="UTF-16"?>` + padding + rss("<title>@</title><item/>"), "Гавань"},
+		{unicode.UTF8, "/feed", "text/xml", `<?xml version="1.0"?>` + padding + rss("<title>@</title><item/>"), "Гавань"},
+	} {
+		pages := map[string]string{"/": `<html><link rel=alternate type=application/rss+xml href=/feed>`, "/.wick/feed": atom(`<entry><link href="/catalogue.txt"/></entry>`)}
+		pages[c.path], _ = c.in.NewEncoder().String(strings.Replace(c.text, "@", c.title, 1))
+		pages["type of "+c.path] = c.kind
+		if got := seenOf(t, pages).Title; got != c.title {
+			t.Errorf("%.80s as %s is called %q", c.text, c.kind, got)
+		}
+	}
+}
