@@ -133,7 +133,7 @@ func (d desk) followsAndSearches(owner *localmesh.Router) {
 
 func (d desk) publishes(reader *localmesh.Router) {
 	w, top := d.w, d.w.TempDir()
-	const signed = "---\nauthor: Ada Quill\n---\nSigned"
+	const signed = "---\nauthor: [Ada Quill, Jo Real]\n---\nSigned"
 	w.write(top+"/poems & co/moth.txt", "A moth")
 	w.write(top+"/poems & co/signed.md", signed)
 	w.write(top+"/poems & co/verse.md", "---\nauthor: Nightjar\n---\n")
@@ -143,7 +143,8 @@ func (d desk) publishes(reader *localmesh.Router) {
 	d.Press("poems & co/")
 	d.picture("choose")
 	d.Press("Publish this folder")
-	w.reads(reader, hostIn(d.line()), "moth.txt", "A moth")
+	main := hostIn(d.line())
+	w.reads(reader, main, "moth.txt", "A moth")
 
 	d.Submit("A new reader", "Cy")
 	link := d.line()
@@ -160,6 +161,16 @@ func (d desk) publishes(reader *localmesh.Router) {
 	d.Press("Revoke it for good")
 	d.Shows("The link is revoked")
 	w.opensNothing(reader, link)
+
+	d.Type("Take it off the mesh", "\n")
+	d.Press("Yes, take it off")
+	d.Shows("not published")
+	d.picture("taken-off")
+	d.Press("choose a folder and put it back")
+	d.Submit("The folder's path", top+"/poems & co")
+	d.picture("put-back")
+	d.Press("Put poems-co back")
+	w.reads(reader, main, "moth.txt", "A moth")
 }
 
 func (d desk) receives(sender *localmesh.Router) {
@@ -171,6 +182,14 @@ func (d desk) receives(sender *localmesh.Router) {
 	d.Press("Inbox")
 	d.Shows("The Salt Road.txt")
 	d.picture("inbox")
+	w.check(os.Rename(top+"/submissions", top+"/moved"))
+	d.Press("Inbox")
+	d.picture("inbox-moved")
+	d.Submit("The folder of submissions", top+"/moved")
+	w.write(top+"/Rope.txt", "Chapter two")
+	w.run(sender, "send", top+"/Rope.txt", d.line())
+	d.Press("Inbox")
+	d.Shows("The Salt Road.txt", "Rope.txt")
 }
 
 func (d desk) invites(newcomer *localmesh.Router) {
@@ -187,6 +206,26 @@ func (d desk) invites(newcomer *localmesh.Router) {
 	if page := d.Shows("confirmed"); strings.Contains(page, "Is this") || !strings.HasSuffix(d.w.run(newcomer, "follow"), ".wick") {
 		d.w.Errorf("the friend is unconfirmed, or has no site to start from:\n%s", page)
 	}
+}
+
+// Chromium keeps the page that is left, and shows it again without asking, even if it was not to be stored.
+func TestTheBackButtonShowsNoRevokedLink(t *testing.T) {
+	inEachBrowser(t, func(t *testing.T, kind string) {
+		w, owner, _ := newPair(t)
+		w.publishAs(owner, "essays", nil)
+		d := w.openHome(owner, kind)
+		d.Press("Your sites")
+		d.Submit("A new reader", "Cy")
+		link := d.line()
+		d.Value(`addEventListener("pageshow", () => window.left = false)`)
+		d.Type("Revoke the link of cy", "\n")
+		d.Press("Revoke it for good")
+		d.Value("(window.left = true, setTimeout(() => history.back()))")
+		if page := d.Shows(); strings.Contains(page, link) || !strings.Contains(page, "no longer works") {
+			t.Errorf("the page is\n%s", page)
+		}
+		d.picture("back")
+	})
 }
 
 // pryingPage tries to learn the home page's address. Given that, as a picture of the screen would give it, it tries to use it.

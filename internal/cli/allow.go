@@ -24,9 +24,28 @@ type scope struct {
 	place home.Path
 }
 
+// narrow keeps the scopes of one published folder, since a path may also lie in another site, which has other readers.
+// If none is named, pen names are for the folders that were typed, and not for those around them.
+func narrow(scopes []scope, in string, forNames bool) ([]scope, error) {
+	if in != "" {
+		if scopes = slices.DeleteFunc(scopes, func(s scope) bool { return !sameFolder(s.Folder, in) }); len(scopes) == 0 {
+			return nil, fmt.Errorf("%s is no published folder that holds that: \"wick site list\" shows what is published", printable(in))
+		}
+	} else if forNames {
+		all := slices.Clone(scopes)
+		scopes = slices.DeleteFunc(scopes, func(outer scope) bool {
+			return outer.place != "." && slices.ContainsFunc(all, func(s scope) bool {
+				return s.place == "." && sameFolder(s.Folder, filepath.Join(outer.Folder, string(outer.place)))
+			})
+		})
+	}
+	return scopes, nil
+}
+
 func allowCommand(a *app) *cobra.Command {
 	var always, undo, list bool
 	var names penNames
+	var in, shown string
 	cmd := &cobra.Command{
 		Use:   "allow PATH...",
 		Short: "Publish files although they name an author or a place",
@@ -40,8 +59,11 @@ func allowCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolVar(&always, "always", false, "also agree to whatever is changed or added there later")
 	cmd.Flags().BoolVar(&undo, "undo", false, "hold the files back again")
 	cmd.Flags().Var(&names, "name", "let this `PEN-NAME` through for good")
-	cmd.MarkFlagsMutuallyExclusive("list", "always", "undo")
-	cmd.MarkFlagsMutuallyExclusive("list", "always", "name")
+	cmd.Flags().StringVar(&in, "in", "", "only for the readers of this published `FOLDER`")
+	cmd.Flags().StringVar(&shown, "shown", "", "refuse unless PATH is a file of which --list says this `TEXT`")
+	forExperts(cmd, "in", "shown")
+	cmd.MarkFlagsMutuallyExclusive("list", "always", "undo", "shown")
+	cmd.MarkFlagsMutuallyExclusive("list", "always", "name", "shown")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 0 && !list {
 			return usageError(cmd, "name a file or a folder")
@@ -53,6 +75,9 @@ func allowCommand(a *app) *cobra.Command {
 		taken := a.beforeChange()
 		a.takesBack = undo
 		scopes, err := findScopes(dir, args, undo)
+		if err == nil {
+			scopes, err = narrow(scopes, in, len(names) > 0 && !undo)
+		}
 		for _, s := range scopes {
 			switch {
 			case list:
@@ -64,7 +89,7 @@ func allowCommand(a *app) *cobra.Command {
 			case undo:
 				err = errors.Join(err, a.disallow(dir, s))
 			default:
-				err = errors.Join(err, a.allow(dir, s, always, a.news(cmd.Context())))
+				err = errors.Join(err, a.allow(dir, s, always, shown, a.news(cmd.Context())))
 			}
 		}
 		if list || len(scopes) == 0 {
@@ -228,7 +253,7 @@ func (a *app) listTelling(dir *home.Dir, s scope) error {
 	return err
 }
 
-func (a *app) allow(dir *home.Dir, s scope, always bool, mesh home.Mesh) error {
+func (a *app) allow(dir *home.Dir, s scope, always bool, shown string, mesh home.Mesh) error {
 	found, agreement, err := survey(dir, s.Service, func(place string) bool { return !always && s.place.Covers(place) })
 	if err != nil {
 		return err
@@ -244,7 +269,9 @@ func (a *app) allow(dir *home.Dir, s scope, always bool, mesh home.Mesh) error {
 		places = append(places, s.place)
 	} else {
 		for _, file := range slices.Concat(unagreed, again) {
-			if file.Pending() {
+			if shown != "" && (file.Traces.String() != shown || !s.OneFile && file.Place != string(s.place)) {
+				return fmt.Errorf("%s has changed, and now names %s, so it is still held back", s.path(file), file.Traces)
+			} else if file.Pending() {
 				return fmt.Errorf("%s changed or failed while it was being read: try again", s.path(file))
 			}
 			versions = append(versions, file.Version())

@@ -28,6 +28,8 @@ type app struct {
 	path          string
 	pathErr       error
 	typed         <-chan string // the terminal's lines, once one has been asked for
+	// premise, if set, must accept the state under the lock of the command's first change.
+	premise func(*home.State) error
 	// takesBack says that the command must be saved although the state shows no new withdrawal, as when it is repeated.
 	takesBack bool
 	unsaved   error // see settle

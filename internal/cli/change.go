@@ -21,6 +21,9 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 	taken := a.beforeChange()
 	var onlyHere []string
 	if err := dir.Update(func(s *home.State) error {
+		if err := a.checkPremise(s); err != nil {
+			return err
+		}
 		had, shared, restored := breadths(s), s.ServedElsewhere(), restoredPorts(s)
 		err := change(s)
 		taken.elsewhere = s.NoLongerServed(shared)
@@ -40,6 +43,15 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 			"To shut them off, run \"wick rekey %s\".", name, naming.Quote(name))
 	}
 	return a.end(ctx, taken)
+}
+
+// checkPremise asks only once, since the command's own change alters what the member saw.
+func (a *app) checkPremise(s *home.State) error {
+	premise := a.premise
+	if a.premise = nil; premise == nil {
+		return nil
+	}
+	return premise(s)
 }
 
 // A breadth is what a block can lose: so many ports, readers and holders, and its main link.

@@ -88,17 +88,21 @@ func friendRemoveCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			last := false
+			last, readOn := false, []string(nil)
 			err = a.change(cmd.Context(), func(s *home.State) error {
 				if s.Friend(name) == nil && s.Invitation(name) == nil {
 					return noSuchFriend(s, name)
 				}
 				last = s.Friend(name) != nil && len(s.Friends) == 1
+				readOn = act.SitesReadBy(s, name)
 				s.RemoveFriend(name)
 				return nil
 			})
 			if err == nil && last {
 				a.sayf("That was your last friend, so nobody is left to tell an older copy of this directory. If you put one back, remove them again before you start it.")
+			}
+			if err == nil && len(readOn) > 0 {
+				a.sayf("A reader named %s still has a link to %s. To revoke one, run \"wick link remove %s %s\".", name, orElse(readOn, ""), naming.Quote(readOn[0]), naming.Quote(name))
 			}
 			return a.sayDone(err, "Removed. Any link that you gave them works until you revoke it: see \"wick link list\".")
 		},
@@ -171,7 +175,7 @@ func (a *app) printFriends(indent string, state *home.State, status control.Stat
 	}
 	rows := newTable(a.out)
 	toConfirm := func(condition, name string, key home.Key) {
-		fmt.Fprintf(rows, "\t%s\tif their check words are %q, run: wick friend confirm %s\n", condition, act.CheckWords(dir, key), naming.Quote(name))
+		fmt.Fprintf(rows, "\t%s\tif their check words are %q, run:\n\t\twick friend confirm %s --words %[2]q\n", condition, act.CheckWords(dir, key), naming.Quote(name))
 	}
 	for _, friend := range state.Friends {
 		condition := either(friend.Paused, "paused", "down")

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -102,7 +105,7 @@ func invite(s *home.State, name string, welcome card.Welcome, links []string) (s
 }
 
 func friendConfirmCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "confirm NAME",
 		Short: "Say that an invited friend has the same check words as you",
 		Long: "Say that an invited friend has the check words that \"wick friend list\" shows you. Ask by voice,\n" +
@@ -111,13 +114,26 @@ func friendConfirmCommand(a *app) *cobra.Command {
 		Example:           "wick friend confirm ben",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, friendNames),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			err := a.change(cmd.Context(), func(s *home.State) error {
-				name, _ := naming.Clean("friend", args[0]) // changeFriends reports that
-				s.Admit(name, time.Now())
-				return changeFriends(s, args, func(f *home.Friend) { f.Unconfirmed = false })
-			})
-			return a.sayDone(err, "Confirmed. Your own traffic may now pass through their router.")
-		},
 	}
+	compared := cmd.Flags().String("words", "", "refuse unless NAME has these check `WORDS`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dir, err := a.open()
+		if err != nil {
+			return err
+		}
+		err = a.change(cmd.Context(), func(s *home.State) error {
+			name, _ := naming.Clean("friend", args[0]) // changeFriends reports that
+			s.Admit(name, time.Now())
+			if f := s.Friend(name); f != nil && cmd.Flags().Changed("words") && !slices.Equal(wordsIn(*compared), wordsIn(act.CheckWords(dir, f.Key))) {
+				return fmt.Errorf("nobody was confirmed, since the router that has joined as %s has other check words: compare those that \"wick friend list\" shows now", name)
+			}
+			return changeFriends(s, args, func(f *home.Friend) { f.Unconfirmed = false })
+		})
+		return a.sayDone(err, "Confirmed. Your own traffic may now pass through their router.")
+	}
+	return cmd
+}
+
+func wordsIn(typed string) []string {
+	return strings.FieldsFunc(strings.ToLower(naming.Visible(typed)), func(r rune) bool { return !unicode.IsLetter(r) })
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -54,6 +55,7 @@ func linkAddCommand(a *app) *cobra.Command {
 		}
 		status, _ := a.statusWithin(cmd.Context(), linkGrace) // without it, the state says all that is known
 		lasting, spare := true, false
+		var had []string
 		if err := a.changeOwnBlock(cmd.Context(), args[0], func(s *home.State, b *home.Block) (err error) {
 			if b.Standing != home.Held || isSuperseded(s, status, b.Name) {
 				return fmt.Errorf("this router does not serve %s, so a link from here would open nothing: run this on the router that does, or first run \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
@@ -64,6 +66,7 @@ func linkAddCommand(a *app) *cobra.Command {
 			if old != "" {
 				return b.AdoptReader(reader, link, mesh)
 			}
+			had = act.LinksOf(b, reader)
 			learnReaderKey(owner, keysErr, b)
 			lasting = b.Links.ReaderKey != home.Key{}
 			link, spare, err = s.LinkFor(b, reader, mesh)
@@ -81,6 +84,9 @@ func linkAddCommand(a *app) *cobra.Command {
 		}
 		if !lasting && !spare {
 			a.sayf("Your phrase alone cannot bring this link back, so keep a backup. It can for those that you make after \"wick rekey %s --phrase\".", naming.Quote(args[0]))
+		}
+		if slices.Contains(had, link.Host()) && a.attended() {
+			a.sayf("This is the link that %s has already. For another person, choose another name, or revoking one shuts out both.", reader)
 		}
 		if a.attended() {
 			a.sayf("Send this link to %s alone, who opens it with \"wick browse LINK\", and never in their usual browser.", reader)

@@ -69,20 +69,22 @@ func (a *app) member(dir *home.Dir) homepage.Member {
 }
 
 // runAnother runs a command on the same router, with no terminal.
-func (a *app) runAnother(ctx context.Context, input string, args ...string) (_, _ string, _ error) {
+func (a *app) runAnother(ctx context.Context, c homepage.Command) homepage.Result {
 	var out, said strings.Builder
 	in, feed, err := os.Pipe()
 	if err != nil {
-		return "", "", err
+		return homepage.Result{Err: err}
 	}
 	defer in.Close()
 	go func() {
-		_, _ = feed.WriteString(input) // most commands read nothing
+		_, _ = feed.WriteString(c.Input) // most commands read nothing
 		feed.Close()
 	}()
-	another := &app{in: in, out: &out, progress: &said, sockets: a.sockets}
+	another := &app{in: in, out: &out, progress: &said, sockets: a.sockets, premise: c.Premise}
 	root := rootCommand(another)
-	root.SetArgs(append([]string{"--dir", a.path}, args...))
-	err = another.outcome(root.ExecuteContext(ctx))
-	return out.String(), said.String(), err
+	root.SetArgs(append([]string{"--dir", a.path}, c.Args...))
+	err = root.ExecuteContext(ctx)
+	result := homepage.Result{Out: out.String(), Said: said.String(), Err: another.outcome(err)}
+	result.Unsaved = another.exit(err) == exitUnsaved
+	return result
 }

@@ -117,8 +117,12 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 					remedy = fmt.Sprintf("Bring those files back with \"wick mirror %s %s\", or from the second router's copy if this is one file or readers may not list it. "+
 						"Only if no router has them, run \"wick confirm %[2]s\" to go on without them.", linkTo(s), naming.Quote(s.Source))
 				}
+				problem := fmt.Sprintf("Port %d of %s leads nowhere: %s.", s.Port, b.Name, cause)
+				if s.Inbox {
+					problem = fmt.Sprintf("Nothing can be delivered to %s through this router: %s.", b.Name, cause)
+				}
 				findings = append(findings, Finding{
-					Blocks, true, fmt.Sprintf("Port %d of %s leads nowhere: %s.", s.Port, b.Name, cause),
+					Blocks, true, problem,
 					fmt.Sprintf("%s To stop publishing it, run \"wick unserve %s\".", remedy, unserveArguments(b.Name, s)),
 				})
 			}

@@ -1,46 +1,78 @@
 package homepage
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 
-	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // A button runs a command. Its form's fields have the names of that command's flags and arguments.
 type button struct {
+	// A flag that is written as flag=field takes its value from a field of another name.
 	command, flags, arguments string
-	back                      string // the page that shows the outcome
-	done                      string
-	prints                    string // what the command's last line is, if that is to be copied
-	prepare                   func(context.Context, Member, url.Values) error
+	subjects                  []subject
+	unused                    func(*home.State, url.Values) error // refuses a typed name that is taken
+	prepare                   func(url.Values)
+
+	back       string // the page that shows the outcome
+	done, note string
+	waits      string // takes the place of done until a friend has stored the change
+	prints     string // what the command's last line is, if that is to be copied
 }
+
+const (
+	publishWaits = "Your site will be published once your router runs with a friend up"
+	inboxWaits   = "Your inbox will open once your router runs with a friend up"
+	linkNote     = `A link opens with "wick browse", and never in a usual browser.`
+)
 
 var buttons = map[string]button{
-	"follow":    {command: "follow", arguments: "link", done: "You follow that site"},
-	"name":      {command: "follow", flags: "as", arguments: "link", done: "The site has your name for it"},
-	"unfollow":  {command: "unfollow", arguments: "link", done: "You no longer follow that site"},
-	"publish":   {command: "publish", arguments: "path", back: "sites", done: "Your site is published", prints: "Its link"},
-	"unpublish": {command: "unpublish", arguments: "path", back: "sites", done: "Your router no longer publishes that"},
-	"give":      {command: "link add", arguments: "site reader", back: "sites", done: "Send this link to that reader alone", prints: "Their link"},
-	"revoke":    {command: "link remove", arguments: "site reader", back: "sites", done: "The link is revoked"},
-	"release":   {command: "allow", flags: "name", arguments: "path", back: "sites", done: "The file is released", prepare: checkShown},
-	"receive":   {command: "inbox", arguments: "path", back: "inbox", done: "Your inbox is open", prints: "The link for senders", prepare: completePath},
-	"invite":    {command: "invite", flags: "link", arguments: "name", back: "friends", done: "Your invitation is ready", prints: "The invitation"},
-	"confirm":   {command: "friend confirm", arguments: "name", back: "friends", done: "Your friend is confirmed"},
-	"remove":    {command: "friend remove", arguments: "name", back: "friends", done: "Removed"},
-}
+	"follow":   {command: "follow", arguments: "link", done: "You follow that site"},
+	"name":     {command: "follow", flags: "as", arguments: "link", subjects: []subject{followed}, done: "The site has your name for it"},
+	"unfollow": {command: "unfollow", arguments: "link", subjects: []subject{followed}, done: "You no longer follow that site"},
 
-// An outcome is shown after a button has been pressed.
-type outcome struct {
-	Heading, Notes string
-	Failed         bool
-	Label, Line    string
+	"publish": {
+		command: "publish", arguments: "path", subjects: []subject{theFolder},
+		back: "sites", done: "Your site is published", waits: publishWaits, prints: "Its link",
+	},
+	"republish": {
+		command: "publish", flags: "as=site", arguments: "path", subjects: []subject{theFolder, theSite},
+		back: "sites", done: "Your site is back, with the links that it had", waits: publishWaits, prints: "Its link",
+	},
+	"unpublish": {command: "unpublish", arguments: "path", subjects: []subject{theSite}, back: "sites", done: "Your router no longer publishes that"},
+	"give-up":   {command: "site give-up", arguments: "site", subjects: []subject{theSite}, back: "sites", done: "The site is off your list"},
+	"give": {
+		command: "link add", arguments: "site reader", subjects: []subject{theSite}, unused: newReader,
+		back: "sites", done: "Send this link to that reader alone", note: linkNote, prints: "Their link",
+	},
+	"revoke": {command: "link remove", arguments: "site reader", subjects: []subject{theLink}, back: "sites", done: "The link is revoked"},
+	"replace": {
+		command: "link remove", arguments: "site reader", subjects: []subject{theLink},
+		back: "sites", done: "The link is revoked", prints: "The new main link",
+	},
+	"release":  {command: "allow", flags: "in shown", arguments: "path", subjects: []subject{theSite}, back: "sites", done: "The file is released"},
+	"pen-name": {command: "allow", flags: "in=path name", arguments: "path", subjects: []subject{theSite}, back: "sites", done: "That name holds back no file of the site"},
+	"no-name":  {command: "allow --undo", flags: "in=path name", arguments: "path", back: "sites", done: "That name holds files back again"},
+
+	"receive": {
+		command: "inbox", arguments: "path", prepare: completePath,
+		back: "inbox", done: "Your inbox is open", waits: inboxWaits, prints: "The link for senders",
+	},
+	"reopen": {
+		command: "inbox", flags: "as=site", arguments: "path", subjects: []subject{theSite}, prepare: completePath,
+		back: "inbox", done: "Your inbox is open again", waits: inboxWaits, prints: "The link for senders",
+	},
+
+	"invite":  {command: "invite", flags: "link", arguments: "name", unused: newGuest, back: "friends", done: "Your invitation is ready", prints: "The invitation"},
+	"confirm": {command: "friend confirm", arguments: "name", subjects: []subject{theFriend}, back: "friends", done: "Your friend is confirmed"},
+	"remove": {
+		command: "friend remove", arguments: "name", subjects: []subject{theFriend},
+		back: "friends", done: "Removed", note: "Any link that you gave them works until you revoke it, under Your sites.",
+	},
 }
 
 func (p *Page) act(w http.ResponseWriter, r *http.Request, name string) {
@@ -68,13 +100,43 @@ func (p *Page) act(w http.ResponseWriter, r *http.Request, name string) {
 
 func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
 	if b.prepare != nil {
-		if err := b.prepare(ctx, p.member, form); err != nil {
-			return failure("", err)
-		}
+		b.prepare(form)
 	}
+	premise := func(s *home.State) error { return b.premise(s, form) }
+	state, err := p.member.Dir.State()
+	if err == nil {
+		err = premise(state)
+	}
+	if err != nil {
+		return failure("", err)
+	}
+	result := p.member.Run(ctx, Command{Args: b.args(form), Input: form.Get("phrase"), Premise: premise})
+	if result.Err != nil && !result.Unsaved {
+		return failure(result.Said, result.Err)
+	}
+	o, out := outcome{Heading: b.done, Label: b.prints}, strings.TrimSpace(result.Out)
+	if b.prints != "" {
+		last := strings.LastIndex(out, "\n") + 1
+		out, o.Line = out[:last], out[last:]
+	}
+	notes := []string{b.note, result.Said + out}
+	if result.Err != nil {
+		notes = append(notes, result.Err.Error())
+	}
+	o.Notes = strings.TrimSpace(strings.Join(notes, "\n"))
+	report := p.member.Examine(ctx)
+	o.stands = standing(report.State, o.Line, form.Get("name"))
+	if o.Waits = result.Unsaved || b.waits != "" && !isSaved(report, o.Line); o.Waits {
+		o.Heading = cmp.Or(b.waits, b.done+", but so far only on this router")
+	}
+	return o
+}
+
+func (b button) args(form url.Values) []string {
 	args := strings.Fields(b.command)
-	for flag := range strings.FieldsSeq(b.flags) {
-		for _, value := range form[flag] {
+	for spec := range strings.FieldsSeq(b.flags) {
+		flag, field, _ := strings.Cut(spec, "=")
+		for _, value := range form[cmp.Or(field, flag)] {
 			args = append(args, "--"+flag+"="+value)
 		}
 	}
@@ -85,38 +147,5 @@ func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
 	for argument := range strings.FieldsSeq(b.arguments) {
 		args = append(args, form.Get(argument))
 	}
-	out, said, err := p.member.Run(ctx, form.Get("phrase"), args...)
-	if errors.Is(err, control.ErrUntold) {
-		b.done, said = "So far that holds only on this router", said+err.Error()+"\n"
-	} else if err != nil {
-		return failure(said, err)
-	}
-	o, out := outcome{Heading: b.done, Label: b.prints}, strings.TrimSpace(out)
-	if b.prints != "" {
-		last := strings.LastIndex(out, "\n") + 1
-		out, o.Line = out[:last], out[last:]
-	}
-	o.Notes = strings.TrimSpace(said + out)
-	return o
-}
-
-func failure(said string, err error) outcome {
-	return outcome{Heading: "That did not work", Notes: said + err.Error(), Failed: true}
-}
-
-// remember returns the query that shows an outcome.
-func (p *Page) remember(o outcome) string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.outcomes = append(p.outcomes, o)
-	return fmt.Sprint("?done=", len(p.outcomes))
-}
-
-func (p *Page) recall(query url.Values) *outcome {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if n, _ := strconv.Atoi(query.Get("done")); n > 0 && n <= len(p.outcomes) {
-		return new(p.outcomes[n-1])
-	}
-	return nil
+	return args
 }

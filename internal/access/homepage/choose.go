@@ -2,7 +2,7 @@ package homepage
 
 import (
 	"cmp"
-	"context"
+	"html/template"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -16,48 +16,109 @@ type choice struct {
 	Files        []string
 	Beyond       int
 	Err          error
+	Publish      template.URL // empty until the member has chosen a folder
+	PutBack      []putBack
 }
 
-type subfolder struct{ Name, Path string }
+// A subfolder's Target is set if it is a symbolic link.
+type subfolder struct{ Name, Path, Target string }
 
-// typedPath starts from the member's home folder, since no shell has read it.
+// A putBack offers the folder to a site that has been taken off.
+type putBack struct {
+	site
+	Action template.URL
+}
+
+// typedPath starts from the member's home folder, since no shell has read it. Spaces and quotes
+// around it are dropped, unless a file has them in its name.
 func typedPath(typed string) string {
-	typed = strings.Trim(typed, ` "`)
-	if filepath.IsAbs(typed) {
-		return typed
+	if exact := fromHome(typed); exists(exact) {
+		return exact
 	}
-	own, _ := os.UserHomeDir() // without one it starts in the working folder
-	return filepath.Join(own, strings.TrimPrefix(typed, "~"))
-}
-
-func completePath(_ context.Context, _ Member, form url.Values) error {
-	form.Set("path", typedPath(form.Get("path")))
-	return nil
-}
-
-// Choice starts at the member's home folder.
-func (v *view) Choice() choice {
-	path, pathErr := filepath.Abs(typedPath(v.Field("at")))
-	entries, err := os.ReadDir(path)
-	c := choice{Path: path, Parent: filepath.Dir(path), Err: cmp.Or(pathErr, err)}
-	for _, entry := range entries {
-		switch {
-		case strings.HasPrefix(entry.Name(), "."):
-		case entry.IsDir():
-			c.Folders = append(c.Folders, subfolder{entry.Name(), filepath.Join(path, entry.Name())})
-		default:
-			c.Files = append(c.Files, entry.Name())
+	bare := strings.TrimSpace(typed)
+	for _, quote := range []string{`"`, "'"} {
+		if len(bare) > 1 && strings.HasPrefix(bare, quote) && strings.HasSuffix(bare, quote) {
+			return fromHome(bare[1 : len(bare)-1])
 		}
 	}
-	c.Files, c.Beyond = firstFiles(c.Files)
+	return fromHome(bare)
+}
+
+func fromHome(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	own, _ := os.UserHomeDir() // without one it starts in the working folder
+	if path == "~" || strings.HasPrefix(filepath.ToSlash(path), "~/") {
+		path = path[1:]
+	}
+	return filepath.Join(own, path)
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+// completePath leaves alone a path that the page has filled in.
+func completePath(form url.Values) {
+	if form.Get("path") != form.Get("offered") {
+		form.Set("path", typedPath(form.Get("path")))
+	}
+}
+
+// Choice starts at the member's home folder. The field "in" is a path that was clicked, and "at" one that was typed.
+func (v *view) Choice() choice {
+	chosen := v.Field("in")
+	if chosen == "" {
+		chosen = typedPath(v.Field("at"))
+	}
+	path, pathErr := filepath.Abs(chosen)
+	c := choice{Path: path, Parent: filepath.Dir(path)}
+	if v.Field("in")+v.Field("at") != "" { // before the listing, so that a change between the two is refused
+		c.Publish = v.Action("publish", "path", path)
+		for _, s := range v.sites() {
+			if s.TakenOff && !s.WasInbox() {
+				c.PutBack = append(c.PutBack, putBack{s, v.Action("republish", "path", path, "site", s.Name)})
+			}
+		}
+	}
+	folders, files, err := listFolder(path)
+	c.Folders, c.Err = folders, cmp.Or(pathErr, err)
+	c.Files, c.Beyond = firstFiles(files)
 	return c
 }
 
-// NewInbox returns the folder that is suggested for a first inbox.
-func (*view) NewInbox() string {
-	own, _ := os.UserHomeDir()
-	return filepath.Join(own, "wick-inbox")
+// listFolder leaves out hidden names, as a site does.
+func listFolder(path string) (folders []subfolder, files []string, _ error) {
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		sub := subfolder{Name: entry.Name(), Path: filepath.Join(path, entry.Name())}
+		if entry.Type()&os.ModeSymlink != 0 {
+			sub.Target = linkedFolder(sub.Path)
+		}
+		switch {
+		case strings.HasPrefix(sub.Name, "."):
+		case entry.IsDir(), sub.Target != "":
+			folders = append(folders, sub)
+		default:
+			files = append(files, sub.Name)
+		}
+	}
+	return folders, files, err
 }
+
+// linkedFolder returns the folder to which a symbolic link leads, if it does.
+func linkedFolder(link string) string {
+	target, _ := filepath.EvalSymlinks(link) // Stat then fails too
+	if info, err := os.Stat(target); err != nil || !info.IsDir() {
+		return ""
+	}
+	return target
+}
+
+// NewInbox returns the folder that is suggested for a first inbox.
+func (*view) NewInbox() string { return fromHome("wick-inbox") }
 
 // NeedsPhrase reports whether the member has moved their keys onto paper.
 func (v *view) NeedsPhrase() bool {

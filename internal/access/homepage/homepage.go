@@ -30,10 +30,24 @@ type Member struct {
 	Examine func(context.Context) doctor.Report
 	// HeldBack returns the files that a published folder keeps from its readers.
 	HeldBack func(home.Service) []folder.Telling
-	// Run runs a wick command with a standard input, and returns its result and its notes.
-	Run func(ctx context.Context, input string, args ...string) (out, said string, _ error)
+	Run      func(context.Context, Command) Result
 	// OrdinaryBrowser says that the browser would give a link to the provider's name server, so that none may be clicked.
 	OrdinaryBrowser bool
+}
+
+// A Command is one of wick's.
+type Command struct {
+	Args  []string
+	Input string
+	// Premise refuses a state that is not the one which the member saw. The command asks it under the lock of its change.
+	Premise func(*home.State) error
+}
+
+// A Result is how a Command has ended.
+type Result struct {
+	Out, Said string
+	Err       error
+	Unsaved   bool // the change holds, but no friend has stored it, and any Err says just that
 }
 
 // Page answers the browser.
@@ -44,7 +58,7 @@ type Page struct {
 	templates *template.Template
 
 	mu       sync.Mutex
-	outcomes []outcome
+	outcomes []*outcome
 }
 
 // New returns the page whose path is /secret/.

@@ -17,8 +17,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/doctor"
-	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/access/news"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/config"
@@ -42,9 +40,9 @@ func newScene(t *testing.T) *scene {
 	state := &home.State{Subscriptions: []home.Subscription{{Host: off, Name: "Sleeper"}, {Host: claim.Address{2}.Host()}}}
 	s.Page = New(Member{
 		Dir: dir, Examine: func(context.Context) doctor.Report { return doctor.Report{State: state} },
-		Run: func(_ context.Context, input string, args ...string) (_, _ string, _ error) {
-			s.ran = append(append(s.ran, args...), input)
-			return "", "", nil
+		Run: func(_ context.Context, c Command) Result {
+			s.ran = append(append(s.ran, c.Args...), c.Input)
+			return Result{}
 		},
 		News: &news.Reader{Dir: dir.Dir, Dial: func(ctx context.Context, host string, _ uint16) (net.Conn, error) {
 			s.dials.Add(1)
@@ -85,9 +83,11 @@ func TestOnlyTheExactAddressShowsThePage(t *testing.T) {
 
 func TestAButtonNeedsItsFormAndPassesOnNoFlag(t *testing.T) {
 	s := newScene(t)
-	s.ask(http.MethodGet, "/SECRET/publish?token="+s.token, "")
-	s.ask(http.MethodPost, "/SECRET/publish", "path=x")
-	s.ask(http.MethodPost, "/SECRET/publish", "path=--public&dir=x&phrase=words&token="+s.token)
+	publish := "/SECRET/" + string(new(view).Action("publish", "path", "--public"))
+	s.ask(http.MethodGet, publish+"&token="+s.token, "")
+	s.ask(http.MethodPost, publish, "")
+	s.ask(http.MethodPost, "/SECRET/publish", "path=x&token="+s.token)
+	s.ask(http.MethodPost, publish, "dir=x&phrase=words&token="+s.token)
 	if !slices.Equal(s.ran, []string{"publish", "--phrase", "--", "--public", "words"}) {
 		t.Errorf("it ran %q", s.ran)
 	}
@@ -124,23 +124,6 @@ func TestATypedAddressIsOpenedAndAllElseSearchedFor(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestReleaseLetsOutNoMoreThanThePageHasShown(t *testing.T) {
-	s, top := newScene(t), t.TempDir()
-	now := metadata.Traces{Author: true, Names: "Jo Real"}
-	s.member.HeldBack = func(home.Service) []folder.Telling {
-		var file folder.Telling
-		file.Name, file.Traces = "a.md", now
-		return []folder.Telling{file}
-	}
-	s.member.Examine(t.Context()).State.Blocks = []home.Block{{Standing: home.Held, Services: []home.Service{{Folder: top}}}}
-	for _, shown := range []metadata.Traces{{Author: true, Names: "Ada Quill"}, now} {
-		s.ask(http.MethodPost, "/SECRET/release", url.Values{"token": {s.token}, "path": {filepath.Join(top, "a.md")}, "shown": {shown.String()}}.Encode())
-		if (s.ran != nil) != (shown == now) {
-			t.Errorf("having shown %s, it ran %q", shown, s.ran)
-		}
-	}
 }
 
 func TestATypedInboxStartsFromTheHomeFolder(t *testing.T) {

@@ -1,13 +1,9 @@
 package homepage
 
 import (
-	"cmp"
-	"context"
-	"fmt"
 	"io/fs"
-	"net/url"
 	"path/filepath"
-	"strings"
+	"slices"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
@@ -16,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/access/outbox"
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // mostFiles are listed of an inbox, and of what a folder holds back.
@@ -25,58 +22,99 @@ type site struct {
 	*home.Block
 	Condition string
 	Healthy   bool
+	TakenOff  bool // it is the member's to fill, and publishes nothing
 	HeldBack  []heldFile
 	Beyond    int
+	PenNames  []penName
+
+	status control.Block
 }
 
 type heldFile struct {
 	Name, Path, Folder string
 	Traces             metadata.Traces
+	// Unallowed are the names that hold it back, if nothing else does.
+	Unallowed []string
 }
 
-// Sites returns those that the member publishes.
-func (v *view) Sites() (sites []site) {
+type penName struct{ Name, Folder string }
+
+// sites reads no folder.
+func (v *view) sites() (sites []site) {
 	for _, status := range v.Report.Blocks {
 		b := v.Report.State.Block(status.Name)
 		if b == nil {
 			continue
 		}
-		s := site{Block: b, Condition: doctor.Condition(status, v.Report.Running), Healthy: doctor.Healthy(status)}
-		for _, service := range b.Services {
-			if service.Folder != "" && heldBackIn(status) > 0 {
-				s.HeldBack = append(s.HeldBack, v.member.heldFiles(service)...)
-			}
+		s := site{Block: b, Condition: doctor.Condition(status, v.Report.Running), Healthy: doctor.Healthy(status), status: status}
+		if b.Standing == home.Held && len(b.Services) == 0 {
+			s.Condition, s.Healthy = "not published", false
+			s.TakenOff = len(b.Paused) == 0 && v.Report.State.Following(b.Address) == nil
 		}
-		s.HeldBack, s.Beyond = firstFiles(s.HeldBack)
 		sites = append(sites, s)
 	}
 	return sites
 }
 
-func (m Member) heldFiles(service home.Service) (files []heldFile) {
-	for _, file := range m.HeldBack(service) {
-		path := service.Folder
-		if !service.OneFile {
-			path = filepath.Join(path, file.Name)
-		}
-		files = append(files, heldFile{file.Name, path, service.Folder, file.Traces})
-	}
-	return files
-}
-
-// checkShown keeps a page that was loaded before an edit from releasing more than it shows.
-func checkShown(ctx context.Context, m Member, form url.Values) error {
-	for _, service := range m.Examine(ctx).State.Folders() {
-		if !form.Has("shown") || !strings.HasPrefix(form.Get("path"), service.Folder) {
-			continue
-		}
-		for _, file := range m.heldFiles(service) {
-			if file.Path == form.Get("path") && file.Traces.String() != form.Get("shown") {
-				return fmt.Errorf("%s has changed, and now names %s, so it is still held back", file.Name, file.Traces)
+// Sites returns those that the member publishes, with what they hold back.
+func (v *view) Sites() []site {
+	sites := v.sites()
+	allowed, _ := v.member.Dir.Allowed() // the router reports a file that cannot be read
+	for i := range sites {
+		s := &sites[i]
+		for _, service := range s.Services {
+			if service.Folder == "" {
+				continue
+			}
+			names := allowed.In(service.Folder).Names
+			for _, name := range names {
+				s.PenNames = append(s.PenNames, penName{name, service.Folder})
+			}
+			if heldBackIn(s.status) > 0 {
+				s.HeldBack = append(s.HeldBack, v.member.heldFiles(service, names)...)
 			}
 		}
+		s.HeldBack, s.Beyond = firstFiles(s.HeldBack)
 	}
-	return nil
+	return sites
+}
+
+// WasInbox reports whether the site's links have been given to senders, who must not get a folder to read.
+func (s site) WasInbox() bool { return s.InboxKeys != home.InboxKeys{} }
+
+// Folders returns all that "wick unpublish" takes off the site.
+func (s site) Folders() (folders []string) {
+	for _, service := range s.AllServices() {
+		if service.Target == "" {
+			folders = append(folders, service.Source())
+		}
+	}
+	return folders
+}
+
+// Lacks reports whether the router cannot reach one of the site's folders.
+func (s site) Lacks(service home.Service) bool { return s.statusOf(service.Source()).OutOfReach() }
+
+func (s site) statusOf(source string) control.Service {
+	spelt := string([]rune(source)) // as JSON spells a path that is not UTF-8
+	if found := first(s.status.Services, func(status control.Service) bool { return status.Source == spelt }); found != nil {
+		return *found
+	}
+	return control.Service{}
+}
+
+func (m Member) heldFiles(service home.Service, penNames []string) (files []heldFile) {
+	for _, file := range m.HeldBack(service) {
+		held := heldFile{Name: file.Name, Path: service.Folder, Folder: service.Folder, Traces: file.Traces}
+		if !service.OneFile {
+			held.Path = filepath.Join(held.Path, file.Name)
+		}
+		if file.Traces.OnlyNames() {
+			held.Unallowed = slices.DeleteFunc(file.Traces.Authors(), func(name string) bool { return naming.Among(penNames, name) })
+		}
+		files = append(files, held)
+	}
+	return files
 }
 
 func firstFiles[T any](files []T) (_ []T, beyond int) {
@@ -98,19 +136,31 @@ func (v *view) HeldBack() int { return heldBackIn(v.Report.Blocks...) }
 
 type tray struct {
 	act.Inbox
-	Received []fs.FileInfo
-	Beyond   int
-	Err      error
+	Received     []fs.FileInfo
+	Beyond       int
+	Err          error
+	Broken, Full bool
 }
 
 // Inboxes opens none of their files.
 func (v *view) Inboxes() (trays []tray) {
+	sites := v.sites()
 	for _, in := range act.Inboxes(v.Report.State) {
 		files, err := in.Files()
-		files, beyond := firstFiles(files)
-		trays = append(trays, tray{in, files, beyond, err})
+		t := tray{Inbox: in, Err: err, Broken: err != nil}
+		t.Received, t.Beyond = firstFiles(files)
+		if s := first(sites, func(s site) bool { return s.Name == in.Site }); s != nil {
+			status := s.statusOf(in.Folder)
+			t.Broken, t.Full = t.Broken || status.OutOfReach(), status.Trouble == control.Full
+		}
+		trays = append(trays, t)
 	}
 	return trays
+}
+
+// ClosedInboxes returns those that have been taken off.
+func (v *view) ClosedInboxes() []site {
+	return slices.DeleteFunc(v.sites(), func(s site) bool { return !s.TakenOff || !s.WasInbox() })
 }
 
 type sent struct {
@@ -122,29 +172,4 @@ type sent struct {
 func (v *view) Outbox() sent {
 	entries, err := outbox.In(inbox.Machine, v.member.Dir.Path("")).List()
 	return sent{entries, err}
-}
-
-type friend struct {
-	home.Friend
-	Tunnel     control.Friend
-	CheckWords string
-}
-
-// Friends returns all, paused ones too.
-func (v *view) Friends() (friends []friend) {
-	for _, f := range v.Report.State.Friends {
-		status := first(v.Report.Friends, func(status control.Friend) bool { return status.Name == f.Name })
-		friends = append(friends, friend{f, *cmp.Or(status, &control.Friend{}), act.CheckWords(v.member.Dir, f.Key)})
-	}
-	return friends
-}
-
-// Unconfirmed counts the friends whose check words have yet to be compared.
-func (v *view) Unconfirmed() (count int) {
-	for _, f := range v.Report.State.Friends {
-		if f.Unconfirmed {
-			count++
-		}
-	}
-	return count
 }

@@ -18,7 +18,7 @@ func TestTheButtonTakesOffASiteAndNotAFolderThatAnotherMayShare(t *testing.T) {
 		r.State, r.Blocks = &home.State{Blocks: []home.Block{b}}, []control.Block{{Name: b.Name}}
 		return r
 	}
-	if page := s.ask(http.MethodGet, "/SECRET/sites", "").Body.String(); !strings.Contains(page, `"unpublish?path=`+b.Host()+`"`) {
+	if page := s.ask(http.MethodGet, "/SECRET/sites", "").Body.String(); !strings.Contains(page, `"unpublish?path=`+b.Host()+`&`) {
 		t.Error(page)
 	}
 }

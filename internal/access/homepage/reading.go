@@ -1,6 +1,7 @@
 package homepage
 
 import (
+	"html/template"
 	"iter"
 	"regexp"
 	"slices"
@@ -23,6 +24,8 @@ type shelf struct {
 	Shown, Folded []entry
 	Count, Beyond int
 	Quiet         bool // it has nothing that the member is looking for
+
+	Rename, Unfollow template.URL
 }
 
 type entry struct {
@@ -41,6 +44,7 @@ func (v *view) Followed() (all []shelf) {
 func (v *view) shelf(site news.Site, entries []news.Entry, shown int) shelf {
 	state := v.Report.State
 	s := shelf{Host: site.Host, Look: site.Look, Label: state.Label(site.Host, site.Title), Count: len(entries), Beyond: max(len(entries)-shown-foldedEntries, 0)}
+	s.Rename, s.Unfollow = v.Action("name", "link", site.Host), v.Action("unfollow", "link", site.Host)
 	for _, e := range entries[:s.Count-s.Beyond] {
 		s.Folded = append(s.Folded, entry{e, e.Other != "" && state.Subscription(e.Other) == nil})
 	}

@@ -1,6 +1,7 @@
 package homepage
 
 import (
+	"crypto/rand"
 	"html/template"
 	"net/http"
 	"slices"
@@ -46,8 +47,11 @@ func (p *Page) show(w http.ResponseWriter, r *http.Request, name string) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	// Chromium keeps even a no-store page for the Back button, until a cookie changes. This one is never read.
+	http.SetCookie(w, &http.Cookie{Name: "wick-page", Value: rand.Text(), Path: "/", MaxAge: 1, HttpOnly: true, SameSite: http.SameSiteStrictMode})
+	report := p.member.Examine(r.Context())
 	v := &view{
-		Name: name, Title: page.title, Report: p.member.Examine(r.Context()), Outcome: p.recall(r.Form),
+		Name: name, Title: page.title, Report: report, Outcome: p.recall(r.Form, report.State),
 		member: p.member, request: r, flush: http.NewResponseController(w).Flush,
 	}
 	if p.templates.ExecuteTemplate(w, page.file, v) != nil {

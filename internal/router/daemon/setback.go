@@ -53,15 +53,18 @@ func (f publishedFolder) awayProblems() (problems []string) {
 		away, problems = away[:mostNamed], append(problems, fmt.Sprintf("%q has %d more places that are out of reach", f.Folder, more))
 	}
 	for _, loss := range away {
-		remedy := "mend that"
-		if loss.Cause == folder.Unfilled {
-			remedy = "wait until it has stopped filling"
+		effect, remedy := "get nothing of it", "mend that"
+		switch loss.Cause {
+		case folder.Unfilled:
+			effect, remedy = "may miss some of it", "wait until it has stopped filling"
+		case folder.Missing:
+			remedy = "put it back"
 		}
 		if loss.Confirmable() {
 			remedy += ", or " + f.confirm() + " to go on without those files"
 		}
-		problems = append(problems, fmt.Sprintf("%q %s, so second routers and mirrors of %s keep what they have of it: %s",
-			filepath.Join(f.Folder, loss.Place), loss.Cause, f.block, remedy))
+		problems = append(problems, fmt.Sprintf("%q %s, so readers of %s %s from this router: %s. Any second router or mirror keeps what it has",
+			filepath.Join(f.Folder, loss.Place), loss.Cause, f.block, effect, remedy))
 	}
 	return problems
 }
