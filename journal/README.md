@@ -341,6 +341,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | lost data | 3 | fixed |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [wrong-date-erases-invitations](bugs/wrong-date-erases-invitations.md) | lost data | 3 | fixed |
+| [chooser-offers-another-folder](bugs/chooser-offers-another-folder.md) | exposure | 1 | fixed |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | exposure | 1 | fixed |
 | [erasure-leaves-the-text-under-a-links-name](bugs/erasure-leaves-the-text-under-a-links-name.md) | exposure | 1 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
@@ -367,10 +368,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-lets-readers-pose](bugs/old-disk-lets-readers-pose.md) | exposure | 1 | fixed |
 | [orders-locate-owner-and-reader](bugs/orders-locate-owner-and-reader.md) | exposure | 1 | fixed |
 | [packaged-service-serves-replaced-folder](bugs/packaged-service-serves-replaced-folder.md) | exposure | 1 | fixed |
+| [page-confirms-unseen-words](bugs/page-confirms-unseen-words.md) | exposure | 1 | fixed |
 | [page-guesses-nicknames](bugs/page-guesses-nicknames.md) | exposure | 1 | fixed |
 | [page-reads-the-readers-address](bugs/page-reads-the-readers-address.md) | exposure | 1 | fixed |
 | [page-starts-the-mail-program](bugs/page-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [paper-revives-revoked-link-of-upgraded-block](bugs/paper-revives-revoked-link-of-upgraded-block.md) | exposure | 1 | fixed |
+| [pen-name-releases-real-name](bugs/pen-name-releases-real-name.md) | exposure | 1 | fixed |
 | [picture-answers-for-another-site](bugs/picture-answers-for-another-site.md) | exposure | 1 | fixed |
 | [ping-tells-the-provider](bugs/ping-tells-the-provider.md) | exposure | 1 | fixed |
 | [private-page-behind-password](bugs/private-page-behind-password.md) | exposure | 1 | fixed |
@@ -473,6 +476,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rekey-on-restored-router-revives-dropped-port](bugs/rekey-on-restored-router-revives-dropped-port.md) | exposure | 2 | fixed |
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | exposure | 2 | open |
 | [release-button-lets-out-a-later-edit](bugs/release-button-lets-out-a-later-edit.md) | exposure | 2 | fixed |
+| [release-reaches-further-than-shown](bugs/release-reaches-further-than-shown.md) | exposure | 2 | fixed |
+| [removed-friend-reads-on-unmentioned](bugs/removed-friend-reads-on-unmentioned.md) | exposure | 2 | fixed |
 | [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | exposure | 2 | fixed |
 | [republishing-spares-an-erased-text](bugs/republishing-spares-an-erased-text.md) | exposure | 2 | fixed |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
@@ -696,6 +701,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [edit-revives-dropped-page](bugs/edit-revives-dropped-page.md) | wrong answer | 2 | fixed |
 | [edit-that-keeps-its-time-is-never-copied](bugs/edit-that-keeps-its-time-is-never-copied.md) | wrong answer | 2 | fixed |
 | [fallback-herald-speaks-for-an-absent-holder](bugs/fallback-herald-speaks-for-an-absent-holder.md) | wrong answer | 2 | fixed |
+| [feed-entries-go-astray](bugs/feed-entries-go-astray.md) | wrong answer | 2 | fixed |
+| [feed-titles-are-misread](bugs/feed-titles-are-misread.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-43s-stale](bugs/follower-43s-stale.md) | wrong answer | 2 | closed |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
@@ -713,13 +720,16 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [long-silent-friend-hides-a-rekey](bugs/long-silent-friend-hides-a-rekey.md) | wrong answer | 2 | limit |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
+| [missing-inbox-is-called-empty](bugs/missing-inbox-is-called-empty.md) | wrong answer | 2 | fixed |
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
 | [new-page-with-old-time-is-not-copied](bugs/new-page-with-old-time-is-not-copied.md) | wrong answer | 2 | fixed |
 | [old-disk-gives-too-low-a-floor](bugs/old-disk-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | wrong answer | 2 | open |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
 | [old-first-holder-serves-below-the-floor](bugs/old-first-holder-serves-below-the-floor.md) | wrong answer | 2 | fixed |
+| [old-page-acts-on-what-came-later](bugs/old-page-acts-on-what-came-later.md) | wrong answer | 2 | fixed |
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | wrong answer | 2 | fixed |
+| [page-says-failed-and-publishes](bugs/page-says-failed-and-publishes.md) | wrong answer | 2 | fixed |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [raw-stream-that-is-a-request-is-edited](bugs/raw-stream-that-is-a-request-is-edited.md) | wrong answer | 2 | fixed |
@@ -738,6 +748,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [restore-skips-a-nickname](bugs/restore-skips-a-nickname.md) | wrong answer | 2 | fixed |
 | [returning-neighbours-end-catching-up](bugs/returning-neighbours-end-catching-up.md) | wrong answer | 2 | fixed |
 | [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
+| [site-taken-off-looks-live](bugs/site-taken-off-looks-live.md) | wrong answer | 2 | fixed |
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [slow-walk-delays-the-floor](bugs/slow-walk-delays-the-floor.md) | wrong answer | 2 | fixed |
 | [status-calls-a-silent-site-reachable](bugs/status-calls-a-silent-site-reachable.md) | wrong answer | 2 | fixed |
@@ -745,6 +756,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 2 | fixed |
 | [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | wrong answer | 2 | limit |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
+| [two-readers-share-one-link](bugs/two-readers-share-one-link.md) | wrong answer | 2 | fixed |
 | [two-retirements-hide-the-floor](bugs/two-retirements-hide-the-floor.md) | wrong answer | 2 | fixed |
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | wrong answer | 2 | limit |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
@@ -753,6 +765,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
 | [wrong-clock-misdates-history](bugs/wrong-clock-misdates-history.md) | wrong answer | 2 | fixed |
 | [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | wrong answer | 3 | fixed |
+| [back-shows-revoked-link](bugs/back-shows-revoked-link.md) | wrong answer | 3 | fixed |
 | [backup-refuses-after-a-seizure](bugs/backup-refuses-after-a-seizure.md) | wrong answer | 3 | fixed |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |
 | [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | wrong answer | 3 | fixed |
@@ -763,6 +776,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doctor-says-readers-wait-beside-a-follower](bugs/doctor-says-readers-wait-beside-a-follower.md) | wrong answer | 3 | fixed |
 | [early-refusals](bugs/early-refusals.md) | wrong answer | 3 | closed |
 | [empty-neighbours-end-catching-up](bugs/empty-neighbours-end-catching-up.md) | wrong answer | 3 | fixed |
+| [followed-site-in-old-encoding](bugs/followed-site-in-old-encoding.md) | wrong answer | 3 | fixed |
 | [follower-calls-stale-mirror-newer](bugs/follower-calls-stale-mirror-newer.md) | wrong answer | 3 | fixed |
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | fixed |
 | [further-folder-misses-passed-floor](bugs/further-folder-misses-passed-floor.md) | wrong answer | 3 | fixed |
@@ -901,6 +915,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [own-router-refuses-ended-program](bugs/own-router-refuses-ended-program.md) | availability | 2 | fixed |
 | [own-router-refuses-lost-folder](bugs/own-router-refuses-lost-folder.md) | availability | 2 | fixed |
 | [page-fills-its-readers-router](bugs/page-fills-its-readers-router.md) | availability | 2 | fixed |
+| [page-hides-waiting-first-friend](bugs/page-hides-waiting-first-friend.md) | availability | 2 | fixed |
 | [page-is-reset-by-its-name](bugs/page-is-reset-by-its-name.md) | availability | 2 | fixed |
 | [parked-stand-in-resets-download](bugs/parked-stand-in-resets-download.md) | availability | 2 | fixed |
 | [paused-downloads-lost](bugs/paused-downloads-lost.md) | availability | 2 | fixed |

@@ -202,7 +202,10 @@ func TestASiteThatWasTakenOffSaysSoAndComesBackWithItsLinks(t *testing.T) {
 	link := live.line()
 	live.shows("open nothing until").press("Yes, take it off").shows("not published").lacks("Give a link")
 	live.press("Give a link", "reader", "Cy").shows(refused)
-	d.choose(folder).shows("that of ben").press("Put essays back").lacks(refused)
+	old := d.choose(folder)
+	d.wick("link", "add", "essays", "cy")
+	old.press("Put essays back").shows(refused)
+	d.choose(folder).shows("that of ben", "that of cy").press("Put essays back").lacks(refused)
 	if s := d.state(); len(s.Blocks) != 1 || len(s.Folders()) != 1 || s.Blocks[0].Links.Readers[0].Link.Host() != link {
 		t.Errorf("the sites are %+v", s.Blocks)
 	}

@@ -40,7 +40,7 @@ var buttons = map[string]button{
 		back: "sites", done: "Your site is published", waits: publishWaits, prints: "Its link",
 	},
 	"republish": {
-		command: "publish", flags: "as=site", arguments: "path", subjects: []subject{theFolder, theSite},
+		command: "publish", flags: "as=site", arguments: "path", subjects: []subject{theFolder, theSite, itsLinks},
 		back: "sites", done: "Your site is back, with the links that it had", waits: publishWaits, prints: "Its link",
 	},
 	"unpublish": {command: "unpublish", arguments: "path", subjects: []subject{theSite}, back: "sites", done: "Your router no longer publishes that"},

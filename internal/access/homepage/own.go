@@ -1,6 +1,8 @@
 package homepage
 
 import (
+	"cmp"
+	"errors"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -147,7 +149,7 @@ func (v *view) Inboxes() (trays []tray) {
 	sites := v.sites()
 	for _, in := range act.Inboxes(v.Report.State) {
 		files, err := in.Files()
-		t := tray{Inbox: in, Err: err, Broken: err != nil}
+		t := tray{Inbox: in, Err: cmp.Or(errors.Unwrap(err), err), Broken: err != nil}
 		t.Received, t.Beyond = firstFiles(files)
 		if s := first(sites, func(s site) bool { return s.Name == in.Site }); s != nil {
 			status := s.statusOf(in.Folder)

@@ -25,6 +25,7 @@ var (
 	theFriend = subject{friendNamed, "That name no longer stands for the router or the invitation that the page showed."}
 	theSite   = subject{siteNamed, "That site has changed since the page was loaded."}
 	theLink   = subject{linkNamed, "That link has been revoked or replaced since the page was loaded."}
+	itsLinks  = subject{readersOf, "That site has other readers than the page has named."}
 	theFolder = subject{folderNamed, "That folder has changed since the page listed it."}
 	followed  = subject{isFollowed, "You have stopped following that site since the page was loaded."}
 )
@@ -66,6 +67,13 @@ func linkNamed(s *home.State, form url.Values) any {
 		return b.Host()
 	}
 	return act.LinksOf(b, form.Get("reader"))
+}
+
+func readersOf(s *home.State, form url.Values) any {
+	if b := s.Block(form.Get("site")); b != nil {
+		return b.Links.Readers
+	}
+	return nil
 }
 
 func folderNamed(_ *home.State, form url.Values) any {
