@@ -243,7 +243,7 @@ func TestARekeySucceedsOnlyOnceAnOldDiskCannotUndoIt(t *testing.T) {
 	}
 }
 
-// A setting travels in the sealed copy, for which no command waits: see TestAnOldDiskKeepsWhatWasSetJustBeforeAKill.
+// A setting travels in the sealed copy, so its command succeeds without a friend: see TestACommandSaysAtOnceThatWhatItAddsIsOnlyOnThisDisk.
 func TestAStricterSettingReachesAFriendAfterAnyMishap(t *testing.T) {
 	long.Test(t)
 	t.Parallel()

@@ -422,9 +422,8 @@ func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
 		if conn, err := reader.Dial(w.ctx, "tcp", e.main, 7); !errors.Is(err, control.ErrRefused) && !errors.Is(err, control.ErrUnreachable) {
 			t.Errorf("while the second router is off, the closed port gives %v, %v", conn, err)
 		}
-		for _, invitation := range []string{withdrawn, used} {
-			w.fails(stranger, "invitation was withdrawn", "holder", "join", invitation, w.TempDir(), "--wait", "3s")
-		}
+		w.fails(stranger, "invitation was withdrawn", "holder", "join", withdrawn, w.TempDir(), "--wait", "3s")
+		w.fails(stranger, "already used this invitation", "holder", "join", used, w.TempDir(), "--wait", "3s")
 		if friends := w.run(first, "friend", "list"); slices.ContainsFunc(w.status(first).Friends, func(f control.Friend) bool { return f.Name == w.mesh[1].Name }) {
 			t.Errorf("the removed friend is back: %s", friends)
 		}

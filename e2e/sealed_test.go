@@ -174,14 +174,14 @@ func (w *world) pagesKept(r *localmesh.Router) (counts []uint64) {
 		w.check(err)
 		var count uint64
 		for page := range slices.Chunk(data, slot) {
-			count = max(count, binary.BigEndian.Uint64(page))
+			count = max(count, binary.BigEndian.Uint64(page)&^(1<<63))
 		}
 		counts = append(counts, count)
 	}
 	return counts
 }
 
-func TestAnOldDiskGetsBackABatchOfReadersOnePageAfterTheLast(t *testing.T) {
+func TestAnOldDiskGetsBackABatchOfReaders(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, _ := newPair(t)
@@ -193,7 +193,6 @@ func TestAnOldDiskGetsBackABatchOfReadersOnePageAfterTheLast(t *testing.T) {
 		for n := range 130 {
 			links = append(links, w.run(owner, "link", "add", "essays", fmt.Sprint("reader-", n)))
 		}
-		time.Sleep(21 * time.Second)
 		putBack()
 		w.shows(owner, "link list", links...)
 	})
@@ -213,10 +212,17 @@ func TestAnOldDiskGetsBackReadersWhoWereAddedSideBySide(t *testing.T) {
 		}
 		w.check(owner.Start(w.ctx))
 		links = append(links, w.run(owner, "link", "add", "essays", "last"))
-		time.Sleep(21 * time.Second)
 		putBack()
 		w.shows(owner, "link list", links...)
 	})
+}
+
+// steadyPace waits until the routers' pages have slowed down, and renews the world's patience.
+func (w *world) steadyPace() {
+	time.Sleep(5 * time.Minute)
+	ctx, cancel := context.WithTimeout(w.Context(), patience)
+	w.Cleanup(cancel)
+	w.ctx = ctx
 }
 
 func TestABusyOwnerSendsItsPagesAtThePaceOfAnyRouter(t *testing.T) {
@@ -225,15 +231,15 @@ func TestABusyOwnerSendsItsPagesAtThePaceOfAnyRouter(t *testing.T) {
 		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
 		owner, friend := w.mesh[0], w.mesh[1]
 		w.publishEssays(owner)
-		began := time.Now()
-		for n := 0; time.Since(began) < 100*time.Second; n++ {
-			w.run(owner, "link", "add", "essays", "reader"+strings.Repeat("x", n%40))
-			time.Sleep(2 * time.Second)
+		w.steadyPace()
+		began, before := time.Now(), w.pagesKept(friend)
+		for n := 0; time.Since(began) < 150*time.Second; n++ {
+			w.run(owner, "link", "add", "essays", fmt.Sprint("reader", strings.Repeat("x", n%40), n))
 		}
 		took, counts := time.Since(began), w.pagesKept(friend)
-		for _, count := range counts {
-			if count < uint64(took/(20*time.Second)) || count > uint64(took/(10*time.Second))+1 {
-				t.Errorf("in %v the friend has had %v pages", took, counts)
+		for i, count := range counts {
+			if count -= before[i]; count < uint64(took/(4*time.Second)) || count > uint64(took/(2*time.Second))+1 {
+				t.Errorf("in %v the friend has had %v pages, after %v", took, counts, before)
 			}
 		}
 		if len(counts) != 2 {

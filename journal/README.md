@@ -318,7 +318,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-loses-invitation](bugs/old-disk-loses-invitation.md) | lost data | 2 | fixed |
 | [old-disk-loses-secret-links](bugs/old-disk-loses-secret-links.md) | lost data | 2 | open |
 | [old-disk-loses-stricter-setting](bugs/old-disk-loses-stricter-setting.md) | lost data | 2 | fixed |
-| [old-disk-loses-what-no-friend-has](bugs/old-disk-loses-what-no-friend-has.md) | lost data | 2 | open |
+| [old-disk-loses-what-no-friend-has](bugs/old-disk-loses-what-no-friend-has.md) | lost data | 2 | fixed |
 | [old-disk-revives-a-cancelled-erasure](bugs/old-disk-revives-a-cancelled-erasure.md) | lost data | 2 | fixed |
 | [phrase-brings-back-no-secret-link](bugs/phrase-brings-back-no-secret-link.md) | lost data | 2 | fixed |
 | [pool-without-a-disk-empties-follower](bugs/pool-without-a-disk-empties-follower.md) | lost data | 2 | fixed |

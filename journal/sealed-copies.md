@@ -1,5 +1,7 @@
 # Friends keep a sealed copy
 
+The pace and sizes of pages have [changed since](saved-at-a-friend.md), and commands now wait for them.
+
 ## The problem
 
 An old disk learned from the mesh what its member had taken back, and nothing of what they had added. Ports, friends, invitations, readers and settings were [simply gone](bugs/old-disk-forgets-additions.md),

@@ -33,6 +33,7 @@ type app struct {
 	// takesBack says that the command must be saved although the state shows no new withdrawal, as when it is repeated.
 	takesBack bool
 	unsaved   error // see settle
+	onlyHere  bool  // awaitKept has said so
 	unordered error // see checkOrder
 }
 

@@ -14,14 +14,18 @@ import (
 	"lanternwick.org/wick/internal/member/naming"
 )
 
-// Every command that takes something back ends here. It succeeds only once a friend has stored the news,
-// since that is all that keeps an old disk from undoing it, and all that tells a site's other routers.
+// Every command that changes a decision ends here. One that takes something back succeeds only once a friend has stored
+// the news, since that is all that keeps an old disk from undoing it, and all that tells a site's other routers.
+// One that adds something waits until a friend has that, or else succeeds and says so, since losing it lets nobody in.
 
 // exitUnsaved is the status of a command whose change holds here, and that no friend has stored yet.
 const exitUnsaved = 3
 
 // savingWait is how long saving may take with a friend up: docs/promises.md.
 const savingWait = 2 * time.Minute
+
+// usualKeeping is how long a command waits for a sealed page without a word.
+const usualKeeping = 5 * time.Second
 
 var errReplaced = errors.New("an older copy of this directory has been put back meanwhile: run the command again")
 
@@ -47,7 +51,7 @@ func (a *app) beforeChange() takeBack {
 	return takeBack{withdrawn: len(state.Withdrawn)}
 }
 
-// end puts a change into effect, and waits until what it has taken back is saved.
+// end puts a change into effect, and waits until it is saved.
 func (a *app) end(ctx context.Context, t takeBack) error {
 	if err := a.apply(ctx); err != nil {
 		return err
@@ -57,6 +61,38 @@ func (a *app) end(ctx context.Context, t takeBack) error {
 
 // settle is end for a change that is in effect. If that is not saved, the command still goes on to print its result, and Run reports a.unsaved.
 func (a *app) settle(ctx context.Context, t takeBack) error {
+	err := a.settleTakeBack(ctx, t)
+	if err == nil && a.unsaved == nil {
+		a.awaitKept(ctx)
+	}
+	return err
+}
+
+// awaitKept waits until friends have all that the member has added, or says that they have not.
+func (a *app) awaitKept(ctx context.Context) {
+	if a.onlyHere {
+		return
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, savingWait, fmt.Errorf("that has not happened in %v", savingWait))
+	defer cancel()
+	kept := make(chan error, 1)
+	go func() { kept <- withCause(ctx, a.router().WaitKept(ctx)) }()
+	var err error
+	select {
+	case err = <-kept:
+	case <-time.After(usualKeeping):
+		a.sayf("Waiting for a friend to store this change...")
+		err = <-kept
+	}
+	if errors.Is(err, control.ErrNotRunning) {
+		err = errors.New("the router is not running")
+	}
+	if a.onlyHere = err != nil; a.onlyHere {
+		a.sayf("What you add is only on this disk until a friend's router has stored it, and %v. You need not repeat the command.", err)
+	}
+}
+
+func (a *app) settleTakeBack(ctx context.Context, t takeBack) error {
 	state, err := a.state()
 	if err != nil {
 		return err

@@ -74,7 +74,6 @@ func linkAddCommand(a *app) *cobra.Command {
 		}); err != nil {
 			return err
 		}
-		_ = a.router().WaitSealable(cmd.Context()) // the link works either way
 		switch {
 		case spare:
 			a.sayf("This directory is a copy, and its router has yet to learn what was revoked since. So this is a further link for %s,\n"+

@@ -49,7 +49,10 @@ func setCommand(a *app) *cobra.Command {
 				return err
 			}
 			a.printf("%s", setting.Line(settings))
-			return a.applyAll(cmd.Context())
+			if err = a.applyAll(cmd.Context()); err == nil {
+				a.awaitKept(cmd.Context())
+			}
+			return err
 		},
 	}
 }

@@ -12,8 +12,8 @@ A member added 80 readers with a friend up. A minute later the router came back 
 
 **Tried and failed.** Nothing. Sending more pages after a large change was not built, since a friend would then see whose links a rekey has replaced.
 
-**Elsewhere.** A batch of sites, a restore or new links for many readers [still takes several pages](old-disk-loses-what-no-friend-has.md).
+**Elsewhere.** [Every command now waits for its pages](old-disk-loses-what-no-friend-has.md), which has replaced this wait and its cost.
 
 **Cost.** After the first 35, a script adds about two readers a second while a friend is up.
 
-**Test.** `e2e.TestAnOldDiskGetsBackABatchOfReadersOnePageAfterTheLast` fails without the fix. The finder's script passed once with its trigger, and once without.
+**Test.** `e2e.TestAnOldDiskGetsBackABatchOfReaders` fails without the fix. The finder's script passed once with its trigger, and once without.

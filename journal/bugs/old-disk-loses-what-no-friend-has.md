@@ -1,15 +1,20 @@
 # old-disk-loses-what-no-friend-has
 
-State: open. Rank 2. Harm: lost data.
+State: fixed. Rank 2. Harm: lost data.
 
-An old disk loses an addition or a setting that had not yet reached a friend, which takes about 20 seconds, and longer among many sites. It also loses later keys, `wick allow` and `--public`. Keys return from your phrase or a backup.
+An old disk lost an addition or a setting whose command had succeeded without a word, but which had not yet reached a friend. That took about 20 seconds, and longer among many sites.
 
 **Found by.** A review of the journal, by a model. It is left from [old-disk-loses-additions](old-disk-loses-additions.md).
 
-**Cause.** Pages of the sealed copy leave at a fixed pace, or friends would see when their member claims a block. Only [a batch of readers](old-disk-loses-a-batch-of-readers.md) waits for them. A restore, new links for many readers or a batch of sites takes several pages, and what exceeds 64 pages is never all at one friend. The copy has no keys, since it must let nobody in. It has no agreements either, so their files are held back again and `wick status` names them.
+**Cause.** Pages of the sealed copy leave at a fixed pace, or friends would see when their member claims a block. Only [a batch of readers](old-disk-loses-a-batch-of-readers.md) waited for them, and nobody said whether one had been stored.
 
-**Fix.** None is possible for a router that is stopped or has no friend up, on which these commands must work. Nothing then leaves the disk, so the old disk and every friend are just as they would be without the command.
+**Fix.** Pages leave five times as often, and friends answer each with a receipt. Every command that changes a decision waits for that, or says "only on this disk" and why. See [the design](../saved-at-a-friend.md).
 
-**Tried and failed.** Every command that changes something was made to wait until the next page had left, if a friend was up. A setting then survived a kill 0.1 s after its command. But five runs of `wick set` took 12 to 17 s each, a script added only 10 readers in three minutes, and four of the ten end-to-end tests that were run failed. The test below still lost its setting, as no friend is up in it. So that was not kept.
+**Tried and failed.** Every command was once made to wait for the next page at the old pace. Five runs of `wick set` took 12 to 17 s each, a script added only 10 readers in three minutes, and four of ten end-to-end tests failed.
 
-**Test.** `e2e.TestAnOldDiskKeepsWhatWasSetJustBeforeAKill` is expected to fail. `e2e.TestAStricterSettingReachesAFriendAfterAnyMishap` shows that the router passes a setting on once it can.
+**Elsewhere.** With a stopped router or no friend up nothing leaves the disk, so an old disk still loses the addition, as its command has said. The copy has no keys, since it must let nobody in: they return from the phrase or a backup.
+It has no agreements either, so their files are held back again and `wick status` names them. A site that was made public since is unlisted again.
+
+**Cost.** About 0.46 GB more a month, a synced write for each page that a friend sends, and up to 4 s for most commands.
+
+**Test.** `e2e.TestAnOldDiskGetsBackWhatWasAddedJustBeforeAKill` and `e2e.TestACommandSaysAtOnceThatWhatItAddsIsOnlyOnThisDisk` fail without the wait. `sealed.TestAnItemIsKeptOnlyWhileAFriendHasItOnDisk` has lost and refused pages.

@@ -4,12 +4,12 @@ import "context"
 
 // A Sealer sends friends a sealed copy of its member's decisions, at a fixed pace.
 type Sealer interface {
-	// WaitSealable waits, while pages leave, until the next can take all the readers that no friend has.
-	WaitSealable(context.Context) error
+	// WaitKept waits until friends have stored all the decisions that are in effect. Its error says why there is no hope of that soon.
+	WaitKept(context.Context) error
 }
 
-// WaitSealable implements Sealer.
-func (c Client) WaitSealable(ctx context.Context) error {
-	_, err := c.call(ctx, request{Op: opWaitSealable})
+// WaitKept implements Sealer.
+func (c Client) WaitKept(ctx context.Context) error {
+	_, err := c.call(ctx, request{Op: opWaitKept})
 	return err
 }

@@ -142,9 +142,11 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		} else {
 			err = errors.ErrUnsupported
 		}
-	case opWaitSealable:
+	case opWaitKept:
 		if sealer, ok := s.router.(Sealer); ok {
-			err = sealer.WaitSealable(ctx)
+			err = sealer.WaitKept(ctx)
+		} else {
+			err = errors.ErrUnsupported
 		}
 	case opKeepers, opDialKeeper, opMending:
 		return s.answerHistorian(ctx, req)

@@ -17,7 +17,7 @@ const (
 	opReload       = "reload"
 	opWaitSaved    = "wait-saved"
 	opWaitCaughtUp = "wait-caught-up"
-	opWaitSealable = "wait-sealable"
+	opWaitKept     = "wait-kept"
 	opBlocks       = "blocks"
 	opClaims       = "claims"
 	opPing         = "ping"

@@ -9,7 +9,7 @@ const (
 	// sealedShare leaves a busy link's other payloads to flows.
 	sealedShare = 8
 	// mostSealed bounds the messages that wait for a friend who takes none.
-	mostSealed = 256
+	mostSealed = 512
 	// longestSealed bounds one message.
 	longestSealed = 2048
 )

@@ -29,12 +29,25 @@ const (
 
 // copyAt is the copy at one friend.
 type copyAt struct {
-	stage  stage
-	pages  int          // how many it has had
-	holds  map[Item]int // the last of those with each item, counted from 1
-	newest Nonce
-	answer []Page // so far
-	found  Copy
+	stage stage
+	pages int // how many it has been sent
+	// holds has the last of those with each item, counted from 1, and sure the last that the friend has stored.
+	holds, sure map[Item]int
+	mark        Mark       // of the last that it has stored
+	unanswered  []sentPage // the oldest first
+	refused     bool       // the last that it has answered
+	newest      Nonce
+	answer      []Page // so far
+	found       Copy
+}
+
+func newCopyAt() *copyAt { return &copyAt{holds: map[Item]int{}, sure: map[Item]int{}} }
+
+type sentPage struct {
+	number int
+	nonce  Nonce
+	mark   Mark
+	items  []Item
 }
 
 // A Copy is what a friend has given back, the newest first.
@@ -43,12 +56,45 @@ type Copy struct {
 	Marks []Mark
 }
 
-func (c *copyAt) add(nonce Nonce, items []Item) {
+func (c *copyAt) add(nonce Nonce, mark Mark, items []Item) {
 	c.pages, c.newest = c.pages+1, nonce
 	for _, item := range items {
 		c.holds[item] = c.pages
 	}
-	maps.DeleteFunc(c.holds, func(_ Item, page int) bool { return page <= c.pages-Pages })
+	displaced := func(_ Item, page int) bool { return page <= c.pages-Pages }
+	maps.DeleteFunc(c.holds, displaced)
+	maps.DeleteFunc(c.sure, displaced)
+	c.unanswered = append(c.unanswered[max(len(c.unanswered)-Pages+1, 0):], sentPage{c.pages, nonce, mark, items})
+}
+
+// answered takes the receipt for a page. Receipts come in order, so the friend has none of the pages before it that have had none.
+func (c *copyAt) answered(nonce Nonce, stored bool) {
+	at := slices.IndexFunc(c.unanswered, func(page sentPage) bool { return page.nonce == nonce })
+	if at < 0 {
+		return
+	}
+	if page := c.unanswered[at]; stored {
+		for _, item := range page.items {
+			c.sure[item] = page.number
+		}
+		c.mark = page.mark
+	}
+	c.refused = !stored
+	c.settle(at + 1)
+}
+
+// settle stops waiting for the oldest receipts. What those pages had and the friend has not stored is due again.
+func (c *copyAt) settle(pages int) {
+	for _, page := range c.unanswered[:pages] {
+		for _, item := range page.items {
+			if c.holds[item] != page.number {
+				continue
+			} else if c.holds[item] = c.sure[item]; c.sure[item] == 0 {
+				delete(c.holds, item)
+			}
+		}
+	}
+	c.unanswered = c.unanswered[pages:]
 }
 
 // Ask returns the first message for a new sequence of a friend's tunnel. Either side may have another disk by then.
@@ -58,9 +104,10 @@ func (c *Copies) Ask(friend Peer) []byte {
 	}
 	at := c.friends[friend]
 	if at == nil || at.stage != stored {
-		at = &copyAt{holds: map[Item]int{}}
+		at = newCopyAt()
 	}
-	at.stage, c.friends[friend] = fetching, at
+	at.settle(len(at.unanswered))
+	at.stage, at.refused, c.friends[friend] = fetching, false, at
 	ask := Ask{Label: c.Key.label(friend), Newest: at.newest}
 	if c.Former != (Key{}) {
 		ask.Former = c.Former.label(friend)
@@ -68,15 +115,18 @@ func (c *Copies) Ask(friend Peer) []byte {
 	return ask.message()
 }
 
-// Receive takes a part of a friend's answer, and ignores any other message.
+// Receive takes a part of a friend's answer or a receipt, and ignores any other message.
 func (c *Copies) Receive(friend Peer, message []byte) {
 	at := c.friends[friend]
+	if nonce, kept, ok := readReceipt(message); ok && at != nil {
+		at.answered(nonce, kept)
+	}
 	if at == nil || at.stage != fetching {
 		return
 	}
 	switch page := pageIn(message, keptKind); {
 	case page != nil && len(at.answer) < 2*Pages:
-		at.answer = append(at.answer, *page)
+		at.answer = append(at.answer, page)
 	case slices.Equal(message, []byte{knownKind}):
 		at.stage, at.answer = fetched, nil
 	case slices.Equal(message, []byte{allKind}):
@@ -85,12 +135,14 @@ func (c *Copies) Receive(friend Peer, message []byte) {
 }
 
 func (c *Copies) read(pages []Page) *copyAt {
-	at := &copyAt{stage: fetched, holds: map[Item]int{}}
-	for i := range pages {
-		mark, items, ok := c.Key.open(&pages[i])
-		at.add(pages[i].Nonce(), items)
+	at := newCopyAt()
+	at.stage = fetched
+	for _, page := range pages {
+		mark, items, ok := c.Key.open(page)
+		at.add(page.Nonce(), mark, items)
+		at.answered(page.Nonce(), true)
 		if !ok && c.Former != (Key{}) {
-			mark, items, _ = c.Former.open(&pages[i])
+			mark, items, _ = c.Former.open(page)
 			for j := range items {
 				if items[j].EndingKey = [32]byte{}; items[j].Kind == Notice {
 					items[j].Kind = PartedNotice
@@ -140,22 +192,51 @@ func (i Item) turn() int {
 	return 0
 }
 
-// spread returns how many friends have each item.
-func (c *Copies) spread() map[Item]int {
-	spread := map[Item]int{}
-	for _, at := range c.friends {
-		for item := range at.holds {
-			spread[item]++
+// inOrder returns the items by how much a friend needs them.
+func (c *Copies) inOrder(at *copyAt, items []Item) []Item {
+	type rank struct{ page, turn, spread, index int }
+	ranks := make([]rank, len(items))
+	for i, item := range items {
+		ranks[i] = rank{page: at.holds[item], turn: item.turn(), index: i}
+		for _, other := range c.friends {
+			if other != at && other.holds[item] > 0 {
+				ranks[i].spread++
+			}
 		}
 	}
-	return spread
+	slices.SortFunc(ranks, func(a, b rank) int { return cmp.Or(a.page-b.page, a.turn-b.turn, a.spread-b.spread, a.index-b.index) })
+	ordered := make([]Item, len(items))
+	for i, r := range ranks {
+		ordered[i] = items[r.index]
+	}
+	return ordered
 }
 
-// Backlogged reports whether the items of a kind that no friend has fill more than a page, although a friend has room for all.
-func (c *Copies) Backlogged(items []Item, kind Kind) bool {
-	spread := c.spread()
-	unsent := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return item.Kind != kind || spread[item] > 0 })
-	return sizeOf(unsent) > room && sizeOf(items) <= Pages*room
+// Keepers returns the friends who are known to have an item on their disks.
+func (c *Copies) Keepers(item Item) (friends []Peer) {
+	for friend, at := range c.friends {
+		if at.stage == stored && at.sure[item] > 0 {
+			friends = append(friends, friend)
+		}
+	}
+	return friends
+}
+
+// Marked reports whether a friend is known to have stored a mark, or a later one of its run.
+func (c *Copies) Marked(friend Peer, mark Mark) bool {
+	at := c.friends[friend]
+	return c.Ready(friend) && at.mark.Run == mark.Run && at.mark.Count >= mark.Count
+}
+
+// Refuses reports whether a friend could not store the last page that it has answered.
+func (c *Copies) Refuses(friend Peer) bool { return c.Ready(friend) && c.friends[friend].refused }
+
+// Fit reports whether one friend has room for all the items, although pages are seldom quite full.
+func Fit(items []Item) bool {
+	const long, short = PageSize - overhead, ShortSize - overhead
+	large := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return item.size() <= short })
+	return len(large) <= Pages/longEvery && !slices.ContainsFunc(large, func(item Item) bool { return item.size() > long }) &&
+		sizeOf(items) <= Pages/longEvery*(long+(longEvery-1)*short)*3/4
 }
 
 func sizeOf(items []Item) (size int) {
@@ -168,19 +249,20 @@ func sizeOf(items []Item) (size int) {
 
 // Next returns the message with a page for a friend who is Ready. That has the items which the friend lacks or got
 // longest ago, and of those first the decisions, by how few friends have them.
-// An item that fits no page is never sent.
+// Its size depends only on how many the friend has had. An item that fits no page is never sent.
 func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte {
-	at, spread := c.friends[friend], c.spread()
+	at := c.friends[friend]
 	var chosen []Item
-	left, last := room, Item{}
-	for _, item := range slices.SortedStableFunc(slices.Values(items), func(a, b Item) int {
-		return cmp.Or(cmp.Compare(at.holds[a], at.holds[b]), cmp.Compare(a.turn(), b.turn()), cmp.Compare(spread[a], spread[b]))
-	}) {
+	pageSize := ShortSize
+	if at.pages%longEvery == 0 {
+		pageSize = PageSize
+	}
+	left, last := pageSize-overhead, Item{}
+	for _, item := range c.inOrder(at, items) {
 		if size := item.sizeAfter(last); size <= left {
 			chosen, left, last = append(chosen, item), left-size, item
 		}
 	}
-	page := c.Key.seal(random, mark, chosen)
-	at.add(random, chosen)
-	return append([]byte{keepKind}, page[:]...)
+	at.add(random, mark, chosen)
+	return append([]byte{keepKind}, c.Key.seal(pageSize, random, mark, chosen)...)
 }

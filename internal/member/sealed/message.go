@@ -4,11 +4,13 @@ import "slices"
 
 // The kinds of message between friends.
 const (
-	askKind   = iota + 1 // for the pages that the friend keeps
-	keepKind             // a page for the friend to keep
-	keptKind             // one of those that were asked for, the oldest first
-	allKind              // ends them
-	knownKind            // in their place, if the asker has named the newest
+	askKind     = iota + 1 // for the pages that the friend keeps
+	keepKind               // a page for the friend to keep
+	keptKind               // one of those that were asked for, the oldest first
+	allKind                // ends them
+	knownKind              // in their place, if the asker has named the newest
+	storedKind             // the page with this nonce is on the friend's disk
+	refusedKind            // it is not
 )
 
 // An Ask opens each sequence of a tunnel. No page is sent or kept before it.
@@ -32,13 +34,34 @@ func ReadAsk(message []byte) (_ Ask, ok bool) {
 }
 
 // ReadPage returns the page in a message that asks for one to be kept, or nil.
-func ReadPage(message []byte) *Page { return pageIn(message, keepKind) }
+func ReadPage(message []byte) Page { return pageIn(message, keepKind) }
 
-func pageIn(message []byte, kind byte) *Page {
-	if len(message) != 1+PageSize || message[0] != kind {
+func pageIn(message []byte, kind byte) Page {
+	if len(message) != 1+PageSize && len(message) != 1+ShortSize || message[0] != kind {
 		return nil
 	}
-	return (*Page)(message[1:])
+	return message[1:]
+}
+
+// ForKeeper reports whether a message is about its sender's copy. Any other is about its receiver's.
+func ForKeeper(message []byte) bool {
+	return len(message) > 0 && (message[0] == askKind || message[0] == keepKind)
+}
+
+// Receipt returns the message that answers a page.
+func (p Page) Receipt(stored bool) []byte {
+	kind, nonce := byte(refusedKind), p.Nonce()
+	if stored {
+		kind = storedKind
+	}
+	return append([]byte{kind}, nonce[:]...)
+}
+
+func readReceipt(message []byte) (_ Nonce, stored, ok bool) {
+	if len(message) != 1+len(Nonce{}) || message[0] != storedKind && message[0] != refusedKind {
+		return Nonce{}, false, false
+	}
+	return Nonce(message[1:]), message[0] == storedKind, true
 }
 
 // Answer returns the messages that answer an Ask, given the pages under its two labels, the oldest first.
@@ -47,7 +70,7 @@ func (a Ask) Answer(kept, former []Page) (messages [][]byte) {
 		return [][]byte{{knownKind}}
 	}
 	for _, page := range slices.Concat(former, kept) {
-		messages = append(messages, append([]byte{keptKind}, page[:]...))
+		messages = append(messages, append([]byte{keptKind}, page...))
 	}
 	return append(messages, []byte{allKind})
 }

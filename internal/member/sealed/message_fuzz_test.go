@@ -6,8 +6,9 @@ import (
 )
 
 func FuzzFriendsMessages(f *testing.F) {
-	for kind := range byte(knownKind + 2) {
+	for kind := range byte(refusedKind + 2) {
 		f.Add(append([]byte{kind}, make([]byte, PageSize)...), []byte{kind})
+		f.Add(append([]byte{kind}, make([]byte, ShortSize)...), append([]byte{kind}, make([]byte, len(Nonce{}))...))
 	}
 	f.Add(Ask{}.message(), []byte{})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
@@ -17,7 +18,7 @@ func FuzzFriendsMessages(f *testing.F) {
 			if ask, ok := ReadAsk(message); ok && !bytes.Equal(ask.message(), message) {
 				t.Errorf("it is read as %v", ask)
 			}
-			if page := ReadPage(message); page != nil && !bytes.Equal(page[:], message[1:]) {
+			if page := ReadPage(message); page != nil && !bytes.Equal(page, message[1:]) {
 				t.Error("it is read as another page")
 			}
 			copies.Receive(Peer{}, message)

@@ -19,23 +19,26 @@ import (
 const (
 	// PageSize lets a page travel in one packet on most paths.
 	PageSize = 1024
+	// ShortSize has room for what most commands add. Pages must be frequent, since commands wait for them, and so all but one in longEvery are short.
+	ShortSize = 384
+	longEvery = 4
 	// Pages is how many a friend keeps. Each new one displaces the oldest.
-	Pages = 64
+	Pages = 128
 
 	pageVersion = 1
 	pageHead    = 1 + 8 + 8
-	room        = PageSize - chacha20poly1305.NonceSizeX - chacha20poly1305.Overhead - pageHead // for items
+	overhead    = chacha20poly1305.NonceSizeX + chacha20poly1305.Overhead + pageHead // the rest of a page is for items
 	itemHead    = 1 + 3*claim.AddressSize + 2 + 2
 )
 
-// A Page is some items, padded and encrypted. It starts with its Nonce.
-type Page [PageSize]byte
+// A Page is some items, padded to PageSize or ShortSize and encrypted. It starts with its Nonce.
+type Page []byte
 
 // A Nonce is random, so it also tells one page from all others.
 type Nonce [chacha20poly1305.NonceSizeX]byte
 
 // Nonce returns the page's.
-func (p *Page) Nonce() Nonce { return Nonce(p[:]) }
+func (p Page) Nonce() Nonce { return Nonce(p) }
 
 // A Kind says what an item stands for.
 type Kind byte
@@ -181,8 +184,8 @@ func (k Key) cipher() cipher.AEAD {
 }
 
 // seal takes items that fit.
-func (k Key) seal(nonce Nonce, mark Mark, items []Item) Page {
-	plain := make([]byte, pageHead+room)
+func (k Key) seal(size int, nonce Nonce, mark Mark, items []Item) Page {
+	plain := make([]byte, size-overhead+pageHead)
 	b := cryptobyte.NewFixedBuilder(plain[:0])
 	b.AddUint8(pageVersion)
 	b.AddUint64(mark.Run)
@@ -192,11 +195,11 @@ func (k Key) seal(nonce Nonce, mark Mark, items []Item) Page {
 		item.appendAfter(last, b)
 		last = item
 	}
-	return Page(k.cipher().Seal(nonce[:], nonce[:], plain, nil))
+	return k.cipher().Seal(nonce[:], nonce[:], plain, nil)
 }
 
 // open returns nothing of a page that is damaged, forged or of another version.
-func (k Key) open(page *Page) (_ Mark, _ []Item, ok bool) {
+func (k Key) open(page Page) (_ Mark, _ []Item, ok bool) {
 	nonce := page.Nonce()
 	plain, err := k.cipher().Open(nil, nonce[:], page[len(nonce):], nil)
 	if err != nil || plain[0] != pageVersion {

@@ -19,7 +19,7 @@ type friend struct {
 }
 
 func (f *friend) keep(message []byte) {
-	f.pages = append(f.pages, *ReadPage(message))
+	f.pages = append(f.pages, ReadPage(message))
 	f.pages = f.pages[max(len(f.pages)-Pages, 0):]
 }
 
@@ -63,9 +63,13 @@ func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.
 		}
 		copies, friends := &Copies{Key: Key{1}}, []*friend{{peer: Peer{1}}, {peer: Peer{2}}}
 		send := func(f *friend) {
+			size := ShortSize
+			if copies.friends[f.peer].pages%longEvery == 0 {
+				size = PageSize
+			}
 			message := copies.Next(f.peer, Mark{}, items, nonceFrom(random))
 			f.keep(message)
-			if len(message) != 1+PageSize {
+			if len(message) != 1+size {
 				t.Fatalf("a message has %d bytes", len(message))
 			}
 		}
@@ -85,7 +89,7 @@ func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.
 			}
 			items = append(items, draw())
 			send(friends[0])
-			if _, sent, _ := copies.Key.open(&friends[0].pages[Pages-1]); !slices.Contains(sent, items[len(items)-1]) {
+			if _, sent, _ := copies.Key.open(friends[0].pages[Pages-1]); !slices.Contains(sent, items[len(items)-1]) {
 				t.Fatalf("seed %d: the new item is not in the next page", seed)
 			}
 			send(friends[1])
@@ -95,6 +99,59 @@ func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.
 					t.Fatalf("seed %d: a friend lacks item %d of %d", seed, at, len(items))
 				}
 			}
+		}
+	}
+}
+
+func TestAnItemIsKeptOnlyWhileAFriendHasItOnDisk(t *testing.T) {
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		copies, f := &Copies{Key: Key{1}}, &friend{}
+		f.meet(t, copies)
+		var items []Item
+		for n := range 3 * Pages {
+			if n < 2*Pages {
+				items = append(items[max(len(items)-60, 0):], Item{Kind: Port, Name: fmt.Sprint(n), Data: strings.Repeat("x", random.IntN(20)*random.IntN(20))})
+			}
+			message := copies.Next(f.peer, Mark{}, items, nonceFrom(random))
+			switch fate := random.IntN(12); {
+			case fate == 0 && n < 2*Pages: // it is dropped without a word
+			case fate == 1 && n < 2*Pages:
+				copies.Receive(f.peer, ReadPage(message).Receipt(false))
+			case fate == 2 && n < 2*Pages:
+				f.pages = f.pages[:random.IntN(len(f.pages)+1)]
+				f.meet(t, copies)
+			default:
+				f.keep(message)
+				copies.Receive(f.peer, ReadPage(message).Receipt(true))
+			}
+			if n%8 != 7 {
+				continue
+			}
+			found, _ := f.meet(t, &Copies{Key: copies.Key})
+			for _, item := range items {
+				if kept := len(copies.Keepers(item)) > 0; kept && !slices.Contains(found, item) || !kept && n == 3*Pages-1 {
+					t.Fatalf("seed %d: after page %d, item %s counts as kept: %v", seed, n, item.Name, kept)
+				}
+			}
+		}
+	}
+}
+
+func TestAFriendComesToHaveAllThatFits(t *testing.T) {
+	for _, size := range []int{10, 120, 170, 280, 500} {
+		var items []Item
+		for Fit(items) {
+			items = append(items, Item{Kind: Port, Name: fmt.Sprint(len(items)), Data: strings.Repeat("x", size) + fmt.Sprint(len(items)%2)})
+		}
+		items = items[:len(items)-1]
+		copies, f := &Copies{Key: Key{1}}, &friend{}
+		f.meet(t, copies)
+		for n := range Pages + longEvery {
+			f.keep(copies.Next(f.peer, Mark{}, items, Nonce{byte(n)}))
+		}
+		if found, _ := f.meet(t, &Copies{Key: copies.Key}); len(found) != len(items) {
+			t.Errorf("it has %d of %d items with %d bytes", len(found), len(items), size)
 		}
 	}
 }
@@ -117,8 +174,8 @@ func TestARouterFetchesAgainOnlyWhatItDoesNotKnow(t *testing.T) {
 
 func TestOnlyTheRoutersKeysOpenAPage(t *testing.T) {
 	items := []Item{{Kind: Friend, Name: "ada"}}
-	page := Key{1}.seal(Nonce{1}, Mark{}, items)
-	forged := page
+	page := Key{1}.seal(ShortSize, Nonce{1}, Mark{}, items)
+	forged := slices.Clone(page)
 	forged[100] ^= 1
 	for _, trial := range []struct {
 		copies Copies
@@ -129,7 +186,7 @@ func TestOnlyTheRoutersKeysOpenAPage(t *testing.T) {
 			t.Errorf("%v finds %v", trial.copies, found)
 		}
 	}
-	if strings.Contains(string(page[:]), "ada") || (Key{1}).label(Peer{1}) == (Key{1}).label(Peer{2}) {
+	if strings.Contains(string(page), "ada") || (Key{1}).label(Peer{1}) == (Key{1}).label(Peer{2}) {
 		t.Error("friends can read or link something")
 	}
 	wrapped := Wrap([]byte("secret"), claim.Address{1}, []byte("pass"))

@@ -20,8 +20,8 @@ func (d *Daemon) newExchange() *sealing.Exchange {
 	})
 }
 
-// WaitSealable implements control.Sealer.
-func (d *Daemon) WaitSealable(ctx context.Context) error { return d.sealing.WaitSealable(ctx) }
+// WaitKept implements control.Sealer.
+func (d *Daemon) WaitKept(ctx context.Context) error { return d.sealing.WaitKept(ctx) }
 
 // recalled puts into effect what friends have given back. The failures of a reload are noted as problems.
 func (d *Daemon) recalled(state, settings bool, err error) {

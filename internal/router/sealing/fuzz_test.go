@@ -25,8 +25,8 @@ func FuzzDamagedFile(f *testing.F) {
 			t.Fatal(err)
 		}
 		give(t, d, 1, 1, 3, 4) // a count that wraps round costs one page
-		kept, _ := d.read(d.names()[0])
-		if len(kept) > sealed.Pages || !slices.Contains(kept, sealed.Page{3}) && !slices.Contains(kept, sealed.Page{4}) {
+		kept := d.read(&file{name: d.names()[0]})
+		if len(kept) > sealed.Pages || !slices.ContainsFunc(kept, func(p sealed.Page) bool { return slices.Equal(p, numbered(3)) || slices.Equal(p, numbered(4)) }) {
 			t.Errorf("its %d pages are too many, or lack the new ones", len(kept))
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,19 +23,9 @@ import (
 )
 
 const (
-	depotFolder = "sealed"
-	// The router sends one page, to each friend in turn, after each gap of leastGap to twice that. The times
-	// are drawn whatever the work on a page has taken, which would show how much the member has.
-	leastGap = 10 * time.Second
-	// thriftyGap is the least time between two pages in a tunnel that saves traffic.
-	thriftyGap = 10 * time.Minute
 	// A router that stops gives each friend lastPages, and waits up to lastWait for them to leave.
-	lastPages = 8
+	lastPages = 16
 	lastWait  = 250 * time.Millisecond
-	// A friend can have the disk written only pagesPerGap times in a gap, and have no more messages wait than an honest one sends.
-	pagesPerGap = 2 * lastPages
-	mostWaiting = 2*sealed.Pages + 16
-	sweepEvery  = time.Hour
 )
 
 // Router is what an Exchange needs of the daemon.
@@ -54,17 +45,14 @@ type Router struct {
 // An Exchange is the work with all friends.
 type Exchange struct {
 	router Router
-	depot  depot
+	keeper keeper
 
 	// Under the lock:
-	inbox    [tunnel.MaxPeers]mail
-	news     bool
+	inbox    mailbox
 	examined [tunnel.MaxPeers]node.Sequence // the last in which each friend has answered
-	// waits counts the calls of WaitSealable, and released those that may end. Only Run writes the second.
-	waits, released uint64
+	newWaits []*wait
 
-	changed atomic.Bool   // the disk has, since its mark was raised
-	sent    atomic.Uint64 // pages
+	changed atomic.Bool // the disk has, since its mark was raised
 
 	// The rest is Run's own.
 	links     [tunnel.MaxPeers]*link
@@ -79,14 +67,8 @@ type Exchange struct {
 	reviewed  *home.State   // the last whose waiting items were looked at
 	failed    bool          // since the last page
 	turn      int
-	waitsRead uint64
-	sweepAt   time.Time
-}
-
-// mail is what has come in one sequence of a friend's tunnel, since Run last looked.
-type mail struct {
-	sequence node.Sequence
-	messages [][]byte
+	pace      pace
+	waits     []*wait
 }
 
 // A link is one sequence of a friend's tunnel.
@@ -94,29 +76,26 @@ type link struct {
 	sequence node.Sequence
 	friend   sealed.Peer
 	asked    bool
-	file     *file
-	written  int       // pages, since our own last one
+	thrifty  bool      // as up has last found it
 	sentAt   time.Time // of our last page, or else when the sequence began
 }
 
 // New returns an exchange that does nothing until Run.
 func New(router Router) *Exchange {
 	return &Exchange{
-		router: router, depot: depot{router.Dir.Path(depotFolder), router.Dir.Present},
+		router: router, keeper: keeper{router: router, depot: depot{router.Dir.Path(depotFolder), router.Dir.Present}},
 		run: rand.Uint64(), copies: sealed.Copies{Key: sealed.KeyOf(router.Dir.Secret())},
 	}
 }
 
 // Receive is node.Config.Sealed.
 func (e *Exchange) Receive(in node.Sequence, message []byte) {
-	box := &e.inbox[in.Friend]
-	if box.sequence != in {
-		*box = mail{sequence: in}
+	forKeeper, forUs := message, []byte(nil)
+	if !sealed.ForKeeper(message) {
+		forKeeper, forUs = nil, message
 	}
-	if message != nil && len(box.messages) < mostWaiting {
-		box.messages = append(box.messages, message)
-	}
-	e.news = true
+	e.keeper.inbox.put(in, forKeeper)
+	e.inbox.put(in, forUs)
 }
 
 // Changed says that the router has stored something other than its state, which a snapshot from before would lack.
@@ -124,7 +103,7 @@ func (e *Exchange) Changed() { e.changed.Store(true) }
 
 // Heard reports whether every friend who is up has said what it keeps, so that PutBack has been called if need be. It runs under the lock.
 func (e *Exchange) Heard(n *node.Node) bool {
-	for id, box := range e.inbox {
+	for id, box := range e.inbox.from {
 		if box.sequence != e.examined[id] && n.Link(tunnel.PeerID(id)).Up {
 			return false
 		}
@@ -139,19 +118,20 @@ func (e *Exchange) HeardAll(friends []home.Friend) bool {
 
 // Run works until ctx ends, and then gives each friend its last pages.
 func (e *Exchange) Run(ctx context.Context) {
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	keeping.Go(func() { e.keeper.run(ctx) })
 	e.stored = e.router.Dir.Histories()
 	e.histories = e.stored
-	for due := time.Now().Add(gap()); ctx.Err() == nil; {
-		_ = e.router.Engine.AwaitFor(ctx, time.Until(due), e.hasWork) // the clock and ctx say which it was
+	for e.pace.hurry(time.Now()); ctx.Err() == nil; {
+		_ = e.router.Engine.AwaitFor(ctx, time.Until(e.pace.begin()), e.hasWork) // the clock and ctx say which it was
 		e.readMail()
 		if e.current && !e.failed {
 			e.fetch()
 		}
-		if now := time.Now(); !now.Before(due) {
-			e.tick(now)
-			for !due.After(now) {
-				due = due.Add(gap())
-			}
+		if !time.Now().Before(e.pace.begin()) {
+			e.tick()
+			e.pace.advance(time.Now())
 		}
 		e.release()
 	}
@@ -163,7 +143,7 @@ func (e *Exchange) leave() {
 	for range lastPages {
 		for _, l := range e.links {
 			if l != nil && e.copies.Ready(l.friend) {
-				e.sendPage(l)
+				e.router.send(l.sequence, e.pageFor(l))
 			}
 		}
 	}
@@ -175,28 +155,21 @@ func (e *Exchange) leave() {
 	}
 }
 
-func gap() time.Duration { return leastGap + rand.N(leastGap) }
-
 // hasWork runs under the lock.
 func (e *Exchange) hasWork() bool {
 	state, _, current := e.router.Look()
-	return e.news || current != e.current || state != e.state && len(state.Recalled.Waiting) > 0
+	return e.inbox.news || len(e.newWaits) > 0 || current != e.current || state != e.state && len(state.Recalled.Waiting) > 0
 }
 
 func (e *Exchange) readMail() {
 	e.router.Engine.Lock()
-	inbox, before := e.inbox, e.state
-	for i := range e.inbox {
-		e.inbox[i].messages = nil
-	}
-	e.news, e.waitsRead = false, e.waits
+	inbox, before := e.inbox.take(), e.state
+	e.waits, e.newWaits = append(e.waits, e.newWaits...), nil
 	e.state, e.config, e.current = e.router.Look()
 	e.router.Engine.Unlock()
 
 	var links [tunnel.MaxPeers]*link
-	var friends []sealed.Peer
 	for _, f := range e.state.Friends {
-		friends = append(friends, sealed.Peer(f.Key))
 		box, l := inbox[f.ID], e.links[f.ID]
 		if box.sequence.Key != tunnel.PublicKey(f.Key) {
 			continue
@@ -206,38 +179,28 @@ func (e *Exchange) readMail() {
 		}
 		links[f.ID] = l
 		for _, message := range box.messages {
-			e.receive(l, message)
+			if l.asked {
+				e.copies.Receive(l.friend, message)
+			}
 		}
 	}
 	e.links = links
 	if e.state != before {
 		e.Changed()
 		e.items, e.copies.Former = nil, sealed.Key(e.state.Recalled.Former.Key)
-		e.copies.KeepOnly(friends)
-	}
-	if now := time.Now(); e.state != before || now.After(e.sweepAt) {
-		e.sweepAt = now.Add(sweepEvery)
-		e.depot.sweep(friends, now)
+		e.copies.KeepOnly(peersOf(e.state))
 	}
 }
 
-func (e *Exchange) receive(l *link, message []byte) {
-	ask, asks := sealed.ReadAsk(message)
-	switch page := sealed.ReadPage(message); {
-	case asks && l.file == nil:
-		var answer [][]byte
-		l.file, answer = e.depot.answer(l.friend, ask)
-		e.send(l, answer...)
-	case page != nil && l.file != nil && l.written < pagesPerGap:
-		l.written++
-		_ = e.depot.keep(l.file, page) // a full disk shows elsewhere, and the friend's next Ask shows what is missing
-	case l.asked:
-		e.copies.Receive(l.friend, message)
+func peersOf(state *home.State) (friends []sealed.Peer) {
+	for _, f := range state.Friends {
+		friends = append(friends, sealed.Peer(f.Key))
 	}
+	return friends
 }
 
-func (e *Exchange) send(l *link, messages ...[]byte) {
-	e.router.Engine.With(func(_ time.Duration, n *node.Node) { n.SendSealed(l.sequence, messages...) })
+func (r Router) send(in node.Sequence, messages ...[]byte) {
+	r.Engine.With(func(_ time.Duration, n *node.Node) { n.SendSealed(in, messages...) })
 }
 
 // fetch asks friends for the router's own copy, and takes in their answers.
@@ -248,11 +211,14 @@ func (e *Exchange) fetch() {
 		}
 		if !l.asked {
 			l.asked = true
-			e.send(l, e.copies.Ask(l.friend))
+			e.router.send(l.sequence, e.copies.Ask(l.friend))
 		} else if found, ok := e.copies.Fetched(l.friend); ok {
 			e.examine(l, found.Marks)
 			if e.recall(home.Key(l.friend), found.Items) {
 				e.copies.Stored(l.friend)
+				if !slices.ContainsFunc(e.up(), func(other *link) bool { return other != l && e.copies.Ready(other.friend) }) {
+					e.pace.hurry(time.Now())
+				}
 			}
 			e.router.Engine.Lock()
 			e.examined[l.sequence.Friend] = l.sequence
@@ -301,35 +267,43 @@ func (e *Exchange) claimed(at claim.Address) bool {
 	return e.router.Claimed(at)
 }
 
-// tick gives a page to the next friend who can take one.
-func (e *Exchange) tick(now time.Time) {
-	var infos [tunnel.MaxPeers]tunnel.Info
+// up returns the links that work now, starting with the one whose turn it is.
+func (e *Exchange) up() (links []*link) {
 	e.router.Engine.With(func(_ time.Duration, n *node.Node) {
-		for id, l := range e.links {
-			if l != nil {
-				l.written, infos[id] = 0, n.Link(tunnel.PeerID(id))
+		for i := range e.links {
+			if l := e.links[(e.turn+i)%len(e.links)]; l != nil {
+				if info := n.Link(l.sequence.Friend); info.Up {
+					l.thrifty, links = info.Thrifty, append(links, l)
+				}
 			}
 		}
 	})
+	return links
+}
+
+// tick makes a page for the next friend who can take one, and sends it when it is due.
+func (e *Exchange) tick() {
 	e.failed = false
-	for range e.links {
-		e.turn = (e.turn + 1) % len(e.links)
-		if l, info := e.links[e.turn], infos[e.turn]; info.Up && l.asked && e.copies.Ready(l.friend) && (!info.Thrifty || now.Sub(l.sentAt) >= thriftyGap) {
-			l.sentAt = now
-			e.sendPage(l)
+	for _, l := range e.up() {
+		if l.asked && e.copies.Ready(l.friend) && (!l.thrifty || e.pace.due.Sub(l.sentAt) >= thriftyGap) {
+			e.turn, l.sentAt = int(l.sequence.Friend)+1, e.pace.due
+			page := e.pageFor(l)
+			time.Sleep(time.Until(e.pace.due))
+			e.router.send(l.sequence, page)
 			return
 		}
 	}
 }
 
-func (e *Exchange) presentItems() []sealed.Item {
+// presentItems returns all that friends should have, given the settings' histories.
+func (e *Exchange) presentItems(histories home.Histories) []sealed.Item {
 	if e.items == nil {
 		e.items = e.state.Items(claim.NetworkNamed(e.config.Network))
 	}
-	return e.items
+	return append(histories.Items(), e.items...)
 }
 
-func (e *Exchange) sendPage(l *link) {
+func (e *Exchange) pageFor(l *link) []byte {
 	e.histories = e.histories.After(e.config).Chosen(e.state)
 	if e.changed.Swap(false) {
 		e.histories.Marks = e.histories.Marks.Raised(e.run)
@@ -337,8 +311,7 @@ func (e *Exchange) sendPage(l *link) {
 	_ = e.store() // the page then has the last mark that was stored, and the next one tries again
 	var nonce sealed.Nonce
 	_, _ = cryptorand.Read(nonce[:]) // documented never to fail
-	e.sent.Add(1)
-	e.send(l, e.copies.Next(l.friend, e.stored.Marks.Last(), append(e.histories.Items(), e.presentItems()...), nonce))
+	return e.copies.Next(l.friend, e.stored.Marks.Last(), e.presentItems(e.histories), nonce)
 }
 
 func (e *Exchange) store() error {

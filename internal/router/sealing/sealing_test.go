@@ -1,11 +1,14 @@
 package sealing
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
@@ -16,12 +19,19 @@ func newDepot(t *testing.T) depot {
 	return depot{filepath.Join(t.TempDir(), depotFolder), func() error { return nil }}
 }
 
+// numbered returns a page that starts with a number. Those of odd numbers are short.
+func numbered(n byte) sealed.Page {
+	page := make(sealed.Page, []int{sealed.PageSize, sealed.ShortSize}[n%2])
+	page[0] = n
+	return page
+}
+
 // give has a friend ask under a label, and send pages that start with some numbers.
 func give(t *testing.T, d depot, friend, label byte, numbers ...byte) {
 	t.Helper()
 	f, _ := d.answer(sealed.Peer{friend}, sealed.Ask{Label: sealed.Label{label}})
 	for _, n := range numbers {
-		if err := d.keep(f, &sealed.Page{n}); err != nil {
+		if err := d.keep(f, numbered(n)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -39,9 +49,9 @@ func fetch(d depot, friend, label, former byte) (numbers []byte) {
 func TestAFriendFillsOneFileWhateverItSends(t *testing.T) {
 	d, sent := newDepot(t), []byte{}
 	give(t, d, 2, 200, 7)
-	for n := range byte(3 * sealed.Pages) {
-		give(t, d, 1, n+1, n)
-		sent = append(sent, n)
+	for n := range 3 * sealed.Pages {
+		give(t, d, 1, byte(n%100+1), byte(n))
+		sent = append(sent, byte(n))
 	}
 	give(t, d, 1, 200) // another friend's label
 	var size int64
@@ -78,17 +88,69 @@ func TestARemovedFriendsPagesStayAMonthWithoutItsKey(t *testing.T) {
 	}
 }
 
+// Release 0.6.0 kept 64 long pages, in a ring.
+func TestPagesThatAnEarlierReleaseKeptAreGivenBackAndDisplacedInOrder(t *testing.T) {
+	d, data := newDepot(t), make([]byte, 64*slotSize)
+	give(t, d, 1, 1, 0)
+	var want []byte
+	for count := uint64(37); count <= 100; count++ {
+		copy(data[(count-1)%64*slotSize:], append(binary.BigEndian.AppendUint64(nil, count), byte(count)))
+		want = append(want, byte(count))
+	}
+	if err := os.WriteFile(filepath.Join(d.path, d.names()[0]), data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for n := byte(101); n < 200; n++ {
+		if got := fetch(d, 1, 1, 0); !slices.Equal(got, want[max(len(want)-sealed.Pages, 0):]) {
+			t.Fatalf("before page %d it has %v", n, got)
+		}
+		give(t, d, 1, 1, n)
+		want = append(want, n)
+	}
+}
+
+// meet has a router ask a keeper, and returns what then sends it some pages.
+func meet(k *keeper, copies *sealed.Copies) (send func(pages int, items ...sealed.Item)) {
+	deliver := func() {
+		for _, answer := range k.answer(&k.clients[0], k.inbox.take()[0]) {
+			copies.Receive(sealed.Peer{}, answer)
+		}
+	}
+	k.inbox.put(node.Sequence{}, copies.Ask(sealed.Peer{}))
+	deliver()
+	copies.Stored(sealed.Peer{})
+	return func(pages int, items ...sealed.Item) {
+		for range pages {
+			var nonce sealed.Nonce
+			binary.BigEndian.PutUint64(nonce[:], rand.Uint64())
+			k.inbox.put(node.Sequence{}, copies.Next(sealed.Peer{}, sealed.Mark{}, items, nonce))
+		}
+		deliver()
+	}
+}
+
+func TestAPageThatCannotBeWrittenIsRefusedAndSentAgain(t *testing.T) {
+	k, copies, item := &keeper{depot: newDepot(t)}, &sealed.Copies{}, sealed.Item{Kind: sealed.Port}
+	send := meet(k, copies)
+	k.depot.present = func() error { return os.ErrNotExist }
+	if send(1, item); len(copies.Keepers(item)) > 0 || !copies.Refuses(sealed.Peer{}) {
+		t.Error("it passes for stored")
+	}
+	k.depot.present = func() error { return nil }
+	if send(1, item); len(copies.Keepers(item)) != 1 || copies.Refuses(sealed.Peer{}) {
+		t.Error("the next one does not")
+	}
+}
+
 func TestAFriendWhoFloodsTakesLittleMemoryAndFewWrites(t *testing.T) {
-	e := &Exchange{depot: newDepot(t)}
-	l, copies := &link{}, sealed.Copies{}
-	copies.Ask(sealed.Peer{})
-	l.file, _ = e.depot.answer(l.friend, sealed.Ask{})
-	for range 1000 {
-		page := copies.Next(sealed.Peer{}, sealed.Mark{}, nil, sealed.Nonce{})
-		e.Receive(node.Sequence{}, page)
-		e.receive(l, page)
-	}
-	if waiting := len(e.inbox[0].messages); waiting != mostWaiting || l.file.pages != pagesPerGap {
-		t.Errorf("%d messages wait, and %d pages are written", waiting, l.file.pages)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		k := &keeper{depot: newDepot(t)}
+		meet(k, &sealed.Copies{})(1000)
+		for range 1000 {
+			k.inbox.put(node.Sequence{}, []byte{1})
+		}
+		if waiting, written := len(k.inbox.from[0].messages), k.clients[0].file.pages; waiting != mostWaiting || written != 2*lastPages {
+			t.Errorf("%d messages wait, and %d pages are written", waiting, written)
+		}
+	})
 }

@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/cli"
+	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/harness/memhost"
+)
+
+const onlyOnThisDisk = "only on this disk"
+
+// said runs a command that must succeed, in virtual time, and returns what it says beside its result.
+func (w *world) said(r *localmesh.Router, args ...string) string {
+	w.Helper()
+	var out, said strings.Builder
+	if status := cli.Run(w.ctx, w.host.(*memhost.Host).Network(), &out, &said, append([]string{"--dir", r.Dir}, args...)); status != 0 {
+		w.Fatalf("wick %v exits with %d: %s", args, status, &said)
+	}
+	return said.String()
+}
+
+func TestAnOldDiskGetsBackWhatWasAddedJustBeforeAKill(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for command, shown := range map[string][2]string{
+		"set limit_mbit 50":                 {"set limit_mbit", "= 50"},
+		"link add essays ada":               {"link list", `ada \(paused\)`},
+		"serve essays 81 FOLDER":            {"status", `port 81 .*, paused`},
+		"publish FOLDER --as poems":         {"status", `The site poems is not on this router`},
+		"second-router invite essays attic": {"status", `attic .*, paused`},
+		"friend add later CARD":             {"status", `later +paused`},
+		"invite guest --at 192.0.2.1:7":     {"status", `A later invitation for guest`},
+		"nickname add verse MAIN":           {"status", `nickname verse`},
+	} {
+		inVirtualTimeAs(t, command, func(t testing.TB) {
+			w := newWorld(t, 3, [][2]int{{0, 1}})
+			owner, later := w.mesh[0], w.mesh[2]
+			e := w.publishEssays(owner)
+			w.run(later, "friend", "add", "owner", w.run(owner, "card")) // so that it is up at once, and unknown to the old disk
+			putBack := w.copyDisk(owner)
+			w.steadyPace()
+			args, began := filled(command, strings.NewReplacer("FOLDER", e.folder, "MAIN", e.main, "CARD", w.run(later, "card")).Replace), time.Now()
+			if said := w.said(owner, args...); strings.Contains(said, onlyOnThisDisk) || time.Since(began) > 17*time.Second {
+				t.Errorf("after %v it says %q", time.Since(began), said)
+			}
+			putBack()
+			w.shows(owner, shown[0], shown[1])
+		})
+	}
+}
+
+func TestACommandSaysAtOnceThatWhatItAddsIsOnlyOnThisDisk(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for reason, mishap := range map[string]func(w *world, owner, friend *localmesh.Router){
+		"not running":     func(_ *world, owner, _ *localmesh.Router) { owner.Kill() },
+		"no friend is up": func(_ *world, _, friend *localmesh.Router) { friend.Kill() },
+		"costly line": func(w *world, _, friend *localmesh.Router) {
+			w.run(friend, "set", "monthly_gb", "2")
+			time.Sleep(10 * time.Second)
+		},
+		"can write to their disk": func(w *world, _, friend *localmesh.Router) {
+			w.check(os.RemoveAll(filepath.Join(friend.Dir, "sealed")))
+			w.write(filepath.Join(friend.Dir, "sealed"), "no folder")
+		},
+	} {
+		inVirtualTimeAs(t, reason, func(t testing.TB) {
+			w, owner, friend := newPair(t)
+			w.run(owner, "set", "limit_mbit", "60")
+			mishap(w, owner, friend)
+			for range 2 { // a repeat adds nothing, and is no safer
+				began := time.Now()
+				if said := w.said(owner, "set", "limit_mbit", "50"); !strings.Contains(said, onlyOnThisDisk) || !strings.Contains(said, reason) || time.Since(began) > 5*time.Second {
+					t.Errorf("after %v it says %q", time.Since(began), said)
+				}
+			}
+		})
+	}
+}

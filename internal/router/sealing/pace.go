@@ -1,0 +1,41 @@
+package sealing
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Commands wait for pages, and a friend sees each. So the gaps are a trade of that wait against idle traffic: journal/saved-at-a-friend.md.
+const (
+	// A gap is drawn between a least one and twice that. The least starts at firstGap, and grows by a part in easing with each page, up to steadyGap.
+	firstGap  = 200 * time.Millisecond
+	steadyGap = 2 * time.Second
+	easing    = 100
+	// thriftyGap is the least time between two pages in a tunnel that saves traffic.
+	thriftyGap = 5 * time.Minute
+	// A page is made up to longestLead before it is due, since the time that this takes shows what the member has and does.
+	longestLead = 200 * time.Millisecond
+)
+
+// A pace says when the next page is due. It depends on nothing but chance, and the time since the router came to have a friend.
+type pace struct {
+	least time.Duration
+	due   time.Time
+}
+
+// hurry is for a router that has had no friend to give pages to. Its member may have added much meanwhile, or be setting it up.
+func (p *pace) hurry(now time.Time) {
+	p.least, p.due = firstGap, now
+	p.advance(now)
+}
+
+// begin returns when to make the page.
+func (p *pace) begin() time.Time { return p.due.Add(-min(p.least/2, longestLead)) }
+
+// advance draws the next time from the last, and passes over those that the router has missed.
+func (p *pace) advance(now time.Time) {
+	for next := true; next; next = !p.due.After(now) {
+		p.due = p.due.Add(p.least + rand.N(p.least))
+		p.least = min(p.least+p.least/easing, steadyGap)
+	}
+}

@@ -1,0 +1,130 @@
+package sealing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/member/sealed"
+)
+
+// Pages cannot leave sooner because the member has added something. So commands keep to the pages' pace instead.
+
+// patience is how long a wait lasts without progress. A router that starts has caught up by then, even beside a friend who is off.
+const patience = 30 * time.Second
+
+// The reasons for which a wait fails. Each ends a sentence of a command's.
+var (
+	errNoFriendUp = errors.New("no friend is up")
+	errThrifty    = fmt.Errorf("that takes %d minutes or more on a costly line", int(thriftyGap.Minutes()))
+	errRefused    = errors.New("no friend who is up can write to their disk")
+	errTooMuch    = errors.New(`friends have no room for all that you have, so keep a backup with "wick backup"`)
+	errBehind     = errors.New("the router has yet to catch up")
+	errSilent     = fmt.Errorf("none has done so in %v", patience)
+)
+
+// A wait is one call of WaitKept.
+type wait struct {
+	outcome chan error
+
+	// lacking has the subjects of the decisions that no friend had when it began, and has had since. It is nil before that.
+	lacking    map[sealed.Item]bool
+	progressAt time.Time
+}
+
+// subject returns what stays of an item when a later command changes it.
+func subject(item sealed.Item) sealed.Item {
+	item.Data = ""
+	return item
+}
+
+// WaitKept implements control.Sealer.
+func (e *Exchange) WaitKept(ctx context.Context) error {
+	w := &wait{outcome: make(chan error, 1)}
+	e.router.Engine.With(func(time.Duration, *node.Node) { e.newWaits = append(e.newWaits, w) })
+	if err := e.router.Engine.Await(ctx, func() bool { return len(w.outcome) > 0 }); err != nil {
+		return err
+	}
+	return <-w.outcome
+}
+
+// release ends the waits that are over, or that nothing will end soon.
+func (e *Exchange) release() {
+	if len(e.waits) == 0 {
+		return
+	}
+	items := e.presentItems(e.histories.After(e.config).Chosen(e.state))
+	takers, hopeless := e.takers()
+	if hopeless == nil && !sealed.Fit(items) {
+		hopeless = errTooMuch
+	}
+	lacking, now, silent := e.lacking(items, takers), time.Now(), errSilent
+	if !e.current {
+		silent = errBehind
+	}
+	e.router.Engine.With(func(time.Duration, *node.Node) {
+		e.waits = slices.DeleteFunc(e.waits, func(w *wait) bool { return w.end(lacking, now, hopeless, silent) })
+	})
+}
+
+// end reports whether the wait is over, given the subjects that friends lack now.
+func (w *wait) end(lacking map[sealed.Item]bool, now time.Time, hopeless, silent error) bool {
+	had := len(w.lacking)
+	if w.lacking == nil {
+		w.lacking = maps.Clone(lacking)
+	}
+	if maps.DeleteFunc(w.lacking, func(item sealed.Item, _ bool) bool { return !lacking[item] }); len(w.lacking) != had {
+		w.progressAt = now
+	}
+	switch {
+	case len(w.lacking) == 0:
+		w.outcome <- nil
+	case hopeless != nil:
+		w.outcome <- hopeless
+	case now.Sub(w.progressAt) >= patience:
+		w.outcome <- silent
+	default:
+		return false
+	}
+	return true
+}
+
+// takers returns the friends who may soon store a page, or why there is none.
+func (e *Exchange) takers() (friends []sealed.Peer, _ error) {
+	up := e.up()
+	for _, l := range up {
+		if !l.thrifty && !e.copies.Refuses(l.friend) {
+			friends = append(friends, l.friend)
+		}
+	}
+	switch {
+	case len(friends) > 0:
+		return friends, nil
+	case len(up) == 0:
+		return nil, errNoFriendUp
+	case slices.ContainsFunc(up, func(l *link) bool { return l.thrifty }):
+		return nil, errThrifty
+	}
+	return nil, errRefused
+}
+
+// lacking returns the subjects of the decisions that no friend has stored.
+// An old disk cannot ask a friend whom it does not know, so a friend's own item counts there only if no other can take it.
+func (e *Exchange) lacking(items []sealed.Item, takers []sealed.Peer) map[sealed.Item]bool {
+	lacking := map[sealed.Item]bool{}
+	for _, item := range items {
+		other := func(friend sealed.Peer) bool {
+			return item.Kind != sealed.Friend || !strings.HasPrefix(item.Data, string(friend[:]))
+		}
+		keepers := e.copies.Keepers(item)
+		if !item.IsNotice() && (len(keepers) == 0 || !slices.ContainsFunc(keepers, other) && slices.ContainsFunc(takers, other)) {
+			lacking[subject(item)] = true
+		}
+	}
+	return lacking
+}

@@ -1,0 +1,43 @@
+# Saved means that a friend has it
+
+## The problem
+
+A command that added something succeeded at once, and its page of [the sealed copy](sealed-copies.md) left up to 20 s later. An old disk in between [lost it](bugs/old-disk-loses-what-no-friend-has.md).
+To wait for that page had been tried, and took 12 to 17 s a command. The page cannot leave sooner because there is news: the friend would see a page out of turn just as a claim appears in the mesh.
+
+So whatever a command must get across within its wait, an idle router must send all the time. The rate is at least the size of an addition over the wait.
+
+## The options
+
+Only the last was built. The figures of the others are worked out, and count pages alone.
+
+| Option | GB a month | Verdict |
+| --- | --- | --- |
+| 1,024 bytes every 10 to 20 s, as before | 0.18 | A wait of 8 s on average, and 15 s in a script |
+| 1,024 bytes every 2 to 4 s | 0.88 | Nearly all of each page repeats what the friend has. A reader takes 55 bytes, a friend 150 and a site with a folder about 300 |
+| Pages inside heartbeats | The same | It saves headers only, since the friend reads what the tunnel carries |
+| 384 bytes every 2 to 4 s, with larger items in pieces | 0.33 | The cheapest, but a lost piece spoils others, and friends' stored pages need a second reader |
+| The old pages, and short ones between them in a second ring | 0.47 | Two rings, each with its own rule for what is displaced |
+| **Three pages of 384 bytes and then one of 1,024, every 2 to 4 s** | 0.47 | One ring of twice as many pages holds as much as before, and stored pages stay as they are. An item of over 327 bytes waits up to four pages |
+
+## What else it took
+
+- **Receipts.** A page that has left is not saved. The friend now syncs each one and says so, or says that it could not, so a command beside a full disk ends at once.
+- **A keeper apart from the sender.** A receipt that waited behind the router's work on its own state would show that work. For the same reason a page is made up to 200 ms before it is due.
+- **A fast start.** Members add most just after they join or start, and whatever they added offline waits then. The friend knows of that moment anyway. So gaps start at 200 to 400 ms and grow by a hundredth each.
+- **A new friend's own entry.** That friend may be the first to get it, and an old disk would never ask there. So it counts only at another friend, if one is up.
+- **All decisions, and not the command's own.** A repeated command changes nothing, and must not pass for saved because of that.
+
+On a costly line a page leaves every five minutes in place of ten, which is the same number of bytes. No command waits for that.
+
+## Measured
+
+Meshes of four idle routers, all friends, ran side by side on loopback: three of release 0.6.0 and three with this change. The figures are what one router sent, with headers, by its own count.
+
+| | 0.6.0 | Now |
+| --- | --- | --- |
+| From minute 5 to 10, B/s | 885, 871, 869 | 1,046, 1,052, 1,057 |
+| The first five minutes, kB | 320, 312, 313 | 485, 476, 480 |
+
+So an idle router sends 0.46 GB more a month, however many friends it has, and gets as much on average. The pages alone were to add 0.29 GB: headers, receipts and the tunnel's acknowledgements were left out of that guess.
+With those, full pages at this pace would have added about 0.88 GB.
