@@ -21,6 +21,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
@@ -42,6 +43,7 @@ func TestMain(m *testing.M) {
 	if runtime.NumCPU() < 4 {
 		_ = flag.Set("test.parallel", "4") // which exists, and the command line may still set
 	}
+	_ = os.Setenv(program.SpareRoutes, "1") // the name is valid
 	m.Run()
 	launch.RemoveWick()
 }

@@ -1,5 +1,7 @@
 # Where a visitor seems to come from
 
+The comparison of a front page from two addresses has been removed. [The refusal](#no-visit-from-loopback-unasked) took its place.
+
 ## The problem
 
 Visitors came from 127.77.x.y, so as not to look like localhost. That failed in two opposite ways. Apache's `Require local`
@@ -30,6 +32,25 @@ Later, the Debian package was given a service with which visitors come from outs
 | **A local route that answers from 127.0.0.1 or ::1** | Chosen. TCP and UDP work in both families, no interface lists it, and the router can tell it from a real address |
 | A private range, or 100.64.0.0/10 | Programs trust those as the home network or a VPN. The ranges for documentation are left, though Python's `is_private` counts them in |
 | A namespace for the program | Not built. wick does not start the program |
+
+## No visit from loopback unasked
+
+The routes helped only the package's users. Everybody else still gave visitors whatever a program keeps for 127.0.0.0/8.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the front page from two addresses | Removed. It misses a program that favours loopback at one path, and a machine with no second address |
+| Refuse, and nothing more | Built once and undone, since each plain `wick serve` then failed, also for root |
+| **Refuse, but let a router that may add the routes add them** | Chosen. Root and the package's users notice nothing. Others run `sudo wick visitors`, or insist |
+| Let such a router also write `/etc/hosts` | Not built. Routes belong to the router's network namespace and end at a reboot. The file is the whole machine's, and lasts |
+
+`wick visitors` speaks netlink itself, so the package no longer needs `iproute2`. Each address that can be used needs a line in `/etc/hosts`,
+so visitors now have 7 addresses in each family in place of 63 and 255. A further one is taken only when the last has no port left.
+
+Tests must neither need root nor change the routes of a machine on which they have it. `WICK_TEST_WITHOUT_ROUTES` gives them 127.77.0.1 unasked.
+The demo, the lab and the audit publish only their own programs, and insist as a member would.
+
+One wrong guess: a test dropped `CAP_NET_ADMIN` from one thread, and the routes still appeared, because the tries of private pages dial from other goroutines.
 
 ## Private pages
 

@@ -26,6 +26,7 @@ func TestScriptsStartAndStopOnlyThroughPolicyAndAPurgeLeavesNothing(t *testing.T
 	for name, text := range map[string]string{
 		"systemctl":          `if [ "$1" = list-units ]; then echo 'wick@ada.service loaded active running'; else echo "$2" >>/run/calls; fi`,
 		"deb-systemd-invoke": `echo "policy $*" >>/run/calls`,
+		"wick":               `echo "$*" >>/run/calls`,
 		"deb-systemd-helper": `echo "$*" >>/run/calls`,
 	} {
 		if err := os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\n"+text), 0o700); err != nil {
@@ -36,7 +37,7 @@ func TestScriptsStartAndStopOnlyThroughPolicyAndAPurgeLeavesNothing(t *testing.T
 	for call, want := range map[string]string{
 		"postinst configure 0.1.2": "enable wick-visitors.service daemon-reload policy start wick-visitors.service policy restart wick@ada.service " + enabled,
 		"prerm upgrade":            enabled,
-		"prerm remove":             "policy stop wick@ada.service policy stop wick-visitors.service " + enabled,
+		"prerm remove":             "policy stop wick@ada.service policy stop wick-visitors.service visitors --undo " + enabled,
 		"postrm remove":            "daemon-reload " + enabled,
 		"postrm purge":             "purge wick-visitors.service daemon-reload other.service",
 	} {

@@ -113,7 +113,7 @@ func (c *wick) dial(ctx context.Context, from, to int) (io.WriteCloser, error) {
 
 func (c *wick) iperfHost(from, to int) (string, error) {
 	port := strconv.Itoa(iperfPort)
-	_, served := c.command(to, "serve", probedBlock, port, port)
+	_, served := c.command(to, "serve", probedBlock, port, port, "--insist=local")
 	_, forwarded := c.command(from, "forward", "add", port, c.hosts[to]+":"+port)
 	return "127.0.0.1", errors.Join(served, forwarded)
 }

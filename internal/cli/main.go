@@ -40,7 +40,7 @@ func rootCommand(a *app) *cobra.Command {
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for an unknown flag
 	root.AddCommand(
 		inviteCommand(a), joinCommand(a), initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
-		publishCommand(a), unpublishCommand(a), allowCommand(a), confirmCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a),
+		publishCommand(a), unpublishCommand(a), allowCommand(a), confirmCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), visitorsCommand(a),
 		inboxCommand(a), sendCommand(a), outboxCommand(a),
 		blockCommand(a), linkCommand(a), holderCommand(a), historyCommand(a),
 		browseCommand(a), followCommand(a), unfollowCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),

@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/router/gateway"
 
@@ -29,6 +30,7 @@ import (
 
 func TestMain(m *testing.M) {
 	findGateway = func(netip.AddrPort) (gateway.Gateway, error) { return gateway.Gateway{}, gateway.ErrNone }
+	_ = os.Setenv(program.SpareRoutes, "1") // the name is valid
 	testscript.Main(m, map[string]func(){"wick": Main, "visit": visit})
 }
 
@@ -54,6 +56,7 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
+			env.Setenv(program.SpareRoutes, "1")
 			env.Setenv("FREE", localmesh.FreeAddress())
 			env.Setenv("FREE2", localmesh.FreeAddress())
 			return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/program"
+	"lanternwick.org/wick/internal/access/visitors"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/card"
@@ -181,8 +182,8 @@ func (a *app) examine(ctx context.Context, block string, service home.Service) e
 		return err
 	}
 	if errors.Is(err, program.ErrPassesForLocal) {
-		return checkError{home.LocalVisitors, err, either(p.NeedsRoutes(), "Have root enable wick-visitors.service, as docs/programs.md says. Or if", "If") +
-			" it trusts local users no more than strangers"}
+		return checkError{home.LocalVisitors, err, either(p.NeedsRoot(), "Run \"sudo wick visitors\", now and after each boot, and repeat this command.\nOr if", "If") +
+			" the program trusts local users no more than strangers"}
 	} else if err != nil {
 		check, remedy := home.PrivatePages, "Turn that page off (for Apache: a2dismod status), or close it to localhost too"
 		switch {
@@ -205,6 +206,8 @@ func (a *app) examine(ctx context.Context, block string, service home.Service) e
 	}
 	if found.From.IsLoopback() {
 		a.sayf("Visitors come from %s, so they get whatever the program grants to this machine.", found.From)
+	} else if found.From.IsValid() && !visitors.Named(found.From) {
+		a.sayf("If the program looks up its visitors' names, that tells your provider of each visit. \"sudo wick visitors\" prevents it.")
 	}
 	return nil
 }

@@ -1,15 +1,17 @@
 # programs-look-visitors-up
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-A published server on an unusual port that looks up its visitors' names tells your provider of each visit.
+A published server on an unusual port that looked up its visitors' names told your provider of each visit.
 
 **Found by.** The project's own notes on an earlier release. ngIRCd made three look-ups for three visits.
 
-**Cause.** Only 127.0.0.1 has a name on every machine, and [programs trust it](visitors-come-from-loopback.md). So a program gets it only by the member's word, which wick asks for on the usual ports of such servers.
+**Cause.** Only 127.0.0.1 has a name on every machine, and [programs trust it](visitors-come-from-loopback.md).
 
-**What to try.** Root could name the visitors' addresses in `/etc/hosts`, which a Debian package may not edit. Then the usual ports would not need 127.0.0.1 either.
+**Fix.** `sudo wick visitors`, which the Debian package's service runs, names each of the visitors' addresses in `/etc/hosts`. The usual ports of such servers then need no 127.0.0.1 either. Without that step an ordinary user's router refuses the program, until its member insists. [One case is left](roots-router-leaves-visitors-nameless.md).
 
-**Tried and failed.** Nothing was built. The program asks the resolver by itself, and a router without root can choose only the address. Giving every program 127.0.0.1 ends the look-ups, and gives visitors all that programs keep for localhost, which is worse.
+**Tried and failed.** Giving every program 127.0.0.1 ends the look-ups, and gives visitors all that programs keep for localhost, which is worse.
 
-**Test.** `program.TestLookingAVisitorUpAsksNoNameServer`, which is expected to fail.
+**Cost.** Fourteen lines in `/etc/hosts`, which removing the package takes out. A program that asks a name server without reading that file is not helped.
+
+**Test.** `program.TestLookingAVisitorUpAsksNoNameServer` and `visitors.TestPreparingTwiceAndUndoingLeavesTheMachineAsItWas`.

@@ -62,9 +62,6 @@ func (p *Program) Examine(ctx context.Context) (f Findings, err error) {
 		if !p.service.Lifts(home.PrivatePages) {
 			err = p.site.Exposed(ctx)
 		}
-		if err == nil && p.favoursLoopback(ctx, f.From) {
-			err = ErrPassesForLocal
-		}
 	default:
 		err = p.checkGreeting(ctx)
 	}

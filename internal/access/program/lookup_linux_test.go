@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync/atomic"
 	"testing"
 
+	"lanternwick.org/wick/internal/access/visitors"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/member/home"
 )
 
-func TestLookingAVisitorUpAsksNoNameServer(t *testing.T) {
-	conn, err := local(home.Service{Port: 7000, Target: listen(t, "tcp", "127.0.0.1:0").Addr().String()}).dialTarget(t.Context())
+// lookUpVisitor does what an IRC server does, and fails if that would ask a name server.
+func lookUpVisitor(t *testing.T, port uint16, at string) error {
+	conn, err := New(home.Service{Port: port, Target: listen(t, "tcp", at).Addr().String()}).dialAsVisitor(t.Context(), "")
 	check(t, err)
 	defer conn.Close()
 	var asked atomic.Bool
@@ -21,10 +24,29 @@ func TestLookingAVisitorUpAsksNoNameServer(t *testing.T) {
 		return nil, errors.ErrUnsupported
 	}}
 	visitor, _, _ := net.SplitHostPort(conn.LocalAddr().String())
-	_, _ = resolver.LookupAddr(t.Context(), visitor)
-	var breach error
-	if asked.Load() {
-		breach = errors.New("the name server is asked about " + visitor)
+	names, _ := resolver.LookupAddr(t.Context(), visitor)
+	for _, name := range names {
+		_, _ = resolver.LookupHost(t.Context(), name)
 	}
-	knownbug.Expect(t, "programs-look-visitors-up", breach)
+	if asked.Load() {
+		return errors.New("the name server is asked about " + visitor)
+	}
+	return nil
+}
+
+func TestLookingAVisitorUpAsksNoNameServer(t *testing.T) {
+	if !onFreshMachine(t) {
+		return
+	}
+	check(t, os.WriteFile("/etc/nsswitch.conf", []byte("hosts: files dns\n"), 0o644))
+	check(t, visitors.Prepare())
+	for _, port := range []uint16{7000, 6667} {
+		check(t, errors.Join(lookUpVisitor(t, port, "127.0.0.1:0"), lookUpVisitor(t, port, "[::1]:0")))
+	}
+}
+
+func TestARouterThatHasAddedTheRoutesItselfLetsNoNameServerBeAsked(t *testing.T) {
+	if onFreshMachine(t) {
+		knownbug.Expect(t, "roots-router-leaves-visitors-nameless", lookUpVisitor(t, 7000, "127.0.0.1:0"))
+	}
 }

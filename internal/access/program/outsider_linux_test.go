@@ -1,68 +1,63 @@
 package program
 
 import (
-	"errors"
 	"io"
 	"net"
-	"net/http"
 	"net/netip"
-	"os"
 	"os/exec"
-	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/visitors"
 	"lanternwick.org/wick/internal/harness/isolate"
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// playUnit runs what the package's service runs for "ExecStart" or "ExecStop".
-func playUnit(t *testing.T, step string) {
-	unit, err := os.ReadFile("../../../packaging/debian/wick-visitors.service")
-	check(t, err)
-	for _, line := range regexp.MustCompile(`(?m)^`+step+`=-?ip (.+)`).FindAllStringSubmatch(string(unit), -1) {
-		check(t, exec.Command("ip", strings.Fields(line[1])...).Run())
+// onFreshMachine is isolate.Test, with an empty /etc and a router's defaults.
+func onFreshMachine(t *testing.T) bool {
+	if !isolate.Test(t) {
+		return false
 	}
+	isolate.Empty(t, "/etc")
+	t.Setenv(SpareRoutes, "")
+	return true
 }
 
-func TestWithThePackagesRoutesAVisitorGetsNoPageThatAProgramKeepsForLoopback(t *testing.T) {
-	if !isolate.Test(t) {
+func withoutRoot(t *testing.T, do func()) {
+	const nobody = 65534
+	check(t, syscall.Seteuid(nobody))
+	defer func() { check(t, syscall.Seteuid(0)) }()
+	do()
+}
+
+func TestNoVisitorGetsAPageThatAProgramKeepsForLoopback(t *testing.T) {
+	if !onFreshMachine(t) {
 		return
 	}
-	service := home.Service{Port: 80, Target: backOffice(t, "[::1]:0")}
-	p := New(service)
-	expectRefusal(t, service)
-	expectRefusal(t, home.Service{Port: 53, UDP: true, Target: "[::1]:53"})
-	playUnit(t, "ExecStart")
-	for _, p := range []*Program{p, New(home.Service{Port: 80, Target: backOffice(t, "127.0.0.1:0")})} {
-		if page := visit(t, p, wiki, askOffice); !strings.Contains(page, "a stranger") {
-			t.Errorf("the visitor got %q", page)
+	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
+		service := home.Service{Port: 80, Target: backOffice(t, address)}
+		p := New(service)
+		expect := func(p *Program, want, when string) {
+			if page := visit(t, p, wiki, askOffice); !strings.HasSuffix(page, want) || want == "" && page != "" {
+				t.Errorf("%s, %s: the visitor got %q", address, when, page)
+			}
 		}
+		expect(local(service), "signed in", "by the member's word")
+		withoutRoot(t, func() {
+			expectRefusal(t, service)
+			expectRefusal(t, home.Service{Port: 53, UDP: true, Target: service.Target})
+		})
+		check(t, visitors.Prepare())
+		withoutRoot(t, func() { expect(p, "a stranger", "once root has helped") })
+		check(t, visitors.Undo())
+		withoutRoot(t, func() { expect(p, "", "once the routes have gone") })
+		expect(p, "a stranger", "at a router that may add them")
+		check(t, visitors.Undo())
 	}
 	check(t, exec.Command("ip", "address", "add", "192.0.2.1/32", "dev", "lo").Run())
 	expectRefusal(t, home.Service{Port: 80, Target: backOffice(t, "192.0.2.1:0")})
-	playUnit(t, "ExecStop")
-	if page := visit(t, p, wiki, askOffice); page != "" {
-		t.Errorf("once the routes had gone, the visitor got %q", page)
-	}
-}
-
-func TestAWebServerThatIsSeenToFavourLoopbackIsRefused(t *testing.T) {
-	if !isolate.Test(t) {
-		return
-	}
-	check(t, exec.Command("ip", "address", "add", "192.0.2.1/32", "dev", "lo").Run())
-	for status, want := range map[int]error{http.StatusOK: nil, http.StatusForbidden: ErrPassesForLocal, http.StatusSeeOther: ErrPassesForLocal} {
-		target := webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
-			if !netip.MustParseAddrPort(r.RemoteAddr).Addr().IsLoopback() {
-				w.WriteHeader(status)
-			}
-		})
-		if _, err := New(home.Service{Port: 80, Target: target.String()}).Examine(t.Context()); !errors.Is(err, want) {
-			t.Errorf("with %d for strangers: %v", status, err)
-		}
-	}
 }
 
 // tellAddresses starts a program that answers a byte with its sender's address, and returns its port.
@@ -97,7 +92,7 @@ func tellAddresses(t *testing.T, udp bool, address string) string {
 }
 
 func TestVisitorsComeFromOutsideJustWhileTheRoutesAreThere(t *testing.T) {
-	if !isolate.Test(t) {
+	if !onFreshMachine(t) {
 		return
 	}
 	expect := func(byTarget map[string]string) {
@@ -105,7 +100,7 @@ func TestVisitorsComeFromOutsideJustWhileTheRoutesAreThere(t *testing.T) {
 		for host, want := range byTarget {
 			for _, udp := range []bool{false, true} {
 				for _, bound := range []string{host, ""} {
-					p := New(home.Service{Port: 9, UDP: udp, Target: net.JoinHostPort(host, tellAddresses(t, udp, net.JoinHostPort(bound, "0")))})
+					p := local(home.Service{Port: 9, UDP: udp, Target: net.JoinHostPort(host, tellAddresses(t, udp, net.JoinHostPort(bound, "0")))})
 					conn, err := p.dialTarget(t.Context())
 					check(t, err)
 					check(t, conn.SetDeadline(time.Now().Add(10*time.Second)))
@@ -125,10 +120,11 @@ func TestVisitorsComeFromOutsideJustWhileTheRoutesAreThere(t *testing.T) {
 	}
 	without := map[string]string{"127.0.0.1": "127.77.0.1", "::1": "::1"}
 	expect(without)
-	playUnit(t, "ExecStart")
+	check(t, visitors.Prepare())
 	expect(map[string]string{"127.0.0.1": "203.0.113.193", "::1": "2001:db8:77::1"})
-	playUnit(t, "ExecStop")
+	check(t, visitors.Undo())
 	// A program may repeat its visitor's address, so that is never one that the machine really has.
 	check(t, exec.Command("ip", "address", "add", "203.0.113.193/32", "dev", "lo").Run())
 	expect(without)
+	expectRefusal(t, home.Service{Port: 80, Target: backOffice(t, "127.0.0.1:0")})
 }

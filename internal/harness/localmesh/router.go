@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/harness/launch"
 )
 
@@ -166,8 +167,8 @@ func (r *Router) Host(ctx context.Context, block string, site net.Addr, claimFla
 		return "", err
 	}
 	serve := []string{"serve", block, "80", site.String()}
-	if runtime.GOOS != "linux" { // visitors may have no other address there
-		serve = append(serve, "--from", "127.0.0.1")
+	if runtime.GOOS != "linux" || os.Getenv(program.SpareRoutes) == "" { // so that it needs no root, and changes no route
+		serve = append(serve, "--insist=local")
 	}
 	if _, err := r.Wick(ctx, serve...); err != nil {
 		return "", err

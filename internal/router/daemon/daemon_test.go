@@ -19,6 +19,7 @@ import (
 	"golang.org/x/net/nettest"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
@@ -43,6 +44,11 @@ func eventually(t *testing.T, what string, holds func() bool) {
 			t.Fatal("never happened: " + what)
 		}
 	}
+}
+
+func TestMain(m *testing.M) {
+	_ = os.Setenv(program.SpareRoutes, "1") // the name is valid
+	m.Run()
 }
 
 // machines has a *memnet.Machine for each test that runs in virtual time.
