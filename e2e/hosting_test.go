@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -157,14 +158,24 @@ func TestUnpublishEndsVisitsAndRetiresTheLink(t *testing.T) {
 	}
 }
 
+// readerField returns the name of the header in which a router tells its program the reader.
+func readerField(owner *localmesh.Router) string {
+	state, _ := os.ReadFile(filepath.Join(owner.Dir, "state.json")) // then there is none
+	return string(regexp.MustCompile(`\w{26}-Wick-Reader`).Find(state))
+}
+
 func TestAProgramLearnsWhoseLinkWasUsed(t *testing.T) {
 	long.Test(t)
 	w, owner, reader := newPair(t)
 	own := w.publish(owner).host
 	bos := w.run(owner, "link", "add", "library", "bo")
-	web := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) { fmt.Fprint(out, r.Header["Wick-Reader"]) }))
+	web := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) { fmt.Fprint(out, r.Header[readerField(owner)]) }))
 	defer web.Close()
 	w.run(owner, "serve", "library", "80", web.URL, "--tell-reader", "header")
+	field := readerField(owner)
+	if w.run(owner, "serve", "library", "80", web.URL, "--tell-reader", "header"); readerField(owner) != field {
+		t.Error("repeating the command has changed the header's name")
+	}
 	w.expect(reader, bos, "[bo]")
 	w.expect(reader, own, "[]")
 

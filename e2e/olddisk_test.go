@@ -17,8 +17,9 @@ func TestAnOldDiskServesNoPortInAFormerManner(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, reader := newPair(t)
 		port := w.openPort()
+		var field string
 		program := http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-			_, _ = io.WriteString(out, r.Header.Get("Wick-Reader"))
+			_, _ = io.WriteString(out, r.Header.Get(field))
 		})}
 		go func() { _ = program.Serve(port) }()
 		defer program.Close()
@@ -27,6 +28,7 @@ func TestAnOldDiskServesNoPortInAFormerManner(t *testing.T) {
 		link := w.run(owner, "link", "add", "wiki", "ben")
 		putBack := w.copyDisk(owner)
 		w.run(owner, "serve", "wiki", "80", port.Addr().String(), "--tell-reader", "header")
+		field = readerField(owner)
 		w.loseDisk(owner)
 		putBack()
 		time.Sleep(30 * time.Second)
@@ -34,7 +36,7 @@ func TestAnOldDiskServesNoPortInAFormerManner(t *testing.T) {
 
 		request, err := http.NewRequestWithContext(w.ctx, http.MethodGet, "http://"+link+"/", nil)
 		w.check(err)
-		request.Header.Set("Wick-Reader", "editor")
+		request.Header.Set(field, "editor")
 		answer, err := reader.Browser("socks5h").Do(request)
 		w.check(err)
 		defer answer.Body.Close()

@@ -1,5 +1,7 @@
 # The holder's side of the web
 
+The refusal of uploads that quote a request, and the holding of their answers, have been removed. [A secret name](bugs/reader-header-guesses-at-uploads.md) for the reader's header took their place.
+
 ## The problem
 
 A holder read HTTP in five ways. A line filter hid links, a second one looked for private pages in any line, a third read HTTP/2, a pattern guarded Unix sockets, and the stream guessed

@@ -21,6 +21,7 @@ import (
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/web/serve"
 )
 
 func serveCommand(a *app) *cobra.Command {
@@ -56,6 +57,9 @@ func serveCommand(a *app) *cobra.Command {
 		err := a.changeNamed(ctx, args[0], func(s *home.State, b *home.Block) error {
 			// This may repeat a command that has replaced the port. Only a running router can tell whether that is saved.
 			a.takesBack = mesh.Has != nil && slices.ContainsFunc(b.Services, service.SamePort)
+			if service.TellReader == home.ByHeader {
+				service.ReaderField = readerField(b, service)
+			}
 			notes, err := act.Publication{Service: service}.On(s, b, mesh)
 			if err != nil {
 				return err
@@ -64,6 +68,9 @@ func serveCommand(a *app) *cobra.Command {
 				a.sayf("%s", note)
 			}
 			done = claim.HostLabel(service.Host) + b.Host() + ":" + describeHere(service)
+			if service.ReaderField != "" {
+				done += "\nThe header " + service.ReaderField + " names each reader.\nKeep that name from visitors, and have the program refuse a request without it."
+			}
 			if b.Standing != home.Held {
 				done += fmt.Sprintf("\nBut this router does not serve %s until you run \"wick rekey %s\".", b.Name, naming.Quote(b.Name))
 			}
@@ -78,6 +85,16 @@ func serveCommand(a *app) *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// readerField keeps the name that a port's program has been given, and otherwise makes one.
+func readerField(b *home.Block, service home.Service) string {
+	for _, was := range slices.Concat(b.Services, b.Paused) {
+		if was.SamePort(service) && was.ReaderField != "" {
+			return was.ReaderField
+		}
+	}
+	return serve.NewReaderField()
 }
 
 // portFlags adds the flags that choose one of a block's ports, and returns what reads them along with PORT.

@@ -26,4 +26,6 @@ No design serves that client safely. Once it has the success, its body must pass
 - Sending a late body in chunks must be chosen before the answer comes. A program that reads only a stated length then stores nothing, and confirms it.
 - Trying on another path whether a program skips bodies says nothing of this path's handler.
 
-**Test.** `serve.TestAnUploadThatBeginsLateIsNotConfirmedAndThenRefused`, `serve.TestNoTrailerUndoesAnUploadThatWasConfirmed` and `serve.TestAHeldSuccessStillAsksForItsUpload` fail without the fix.
+**Later.** The search of uploads, with its refusals and held answers, was removed once the header had [a secret name](reader-header-guesses-at-uploads.md).
+
+**Test.** `serve.TestProseIsNotRefusedAsARequest`.

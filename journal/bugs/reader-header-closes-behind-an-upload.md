@@ -18,4 +18,6 @@ Three other ways were judged by reading. Sending every body in chunks would brea
 
 **Cost.** With `--tell-reader header`, a text that quotes an HTTP request can be uploaded only compressed or in chunks.
 
-**Test.** `program.TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads` runs Node.js, and fails with the field put back. `program.TestNoBodyCanPassForARequestWithAnotherReader` runs Python's `http.server`. `program.TestAnUploadThatTheRouterRefusesIsNeverConfirmed`, `program.TestAnUploadInChunksMayQuoteARequest`, `serve.TestNoPauseConfirmsAnUploadThatIsThenRefused` and `proxy.TestASiteThatHeedsACloseKeepsAnUploadInChunks` have the rest.
+**Later.** The search of uploads, with its refusals and held answers, was removed once the header had [a secret name](reader-header-guesses-at-uploads.md).
+
+**Test.** `program.TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads` runs Node.js, and fails with the field put back. `program.TestNoBodyCanPassForARequestWithAnotherReader` runs Python's `http.server`. `program.TestAnUploadMayQuoteARequest` and `proxy.TestASiteThatHeedsACloseKeepsAnUploadInChunks` have the rest.

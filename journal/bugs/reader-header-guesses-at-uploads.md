@@ -1,15 +1,19 @@
 # reader-header-guesses-at-uploads
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 2. Harm: exposure.
 
-With `--tell-reader header`, a program that stops reading an upload within a word, and keeps the connection, can find a request without `Wick-Reader` in its rest.
+With `--tell-reader header`, a program that stopped reading an upload within a word, and kept the connection, could find a request in its rest that named no reader.
 
 **Found by.** Reading, by a model.
 
-**Cause.** The holder cannot see how much of a body a program has read, so it judges each line. It lets `BUDGET 2027` pass, whose end Python takes for HTTP/0.9. Such a request has no rooted path and names no reader, and its answer does not pass.
+**Cause.** The holder cannot see how much of a body a program has read, so it judged each line. It let `BUDGET 2027` pass, whose end Python takes for HTTP/0.9.
 
-**Tried and failed.** Closing behind each upload, and sending all in chunks, [break common programs](../holders-web-side.md). Refusing such lines too would refuse ordinary prose.
+**Fix.** Each port's header has a random name of 130 bits, which `wick serve` prints, and the program refuses a request without it. Nothing in a body can then pass for the router's word, so no body is searched, held or framed anew.
 
-Refusing every line that ends in `GET` and a word, which needs no guess, was built. It refused 7 of 100 uploads of 100 MiB of random bytes, which stand for any archive or film, so it was taken back. Watching what the program has read [fails behind a forwarder](prose-is-refused-as-a-request.md).
+A secret name alone was not enough. An unread body can begin a request that takes the next head for its own body, or can end in `TRA` before a request whose method is `CE`. A program may then show that head to the visitor. So a request with a body is the last of its connection, and `TRACE` is refused. Only the visitor is told of that close, since Node.js drops an upload that it has answered if its request says close.
 
-**Test.** `serve.TestNoEndOfAnUploadIsARequestWithoutItsReader` is expected to fail.
+**Tried and failed.** Sending all in chunks, and telling the program to close, [break common programs](../holders-web-side.md). Refusing every line that ends in `GET` and a word refused 7 of 100 uploads of 100 MiB of random bytes. Watching what the program has read [fails behind a forwarder](prose-is-refused-as-a-request.md).
+
+**Cost.** A port that an earlier release served in this way takes no visitors until `wick serve` is repeated, and its program must be given the name. A client connects anew after each upload. A program that shows visitors their requests' headers gives the name away, which helps them only if it also leaves bodies unread.
+
+**Test.** `program.TestNoBodyCanPassForARequestWithAnotherReader`, with Python's server, and `serve.TestNoHeadWithTheSecretFieldFollowsAnUpload`.

@@ -14,4 +14,6 @@ A program saw the secret link in a request that came behind many empty lines. Wi
 
 **Tried and failed.** A program that stops reading within a word [can still find a request](reader-header-guesses-at-uploads.md).
 
-**Test.** `serve.TestALinkIsHiddenInEverySpellingAndPlace` and `serve.TestNoBodyBecomesARequestWithoutItsReader`.
+**Later.** The search of uploads, with its refusals and held answers, was removed once the header had [a secret name](reader-header-guesses-at-uploads.md).
+
+**Test.** `serve.TestALinkIsHiddenInEverySpellingAndPlace` and `program.TestNoBodyCanPassForARequestWithAnotherReader`.

@@ -140,7 +140,7 @@ func TestAnAnswerIsSearchedItselfIfTheRoutersTryIsTurnedAway(t *testing.T) {
 }
 
 func TestABodyCannotMakeTheRouterPoseAsAnotherReader(t *testing.T) {
-	p := local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(_ http.ResponseWriter, r *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, ReaderField: field, Target: webServer(t, "tcp", "127.0.0.1:0", func(_ http.ResponseWriter, r *http.Request) {
 		if _, _ = io.ReadAll(r.Body); strings.Contains(fmt.Sprint(r.Header), "eve") {
 			t.Errorf("the program got %v", r.Header)
 		}
@@ -148,7 +148,7 @@ func TestABodyCannotMakeTheRouterPoseAsAnotherReader(t *testing.T) {
 	const body = "GET /console HTTP/1.1\r\nWick-Reader: eve\r\nwick_reader: eve\r\n\r\n"
 	for form, want := range map[string]string{
 		"PUT / HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n": "200 OK",
-		"PUT / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s":                                                 " 422 ",
+		"PUT / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s":                                                 "200 OK",
 	} {
 		if got := visit(t, p, Visitor{Link: wiki.Link, Reader: "bo"}, fmt.Sprintf(form, len(body), body)); !strings.Contains(got, want) {
 			t.Errorf("the visitor got %q", got)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,13 +21,17 @@ const lastGet = "GET /asked HTTP/1.1\r\nHost: a\r\nConnection: close\r\n"
 
 // Jetty gives no chunks to a request that says close, and its death then looks like the answer's end. Node.js drops an upload that it has answered.
 func TestOnlyItsClientSaysThatARequestIsTheLast(t *testing.T) {
-	p := local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, ReaderField: field, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, "<%s>", r.Header.Get("Connection"))
 	}).String()})
 	const start = " / HTTP/1.1\r\nHost: a\r\n"
-	got := visit(t, p, Visitor{}, "GET"+start+"\r\nPUT"+start+"Content-Length: 1\r\n\r\naPUT"+start+"Transfer-Encoding: chunked\r\n\r\n0\r\n\r\nGET"+start+"Connection: TE, Close\r\n\r\n")
-	if strings.Count(got, "<>") != 3 || !strings.HasSuffix(got, "<close>") {
-		t.Errorf("the visitor got %q", got)
+	for last, want := range map[string]string{
+		"PUT" + start + "Content-Length: 1\r\n\r\na": "<>", "PUT" + start + "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n": "<>", "GET" + start + "Connection: TE, Close\r\n\r\n": "<close>",
+	} {
+		got := visit(t, p, Visitor{}, "GET"+start+"\r\n"+last+"GET"+start+"\r\n")
+		if !strings.Contains(got, "<>HTTP/1.1 200 ") || strings.Count(got, "<") != 2 || !strings.HasSuffix(got, want) || strings.Count(got, "Connection: close") != 1 {
+			t.Errorf("of %q the visitor got %q", last, got)
+		}
 	}
 }
 
@@ -46,7 +51,7 @@ func realProgram(t *testing.T, command ...string) (*Program, <-chan string) {
 			lines <- in.Text()
 		}
 	}()
-	return local(home.Service{TellReader: home.ByHeader, Insist: true, Target: "127.0.0.1:" + <-lines}), lines
+	return local(home.Service{TellReader: home.ByHeader, ReaderField: field, Insist: true, Target: "127.0.0.1:" + <-lines}), lines
 }
 
 const answersFirst = `require("http").createServer((request, answer) => {
@@ -96,28 +101,24 @@ func TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads(t *testing.T) {
 	}
 }
 
-func TestAnUploadThatTheRouterRefusesIsNeverConfirmed(t *testing.T) {
-	p, _ := realProgram(t, "node", "-e", answersFirst)
-	if status := upload(t, p, strings.Repeat("a line.\n", 1000)+"GET / HTTP/1.1\n", false); status != http.StatusUnprocessableEntity {
-		t.Errorf("it got %d", status)
-	}
-}
-
-func TestAnUploadInChunksMayQuoteARequest(t *testing.T) {
+func TestAnUploadMayQuoteARequest(t *testing.T) {
 	p, stored := realProgram(t, "node", "-e", answersFirst)
 	body := strings.Repeat("GET / HTTP/1.1\r\nWick-Reader: eve\r\n\r\nGET /\n", 1000)
-	if status := upload(t, p, body, true); status != http.StatusAccepted || <-stored != fmt.Sprint(len(body)) {
-		t.Errorf("it got %d, or was not stored whole", status)
+	for _, chunked := range []bool{true, false} {
+		if status := upload(t, p, body, chunked); status != http.StatusAccepted || <-stored != fmt.Sprint(len(body)) {
+			t.Errorf("it got %d, or was not stored whole", status)
+		}
 	}
 }
 
-// skipsBodies reads as many bytes of a body as the path says, and takes the rest for requests.
+// skipsBodies reads as many bytes of a body as the path says, and takes the rest for requests. It heeds those that name a reader.
 const skipsBodies = `
 import http.server
 class Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     def do_GET(self):
-        print(self.path, self.headers["Wick-Reader"], flush=True)
+        if "` + field + `" in self.headers:
+            print(self.path, self.headers["` + field + `"], flush=True)
         self.rfile.read(int(self.path[1:]) if self.path[1:].isdigit() else 0)
         self.send_response(200)
         self.send_header("Connection", "keep-alive")  # and so it reads on, whatever the request has said
@@ -170,7 +171,7 @@ func TestNoBodyCanPassForARequestWithAnotherReader(t *testing.T) {
 	for line := range heard {
 		if line == "/last guest" {
 			return
-		} else if !strings.HasSuffix(line, " guest") {
+		} else if !slices.Contains([]string{"/0 guest", "/2 guest", "/3 guest", "/4 guest", "/6 guest"}, line) {
 			t.Errorf("the program heard %.40q", line)
 		}
 	}
@@ -179,7 +180,7 @@ func TestNoBodyCanPassForARequestWithAnotherReader(t *testing.T) {
 
 func TestALateFirstRequestReachesAProgramThatEndsIdleConnections(t *testing.T) {
 	listener := listen(t, "tcp", "127.0.0.1:0")
-	p := local(home.Service{TellReader: home.ByHeader, Target: listener.Addr().String(), Insist: true})
+	p := local(home.Service{TellReader: home.ByHeader, ReaderField: field, Target: listener.Addr().String(), Insist: true})
 	visitor, err := begin(t, p, Visitor{})
 	check(t, err)
 	idle, err := listener.Accept()

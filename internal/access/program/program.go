@@ -21,6 +21,9 @@ import (
 // ErrAbsent says that nothing listens at a program's address.
 var ErrAbsent = errors.New("nothing listens there")
 
+// ErrNoReaderField is for a program that an earlier release told its readers in a field which an upload could forge.
+var ErrNoReaderField = errors.New("the header that names a reader now has a secret name, which the program must be given")
+
 // A Program is the target of one service.
 type Program struct {
 	Network network.Network // where the program listens
@@ -62,7 +65,7 @@ func New(service home.Service) *Program {
 	}
 	p.site = serve.Site{
 		Dial: p.dial, Port: port, Unsaid: service.IsUnsaid(),
-		ShowLink: service.ShowLink, TellReader: service.TellReader == home.ByHeader, Insist: service.Lifts(home.PrivatePages),
+		ShowLink: service.ShowLink, ReaderField: service.ReaderField, Insist: service.Lifts(home.PrivatePages),
 	}
 	return p
 }
@@ -83,7 +86,7 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 	} else {
 		p.ServesAt(claim.Link{Block: v.Link.Block})
 	}
-	if err := cmp.Or(p.checkSource(), p.site.StillExposed(ctx)); err != nil {
+	if err := cmp.Or(p.checkField(), p.checkSource(), p.site.StillExposed(ctx)); err != nil {
 		return nil, err
 	}
 	p.noteListener()
@@ -93,6 +96,13 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 		return conn, err
 	}
 	return &greeted{Wrapper: relay.Wrapper{Conn: conn}, program: p}, nil
+}
+
+func (p *Program) checkField() error {
+	if p.service.TellReader == home.ByHeader && p.service.ReaderField == "" {
+		return ErrNoReaderField
+	}
+	return nil
 }
 
 func (p *Program) noteListener() {
@@ -124,7 +134,7 @@ func (p *Program) Serve(ctx context.Context, v Visitor, visit, conn net.Conn) {
 
 // Check returns the reason why a visitor would be turned away now, if there is one.
 func (p *Program) Check(ctx context.Context) error {
-	if err := cmp.Or(p.checkSource(), p.site.StillExposed(ctx)); err != nil {
+	if err := cmp.Or(p.checkField(), p.checkSource(), p.site.StillExposed(ctx)); err != nil {
 		return err
 	}
 	if err := p.checkThere(ctx); err != nil {

@@ -28,6 +28,15 @@ func check(t *testing.T, err error) {
 }
 
 // local returns a program whose visitors may pass for local users, as they must on a machine without routes for them.
+const field = "Unguessed-Wick-Reader"
+
+func TestAProgramThatHasNoSecretFieldYetGetsNoVisitor(t *testing.T) {
+	p := local(home.Service{TellReader: home.ByHeader, Target: backOffice(t, "127.0.0.1:0")})
+	if _, err := p.Connect(t.Context(), wiki); !errors.Is(err, ErrNoReaderField) || !errors.Is(p.Check(t.Context()), ErrNoReaderField) {
+		t.Errorf("a visit gives %v", err)
+	}
+}
+
 func local(service home.Service) *Program { return New(service.Lifting(home.LocalVisitors)) }
 
 func listen(t *testing.T, network, address string) net.Listener {
@@ -147,21 +156,20 @@ func TestAMailServerIsRefusedOnAnyPort(t *testing.T) {
 func TestTheReaderHeaderIsOursAndHoldsNoSecret(t *testing.T) {
 	link := claim.BlockKey{1}.MainLink(claim.Network{})
 	seen := make(chan string, 4)
-	p := local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, ReaderField: field, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.ReadAll(r.Body)
 		seen <- fmt.Sprint(r.Host, r.Header, r.Trailer)
 		w.Header()["Date"] = nil
 		http.Redirect(w, r, "http://"+r.Host+"/next", http.StatusFound)
 	}).String()})
-	head := " HTTP/1.1\r\nHost: www." + link.Host() + "\r\nReferer: http://" + link.Host() + "/\r\nWick-Reader: eve\r\nwick_reader: eve\r\n"
+	head := " HTTP/1.1\r\nHost: www." + link.Host() + "\r\nReferer: http://" + link.Host() + "/\r\nWick-Reader: eve\r\nwick_reader: eve\r\n" + field + ": eve\r\n"
 	got := visit(t, p, Visitor{Link: link, Reader: "zoë"},
-		"POST /"+head+"Connection: Wick-Reader\r\nTransfer-Encoding: chunked\r\nTrailer: Wick-Reader\r\n\r\n0\r\nWick-Reader: eve\r\n\r\n"+
-			"GET /"+head+"Connection: close\r\n\r\n")
+		"GET /"+head+"\r\nPOST /"+head+"Connection: close, "+field+"\r\nTransfer-Encoding: chunked\r\nTrailer: "+field+"\r\n\r\n0\r\n"+field+": eve\r\n\r\n")
 	if strings.Count(got, "Location: http://www."+link.Host()+"/next") != 2 || strings.Contains(got, "Date:") {
 		t.Fatalf("the visitor got %q", got)
 	}
 	for range 2 {
-		if request := <-seen; !strings.Contains(request, "Wick-Reader:[zo%C3%AB]") || strings.Contains(request, "[eve]") || strings.Contains(request, link.Host()) {
+		if request := <-seen; !strings.Contains(request, field+":[zo%C3%AB]") || strings.Contains(request, "[eve]") || strings.Contains(request, link.Host()) {
 			t.Errorf("the program got %s", request)
 		}
 	}
@@ -192,7 +200,7 @@ func TestAWebServerNeverSeesASecretLink(t *testing.T) {
 }
 
 func TestUpgradesPassWithTheReaderHeader(t *testing.T) {
-	p := local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, ReaderField: field, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
 		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
 			defer conn.Close()
 			fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")

@@ -16,7 +16,7 @@ import (
 )
 
 func TestAVisitorCannotSwitchToHeadersOfItsOwn(t *testing.T) {
-	p := local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, ReaderField: field, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, "asked for <"+r.Header.Get("Upgrade")+">")
 	}).String()})
 	const upgrade = "GET / HTTP/1.1\r\nHost: a\r\nConnection: close, Upgrade\r\nUpgrade: "
@@ -37,7 +37,7 @@ func TestAVisitorCannotSwitchToHeadersOfItsOwn(t *testing.T) {
 // Go's own client repeats such a request when a used connection closes without an answer.
 func TestAPostReachesTheProgramAtMostOnce(t *testing.T) {
 	var posts atomic.Int64
-	conn, err := begin(t, local(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(_ http.ResponseWriter, r *http.Request) {
+	conn, err := begin(t, local(home.Service{TellReader: home.ByHeader, ReaderField: field, Target: webServer(t, "tcp", "127.0.0.1:0", func(_ http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			posts.Add(1)
 			panic(http.ErrAbortHandler)
@@ -82,7 +82,7 @@ func passedOn(t *testing.T, answer string, piece int) string {
 	visitor, visit := net.Pipe()
 	program, conn := net.Pipe()
 	defer visitor.Close()
-	go local(home.Service{TellReader: home.ByHeader}).Serve(t.Context(), Visitor{}, visit, conn)
+	go local(home.Service{TellReader: home.ByHeader, ReaderField: field}).Serve(t.Context(), Visitor{}, visit, conn)
 	go func() {
 		defer program.Close()
 		_, _ = http.ReadRequest(bufio.NewReader(program))
@@ -123,7 +123,7 @@ func (a *accountable) OwesReceipt() bool           { return true }
 func (a *accountable) Disown()                     { a.disowned.Store(true) }
 
 func TestARequestThatReachesNoProgramGetsNoReceipt(t *testing.T) {
-	p := local(home.Service{TellReader: home.ByHeader, Insist: true, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+	p := local(home.Service{TellReader: home.ByHeader, ReaderField: field, Insist: true, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		if _, _ = io.ReadAll(r.Body); r.URL.Path == "/unsized" {
 			w.Header().Set("Transfer-Encoding", "identity")
 		}
@@ -132,9 +132,10 @@ func TestARequestThatReachesNoProgramGetsNoReceipt(t *testing.T) {
 	put := func(path, fields string) string {
 		return "PUT " + path + " HTTP/1.1\r\nHost: a\r\n" + fields + "Content-Length: 4\r\n\r\nnote"
 	}
-	plain := put("/", "")
+	plain, upload := "DELETE / HTTP/1.1\r\nHost: a\r\n\r\n", put("/", "")
 	for input, whole := range map[string]bool{
-		plain + plain + "\r\n":                     true,
+		upload + plain:                             false,
+		plain + upload + "\r\n":                    true,
 		plain + put("/unsized", "") + "\r\n":       true,
 		put("/unsized", "") + plain:                false,
 		put("/", "Connection: close\r\n") + plain:  false,

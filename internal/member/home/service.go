@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/net/http/httpguts"
+
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/store"
 )
@@ -28,6 +30,8 @@ type Service struct {
 	Target     string     `json:"target,omitempty"` // HOST:PORT, or SocketPrefix and an absolute path
 	From       netip.Addr `json:"from,omitzero"`    // where visitors seem to come from, if the member chose
 	TellReader Telling    `json:"tell_reader,omitempty"`
+	// ReaderField is the secret name of the header, for ByHeader alone. Without it, such a program gets no visitors.
+	ReaderField string `json:"reader_field,omitempty"`
 	// HTTP and Raw say what the program speaks. With neither, a visit that needs an edit is reset unless the program answers the router in HTTP.
 	// Raw passes even those. It is off because a web server would then get secret links: journal/what-a-port-speaks.md.
 	HTTP bool `json:"http,omitempty"`
@@ -121,7 +125,8 @@ func (s Service) malformed() bool {
 	}
 	_, socket := s.Socket()
 	return s.Port == 0 || (s.Target == "") == (s.Folder == "") || !s.TellReader.Known() || s.ContradictsItself() ||
-		s.UDP && (s.Folder != "" || socket || s.TellReader != "") || s.From.IsValid() && !s.From.IsLoopback()
+		s.UDP && (s.Folder != "" || socket || s.TellReader != "") || s.From.IsValid() && !s.From.IsLoopback() ||
+		s.ReaderField != "" && (s.TellReader != ByHeader || !httpguts.ValidHeaderFieldName(s.ReaderField))
 }
 
 // Publish adds a service in place of any on its port.

@@ -51,7 +51,7 @@ func TestAnAcceptedUploadIsEndedByACloseButNotByAHalfClose(t *testing.T) {
 	check(t, err)
 	go relay.Accept(t.Context(), listener, func(_ context.Context, conn net.Conn) { handle(conn) })
 	target := programAt(t, handle)
-	services := []home.Service{{Port: 1, Target: target}, {Port: 2, Target: target, TellReader: home.ByHeader}, home.Service{Port: 3, Target: "unix:" + socket}.Lifting(home.LocalVisitors)}
+	services := []home.Service{{Port: 1, Target: target}, {Port: 2, Target: target, TellReader: home.ByHeader, ReaderField: readerField}, home.Service{Port: 3, Target: "unix:" + socket}.Lifting(home.LocalVisitors)}
 	host := owner.hold(0, services...)
 	for _, name := range []string{"SOCKS", "CONNECT", "the HTTP proxy", "a forward"} {
 		for _, service := range services {

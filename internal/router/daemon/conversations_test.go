@@ -19,7 +19,6 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
-	"lanternwick.org/wick/internal/web/serve"
 )
 
 const (
@@ -44,7 +43,7 @@ type dialogue struct {
 // A manner limits conversations to those that a way carries, and says how it may change them.
 type manner struct {
 	oneRequest bool // and both messages are written anew
-	tells      bool // requests are written anew, and one may be quoted only in chunks
+	tells      bool // requests are written anew, and one with a body is the last
 	raw        bool // nothing is edited
 	unsaid     bool // the router must find out what the program speaks
 }
@@ -82,7 +81,7 @@ func someExchange(r *rand.Rand, m manner) (request, answer string) {
 	if chunked := r.IntN(2) == 0; method == "GET" {
 		request += "\r\n"
 	} else {
-		request += withFraming(r, someText(r, chunked || !m.tells), chunked)
+		request += withFraming(r, someText(r, true), chunked)
 	}
 	return request, oneOf(r, "HTTP/1.1 200 OK\r\n", "HTTP/1.1 404 Not Found\r\nnote:a\r\n") + withFraming(r, someText(r, true), r.IntN(2) == 0)
 }
@@ -96,6 +95,10 @@ func newDialogue(seed uint64, m manner) *dialogue {
 			says, gets = someExchange(r, m)
 		}
 		c.says, c.gets = append(c.says, says), append(c.gets, gets)
+		if m.tells && !strings.HasPrefix(says, "GET ") {
+			c.gets[len(c.gets)-1] = strings.Replace(gets, "\r\n", "\r\nConnection: close\r\n", 1) // or the holder would add that
+			break
+		}
 	}
 	if !c.web {
 		opening := oneOf(r, []string{"PING", "\n"}, []string{"GET key", "\r\n"}, []string{"\x16", "\x00"}, []string{"Notes on HTTP/1.1\n", "and more\n\n\x00\n"},
@@ -125,6 +128,8 @@ func sayInPieces(r *rand.Rand, to io.Writer, text string) {
 	_, _ = io.WriteString(to, text)
 }
 
+const readerField = "Unguessed-Wick-Reader"
+
 // A transcript is what one end has heard.
 type transcript struct {
 	bytes.Buffer
@@ -140,7 +145,7 @@ func (c *dialogue) asProgram(conn net.Conn, from io.Reader) *transcript {
 			_, _ = in.Discard(len(says))
 		} else if request, err := http.ReadRequest(in); err == nil {
 			heard.meaning += fmt.Sprintln(request.Method, request.RequestURI, request.Header["Cookie"], request.Header["Note"], drain(request.Body))
-			heard.unnamed += 1 - len(request.Header[serve.ReaderHeader])
+			heard.unnamed += 1 - len(request.Header[readerField])
 		}
 		sayInPieces(r, conn, c.gets[i])
 	}
@@ -286,7 +291,7 @@ func playConversations(t *testing.T, waysIn func(*router) map[string]way) {
 			s := newStage(t)
 			service := home.Service{Port: uint16(len(services) + 1000), Target: s.target, HTTP: !m.raw && !m.unsaid, Raw: m.raw}
 			if m.tells {
-				service.TellReader = home.ByHeader
+				service.TellReader, service.ReaderField = home.ByHeader, readerField
 			}
 			services, runs = append(services, service), append(runs, func() {
 				t.Run(name+"/"+how, func(t *testing.T) {

@@ -56,7 +56,7 @@ func TestNothingThatAProgramOrSiteSendsEndsARouter(t *testing.T) {
 		_, _ = conn.Read(make([]byte, 100))
 		_, _ = conn.Write(answer)
 	})
-	host := owner.hold(0, home.Service{Port: plainPort, Target: target}, home.Service{Port: headerPort, Target: target, TellReader: home.ByHeader},
+	host := owner.hold(0, home.Service{Port: plainPort, Target: target}, home.Service{Port: headerPort, Target: target, TellReader: home.ByHeader, ReaderField: readerField},
 		home.Service{Port: soundPort, Target: programAt(t, func(conn net.Conn) { _, _ = io.WriteString(conn, "alive") })})
 	check(t, reader.change(func(s *home.State) { s.Nicknames = []home.Nickname{{Name: "library", Host: host}} }))
 	ways := waysIn(reader)

@@ -103,7 +103,7 @@ func (s *service) troubleOf(err error) control.Trouble {
 	case private:
 		return control.PrivatePage
 	case errors.Is(err, program.ErrRoutersOwn), errors.Is(err, program.ErrMachinesSSH), errors.Is(err, program.ErrMailServer),
-		errors.Is(err, program.ErrWebUnderTLS), errors.Is(err, program.ErrPassesForLocal):
+		errors.Is(err, program.ErrWebUnderTLS), errors.Is(err, program.ErrPassesForLocal), errors.Is(err, program.ErrNoReaderField):
 		return control.GivesAway
 	case s.Target != "" && !errors.Is(err, fs.ErrPermission):
 		return control.NotListening

@@ -317,7 +317,7 @@ func TestEveryWayInBehavesAsADirectConnection(t *testing.T) {
 			_, _ = io.WriteString(conn, "HTTP/1.0 404 Not Found\r\n\r\n")
 		}
 	})
-	host := owner.hold(0, home.Service{Port: plainPort, Target: target}, home.Service{Port: headerPort, Target: target, TellReader: home.ByHeader})
+	host := owner.hold(0, home.Service{Port: plainPort, Target: target}, home.Service{Port: headerPort, Target: target, TellReader: home.ByHeader, ReaderField: readerField})
 	ways := map[string]func(*testing.T) (net.Conn, string){"directly": func(t *testing.T) (net.Conn, string) { return dialTCP(t, target), "" }}
 	for name, enter := range waysIn(reader) {
 		ways[name] = func(t *testing.T) (net.Conn, string) { return enter(t, host, plainPort) }

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -14,34 +13,20 @@ import (
 	"lanternwick.org/wick/internal/web/message"
 )
 
-// waitForBody is how long a success is held for an upload that has not begun. Its client may be waiting for that answer, and is then told why none comes.
-const waitForBody = 30 * time.Second
-
 var errUnasked = errors.New("the program has answered something other than the requests that the router has read")
 
 // answerState is what is known of the answer under way.
 type answerState struct {
-	to       *exchange // nil between final answers
-	confirms bool      // a sender would take it to say that its upload has arrived
-	search   *search   // for the private pages that its request may lead to
-	fresh    *exchange // whose final answer the present Read has some of
-	held     bool      // that is the end of one that confirms, and the upload can still be refused
+	to     *exchange // nil between final answers
+	search *search   // for the private pages that its request may lead to
+	fresh  *exchange // whose final answer the present Read has some of
 }
 
-// readAnswers confirms no upload that the router may yet refuse: the sender would take that for the program's word.
+// readAnswers passes no answer once the router has given its own.
 func (v *visit) readAnswers(p []byte) (int, error) {
 	v.change(func() { v.ending = v.ending && !v.answers.Drained() })
 	n, err := v.answers.Read(p)
 	n, err = v.sameAnswers.Check(p[:n], err)
-	if v.answer.held {
-		if final, asks := bytes.CutPrefix(p[:n], []byte(message.Continue)); asks {
-			_, _ = io.WriteString(v.visitor, message.Continue) // if the visitor has left, its requests end
-			n = copy(p, final)
-		}
-		if !v.awaitUpload(v.answer.fresh) {
-			v.refuse(errNoUpload)
-		}
-	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	defer v.changed.Broadcast()
@@ -51,7 +36,7 @@ func (v *visit) readAnswers(p []byte) (int, error) {
 		}
 		x.answered = n > 0 || x.answered
 	}
-	v.answer.fresh, v.answer.held = nil, false
+	v.answer.fresh = nil
 	if err != nil {
 		v.over, v.waiting, v.ending = true, nil, false
 	}
@@ -69,20 +54,6 @@ func (v *visit) stillUploads(x *exchange) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return !x.whole && !v.broken
-}
-
-// awaitUpload waits for its end, whole or not. It reports false if it has given up on one that does not begin.
-func (v *visit) awaitUpload(x *exchange) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	waited := false
-	defer time.AfterFunc(waitForBody, func() { v.change(func() { waited = true }) }).Stop()
-	for !x.whole && !v.broken && (x.begun || !waited) {
-		v.changed.Wait()
-	}
-	ended := x.whole || v.broken
-	v.refused, v.explaining = v.refused || !ended, v.explaining || !ended
-	return ended
 }
 
 func (v *visit) oldest() *exchange {
@@ -130,7 +101,6 @@ func (v *visit) editAnswer(part *message.Part) (err error) {
 	a.fresh = a.to
 	if part.Last && a.to != nil {
 		v.change(func() {
-			a.held = a.confirms && v.site.TellReader && !a.to.chunked
 			v.waiting, v.ending, a.to, a.search = v.waiting[1:], true, nil, nil
 		})
 	}
@@ -165,7 +135,7 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 	}
 	if head.Switches(x.method) {
 		chosen := head.Get("Upgrade")
-		if v.site.TellReader && !slices.ContainsFunc(x.offers, func(offer string) bool { return strings.EqualFold(offer, chosen) }) {
+		if v.site.tellsReader() && !slices.ContainsFunc(x.offers, func(offer string) bool { return strings.EqualFold(offer, chosen) }) {
 			return errUnasked
 		} else if !v.site.Insist && slices.ContainsFunc(head.Tokens("Upgrade"), carriesRequests.MatchString) && x.method != http.MethodConnect {
 			return errUnasked
@@ -177,15 +147,15 @@ func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
 		v.switched, v.answer.to = true, x
 		return message.ErrPassRest
 	}
-	success, closes := head.Status < http.StatusMultipleChoices, head.Closes()
-	v.answer.to, v.answer.confirms = x, success || head.Status == http.StatusFound || head.Status == http.StatusSeeOther
+	closes := head.Closes()
+	v.answer.to = x
 	x.accepted = head.ReadsOn()
 	if x.expectation.Open {
 		x.expectation.Settle(part)
 	} else if v.over && x.whole && len(v.waiting) == 1 && !closes {
 		head.Set("Connection", "close")
 	}
-	v.over = v.over || v.site.TellReader && (x.closes || closes)
+	v.over = v.over || v.site.tellsReader() && (x.closes || closes)
 	return nil
 }
 
@@ -195,7 +165,7 @@ func (v *visit) unaskedAnswer(head *message.Head) error {
 	unread, asked := v.unread || v.midway, v.latest != nil
 	v.mu.Unlock()
 	switch {
-	case v.site.TellReader:
+	case v.site.tellsReader():
 		return io.EOF
 	case v.site.Insist, !v.web && !unread && !asked, unread && !v.web && !v.site.answersHTTP(v.ctx):
 		return v.passRest()
@@ -222,7 +192,7 @@ func (v *visit) unreadableAnswer(held []byte, cause error) ([]byte, error) {
 	switch {
 	case v.complained:
 		return nil, io.EOF
-	case v.site.TellReader && notHTTP && !v.web:
+	case v.site.tellsReader() && notHTTP && !v.web:
 		return nil, errUnasked
 	case v.answer.search != nil && !v.answer.search.isClear():
 		return nil, errPrivate

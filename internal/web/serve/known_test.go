@@ -28,16 +28,6 @@ func TestARangeOfAPageWithAPrivateNamePasses(t *testing.T) {
 	knownbug.Expect(t, "answer-at-a-private-pages-name-is-refused", breachIf(got != answer, got))
 }
 
-func TestNoEndOfAnUploadIsARequestWithoutItsReader(t *testing.T) {
-	_, got := play(t, &Site{TellReader: true}, ">"+withBody("PUT / HTTP/1.1", "BUDGET admin\n\n"))
-	knownbug.Expect(t, "reader-header-guesses-at-uploads", breachIf(strings.HasSuffix(got, "GET admin\n\n") && !strings.Contains(got, "Connection: close"), got))
-}
-
-func TestProseIsNotRefusedAsARequest(t *testing.T) {
-	got, _ := play(t, &Site{TellReader: true}, ">"+withBody("POST / HTTP/1.1", "GET OUT!\n"), ok)
-	knownbug.Expect(t, "prose-is-refused-as-a-request", breachIf(got != ok, got))
-}
-
 func TestAProgramThatTakesOneVisitAtATimeMayAnswerGet(t *testing.T) {
 	const answer = "VALUE 42\n"
 	busy := &Site{Unsaid: true, Dial: func(context.Context, string) (net.Conn, error) { conn, _ := net.Pipe(); return conn, nil }}

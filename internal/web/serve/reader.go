@@ -2,6 +2,7 @@ package serve
 
 import (
 	"cmp"
+	"crypto/rand"
 	"net/http"
 	"net/url"
 	"slices"
@@ -10,27 +11,23 @@ import (
 	"lanternwick.org/wick/internal/web/message"
 )
 
-// ReaderHeader holds the member's name for the link that a visitor used, percent-encoded.
-const ReaderHeader = "Wick-Reader"
+// readerSuffix ends the name of each field that holds the member's name for the link that a visitor used, percent-encoded.
+const readerSuffix = "Wick-Reader"
+
+// NewReaderField returns a name for that field which no visitor can guess. A program that leaves a body unread takes
+// the rest for requests, and only the name tells those from the router's.
+func NewReaderField() string { return http.CanonicalHeaderKey(rand.Text() + "-" + readerSuffix) }
 
 // opaqueUpgrades are the protocols that a visitor may switch to: WebSocket, and the raw stream that Docker has made
 // common. In others, such as HTTP/2 or TLS, requests may follow whose headers the visitor alone would write.
 var opaqueUpgrades = []string{"websocket", "tcp"}
 
-var (
-	errOnlyHTTP1     = refusal{http.StatusNotImplemented, "this site takes only HTTP/1 requests, and no CONNECT."}
-	errQuotesRequest = refusal{http.StatusUnprocessableEntity, "this upload was refused, because it has a line that the site's program could take for another reader's HTTP request.\n\n" +
-		"Send it compressed. " + ownersRemedy}
-	errNoUpload = refusal{http.StatusUnprocessableEntity, "this upload was refused, because it did not begin. The site confirms an upload of a stated length only once it has arrived.\n\n" +
-		"Send it without waiting for the answer, or in chunks. " + ownersRemedy}
-)
-
-const ownersRemedy = "The site's owner can lift this limit by serving with --tell-reader proxy-protocol in place of --tell-reader header."
+var errOnlyHTTP1 = refusal{http.StatusNotImplemented, "this site takes only HTTP/1 requests, and no CONNECT or TRACE."}
 
 // vouchFor names the reader in a request, and leaves nothing in its head that two programs could read differently.
 func (v *visit) vouchFor(head *message.Head) error {
 	switch {
-	case head.Method == http.MethodConnect:
+	case head.Method == http.MethodConnect, strings.EqualFold(head.Method, http.MethodTrace): // whose answer would quote the field
 		return errOnlyHTTP1
 	case strings.Contains(head.Target, " "), len(head.Values("Host")) > 1:
 		return refusal{http.StatusBadRequest, message.ErrMalformed.Error() + "."}
@@ -56,7 +53,7 @@ func (v *visit) vouchFor(head *message.Head) error {
 		head.Set("Connection", "close") // some programs know only this spelling
 	}
 	// First, since some programs read only so many fields.
-	head.Fields = slices.Insert(head.Fields, 0, message.Field{Name: ReaderHeader, Value: url.PathEscape(v.who.Reader)})
+	head.Fields = slices.Insert(head.Fields, 0, message.Field{Name: v.site.ReaderField, Value: url.PathEscape(v.who.Reader)})
 	return nil
 }
 
@@ -69,5 +66,6 @@ func dropClaims(fields *message.Fields) {
 
 // passesForOurs knows that many programs read any punctuation in a header's name as an underscore.
 func passesForOurs(name string) bool {
-	return len(name) == len(ReaderHeader) && strings.EqualFold(name[:len("Wick")]+"-"+name[len("Wick-"):], ReaderHeader)
+	end := name[max(len(name)-len(readerSuffix), 0):]
+	return len(end) == len(readerSuffix) && strings.EqualFold(end[:len("Wick")]+"-"+end[len("Wick-"):], readerSuffix)
 }

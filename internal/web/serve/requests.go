@@ -22,6 +22,9 @@ const (
 	longestName = 300 // of a host or a method
 )
 
+// waitForAnswer is how long a program that has never answered in HTTP may keep a further request waiting.
+const waitForAnswer = 30 * time.Second
+
 // A refusal is the router's own answer to a request.
 type refusal struct {
 	status int
@@ -72,12 +75,12 @@ func (v *visit) requestArrived() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	// A request whose answer would not pass must not be carried out, since its client may repeat it.
-	futile := v.over && v.web && !v.site.TellReader && !v.site.Insist && !v.midway
+	futile := v.over && v.web && !v.site.tellsReader() && !v.site.Insist && !v.midway
 	// A program that is told its reader gets one request at a time. Only its answer tells whether the next bytes are one.
-	for (v.site.TellReader || futile) && (len(v.waiting) > 0 || v.ending) && v.latest.whole && !v.broken {
+	for (v.site.tellsReader() || futile) && (len(v.waiting) > 0 || v.ending) && v.latest.whole && !v.broken {
 		v.changed.Wait()
 	}
-	if v.switched && (v.latest == nil || v.latest.whole || !v.site.TellReader) {
+	if v.switched && (v.latest == nil || v.latest.whole || !v.site.tellsReader()) {
 		return message.ErrPassRest
 	}
 	if (v.blind || futile) && v.latest.whole {
@@ -93,39 +96,26 @@ func (v *visit) editRequest(part *message.Part) error {
 		return v.beginRequest(part)
 	case part.Trailer != nil:
 		part.Trailer.Edit(func(_, value string) (string, bool) { return string(v.mask.hide([]byte(value))), true })
-		if v.site.TellReader {
+		if v.site.tellsReader() {
 			dropClaims(&part.Trailer.Fields)
 		}
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	defer v.changed.Broadcast()
-	if v.refused && v.site.TellReader {
-		for v.explaining {
-			v.changed.Wait()
-		}
-		return errUnasked
-	}
 	x := v.latest
-	sent := part.Bytes()
-	if x.chunked && v.site.TellReader {
-		sent = rechunk(part)
-	}
-	passing, quotes := v.upload.pass(sent, part.Last, v.site.TellReader)
-	if quotes && v.site.TellReader {
-		v.refused, v.explaining = true, !x.answered // before the head goes out, which Read may hold
-		return errQuotesRequest
-	}
 	// The program may ignore the body, and answer the request in it.
-	v.adrift, v.over = v.adrift || quotes, v.over || v.upload.quotesPage && !v.site.Insist
-	*part = message.Part{Frame: passing, Last: part.Last}
-	x.begun, x.whole, x.expectation.Open = true, part.Last, false
+	if !v.site.tellsReader() && v.upload.quotesRequest(part.Bytes(), part.Last) {
+		v.adrift = true
+	}
+	v.over = v.over || v.upload.quotesPage && !v.site.Insist
+	x.whole, x.expectation.Open = part.Last, false
 	return nil
 }
 
 func (v *visit) beginRequest(part *message.Part) error {
 	head := part.Head
-	if v.site.TellReader {
+	if v.site.tellsReader() {
 		if err := v.vouchFor(head); err != nil {
 			return err
 		}
@@ -136,9 +126,9 @@ func (v *visit) beginRequest(part *message.Part) error {
 	}
 	x := &exchange{
 		method: brief(head.Method), host: brief(string(v.mask.hide([]byte(head.Get("Host"))))),
-		expectation: head.Expectation(), whole: head.Length == 0, chunked: head.Length == message.Chunked,
+		expectation: head.Expectation(), whole: head.Length == 0,
 	}
-	if v.site.TellReader {
+	if v.site.tellsReader() {
 		x.offers, x.closes = head.Tokens("Upgrade"), head.Get("Connection") == "close"
 	}
 	if !v.site.Insist {
@@ -153,11 +143,11 @@ func (v *visit) beginRequest(part *message.Part) error {
 	v.upload = uploadWatch{}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !v.site.TellReader && !v.site.Insist && (x.asked != nil || mayHide || v.over) {
+	if !v.site.tellsReader() && !v.site.Insist && (x.asked != nil || mayHide || v.over) {
 		// A program that misstates where an earlier answer ends would slip the next one through.
 		v.awaitAnswers()
 	}
-	if v.site.TellReader && (v.over || v.broken) || v.web && !v.switched && !v.site.Insist && (v.over || v.broken || v.adrift && mayHide) {
+	if v.site.tellsReader() && (v.over || v.broken) || v.web && !v.switched && !v.site.Insist && (v.over || v.broken || v.adrift && mayHide) {
 		relay.Disown(v.visitor)
 		if v.midway { // some programs take an end for that of a head
 			return errUnasked
@@ -170,6 +160,8 @@ func (v *visit) beginRequest(part *message.Part) error {
 		v.waiting = append(v.waiting, x)
 	}
 	v.adrift, v.over = v.adrift || head.Odd, v.over || mayHide
+	// A request in a body that is left unread could take in the next head, and have the program show the secret field.
+	v.over = v.over || v.site.tellsReader() && head.Length != 0
 	return nil
 }
 
@@ -202,7 +194,7 @@ func (v *visit) awaitAnswers() {
 				v.change(func() { silent = true })
 			}
 		}).Stop()
-		defer time.AfterFunc(waitForBody, func() { v.change(func() { silent = silent || !v.site.web.Load() }) }).Stop()
+		defer time.AfterFunc(waitForAnswer, func() { v.change(func() { silent = silent || !v.site.web.Load() }) }).Stop()
 	}
 	for (len(v.waiting) > 0 || v.ending) && !v.broken && !v.switched {
 		if silent && !v.web {
@@ -221,14 +213,14 @@ func (v *visit) unreadableRequest(held []byte, cause error) ([]byte, error) {
 	cutShort := errors.Is(cause, io.ErrUnexpectedEOF)
 	inFrames := v.latest == nil && strings.TrimSuffix(string(v.requests.Held()), "\n") == "PRI * HTTP/2.0\r"
 	switch {
-	case v.site.TellReader && cutShort:
-		if len(held) > 0 || v.upload.held != nil {
+	case v.site.tellsReader() && cutShort:
+		if len(held) > 0 {
 			relay.Disown(v.visitor)
 		}
 		return nil, io.EOF
-	case v.site.TellReader && inFrames:
+	case v.site.tellsReader() && inFrames:
 		return nil, errOnlyHTTP1
-	case v.site.TellReader:
+	case v.site.tellsReader():
 		return nil, refusal{http.StatusBadRequest, cause.Error() + "."}
 	case inFrames && (!v.site.Insist || v.mask.hides):
 		v.inFrames.Store(true)

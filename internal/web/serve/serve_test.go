@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/message"
 )
 
 var (
@@ -137,7 +139,7 @@ func TestAnAnswerBeforeAnExpectedBody(t *testing.T) {
 			{expecting + "begun", reply("202", ""), reply("202", "")},
 			{strings.Replace(expecting, "1.1\r\n", "1.0\r\nConnection: keep-alive\r\n", 1), reply("202", ""), reply("202", closes)},
 		} {
-			if got, _ := play(t, &Site{TellReader: tells, Insist: true}, ">"+c.sent, c.reply, ">"+strings.Repeat("x", 30)[len(c.sent)-strings.Index(c.sent, "\r\n\r\n")-4:]); got != c.want {
+			if got, _ := play(t, &Site{ReaderField: fieldIf(tells), Insist: true}, ">"+c.sent, c.reply, ">"+strings.Repeat("x", 30)[len(c.sent)-strings.Index(c.sent, "\r\n\r\n")-4:]); got != c.want {
 				t.Errorf("after %q, %.80q became %.200q", c.sent, c.reply, got)
 			}
 		}
@@ -152,7 +154,7 @@ func TestARedirectNamesThePortThatTheVisitorAskedFor(t *testing.T) {
 		asked, told string
 	}{
 		{&Site{}, secret.Host(), bare}, {&Site{}, secret.Host() + ":81", bare}, {&Site{ShowLink: true}, secret.Host(), secret.Host()},
-		{&Site{TellReader: true}, secret.Host(), bare}, {&Site{}, "localhost:9000", "localhost"},
+		{&Site{ReaderField: field}, secret.Host(), bare}, {&Site{}, "localhost:9000", "localhost"},
 	} {
 		c.site.Port = "8080"
 		got, _ := play(t, c.site, ">GET /b HTTP/1.1\r\nHost: "+c.asked+"\r\n\r\n", reply("301", "Location: http://"+c.told+":8080/b/\r\n"))
@@ -338,40 +340,42 @@ func TestARequestWhoseAnswerWouldNotPassReachesNoProgram(t *testing.T) {
 	}
 }
 
-func TestNoPauseConfirmsAnUploadThatIsThenRefused(t *testing.T) {
-	const sized = ">PUT / HTTP/1.1\r\nContent-Length: 30\r\n\r\n"
-	for _, steps := range [][]string{
-		{sized + "begun\n", ok}, {sized + "begun\n", reply("303", "")}, {sized + "begun\n", reply("302", "")}, {">" + expecting, asking, ok},
-		{">PUT / HTTP/1.0\r\nContent-Length: 30\r\n\r\nbegun\n", ok},
-	} {
-		got, _ := play(t, &Site{TellReader: true, Insist: true}, append(steps, pause, ">GET / HTTP/1.1\n")...)
-		if !strings.HasPrefix(strings.TrimPrefix(got, asking), "HTTP/1.1 422 ") {
-			t.Errorf("of %q the visitor got %.40q", steps, got)
+const field = "Unguessed-Wick-Reader"
+
+func fieldIf(tells bool) string { return map[bool]string{true: field}[tells] }
+
+func TestProseIsNotRefusedAsARequest(t *testing.T) {
+	for _, body := range []string{"GET OUT!\n", get, "Wick-Reader: eve\r\n", "BUDGET admin\n\n"} {
+		got, sent := play(t, &Site{ReaderField: field}, ">"+withBody("POST / HTTP/1.1", body), ok)
+		if !strings.HasPrefix(got, "HTTP/1.1 200 ") || !strings.HasSuffix(sent, "\r\n\r\n"+body) {
+			t.Errorf("the visitor got %q, and the program %q", got, sent)
 		}
-	}
-	const chunked = ">PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
-	got, sent := play(t, &Site{TellReader: true}, chunked, ok, pause, fmt.Sprintf(">%x\r\n%s\r\n0\r\n\r\n", len(get), get))
-	request, err := http.ReadRequest(bufio.NewReader(strings.NewReader(sent)))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if body, err := io.ReadAll(request.Body); err != nil || string(body) != get || got != ok {
-		t.Errorf("the program got %q, and the visitor %q", sent, got)
 	}
 }
 
-// Python's server says nothing of a length unless its handler does, and still reads on.
-func TestNoAnswerEndsTheWatchOnAnUpload(t *testing.T) {
-	for _, answer := range []string{"HTTP/1.1 200 OK\r\n\r\n", reply("200", "Connection: close\r\n"), reply("404", "")} {
-		if _, got := play(t, &Site{TellReader: true}, ">PUT / HTTP/1.1\r\nContent-Length: 99\r\n\r\n", answer, ">GET /admin HTTP/1.1\r\n\r\n"); strings.Contains(got, "admin") {
-			t.Errorf("after %q the program got %q", answer, got)
+// A request in a body that was left unread would take the next head for its own body, which a program may show.
+func TestNoHeadWithTheSecretFieldFollowsAnUpload(t *testing.T) {
+	const trap = "POST /comment HTTP/1.1\r\nContent-Length: 99\r\n\r\ntext="
+	for _, upload := range []string{withBody("PUT / HTTP/1.1", trap), withBody("GET / HTTP/1.1", "x"), "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"} {
+		head, body, _ := strings.Cut(upload, "\r\n\r\n")
+		for _, steps := range [][]string{{">" + upload + get, ok, ok}, {">" + upload, ok, ">" + get, ok}, {">" + head + "\r\n\r\n", ok, ">" + body + get, ok}} {
+			got, sent := play(t, &Site{ReaderField: field, Insist: true}, steps...)
+			if strings.Count(sent, field) != 1 || !strings.HasSuffix(sent, body) || strings.Count(got, "HTTP/1.1 200 ") != 1 {
+				t.Errorf("of %q the program got %q, and the visitor %q", steps, sent, got)
+			}
 		}
+	}
+}
+
+func TestNoProgramIsAskedToQuoteTheSecretField(t *testing.T) {
+	if got, sent := play(t, &Site{ReaderField: field}, ">TRACE / HTTP/1.1\r\n\r\n"); sent != "" || !strings.HasPrefix(got, "HTTP/1.1 501 ") {
+		t.Errorf("the program got %q, and the visitor %q", sent, got)
 	}
 }
 
 func TestARefusalFollowsTheAnswersBeforeIt(t *testing.T) {
 	long := "HTTP/1.1 200 OK\r\nPolicy: " + strings.Repeat("a", 50_000) + "\r\nContent-Length: 0\r\n\r\n"
-	if got, _ := play(t, &Site{TellReader: true}, ">"+get+"no request\n", long); !strings.HasPrefix(got, long+"HTTP/1.1 400 ") {
+	if got, _ := play(t, &Site{ReaderField: field}, ">"+get+"no request\n", long); !strings.HasPrefix(got, long+"HTTP/1.1 400 ") {
 		t.Errorf("the visitor got %.90q", got)
 	}
 }
@@ -383,16 +387,13 @@ func TestOrdinaryUploadsPassTheWatch(t *testing.T) {
 		string(noise), "127.0.0.1 \"GET /a HTTP/1.1\" 200 5\n", "We now support HTTP/1.1\n", "BUDGET 2027\nGET WELL SOON\n", `{"text": "GET / HTTP/1.1\r\n"}`, "a=GET+%2F+HTTP%2F1.1%0A",
 	} {
 		var w uploadWatch
-		var passed []byte
 		for piece := range slices.Chunk([]byte(body), 1+len(body)/500) {
-			passing, quotes := w.pass(piece, false, true)
-			passed = append(passed, passing...)
-			if quotes {
-				t.Fatalf("%.40q was refused", body)
+			if w.quotesRequest(piece, false) {
+				t.Fatalf("%.40q passed for a request", body)
 			}
 		}
-		if _, quotes := w.pass(nil, true, true); quotes || string(passed) != body {
-			t.Errorf("%.40q became %.40q", body, passed)
+		if w.quotesRequest(nil, true) {
+			t.Errorf("the end of %.40q passed for a request", body)
 		}
 	}
 }
@@ -401,47 +402,27 @@ func TestOrdinaryUploadsPassTheWatch(t *testing.T) {
 func FuzzVisitor(f *testing.F) {
 	f.Add("GET http://a/ HTTP/1.1\nwick.reader: eve\nConnection: Wick-Reader\n\n", 9)
 	f.Add("PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;Wick-Reader:eve\r\na\r\n0\r\nWick-Reader: eve\r\n\r\n", 50)
+	f.Add("GET / HTTP/1.1\n"+field+": eve\nunguessed_wick_reader: eve\n\n", 9)
 	f.Add("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x0a\x01\x04\x00\x00\x00\x01\x04\x08/console", 30)
 	f.Fuzz(func(t *testing.T, sent string, cut int) {
 		cut = min(max(cut, 0), len(sent))
 		steps := []string{">" + sent[:cut], ok, ">" + sent[cut:], ok, ">"}
 		play(t, &Site{}, steps...)
-		_, got := play(t, &Site{TellReader: true}, steps...)
-		for line := range strings.Lines(got) {
-			if name, _, named := strings.Cut(line, ":"); named && passesForOurs(name) && line != ReaderHeader+": guest\r\n" {
+		_, got := play(t, &Site{ReaderField: field}, steps...)
+		for in := message.Requests(bufio.NewReader(strings.NewReader(got))); ; {
+			part, err := in.Next(nil)
+			if err != nil {
+				break
+			}
+			var claims []string
+			for _, f := range cmp.Or(part.Head, part.Trailer, new(message.Head)).Fields {
+				if passesForOurs(f.Name) {
+					claims = append(claims, f.Name+": "+f.Value)
+				}
+			}
+			if strings.Join(claims, "\n") != map[bool]string{true: field + ": guest"}[part.Head != nil] {
 				t.Errorf("the program got %q", got)
 			}
 		}
 	})
-}
-
-func TestAnUploadThatBeginsLateIsNotConfirmedAndThenRefused(t *testing.T) {
-	const quoting, plain = "GET / HTTP/1.1\n", "an honest line\n"
-	for _, success := range []string{ok, reply("202", ""), reply("303", ""), reply("200", "Connection: close\r\n"), "HTTP/1.1 204 X\r\n\r\n"} {
-		for _, fields := range []string{"", "Expect: 100-continue\r\n"} {
-			for _, c := range []struct{ wait, body, want string }{
-				{shortPause, plain, ""}, {shortPause, quoting, errQuotesRequest.text}, {pause, plain, errNoUpload.text}, {pause, quoting, errNoUpload.text},
-			} {
-				head := fmt.Sprintf(">PUT / HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n", fields, len(c.body))
-				got, sent := play(t, &Site{TellReader: true}, head, success, c.wait, ">"+c.body)
-				confirmed := strings.Contains(got, success[:len("HTTP/1.1 200")])
-				if confirmed != (c.want == "") || confirmed != strings.HasSuffix(sent, c.body) || !strings.Contains(got, c.want) {
-					t.Errorf("after %q and %q, the visitor got %q, and the program %q", success, c.wait, got, sent)
-				}
-			}
-		}
-	}
-}
-
-func TestAHeldSuccessStillAsksForItsUpload(t *testing.T) {
-	if got, _ := play(t, &Site{TellReader: true}, ">"+expecting, reply("202", "")); got != asking {
-		t.Errorf("the visitor got %q", got)
-	}
-}
-
-func TestNoTrailerUndoesAnUploadThatWasConfirmed(t *testing.T) {
-	got, sent := play(t, &Site{TellReader: true}, ">PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n", ok, ">1\r\na\r\n0\r\nA: GET / HTTP/1.1\r\nSum: 1\r\nB:GET /a\r\n\r\n")
-	if got != ok || !strings.HasSuffix(sent, "1\r\na\r\n0\r\nSum: 1\r\n\r\n") {
-		t.Errorf("the visitor got %q, and the program %q", got, sent)
-	}
 }

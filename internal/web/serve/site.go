@@ -29,10 +29,12 @@ type Site struct {
 	// Port is the one that the program listens on.
 	Port string
 
-	ShowLink   bool // the program may see secret links
-	TellReader bool // it trusts the ReaderHeader, so it gets nothing but HTTP/1 and what it upgrades to
-	Insist     bool // visitors may see whatever it shows
-	Unsaid     bool // it is not said to speak HTTP, so nothing is edited until it has shown that
+	// ReaderField, unless empty, is the field that it trusts to name the reader. It then gets nothing but HTTP/1 and what it upgrades to.
+	ReaderField string
+
+	ShowLink bool // the program may see secret links
+	Insist   bool // visitors may see whatever it shows
+	Unsaid   bool // it is not said to speak HTTP, so nothing is edited until it has shown that
 
 	web                   atomic.Bool // it has answered a request in HTTP/1
 	shownWeb, refusedEdit atomic.Bool // see mayEdit
@@ -43,6 +45,8 @@ type Site struct {
 	suspect    bool   // an answer has shown a private page since the last try
 	bare, link string // see hosts
 }
+
+func (s *Site) tellsReader() bool { return s.ReaderField != "" }
 
 // A Visitor is all that the router knows of one.
 type Visitor struct {
@@ -61,7 +65,7 @@ func (s *Site) Join(ctx context.Context, who Visitor, visitor, program net.Conn)
 		program = v.line
 		v.sameRequests = &message.Verbatim{Source: visitor, MayEdit: v.mayEdit}
 		v.requests = message.EditRequests(v.sameRequests, headBuffer, v.lines())
-	case !s.TellReader:
+	case !s.tellsReader():
 		v.requests = message.EditRequests(visitor, headBuffer, v.lines())
 	default:
 		v.requests.Reader = message.Requests(bufio.NewReaderSize(visitor, headBuffer))

@@ -51,13 +51,11 @@ type visit struct {
 // An exchange is a request and what has come of it. The visit's lock guards the fields that change.
 type exchange struct {
 	method, host string
-	chunked      bool        // its body is
 	offers       []string    // upgrades
 	asked        *askedPages // nil unless it may lead to a private page
 
 	expectation message.Expectation
 
-	begun    bool // some of the body has come
 	whole    bool // the body has ended
 	closes   bool // the program has been told to take no further request
 	accepted bool // the final answer is a success that still wants the body
