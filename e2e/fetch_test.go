@@ -75,7 +75,7 @@ func TestOnlyPublishedPortsOfMeshNamesAnswer(t *testing.T) {
 	refused(s.host+":"+localPort, "nothing is published")
 	refused("127.0.0.1:"+localPort, "only .wick")
 	refused("localhost:"+localPort, "only .wick")
-	refused(s.host[1:]+".wick", "24 or 63 letters")
+	refused(s.host[1:]+".wick", "24 or 66 letters")
 	w.run(owner, "unserve", "library", "80")
 	refused(s.host, "nothing is published")
 	if visits := s.visits.Load(); visits != 0 {

@@ -403,7 +403,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unlisting-before-catch-up-takes-a-site-back](bugs/unlisting-before-catch-up-takes-a-site-back.md) | exposure | 1 | fixed |
 | [unlisting-on-old-disk-readmits-retired-holder](bugs/unlisting-on-old-disk-readmits-retired-holder.md) | exposure | 1 | fixed |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | exposure | 1 | fixed |
-| [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 1 | open |
+| [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 1 | fixed |
 | [withdrawal-is-unstored-without-a-word](bugs/withdrawal-is-unstored-without-a-word.md) | exposure | 1 | fixed |
 | [withdrawn-file-still-served](bugs/withdrawn-file-still-served.md) | exposure | 1 | fixed |
 | [wrapped-phpinfo-is-published](bugs/wrapped-phpinfo-is-published.md) | exposure | 1 | fixed |
@@ -445,7 +445,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
 | [inner-gate-vanishes](bugs/inner-gate-vanishes.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
-| [link-reaches-a-name-server](bugs/link-reaches-a-name-server.md) | exposure | 2 | open |
+| [link-reaches-a-name-server](bugs/link-reaches-a-name-server.md) | exposure | 2 | fixed |
 | [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | exposure | 2 | open |
 | [log-names-edition](bugs/log-names-edition.md) | exposure | 2 | fixed |
 | [moved-copy-drops-an-erasure](bugs/moved-copy-drops-an-erasure.md) | exposure | 2 | fixed |
@@ -468,7 +468,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | fixed |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
 | [reader-floods-past-the-guards-window](bugs/reader-floods-past-the-guards-window.md) | exposure | 2 | fixed |
-| [reader-header-guesses-at-uploads](bugs/reader-header-guesses-at-uploads.md) | exposure | 2 | open |
+| [reader-header-guesses-at-uploads](bugs/reader-header-guesses-at-uploads.md) | exposure | 2 | fixed |
 | [readers-see-a-holder-go-off](bugs/readers-see-a-holder-go-off.md) | exposure | 2 | open |
 | [recovered-site-relists-revoked-reader](bugs/recovered-site-relists-revoked-reader.md) | exposure | 2 | fixed |
 | [refused-own-visit-leaves-home](bugs/refused-own-visit-leaves-home.md) | exposure | 2 | fixed |
@@ -548,11 +548,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | fixed |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
 | [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) | exposure | 3 | open |
+| [old-link-reaches-a-name-server](bugs/old-link-reaches-a-name-server.md) | exposure | 3 | limit |
 | [other-users-ping-an-unlisted-site](bugs/other-users-ping-an-unlisted-site.md) | exposure | 3 | fixed |
 | [overwhelmed-guard-is-left](bugs/overwhelmed-guard-is-left.md) | exposure | 3 | open |
 | [partly-shelved-answer-shows-its-size](bugs/partly-shelved-answer-shows-its-size.md) | exposure | 3 | fixed |
 | [patient-observers-name-an-owner](bugs/patient-observers-name-an-owner.md) | exposure | 3 | open |
-| [programs-look-visitors-up](bugs/programs-look-visitors-up.md) | exposure | 3 | open |
+| [programs-look-visitors-up](bugs/programs-look-visitors-up.md) | exposure | 3 | fixed |
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | open |
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
@@ -562,6 +563,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | fixed |
 | [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) | exposure | 3 | fixed |
 | [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md) | exposure | 3 | open |
+| [roots-router-leaves-visitors-nameless](bugs/roots-router-leaves-visitors-nameless.md) | exposure | 3 | open |
 | [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 3 | fixed |
 | [sites-of-one-owner-are-linked](bugs/sites-of-one-owner-are-linked.md) | exposure | 3 | open |
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | exposure | 3 | open |
@@ -919,7 +921,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-is-reset-by-its-name](bugs/page-is-reset-by-its-name.md) | availability | 2 | fixed |
 | [parked-stand-in-resets-download](bugs/parked-stand-in-resets-download.md) | availability | 2 | fixed |
 | [paused-downloads-lost](bugs/paused-downloads-lost.md) | availability | 2 | fixed |
-| [prose-is-refused-as-a-request](bugs/prose-is-refused-as-a-request.md) | availability | 2 | open |
+| [prose-is-refused-as-a-request](bugs/prose-is-refused-as-a-request.md) | availability | 2 | fixed |
 | [question-breaks-web-servers](bugs/question-breaks-web-servers.md) | availability | 2 | fixed |
 | [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |

@@ -7,7 +7,7 @@ import (
 )
 
 // names matches host names, mesh addresses, and a member's names for blocks and routers.
-var names = regexp.MustCompile(`(?i)\b([a-z2-7]{24}|[a-z2-7]{63}|fd77:|new-\w+|[br]\d+)\b`)
+var names = regexp.MustCompile(`(?i)\b([a-z2-7]{24}|[a-z2-7]{63,66}|fd77:|new-\w+|[br]\d+)\b`)
 
 func tracesAreDiscreet(h *history, v *Verdict) {
 	for _, t := range h.Traces {

@@ -28,9 +28,9 @@ func TestUnmodifiedProgramsThroughTheInterface(t *testing.T) {
 		r.replaceFile("/etc/resolv.conf", "nameserver fd77::53\n")
 		r.replaceFile("/etc/nsswitch.conf", "hosts: files dns\n")
 		r.background("tun")
-		eventually(t, "interface", func(context.Context) error { return r.do(exec.Command("getent", "ahostsv6", s.host).Run) })
+		r.wick("nickname", "add", "library", s.host)
+		eventually(t, "interface", func(context.Context) error { return r.do(exec.Command("getent", "ahostsv6", "library.wick").Run) })
 	}
-	s.reader.wick("nickname", "add", "library", s.host)
 
 	// The owner runs a UDP service that it publishes, and a TCP service on every address that it does not.
 	var echo net.PacketConn
@@ -53,7 +53,7 @@ func TestUnmodifiedProgramsThroughTheInterface(t *testing.T) {
 
 	const curl = "curl --noproxy '*' -sS -m 120"
 	for script, want := range map[string]string{
-		curl + " http://www." + s.host + "/":                                                   page,
+		curl + " http://www.library.wick/":                                                     page,
 		curl + " http://library.wick/archive | sha256sum":                                      fmt.Sprintf("%x", sha256.Sum256(archive())),
 		curl + " -v http://library.wick:8080/ 2>&1 || true":                                    "Connection refused",
 		"ping -nc2 -i0.2 -w30 library.wick":                                                    " 2 received",

@@ -74,11 +74,12 @@ func findMeshHost(state *home.State, text string) (found destination, failure er
 // fullHost resolves one label. Scripts without spaces, and joined lines, may have put other words before a host name.
 func fullHost(state *home.State, label string) (string, error) {
 	host, err := expand(state, label)
-	const secretLabel, bareLabel = 63, 24
-	for _, length := range []int{secretLabel, bareLabel} {
-		if err != nil && len(label) > length && len(label) != secretLabel {
-			if tail, mistyped := claim.ParseLink(label[len(label)-length:] + claim.Suffix); mistyped == nil {
-				host, err = tail.Host(), nil
+	const bareLetters = 24
+	for _, length := range []int{claim.LinkLetters, claim.ShortLinkLetters, bareLetters} {
+		if err != nil && len(label) > length && (length != bareLetters || len(label) != claim.LinkLetters && len(label) != claim.ShortLinkLetters) {
+			tail := label[len(label)-length:] + claim.Suffix
+			if _, mistyped := claim.ParseLink(tail); mistyped == nil {
+				host, err = tail, nil
 			}
 		}
 	}
@@ -92,7 +93,7 @@ func expand(state *home.State, name string) (string, error) {
 		return "", err
 	}
 	labels := strings.Split(strings.TrimSuffix(state.Expand(name+claim.Suffix), claim.Suffix), ".")
-	return strings.Join(append(labels[:len(labels)-1], link.Host()), "."), nil
+	return strings.Join(append(labels[:len(labels)-1], link.HostAs(state.Expand(name+claim.Suffix))), "."), nil
 }
 
 // findShortName reads the forms that lack .wick.

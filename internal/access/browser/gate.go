@@ -210,7 +210,7 @@ func confine(answer *fetch.Answer, link claim.Link) {
 		return
 	}
 	const policy = "script-src OWN 'unsafe-inline' 'unsafe-eval'; frame-src OWN; object-src OWN"
-	answer.Header.Add(field, strings.ReplaceAll(policy, "OWN", fmt.Sprintf("'self' %[1]s:* *.%[1]s:* data: blob:", link.Host())))
+	answer.Header.Add(field, strings.ReplaceAll(policy, "OWN", fmt.Sprintf("'self' %[1]s:* *.%[1]s:* %[2]s:* *.%[2]s:* data: blob:", link.Host(), link.ShortHost())))
 }
 
 var reporting = regexp.MustCompile(`(?i)(^|[;,])\s*report-(?:uri|to)\b[^;,]*`)

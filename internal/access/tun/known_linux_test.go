@@ -12,6 +12,17 @@ import (
 )
 
 func TestWithoutTheInterfaceALinkReachesNoNameServer(t *testing.T) {
+	if err := lookUpAtProvider(t, unlisted.Host()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALinkOfAnEarlierReleaseReachesNoNameServer(t *testing.T) {
+	knownbug.Expect(t, "old-link-reaches-a-name-server", lookUpAtProvider(t, unlisted.ShortHost()))
+}
+
+// lookUpAtProvider fails if a name server hears the secret of the unlisted site.
+func lookUpAtProvider(t *testing.T, host string) error {
 	var heard atomic.Bool
 	resolver := net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		program, provider := net.Pipe()
@@ -24,10 +35,9 @@ func TestWithoutTheInterfaceALinkReachesNoNameServer(t *testing.T) {
 		}()
 		return program, nil
 	}}
-	_, _ = resolver.LookupHost(t.Context(), unlisted.Host())
-	var breach error
+	_, _ = resolver.LookupHost(t.Context(), host)
 	if heard.Load() {
-		breach = errors.New("the name server has heard the link")
+		return errors.New("the name server has heard the link")
 	}
-	knownbug.Expect(t, "link-reaches-a-name-server", breach)
+	return nil
 }

@@ -32,7 +32,7 @@ var held, unheld = claim.Address{1}, claim.Address{2}
 var (
 	unlisted     = claim.Link{Block: claim.Address{3}, Secret: claim.Secret{3}}
 	onceUnlisted = claim.Link{Block: held, Secret: claim.Secret{1}}
-	expand       = strings.NewReplacer("forum.wick", onceUnlisted.Host(), "diary.wick", unlisted.Host(), "notes.wick", held.Host()).Replace
+	expand       = strings.NewReplacer("forum.wick", onceUnlisted.Host(), "diary.wick", unlisted.ShortHost(), "notes.wick", held.Host()).Replace
 )
 
 const (
@@ -265,7 +265,7 @@ func TestResolver(t *testing.T) {
 		{held.Host(), "AAAA", held.IP().String()},
 		{"WWW." + strings.ToUpper(held.Host()), "AAAA", held.IP().String()},
 		{"7.diary.wick", "AAAA", "fd77::1:"},
-		{"7." + unlisted.Host(), "AAAA", "fd77::1:"},
+		{"7." + unlisted.ShortHost(), "AAAA", "fd77::1:"},
 		{"7." + held.Host(), "AAAA", held.IPOf(claim.HostNumber(7)).String()},
 		{held.Host(), "A", "ANSWER: 0"},
 		{held.Host(), "A", "NOERROR"},
@@ -279,7 +279,7 @@ func TestResolver(t *testing.T) {
 		{"candlewick", "A", "REFUSED"},
 		{"typo.wick.lan", "A", "NXDOMAIN"},
 		{"a.wick.typo.wick.office.example", "A", "NXDOMAIN"},
-		{unlisted.Host()[1:] + ".elsewhere.example", "A", "NXDOMAIN"},
+		{unlisted.ShortHost()[1:] + ".elsewhere.example", "A", "NXDOMAIN"},
 		{"wick.", "A", "NOERROR"},
 		{"-x", held.IP().String(), "NXDOMAIN"},
 		{"-x", "fd78::1", "REFUSED"},
@@ -299,7 +299,7 @@ func TestResolver(t *testing.T) {
 func TestAnAddressKeepsItsLinkWhateverElseIsLookedUp(t *testing.T) {
 	n, bens, given := names{expand: expand, known: map[netip.Addr]*lookup{}}, unlisted, map[string]netip.Addr{}
 	bens.Pass[0]++
-	for _, host := range []string{unlisted.Block.Host(), unlisted.Host(), bens.Host(), "diary.wick", "7." + bens.Host(), unlisted.Block.Host()} {
+	for _, host := range []string{unlisted.Block.Host(), unlisted.ShortHost(), bens.ShortHost(), "diary.wick", "7." + bens.ShortHost(), unlisted.Block.Host()} {
 		ip, err := n.lookUp(host)
 		must(t, err)
 		given[host] = ip
@@ -314,9 +314,9 @@ func TestAnAddressKeepsItsLinkWhateverElseIsLookedUp(t *testing.T) {
 func TestALookUpLetsProgramsReachAnUnlistedSiteByItsAddress(t *testing.T) {
 	start(t)
 	// Neither the bare name nor the link may undo what the nickname began.
-	alias, address := resolve(t, "diary.wick"), resolve(t, unlisted.Host())
-	for _, name := range []string{"diary.wick", unlisted.Block.Host(), unlisted.Host()} {
-		if got := resolve(t, name); (got == address) != (name == unlisted.Host()) {
+	alias, address := resolve(t, "diary.wick"), resolve(t, unlisted.ShortHost())
+	for _, name := range []string{"diary.wick", unlisted.Block.Host(), unlisted.ShortHost()} {
+		if got := resolve(t, name); (got == address) != (name == unlisted.ShortHost()) {
 			t.Fatalf("%s has the address %v", name, got)
 		}
 		if _, err := net.Dial("tcp", netip.AddrPortFrom(unlisted.Block.IP(), echoPort).String()); !errors.Is(err, syscall.EHOSTUNREACH) {
@@ -345,7 +345,7 @@ func asNobody(t *testing.T, device string) *net.Dialer {
 
 func TestALookUpLendsAnotherUserNoSecret(t *testing.T) {
 	start(t)
-	for name, secret := range map[string]bool{unlisted.Host(): true, "diary.wick": true, held.Host(): false, "notes.wick": false, onceUnlisted.Host(): false} {
+	for name, secret := range map[string]bool{unlisted.ShortHost(): true, "diary.wick": true, held.Host(): false, "notes.wick": false, onceUnlisted.ShortHost(): false} {
 		for _, way := range []string{"tcp ", "udp ", "tcp wick0", "udp wick0"} {
 			network, device, _ := strings.Cut(way, " ")
 			conn, err := asNobody(t, device).Dial(network, netip.AddrPortFrom(resolve(t, name), echoPort).String())
@@ -379,7 +379,7 @@ func TestNoDatagramOfAnotherUsersGoesByASecretLink(t *testing.T) {
 	mesh := hosts{asked: make(chan string, 3)}
 	iface, err := Open("wick0", mesh, expand)
 	must(t, err)
-	ip, err := iface.names.lookUp(unlisted.Host())
+	ip, err := iface.names.lookUp(unlisted.ShortHost())
 	must(t, err)
 	send := func(dialer *net.Dialer) net.Conn {
 		conn, err := dialer.Dial("udp", netip.AddrPortFrom(ip, echoPort).String())
@@ -404,7 +404,7 @@ func TestNoDatagramOfAnotherUsersGoesByASecretLink(t *testing.T) {
 	t.Cleanup(func() { must(t, <-stopped) })
 	expect("one from a closed socket", unlisted.Block.Host())
 	own, heir := send(new(net.Dialer)), asNobody(t, "")
-	expect("the member's own", unlisted.Host())
+	expect("the member's own", unlisted.ShortHost())
 	heir.LocalAddr = own.LocalAddr()
 	must(t, own.Close())
 	defer send(heir).Close()

@@ -39,7 +39,7 @@ var Prefix = netip.MustParsePrefix("fd77::/16")
 // Errors from ParseLink.
 var (
 	ErrNotMesh  = errors.New("not a link: it does not end in " + Suffix)
-	ErrHostForm = errors.New("a link has 24 or 63 letters and digits before " + Suffix)
+	ErrHostForm = errors.New("a link has 24 or 66 letters and digits before " + Suffix)
 	ErrHostTypo = errors.New("the link has a typo: its checksum does not match")
 )
 

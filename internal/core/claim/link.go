@@ -22,8 +22,14 @@ type Link struct {
 	Pass   Pass
 }
 
-// secretLinkSize fills the 63 characters that DNS allows a label.
-const secretLinkSize = AddressSize + len(Secret{}) + len(Pass{}) + checksumSize
+const (
+	secretLinkSize = AddressSize + len(Secret{}) + len(Pass{}) + checksumSize
+	// ShortLinkLetters is the length of a secret link's label in its short form, which earlier releases gave out. It is all that DNS allows.
+	ShortLinkLetters = 63
+	// LinkLetters is the length of the same label with more of its checksum. No question to a name server can hold that.
+	// Like the two other lengths it is a multiple of three, so that one name can replace another in base 64.
+	LinkLetters = ShortLinkLetters + 3
+)
 
 // MainLink returns the secret link that the block key alone can bring back.
 func (k BlockKey) MainLink(n Network) Link { return k.RenewedLink(n, 0, 0) }
@@ -50,13 +56,27 @@ func (k BlockKey) Salted(salt uint32) [32]byte {
 func (l Link) Bare() bool { return l.Secret == Secret{} }
 
 // Host returns the checksummed host name that a reader types.
-func (l Link) Host() string {
+func (l Link) Host() string { return l.host(LinkLetters) }
+
+// ShortHost returns the form that is stored. It is valid too, but a program that looks it up shows it to a name server.
+func (l Link) ShortHost() string { return l.host(ShortLinkLetters) }
+
+// HostAs returns the form that a text has. To a browser, the two are different sites.
+func (l Link) HostAs(text string) string {
+	if short := l.ShortHost(); strings.Contains(strings.ToLower(text), short) {
+		return short
+	}
+	return l.Host()
+}
+
+func (l Link) host(letters int) string {
 	if l.Bare() {
 		return l.Block.Host()
 	}
 	raw := append(append(l.Block[:], l.Secret[:]...), l.Pass[:]...)
 	sum := sha256.Sum256(join("wick link 1", raw))
-	return hostEncoding.EncodeToString(append(raw, sum[:checksumSize]...)) + Suffix
+	label := hostEncoding.EncodeToString(append(raw, sum[:checksumSize]...)) + hostEncoding.EncodeToString(sum[checksumSize:])
+	return label[:letters] + Suffix
 }
 
 // String leaves the secret out, so that a link cannot reach a log by accident.
@@ -70,15 +90,16 @@ func ParseLink(host string) (Link, error) {
 		return Link{}, ErrNotMesh
 	}
 	label := name[strings.LastIndexByte(name, '.')+1:]
-	raw, err := hostEncoding.DecodeString(label)
-	if err != nil || len(raw) != AddressSize+checksumSize && len(raw) != secretLinkSize {
+	secret := len(label) == LinkLetters || len(label) == ShortLinkLetters
+	raw, err := hostEncoding.DecodeString(label[:min(len(label), ShortLinkLetters)])
+	if err != nil || len(raw) != AddressSize+checksumSize && (!secret || len(raw) != secretLinkSize) {
 		return Link{}, ErrHostForm
 	}
 	l := Link{Block: Address(raw)}
 	if len(raw) == secretLinkSize {
 		l.Secret, l.Pass = Secret(raw[AddressSize:]), Pass(raw[AddressSize+len(l.Secret):])
 	}
-	if l.Host() != label+Suffix {
+	if l.host(len(label)) != label+Suffix {
 		return Link{}, ErrHostTypo
 	}
 	return l, nil

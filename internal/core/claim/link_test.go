@@ -9,16 +9,21 @@ import (
 func TestASecretLinkIsOneLabelAndCatchesTypos(t *testing.T) {
 	link := BlockKey{1}.MainLink(NetworkNamed("test"))
 	host := link.Host()
-	if got, err := ParseLink(" WWW." + strings.ToUpper(host) + ". "); err != nil || got != link || len(host) != 63+len(Suffix) {
+	if got, err := ParseLink(" WWW." + strings.ToUpper(host) + ". "); err != nil || got != link || len(host) != 66+len(Suffix) {
 		t.Fatalf("%s reads as %s, %v", host, got.Host(), err)
 	}
-	for i := range 63 {
+	for i := range 66 {
 		for _, letter := range "abcdefghijklmnopqrstuvwxyz234567" {
 			typo := host[:i] + string(letter) + host[i+1:]
 			if _, err := ParseLink(typo); err == nil && typo != host {
 				t.Errorf("%s passes", typo)
 			}
 		}
+	}
+	const short = "bjfmegtrmmunvlncye3twxtee4yksxlqkdqrrzkdgsjsytd4zinpy3kwwfu3gzi.wick" // as release 0.6.0 spelt it
+	old, err := ParseLink(short)
+	if err != nil || old != (BlockKey{1}).MainLink(Network{}) || old.HostAs("WWW."+strings.ToUpper(short)+":81") != short || old.HostAs(old.Host()) == short {
+		t.Errorf("the short form reads as %s, %v", old.Host(), err)
 	}
 	if logged := fmt.Sprintf("%v %+v", link, &link); strings.Contains(logged, host[24:40]) {
 		t.Errorf("a log would show the secret: %s", logged)

@@ -64,7 +64,7 @@ type Reader struct {
 type Link struct{ claim.Link }
 
 // MarshalText implements encoding.TextMarshaler.
-func (l Link) MarshalText() ([]byte, error) { return []byte(l.Host()), nil }
+func (l Link) MarshalText() ([]byte, error) { return []byte(l.ShortHost()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (l *Link) UnmarshalText(text []byte) (err error) {

@@ -72,7 +72,7 @@ func TestDamageNeverReadsAsLessHiding(t *testing.T) {
 	d := newDir(t)
 	check(t, mint(d, "essays"))
 	whole := string(must(os.ReadFile(d.Path(store.StateFile))))
-	main := read(d).State.Block("essays").Host()
+	main := read(d).State.Block("essays").Link().ShortHost()
 	for _, edit := range [][2]string{
 		{`"legs": 2`, `"legs": null`},
 		{`"legs": 2`, `"leg": 2`},

@@ -66,12 +66,12 @@ const veil = "#"
 func secretIn(host string) (secret, veiled string) {
 	name, _, _ := strings.Cut(host, ":")
 	switch link, err := claim.ParseLink(name); {
-	case err != nil || !strings.Contains(host, link.Host()):
+	case err != nil || !strings.Contains(host, link.HostAs(host)):
 		secret = host
 	case link.Bare():
 		return "", ""
 	default:
-		secret = link.Host()
+		secret = link.HostAs(host)
 	}
 	return secret, veil + grantID("veiled link", secret)
 }

@@ -284,6 +284,8 @@ func playConversations(t *testing.T, waysIn func(*router) map[string]way) {
 			typed, m := link.Host(), manner{oneRequest: name == "the HTTP proxy", tells: how == withHeader, raw: strings.HasPrefix(how, raw), unsaid: strings.HasPrefix(how, unsaid)}
 			if strings.HasSuffix(how, nicknamed) {
 				typed = "diary.wick"
+			} else if name == "the interface" { // which must look the name up
+				typed = link.ShortHost()
 			}
 			if typed != link.Host() && name == "a forward" || m.raw && m.oneRequest { // a forward's client names no site
 				continue

@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// A secret link's label has so many letters. The first of them spell the block's address, and so begin its bare name too.
-	labelLetters, publicLetters = 63, claim.AddressSize * 8 / 5
-	linkLetters                 = "abcdefghijklmnopqrstuvwxyz234567"
+	// The first letters of a secret link spell the block's address, and so begin its bare name too.
+	publicLetters = claim.AddressSize * 8 / 5
+	linkLetters   = "abcdefghijklmnopqrstuvwxyz234567"
 	// lookBack covers a link in any spelling that has nearly gone by.
 	lookBack = 2 << 10
 )
 
 var (
-	secretLink = regexp.MustCompile(`[a-z2-7]{63}\.wick`)
+	secretLink = regexp.MustCompile(`[a-z2-7]{63,66}\.wick`)
 	// holdsTokens matches the fields in which a program gets back what it has encoded and signed itself.
 	holdsTokens = regexp.MustCompile(`^(?i:cookie|authorization):`)
 	openEscape  = regexp.MustCompile(`(?:%[0-9a-f]?)+$`)
@@ -35,9 +35,9 @@ var (
 // Pages are never changed back, or whoever can post to the site could have readers' links put into
 // an address of their choice. See journal/visitors-address.md.
 type mask struct {
-	hides      bool
-	bare, link string     // the visitor's, if that is secret
-	spellings  []spelling // the plain one first
+	hides     bool
+	link      claim.Link // the visitor's, if that is secret
+	spellings []spelling // the two plain ones first
 }
 
 // A spelling is a link as a request may have it, and what takes its place.
@@ -61,15 +61,18 @@ func (s *Site) maskFor(v Visitor) mask {
 	if s.ShowLink || v.Link.Bare() {
 		return mask{hides: !s.ShowLink}
 	}
-	m := mask{hides: true, bare: v.Link.Block.Host(), link: v.Link.Host()}
-	link, bare := labelOf(m.link), labelOf(m.bare)
-	m.spellings = []spelling{
-		spell(link[2:], bare[2:]), // a stray percent sign may take two letters
-		spell(hex.EncodeToString([]byte(link)), hex.EncodeToString([]byte(bare))),
+	m, bareHost := mask{hides: true, link: v.Link}, v.Link.Block.Host()
+	hosts, bare := []string{v.Link.Host(), v.Link.ShortHost()}, labelOf(bareHost)
+	for _, host := range hosts {
+		m.spellings = append(m.spellings, spell(labelOf(host)[2:], bare[2:])) // a stray percent sign may take two letters
 	}
-	// Both labels are whole groups of three bytes, so what follows them is spelt alike.
-	for i, encode := 0, base64.StdEncoding.EncodeToString; i < 3; i++ {
-		m.spellings = append(m.spellings, spell(encode([]byte(m.link[i:i+len(link)])), encode([]byte(m.bare[i:i+len(bare)]))))
+	for _, host := range hosts {
+		link := labelOf(host)
+		m.spellings = append(m.spellings, spell(hex.EncodeToString([]byte(link)), hex.EncodeToString([]byte(bare))))
+		// Both labels are whole groups of three bytes, so what follows them is spelt alike.
+		for i, encode := 0, base64.StdEncoding.EncodeToString; i < 3; i++ {
+			m.spellings = append(m.spellings, spell(encode([]byte(host[i:i+len(link)])), encode([]byte(bareHost[i:i+len(bare)]))))
+		}
 	}
 	return m
 }
@@ -110,24 +113,27 @@ func (m mask) secretsIn(plain []byte) (found []find) {
 	}
 	if bytes.Contains(plain, []byte(claim.Suffix)) {
 		for _, at := range secretLink.FindAllIndex(plain, -1) {
-			host := string(plain[at[0]:at[1]])
-			if link, err := claim.ParseLink(host); err == nil && host != m.link {
-				s := spell(labelOf(host), labelOf(link.Block.Host())) // its own, since Origin must still tell another site from this one
-				found = append(found, find{at[0] + s.shared, at[0] + len(s.secret), s.rest})
+			for _, from := range []int{at[0], at[1] - len(claim.Suffix) - claim.ShortLinkLetters} {
+				host := string(plain[from:at[1]])
+				if link, err := claim.ParseLink(host); err == nil {
+					s := spell(labelOf(host), labelOf(link.Block.Host())) // its own, since Origin must still tell another site from this one
+					found = append(found, find{from + s.shared, from + len(s.secret), s.rest})
+				}
 			}
 		}
 	}
-	slices.SortFunc(found, func(a, b find) int { return cmp.Compare(a.from, b.from) })
-	return found
+	// A link begins with its short form, so of the finds that begin alike only the longest counts.
+	slices.SortFunc(found, func(a, b find) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(b.to, a.to)) })
+	return slices.CompactFunc(found, func(a, b find) bool { return a.from == b.from })
 }
 
 // hide takes secret links out of a line of a request's head.
 func (m mask) hide(text []byte) (hidden []byte) {
-	if !m.hides || len(text) < labelLetters-2 {
+	if !m.hides || len(text) < claim.ShortLinkLetters-2 {
 		return text
 	}
 	if holdsTokens.Match(text) {
-		m.spellings = m.spellings[:min(len(m.spellings), 1)]
+		m.spellings = m.spellings[:min(len(m.spellings), 2)]
 	}
 	plain, starts := unescape(text)
 	done := 0
@@ -162,16 +168,15 @@ func (m mask) settled(line message.Line, anyLink bool) (n int, known bool) {
 	if dot := bytes.LastIndexByte(plain, '.'); dot >= 0 && strings.HasPrefix(claim.Suffix, string(plain[dot:])) { //nolint:gocritic // the suffix may be unfinished
 		plain = plain[:dot]
 	}
-	if letters := min(len(plain)-len(bytes.TrimRight(plain, linkLetters)), labelLetters); anyLink && letters >= publicLetters {
+	if letters := min(len(plain)-len(bytes.TrimRight(plain, linkLetters)), claim.LinkLetters); anyLink && letters >= publicLetters {
 		n = min(n, len(plain)-letters+publicLetters)
 	}
 	return from + starts[n], known
 }
 
-// restore makes the site's redirects and cookies work under the link.
-func (m mask) restore(name, value string) (string, bool) {
-	if m.link == "" {
-		return value, true
+// restore makes the site's redirects and cookies work under the link, in the form by which it was asked for.
+func (m mask) restore(fields *message.Fields, askedAs string) {
+	if !m.link.Bare() {
+		fields.Edit(message.Rename(m.link.Block.Host(), m.link.HostAs(askedAs)))
 	}
-	return message.Rename(m.bare, m.link)(name, value)
 }

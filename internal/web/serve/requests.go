@@ -125,7 +125,7 @@ func (v *visit) beginRequest(part *message.Part) error {
 		}
 	}
 	x := &exchange{
-		method: brief(head.Method), host: brief(string(v.mask.hide([]byte(head.Get("Host"))))),
+		askedAs: brief(head.Get("Host")), method: brief(head.Method), host: brief(string(v.mask.hide([]byte(head.Get("Host"))))),
 		expectation: head.Expectation(), whole: head.Length == 0,
 	}
 	if v.site.tellsReader() {

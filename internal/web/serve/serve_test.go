@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -425,4 +426,21 @@ func FuzzVisitor(f *testing.F) {
 			}
 		}
 	})
+}
+
+// To a browser the other form is another site, for which it takes no cookie.
+func TestAReaderGetsBackTheFormOfTheLinkThatItHasUsed(t *testing.T) {
+	bare, another := secret.Block.Host(), claim.BlockKey{7}.MainLink(claim.Network{})
+	request := func(own, other string) string {
+		return "GET /?next=" + base64.StdEncoding.EncodeToString([]byte("http://"+own+"/a")) + " HTTP/1.1\r\nHost: " + own + "\r\nNote: ab" + other + "\r\n\r\n"
+	}
+	answer := func(host string) string {
+		return reply("302", "Location: http://"+host+"/\r\nSet-Cookie: a=1; Domain="+host+"\r\n")
+	}
+	for _, form := range []func(claim.Link) string{claim.Link.Host, claim.Link.ShortHost} {
+		got, sent := play(t, &Site{}, ">"+request(form(secret), form(another)), answer(bare))
+		if got != answer(form(secret)) || sent != request(bare, another.Block.Host()) {
+			t.Errorf("the visitor got %q, and the program %q", got, sent)
+		}
+	}
 }

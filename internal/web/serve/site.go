@@ -39,11 +39,12 @@ type Site struct {
 	web                   atomic.Bool // it has answered a request in HTTP/1
 	shownWeb, refusedEdit atomic.Bool // see mayEdit
 
-	mu         sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
-	triedAt    time.Time
-	exposure   *PrivatePageError
-	suspect    bool   // an answer has shown a private page since the last try
-	bare, link string // see hosts
+	mu       sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
+	triedAt  time.Time
+	exposure *PrivatePageError
+	suspect  bool // an answer has shown a private page since the last try
+
+	bare, link, shortLink string // see hosts
 }
 
 func (s *Site) tellsReader() bool { return s.ReaderField != "" }

@@ -41,7 +41,7 @@ func (s *Site) ServesAt(link claim.Link) {
 		s.bare, s.triedAt = link.Block.Host(), time.Time{}
 	}
 	if !link.Bare() && s.ShowLink { // any other server never sees it
-		s.link = link.Host()
+		s.link, s.shortLink = link.Host(), link.ShortHost()
 	}
 }
 
@@ -54,7 +54,7 @@ func (s *Site) Name() string {
 
 // hosts returns the names under which every visitor may ask, since a server can show each name other pages. It needs the lock.
 func (s *Site) hosts() []string {
-	return slices.DeleteFunc([]string{"localhost", s.bare, s.link}, func(host string) bool { return host == "" })
+	return slices.DeleteFunc([]string{"localhost", s.bare, s.link, s.shortLink}, func(host string) bool { return host == "" })
 }
 
 // StillExposed is Exposed, but free for a program that has never shown a private page.

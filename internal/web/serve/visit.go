@@ -51,6 +51,7 @@ type visit struct {
 // An exchange is a request and what has come of it. The visit's lock guards the fields that change.
 type exchange struct {
 	method, host string
+	askedAs      string      // the host as the visitor has named it
 	offers       []string    // upgrades
 	asked        *askedPages // nil unless it may lead to a private page
 

@@ -1,0 +1,15 @@
+# old-link-reaches-a-name-server
+
+State: limit. Rank 3. Harm: exposure.
+
+A secret link of 63 letters, as releases before 0.7.0 gave them out, reaches your provider's name server if a program looks it up by itself.
+
+**Found by.** Reading, by a model. It is left from [a wider bug](link-reaches-a-name-server.md).
+
+**Why no price removes it.** The text is already in readers' bookmarks and mail, and no part of wick lies between their programs and the name server. wick could only stop honouring it, and links must stay valid. Refusing the short form alone would gain nothing, since anybody can work out the long one from it.
+
+**Tried and failed.** Nothing was built. A rule for `.wick` in the resolver needs root at each reader's machine.
+
+**What a member can choose.** Readers who take the longer form leak nothing further. `wick link remove` revokes a link that may have leaked.
+
+**Test.** `tun.TestALinkOfAnEarlierReleaseReachesNoNameServer`, which is expected to fail.
