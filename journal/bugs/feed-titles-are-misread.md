@@ -12,6 +12,6 @@ Titles from feeds showed with their markup, as "Untitled", or as the name of a p
 
 **Cost.** None.
 
-**Tried and failed.** Taking any end tag in RSS for markup: a title about HTML lost its words. The library gofeed was weighed, and not built in. The version that we read gives nothing of a feed that has a fault, where wick shows what comes before it, and takes no limit on entries.
+**Tried and failed.** Taking any end tag in RSS for markup: a title about HTML lost its words. The library gofeed was weighed, and not built in. The early version that we read gives nothing of a feed that has a fault, where wick shows what comes before it, and takes no limit on entries.
 
 **Test.** `news.TestATitleIsItsText`.
