@@ -12,29 +12,32 @@ type breaking struct {
 }
 
 // Break is Abort, once the other end has all that was written. It waits for that in the background, for up to maxSilence.
-func (s *Stream) Break() {
-	if s.err != nil || s.out.Len() == 0 || s.m.leaving != nil {
-		s.Abort()
+func (p *pipe) Break() {
+	if p.err != nil || p.out.Len() == 0 || p.half.stops() {
+		p.Abort()
 		return
 	}
-	s.stopReading()
-	s.Disown()
-	s.breaking = &breaking{giveUp: s.m.Loop.Now() + maxSilence}
-	s.m.Loop.Wake(&s.task)
+	p.stopReading()
+	p.Disown()
+	p.breaking = &breaking{giveUp: p.loop.Now() + maxSilence}
+	p.wake()
 }
 
-func (s *Stream) tendBreak() {
-	b := s.breaking
-	if s.out.Len() == 0 || s.m.Loop.Now() >= b.giveUp {
-		s.Abort()
+func (p *pipe) tendBreak() {
+	b := p.breaking
+	if b == nil || p.err != nil {
 		return
 	}
-	if s.attached() {
+	if p.out.Len() == 0 || p.loop.Now() >= b.giveUp {
+		p.Abort()
+		return
+	}
+	if p.attached() {
 		// A few bytes are not acknowledged unasked.
-		if a := s.attachments[0]; a != b.asked && a.sent >= s.written() && a.channel.End.Room() > 0 {
+		if a := p.attachments[0]; a != b.asked && a.sent >= p.written() && a.channel.End.Room() > 0 {
 			b.asked = a
-			s.sendAck(recordPing)
+			p.sendAck(recordPing)
 		}
 	}
-	s.m.Loop.By(&s.task, b.giveUp)
+	p.wakeBy(b.giveUp)
 }

@@ -18,6 +18,3 @@ func (b *breaks) note(now time.Duration, received uint64) {
 	}
 	b.until, b.received = now+2*longestWait, received
 }
-
-// cutOff reports whether something on the way may be cutting the stream's pages off.
-func (s *Stream) cutOff() bool { return s.silent() || s.dialer.breaks.count > 1 }

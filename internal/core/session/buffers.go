@@ -18,55 +18,53 @@ const (
 	leastBuffer = 16 << 10
 )
 
-// stock returns what is left of the stream's stock, and what each of its queues may hold anyway.
-func (s *Stream) stock() (left, least int) {
-	if s.dialer != nil {
-		return readerStock - (s.m.buffered - s.m.pool.bytes), leastWindow
-	}
-	return visitorStock - s.m.pool.bytes, leastBuffer
-}
-
 // window is how much unread data the stream asks for. It shrinks long before the
 // stock is gone. So a slow program's bytes wait at their source, and neither in
 // the other end's buffers nor in front of its acks.
 //
 // While more waits than that, the sender still gets back most of what the
 // program has read. A web server hangs up if it can write nothing for a minute.
-func (s *Stream) window(consumed uint64) int {
-	left, _ := s.stock()
-	read := int(min(consumed-min(consumed, s.told.Consumed), maxUnread))
-	return min(max(left/8, leastWindow, s.in.Len()+read*7/8), maxUnread)
+func (p *pipe) window(consumed uint64) int {
+	left, _ := p.half.stock()
+	read := int(min(consumed-min(consumed, p.told.Consumed), maxUnread))
+	return min(max(left/8, leastWindow, p.in.Len()+read*7/8), maxUnread)
 }
 
 // canTake reports whether another record may be read. It bounds what a sender
 // gains by ignoring the window.
-func (s *Stream) canTake() bool {
-	if s.waiting() {
-		return s.in.Len() <= MaxEarly
+func (p *pipe) canTake() bool {
+	if p.half.waiting() {
+		return p.in.Len() <= MaxEarly
 	}
-	left, least := s.stock()
-	return left > 0 || s.in.Len() < least
+	left, least := p.half.stock()
+	return left > 0 || p.in.Len() < least
 }
 
 // room returns how much more may be written.
-func (s *Stream) room() int {
-	left, least := s.stock()
-	allowed, ahead := max(least, left/2), maxUnsent
-	if v := s.visitor; v != nil {
-		allowed = max(allowed, pageSize-int(min(s.acked, pageSize)), min(v.earned, (left+min(s.m.pool.stalled, maxReused))/2))
-		ahead = min(max(left/64, 2*leastBuffer), maxUnsent)
-	}
-	written := s.written()
-	return min(allowed-s.out.Len(), ahead-int(written-s.sent), s.peerWindow-int(written-s.peerConsumed))
+func (p *pipe) room() int {
+	left, least := p.half.stock()
+	earned, ahead := p.half.allowance(left)
+	allowed := max(least, left/2, earned)
+	written := p.written()
+	return min(allowed-p.out.Len(), ahead-int(written-p.sent), p.peerWindow-int(written-p.peerConsumed))
 }
 
-// hold accounts for bytes that enter or leave the stream's queues.
-func (s *Stream) hold(n int) {
-	s.m.buffered += n
-	if p := &s.m.pool; s.visitor != nil {
-		p.bytes += n
-		if p.bytes >= visitorStock/2 {
-			p.reviewSoon()
-		}
-	}
+func (d *dialer) stock() (left, least int) {
+	return readerStock - (d.m.buffered - d.m.pool.bytes), leastWindow
+}
+
+func (*dialer) allowance(int) (earned, ahead int) { return 0, maxUnsent }
+
+func (d *dialer) hold(n int) { d.m.buffered += n }
+
+func (v *visitor) stock() (left, least int) { return visitorStock - v.m.pool.bytes, leastBuffer }
+
+func (v *visitor) allowance(left int) (earned, ahead int) {
+	firstPage := pageSize - int(min(v.pipe.acked, pageSize))
+	return max(firstPage, min(v.earned, (left+min(v.m.pool.stalled, maxReused))/2)), min(max(left/64, 2*leastBuffer), maxUnsent)
+}
+
+func (v *visitor) hold(n int) {
+	v.m.buffered += n
+	v.m.pool.hold(n)
 }

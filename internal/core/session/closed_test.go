@@ -151,7 +151,7 @@ func TestAClosedPortIsKnownSoonAfterItsHolderReturns(t *testing.T) {
 		r.blocked = func(p *path) bool { p.stalled = true; return true }
 		s := r.reader.Dial(claim.Link{}, Service{}, nil)
 		r.step(20 * second)
-		for r.blocked = nil; len(s.dialer.refusals) == 0 && s.Err() == nil; {
+		for r.blocked = nil; len(s.dialer.attempt.picks.refusals) == 0 && s.Err() == nil; {
 			r.step(1)
 		}
 		if r.step(second); !errors.Is(s.Err(), ErrRefused) {

@@ -19,9 +19,9 @@ const (
 
 // overdue reports whether a visitor that has found no room is to be refused.
 // One reader's page of pictures is not, since nothing overtakes it and its queue only shrinks, unless open connections keep asking.
-func (p *pool) overdue(s *Stream) bool {
-	v, now := s.visitor, p.loop.Now()
-	if at, ever := p.crowdedAt[s.link.Block]; (!ever || now >= at+promised) && !p.order.overloaded(now) && now >= p.refusingUntil && !p.overshoot.lasts() {
+func (p *pool) overdue(v *visitor) bool {
+	now := p.loop.Now()
+	if at, ever := p.crowdedAt[v.link.Block]; (!ever || now >= at+promised) && !p.order.overloaded(now) && now >= p.refusingUntil && !p.overshoot.lasts() {
 		return false
 	}
 	if v.outwaited && now >= p.refusingUntil {
@@ -31,18 +31,17 @@ func (p *pool) overdue(s *Stream) bool {
 }
 
 // refuse sends an overdue visitor away. If it came fresh, the overload is a lasting one.
-func (p *pool) refuse(s *Stream) {
-	if !s.visitor.outwaited {
+func (p *pool) refuse(v *visitor) {
+	if !v.outwaited {
 		p.refusingUntil = p.loop.Now() + promised
 	}
-	s.leave(recordFull, ErrOverloaded)
+	v.leave(recordFull, ErrOverloaded)
 }
 
 // owed reports whether a visitor awaits its first turn, and can still have that in time.
 // The backlog of an outage is not owed: on a full leg, each of those would make another visitor late.
-func (s *Stream) owed(now time.Duration) bool {
-	v := s.visitor
-	return !v.begun && !v.outwaited && (v.pacer != nil || s.queued()) && now < v.askedAt+promised
+func (v *visitor) owed(now time.Duration) bool {
+	return !v.begun && !v.outwaited && (v.pacer != nil || v.queued()) && now < v.askedAt+promised
 }
 
 // markDue finds the visitors that must go first to be in time.
@@ -50,10 +49,10 @@ func (p *pool) markDue() {
 	now, owed := p.loop.Now(), 0
 	recent, _ := slices.BinarySearch(p.turns, now-catchUpWithin)
 	p.turns = p.turns[recent:]
-	for _, s := range p.visitors {
-		owed += last(s.owed(now))
+	for _, v := range p.visitors {
+		owed += last(v.owed(now))
 	}
-	for _, s := range p.visitors {
-		s.visitor.due = owed <= len(p.turns) && s.owed(now) && now >= s.visitor.askedAt+dueAfter
+	for _, v := range p.visitors {
+		v.due = owed <= len(p.turns) && v.owed(now) && now >= v.askedAt+dueAfter
 	}
 }

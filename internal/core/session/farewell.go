@@ -1,57 +1,39 @@
 package session
 
-import (
-	"time"
-
-	"lanternwick.org/wick/internal/core/sched"
-)
-
 // A reset is lost if its flow breaks just then. A reader finds that out when it
 // resumes, but a holder never resumes: it would keep the stream, and its program's
 // connection, for maxSilence. So a reader that leaves early also pings the
 // holder with the stream's ticket, until that is answered or confirmWait has passed.
 
 // sayFarewell starts that ping, if the holder may still be at work on the stream.
-func (s *Stream) sayFarewell() {
-	if s.err != nil || s.dialer == nil || s.inEnded && s.endAcked {
-		return
+func (d *dialer) sayFarewell() {
+	switch p := d.pipe; {
+	case p.err != nil || p.inEnded && p.endAcked:
+	case p.established:
+		ping := d.succeed(terms{id: d.id, link: d.link, service: Service{Kind: Ping}, ticket: d.ticket}, ordinary{})
+		ping.attempt.picks.choose(d.attempt.picks.pick)
+	case d.awaitsReply():
+		d.succeed(terms{id: d.id, link: d.link, service: d.service}, heir{}).pipe.inherit(p)
 	}
-	if !s.established {
-		s.awaitReply()
-		return
-	}
-	ping := s.m.dial(s.id, s.link, Service{Kind: Ping}, nil)
-	ping.ticket, ping.attempt, ping.dialer.pick, ping.closed = s.ticket, s.attempt, s.dialer.pick, true
+}
+
+// awaitsReply reports whether a stream that has had no reply may yet be given a holder's copy, which its heir must then reset.
+func (d *dialer) awaitsReply() bool {
+	all := d.pipe.attachments
+	return len(all) > 0 && d.service.Kind != Ping && !runs[heir](d) && d.m.Loop.Now() < all[len(all)-1].began+d.m.timeout()
+}
+
+// succeed starts a stream that no program has, in place of one that is ending.
+func (d *dialer) succeed(t terms, e errand) *dialer {
+	next := d.m.dial(t, e, opening{})
+	next.attempt.follow(&d.attempt)
+	next.pipe.stopReading()
+	return next
 }
 
 // hearFarewell resets the holder's half of a stream if the hello is its reader's farewell.
-func (s *Stream) hearFarewell(h *hello, holder *Holder) {
-	if h.Service.Kind == Ping && s.resumedBy(h, holder) {
-		s.finish(ErrReset)
+func (v *visitor) hearFarewell(h *hello, holder *Holder) {
+	if h.Service.Kind == Ping && v.resumedBy(h, holder) {
+		v.pipe.finish(ErrReset)
 	}
-}
-
-// awaitReply leaves the hello of a stream that ends before its first reply to another, which resets it once
-// that has come. It sends no hello of its own, and waits no longer than a timeout, since the site may be overloaded.
-func (s *Stream) awaitReply() {
-	n := len(s.attachments)
-	if n == 0 || s.service.Kind == Ping || s.dialer.heir || s.m.Loop.Now() >= s.attachments[n-1].began+s.m.timeout() {
-		return
-	}
-	heir := s.m.dial(s.id, s.link, s.service, nil)
-	heir.attempt, heir.sent, heir.closed, heir.dialer.heir = s.attempt, s.sent, true, true
-	heir.attachments, s.attachments = s.attachments, nil
-	for _, a := range heir.attachments {
-		a.channel.End.Watch(&heir.task)
-	}
-}
-
-// tendHeir returns when the stream that awaitReply has started is given up.
-func (s *Stream) tendHeir() time.Duration {
-	until := s.dialer.dialled + s.m.timeout()
-	if s.established || len(s.attachments) == 0 || s.m.Loop.Now() >= until {
-		s.Abort()
-		return sched.Never
-	}
-	return until
 }

@@ -31,26 +31,26 @@ func inRecords(n uint64) uint64 { return n + (n+smallRecord-1)/smallRecord*recor
 
 // EndMessage says that an answer ends after n more bytes, where the stream's end counts as one. It began where the last one ended.
 // An earlier answer that has not left by then is filled up together with it.
-func (s *Stream) EndMessage(n uint64) {
-	s.answerEnd = s.written() + min(n, 1<<40)
-	for _, a := range s.attachments {
+func (p *pipe) EndMessage(n uint64) {
+	p.answerEnd = p.written() + min(n, 1<<40)
+	for _, a := range p.attachments {
 		a.announced = 0
 	}
 }
 
 // announcement returns how many bytes a flow is to expect, if the stream goes up to an offset.
-func (s *Stream) announcement(a *attachment, upTo uint64) uint64 {
+func (p *pipe) announcement(a *attachment, upTo uint64) uint64 {
 	size := inRecords(upTo - min(a.sent, upTo))
-	if a.sent < s.answerEnd {
+	if a.sent < p.answerEnd {
 		return filledSize(a.answer+size) - a.answer
 	}
 	return size
 }
 
 // fill comes before each record, which has n bytes of the stream, or none if it is the end. It reports whether that may go now.
-func (s *Stream) fill(a *attachment, n int) bool {
+func (p *pipe) fill(a *attachment, n int) bool {
 	size := uint64(recordOverhead + n)
-	if a.sent >= s.answerEnd || a.sent+uint64(max(n, 1)) < s.answerEnd {
+	if a.sent >= p.answerEnd || a.sent+uint64(max(n, 1)) < p.answerEnd {
 		a.answer += size
 		return true
 	}
@@ -65,7 +65,7 @@ func (s *Stream) fill(a *attachment, n int) bool {
 		if owed >= smallRecord+recordOverhead {
 			owed = smallRecord
 		}
-		a.channel.Send(append(append(s.m.buffer(), recordFiller), make([]byte, owed-recordOverhead)...))
+		a.channel.Send(append(append(p.scratch.buffer(), recordFiller), make([]byte, owed-recordOverhead)...))
 		a.answer += owed
 	}
 	a.answer = 0

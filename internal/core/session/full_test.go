@@ -109,7 +109,7 @@ func TestAVisitorWhoGetsInLateIsStillRefusedInTime(t *testing.T) {
 	w.knock(hello{Attempt: 3, Waited: uint8(22 * time.Second / waitedUnit), Stamp: w.clock}, page)
 	visitors := w.server.pool.visitors
 	late := visitors[len(visitors)-1]
-	if w.step(8 * second); !late.visitor.outwaited || !errors.Is(late.err, ErrOverloaded) {
-		t.Errorf("after 30 s in all, it has %v", late.err)
+	if w.step(8 * second); !late.outwaited || !errors.Is(late.pipe.err, ErrOverloaded) {
+		t.Errorf("after 30 s in all, it has %v", late.pipe.err)
 	}
 }

@@ -54,7 +54,7 @@ func (r *rig) finish(s *Stream, answer []byte) (client, server side) {
 
 func TestAReaderWhoseRefusalWasLostGoesToTheNextHolder(t *testing.T) {
 	for name, sendAway := range map[string]func(*Stream){
-		"refused": (*Stream).Refuse, "no room": func(s *Stream) { s.leave(recordElsewhere, ErrReset) },
+		"refused": (*Stream).Refuse, "no room": func(s *Stream) { s.visitor.leave(recordElsewhere, ErrReset) },
 	} {
 		for _, early := range []string{"", "GET /"} {
 			for _, wrongTurn := range []bool{false, true} {
@@ -67,7 +67,7 @@ func TestAReaderWhoseRefusalWasLostGoesToTheNextHolder(t *testing.T) {
 				r.step(2)
 				sendAway(r.accepted[0])
 				if r.breakPaths(); wrongTurn {
-					s.dialer.pick++
+					s.dialer.attempt.picks.pick++
 				}
 				r.step(2 * second)
 				client, server := r.finish(s, []byte("page"))

@@ -86,7 +86,7 @@ func TestALateNewcomerGetsPastOpenConnections(t *testing.T) {
 	w := newKeptBusySite(40)
 	visits := w.newcomers(1)
 	w.step(2)
-	late := w.server.pool.visitors[40].visitor
+	late := w.server.pool.visitors[40]
 	late.cameLate, late.outwaited = true, true
 	w.step(5 * second)
 	visits[0].expect(t, "a page that an outage held up", 2, 3*time.Second)

@@ -7,45 +7,47 @@ import (
 )
 
 // expectKeyList lets a herald answer a hello with the key list of an inner gate, which ends that flow.
-func (s *Stream) expectKeyList(a *attachment, current claim.Claim) {
-	if s.link.Bare() || s.m.TakeKeyList == nil {
+func (d *dialer) expectKeyList(a *attachment, current claim.Claim) {
+	if d.link.Bare() || d.m.TakeKeyList == nil {
 		return
 	}
 	a.channel.NoReply = func(record []byte) {
-		d := s.dialer
-		isList, listed := s.m.TakeKeyList(s.link, &current, record)
-		if listed {
-			d.keyLists, d.unlisted = d.keyLists+1, unlisted{}
-		} else if isList {
-			s.noteUnlisted()
-		}
-		if listed && d.keyLists <= mostHolders {
-			// The way is sound, so the next hello is no retry. But a hostile herald could send lists for ever.
-			d.hellos, d.hurried = max(d.hellos-1, 0), true
-		}
-		// Another holder may know of the link. And after a second list, the picked one has had a hello and failed.
-		if isList && a.pick == d.pick && (!listed || d.keyLists%2 == 0) {
-			d.pick++
+		if isList, listed := d.m.TakeKeyList(d.link, &current, record); isList {
+			d.attempt.gotKeyList(a, listed)
 		}
 	}
 }
 
-// unlisted is when the first and the last of a run of key lists came that lack a stream's link.
-type unlisted struct{ first, last time.Duration }
-
-func (s *Stream) noteUnlisted() {
-	u := &s.dialer.unlisted
-	if u.last = s.m.Loop.Now(); u.first <= s.heard {
-		u.first = u.last
+// gotKeyList takes a herald's answer to a hello, which may list the stream's link.
+func (t *attempt) gotKeyList(a *attachment, listed bool) {
+	t.keyLists.note(listed, t.pipe.heard, t.m.Loop.Now())
+	if listed && t.keyLists.listed <= mostHolders { // a hostile herald could send lists for ever
+		t.repeatAtOnce()
+	}
+	// Another holder may know of the link. And after a second list, the picked one has had a hello and failed.
+	if !listed || t.keyLists.listed%2 == 0 {
+		t.picks.leave(a.pick)
 	}
 }
+
+// keyLists is what a stream remembers of them.
+type keyLists struct {
+	listed      int           // those with its link, since its last answer
+	first, last time.Duration // when the present run of those without it began and ended
+}
+
+func (k *keyLists) note(listed bool, heard, now time.Duration) {
+	if listed {
+		*k = keyLists{listed: k.listed + 1}
+	} else if k.last = now; k.first <= heard {
+		k.first = now
+	}
+}
+
+func (k *keyLists) answered() { k.listed = 0 }
 
 // shutOut reports whether heralds keep stopping the hellos of a silent stream, so that no holder
 // can repeat a reset that was lost. One list proves nothing, since it may be an old one.
-func (s *Stream) shutOut() bool {
-	d := s.dialer
-	return s.established && d != nil && d.unlisted.first > s.heard && d.unlisted.last >= d.unlisted.first+resumeWait
+func (k *keyLists) shutOut(heard time.Duration) bool {
+	return k.first > heard && k.last >= k.first+resumeWait
 }
-
-// GotKey reports whether a herald has answered a hello with a list that has a key for the stream's link.
-func (s *Stream) GotKey() bool { return s.dialer.keyLists > 0 }

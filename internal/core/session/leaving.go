@@ -24,12 +24,12 @@ func (m *Manager) Leave() {
 	m.leaving = &leaving{awaited: map[streamID]bool{}}
 	for _, s := range slices.Clone(m.streams) {
 		switch {
-		case s.waiting():
-			s.evict()
+		case s.half.waiting():
+			s.visitor.evict()
 		case s.breaking != nil:
 			s.Abort()
 		case s.OwesReceipt():
-			m.Loop.Wake(&s.task)
+			s.wake()
 		}
 	}
 }
@@ -38,34 +38,28 @@ func (m *Manager) Leave() {
 func (m *Manager) Left() bool {
 	m.leaving.flows = slices.DeleteFunc(m.leaving.flows, (*flow.End).Closed)
 	return len(m.leaving.flows)+len(m.leaving.awaited) == 0 &&
-		!slices.ContainsFunc(m.streams, func(s *Stream) bool { return s.dialer == nil || s.dialer.probe == nil })
+		!slices.ContainsFunc(m.streams, func(s *Stream) bool { return s.dialer == nil || !runs[probe](s.dialer) })
 }
 
 // cutsShort reports whether a visitor's flows should close without a word. A reset would wait behind the
 // bytes on their way, but a close drops them, and the reader then asks at once.
-func (l *leaving) cutsShort(s *Stream) bool {
-	if l == nil || s.visitor == nil || s.err != nil || s.out.Len() < ackEvery {
+func (l *leaving) cutsShort(v *visitor) bool {
+	if l == nil || v.pipe.err != nil || v.pipe.out.Len() < ackEvery {
 		return false
 	}
-	l.awaited[s.id] = true
+	l.awaited[v.id] = true
 	return true
 }
 
-// lastRecord returns the record with which a stream is left. A holder that stops says so, since another may be asked in its place.
-func (s *Stream) lastRecord(kind byte) []byte {
-	if kind == recordReset && s.m.leaving != nil && s.visitor != nil && !s.m.revoked.has(s.id, s.m.Loop.Now()) {
-		kind = recordGone
-	}
-	return append(s.m.buffer(), kind)
-}
+func (d *dialer) stops() bool  { return d.m.leaving != nil }
+func (v *visitor) stops() bool { return v.m.leaving != nil }
 
 // keepFlows takes over the flows of a visitor that has been sent its last record.
-func (l *leaving) keepFlows(s *Stream) {
-	if l != nil && s.visitor != nil {
-		for _, a := range s.attachments {
+func (l *leaving) keepFlows(p *pipe) {
+	if l != nil {
+		for _, a := range p.giveUpFlows() {
 			l.flows = append(l.flows, a.channel.End)
 		}
-		s.attachments = nil
 	}
 }
 

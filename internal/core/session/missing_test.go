@@ -141,7 +141,7 @@ func TestNoHolderThatIsAvoidedGetsAByte(t *testing.T) {
 		}
 		holders := map[*Manager]bool{}
 		for _, visit := range r.accepted {
-			holders[visit.m] = true
+			holders[visit.visitor.m] = true
 		}
 		change(r, all)
 		last := ask(asked[2], asked...)

@@ -61,18 +61,17 @@ type body struct {
 func (p *pool) noteLate() {
 	now := p.loop.Now()
 	all, pages := crowdCount{spell: lateAfter}, crowdCount{}
-	for _, s := range p.visitors {
-		v := s.visitor
-		if v.holder.Shelves == nil || !s.attached() {
+	for _, v := range p.visitors {
+		if v.holder.Shelves == nil || !v.pipe.attached() {
 			continue
 		}
-		isPage, queued := s.foreseen() <= s.acked+pageSize, (v.pacer != nil || s.queued()) && now >= v.queuedAt+quiet/2
+		isPage, queued := v.pipe.foreseen() <= v.pipe.acked+pageSize, (v.pacer != nil || v.queued()) && now >= v.queuedAt+quiet/2
 		// A page that has been stalled for long has probably lost its reader.
-		stalled := v.pacer == nil && s.sent > s.acked && s.out.lent == 0 && s.stalled() && (!isPage || s.lag() < longestWait)
-		if (queued || stalled) && all.add(s) == lateVisitors {
-			s.m.openShelves(v.holder)
+		stalled := v.pacer == nil && v.pipe.sent > v.pipe.acked && v.pipe.out.lent == 0 && v.stalled() && (!isPage || v.lag() < longestWait)
+		if (queued || stalled) && all.add(v) == lateVisitors {
+			v.m.openShelves(v.holder)
 		}
-		if open := p.shelves[v.holder]; stalled && isPage && pages.add(s) >= lateVisitors && open != nil && now >= open.pagesLateUntil {
+		if open := p.shelves[v.holder]; stalled && isPage && pages.add(v) >= lateVisitors && open != nil && now >= open.pagesLateUntil {
 			if now >= open.pagesLateUntil+confirmWait {
 				open.spell = 0
 			}
@@ -92,22 +91,19 @@ func (m *Manager) openShelves(holder *Holder) *shelves {
 	return open
 }
 
-// Shelvable says that after skip more bytes comes a body of n that is the same for every reader who asks by that name.
-// Pieces are shared only between equal bodies of one name and service, so a wrong name costs only time.
-func (s *Stream) Shelvable(name string, skip, n uint64) {
-	v := s.visitor
-	if v == nil || n == 0 || v.holder.Shelves == nil || v.from.source.entry == (claim.Address{}) { // a reader with no entry would show itself to a shelf
+func (v *visitor) shelvable(name string, skip, n uint64) {
+	if n == 0 || v.holder.Shelves == nil || v.from.source.entry == (claim.Address{}) { // a reader with no entry would show itself to a shelf
 		return
 	}
-	if s.m.AlwaysShelve {
-		s.m.openShelves(v.holder).pagesLateUntil = sched.Never
+	if v.m.AlwaysShelve {
+		v.m.openShelves(v.holder).pagesLateUntil = sched.Never
 	}
 	if v.shelving == nil {
 		v.shelving = &shelving{}
 	}
 	if h := v.shelving; len(h.bodies) < maxOrders {
-		answer := sha256.Sum256(append(fixed.Append(nil, &s.service), name...))
-		h.bodies = append(h.bodies, body{answer: answer, start: s.written() + skip, end: s.written() + skip + min(n, 1<<40)})
+		answer := sha256.Sum256(append(fixed.Append(nil, &v.service), name...))
+		h.bodies = append(h.bodies, body{answer: answer, start: v.pipe.written() + skip, end: v.pipe.written() + skip + min(n, 1<<40)})
 	}
 }
 
@@ -120,16 +116,16 @@ func (h *shelving) count(b *body) {
 }
 
 // takeMiss hears that a reader has given up on a piece. A flow that merely breaks says nothing against a door.
-func (s *Stream) takeMiss(ack []byte) error {
-	err := s.takeAck(ack)
-	if loan := s.out.firstLoan(); loan != nil {
-		s.visitor.shelving.missed = loan.Door.Address
+func (v *visitor) takeMiss(ack []byte) error {
+	err := v.pipe.takeAck(ack)
+	if loan := v.pipe.out.firstLoan(); loan != nil {
+		v.shelving.missed = loan.Door.Address
 		loan.Miss()
 	}
 	return err
 }
 
-func (s *Stream) shelves() bool { return s.visitor != nil && s.visitor.shelving != nil }
+func (v *visitor) shelves() bool { return v.shelving != nil }
 
 // nextPiece returns the first piece that starts at or after an offset, and its body.
 func (h *shelving) nextPiece(offset uint64) (start, end uint64, of *body) {
@@ -144,49 +140,48 @@ func (h *shelving) nextPiece(offset uint64) (start, end uint64, of *body) {
 }
 
 // sendOrders sends as many as are due, and returns the offset up to which the stream's bytes are to go in full.
-func (s *Stream) sendOrders(a *attachment) uint64 {
-	if !s.shelves() {
-		return s.written()
+func (v *visitor) sendOrders(a *attachment) uint64 {
+	if !v.shelves() {
+		return v.pipe.written()
 	}
-	h, now, flow := s.visitor.shelving, s.m.Loop.Now(), a.channel.End
-	if a.sent < s.acked+uint64(s.out.behind) {
-		s.recall()
+	h, now, flow := v.shelving, v.m.Loop.Now(), a.channel.End
+	if a.sent < v.pipe.acked+uint64(v.pipe.out.behind) {
+		v.pipe.recall()
 		h.misses++
 	}
-	h.shelves = s.m.pool.shelves[s.visitor.holder]
-	h.bodies = slices.DeleteFunc(h.bodies, func(b body) bool { return b.end <= s.acked })
+	h.shelves = v.m.pool.shelves[v.holder]
+	h.bodies = slices.DeleteFunc(h.bodies, func(b body) bool { return b.end <= v.pipe.acked })
 	for {
 		start, end, b := h.nextPiece(a.sent)
 		switch {
-		case b == nil || h.shelves == nil || h.misses >= mostMisses || s.visitor.holder.Shelves == nil || !s.visitor.holder.Shelves.Whole():
-			return s.written()
+		case b == nil || h.shelves == nil || h.misses >= mostMisses || v.holder.Shelves == nil || !v.holder.Shelves.Whole():
+			return v.pipe.written()
 		case start > a.sent+smallRecord:
-			return min(start, s.written())
-		case b.end-b.start <= pageSize && now >= h.pagesLateUntil && !s.m.pool.full(flow.Bundle(), h.PagesLent()):
-			return min(end, s.written()) // a page that need not wait is quicker without
+			return min(start, v.pipe.written())
+		case b.end-b.start <= pageSize && now >= h.pagesLateUntil && !v.m.pool.full(flow.Bundle(), h.PagesLent()):
+			return min(end, v.pipe.written()) // a page that need not wait is quicker without
 		case h.start != start || h.since == 0:
 			h.start, h.since, h.id = start, now, shelf.ID{}
 		}
 		switch {
-		case s.out.loans >= maxOrders || flow.Room() <= largeRecord:
+		case v.pipe.out.loans >= maxOrders || flow.Room() <= largeRecord:
 			h.since = now
 			return a.sent
-		case end > s.written() && now < h.since+pieceWithin && !s.outEnded:
-			s.m.Loop.By(&s.task, h.since+pieceWithin)
+		case end > v.pipe.written() && now < h.since+pieceWithin && !v.pipe.outEnded:
+			v.pipe.wakeBy(h.since + pieceWithin)
 			return a.sent
-		case end > s.written():
-			return s.written()
+		case end > v.pipe.written():
+			return v.pipe.written()
 		}
-		want := s.want(a, b, start, end)
+		want := v.want(a, b, start, end)
 		h.count(b)
 		h.FindDoors(want.By)
 		if !h.Popular(b.counted) {
 			return end
 		}
 		if !h.Has(want) { // its bytes cross the leg in the turn that the answer would have had
-			flow.Expect(b.end - start)
-			a.announced = 0
-			if s.awaitsRoom(want.By, want.By != nil && want.By.Full(), 0) {
+			v.pipe.announcePiece(a, b.end-start)
+			if v.awaitsRoom(want.By, want.By != nil && want.By.Full(), 0) {
 				return a.sent
 			}
 		}
@@ -194,18 +189,18 @@ func (s *Stream) sendOrders(a *attachment) uint64 {
 		if loan == nil {
 			return end
 		}
-		s.sendOrder(a, start, loan)
+		v.sendOrder(a, start, loan)
 	}
 }
 
-func (s *Stream) want(a *attachment, b *body, start, end uint64) *shelf.Want {
-	h, size, bulk := s.visitor.shelving, int(end-start), b.end-b.start > pageSize
+func (v *visitor) want(a *attachment, b *body, start, end uint64) *shelf.Want {
+	h, size, bulk := v.shelving, int(end-start), b.end-b.start > pageSize
 	if h.id == (shelf.ID{}) {
 		sum := sha256.New()
 		sum.Write(binary.BigEndian.AppendUint64(b.answer[:], start-b.start))
 		for done := 0; done < size; {
-			part := s.m.buffer()[:min(size-done, largeRecord)]
-			done += s.out.Peek(part, int(start-s.acked)+done)
+			part := v.m.buffer()[:min(size-done, largeRecord)]
+			done += v.pipe.out.Peek(part, int(start-v.pipe.acked)+done)
 			sum.Write(part)
 		}
 		sum.Sum(h.id[:0])
@@ -215,10 +210,10 @@ func (s *Stream) want(a *attachment, b *body, start, end uint64) *shelf.Want {
 		padded = min(int(filledSize(uint64(size))), padded)
 	}
 	return &shelf.Want{
-		ID: h.id, Padded: padded, Bulk: bulk, By: a.channel.End.Bundle(), Entry: s.visitor.from.source.entry, Missed: h.missed,
+		ID: h.id, Padded: padded, Bulk: bulk, By: a.channel.End.Bundle(), Entry: v.from.source.entry, Missed: h.missed,
 		Body: func() []byte {
 			piece := make([]byte, size)
-			s.out.Peek(piece, int(start-s.acked))
+			v.pipe.out.Peek(piece, int(start-v.pipe.acked))
 			return piece
 		},
 	}
@@ -226,24 +221,35 @@ func (s *Stream) want(a *attachment, b *body, start, end uint64) *shelf.Want {
 
 func inOrderUnits(size uint64) uint64 { return (size + orderUnit - 1) / orderUnit * orderUnit }
 
-// sendOrder sends the few bytes before a piece, and its order. They pass the answers that wait for the leg.
-func (s *Stream) sendOrder(a *attachment, start uint64, loan *shelf.Loan) {
-	v, head := s.visitor, int(start-a.sent)
+// sendOrder passes the answers that wait for the leg.
+func (v *visitor) sendOrder(a *attachment, start uint64, loan *shelf.Loan) {
+	v.pipe.sendOrder(a, start, loan)
+	v.shelving.neededAt = v.m.Loop.Now()
+	v.goesAhead()
+	if q := v.m.pool.pacers[a.channel.End.Bundle()]; q != nil {
+		q.earn(v, int(loan.Length))
+	}
+}
+
+// announcePiece tells a flow to expect n bytes, until the pipe next announces its own.
+func (*pipe) announcePiece(a *attachment, n uint64) {
+	a.channel.End.Expect(n)
+	a.announced = 0
+}
+
+// sendOrder sends the few bytes before a piece, and its order in place of the piece.
+func (p *pipe) sendOrder(a *attachment, start uint64, loan *shelf.Loan) {
+	head := int(start - a.sent)
 	a.channel.End.Expect(0)
-	record := fixed.Append(append(s.m.buffer(), recordOrder), &orderRecord{loan.Order, uint16(head)})
-	record = record[:len(record)+s.out.Peek(record[len(record):][:head], int(a.sent-s.acked))]
+	record := fixed.Append(append(p.scratch.buffer(), recordOrder), &orderRecord{loan.Order, uint16(head)})
+	record = record[:len(record)+p.out.Peek(record[len(record):][:head], int(a.sent-p.acked))]
 	// Other pieces of the answer may go in full. Those before are padded here, and those after are filled up as if this one had too.
 	size := a.answer + uint64(len(record)-1+recordOverhead)
 	a.channel.Send(append(record, make([]byte, inOrderUnits(size)-size)...))
 	a.answer = inOrderUnits(shelf.MaxPiece)
-	s.lend(int(start-s.acked), loan)
-	a.sent, a.announced, s.active = start+uint64(loan.Length), 0, s.m.Loop.Now()
-	if a.sent >= s.answerEnd {
+	p.lend(int(start-p.acked), loan)
+	a.sent, a.announced, p.active = start+uint64(loan.Length), 0, p.loop.Now()
+	if a.sent >= p.answerEnd {
 		a.answer = 0
-	}
-	v.shelving.neededAt = s.m.Loop.Now()
-	s.goesAhead()
-	if q := s.m.pool.pacers[a.channel.End.Bundle()]; q != nil {
-		q.earn(v, int(loan.Length))
 	}
 }

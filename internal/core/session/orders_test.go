@@ -173,7 +173,7 @@ func TestAReaderThatResumesWhileItsPiecesArriveIsNotReset(t *testing.T) {
 			}
 			r.paths[len(r.paths)-1].stalled = true
 			r.server.SeverAll()
-			stream.attach(&current)
+			stream.dialer.greet(&current, false)
 			r.blocked = func(*path) bool { return true }
 			for range second / 2 {
 				play(true)

@@ -31,8 +31,8 @@ func (o *outbox) Peek(p []byte, offset int) int { return o.rest.Peek(p, offset-o
 func (o *outbox) own() int { return o.Len() - o.lent }
 
 // lend swaps the piece at an offset of the outbox for a loan's copy.
-func (s *Stream) lend(offset int, loan *shelf.Loan) {
-	o := &s.out
+func (p *pipe) lend(offset int, loan *shelf.Loan) {
+	o := &p.out
 	if offset > o.behind {
 		before := make([]byte, offset-o.behind)
 		o.rest.Read(before)
@@ -41,55 +41,54 @@ func (s *Stream) lend(offset int, loan *shelf.Loan) {
 	o.rest.Drop(len(loan.Body))
 	o.parts = append(o.parts, part{loan.Body, loan})
 	o.behind, o.lent, o.loans = offset+len(loan.Body), o.lent+len(loan.Body), o.loans+1
-	s.hold(-len(loan.Body))
+	p.half.hold(-len(loan.Body))
 }
 
-// release drops the outbox's first n bytes, and ends their loans.
-func (s *Stream) release(n int, received bool) {
-	o := &s.out
+// release drops the outbox's first n bytes, and ends their loans. It reports whether there was one.
+func (p *pipe) release(n int, received bool) (piece bool) {
+	o := &p.out
 	before := o.own()
 	for n > 0 && len(o.parts) > 0 {
-		p := &o.parts[0]
-		taken := min(n, len(p.bytes))
-		n, p.bytes, o.behind = n-taken, p.bytes[taken:], o.behind-taken
-		if p.loan != nil {
+		first := &o.parts[0]
+		taken := min(n, len(first.bytes))
+		n, first.bytes, o.behind = n-taken, first.bytes[taken:], o.behind-taken
+		if first.loan != nil {
 			o.lent -= taken
 		}
-		if len(p.bytes) > 0 {
+		if len(first.bytes) > 0 {
 			break
 		}
-		if p.loan != nil {
+		if first.loan != nil {
 			o.loans--
-			p.loan.End(received)
-			if received {
-				s.visitor.shelving.misses = 0
-			}
+			first.loan.End(received)
+			piece = true
 		}
 		o.parts[0], o.parts = part{}, o.parts[1:]
 	}
 	o.rest.Drop(n)
-	s.hold(o.own() - before)
+	p.half.hold(o.own() - before)
+	return piece
 }
 
 // firstLoan returns the one that the reader is waiting for, or nil.
 func (o *outbox) firstLoan() *shelf.Loan {
-	for _, p := range o.parts {
-		if p.loan != nil {
-			return p.loan
+	for _, each := range o.parts {
+		if each.loan != nil {
+			return each.loan
 		}
 	}
 	return nil
 }
 
 // recall makes all of the outbox the stream's own again, for a reader who has resumed.
-func (s *Stream) recall() {
-	o := &s.out
+func (p *pipe) recall() {
+	o := &p.out
 	all := make([]byte, 0, o.Len())
-	for _, p := range o.parts {
-		all = append(all, p.bytes...)
+	for _, each := range o.parts {
+		all = append(all, each.bytes...)
 	}
 	o.rest.Peek(all[len(all):cap(all)], 0)
-	s.release(o.Len(), false)
+	p.release(o.Len(), false)
 	o.Write(all[:cap(all)])
-	s.hold(cap(all))
+	p.half.hold(cap(all))
 }

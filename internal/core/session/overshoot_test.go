@@ -26,7 +26,7 @@ func newSlowSite(delay time.Duration) *site {
 
 func (w *site) unbegun() (n int) {
 	for _, s := range w.server.pool.visitors {
-		n += last(s.err == nil && !s.waiting() && !s.visitor.begun)
+		n += last(s.pipe.err == nil && !s.waiting() && !s.begun)
 	}
 	return n
 }

@@ -27,7 +27,7 @@ const (
 type pacer struct {
 	pool      *pool
 	bundle    *flow.Bundle
-	waiting   []*Stream
+	waiting   []*visitor
 	order     order
 	credit    int
 	offeredAt time.Duration
@@ -64,15 +64,14 @@ func last(yes bool) int {
 // the order of asking, which makes the longest wait least. But in an overload that would make every page late, so
 // then the newest go first, as they do in the backlog. Those that are due go before both.
 // A flood goes behind others, and long answers behind short ones. Among those of one size, overtakers go first.
-func (o *order) sort(p *pool, queue []*Stream) {
+func (o *order) sort(p *pool, queue []*visitor) {
 	now := p.loop.Now()
-	for _, s := range queue {
-		if v := s.visitor; v.late(now) && !v.cameLate && v.queuedAt < v.askedAt+freshFor {
+	for _, v := range queue {
+		if v.late(now) && !v.cameLate && v.queuedAt < v.askedAt+freshFor {
 			o.overloadedAt = max(o.overloadedAt, v.askedAt+lateAfter)
 		}
 	}
-	for _, s := range queue {
-		v := s.visitor
+	for _, v := range queue {
 		late, at := v.late(now), v.askedAt
 		if !late && !v.begun && now >= v.queuedAt+quiet {
 			o.busyUntil = now + quiet/2
@@ -80,10 +79,10 @@ func (o *order) sort(p *pool, queue []*Stream) {
 		if !v.due && (late || !v.begun && o.overloaded(now)) {
 			at = -at
 		}
-		v.rank = rank{last(late && !v.due)<<16 | last(p.floods(v.from))<<15 | int(s.attachments[0].channel.End.Announced())<<3 | last(!v.overtakes)<<2 | last(!v.begun && !v.due)<<1 | last(!v.begun), at}
+		v.rank = rank{last(late && !v.due)<<16 | last(p.floods(v.from))<<15 | int(v.pipe.attachments[0].channel.End.Announced())<<3 | last(!v.overtakes)<<2 | last(!v.begun && !v.due)<<1 | last(!v.begun), at}
 	}
-	slices.SortStableFunc(queue, func(a, b *Stream) int {
-		return cmp.Or(cmp.Compare(a.visitor.rank.class, b.visitor.rank.class), cmp.Compare(a.visitor.rank.at, b.visitor.rank.at))
+	slices.SortStableFunc(queue, func(a, b *visitor) int {
+		return cmp.Or(cmp.Compare(a.rank.class, b.rank.class), cmp.Compare(a.rank.at, b.rank.at))
 	})
 }
 
@@ -93,22 +92,30 @@ type rank struct {
 }
 
 // next takes the visitor whose turn it is from a sorted queue.
-func (o *order) next(sorted *[]*Stream) (s *Stream, oldest bool) {
+func (o *order) next(sorted *[]*visitor) (v *visitor, oldest bool) {
 	queue := *sorted
-	s, oldest, *sorted = queue[0], o.served >= oldestTurn, queue[1:]
+	v, oldest, *sorted = queue[0], o.served >= oldestTurn, queue[1:]
 	if oldest {
-		s, o.served = slices.MinFunc(queue, func(a, b *Stream) int { return cmp.Compare(a.visitor.queuedAt, b.visitor.queuedAt) }), 0
-		copy(queue[1:], queue[:slices.Index(queue, s)])
+		v, o.served = slices.MinFunc(queue, func(a, b *visitor) int { return cmp.Compare(a.queuedAt, b.queuedAt) }), 0
+		copy(queue[1:], queue[:slices.Index(queue, v)])
 	}
-	return s, oldest
+	return v, oldest
+}
+
+// turn returns how much of a record may go now. One that awaits its turn may be owed a trickle.
+func (v *visitor) turn(end *flow.End, size int) int {
+	switch {
+	case !v.awaitsTurn(end, size):
+		return size
+	case v.trickles():
+		return min(size, tinyRecord)
+	}
+	return 0
 }
 
 // awaitsTurn reports whether a stream's next record must wait for room on its leg. It is then sent when there is some.
-func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
-	v, p := s.visitor, &s.m.pool
-	if v == nil {
-		return false
-	}
+func (v *visitor) awaitsTurn(end *flow.End, size int) bool {
+	p := &v.m.pool
 	b := end.Bundle()
 	if b != nil && v.late(p.loop.Now()) && !p.stragglers.Take(p.loop.Now(), quiet, 2) {
 		b.Distrust()
@@ -116,17 +123,17 @@ func (s *Stream) awaitsTurn(end *flow.End, size int) bool {
 	if !end.Paced() {
 		b = nil
 	}
-	return s.awaitsRoom(b, b != nil && end.Crowded(), size)
+	return v.awaitsRoom(b, b != nil && end.Crowded(), size)
 }
 
 // awaitsRoom is awaitsTurn for bytes that count in a bundle, unless that is nil.
-func (s *Stream) awaitsRoom(b *flow.Bundle, crowded bool, size int) bool {
-	v, p := s.visitor, &s.m.pool
+func (v *visitor) awaitsRoom(b *flow.Bundle, crowded bool, size int) bool {
+	p := &v.m.pool
 	q := p.pacers[b]
 	switch {
 	case b == nil || b.Closed():
 	case q == nil && !crowded:
-	case q != nil && p.sending == s && !crowded:
+	case q != nil && p.sending == v && !crowded:
 		q.earn(v, size)
 	default:
 		if q == nil {
@@ -139,7 +146,7 @@ func (s *Stream) awaitsRoom(b *flow.Bundle, crowded bool, size int) bool {
 			if v.begun {
 				v.queuedAt = p.loop.Now()
 			}
-			v.pacer, q.waiting = q, append(q.waiting, s)
+			v.pacer, q.waiting = q, append(q.waiting, v)
 			p.reviewSoon()
 			if !crowded {
 				p.loop.Wake(&q.task)
@@ -147,14 +154,14 @@ func (s *Stream) awaitsRoom(b *flow.Bundle, crowded bool, size int) bool {
 		}
 		return true
 	}
-	s.goesAhead()
+	v.goesAhead()
 	return false
 }
 
 // trickles reports whether an answer that awaits its turn may send a tiny record all the same, as it
 // could on a link. Its reader's program then has the head, and can tell a queue from a dead site.
-func (s *Stream) trickles() bool {
-	v, now := s.visitor, s.m.Loop.Now()
+func (v *visitor) trickles() bool {
+	now := v.m.Loop.Now()
 	if !v.owedTrickle(now) {
 		return false
 	}
@@ -170,40 +177,40 @@ func (v *visitor) owedTrickle(now time.Duration) bool {
 }
 
 // goesAhead notes that a visitor's bytes are leaving, whether or not it had its turn.
-func (s *Stream) goesAhead() {
-	if q := s.visitor.pacer; q != nil {
-		q.waiting = slices.DeleteFunc(q.waiting, func(other *Stream) bool { return other == s })
+func (v *visitor) goesAhead() {
+	if q := v.pacer; q != nil {
+		q.waiting = slices.DeleteFunc(q.waiting, func(other *visitor) bool { return other == v })
 	}
-	if p := &s.m.pool; !s.visitor.begun {
+	if p := &v.m.pool; !v.begun {
 		p.turns = append(p.turns, p.loop.Now())
 	}
-	s.visitor.pacer, s.visitor.begun = nil, true
+	v.pacer, v.begun = nil, true
 }
 
 // losesTurn is for an answer whose flow has broken. It keeps its room for a while, or a second backlog would be admitted before it resumed.
-func (s *Stream) losesTurn() { s.visitor.pacer, s.visitor.resumesBy = nil, s.m.Loop.Now()+longestWait }
+func (v *visitor) losesTurn() { v.pacer, v.resumesBy = nil, v.m.Loop.Now()+longestWait }
 
 func (q *pacer) run() {
 	p := q.pool
 	if p.loop.Now() >= q.offeredAt+reviewGap {
 		q.offeredAt = p.loop.Now()
-		for _, s := range slices.Backward(q.waiting) {
-			if s.visitor.owedTrickle(p.loop.Now()) || s.shelves() && p.shelves[s.visitor.holder] != nil { // its piece may have reached a door
-				p.loop.Wake(&s.task)
+		for _, v := range slices.Backward(q.waiting) {
+			if v.owedTrickle(p.loop.Now()) || v.shelves() && p.shelves[v.holder] != nil { // its piece may have reached a door
+				v.pipe.wake()
 			}
 		}
 	}
-	q.waiting = slices.DeleteFunc(q.waiting, func(s *Stream) bool {
-		if s.visitor.pacer == q && (s.err != nil || !s.attached() || s.attachments[0].channel.End.Bundle() != q.bundle) {
-			s.losesTurn()
+	q.waiting = slices.DeleteFunc(q.waiting, func(v *visitor) bool {
+		if v.pacer == q && (v.pipe.err != nil || !v.pipe.attached() || v.pipe.attachments[0].channel.End.Bundle() != q.bundle) {
+			v.losesTurn()
 		}
-		return s.visitor.pacer != q
+		return v.pacer != q
 	})
 	if q.bundle.Closed() {
-		for _, s := range q.waiting { // they resume by the next leg
-			s.losesTurn()
-			s.detach(func(a *attachment) bool { return a.channel.End.Bundle() == q.bundle })
-			p.loop.Wake(&s.task)
+		for _, v := range q.waiting { // they resume by the next leg
+			v.losesTurn()
+			v.pipe.detach(func(a *attachment) bool { return a.channel.End.Bundle() == q.bundle })
+			v.pipe.wake()
 		}
 		q.waiting = nil
 	}
@@ -212,12 +219,12 @@ func (q *pacer) run() {
 	}
 	rest := q.waiting
 	for q.waiting = nil; len(rest) > 0 && !q.bundle.Jammed(); { // one that is crowded joins the queue again
-		s, oldest := q.order.next(&rest)
-		p.sending, s.visitor.pacer = s, nil
-		s.run()
-		if s.visitor.pacer == nil {
+		v, oldest := q.order.next(&rest)
+		p.sending, v.pacer = v, nil
+		v.stream.run()
+		if v.pacer == nil {
 			q.order.served++
-		} else if oldest && !s.visitor.begun {
+		} else if oldest && !v.begun {
 			q.order.served = oldestTurn
 		}
 	}

@@ -71,26 +71,14 @@ func (m *Manager) DropQuestions(block claim.Address) {
 }
 
 // tellPass answers a holder's question. For the stream's timers that counts as its hello.
-func (s *Stream) tellPass(a *attachment) {
-	d, now := s.dialer, s.m.Loop.Now()
-	if a.toldPass || d.heir || s.established {
-		s.drop(a)
+func (d *dialer) tellPass(a *attachment) {
+	p := d.pipe
+	if a.toldPass || runs[heir](d) || p.established {
+		p.drop(a)
 		return
 	}
-	early := make([]byte, d.early)
-	s.out.Peek(early, 0)
-	a.channel.Send(append(fixed.Append(s.m.buffer(), &content{Pass: s.link.Pass, Early: uint16(d.early)}), padded(early, helloUnit, 0)...))
-	s.sent = max(s.sent, uint64(d.early))
-	a.toldPass, a.began, d.last = true, now, now
-	if d.landAt != 0 {
-		d.landAt = now + d.window.stay(s.m.timeout())
-	}
-}
-
-// lose drops an attachment whose flow has closed. If that was the answer to a pass, another holder may know the link.
-func (s *Stream) lose(a *attachment) {
-	if a.toldPass && !a.ready && a.pick == s.dialer.pick {
-		s.dialer.pick++
-	}
-	s.drop(a)
+	a.channel.Send(d.opening.packPass(d.m, d.link, p))
+	p.sentInHello(d.opening.early)
+	a.toldPass, a.began = true, d.m.Loop.Now()
+	d.attempt.toldPass()
 }

@@ -48,88 +48,83 @@ func (h *held) patience(timeout time.Duration) time.Duration {
 	return time.Duration(float64(timeout) * timeouts * (1 + 2*h.fetch.Share()))
 }
 
-func (s *Stream) keep(a *attachment, h held) error {
-	p := &a.pieces
-	if len(p.queue) == 0 {
-		p.since = s.m.Loop.Now()
+func (p *pipe) keep(a *attachment, h held) error {
+	q := &a.pieces
+	if len(q.queue) == 0 {
+		q.since = p.loop.Now()
 	}
-	p.queue, p.bytes = append(p.queue, h), p.bytes+h.cost()
-	s.hold(h.cost())
-	if p.bytes > 2*maxUnread {
+	q.queue, q.bytes = append(q.queue, h), q.bytes+h.cost()
+	p.half.hold(h.cost())
+	if q.bytes > 2*maxUnread {
 		return errRecord
 	}
 	return nil
 }
 
 // takeOrder starts to fetch a piece.
-func (s *Stream) takeOrder(a *attachment, record []byte) error {
+func (p *pipe) takeOrder(a *attachment, record []byte, ask func(door channel.Peer, hello []byte) *channel.Channel) error {
 	var o orderRecord
 	rest, ok := fixed.Cut(record, &o)
-	if !ok || s.dialer == nil || int(o.Head) > len(rest) || a.pieces.orders >= maxOrders {
+	if !ok || int(o.Head) > len(rest) || a.pieces.orders >= maxOrders {
 		return errRecord
 	}
 	// The piece may have come after the hello that resumed. Its holder then takes the order for done, and sends further ones.
-	if end := a.arrived + uint64(o.Head) + uint64(o.Length); len(a.pieces.queue) == 0 && end <= s.received {
+	if end := a.arrived + uint64(o.Head) + uint64(o.Length); len(a.pieces.queue) == 0 && end <= p.received {
 		a.arrived = end
 		return nil
 	}
-	f := shelf.Get(o.Order, func(door channel.Peer, hello []byte) *channel.Channel {
-		return s.m.AskShelf(s.link.Block, s.service, door, hello)
-	})
+	f := shelf.Get(o.Order, ask)
 	if f == nil {
-		s.miss(a)
+		p.miss(a)
 		return nil
 	}
-	f.End().Watch(&s.task)
+	f.End().Watch(&p.task)
 	a.pieces.orders++
-	return s.keep(a, held{fetch: f, bulk: o.Bulk, record: slices.Clone(rest[:o.Head])})
+	return p.keep(a, held{fetch: f, bulk: o.Bulk, record: slices.Clone(rest[:o.Head])})
 }
 
-// inOrder takes data or an end, which wait for any piece before them.
-func (s *Stream) inOrder(a *attachment, record []byte) error {
-	if len(a.pieces.queue) > 0 {
-		return s.keep(a, held{record: slices.Clone(record)})
-	}
-	return s.takeContent(a, record)
+// keepBehindPiece takes data or an end, which wait for the piece before them.
+func (p *pipe) keepBehindPiece(a *attachment, record []byte) error {
+	return p.keep(a, held{record: slices.Clone(record)})
 }
 
 // takePieces takes in the pieces that have come, and what waited for them.
-func (s *Stream) takePieces(a *attachment) (err error) {
-	for p, now := &a.pieces, s.m.Loop.Now(); len(p.queue) > 0 && err == nil; p.since = now {
-		first := p.queue[0]
+func (p *pipe) takePieces(a *attachment, timeout func() time.Duration) (err error) {
+	for q, now := &a.pieces, p.loop.Now(); len(q.queue) > 0 && err == nil; q.since = now {
+		first := q.queue[0]
 		if first.fetch == nil {
-			s.forgetPiece(p)
-			err = s.takeContent(a, first.record)
+			p.forgetPiece(q)
+			err = p.takeContent(a, first.record)
 			continue
 		}
 		piece, missed := first.fetch.Open()
-		until := p.since + first.patience(s.m.timeout())
+		until := q.since + first.patience(timeout())
 		switch {
 		case piece != nil:
-			s.forgetPiece(p)
-			s.heard = now
-			s.ackOwed, err = true, s.take(a, append(first.record, piece...))
+			p.forgetPiece(q)
+			p.heard = now
+			p.ackOwed, err = true, p.take(a, append(first.record, piece...))
 		case missed == nil && now < until:
-			s.m.Loop.By(&s.task, until)
+			p.wakeBy(until)
 			return nil
 		default:
-			s.miss(a)
+			p.miss(a)
 		}
 	}
 	return err
 }
 
-func (s *Stream) miss(a *attachment) {
-	a.channel.Send(s.ackRecord(recordMissed))
-	s.drop(a)
+func (p *pipe) miss(a *attachment) {
+	a.channel.Send(p.ackRecord(recordMissed))
+	p.drop(a)
 }
 
-func (s *Stream) forgetPiece(p *pieces) {
-	first := p.queue[0]
-	p.queue[0], p.queue, p.bytes = held{}, p.queue[1:], p.bytes-first.cost()
-	s.hold(-first.cost())
+func (p *pipe) forgetPiece(q *pieces) {
+	first := q.queue[0]
+	q.queue[0], q.queue, q.bytes = held{}, q.queue[1:], q.bytes-first.cost()
+	p.half.hold(-first.cost())
 	if first.fetch != nil {
-		p.orders--
+		q.orders--
 		first.fetch.End().Close()
 	}
 }

@@ -51,17 +51,17 @@ const (
 // resource runs out all the same, the entrances with most of it lose their worst visitors.
 type pool struct {
 	loop     *sched.Loop
-	visitors []*Stream // oldest first
-	used     tally     // as of the last review, and admissions since
-	bytes    int       // in visitors' queues
-	stalled  int       // those of them that stalled visitors held at the last review
-	order    order     // of the accept queue
+	visitors []*visitor // oldest first
+	used     tally      // as of the last review, and admissions since
+	bytes    int        // in visitors' queues
+	stalled  int        // those of them that stalled visitors held at the last review
+	order    order      // of the accept queue
 
 	overshoot overshoot
 
 	pacers     map[*flow.Bundle]*pacer // of the legs for which answers wait
 	stragglers sched.Budget            // a few late visitors are no backlog
-	sending    *Stream                 // whose turn it is on its leg
+	sending    *visitor                // whose turn it is on its leg
 	turns      []time.Duration         // when the latest visitors' answers began
 
 	refusingUntil time.Duration // see refuse
@@ -107,21 +107,16 @@ func (p *pool) init(loop *sched.Loop) {
 
 func (p *pool) reviewSoon() { p.loop.By(&p.task, p.reviewed+reviewGap) }
 
-// enter adds a stream whose reader has already waited so long.
-func (p *pool) enter(s *Stream, from origin, waited time.Duration) {
-	s.visitor = &visitor{from: from, askedAt: p.loop.Now() - waited, cameLate: waited >= cameLate, outwaited: waited >= longestWait}
-	s.visitor.become(waiting, p.loop.Now())
-	p.visitors = append(p.visitors, s)
+func (p *pool) enter(v *visitor) {
+	p.visitors = append(p.visitors, v)
 	p.reviewSoon()
 }
 
-// delivered notes that a visitor's reader has acknowledged n more bytes.
-func (p *pool) delivered(s *Stream, n int) {
-	s.moved(n)
-	if s.stalled() {
-		s.visitor.earned = 0
-	} else if s.acked > pageSize {
-		s.visitor.earned = min(s.visitor.earned+earnedGain*n, maxUnread)
+// hold accounts for bytes that enter or leave visitors' queues.
+func (p *pool) hold(n int) {
+	p.bytes += n
+	if p.bytes >= visitorStock/2 {
+		p.reviewSoon()
 	}
 }
 
@@ -140,15 +135,15 @@ func (m *Manager) Crowded(block claim.Address) bool {
 
 // admit gives a queued visitor to the holder's program, if there is room.
 // The backlog leaves most of that to fresh visitors, except in the oldest's turn.
-func (p *pool) admit(s *Stream, oldest bool) bool {
-	if !s.queued() {
+func (p *pool) admit(v *visitor, oldest bool) bool {
+	if !v.queued() {
 		return false
 	}
-	if s.repeatsRequest() {
-		s.Refuse()
+	if v.repeatsRequest() {
+		v.refuse()
 		return false
 	}
-	v, now := s.visitor, p.loop.Now()
+	now := p.loop.Now()
 	p.reviewSoon()
 	v.queuedAt = cmp.Or(v.queuedAt, now)
 	mayOvertake := p.overshoot.hasRoom(now-v.queuedAt) && p.used.allows(v.from, memory, maxMemory)
@@ -168,7 +163,7 @@ func (p *pool) admit(s *Stream, oldest bool) bool {
 	v.reserved = true
 	p.used.add(v.from, load{memory: programCost + pageSize, backlog: pageSize})
 	p.order.served++
-	s.m.Accept(s)
+	v.m.Accept(v.stream)
 	return true
 }
 
@@ -201,64 +196,64 @@ type readerCount struct {
 }
 
 // add returns the count of a visitor's block, or 0 if it does not count.
-func (c *crowdCount) add(s *Stream) int {
+func (c *crowdCount) add(v *visitor) int {
 	if c.sources == nil {
 		c.sources, c.blocks = map[group]readerCount{}, map[claim.Address]int{}
 	}
-	source := group{block: s.link.Block, entry: s.visitor.from.source.entry, pass: s.link.Pass} // one reader comes by every herald
+	source := group{block: v.link.Block, entry: v.from.source.entry, pass: v.link.Pass} // one reader comes by every herald
 	r := c.sources[source]
-	if r.visitors == 0 || c.spell > 0 && s.visitor.askedAt >= r.since+c.spell && !s.visitor.begun {
-		r = readerCount{since: s.visitor.askedAt}
+	if r.visitors == 0 || c.spell > 0 && v.askedAt >= r.since+c.spell && !v.begun {
+		r = readerCount{since: v.askedAt}
 	}
 	if r.visitors >= readersShare {
 		return 0
 	}
 	c.sources[source] = readerCount{r.visitors + 1, r.since}
-	c.blocks[s.link.Block]++
-	return c.blocks[s.link.Block]
+	c.blocks[v.link.Block]++
+	return c.blocks[v.link.Block]
 }
 
 // settle gives back the room that was kept for an answer, once that has left.
-func (p *pool) settle(s *Stream) {
-	if v := s.visitor; v != nil && v.reserved && v.begun && v.pacer == nil {
+func (p *pool) settle(v *visitor) {
+	if v.reserved && v.begun && v.pacer == nil {
 		v.reserved = false
 		p.used.add(v.from, load{backlog: -pageSize})
 	}
 }
 
 func (p *pool) count() {
-	p.visitors = slices.DeleteFunc(p.visitors, (*Stream).gone)
+	p.visitors = slices.DeleteFunc(p.visitors, (*visitor).gone)
 	p.used, p.stalled, p.overshoot = tally{}, 0, overshoot{owed: p.overshoot.owed}
 	const share = maxBacklog*shareGain/(shareGain+1) + 1
 	var behind crowdCount
-	for _, s := range p.visitors {
-		if s.stalled() && (s.queued() || s.written() > s.acked) && behind.add(s) == crowd {
-			p.crowdedAt[s.link.Block] = p.loop.Now()
+	for _, v := range p.visitors {
+		if v.stalled() && (v.queued() || v.pipe.written() > v.pipe.acked) && behind.add(v) == crowd {
+			p.crowdedAt[v.link.Block] = p.loop.Now()
 		}
-		s.visitor.reserved = s.visitor.reserved && s.received > 0 && p.loop.Now() < s.visitor.since+s.visitor.roomKeptFor()
-		l, from := s.load(), s.visitor.from
-		p.overshoot.count(s.visitor, l[backlog])
-		p.overshoot.queued += last(s.queued())
-		p.overshoot.fresh += last(s.queued() && !s.visitor.late(p.loop.Now()))
+		v.reserved = v.reserved && v.pipe.received > 0 && p.loop.Now() < v.since+v.roomKeptFor()
+		l, from := v.load(), v.from
+		p.overshoot.count(v, l[backlog])
+		p.overshoot.queued += last(v.queued())
+		p.overshoot.fresh += last(v.queued() && !v.late(p.loop.Now()))
 		// A group that has overshot its share must not use up the others'.
 		l[backlog] = min(l[backlog], share-p.used.own(from, backlog))
 		p.used.add(from, l)
-		if s.stalled() {
-			p.stalled += s.in.Len() + s.out.Len()
+		if v.stalled() {
+			p.stalled += v.pipe.in.Len() + v.pipe.out.Len()
 		}
 	}
 }
 
 // serveQueue admits visitors while there is room, and reports whether any were waiting.
 func (p *pool) serveQueue() bool {
-	queue := slices.DeleteFunc(slices.Clone(p.visitors), func(s *Stream) bool { return !s.queued() })
+	queue := slices.DeleteFunc(slices.Clone(p.visitors), func(v *visitor) bool { return !v.queued() })
 	p.order.sort(p, queue)
 	for rest := queue; len(rest) > 0; {
-		s, oldest := p.order.next(&rest)
-		if p.admit(s, oldest) {
-			p.loop.Wake(&s.task)
-		} else if s.err == nil && p.overdue(s) {
-			p.refuse(s)
+		v, oldest := p.order.next(&rest)
+		if p.admit(v, oldest) {
+			v.pipe.wake()
+		} else if v.pipe.err == nil && p.overdue(v) {
+			p.refuse(v)
 		}
 	}
 	return len(queue) > 0
@@ -266,26 +261,26 @@ func (p *pool) serveQueue() bool {
 
 // shedPlaces sends those that have waited longest elsewhere.
 func (p *pool) shedPlaces() {
-	candidates := slices.DeleteFunc(slices.Clone(p.visitors), func(s *Stream) bool { return !s.waiting() })
-	p.shed(places, candidates, func(*Stream) int { return maxPlaces })
+	candidates := slices.DeleteFunc(slices.Clone(p.visitors), func(v *visitor) bool { return !v.waiting() })
+	p.shed(places, candidates, func(*visitor) int { return maxPlaces })
 }
 
 // shedMemory evicts those that have held most for longest without progress.
 func (p *pool) shedMemory() {
-	var candidates []*Stream
+	var candidates []*visitor
 	safe := 0
-	for _, s := range p.visitors {
-		if s.idle() && safe+s.memory() <= spared {
-			safe, s.visitor.paidTo = safe+s.memory(), p.loop.Now()
-		} else if !s.waiting() {
-			candidates = append(candidates, s)
+	for _, v := range p.visitors {
+		if v.idle() && safe+v.memory() <= spared {
+			safe, v.paidTo = safe+v.memory(), p.loop.Now()
+		} else if !v.waiting() {
+			candidates = append(candidates, v)
 		}
 	}
 	// Above a few pages all count the same: a fast download holds much, and acks come in bursts.
-	waste := func(s *Stream) int64 { return int64(min(s.memory(), 3*pageSize)) * s.lag().Milliseconds() }
-	slices.SortStableFunc(candidates, func(a, b *Stream) int { return cmp.Compare(waste(b), waste(a)) })
-	p.shed(memory, candidates, func(s *Stream) int {
-		if s.lag() < quiet {
+	waste := func(v *visitor) int64 { return int64(min(v.memory(), 3*pageSize)) * v.lag().Milliseconds() }
+	slices.SortStableFunc(candidates, func(a, b *visitor) int { return cmp.Compare(waste(b), waste(a)) })
+	p.shed(memory, candidates, func(v *visitor) int {
+		if v.lag() < quiet {
 			return maxMemory - safe
 		}
 		return evictAbove - safe
@@ -294,22 +289,22 @@ func (p *pool) shedMemory() {
 
 // shed evicts candidates, worst first, from the entrances that have at least an even
 // share of a resource. It stops at the first for whose sake the total is within limit.
-func (p *pool) shed(resource int, candidates []*Stream, limit func(*Stream) int) {
+func (p *pool) shed(resource int, candidates []*visitor, limit func(*visitor) int) {
 	var shares tally
-	for _, s := range candidates {
-		shares.add(s.visitor.from.byEntrance(), s.load())
+	for _, v := range candidates {
+		shares.add(v.from.byEntrance(), v.load())
 	}
-	for _, s := range candidates {
-		from, total := s.visitor.from.byEntrance(), shares.total[resource]
-		if total <= limit(s) {
+	for _, v := range candidates {
+		from, total := v.from.byEntrance(), shares.total[resource]
+		if total <= limit(v) {
 			return
 		}
 		if shares.own(from, resource) >= total/len(shares.each) {
 			var change load
-			change[resource] = -s.load()[resource]
-			s.evict()
-			if !s.gone() {
-				change[resource] += s.load()[resource]
+			change[resource] = -v.load()[resource]
+			v.evict()
+			if !v.gone() {
+				change[resource] += v.load()[resource]
 			}
 			shares.add(from, change)
 		}

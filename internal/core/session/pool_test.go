@@ -323,7 +323,7 @@ func TestReadersInTheLobbyAreNotEvictedForWaiting(t *testing.T) {
 		readers = append(readers, w.dial())
 		for _, s := range w.server.pool.visitors { // the crowd reads, for now
 			if !s.waiting() {
-				s.visitor.paidTo = w.loop.Now()
+				s.paidTo = w.loop.Now()
 			}
 		}
 		w.step(1)

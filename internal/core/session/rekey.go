@@ -62,10 +62,10 @@ func (h *hello) takeSeed() (shown seed) {
 }
 
 // hearSeed reports false for a hello that asks for a visitor under a newer claim with neither a ticket nor a fresh seed.
-func (s *Stream) hearSeed(h *hello, shown seed) bool {
-	v, depth := s.visitor, shown.depth(h.ID)
+func (v *visitor) hearSeed(h *hello, shown seed) bool {
+	depth := shown.depth(h.ID)
 	v.seedShown = max(v.seedShown, depth)
-	return depth > v.seedSpent || s.carryUntil == 0 || s.established || h.Resume != ticket{}
+	return depth > v.seedSpent || v.carryUntil == 0 || v.pipe.established || h.Resume != ticket{}
 }
 
 // carryWait is how long a stream waits for a holder that may never have the newer claim.
@@ -73,14 +73,14 @@ func (s *Stream) hearSeed(h *hello, shown seed) bool {
 const carryWait = 30 * time.Second
 
 // mayCarry leaves out what a block's holders say to each other on port 0.
-func (s *Stream) mayCarry() bool {
-	return (s.established || s.visitor != nil && s.visitor.read && s.visitor.seedShown < deepestSeed) && s.service.Port != 0 && !s.waiting()
-}
+func (t *terms) mayCarry() bool { return t.service.Port != 0 }
 
-func (s *Stream) carry(wait time.Duration) {
-	s.detachAll()
-	s.heard, s.carryUntil = s.m.Loop.Now(), s.m.Loop.Now()+wait
-	s.m.Loop.Wake(&s.task)
+// carry has a stream stand still until its halves have met under the newer claim.
+func (t *terms) carry(p *pipe, wait time.Duration) {
+	p.detachAll()
+	p.excuseSilence()
+	t.carryUntil = p.heard + wait
+	p.wake()
 }
 
 // Void cuts the streams to a block whose claim has been replaced. One that has had no answer yet starts again
@@ -88,34 +88,35 @@ func (s *Stream) carry(wait time.Duration) {
 // to Drop, Suspend and Carry: their readers may have heard of the new claim before its holder did.
 func (m *Manager) Void(block claim.Address) {
 	for _, s := range slices.Clone(m.streams) {
-		switch {
-		case s.link.Block != block || s.dialer == nil || s.err != nil:
-			continue
-		case !s.established:
-			s.detachAll()
-			s.dialer.overtaken = min(s.dialer.overtaken+1, deepestSeed)
-		case s.mayCarry():
-			s.carry(carryWait)
-		default:
-			s.finish(ErrReplaced)
-			continue
+		if s.link.Block == block && s.dialer != nil && s.err == nil {
+			s.dialer.void()
 		}
-		s.dialer.tries = tries{}
-		s.dialer.window.reopen()
-		s.land()
-		m.Loop.Wake(&s.task)
 	}
+}
+
+func (d *dialer) void() {
+	switch p := d.pipe; {
+	case !p.established:
+		p.detachAll()
+		d.opening.overtake()
+	case d.mayCarry():
+		d.carry(p, carryWait)
+	default:
+		p.finish(ErrReplaced)
+		return
+	}
+	d.attempt.claimReplaced()
 }
 
 // Suspend takes the place of Drop if the router may yet be given the newer claim. No ticket resumes the block's visitors until Carry.
 func (m *Manager) Suspend(block claim.Address) {
-	m.carryVisitors(block, carryWait, func(s *Stream) { _, _ = m.Source.Read(s.ticket.Copy[:]) })
+	m.carryVisitors(block, carryWait, (*visitor).renewTicket)
 }
 
 // Carry takes the place of Drop, or follows Suspend, if the router goes on to serve the block under a newer claim.
 // If other holders may do so too, their readers are told to wait for them.
 func (m *Manager) Carry(to *Holder, shared bool) {
-	m.carryVisitors(to.Block, maxSilence, func(s *Stream) { s.issueTicket(to) })
+	m.carryVisitors(to.Block, maxSilence, func(v *visitor) { v.issueTicket(to) })
 	if shared {
 		to.followedUntil = m.Loop.Now() + carryWait
 	}
@@ -133,25 +134,32 @@ type unserved struct {
 	until       time.Duration
 }
 
-func (m *Manager) carryVisitors(block claim.Address, wait time.Duration, reticket func(*Stream)) {
+func (m *Manager) carryVisitors(block claim.Address, wait time.Duration, reticket func(*visitor)) {
 	m.unserved = slices.DeleteFunc(m.unserved, func(u unserved) bool { return m.Loop.Now() >= u.until })
 	for _, s := range slices.Clone(m.streams) {
-		switch {
-		case s.link.Block != block || s.dialer != nil:
-		case s.mayCarry():
-			s.visitor.seedSpent = s.visitor.seedShown
-			s.carry(wait)
-			reticket(s)
-		case !s.visitor.read: // its reader can start again, but may hear of the claim before it hears that
-			for _, proof := range s.proofs() {
-				m.unserved = append(m.unserved, unserved{block, s.ticket.Holder, proof, m.Loop.Now() + maxSilence})
-			}
-			s.stopReading()
-			s.leave(recordElsewhere, ErrReset)
-		default: // its reader may ask again what is safe to repeat
-			s.leave(recordGone, ErrClosed)
+		if s.link.Block == block && s.visitor != nil && s.visitor.void(wait) {
+			reticket(s.visitor)
 		}
 	}
+}
+
+// void reports whether the visitor waits for its reader under the newer claim, and otherwise ends it.
+func (v *visitor) void(wait time.Duration) bool {
+	switch m, p := v.m, v.pipe; {
+	case (p.established || v.read && v.seedShown < deepestSeed) && v.mayCarry() && !v.waiting():
+		v.seedSpent = v.seedShown
+		v.carry(p, wait)
+		return true
+	case !v.read: // its reader can start again, but may hear of the claim before it hears that
+		for _, proof := range v.proofs() {
+			m.unserved = append(m.unserved, unserved{v.link.Block, v.ticket.Holder, proof, m.Loop.Now() + maxSilence})
+		}
+		p.stopReading()
+		v.leave(recordElsewhere, ErrReset)
+	default: // its reader may ask again what is safe to repeat
+		v.leave(recordGone, ErrClosed)
+	}
+	return false
 }
 
 // proofUnder is of no use under another claim, since a holder that reads it may be the next to be retired.
@@ -163,25 +171,24 @@ func proofUnder(current claim.Hash, ofChannel [8]byte) [8]byte {
 }
 
 // proofs returns those that a visitor's reader may have.
-func (s *Stream) proofs() [][8]byte {
-	if !s.established {
-		return s.visitor.offered
+func (v *visitor) proofs() [][8]byte {
+	if !v.pipe.established {
+		return v.offered
 	}
-	return append([][8]byte{s.proof}, s.visitor.offered...)
+	return append([][8]byte{v.pipe.proof}, v.offered...)
 }
 
 // resumedBy reports whether a hello comes from the visitor's own reader.
-func (s *Stream) resumedBy(h *hello, holder *Holder) bool {
+func (v *visitor) resumedBy(h *hello, holder *Holder) bool {
 	proves := func(proof [8]byte) bool { return h.Resume.Copy == proofUnder(holder.Key.Claim(), proof) }
-	return h.Resume == s.ticket || s.carryUntil != 0 && slices.ContainsFunc(s.proofs(), proves)
+	return h.Resume == v.ticket || v.carryUntil != 0 && slices.ContainsFunc(v.proofs(), proves)
 }
 
-// tendCarry ends a stream whose halves have not met in time. So young a claim has few holders to try, unless one has said that others follow.
-func (s *Stream) tendCarry() {
-	d := s.dialer
-	if s.m.Loop.Now() >= s.carryUntil || d != nil && d.misled > mostHolders && !d.othersFollow {
-		s.finish(ErrReplaced)
-		return
+// tendCarry ends a stream whose halves have not met in time, or have no hope of it.
+func (t *terms) tendCarry(p *pipe, hopeless bool) {
+	if hopeless || p.loop.Now() >= t.carryUntil {
+		p.finish(ErrReplaced)
+	} else {
+		p.wakeBy(t.carryUntil)
 	}
-	s.m.Loop.By(&s.task, s.carryUntil)
 }

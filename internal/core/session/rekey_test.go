@@ -158,7 +158,7 @@ func TestAProofIsOfNoUseUnderTheNextClaim(t *testing.T) {
 	r.step(second)
 	overheard := hello{Resume: reader.ticket}
 	_, tell = r.rekey(3)
-	if r.server.Carry(&r.holder, true); holder.resumedBy(&overheard, &r.holder) {
+	if r.server.Carry(&r.holder, true); holder.visitor.resumedBy(&overheard, &r.holder) {
 		t.Error("a holder that has been retired since could resume the stream")
 	}
 	tell()

@@ -19,22 +19,22 @@ func (r *requests) has(family streamID, now time.Duration) bool {
 }
 
 // opensFamily reports whether a visitor begins with its family's first request.
-func (s *Stream) opensFamily() bool { return s.id.first() || s.visitor.reopens }
+func (v *visitor) opensFamily() bool { return v.id.first() || v.reopens }
 
 // noteRequest is for a visitor that its program has read from. It follows the first read, and the stream's end.
-func (s *Stream) noteRequest() {
-	if !s.opensFamily() {
+func (v *visitor) noteRequest() {
+	if !v.opensFamily() {
 		return
 	}
-	r, family := &s.m.requests, s.id.familyKey()
-	r.lately.add(family, s.m.Loop.Now())
-	if s.visitor.reopens || s.err != nil && !s.established {
+	r, family := &v.m.requests, v.id.familyKey()
+	r.lately.add(family, v.m.Loop.Now())
+	if v.reopens || v.pipe.err != nil && !v.pipe.established {
 		r.unknown.add(family, 0)
 	}
 }
 
 // repeatsRequest reports whether a visitor brings what its program has read from another, and must not get twice.
-func (s *Stream) repeatsRequest() bool {
-	return !s.visitor.read && !s.closed && s.opensFamily() && s.m.requests.has(s.id.familyKey(), s.m.Loop.Now()) &&
-		s.m.repetition(s.link.Block, s.service) != AtAnyHolder
+func (v *visitor) repeatsRequest() bool {
+	return !v.read && !v.pipe.closed && v.opensFamily() && v.m.requests.has(v.id.familyKey(), v.m.Loop.Now()) &&
+		v.m.repetition(v.link.Block, v.service) != AtAnyHolder
 }

@@ -21,7 +21,7 @@ type programs map[*Manager]int
 func (p programs) read(visitors []*Stream) {
 	for _, visitor := range visitors {
 		if readAll(visitor) != "" {
-			p[visitor.m]++
+			p[visitor.visitor.m]++
 		}
 	}
 }
@@ -47,7 +47,7 @@ func orders(chains ...[]string) (all [][]string) {
 // A holder gives a stream back unread, and its reader starts again at the next one, which a takeover asks too.
 func TestARequestIsReadOnceInEveryOrderOfItsTakeoverAndItsReturn(t *testing.T) {
 	for how, giveBack := range map[string]func(*Stream){
-		"its holder stops":     func(s *Stream) { s.m.Leave(); s.SendOn() },
+		"its holder stops":     func(s *Stream) { s.visitor.m.Leave(); s.SendOn() },
 		"its program is down":  (*Stream).Refuse,
 		"its holder is behind": (*Stream).SendOn,
 	} {
@@ -66,7 +66,7 @@ func TestARequestIsReadOnceInEveryOrderOfItsTakeoverAndItsReturn(t *testing.T) {
 					return held && slices.ContainsFunc(takeover.attachments, func(a *attachment) bool { return a.way == Way(p) })
 				}
 				visitorsOf := func(of *Stream) []*Stream {
-					return slices.DeleteFunc(slices.Clone(r.accepted), func(v *Stream) bool { return v.m != all[1] || v.id != of.id })
+					return slices.DeleteFunc(slices.Clone(r.accepted), func(v *Stream) bool { return v.visitor.m != all[1] || v.id != of.id })
 				}
 				end := func(of *Stream) {
 					for _, v := range visitorsOf(of) {

@@ -1,15 +1,13 @@
 package session
 
 import (
-	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
 // Only the reader retries. The gap between a stream's hellos is a share of the
-// silence so far, so it grows exponentially, up to Stream.longestGap. Time in which no hello could be sent is no silence.
+// silence so far, so it grows exponentially, up to attempt.longestGap. Time in which no hello could be sent is no silence.
 const (
 	// After a flow has closed, the gap is at least retryGap for each hello so far. After silence it is at least the timeout.
 	retryGap = 100 * time.Millisecond
@@ -24,21 +22,6 @@ const (
 	// A hello takes at least as long as this many round trips of its first leg.
 	legsInATrip = 3
 )
-
-// tries is what a stream has done since it last heard from its holder.
-type tries struct {
-	hellos    int
-	misled    int           // those that busy or other holders answered
-	passed    uint32        // the newest attempt among those
-	last      time.Duration // when the newest was sent
-	notBefore time.Duration // set while there is no claim or way
-	wayAt     time.Duration // when there last came to be one; Never while there is none
-	away      bool          // a door has said that a holder is out of reach
-	held      uint32        // the newest attempt of which it has said so
-	hurried   bool          // the router has a new way, so the next is due now
-
-	othersFollow bool // a holder has said so; see Manager.Carry
-}
 
 // Counts are the hellos that a router has sent as a reader.
 type Counts struct {
@@ -57,173 +40,190 @@ func (m *Manager) timeout() time.Duration {
 	return max(leastTimeout, legsInATrip*m.legTrip, min(m.roundTrips.Timeout(0, 0), 2*m.roundTrips.Mean(), longestWait/2))
 }
 
+// attemptState says what an attempt is waiting for. It follows from the pipe's attachments and the tries so far, and is never stored.
+type attemptState byte
+
+const (
+	queued    attemptState = iota // for a place in its window
+	unasked                       // for nothing: it has no flow, and has sent no hello since it last heard
+	dropped                       // for a moment, since the flows of its hellos have all closed
+	asking                        // for the reply to a hello, or to the pass that followed one
+	attached                      // for nothing: its holder answers
+	trickling                     // for the rest of a record
+	silent                        // for the answer to a ping
+	resuming                      // for that, or for the reply to a hello that it has sent since
+)
+
+func (t *attempt) state() attemptState {
+	switch p := t.pipe; {
+	case t.place.queued:
+		return queued
+	case len(p.attachments) == 0 && t.hellos == 0:
+		return unasked
+	case len(p.attachments) == 0:
+		return dropped
+	case !p.attached():
+		return asking
+	case t.silent() && t.hellos == 0:
+		return silent
+	case t.silent():
+		return resuming
+	case p.attachments[0].partial == 0:
+		return attached
+	}
+	return trickling
+}
+
+// retries has a row for each state. It says when the next hello is due, and how many failures that hello counts
+// beyond the earlier hellos and attachments. A flow that was closed in use, or is merely queued, has met no dropper.
+var retries = [...]struct {
+	due    func(*attempt) time.Duration
+	failed func(*attempt) int
+}{
+	queued:    {never, none},
+	unasked:   {atOnce, none},
+	dropped:   {(*attempt).afterClose, none},
+	asking:    {(*attempt).afterPlace, none},
+	attached:  {never, trickled},
+	trickling: {(*attempt).afterTrickle, trickled},
+	silent:    {(*attempt).afterPing, one},
+	resuming:  {(*attempt).afterSilence, one},
+}
+
+func never(*attempt) time.Duration  { return sched.Never }
+func atOnce(*attempt) time.Duration { return 0 }
+func none(*attempt) int             { return 0 }
+func one(*attempt) int              { return 1 }
+func trickled(t *attempt) int       { return t.trickles }
+
+func (t *attempt) afterClose() time.Duration {
+	gap := longestWait
+	if t.misled > 1 || t.misled > 0 && t.pipe.established { // the holder that it needs may be back, but only one pick in several leads to it
+		gap = min(gap, t.longestGap())
+	}
+	return t.last + min(max(retryGap*time.Duration(t.hellos), t.waited()/4), gap)
+}
+
+func (t *attempt) afterSilence() time.Duration {
+	return t.last + max(t.timeout(), min(t.waited()/2, t.longestGap()))
+}
+
+// afterPlace sends one hello for each place in the window.
+func (t *attempt) afterPlace() time.Duration { return max(t.afterSilence(), t.place.landAt) }
+
+func (t *attempt) afterPing() time.Duration { return t.pinged + t.timeout() }
+
+// afterTrickle looks for a path with a shorter queue, since a trickle is no progress.
+func (t *attempt) afterTrickle() time.Duration {
+	return max(t.pipe.attachments[0].slowSince, t.last) + sched.Doubled(max(t.timeout(), longestWait), t.trickles, maxSilence)
+}
+
+func (t *attempt) timeout() time.Duration { return max(t.m.timeout(), t.roundTrip*3/2) }
+
+// waited returns how long the silence was when the last hello left.
+func (t *attempt) waited() time.Duration { return t.last - max(t.pipe.heard, min(t.wayAt, t.last)) }
+
 // longestGap is short while few blocks are wanted, so that an outage's end is soon noticed.
 // But if a guard has lost its holder, all who wait for that holder's blocks meet there, and must not drown it.
 // A hello waits there until the next has come. So one that has gone elsewhere, as to the fallback heralds, is soon followed.
-func (s *Stream) longestGap() time.Duration {
-	gap := min(gapPerBlock*time.Duration(len(s.m.windows)), longestWait)
-	if d := s.dialer; d.away && !s.established && (d.held == 0 || s.attempt != d.held+1) {
+func (t *attempt) longestGap() time.Duration {
+	gap := min(gapPerBlock*time.Duration(len(t.m.windows)), longestWait)
+	if t.away && !t.pipe.established && (t.held == 0 || t.count != t.held+1) {
 		gap = longestWait
 	}
-	return max(s.m.timeout()*3/2, gap)
+	return max(t.m.timeout()*3/2, gap)
 }
 
-// Retry wakes the streams that wait for a block's claim.
-func (m *Manager) Retry(block claim.Address) {
-	m.wake(func(s *Stream) bool { return s.dialer.notBefore != 0 && s.link.Block == block })
-}
-
-// RetryAll says that the router has a new way. Every stream that awaits an answer tries it.
-func (m *Manager) RetryAll() {
-	m.wake(func(s *Stream) bool { return !s.attached() })
-}
-
-func (m *Manager) wake(wanted func(*Stream) bool) {
-	for _, s := range slices.Backward(m.streams) {
-		if s.dialer != nil && wanted(s) {
-			s.dialer.notBefore, s.dialer.hurried = 0, true
-			m.Loop.Wake(&s.task)
-		}
-	}
-}
-
-// redial pings or sends a hello if one is due, and returns when to look again.
-func (s *Stream) redial() time.Duration {
-	d, now := s.dialer, s.m.Loop.Now()
-	if d.probe != nil {
-		return s.probeOnce()
-	}
-	if d.heir {
-		return s.tendHeir()
-	}
-	if now >= s.nextPing() {
-		if !s.canTake() {
-			s.heard = now // the silence is our own doing
-		}
-		d.pinged = now
-		s.sendAck(recordPing)
-	}
-	if d.flying && d.landAt != 0 && now >= d.landAt {
-		d.window.late(d.tookOff, now)
-		s.land()
-	}
-	if now >= s.nextHello() && s.fly() {
-		s.try()
-	}
-	if d.flying && d.landAt == 0 {
-		s.land() // it was given a place, and has no use for it
-	}
+// nextHello returns when the table has the next hello due, and makes the exceptions that hold in several states.
+func (t *attempt) nextHello() time.Duration {
+	state, p := t.state(), t.pipe
+	due := retries[state].due(t)
 	switch {
-	case d.queued:
-		return s.nextPing()
-	case d.flying:
-		return min(s.nextPing(), s.nextHello(), d.landAt)
+	case state == queued:
+		return due
+	case t.hurried && len(p.attachments) > 0:
+		due = t.last + retryGap
+	case t.hurried:
+		due = 0
+	case p.attached() && !p.canTake():
+		return sched.Never
 	}
-	return min(s.nextPing(), s.nextHello())
-}
-
-func (s *Stream) probeOnce() time.Duration {
-	if current, known := s.m.Lookup(s.link.Block); known && s.attempt == 0 {
-		s.attach(current)
+	if call := max(t.dialled+lastCallsFrom, t.last+max(lastCallGap, t.timeout())); t.away && !p.established && call < t.dialled+promised {
+		due = min(due, max(call, t.place.landAt))
 	}
-	if len(s.attachments) == 0 {
-		s.finish(ErrUnreachable)
-	}
-	return sched.Never
+	return max(due, t.notBefore)
 }
 
 // nextPing comes soon after data, when more may be missing, and then ever later.
-func (s *Stream) nextPing() time.Duration {
+func (t *attempt) nextPing() time.Duration {
+	p := t.pipe
 	switch {
-	case !s.attached(), s.attachments[0].pieces.orders > 0: // a piece has its own time limit
+	case !p.attached(), p.attachments[0].pieces.orders > 0: // a piece has its own time limit
 		return sched.Never
-	case s.dialer.pinged > s.heard:
-		return s.dialer.pinged + longestWait
+	case t.pinged > p.heard:
+		return t.pinged + longestWait
 	}
 	// A trickle may never complete a record to acknowledge, and the holder must hear something.
-	return min(s.heard+min(max(s.heard-s.active, quiet), longestWait), max(s.spoke, s.dialer.pinged)+longestWait)
+	return min(p.heard+min(max(p.heard-p.active, quiet), longestWait), max(p.spoke, t.pinged)+longestWait)
 }
 
 // silent reports whether an attached stream has heard nothing since its last ping.
-func (s *Stream) silent() bool { return s.attached() && s.dialer.pinged > s.heard }
+func (t *attempt) silent() bool { return t.pipe.attached() && t.pinged > t.pipe.heard }
 
-func (s *Stream) nextHello() time.Duration {
-	d := s.dialer
-	timeout, waited := max(s.m.timeout(), d.roundTrip*3/2), d.last-max(s.heard, min(d.wayAt, d.last))
-	due := d.last + max(timeout, min(waited/2, s.longestGap()))
-	switch {
-	case d.hurried && len(s.attachments) > 0:
-		due = d.last + retryGap
-	case d.hurried, len(s.attachments) == 0 && d.hellos == 0:
-		due = 0
-	case len(s.attachments) == 0:
-		gap := longestWait
-		if d.misled > 1 || d.misled > 0 && s.established { // the holder that it needs may be back, but only one pick in several leads to it
-			gap = min(gap, s.longestGap())
-		}
-		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), gap)
-	case !s.attached():
-		due = max(due, d.landAt) // one hello to a place
-	case !s.canTake():
-		return sched.Never
-	case s.silent() && d.hellos == 0:
-		due = d.pinged + timeout
-	case s.silent():
-	case s.attachments[0].partial == 0:
-		return sched.Never
-	default:
-		// A trickle shows a queue, and is no progress. Another path may have a shorter one.
-		due = max(s.attachments[0].slowSince, d.last) + sched.Doubled(max(timeout, longestWait), d.trickles, maxSilence)
+// cutOff reports whether something on the way may be cutting the stream's pages off.
+func (t *attempt) cutOff() bool { return t.silent() || t.breaks.count > 1 }
+
+// takePing reports whether a ping is due, which must then be sent.
+func (t *attempt) takePing() bool {
+	now := t.m.Loop.Now()
+	if now < t.nextPing() {
+		return false
 	}
-	if call := max(d.dialled+lastCallsFrom, d.last+max(lastCallGap, timeout)); d.away && !s.established && call < d.dialled+promised {
-		due = min(due, max(call, d.landAt))
-	}
-	return max(due, d.notBefore)
+	t.pinged = now
+	return true
 }
 
-// retry counts the stream's hellos since it last heard, and its attachments that stalled.
-// A flow that was closed in use, or is merely queued, has met no dropper, so the first to follow is like a first try.
-func (s *Stream) retry() int {
-	d := s.dialer
-	switch retry := max(0, d.hellos-d.misled) + max(d.stalls, d.breaks.count-1); {
-	case s.silent():
-		return retry + 1
-	case s.attached():
-		return retry + d.trickles
-	default:
-		return retry
+// takeHello reports whether a hello is due and has a place, and chooses its pick. Either sent or foundNoWay must follow.
+func (t *attempt) takeHello() bool {
+	t.landIfLate()
+	if t.m.Loop.Now() < t.nextHello() || !t.fly() {
+		return false
 	}
-}
-
-// try sends the hello that is due, if there is a claim and a way.
-func (s *Stream) try() {
-	m, d, now := s.m, s.dialer, s.m.Loop.Now()
 	// Silence may be a dead holder's. But if it is a queue, a second holder would send the page too.
-	if n := len(s.attachments); n > 0 && !s.attachments[n-1].ready && s.attachments[n-1].pick == d.pick && d.hellos%2 == 0 {
-		d.pick++
+	if all := t.pipe.attachments; len(all) > 0 && !all[len(all)-1].ready && t.hellos%2 == 0 {
+		t.picks.leave(all[len(all)-1].pick)
 	}
-	if len(d.unheard) > 0 && !s.established && !d.hasFurtherPicks() {
-		d.pick, d.scouts = d.unheard[int(s.attempt)%len(d.unheard)], 0
+	if !t.pipe.established {
+		t.picks.returnToUnheard(t.count)
 	}
-	d.hurried = false
-	current, known := m.Lookup(s.link.Block)
-	if !known || !s.attach(current) {
-		d.notBefore, d.wayAt = now+m.timeout(), sched.Never
-		s.land()
-		return
+	t.hurried = false
+	return true
+}
+
+// deadline gives up a place that the stream has no use for, and returns when something is next due.
+func (t *attempt) deadline() time.Duration {
+	if t.place.flying && t.place.landAt == 0 {
+		t.land()
 	}
-	scouts := s.scout(current)
-	m.Counts.Hellos, m.Counts.Retries = m.Counts.Hellos+uint64(scouts), m.Counts.Retries+uint64(scouts)
-	if d.landAt == 0 {
-		d.tookOff, d.landAt = now, now+d.window.stay(m.timeout())
+	if t.place.flying {
+		return min(t.nextPing(), t.nextHello(), t.place.landAt)
 	}
-	d.hellos, d.last, d.notBefore, d.wayAt = d.hellos+1+scouts, now, 0, min(d.wayAt, now)
-	m.Counts.Hellos++
-	if s.attempt != 1 {
-		m.Counts.Retries++
-		d.window.missed = true
-	}
-	if s.attached() {
-		m.Counts.Stalls++
+	return min(t.nextPing(), t.nextHello())
+}
+
+// try describes the hello that takeHello has allowed.
+func (t *attempt) try() Try {
+	refused := len(t.picks.refusals) > 0
+	return Try{
+		Retry:      max(0, t.hellos-t.misled) + max(t.stalls, t.breaks.count-1) + retries[t.state()].failed(t),
+		Unanswered: t.place.window.cuts,
+		Pick:       t.picks.pick,
+		Stalled:    t.cutOff(),
+		// Once some holder has shown that it will not do, heralds must pass over none. That also has
+		// them agree on where each pick leads, since they differ in which holders have just failed them.
+		Resumes:    t.pipe.established && t.misled > 0 || !t.pipe.established && refused,
+		TurnedAway: refused,
+		Away:       t.away,
+		First:      t.count == 0,
 	}
 }

@@ -158,7 +158,7 @@ func TestAHolderThatHasHadToCatchUpIsSoonFound(t *testing.T) {
 			return way
 		}
 		stream := r.reader.Dial(claim.Link{}, Service{}, nil)
-		stream.dialer.away = true // as its herald says
+		stream.dialer.attempt.away = true // as its herald says
 		r.step(back)
 		away = false
 		if r.step(7 * second / 2); !stream.Established() || hellos > 11 {

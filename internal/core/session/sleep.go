@@ -5,21 +5,27 @@ import "time"
 // Slept says that the machine has slept for so long, while the loop's clock stood still.
 func (m *Manager) Slept(length time.Duration) {
 	for _, s := range m.streams {
-		if s.unanswered() {
-			s.dialer.slept += length
-			m.Loop.Wake(&s.task)
+		if s.dialer != nil {
+			s.dialer.sleep(length)
 		}
 	}
 }
 
+func (d *dialer) sleep(length time.Duration) {
+	if d.unanswered() {
+		d.slept += length
+		d.pipe.wake()
+	}
+}
+
 // unanswered reports whether a holder that the reader has not heard from may have acted on the stream.
-func (s *Stream) unanswered() bool { return s.dialer != nil && !s.established && s.sent > 0 }
+func (d *dialer) unanswered() bool { return !d.pipe.established && d.pipe.sent > 0 }
 
 // tendUnanswered ends such a stream before that holder can have forgotten it, and would take it for new.
-func (s *Stream) tendUnanswered() {
-	if until := s.heard + maxSilence - s.dialer.slept; s.m.Loop.Now() < until {
-		s.m.Loop.By(&s.task, until)
+func (d *dialer) tendUnanswered() {
+	if until := d.pipe.heard + maxSilence - d.slept; d.m.Loop.Now() < until {
+		d.pipe.wakeBy(until)
 	} else {
-		s.finish(ErrUnanswered)
+		d.pipe.finish(ErrUnanswered)
 	}
 }

@@ -21,38 +21,44 @@ const (
 )
 
 // ackDue reports whether the other end has much news to hear, or has long waited for some.
-func (s *Stream) ackDue() bool {
-	// A reader's program that has read an end mostly closes at once, and its own end can take the ack along.
-	// But one that wants a receipt stays, and its ack asks for that; see ackKind.
-	if company := s.endedAt + gatherFor; s.dialer != nil && !s.wantsReceipt && s.inEnded && !s.outEnded && s.m.Loop.Now() < company {
-		s.m.Loop.By(&s.task, company)
-		return false
-	}
-	now := s.progress()
-	news := max(now.Received-s.told.Received, now.Consumed-s.told.Consumed)
+func (p *pipe) ackDue() bool {
+	now := p.progress()
+	news := max(now.Received-p.told.Received, now.Consumed-p.told.Consumed)
 	much := max(ackEvery, min(now.Received/4, uint64(now.Window/4), mostUnacked))
-	ended := s.inEnded && now.Received > s.told.Received
-	if s.ackOwed || ended || news >= much || news > 0 && s.m.Loop.Now() >= s.spoke+quiet {
+	ended := p.inEnded && now.Received > p.told.Received
+	if p.ackOwed || ended || news >= much || news > 0 && p.loop.Now() >= p.spoke+quiet {
 		return true
 	}
 	if news >= ackEvery {
-		s.m.Loop.By(&s.task, s.spoke+quiet)
+		p.wakeBy(p.spoke + quiet)
 	}
 	return false
 }
 
 // gathers reports whether the unsent bytes should wait for more.
-func (s *Stream) gathers(a *attachment) bool {
-	if a.sent >= s.written() || s.written()-a.sent >= largeRecord || s.outEnded || s.written() == s.expected {
+func (p *pipe) gathers(a *attachment) bool {
+	if a.sent >= p.written() || p.written()-a.sent >= largeRecord || p.outEnded || p.written() == p.expected {
 		return false
 	}
-	now := s.m.Loop.Now()
-	if s.answered != s.received {
-		s.answered, s.pieces = s.received, sched.Budget{}
+	now := p.loop.Now()
+	if p.answered != p.received {
+		p.answered, p.smallWrites = p.received, sched.Budget{}
 	}
-	if s.pieces.Take(now, gatherFor, freePieces) {
+	if p.smallWrites.Take(now, gatherFor, freePieces) {
 		return false
 	}
-	s.m.Loop.By(&s.task, now+gatherFor)
+	p.wakeBy(now + gatherFor)
+	return true
+}
+
+// holdsAck reports whether an ack should wait for company. A reader's program that has read an end mostly closes at once,
+// and its own end can take the ack along. But one that wants a receipt stays, and its ack asks for that; see ackKind.
+func (d *dialer) holdsAck() bool {
+	p := d.pipe
+	company := p.endedAt + gatherFor
+	if d.wantsReceipt || !p.inEnded || p.outEnded || d.m.Loop.Now() >= company {
+		return false
+	}
+	p.wakeBy(company)
 	return true
 }

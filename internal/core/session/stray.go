@@ -11,39 +11,36 @@ import (
 
 // Reopen writes the bytes with which the first stream of its family began, to one that DialAnother has just returned.
 func (s *Stream) Reopen(opening []byte) {
-	s.dialer.search.repeats = uint16(min(len(opening), MaxEarly))
-	s.out.Write(opening)
-	s.hold(len(opening))
-}
-
-// askForStray is for the hellos of a stream from DialAnother, until one has been answered.
-func (s *Stream) askForStray(h *hello) {
-	if search := s.dialer.search; search != nil && search.repeats > 0 {
-		h.Repeats, h.Resume = search.repeats, ticket{Holder: search.beside}
-		s.sent = max(s.sent, uint64(search.repeats))
-	}
+	s.dialer.opening.repeat(len(opening))
+	s.queue(opening)
 }
 
 // adoptStray gives a new stream's hello the stray that it asks for, if there is one. The reader still counts on its stream at the holder beside.
-func (m *Manager) adoptStray(h *hello, beside [8]byte, link claim.Link, holder *Holder) *Stream {
+func (m *Manager) adoptStray(h *hello, beside [8]byte, link claim.Link, holder *Holder) *visitor {
 	if h.Repeats == 0 || m.repetition(link.Block, h.Service) == AtAnyHolder {
 		return nil
 	}
-	at := slices.IndexFunc(m.pool.visitors, func(s *Stream) bool {
-		return s.id.familyKey() == h.ID.familyKey() && s.err == nil && !s.established && s.carryUntil == 0 && s.ticket.Holder != beside &&
-			s.link == link && s.service == h.Service && s.received == uint64(h.Repeats)
+	at := slices.IndexFunc(m.pool.visitors, func(v *visitor) bool {
+		return v.id.familyKey() == h.ID.familyKey() && v.pipe.err == nil && !v.pipe.established && v.carryUntil == 0 && v.ticket.Holder != beside &&
+			v.link == link && v.service == h.Service && v.pipe.received == uint64(h.Repeats)
 	})
 	if at < 0 {
 		return nil
 	}
-	s := m.pool.visitors[at]
-	s.detachAll()
-	delete(m.accepted, s.id)
-	m.served.add(s.id, m.Loop.Now())
-	m.replays.spend(s.id, s.visitor.stamp, m.Clock.Unix())
-	s.id, m.accepted[h.ID], s.visitor.offered, s.visitor.reopens = h.ID, s, nil, true
-	s.issueTicket(holder)
-	return s
+	v := m.pool.visitors[at]
+	v.pipe.detachAll()
+	delete(m.accepted, v.id)
+	m.served.add(v.id, m.Loop.Now())
+	m.replays.spend(v.id, v.stamp, m.Clock.Unix())
+	m.accepted[h.ID] = v
+	v.rename(h.ID, holder)
+	return v
+}
+
+// rename makes a stray the holder's half of its takeover.
+func (v *visitor) rename(id streamID, holder *Holder) {
+	v.id, v.offered, v.reopens = id, nil, true
+	v.issueTicket(holder)
 }
 
 func (m *Manager) repetition(block claim.Address, service Service) Repetition {

@@ -64,7 +64,7 @@ func TestAHolderKnowsWhenATakeoverWouldRepeatAStrayHello(t *testing.T) {
 		default:
 			_, _ = other.Write([]byte(strayRequest)) // a later request
 		}
-		if r.step(second); (len(r.accepted) == 2) != c.reopens || c.reopens && len(other.dialer.refusals) == 0 {
+		if r.step(second); (len(r.accepted) == 2) != c.reopens || c.reopens && len(other.dialer.attempt.picks.refusals) == 0 {
 			t.Errorf("%+v: the programs have had %d visitors, and the takeover has %v", c, len(r.accepted), other.Err())
 		}
 	}
@@ -85,7 +85,7 @@ func TestAHolderRemembersATakeoverThatWasGivenUpBeforeItsReply(t *testing.T) {
 	}
 	other := s.DialAnother(s, first)
 	other.Reopen([]byte(strayRequest))
-	if r.step(second); len(r.accepted) != 2 || len(other.dialer.refusals) == 0 {
+	if r.step(second); len(r.accepted) != 2 || len(other.dialer.attempt.picks.refusals) == 0 {
 		t.Errorf("the programs have had %d visitors, and the takeover has %v", len(r.accepted), other.Err())
 	}
 }
@@ -122,7 +122,7 @@ func TestAHolderRemembersAStrayHelloLongAfterItsStreamHasEnded(t *testing.T) {
 	r.step(600 * second)
 	other := s.DialAnother(s)
 	other.Reopen([]byte(strayRequest))
-	if r.step(5 * second); len(r.accepted) != 2 || len(other.dialer.refusals) == 0 {
+	if r.step(5 * second); len(r.accepted) != 2 || len(other.dialer.attempt.picks.refusals) == 0 {
 		t.Errorf("the programs have had %d visitors, and the takeover has %v", len(r.accepted), other.Err())
 	}
 }

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
-
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
@@ -84,32 +82,18 @@ type visits struct {
 // Open is Dial for a stream that may be part of a visit. It takes the early part of first.
 func (m *Manager) Open(link claim.Link, service Service, first []byte, opening Opening) *Stream {
 	s := m.Dial(link, service, first[:opening.Early])
-	d := s.dialer
-	d.private, d.user = opening.Private, opening.User
-	if opening.Apart {
-		d.user = ""
-	}
-	if v := m.visits.own[visitName{link, d.user}]; opening.Continues && m.Loop.Now() < v.until {
-		d.visit, d.pick = v, v.pick
-	} else if d.user != "" {
-		_, _ = m.Source.Read(d.visit.id[:])
+	if pick, continued := s.dialer.opening.join(m, link, opening); continued {
+		s.Prefer(pick)
 	}
 	return s
 }
 
-// takeVisitKey has the next stream of the same user follow this one.
-func (s *Stream) takeVisitKey(a *attachment, body []byte) error {
-	m, d, key := s.m, s.dialer, new(visitKey)
-	if _, ok := fixed.Cut(body, key); !ok || d == nil {
-		return errRecord
-	}
-	name := visitName{s.link, d.user}
-	if _, known := m.visits.own[name]; d.user != "" && (known || len(m.visits.own) < maxVisits) {
-		// Only the stream that was told so hands on that there is no key, so the one after the next tries a box again.
-		m.visits.own[name] = lastVisit{d.visit.id, a.pick, key, d.toldNoKey, a.began + visitLasts}
+// noteVisit keeps what a stream hands on, if there is room.
+func (m *Manager) noteVisit(name visitName, v lastVisit) {
+	if _, known := m.visits.own[name]; known || len(m.visits.own) < maxVisits {
+		m.visits.own[name] = v
 		m.Loop.By(&m.visits.aging, m.Loop.Now()+visitLasts)
 	}
-	return nil
 }
 
 // newVisitKey returns one that only encrypts. It admits nobody, so it may go to a reader whose pass has not been seen.

@@ -1,25 +1,10 @@
 package session
 
 import (
+	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
-)
-
-// What a visitor is taken to cost, in bytes.
-const (
-	stateCost    = 2 << 10   // a stream, and each of its attachments
-	programCost  = 32 << 10  // goroutines and a socket; as much again behind a full queue
-	datagramCost = 128 << 10 // buffers for the largest datagram, both ways
-
-	// pageSize is the part of an answer that links send first.
-	pageSize = 80 << 10
-
-	// slowestRate is the least that counts as progress, in bytes a second.
-	slowestRate = 4 << 10
-	// A visitor earns this many bytes of buffer for each one that it takes.
-	earnedGain = 4
 )
 
 // visitState says how far the holder has come with a visitor.
@@ -31,34 +16,15 @@ const (
 	evicted                   // all that is left is its flows, with a reset on the way
 )
 
-// group is visitors that have one share of the pool between them.
-type group struct {
-	block, herald, entry claim.Address
-	pass                 claim.Pass
-}
-
-// origin is all that a holder knows of where a reader comes from. One reader's hellos
-// come by every herald, so its source tells it from others best. But a source is
-// the reader's own word, so it can only narrow what the entrance allows.
-type origin struct {
-	entrance group // the block and the herald
-	source   group // the block, the link's pass and the entry
-}
-
-func originOf(h *opened, block, herald claim.Address) origin {
-	from := origin{group{block: block, herald: herald}, group{block: block, entry: h.Note.entry(), pass: h.Pass}}
-	if from.source.entry == (claim.Address{}) {
-		return from.byEntrance()
-	}
-	return from
-}
-
-// byEntrance leaves out what the reader has said.
-func (o origin) byEntrance() origin { return origin{o.entrance, o.entrance} }
-
-// visitor is the holder's half of a stream.
+// visitor is the holder's half of a stream. It takes the hellos that reach it, and has a standing in the pool, which admits it and paces its answers.
 type visitor struct {
-	seedShown, seedSpent int // the depth of the deepest seed in any hello, and in one under an earlier claim
+	*terms
+	m      *Manager
+	stream *Stream
+	pipe   *pipe
+
+	attempt              uint32 // the number of the newest hello
+	seedShown, seedSpent int    // the depth of the deepest seed in any hello, and in one under an earlier claim
 
 	state   visitState
 	from    origin
@@ -94,6 +60,182 @@ type visitor struct {
 	asked      uint64 // offset at which an ack was last asked for
 }
 
+func (v *visitor) run() {
+	p := v.pipe
+	if v.state == evicted {
+		v.part()
+	}
+	if p.err == nil {
+		v.receive()
+	}
+	if p.err == nil {
+		v.m.pool.admit(v, false)
+	}
+	if p.err == nil && v.carryUntil != 0 {
+		v.tendCarry(p, false)
+	}
+	if p.err == nil {
+		v.send()
+		v.m.pool.settle(v)
+		v.watch()
+	}
+	p.tendBreak()
+}
+
+// receive handles what has arrived on every attachment, and drops the broken ones.
+func (v *visitor) receive() {
+	p := v.pipe
+	for _, a := range slices.Clone(p.attachments) {
+		for p.err == nil && p.canTake() {
+			record, ok := a.channel.Next()
+			if !ok {
+				if a.channel.End.Closed() {
+					p.drop(a)
+				}
+				break
+			}
+			if v.handle(a, record) != nil {
+				v.leave(recordReset, ErrReset)
+			}
+		}
+	}
+}
+
+func (v *visitor) handle(a *attachment, record []byte) (err error) {
+	if len(record) == 0 {
+		return errRecord
+	}
+	p, before := v.pipe, v.pipe.received
+	v.offered, v.carryUntil = nil, 0
+	p.hear(a)
+	switch record[0] {
+	case recordMissed:
+		err = v.takeMiss(record[1:])
+	case recordWantReceipt:
+		p.oweReceipt()
+	default:
+		err = p.handle(a, record)
+	}
+	if record[0] == recordData && p.received > before && v.begun && p.sent == p.written() {
+		v.asksAgain(p.heard)
+	}
+	return err
+}
+
+func (v *visitor) send() {
+	p := v.pipe
+	if p.ackDue() {
+		p.sendAck(recordAck)
+	}
+	if !p.attached() {
+		return
+	}
+	a := p.attachments[0]
+	upTo := v.sendOrders(a)
+	if upTo > a.sent || !v.shelves() {
+		p.announce(a)
+	}
+	p.send(a, upTo, v.turn)
+	if p.sent == p.written() && p.sent > v.asked && v.wantsAck() {
+		v.asked = p.sent
+		p.sendAck(recordPing)
+	}
+}
+
+// watch finishes a stream that is complete or abandoned, and otherwise sets the alarm.
+func (v *visitor) watch() {
+	p, now := v.pipe, v.m.Loop.Now()
+	giveUp := p.heard + maxSilence
+	if !p.established && v.waiting() {
+		giveUp = p.heard + confirmWait
+	}
+	switch {
+	case p.complete() && !p.staysForReceipt():
+		v.leave(recordReset, ErrClosed)
+	case now >= giveUp && v.waiting(): // its reader may only have been paused, and can then start again
+		v.leave(recordElsewhere, ErrUnreachable)
+	case now >= giveUp:
+		p.finish(ErrUnreachable)
+	default:
+		p.wakeBy(giveUp)
+	}
+}
+
+func (v *visitor) readRequest(data []byte) (int, error) {
+	if v.repeatsRequest() {
+		v.refuse()
+	}
+	n, err := v.pipe.read(data)
+	if n > 0 && !v.read {
+		v.read = true
+		v.noteRequest()
+	}
+	return n, err
+}
+
+func (v *visitor) writeAnswer(data []byte) (int, error) {
+	n, err := v.pipe.write(data)
+	if err == nil && len(data) > 0 && v.cramped != (n < len(data)) {
+		v.cramped = n < len(data)
+		v.pipe.wake()
+	}
+	return n, err
+}
+
+func (v *visitor) refuse() {
+	record := recordRefuse
+	if v.read {
+		record = recordReset // what was read must not reach a second holder
+	}
+	v.pipe.stopReading()
+	v.leave(record, ErrClosed)
+}
+
+func (v *visitor) sendOn() {
+	record := recordGone
+	if !v.read && v.pipe.written() == 0 {
+		record = recordElsewhere
+	}
+	v.pipe.stopReading()
+	v.leave(record, ErrClosed)
+}
+
+func (v *visitor) leave(record byte, err error) {
+	m, now := v.m, v.m.Loop.Now()
+	switch {
+	case record == recordRefuse:
+		m.refused.add(v.ticket.key(), now)
+	case record == recordElsewhere, record == recordFull:
+		m.sentAway.add(v.ticket.key(), now)
+	case record == recordReset && v.stops() && !m.revoked.has(v.id, now):
+		record = recordGone // another holder may be asked in place of one that stops
+	}
+	if m.leaving.cutsShort(v) {
+		v.pipe.detachAll()
+	}
+	v.pipe.tell(record)
+	m.leaving.keepFlows(v.pipe)
+	v.pipe.finish(err)
+}
+
+func (v *visitor) forget() {
+	m := v.m
+	m.forget(v.stream)
+	delete(m.accepted, v.id)
+	m.pool.reviewSoon()
+	if v.read || v.pipe.in.Len() > 0 { // which its program may still read
+		m.served.add(v.id, m.Loop.Now())
+	}
+	if v.read {
+		v.noteRequest()
+	}
+	if v.state != waiting && v.stamp != 0 {
+		m.replays.spend(v.id, v.stamp, m.Clock.Unix())
+	}
+}
+
+func (*visitor) mayRestart() bool { return false }
+
 func (v *visitor) become(state visitState, now time.Duration) {
 	v.state, v.since, v.paidTo = state, now, now
 }
@@ -104,124 +246,52 @@ func (v *visitor) asksAgain(now time.Duration) {
 	v.overtook, v.overtakes = v.overtook || v.overtakes, false
 }
 
-// OutOfTouch reports whether a visitor's reader may have sent bytes that an outage holds up: it has missed a ping, or only just resumed.
-func (s *Stream) OutOfTouch() bool {
-	const pingDue = longestWait + freshFor
-	now, n := s.m.Loop.Now(), len(s.attachments)
-	return s.err == nil && (n == 0 || now >= s.heard+pingDue || now < s.attachments[n-1].began+pingDue)
-}
-
-// KeepsUp reports whether the reader's program takes what reaches its router. Only the way there is then slow.
-func (s *Stream) KeepsUp() bool { return s.err == nil && s.acked <= s.peerConsumed+leastWindow/2 }
-
-func (s *Stream) waiting() bool { return s.visitor != nil && s.visitor.state == waiting }
+func (v *visitor) waiting() bool { return v.state == waiting }
 
 // queued reports whether a visitor waits for room alone. It is no replay: its
 // hello was fresh, or its reader has used the keys of this handshake.
-func (s *Stream) queued() bool {
-	return s.waiting() && s.err == nil && len(s.attachments) > 0 && (s.established || s.visitor.earlyStamp != 0)
+func (v *visitor) queued() bool {
+	return v.waiting() && v.pipe.err == nil && len(v.pipe.attachments) > 0 && (v.pipe.established || v.earlyStamp != 0)
 }
 
 // gone is later than finished: a reader can finish a stream at will, and leave its program stuck.
-func (s *Stream) gone() bool { return s.err != nil && s.closed && len(s.attachments) == 0 }
-
-func (s *Stream) idle() bool {
-	return !s.waiting() && !s.closed && s.err == nil && !s.visitor.cramped && s.in.Len()+s.out.Len() <= leastBuffer
-}
-
-// load returns what a visitor takes of the pool.
-func (s *Stream) load() load {
-	if s.waiting() {
-		return load{places: 1}
-	}
-	l, v := load{memory: s.memory()}, s.visitor
-	switch {
-	case s.err != nil:
-	case v.pacer != nil, !s.attached() && s.m.Loop.Now() < v.resumesBy:
-		l[backlog] = l[memory]
-	case v.reserved:
-		l[backlog] = pageSize
-	}
-	return l
-}
-
-// memory estimates the bytes that a visitor takes, here and in the daemon.
-func (s *Stream) memory() int {
-	cost := stateCost + s.in.Len() + s.out.own()
-	for _, a := range s.attachments {
-		cost += stateCost + a.channel.End.Unsent()
-	}
-	if !s.closed {
-		cost += programCost
-		if s.visitor.cramped || s.in.Len() > 0 {
-			cost += programCost
-		}
-		if s.visitor.cramped {
-			cost += max(0, 2*programCost-s.out.Len()) // held up by a window, it has its bytes in the program
-		}
-		if s.service.Kind == UDP {
-			cost += datagramCost
-		}
-	}
-	return cost
+func (v *visitor) gone() bool {
+	return v.pipe.err != nil && v.pipe.closed && len(v.pipe.attachments) == 0
 }
 
 // wantsAck reports whether the holder is held up by fewer bytes than a reader
 // acknowledges unasked.
-func (s *Stream) wantsAck() bool {
-	return s.visitor.cramped && s.room() <= 0
-}
-
-// lag is how far a visitor is behind slowestRate.
-func (s *Stream) lag() time.Duration { return s.m.Loop.Now() - s.visitor.paidTo }
-
-func (s *Stream) stalled() bool { return s.lag() >= freshFor }
-
-// moved credits a visitor with bytes that its reader or its program has taken.
-// They are counted, so that a trickle does not pass for progress.
-func (s *Stream) moved(n int) {
-	if v, now := s.visitor, s.m.Loop.Now(); v != nil && n > 0 {
-		v.paidTo = min(now, max(v.paidTo, now-longestWait)+time.Duration(n)*time.Second/slowestRate)
-	}
+func (v *visitor) wantsAck() bool {
+	return v.cramped && v.pipe.room() <= 0
 }
 
 // evict takes one step towards being rid of a visitor. One that was served keeps
 // its flows for now, so that the reset waits behind the bytes on their way: if the
 // line is why it stalled, its reader would otherwise start again ahead of others.
-func (s *Stream) evict() {
-	switch s.visitor.state {
+func (v *visitor) evict() {
+	switch v.state {
 	case waiting:
-		s.leave(recordElsewhere, ErrReset)
+		v.leave(recordElsewhere, ErrReset)
 	case served:
-		s.visitor.become(evicted, s.m.Loop.Now())
-		s.stopReading()
-		flows := s.attachments
-		s.attachments = nil
-		s.finish(ErrReset)
-		for _, a := range flows {
-			a.channel.Send(append(s.m.buffer(), recordReset))
-		}
-		s.attachments = flows
-		s.m.Loop.Wake(&s.task)
+		v.become(evicted, v.m.Loop.Now())
+		v.pipe.stopReading()
+		v.pipe.finishBehind(ErrReset)
+		v.pipe.wake()
 	case evicted:
-		s.detachAll()
+		v.pipe.detachAll()
 	}
 }
 
 // part closes an evicted visitor's flows once the reset has had its time.
-func (s *Stream) part() {
-	until := s.visitor.since + confirmWait
-	s.detach(func(a *attachment) bool {
-		return a.channel.End.Closed() || a.channel.End.Buffered() > leastBuffer || s.m.Loop.Now() >= until
+func (v *visitor) part() {
+	until := v.since + confirmWait
+	v.pipe.detach(func(a *attachment) bool {
+		return a.channel.End.Closed() || a.channel.End.Buffered() > leastBuffer || v.m.Loop.Now() >= until
 	})
-	s.m.pool.reviewSoon()
-	if len(s.attachments) > 0 {
-		s.m.Loop.At(&s.task, until)
+	v.m.pool.reviewSoon()
+	if len(v.pipe.attachments) > 0 {
+		v.m.Loop.At(&v.pipe.task, until)
 	} else {
-		s.m.Loop.At(&s.task, sched.Never)
+		v.m.Loop.At(&v.pipe.task, sched.Never)
 	}
 }
-
-// Evicted reports whether the holder has broken off this stream for want of
-// memory. Its program must then let go of all that it keeps for it.
-func (s *Stream) Evicted() bool { return s.visitor != nil && s.visitor.state == evicted }

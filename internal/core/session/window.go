@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
@@ -37,7 +38,7 @@ type window struct {
 	turn       int
 	flying     int
 	queued     int           // of those that are waiting, the ones that have not ended
-	waiting    []*Stream     // by when they last heard, the latest last
+	waiting    []*attempt    // by when they last heard, the latest last
 	quickest   time.Duration // answer
 	began      time.Duration
 	answeredAt time.Duration
@@ -49,57 +50,93 @@ type window struct {
 	fullSince, fullUntil time.Duration // the spell in which holders have had no room; see foundFull
 }
 
-func (s *Stream) joinWindow() {
-	w := s.m.windows[s.link]
-	if w == nil {
-		w = &window{size: firstWindow, began: s.m.Loop.Now()}
-		s.m.windows[s.link] = w
-	}
-	w.streams, s.dialer.window = w.streams+1, w
+// place is one attempt's standing in its window.
+type place struct {
+	link   claim.Link
+	window *window
+
+	flying  bool          // it has a place
+	tookOff time.Duration // when it sent its first hello from there
+	landAt  time.Duration // when it loses the place if it has had no answer; 0 until it has sent a hello
+
+	queued               bool // it waits for a place
+	queuedAt, dequeuedAt time.Duration
 }
 
-func (s *Stream) leaveWindow() {
-	s.dequeue()
-	s.land()
-	w := s.dialer.window
+func (t *attempt) joinWindow(link claim.Link) {
+	w := t.m.windows[link]
+	if w == nil {
+		w = &window{size: firstWindow, began: t.m.Loop.Now()}
+		t.m.windows[link] = w
+	}
+	w.streams++
+	t.place = place{link: link, window: w}
+}
+
+func (t *attempt) leaveWindow() {
+	t.dequeue()
+	t.land()
+	w := t.place.window
 	w.streams--
 	if w.streams == 0 {
-		delete(s.m.windows, s.link)
+		delete(t.m.windows, t.place.link)
 	}
 }
 
 // fly takes a place in the window. If there is none, the stream is woken when it has been given one.
-func (s *Stream) fly() bool {
-	d, w := s.dialer, s.dialer.window
+func (t *attempt) fly() bool {
+	at, w := &t.place, t.place.window
 	switch {
-	case d.flying || d.queued:
+	case at.flying || at.queued:
 	case w.flying < w.size:
-		d.flying, w.flying = true, w.flying+1
+		at.flying, w.flying = true, w.flying+1
 	default:
 		if len(w.waiting) > 2*w.streams {
 			w.dropFinished()
 		}
-		i, _ := slices.BinarySearchFunc(w.waiting, s.heard+1, func(other *Stream, at time.Duration) int { return cmp.Compare(other.heard, at) })
-		d.queued, d.queuedAt, w.waiting = true, s.m.Loop.Now(), slices.Insert(w.waiting, i, s)
+		i, _ := slices.BinarySearchFunc(w.waiting, t.pipe.heard+1, func(other *attempt, heard time.Duration) int { return cmp.Compare(other.pipe.heard, heard) })
+		at.queued, at.queuedAt, w.waiting = true, t.m.Loop.Now(), slices.Insert(w.waiting, i, t)
 		w.queued++
 	}
-	return d.flying
+	return at.flying
+}
+
+// takeOff starts the stay of a place, with its first hello.
+func (t *attempt) takeOff() {
+	if at, now := &t.place, t.m.Loop.Now(); at.landAt == 0 {
+		at.tookOff, at.landAt = now, now+at.window.stay(t.m.timeout())
+	}
+}
+
+// stayLonger starts that stay again.
+func (t *attempt) stayLonger() {
+	if at := &t.place; at.landAt != 0 {
+		at.landAt = t.m.Loop.Now() + at.window.stay(t.m.timeout())
+	}
+}
+
+// landIfLate ends a stay that has brought no answer.
+func (t *attempt) landIfLate() {
+	if at, now := &t.place, t.m.Loop.Now(); at.flying && at.landAt != 0 && now >= at.landAt {
+		at.window.late(at.tookOff, now)
+		t.land()
+	}
 }
 
 // land gives up the stream's place. Fresh streams get places first, so that in an
 // overload some are quick, but none waits for ever.
-func (s *Stream) land() {
-	w := s.dialer.window
-	if s.dialer.flying {
-		s.dialer.flying, s.dialer.landAt, w.flying = false, 0, w.flying-1
+func (t *attempt) land() {
+	at, w := &t.place, t.place.window
+	if at.flying {
+		at.flying, at.landAt, w.flying = false, 0, w.flying-1
 	}
 	for len(w.waiting) > 0 && w.flying < w.size {
-		i := w.next(s.m.Loop.Now())
+		i := w.next(t.m.Loop.Now())
 		next := w.waiting[i]
 		w.waiting = slices.Delete(w.waiting, i, i+1)
 		next.dequeue()
-		if next.err == nil && next.fly() {
-			s.m.Loop.Wake(&next.task)
+		if next.pipe.err == nil && next.fly() {
+			next.pipe.wake()
 		}
 	}
 }
@@ -109,25 +146,22 @@ func (s *Stream) land() {
 func (w *window) next(now time.Duration) int {
 	w.turn++
 	if now < w.fullUntil {
-		resumes := func(s *Stream) bool { return s.Established() && (s.dialer.hellos == 0 || w.turn%2 == 1) }
+		resumes := func(t *attempt) bool { return t.pipe.established && (t.hellos == 0 || w.turn%2 == 1) }
 		if i := slices.IndexFunc(w.waiting, resumes); i >= 0 {
 			return i
 		}
 	}
 	if w.turn%oldestEvery == 0 {
-		return slices.Index(w.waiting, slices.MinFunc(w.waiting, func(a, b *Stream) int { return cmp.Compare(a.dialer.queuedAt, b.dialer.queuedAt) }))
+		return slices.Index(w.waiting, slices.MinFunc(w.waiting, func(a, b *attempt) int { return cmp.Compare(a.place.queuedAt, b.place.queuedAt) }))
 	}
 	return len(w.waiting) - 1
 }
 
-func (s *Stream) dequeue() {
-	if d := s.dialer; d.queued {
-		d.queued = false
-		d.window.queued--
-		if d.search != nil {
-			d.search.since = s.m.Loop.Now()
-		}
-		s.m.Counts.HeldBack += s.m.Loop.Now() - d.queuedAt
+func (t *attempt) dequeue() {
+	if at, now := &t.place, t.m.Loop.Now(); at.queued {
+		at.queued, at.dequeuedAt = false, now
+		at.window.queued--
+		t.m.Counts.HeldBack += now - at.queuedAt
 	}
 }
 
@@ -149,10 +183,9 @@ func (m *Manager) tendBacklog(w *window) {
 	if now < m.behindAt+clearWithin {
 		return
 	}
-	for _, s := range slices.Clone(w.waiting) {
-		// One from DialAnother continues work that has begun.
-		if d := s.dialer; backlog > keptWaiting && s.attempt == 0 && d.search == nil && d.queued && now >= d.dialled+shedAfter {
-			s.finish(ErrOverloaded)
+	for _, t := range slices.Clone(w.waiting) {
+		if backlog > keptWaiting && t.count == 0 && !t.continues && t.place.queued && now >= t.dialled+shedAfter {
+			t.pipe.finish(ErrOverloaded)
 			backlog--
 		}
 	}
@@ -160,8 +193,10 @@ func (m *Manager) tendBacklog(w *window) {
 }
 
 func (w *window) dropFinished() {
-	w.waiting = slices.DeleteFunc(w.waiting, func(s *Stream) bool { return s.err != nil })
+	w.waiting = slices.DeleteFunc(w.waiting, func(t *attempt) bool { return t.pipe.err != nil })
 }
+
+func (w *window) noteRetry() { w.missed = true }
 
 // answered takes the round trip of a hello that a holder has taken on, and reports whether that has ended an outage.
 func (w *window) answered(sent, now time.Duration) (recovered bool) {
@@ -197,6 +232,14 @@ func (w *window) late(sent, now time.Duration) {
 	if sent >= w.cutAt && w.timelyAt < sent+w.quickest {
 		w.size, w.cutAt, w.cuts = max(min(w.size, w.flying)/2, fewestInTurn), now, w.cuts+1
 	}
+}
+
+// foundFull halves the window, and begins or prolongs the spell in which holders have no room.
+func (w *window) foundFull(now time.Duration) {
+	if now >= w.fullUntil {
+		w.fullSince = now
+	}
+	w.size, w.fullUntil = max(min(w.size, w.flying)/2, fewestInTurn), now+2*longestWait
 }
 
 // reopen forgets the hellos that went unanswered, since they were for a claim that has been replaced.
