@@ -5,9 +5,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAFirstFollowerLearnsNoNameThatIsGone(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second, e := w.mesh[2], w.publishEssays(first)

@@ -131,6 +131,7 @@ func TestAFollowerServesWhatTheFirstHolderDid(t *testing.T) {
 }
 
 func TestAMirrorSaysThatTheFirstRouterMayHaveLaterFiles(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		e, copied := w.publishEssays(first), w.TempDir()
@@ -441,6 +442,7 @@ func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
 }
 
 func TestAFollowerHasEachFolderUntilItIsTakenDown(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]
@@ -468,6 +470,7 @@ func TestAFollowerHasEachFolderUntilItIsTakenDown(t *testing.T) {
 }
 
 func TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]
@@ -528,6 +531,7 @@ func TestAFollowerOnAnOldDiskDoesNotServeAlone(t *testing.T) {
 }
 
 func TestAFollowerAnswersForNoAddressThatItHasNotHeardOf(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]

@@ -39,6 +39,7 @@ func moveInMidTransfer(t *testing.T, host string) {
 }
 
 func TestFriendsComeAndGoWithoutARestart(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
 		owner, between, reader := w.mesh[0], w.mesh[1], w.mesh[2]

@@ -88,6 +88,7 @@ func TestASecondRouterThatTakesAnInboxOverOpensWhatItHasKept(t *testing.T) {
 }
 
 func TestARestoredInboxTellsOfItsOldSecondRouter(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOfficeWithADeliveryWaiting(t)
 		o.copyBlocks(o.editor, o.mesh[4])
@@ -105,6 +106,7 @@ func TestARecoveredInboxTellsOfItsOldSecondRouter(t *testing.T) {
 }
 
 func TestAClosedInboxCountsAsOneThatRefuses(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, editor, writer := newPair(t)
 		o := &office{world: w, folder: filepath.Join(filepath.Dir(editor.Dir), "submissions")}
@@ -144,6 +146,7 @@ func TestASenderCannotTellWhetherTheFirstRouterIsOn(t *testing.T) {
 }
 
 func TestAnInboxIsFullOnBothRoutersOrNeither(t *testing.T) {
+	long.Test(t)
 	var breach error
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t, "--room", "4kB")

@@ -51,6 +51,7 @@ func TestOneMessageLeadsToAFirstPage(t *testing.T) {
 }
 
 func TestAnInvitationMakesOneFriendOfTwoWhoTry(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, nil)
 		inviter, line := w.mesh[0], w.run(w.mesh[0], "invite", "ben")
@@ -81,6 +82,7 @@ func (w *world) expireIn(inviter *localmesh.Router, left time.Duration) {
 }
 
 func TestAnInvitationIsErasedOnlyOnceWitnessesSayThatItHasExpired(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		const day = 24 * time.Hour
 		w := newWorld(t, 3, [][2]int{{0, 1}})
@@ -178,6 +180,7 @@ func TestAnOldDiskRevivesNoInvitation(t *testing.T) {
 }
 
 func TestAfterARestartAnInvitationWaitsForAFriend(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}})
 		inviter, friend, newcomer := w.mesh[0], w.mesh[1], w.mesh[2]
@@ -193,6 +196,7 @@ func TestAfterARestartAnInvitationWaitsForAFriend(t *testing.T) {
 }
 
 func TestARemovedFriendIsNotToldThatTheyHaveJoined(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}})
 		inviter, newcomer := w.mesh[0], w.mesh[2]

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAMirrorCannotTellThatTheFirstRouterIsOff(t *testing.T) {
+	long.Test(t)
 	var breach error
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestOneSenderLeavesRoomInAnInboxForAnother(t *testing.T) {
+	long.Test(t)
 	var breach error
 	inVirtualTime(t, func(t testing.TB) {
 		o := newOffice(t, "--room", "64kB")

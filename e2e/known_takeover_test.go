@@ -22,6 +22,7 @@ func TestADownloadFromAFolderBreaksSoonIfItsOnlyHolderStops(t *testing.T) {
 }
 
 func TestASlowAnswerWithoutALengthIsTakenOver(t *testing.T) {
+	long.Test(t)
 	var breach error
 	inVirtualTime(t, func(t testing.TB) {
 		body := film(1, 160<<10)

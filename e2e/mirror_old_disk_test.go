@@ -6,9 +6,12 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAMirrorThatTakesNothingFromAnOldDiskDoesNotSucceed(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 4)
 		e, copied, saved := w.publishEssays(first), t.TempDir(), t.TempDir()

@@ -47,6 +47,7 @@ func TestAnOldDiskServesNoPortInAFormerManner(t *testing.T) {
 }
 
 func TestAnOldDiskGetsBackAReaderOfASiteThatWasPublic(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, reader := newPair(t)
 		w.publishEssays(owner, "--public")
@@ -81,6 +82,7 @@ func TestARecoveryPrintsNoRevokedMainLink(t *testing.T) {
 }
 
 func TestARestorePrintsNoRevokedMainLink(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := newPair(t)
 		w.publishEssays(owner)
@@ -96,6 +98,7 @@ func TestARestorePrintsNoRevokedMainLink(t *testing.T) {
 }
 
 func TestOfTwoFriendsWhoRekeyInTurnTheLaterWins(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := newPair(t)
 		w.run(owner, "claim", "essays")
@@ -124,6 +127,7 @@ func twoHeirs(t testing.TB) (w *world, owner, heir *localmesh.Router) {
 }
 
 func TestOfTwoRekeysAtOnceTheLoserSaysSoAndHasOtherLinks(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, heir := twoHeirs(t)
 		time.Sleep(time.Minute)

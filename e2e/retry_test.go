@@ -413,6 +413,7 @@ func TestAnAnswerWaitsForItsOwnHolder(t *testing.T) {
 }
 
 func TestADownloadOutlastsALongSilenceThoughTheOtherAnswerDiffers(t *testing.T) {
+	long.Test(t)
 	var breach error
 	inVirtualTime(t, func(t testing.TB) { _, breach = outlastsACut(t, 2, "GET /film HTTP/1.1\r\n", 44*time.Second) })
 	knownbug.Expect(t, "other-holder-resets-an-answer", breach)
@@ -460,6 +461,7 @@ func TestASecondOutageAtAProgramIsOutlastedOrSoonBreaks(t *testing.T) {
 }
 
 func TestADownloadFromAProgramOutlastsALongSecondOutage(t *testing.T) {
+	long.Test(t)
 	var breach error
 	inVirtualTime(t, func(t testing.TB) {
 		c, _, body, rest := secondOutage(t, 44*time.Second)

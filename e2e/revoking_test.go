@@ -8,6 +8,7 @@ import (
 )
 
 func TestARouterThatASiteHasLeftConfirmsNoRevocation(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, standing := range []string{"superseded", "given up"} {
 		inVirtualTimeAs(t, standing, func(t testing.TB) {

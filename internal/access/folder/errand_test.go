@@ -21,6 +21,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // crowd makes one request many times at once, and counts the statuses.
@@ -120,6 +121,7 @@ func TestSlowReadersHoldNoTurn(t *testing.T) {
 }
 
 func TestACrowdHasAFileSearchedOnce(t *testing.T) {
+	long.Test(t)
 	for _, path := range []string{"/book.html", filelist.PartPrefix + "book.html"} {
 		cost := func(size int) uint64 {
 			h := &Handler{Path: t.TempDir()}

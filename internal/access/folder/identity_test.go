@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestADeletionDoesNotWaitForAFileThatHasGotItsInode(t *testing.T) {
@@ -28,6 +29,7 @@ func TestADeletionDoesNotWaitForAFileThatHasGotItsInode(t *testing.T) {
 }
 
 func TestAFollowerAnswersEveryPathThroughLinksAsTheFirstHolderDoes(t *testing.T) {
+	long.Test(t)
 	h := published(t, t.TempDir())
 	fill(t, h.Path, "second/a.txt", "style/a.txt")
 	for link, target := range map[string]string{"latest": "second", "second/style": "../style", "en": ".", "style/up": "..", "style/latest": "../second"} {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func head(h *Handler, path string) http.Header {
@@ -31,6 +33,7 @@ func TestAPartHasTheWholeFilesDigestAndComesOnlyOfTheVersionAskedFor(t *testing.
 }
 
 func TestWhoeverComparesTheDateOfAHeadSeesEachEdit(t *testing.T) {
+	long.Test(t)
 	for _, name := range []string{"a.txt", "a.html"} {
 		h, before := folderOf(t, nil), ""
 		for _, text := range strings.Split("abcdefgaba", "") {

@@ -88,6 +88,7 @@ func (m meddler) Write(p []byte) (int, error) {
 }
 
 func TestAReplyNeverJoinsTwoVersions(t *testing.T) {
+	long.Test(t)
 	for _, size := range sizes {
 		h := folderOf(t, nil)
 		name := filepath.Join(h.Path, "book")

@@ -72,6 +72,7 @@ func TestHintsAloneKeepTheEditionAsAWholeScanWould(t *testing.T) {
 }
 
 func TestAChangeArrivesWithoutItsHint(t *testing.T) {
+	long.Test(t)
 	for name, mend := range map[string]func(h *Handler){
 		"a scan is asked for": func(h *Handler) { scanned(t, h) },
 		"a reader finds it":   func(h *Handler) { get(h, "/scans/c.txt") },

@@ -84,6 +84,7 @@ func TestASlowHolderIsAskedForNoFileManyTimes(t *testing.T) {
 }
 
 func TestASmallerFilePassesALargeOne(t *testing.T) {
+	long.Test(t)
 	onStage(t, func(s *stage) {
 		s.first.answer("", func(http.ResponseWriter, *http.Request) bool { time.Sleep(time.Second); return false })
 		f := s.follower("")

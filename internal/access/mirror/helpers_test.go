@@ -127,6 +127,7 @@ func TestAHelperFinishesWhatALostHolderHasBegun(t *testing.T) {
 }
 
 func TestBytesThatAreInsertedOrRemovedCostOnlyTheirPiece(t *testing.T) {
+	long.Test(t)
 	onStage(t, func(s *stage) {
 		f, film := s.follower(""), noise(1, 12*partSize+9)
 		s.put(files{"film": film})

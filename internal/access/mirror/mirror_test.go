@@ -150,6 +150,7 @@ func (s *scene) expect(want files) {
 }
 
 func TestOnlyWhatChangedIsFetched(t *testing.T) {
+	long.Test(t)
 	film := noise(1, 2*laneAhead+5)
 	s := newScene(t, files{"index.html": "front", "a.md": "# a", "d/film": film, "d/e/empty": "", "twin": "# a", "odd %41?#+\n": "odd"})
 	must(t, os.Mkdir(filepath.Join(s.site.Path, "hollow"), 0o700))
@@ -213,6 +214,7 @@ func TestTheMembersWorkIsNeverLost(t *testing.T) {
 }
 
 func TestNothingIsFetchedTwiceThroughBreaksAndRestarts(t *testing.T) {
+	long.Test(t)
 	content := files{"film": noise(1, 3*partSize+77)}
 	for i := range 50 {
 		content[fmt.Sprint(i)] = noise(byte(i+2), i*3000)
@@ -259,6 +261,7 @@ func TestAListThatBreaksOffIsAskedForAgain(t *testing.T) {
 }
 
 func TestAFileThatChangesMidwayIsNeverJoined(t *testing.T) {
+	long.Test(t)
 	s := newScene(t, files{"film": noise(1, 3*partSize)})
 	s.sync(s.mirror())
 	write(t, s.site.Path, files{"film": noise(2, 3*partSize)})
@@ -379,6 +382,7 @@ func (s *scene) restless(size int) (version func(text string) int) {
 }
 
 func TestAFileThatChangesFasterThanItIsCopiedArrives(t *testing.T) {
+	long.Test(t)
 	s := newScene(t, files{"still": "1"})
 	version := s.restless(partSize + 5)
 	s.sync(s.mirror())
@@ -480,6 +484,7 @@ func TestAMirrorNeverGoesBackUnlessItIsToldTo(t *testing.T) {
 }
 
 func TestAnEditOrAnAppendCostsOnlyItsPieces(t *testing.T) {
+	long.Test(t)
 	film := noise(1, 6*partSize+100)
 	s := newScene(t, files{"film": film})
 	s.sync(s.mirror())

@@ -29,6 +29,7 @@ func TestEmptyNeighboursDoNotVouchForEachOther(t *testing.T) {
 }
 
 func TestBlocksThatMostFriendsHaveAreNotRationed(t *testing.T) {
+	long.Test(t)
 	const blocks = freeBlocks + 5000
 	large, small := filled(blocks), filled(freeBlocks)
 	for _, informed := range []int{1, 2} {
@@ -95,6 +96,7 @@ func TestNeighboursThatReturnTogetherMissNoRekey(t *testing.T) {
 
 // A notice is a new block.
 func TestNeighboursThatSleptInALargeMeshMissNoNewBlock(t *testing.T) {
+	long.Test(t)
 	lacking := func(known int) int {
 		const added = 3000
 		m := newMesh(t, 1)

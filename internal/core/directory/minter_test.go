@@ -65,6 +65,7 @@ func TestWorkForOneClaimDoesNotCountForTheNext(t *testing.T) {
 }
 
 func TestAMinterThatKeepsRekeyingDoesNotDelayAYoungClaim(t *testing.T) {
+	long.Test(t)
 	const blocks = 3000
 	m := newMesh(t, 1)
 	line := m.line(2, filled(blocks))
@@ -96,6 +97,7 @@ func TestAMinterThatKeepsRekeyingDoesNotDelayAYoungClaim(t *testing.T) {
 }
 
 func TestAMinterCannotGrowTheTableForGood(t *testing.T) {
+	long.Test(t)
 	m := newMesh(t, 1)
 	line, n := m.line(2, filled(freeBlocks)), 0
 	m.watch = func() {

@@ -287,6 +287,7 @@ func FuzzReceive(f *testing.F) {
 }
 
 func TestFlowsThatCloseUnsentCannotPileUp(t *testing.T) {
+	mark.Test(t)
 	for _, refusing := range []bool{true, false} {
 		c := newChain()
 		c.refusing = refusing

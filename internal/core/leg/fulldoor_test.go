@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAFloodAtAFullDoorPushesNoNewOwnerOut(t *testing.T) {
+	long.Test(t)
 	r := newRig(t)
 	r.room = 64
 	var breach error

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/virtual"
 )
 
@@ -81,6 +82,7 @@ func vanish(g *Guest) {
 }
 
 func TestTheDoorEndsUpWithJustTheWantedTethers(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(50) {
 		r, chance := newRig(t), rand.New(rand.NewPCG(seed, 0))
 		r.delay = 20 * time.Millisecond
@@ -165,6 +167,7 @@ func TestPaddingPutsAGuestAtTheRadius(t *testing.T) {
 }
 
 func TestAFloodOfGuestsKeepsNeitherTheFirstNorTheLastOut(t *testing.T) {
+	long.Test(t)
 	r := newRig(t)
 	r.room = 200
 	r.guest(0, 0)

@@ -123,6 +123,7 @@ func TestRoutesAreTheShortestAgainOnceNoGuardNeedsOtherwise(t *testing.T) {
 }
 
 func TestInATriangleEitherFriendAloneCarriesASite(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(6) {
 		m := nodemesh.New(t, 3, seed).Start()
 		owner := m.Routers[0]

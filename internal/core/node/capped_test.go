@@ -57,6 +57,7 @@ func TestACappedOwnerKeepsToTheLargerPartOfTheMesh(t *testing.T) {
 }
 
 func TestASiteWithNoLegsOutlastsItsRoutersCap(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(3) {
 		m := nodemesh.New(t, 10, seed).Start()
 		owner := m.Routers[0]

@@ -140,6 +140,7 @@ func inAnIslandWithAWrongClock(m *nodemesh.Mesh, link claim.Link, holdersSkew, r
 }
 
 func TestAWrongClockLocksNoReaderOutOfAPublicSiteInAnIsland(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, skews := range [][2]int64{{0, -2 * 60 * 60}, {claim.DaySeconds, 0}} {
 		m := nodemesh.New(t, 8, 1)
@@ -150,6 +151,7 @@ func TestAWrongClockLocksNoReaderOutOfAPublicSiteInAnIsland(t *testing.T) {
 }
 
 func TestAWrongClockLocksNoReaderOutOfAnUnlistedSiteInAnIsland(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 8, 1)
 	m.Hasty = true

@@ -161,6 +161,7 @@ func TestAnOwnerWhoseLegsAreAllSwallowedDrawsFewGuards(t *testing.T) {
 }
 
 func TestALegThatPassesOnlyKeepalivesIsReopened(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var guard *nodemesh.Router
 	strayed := false

@@ -132,6 +132,7 @@ func TestAStandbyThatDropsPollsBringsAboutNoTest(t *testing.T) {
 }
 
 func TestAnOwnerReadsItsBlockThoughItsFirstGuardsPassNoCallOn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var droppers []*nodemesh.Router
 	m := watched(t, func(from *nodemesh.Router, f *flow.Frame) bool {

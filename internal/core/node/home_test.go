@@ -38,6 +38,7 @@ func TestAnOwnerReachesTheOtherHolderOfANewBlock(t *testing.T) {
 }
 
 func TestARefusedVisitToANewBlockWithOneHolderStaysInItsRouter(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 20, 1)
 	owner := m.Routers[0]
 	owner.Adjust = func(c *node.Config) {

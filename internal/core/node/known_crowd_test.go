@@ -26,6 +26,7 @@ func TestShelvesServeACrowdBehindOneEntry(t *testing.T) {
 
 // The entry's line carries under five pages a second, which its router has not been told.
 func TestACrowdIsServedThoughAReaderHasDrawnANarrowEntry(t *testing.T) {
+	long.Test(t)
 	c := newCrowdedSite(t, 1)
 	reader := c.Routers[8]
 	c.DoorOwner(reader.Node.Entries()[0]).ByteTime = 4 * time.Microsecond

@@ -11,10 +11,12 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestACappedOwnerServesBothPartsOfASplitMesh(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 21, 1).Start()
 	owner := m.Routers[10]
 	block := owner.Claim(2)
@@ -31,6 +33,7 @@ func TestACappedOwnerServesBothPartsOfASplitMesh(t *testing.T) {
 }
 
 func TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 20, 1).Start()
 	owner := m.Routers[0]
 	block := owner.Claim(2)
@@ -84,16 +87,19 @@ func afterAGuardCutsPages(t *testing.T, sparesCalls bool) (*nodemesh.Router, *no
 }
 
 func TestASiteLeavesAGuardThatPassesTestsAndCutsPagesShort(t *testing.T) {
+	long.Test(t)
 	owner, page := afterAGuardCutsPages(t, false)
 	page.From(owner, promised)
 }
 
 func TestASiteLeavesAGuardThatCutsOnlyItsVisitorsPagesShort(t *testing.T) {
+	long.Test(t)
 	_, page := afterAGuardCutsPages(t, true)
 	knownbug.Expect(t, "hostile-guards-keep-a-site-down", page.Late())
 }
 
 func TestNoPageComesBackFromAGuardThatHasOtherWaysToMostDoors(t *testing.T) {
+	long.Test(t)
 	m, others := withOutsiders(t, 22, 2, 1)
 	ada, owner := others[0], others[1]
 	join(owner, ada, m.Routers[0])

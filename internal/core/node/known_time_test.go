@@ -7,10 +7,12 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestALargeMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 40, 1)
 	for _, r := range m.Routers {
@@ -31,12 +33,14 @@ func TestALargeMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
 }
 
 func TestWrongWitnessesLetNoRecordedRequestRepeat(t *testing.T) {
+	long.Test(t)
 	if err := replayBesideWrongWitnesses(t, false); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestWrongWitnessesLetNoEarlyRequestRepeat(t *testing.T) {
+	long.Test(t)
 	knownbug.Expect(t, "wrong-witnesses-replay-an-early-request", replayBesideWrongWitnesses(t, true))
 }
 

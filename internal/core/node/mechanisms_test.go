@@ -69,6 +69,7 @@ func TestAnEntrySeldomSendsAHelloBackTheWayItCame(t *testing.T) {
 }
 
 func TestALegThatWentTheLongWayRoundACutComesBackAfterIt(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const size, herald = 24, 4
 	m, from := nodemesh.New(t, size, 1), 0

@@ -41,6 +41,7 @@ func TestAPageOutlastsAShortOutageOfItsHolder(t *testing.T) {
 }
 
 func TestAReaderWhoseHolderDiesFindsTheOtherAndWaitsNineSecondsMore(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const kib = 300
 	m := nodemesh.New(t, 24, 8)

@@ -41,6 +41,7 @@ func TestVisitorsThatALegCannotCarryAreRefusedInTimeAndUnread(t *testing.T) {
 }
 
 func TestNobodyDrawsADoorOnAThinLineWhileThereAreOthers(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for thin, wanted := range map[int]int{3: 0, 16: 8} {
 		m := nodemesh.New(t, 16, 1)
@@ -63,6 +64,7 @@ func TestNobodyDrawsADoorOnAThinLineWhileThereAreOthers(t *testing.T) {
 }
 
 func TestAReaderLeavesAnEntryThatHasFoundItsLineThin(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, byteTime := range []time.Duration{nodemesh.ByteTime, 4 * time.Microsecond} {
 		m := nodemesh.New(t, 16, 1).Start()

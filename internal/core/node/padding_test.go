@@ -85,6 +85,7 @@ func TestAFriendCannotProvokeAnUnpaddedReaction(t *testing.T) {
 // A leg outlives the routes that its door had when it began. Padding to those
 // would be a needless wait, or too short to hide anything.
 func TestPaddingFollowsTheDoorsRadius(t *testing.T) {
+	long.Test(t)
 	page := func(first, later time.Duration) time.Duration {
 		m := nodemesh.New(t, 24, 1)
 		m.Delay = first

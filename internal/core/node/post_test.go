@@ -16,6 +16,7 @@ import (
 )
 
 func TestAFirstClaimIsSavedThoughBothFirstGuardsPassNoPostOn(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 24, 1)
 	var mute []*nodemesh.Router
 	for _, r := range m.Routers {
@@ -56,6 +57,7 @@ func saves(r *nodemesh.Router, limit time.Duration) bool {
 }
 
 func TestAClaimIsSavedThoughNoGuardPassesAnythingOn(t *testing.T) {
+	long.Test(t)
 	owner, drop := withDroppingGuards(t, opens)
 	if drop(); !saves(owner, promised) {
 		t.Error("the claim is not saved in time, with four friends up")
@@ -83,6 +85,7 @@ func posts(f *flow.Frame) bool {
 }
 
 func TestAnOwnerReadsItsSiteThoughItsGuardsDropItsCalls(t *testing.T) {
+	long.Test(t)
 	owner, drop := withDroppingGuards(t, opens)
 	block := claimApart(owner, nil)
 	for range 20 { // until then, its own visits stay at home
@@ -94,6 +97,7 @@ func TestAnOwnerReadsItsSiteThoughItsGuardsDropItsCalls(t *testing.T) {
 }
 
 func TestAClaimIsSavedThoughEveryGuardDropsPostsAndNothingElse(t *testing.T) {
+	long.Test(t)
 	owner, drop := withDroppingGuards(t, posts)
 	drop()
 	if !saves(owner, 2*time.Minute) {

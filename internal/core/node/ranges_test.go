@@ -79,6 +79,7 @@ func TestAReaderFollowsAnOrderWhetherOrNotItKnowsTheDoor(t *testing.T) {
 
 // A site whose only herald is such a door sees at which attempt each reader turns to the fallback heralds.
 func TestASiteCannotTellWhichDoorsItsReaderHasRoutesTo(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 16, 1)
 	site, near, far := m.Routers[0], m.Routers[1], m.Routers[8]
 	var herald claim.Address
@@ -104,6 +105,7 @@ func TestASiteCannotTellWhichDoorsItsReaderHasRoutesTo(t *testing.T) {
 }
 
 func TestABeaconDoesNotShowWhichDoorsItsOwnerHasRoutesTo(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 16, 1).Start()
 	near, marked := m.Routers[1], map[claim.Address]bool{}
 	for range 16 {
@@ -119,6 +121,7 @@ func TestABeaconDoesNotShowWhichDoorsItsOwnerHasRoutesTo(t *testing.T) {
 }
 
 func TestAnOwnerTakesNoFallbackHeraldThatOnlyItsNeighboursHearOf(t *testing.T) {
+	long.Test(t)
 	var marked []claim.Address
 	tethers := 0
 	m := learning(t, 16, 1, func(_ *nodemesh.Router, f door.Fact) {

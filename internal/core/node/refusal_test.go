@@ -6,10 +6,12 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
 func TestVisitorsGetPastAHolderThatRefusesThemAtThreeGuards(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 20, 1)
 	first, second := m.Routers[0], m.Routers[10]
 	first.Adjust = func(c *node.Config) { c.Accept = (*session.Stream).Refuse }

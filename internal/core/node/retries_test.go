@@ -66,6 +66,7 @@ func apart(m *nodemesh.Mesh, owner *nodemesh.Router, block claim.Address) (reade
 }
 
 func TestAnEntryThatCannotReachAnyHeraldTakesADetour(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var entry *nodemesh.Router
 	var heralds []claim.Address
@@ -143,6 +144,7 @@ func TestADoorThatPassesOnlyRepliesIsLeftForGood(t *testing.T) {
 }
 
 func TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var entry *nodemesh.Router
 	m := watched(t, func(from *nodemesh.Router, _ *flow.Frame) bool { return from == entry })

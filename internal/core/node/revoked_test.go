@@ -62,6 +62,7 @@ func TestARevokedLinksHelloGoesNoFurtherThanAHerald(t *testing.T) {
 }
 
 func TestAddingALinkHoldsUpNoOther(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 16, 1).Start()
 	owner, reader, holding := m.Routers[0], m.Routers[9], m.Holding(m.Secret(), 1, 2)
@@ -106,6 +107,7 @@ func TestHoldersThatDisagreeOnLinksAreAllReached(t *testing.T) {
 }
 
 func TestAnInnerGateStandsAtFallbackHeraldsToo(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	passed := 0
 	m := learning(t, 16, 1, func(_ *nodemesh.Router, f door.Fact) {
@@ -161,6 +163,7 @@ func TestAnotherHoldersInnerGateConvictsNoGuard(t *testing.T) {
 }
 
 func TestAReaderThatMissesTheResetOfItsRevokedLinkIsToldAgain(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	passed := 0
 	m := learning(t, 12, 1, func(_ *nodemesh.Router, f door.Fact) {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAPageTakesOneTripThroughWrongClocksRestartsAndSecondHolders(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 16, 1)
 	m.Hasty = true
@@ -102,6 +103,7 @@ func TestLaterPagesSkipTheHeraldsWhileTheShortcutLasts(t *testing.T) {
 }
 
 func TestAShortcutToAHolderThatHasDiedCostsNoRetry(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 16, 1)
 	holders, reader := []*nodemesh.Router{m.Routers[3], m.Routers[9]}, m.Routers[14]
@@ -125,6 +127,7 @@ func TestAShortcutToAHolderThatHasDiedCostsNoRetry(t *testing.T) {
 }
 
 func TestAnOldDiskWithAWrongClockRepeatsNoRequest(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, allWrong := range []bool{false, true} {
 		m := nodemesh.New(t, 12, 1)
@@ -153,6 +156,7 @@ func TestAnOldDiskWithAWrongClockRepeatsNoRequest(t *testing.T) {
 }
 
 func TestAnOwnersVisitIsNotAsSlowAsTheMeshOnceWas(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 12, 1)
 	owner := m.Routers[0]

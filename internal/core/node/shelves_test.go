@@ -195,6 +195,7 @@ func TestARevokedLinkGetsNothingFromWarmShelves(t *testing.T) {
 }
 
 func TestASiteThatOptsOutUsesNoShelf(t *testing.T) {
+	long.Test(t)
 	c := newCrowdedSite(t, 1)
 	c.Routers[0].Node.SetShelves(false, true)
 	c.crowd(shelf.MaxPiece>>10, 25, 4)

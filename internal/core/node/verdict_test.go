@@ -106,6 +106,7 @@ func TestAGuardThatCutsEveryInquiryShortIsLeft(t *testing.T) {
 }
 
 func TestAQuickGuardThatDropsSessionsGetsNoGrace(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, s := spoiledMesh(t, 1)
 	owner := m.Routers[0].Node

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // withLiar returns a line of honest routers. The first has one more friend,
@@ -226,6 +227,7 @@ func endure(t *testing.T, batches [][]byte) {
 
 // Fuzzers seldom hit on well-formed messages about the same few doors.
 func TestWellFormedNonsense(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(*seeds) {
 		random := rand.New(chacha(seed))
 		coin := func() bool { return random.IntN(2) == 0 }

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestADeadRouteDiesOutInEverySlowMesh(t *testing.T) {
+	long.Test(t)
 	var breach error
 	for seed := uint64(0); seed < 24 && breach == nil; seed++ {
 		if left := routesLeftInASlowMesh(t, seed, 30*time.Second); left > 0 {

@@ -29,6 +29,7 @@ func longRing(t *testing.T, routers int) *mesh {
 }
 
 func TestAWithdrawnDoorCostsAtMostFourUpdatesPerDirection(t *testing.T) {
+	long.Test(t)
 	const doors = 10
 	for name, m := range map[string]*mesh{
 		"bushy": randomMesh(t, 3, 300, 500).start(), "ladder": ladder(t, 80), "ring": longRing(t, 100),

@@ -123,6 +123,7 @@ func TestANewRouterTakesALargeMeshAsItFindsIt(t *testing.T) {
 }
 
 func TestDoorsWithoutRoutesGiveWayToAnyNewOne(t *testing.T) {
+	long.Test(t)
 	m := line(t, 3)
 	for door := range 2 * leastRoom {
 		a := m.routers[0].mustOriginate(fakeDoor(door))

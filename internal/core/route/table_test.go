@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // ring returns a started ring of routers that check real signatures.
@@ -180,6 +181,7 @@ func TestARemovedFriendIsNotUsed(t *testing.T) {
 }
 
 func TestAHundredSlowHopsFitInTheMetric(t *testing.T) {
+	long.Test(t)
 	m := newMesh(t, 1, 101)
 	m.verifier = claim.Signatures{}
 	for i := range 100 {

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAHelloShowsTheClockOnlyWithEarlyDataAndOnlyRoughly(t *testing.T) {
@@ -114,6 +115,7 @@ func TestADownloadThatTricklesStaysWhereItIsForAWhile(t *testing.T) {
 }
 
 func TestABacklogDoesNotDelayAFreshStream(t *testing.T) {
+	long.Test(t)
 	r := newRig()
 	send, way := r.reader.Send, false
 	r.reader.Send = func(link claim.Link, try Try, seal func(Note) []byte) Way {

@@ -1,9 +1,14 @@
 package session
 
-import "testing"
+import (
+	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
+)
 
 // The leg carries ten pages a second, which is what is asked for, so it never works off the burst.
 func TestABurstIsServedInTimeOnALegThatFreshPagesJustFill(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	w.leg.mbit = 4

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // fullSite has a leg that carries nothing, and no credit left for newcomers.
@@ -28,6 +29,7 @@ func (w *site) twoPagesASecond(seconds int) (pages []*visit) {
 }
 
 func TestAReaderSendsAFullHolderFewHellosAndIsServedSoonAfter(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := fullSite()
 	pages := w.twoPagesASecond(15)
@@ -42,6 +44,7 @@ func TestAReaderSendsAFullHolderFewHellosAndIsServedSoonAfter(t *testing.T) {
 }
 
 func TestAReaderOfAHolderThatStaysFullIsToldSoInTime(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for i, v := range fullSite().twoPagesASecond(60)[:60] {
 		if !errors.Is(v.err, ErrOverloaded) || v.took > promised {
@@ -51,6 +54,7 @@ func TestAReaderOfAHolderThatStaysFullIsToldSoInTime(t *testing.T) {
 }
 
 func TestAnAcceptedPageResumesBeforeThoseThatAFullHolderHasNoRoomFor(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	w.leg.mbit = 0
@@ -74,6 +78,7 @@ func TestAnAcceptedPageResumesBeforeThoseThatAFullHolderHasNoRoomFor(t *testing.
 }
 
 func TestStreamsWhoseHolderIsGoneHoldUpNoPageOnceAnotherHasRoom(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	gone := Service{Port: 22}

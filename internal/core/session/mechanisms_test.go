@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // delay holds up each hello for a time, as a slow mesh does.
@@ -21,6 +22,7 @@ func (r *rig) delay(by time.Duration) {
 }
 
 func TestAMeshThatIsOnlySlowRefusesNoConnection(t *testing.T) {
+	long.Test(t)
 	for _, trip := range []time.Duration{200 * time.Millisecond, 3 * time.Second} {
 		r := newRig()
 		r.delay(trip)
@@ -90,6 +92,7 @@ func TestARaceKeepsFewFlowsOpen(t *testing.T) {
 }
 
 func TestAFewLostHellosHoldUpNoOthers(t *testing.T) {
+	long.Test(t)
 	r, hellos := newRig(), 0
 	r.delay(400 * time.Millisecond)
 	r.swallow(func(claim.Link) bool { hellos++; return hellos%20 == 0 })
@@ -119,6 +122,7 @@ func TestPicturesSetOutAtOnceAgainAfterAnOutage(t *testing.T) {
 }
 
 func TestAHolderThatSaysBusyAtOnceIsSentNoMoreForThat(t *testing.T) {
+	long.Test(t)
 	r := newRig()
 	r.server.Elsewhere = func(claim.Address, Service) bool { return true }
 	r.dialMany(1000)
@@ -144,6 +148,7 @@ func TestAProgramThatPausesWhileBuffersAreFullKeepsItsDownload(t *testing.T) {
 }
 
 func TestAFarSiteIsNotRacedForBeingFarAmongNearOnes(t *testing.T) {
+	long.Test(t)
 	r := newRig()
 	far := r.reader.Dial(claim.Link{}, Service{Port: 1}, nil)
 	r.blocked = func(p *path) bool { return p.try.Service.Port == 1 && r.loop.Now()%(1500*time.Millisecond) != 0 }

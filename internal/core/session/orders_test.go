@@ -135,6 +135,7 @@ func TestAnAnswerThatIsPartlyShelvedHidesItsSizeAsWell(t *testing.T) {
 
 // The reader's hello says what it had before its pieces came, so the holder orders those again, and more once it hears of them.
 func TestAReaderThatResumesWhileItsPiecesArriveIsNotReset(t *testing.T) {
+	long.Test(t)
 	r := newRig()
 	r.openShelves(rand.New(rand.NewPCG(1, 1)), 0)
 	var held [][2]*flow.End // the two halves of each fetch from a shelf

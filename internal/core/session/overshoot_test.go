@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // newSlowSite has a leg that carries under five pages a second, and a program that takes so long over each.
@@ -32,6 +33,7 @@ func (w *site) unbegun() (n int) {
 }
 
 func TestNewcomersAreServedSoonAfterASlowProgramHasTakenInACrowd(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSlowSite(5 * time.Second)
 	w.pagesAt(100, 6)
@@ -44,6 +46,7 @@ func TestNewcomersAreServedSoonAfterASlowProgramHasTakenInACrowd(t *testing.T) {
 }
 
 func TestABacklogThatHasOvershotIsWorkedOffInALastingOverload(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const inHalfAMinute = 150
 	w := newSlowSite(5 * time.Second)
@@ -72,6 +75,7 @@ func TestLongPollsAreAdmittedWhileAnswersWait(t *testing.T) {
 }
 
 func TestASlowProgramIsGivenNoMoreVisitorsThanItsLegSoonCarries(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const inHalfAMinute = 150
 	unfinished := func(delay time.Duration) int {

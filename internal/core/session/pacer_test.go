@@ -77,6 +77,7 @@ func (w *site) pagesAt(rate, seconds int) []time.Duration {
 
 // The leg carries 24 pages a second.
 func TestInALastingOverloadTheNewestVisitorGoesFirst(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	w.leg.mbit = 10

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // newPatientRig has the default reader, and a holder that admits only readersLink.
@@ -81,6 +82,7 @@ func TestAPassIsJudgedAsThingsStandWhenItComes(t *testing.T) {
 }
 
 func TestUnansweredQuestionsAreBoundedAndForgotten(t *testing.T) {
+	long.Test(t)
 	r := newPatientRig()
 	r.request(t, "GET /", Opening{})
 	r.step(second)

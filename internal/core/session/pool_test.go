@@ -220,6 +220,7 @@ func TestAnEvictedStreamIsBrokenAtBothEnds(t *testing.T) {
 }
 
 func TestAFewFastDownloadsOutlastAnOutage(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newSite()
 	var downloads []*visit
@@ -239,6 +240,7 @@ func TestAFewFastDownloadsOutlastAnOutage(t *testing.T) {
 }
 
 func TestRacesAreNotAllAnsweredTwice(t *testing.T) {
+	long.Test(t)
 	w := newSite()
 	const readers, hellos = 200, maxAttachments
 	var ends []*flow.End
@@ -277,6 +279,7 @@ func TestACrowdsPagesGoOutInTurn(t *testing.T) {
 }
 
 func TestPagesOnConnectionsThatStayOpenAreNotHeldBack(t *testing.T) {
+	long.Test(t)
 	w := newSite()
 	w.server.Accept = func(s *Stream) { // it answers after the reader's first ack
 		w.loop.At(&sched.Task{Run: func() { _, _ = s.Write(make([]byte, 50<<10)) }}, w.loop.Now()+100*time.Millisecond)
@@ -383,6 +386,7 @@ func TestAReaderThatIsTurnedAwayTriesTheNextHolder(t *testing.T) {
 }
 
 func TestFreshPagesGoBeforeABacklog(t *testing.T) {
+	long.Test(t)
 	w := newSite()
 	w.leg.mbit = 10
 	for range 1500 {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // readAll returns what a visitor's program gets by reading now.
@@ -46,6 +47,7 @@ func orders(chains ...[]string) (all [][]string) {
 
 // A holder gives a stream back unread, and its reader starts again at the next one, which a takeover asks too.
 func TestARequestIsReadOnceInEveryOrderOfItsTakeoverAndItsReturn(t *testing.T) {
+	long.Test(t)
 	for how, giveBack := range map[string]func(*Stream){
 		"its holder stops":     func(s *Stream) { s.visitor.m.Leave(); s.SendOn() },
 		"its program is down":  (*Stream).Refuse,

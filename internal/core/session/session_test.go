@@ -15,6 +15,7 @@ import (
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 var (
@@ -152,6 +153,7 @@ func (s *side) work(stream *Stream) {
 }
 
 func TestEveryByteArrivesOnceThroughBreaksAndRaces(t *testing.T) {
+	long.Test(t)
 	for seed := range 60 {
 		source := rand.NewChaCha8([32]byte{byte(seed)})
 		random, r := rand.New(source), newRig()

@@ -56,6 +56,7 @@ func TestABrowsersPicturesAllSetOutAtOnce(t *testing.T) {
 }
 
 func TestRetriesThinOutWhenManyBlocksAreSilent(t *testing.T) {
+	long.Test(t)
 	r := newRig()
 	r.blocked = func(*path) bool { return true }
 	for i := range byte(100) {
@@ -133,6 +134,7 @@ func TestPagesOfPicturesAreACrowdOnlyFromThreeReaders(t *testing.T) {
 }
 
 func TestOnlyAnOverloadRefusesConnectionsAndNeverABrowsers(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		streams        int
 		slow, refusals bool

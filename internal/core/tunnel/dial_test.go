@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // star returns a router whose friends all share its line, in both directions.
@@ -31,6 +33,7 @@ func seededStar(t *testing.T, seed uint64, l line, friends int) (n *network, hom
 }
 
 func TestDiallingLeavesRoomOnASlowLine(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		kbit    float64
 		friends int
@@ -87,6 +90,7 @@ func TestAReturningRouterIsDialledInTimeByEveryCarrier(t *testing.T) {
 }
 
 func TestFriendsSendAtFullSpeedSoonAfterASlowSpell(t *testing.T) {
+	long.Test(t)
 	for _, kbit := range []float64{64, 128} {
 		n, home, allUp := star(t, line{mbit: kbit / 1000, delay: 40 * ms, queue: 500 * ms}, 8)
 		n.expect("up", 15*time.Second, allUp)

@@ -133,6 +133,7 @@ func TestStaysOnTheMainPortAfterAnOutage(t *testing.T) {
 }
 
 func TestUDPThatPassesOnlyHellosCostsLittle(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 16, func(t *testing.T, seed uint64) {
 		n, a, b := oneDials(t, seed)
 		n.drop = func(d datagram) bool { return !d.carrier.Stream() && isPacket(d.data) }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/tunnel/rate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // forge sends any plaintext under r's keys, as a broken or hostile friend could.
@@ -150,6 +151,7 @@ func TestFriendCannotPinMuchMemory(t *testing.T) {
 
 // A friend that asks for acknowledgements and never gives any must not make us remember them all.
 func TestFriendCannotGrowOurPacketLog(t *testing.T) {
+	long.Test(t)
 	n, a, b := connect(t, 1, line{mbit: 1e6}, 10)
 	a.line.cut = true
 	a.send(1000)

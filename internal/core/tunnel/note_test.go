@@ -38,6 +38,7 @@ func (r *router) renumber(host byte) {
 }
 
 func TestFriendsBehindGatewaysFindEachOther(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 16, func(t *testing.T, seed uint64) {
 		between := 1 + int(seed)%(locate.SpreadHops-1)
 		limit := 15 * time.Second

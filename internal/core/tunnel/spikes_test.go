@@ -140,6 +140,7 @@ func TestAQueueAmongSpikesIsStillRemoved(t *testing.T) {
 }
 
 func TestALineThatStallsStaysUp(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct{ stall, every time.Duration }{{1200 * ms, 8 * time.Second}, {900 * ms, 3 * time.Second}, {4 * time.Second, 20 * time.Second}} {
 		for _, kind := range []string{"late", "lost", "paused"} {
 			t.Run(fmt.Sprint(c, kind), func(t *testing.T) {

@@ -76,6 +76,7 @@ func TestHeavyJitterDoesNotStarveATunnel(t *testing.T) {
 }
 
 func TestFillsAGigabit(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	n, a, b := connect(t, 1, line{mbit: 1000, delay: 15 * ms, jitter: 2 * ms, loss: 0.005}, 1000)
 	if used := saturate(n, a, b, time.Second); used < 0.9 {

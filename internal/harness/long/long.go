@@ -1,6 +1,6 @@
 // Package long sorts tests by what they cost, so that "go test -short ./..." takes minutes on a small machine.
 //
-// An unmarked test runs everywhere. A long one takes over a second or so on two cores. A heavy one is also left out
+// An unmarked test runs everywhere. A long one takes over a third of a second or so. A heavy one is also left out
 // of the checks that run the tests again under the race detector or with 32 bits, and of ".ci/run quick".
 package long
 

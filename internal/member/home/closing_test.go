@@ -102,6 +102,7 @@ func TestAPortThatALaterDiskHasClosedCanBePublishedAgain(t *testing.T) {
 }
 
 func TestAnOldDiskEndsAListThatItNeverGave(t *testing.T) {
+	long.Test(t)
 	unlisted := Service{Port: draftsFolder.Port, Folder: draftsFolder.Folder}
 	noList := func(mesh Mesh) func(*State, *Block) {
 		return func(s *State, b *Block) {

@@ -13,6 +13,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/store"
 )
@@ -112,6 +113,7 @@ func TestRootLeavesAnotherUsersDirectoryAlone(t *testing.T) {
 }
 
 func TestConcurrentWritersLoseNothing(t *testing.T) {
+	long.Test(t)
 	const writers = 24
 	d := newDir(t)
 	var all sync.WaitGroup

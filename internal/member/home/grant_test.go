@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/store"
 )
@@ -43,6 +44,7 @@ func granting(t *testing.T) *Dir {
 }
 
 func TestAnOldCopyLearnsOfEveryWithdrawalFromTheMesh(t *testing.T) {
+	long.Test(t)
 	for what, withdraw := range map[string]func(*State, *Block){
 		"nothing":       func(*State, *Block) {},
 		"a friend":      func(s *State, _ *Block) { s.Friends = s.Friends[1:] },

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // told is a mesh that has every notice which these blocks owe it.
@@ -99,6 +100,7 @@ func TestPaperBringsReadersBackButNoRevokedLink(t *testing.T) {
 }
 
 func TestNoOldCopyBringsBackASeizedLink(t *testing.T) {
+	long.Test(t)
 	o, b := holder(t, AsBefore)
 	ada := must(b.AddReader("ada", Mesh{}))
 	seized := b.Clone()

@@ -111,6 +111,7 @@ func shuffled(random *rand.Rand, kept map[sealed.Item]bool) []sealed.Item {
 
 // Friends have items from all along, and the mesh has heard of no withdrawal.
 func TestARoutersOwnEarlierItemsChangeNothing(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(12) {
 		random, o, kept := rand.New(rand.NewPCG(seed, 3)), twoBlocks(t), map[sealed.Item]bool{}
 		for step := range 60 {

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestTwoHeirsOfOneMomentNeverMakeTheSameLinks(t *testing.T) {
+	long.Test(t)
 	o, b := holder(t, AsBefore)
 	must(b.AddReader("ada", Mesh{}))
 	must(b.AddReader("mallory", Mesh{}))

@@ -43,6 +43,7 @@ func rekeyAfterAnUnlisting(t *testing.T) {
 }
 
 func TestPaperBringsABlockBackPublicOnlyIfItAlwaysWas(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	d := granting(t)
 	backup := read(d).State.Blocks[0]
@@ -154,6 +155,7 @@ func renewAfterMissedRenewals(t *testing.T) {
 }
 
 func TestHeirsWhoseClocksAreBehindSeldomMakeTheSameLinks(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) { // in the year 2000
 		o, b := holder(t, AsBefore)
@@ -255,6 +257,7 @@ func heirsInTurn(t *testing.T, apart time.Duration) {
 
 // A follower of release 0.3.1 stores the links without their era and leap.
 func TestAFollowerThatHasDroppedTheEraKeepsItsLinks(t *testing.T) {
+	long.Test(t)
 	for renewals := range 2 {
 		o, b := holder(t, AsBefore)
 		for range renewals {

@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/sealed"
 )
 
 func TestWhatIsTakenBackOnOneOldDiskStaysSoOnAnother(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(20) {
 		random, o := rand.New(rand.NewPCG(seed, 6)), twoBlocks(t)
 		var monday *State

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestTheLaterOfTwoHeirsWins(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(firstDay.AddDate(1, 0, 0)))
 		for round := range 16 {

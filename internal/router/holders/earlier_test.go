@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // until lets time pass until something holds.
@@ -117,6 +119,7 @@ func TestASlowCopyTakesNoSignpost(t *testing.T) {
 }
 
 func TestAFollowerWhoseMeetingStallsWithASignpostAndNoBytesServesNoOldFile(t *testing.T) {
+	long.Test(t)
 	for _, after := range []time.Duration{0, 300 * time.Millisecond, time.Second, 3 * time.Second} {
 		play(t, func(t *testing.T) {
 			first, second, _ := threeWithOneAway(t)
@@ -206,6 +209,7 @@ func TestALargeEditThatIsLostWhileAReaderWaitsGivesWayToTheEarlierState(t *testi
 }
 
 func TestAFollowerThatHasJustReturnedShowsWhatTheOtherStillDoes(t *testing.T) {
+	long.Test(t)
 	for name, want := range map[string]string{"a.txt": "one", "new.txt": denied} {
 		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)

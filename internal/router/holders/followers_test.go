@@ -26,6 +26,7 @@ func TestAReturningFollowerTakesFromOneThatLacksALargeFile(t *testing.T) {
 }
 
 func TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied(t *testing.T) {
+	long.Test(t)
 	for name, hamper := range map[string]func(*holder){
 		"damaged": func(h *holder) { h.write("b.txt", "with a note") },
 		"slow":    func(h *holder) { h.slowWalk.Store(int64(time.Hour)) },
@@ -56,6 +57,7 @@ func TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied(t *testing.T) {
 }
 
 func TestLooksThatMissTheFollowerAheadLetNoOldFileOut(t *testing.T) {
+	long.Test(t)
 	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second, third := threeWithOneAway(t)
 		first.m.setSplit(split)
@@ -97,6 +99,7 @@ func TestALoneFollowerYieldsAtOnceToOneThatReturnsWithLaterFiles(t *testing.T) {
 }
 
 func TestOnlyTheBestFollowerStandsInForALostFolder(t *testing.T) {
+	long.Test(t)
 	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second, third := threeWithOneAway(t)
 		first.m.setSplit(split)

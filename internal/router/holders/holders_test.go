@@ -190,6 +190,7 @@ func TestAFollowerThatIsBehindSetsNoMirrorBack(t *testing.T) {
 }
 
 func TestAFollowerThatWasKilledWhileItCopiedPassesOnWhatItHas(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second, copied := first.invite(), t.TempDir()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -184,6 +185,7 @@ func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
 }
 
 func TestPublishingAgainLeavesFilesSetBack(t *testing.T) {
+	long.Test(t)
 	for _, samePath := range []bool{true, false} {
 		play(t, func(t *testing.T) {
 			first, second := withOldDisk(t)

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAFollowerThatServesALostDiskStillGetsChanges(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAFollowerWritesNothingUnderAnEmptyMountPoint(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestACopyThatIsEmptiedWhileItIsServedDeniesNoFile(t *testing.T) {
@@ -59,6 +60,7 @@ func TestAFollowerDeniesNoFileThatItsMemberHasChanged(t *testing.T) {
 }
 
 func TestAFollowerHidesTheNamesBesideAFrontPageThatItLacks(t *testing.T) {
+	long.Test(t)
 	for name, front := range map[string]struct{ name, text string }{
 		"held back":        {"index.html", `<!doctype html><head><meta name="author" content="Ada Lovelace"></head>`},
 		"an editor's":      {"index.html~", "<p>Welcome"},

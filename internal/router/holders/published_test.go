@@ -162,6 +162,7 @@ func neverGoesBack(t *testing.T, ahead, behind *holder) {
 }
 
 func TestFollowersAloneAgreeWhileOneStillCopies(t *testing.T) {
+	long.Test(t)
 	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first := newFirst(t)
 		second, third := first.invite(), first.invite()

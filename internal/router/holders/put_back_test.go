@@ -17,6 +17,7 @@ import (
 )
 
 func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) {
+	long.Test(t)
 	for _, edited := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			first := newFirst(t)
@@ -55,6 +56,7 @@ func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) 
 }
 
 func TestADoubtOutlastsShortRuns(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct{ known, late bool }{
 		"a copy": {known: true}, "a snapshot": {}, "a copy that is changed later": {known: true, late: true},
 	} {
@@ -143,6 +145,7 @@ func oldDiskWithAnEdit(t *testing.T, postedInLostTime bool, mirror string) (firs
 }
 
 func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
+	long.Test(t)
 	for _, posted := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			mirror := t.TempDir()
@@ -157,6 +160,7 @@ func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
 }
 
 func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t *testing.T) {
+	long.Test(t)
 	for _, known := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			first := newFirst(t)
@@ -214,6 +218,7 @@ func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing
 }
 
 func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
+	long.Test(t)
 	for _, full := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
@@ -236,6 +241,7 @@ func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
 }
 
 func TestASignpostShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.stop()
@@ -260,6 +266,7 @@ func TestASignpostShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) 
 }
 
 func TestAFollowerThatPassesTheSignpostServesNoCopyThatIsPutBack(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second, _ := threeWithOneAway(t)
 		old := filepath.Join(t.TempDir(), "old")
@@ -281,6 +288,7 @@ func TestAFollowerThatPassesTheSignpostServesNoCopyThatIsPutBack(t *testing.T) {
 }
 
 func TestAFollowerIsToldAfterTheSameDirectoryWasPutBackTwice(t *testing.T) {
+	long.Test(t)
 	for _, twice := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			first, second, _ := threeWithOneAway(t)
@@ -364,6 +372,7 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 }
 
 func TestADiskThatIsKnownToBeOldServesOnlyAfterAFollowerOrItsMemberHasSpoken(t *testing.T) {
+	long.Test(t)
 	for _, confirmed := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			first := newFirst(t)
@@ -447,6 +456,7 @@ func (h *holder) retire(other *holder) {
 }
 
 func TestOnlyAFollowerOfTheLostTimeConfirmsAnOldDisk(t *testing.T) {
+	long.Test(t)
 	for _, other := range []string{"is new", "is behind"} {
 		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
@@ -473,6 +483,7 @@ func TestOnlyAFollowerOfTheLostTimeConfirmsAnOldDisk(t *testing.T) {
 }
 
 func TestAnOldDiskWaitsForAFollowerThatFriendsBringBack(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		time.Sleep(time.Second)
@@ -584,6 +595,7 @@ func TestAFollowerThatKeptUpConfirmsAnOldDiskThoughAFriendTellsOfThatAgain(t *te
 }
 
 func TestAFollowerRefusesNobodyWhileAnOldDiskSettlesRivalVersions(t *testing.T) {
+	long.Test(t)
 	for name, ask := range map[string]func(*holder) error{
 		"page": func(h *holder) error {
 			if h.shows("a.txt") == "" && h.takesVisitors() {

@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestARelayEndsAsSoonAsItsFileIsWithdrawn(t *testing.T) {
@@ -52,6 +53,7 @@ func (h *holder) mislead() {
 }
 
 func TestAFollowerRelaysAndCopiesThoughEveryPickLeadsBackToItself(t *testing.T) {
+	long.Test(t)
 	long := strings.Repeat("a long text, ", 100_000)
 	for _, copies := range []bool{false, true} {
 		play(t, func(t *testing.T) {

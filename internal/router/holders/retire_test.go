@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -30,6 +31,7 @@ func besideEither(t *testing.T, test func(t *testing.T, leave func(first, second
 }
 
 func TestAChangeFromBetweenTwoRetirementsKeepsAFollowerFromServingOldFiles(t *testing.T) {
+	long.Test(t)
 	besideEither(t, func(t *testing.T, leave func(first, second *holder)) {
 		first, second, third := threeWithOneAway(t)
 		first.rekey(second)
@@ -82,6 +84,7 @@ func TestRetirementsShutOutNoFollowerWithTheSameFiles(t *testing.T) {
 }
 
 func TestRetirementsShutOutNoFollowerThatHasCaughtUp(t *testing.T) {
+	long.Test(t)
 	besideEither(t, func(t *testing.T, leave func(first, second *holder)) {
 		first, second, third := threeWithOneAway(t)
 		first.rekey(second)
@@ -98,6 +101,7 @@ func TestRetirementsShutOutNoFollowerThatHasCaughtUp(t *testing.T) {
 }
 
 func TestAFollowerThatIsShutOutLetsNoOtherIn(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		fourth := first.invite()
@@ -116,6 +120,7 @@ func TestAFollowerThatIsShutOutLetsNoOtherIn(t *testing.T) {
 }
 
 func TestTheSignpostHoldsForAFurtherFolderAfterARetirement(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		further, port := t.TempDir(), home.Port{Port: 81}

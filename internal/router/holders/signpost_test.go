@@ -37,6 +37,7 @@ func TestAFollowerThatReturnsAloneServesNoOldFile(t *testing.T) {
 }
 
 func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -72,6 +73,7 @@ func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
 }
 
 func TestOneAbsenceTakesOneSignpost(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second, _ := threeWithOneAway(t)
 		for change := range 12 {
@@ -109,6 +111,7 @@ func TestAFollowerThatCaughtUpWithAnotherIsToldAgain(t *testing.T) {
 
 // Whenever the first holder fails, a signpost for one follower leaves the other serving.
 func TestASignpostShutsOutNoFollowerThatKeptUp(t *testing.T) {
+	long.Test(t)
 	for after := 8 * time.Second; after < 16*time.Second; after += time.Second {
 		play(t, func(t *testing.T) {
 			first, second, _ := threeWithOneAway(t)
@@ -248,6 +251,7 @@ func partFollowers(t *testing.T, split bool) (first, second, third *holder) {
 }
 
 func TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk(t *testing.T) {
+	long.Test(t)
 	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second, third := partFollowers(t, split)
 		if second.shows("b.txt") != "later" || third.shows("b.txt") != "later" || !first.isSetBack() {
@@ -326,6 +330,7 @@ func TestALaggingFollowerServesAFileThatWasReplacedJustNow(t *testing.T) {
 }
 
 func TestAFollowerThatHasMetALaggingOneDeniesNoFile(t *testing.T) {
+	long.Test(t)
 	for _, postedEarlier := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
@@ -347,6 +352,7 @@ func TestAFollowerThatHasMetALaggingOneDeniesNoFile(t *testing.T) {
 }
 
 func TestAFollowerThatCannotStoreItsEditionIsToldByTheMesh(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -368,6 +374,7 @@ func TestAFollowerThatCannotStoreItsEditionIsToldByTheMesh(t *testing.T) {
 }
 
 func TestAnOldDirectoryBesideNewerFilesServesThoseAndAsksAboutTheRest(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -411,6 +418,7 @@ func TestAFollowerWhoseCopyWasPutBackDoesNotServeIt(t *testing.T) {
 }
 
 func TestAFollowerOnAnOldDiskWaitsForAHolderToVouchForIt(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.stop()
@@ -468,6 +476,7 @@ func TestOneSlowWalkHidesNoChangeFromTheMesh(t *testing.T) {
 }
 
 func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -552,6 +561,7 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 }
 
 func TestChangesPassAlongAChainOfFollowers(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		fourth := first.invite()
@@ -599,6 +609,7 @@ func TestAStartOutsideTheMeshMakesNoNewerFolderLookOld(t *testing.T) {
 }
 
 func TestAFollowerWithOnlyTheLatestEditionGetsFilesFromOneThatHasThem(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.put("later")
@@ -619,6 +630,7 @@ func TestAFollowerWithOnlyTheLatestEditionGetsFilesFromOneThatHasThem(t *testing
 }
 
 func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -638,6 +650,7 @@ func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
 }
 
 func TestAFollowerIsToldOfAChangeAfterALostTime(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct{ full, known, oldFolder, wasShutOut bool }{
 		"a full disk":                    {full: true},
 		"a snapshot of its directory":    {},
@@ -712,6 +725,7 @@ func TestAnOldDiskThatStaysAsItIsShutsOutNoFollower(t *testing.T) {
 }
 
 func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
+	long.Test(t)
 	for _, changes := range []int{0, 6} {
 		play(t, func(t *testing.T) {
 			first := newFirst(t)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
@@ -89,6 +90,7 @@ func TestAFollowerIsNotInStepByAnEarlierScan(t *testing.T) {
 }
 
 func TestAFirstCopyNamesNoProblem(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		for i := range 40 {

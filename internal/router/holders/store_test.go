@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -77,6 +78,7 @@ func aheadOfItsDirectory(t *testing.T) (first, second *holder) {
 var laterSite = texts{"a.txt": "later", "new.txt": "the only copy"}
 
 func TestACopyIsNotSetBackToItsRoutersOlderEdition(t *testing.T) {
+	long.Test(t)
 	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second := aheadOfItsDirectory(t)
 		first.m.setSplit(split)
@@ -110,6 +112,7 @@ func TestACopyThatIsAheadOfItsRouterNeedsNoCommandIfTheFirstHolderReturns(t *tes
 }
 
 func TestARouterThatJoinsWithACopyKeepsWhatTheFirstHolderLacks(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first, second := aheadOfItsDirectory(t)
 		first.stored, first.m.router = stored{}, 1

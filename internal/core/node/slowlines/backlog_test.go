@@ -61,6 +61,7 @@ func TestAnOwnerThatReturnsToABacklogServesItsNewReaders(t *testing.T) {
 
 // The readers ask for a fifth more than one of the owner's four links carries.
 func TestAnOwnerThatReturnsToAnOverloadFillsItsLegWithFinishedPages(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const rate, seconds = 125_000, 40
 	crowd, backlog := returnToABacklog(t, time.Second/3)

@@ -50,6 +50,7 @@ func TestALossyLinkStillServesWhereItIsTheOnlyWay(t *testing.T) {
 }
 
 func TestAFullLinkIsNotTakenForALossyOne(t *testing.T) {
+	long.Test(t)
 	m := nodemesh.New(t, 10, 1)
 	owner := m.Routers[0]
 	owner.ByteTime = 30 * time.Microsecond
