@@ -25,11 +25,11 @@ func TestALargeMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
 		m.Run(30 * time.Second)
 	}
 	m.Run(10 * time.Minute)
-	var breach error
-	if clock := m.Routers[0].Node.Clock(); clock.Unix() != clock.Own() {
-		breach = fmt.Errorf("the agreed time is still wrong by %d s", clock.Unix()-clock.Own())
+	for _, r := range m.Routers {
+		if clock := r.Node.Clock(); clock.Unix() != clock.Own() {
+			t.Errorf("router %d's agreed time is still wrong by %d s", r.Number, clock.Unix()-clock.Own())
+		}
 	}
-	knownbug.Expect(t, "wrong-time-sticks", breach)
 }
 
 func TestWrongWitnessesLetNoRecordedRequestRepeat(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 // of other kinds are skipped, so later versions can add some.
 const (
 	routingSection   = 0
+	timeSection      = 0xfd
 	sealedSection    = 0xfe
 	directorySection = 0xff
 	sectionHeader    = 3
@@ -18,7 +19,7 @@ const (
 var errPayload = errors.New("malformed payload")
 
 // Payload is what a tunnel carries in one piece.
-type Payload struct{ Routing, Directory, Sealed, Frames []byte }
+type Payload struct{ Routing, Directory, Sealed, Time, Frames []byte }
 
 // SplitPayload returns the parts of a payload, which point into it.
 func SplitPayload(payload []byte) (parts Payload, err error) {
@@ -35,6 +36,8 @@ func SplitPayload(payload []byte) (parts Payload, err error) {
 			parts.Routing = payload[sectionHeader:end]
 		case sealedSection:
 			parts.Sealed = payload[sectionHeader:end]
+		case timeSection:
+			parts.Time = payload[sectionHeader:end]
 		case directorySection:
 			parts.Directory = payload[sectionHeader:end]
 		}
@@ -47,7 +50,8 @@ func SplitPayload(payload []byte) (parts Payload, err error) {
 // Append encodes p after buf.
 func (p Payload) Append(buf []byte) []byte {
 	buf = AppendDirectory(AppendRouting(buf, p.Routing), p.Directory)
-	return append(appendSection(buf, sealedSection, p.Sealed), p.Frames...)
+	buf = appendSection(appendSection(buf, sealedSection, p.Sealed), timeSection, p.Time)
+	return append(buf, p.Frames...)
 }
 
 // AppendRouting adds routing messages, if there are any, to a payload that has no frames yet.

@@ -5,6 +5,7 @@ package witness
 
 import (
 	"cmp"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -46,12 +47,17 @@ type Config struct {
 	Ask func(door claim.Address, task *sched.Task) Question
 	// Agreed, if it is set, is called when a majority has answered.
 	Agreed func()
+	// Friends yields the last Word of each friend who is up.
+	Friends iter.Seq[Telling]
+	// Secret lasts as long as the router.
+	Secret [32]byte
 }
 
 // Clock is a router's agreed time.
 type Clock struct {
 	Config
-	task sched.Task
+	task     sched.Task
+	disguise disguise
 
 	began   time.Duration // the start, or the end of the last pause
 	zero    span          // by the last majority's word; empty without any
@@ -75,7 +81,7 @@ func (s span) near(t time.Duration) bool { return t >= s.earliest-slack && t <= 
 
 // New returns a clock that has heard nobody yet.
 func New(config Config) *Clock {
-	c := &Clock{Config: config}
+	c := &Clock{Config: config, disguise: newDisguise(config.Secret, config.Wall())}
 	c.task.Run = c.run
 	c.Restart()
 	return c
@@ -98,13 +104,17 @@ func (c *Clock) Review() {
 // Own returns the router's own Unix time.
 func (c *Clock) Own() int64 { return c.Wall() }
 
-// Unix returns the agreed time: the router's own, unless its witnesses contradict that.
+// Unix returns the agreed time: the router's own, unless its witnesses contradict that and its friends do not all bear it out.
 func (c *Clock) Unix() int64 {
 	own, now := c.Wall(), c.Loop.Now()
 	if !c.vouched || c.zero.near(time.Duration(own)*time.Second+time.Second/2-now) {
 		return own
 	}
-	return int64((c.zero.middle() + now) / time.Second)
+	witnessed := int64((c.zero.middle() + now) / time.Second)
+	if !within(own, witnessed, farOff) && c.borneOut(own) {
+		return own
+	}
+	return witnessed
 }
 
 // Started returns a Unix time that is no earlier than the last Restart, if witnesses have vouched for one.

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,10 +19,11 @@ const (
 // rig is a router among doors, each of whose clocks is wrong by some seconds.
 type rig struct {
 	*Clock
-	loop   sched.Loop
-	own    int64
-	doors  []int64
-	heldUp time.Duration // each answer is
+	loop    sched.Loop
+	own     int64
+	doors   []int64
+	heldUp  time.Duration // each answer is
+	friends []Telling
 }
 
 type question struct {
@@ -38,6 +40,7 @@ func newRig(own int64, doors ...int64) *rig {
 	r := &rig{own: own, doors: doors}
 	r.Clock = New(Config{
 		Loop: &r.loop, Rand: rand.New(rand.NewPCG(1, 1)), Wall: func() int64 { return r.right() + r.own },
+		Friends: func(yield func(Telling) bool) { slices.Values(r.friends)(yield) },
 		Doors: func() (all []claim.Address, known int) {
 			for i := range r.doors {
 				all = append(all, claim.Address{byte(i)})
