@@ -35,6 +35,7 @@ func replayAfterRestart(n *network, a, b *router, record func() (stored []LastHe
 		}
 	}
 	stored := record()
+	dates := a.Dates(a.now(), 0)
 	stranger := netip.MustParseAddrPort("203.0.113.1:1")
 	n.tap = func(d datagram) {
 		if d.to == stranger {
@@ -45,6 +46,7 @@ func replayAfterRestart(n *network, a, b *router, record func() (stored []LastHe
 	a.restart()
 	a.await(0, b)
 	a.RecallHellos(0, stored)
+	a.RecallDates(a.now(), 0, dates)
 	for _, d := range recorded {
 		n.inject(datagram{from: stranger, to: a.address, data: d.data})
 		n.run(100 * ms)
@@ -75,7 +77,7 @@ func TestARestartedRouterAnswersNoHelloThatItHadSeen(t *testing.T) {
 
 func TestARestartedRouterAnswersNoHelloFromWhileItWasOff(t *testing.T) {
 	n, a, b := twoRouters(t, 1)
-	knownbug.Expect(t, "replayed-hello-draws-an-answer", replayAfterRestart(n, a, b, func() []LastHello {
+	n.check(replayAfterRestart(n, a, b, func() []LastHello {
 		a.dial(0, b)
 		b.dial(0, a)
 		n.run(2 * time.Second)

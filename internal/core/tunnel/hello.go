@@ -19,7 +19,7 @@ type hello struct {
 	copied      bool
 	network     [8]byte
 	incarnation uint64 // drawn when the sender added us; new after each restart
-	counter     uint64
+	counter     uint64 // rises with each hello, and has a date; see dating
 	answers     uint64 // the incarnation whose hello this answers, or 0
 	body        []byte
 }
@@ -91,10 +91,9 @@ func (p *peer) transmitHello(to Way, h hello) {
 
 func (p *peer) nextHello(now time.Duration, kind helloKind, answers uint64, body []byte) hello {
 	e := p.endpoint
-	p.hellos++
 	return hello{
 		version: e.version, kind: kind, fromLeader: p.leader, copied: now-p.duplicateAt < duplicateMemory,
-		network: e.networkHash, incarnation: p.incarnation, counter: p.hellos, answers: answers, body: body,
+		network: e.networkHash, incarnation: p.incarnation, counter: p.nextCounter(now), answers: answers, body: body,
 	}
 }
 
@@ -125,11 +124,15 @@ func (p *peer) receiveHello(now time.Duration, from Way, h hello) bool {
 	if h.answers != 0 && h.answers != p.incarnation {
 		return false
 	}
-	if p.acquaintances.find(h.incarnation) == nil {
-		p.metAt = now
-	}
+	unmet := p.acquaintances.find(h.incarnation) == nil
 	if !p.acquaintances.admit(h.incarnation, h.counter, p.theirIncarnation()) && !p.assembly.lacks(h) {
 		return false
+	}
+	if !p.mayAnswer(now, from.Address.Addr(), h.counter) {
+		return false
+	}
+	if unmet {
+		p.metAt = now
 	}
 	p.lastHello, p.lastCounter = now, h.counter
 	if from.Carrier.Stream() {

@@ -62,6 +62,7 @@ func newNetwork(tb testing.TB, seed uint64) *network {
 
 // router is an Endpoint with its host: the Wire, and a Handler that checks the contract.
 type router struct {
+	wallError time.Duration
 	*Endpoint
 	net      *network
 	config   Config
@@ -274,6 +275,7 @@ func (n *network) addRouter(l line, uplinkMbit float64) *router {
 // restart loses all state, friends included.
 func (r *router) restart() {
 	r.config.Rand = rand.NewChaCha8(r.net.seed())
+	r.config.Unix = func() int64 { return 1_800_000_000 + int64((r.net.now+r.wallError)/time.Second) }
 	r.Endpoint, r.friends, r.dead = New(r.config, r, r), [MaxPeers]friend{}, false
 }
 

@@ -72,6 +72,8 @@ type Config struct {
 	Key        PrivateKey
 	Rand       *rand.ChaCha8 // seeded from the system's secure source, except in simulation
 	UplinkKbit int           // as configured by the member; 0 if unknown
+	// Unix is the wall clock, which need not be right. If it is nil, time seems to stop while the router is off.
+	Unix func() int64
 	// Measure has each tunnel try several times to find Info.ProbedKbit.
 	Measure bool
 }

@@ -43,11 +43,12 @@ type reach struct {
 }
 
 // toldAddresses are those that a friend last called its own. Its card may be long out of date.
-// Its last hellos are kept with them.
+// Its last hellos and their dates are kept with them.
 type toldAddresses struct {
 	Friend    home.Key           `json:"friend"`
 	Addresses []netip.AddrPort   `json:"addresses"`
 	Hellos    []tunnel.LastHello `json:"hellos,omitempty"`
+	Dates     tunnel.Dates       `json:"dates,omitzero"`
 }
 
 // Send implements tunnel.Host.
@@ -87,6 +88,7 @@ func (d *Daemon) prepareFriend(f home.Friend) {
 	}
 	if len(tunnels.LastHellos(f.ID)) == 0 {
 		tunnels.RecallHellos(f.ID, told.Hellos)
+		tunnels.RecallDates(d.engine.Now(), f.ID, told.Dates)
 	}
 }
 
@@ -155,12 +157,12 @@ func (d *Daemon) saveTold() bool {
 			addresses = d.node.Tunnels().Told(f.ID)
 		}
 		if len(addresses)+len(hellos) > 0 {
-			list = append(list, toldAddresses{f.Key, addresses, hellos})
+			list = append(list, toldAddresses{f.Key, addresses, hellos, d.node.Tunnels().Dates(d.engine.Now(), f.ID)})
 		}
 	}
 	d.engine.Unlock()
 	if slices.EqualFunc(list, d.reach.told, func(a, b toldAddresses) bool {
-		return a.Friend == b.Friend && slices.Equal(a.Addresses, b.Addresses) && slices.Equal(a.Hellos, b.Hellos)
+		return a.Friend == b.Friend && slices.Equal(a.Addresses, b.Addresses) && slices.Equal(a.Hellos, b.Hellos) && a.Dates.Same(b.Dates)
 	}) {
 		return true
 	}
