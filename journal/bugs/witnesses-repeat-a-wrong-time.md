@@ -14,6 +14,6 @@ In a mesh of two, a router with an old disk and a clock that was set back served
 
 **Tried and failed.** Considered and not built: a door that kept silent while its witnesses contradict it could be matched with the blocks that have [no day keys](wrong-date-keeps-links-readable.md).
 
-**What is left.** A larger mesh would keep a wrong time that most of its doors had once agreed on, until they were stopped together.
+**What was left.** A larger mesh would [keep a wrong time](wrong-time-sticks.md) that most of its doors had once agreed on, until they were stopped together.
 
 **Test.** `node.TestAFriendWithARightClockVouchesForNoWrongOne` and `node.TestAMeshOfRightClocksAgreesOnTheRightTime`.

@@ -1,9 +1,11 @@
 package witness
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/virtual"
 )
 
@@ -27,21 +29,21 @@ func (r *rig) word() Word {
 func (r *rig) isWrongBy(seconds int64) bool { return within(r.Unix()-r.right(), seconds, 1) }
 
 func TestOnlyAllFriendsTogetherOverruleWitnesses(t *testing.T) {
-	type errors struct{ own, witnesses int64 }
+	type clocks struct{ own, witnesses int64 }
 	for name, c := range map[string]struct {
-		errors
-		friends []errors
+		clocks
+		friends []clocks
 		want    int64
 	}{
-		"the mesh keeps a wrong time":       {errors{0, -day}, []errors{{0, -day}, {0, -day}}, 0},
-		"one friend has got over it":        {errors{0, -day}, []errors{{0, -day}, {0, 0}}, 0},
-		"it has drawn slow witnesses":       {errors{0, -day}, []errors{{0, 0}, {3600, 0}}, 0},
-		"one friend's clock is still wrong": {errors{0, -day}, []errors{{0, -day}, {0, -day}, {-day, -day}}, -day},
-		"it has one friend":                 {errors{day, 0}, []errors{{day, 0}}, 0},
-		"two of three friends echo it":      {errors{day, 0}, []errors{{day, 0}, {day, 0}, {0, 0}}, 0},
-		"its clock is a little wrong":       {errors{9, 0}, []errors{{9, 0}, {9, 0}}, 0},
-		"its clock is just far off":         {errors{farOff + 2, 0}, []errors{{2, 0}, {2, 0}}, 0},
-		"all friends say a third time":      {errors{day, 0}, []errors{{777, 777}, {777, 777}}, 0},
+		"the mesh keeps a wrong time":       {clocks{0, -day}, []clocks{{0, -day}, {0, -day}}, 0},
+		"one friend has got over it":        {clocks{0, -day}, []clocks{{0, -day}, {0, 0}}, 0},
+		"it has drawn slow witnesses":       {clocks{0, -day}, []clocks{{0, 0}, {3600, 0}}, 0},
+		"one friend's clock is still wrong": {clocks{0, -day}, []clocks{{0, -day}, {0, -day}, {-day, -day}}, -day},
+		"it has one friend":                 {clocks{day, 0}, []clocks{{day, 0}}, 0},
+		"two of three friends echo it":      {clocks{day, 0}, []clocks{{day, 0}, {day, 0}, {0, 0}}, 0},
+		"its clock is a little wrong":       {clocks{9, 0}, []clocks{{9, 0}, {9, 0}}, 0},
+		"its clock is just far off":         {clocks{farOff + 2, 0}, []clocks{{2, 0}, {2, 0}}, 0},
+		"all friends say a third time":      {clocks{day, 0}, []clocks{{777, 777}, {777, 777}}, 0},
 	} {
 		for secret := range byte(20) {
 			r := settled(secret, c.own, c.witnesses)
@@ -101,4 +103,17 @@ func TestAWordIsRepeatedHourlyAndWhenItChanges(t *testing.T) {
 			t.Errorf("%+v", step)
 		}
 	}
+}
+
+func TestAFriendCannotConfirmAGuessAtAWrongClock(t *testing.T) {
+	const seenOnASite = -777
+	matches := func(own int64) bool {
+		w := settled(1, own, 0).word()
+		return w.restWithin(w.Agreed+seenOnASite, 2)
+	}
+	var breach error
+	if matches(seenOnASite) && !matches(0) {
+		breach = errors.New("only the site's router matches")
+	}
+	knownbug.Expect(t, "friend-can-test-a-clocks-error", breach)
 }
