@@ -101,9 +101,10 @@ func TestAPatientReplayAtTheRecordedPaceDrawsNoAnswer(t *testing.T) {
 		}
 		var recorded []datagram
 		n.tap = func(d datagram) {
-			if d.to == stranger {
+			switch d.to {
+			case stranger:
 				t.Fatalf("at %v, a recorded hello got an answer", n.now)
-			} else if d.to == old {
+			case old:
 				recorded = append(recorded, datagram{at: n.now, from: stranger, to: waiter.address, data: d.data})
 			}
 		}
@@ -134,9 +135,10 @@ func TestAHelloThatIsPassedOnAtOnceDrawsNoAnswer(t *testing.T) {
 	dialler.comeBack(0, nowhere)
 	var breach error
 	n.tap = func(d datagram) {
-		if d.to == stranger {
+		switch d.to {
+		case stranger:
 			breach = errors.New("whoever passed a hello on got an answer")
-		} else if d.to == nowhere {
+		case nowhere:
 			n.inject(datagram{from: stranger, to: waiter.address, data: d.data})
 		}
 	}
