@@ -529,6 +529,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [first-own-site-stores-its-key](bugs/first-own-site-stores-its-key.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
+| [friend-can-test-a-clocks-error](bugs/friend-can-test-a-clocks-error.md) | exposure | 3 | open |
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | exposure | 3 | open |
 | [hostile-leg-tricks](bugs/hostile-leg-tricks.md) | exposure | 3 | fixed |
@@ -555,7 +556,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [patient-observers-name-an-owner](bugs/patient-observers-name-an-owner.md) | exposure | 3 | open |
 | [programs-look-visitors-up](bugs/programs-look-visitors-up.md) | exposure | 3 | fixed |
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | exposure | 3 | fixed |
-| [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | open |
+| [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | fixed |
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
 | [restore-publishes-inside-the-routers-directory](bugs/restore-publishes-inside-the-routers-directory.md) | exposure | 3 | fixed |
 | [resume-gives-away-a-followed-site](bugs/resume-gives-away-a-followed-site.md) | exposure | 3 | fixed |
@@ -573,6 +574,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
 | [two-blind-unlistings-take-a-site-back](bugs/two-blind-unlistings-take-a-site-back.md) | exposure | 3 | open |
+| [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | exposure | 3 | open |
 | [unpublished-erasure-waits-for-an-hour-up](bugs/unpublished-erasure-waits-for-an-hour-up.md) | exposure | 3 | fixed |
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
 | [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | exposure | 3 | fixed |
@@ -820,7 +822,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
-| [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | open |
+| [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | fixed |
 | [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | fixed |
 | [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | wrong answer | 3 | limit |
 | [wrong-witnesses-replay-an-early-request](bugs/wrong-witnesses-replay-an-early-request.md) | wrong answer | 3 | open |
@@ -1068,6 +1070,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-edit-refuses-a-relayed-page](bugs/second-edit-refuses-a-relayed-page.md) | availability | 3 | fixed |
 | [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | availability | 3 | fixed |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | fixed |
+| [set-back-clock-delays-a-moved-friend](bugs/set-back-clock-delays-a-moved-friend.md) | availability | 3 | open |
 | [several-ranges-are-not-taken-over](bugs/several-ranges-are-not-taken-over.md) | availability | 3 | fixed |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | fixed |
 | [shortcut-outlives-its-guard](bugs/shortcut-outlives-its-guard.md) | availability | 3 | fixed |

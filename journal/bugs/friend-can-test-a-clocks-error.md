@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: exposure.
 
-If your clock is over 30 s wrong and your site's program shows it, a friend who has the link can check that the error is your router's. `wick doctor` names such a clock.
+If your clock is over 30 s wrong and your site's program shows it, a friend who has the link can check that the error is your router's.
 
 **Found by.** A model, as the price of the fix for [wrong-time-sticks](wrong-time-sticks.md).
 
