@@ -2,11 +2,13 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/web/fetch"
+	"lanternwick.org/wick/internal/web/takeover"
 )
 
 var _ fetch.Stream = (*Conn)(nil)
@@ -15,36 +17,32 @@ var _ fetch.Stream = (*Conn)(nil)
 func (c *Conn) ReadOrMiss(p []byte) (int, error) { return c.read(p, true) }
 
 // AwaitHolder implements fetch.Stream, for a conn that has missed its holder.
-func (c *Conn) AwaitHolder(ctx context.Context, patience fetch.Patience) error {
+func (c *Conn) AwaitHolder(ctx context.Context, patience takeover.Patience) error {
 	defer context.AfterFunc(ctx, c.wake)()
 	alarm := time.AfterFunc(sched.Never, c.wake)
 	defer alarm.Stop()
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
 	for ; ; c.changed.Wait() {
-		switch {
-		case c.failure != nil:
+		if c.failure != nil {
 			return c.failure
-		case c.stream.Readable(), c.stream.Err() == nil && !c.stream.Missing():
-			return nil
-		case c.stream.Err() != nil:
-			return streamError(c.stream.Err())
+		}
+		left, err := patience.Left(c.stream, time.Now(), c.e.Now())
+		switch {
+		case errors.Is(err, takeover.ErrMissing):
+			return err
+		case left == 0:
+			return streamError(err)
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case !patience.Found.IsZero():
-			now := c.e.Now()
-			left := c.stream.Patience(now-time.Since(patience.Found), patience.Long) - now
-			if left <= 0 {
-				return fetch.ErrMissing
-			}
-			alarm.Reset(left)
 		}
+		alarm.Reset(left)
 	}
 }
 
 // AwaitTaken implements fetch.Stream, for a conn that has started.
 func (c *Conn) AwaitTaken(ctx context.Context, n uint64) error {
-	return c.waitUntil(ctx, func() bool { return c.stream.Readable() || c.stream.Err() == nil && c.stream.Taken() >= n })
+	return c.waitUntil(ctx, func() bool { return takeover.HasTaken(c.stream, n) })
 }
 
 // DialAnother implements fetch.Stream, for a conn that has started. The new one needs no place: it continues work that has had one.

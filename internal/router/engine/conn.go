@@ -14,7 +14,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
-	"lanternwick.org/wick/internal/web/fetch"
+	"lanternwick.org/wick/internal/web/takeover"
 )
 
 // Conn is a net.Conn around a stream. The engine's lock guards its fields.
@@ -143,7 +143,7 @@ func (c *Conn) read(p []byte, orMiss bool) (int, error) {
 			return n, streamError(err)
 		}
 		if orMiss && c.stream.Missing() {
-			return 0, fetch.ErrMissing
+			return 0, takeover.ErrMissing
 		}
 	}
 }
@@ -202,7 +202,7 @@ func (c *Conn) waitUntil(ctx context.Context, ready func() bool) error {
 		case c.failure != nil:
 			return c.failure
 		case errors.Is(c.stream.Err(), session.ErrRefused):
-			return control.ErrRefused
+			return streamError(c.stream.Err())
 		case ready():
 			return nil
 		case c.stream.Err() != nil:
@@ -225,7 +225,7 @@ func streamError(err error) error {
 	case err == nil, errors.Is(err, io.EOF):
 		return err
 	case errors.Is(err, session.ErrRefused):
-		return control.ErrRefused
+		return causedError{control.ErrRefused, err}
 	case errors.Is(err, session.ErrOverloaded):
 		return control.ErrOverloaded
 	case errors.Is(err, session.ErrUnreachable):

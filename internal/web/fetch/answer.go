@@ -14,18 +14,14 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/web/message"
+	"lanternwick.org/wick/internal/web/takeover"
 )
 
 // resumable is the field by which wick's folders say that they may be asked again, and for a range. A program gets a request only once.
 const resumable, digest = "Wick-Resumable", "Repr-Digest"
 
-// Why another holder's answer cannot finish one.
-var (
-	errDiffers = errors.New("it is another answer")
-	errAlike   = errors.New("it may be another version")
-	errNoRange = errors.New("it is no range that can be checked")
-	errNotNow  = errors.New("the folder cannot give the file for now")
-)
+// errNoRange says that another holder must be asked for the whole answer.
+var errNoRange = errors.New("it is no range that can be checked")
 
 // answer is what the program has been given of the answer to a request that is safe to repeat.
 type answer struct {
@@ -102,11 +98,11 @@ func (a *answer) judgeRange(other *message.Head, rest span) error {
 	given, ok := spanOf(other)
 	switch {
 	case !ok || given.total != rest.total:
-		return errDiffers
+		return takeover.ErrDiffers
 	case !ofFolder(other):
 		return errNoRange
 	case other.Get(digest) != a.head.Get(digest):
-		return errAlike
+		return takeover.ErrAlike
 	case given != rest:
 		return errNoRange
 	}
@@ -136,9 +132,9 @@ func (a *answer) judgeHead(other *message.Head) error {
 	case equalBut(ignored):
 		return nil
 	case equalBut(slices.Concat(ignored, versionFields)):
-		return errAlike
+		return takeover.ErrAlike
 	}
-	return errDiffers
+	return takeover.ErrDiffers
 }
 
 func (a *answer) sameBody(other *answer) bool {

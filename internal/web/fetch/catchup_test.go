@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/takeover"
 )
 
 // A missed stream learns only after a silence that its holder is missing.
@@ -28,13 +29,13 @@ func (m *missed) ReadOrMiss(p []byte) (int, error) {
 
 func (m *missed) DialAnother([]byte, ...Stream) Stream { return m.other }
 
-func (*missed) AwaitHolder(ctx context.Context, patience Patience) error {
+func (*missed) AwaitHolder(ctx context.Context, patience takeover.Patience) error {
 	if patience.Found.IsZero() {
 		<-ctx.Done()
 		return ctx.Err()
 	}
 	time.Sleep(time.Until(patience.Found.Add(session.LongSilence)))
-	return ErrMissing
+	return takeover.ErrMissing
 }
 
 // A lagging stream brings its first piece at once, and the rest when that is due.
@@ -64,7 +65,7 @@ func TestAfterALongOutageAnAnswerMayCatchUpForAsLongAsItsReaderWaits(t *testing.
 	const answer, silence = "HTTP/1.1 200 OK\r\n\r\n" + film, time.Minute
 	for lag, finishes := range map[time.Duration]bool{24 * time.Second: true, 26 * time.Second: false} {
 		synctest.Test(t, func(t *testing.T) {
-			s := &script{replies: []reply{{without(10, answer), ErrMissing}, whole(answer)}, piece: 7}
+			s := &script{replies: []reply{{without(10, answer), takeover.ErrMissing}, whole(answer)}, piece: 7}
 			own, found := &missed{scripted: s.dial(0), silence: silence}, time.Now().Add(silence)
 			own.other = &lagging{scripted: s.dial(1), due: found.Add(lag)}
 			conn := Follow(own)
@@ -88,7 +89,7 @@ func (queued) AwaitHandshake(ctx context.Context) error {
 func TestASearchThatWaitsForItsTurnIsNoReasonToGiveUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		answer := sized("", film)
-		s := &script{replies: []reply{{without(10, answer), ErrMissing}, {}, whole(answer)}, piece: 7}
+		s := &script{replies: []reply{{without(10, answer), takeover.ErrMissing}, {}, whole(answer)}, piece: 7}
 		waiting := queued{&lagging{begun: true, due: time.Now().Add(time.Hour)}}
 		own := &searchedTwice{missed: missed{scripted: s.dial(0), other: waiting}}
 		waiting.scripted, own.next = s.dial(1), s.dial(1)
@@ -118,7 +119,7 @@ func (greeted) AwaitHandshake(context.Context) error { return nil }
 func TestAHolderThatIsFoundLateStillHasTimeToAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		answer, turn := sized("", film), time.Now().Add(session.LongSilence-time.Second)
-		s := &script{replies: []reply{{without(10, answer), ErrMissing}, whole(answer)}, piece: 7}
+		s := &script{replies: []reply{{without(10, answer), takeover.ErrMissing}, whole(answer)}, piece: 7}
 		own := &missed{scripted: s.dial(0)}
 		other := &lagging{scripted: s.dial(1), begun: true, due: turn.Add(2 * time.Second)}
 		own.other, other.dialled = greeted{other}, turn

@@ -17,10 +17,8 @@ import (
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/web/hiding"
 	"lanternwick.org/wick/internal/web/message"
+	"lanternwick.org/wick/internal/web/takeover"
 )
-
-// ErrMissing says that other holders of a block answer, while a stream's own is silent. It may yet return.
-var ErrMissing = errors.New("the holder is missing")
 
 // A Stream is a connection to one holder of a block. Its errors also match those of package session.
 type Stream interface {
@@ -38,10 +36,10 @@ type Stream interface {
 	// Taken returns how many bytes the holder is known to have read.
 	Taken() uint64
 
-	// ReadOrMiss is Read, but returns ErrMissing where that would wait for a missing holder.
+	// ReadOrMiss is Read, but returns takeover.ErrMissing where that would wait for a missing holder.
 	ReadOrMiss(p []byte) (int, error)
-	// AwaitHolder returns nil once the holder is no longer missing, and ErrMissing once patience has run out.
-	AwaitHolder(ctx context.Context, patience Patience) error
+	// AwaitHolder returns nil once the holder is no longer missing, and takeover.ErrMissing once patience has run out.
+	AwaitHolder(ctx context.Context, patience takeover.Patience) error
 	// AwaitTaken returns nil once the holder is known to have read n bytes, or there is something to read.
 	AwaitTaken(ctx context.Context, n uint64) error
 	// DialAnother starts a stream to the same service; see session.Stream.DialAnother.
@@ -52,12 +50,6 @@ type Stream interface {
 	GreetedAt() time.Time
 	// Repetition says who may be asked what this stream's holder has been.
 	Repetition() session.Repetition
-}
-
-// Patience limits the wait for a missing holder; see session.Stream.Patience. The zero value sets no limit.
-type Patience struct {
-	Found time.Time // when another holder was, which would serve a new connection
-	Long  bool
 }
 
 // Conn is a program's connection to a site. It passes all bytes as they are. While they are HTTP/1, it follows
@@ -72,7 +64,7 @@ type Conn struct {
 	failure error  // behind that
 	heard   bool
 	heardAt time.Time
-	outage  *outage
+	outage  takeover.Outage
 
 	// writing keeps the order of what goes to the stream. Its holder may wait for the mesh, so a mutex would stop virtual time.
 	writing chan struct{}
@@ -128,7 +120,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 		stream.Expect(expected)
 	}
 	n, err := stream.Send(p, opening, safe)
-	if safe && (isLost(err) || err != nil && c.current() != stream) { // Read takes the request to another holder, or fails
+	if safe && (takeover.IsLost(err) || err != nil && c.current() != stream) { // Read takes the request to another holder, or fails
 		return len(p), nil
 	}
 	return n, err
@@ -169,13 +161,13 @@ func (c *Conn) Read(p []byte) (int, error) {
 	for len(c.ready) == 0 && c.failure == nil && len(p) > 0 {
 		n, err := c.from.read(p, c.from.stream.ReadOrMiss)
 		if n > 0 {
-			c.heardAt, c.outage = time.Now(), nil
+			c.heardAt, c.outage = time.Now(), takeover.Outage{}
 			if c.take(p[:n]) {
 				return n, nil
 			}
 			continue
 		}
-		if errors.Is(err, ErrMissing) || isLost(err) {
+		if errors.Is(err, takeover.ErrMissing) || takeover.IsLost(err) {
 			err = c.outlast(err)
 		}
 		if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() {
@@ -193,13 +185,6 @@ func (c *Conn) Read(p []byte) (int, error) {
 		c.ready = nil // an idle connection keeps no buffer
 	}
 	return n, nil
-}
-
-// isLost reports whether a stream has failed for its holder's sake. A program's own reset is final.
-// So is the end of a stream that was never answered, since nothing says which holder a second try must avoid.
-func isLost(err error) bool {
-	return errors.Is(err, session.ErrGone) || errors.Is(err, session.ErrReplaced) ||
-		errors.Is(err, session.ErrUnreachable) && !errors.Is(err, session.ErrUnanswered)
 }
 
 // take follows bytes from the site. It reports whether the program gets just those, and otherwise makes ready what it does get.

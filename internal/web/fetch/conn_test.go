@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/takeover"
 )
 
 // A reply is all that one stream brings, and how that ends.
@@ -23,6 +24,9 @@ type reply struct {
 	text string
 	end  error
 }
+
+// errNobody ends a search that has found no holder.
+var errNobody = errors.Join(control.ErrUnreachable, session.ErrUnreachable)
 
 func gone(text string) reply  { return reply{text, session.ErrGone} }
 func whole(text string) reply { return reply{text, io.EOF} }
@@ -45,7 +49,7 @@ type scripted struct {
 }
 
 func (s *script) dial(avoids int) *scripted {
-	next := &scripted{script: s, reply: reply{end: control.ErrUnreachable}, avoids: avoids, dialled: time.Now()}
+	next := &scripted{script: s, reply: reply{end: errNobody}, avoids: avoids, dialled: time.Now()}
 	if len(s.replies) > 0 {
 		next.reply, s.replies = s.replies[0], s.replies[1:]
 	}
@@ -75,7 +79,7 @@ func (s *scripted) DialAnother(opening []byte, avoid ...Stream) Stream {
 
 func (s *scripted) Send(p []byte, _ session.Opening, _ bool) (int, error) { return s.Write(p) }
 func (s *scripted) Taken() uint64                                         { return uint64(len(s.heard)) }
-func (*scripted) AwaitHolder(context.Context, Patience) error             { return nil }
+func (*scripted) AwaitHolder(context.Context, takeover.Patience) error    { return nil }
 func (*scripted) AwaitTaken(context.Context, uint64) error                { return nil }
 func (*scripted) SetReadDeadline(time.Time) error                         { return nil }
 func (*scripted) SetWriteDeadline(time.Time) error                        { return nil }
@@ -199,7 +203,7 @@ func without(last int, text string) string { return text[:len(text)-last] }
 func TestTheProgramGetsOneWholeAnswerOrABreak(t *testing.T) {
 	edited := strings.Replace(film, "so", "no", 1)
 	file, page, gzip := fileFields(film), "ETag: 1\r\n", "Content-Encoding: gzip\r\n"
-	notYet := reply{end: errors.Join(control.ErrUnreachable, session.ErrNotYet)}
+	notYet := reply{end: errors.Join(errNobody, session.ErrNotYet)}
 	for name, c := range map[string]struct {
 		first  string // whose last 10 bytes its holder does not send
 		others []reply
@@ -272,7 +276,7 @@ func TestTheSearchForAHolderThatIsNeverReadyEnds(t *testing.T) {
 // The loss of a holder can hide the others for a while.
 func TestOneSearchThatFindsNobodyEndsNoRequest(t *testing.T) {
 	for folder, searches := range map[bool]int{false: 3, true: 7} {
-		for _, failure := range []error{control.ErrUnreachable, errors.Join(control.ErrUnreachable, session.ErrNoOther), control.ErrRefused} {
+		for _, failure := range []error{errNobody, errors.Join(errNobody, session.ErrNoOther), session.ErrRefused} {
 			synctest.Test(t, func(t *testing.T) {
 				s := &script{piece: 1}
 				if folder {

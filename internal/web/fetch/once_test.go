@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/takeover"
 )
 
 func TestNoSecondHolderGetsARequestThatItsServiceWantsOnce(t *testing.T) {
@@ -43,7 +44,7 @@ func sleepUntil(ctx context.Context, t time.Time) error {
 
 func (s *returning) DialAnother([]byte, ...Stream) Stream { return s.other }
 
-func (s *returning) AwaitHolder(ctx context.Context, _ Patience) error {
+func (s *returning) AwaitHolder(ctx context.Context, _ takeover.Patience) error {
 	return sleepUntil(ctx, s.back)
 }
 
@@ -56,7 +57,7 @@ func (s *returning) AwaitTaken(ctx context.Context, _ uint64) error {
 
 func (s *returning) ReadOrMiss(p []byte) (int, error) {
 	if time.Now().Before(s.back) {
-		return 0, ErrMissing
+		return 0, takeover.ErrMissing
 	} else if err := s.AwaitTaken(context.Background(), 0); err != nil {
 		return 0, err
 	}
