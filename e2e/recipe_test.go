@@ -31,7 +31,7 @@ func (w *world) terminal(r *localmesh.Router) *recipe.Terminal {
 // follow types a block of commands, and returns the last line that they printed.
 func (w *world) follow(terminal *recipe.Terminal, block string) string {
 	w.Helper()
-	out, err := terminal.Run(w.ctx, block, "")
+	out, err := terminal.Run(w.ctx, block, terminal.Words["LINK"])
 	w.check(err)
 	return launch.LastLine(out)
 }

@@ -446,7 +446,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [inner-gate-vanishes](bugs/inner-gate-vanishes.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
 | [link-reaches-a-name-server](bugs/link-reaches-a-name-server.md) | exposure | 2 | fixed |
-| [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | exposure | 2 | open |
+| [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | exposure | 2 | limit |
 | [log-names-edition](bugs/log-names-edition.md) | exposure | 2 | fixed |
 | [moved-copy-drops-an-erasure](bugs/moved-copy-drops-an-erasure.md) | exposure | 2 | fixed |
 | [no-list-on-old-disk-misses-follower](bugs/no-list-on-old-disk-misses-follower.md) | exposure | 2 | fixed |

@@ -36,7 +36,7 @@ func browseCommand(a *app) *cobra.Command {
 		Short: "Start a browser that can reach only the mesh",
 		Long: "Start Chromium or Firefox with a profile of its own, which reaches only the mesh and does\n" +
 			"not tell sites who you are. Without LINK it opens your home page.\nArguments after -- go to the browser.",
-		Example:           "wick browse LINK\nwick browse --browser firefox library",
+		Example:           "wick browse -\nwick browse --browser firefox library",
 		ValidArgsFunction: a.complete(0, 0, nicknames),
 	}
 	browserFlag(cmd, &b.choice)

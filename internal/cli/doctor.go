@@ -19,7 +19,7 @@ func doctorCommand(a *app) *cobra.Command {
 		Short: "Find which step is failing, and what to do",
 		Long: "Check each thing that must work, in order: files, router, friends, mesh, sites, keys.\n" +
 			"It fails if one does not work; a warning alone is no failure.\nWith LINK, it also asks whether that site answers.",
-		Example:           "wick doctor\nwick doctor LINK",
+		Example:           "wick doctor\nwick doctor -",
 		ValidArgsFunction: a.complete(0, 0, nicknames),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			dir, err := a.open()

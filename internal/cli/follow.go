@@ -21,7 +21,7 @@ func followCommand(a *app) *cobra.Command {
 		Short: "Show a site, and what is new there, on your home page",
 		Long: "Show a site, and what is new there, on the page where \"wick browse\" starts. The site is\n" +
 			"asked now, and then only when you open that page. Without LINK, list what you follow.",
-		Example:           "wick follow LINK\nwick follow LINK --as 'The library'",
+		Example:           "wick follow -\nwick follow - --as 'The library'",
 		ValidArgsFunction: a.complete(0, 0, nicknames),
 	}
 	cmd.Flags().StringVar(&wanted.Name, "as", "", "your own `NAME` for it, in place of its title")

@@ -65,7 +65,7 @@ func forwardAddCommand(a *app) *cobra.Command {
 			}
 			if !removeForward(s, f) {
 				if err := doctor.CanListen(a.network(), f.Listen, f.UDP); err != nil {
-					return fmt.Errorf("%w: choose another local port, since %s", err, config.WhyCannotListen(f.Listen, err, "wick forward add %s LINK:PORT"))
+					return fmt.Errorf("%w: choose another local port, since %s", err, config.WhyCannotListen(f.Listen, err, "wick forward add %s - PORT"))
 				}
 			}
 			s.ConfirmShortcut(f, mesh)

@@ -34,7 +34,7 @@ func inviteCommand(a *app) *cobra.Command {
 		Short: "Print an invitation that makes one friend",
 		Long: "Print an invitation, which your friend gives to \"wick join\". It works once, and tells your\n" +
 			"real address. NAME is for you alone. To withdraw it, run \"wick friend remove NAME\".",
-		Example: "wick invite ben\nwick invite ben --link LINK",
+		Example: "wick invite ben\nwick invite ben --link -",
 		Args:    arguments(1, 1),
 	}
 	cmd.Flags().StringArrayVar(&links, "link", nil, fmt.Sprintf("a `LINK` for their home page; up to %d times", card.MaxLinks))

@@ -48,6 +48,7 @@ func rootCommand(a *app) *cobra.Command {
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),
 		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a), manualCommand(a),
 	)
+	a.readLinks(root)
 	root.InitDefaultCompletionCmd()
 	if completion, _, err := root.Find([]string{"completion"}); err == nil {
 		completion.Use, completion.Long = "completion SHELL", "Print a script that completes commands and names in your shell."

@@ -17,7 +17,7 @@ func nicknameCommand(a *app) *cobra.Command {
 		Short: "Give short names to long links",
 		Long: "A nickname lets NAME.wick stand for a long link, on this router only.\n" +
 			"It may be in any script.",
-		Example: "wick nickname add library LINK\nwick browse library",
+		Example: "wick nickname add library\nwick browse library",
 	}, nicknameAddCommand(a), nicknameRemoveCommand(a), &cobra.Command{
 		Use:     "list",
 		Short:   "List nicknames",
@@ -31,25 +31,16 @@ func nicknameCommand(a *app) *cobra.Command {
 
 func nicknameAddCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "add NAME [LINK]",
-		Short: "Let NAME.wick stand for LINK",
-		Long: "Let NAME.wick stand for LINK. Without LINK, wick reads it from standard input, where\n" +
-			"this machine's other users cannot see it.",
-		Example: "wick nickname add library\nwick nickname add library LINK",
-		Args:    arguments(1, unlimited),
+		Use:     "add NAME LINK",
+		Short:   "Let NAME.wick stand for LINK",
+		Example: "wick nickname add library",
+		Args:    arguments(2, unlimited),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := home.CleanNickname(args[0])
 			if err != nil {
 				return err
 			}
 			typed := strings.Join(args[1:], " ") // a link that mail has folded may come in pieces
-			if len(args) == 1 {
-				if typed, err = a.readPasted("Paste the link, and press Enter:", maxMail, func(string) bool { return true }); err != nil {
-					return err
-				} else if typed = strings.TrimSpace(typed); typed == "" {
-					return usageError(cmd, "give a LINK, or paste one on standard input")
-				}
-			}
 			mesh := a.news(cmd.Context())
 			return a.change(cmd.Context(), func(s *home.State) error {
 				host, err := wholeSite(s, typed)

@@ -70,7 +70,7 @@ func publishCommand(a *app) *cobra.Command {
 			return err
 		}
 		// Pasted into an ordinary browser, the link fails, and shows the name to a DNS provider.
-		a.sayf("Members open it with \"wick browse LINK\", and never in their usual browser.")
+		a.sayf("Members paste it into \"wick browse -\", and never into their usual browser.")
 		return nil
 	}
 	return cmd

@@ -41,7 +41,7 @@ func sendCommand(a *app) *cobra.Command {
 		Long: "Send FILE, with its name, to the inbox at LINK. Only that inbox's owner can read it. A file\n" +
 			"that names an author or a place is not sent until you agree. If the inbox is away, a copy\n" +
 			"waits in \"wick outbox\", and your router delivers it later.",
-		Example: "wick send novel.odt LINK",
+		Example: "wick send novel.odt",
 	}
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if len(args) > 1 && locate(args[1]).named && (len(args) > 2 || strings.Contains(args[0], claim.Suffix) && !locate(args[0]).named) {

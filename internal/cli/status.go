@@ -45,7 +45,7 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 		live = r.Status
 		a.printf("Running on the network %q as process %d.", r.Network, r.PID)
 		if r.Proxy != "" {
-			a.printf("Read with \"wick browse LINK\", or with: curl -x socks5h://%s LINK", r.Proxy)
+			a.printf("Read with \"wick browse\", or with: curl -x socks5h://%s NICKNAME.wick", r.Proxy)
 		}
 		if len(r.PublicAddresses) > 0 {
 			a.printf("Friends can try this router at %s.", orElse(r.PublicAddresses, ""))

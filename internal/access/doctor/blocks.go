@@ -114,7 +114,7 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 				cause, remedy := whyTurnedAway(s)
 				if s.Trouble == control.OutOfDate && slices.ContainsFunc(b.Holders, control.Holder.IsUp) {
 					cause = "the site has had later files than " + s.Source + ", so this router leaves its readers to a second router"
-					remedy = fmt.Sprintf("Bring those files back with \"wick mirror %s %s\", or from the second router's copy if this is one file or readers may not list it. "+
+					remedy = fmt.Sprintf("Bring those files back with \"wick mirror - %[2]s\", pasting %[1]s, or from the second router's copy if this is one file or readers may not list it. "+
 						"Only if no router has them, run \"wick confirm %[2]s\" to go on without them.", linkTo(s), naming.Quote(s.Source))
 				}
 				problem := fmt.Sprintf("Port %d of %s leads nowhere: %s.", s.Port, b.Name, cause)

@@ -127,7 +127,7 @@ func TestTheAdvisedMirrorLeadsToTheFoldersOwnPort(t *testing.T) {
 		Holders:  []control.Holder{{Step: control.InStep}},
 		Services: []control.Service{{Port: 8000, Address: 2, Source: "/drafts", Trouble: control.OutOfDate}},
 	}})
-	if said := fmt.Sprint(found); !strings.Contains(said, "wick mirror 2.LINK:8000 '/drafts'") {
+	if said := fmt.Sprint(found); !strings.Contains(said, `"wick mirror - '/drafts'", pasting 2.LINK:8000`) {
 		t.Error(said)
 	}
 }
@@ -138,7 +138,7 @@ func TestAFirstHolderThatIsOutOfDateIsToldToMirrorItsFollower(t *testing.T) {
 			Name: "essays", Holders: []control.Holder{{Name: "ben", Step: step}},
 			Services: []control.Service{{Port: 80, Address: 1, Source: "/essays", Trouble: control.OutOfDate}},
 		}})
-		if said := fmt.Sprint(found); len(found) != 1 || strings.Contains(said, "readers wait") != waits || !waits && !strings.Contains(said, "wick mirror LINK '/essays'") {
+		if said := fmt.Sprint(found); len(found) != 1 || strings.Contains(said, "readers wait") != waits || !waits && !strings.Contains(said, "wick mirror - '/essays'") {
 			t.Errorf("with a follower that is %s: %s", step, said)
 		}
 	}

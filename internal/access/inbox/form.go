@@ -42,7 +42,7 @@ button { padding: .4rem 2rem }
 <button>Send</button>
 </form>
 <p>The inbox does not learn where you are. But the file goes as it is, and documents and photographs often have a name or a place hidden in them.
-<code>wick send FILE LINK</code> looks for those first, and seals the file so that only the inbox's owner can read it.
+<code>wick send FILE</code> looks for those first, and seals the file so that only the inbox's owner can read it.
 `
 
 // takeForm stores each file of a form. The form's nonce makes a reload harmless.

@@ -174,6 +174,7 @@ func (s *State) takeForward(item sealed.Item) {
 		return
 	}
 	if f.Host = s.unveiled(f.Host); !slices.Contains(s.Forwards, f) {
-		s.remark(Remark{Text: fmt.Sprintf("A later forward waits for your word: wick forward add %s %s:%d", naming.Quote(f.LocalEnd()), cmp.Or(f.Host, "LINK"), f.Port)})
+		const waits = "A later forward waits for your word: run \"wick forward add %s\", and paste %s:%d"
+		s.remark(Remark{Text: fmt.Sprintf(waits, naming.Quote(f.LocalEnd()), cmp.Or(f.Host, "LINK"), f.Port)})
 	}
 }

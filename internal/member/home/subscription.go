@@ -21,7 +21,7 @@ func (s *State) Subscribe(wanted Subscription) error {
 		return nil
 	}
 	if len(s.Subscriptions) >= MaxSubscriptions {
-		return fmt.Errorf("you can follow at most %d sites: first drop one with \"wick unfollow LINK\"", MaxSubscriptions)
+		return fmt.Errorf("you can follow at most %d sites: first drop one with \"wick unfollow\"", MaxSubscriptions)
 	}
 	s.Subscriptions = append(s.Subscriptions, wanted)
 	return nil

@@ -88,7 +88,7 @@ func (f publishedFolder) editionProblems() (problems []string) {
 		effect, remedy := "readers do not get them", "the site has no second router to fetch the later ones from, so put those back yourself"
 		if f.files.Site.Followed() {
 			effect = "second routers and mirrors keep theirs, and readers get the later version or none"
-			remedy = fmt.Sprintf("fetch those back with \"wick mirror LINK %s\"", naming.Quote(f.Folder))
+			remedy = fmt.Sprintf("fetch those back with \"wick mirror - %s\" and the site's link", naming.Quote(f.Folder))
 		}
 		problems = append(problems, fmt.Sprintf("some %s, so %s (%s): %s%s", older, effect, strings.Join(names, ", "), remedy, orConfirm))
 	case f.site.MirrorIsAhead():

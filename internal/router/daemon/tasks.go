@@ -23,7 +23,7 @@ type task struct {
 }
 
 // changes has the command that gives each kind of task another port.
-var changes = map[string]string{"proxy": "wick set proxy %s", "metrics port": "wick set metrics %s", "forward": "wick forward add %s LINK:PORT"}
+var changes = map[string]string{"proxy": "wick set proxy %s", "metrics port": "wick set metrics %s", "forward": "wick forward add %s - PORT"}
 
 // An opener binds a task's address.
 type opener func(address string) (*localPort, error)
