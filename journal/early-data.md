@@ -78,3 +78,18 @@ A site that sees many hellos around a step can still estimate a wrong clock's er
 **Credentials.** A recorded hello is readable after a seizure. We first thought of excluding `Cookie` and `Authorization`, but sites name their tokens as they like,
 so there is a list of harmless fields instead. The audit's own field then kept its fetches out of early data, and nothing failed: it now uses `Pragma`.
 A query can hold a token too. It stays early, since a great many plain pages have one.
+
+## A floor from friends
+
+An old disk, a slow clock and wrong witnesses together [lowered every floor](bugs/wrong-witnesses-replay-an-early-request.md). Only friends remember anything then, so each sealed page has a ceiling,
+which they give back at a start. Only the last of these was built.
+
+| Option | Why not |
+| --- | --- |
+| Take early data only below a ceiling that most friends have stored | Routers whose friends are off would take none. A friend could also slow a router's sites by withholding receipts, and so recognise them |
+| A floor alone, from whatever the last page said | Nothing bounds what is taken before witnesses have answered, or between the rare pages of a line that saves traffic |
+| Friends keep the time in a file of their own | A second store and exchange beside the pages |
+| Take early data only below the ceiling that was last sent, and above all that come back | Chosen. No one friend can delay it beyond the first 30 s |
+
+Two first drafts were wrong. Applying the floor to the request that follows a handshake would have cost every reader a third round trip after a start, although that request is no recording.
+And ignoring each returned ceiling below the router's own missed a second friend's later page, so pages are told apart by the run that sent them.

@@ -8,7 +8,7 @@ A recorded `GET` can reach a site again if its router restarts on an old disk wi
 
 **Cause.** A request travels with its hello, so only the disk and the time can show that it is a recording.
 
-**Fix.** By default [no request travels with a hello](seizure-reads-link-and-path.md), so a recording has none. With `early` it is [still open](wrong-witnesses-replay-an-early-request.md).
+**Fix.** By default [no request travels with a hello](seizure-reads-link-and-path.md), so a recording has none. With `early` it took [a floor from friends](wrong-witnesses-replay-an-early-request.md).
 
 **Cost.** A round trip.
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
@@ -41,7 +41,9 @@ func TestWrongWitnessesLetNoRecordedRequestRepeat(t *testing.T) {
 
 func TestWrongWitnessesLetNoEarlyRequestRepeat(t *testing.T) {
 	long.Test(t)
-	knownbug.Expect(t, "wrong-witnesses-replay-an-early-request", replayBesideWrongWitnesses(t, true))
+	if err := replayBesideWrongWitnesses(t, true); err != nil {
+		t.Error(err)
+	}
 }
 
 func replayBesideWrongWitnesses(t *testing.T, hasty bool) error {
@@ -53,6 +55,8 @@ func replayBesideWrongWitnesses(t *testing.T, hasty bool) error {
 	block, replay := owner.Claim(1), reader.Node.RecordHellos()
 	m.Run(promised)
 	reader.Fetch(block, 1).From(owner, promised)
+	floor := owner.Node.Clock().Unix() // this mesh has no sealed pages, which would have at least that
+	owner.Adjust = func(c *node.Config) { c.EarlyCovered = func(stamp int64) bool { return stamp > floor } }
 	for _, r := range m.Routers {
 		if r != reader {
 			rebootWith(r, -60)

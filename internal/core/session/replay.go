@@ -38,6 +38,14 @@ func (m *Manager) fresh(h *hello) bool {
 	return vouched && h.Stamp > started+stampAhead && m.replays.fresh(h.ID, h.Stamp, m.Clock.Unix())
 }
 
+// coveredData returns the early data of an arrival, unless an earlier run may have acted on it. An answer to a question is no recording.
+func (m *Manager) coveredData(a *arrival) []byte {
+	if !a.asked && m.EarlyCovered != nil && !m.EarlyCovered(a.Stamp) {
+		return nil
+	}
+	return m.earlyData(&a.opened)
+}
+
 func (g *replayGuard) fresh(id streamID, stamp, now int64) bool {
 	if g.oldUntil < now-stampBehind {
 		g.rotate()

@@ -3,6 +3,7 @@ package sealed
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -15,6 +16,8 @@ type Peer [32]byte
 type Copies struct {
 	Key    Key
 	Former Key // from before a renewal, or zero
+	// Ceiling goes into each page. It is a Unix time, up to which the router may take early data.
+	Ceiling int64
 
 	friends map[Peer]*copyAt
 }
@@ -52,8 +55,9 @@ type sentPage struct {
 
 // A Copy is what a friend has given back, the newest first.
 type Copy struct {
-	Items []Item
-	Marks []Mark
+	Items    []Item
+	Marks    []Mark
+	Ceilings map[uint64]int64 // the highest of each run
 }
 
 func (c *copyAt) add(nonce Nonce, mark Mark, items []Item) {
@@ -136,20 +140,21 @@ func (c *Copies) Receive(friend Peer, message []byte) {
 
 func (c *Copies) read(pages []Page) *copyAt {
 	at := newCopyAt()
-	at.stage = fetched
+	at.stage, at.found.Ceilings = fetched, map[uint64]int64{}
 	for _, page := range pages {
-		mark, items, ok := c.Key.open(page)
-		at.add(page.Nonce(), mark, items)
+		h, items, ok := c.Key.open(page)
+		at.add(page.Nonce(), h.Mark, items)
 		at.answered(page.Nonce(), true)
 		if !ok && c.Former != (Key{}) {
-			mark, items, _ = c.Former.open(page)
+			h, items, _ = c.Former.open(page)
 			for j := range items {
 				if items[j].EndingKey = [32]byte{}; items[j].Kind == Notice {
 					items[j].Kind = PartedNotice
 				}
 			}
 		}
-		at.found = Copy{append(at.found.Items, items...), append(at.found.Marks, mark)}
+		at.found.Items, at.found.Marks = append(at.found.Items, items...), append(at.found.Marks, h.Mark)
+		at.found.Ceilings[h.Run] = max(at.found.Ceilings[h.Run], int64(h.ceiling))
 	}
 	slices.Reverse(at.found.Items)
 	slices.Reverse(at.found.Marks)
@@ -264,5 +269,5 @@ func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte
 		}
 	}
 	at.add(random, mark, chosen)
-	return append([]byte{keepKind}, c.Key.seal(pageSize, random, mark, chosen)...)
+	return append([]byte{keepKind}, c.Key.seal(pageSize, random, head{mark, uint32(min(c.Ceiling, math.MaxUint32))}, chosen)...)
 }

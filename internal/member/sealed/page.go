@@ -25,8 +25,9 @@ const (
 	// Pages is how many a friend keeps. Each new one displaces the oldest.
 	Pages = 128
 
-	pageVersion = 1
-	pageHead    = 1 + 8 + 8
+	pageVersion = 2
+	firstHead   = 1 + 8 + 8 // version 1 had no ceiling
+	pageHead    = firstHead + 4
 	overhead    = chacha20poly1305.NonceSizeX + chacha20poly1305.Overhead + pageHead // the rest of a page is for items
 	itemHead    = 1 + 3*claim.AddressSize + 2 + 2
 )
@@ -183,13 +184,20 @@ func (k Key) cipher() cipher.AEAD {
 	return aead
 }
 
+// A head is what a page says of its router, before the items.
+type head struct {
+	Mark
+	ceiling uint32 // see Copies
+}
+
 // seal takes items that fit.
-func (k Key) seal(size int, nonce Nonce, mark Mark, items []Item) Page {
+func (k Key) seal(size int, nonce Nonce, h head, items []Item) Page {
 	plain := make([]byte, size-overhead+pageHead)
 	b := cryptobyte.NewFixedBuilder(plain[:0])
 	b.AddUint8(pageVersion)
-	b.AddUint64(mark.Run)
-	b.AddUint64(mark.Count)
+	b.AddUint64(h.Run)
+	b.AddUint64(h.Count)
+	b.AddUint32(h.ceiling)
 	var last Item
 	for _, item := range items {
 		item.appendAfter(last, b)
@@ -198,14 +206,19 @@ func (k Key) seal(size int, nonce Nonce, mark Mark, items []Item) Page {
 	return k.cipher().Seal(nonce[:], nonce[:], plain, nil)
 }
 
-// open returns nothing of a page that is damaged, forged or of another version.
-func (k Key) open(page Page) (_ Mark, _ []Item, ok bool) {
+// open returns nothing of a page that is damaged, forged or of a later version.
+func (k Key) open(page Page) (h head, _ []Item, ok bool) {
 	nonce := page.Nonce()
 	plain, err := k.cipher().Open(nil, nonce[:], page[len(nonce):], nil)
-	if err != nil || plain[0] != pageVersion {
-		return Mark{}, nil, false
+	if err != nil || plain[0] == 0 || plain[0] > pageVersion {
+		return h, nil, false
 	}
-	return Mark{binary.BigEndian.Uint64(plain[1:]), binary.BigEndian.Uint64(plain[9:])}, readItems(plain[pageHead:]), true
+	h.Mark = Mark{binary.BigEndian.Uint64(plain[1:]), binary.BigEndian.Uint64(plain[9:])}
+	if plain[0] == 1 {
+		return h, readItems(plain[firstHead:]), true
+	}
+	h.ceiling = binary.BigEndian.Uint32(plain[firstHead:])
+	return h, readItems(plain[pageHead:]), true
 }
 
 func readItems(s cryptobyte.String) (items []Item) {

@@ -174,7 +174,7 @@ func TestARouterFetchesAgainOnlyWhatItDoesNotKnow(t *testing.T) {
 
 func TestOnlyTheRoutersKeysOpenAPage(t *testing.T) {
 	items := []Item{{Kind: Friend, Name: "ada"}}
-	page := Key{1}.seal(ShortSize, Nonce{1}, Mark{}, items)
+	page := Key{1}.seal(ShortSize, Nonce{1}, head{}, items)
 	forged := slices.Clone(page)
 	forged[100] ^= 1
 	for _, trial := range []struct {

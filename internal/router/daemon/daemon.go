@@ -259,17 +259,18 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 		return err
 	}
 	settings := node.Config{
-		Network:    chosen.Network,
-		Secret:     d.dir.Secret(),
-		Rand:       rand.NewChaCha8(home.RandomKey()),
-		UplinkKbit: chosen.UplinkKbit(),
-		Store:      d.archive,
-		State:      hiding,
-		Save:       d.hiding.Save,
-		DayKeys:    dayKeys,
-		DayKeyDisk: d.dayKeys,
-		Unix:       func() int64 { return time.Now().Unix() },
-		EarlyFloor: d.early.stored.Load(),
+		Network:      chosen.Network,
+		Secret:       d.dir.Secret(),
+		Rand:         rand.NewChaCha8(home.RandomKey()),
+		UplinkKbit:   chosen.UplinkKbit(),
+		Store:        d.archive,
+		State:        hiding,
+		Save:         d.hiding.Save,
+		DayKeys:      dayKeys,
+		DayKeyDisk:   d.dayKeys,
+		Unix:         func() int64 { return time.Now().Unix() },
+		EarlyFloor:   d.early.stored.Load(),
+		EarlyCovered: func(stamp int64) bool { return d.sealing.Covers(d.node, stamp) },
 		Elsewhere: func(block claim.Address, service session.Service) bool {
 			return d.running.Err() != nil || d.outOfDate(block) || d.leavesToOthers(block, service)
 		},

@@ -51,6 +51,7 @@ type Exchange struct {
 	inbox    mailbox
 	examined [tunnel.MaxPeers]node.Sequence // the last in which each friend has answered
 	newWaits []*wait
+	bounds   bounds
 
 	changed atomic.Bool // the disk has, since its mark was raised
 
@@ -166,6 +167,7 @@ func (e *Exchange) readMail() {
 	inbox, before := e.inbox.take(), e.state
 	e.waits, e.newWaits = append(e.waits, e.newWaits...), nil
 	e.state, e.config, e.current = e.router.Look()
+	e.bounds.follow(e.current)
 	e.router.Engine.Unlock()
 
 	var links [tunnel.MaxPeers]*link
@@ -221,6 +223,7 @@ func (e *Exchange) fetch() {
 				}
 			}
 			e.router.Engine.Lock()
+			e.bounds.recall(found.Ceilings, e.run)
 			e.examined[l.sequence.Friend] = l.sequence
 			e.router.Engine.Unlock()
 		}
@@ -309,6 +312,7 @@ func (e *Exchange) pageFor(l *link) []byte {
 		e.histories.Marks = e.histories.Marks.Raised(e.run)
 	}
 	_ = e.store() // the page then has the last mark that was stored, and the next one tries again
+	e.copies.Ceiling = e.raiseCeiling(l)
 	var nonce sealed.Nonce
 	_, _ = cryptorand.Read(nonce[:]) // documented never to fail
 	return e.copies.Next(l.friend, e.stored.Marks.Last(), e.presentItems(e.histories), nonce)
