@@ -784,6 +784,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-calls-stale-mirror-newer](bugs/follower-calls-stale-mirror-newer.md) | wrong answer | 3 | fixed |
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | fixed |
 | [further-folder-misses-passed-floor](bugs/further-folder-misses-passed-floor.md) | wrong answer | 3 | fixed |
+| [gateway-gives-another-tcp-port](bugs/gateway-gives-another-tcp-port.md) | wrong answer | 3 | fixed |
 | [hashing-makes-in-step-early](bugs/hashing-makes-in-step-early.md) | wrong answer | 3 | fixed |
 | [history-is-seconds-off](bugs/history-is-seconds-off.md) | wrong answer | 3 | open |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
@@ -794,6 +795,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
 | [lone-site-is-told-to-fetch-from-nobody](bugs/lone-site-is-told-to-fetch-from-nobody.md) | wrong answer | 3 | fixed |
 | [lost-identity-hides-the-floor](bugs/lost-identity-hides-the-floor.md) | wrong answer | 3 | fixed |
+| [lost-pages-allow-an-early-replay](bugs/lost-pages-allow-an-early-replay.md) | wrong answer | 3 | open |
 | [mending-replaces-links](bugs/mending-replaces-links.md) | wrong answer | 3 | fixed |
 | [mending-undoes-an-edit](bugs/mending-undoes-an-edit.md) | wrong answer | 3 | fixed |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
@@ -825,7 +827,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | fixed |
 | [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | fixed |
 | [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | wrong answer | 3 | limit |
-| [wrong-witnesses-replay-an-early-request](bugs/wrong-witnesses-replay-an-early-request.md) | wrong answer | 3 | open |
+| [wrong-witnesses-replay-an-early-request](bugs/wrong-witnesses-replay-an-early-request.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [gigabyte-connection-jams-a-site](bugs/gigabyte-connection-jams-a-site.md) | crash or hang | 1 | fixed |
 | [shrunken-path-stalls-a-tunnel](bugs/shrunken-path-stalls-a-tunnel.md) | crash or hang | 1 | fixed |

@@ -4,7 +4,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,6 +107,8 @@ type mapper interface {
 	externalIP(context.Context) (netip.Addr, error)
 	// add returns the outside port, which need not be the wanted one.
 	add(ctx context.Context, transport string, wanted uint16) (outside uint16, lease time.Duration, err error)
+	// remove gives back a port that add has just returned.
+	remove(ctx context.Context, transport string, outside uint16)
 	// release gives back what is still this router's.
 	release(context.Context, Receipt)
 }
@@ -165,16 +166,15 @@ func (g Gateway) mapBy(ctx context.Context, by mapper, tcp bool) (Mapping, error
 	if !locate.Public(ip) {
 		return Mapping{}, ErrShared
 	}
-	port, lease, err := by.add(ctx, "udp", cmp.Or(g.held.Outside, g.port))
+	got, err := g.findPort(ctx, by, tcp)
+	if errors.Is(err, errNoPair) { // UDP is worth having alone
+		got, err = g.findPort(ctx, by, false)
+	}
 	if err != nil {
 		return Mapping{}, fmt.Errorf("the gateway refuses to pass port %d: %w", g.port, err)
 	}
-	receipt := Receipt{g.address, netip.AddrPortFrom(g.local, g.port), port, g.held.covers("tcp", port), time.Now().Add(lease)}
-	if tcp {
-		_, _, err := by.add(ctx, "tcp", port) // UDP is worth having alone
-		receipt.TCP = err == nil || receipt.TCP && !refused(err)
-	}
-	return Mapping{netip.AddrPortFrom(ip, port), min(lease, Lease), receipt, by}, nil
+	receipt := Receipt{g.address, netip.AddrPortFrom(g.local, g.port), got.outside, got.tcp, time.Now().Add(got.lease)}
+	return Mapping{netip.AddrPortFrom(ip, got.outside), min(got.lease, Lease), receipt, by}, nil
 }
 
 // Release gives the port back. If the gateway does not hear that, the lease runs out.

@@ -133,7 +133,7 @@ func TestARouterTakesNoPortOfAnotherComputers(t *testing.T) {
 			t.Errorf("with no look-up (%v), the gateway is left with %v", noLookUp, q.ports)
 		}
 		// The lease ran out while the machine slept.
-		q.ports["UDP7465"], mapping.Receipt.Until = other, time.Now().Add(-time.Minute)
+		q.ports[fmt.Sprint("UDP", mapping.Address.Port())], mapping.Receipt.Until = other, time.Now().Add(-time.Minute)
 		if mapping.Release(t.Context()); len(q.ports) != 2 {
 			t.Errorf("with no look-up (%v) and an old lease, the gateway is left with %v", noLookUp, q.ports)
 		}

@@ -21,9 +21,7 @@ import (
 const (
 	searchWait  = 1300 * time.Millisecond
 	requestWait = 3 * time.Second
-	// Another computer in the home may have the port, so the next few are tried too.
-	portsTried = 4
-	forGood    = 100 * 365 * 24 * time.Hour
+	forGood     = 100 * 365 * 24 * time.Hour
 )
 
 // upnp is a gateway's connection service. Its three kinds have the same actions.
@@ -110,17 +108,12 @@ func (u upnp) externalIP(ctx context.Context) (netip.Addr, error) {
 
 // add pays no heed to a refusal's code, since gateways use the codes as they please.
 func (u upnp) add(ctx context.Context, transport string, wanted uint16) (outside uint16, lease time.Duration, err error) {
-	for outside = wanted; outside-wanted < portsTried; outside++ {
-		// Some gateways will not renew a port, and say that it is taken.
-		if lease, err = u.addAnyLease(ctx, transport, outside); refused(err) && u.isOurs(ctx, transport, outside) {
-			u.remove(ctx, transport, outside)
-			lease, err = u.addAnyLease(ctx, transport, outside)
-		}
-		if !refused(err) || transport == "tcp" { // that must have the same number as UDP
-			break
-		}
+	// Some gateways will not renew a port, and say that it is taken.
+	if lease, err = u.addAnyLease(ctx, transport, wanted); refused(err) && u.isOurs(ctx, transport, wanted) {
+		u.remove(ctx, transport, wanted)
+		lease, err = u.addAnyLease(ctx, transport, wanted)
 	}
-	return outside, lease, err
+	return wanted, lease, err
 }
 
 // refused tells an answer that says no from none at all.
