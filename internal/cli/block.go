@@ -88,8 +88,6 @@ func condition(b *home.Block, running map[string]control.Block) string {
 	}
 	if b.StayDark {
 		text += ", stays dark"
-	} else if b.ServesIslands {
-		text += ", serves while cut off"
 	}
 	return text
 }

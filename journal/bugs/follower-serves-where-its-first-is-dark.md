@@ -8,8 +8,8 @@ A second router with `--stay-dark=false` served old files on the smaller side of
 
 **Cause.** A first holder that is dark neither meets followers nor posts a signpost. One on the larger side publishes changes of which the smaller hears nothing.
 
-**Fix.** The first holder tells its followers where it would be dark, and they serve no folder there. Their status says why. So among 16 routers or more, only the site's own member can choose that both sides of a split are served.
+**Fix.** The first holder tells its followers where it would be dark, and they serve no folder there. Their status says why. [Arbiters](../arbiters.md) have since taken over for sites that are not dark.
 
 **Cost.** A member cannot keep her own router dark and have a friend's serve a folder in an island. A follower learns that setting of the first holder's.
 
-**Test.** `e2e.TestAFollowerServesAnIslandOnlyIfItsFirstHolderPublishesThere`.
+**Test.** `e2e.TestAFollowerServesNoIslandIfItsFirstHolderStaysDark`.

@@ -158,6 +158,8 @@ type Holder struct {
 	// NothingOld says that it has every change to the folders, or serves nothing until it does.
 	NothingOld bool        `json:"nothing_old,omitempty"`
 	Bins       []BinReport `json:"bins,omitempty"`
+	// HoldsBack says that changes wait for it, since it may be serving in a part of the mesh that this router cannot reach.
+	HoldsBack bool `json:"holds_back,omitempty"`
 }
 
 // A BinReport is what waits in a follower's bin, for one folder.
@@ -193,6 +195,8 @@ type Following struct {
 	OutOfDate bool     `json:"out_of_date,omitempty"` // it keeps files from readers, and no holder with later ones is up
 	SetAside  []string `json:"set_aside,omitempty"`   // where files lie that had been changed in the copy
 	Bins      []Bin    `json:"bins,omitempty"`
+	// Dark says that it does not serve because most of the mesh is out of reach, and the first holder has --stay-dark.
+	Dark bool `json:"dark,omitempty"`
 	// Deliveries are those that it has taken for the site's inbox, and that have yet to get there.
 	Deliveries int `json:"deliveries,omitempty"`
 	// ErasesAt is when the first erasure that its first holder has ordered takes effect.

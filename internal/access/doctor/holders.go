@@ -113,12 +113,22 @@ func erasureWarning(holder, block string, at time.Time) Finding {
 func holderWarnings(status control.Status) (findings []Finding) {
 	for _, b := range status.Blocks {
 		findings = append(findings, binWarnings(b)...)
+		for _, h := range b.Holders {
+			if h.HoldsBack {
+				findings = append(findings, Finding{
+					Blocks, true, fmt.Sprintf("Readers cannot get your latest changes to %s. Most of the mesh's steadiest routers are out of reach, and %s may be serving the earlier files among them.", b.Name, h.Name),
+					fmt.Sprintf("The changes appear once those routers or %s are back. To show them now, whatever %[1]s shows, run \"wick confirm %s\".", h.Name, naming.Quote(b.Name)),
+				})
+			}
+		}
 	}
 	for _, f := range status.Follows {
 		if f.Problem != "" && f.Pending == 0 {
 			remedy := fmt.Sprintf("The router keeps trying. Check that it can write to %s, and that the disk has room. "+
 				"The packaged service needs a BindPaths line for that folder.", f.Folder)
-			if f.OutOfDate {
+			if f.Dark {
+				remedy = "It is served again once the rest of the mesh is back. Only the first router's member can change that."
+			} else if f.OutOfDate {
 				remedy = fmt.Sprintf("It catches up once a router with the later files is back. If none will be, run \"wick confirm %s\" to serve the copy as it is.", naming.Quote(f.Name))
 			}
 			findings = append(findings, Finding{Blocks, false, fmt.Sprintf("The copy of %s is not in step: %s.", f.Name, f.Problem), remedy})

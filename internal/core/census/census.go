@@ -86,6 +86,7 @@ func drifted(now, before int) bool { return max(now-before, before-now) > before
 // endRound ages the memory. An island's rounds seldom count, or it would soon pass for the whole mesh.
 func (c *Census) endRound() {
 	known := len(c.Known)
+	c.countLasting()
 	if !c.Partial() {
 		c.Rounds = min(c.Rounds+1, matureAfter)
 	}
@@ -147,24 +148,23 @@ func (c *Census) hearsay() int {
 // or has been upgraded, in an island. A draw from those that it knows would show where it is.
 func (c *Census) Partial() bool { return short(len(c.Known), max(c.Expected, c.hearsay())) }
 
-// Tiny reports whether the whole mesh has too few doors to hide among.
-func (c *Census) Tiny() bool { return max(len(c.Known), c.Expected, c.hearsay()) < MinPool }
-
 // CutOff reports whether over a third of the mesh is out of reach.
 func (c *Census) CutOff() bool {
 	return c.Partial() || short(len(c.Known)-c.absences().lost, len(c.Known))
 }
 
-// InIsland reports whether the router is Outnumbered, or its memory is Partial.
-func (c *Census) InIsland() bool { return c.Partial() || c.Outnumbered() }
+// InIsland reports whether the memory is Partial, or most of its doors have no route, even if a repair may still bring one.
+func (c *Census) InIsland() bool {
+	a := c.absences()
+	return c.Partial() || a.lost+a.repairing > len(c.Known)/2
+}
 
-// Outnumbered reports whether most of the mesh has no route, even if a repair may still bring one.
-func (c *Census) Outnumbered() bool {
-	a, whole := c.absences(), len(c.Known)
+// whole returns how many doors the mesh has, as far as the router knows.
+func (c *Census) whole() int {
 	if c.Partial() {
-		whole = max(c.Expected, c.hearsay())
+		return max(c.Expected, c.hearsay())
 	}
-	return whole-len(c.Known)+a.lost+a.repairing > whole/2
+	return len(c.Known)
 }
 
 // absences counts the remembered doors that have no route.

@@ -17,6 +17,8 @@ const (
 	// A door that has been out of reach for a day is forgotten. In an island that takes a month.
 	forgetAfter   = roundsADay
 	islandSlowing = 30
+	// Doors that have lasted for a week are equals.
+	longestLasting = uint16(7 * roundsADay)
 	// After matureAfter rounds, the memory takes in only doors that have lasted half as long.
 	// Besides replacing what it forgets, it grows in a day by leastGrowth and one part in growth.
 	matureAfter         = 6
@@ -37,7 +39,8 @@ type Memory struct {
 // Known is a remembered door.
 type Known struct {
 	Door   claim.Address
-	Missed uint8 // rounds since it last had a route
+	Missed uint8  // rounds since it last had a route
+	Lasted uint16 // rounds since it last had none
 }
 
 // Mature reports whether the router has been in the whole mesh for long enough to know it.
@@ -48,8 +51,12 @@ func (m *Memory) Wary() bool { return m.Mature() && len(m.Known) >= MinPool }
 
 // Remembers reports whether a door is in the memory.
 func (m *Memory) Remembers(door claim.Address) bool {
-	_, found := slices.BinarySearchFunc(m.Known, door, func(k Known, a claim.Address) int { return k.Door.Compare(a) })
+	_, found := m.find(door)
 	return found
+}
+
+func (m *Memory) find(door claim.Address) (int, bool) {
+	return slices.BinarySearchFunc(m.Known, door, func(k Known, a claim.Address) int { return k.Door.Compare(a) })
 }
 
 // age counts a round against the doors that are missing. The reachable doors are sorted by address.

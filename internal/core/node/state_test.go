@@ -25,7 +25,7 @@ func TestStoredStateOpens(t *testing.T) {
 		t.Fatalf("format 1 gives %+v, %v", s, err)
 	}
 	s.entries = []doorset.Choice{{Door: claim.Address{9}, Via: 3, Pool: 900}}
-	s.memory = census.Memory{Rounds: 2, Known: []census.Known{{Door: claim.Address{1}, Missed: 5}}, Expected: 800}
+	s.memory = census.Memory{Rounds: 2, Known: []census.Known{{Door: claim.Address{1}, Missed: 5}, {Door: claim.Address{2}, Lasted: 1000}}, Expected: 800}
 	if again, err := decodeState(s.encode()); err != nil || !reflect.DeepEqual(again, s) {
 		t.Fatalf("%+v came back as %+v, %v", s, again, err)
 	}
@@ -42,18 +42,21 @@ func TestStoredStateOpens(t *testing.T) {
 	}
 }
 
-func TestFormat2OpensWhole(t *testing.T) {
-	stored, err := os.ReadFile("testdata/state-2")
-	if err != nil {
-		t.Fatal(err)
-	}
+func TestFormats2And3OpenWhole(t *testing.T) {
 	want := state{
 		doorOpen: true, doorNumber: 77,
 		guards: []doorset.Choice{{Door: claim.Address{7}, Via: 1, Pool: 900}}, entries: []doorset.Choice{{Door: claim.Address{9}, Via: 3, Pool: 901}},
 		memory: census.Memory{Rounds: 6, Known: []census.Known{{Door: claim.Address{1}, Missed: 5}, {Door: claim.Address{2}}}},
 	}
-	if s, err := decodeState(stored); err != nil || !reflect.DeepEqual(s, want) {
-		t.Errorf("format 2 gives %+v, %v", s, err)
+	for file, expected := range map[string]int{"testdata/state-2": 0, "testdata/state-3": 800} {
+		stored, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		want.memory.Expected = expected
+		if s, err := decodeState(stored); err != nil || !reflect.DeepEqual(s, want) {
+			t.Errorf("%s gives %+v, %v", file, s, err)
+		}
 	}
 }
 

@@ -125,7 +125,7 @@ func (c *Claim) choose(s *home.State, b *home.Block) error {
 		b.AllGuards, exposures = *c.AllGuards, append(exposures, home.AllGuards)
 	}
 	if c.StayDark != nil {
-		b.StayDark, b.ServesIslands, exposures = *c.StayDark, !*c.StayDark, append(exposures, home.CutOff)
+		b.StayDark, exposures = *c.StayDark, append(exposures, home.CutOff)
 	}
 	if c.Listing == home.Public && !b.Public() {
 		if err := s.CheckFirst(b); err != nil {

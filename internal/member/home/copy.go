@@ -43,7 +43,6 @@ func (b *Block) HasPaused() bool {
 // Follow takes back from a copy what the original has unpublished, revoked or hidden since.
 func (b *Block) Follow(original *Block) {
 	b.Legs, b.StayDark, b.AllGuards = original.Legs, original.StayDark, b.AllGuards && original.AllGuards
-	b.ServesIslands = b.ServesIslands && original.ServesIslands
 	b.pauseBut(original.Services)
 	for _, link := range original.Links.Revoked {
 		if link.Secret == b.Links.Main.Secret {

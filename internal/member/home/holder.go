@@ -12,6 +12,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // The router that invites others to serve a block is its first holder, and they are its followers.
@@ -72,9 +73,9 @@ type Offer struct {
 	GivenUp Link `json:"given_up,omitzero"`
 	// GivenUpEcho is where it will be if the first holder has been renewed by then.
 	GivenUpEcho Link `json:"given_up_echo,omitzero"`
-	// These say in which parts of a split mesh the first holder publishes no change to its folders.
-	AvoidsIslands bool `json:"avoids_islands,omitempty"`
-	StayDark      bool `json:"stay_dark,omitempty"`
+	// StayDark says that its folders are not to be served while most of the mesh is out of reach.
+	StayDark bool          `json:"stay_dark,omitempty"`
+	Islands  store.Dropped `json:"avoids_islands,omitzero"`
 }
 
 // A Folder is one that followers copy.
@@ -411,7 +412,7 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 		if service.Folder == "" || len(offer.More) == MaxFolders-1 {
 			continue
 		}
-		offer.AvoidsIslands, offer.StayDark = !b.ShowsInIslands(), b.StayDark
+		offer.StayDark = b.StayDark
 		folder := Folder{Files: service.At(), Listed: service.Listed}
 		if service.OneFile {
 			folder.File = filepath.Base(service.Folder)

@@ -59,6 +59,12 @@ func UnmarshalKnown(data []byte, value any) error {
 	return decoder.Decode(value)
 }
 
+// Dropped reads a field that an earlier release has stored, and that no longer means anything. With omitzero it writes none.
+type Dropped struct{}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (*Dropped) UnmarshalJSON([]byte) error { return nil }
+
 // WriteJSON is WriteFile for a value.
 func WriteJSON(path string, value any) error {
 	data, err := json.MarshalIndent(value, "", "\t")

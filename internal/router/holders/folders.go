@@ -176,7 +176,7 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 	if s.view().Unconfirmed() && s.present() == nil {
 		return false, errors.New("the router has yet to catch up with the mesh, which may tell of later files: try again once a friend is up")
 	} else if s.first() {
-		wasHeld = s.LacksChanges() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && (r.Lost > 0 || r.Cramped) })
+		wasHeld = s.waiveArbiters() || s.LacksChanges() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && (r.Lost > 0 || r.Cramped) })
 		s.change(func(v *view) {
 			v.SetUnconfirmed(false)
 			v.Recalling, v.Known = false, nil

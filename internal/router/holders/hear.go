@@ -73,7 +73,11 @@ func (s *Site) takeInAsFirst(m *meeting, got *message) (merged bool, err error) 
 		s.scan(ctx)
 	}
 	if merged {
-		s.change(func(v *view) { v.acknowledge(m.key, got.Position) })
+		followers := s.followers(s.view())
+		s.change(func(v *view) {
+			v.acknowledge(m.key, got.Position)
+			v.hearArbiters(m.key, got.Position.Named, followers)
+		})
 	}
 	return merged, err
 }
@@ -140,13 +144,14 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	}
 	if m.withFirst || !before.vector().Covers(d.Seen...) { // a follower that has just returned calls all changes firm
 		v.noteReplaced(&before, theirs.Firm)
+		v.Panels = theirs.Panels
 	}
 	v.giveUpEarlier(theirs.Copied)
 	if !v.Edition().Covers(theirs.Seen...) {
 		return theirs.Foreign, nil // which gives other followers nothing
 	}
 	if m.withFirst {
-		v.Scanned, v.Mirrors, v.watching = theirs.Scanned, theirs.Mirrors, true
+		v.Scanned, v.Mirrors, v.watching, v.tally.outvoted = theirs.Scanned, theirs.Mirrors, true, false
 		v.SetMemo(folder.PacesMemo, theirs.Paces)
 	} else {
 		v.Scanned = slices.Concat(v.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), func(id FolderID) bool { return slices.Contains(v.Scanned, id) }))

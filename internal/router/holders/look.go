@@ -219,7 +219,7 @@ func (s *Site) heed(w *welcome) {
 			return
 		}
 		if v.Leader.Seal != w.Leader.Seal {
-			v.Foreign, v.Scanned, v.Links, v.Mirrors = len(v.vector()) > 0, nil, serial{}, mirrors{}
+			v.Foreign, v.Scanned, v.Links, v.Mirrors, v.Panels = len(v.vector()) > 0, nil, serial{}, mirrors{}, nil
 		}
 		v.Leader, v.Upgraded = w.Leader, false
 		v.Distrust()

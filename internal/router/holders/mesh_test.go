@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/bits"
 	"net"
 	"net/http"
 	"slices"
@@ -60,7 +61,8 @@ type stored struct {
 type holder struct {
 	slowFriends atomic.Bool
 	friendDown  atomic.Bool
-	unheard     atomic.Bool // no friend stores its claims
+	unheard     atomic.Bool   // no friend stores its claims
+	lostDoors   atomic.Uint32 // has a bit for each that it has no route to
 
 	*Site
 	m      *mesh
@@ -250,6 +252,27 @@ func (h *holder) Version(block claim.Address) uint64 {
 	c := must(h.Claim(context.Background(), block))
 	return c.Version()
 }
+
+// Arbiters are the first three doors that the holder reaches.
+func (h *holder) Arbiters([]claim.Address) (first []claim.Address) {
+	for door := range byte(meshDoors) {
+		if h.reaches(door) && len(first) < 3 {
+			first = append(first, claim.Address{door})
+		}
+	}
+	return first
+}
+
+func (h *holder) ReachesMost(arbiters []claim.Address) bool {
+	if len(arbiters) == 0 {
+		return 2*bits.OnesCount32(h.lostDoors.Load()) < meshDoors
+	}
+	return 2*len(slices.DeleteFunc(slices.Clone(arbiters), func(door claim.Address) bool { return !h.reaches(door[0]) })) > len(arbiters)
+}
+
+const meshDoors = 8
+
+func (h *holder) reaches(door byte) bool { return h.lostDoors.Load()>>door&1 == 0 }
 
 func (h *holder) Saved(claim.Address) bool { return !h.unheard.Load() }
 

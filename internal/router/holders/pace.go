@@ -12,7 +12,7 @@ const (
 	// SearchPause is about how long a follower that has just returned waits after a look.
 	SearchPause = lookEvery / 8
 	// AwayAfter is how long after a follower's last message the first holder takes it to be away, and posts a signpost for any change.
-	AwayAfter = overdue + startWait
+	AwayAfter = overdue + leftAfter
 )
 
 // LookPause is about how long a follower waits after any later look, by how long it has missed the first holder.

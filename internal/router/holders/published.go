@@ -95,7 +95,7 @@ func (s *Site) publishedBut(one home.Key, p *period, v *view) edition.Vector {
 
 // reached returns the changes from before which a follower serves nothing, since it has them or is stopped.
 func (p *period) reached(key home.Key, v *view) edition.Vector {
-	changes, told := v.Has(nameOf(key)), v.told([]home.Key{key}, v.vector()) && v.signpost == v.savedPost
+	changes, told := v.Has(nameOf(key)), v.told([]home.Key{key}, v.vector()) && v.signpost == v.savedPost && v.hearsRecords(key)
 	var silent bool
 	p.note(func() { silent = slices.Contains(p.silent, key) })
 	switch m := p.with(key); {
@@ -170,15 +170,19 @@ func (s *Site) publishAlone(p *period) {
 		agrees := len(v.replaced) == 0 || theirs.Ready.Covers(theirs.Seen...)
 		return m.merged.Load() && m.fresh() && agrees && v.Edition().Covers(theirs.Seen...) && (m.withFirst && theirs.Serving || theirs.Abreast == signpost)
 	}
+	allHear := func() bool {
+		v := s.view()
+		return !slices.ContainsFunc(s.followers(v), func(key home.Key) bool { return !v.hearsRecords(key) })
+	}
 	switch {
 	case noticed == signpost && v.Abreast != signpost && p.find(vouches) != nil:
 		s.change(func(v *view) { v.Abreast = signpost })
 	case noticed != v.outranAt:
 		s.change(func(v *view) { v.outranAt = noticed })
 		raise(s.called)
-	case noticed != signpost && v.Unpublished && s.standsIn(v) && p.hasMerged() && silence >= outrunAfter:
+	case noticed != signpost && v.Unpublished && s.standsIn(v) && p.hasMerged() && silence >= outrunAfter && allHear():
 		changes := s.change(func(v *view) { v.Abreast = signpost }).vector()
-		if s.giveNotice(p, v, outranLabel) {
+		if s.giveNotice(p, v, outranLabel) && !s.await(p, spreadWithin, func() bool { return !allHear() }) && p.Err() == nil {
 			s.change(func(v *view) { v.show(v.shown().With(changes...)) })
 		} else {
 			s.change(func(v *view) { v.Abreast = home.Key{} })
@@ -186,7 +190,7 @@ func (s *Site) publishAlone(p *period) {
 	}
 }
 
-// serves is Serving, unless another follower shows changes that this one may lack.
+// serves is Serving, unless another holder may show changes that this follower lacks.
 func (v *view) serves() bool {
-	return v.Serving() && (v.outranAt == home.Key{} || v.outranAt == v.Abreast)
+	return v.Serving() && !v.isOutvoted() && (v.outranAt == home.Key{} || v.outranAt == v.Abreast)
 }

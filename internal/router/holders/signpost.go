@@ -20,6 +20,8 @@ const (
 	signpostEvery = 500 * time.Millisecond
 	// handOver is how long followers that are there may take to merge a signpost before it is posted.
 	handOver = time.Second
+	// leftAfter is how long after its message was overdue a follower is owed a signpost. That has then spread before startWait is over.
+	leftAfter = time.Second
 	// markedWithin is how soon a router's friends have a sealed page that shows its disk to have changed.
 	markedWithin = 20 * time.Second
 )
@@ -101,7 +103,6 @@ func (s *Site) giveNotice(p *period, v *view, label string) bool {
 	}
 	defer s.Notify()
 	notice := home.Withdrawal{Notice: v.notice(label), StayDark: b.StayDark}.Block(s.Network)
-	notice.ServesIslands = b.ShowsInIslands()
 	return s.Announce(p, &notice) == nil
 }
 
@@ -207,7 +208,7 @@ func (v *view) told(followers []home.Key, changes edition.Vector) bool {
 // keepTold has a first holder post a signpost whenever a follower would otherwise serve old files after an absence.
 // One that is there has time to catch up.
 func (s *Site) keepTold(p *period) {
-	lastMet := map[home.Key]time.Time{}
+	lastMet, met := map[home.Key]time.Time{}, map[home.Key]bool{}
 	for ; p.Err() == nil; pause(p, signpostEvery, p.aged) {
 		s.await(p, math.MaxInt64, func() bool { return len(s.followers(s.view())) > 0 })
 		v := s.current()
@@ -217,15 +218,18 @@ func (s *Site) keepTold(p *period) {
 		_, late := p.dates()
 		followers := s.followers(v)
 		for _, key := range followers {
-			if _, known := lastMet[key]; p.with(key) != nil && p.with(key).fresh() || !known {
+			if m := p.with(key); m != nil && m.fresh() {
+				lastMet[key], met[key] = time.Now(), true
+			} else if lastMet[key].IsZero() {
 				lastMet[key] = time.Now()
 			}
 		}
 		away := slices.DeleteFunc(slices.Clone(followers), func(key home.Key) bool { return time.Since(lastMet[key]) < startWait })
+		left := slices.DeleteFunc(slices.Clone(followers), func(key home.Key) bool { return !met[key] || time.Since(lastMet[key]) < leftAfter })
 		s.noteSilent(p, v, away)
 		lagging := !v.AllHave(namesOf(followers), late) && s.isGiven(v, mergedLabel)
 		passed := len(away) > 0 && !v.Posted.Latest.Covers(v.Edition().Latest()...) && s.isGiven(v, passedLabel)
-		if lagging || passed || s.isGiven(v, outranLabel) || !v.told(followers, late) || !v.told(away, v.vector()) {
+		if lagging || passed || s.isGiven(v, outranLabel) || !v.told(followers, late) || !v.told(slices.Concat(away, left), v.vector()) {
 			s.post(p)
 		}
 	}
@@ -248,7 +252,7 @@ func (s *Site) post(p *period) {
 		onlyBytes := !slices.ContainsFunc(followers, func(key home.Key) bool { return !v.acks[key].Covers(v.Edition().Latest()...) })
 		_, prepared = v.Prepare(onlyBytes, func(version uint64, list edition.Sum) edition.SignpostID {
 			b = notice.Block(s.Network)
-			b.StayDark, b.ServesIslands = of.StayDark, of.ShowsInIslands()
+			b.StayDark = of.StayDark
 			version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
 			b.Key = listKey(v.SignpostKey, version, files)
 			if list != (edition.Sum{}) {
@@ -275,7 +279,7 @@ func (s *Site) post(p *period) {
 
 func (s *Site) noteSaved() {
 	if seen := s.view(); seen.signpost != seen.savedPost && s.Saved(seen.signpostOf.Signpost.Block) {
-		s.change(func(v *view) { v.savedPost = seen.signpost })
+		s.change(func(v *view) { v.savedPost, v.savedAt, v.tally = seen.signpost, time.Now(), tally{} })
 	}
 }
 

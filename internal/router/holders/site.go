@@ -42,6 +42,9 @@ type Router interface {
 	Saved(claim.Address) bool
 	// Announce holds a throwaway block until its claim is Saved.
 	Announce(context.Context, *home.Block) error
+	// Arbiters and ReachesMost are as those of census.Census.
+	Arbiters(present []claim.Address) []claim.Address
+	ReachesMost(arbiters []claim.Address) bool
 	// Visit connects to Port within HandshakeWait, and sends a greeting. Heralds give each pick to another holder, until all have had one.
 	Visit(ctx context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error)
 	// Files returns a first holder's folders, or those of a follower's copies that it publishes.
@@ -151,7 +154,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 		}
 		v.LoseTouch()
 		v.showNoEarlier()
-		v.watching = false
+		v.watching, v.tally = false, tally{outvoted: !s.first()}
 	})
 	s.seeNow(ctx)
 	p := &period{Context: ctx, inTouch: inTouch, name: rand.Uint64(), began: time.Now(), aged: make(chan struct{}, 1), picks: map[home.Key]byte{}}
@@ -161,6 +164,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 	defer work.Wait()
 	work.Go(func() { s.watchSignpost(p) })
 	work.Go(func() { s.keepPublished(p) })
+	work.Go(func() { s.keepCounted(p) })
 	if s.first() {
 		work.Go(func() { s.keepConfirmed(p) })
 		work.Go(func() { s.hearFriends(p) })

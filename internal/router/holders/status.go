@@ -113,6 +113,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 	}
 	for _, h := range holders {
 		f := control.Holder{Name: h.Name, Step: control.Behind, NothingOld: finished && nothingOld(h)}
+		f.HoldsBack = h.Joined() && s.Loaded() && s.holdsBack(s.view(), h.Key)
 		m := p.with(h.Key)
 		switch {
 		case !h.Joined():
@@ -168,6 +169,8 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	switch {
 	case f.Step == control.Away && v.Upgraded:
 		f.OutOfDate, f.Problem = !v.Serving(), "it has met no other router since its upgrade, and they must be upgraded too"
+	case s.Withholds() && v.Serving() && v.isOutvoted():
+		f.OutOfDate, f.Problem = true, "neither the first router nor most of the mesh's steadiest routers are within reach, so it could not hear of a change, and the copy is not served"
 	case s.Withholds():
 		f.OutOfDate, f.Problem = true, "the site has changed since it was copied, or may have, so readers wait for a router with the later files"
 	case f.Step == control.Away && v.Unpublished && v.outranAt != home.Key{}:

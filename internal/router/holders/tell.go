@@ -101,6 +101,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		ours.Firm, _ = p.dates()
 		ours.Published = s.publishedBut(m.key, p, v)
 		ours.Away, ours.Lapses = s.awayHere(), v.Lapses
+		ours.Panels = s.saved.Load().Panels
 		ours.Paces = v.Memo(folder.PacesMemo)
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
 		ours.Trust = ours.Trust && !v.Unconfirmed() // or a follower that was shut out would serve the old disk's files
@@ -122,10 +123,12 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		saved := s.saved.Load()
 		ours.Stored, ours.Check, ours.Forgotten, ours.Reports = saved.vector(), s.checks.Load(), f.Forgotten, s.reports()
 		ours.Firm, ours.Trust, ours.Published = v.firmHere(), saved.AllAcknowledged(), saved.shown()
+		ours.Named = saved.Named
 		if trusted, trusts := v.Trusted(); trusts && !ours.Serving && p.hasSearched() && !v.Foreign {
 			ours.Trusted = trusted
 		}
 	} else if !m.withFirst {
+		ours.Panels = v.Panels
 		ours.Copying, ours.Copied, ours.Ready = v.copying(), s.copiedOf(v, m.heard().Copying), s.ready(p, v).Within(m.heard().Seen)
 		if v.Abreast != idOf(&v.signpost) { // the first holder's word leaves out this follower itself
 			ours.Published = ours.Published.Within(v.firmHere()).Within(s.saved.Load().vector())

@@ -34,6 +34,7 @@ type view struct {
 	signpost    claim.Claim                 // the one that it has seen
 	signpostOf  leader                      // whose that is
 	savedPost   claim.Claim                 // a first holder's last signpost that was Saved
+	savedAt     time.Time                   // and when
 	acks        map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
 	inherited   edition.Vector              // a first holder's at its start, until it has posted or no friend can show that its disk was put back
 	hasCovered  bool                        // its Covered is from since its start
@@ -46,6 +47,7 @@ type view struct {
 	watching    bool                        // it has merged with the first holder in this period
 	away        []place                     // likewise
 	trustedAt   time.Time                   // when it became Unmarked
+	tally       tally                       // in this period
 	taken       bool                        // a follower has stored links since its start
 	untaken     error                       // why it could not store the last, as on a full disk
 
@@ -61,6 +63,8 @@ type Notes struct {
 	// Scanned are the folders of which the edition has a whole scan. Of any other it may lack most files.
 	Scanned []FolderID `json:"scanned,omitempty"`
 	Mirrors mirrors    `json:"mirrors,omitzero"`
+	// Panels are the followers' arbiters, as the first holder has them.
+	Panels []panel `json:"panels,omitempty"`
 	// Upgraded says that all this is from release 0.4.0 or earlier, and that no other holder has been met since.
 	Upgraded bool `json:"upgraded,omitempty"`
 
@@ -89,6 +93,8 @@ type Notes struct {
 	Adopted edition.Vector `json:"adopted,omitempty"` // stamps that only its copies had, whose changes it has stamped anew
 	Foreign bool           `json:"foreign,omitempty"` // its entries may be another first holder's, and this one has yet to store them
 	Disk    home.Path      `json:"disk,omitempty"`    // where the disk was mounted that its copy lies on
+	// Named are the arbiters that it has proposed. Until Panels has them, it counts both lists.
+	Named arbiters `json:"named,omitempty"`
 	// Unpublished says that it may show only the changes in Shown.
 	Unpublished bool           `json:"unpublished,omitempty"`
 	Shown       edition.Vector `json:"shown,omitempty"`

@@ -120,8 +120,11 @@ type position struct {
 	Whole bool   `json:"whole,omitempty"`
 	// Incomplete are the folders in which that scan has seen a change of which Seen shows nothing.
 	Incomplete []home.Port `json:"incomplete,omitempty"`
+	// Panels are those that the first holder has stored. They go with the changes, so that a follower can publish those.
+	Panels []panel `json:"panels,omitempty"`
 
 	// A follower's.
+	Named     arbiters          `json:"named,omitempty"` // as in Notes, once that is stored
 	Imported  []upgrade.Numbers `json:"imported,omitempty"`
 	Abreast   home.Key          `json:"abreast,omitzero"`  // as in Notes
 	Trusted   edition.Vector    `json:"trusted,omitempty"` // the last Stored that came with Trust, while a signpost stops it

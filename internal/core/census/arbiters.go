@@ -1,0 +1,87 @@
+package census
+
+import (
+	"cmp"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
+)
+
+// Arbiters are a few doors by which two routers that cannot reach each other tell which of them may act: only one side
+// of a split has routes to most of them. Nothing is sent to an arbiter. See journal/arbiters.md.
+
+const (
+	leastArbiters = 3
+	// MaxArbiters bounds a list of them.
+	MaxArbiters = 15
+)
+
+// Arbiters returns an odd number of reachable doors, by address: those that have lasted at least half as long as the second
+// most lasting. Among equals it keeps the present ones, and then chance decides, so a list shows nothing of nearness.
+// It returns the present ones while the table is still filling.
+func (c *Census) Arbiters(present []claim.Address) []claim.Address {
+	doors := slices.DeleteFunc(slices.Clone(c.Known), func(k Known) bool { return !c.routed(k.Door) })
+	if !c.Settled() || len(doors) < leastArbiters {
+		return present
+	}
+	rank := func(k Known) int {
+		if slices.Contains(present, k.Door) {
+			return 2*int(k.Lasted) + 1
+		}
+		return 2 * int(k.Lasted)
+	}
+	c.rand.Shuffle(len(doors), func(i, j int) { doors[i], doors[j] = doors[j], doors[i] })
+	slices.SortStableFunc(doors, func(a, b Known) int { return cmp.Compare(rank(b), rank(a)) })
+	n := leastArbiters
+	for n+2 <= min(len(doors), MaxArbiters) && 2*doors[n+1].Lasted >= doors[1].Lasted {
+		n += 2
+	}
+	chosen := make([]claim.Address, n)
+	for i := range chosen {
+		chosen[i] = doors[i].Door
+	}
+	slices.SortFunc(chosen, claim.Address.Compare)
+	return chosen
+}
+
+// ReachesMost reports whether over half of some arbiters have a route now. If none are named, every remembered door is one.
+func (c *Census) ReachesMost(arbiters []claim.Address) bool {
+	if len(arbiters) == 0 {
+		a := c.absences()
+		return 2*(len(c.Known)-a.lost-a.repairing) > c.whole()
+	}
+	reached := 0
+	for _, door := range arbiters {
+		if c.routed(door) {
+			reached++
+		}
+	}
+	return 2*reached > len(arbiters)
+}
+
+// routed is Reaches without the hope of a repair.
+func (c *Census) routed(door claim.Address) bool {
+	var hops [8]route.Hop
+	r := c.table.Route(door, hops[:0])
+	return r.Local && c.table.Transit() || len(r.Hops) > 0
+}
+
+// countLasting adds a round to each door that has a route. The night's rounds count too, since they tell doors apart.
+func (c *Census) countLasting() {
+	for i := range c.Known {
+		if k := &c.Known[i]; c.Reaches(k.Door) {
+			k.Lasted = min(k.Lasted+1, longestLasting)
+		} else {
+			k.Lasted = 0
+		}
+	}
+}
+
+// Miss says that a door has been away, although the router has not seen that. Its own must be missed after each of its
+// absences, as others miss it, or it would be the one laptop's door on the router's lists.
+func (c *Census) Miss(door claim.Address) {
+	if i, found := c.find(door); found {
+		c.Known[i].Lasted = 0
+	}
+}

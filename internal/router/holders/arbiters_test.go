@@ -1,0 +1,154 @@
+package holders
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
+)
+
+const allDoors = 1<<meshDoors - 1
+
+// part splits the mesh between a first holder, which keeps the doors whose bits are set, and a follower, which keeps the others.
+func part(first, follower *holder, doors uint32) {
+	first.m.setSplit(true)
+	follower.silent.Store(true)
+	first.lostDoors.Store(allDoors &^ doors)
+	follower.lostDoors.Store(doors)
+}
+
+// versions returns what the readers of each holder get, once the first has been edited in a split.
+func versions(first, follower *holder) (got []string) {
+	first.put("later")
+	time.Sleep(time.Minute)
+	for _, h := range []*holder{first, follower} {
+		if text := h.shows("a.txt"); h.takesVisitors() && text != "" {
+			got = append(got, text)
+		}
+	}
+	return got
+}
+
+func inStepPair(t *testing.T) (first, second *holder) {
+	first = newFirst(t)
+	second = first.invite()
+	second.serves("one")
+	time.Sleep(5 * time.Second)
+	return first, second
+}
+
+func TestJustTheSideWithMostArbitersServes(t *testing.T) {
+	for doors, want := range map[uint32]string{0b1111_0011: "later", 0b0000_0101: "later", 0b0000_1111: "later", 0b1111_0000: "one", 0b1111_1100: "one"} {
+		play(t, func(t *testing.T) {
+			first, second := inStepPair(t)
+			part(first, second, doors)
+			if got := versions(first, second); !slices.Equal(got, []string{want}) {
+				t.Errorf("when the first holder has the doors %08b, readers get %q", doors, got)
+			}
+			held, f := first.Followers(first.alive)[0].HoldsBack, second.describe()
+			if outvoted := want == "later"; held == outvoted || f.Serving == outvoted || strings.Contains(f.Problem, "steadiest") != outvoted {
+				t.Errorf("with the doors %08b, the first holder says that it is held back: %v, and the follower says %+v", doors, held, f)
+			}
+		})
+	}
+}
+
+// The follower names other arbiters, and the mesh splits between the two lists at any moment of that. Either holder may crash.
+func TestNoSplitDuringAChangeOfArbitersYieldsTwoVersions(t *testing.T) {
+	long.Test(t)
+	const old, next = 0b0000_0111, 0b0011_1000
+	chance := rand.New(rand.NewPCG(1, 1))
+	for after := time.Duration(0); after < 1500*time.Millisecond; after += 75 * time.Millisecond {
+		for _, firsts := range []uint32{old, next} {
+			play(t, func(t *testing.T) {
+				first, second := inStepPair(t)
+				second.lostDoors.Store(old)
+				time.Sleep(after)
+				part(first, second, firsts)
+				if crash := chance.IntN(4); crash < 2 {
+					h := []*holder{first, second}[crash]
+					h.stop()
+					h.start()
+				}
+				got := versions(first, second)
+				if len(got) > 1 || after > time.Second && len(got) == 0 {
+					t.Errorf("after %v, when the first holder has the doors %08b, readers get %q", after, firsts, got)
+				}
+			})
+		}
+	}
+}
+
+func TestASignpostThatWentOutJustAfterASplitStopsNobody(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		second.stop()
+		time.Sleep(time.Minute)
+		part(first, second, 0)
+		first.lostDoors.Store(0) // it has yet to notice
+		time.AfterFunc(2*time.Second, func() { first.lostDoors.Store(allDoors) })
+		if got := versions(first, second.start()); !slices.Equal(got, []string{"one"}) {
+			t.Errorf("readers get %q", got)
+		}
+	})
+}
+
+func TestAFollowerPublishesNothingPastAnotherWhoseArbitersItLacks(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		third := first.invite()
+		third.lostDoors.Store(0b0000_0111)
+		third.serves("one")
+		time.Sleep(5 * time.Second)
+		third.stop()
+		second.lostDoors.Store(0b1111_1000)
+		first.edit("later")
+		time.Sleep(2 * time.Second)
+		first.stop()
+		time.Sleep(time.Minute)
+		if got := second.shows("a.txt"); got != "" {
+			t.Errorf("it shows %q", got)
+		}
+		second.lostDoors.Store(0)
+		second.serves("later")
+	})
+}
+
+func TestAMemberCanOverruleTheArbitersOnEitherSide(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		part(first, second, 0)
+		second.lostDoors.Store(allDoors)
+		if got := versions(first, second); len(got) > 0 || !second.confirm() || !first.confirm() {
+			t.Fatalf("readers get %q, or there is nothing to confirm", got)
+		}
+		second.serves("one")
+		first.serves("later")
+
+		// That lasts until they have met.
+		first.m.setSplit(false)
+		second.silent.Store(false)
+		second.serves("later")
+		time.Sleep(time.Minute)
+		part(first, second, 0)
+		second.lostDoors.Store(allDoors)
+		first.put("the last")
+		if time.Sleep(time.Minute); first.shows("a.txt") != "" || second.takesVisitors() {
+			t.Error("a holder still goes on without the arbiters")
+		}
+	})
+}
+
+func FuzzArbiters(f *testing.F) {
+	f.Add(must(arbiters{{1}, {2}, {3}}.MarshalText()))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var read, again arbiters
+		if read.UnmarshalText(text) == nil && (again.UnmarshalText(must(read.MarshalText())) != nil || !slices.Equal[[]claim.Address](read, again)) {
+			t.Errorf("%v came back as %v", read, again)
+		}
+	})
+}
