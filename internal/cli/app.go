@@ -32,9 +32,10 @@ type app struct {
 	premise func(*home.State) error
 	// takesBack says that the command must be saved although the state shows no new withdrawal, as when it is repeated.
 	takesBack bool
-	unsaved   error // see settle
-	onlyHere  bool  // awaitKept has said so
-	unordered error // see checkOrder
+	revokesAt string // the block, if it takes back only links of that
+	unsaved   error  // see settle
+	onlyHere  bool   // awaitKept has said so
+	unordered error  // see checkOrder
 }
 
 func (a *app) open() (*home.Dir, error) {

@@ -100,7 +100,7 @@ func (a *app) settleTakeBack(ctx context.Context, t takeBack) error {
 	if !a.takesBack && len(t.narrowed)+len(t.elsewhere) == 0 && len(state.Withdrawn) <= t.withdrawn {
 		return nil
 	}
-	if err := a.awaitTold(ctx, state, len(t.narrowed) > 0); errors.Is(err, errReplaced) {
+	if err := a.awaitTold(ctx, state, t); errors.Is(err, errReplaced) {
 		return err
 	} else if err != nil {
 		if errors.Is(err, errNoFriends) {
@@ -117,13 +117,30 @@ func (a *app) settleTakeBack(ctx context.Context, t takeBack) error {
 	return a.checkNewest(ctx, t.narrowed)
 }
 
-// awaitTold waits until a friend has stored all that a state owes the mesh, while there is hope of that.
-func (a *app) awaitTold(ctx context.Context, state *home.State, caughtUp bool) error {
+// untold counts what the mesh has yet to save, but for the notices that --stay-dark holds back and that are surely other commands'.
+func (a *app) untold(status control.Status, state *home.State, t takeBack) int {
+	n := status.AllUntold()
+	fresh := state.Withdrawn[min(t.withdrawn, len(state.Withdrawn)):]
+	if a.takesBack && a.revokesAt == "" {
+		return n // it may repeat any earlier command
+	} else if !slices.ContainsFunc(fresh, func(w home.Withdrawal) bool { return !w.Friend }) {
+		n -= status.UntoldDark
+	}
+	for _, b := range status.Blocks {
+		if b.Dark && b.Name != a.revokesAt && !slices.Contains(slices.Concat(t.narrowed, t.elsewhere), b.Name) {
+			n -= b.Untold
+		}
+	}
+	return n
+}
+
+// awaitTold waits until a friend has stored what a state owes the mesh, while there is hope of that.
+func (a *app) awaitTold(ctx context.Context, state *home.State, t takeBack) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, savingWait, fmt.Errorf("the mesh has not answered in %v", savingWait))
 	defer cancel()
 	if err := (&patience{app: a}).wait(ctx, "for a friend to store this change", func(ctx context.Context) error {
 		for ; ; time.Sleep(startInterval) {
-			if status, err := a.status(ctx); err != nil || status.AllUntold() == 0 && (status.CaughtUp || !caughtUp) {
+			if status, err := a.status(ctx); err != nil || a.untold(status, state, t) == 0 && (status.CaughtUp || len(t.narrowed) == 0) {
 				return err
 			}
 		}

@@ -32,6 +32,7 @@ func (r *revoking) run(ctx context.Context) error {
 	sure := false
 	err := r.changeNamed(ctx, r.site, func(s *home.State, b *home.Block) error {
 		learnReaderKey(owner, keysErr, b)
+		r.revokesAt = b.Name
 		r.block, sure = b, mesh.Current && !b.RevokedElsewhere(r.reader, mesh)
 		if b.RemoveReader(r.reader) {
 			r.main = false

@@ -10,7 +10,7 @@ While most of the mesh was out of reach, many revocations at a dark site could k
 
 **Fix.** Notices have 32 places for each setting of `--stay-dark`.
 
-**Elsewhere.** [The command still waits for them](dark-site-makes-others-exit-3.md).
+**Elsewhere.** [The command also waited for them](dark-site-makes-others-exit-3.md).
 
 **Cost.** A router can hold more throwaway blocks at once.
 

@@ -1,17 +1,19 @@
 # dark-site-makes-others-exit-3
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-While a revocation at a dark site waits, one at a site with `--stay-dark=false` exits with 3 and says that the mesh has not been told, although it has.
+While a revocation at a site with `--stay-dark` waited, one at another site exited with 3 and said that the mesh had not been told, although it had.
 
 **Found by.** The fix of [dark-notices-hold-up-a-revocation](dark-notices-hold-up-a-revocation.md), by a model.
 
-**Cause.** A command that takes something back waits for all of the router's notices.
+**Cause.** A command that takes something back waited for all of the router's notices.
 
-**Fix.** None yet. `wick status` says rightly which site's notices wait.
+**Fix.** A command no longer waits for the notices that `--stay-dark` holds back, if those are surely not its own: the links of sites that it does not concern, and earlier withdrawals.
+
+**Elsewhere.** `wick friend remove` had the same fault, and has the same fix. A closed port's notice names no site, so on a router with a dark site it really waits, and its command rightly says so.
 
 **Cost.** None.
 
-**Tried and failed.** Nothing, for lack of time. The command would have to know which notices its own change depends on, also those of an earlier run. A mistake there would report success too soon, which is worse.
+**Tried and failed.** Nothing. Any other command that may repeat an earlier one still waits for all notices, since to report success too soon would be worse.
 
-**Test.** `e2e.TestARevocationSucceedsBesideOneThatADarkSiteHoldsBack`, which is expected to fail.
+**Test.** `e2e.TestARevocationSucceedsBesideOneThatADarkSiteHoldsBack` failed before.

@@ -33,6 +33,7 @@ type Status struct {
 	Proxy           string      `json:"proxy"`               // as bound; empty if there is none
 	PID             int         `json:"pid"`
 	UptimeSeconds   int64       `json:"uptime_s"`
+	StaysOn         bool        `json:"stays_on,omitempty"` // it has run for a day without sleeping
 	Friends         []Friend    `json:"friends"`
 	Routes          int         `json:"routes"` // blocks that can be asked for: all that are known, or 0 while the router cannot read
 	Doors           int         `json:"doors"`
@@ -44,10 +45,12 @@ type Status struct {
 	ClockBehind  int64 `json:"clock_behind_s,omitempty"`
 	ClockChecked bool  `json:"clock_checked,omitempty"` // they have
 	// Untold counts what the member has withdrawn, other than the links of Blocks, and the mesh has yet to save.
-	Untold   int      `json:"untold_withdrawals,omitempty"`
-	Counters Counters `json:"counters"`
-	Efforts  Efforts  `json:"efforts"`
-	Volume   Volume   `json:"volume"`
+	Untold int `json:"untold_withdrawals,omitempty"`
+	// UntoldDark counts those of Untold that wait for the rest of the mesh, because of --stay-dark.
+	UntoldDark int      `json:"untold_dark,omitempty"`
+	Counters   Counters `json:"counters"`
+	Efforts    Efforts  `json:"efforts"`
+	Volume     Volume   `json:"volume"`
 	// Problems are the router's own troubles in plain words: a full disk, a
 	// forward whose port is taken, a configuration that did not load.
 	Problems []string `json:"problems"`
@@ -76,6 +79,7 @@ type Friend struct {
 	PeerVersion   int     `json:"peer_version,omitempty"`     // its wire version, once heard from
 	Heard         bool    `json:"heard"`                      // ever, since this router started
 	SinceSeconds  int64   `json:"since_s"`                    // since Up last changed
+	StaysOn       bool    `json:"stays_on,omitempty"`         // in the last day it was never away for an hour
 	InCommon      bool    `json:"friend_in_common,omitempty"` // a friend who is up has proved to be its friend too
 	Duplicate     bool    `json:"duplicate,omitempty"`        // two running routers seem to share its key
 	Copied        bool    `json:"copied,omitempty"`           // it says the same of ours

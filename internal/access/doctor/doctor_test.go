@@ -31,6 +31,7 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 		want   string
 	}{
 		{func(s *control.Status) { s.Friends = nil }, Friends, true, "wick friend add"},
+		{func(s *control.Status) { s.StaysOn, s.Friends[0].StaysOn = true, true }, Friends, false, "also stay on"},
 		{down(control.Friend{Problem: control.NoAnswer}), Friends, true, "added your card"},
 		{down(control.Friend{Problem: control.NoAnswer}), Friends, true, "only inside their own network"},
 		{down(control.Friend{Problem: control.NoAnswer, InCommon: true}), Friends, true, "you have a friend in common"},

@@ -78,6 +78,12 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 			"Stop the program that has that TCP port, or run \"wick set listen :PORT\" and give friends your new card.",
 		})
 	}
+	if steady := friendsWho(status, func(f control.Friend) bool { return f.StaysOn }); status.StaysOn && len(status.Friends) > 0 && len(steady) < 2 {
+		findings = append(findings, Finding{
+			Friends, false, "This router stays on day and night, but fewer than two of its friends have done so in the last day. It can be cut off while they sleep.",
+			"Make friends with members whose routers also stay on: \"wick invite NAME\".",
+		})
+	}
 	if connected && !status.CaughtUp {
 		findings = append(findings, Finding{Mesh, false, "The router is still learning the mesh from its friends.", "Wait a minute."})
 	}

@@ -24,7 +24,9 @@ const (
 
 type friend struct {
 	home.Friend
-	up          bool // as last logged
+	up          bool          // as last logged
+	changedAt   time.Duration // of up
+	backAt      time.Duration // from its last long absence
 	dialled     []netip.AddrPort
 	lookupError string
 	wentDown    signal
@@ -130,13 +132,30 @@ func (d *Daemon) lookUp(ctx context.Context, address string) ([]netip.AddrPort, 
 	return addresses, err
 }
 
+// A router stays on if it has gone for a wholeDay without a long absence.
+const wholeDay = 24 * time.Hour
+
+func (f *friend) isLongAway(now time.Duration) bool { return !f.up && now-f.changedAt >= time.Hour }
+
+func (f *friend) staysOn(now time.Duration) bool {
+	return now-f.backAt >= wholeDay && !f.isLongAway(now)
+}
+
+func (f *friend) setUp(now time.Duration, up bool) {
+	if f.isLongAway(now) {
+		f.backAt = now
+	}
+	f.up, f.changedAt = up, now
+}
+
 // noticeFriends logs the tunnels that came up or went down.
 func (d *Daemon) noticeFriends() {
 	changes := map[string]bool{}
 	d.engine.Lock()
 	for name, f := range d.friends {
 		if up := d.node.Tunnels().Info(d.engine.Now(), f.ID).Up; up != f.up {
-			f.up, changes[name], d.friendsChanged = up, up, d.engine.Now()
+			changes[name], d.friendsChanged = up, d.engine.Now()
+			f.setUp(d.friendsChanged, up)
 			d.reach.wake.raise()
 			if !up {
 				f.wentDown.raise()
@@ -195,6 +214,7 @@ func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 		PeerVersion:   info.PeerVersion,
 		Heard:         info.Heard,
 		SinceSeconds:  int64((now - info.Since) / time.Second),
+		StaysOn:       f.staysOn(now),
 		InCommon:      info.InCommon,
 		Duplicate:     info.Duplicate,
 		Copied:        info.Copied,

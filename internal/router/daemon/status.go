@@ -39,7 +39,7 @@ func (d *Daemon) statusWith(health health) control.Status {
 	}
 	status.ClockBehind, status.ClockChecked = d.checkClock()
 	d.describeReach(&status)
-	status.Untold = d.untold(claim.Address{})
+	status.Untold, status.UntoldDark = d.untold(claim.Address{}), d.untoldDark()
 	for i := range d.state.Blocks {
 		if b := &d.state.Blocks[i]; b.Standing == home.GivenUp { // which the status does not list
 			status.Untold += d.untold(b.Address)
@@ -66,6 +66,7 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 	now, routing := d.engine.Now(), d.node.Status()
 	status := control.Status{
 		UptimeSeconds: int64(now / time.Second),
+		StaysOn:       now-d.engine.WokeAt() >= wholeDay,
 		Friends:       make([]control.Friend, len(d.friends)),
 		Doors:         routing.Doors,
 		Claims:        routing.Directory.Blocks,

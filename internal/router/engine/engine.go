@@ -43,6 +43,7 @@ type Engine struct {
 	wire       wire
 	owesFlush  bool
 	alarmAt    time.Duration
+	wokeAt     time.Duration
 	slept      time.Duration // how far the wall clock has run ahead of now
 	uptimeLead time.Duration // likewise for uptime, as of the last sleep
 	waiters    []*waiter

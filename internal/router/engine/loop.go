@@ -20,6 +20,7 @@ func (e *Engine) noticeSleep() time.Duration {
 	now := clock.Sub(e.started)
 	slept := time.Duration(clock.UnixNano()-e.started.UnixNano()) - now
 	if slept > e.slept+time.Second {
+		e.wokeAt = now
 		e.node.Directory().Resync()
 	}
 	if (slept - e.slept).Abs() > time.Second {
@@ -31,6 +32,9 @@ func (e *Engine) noticeSleep() time.Duration {
 	e.node.Advance(now)
 	return now
 }
+
+// WokeAt returns when the machine last woke from sleep, or 0. It needs the lock.
+func (e *Engine) WokeAt() time.Duration { return e.wokeAt }
 
 // With runs f with the node locked, then sends what f gave rise to. It does
 // nothing while the router is not running.
