@@ -994,7 +994,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [ctrl-c-leaves-the-terminal-silent](bugs/ctrl-c-leaves-the-terminal-silent.md) | availability | 3 | fixed |
 | [dark-command-waits-unexplained](bugs/dark-command-waits-unexplained.md) | availability | 3 | fixed |
 | [dark-notices-hold-up-a-revocation](bugs/dark-notices-hold-up-a-revocation.md) | availability | 3 | fixed |
-| [dark-site-makes-others-exit-3](bugs/dark-site-makes-others-exit-3.md) | availability | 3 | open |
+| [dark-site-makes-others-exit-3](bugs/dark-site-makes-others-exit-3.md) | availability | 3 | fixed |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [dead-streams-hold-up-a-busy-site](bugs/dead-streams-hold-up-a-busy-site.md) | availability | 3 | fixed |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
@@ -1046,6 +1046,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | availability | 3 | fixed |
 | [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |
+| [patient-minter-becomes-the-arbiters](bugs/patient-minter-becomes-the-arbiters.md) | availability | 3 | open |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [reader-asks-too-late-after-a-catch-up](bugs/reader-asks-too-late-after-a-catch-up.md) | availability | 3 | fixed |
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |

@@ -72,11 +72,13 @@ func days(doors, days int, chance *rand.Rand) (open [][]bool) {
 	}
 	for door := range doors {
 		for r := 0; r < len(open); r += hour {
-			if door%3 == 0 && chance.IntN(100) > 0 {
+			switch {
+			case door%3 == 0 && chance.IntN(100) > 0:
 				set(door, r, hour)
-			} else if door%3 != 0 && r%roundsADay == 0 && chance.IntN(20) > 0 {
+			case door%3 == 0 || r%roundsADay != 0:
+			case chance.IntN(20) > 0:
 				set(door, r+chance.IntN(3*hour), 8*hour)
-			} else if door%3 != 0 && r%roundsADay == 0 {
+			default:
 				set(door, r+chance.IntN(3*hour), roundsADay)
 			}
 		}
