@@ -21,7 +21,7 @@ func (r *rig) follow() (moves *int) {
 }
 
 // wide is a retry with the widest plan.
-const wide = repeatFrom + 1
+const wide = session.RepeatFrom + 1
 
 // passControl has the entry bring one control back at once, which is not counted.
 func (r *rig) passControl() {

@@ -96,7 +96,7 @@ func TestFallbackHeraldsAreNeverTheFirstChoice(t *testing.T) {
 	if s := r.send(0); !slices.Equal(s.Doors(), named) || s.Name != leg.OpenName(&r.record.Claim) {
 		t.Errorf("the first hello goes to %v", s.Doors())
 	}
-	if !r.wentToFallbacks(r.send(len(steps) - 1)) {
+	if !r.wentToFallbacks(r.send(session.Plans - 1)) {
 		t.Error("they are not tried when the named ones fail")
 	}
 	if r.lose(named[1:]...); r.wentToFallbacks(r.send(0)) {
@@ -124,7 +124,7 @@ func TestASecretLinkPassesTheGateAndIsBlindedFromFallbackHeralds(t *testing.T) {
 	r.link.Secret = claim.Secret{3}
 	gated := &leg.Tether{Claim: r.record.Claim, Gate: r.link.Secret.Signer(leg.GateKey, &r.record.Claim).Public()}
 	blinded := &leg.Tether{Gate: r.link.Secret.Signer(leg.BlindKey, &r.record.Claim).Public()}
-	for failed, tether := range map[int]*leg.Tether{0: gated, len(steps) - 1: blinded} {
+	for failed, tether := range map[int]*leg.Tether{0: gated, session.Plans - 1: blinded} {
 		if s := r.send(failed); s.Name != tether.Name() || !tether.Admits(s.Proof, hello) {
 			t.Errorf("after %d failures the hello does not fit its tether", failed)
 		}
@@ -157,7 +157,7 @@ func TestRetriesKeepTheEntryAndTakeOtherWays(t *testing.T) {
 
 func TestAHelloFromOneHolderToAnotherNamesNoEntry(t *testing.T) {
 	r := newRig(t)
-	for retry := range steps {
+	for retry := range session.Plans {
 		r.reader.Send(r.link, &r.record, session.Try{Retry: retry}, func(note session.Note) []byte {
 			if note != (session.Note{}) {
 				t.Errorf("retry %d has the note %x", retry, note)

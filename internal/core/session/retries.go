@@ -3,6 +3,8 @@ package session
 import (
 	"time"
 
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
@@ -74,8 +76,8 @@ func (t *attempt) state() attemptState {
 	return trickling
 }
 
-// retries has a row for each state. It says when the next hello is due, and how many failures that hello counts
-// beyond the earlier hellos and attachments. A flow that was closed in use, or is merely queued, has met no dropper.
+// retries has a row for each state. It says when the next hello is due, and how many failures that hello counts beyond
+// the earlier hellos and attachments. Their sum chooses its row in plans. A flow that was closed in use, or is merely queued, has met no dropper.
 var retries = [...]struct {
 	due    func(*attempt) time.Duration
 	failed func(*attempt) int
@@ -88,6 +90,52 @@ var retries = [...]struct {
 	trickling: {(*attempt).afterTrickle, trickled},
 	silent:    {(*attempt).afterPing, one},
 	resuming:  {(*attempt).afterSilence, one},
+}
+
+// A Plan says how a hello is to travel, as far as that follows from its stream. Its router adds what it knows of its entries.
+type Plan struct {
+	leg.Plan
+	Fallback  bool // to the fallback heralds
+	ByHerald  bool // the reply is to come by the herald, since the straight way back may be what has failed
+	InControl bool // hidden inside a control, since the entry may be dropping this block's name
+	Round     int  // how often the plans have come round
+}
+
+// plans has a row for each count of failures. After the last, those from RepeatFrom come round again.
+// The fallback heralds come late, since an owner needs two failed tests to bring them in.
+var plans = [Plans]Plan{
+	{},
+	{Plan: leg.Plan{Detours: 1, Listed: true, Path: flow.Vary}},
+	{Plan: widePlan, ByHerald: true},
+	{Plan: widePlan},
+	{Plan: widePlan, ByHerald: true},
+	{Plan: widePlan},
+	{Plan: leg.Plan{Listed: true, Path: flow.Stray}, ByHerald: true, Fallback: true},
+}
+
+var widePlan = leg.Plan{More: 2, Detours: 4, Listed: true, Path: flow.Stray}
+
+// A stream has so many Plans, and repeats those from RepeatFrom.
+const (
+	Plans      = 7
+	RepeatFrom = 4
+)
+
+// Plan returns the hello's row, with the exceptions that hold for all rows. In a slow mesh it is sent as for a holder that is away.
+func (t Try) Plan(slow bool) Plan {
+	const repeated = Plans - RepeatFrom
+	beyond := max(t.Retry-RepeatFrom, 0)
+	p := plans[min(t.Retry, RepeatFrom+beyond%repeated)]
+	p.Round = beyond / repeated
+	p.InControl = beyond > 0 && beyond%repeated == 0 // each later round begins so
+	if t.Retry < t.Unanswered {
+		// New streams get the few places that are left, and must not all take the ways that have just failed.
+		p.Listed, p.Path = true, plans[min(t.Unanswered, RepeatFrom)].Path
+	}
+	if t.Away || slow {
+		p.More, p.Detours = 0, min(p.Detours, 1) // a slow mesh or a dead site must not get more hellos for that
+	}
+	return p
 }
 
 func never(*attempt) time.Duration  { return sched.Never }
