@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 func TestAReaderWhoHalfClosesGetsAFreshEdit(t *testing.T) {

@@ -26,6 +26,8 @@ var rules = []struct {
 		"an owner only reads the directory; its records enter at a stranger's door"},
 	{`^internal/member/`, `^internal/(router|access)/`, true,
 		"what a member keeps can be read and changed with no router running"},
+	{`^internal/(web/|router/engine$|stream\b)`, `^internal/access/`, true,
+		"the ways in stand on the streams and the web layer, and never the reverse"},
 	{`^(cmd/wick|mesh)$`, `^lab\b`, true,
 		"members install nothing that records or misbehaves"},
 	{`^audit\b`, `^(internal|lab)/`, true,

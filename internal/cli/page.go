@@ -15,8 +15,8 @@ import (
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/homepage"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/server"
 )
 

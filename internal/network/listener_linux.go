@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 func (machine) Listener(kind string, at netip.AddrPort) (sockets.Socket, Presence) {

@@ -5,7 +5,7 @@ package network
 import (
 	"net/netip"
 
-	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 func (machine) Listener(string, netip.AddrPort) (sockets.Socket, Presence) {

@@ -7,7 +7,7 @@ import (
 	"net"
 	"net/netip"
 
-	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // Network opens sockets. The kinds are those of package net: "tcp", "udp" and "unix".

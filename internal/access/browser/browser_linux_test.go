@@ -22,13 +22,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/proxy"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/isolate"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 //go:embed testdata/page.html
@@ -194,7 +194,7 @@ func (f *findings) proxyTo(t *testing.T, server http.HandlerFunc) netip.AddrPort
 			if err != nil {
 				return nil, err
 			}
-			f.labels.Store(conn.LocalAddr().String(), control.VisitOf(ctx))
+			f.labels.Store(conn.LocalAddr().String(), stream.VisitOf(ctx))
 			return relay.Guard(conn).(control.Stream), nil
 		},
 	}.Serve(t.Context(), listener)

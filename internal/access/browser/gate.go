@@ -16,8 +16,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/fetch"
 	"lanternwick.org/wick/internal/web/message"
 	"lanternwick.org/wick/internal/web/server"

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/message"
 )
 

@@ -18,8 +18,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/proxy"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/message"
 )
 

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // A greeter speaks just enough HTTP/2 for Chromium to note that it does, and has each request sent again.

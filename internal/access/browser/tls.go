@@ -6,8 +6,8 @@ import (
 	"net"
 	"sync"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 var errWouldHearLinks = errors.New("under TLS, this site could hear the secret link of another")

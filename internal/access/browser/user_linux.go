@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"os"
 
-	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // anotherUsers reports whether a request is known to be another user's. Those can read a

@@ -18,7 +18,7 @@ const (
 // A visit is a page that was opened from outside its site, and all that the site's own pages have asked of it since.
 // What another site embeds belongs to none, so no page can time whether its reader has been elsewhere. See journal/later-pages.md.
 type visit struct {
-	label string // see control.WithVisit
+	label string // see stream.WithVisit
 	parts parts
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/network"
+	"lanternwick.org/wick/internal/stream"
 )
 
 // Client is the Router that runs in a directory. Each call makes its own
@@ -85,7 +86,7 @@ func (c Client) Ping(ctx context.Context, host string) (time.Duration, error) {
 
 // Dial implements Router.
 func (c Client) Dial(ctx context.Context, network, host string, port uint16) (Stream, error) {
-	conn, r, err := c.open(ctx, request{Op: opDial, Network: network, Name: host, Port: port, Visit: VisitOf(ctx)})
+	conn, r, err := c.open(ctx, request{Op: opDial, Network: network, Name: host, Port: port, Visit: stream.VisitOf(ctx)})
 	if err != nil {
 		return nil, err
 	}

@@ -2,20 +2,21 @@ package control
 
 import (
 	"errors"
-	"fmt"
+
+	"lanternwick.org/wick/internal/stream"
 )
 
 // These errors keep their identity, for errors.Is, across the socket.
 var (
-	ErrNotRunning  = errors.New("the router is not running; start it with \"wick run\"")
+	ErrNotRunning  = stream.ErrNotRunning
 	ErrNoSocket    = errors.New("a router holds this directory, but its control socket cannot be reached: restart it")
 	ErrBadHost     = errors.New("not a link or a nickname")
 	ErrUnknown     = errors.New("nobody on this network has claimed that link's site")
-	ErrUnreachable = errors.New("the site cannot be reached just now")
-	ErrOverloaded  = fmt.Errorf("%w: the site, the mesh or your router is overloaded", ErrUnreachable)
-	ErrOffline     = fmt.Errorf("%w: your router is offline, with no friend up", ErrUnreachable)
-	ErrRefused     = errors.New("nothing is published on that port")
-	ErrReset       = errors.New("the connection broke before its end")
+	ErrUnreachable = stream.ErrUnreachable
+	ErrOverloaded  = stream.ErrOverloaded
+	ErrOffline     = stream.ErrOffline
+	ErrRefused     = stream.ErrRefused
+	ErrReset       = stream.ErrReset
 	ErrSuperseded  = errors.New("a newer claim on this site exists, so this router does not serve it")
 	ErrStale       = errors.New("the router cannot read its state, and goes on as before")
 )

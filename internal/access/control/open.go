@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // An Opener can start a TCP connection without waiting for its holder, so that the first bytes may travel with the hello.

@@ -2,20 +2,14 @@ package control
 
 import (
 	"context"
+
+	"lanternwick.org/wick/internal/stream"
 )
 
 // A break after a site's end has no direction left to show in. So a client can ask for a receipt behind that end.
 
-// Receipted is a router's stream that can tell what became of the bytes that were written to it.
-type Receipted interface {
-	// WantReceipt comes before the first Write.
-	WantReceipt()
-	// Receipt follows the stream's close. It waits until the site has taken all, and fails if it never will.
-	Receipt(ctx context.Context) error
-}
-
 // joinWithReceipt is relay.Join, and then sends the receipt unless that has aborted the program's socket.
-func (s *server) joinWithReceipt(req request, program *afterPeek, site Stream, receipted Receipted) {
+func (s *server) joinWithReceipt(req request, program *afterPeek, site Stream, receipted stream.Receipted) {
 	receipted.WantReceipt()
 	s.join(req, program.Conn.Conn, keptOpen{program}, site)
 	if receipted.Receipt(program.ctx) == nil {

@@ -12,8 +12,9 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/discreet"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // requestWait is how long a connection may stay silent before its request.
@@ -60,16 +61,16 @@ func (s *server) handle(ctx context.Context, socket net.Conn) {
 		hungUp()
 	}()
 
-	r, stream, err := s.answer(WithVisit(waiting, cmp.Or(req.Visit, "control")), req, socket)
+	r, site, err := s.answer(stream.WithVisit(waiting, cmp.Or(req.Visit, "control")), req, socket)
 	if err != nil {
 		r = reply{Error: newFailure(err)}
 	}
-	receipted, canTell := stream.(Receipted)
+	receipted, canTell := site.(stream.Receipted)
 	_ = writeLine(socket, r) // a dead client shows in the relay too
 	if program := (&afterPeek{conn, waiting.Done(), ctx}); req.Receipt && canTell {
-		s.joinWithReceipt(req, program, stream, receipted)
-	} else if stream != nil {
-		s.join(req, socket, program, stream)
+		s.joinWithReceipt(req, program, site, receipted)
+	} else if site != nil {
+		s.join(req, socket, program, site)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // PulseEvery is how often a watched router reports, give or take a quarter of a second.

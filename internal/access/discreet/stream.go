@@ -13,8 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/message"
 )
 

@@ -15,7 +15,7 @@ import (
 	"strings"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/server"
 )
 

@@ -12,11 +12,11 @@ import (
 	"syscall"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
-	"lanternwick.org/wick/internal/access/sockets"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
+	"lanternwick.org/wick/internal/stream/relay"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // acceptWait is how long a program may take to accept.

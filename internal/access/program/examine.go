@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/access/sockets"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // greetingWait is how long a program that speaks first may take to do so.

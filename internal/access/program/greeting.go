@@ -3,7 +3,7 @@ package program
 import (
 	"context"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // greeted holds back a program's first words while they are judged. This covers one that was started or changed after it was published.

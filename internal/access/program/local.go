@@ -8,8 +8,8 @@ import (
 	"os"
 	"runtime"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // ErrPassesForLocal is for a program that cannot tell visitors from this machine's own users, or may not try to.

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // Linux sizes a socket's buffers by its segments, which on loopback are 64 KiB.

@@ -5,7 +5,7 @@ package program
 import (
 	"syscall"
 
-	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 func prepareSocket(string, string, syscall.RawConn) error { return nil }

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // A program on this machine keeps up to 1.5 MiB in the kernel for each download that its visitor does not take.

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/message"
 )
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 func TestAUnixSocketGetsOnlyProtocolsThatShowACut(t *testing.T) {

@@ -11,7 +11,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/fetch"
 	"lanternwick.org/wick/internal/web/message"
 	"lanternwick.org/wick/internal/web/server"
@@ -58,14 +59,14 @@ func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // labelled returns the context for a request's dial.
 func labelled(r *http.Request, credentials string) context.Context {
-	ctx := control.WithinVisit(server.UntilBreak(r), credentials)
+	ctx := stream.WithinVisit(server.UntilBreak(r), credentials)
 	switch names := r.Header[control.VisitField]; {
 	case names == nil:
 		return ctx
 	case names[0] == "":
-		return control.WithVisit(ctx, "")
+		return stream.WithVisit(ctx, "")
 	default:
-		return control.WithChosenVisit(ctx, names[0])
+		return stream.WithChosenVisit(ctx, names[0])
 	}
 }
 

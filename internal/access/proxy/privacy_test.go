@@ -16,8 +16,9 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/server"
 )
 
@@ -188,7 +189,7 @@ func TestClientsWithOtherNamesShareNoVisit(t *testing.T) {
 	labels, listener := make(chan string, 1), listen(t)
 	background(t, func(ctx context.Context) {
 		proxyFor(func(ctx context.Context, _ string, _ uint16) (control.Stream, error) {
-			labels <- control.VisitOf(ctx)
+			labels <- stream.VisitOf(ctx)
 			return nil, control.ErrUnknown
 		}).Serve(ctx, listener)
 	})

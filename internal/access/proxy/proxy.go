@@ -11,7 +11,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/server"
 )
 
@@ -40,7 +41,7 @@ func (p Proxy) serveClient(ctx context.Context, conn net.Conn) {
 	c := &readAhead{Conn: conn, in: bufio.NewReaderSize(conn, 512)}
 	_ = c.SetReadDeadline(time.Now().Add(handshakeWait))
 	first, err := c.in.Peek(1)
-	ctx = control.WithVisit(ctx, "proxy "+relay.Caller(conn))
+	ctx = stream.WithVisit(ctx, "proxy "+relay.Caller(conn))
 	switch {
 	case err != nil:
 	case first[0] == socksVersion:

@@ -11,7 +11,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // The numbers of RFC 1928 and 1929.
@@ -63,19 +64,19 @@ func (p Proxy) serveSOCKS(ctx context.Context, c *readAhead) {
 	if err != nil {
 		return
 	}
-	var stream control.Stream
+	var site control.Stream
 	host, port, err := readSOCKSRequest(c)
 	visit := discreet.NewVisit(host, p.Expand)
 	if err == nil {
 		_ = c.SetReadDeadline(time.Time{})
-		stream, err = p.Open(control.WithinVisit(ctx, credentials), visit.Host, port)
+		site, err = p.Open(stream.WithinVisit(ctx, credentials), visit.Host, port)
 	}
 	if err != nil {
 		c.refuse(replyFor(err).message())
 		return
 	}
 	_, _ = c.Write(replySucceeded.message()) // a dead client shows in the relay too
-	relay.Join(visit.Filter(c, stream))
+	relay.Join(visit.Filter(c, site))
 }
 
 func (p Proxy) negotiate(c *readAhead) (credentials string, _ error) {

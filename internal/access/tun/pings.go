@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // pingSocket returns a socket that may have sent an echo request, unless one of another user may have too.

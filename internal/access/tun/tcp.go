@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // The kernel runs both ends of a program's TCP connection. For each one we connect a socket of our own

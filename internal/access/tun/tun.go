@@ -20,6 +20,7 @@ import (
 	"lanternwick.org/wick/internal/access/conversation"
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream"
 )
 
 // Every member has the same addresses, in the block whose hash is zero: nobody can hold that one.
@@ -143,7 +144,7 @@ func (i *Interface) dial(ctx context.Context, network string, visit discreet.Vis
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, found := i.socketOf(first)
-	stream, err := i.router.Dial(control.WithVisit(ctx, fmt.Sprint("interface ", socket.User, found)), network, visit.Host, first.destination().Port())
+	stream, err := i.router.Dial(stream.WithVisit(ctx, fmt.Sprint("interface ", socket.User, found)), network, visit.Host, first.destination().Port())
 	if errors.Is(err, control.ErrRefused) {
 		i.write(first.unreachable(codeNoPort))
 	} else if err != nil {

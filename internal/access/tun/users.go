@@ -6,8 +6,8 @@ import (
 	"os"
 
 	"lanternwick.org/wick/internal/access/discreet"
-	"lanternwick.org/wick/internal/access/sockets"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // The machine's other users can see every address that is in use, and must not get the secret link that goes with one.

@@ -14,8 +14,8 @@ import (
 	"strings"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/server"
 )
 

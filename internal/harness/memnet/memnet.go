@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"lanternwick.org/wick/internal/access/sockets"
 	"lanternwick.org/wick/internal/network"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // firstFreePort is where the ports for address ":0" begin.

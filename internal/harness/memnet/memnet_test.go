@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/net/nettest"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/network"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 func check(t *testing.T, err error) {

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
-	"lanternwick.org/wick/internal/access/sockets"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/stream/relay"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // awaitClose reports whether the other end of conn is closed, so that the system itself answers a write with a reset. It writes nothing.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // shortageMemory is how long a logged refusal keeps further ones out of the log.

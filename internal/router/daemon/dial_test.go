@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // programAt runs handle for each visitor of a TCP port, and returns its address.

@@ -8,10 +8,11 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/conversation"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/udp"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 func (d *Daemon) openForward(f home.Forward) opener {
@@ -30,7 +31,7 @@ func (d *Daemon) openForward(f home.Forward) opener {
 
 func (d *Daemon) forwardConnections(ctx context.Context, listener net.Listener, f home.Forward) {
 	relay.Accept(ctx, listener, func(ctx context.Context, local net.Conn) {
-		remote, err := d.Open(control.WithVisit(ctx, f.Listen+" "+relay.Caller(local)), f.Host, f.Port)
+		remote, err := d.Open(stream.WithVisit(ctx, f.Listen+" "+relay.Caller(local)), f.Host, f.Port)
 		if err != nil {
 			relay.Abort(local)
 			return

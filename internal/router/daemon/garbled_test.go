@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // firstWords are the first bytes that a router treats specially, whichever end sends them.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/harness/memnet"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 func TestOnlyAPageThatNobodyWaitsForIsGivenUp(t *testing.T) {

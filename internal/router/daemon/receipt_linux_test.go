@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 func TestAReceiptSaysWhetherAProgramReadAllOfTheUpload(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/stream"
 )
 
 const (
@@ -124,7 +124,7 @@ func (a *admission) decide(now time.Time) {
 	}
 	for now.Before(a.swampedUntil) && a.late && len(a.waiting) > keptWaiting && now.Sub(a.waiting[0].asked) >= lateAnswer/2 {
 		a.swampedUntil = now.Add(swampedFor)
-		a.waiting[0].verdict <- control.ErrOverloaded
+		a.waiting[0].verdict <- stream.ErrOverloaded
 		a.waiting = a.waiting[1:]
 	}
 }

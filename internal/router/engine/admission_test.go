@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream"
 )
 
 // crowd asks for places every 10 ms, has each answered after a delay, and counts the verdicts.
@@ -21,7 +21,7 @@ func crowd(a *admission, asks int, lateness time.Duration, answer func(openings 
 		a.rang(lateness, now)
 		for _, p := range places {
 			if len(p.verdict) > 0 {
-				if errors.Is(<-p.verdict, control.ErrOverloaded) {
+				if errors.Is(<-p.verdict, stream.ErrOverloaded) {
 					refused++
 				} else {
 					granted, due[p] = granted+1, now.Add(answer(a.openings))

@@ -11,16 +11,16 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/stream"
 	"lanternwick.org/wick/internal/web/takeover"
 )
 
 // Conn is a net.Conn around a stream. The engine's lock guards its fields.
 type Conn struct {
 	user     string // see session.Opening
-	chosen   bool   // see control.WithChosenVisit
+	chosen   bool   // see stream.WithChosenVisit
 	e        *Engine
 	block    claim.Address
 	link     claim.Link // what was dialled
@@ -41,13 +41,13 @@ type Conn struct {
 	unwatch          func() bool
 }
 
-var _ control.Stream = (*Conn)(nil)
+var _ stream.Conn = (*Conn)(nil)
 
 // newConn runs under the lock.
 func (e *Engine) newConn(block claim.Address, service session.Service) *Conn {
 	c := &Conn{e: e, block: block, service: service}
 	c.changed.L = &e.mu
-	c.unwatch = context.AfterFunc(e.running, func() { c.end(control.ErrReset, (*session.Stream).Abort) })
+	c.unwatch = context.AfterFunc(e.running, func() { c.end(stream.ErrReset, (*session.Stream).Abort) })
 	return c
 }
 
@@ -225,17 +225,17 @@ func streamError(err error) error {
 	case err == nil, errors.Is(err, io.EOF):
 		return err
 	case errors.Is(err, session.ErrRefused):
-		return causedError{control.ErrRefused, err}
+		return causedError{stream.ErrRefused, err}
 	case errors.Is(err, session.ErrOverloaded):
-		return control.ErrOverloaded
+		return stream.ErrOverloaded
 	case errors.Is(err, session.ErrUnreachable):
-		return causedError{control.ErrUnreachable, err}
+		return causedError{stream.ErrUnreachable, err}
 	case errors.Is(err, session.ErrReplaced):
-		return fmt.Errorf("%w: %w", control.ErrReset, err)
+		return fmt.Errorf("%w: %w", stream.ErrReset, err)
 	case errors.Is(err, session.ErrGone):
-		return causedError{control.ErrReset, err}
+		return causedError{stream.ErrReset, err}
 	}
-	return control.ErrReset
+	return stream.ErrReset
 }
 
 // causedError reads like its first error, and also matches its cause.

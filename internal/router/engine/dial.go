@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/stream"
 	"lanternwick.org/wick/internal/web/hiding"
 )
 
@@ -33,7 +33,7 @@ func (e *Engine) Prepare(ctx context.Context, link claim.Link, service session.S
 	e.counts.Dialled++
 	c := e.newConn(link.Block, service)
 	c.link, c.dialled, c.leavePlace = link, true, leave
-	c.user, c.chosen = control.VisitOf(ctx), control.VisitIsChosen(ctx)
+	c.user, c.chosen = stream.VisitOf(ctx), stream.VisitIsChosen(ctx)
 	c.timer = time.AfterFunc(openingWait, c.Start)
 	return c, nil
 }
@@ -62,9 +62,9 @@ func (c *Conn) expectAnswer(within time.Duration) {
 		switch {
 		case c.stream.Established() || c.failure != nil:
 		case c.e.options.Offline != nil && c.e.options.Offline():
-			cause = control.ErrOffline
+			cause = stream.ErrOffline
 		case within <= step:
-			cause = control.ErrUnreachable
+			cause = stream.ErrUnreachable
 		default:
 			c.expectAnswer(within - step)
 		}

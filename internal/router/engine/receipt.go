@@ -3,16 +3,16 @@ package engine
 import (
 	"context"
 
-	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 var (
-	_ control.Receipted = (*Conn)(nil)
+	_ stream.Receipted  = (*Conn)(nil)
 	_ relay.Accountable = (*Conn)(nil)
 )
 
-// WantReceipt implements control.Receipted.
+// WantReceipt implements stream.Receipted.
 func (c *Conn) WantReceipt() {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
@@ -39,7 +39,7 @@ func (c *Conn) Disown() {
 	}
 }
 
-// Receipt implements control.Receipted.
+// Receipt implements stream.Receipted.
 func (c *Conn) Receipt(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.wake)()
 	c.e.mu.Lock()
@@ -48,7 +48,7 @@ func (c *Conn) Receipt(ctx context.Context) error {
 		c.changed.Wait()
 	}
 	if c.stream == nil || !c.stream.Delivered() {
-		return control.ErrReset
+		return stream.ErrReset
 	}
 	return nil
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/stream"
 )
 
 // A waiter is a goroutine that waits for the node to reach some state.
@@ -41,7 +41,7 @@ func (e *Engine) Await(ctx context.Context, ready func() bool) error {
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-e.running.Done():
-		err = control.ErrNotRunning
+		err = stream.ErrNotRunning
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/hiding"
 	"lanternwick.org/wick/internal/web/message"
 	"lanternwick.org/wick/internal/web/takeover"
@@ -22,8 +22,8 @@ import (
 
 // A Stream is a connection to one holder of a block. Its errors also match those of package session.
 type Stream interface {
-	control.Stream
-	control.Receipted
+	stream.Conn
+	stream.Receipted
 	Break()
 	WhenOver(func())
 
@@ -233,7 +233,7 @@ func (c *Conn) note(part message.Part) error {
 		return nil
 	}
 	if part.Last && !c.answer.checks() {
-		return control.ErrReset
+		return stream.ErrReset
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -327,10 +327,10 @@ func (c *Conn) Speech() claim.Speech { return relay.SpeechOf(c.current()) }
 // WhenOver is for relay.Join, which calls it once it has read the end.
 func (c *Conn) WhenOver(f func()) { c.current().WhenOver(f) }
 
-// WantReceipt implements control.Receipted. A stream from DialAnother inherits the wish.
+// WantReceipt implements stream.Receipted. A stream from DialAnother inherits the wish.
 func (c *Conn) WantReceipt() { c.current().WantReceipt() }
 
-// Receipt implements control.Receipted.
+// Receipt implements stream.Receipted.
 func (c *Conn) Receipt(ctx context.Context) error { return c.current().Receipt(ctx) }
 
 // LocalAddr implements net.Conn.

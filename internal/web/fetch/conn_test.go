@@ -14,8 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/stream"
 	"lanternwick.org/wick/internal/web/takeover"
 )
 
@@ -26,7 +26,7 @@ type reply struct {
 }
 
 // errNobody ends a search that has found no holder.
-var errNobody = errors.Join(control.ErrUnreachable, session.ErrUnreachable)
+var errNobody = errors.Join(stream.ErrUnreachable, session.ErrUnreachable)
 
 func gone(text string) reply  { return reply{text, session.ErrGone} }
 func whole(text string) reply { return reply{text, io.EOF} }
@@ -297,10 +297,10 @@ func TestOneSearchThatFindsNobodyEndsNoRequest(t *testing.T) {
 }
 
 func TestAProgramsResetIsFinal(t *testing.T) {
-	s := &script{replies: []reply{{"", control.ErrReset}, whole(anEmptyAnswer)}}
+	s := &script{replies: []reply{{"", stream.ErrReset}, whole(anEmptyAnswer)}}
 	conn := Follow(s.dial(0))
 	_, _ = io.WriteString(conn, aGet)
-	if _, err := io.ReadAll(conn); !errors.Is(err, control.ErrReset) || len(s.streams) != 1 {
+	if _, err := io.ReadAll(conn); !errors.Is(err, stream.ErrReset) || len(s.streams) != 1 {
 		t.Errorf("the program has %v, after %d streams", err, len(s.streams))
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/stream"
 	"lanternwick.org/wick/internal/web/takeover"
 )
 
@@ -44,7 +44,7 @@ func TestAHolderOnAFullLineFinishesTheSameAnswerHoweverSlowly(t *testing.T) {
 		_, _ = io.WriteString(conn, aGet)
 		_, err = io.ReadAll(conn)
 	})
-	if err != nil && !errors.Is(err, control.ErrReset) {
+	if err != nil && !errors.Is(err, stream.ErrReset) {
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, "slow-holder-finishes-no-answer", err)

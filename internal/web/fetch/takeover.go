@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/stream"
 	"lanternwick.org/wick/internal/web/message"
 	"lanternwick.org/wick/internal/web/takeover"
 )
@@ -48,7 +48,7 @@ func (c *Conn) outlast(cause error) error {
 	case takeover.Await:
 		if err := own.AwaitHolder(ctx, step.Patience); errors.Is(err, takeover.ErrMissing) {
 			own.Abort()
-			return control.ErrReset
+			return stream.ErrReset
 		} else if err == nil {
 			c.outage = takeover.Outage{}
 		}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // faraway is a connection whose other end the system does not know.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/message"
 )
 

@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/message"
 )
 

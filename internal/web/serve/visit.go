@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 	"lanternwick.org/wick/internal/web/message"
 )
 

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // counted knows how much of its stated length an answer still owes. net/http would close in good order behind a short one.

@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 func TestAHeaderIsBoundedInFieldsAndABodyIsNot(t *testing.T) {

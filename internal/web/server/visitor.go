@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"sync/atomic"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // ServeVisitor is ServeHTTP for a visitor from the mesh, who must not learn this machine's clock:

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternwick.org/wick/internal/access/sockets"
+	"lanternwick.org/wick/internal/stream/sockets"
 )
 
 // undelivered returns how many written bytes the other end's system may yet take.
