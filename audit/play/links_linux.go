@@ -24,6 +24,7 @@ const (
 	addressSize  = 13
 	secretSize   = 16
 	checksumSize = 2
+	shortLetters = 63
 )
 
 var hostEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
@@ -36,8 +37,16 @@ func encodeHost(label string, fields []byte) string {
 	return strings.ToLower(hostEncoding.EncodeToString(slices.Concat(fields, check[:checksumSize]))) + ".wick"
 }
 
+// shortForm drops the last letters of a secret link, which only add to its checksum. Earlier releases print it so.
+func shortForm(host string) string {
+	if label, ok := strings.CutSuffix(host, ".wick"); ok && len(label) == shortLetters+3 {
+		return label[:shortLetters] + ".wick"
+	}
+	return host
+}
+
 func decodeHost(host string) []byte {
-	raw, _ := hostEncoding.DecodeString(strings.ToUpper(strings.TrimSuffix(host, ".wick")))
+	raw, _ := hostEncoding.DecodeString(strings.ToUpper(strings.TrimSuffix(shortForm(host), ".wick")))
 	return raw[:max(len(raw)-checksumSize, 0)]
 }
 

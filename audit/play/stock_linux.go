@@ -81,7 +81,7 @@ func (r *router) takeStock(ctx context.Context) error {
 		items["friend "+friend.Name] = map[bool]string{true: "up"}[friend.Up]
 	}
 	for _, block := range status.Blocks {
-		items["block "+block.Name] = block.Host
+		items["block "+block.Name] = shortForm(block.Host)
 	}
 	r.record.Add(record.Entry{Stock: &record.Stock{At: r.clock.now(), Router: r.id, Items: items}})
 	return nil
@@ -134,7 +134,7 @@ func (r *router) recoverAs(ctx context.Context, owner int, link, name string) er
 		return err
 	}
 	words := strings.Fields(found)
-	i := slices.Index(words, link)
+	i := slices.IndexFunc(words, func(word string) bool { return shortForm(word) == shortForm(link) })
 	if i < 1 {
 		return fmt.Errorf("router %d: the phrase does not bring back %s: %s", r.id, name, found)
 	}
