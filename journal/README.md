@@ -574,7 +574,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
 | [two-blind-unlistings-take-a-site-back](bugs/two-blind-unlistings-take-a-site-back.md) | exposure | 3 | open |
-| [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | exposure | 3 | open |
+| [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | exposure | 3 | limit |
 | [unpublished-erasure-waits-for-an-hour-up](bugs/unpublished-erasure-waits-for-an-hour-up.md) | exposure | 3 | fixed |
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
 | [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | exposure | 3 | fixed |
@@ -795,7 +795,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
 | [lone-site-is-told-to-fetch-from-nobody](bugs/lone-site-is-told-to-fetch-from-nobody.md) | wrong answer | 3 | fixed |
 | [lost-identity-hides-the-floor](bugs/lost-identity-hides-the-floor.md) | wrong answer | 3 | fixed |
-| [lost-pages-allow-an-early-replay](bugs/lost-pages-allow-an-early-replay.md) | wrong answer | 3 | open |
+| [lost-pages-allow-an-early-replay](bugs/lost-pages-allow-an-early-replay.md) | wrong answer | 3 | limit |
 | [mending-replaces-links](bugs/mending-replaces-links.md) | wrong answer | 3 | fixed |
 | [mending-undoes-an-edit](bugs/mending-undoes-an-edit.md) | wrong answer | 3 | fixed |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |

@@ -74,3 +74,14 @@ So the first and third promises cannot both hold through a split. **wick now cla
 | Serve only formats that wick writes anew | An archive must keep its bytes, and a name in the text itself stays |
 
 **wick now claims** to hold back what it finds in the fields that the manual lists, and says that finding nothing proves nothing.
+
+## What two fixes left
+
+Dated hellos and the floor in friends' pages each left a rest, which their author called impossible. The same model tried to refute those.
+
+| Rest | Attempt | Why it fails |
+| --- | --- | --- |
+| [A hello that is passed on at once](bugs/undated-hello-draws-an-answer.md) | Name the dialled address inside the hello | A router behind NAT does not know its own addresses for sure, and the usual replay goes to the very address that was dialled |
+| The same | Answer a new address with a challenge first | The challenge is the one answer that shows the router |
+| [A replay when everything is old](bugs/lost-pages-allow-an-early-replay.md) | Have the guard remember first packets | A hostile guard is the one who replays |
+| The same | Take a first packet only under a key that was made since the start | Readers must learn that key, which is a round trip or a beacon at each start. The first is what the default does, and the second shows when the owner restarts |

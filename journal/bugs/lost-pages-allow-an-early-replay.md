@@ -1,6 +1,6 @@
 # lost-pages-allow-an-early-replay
 
-State: open. Rank 3. Harm: wrong answer.
+State: limit. Rank 3. Harm: wrong answer.
 
 If a reader has set `first_requests` to `early`, its recorded `GET` can reach a site again when four things come together: the site's router has an old disk, its clock is slow, its witnesses are as slow, and no friend who is up has a page from its last 40 s.
 
@@ -9,5 +9,7 @@ If a reader has set `first_requests` to `early`, its recorded `GET` can reach a 
 **Cause.** The router's disk, its clock, its witnesses and the friends that it can reach are all that it can ask. Here each says what it said before the request first came.
 
 **Fix.** None is possible for a holder that acts on a first packet, since it has the same inputs both times. Waiting for every friend would help only where one is off, and would end early data for a router whose friend stays off.
+
+**A limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md).
 
 **Test.** `daemon.TestOldDisksEverywhereTakeNoEarlierStamp`, which is expected to fail.

@@ -1,6 +1,6 @@
 # undated-hello-draws-an-answer
 
-State: open. Rank 3. Harm: exposure.
+State: limit. Rank 3. Harm: exposure.
 
 A friend's packet that your router has missed gets one answer if somebody passes it on within 30 s, or sends it from that friend's address. So does an older one, if you two have never had a tunnel or a clock has been reset.
 
@@ -10,5 +10,7 @@ A friend's packet that your router has missed gets one answer if somebody passes
 its last run or leapt by a year, for a hello that is over a year old, and for those of 0.6.0 or earlier. A friend's clock that has gained time makes its hellos seem newer by as much.
 
 **Fix.** None is possible, unless friends who have moved or whose clocks were reset are locked out: the router has the same inputs in both cases.
+
+**A limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md).
 
 **Test.** `tunnel.TestAHelloThatIsPassedOnAtOnceDrawsNoAnswer`, which is expected to fail.
