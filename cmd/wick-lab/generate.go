@@ -12,16 +12,24 @@ func generateCommand() *cobra.Command {
 	recipe := workload.NewRecipe(300, 1)
 	fetching, deadline := recipe.Fetching.Duration(), recipe.Deadline.Duration()
 	var load, churn float64
+	var mesh string
 	var changes variation
 	cmd := &cobra.Command{
-		Use:     "generate FILE",
-		Short:   "Write a new workload, with Lanternwick's proportions unless told otherwise",
-		Example: "  wick-lab generate thin.json.gz --shape thin --routers 200 --seed 7 --churn 10",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		Use:   "generate FILE",
+		Short: "Write a new workload, with Lanternwick's proportions unless told otherwise",
+		Example: "  wick-lab generate thin.json.gz --shape thin --routers 200 --seed 7 --churn 10\n" +
+			"  wick-lab generate even.json.gz --demand even --seed 7",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			recipe.Fetching, recipe.Deadline = workload.ToMillis(fetching), workload.ToMillis(deadline)
 			recipe.FetchesPerS *= load
 			recipe.FaultsPerS *= churn
+			suitDemand(&recipe, cmd.Flags().Changed)
+			if mesh != "" {
+				if recipe.Mesh, err = workload.Open(mesh); err != nil {
+					return err
+				}
+			}
 			w, err := workload.Generate(recipe)
 			if err != nil {
 				return err
@@ -39,6 +47,9 @@ func generateCommand() *cobra.Command {
 	}
 	changes.register(cmd)
 	flags := cmd.Flags()
+	flags.StringVar((*string)(&recipe.Demand), "demand", string(recipe.Demand),
+		"the sites and their readers: usual, or even, busy or lottery, which have defaults of their own for the size, times, churn and observers")
+	flags.StringVar(&mesh, "mesh", "", "take the links from this workload")
 	flags.StringVar((*string)(&recipe.Shape), "shape", string(recipe.Shape), "the graph: lanternwick, thin or lossy")
 	flags.IntVar(&recipe.Routers, "routers", recipe.Routers, "number of routers")
 	flags.Uint64Var(&recipe.Seed, "seed", recipe.Seed, "the same seed and flags give the same file")
@@ -50,5 +61,23 @@ func generateCommand() *cobra.Command {
 	flags.BoolVar(&recipe.Split, "split", false, "in place of the churn: flapping routers, a split, rival claims and a heal")
 	flags.DurationVar(&fetching, "duration", fetching, "how long the load and the churn last")
 	flags.DurationVar(&deadline, "deadline", deadline, "of each fetch; the run lasts that much longer")
+	cmd.MarkFlagsMutuallyExclusive("mesh", "routers")
+	cmd.MarkFlagsMutuallyExclusive("mesh", "shape")
 	return cmd
+}
+
+// suitDemand gives a recipe its demand's own defaults, where no flag was given.
+func suitDemand(r *workload.Recipe, given func(flag string) bool) {
+	suited := r.For(r.Demand)
+	for flag, take := range map[string]func(){
+		"routers":   func() { r.Routers = suited.Routers },
+		"duration":  func() { r.Fetching = suited.Fetching },
+		"deadline":  func() { r.Deadline = suited.Deadline },
+		"churn":     func() { r.FaultsPerS = suited.FaultsPerS },
+		"observers": func() { r.ObserverShare = suited.ObserverShare },
+	} {
+		if !given(flag) {
+			take()
+		}
+	}
 }

@@ -63,6 +63,7 @@ func (f *runFlags) complete(cmd *cobra.Command) error {
 		return err
 	}
 	f.LabRouter, f.Progress = []string{self, labRouterCommand}, cmd.ErrOrStderr()
+	f.Settings = settings(cmd)
 	candidates := []string{filepath.Join(filepath.Dir(self), "wick"), "wick"}
 	if f.Wick != "" {
 		candidates = []string{f.Wick}

@@ -23,12 +23,15 @@ type variation struct {
 	notices, blackout        int
 	blackoutAt, blackoutFor  time.Duration
 	sleep, cutOver           time.Duration
+	shared, unknown          bool
 }
 
 func (v *variation) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.DurationVar(&v.until, "until", 0, "leave out the workload's events and fetches from this time on")
 	flags.DurationVar(&v.delay, "delay", 0, "add this delay to every link, in each direction")
+	flags.BoolVar(&v.shared, "shared-uplinks", false, "have all of a router's links share the rate of its fastest, as on a home line")
+	flags.BoolVar(&v.unknown, "unknown-uplinks", false, "leave uplink_mbit unset on every router, as it is by default; otherwise each is told the truth")
 	flags.IntVar(&v.mixBytes, "mix", 0, "put documents of this many bytes in the place of some of the smallest")
 	flags.IntVar(&v.mixPercent, "mix-percent", 10, "the percentage of all fetches that --mix takes")
 	flags.IntVar(&v.spikePercent, "spikes", 0, "the percentage of links that hold all their packets now and then")
@@ -79,6 +82,8 @@ func (v *variation) apply(w *workload.Workload) error {
 		w.EndAt(workload.ToMillis(v.until))
 	}
 	w.Delay(v.delay)
+	w.SharedUplinks = w.SharedUplinks || v.shared
+	w.UnknownUplinks = w.UnknownUplinks || v.unknown
 	if v.mixBytes > 0 {
 		w.Mix(v.mixBytes, v.mixPercent)
 	}

@@ -32,13 +32,14 @@ type Map struct {
 // New draws the map of a workload.
 func New(w *workload.Workload, cost CostFunc) *Map {
 	m := &Map{Links: make([][]Link, len(w.Routers)), UplinkKbit: make([]int, len(w.Routers))}
+	configured := make([]int, len(w.Routers))
 	for r, ends := range w.Ends() {
-		m.UplinkKbit[r] = workload.UplinkKbit(ends)
+		m.UplinkKbit[r], configured[r] = workload.UplinkKbit(ends), w.ConfiguredKbit(ends)
 	}
 	for _, l := range w.Links {
 		minRTT := time.Duration(l.AToB.DelayUS+l.BToA.DelayUS) * time.Microsecond
 		rtt := minRTT + time.Duration(l.AToB.JitterUS+l.BToA.JitterUS)*time.Microsecond/2
-		c := cost(minRTT, m.UplinkKbit[l.A], m.UplinkKbit[l.B])
+		c := cost(minRTT, configured[l.A], configured[l.B])
 		m.maxCost = max(m.maxCost, c)
 		m.Links[l.A] = append(m.Links[l.A], Link{l.B, c, minRTT, rtt, l.AToB.RateKbit})
 		m.Links[l.B] = append(m.Links[l.B], Link{l.A, c, minRTT, rtt, l.BToA.RateKbit})

@@ -184,13 +184,14 @@ func (g *Gauge) Take(journal *record.Writer, at, spread record.Millis) {
 			second.Routers = append(second.Routers, r.strain)
 		}
 		r.strain = record.RouterStrain{Router: r.strain.Router}
+		uses, busy := g.takeUses(r)
 		for i, s := range r.lines {
-			use := g.line(s.Line).TakeUse()
+			use := uses[i]
 			if at > 0 {
 				r.carried[i] += use.Bytes
 			}
 			if s = withUse(s, use); lineWeight(s) > 0 {
-				s.Busy = int(use.Bytes * 8 / 10 / int64(g.ends[r.strain.Router][i].Out.RateKbit))
+				s.Busy = busy[i]
 				second.Lines = append(second.Lines, s)
 			}
 			r.lines[i] = record.LineStrain{Line: s.Line}
@@ -202,6 +203,24 @@ func (g *Gauge) Take(journal *record.Writer, at, spread record.Millis) {
 	if at > 0 {
 		journal.Add(second)
 	}
+}
+
+// takeUses returns what each of a router's lines did in a second, and the percentage of its rate that was used. A line
+// is at least as busy as an uplink that it shares.
+func (g *Gauge) takeUses(r *router) (uses []shape.Use, busy []int) {
+	percent := func(bytes int64, rateKbit int) int { return int(bytes * 8 / 10 / int64(rateKbit)) }
+	var all int64
+	for i, s := range r.lines {
+		uses = append(uses, g.line(s.Line).TakeUse())
+		all += uses[i].Bytes
+	}
+	for i, s := range r.lines {
+		line := g.line(s.Line)
+		if busy = append(busy, percent(uses[i].Bytes, line.RateKbit())); g.w.SharedUplinks {
+			busy[i] = max(busy[i], percent(all, line.UplinkKbit()))
+		}
+	}
+	return uses, busy
 }
 
 func atLeast[T record.Millis | int](least, figure T) T {

@@ -23,7 +23,7 @@ func TestASecondKeepsItsWorstStrainsAcrossARestart(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	g := New(w, []int{0}, nil, func(int) *shape.Line { return new(shape.Line) })
+	g := New(w, []int{0}, nil, func(line int) *shape.Line { return new(shape.LineOf(w, 1, line/2, 0, shape.Uplink{})) })
 	g.Room = 2
 	// Since it started, the router has sent each friend one page, which waited so many milliseconds.
 	read := func(retries uint64, waits ...record.Millis) {
@@ -52,5 +52,20 @@ func TestASecondKeepsItsWorstStrainsAcrossARestart(t *testing.T) {
 	}
 	if got := run.Journals[0].Strains; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestALineIsAsBusyAsTheUplinkThatItShares(t *testing.T) {
+	way := workload.Direction{RateKbit: 8000}
+	for shared, want := range map[bool][]int{false: {10, 80}, true: {90, 90}} {
+		w := &workload.Workload{Routers: make([]int, 3), Links: []workload.Link{{B: 1, AToB: way}, {B: 2, AToB: way}}, SharedUplinks: shared}
+		uplink := shape.UplinkOf(w, w.Ends()[0])
+		lines := []*shape.Line{new(shape.LineOf(w, 1, 0, 0, uplink)), new(shape.LineOf(w, 1, 1, 0, uplink))}
+		lines[0].Carried(100_000)
+		lines[1].Carried(800_000)
+		g := New(w, []int{0}, nil, func(line int) *shape.Line { return lines[line/2] })
+		if _, busy := g.takeUses(g.routers[0]); !reflect.DeepEqual(busy, want) {
+			t.Errorf("shared %v: the lines are %v percent busy, want %v", shared, busy, want)
+		}
 	}
 }

@@ -37,6 +37,8 @@ type Header struct {
 	Machines int    `json:"machines"`
 	Seed     uint64 `json:"seed"`
 	Legs     *int   `json:"legs"` // nil: the router's default
+	// Settings lists the flags that were given.
+	Settings []string `json:"settings,omitempty"`
 	// Blocks, if set, is the sample of blocks that was followed, in ascending order. Fetches of the
 	// others are neither expected nor scored.
 	Blocks []int `json:"blocks,omitempty"`

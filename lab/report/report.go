@@ -22,9 +22,12 @@ type Millis = workload.Millis
 
 // Report is the content of report.json. A null is a figure that was not measured, or a percentile that falls on a failed fetch.
 //
+//   - settings, shared_uplinks: the flags that were given and ToldUplinks, and whether a router's links shared a rate.
 //   - broken, trouble, notes: broken promises, departures from the workload, and other remarks.
 //   - fetches, loads, big_owner: failed fetches, waits and throughput, also for a router with 100 blocks or more. A load's
 //     later pages stand apart, as NAME/later.
+//   - total: the scored fetches of all loads together, and the share of their bytes that was delivered in time.
+//   - sites: the pages of each block that has 100 scored ones. The block with the worst slowest 1% comes first.
 //   - splits: for each partition, the waits of the pages asked for before it, during it, in the 15 s of healing and after
 //     those. Its backlog is the unscored pages that it kept waiting, timed from the heal.
 //   - blackout: the same around the death of a tenth or more of the routers at once. recovering is the minute after their
@@ -62,12 +65,17 @@ type Report struct {
 	Machines int    `json:"machines"`
 	Host     string `json:"host"`
 
+	Settings      []string `json:"settings"`
+	SharedUplinks bool     `json:"shared_uplinks"`
+
 	Broken  []string `json:"broken"`  // promises
 	Trouble []string `json:"trouble"` // ways in which the workload was not played as written
 	Notes   []string `json:"notes"`
 
 	Fetches  map[string]map[int]*Waits `json:"fetches"`
 	Loads    map[string]*LoadSummary   `json:"loads"`
+	Total    Total                     `json:"total"`
+	Sites    []Site                    `json:"sites"`
 	BigOwner *BigOwner                 `json:"big_owner"`
 	Splits   []Split                   `json:"splits"`
 	Blackout *Blackout                 `json:"blackout"`
@@ -121,6 +129,9 @@ type Report struct {
 	w        *workload.Workload
 }
 
+// ToldUplinks is the one setting in which the lab's routers differ from members' without a flag.
+const ToldUplinks = "(uplink_mbit is set on every router)"
+
 // judge holds what the checks share.
 type judge struct {
 	*Report
@@ -139,17 +150,23 @@ func Build(run *record.Run) *Report {
 	r := &Report{
 		Workload: w.Name, Source: header.Source, Seed: header.Seed, Legs: header.Legs, Host: header.Host,
 		Routers: len(w.Routers), Blocks: len(w.Blocks), Followed: len(w.Blocks), Machines: header.Machines,
+		Settings: append([]string{}, header.Settings...), SharedUplinks: w.SharedUplinks,
 		Broken: []string{}, Trouble: []string{}, Notes: []string{}, timeline: newTimeline(w), w: w,
 	}
 	if header.Blocks != nil {
 		r.Followed = len(header.Blocks)
 		r.Notes = append(r.Notes, fmt.Sprintf("only a sample of %d of the %d blocks was followed", r.Followed, r.Blocks))
 	}
+	if !w.UnknownUplinks {
+		r.Settings = append(r.Settings, ToldUplinks)
+	}
 	j := &judge{Report: r, run: run, header: header, history: workload.NewHistory(w), steps: w.Steps()}
 	j.checkJournals()
 	j.findCoverage()
 	j.matchFetches()
 	j.scoreFetches()
+	j.sumLoads()
+	j.rankSites()
 	j.checkDeliveries()
 	j.checkClaims()
 	j.checkRepairs()

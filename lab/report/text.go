@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -16,11 +17,17 @@ import (
 func (r *Report) Print(out io.Writer) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "load\tbytes\tscored\tfailed\tp50 ms\tp99 ms\tp99.9 ms")
-	for _, load := range r.names {
-		for _, size := range slices.Sorted(maps.Keys(r.Fetches[load])) {
-			w := r.Fetches[load][size]
+	rows := func(load string, sizes map[int]*Waits) {
+		for _, size := range slices.Sorted(maps.Keys(sizes)) {
+			w := sizes[size]
 			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\n", load, size, w.Scored, w.Failed, show(w.P50), show(w.P99), show(w.P999))
 		}
+	}
+	for _, load := range r.names {
+		rows(load, r.Fetches[load])
+	}
+	if len(r.names) > 1 {
+		rows("all loads", r.Total.Fetches)
 	}
 	fmt.Fprintln(table)
 	if r.Explanation != nil {
@@ -62,6 +69,9 @@ func firstFew(numbers []int) string {
 	return list
 }
 
+// shownSites covers all those of a lottery.
+const shownSites = 40
+
 type figure struct{ Name, Value string }
 
 // figures is the summary that the terminal and the page share.
@@ -73,6 +83,8 @@ func (r *Report) figures() (figures []figure) {
 		}
 		figures = append(figures, figure{name, fmt.Sprintf(format, shown...)})
 	}
+	list("settings", "%s", cmp.Or(strings.Join(r.Settings, " "), "the defaults"))
+	list("uplinks", "%s", map[bool]string{true: "shared by a router's links", false: "each link has the whole of one"}[r.SharedUplinks])
 	list("misdelivered, wrong bytes", "%s, %s", r.Misdelivered, r.WrongBytes)
 	list("lost claims, disagreements", "%s, %s", r.LostClaims, r.Disagreements)
 	for _, a := range r.Agreement {
@@ -96,6 +108,14 @@ func (r *Report) figures() (figures []figure) {
 	for _, load := range r.names {
 		l := r.Loads[load]
 		list("delivered: "+load, "%s of %s Gbit/s scored, %s of %s in all", l.DeliveredGbit, l.OfferedGbit, l.TotalDeliveredGbit, l.TotalOfferedGbit)
+	}
+	list("share of scored bytes delivered", "%s", r.Total.DeliveredShare)
+	if len(r.Sites) > 0 {
+		var slowest []string
+		for _, site := range r.Sites[:min(len(r.Sites), shownSites)] {
+			slowest = append(slowest, show(site.P99))
+		}
+		list("each site's slowest 1%", "%s ms, for the worst %s of %s sites", strings.Join(slowest, " "), len(slowest), len(r.Sites))
 	}
 	if e := r.Explanation; e != nil {
 		c := e.Efforts

@@ -24,7 +24,7 @@ func (r *router) provision(ctx context.Context, withClaims bool) error {
 	if _, err := os.Stat(r.dir); err == nil {
 		return fmt.Errorf("%s is left from another run: remove it, or choose another folder for the disks", r.dir)
 	}
-	uplink := strconv.FormatFloat(float64(workload.UplinkKbit(r.m.ends[r.id]))/1000, 'f', -1, 64)
+	uplink := strconv.FormatFloat(float64(r.m.w.ConfiguredKbit(r.m.ends[r.id]))/1000, 'f', -1, 64)
 	address := r.address().String()
 	if err := r.wick(ctx, "init", "--network", networkName, "--listen", address, "--proxy", address, "--uplink", uplink); err != nil {
 		return err

@@ -51,6 +51,7 @@ type Options struct {
 	Probes   []workload.Fetch   // made besides the workload's own, and not scored
 	Lures    [][]workload.Fetch // the probes that a hostile page causes, for each of its readers
 	Progress io.Writer
+	Settings []string // all that is not the default, for the report
 }
 
 // Trial is the verdict on a plan, and what it cost the honest routers from time 0 on.

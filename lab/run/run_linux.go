@@ -98,7 +98,7 @@ func (m *machine) run(ctx context.Context) (err error) {
 	m.plan()
 	header := record.Header{
 		Source: record.SourceRun, Machine: m.Index, Machines: len(m.Hosts), Seed: m.Seed, Legs: m.Legs,
-		Routers: len(m.routers), Host: describeHost(),
+		Routers: len(m.routers), Host: describeHost(), Settings: m.Settings,
 	}
 	if m.inquiry != nil {
 		header.Sizes = []int{m.inquiry.Size}

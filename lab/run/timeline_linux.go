@@ -58,7 +58,7 @@ func (m *machine) playTimeline(ctx context.Context) error {
 func (m *machine) lastDeadline() workload.Millis {
 	last := m.w.Duration + probeDeadline
 	for _, l := range m.w.Loads {
-		last = max(last, l.End+l.Deadline)
+		last = max(last, l.Stop()+l.Deadline)
 	}
 	return last
 }

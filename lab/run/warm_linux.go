@@ -17,7 +17,6 @@ import (
 	archive "lanternwick.org/wick/internal/router/store"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/warm"
-	"lanternwick.org/wick/lab/workload"
 )
 
 const (
@@ -32,7 +31,7 @@ const (
 func (m *machine) fillDirectories() error {
 	var doors []int
 	for id := range m.w.Routers {
-		if door.OpensAnyway(m.keys.routerSecret(id), workload.UplinkKbit(m.ends[id]), len(m.ends[id])) {
+		if door.OpensAnyway(m.keys.routerSecret(id), m.w.ConfiguredKbit(m.ends[id]), len(m.ends[id])) {
 			doors = append(doors, id)
 		}
 	}

@@ -3,6 +3,7 @@
 package shape
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -38,16 +39,35 @@ type Line struct {
 	direction   workload.Direction
 	random      rand.PCG
 	holds       *workload.Holds
-	idleAt      time.Duration // when the queue will be empty
+	own, uplink *queue // the uplink is this line's alone, unless it was given one
 	lastArrival time.Duration
 	tally       tally
 }
 
 // LineOf makes the direction of a link that starts at the router from. Its losses, jitter and spikes
 // depend only on the arguments.
-func LineOf(w *workload.Workload, seed uint64, link, from int) Line {
+func LineOf(w *workload.Workload, seed uint64, link, from int, uplink Uplink) Line {
 	_, _, d := w.Line(w.LineFrom(link, from))
-	return Line{direction: d, random: *rand.NewPCG(seed, uint64(link)<<32|uint64(from)), holds: w.Holds(seed, link)}
+	return Line{
+		direction: d, random: *rand.NewPCG(seed, uint64(link)<<32|uint64(from)), holds: w.Holds(seed, link),
+		own: newQueue(d.RateKbit), uplink: cmp.Or(uplink.queue, newQueue(d.RateKbit)),
+	}
+}
+
+// RateKbit is the most that the line carries.
+func (l *Line) RateKbit() int { return int(l.own.rateKbit.Load()) }
+
+// UplinkKbit is the most that the line and those that share its uplink carry together.
+func (l *Line) UplinkKbit() int { return int(l.uplink.rateKbit.Load()) }
+
+// IdleAt is when a packet would no longer have to wait.
+func (l *Line) IdleAt() time.Duration { return max(l.own.idleAt, l.uplink.idleAt) }
+
+// Occupy queues a packet of so many bytes, headers included, however long the queue is. It returns when the packet
+// has left. A line is never faster than its uplink, so the two send at once and the line ends last.
+func (l *Line) Occupy(now time.Duration, bytes int) (left time.Duration) {
+	l.own.add(l.uplink.add(now, bytes), bytes)
+	return l.own.idleAt
 }
 
 // Send offers a UDP payload of that size. Packets arrive in the order they were sent.
@@ -56,21 +76,19 @@ func (l *Line) Send(now time.Duration, size int) (arrival time.Duration, fate Fa
 		return 0, TooLarge
 	}
 	l.tally.packets.Add(1)
-	sending := time.Duration(size+headerBytes) * 8 * time.Millisecond / time.Duration(l.direction.RateKbit)
-	// An idle line takes any packet, even one that needs longer than the queue holds.
-	if l.idleAt > now && l.idleAt+sending-now > QueueLimit {
+	if l.uplink.overflows(now, size+headerBytes) || l.own.overflows(now, size+headerBytes) {
 		l.tally.dropped.Add(1)
 		return 0, Overflows
 	}
-	raise(&l.tally.buffered, l.idleAt-now)
-	l.idleAt = max(l.idleAt, now) + sending
+	raise(&l.tally.buffered, l.IdleAt()-now)
+	left := l.Occupy(now, size+headerBytes)
 	chance := l.random.Uint64()
 	if (chance>>32)*1_000_000>>32 < uint64(l.direction.LossPPM) {
 		l.tally.dropped.Add(1)
 		return 0, Lost
 	}
 	jitter := float64(uint32(chance)) / (1 << 32) * float64(l.direction.JitterUS) * float64(time.Microsecond)
-	arrival = l.idleAt + time.Duration(l.direction.DelayUS)*time.Microsecond + time.Duration(jitter)
+	arrival = left + time.Duration(l.direction.DelayUS)*time.Microsecond + time.Duration(jitter)
 	arrival = max(l.lastArrival, arrival)
 	l.lastArrival = l.holds.Release(arrival)
 	raise(&l.tally.held, l.lastArrival-arrival)

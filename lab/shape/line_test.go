@@ -1,6 +1,8 @@
 package shape
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +10,7 @@ import (
 )
 
 func lineWith(d workload.Direction) Line {
-	return LineOf(&workload.Workload{Links: []workload.Link{{B: 1, AToB: d}}}, 1, 0, 0)
+	return LineOf(&workload.Workload{Links: []workload.Link{{B: 1, AToB: d}}}, 1, 0, 0, Uplink{})
 }
 
 func TestLineSendsAtItsRateThroughAQueueOf100ms(t *testing.T) {
@@ -52,6 +54,50 @@ func TestLineLosesAndJittersInOrder(t *testing.T) {
 			t.Fatal("a packet overtook another")
 		} else if fate == Arrives {
 			last = arrival
+		}
+	}
+}
+
+// star is router 0 with a link of each rate.
+func star(shared bool, ratesKbit ...int) *workload.Workload {
+	w := &workload.Workload{Routers: make([]int, 1+len(ratesKbit)), SharedUplinks: shared}
+	for i, rate := range ratesKbit {
+		d := workload.Direction{RateKbit: rate}
+		w.Links = append(w.Links, workload.Link{B: 1 + i, AToB: d, BToA: d})
+	}
+	return w
+}
+
+func TestLinesShareTheRateOfTheFastest(t *testing.T) {
+	// A packet takes 1 ms at 12 Mbit/s. Each line is offered so many a second, and the queues hold 100 ms more.
+	for _, c := range []struct {
+		shared        bool
+		offered, want [3]int
+	}{
+		{false, [3]int{2000, 2000, 2000}, [3]int{1100, 1100, 275}},
+		{true, [3]int{2000, 0, 0}, [3]int{1100, 0, 0}},
+		{true, [3]int{0, 0, 2000}, [3]int{0, 0, 275}},
+		{true, [3]int{400, 400, 200}, [3]int{400, 400, 200}},
+		{true, [3]int{1500, 500, 0}, [3]int{825, 275, 0}},
+	} {
+		w := star(c.shared, 12_000, 12_000, 3000)
+		uplink, random := UplinkOf(w, w.Ends()[0]), rand.New(rand.NewPCG(1, 1))
+		var lines []*Line
+		var order []int
+		for link, count := range c.offered {
+			lines, order = append(lines, new(LineOf(w, 1, link, 0, uplink))), append(order, slices.Repeat([]int{link}, count)...)
+		}
+		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+		var got [3]int
+		for i, link := range order {
+			if _, fate := lines[link].Send(time.Second*time.Duration(i)/time.Duration(len(order)), MaxDatagram); fate == Arrives {
+				got[link]++
+			}
+		}
+		for link, want := range c.want {
+			if max(got[link]-want, want-got[link]) > 15 {
+				t.Errorf("%+v: the lines carried %v", c, got)
+			}
 		}
 	}
 }

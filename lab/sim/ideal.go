@@ -12,7 +12,8 @@ import (
 
 // An ideal link is what a perfect tunnel would make of a workload's link. It
 // sends at exactly the line's rate with no queue, a loss holds up the sequence
-// for one resend, and a failure is noticed after a fixed time.
+// for one resend, and a failure is noticed after a fixed time. Links that share
+// an uplink take turns, a burst each.
 const (
 	idealPayload  = 1440
 	idealOverhead = 60 // headers of IP, UDP and the tunnel
@@ -33,8 +34,8 @@ type idealLink struct {
 
 type idealPort struct {
 	idealTunnel
-	chance              rand.PCG
-	idleAt, lastArrival time.Duration
+	chance      rand.PCG
+	lastArrival time.Duration
 }
 
 // idealTunnel is the part of an idealPort that a kill wipes.
@@ -95,6 +96,7 @@ func (p *port) wantsToSend() bool { return p.awake && p.up && p.connected == p.l
 type idealLinks struct {
 	router  *Router
 	handler tunnel.Handler
+	turn    int // the port that may use a shared uplink first
 }
 
 // The simulator makes the friendships, and there are no datagrams.
@@ -109,7 +111,7 @@ func (k *idealLinks) Deadline() time.Duration {
 	deadline := tunnel.Never
 	for i := range k.router.ports {
 		if p := &k.router.ports[i]; p.wantsToSend() {
-			deadline = min(deadline, p.idleAt)
+			deadline = min(deadline, p.line.IdleAt())
 		}
 	}
 	return deadline
@@ -120,14 +122,15 @@ func (k *idealLinks) Info(now time.Duration, id tunnel.PeerID) tunnel.Info {
 	jitter := time.Duration(p.Out.JitterUS+p.In.JitterUS) * time.Microsecond
 	return tunnel.Info{
 		Up: p.up, Suspect: p.up && !p.link.working && now-p.link.changedAt > k.router.sim.Detect/2, Since: p.since,
-		MinRTT: p.roundTrip(), RTT: p.roundTrip() + jitter/2 + 2*burstTime, Rate: p.Out.RateKbit * 1000 / 8,
+		MinRTT: p.roundTrip(), RTT: p.roundTrip() + jitter/2 + 2*burstTime, Rate: p.line.RateKbit() * 1000 / 8,
 		PeerUplinkKbit: p.far.router.uplinkKbit, SentBytes: p.sent, ReceivedBytes: p.received,
 	}
 }
 
 func (k *idealLinks) Flush(now time.Duration) {
-	for i := range k.router.ports {
-		if p := &k.router.ports[i]; p.wantsToSend() && p.idleAt <= now {
+	ports, first := k.router.ports, k.turn
+	for i := range ports {
+		if p := &ports[(first+i)%len(ports)]; p.wantsToSend() && p.line.IdleAt() <= now {
 			k.send(now, p)
 		}
 	}
@@ -156,7 +159,7 @@ func (k *idealLinks) send(now time.Duration, p *port) {
 			break
 		}
 		b.bytes, b.ends = b.bytes[:start+n], append(b.ends, start+n)
-		sending += time.Duration(n+idealOverhead) * 8 * time.Millisecond / time.Duration(p.Out.RateKbit)
+		sending = p.line.Occupy(now, n+idealOverhead) - now
 		if p.Out.LossPPM > 0 && p.chance.Uint64()%1_000_000 < uint64(p.Out.LossPPM) {
 			resend = p.roundTrip() * 5 / 4
 			r.packets.Lost++
@@ -171,8 +174,10 @@ func (k *idealLinks) send(now time.Duration, p *port) {
 	r.packets.Carried += int64(len(b.ends))
 	r.packets.Bytes += int64(len(b.bytes))
 	jitter := time.Duration(p.chance.Uint64()%uint64(p.Out.JitterUS+1)) * time.Microsecond
-	p.idleAt = now + max(sending, 1)
-	p.lastArrival = max(p.lastArrival, p.idleAt+delay(p.Out)+jitter+resend)
+	if r.sim.Workload.SharedUplinks {
+		k.turn = int(p.id) + 1
+	}
+	p.lastArrival = max(p.lastArrival, now+max(sending, 1)+delay(p.Out)+jitter+resend)
 	r.sim.engine.Post(r.Number, p.Friend, p.lastArrival, b)
 }
 

@@ -38,10 +38,11 @@ func (s *Sim) connect() {
 	s.links = make([]link, len(s.Workload.Links))
 	for number, ends := range s.Workload.Ends() {
 		r := s.routers[number]
-		r.ports, r.uplinkKbit = make([]port, len(ends)), workload.UplinkKbit(ends)
+		r.ports, r.uplinkKbit = make([]port, len(ends)), s.Workload.ConfiguredKbit(ends)
+		uplink := shape.UplinkOf(s.Workload, ends)
 		for i, end := range ends {
 			p, l := &r.ports[i], &s.links[end.Link]
-			*p = port{End: end, id: tunnel.PeerID(i), router: r, link: l, passes: true, line: shape.LineOf(s.Workload, s.Seed, end.Link, number)}
+			*p = port{End: end, id: tunnel.PeerID(i), router: r, link: l, passes: true, line: shape.LineOf(s.Workload, s.Seed, end.Link, number, uplink)}
 			p.chance = *rand.NewPCG(s.Seed, uint64(end.Link)<<32|uint64(number))
 			if first := l.ends[0]; first == nil {
 				l.number, l.ends[0] = end.Link, p

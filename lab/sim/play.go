@@ -19,6 +19,8 @@ import (
 type Script struct {
 	// Sizes, if set, lists the only document sizes that are fetched.
 	Sizes []int
+	// Settings names, for the report, all that is not the default.
+	Settings []string
 	// Progress, if set, is called after each simulated second.
 	Progress func(Progress)
 	// Finish, if set, may add to the journal before it is closed.
@@ -69,7 +71,7 @@ func (s *Sim) Play(ctx context.Context, dir string, script Script) error {
 	w := s.Workload
 	journal, err := record.Create(dir, w, record.Header{
 		Source: record.SourceSim, Seed: s.Seed, Legs: s.Legs, Blocks: s.Follow, Sizes: script.Sizes, Routers: len(w.Routers),
-		Host: fmt.Sprintf("%s, %d cores", runtime.GOARCH, s.Workers),
+		Host: fmt.Sprintf("%s, %d cores", runtime.GOARCH, s.Workers), Settings: script.Settings,
 	})
 	if err != nil {
 		return err

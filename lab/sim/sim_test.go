@@ -29,9 +29,14 @@ func open(t *testing.T, name string) *workload.Workload {
 
 func play(t *testing.T, w *workload.Workload, o sim.Options) *record.Run {
 	t.Helper()
+	return playSizes(t, w, o, []int{page})
+}
+
+func playSizes(t *testing.T, w *workload.Workload, o sim.Options, sizes []int) *record.Run {
+	t.Helper()
 	o.WatchRoutes, o.Warmup = true, 15*time.Second
 	dir := t.TempDir()
-	if err := sim.New(w, o).Play(t.Context(), dir, sim.Script{Sizes: []int{page}}); err != nil {
+	if err := sim.New(w, o).Play(t.Context(), dir, sim.Script{Sizes: sizes}); err != nil {
 		t.Fatal(err)
 	}
 	run, err := record.Read(dir)

@@ -17,6 +17,9 @@
 //     awaits a claim event.
 //   - notices: optional: how many more records every router has at time 0. Nobody serves them.
 //   - spikes: optional: percent, every_ms, shortest_ms and longest_ms; see Spikes.
+//   - shared_uplinks: optional: if true, all that a router sends first passes one more such queue as a link has, at the
+//     rate of the router's fastest link.
+//   - unknown_uplinks: optional: if true, routers are not told that rate, as they are not by default outside the lab.
 //
 // A link's direction is [delay_us, jitter_us, loss_ppm, rate_kbit]. It takes IP packets of up to 1,500 bytes, and drops any
 // that would queue for over 100 ms. Jitter is a uniform extra delay, and packets never overtake.
@@ -49,12 +52,14 @@
 //	choose(w) = the least k with w[0] + … + w[k] > draw(sum of w)
 //	weight[k] = round(2^40 / (k + 1)^zipf)
 //
-//	for i in 0 … (end_ms − start_ms) × per_s / 1000 − 1:
+//	for i in 0 … (end_ms + tail_ms − start_ms) × per_s / 1000 − 1:
 //	    at_ms   = start_ms + (1000 × i + draw(1000)) / per_s
 //	    client  = draw(routers)
 //	    block   = first + choose(weight)
 //	    service = draw(services of that block)
 //	    bytes   = the size at choose(weights of sizes)
+//
+// With the optional tail_ms, the load goes on for that long after end_ms. Those fetches are made, but not scored.
 //
 // # Documents and later pages
 //

@@ -24,7 +24,7 @@ type Fetch struct {
 }
 
 // Count is the number of first fetches in the load, before a ramp leaves some out.
-func (l Load) Count() int { return int(l.End-l.Start) * l.PerS / 1000 }
+func (l Load) Count() int { return int(l.Stop()-l.Start) * l.PerS / 1000 }
 
 // MeanBytes is the expected size of a document.
 func MeanBytes(sizes []Size) float64 {

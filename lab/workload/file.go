@@ -51,8 +51,8 @@ func Parse(data []byte) (*Workload, error) {
 	err := unmarshalObject(data, map[string]any{
 		"format": &w.Format, "name": &w.Name, "duration_ms": &w.Duration, "routers": &w.Routers,
 		"observers": &w.Observers, "links": &w.Links, "blocks": &w.Blocks, "loads": &w.Loads, "events": &w.Events,
-		"spikes": &w.Spikes, "notices": &w.Notices,
-	}, "spikes", "notices")
+		"spikes": &w.Spikes, "notices": &w.Notices, "shared_uplinks": &w.SharedUplinks, "unknown_uplinks": &w.UnknownUplinks,
+	}, "spikes", "notices", "shared_uplinks", "unknown_uplinks")
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func Parse(data []byte) (*Workload, error) {
 func (l *Load) UnmarshalJSON(data []byte) error {
 	fields := map[string]any{
 		"documents": &l.Documents, "document_zipf": &l.DocumentZipf, "unique_percent": &l.UniquePercent, "text_percent": &l.TextPercent,
-		"ramp_ms": &l.Ramp, "later_percent": &l.LaterPercent, "later_after_ms": &l.LaterAfter,
+		"ramp_ms": &l.Ramp, "later_percent": &l.LaterPercent, "later_after_ms": &l.LaterAfter, "tail_ms": &l.Tail,
 	}
 	optional := slices.Collect(maps.Keys(fields))
 	maps.Copy(fields, map[string]any{

@@ -21,7 +21,9 @@ const (
 
 // Recipe describes a workload to generate. Its zero values mean none, so start from NewRecipe.
 type Recipe struct {
+	Demand        Demand
 	Shape         Shape
+	Mesh          *Workload // if set, its links take the place of a Shape's, and give the number of Routers
 	Routers       int
 	Seed          uint64
 	ObserverShare float64
@@ -37,7 +39,7 @@ type Recipe struct {
 // NewRecipe has the proportions of Lanternwick, at any size.
 func NewRecipe(routers int, seed uint64) Recipe {
 	return Recipe{
-		Shape: Lanternwick, Routers: routers, Seed: seed, ObserverShare: 0.05, BlocksEach: 25_000.0 / 9000,
+		Demand: Usual, Shape: Lanternwick, Routers: routers, Seed: seed, ObserverShare: 0.05, BlocksEach: 25_000.0 / 9000,
 		Fetching: 190_000, Deadline: 60_000, FetchesPerS: 878.0 / 9000, FaultsPerS: 1.5 / 9000,
 	}
 }
@@ -60,7 +62,15 @@ type generator struct {
 
 // Generate makes a workload that depends only on the recipe.
 func Generate(r Recipe) (*Workload, error) {
+	name := string(r.Shape)
+	if r.Mesh != nil {
+		name, r.Routers = r.Mesh.Name, len(r.Mesh.Routers)
+	}
 	switch {
+	case !slices.Contains([]Demand{Usual, Even, Busy, Lottery}, r.Demand):
+		return nil, fmt.Errorf("unknown demand %q: choose %s, %s, %s or %s", r.Demand, Usual, Even, Busy, Lottery)
+	case r.Demand != Usual && (r.Split || r.LoneFailures > 0):
+		return nil, fmt.Errorf("a split and lone failures go only with the %s demand", Usual)
 	case !slices.Contains([]Shape{Lanternwick, Thin, Lossy}, r.Shape):
 		return nil, fmt.Errorf("unknown shape %q: choose %s, %s or %s", r.Shape, Lanternwick, Thin, Lossy)
 	case !within(r.Routers, minRouters, maxGenerated):
@@ -77,10 +87,21 @@ func Generate(r Recipe) (*Workload, error) {
 		return nil, errors.New("each router may have 0 to 100 fetches and 0 to 1 faults a second")
 	}
 	g := &generator{Recipe: r, Rand: rand.New(rand.NewPCG(r.Seed, uint64(r.Routers)))}
-	g.w = &Workload{Format: Version, Name: fmt.Sprintf("%s-%d-seed-%d", r.Shape, r.Routers, r.Seed)}
-	g.makeLinks()
+	g.w = &Workload{Format: Version, Name: fmt.Sprintf("%s-%d-seed-%d", name, r.Routers, r.Seed)}
+	if r.Mesh != nil {
+		g.w.Links = slices.Clone(r.Mesh.Links)
+	} else {
+		g.makeLinks()
+	}
 	g.makeMembers()
-	g.makeBlocks()
+	if r.Demand == Usual {
+		g.makeBlocks()
+	} else {
+		g.w.Name = fmt.Sprintf("%s-%s", r.Demand, g.w.Name)
+		if err := g.makeDemand(); err != nil {
+			return nil, err
+		}
+	}
 	g.makeTimeline()
 	return g.w, g.w.Validate()
 }
@@ -229,12 +250,16 @@ func (g *generator) makeTimeline() {
 	g.w.sortEvents()
 }
 
+// perS is how many fetches all routers make in a second.
+func (g *generator) perS() int { return max(1, int(math.Round(g.FetchesPerS*float64(g.Routers)))) }
+
+// addLoad adds a load of the Usual demand, if that is the recipe's.
 func (g *generator) addLoad(name string, start, end Millis) {
-	if g.FetchesPerS == 0 {
+	if g.FetchesPerS == 0 || g.Demand != Usual {
 		return
 	}
 	g.w.Loads = append(g.w.Loads, Load{
-		Name: name, Start: start, End: end, PerS: max(1, int(math.Round(g.FetchesPerS*float64(g.Routers)))),
+		Name: name, Start: start, End: end, PerS: g.perS(),
 		Blocks: BlockRange{Count: len(g.w.Blocks)}, Zipf: zipf, Deadline: g.Deadline, Seed: uint64(g.Uint32()),
 		Sizes: documentSizes,
 	})

@@ -132,5 +132,6 @@ func (h *History) OnMainland(router int, from, to Millis) bool {
 
 // Scored reports whether the fetch counts.
 func (h *History) Scored(f Fetch) bool {
-	return h.Reachable(f.Block, f.Client, f.At, f.At+h.w.Loads[f.Load].Deadline)
+	l := &h.w.Loads[f.Load]
+	return f.At < l.End && h.Reachable(f.Block, f.Client, f.At, f.At+l.Deadline)
 }

@@ -27,7 +27,7 @@ func (r *readers) visit(fetches []Fetch, f Fetch) []Fetch {
 	if r.Ramp > 0 && Millis(r.random.draw(uint64(r.Ramp))) >= f.At-r.Start {
 		return fetches
 	}
-	for f.At < r.End {
+	for f.At < r.Stop() {
 		fetches = append(fetches, r.withBody(f))
 		if !r.random.happens(r.LaterPercent) {
 			break

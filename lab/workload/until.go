@@ -16,7 +16,9 @@ func (w *Workload) EndAt(end Millis) {
 	}
 	w.Events = slices.DeleteFunc(w.Events, func(e Event) bool { return e.Do == Flap && e.Count == 0 })
 	for i := range w.Loads {
-		w.Loads[i].End = min(w.Loads[i].End, end)
+		l := &w.Loads[i]
+		l.End = min(l.End, end)
+		l.Tail = min(l.Tail, end-l.End)
 	}
 	w.Loads = slices.DeleteFunc(w.Loads, func(l Load) bool { return l.End <= l.Start })
 }

@@ -31,6 +31,10 @@ type Workload struct {
 	Events    []Event `json:"events"`
 	Spikes    *Spikes `json:"spikes,omitempty"`
 	Notices   int     `json:"notices,omitempty"` // records that every router has at time 0, and that none serves
+	// SharedUplinks has all of a router's links share the rate of its fastest, where each would have its own.
+	SharedUplinks bool `json:"shared_uplinks,omitempty"`
+	// UnknownUplinks leaves the routers' uplink_mbit at its default. Otherwise each is set to the truth.
+	UnknownUplinks bool `json:"unknown_uplinks,omitempty"`
 }
 
 // Link joins routers A < B.
@@ -59,8 +63,13 @@ type Load struct {
 	Sizes    []Size     `json:"sizes"`
 	Deadline Millis     `json:"deadline_ms"`
 	Seed     uint64     `json:"seed"`
+	// Tail is how long the load goes on after End, unscored. Without it, a backlog drains before its deadline.
+	Tail Millis `json:"tail_ms,omitempty"`
 	Reading
 }
+
+// Stop is when the load's last fetch has begun.
+func (l Load) Stop() Millis { return l.End + l.Tail }
 
 // Reading holds the fields of a load that may be left out. With none, each fetch is a reader's
 // first, and has a body of its own that does not compress.
@@ -117,7 +126,15 @@ func (w *Workload) LineFrom(link, from int) int {
 	return 2 * link
 }
 
-// UplinkKbit is the uplink that a router's member would configure: its fastest outgoing rate.
+// ConfiguredKbit is the uplink that the router with these links is told of, or 0 for none.
+func (w *Workload) ConfiguredKbit(ends []End) int {
+	if w.UnknownUplinks {
+		return 0
+	}
+	return UplinkKbit(ends)
+}
+
+// UplinkKbit is a router's uplink: its fastest outgoing rate.
 func UplinkKbit(ends []End) int {
 	fastest := 0
 	for _, e := range ends {

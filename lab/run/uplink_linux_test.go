@@ -1,0 +1,47 @@
+package run
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/workload/worktest"
+)
+
+// bothWays plays a workload with real routers, and in the simulator.
+func bothWays(t *testing.T, options Options) (real, simulated *record.Run) {
+	t.Helper()
+	dir, mesh := t.TempDir(), sim.New(options.Workload, sim.Options{Legs: options.Legs, Warmup: 15 * time.Second, WatchRoutes: true, Workers: 1})
+	if err := mesh.Play(t.Context(), dir, sim.Script{}); err != nil {
+		t.Fatal(err)
+	}
+	if err := Play(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+	read := func(dir string) *record.Run {
+		run, err := record.Read(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return run
+	}
+	return read(options.Out), read(dir)
+}
+
+func TestRealAndSimulatedRoutersFillASharedUplinkAlike(t *testing.T) {
+	long.Heavy(t)
+	t.Parallel()
+	w := worktest.Funnel()
+	w.SharedUplinks = true
+	options := optionsFor(t, w, "wick")
+	options.Legs, options.Observed = new(0), nil
+	real, simulated := bothWays(t, options)
+	got, want := worktest.DeliveredShare(real), worktest.DeliveredShare(simulated)
+	t.Logf("real routers delivered %.2f times the uplink, and simulated ones %.2f", got, want)
+	if math.Abs(got-want) > 0.2 {
+		t.Error("they differ")
+	}
+}
