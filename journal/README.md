@@ -597,7 +597,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [false-messages](bugs/false-messages.md) | wrong answer | 1 | fixed |
 | [feeds-hide-new-posts](bugs/feeds-hide-new-posts.md) | wrong answer | 1 | fixed |
 | [firefox-saves-the-error-as-the-file](bugs/firefox-saves-the-error-as-the-file.md) | wrong answer | 1 | fixed |
-| [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | open |
+| [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | limit |
 | [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
 | [follower-lacks-pages-behind-two-links](bugs/follower-lacks-pages-behind-two-links.md) | wrong answer | 1 | fixed |
 | [follower-never-repairs-damage](bugs/follower-never-repairs-damage.md) | wrong answer | 1 | fixed |

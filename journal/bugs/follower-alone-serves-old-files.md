@@ -1,8 +1,9 @@
 # follower-alone-serves-old-files
 
-State: open. Rank 1. Harm: wrong answer.
+State: limit. Rank 1. Harm: wrong answer.
 
-A second router that serves alone gives out older files if it could not hear of a change. It cannot know of a change that the first holder has published in another part of a split mesh, if both parts are served: that takes under 16 routers, two equal halves, or `--stay-dark=false` on the first router. Nor can it know of an edit that was never published, and that [no reader has therefore seen](seen-edit-is-taken-back.md). Nor does it notice a snapshot of its own file system, if no friend who is up has had a sealed page from after that. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
+A second router that serves alone has the last *published* files, and cannot know of an edit that no reader has seen, as one made while the first router was off. Nor can it know of news that hostile routers keep from it while they pass routes on.
+One that has just started also serves those files if it cannot reach the others for 5 seconds.
 
 **Found by.** The audit, in its plan `followers`.
 
@@ -13,13 +14,17 @@ A second router that serves alone gives out older files if it could not hear of 
 **Fix.** The first holder puts [a signpost](../holders-that-merge.md) in the mesh when a follower misses a change, and that follower leaves readers waiting. [Floors](../floors.md) did the same before.
 A follower learns of its own snapshot from [its friends' sealed pages](../sealed-copies.md#noticing-a-snapshot), and waits up to 15 seconds for those before it serves alone.
 
+[Arbiters](../arbiters.md) have since removed splits from this entry, at every size of mesh. An unnoticed snapshot has [its own entry](old-disk-thinks-follower-is-shut-out.md).
+
 **An attempt to refute this.** Snapshots were first part of the limit, since only a claim in the mesh for every change seemed to catch them. A second model refuted that by the sealed copies. It found no way round the rest: a follower gets the same packets from a first holder that is dead and from one that is cut off and editing, so it must [serve in both cases or in neither](../floors.md#what-no-fix-can-do).
 
 **Tried and failed.** A lease was built, under which a follower serves only while it is meeting its first holder. Of the first 22 tests of package `holders`, 8 failed, and the run then hung. No site would outlast its first router, which is all that a second router is for.
 
 **Why nothing less will do.** Let a follower serve at any time at which it has not heard from its first holder for 15 s. Now take the same history, but let the member edit the folder just after the last word, with her router off. No packet anywhere differs, so the follower serves again, and its file is older than promised.
-So every design that serves while the first router is off can give such a page. What a design can ensure is that no reader has seen the later one. That holds, unless both sides of a split are served. There it needs one side to give up, which the smaller does by default among 16 routers or more.
-In a smaller mesh that would stop edits and second routers whenever most of a few friends are off, and it was not built.
+So every design that serves while the first router is off can give such a page. What a design can ensure is that no reader has seen the later one. Across a split that needs one side to give up, and arbiters say which.
+
+**A second attempt.** A third model looked for a price that removes the rest. A follower could ask its arbiters for the signpost, and so not depend on those in between. But an arbiter can deny it as well, and would learn which record a follower cares for.
+The mirror's question to the first holder stays, since "may be out of date" is just what a lone follower knows. So does the audit's excuse, which covers only a version that was replaced under 20 s before.
 
 **Parts that a price has removed.** [A stop](stop-loses-the-last-edit.md), [a signpost that no friend had](unsaved-signpost-publishes-an-edit.md) and [a first holder that is dark](follower-serves-where-its-first-is-dark.md).
 
@@ -34,5 +39,5 @@ A mirror [is now told](mirror-is-up-to-date-on-a-followers-word.md) when the fir
 
 **Cost.** A site is down while its only holder that is up is out of date, until that one's member runs `wick confirm`.
 
-**Test.** `holders.TestAFollowerThatNoSignpostReachesServesNoOldFile`, which is expected to fail. `holders.TestAFollowerThatReturnsAloneServesNoOldFile` failed before the fix. The other tests in its file,
+**Test.** `holders.TestAFollowerKnowsOfAnEditOnAStoppedRouter` and `holders.TestAFollowerThatNoSignpostReachesServesNoOldFile`, which are expected to fail. `e2e.TestNoSplitYieldsTwoVersions` covers splits. `holders.TestAFollowerThatReturnsAloneServesNoOldFile` failed before the fix. The other tests in its file,
 `e2e.TestAFollowerOnASnapshotDoesNotServeAlone` and `e2e.TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo` cover the rest of the mended part. The audit's check **in-step** no longer excuses such a follower.

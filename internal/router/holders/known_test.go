@@ -16,6 +16,20 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
+func TestAFollowerKnowsOfAnEditOnAStoppedRouter(t *testing.T) {
+	var breach error
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		first.stop()
+		first.put("later")
+		if time.Sleep(time.Minute); second.takesVisitors() && second.shows("a.txt") != "later" {
+			breach = fmt.Errorf("it serves %q", second.shows("a.txt"))
+		}
+	})
+	knownbug.Expect(t, "follower-alone-serves-old-files", breach)
+}
+
+// The routes to its arbiters stay, as where the routers in between keep only the signpost back.
 func TestAFollowerThatNoSignpostReachesServesNoOldFile(t *testing.T) {
 	var breach error
 	play(t, func(t *testing.T) {
