@@ -1115,6 +1115,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [whole-failed-once](bugs/whole-failed-once.md) | checks | 2 | not shown |
 | [audit-counts-a-stopping-friend-as-gone](bugs/audit-counts-a-stopping-friend-as-gone.md) | checks | 3 | fixed |
 | [audit-forgets-a-first-holders-catch-up](bugs/audit-forgets-a-first-holders-catch-up.md) | checks | 3 | fixed |
+| [audit-joins-two-releases-for-an-instant](bugs/audit-joins-two-releases-for-an-instant.md) | checks | 3 | fixed |
 | [audit-misses-a-nearly-full-disk](bugs/audit-misses-a-nearly-full-disk.md) | checks | 3 | fixed |
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | checks | 3 | not shown |
 | [full-size-results-are-old](bugs/full-size-results-are-old.md) | checks | 3 | fixed |

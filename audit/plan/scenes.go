@@ -333,11 +333,14 @@ func (p *Plan) stageEstrangedUpgraders() {
 }
 
 // estrange counts each link as cut while only one of its ends has upgraded.
+// Each end notes its own part while it is down, so the record never joins two releases, even for an instant.
 func (p *Plan) estrange(upgrades func(router int) float64) {
 	for _, l := range p.Links {
-		if a, b := l.Ends[0], l.Ends[1]; upgrades(a) != upgrades(b) {
-			p.addWith(min(upgrades(a), upgrades(b)), a, Estrange, b)
-			p.addWith(max(upgrades(a), upgrades(b)), a, Reconcile, b)
+		for i, early := range l.Ends {
+			if late := l.Ends[1-i]; upgrades(early) < upgrades(late) {
+				p.addWith(upgrades(early), early, Estrange, late)
+				p.addWith(upgrades(late), late, Reconcile, early)
+			}
 		}
 	}
 }
@@ -356,9 +359,12 @@ func (p *Plan) stageUpgradingFollowers() {
 	}
 	upgrades := func(router int) float64 { return []float64{12, 42}[router/early] }
 	for r := range p.Routers {
-		p.add(upgrades(r), r, Stop, Start)
+		p.add(upgrades(r), r, Stop)
 	}
 	p.estrange(upgrades)
+	for r := range p.Routers {
+		p.add(upgrades(r), r, Start)
+	}
 }
 
 // upgrade restarts each router at its time. Blocks then pass on by what the old

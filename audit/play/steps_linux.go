@@ -70,7 +70,7 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 	case plan.Estrange:
 		r.note(record.Cut, step.Other, "another release")
 	case plan.Reconcile:
-		r.note(record.Mend, step.Other, "")
+		r.record.Add(record.Entry{Fault: &record.Fault{At: r.clock.now(), Kind: record.Mend, Router: step.Other, Friend: r.id}})
 	case plan.Browse, plan.Linger, plan.Skim:
 		r.browse(ctx, step.Other, step.Do)
 	case plan.Rewrite:
