@@ -3,14 +3,12 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -96,10 +94,8 @@ func TestASecondRoutersOldDiskRevivesNoCancelledErasure(t *testing.T) {
 func TestASecondRoutersOldDiskForgetsNoErasure(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		b := newErasing(t)
-		var breach error
 		if !b.waitsOnAnOldDisk(func() { b.run(b.owner, eraseLamps...) }) {
-			breach = errors.New("the order is gone")
+			t.Error("the order is gone")
 		}
-		knownbug.Expect(t, "old-disk-forgets-an-erasure", breach)
 	})
 }

@@ -5,11 +5,11 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 )
@@ -105,7 +105,7 @@ func TestAnErasureNamesTheFoldersOwnBin(t *testing.T) {
 		e := w.publishEssays(first)
 		e.invite(first, w.mesh[1])
 		time.Sleep(time.Second)
-		then := w.settled(first, w.mesh[1])
+		then := w.calm(first, w.mesh[1])
 		e.put("lamps.txt", "Too candid")
 		w.settled(first, w.mesh[1])
 		w.run(first, "history", "restore", "essays", e.folder, "--at", then)
@@ -190,18 +190,27 @@ func TestAnErasureNamesItsPathInAFoldersFormerCopy(t *testing.T) {
 }
 
 func TestAnErasureAndItsCancellationReachAFolderOnEachOfItsPorts(t *testing.T) {
-	var breach error
 	inVirtualTime(t, func(t testing.TB) {
-		w, first, _, drafts, settle := twoFolders(t)
+		w, first, essays, drafts, settle := twoFolders(t)
 		w.run(first, "serve", "essays", "8080", drafts)
 		settle()
-		for _, args := range [][]string{{drafts, "diary.txt"}, {"essays", "/", "--cancel"}} {
-			if _, breach = first.Wick(w.ctx, append([]string{"history", "erase"}, args...)...); breach != nil && !strings.Contains(breach.Error(), "is on several ports") {
-				t.Fatal(breach)
+		w.write(filepath.Join(drafts, "diary.txt"), "Harmless")
+		settle()
+		waiting := func() (ports []uint16) {
+			time.Sleep(2 * time.Second)
+			for _, bin := range w.status(first).Blocks[0].Holders[0].Bins {
+				ports = append(ports, bin.Port)
 			}
+			return ports
+		}
+		if w.run(first, "history", "erase", drafts, "diary.txt"); !slices.Equal(waiting(), []uint16{8000, 8080}) {
+			t.Errorf("erasures wait for the ports %d", waiting())
+		}
+		w.run(first, "history", "erase", essays, "diary.txt")
+		if w.run(first, "history", "erase", drafts, "/", "--cancel"); !slices.Equal(waiting(), []uint16{80}) {
+			t.Errorf("erasures still wait for the ports %d", waiting())
 		}
 	})
-	knownbug.Expect(t, "erasure-reaches-one-port-of-a-folder", breach)
 }
 
 func TestAnErasureAfterATakeoverNamesItsTextInAnotherFoldersBin(t *testing.T) {
@@ -221,5 +230,25 @@ func TestAnErasureAfterATakeoverNamesItsTextInAnotherFoldersBin(t *testing.T) {
 		first.Kill()
 		w.run(second, "rekey", "essays", "--keys", keys, "--key-file", keys+".key")
 		w.fails(second, "diary.txt in another", "history", "erase", copied, "diary.txt", "--now")
+	})
+}
+
+func TestAnErasureNamesEveryOtherPathWithItsTextAndTakesNone(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		second, e := w.mesh[1], w.publishEssays(first)
+		for _, name := range []string{"2026/diary", "current/diary", "last year"} {
+			e.put(name, "Secret")
+		}
+		copied := e.invite(first, second)
+		for _, name := range []string{"last year", "2026/diary"} {
+			w.check(os.Remove(filepath.Join(e.folder, name)))
+			w.settled(first, second)
+		}
+		w.fails(second, "stays under 2 other paths", "history", "erase", "essays", "2026/diary", "--now")
+		w.tells(first, "deleted 6 B "+second.Name, "history", "essays", "last year")
+		w.fails(first, "nothing is kept", "history", "essays", "2026/diary")
+		w.expectFiles(copied, map[string]string{"lamps.txt": "On lamps", "current/diary": "Secret"})
 	})
 }

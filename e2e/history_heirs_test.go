@@ -3,17 +3,17 @@
 package e2e
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
-// beyondBlur is more than the 20 s by which a new first router's times may differ from the last one's, and the 20 s that it doubts for that.
+// beyondBlur keeps a time that is restored well apart from any change.
 const beyondBlur = 45 * time.Second
 
 func TestARestoreIsUnsureOfWhatOnlyALostRouterHad(t *testing.T) {
@@ -112,19 +112,29 @@ func TestEachFolderKeepsItsHistoryUnderANewFirstRouter(t *testing.T) {
 }
 
 func TestAFolderOnANewPortHasNoOtherFoldersHistory(t *testing.T) {
-	var breach error
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, essays, drafts, settle := twoFolders(t)
-		then := w.settled(first, w.mesh[1])
+		then, another := w.calm(first, w.mesh[1]), t.TempDir()
 		w.run(first, "unpublish", essays)
 		w.run(first, "unpublish", drafts)
 		w.run(first, "serve", "essays", "8080", drafts)
 		settle()
-		restored := t.TempDir()
-		_, err := first.Wick(w.ctx, "history", "restore", drafts, restored, "--at", then)
-		if text, _ := os.ReadFile(filepath.Join(restored, "diary.txt")); string(text) == "Less so in essays" {
-			breach = errors.Join(errors.New("it gives the other folder's diary"), err)
+		for _, name := range []string{drafts, "essays"} {
+			restored := t.TempDir()
+			w.run(first, "history", "restore", name, restored, "--at", then)
+			w.expectFiles(restored, map[string]string{"diary.txt": "Less so in drafts"})
 		}
+		w.write(filepath.Join(another, "diary.txt"), "Another")
+		w.run(first, "serve", "essays", "8080", another)
+		settle()
+		restored := t.TempDir()
+		_, err := first.Wick(w.ctx, "history", "restore", another, restored, "--at", then)
+		w.expectFiles(restored, nil)
+		offered := regexp.MustCompile(`folder (\w+), last in step on port 80 `).FindStringSubmatch(fmt.Sprint(err))
+		if offered == nil {
+			t.Fatal(err)
+		}
+		w.run(first, "history", "restore", "essays", restored, "--at", then, "--folder", offered[1], "--only", "diary.txt")
+		w.expectFiles(restored, map[string]string{"diary.txt": "Less so in essays"})
 	})
-	knownbug.Expect(t, "new-port-inherits-a-history", breach)
 }

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -15,7 +16,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/mirror"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 )
@@ -46,6 +46,16 @@ func (w *world) settled(first, second *localmesh.Router) string {
 	return at
 }
 
+// calm is settled for a time that is to be restored, so no change lies within 3 s of it.
+func (w *world) calm(first, second *localmesh.Router) string {
+	w.Helper()
+	w.inStep(first, second)
+	time.Sleep(4 * time.Second)
+	at := w.settled(first, second)
+	time.Sleep(4 * time.Second)
+	return at
+}
+
 func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
@@ -60,11 +70,7 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		w.reads(reader, e.main, "oil.txt", "On oil")
 		time.Sleep(5 * time.Second)
 		copied := e.invite(first, second)
-		w.settled(first, second)
-		time.Sleep(21 * time.Second) // a second router's own times are off by up to 10 s, and it doubts 10 s more
-		then, had := w.settled(first, second), map[string]string{"lamps.txt": "On lamps", "drafts/novel.md": "Chapter one", "oil.txt": "On oil"}
-		time.Sleep(21 * time.Second)
-		just := w.settled(first, second)
+		then, had := w.calm(first, second), map[string]string{"lamps.txt": "On lamps", "drafts/novel.md": "Chapter one", "oil.txt": "On oil"}
 
 		e.put("lamps.txt", "Spoilt")
 		e.put("later.txt", "Later")
@@ -76,17 +82,16 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		w.fails(first, "still to come", "history", "restore", "essays", t.TempDir(), "--at", "2999-01-01")
 		w.fails(first, "the history begins at", "history", "restore", "essays", t.TempDir(), "--at", yesterday)
 		w.fails(first, "begins at", "history", "restore", "essays", t.TempDir(), "--at", early)
-		w.tells(first, "has oil.txt as it was", "history", "restore", "essays", t.TempDir(), "--at", early, "--only", "oil.txt")
-		w.fails(first, "may have had more", "history", "restore", "essays", t.TempDir(), "--at", early, "--only", "drafts")
+		w.fails(first, "begins at", "history", "restore", "essays", t.TempDir(), "--at", early, "--only", "oil.txt")
 		w.fails(reader, "Only a site's own routers", "history", e.main)
-		w.reads(reader, e.main, ".wick/history/versions", "")
+		w.reads(reader, e.main, "versions", "")
 
 		restore := func(r *localmesh.Router, then string) {
 			folder := filepath.Join(t.TempDir(), "then")
 			w.run(r, "history", "restore", "essays", folder, "--at", then)
 			w.expectFiles(folder, had)
 		}
-		restore(first, just)
+		restore(first, then)
 		restore(second, then)
 		w.run(first, "history", "restore", "essays", e.folder, "--at", then, "--only", "lamps.txt")
 		w.expectFiles(e.folder, map[string]string{"lamps.txt": "On lamps", "later.txt": "Later", "oil.txt": "On oil"})
@@ -98,34 +103,6 @@ func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
 		restore(second, then)
 		time.Sleep(30 * time.Second)
 		w.fails(first, "within reach", "history", "essays")
-	})
-}
-
-func TestTheFirstRouterTellsOfALargeLossUntilItIsConfirmed(t *testing.T) {
-	long.Test(t)
-	inVirtualTime(t, func(t testing.TB) {
-		w, first, reader := newRing(t, 6)
-		second, e := w.mesh[2], w.publishEssays(first)
-		e.put("a.txt", "A")
-		e.put("b.txt", "B")
-		e.invite(first, second)
-		w.settled(first, second)
-		for _, name := range []string{"a.txt", "b.txt"} {
-			w.check(os.Remove(filepath.Join(e.folder, name)))
-		}
-		awaitLost := func(files int) {
-			w.check(first.Await(w.ctx, func(s control.Status) bool {
-				h := s.Blocks[0].Holders[0]
-				return h.InStep && append(h.Bins, control.BinReport{})[0].Lost == files
-			}))
-		}
-		awaitLost(2)
-		w.reads(reader, e.main, "a.txt", "")
-		for _, command := range []string{"status", "doctor"} {
-			w.tells(first, "has had 2 of its files on port 80 deleted", command)
-		}
-		w.run(first, "confirm", "essays")
-		awaitLost(0)
 	})
 }
 
@@ -237,7 +214,7 @@ func TestTheLogNamesNoSiteWhoseEditionCannotBeStored(t *testing.T) {
 	})
 }
 
-func TestARestoreThatLacksTheFirstRoutersClockNamesWhatChangedAroundThen(t *testing.T) {
+func TestARestoreNamesWhatChangedWithinSecondsOfItsTime(t *testing.T) {
 	long.Test(t)
 	w, first, laptop := newRing(t, 6)
 	second, e := w.mesh[2], w.publishEssays(first)
@@ -248,7 +225,7 @@ func TestARestoreThatLacksTheFirstRoutersClockNamesWhatChangedAroundThen(t *test
 		times = append(times, w.settled(first, second))
 	}
 	doubts := func(r *localmesh.Router) {
-		w.fails(r, "second router saw", "history", "restore", "essays", t.TempDir(), "--at", times[1], "--only", "oil.txt")
+		w.fails(r, "unsure", "history", "restore", "essays", t.TempDir(), "--at", times[1], "--only", "oil.txt")
 	}
 	doubts(second)
 	backup := filepath.Join(t.TempDir(), "sites.age")
@@ -322,27 +299,6 @@ func TestAnUnpublishedSiteCanBeErased(t *testing.T) {
 	})
 }
 
-func TestABinExpiresInAFolderThatIsNoLongerACopy(t *testing.T) {
-	inVirtualTime(t, func(t testing.TB) {
-		w, first, _ := newRing(t, 6)
-		e := w.publishEssays(first)
-		binned := func(days int) string {
-			path := filepath.Join(e.folder, mirror.BinFolder, time.Now().AddDate(0, 0, -days).Format(time.DateOnly), "120000.000", "a")
-			w.write(path, "Withdrawn")
-			return path
-		}
-		kept := binned(28)
-		mirror.Expire(e.folder) // which notes the clock, so that it has not leapt
-		binned(33)
-		first.Kill()
-		w.check(first.Start(w.ctx))
-		time.Sleep(time.Second)
-		if _, err := os.Stat(kept); err != nil || (&mirror.Copy{Folder: e.folder}).Bin().Files != 1 {
-			t.Errorf("the wrong files are left: %v", err)
-		}
-	})
-}
-
 func TestARestoreIsUnsureOfATimeWithoutASecondRouter(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
@@ -351,7 +307,7 @@ func TestARestoreIsUnsureOfATimeWithoutASecondRouter(t *testing.T) {
 		e.put("oil.txt", "On oil")
 		copied := e.invite(first, second)
 		time.Sleep(time.Second)
-		before := w.settled(first, second)
+		before := w.calm(first, second)
 		(&office{world: w}).says(first, 0, "Any erasure that waited there is cancelled", "rekey", "essays")
 		w.check(os.Remove(filepath.Join(e.folder, "oil.txt")))
 		time.Sleep(30 * time.Second)
@@ -364,7 +320,7 @@ func TestARestoreIsUnsureOfATimeWithoutASecondRouter(t *testing.T) {
 		w.fails(second, "unsure", "history", "restore", "essays", t.TempDir(), "--at", between)
 		w.check(second.Start(w.ctx))
 		w.fails(first, "unsure", "history", "restore", "essays", t.TempDir(), "--at", between)
-		w.run(first, "history", "restore", "essays", t.TempDir(), "--at", between, "--only", "lamps.txt")
+		w.fails(first, "was in step between", "history", "restore", "essays", t.TempDir(), "--at", between, "--only", "lamps.txt")
 		w.run(first, "history", "restore", "essays", t.TempDir(), "--at", before)
 		w.run(first, "history", "restore", "essays", t.TempDir(), "--at", after)
 	})
@@ -382,11 +338,7 @@ func TestASecondRouterThatTakesOverKeepsControlOfItsBin(t *testing.T) {
 		w.run(first, "history", "erase", "essays", "diary.txt")
 		o := &office{world: w, editor: first}
 		o.recoverOn(second)
-		o.says(second, 0, "keeps 1 deleted file", "rekey", "essays")
-		w.run(second, "confirm", "essays")
-		if waited, err := copied.ConfirmLosses(); waited || err != nil {
-			t.Errorf("the deleted file still waits to be confirmed: %v", err)
-		}
+		w.run(second, "rekey", "essays")
 		w.tells(second, "deleted 6 B this router", "history", "essays")
 		if list, _ := second.Output(w.ctx, "history", "essays"); strings.Contains(list, "will be erased") {
 			t.Errorf("it promises a cancelled erasure: %s", list)
@@ -394,7 +346,7 @@ func TestASecondRouterThatTakesOverKeepsControlOfItsBin(t *testing.T) {
 		o.says(second, 0, "keeps 1 earlier version until you delete", "unpublish", "essays")
 		w.run(second, "publish", copied.Folder, "--as", "essays")
 		time.Sleep(time.Minute)
-		w.fails(second, "nothing is kept", "history", "restore", "essays", t.TempDir(), "--at", "5s ago")
+		w.fails(second, "has been in step since", "history", "restore", "essays", t.TempDir(), "--at", "5s ago")
 		w.fails(second, "add --now", "history", "erase", "essays", "diary.txt")
 		if w.run(second, "history", "erase", "essays", "diary.txt", "--now"); copied.Bin().Files != 0 {
 			t.Error("the text is still there")
@@ -457,21 +409,34 @@ func TestARestoreIsUnsureOfWhatASecondRouterMissedBeforeARekey(t *testing.T) {
 }
 
 func TestARetiredSecondRouterStillErases(t *testing.T) {
-	var breach error
-	inVirtualTime(t, func(t testing.TB) {
-		w, first, _ := newRing(t, 6)
-		second, e := w.mesh[2], w.publishEssays(first)
-		e.invite(first, second)
-		e.put("lamps.txt", "Less candid")
-		w.settled(first, second)
-		w.run(first, "history", "erase", "essays", "lamps.txt")
-		(&office{world: w}).says(first, 0, "Any erasure that waited there is cancelled", "holder", "remove", "essays", second.Name)
-		time.Sleep(time.Minute)
-		if status, _ := second.Output(w.ctx, "status"); !strings.Contains(status, "begins to erase") {
-			breach = errors.New("the erasure no longer waits")
-		}
-	})
-	knownbug.Expect(t, "retired-follower-erases-nothing", breach)
+	for _, off := range []bool{false, true} {
+		inVirtualTimeAs(t, fmt.Sprint("off=", off), func(t testing.TB) {
+			w, first, _ := newRing(t, 6)
+			second, e := w.mesh[2], w.publishEssays(first)
+			copied := e.invite(first, second)
+			e.put("lamps.txt", "Less candid")
+			w.settled(first, second)
+			w.run(first, "history", "erase", "essays", "lamps.txt")
+			if o := (&office{world: w}); off {
+				second.Kill()
+				time.Sleep(20 * time.Second)
+				o.says(first, 3, "was not told that your erasures stand", "holder", "remove", "essays", second.Name)
+				w.check(second.Start(w.ctx))
+			} else {
+				o.says(first, 0, "still carries out 1 erasure", "holder", "remove", "essays", second.Name)
+			}
+			time.Sleep(time.Minute)
+			w.ctx = t.Context() // the world's own would run out
+			if status, _ := second.Output(w.ctx, "status"); strings.Contains(status, "begins to erase") == off {
+				t.Errorf("the status is %s", status)
+			}
+			w.hastenErasures(copied)
+			time.Sleep(10 * time.Second)
+			if left := (&mirror.Copy{Folder: copied}).Bin().Files; (left == 1) != off {
+				t.Errorf("the bin has %d files", left)
+			}
+		})
+	}
 }
 
 func TestARestoreIsUnsureOfATimeWhenTheFolderWasNotPublished(t *testing.T) {

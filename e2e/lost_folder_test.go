@@ -6,14 +6,12 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -75,34 +73,6 @@ func TestAFollowerServesALostFolderUntilItsMemberConfirms(t *testing.T) {
 		w.inStep(first, second)
 		first.Kill()
 		w.reads(reader, e.main, "lamps.txt", "")
-	})
-}
-
-func TestAFollowerEmptiesItsBinWithNoHolderToFollow(t *testing.T) {
-	inVirtualTime(t, func(t testing.TB) {
-		w, first, _ := newRing(t, 6)
-		second := w.mesh[2]
-		copied := w.publishEssays(first).invite(first, second)
-		first.Kill()
-		second.Kill()
-		days := func(age int) (folders []string) {
-			for _, place := range []string{".", ".wick-ports/81-0"} {
-				folders = append(folders, filepath.Join(copied, place, mirror.BinFolder, time.Now().AddDate(0, 0, -age).Format(time.DateOnly)))
-			}
-			return folders
-		}
-		old, young := days(mirror.BinDays+3), days(mirror.BinDays-3)
-		for i := range young {
-			w.check(os.MkdirAll(young[i], 0o700))
-			mirror.Expire(filepath.Join(young[i], "../../..")) // which notes the clock, so that it has not leapt
-			w.check(os.MkdirAll(old[i], 0o700))
-		}
-		there := func(day string) bool { _, err := os.Stat(day); return err == nil }
-		w.check(second.Start(w.ctx))
-		w.check(second.Await(w.ctx, func(control.Status) bool { return !slices.ContainsFunc(old, there) }))
-		if !there(young[0]) || !there(young[1]) {
-			t.Error("a day has gone early")
-		}
 	})
 }
 

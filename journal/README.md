@@ -336,7 +336,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-ends-boxing-of-secret-links](bugs/old-disk-ends-boxing-of-secret-links.md) | lost data | 3 | fixed |
 | [old-disk-erases-a-secret-link-that-it-has](bugs/old-disk-erases-a-secret-link-that-it-has.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
-| [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | lost data | 3 | open |
+| [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | lost data | 3 | fixed |
 | [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | fixed |
 | [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | lost data | 3 | fixed |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
@@ -424,7 +424,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [erasure-misses-a-folders-former-copy](bugs/erasure-misses-a-folders-former-copy.md) | exposure | 2 | fixed |
 | [erasure-misses-an-edit-before-a-move](bugs/erasure-misses-an-edit-before-a-move.md) | exposure | 2 | fixed |
 | [erasure-misses-an-heirs-other-bin](bugs/erasure-misses-an-heirs-other-bin.md) | exposure | 2 | fixed |
-| [erasure-reaches-one-port-of-a-folder](bugs/erasure-reaches-one-port-of-a-folder.md) | exposure | 2 | open |
+| [erasure-reaches-one-port-of-a-folder](bugs/erasure-reaches-one-port-of-a-folder.md) | exposure | 2 | fixed |
 | [fast-clock-hides-from-an-erasure](bugs/fast-clock-hides-from-an-erasure.md) | exposure | 2 | fixed |
 | [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |
 | [first-beacon-shows-a-wrong-date](bugs/first-beacon-shows-a-wrong-date.md) | exposure | 2 | fixed |
@@ -545,7 +545,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [minted-doors-see-more](bugs/minted-doors-see-more.md) | exposure | 3 | open |
 | [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 3 | limit |
 | [no-legs-ignores-first-hop-friends](bugs/no-legs-ignores-first-hop-friends.md) | exposure | 3 | fixed |
-| [old-disk-forgets-an-erasure](bugs/old-disk-forgets-an-erasure.md) | exposure | 3 | open |
+| [old-disk-forgets-an-erasure](bugs/old-disk-forgets-an-erasure.md) | exposure | 3 | fixed |
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | fixed |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
 | [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) | exposure | 3 | open |
@@ -556,11 +556,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [patient-observers-name-an-owner](bugs/patient-observers-name-an-owner.md) | exposure | 3 | open |
 | [programs-look-visitors-up](bugs/programs-look-visitors-up.md) | exposure | 3 | fixed |
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | exposure | 3 | fixed |
+| [record-keeps-erased-names](bugs/record-keeps-erased-names.md) | exposure | 3 | fixed |
 | [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | fixed |
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
 | [restore-publishes-inside-the-routers-directory](bugs/restore-publishes-inside-the-routers-directory.md) | exposure | 3 | fixed |
 | [resume-gives-away-a-followed-site](bugs/resume-gives-away-a-followed-site.md) | exposure | 3 | fixed |
-| [retired-follower-erases-nothing](bugs/retired-follower-erases-nothing.md) | exposure | 3 | open |
+| [retired-follower-erases-nothing](bugs/retired-follower-erases-nothing.md) | exposure | 3 | fixed |
 | [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | fixed |
 | [revoked-reader-fetches-known-pieces](bugs/revoked-reader-fetches-known-pieces.md) | exposure | 3 | fixed |
 | [revoked-reader-learns-of-changes](bugs/revoked-reader-learns-of-changes.md) | exposure | 3 | open |
@@ -632,7 +633,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [moved-copy-disowns-its-history](bugs/moved-copy-disowns-its-history.md) | wrong answer | 1 | fixed |
 | [moved-inbox-gets-files-twice](bugs/moved-inbox-gets-files-twice.md) | wrong answer | 1 | fixed |
 | [new-follower-confirms-an-old-disk](bugs/new-follower-confirms-an-old-disk.md) | wrong answer | 1 | fixed |
-| [new-port-inherits-a-history](bugs/new-port-inherits-a-history.md) | wrong answer | 1 | open |
+| [new-port-inherits-a-history](bugs/new-port-inherits-a-history.md) | wrong answer | 1 | fixed |
 | [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
 | [old-disk-freezes-mirrors](bugs/old-disk-freezes-mirrors.md) | wrong answer | 1 | fixed |
 | [old-disk-from-before-invitation-serves-old-files](bugs/old-disk-from-before-invitation-serves-old-files.md) | wrong answer | 1 | fixed |
@@ -786,10 +787,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [further-folder-misses-passed-floor](bugs/further-folder-misses-passed-floor.md) | wrong answer | 3 | fixed |
 | [gateway-gives-another-tcp-port](bugs/gateway-gives-another-tcp-port.md) | wrong answer | 3 | fixed |
 | [hashing-makes-in-step-early](bugs/hashing-makes-in-step-early.md) | wrong answer | 3 | fixed |
-| [history-is-seconds-off](bugs/history-is-seconds-off.md) | wrong answer | 3 | open |
+| [history-is-seconds-off](bugs/history-is-seconds-off.md) | wrong answer | 3 | fixed |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
 | [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | wrong answer | 3 | fixed |
-| [late-noticed-snapshot-shortens-a-lapse](bugs/late-noticed-snapshot-shortens-a-lapse.md) | wrong answer | 3 | not shown |
+| [late-noticed-snapshot-shortens-a-lapse](bugs/late-noticed-snapshot-shortens-a-lapse.md) | wrong answer | 3 | fixed |
 | [late-takeover-repeats-a-stray-request](bugs/late-takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |

@@ -19,8 +19,8 @@ func (a *app) complete(first, last int, names func(*home.State) []string) cobra.
 	}
 }
 
-func collect[T any](items []T, field func(T) string) []string {
-	fields := make([]string, len(items))
+func collect[T, U any](items []T, field func(T) U) []U {
+	fields := make([]U, len(items))
 	for i, item := range items {
 		fields[i] = field(item)
 	}

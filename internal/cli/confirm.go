@@ -18,8 +18,8 @@ func confirmCommand(a *app) *cobra.Command {
 		Short: "Go on with a published folder as it is, though files seem lost",
 		Long: "Say that a published folder is as you want it. When it seems to have lost its disk, or to have\n" +
 			"come back from an old one, second routers and mirrors keep their files, and \"wick status\" says so.\n" +
-			"After this they take the folder as it is now, and second routers erase earlier versions after\n" +
-			"30 days, or when they need the room. A site's name or link stands for all its folders.\n" +
+			"After this they take the folder as it is now, and a second router that has asked for room\n" +
+			"erases its oldest versions. A site's name or link stands for all its folders.\n" +
 			"On a second router whose copy is out of date, or may be, it has that copy served all the same.\n" +
 			"On a first router that is cut off from most steady routers, it has the latest edits shown.",
 		Example: "wick confirm ~/essays",

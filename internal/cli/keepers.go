@@ -6,258 +6,247 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// keepers are the copies that have a folder's history.
+// keepers are all that have a history of one site, with what the member means of it.
 type keepers struct {
-	state     *home.State
-	block     string
-	folder    string // where the site's top is on this machine
-	own       bool   // the one source is this follower's copy
-	takenDown bool   // the folder is no longer published
-	former    bool   // the last source is the bin that this router has from before it took the site over
-	sources   []mirror.Source
-	absent    []string
-	published string        // the folder or file that is published
-	unreached error         // says that there is a further copy of it
-	doubted   []string      // see control.Keepers
-	offset    time.Duration // of the site's times from this machine's
-	since     time.Time     // earlier times may have another offset
+	state *home.State
+	block *home.Block
+	// folders are the site's published ones, or a second router's copies of those, each once.
+	folders []home.Service
+	// meant is the one that the member means, if that is clear. byPath says that she has named it, and not the site.
+	meant  home.Service
+	byPath bool
+	id     history.FolderID // of meant, on a first router
+	own    bool             // this is a second router, and the one source
+	// sources has one for each keeper within reach. That of this machine has no name, and comes last.
+	sources []mirror.Source
+	control.Keepers
 }
 
-var errNoFolder = errors.New("publishes no folder, and only folders have a history")
+// foldersOf returns a site's folders or copies.
+func foldersOf(state *home.State, b *home.Block) []home.Service {
+	for _, services := range [][]home.Service{followedCopies(state, b), b.Services, b.Paused} {
+		var folders []home.Service
+		for _, s := range services {
+			if s.Folder != "" && !slices.ContainsFunc(folders, func(other home.Service) bool { return other.Folder == s.Folder }) {
+				folders = append(folders, s)
+			}
+		}
+		if len(folders) > 0 || state.Following(b.Address) != nil {
+			return folders
+		}
+	}
+	return nil
+}
 
-// historiesOf returns a site's folders or copies. A second router that follows none has those that were taken down.
-func historiesOf(state *home.State, b *home.Block) []home.Service {
-	noFolder := func(s home.Service) bool { return s.Folder == "" }
-	if f := state.Following(b.Address); f != nil && len(f.Copies()) > 0 {
+func followedCopies(state *home.State, b *home.Block) []home.Service {
+	if f := state.Following(b.Address); f != nil {
 		return f.Copies()
-	} else if f != nil {
-		return takenDown(f)
-	} else if folders := slices.DeleteFunc(slices.Clone(b.Services), noFolder); len(folders) > 0 {
-		return folders
 	}
-	return slices.DeleteFunc(slices.Clone(b.Paused), noFolder)
+	return nil
 }
 
-// takenDown returns a second router's copies of folders that are no longer published. They have no port.
-func takenDown(f *home.Following) (copies []home.Service) {
-	if f == nil {
-		return nil
-	}
-	for _, place := range f.Places() {
-		isOffered := slices.ContainsFunc(f.Offer.Folders(), func(of home.Folder) bool { return f.Place(of) == place })
-		if !isOffered && (&mirror.Copy{Folder: place}).Check() == nil {
-			copies = append(copies, home.Service{Folder: place})
-		}
-	}
-	return copies
-}
-
-// historyMeant returns the folder or copy that a member means by its path, or by its block.
-func historyMeant(state *home.State, typed string) (*home.Block, home.Service, error) {
+// historyMeant takes a site's name, or the path of one of its folders or copies.
+func historyMeant(state *home.State, typed string) (keepers, error) {
 	if b := blockMeant(state, typed); b != nil {
-		folders := historiesOf(state, b)
-		if len(folders) == 0 {
-			return nil, home.Service{}, fmt.Errorf("%s %w", b.Name, errNoFolder)
-		} else if len(folders) > 1 {
-			return nil, home.Service{}, fmt.Errorf("%s has several folders: give one of them in its place: %s", b.Name, someNames(collect(folders, func(s home.Service) string { return s.Folder })))
+		k := keepers{state: state, block: b, folders: foldersOf(state, b)}
+		if f := state.Following(b.Address); len(k.folders) == 1 {
+			k.meant = k.folders[0]
+		} else if f != nil && len(k.folders) == 0 {
+			k.meant.Folder = string(f.Folder)
 		}
-		return b, folders[0], nil
+		return k, nil
 	}
 	path, err := filepath.Abs(typed)
 	if err != nil {
-		return nil, home.Service{}, err
+		return keepers{}, err
 	}
 	soundOut(state, path)
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
-		for _, s := range slices.Concat(historiesOf(state, b), takenDown(state.Following(b.Address))) {
-			if sameFolder(s.Folder, path) {
-				return b, s, nil
-			}
+		folders := foldersOf(state, b)
+		known := slices.Clone(folders)
+		if f := state.Following(b.Address); f != nil {
+			known = append(known, collect(f.Places(), func(place string) home.Service { return home.Service{Folder: place} })...)
+		}
+		if at := slices.IndexFunc(known, func(s home.Service) bool { return sameFolder(s.Folder, path) }); at >= 0 {
+			return keepers{state: state, block: b, folders: folders, meant: known[at], byPath: true}, nil
 		}
 	}
-	return nil, home.Service{}, fmt.Errorf("%s is no site of this router: \"wick site list\" shows them. Only a site's own routers can see its history", home.Redact(typed))
+	return keepers{}, fmt.Errorf("%s is no site of this router: \"wick site list\" shows them. Only a site's own routers can see its history", home.Redact(typed))
 }
 
-// topOf returns the directory that has a service's names.
-func topOf(s home.Service) string {
-	if s.OneFile {
-		return filepath.Dir(s.Folder)
-	}
-	return s.Folder
-}
-
-func (a *app) findKeepers(ctx context.Context, typed string) (keepers, error) {
-	state, err := a.state()
-	if err != nil {
-		return keepers{}, err
-	}
-	b, service, err := historyMeant(state, typed)
-	if err != nil {
-		return keepers{}, err
-	}
-	k, err := a.keepersOf(ctx, state, b, service)
-	if own := (&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}); !k.own && own.HasFollowed() {
-		if err != nil {
-			k.absent = secondRoutersOf(b)
-		}
-		k.sources, k.former, err = append(k.sources, own.OwnSource()), true, nil
-	}
-	return k, err
-}
-
-// findRemains returns the second routers that may still have what a site has unpublished.
-func (a *app) findRemains(ctx context.Context, typed string) (keepers, error) {
-	state, err := a.state()
-	if err != nil {
-		return keepers{}, err
-	}
-	b := blockMeant(state, typed)
-	if b == nil || state.Following(b.Address) != nil {
-		return keepers{}, fmt.Errorf("%s is not the name of one of your own sites: \"wick site list\" shows them", home.Redact(typed))
-	}
-	k := keepers{state: state, block: b.Name, takenDown: true}
-	found, err := a.router().Keepers(ctx, b.Address.Host())
+// findKeepers resolves a name to all who have bins of its site. It fails if none is within reach, and then still names the absent ones.
+func (a *app) findKeepers(ctx context.Context, typed string) (k keepers, _ error) {
+	dir, err := a.open()
 	if err != nil {
 		return k, err
 	}
-	return a.withKeepers(k, b.Address.Host(), found)
-}
-
-// findAllKeepers takes a site's name for all its folders, published or not. No source is a former one, where no order stands.
-// A path that is typed as one on this machine means only its own folder.
-func (a *app) findAllKeepers(ctx context.Context, typed, path string) (all keepers, _ error) {
 	state, err := a.state()
 	if err != nil {
-		return all, err
+		return k, err
+	} else if k, err = historyMeant(state, typed); err != nil {
+		return k, err
 	}
-	b := blockMeant(state, typed)
-	if b == nil {
-		return a.findKeepers(ctx, typed)
+	host, following := k.block.Address.Host(), state.Following(k.block.Address)
+	here := &history.Keeper{Site: host, Folders: k.block.FormerCopies}
+	if k.own = following != nil; k.own {
+		here.Folders = following.Places
+	} else if k.meant.Folder != "" {
+		k.id = history.IDOf(dir.HolderSecret(k.block.Address), k.meant.Folder)
 	}
-	folders := historiesOf(state, b)
-	if len(folders) == 0 {
-		return a.findRemains(ctx, typed)
-	}
-	if local, err := filepath.Abs(path); err == nil && (filepath.IsAbs(path) || strings.HasPrefix(path, ".")) {
-		if around := slices.DeleteFunc(slices.Clone(folders), func(s home.Service) bool { return !within(local, s.Folder) }); len(around) > 0 {
-			return a.keepersOf(ctx, state, b, slices.MaxFunc(around, func(x, y home.Service) int { return len(x.Folder) - len(y.Folder) }))
+	k.Keepers, err = a.router().Keepers(ctx, host)
+	k.sources = collect(k.Present, func(name string) mirror.Source { return a.keeperAt(host, name) })
+	if k.own && err != nil || !k.own && here.HasAny() { // no router writes those copies
+		if err != nil && !k.own {
+			k.Absent = secondRoutersOf(k.block)
 		}
+		k.sources, err = append(k.sources, here.Own()), nil
 	}
-	for _, service := range folders {
-		k, err := a.keepersOf(ctx, state, b, service)
-		if err != nil {
-			return all, err
-		}
-		all = k.with(all)
-	}
-	return all.with(a.unpublishedBeside(ctx, all)), nil
-}
-
-func (k keepers) with(more keepers) keepers {
-	k.sources, k.unreached = slices.Concat(k.sources, more.sources), cmp.Or(k.unreached, more.unreached)
-	k.absent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.absent, more.absent))))
-	return k
-}
-
-// unpublishedBeside returns the keepers of the folders that a site has had besides a published one.
-func (a *app) unpublishedBeside(ctx context.Context, k keepers) keepers {
-	b, rest := k.state.Block(k.block), keepers{takenDown: true}
-	if k.takenDown {
-		return rest
-	} else if k.own {
-		for _, s := range takenDown(k.state.Following(b.Address)) {
-			rest.sources = append(rest.sources, (&mirror.Copy{Folder: s.Folder, Site: b.Address.Host()}).OwnSource())
-		}
-		return rest
-	}
-	rest, err := a.findRemains(ctx, k.block)
 	if err != nil {
-		rest.absent = secondRoutersOf(b)
+		return k, err
 	}
-	return rest
+	return k, k.checkReach(len(k.sources))
 }
 
-// besides returns the keepers of a site's other published folders.
-func (a *app) besides(ctx context.Context, k keepers) (others keepers, err error) {
-	b := k.state.Block(k.block)
-	for _, service := range historiesOf(k.state, b) {
-		if service.Folder != k.published {
-			more, failed := a.findKeepers(ctx, service.Folder)
-			others, err = others.with(more), errors.Join(err, failed)
-		}
+func (k *keepers) checkReach(reached int) error {
+	switch {
+	case reached > 0:
+		return nil
+	case len(k.Absent) == 0:
+		return fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", k.block.Name)
 	}
-	return others, err
+	return fmt.Errorf("no second router of %s is within reach (%s): start one, and run the same command again", k.block.Name, strings.Join(k.Absent, ", "))
+}
+
+// keeperAt is as control.Historian.DialKeeper.
+func (a *app) keeperAt(hostOrPath, name string) mirror.Source {
+	return mirror.Source{Name: name, Dial: func(ctx context.Context) (net.Conn, error) { return a.router().DialKeeper(ctx, hostOrPath, name) }}
 }
 
 func secondRoutersOf(b *home.Block) []string {
 	return collect(slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return !h.Joined() }), func(h home.Holder) string { return h.Name })
 }
 
-// doubtedUnder returns the files at a path that an erasure would take for present versions.
-func (k keepers) doubtedUnder(path string) (names []string) {
-	for _, escaped := range k.doubted {
-		if name, _ := url.PathUnescape(escaped); mirror.IsUnder(name, path) { // the router has escaped it
-			names = append(names, name)
+// checkOneFolder is for a command that must know which folder is meant.
+func (k *keepers) checkOneFolder() error {
+	if len(k.folders) > 1 && k.meant.Folder == "" {
+		return fmt.Errorf("%s has several folders: give one of them in its place: %s", k.block.Name, someNames(collect(k.folders, func(s home.Service) string { return s.Folder })))
+	}
+	return nil
+}
+
+// isPublished reports whether a copy is that of a folder which the site still has. A stopped router's copies cannot say so themselves.
+func (k *keepers) isPublished(r history.Recollection) bool {
+	return r.Published || slices.ContainsFunc(k.folders, func(s home.Service) bool { return s.Top() == string(r.Place) })
+}
+
+// liesAt reports whether a copy is on this machine, at the path that is meant.
+func (k *keepers) liesAt(r history.Recollection) bool {
+	return len(r.Place) > 0 && string(r.Place) == k.meant.Top()
+}
+
+// idsMeant returns those of the folder that the member has named, and of any copy at its path. For a site they are those of the copies that are published, or else of the others.
+func (k *keepers) idsMeant(all []history.Recollection, published bool) (ids []history.FolderID) {
+	if k.id != "" && published {
+		ids = append(ids, k.id)
+	}
+	for _, r := range all {
+		if k.byPath && k.liesAt(r) || !k.byPath && k.isPublished(r) == published {
+			ids = append(ids, r.Spans.Folders()...)
 		}
 	}
-	return names
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
 }
 
-func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, service home.Service) (keepers, error) {
-	k := keepers{state: state, block: b.Name, folder: topOf(service), own: state.Following(b.Address) != nil}
-	k.takenDown, k.published = k.own && service.Port == 0, service.Folder
-	if slices.ContainsFunc(b.Services, func(s home.Service) bool { return s.Folder == service.Folder && s.At() != service.At() }) {
-		k.unreached = fmt.Errorf("%s is on several ports, and this has reached only the copy for the lowest: ask each second router's member to do the same there", printable(service.Folder))
+// recall asks each keeper, and says which could not be asked. It fails only if none could. The Key may be nil.
+func (a *app) recall(ctx context.Context, k *keepers, path string, at time.Time, key *history.Key) (all []history.Recollection, err error) {
+	var reached []mirror.Source
+	for _, source := range k.sources {
+		some, failed := history.Recall(ctx, source, path, at, key)
+		if failed == nil {
+			all, reached = append(all, some...), append(reached, source)
+			continue
+		} else if err = fmt.Errorf("cannot read the history at %s: %w", keeperName(source), failed); len(k.sources) > 1 {
+			a.sayf("%s is left out: %v", keeperName(source), failed)
+		}
+		k.Absent = append(k.Absent, keeperName(source))
 	}
-	found, err := a.router().Keepers(ctx, service.Folder)
-	if k.takenDown || k.own && (errors.Is(err, control.ErrNotRunning) || err == nil && len(found.Present) == 0) { // nothing else writes it
-		k.sources = []mirror.Source{(&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}).OwnSource()}
-		return k, nil
+	if k.sources = reached; len(reached) > 0 {
+		err = nil
+	}
+	return all, err
+}
+
+// recallSealed is recall that opens the sealed versions, if there are any and the site's key is at hand. If it must have them, it asks for the phrase at a terminal.
+func (a *app) recallSealed(ctx context.Context, k *keepers, path string, at time.Time, l *lender, must bool) ([]history.Recollection, *history.Key, error) {
+	all, err := a.recall(ctx, k, path, at, nil)
+	if err != nil || unopened(all) == 0 {
+		return all, nil, err
+	}
+	_, _, owner, err := a.owner()
+	if err != nil {
+		return nil, nil, err
+	}
+	if _, err := owner.Key(k.block.Name); errors.Is(err, home.ErrNoKey) && must && a.attended() && l.file == "" && !k.own {
+		a.sayf("Sealed versions open with the site's key, which comes from the words on your paper. wick does not store them.")
+		l.paper = true
+	}
+	if owner.Lent, err = l.lend(); err != nil {
+		return nil, nil, err
+	}
+	blockKey, err := owner.Key(k.block.Name)
+	if errors.Is(err, home.ErrNoKey) && owner.Lent == nil {
+		return all, nil, nil
 	} else if err != nil {
-		return k, err
+		return nil, nil, err
 	}
-	return a.withKeepers(k, service.Folder, found)
+	key, err := history.KeyOf(blockKey.Key)
+	if err != nil {
+		return nil, nil, err
+	}
+	all, err = a.recall(ctx, k, path, at, key)
+	return all, key, err
 }
 
-func (a *app) withKeepers(k keepers, path string, found control.Keepers) (keepers, error) {
-	for _, name := range found.Present {
-		k.sources = append(k.sources, mirror.Source{Name: name, Dial: func(ctx context.Context) (net.Conn, error) { return a.router().DialKeeper(ctx, path, name) }})
+func unopened(all []history.Recollection) (count int) {
+	for _, r := range all {
+		count += r.Unopened
 	}
-	k.absent, k.doubted, k.offset, k.since = found.Absent, found.Doubted, found.ClockOffset, found.OffsetSince
-	switch {
-	case len(k.sources) > 0:
-		return k, nil
-	case len(k.absent) == 0:
-		return k, fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", k.block)
+	return count
+}
+
+// whyUnopened takes the Key that recallSealed has returned.
+func whyUnopened(count int, key *history.Key) string {
+	if key != nil {
+		return fmt.Sprintf("%s cannot be opened, as after damage to a disk", plural(count, "sealed version"))
 	}
-	return k, fmt.Errorf("no second router of %s is within reach (%s): start one, and run the same command again", k.block, strings.Join(k.absent, ", "))
+	return fmt.Sprintf("%s can be opened only with the site's key: add --phrase or --keys", plural(count, "sealed version"))
 }
 
 // pathOf returns the site's name for a path, which may be typed from the site's top, as a path on this machine, or as a link.
 // One that begins with a dot is a path on this machine, since no name in a site does.
-func (k keepers) pathOf(typed string) (string, error) {
+func (k *keepers) pathOf(typed string) (string, error) {
 	path := typed
 	if strings.HasPrefix(typed, ".") {
 		path, _ = filepath.Abs(typed) // without a working directory, it is refused below
 	}
-	if inner, err := filepath.Rel(k.folder, path); err == nil && filepath.IsLocal(inner) { // first, so that a link keeps its own name
+	if inner, err := filepath.Rel(k.meant.Top(), path); err == nil && filepath.IsLocal(inner) { // first, so that a link keeps its own name
 		path = inner
-	} else if inner, inside := locate(path).placeIn(locate(k.folder)); filepath.IsAbs(path) && inside && k.folder != "" {
+	} else if inner, inside := locate(path).placeIn(locate(k.meant.Top())); filepath.IsAbs(path) && inside && k.meant.Top() != "" {
 		path = inner
 	} else if strings.HasPrefix(typed, ".") || slices.Contains(strings.Split(filepath.ToSlash(typed), "/"), "..") {
-		return "", fmt.Errorf("%q is no path in %s: write it from the site's top, as in drafts/novel.md", typed, cmp.Or(k.folder, k.block))
+		return "", fmt.Errorf("%q is no path in %s: write it from the site's top, as in drafts/novel.md", typed, cmp.Or(k.meant.Top(), k.block.Name))
 	} else if strings.Contains(typed, ".wick/") {
 		path = pathIn(typed)
 	}
@@ -265,25 +254,15 @@ func (k keepers) pathOf(typed string) (string, error) {
 }
 
 // mistakes reports whether pathOf would read a path on this machine as one from the site's top.
-func (k keepers) mistakes(typed string) bool {
+func (k *keepers) mistakes(typed string) bool {
 	above := filepath.Dir(filepath.Clean(typed))
-	return filepath.IsAbs(typed) && above != filepath.Dir(above) && (k.folder == "" || !within(typed, k.folder)) && locateWithin(above, awakeTime).err == nil
+	return filepath.IsAbs(typed) && above != filepath.Dir(above) && (k.meant.Top() == "" || !within(typed, k.meant.Top())) && locateWithin(above, awakeTime).err == nil
 }
 
 func keeperName(s mirror.Source) string { return cmp.Or(s.Name, "this router") }
 
-func (a *app) tellOfAbsent(k keepers) {
-	for _, name := range k.absent {
+func (a *app) tellOfAbsent(k *keepers) {
+	for _, name := range k.Absent {
 		a.sayf("%s is out of reach, so what only it keeps is left out.", name)
 	}
-}
-
-// blurAt returns by how much the history's times around some time may be off.
-func (k keepers) blurAt(at time.Time) time.Duration {
-	if k.own {
-		return mirror.GreatestOffset
-	} else if at.Before(k.since) {
-		return mirror.GreatestOffset + k.offset.Abs()
-	}
-	return 0
 }

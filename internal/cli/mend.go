@@ -58,11 +58,10 @@ func (a *app) askMending(ctx context.Context, service home.Service, within strin
 
 // mend is "wick mirror" into the folder that publishes the site. It fetches from the followers what that folder has lost.
 func (a *app) mend(ctx context.Context, b *home.Block, service home.Service, m *mirror.Mirror, typed string) error {
-	state, err := a.state()
-	if err != nil {
-		return err
+	k, unreachable := a.findKeepers(ctx, service.Folder) // first, since it waits for them to bring what they know
+	if unreachable == nil {
+		unreachable = k.checkReach(len(k.Present))
 	}
-	k, unreachable := a.keepersOf(ctx, state, b, service) // first, since it waits for them to bring what they know
 	within := m.Within
 	todo, err := a.askMending(ctx, service, within)
 	if err != nil {
@@ -72,13 +71,13 @@ func (a *app) mend(ctx context.Context, b *home.Block, service home.Service, m *
 	}
 	var result mirror.Result
 	if len(todo.files) > 0 || m.Delete && len(todo.deleted) > 0 {
-		m.Folder = topOf(service)
+		m.Folder = service.Top()
 		wanted := mirror.Mending{Files: todo.files, Deleted: collect(todo.deleted, entryName), Outdated: todo.outdated}
 		if m.Older {
 			wanted.Outdated = nil
 		}
 		hide := a.showProgress(m.Progress)
-		result, err = m.Mend(ctx, k.sources, wanted)
+		result, err = m.Mend(ctx, collect(k.Present, func(name string) mirror.Source { return a.keeperAt(service.Folder, name) }), wanted)
 		hide()
 		a.tellOfCopy(&m.Copy, result)
 		if ctx.Err() != nil || err != nil {
@@ -88,7 +87,7 @@ func (a *app) mend(ctx context.Context, b *home.Block, service home.Service, m *
 		if err != nil {
 			return err
 		}
-		_, _ = a.router().Keepers(ctx, service.Folder) // waits until they too serve what is mended
+		_, _ = a.router().Keepers(ctx, b.Address.Host()) // waits until they too serve what is mended
 	}
 	for _, left := range []struct {
 		entries []filelist.Entry
@@ -105,10 +104,10 @@ func (a *app) mend(ctx context.Context, b *home.Block, service home.Service, m *
 			a.sayf("  %s", printable(name))
 		}
 	}
-	if unreachable != nil && len(k.absent) > 0 { // an old disk cannot tell what it lacks
+	if unreachable != nil && len(k.Absent) > 0 { // an old disk cannot tell what it lacks
 		return unreachable
 	}
-	a.tellOfAbsent(k)
+	a.tellOfAbsent(&k)
 	a.printf("%s is %s. Fetched %s (%s).", printable(typed), either(todo.size() == 0, "up to date", "complete, but for the names above"), plural(result.Fetched, "file"), folder.Size(result.Received))
 	return nil
 }

@@ -38,7 +38,7 @@ func mirrorCommand(a *app) *cobra.Command {
 		Long: "Make FOLDER a copy of a published folder, or bring it up to date. Only what differs is\n" +
 			"fetched, and each file is checked against its hash. Stop it at any time, and run it again\n" +
 			"to go on. A file that you changed in the copy is moved to " + mirror.ChangedFolder + ". What is\n" +
-			fmt.Sprintf("replaced or removed is kept in %s for %d days.", mirror.BinFolder, mirror.BinDays),
+			"replaced or removed is kept in " + mirror.BinFolder + " until you delete it there.",
 		Example: "wick mirror ada.wick ~/archive/ada\nwick mirror http://ada.wick/essays/ essays --delete",
 		Args:    arguments(2, 2),
 	}
@@ -173,12 +173,12 @@ func (a *app) tellOfCopy(m *mirror.Copy, result mirror.Result) {
 		a.sayf("Removed %s that the site has dropped.", plural(result.Removed, "file"))
 	}
 	if result.Removed+result.Replaced > 0 {
-		a.sayf("What was removed or replaced is kept for %d days in %s.", mirror.BinDays, printable(filepath.Join(m.Folder, mirror.BinFolder)))
+		a.sayf("What was removed or replaced is kept in %s, until you delete it there.", printable(filepath.Join(m.Folder, mirror.BinFolder)))
 	}
 	if result.Erased > 0 {
-		a.sayf("The disk needed the room, so the bin lost %s early.", plural(result.Erased, "file"))
+		a.sayf("The disk needed the room, so the bin lost %s.", plural(result.Erased, "file"))
 	}
-	if m.Report().Cramped {
+	if m.Cramped() {
 		a.sayf("Earlier versions take room that new files need. Move or delete some of those in %s.", printable(filepath.Join(m.Folder, mirror.BinFolder)))
 	}
 	if len(result.Dropped) > 0 {
@@ -202,10 +202,10 @@ func (a *app) tellOfBins(follows []control.Following) {
 			a.printf("  This router keeps %s that the inbox %s has yet to get. Keep %s until it has.", plural(f.Deliveries, "sealed file"), f.Name, printable(f.Folder))
 		}
 		for _, bin := range f.Bins {
-			a.printf("  What %s has dropped or replaced is kept for %d days in %s: %s%s (%s).", f.Name, mirror.BinDays, printable(bin.Folder),
-				either(bin.More, "over ", ""), plural(bin.Files, "file"), folder.Size(bin.Bytes))
+			a.printf("  What %s has dropped or replaced is kept in %s: %s%s%s (%s).", f.Name, printable(bin.Folder),
+				either(bin.More, "over ", ""), plural(bin.Files, "file"), either(bin.Sealed > 0, fmt.Sprintf(", and %d sealed beside it", bin.Sealed), ""), folder.Size(bin.Bytes))
 			if !bin.Erased.IsZero() {
-				a.printf("    The disk needed the room, so some were erased early, most recently on %s.", bin.Erased.Format(time.DateOnly))
+				a.printf("    The disk needed the room, so some gave way, most recently on %s.", bin.Erased.Format(time.DateOnly))
 			}
 		}
 	}
@@ -229,7 +229,7 @@ func (a *app) mirrorFailure(ctx context.Context, err error, result mirror.Result
 	case errors.Is(err, mirror.ErrOlder):
 		return fmt.Errorf("%w, which lacks some: run the same command again later, or add --older to take what the site has now", err)
 	case errors.Is(err, mirror.ErrUnordered):
-		return fmt.Errorf("%w. Run the same command again later, or add --older to take its files; what they replace is kept for %d days", err, mirror.BinDays)
+		return fmt.Errorf("%w. Run the same command again later, or add --older to take its files; what they replace is kept in the bin", err)
 	case result.Received > 0:
 		return fmt.Errorf("%w; run the same command again to go on", err)
 	}

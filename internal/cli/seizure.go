@@ -22,7 +22,6 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 	}
 	if c.Retiring != "" {
 		c.sayf("The second router %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.Retiring, naming.Quote(blocks[0].Name))
-		c.sayf(erasuresStopped)
 		return
 	}
 	for i := range blocks {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
@@ -39,9 +40,6 @@ func pauseDoubtfulCopies(b *home.Block, was *home.Following, current []string) (
 		}
 		copied := &mirror.Copy{Folder: was.Place(offered), Site: b.Address.Host()}
 		held, unread := copied.Held()
-		if lost := copied.Report().Lost; lost > 0 {
-			notes = append(notes, fmt.Sprintf("The bin of %s keeps %s until 30 days after you run \"wick confirm\".", service.Folder, plural(lost, "deleted file")))
-		}
 		own, err := folder.Strangers(service.Folder, service.OneFile, copied, held)
 		switch err = cmp.Or(copied.Check(), unread, err); {
 		case err != nil:
@@ -67,7 +65,7 @@ func (a *app) sayBinsLeft(before *home.State) {
 			slices.ContainsFunc(after.Follows, func(f home.Following) bool { return f.Folder.Covers(was.Folder) }) || locateWithin(was.Folder, awakeTime).err != nil {
 			continue
 		}
-		a.sayBinLeft(topOf(was))
+		a.sayBinLeft(was.Top())
 	}
 }
 
@@ -80,7 +78,7 @@ func (a *app) sayBinLeft(top string) {
 // checkErasures refuses to leave a copy in which an order waits. A new invitation voids those anyway. The Following may be nil.
 func checkErasures(f *home.Following, invitation claim.Link, path string) error {
 	if f == nil || f.Invitation() != invitation || locateWithin(string(f.Folder), awakeTime).err != nil || sameFolder(string(f.Folder), path) ||
-		len(mirror.Remains{Site: f.Link.Block.Host(), Folders: f.Places()}.Erasures()) == 0 {
+		!(&history.Keeper{Site: f.Link.Block.Host(), Folders: f.Places}).HasErasures() {
 		return nil
 	}
 	return fmt.Errorf("an erasure waits in %s, and would never happen: join with that folder, or first move all of it to the new place, or delete it", printable(string(f.Folder)))

@@ -15,3 +15,5 @@ Once a folder was unpublished, a follower kept deleted texts in its bin beyond t
 **Elsewhere.** That covers a first holder that is off, and further folders that are no longer offered. A router that no longer follows a site leaves the folder to its member, as the manual now says.
 
 **Test.** `e2e.TestAFollowerEmptiesItsBinWithNoHolderToFollow`, which fails with the fix taken out. The finder's script passed twice with its trigger, and once without.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `e2e.TestAnOldVersionIsSealedAndComesBackWithTheSitesKey`.

@@ -15,3 +15,5 @@ A second router that was killed within 3 s of joining a new first router forgot 
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestALapseBeginsAtTheLastWatchThoughLaterChangesAndACrashCameFirst`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestEveryRestoreIsRightOrSaysThatItMayNotBe`.

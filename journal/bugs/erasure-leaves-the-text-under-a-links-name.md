@@ -15,3 +15,5 @@ State: fixed. Rank 1. Harm: exposure.
 **Tried and failed.** The first fix also erased versions with the same hash that had ended within a minute. An independent test of it, by a model, lost the last copy of a novel: a private folder had a true copy, and both went in one accident. A second router cannot tell a link from a copy.
 
 **Test.** `mirror.TestAnErasureNamesEveryOtherPathWithItsTextAndTakesNone`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `e2e.TestAnErasureNamesEveryOtherPathWithItsTextAndTakesNone`.

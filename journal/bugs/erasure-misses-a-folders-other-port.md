@@ -14,4 +14,4 @@ If one folder was on two ports, `history erase` and its `--cancel` reached only 
 
 **Tried and failed.** Nothing.
 
-**Test.** `e2e.TestAnErasureAndItsCancellationReachAFolderOnEachOfItsPorts` expects that failure, and so fails without the fix.
+**Test.** `e2e.TestAnErasureAndItsCancellationReachAFolderOnEachOfItsPorts` now wants both copies to be reached.

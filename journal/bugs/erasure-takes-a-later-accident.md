@@ -15,3 +15,5 @@ If you had an unpublished folder erased and then published it again, a file that
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestAnErasureOfRemainsOutlastsPublishingAgainAndIsNoOtherSitesAffair`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnErasureOfAnUnpublishedFolderTakesJustItsOwnLastVersions`.

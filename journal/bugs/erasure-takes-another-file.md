@@ -15,3 +15,5 @@ Erasing one folder's history also erased the last copy of a novel, of which that
 **Tried and failed.** Nothing else was tried.
 
 **Test.** `mirror.TestAnErasureNamesEveryOtherPathWithItsTextAndTakesNone`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `e2e.TestAnErasureNamesEveryOtherPathWithItsTextAndTakesNone`.

@@ -15,3 +15,5 @@ If a second router's date was a month ahead when it first ran this release, it e
 **Tried and failed.** The first version wanted 32 days, and a reviewer lost a file at 31. Always counting from the newest file was weighed and not built. It would delay the erasures of nearly every copy at its upgrade.
 
 **Test.** `mirror.TestAClockThatIsFastAtTheUpgradeEmptiesNoBin`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnOverwrittenFileIsSealedAndNeverErased`.

@@ -15,3 +15,5 @@ A second router that started with its date a week ahead carried out an erasure a
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestAFastClockWithoutWitnessesHastensNoErasure`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnErasureWaitsSevenDaysAndCanBeStopped`.

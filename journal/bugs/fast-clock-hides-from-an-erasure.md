@@ -15,3 +15,5 @@ A version that went to the bin while a second router's date was days ahead outli
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestAnErasureTakesWhatWasBinnedUnderAFastClock`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnErasureTakesWhatWasBinnedUnderAFastClock`.

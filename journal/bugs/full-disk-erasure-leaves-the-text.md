@@ -15,3 +15,5 @@ An erasure on a full second router could report success, and leave the text ther
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestNoErasureSucceedsWhileAFullDiskKeepsTheTextAtItsName`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestNoErasureSucceedsWhileItsTextIsStillAtItsName`.

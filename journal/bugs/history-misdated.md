@@ -15,3 +15,5 @@ A restore could give a version from after the time that you asked for, if the fi
 **Tried and failed.** Nothing else was built. To doubt every change that a follower has missed would need no reading, but fail more restores.
 
 **Test.** `mirror.TestARestoreGivesNoLaterVersionThatASlowClockHasDated` and `holders.TestAMissedChangeIsSurelyDatedOnlyByAClockThatWasCompared`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestARestoreIsRightThoughTheClockWasSecondsSlow`.

@@ -15,3 +15,5 @@ On a second router that was stopped, or had taken its site over, a restore could
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestAStoppedCopyIsUnsureOfTheTimeSinceItHasLackedAFile`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAStoppedCopyIsUnsureOfAFileThatItLacked`.

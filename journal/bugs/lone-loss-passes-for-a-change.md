@@ -15,3 +15,5 @@ If an accident deleted a single file, that passed for the member's own change, a
 **Tried and failed.** A rule of two files within a minute came first, and missed this case.
 
 **Test.** `mirror.TestALossStaysInTheBinUntilItIsConfirmed` and `TestAnErasedLossNoLongerWaits`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnOverwrittenFileIsSealedAndNeverErased`.

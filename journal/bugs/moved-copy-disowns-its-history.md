@@ -15,3 +15,5 @@ A second router that had started from a mirror hid its history and dropped its e
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestACopyKeepsItsHistoryThoughAnothersRecordGetsANewDate`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestACopyKeepsItsHistoryThoughAnothersRecordGetsANewDate`.

@@ -1,13 +1,17 @@
 # old-disk-forgets-an-erasure
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-If a second router's copy goes back to before `wick history erase`, the erased versions stay there for their usual time. Run the command again.
+If a second router's copy went back to before `wick history erase`, the erased versions stayed there.
 
 **Found by.** Extending the table of commands that take something back, by a model.
 
 **Cause.** Only the second router's own disk has the order. A notice could say that there was one, but not for which path.
 
-**What to try.** The first router could keep each order and repeat it. It would then keep the very name that was to be erased, unless orders named paths by a keyed hash.
+**Fix.** The first router keeps each order with a keyed hash of its path, and repeats it at each meeting: [History by evidence](../history-by-evidence.md).
 
-**Test.** `e2e.TestASecondRoutersOldDiskForgetsNoErasure`, which is expected to fail.
+**Cost.** The seven days begin again. Whoever seizes the first router can test guesses of an erased path. A repeated order misses a version that the old disk has sealed, and one that it replaces only by a change from after the order.
+
+**Tried and failed.** Nothing.
+
+**Test.** `e2e.TestASecondRoutersOldDiskForgetsNoErasure` and `history.TestARepeatedOrderReachesAFollowerThatWasOffOrPutBack`.

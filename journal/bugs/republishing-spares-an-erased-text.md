@@ -15,3 +15,5 @@ An erasure in an unpublished folder did nothing if the folder was published agai
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestAnErasureOfRemainsOutlastsPublishingAgainAndIsNoOtherSitesAffair`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnErasureOfAnUnpublishedFolderTakesJustItsOwnLastVersions`.

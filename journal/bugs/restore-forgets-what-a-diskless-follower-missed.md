@@ -15,3 +15,5 @@ If a second router ran without its copy's disk and was then restarted, a restore
 **Tried and failed.** The other options are in [the design's entry](../history-coverage.md).
 
 **Test.** `mirror.TestARestoreNamesWhatTheEditionHadAndTheCopyDidNot` and `TestARestoreNamesWhatACopyThatCannotWriteHasMissed`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestARestoreIsSureOfAnAbsenceOnlyIfNothingChanged` and `history.TestAStoppedCopyIsUnsureOfAFileThatItLacked`.

@@ -15,3 +15,5 @@ If a file was edited before and after a restart of the first router while the se
 **Tried and failed.** The other options are in [the design's entry](../history-coverage.md).
 
 **Test.** `mirror.TestARestoreNamesAVersionThatARestartOfTheFirstHolderHasFollowed`, and the seeded `TestEveryRestoreIsRightOrSaysThatItMayNotBe`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestARestoreIsSureOfAnAbsenceOnlyIfNothingChanged`.

@@ -15,3 +15,5 @@ A restore on a second router, or on a recovered first one, could give a version 
 **Tried and failed.** One offset for all of a site's first routers was weighed, and not built, since the histories that exist have another.
 
 **Test.** `e2e.TestARestoreThatLacksTheFirstRoutersClockNamesWhatChangedAroundThen`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `e2e.TestARestoreNamesWhatChangedWithinSecondsOfItsTime`.

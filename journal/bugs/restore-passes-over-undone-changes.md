@@ -15,3 +15,5 @@ If changes were made and undone while the second router was off, a restore to th
 **Tried and failed.** The other options are in [the design's entry](../history-coverage.md).
 
 **Test.** `mirror.TestARestoreNamesChangesThatWereUndone`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestARestoreIsSureOfAnAbsenceOnlyIfNothingChanged`.

@@ -15,3 +15,5 @@ After a second router had once started with a date 40 days ahead, a restore left
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestAHistoryClaimsNoTimeThatHasExpired`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnEarlierReleaseAnswersForNoTimeThatItHasNotWatched`.

@@ -15,3 +15,5 @@ Of two `history restore` commands that ran at once, one could fail, saying that 
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestARestoreOutlastsTheStartOfAnother`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestARestoreIntoAFolderWithFilesLosesNone`.

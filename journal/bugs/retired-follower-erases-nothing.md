@@ -1,15 +1,17 @@
 # retired-follower-erases-nothing
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-A second router that you retire or shut off drops your erasures, and keeps your deleted files until its own member erases them.
+A second router that you retired dropped your erasures, and kept your deleted files until its own member erased them.
 
 **Found by.** An independent test of writers' tools, by a model. It is the rest of [unlisting-cancels-an-erasure](unlisting-cancels-an-erasure.md).
 
 **Cause.** It cannot tell that claim from a rekey after a theft, and no first holder can reach it any more. One whose member runs `site forget` erases nothing either.
 
-**Tried and failed.** Nothing was built. Any exemption that the first router could give, its thief could give too.
+**Fix.** Before it signs the new claim, the retiring command signs the orders that wait at that router with the site's key. If it cannot reach the router, it retires it all the same, says so and exits with 3. A rekey still stops every unsigned order, and says so.
 
-**What to try.** The retiring command has the site's key, which a thief lacks once it is on paper. It could sign the orders that are to stand.
+**Cost.** A thief who has the site's key can sign too. Such an order ends only by `--cancel`, or when the second router joins with a new invitation.
 
-**Test.** `e2e.TestARetiredSecondRouterStillErases`, which is expected to fail. It has shown the bug in 280 runs of 280 since [a quiet follower notices a new claim](quiet-follower-misses-a-rekey.md).
+**Tried and failed.** Nothing.
+
+**Test.** `e2e.TestARetiredSecondRouterStillErases` and `history.TestAnErasureWaitsSevenDaysAndCanBeStopped`.

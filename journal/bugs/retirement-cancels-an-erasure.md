@@ -15,3 +15,5 @@ Retiring one second router silently cancelled the erasures that waited at the ot
 **Tried and failed.** At first the retiring command read the orders and gave them again. That lost them if it was killed, or if a follower was off, and it forgot that an unlisting signs a claim too.
 
 **Test.** `e2e.TestAnErasureOutlastsARetirementAndAnUnpublishing` and `mirror.TestAnErasureOutlastsJustTheClaimsThatKeepItsFollower`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnErasureWaitsSevenDaysAndCanBeStopped` and `e2e.TestAnErasureOutlastsARetirementAndAnUnpublishing`.

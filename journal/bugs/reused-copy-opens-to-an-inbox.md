@@ -15,3 +15,5 @@ The owner of an inbox could order another site's files erased, if its second rou
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestAnErasureOfRemainsOutlastsPublishingAgainAndIsNoOtherSitesAffair`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnotherSiteCanNeitherReadNorEraseACopy`.

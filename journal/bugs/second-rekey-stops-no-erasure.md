@@ -15,3 +15,5 @@ A rekey within minutes of an earlier claim did not cancel the erasures that wait
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestAnErasureWaitsSevenDaysAndCanBeCancelled`, with a newer claim of the same version.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnErasureWaitsSevenDaysAndCanBeStopped`.

@@ -15,3 +15,5 @@ If a second router ran for a moment with a date over 30 days behind, it erased t
 **Tried and failed.** Never dating a file earlier than the last one was weighed, and not built: one clock that was ten years ahead would then keep every withdrawn text for ten years.
 
 **Test.** `mirror.TestALeapOfTheClockEmptiesNoBin` and `disk.TestALeapOfTheClockCountsOnlyAfterThirtyDays`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnOverwrittenFileIsSealedAndNeverErased`.

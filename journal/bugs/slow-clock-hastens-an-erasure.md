@@ -15,3 +15,5 @@ If an erasure was ordered while a second router's date was days behind, its wait
 **Tried and failed.** [The bin's rule for leaps](slow-clock-empties-the-bin.md) would end it too. But a router that was merely off would then keep a withdrawn text past the time that the command had named, which is far more common. It was not built.
 
 **Test.** `mirror.TestALeapOfTheClockHastensNoErasure`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAFollowerWhoseDateIsWrongTakesNoOrder`.

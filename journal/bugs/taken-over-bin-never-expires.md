@@ -15,3 +15,5 @@ Once a second router had taken a site over, the withdrawn texts in its bin staye
 **Tried and failed.** Nothing.
 
 **Test.** `e2e.TestABinExpiresInAFolderThatIsNoLongerACopy`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `e2e.TestABinIsSealedInAFolderThatIsNoLongerACopy`.

@@ -15,3 +15,5 @@ If a second router's folder had been another site's copy, `wick confirm` after a
 **Tried and failed.** Nothing.
 
 **Test.** `mirror.TestAConfirmationAfterATakeoverLeavesAnotherSitesLosses`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestACopyHasNoHistoryOfAnotherSite`.

@@ -15,3 +15,5 @@ If you unpublished a folder, its files stayed on your second routers until their
 **Tried and failed.** Letting the follower's own `--now` take the last versions was weighed and not built. Its member may not know that the folder is unpublished, and would destroy the last copy while making room. She can delete the files.
 
 **Test.** `e2e.TestAnUnpublishedSiteCanBeErased` and `mirror.TestAnErasureOfRemainsTakesJustTheSitesOwnLastVersions`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnErasureOfAnUnpublishedFolderTakesJustItsOwnLastVersions` and `e2e.TestAnUnpublishedSiteCanBeErased`.

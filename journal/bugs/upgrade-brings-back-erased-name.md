@@ -15,3 +15,5 @@ After an upgrade, a second router wrote the name of an erased file into its hist
 **Tried and failed.** Nothing else was tried.
 
 **Test.** `mirror.TestAnUpgradeBringsNoErasedNameBack`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnEarlierReleaseAnswersForNoTimeThatItHasNotWatched`.

@@ -15,3 +15,5 @@ A restore from a history that 0.5.0 had written silently left out a file that ha
 **Tried and failed.** The tester's script wants the file's name, and so still fails. That name may be one that was erased.
 
 **Test.** `mirror.TestAnUpgradeBringsNoErasedNameBack` now demands just that doubt.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAnEarlierReleaseAnswersForNoTimeThatItHasNotWatched`.

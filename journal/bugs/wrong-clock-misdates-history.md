@@ -13,3 +13,5 @@ After an edit while the first router's clock was an hour behind, a restore to an
 **Not done.** The time is not corrected, since either clock may be the wrong one. Times that never go back would let one clock that was ahead pin all later changes. A clock that is behind by less than a follower's absence is not noticed. Nor, if a follower's clock is behind too, is the time since the change before.
 
 **Test.** `mirror.TestARestoreNamesWhatAWrongClockHasDated` and `mirror.TestARestoreNamesAChangeThatIsDatedBackThoughTheFollowersClockIsWrongToo`.
+
+**Since then.** [History by evidence](../history-by-evidence.md) has replaced the code and the tests of this fix. The guard is now `history.TestAClockThatNobodyVouchesForGivesNoEvidenceAndSpoilsNone`.

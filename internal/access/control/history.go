@@ -4,17 +4,16 @@ import (
 	"context"
 	"errors"
 	"net"
-	"time"
 )
 
-// A Historian lets commands reach the copies of a published folder: those of its followers, or a follower's own.
-// Each method takes the path under which the router publishes that folder or copy.
-// For Keepers and DialKeeper, a block's host name stands for the folders that it has unpublished.
+// A Historian lets commands reach the copies of a site's folders: those of its followers, or a follower's own.
 type Historian interface {
-	// Keepers names the followers that are within reach, and the others. A follower names only itself, as "", and only while it writes that copy.
-	Keepers(ctx context.Context, path string) (Keepers, error)
-	// DialKeeper opens a connection to one of them, which speaks HTTP as package mirror describes at HistoryPath.
-	DialKeeper(ctx context.Context, path, name string) (net.Conn, error)
+	// Keepers names the followers of the block with a host name. It gives those within reach a moment to take the latest changes.
+	// A follower names only itself, as "", and only while it keeps its copies.
+	Keepers(ctx context.Context, host string) (Keepers, error)
+	// DialKeeper opens a connection to one of them, which speaks HTTP. For a host name that is as package history describes, and a first holder
+	// is its own history.OrderBook. For the path of a published folder it gives files, as to a holder.
+	DialKeeper(ctx context.Context, hostOrPath, name string) (net.Conn, error)
 	// Mending scans a first holder's folder, and says where it is not as the site is.
 	Mending(ctx context.Context, path string) (Mending, error)
 }
@@ -23,11 +22,10 @@ type Historian interface {
 type Keepers struct {
 	Present []string `json:"present,omitempty"`
 	Absent  []string `json:"absent,omitempty"`
-	// Doubted are files that they take for present, though the folder lacks them or has others. Each is percent-encoded.
-	Doubted []string `json:"doubted,omitempty"`
-	// ClockOffset is what a first holder adds to the times that it gives them.
-	ClockOffset time.Duration `json:"clock_offset_ns,omitempty"`
-	OffsetSince time.Time     `json:"offset_since,omitzero"`
+	// Seen is a first holder's edition.Vector, as text.
+	Seen string `json:"seen,omitempty"`
+	// Doubted has, by a folder's ID, the files that they take for present, though the folder lacks them or has others. Each is percent-encoded.
+	Doubted map[string][]string `json:"doubted,omitempty"`
 }
 
 // A Mending has lines as in a folder's list, since names may not be UTF-8.

@@ -169,9 +169,6 @@ type Holder struct {
 // A BinReport is what waits in a follower's bin, for one folder.
 type BinReport struct {
 	Port uint16 `json:"port"`
-	// Lost files have been deleted or set back, and are kept until the member confirms. The latest went at LostAt.
-	Lost   int       `json:"lost,omitempty"`
-	LostAt time.Time `json:"lost_at,omitzero"`
 	// Cramped says that the bin takes room which new files need, until the member confirms.
 	Cramped bool `json:"cramped,omitempty"`
 	// Erasures are yet to take effect. The first does so at ErasesAt.
@@ -212,6 +209,7 @@ type Bin struct {
 	Folder string    `json:"folder"`
 	Files  int       `json:"files"`
 	Bytes  int64     `json:"bytes"`
+	Sealed int       `json:"sealed,omitempty"`      // further files, which count in Bytes
 	More   bool      `json:"more,omitempty"`        // it has more than were counted
 	Erased time.Time `json:"erased_early,omitzero"` // when files last had to go early, because the disk needed the room
 }

@@ -82,17 +82,10 @@ func binWarnings(b control.Block) (findings []Finding) {
 	name := naming.Quote(b.Name)
 	for _, h := range b.Holders {
 		for _, bin := range h.Bins {
-			if bin.Lost > 0 {
-				findings = append(findings, Finding{
-					Blocks, false, fmt.Sprintf("%s has had %d of its files on port %d deleted or set back, the last at %s. What is gone is no longer served, but %s keeps it until you confirm.",
-						b.Name, bin.Lost, bin.Port, bin.LostAt.Local().Format(time.RFC3339), h.Name),
-					fmt.Sprintf("If you did not mean that, \"wick history restore %s FOLDER --at TIME\" brings it back. Then, or if you did, run \"wick confirm %s\", and it is erased after 30 days, or sooner if that disk needs the room.", name, name),
-				})
-			}
 			if bin.Cramped {
 				findings = append(findings, Finding{
 					Blocks, false, fmt.Sprintf("%s has no room for new files of %s on port %d, since it keeps earlier versions.", h.Name, b.Name, bin.Port),
-					fmt.Sprintf("Have its member make room. Or, if you can do without what \"wick history %[1]s\" lists, run \"wick confirm %[1]s\", and the oldest give way.", name),
+					fmt.Sprintf("Have its member make room. Or, if you can do without what \"wick history %[1]s\" lists, run \"wick confirm %[1]s\", and the oldest give way. Sealed ones go only by \"wick history erase\".", name),
 				})
 			}
 			if bin.Erasures > 0 {

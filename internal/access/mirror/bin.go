@@ -16,16 +16,12 @@ import (
 // No list makes a copy destroy bytes at once, since the list may come from an old or an unmounted disk. What the site
 // has dropped or replaced goes to BinFolder/DAY/TIME/NAME. See journal/bin.md.
 const (
-	// BinDays is how many whole days a file stays in the bin.
-	BinDays = 30
-
 	batchLayout = time.DateOnly + "/150405.000"
 	// erasedFile was last written when the bin last gave way to the site's present files.
 	erasedFile = BinFolder + "/erased-early"
+	erasedFor  = 30 * 24 * time.Hour
 	// mostCounted bounds the work of describing a bin.
 	mostCounted = 5000
-	// A day before firstYear was named by a clock that had not been set, and tells nothing of a file's age.
-	firstYear = 2020
 )
 
 // A Bin says what a copy keeps of the files that the site has dropped or replaced.
@@ -33,8 +29,9 @@ type Bin struct {
 	Folder string
 	Files  int
 	Bytes  int64
+	Sealed int       // further files, which count in Bytes
 	More   bool      // it has more than were counted
-	Erased time.Time // when files last went early because the disk needed the room, if that was within BinDays
+	Erased time.Time // when files last gave way because the disk needed the room, if that was within erasedFor
 }
 
 // Bin may be called at any time.
@@ -48,8 +45,15 @@ func (c *Copy) Bin() Bin {
 			}
 			bin.Files, bin.Bytes = bin.Files+1, bin.Bytes+b.info.Size()
 		}
+		for size := range c.sealedIn(place) {
+			if bin.Sealed == mostCounted {
+				bin.More = true
+				break
+			}
+			bin.Sealed, bin.Bytes = bin.Sealed+1, bin.Bytes+size
+		}
 	}
-	if info, err := os.Stat(filepath.Join(c.Folder, erasedFile)); err == nil && time.Since(info.ModTime()) < BinDays*24*time.Hour {
+	if info, err := os.Stat(filepath.Join(c.Folder, erasedFile)); err == nil && time.Since(info.ModTime()) < erasedFor {
 		bin.Erased = info.ModTime()
 	}
 	return bin
@@ -63,11 +67,9 @@ type binnedFile struct {
 }
 
 // binned goes through a place's bin, oldest first. It passes over what cannot be read, and what the member has put beside the days.
-func (c *Copy) binned(place string) iter.Seq[binnedFile] { return c.binnedIn(place, "") }
-
-func (c *Copy) binnedIn(place, day string) iter.Seq[binnedFile] {
+func (c *Copy) binned(place string) iter.Seq[binnedFile] {
 	return func(yield func(binnedFile) bool) {
-		_ = filepath.WalkDir(filepath.Join(c.Folder, place, BinFolder, day), func(path string, entry fs.DirEntry, err error) error {
+		_ = filepath.WalkDir(filepath.Join(c.Folder, place, BinFolder), func(path string, entry fs.DirEntry, err error) error {
 			path, _ = filepath.Rel(c.Folder, path)
 			if err == nil {
 				if b, ok := binnedAt(place, filepath.ToSlash(path), entry); ok && !yield(b) {
@@ -109,7 +111,6 @@ func (p *pass) placeInBin(name string) (string, error) {
 		}
 	}
 	p.batchTime = time.Now()
-	p.believedTime()
 	for at := p.batchTime.UTC(); ; at = at.Add(time.Millisecond) {
 		batch := place + BinFolder + "/" + at.Format(batchLayout)
 		if err := p.makeParents(batch); err != nil {
@@ -146,9 +147,39 @@ func (p *pass) retire(name, successor string) (string, error) {
 		return to, err
 	}
 	if err = p.root.Rename(successor, name); err != nil && linked {
-		_ = p.root.Remove(to) // or else it goes in its time
+		_ = p.root.Remove(to) // or else it stays there
 	} else if err != nil {
 		_ = p.root.Rename(to, name) // or else it is in the bin
 	}
 	return to, err
+}
+
+// eraseBinned removes a file from a bin, and the folders that this leaves empty.
+func eraseBinned(root *os.Root, name string) error {
+	err := root.Remove(name)
+	for folder := path.Dir(name); err == nil && !strings.HasSuffix(folder, BinFolder) && root.Remove(folder) == nil; {
+		folder = path.Dir(folder)
+	}
+	return err
+}
+
+// BinnedAt is by the machine's own clock. It is zero for a version that is not kept.
+func (v Version) BinnedAt() time.Time {
+	_, batch, _ := strings.Cut(v.Place, BinFolder+"/")
+	binned, _ := time.Parse(batchLayout, batch[:min(len(batch), len(batchLayout))])
+	return binned
+}
+
+// sealedIn goes through the sizes of a place's sealed versions.
+func (c *Copy) sealedIn(place string) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		_ = filepath.WalkDir(filepath.Join(c.Folder, place, SealedFolder), func(_ string, entry fs.DirEntry, err error) error { // most copies have none
+			if err == nil && !entry.IsDir() {
+				if info, err := entry.Info(); err == nil && !yield(info.Size()) {
+					return fs.SkipAll
+				}
+			}
+			return nil
+		})
+	}
 }

@@ -75,15 +75,6 @@ func TestNoListDestroysAVersion(t *testing.T) {
 	}
 }
 
-func TestTheBinKeepsThirtyDays(t *testing.T) {
-	s := newScene(t, files{"a": "1"})
-	write(t, s.copy, files{BinFolder + "/1970-01-01/000100/a": "no clock"})
-	Expire(s.copy) // which notes the clock, so that it has not leapt
-	write(t, s.copy, files{daysAgo(BinDays+1) + "a": "due", daysAgo(BinDays) + "a": "not due"})
-	s.sync(s.mirror())
-	s.expectBin("a=no clock", "a=not due")
-}
-
 // cramped has a mirror find that its last write failed, on a disk of a certain size.
 func (s *scene) cramped(size int64) *Mirror {
 	m := s.deleting()
@@ -117,17 +108,16 @@ func TestACopyServesJustWhatCameFromTheSite(t *testing.T) {
 
 	copied := &s.mirror().Copy
 	second := &folder.Handler{Path: s.copy, Site: site, Copy: copied, Listed: true}
-	asks := map[string]int{"/": 200, filelist.ListPath: 200, "/agreed.rtf": 200, "/touched": 200, "/held.rtf": 404, "/stray/a": 404, "/edited": 503, versionsPath: 404}
+	asks := map[string]int{"/": 200, filelist.ListPath: 200, "/agreed.rtf": 200, "/touched": 200, "/held.rtf": 404, "/stray/a": 404, "/edited": 503, "/versions": 404}
 	for v := range copied.endedOn(copied.historyDays()...) {
 		for _, path := range []string{
 			"/" + v.Place, "/" + v.Name, filelist.PartURL(v.Place, 0, 1), filelist.WholePrefix + v.Place, filelist.ContentURL(v.Entry, 0, 1), filelist.PiecesURL(v.Entry),
-			historyPrefix + filelist.ContentURL(v.Entry, 0, 1),
 		} {
 			asks[path] = 404
 		}
 		asks[filelist.ContentURL(filelist.Entry{Name: "touched", Size: 1, Sum: v.Sum}, 0, 1)] = 200
 	}
-	if len(asks) < 16 {
+	if len(asks) < 15 {
 		t.Fatal("the bin is empty")
 	}
 	for path, want := range asks {
@@ -146,8 +136,8 @@ func TestEveryVersionOfABusyFileIsKept(t *testing.T) {
 		write(t, s.site.Path, files{"log": bulk(fmt.Sprint(i+1), 1)})
 		m := s.cramped(11 << 19)
 		m.Delete = false
-		if _, err := m.Sync(t.Context()); (err != nil) != (i >= 4) || m.Report().Cramped != (i >= 4) {
-			t.Errorf("version %d gives %v, %+v", i+1, err, m.Report())
+		if _, err := m.Sync(t.Context()); (err != nil) != (i >= 4) || m.Cramped() != (i >= 4) {
+			t.Errorf("version %d gives %v, %+v", i+1, err, m.Cramped())
 		}
 	}
 	s.expect(files{"log": bulk("4", 1)})
@@ -161,8 +151,8 @@ func TestAMirrorsBinGivesWayOnlyWithDeletionsAndToWhatFits(t *testing.T) {
 		write(t, s.site.Path, files{"film": bulk("film", size)})
 		m := s.cramped(8 << 20)
 		m.Delete = !wouldFit
-		if _, err := m.Sync(t.Context()); err == nil || !strings.Contains(err.Error(), "no space") || m.Report().Cramped != wouldFit {
-			t.Errorf("%d MiB: %v, %+v", size, err, m.Report())
+		if _, err := m.Sync(t.Context()); err == nil || !strings.Contains(err.Error(), "no space") || m.Cramped() != wouldFit {
+			t.Errorf("%d MiB: %v, %+v", size, err, m.Cramped())
 		}
 		s.expect(files{"page": "1"})
 		s.expectBin("c=3       ", "b=2       ", "a=1       ")
@@ -172,4 +162,11 @@ func TestAMirrorsBinGivesWayOnlyWithDeletionsAndToWhatFits(t *testing.T) {
 		t.Errorf("nobody is told: %+v", got)
 	}
 	s.expectBin("b=2       ", "a=1       ")
+}
+
+func TestAMirrorsBinOutlastsAnyTime(t *testing.T) {
+	s := newScene(t, files{"a": "1"})
+	write(t, s.copy, files{daysAgo(400) + "a": "old"})
+	s.sync(s.deleting())
+	s.expectBin("a=old")
 }

@@ -174,7 +174,8 @@ func (p *pass) inStep(ctx context.Context, w want) (bool, error) {
 	if was.Entry == w.Entry {
 		since = was.since
 	} else if p.lasting && p.found == nil { // as after a crash that came between the swap and its lines
-		p.endOnce(was, Version{Until: w.since, End: Replaced})
+		since = p.dated(since)
+		p.endOnce(was, Version{Until: since, End: Replaced})
 	}
 	return p.record.put(w.Entry, since, func() (disk.Stamp, error) { return stamp, nil }) == nil, nil
 }

@@ -57,6 +57,8 @@ type Copy struct {
 	Guard func() error
 	// Notify, if it is set, is told that Status or Report may have changed. It must not block.
 	Notify func()
+	// Clock, if it is set, dates a follower's changes.
+	Clock func() time.Time
 	// Patience is how long a source may be silent or out of reach. The default is two minutes.
 	Patience time.Duration
 
@@ -65,7 +67,7 @@ type Copy struct {
 	measure func() (free, total int64, err error) // for tests
 
 	record  record
-	history history
+	history ledger
 	meter   meter
 
 	// Only the goroutine that writes the folder uses these.
@@ -73,23 +75,26 @@ type Copy struct {
 	owners   map[string]string // on a disk that ignores case, the name that has each folded one
 	unswept  string            // the name that the next sweep begins with
 
-	mu      sync.Mutex // guards the rest, and is never held while the disk is used
-	goal    goal
-	noted   followed        // the goal that the history was last brought up to, or else the first
-	opened  time.Time       // when it was given its first goal to follow
-	damaged map[string]bool // names whose files count for nothing until they have been read
-	lacks   map[string]*lack
-	failed  map[string]bool   // has every name whose lack has an error, and may have more
-	dirty   map[string]bool   // names to compare with the goal
-	whole   bool              // all names are to be compared
-	changed bool              // the goal has, since the last sweep
-	known   bool              // they have been
-	ahead   map[string]Moment // the last changes of paths, where the goal lacks them
-	backlog backlog           // which only a pass changes
-	resumes bool              // a pass has left that to the next, or the history lacks a change
-	sources []Source
-	err     error // of the last pass
-	woken   chan struct{}
+	mu         sync.Mutex // guards the rest, and is never held while the disk is used
+	goal       goal
+	opened     time.Time       // when it was given its first goal to follow
+	damaged    map[string]bool // names whose files count for nothing until they have been read
+	lacks      map[string]*lack
+	failed     map[string]bool   // has every name whose lack has an error, and may have more
+	dirty      map[string]bool   // names to compare with the goal
+	whole      bool              // all names are to be compared
+	changed    bool              // the goal has, since the last sweep
+	known      bool              // they have been
+	ahead      map[string]Moment // the last changes of paths, where the goal lacks them
+	backlog    backlog           // which only a pass changes
+	resumes    bool              // a pass has left that to the next
+	doubted    map[string]bool   // names of which the goal knows no content
+	redating   int64             // see Redate
+	compacting bool              // see compact
+	cramped    bool              // see Cramped
+	sources    []Source
+	err        error // of the last pass
+	woken      chan struct{}
 }
 
 // A Source is a holder from which files can be fetched.
@@ -120,7 +125,7 @@ type want struct {
 
 func (w want) live() bool { return !w.gone && !w.leave }
 
-// A Moment is when a path took a state: by which change, and at what time on the first holder's clock. Either may be unknown.
+// A Moment is when a path took a state: by which change, and at what time on the copy's Clock. Either may be unknown.
 type Moment struct {
 	Stamp edition.Stamp
 	Time  int64 // Unix milliseconds
@@ -244,7 +249,7 @@ func (c *Copy) lock() {
 	c.mu.Lock()
 	if c.woken == nil {
 		c.lacks, c.failed, c.dirty, c.woken = map[string]*lack{}, map[string]bool{}, map[string]bool{}, make(chan struct{}, 1)
-		c.damaged = map[string]bool{}
+		c.damaged, c.doubted = map[string]bool{}, map[string]bool{}
 	}
 }
 
@@ -356,7 +361,7 @@ func (c *Copy) retry(pick func(*lack) bool) (some bool) {
 func (c *Copy) hasWork() bool {
 	c.lock()
 	defer c.mu.Unlock()
-	return c.whole || c.resumes || len(c.dirty) > 0
+	return c.whole || c.resumes || c.redating != 0 || c.compacting || len(c.dirty) > 0
 }
 
 func (c *Copy) wantAt(name string) want {

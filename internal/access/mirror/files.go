@@ -66,23 +66,18 @@ func (p *pass) open() (release func() error, err error) {
 }
 
 func (p *pass) openOwnFiles() error {
-	if !p.lasting { // a follower's router sees to it
-		p.expire(p.root)
-	}
 	if p.overflow != nil {
 		p.clearMargin()
 	}
+	lost := p.lasting && !p.HasRecord() && p.has(OrdersFile)
 	anew, err := p.openRecord(p.root)
 	if anew {
 		p.lock()
 		p.whole, p.owners = true, nil
 		p.mu.Unlock()
 	}
-	if err == nil && p.lasting && (anew || !p.known) {
-		p.unjudged = p.history.takeUnheld()
-	}
-	if err == nil && p.lasting {
-		err = p.changeOrders(p.noteBeginning)
+	if lost { // nothing says since when the files that are there have stood
+		p.history.add(Version{Entry: filelist.Entry{Name: AnyFile}, Until: p.dated(Moment{}), End: Unseen})
 	}
 	return err
 }
@@ -232,10 +227,13 @@ func (p *pass) setAside(name string) error {
 // install gives a verified file its name. known is as for vacate.
 func (p *pass) install(ctx context.Context, from string, w want, known disk.Stamp) error {
 	was, end := p.record.get(w.Name), Replaced
-	if w.setBack || p.lasting && was.Name != "" && endsBlank(p.root, from, w.Size) && !endsBlank(p.root, w.Name, was.Size) {
+	if w.setBack {
 		end = SetBack
 	}
-	return p.record.put(w.Entry, w.since.orNow(), func() (disk.Stamp, error) {
+	if w.since = p.dated(w.since); was.Entry == w.Entry && p.lasting { // a repair begins no version
+		w.since = was.since
+	}
+	return p.record.put(w.Entry, w.since, func() (disk.Stamp, error) {
 		stamp, isNew := p.stampOfKnown, was.Name == "" && p.takesFreeName(from, w.Name)
 		var binned string
 		var err error
@@ -283,7 +281,7 @@ func (p *pass) makeFolder(ctx context.Context, w want) error {
 	if exists && p.record.get(w.Name).Name != "" {
 		return nil
 	}
-	return p.record.put(w.Entry, w.since.orNow(), func() (disk.Stamp, error) {
+	return p.record.put(w.Entry, cmp.Or(p.record.get(w.Name).since, p.dated(w.since)), func() (disk.Stamp, error) {
 		if exists {
 			return stamp, nil
 		} else if err := p.clearForFolder(ctx, name); err != nil {
@@ -296,7 +294,7 @@ func (p *pass) makeFolder(ctx context.Context, w want) error {
 	})
 }
 
-// clearForFolder takes a name from whatever has it. Without Delete, a file that the site has dropped must not go to the bin, where it would expire.
+// clearForFolder takes a name from whatever has it. Without Delete, a file that the site has dropped must not go to the bin, which may give way.
 func (p *pass) clearForFolder(ctx context.Context, name string) error {
 	if !p.Delete {
 		if err := cmp.Or(p.adopted(), p.record.forget(name)); err != nil {

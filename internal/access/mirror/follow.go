@@ -28,7 +28,6 @@ type followed struct {
 	edition edition.Edition
 	folder  edition.Folder
 	known   edition.Vector // the edition's, with the stamps that have been given up
-	current int64          // as NoteCurrent was last told
 }
 
 func (f followed) entries(name string) edition.Entries {
@@ -38,10 +37,8 @@ func (f followed) entries(name string) edition.Entries {
 func (f followed) at(name string) want {
 	entries := f.entries(name)
 	w := want{Entry: filelist.Entry{Name: name}}
-	for _, e := range entries {
-		if e.At >= w.since.Time {
-			w.since = Moment{e.Stamp, e.At}
-		}
+	if len(entries) > 0 {
+		w.since.Stamp = slices.MaxFunc(entries, func(a, b edition.Entry) int { return cmp.Compare(a.At, b.At) }).Stamp
 	}
 	content, sure := entries.Sure()
 	directory := f.edition.HasDirectory(edition.Path{Folder: f.folder, Name: strings.TrimSuffix(name, "/") + "/"})
@@ -88,18 +85,11 @@ func (c *Copy) Follow(e edition.Edition, f edition.Folder, givenUp ...edition.St
 	last, begun := c.goal.(followed)
 	next := followed{edition: e, folder: f, known: e.Vector().With(givenUp...)}
 	if !begun || last.folder != f || !e.Covers(last.edition.Vector()...) {
-		c.goal, c.noted, c.opened = nil, next, cmp.Or(c.opened, time.Now())
+		c.goal, c.opened = nil, cmp.Or(c.opened, time.Now())
 		c.aim(next, nil)
 		return
 	}
-	changed := next.changedSince(last.edition.Vector())
-	if len(changed) > 0 { // even if all is as it was, the history has a change to cover
-		c.resumes = true
-	} else if c.noted.edition.Covers(last.edition.Vector()...) {
-		next.current = c.noted.current
-		c.noted = next
-	}
-	c.aim(next, slices.Values(changed))
+	c.aim(next, slices.Values(next.changedSince(last.edition.Vector())))
 	if !slices.Equal(last.known, next.known) {
 		for name, change := range c.ahead {
 			if next.known.Covers(change.Stamp) {
@@ -181,22 +171,17 @@ func (c *Copy) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-news:
-			c.settleLosses()
 		case <-ticker.C:
-			c.tick(ctx)
+			c.tick()
 		}
 	}
 }
 
 // tick finds the work that no change of the goal brings.
-func (c *Copy) tick(ctx context.Context) {
+func (c *Copy) tick() {
 	now := time.Now()
 	c.retry(func(l *lack) bool { return !now.Before(l.until) })
 	c.sweep()
-	c.notePublished()
-	c.settleErasures(func(e Erasure) error { return c.carryOut(ctx, e) })
-	c.settleLosses()
-	c.StoreLapses(false)
 }
 
 // sweep looks at the next few of the copy's files, in case another program has changed them.

@@ -155,41 +155,15 @@ func FuzzVersion(f *testing.F) {
 	f.Add(Version{Entry: filelist.Entry{Name: "a b/c", Size: 1, Sum: filelist.Sum{1}}, Until: Moment{edition.Stamp{Count: 1}, 9}, End: Deleted, Place: "disk/" + BinFolder + "/2027-01-08/120000.000/a b/c"}.String())
 	f.Add("1 2 deleted 0 " + BinFolder + "/../../ - 0 a")
 	f.Fuzz(func(t *testing.T, line string) {
-		v, err := parseVersion(line)
+		v, err := ParseVersion(line)
 		if err != nil {
 			return
 		}
 		if v.Place != "" && (!filepath.IsLocal(v.Place) || !strings.Contains(filepath.Clean(v.Place), BinFolder+"/")) {
 			t.Errorf("%q lies at %q", line, v.Place)
 		}
-		if again, err := parseVersion(v.String()); err != nil || again.String() != v.String() {
+		if again, err := ParseVersion(v.String()); err != nil || again.String() != v.String() {
 			t.Errorf("%q is written as %q, and read as %q, %v", line, v, again, err)
-		}
-	})
-}
-
-// A follower's history that has broken off must not pass for a whole one, and only its mark says that a version is kept.
-func FuzzVersions(f *testing.F) {
-	line := Version{Entry: filelist.Entry{Name: "a b/c", Size: 1, Sum: filelist.Sum{1}}, Until: Moment{edition.Stamp{Count: 1}, 9}, End: Deleted}.String() + "\n"
-	whole := keptMark + line + lostMark + line + endOfVersions + "\n"
-	if versions, err := readVersions(strings.NewReader(whole)); len(versions) != 2 {
-		f.Fatalf("a whole history is read as %v, %v", versions, err)
-	}
-	f.Add(whole)
-	f.Add(keptMark + line)
-	f.Fuzz(func(t *testing.T, text string) {
-		versions, err := readVersions(strings.NewReader(text))
-		if err != nil {
-			return
-		}
-		lines := strings.Split(text, "\n")
-		if len(lines) <= len(versions) || strings.TrimSuffix(lines[len(versions)], "\r") != endOfVersions {
-			t.Fatalf("%q has no end after its %d versions", text, len(versions))
-		}
-		for i, v := range versions {
-			if v.Kept != strings.HasPrefix(lines[i], keptMark) {
-				t.Errorf("%q is kept: %v", lines[i], v.Kept)
-			}
 		}
 	})
 }

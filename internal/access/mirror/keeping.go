@@ -1,325 +1,237 @@
 package mirror
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/json"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
-	"fmt"
-	"io"
+	"io/fs"
 	"iter"
 	"maps"
-	"math"
-	"net"
-	"net/http"
-	"net/url"
 	"os"
+	"path"
+	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/web/server"
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/disk"
 )
 
-// The requests by which a first holder reads and erases a follower's history.
-//
-//	GET versions?path=PATH&at=TIME      a Version's line after "kept " or "lost " for each that stood then, and "end"
-//	GET .wick/part/NAME?FROM+SIZE+HASH  bytes of a version that such a reply has named as kept
-//	POST erasures?path=PATH&at=TIME     orders those that had ended by then to be erased; GET lists orders, and DELETE cancels
-const (
-	// HistoryPath begins the path of each of them. Nobody but the first holder may be answered.
-	HistoryPath   = "/.wick/history/"
-	historyPrefix = "/.wick/history" // which comes before the path of a part
-	versionsPath  = HistoryPath + "versions"
-	erasuresPath  = HistoryPath + "erasures"
+// This file has all that package history may read and change of a copy.
 
-	// extentHeader has the times at which the history begins and its last change came, and the span of what is erased.
-	extentHeader = "Wick-History"
-	// mostErasures bounds the orders that a follower stores.
-	mostErasures = 1000
-)
+// HasRecord reports whether the folder has been a copy of this Site.
+func (c *Copy) HasRecord() bool { return c.has(c.own(recordFile)) }
 
-// stands reports whether a version stood at a time.
-func (v Version) stands(at int64) bool {
-	return v.From.Time <= at && (v.End == Current || at < v.Until.Time)
+func (c *Copy) has(name string) bool {
+	_, err := os.Lstat(filepath.Join(c.Folder, name))
+	return err == nil
 }
 
-// versions goes through all that the copy knows a path, or what is under it, to have had. Place is set if it has the bytes.
-// For a current version that is its name.
-func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter.Seq[Version] {
+// Places returns the copy's top, as "", and the disks that are mounted in it, each with a final slash. Each has its own bin.
+func (c *Copy) Places() []string { return c.allPlaces() }
+
+// Versions goes through what the copy has and has had. A current version's Place is its name.
+// The present comes first, so a version that ends meanwhile is given twice, and not left out.
+func (c *Copy) Versions(ctx context.Context) (iter.Seq[Version], error) {
+	err := c.inRoot(func(root *os.Root) error { return c.adoptBin(ctx, root) })
 	return func(yield func(Version) bool) {
-		give := func(v Version) bool {
-			if !IsUnder(v.Name, top) && (v.Name != someDeleted && v.Name != anyFile || v.End != Unseen) || !pick(v) {
-				return true
-			}
-			if info, err := root.Lstat(v.Place); err != nil || !info.Mode().IsRegular() || info.Size() != v.Size {
-				v.Place = ""
-			}
-			return yield(v)
-		}
-		c.lock()
-		aimed := c.goal
-		c.mu.Unlock()
-		unnoted := c.unwatched(top, aimed)
-		if next, follows := aimed.(followed); follows { // a disk that takes no line must not hide what was missed
-			unnoted = append(unnoted, c.accountFor(next).lines...)
-		}
-		// The present comes first. A version that ends meanwhile is then given twice, and not left out.
-		for _, name := range c.record.names() {
-			had := c.record.get(name)
-			v := Version{Entry: had.Entry, From: had.since, End: Current, Place: name}
-			if aimed != nil {
-				if w := aimed.at(name); w.ends(had.Entry) {
-					v.Until, v.End, v.Place = w.since.orNow(), Replaced, ""
-				}
-			}
-			if had.Name != "" && !give(v) {
+		for had := range c.record.from("") {
+			if !yield(Version{Entry: had.Entry, From: had.since, End: Current, Place: had.Name}) {
 				return
 			}
 		}
-		for name := range namesIn(aimed) {
-			if w := aimed.at(name); w.live() && c.record.get(name).Entry != w.Entry && !give(Version{Entry: w.Entry, From: w.since, End: Current}) {
-				return
-			}
-		}
-		for _, v := range unnoted {
-			if !give(v) {
-				return
-			}
-		}
-		for v := range c.allEnded() {
-			if (!c.isOthers(v) || v.End == Unseen && c.record.get(v.Name).Name != "") && !give(v) {
-				return
-			}
-		}
-	}
+		c.allEnded()(yield)
+	}, err
 }
 
-func namesIn(g goal) iter.Seq[string] {
-	if g == nil {
-		return slices.Values([]string(nil))
-	}
-	return g.names()
-}
-
-// ServeHistory answers a request of the first holder whose path begins with HistoryPath.
-func (c *Copy) ServeHistory(w http.ResponseWriter, r *http.Request) { c.serveHistory(w, r, false) }
-
-// OwnSource returns the copy as a source of history for its own member, who may also erase at once.
-func (c *Copy) OwnSource() Source {
-	return Source{Dial: func(ctx context.Context) (net.Conn, error) {
-		ours, theirs := net.Pipe()
-		go server.ServeHTTP(context.WithoutCancel(ctx), theirs, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { c.serveHistory(w, r, true) }))
-		return ours, nil
-	}}
-}
-
-func (c *Copy) serveHistory(w http.ResponseWriter, r *http.Request, own bool) {
-	query, _ := url.ParseQuery(r.URL.RawQuery) // a part's is of another form
-	top := strings.Trim(query.Get("path"), "/")
-	err := errors.Join(c.Check(), c.loadOnce())
-	name, isPart := strings.CutPrefix(r.URL.Path, historyPrefix+filelist.PartPrefix)
-	switch {
-	case err != nil:
-	case isPart:
-		c.servePart(w, name, r.URL.RawQuery)
-	case r.URL.Path == versionsPath:
-		if err = c.writeVersions(r.Context(), w, top, query.Get("at")); err == nil {
-			_, _ = io.WriteString(w, endOfVersions+"\n") // the asker notices
-		}
-	case r.URL.Path != erasuresPath:
-		http.NotFound(w, r)
-	default:
-		switch {
-		case r.Method == http.MethodPost && own:
-			err = c.eraseNow(r.Context(), top)
-		case r.Method == http.MethodPost:
-			err = c.orderErasure(top, query.Get("at"), false)
-		case r.Method == http.MethodDelete:
-			err = c.cancelErasures(top)
-		}
-		if err == nil {
-			_ = json.NewEncoder(w).Encode(c.erasures()) // the asker notices
-		}
-	}
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	}
-}
-
-func (c *Copy) servePart(w http.ResponseWriter, name, query string) {
-	part, _ := filelist.ParsePart(query) // without a hash it finds nothing
-	file, err := c.Open(name, part.Sum)
-	if err != nil {
-		w.WriteHeader(http.StatusNotFound)
-		return
-	}
-	defer file.Close()
-	w.Header().Set("Content-Length", strconv.FormatInt(part.Size, 10))
-	_, _ = io.Copy(w, io.NewSectionReader(file, part.From, part.Size)) // a reply that is too short closes its connection
-}
-
-func (c *Copy) writeVersions(ctx context.Context, w http.ResponseWriter, top, at string) error {
+func (c *Copy) inRoot(do func(*os.Root) error) error {
 	root, err := os.OpenRoot(c.Folder)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	if err := c.adoptBin(ctx, root); err != nil {
+	if err := c.loadOnce(); err != nil {
 		return err
 	}
-	moment, undated := strconv.ParseInt(at, 10, 64)
-	expired := expiredUntil(root)
-	h, listed := &c.history, map[filelist.Sum]Version{}
-	h.mu.Lock()
-	began := max(h.orders.Began, time.Now().AddDate(0, 0, -BinDays).UnixMilli(), expired.UnixMilli())
-	w.Header().Set(extentHeader, fmt.Sprint(began, h.latest, h.orders.Erased.From, h.orders.Erased.Until))
-	h.mu.Unlock()
-	lines := bufio.NewWriter(w)
-	write := func(mark string, v Version) {
-		v.Place = ""
-		_, _ = lines.WriteString(mark + v.String() + "\n") // the asker misses the end
+	return do(root)
+}
+
+// HasDayBefore reports whether the ledger or a bin has anything from a day before some time's, by the machine's own clock.
+func (c *Copy) HasDayBefore(at time.Time) bool {
+	days := c.historyDays()
+	for _, place := range c.allPlaces() {
+		days = append(days, c.daysIn(place+BinFolder)...)
 	}
-	elsewhere := map[filelist.Sum][]Version{} // whose bytes may have gone to the bin under another name
-	for v := range c.versions(root, top, func(v Version) bool { return undated != nil || v.stands(moment) }) {
-		switch {
-		case v.Place != "" && v.End != Current && undated == nil:
-			listed[v.Sum] = v
-		case v.Place == "" && !v.IsFolder() && (v.Pending() || v.Size > 0 && len(c.record.namesOf(v.Sum)) == 0):
-			elsewhere[v.Sum] = append(elsewhere[v.Sum], v)
-			continue
-		}
-		write(keptMark, v)
+	return slices.ContainsFunc(days, at.After)
+}
+
+// OutOfStep returns the names at which a follower's copy may not be as its goal is, or whose content the goal does not know.
+// It reports false if there are more than most, or it cannot tell. It never waits for the disk.
+func (c *Copy) OutOfStep(most int) (names []string, known bool) {
+	c.lock()
+	defer c.mu.Unlock()
+	if !c.known || c.whole || len(c.backlog.files) > 0 || len(c.lacks)+len(c.doubted) > most {
+		return nil, false
 	}
-	for v := range c.versions(root, "", func(v Version) bool { return v.Place != "" && len(elsewhere[v.Sum]) > 0 }) {
-		if v.Place == "" {
-			continue
+	return slices.AppendSeq(slices.Collect(maps.Keys(c.lacks)), maps.Keys(c.doubted)), true
+}
+
+// Seen returns the changes that a follower's goal has. It never waits for the disk.
+func (c *Copy) Seen() edition.Vector {
+	c.lock()
+	defer c.mu.Unlock()
+	goal, _ := c.goal.(followed)
+	return goal.edition.Vector()
+}
+
+// Stranded returns the names that still have a version which has ended, each with whether its copying has failed, as on a full disk.
+// It reports false if the copy has yet to compare its names.
+func (c *Copy) Stranded() (failed map[string]bool, known bool) {
+	c.lock()
+	defer c.mu.Unlock()
+	failed = map[string]bool{}
+	for name, l := range c.lacks {
+		if had, w := c.record.get(name), c.goal.at(name); had.Name != "" && !had.IsFolder() && !w.leave && (w.gone || w.Entry != had.Entry) {
+			failed[name] = l.err != nil
 		}
-		for _, same := range elsewhere[v.Sum] {
-			write(keptMark, same)
-		}
-		listed[v.Sum], elsewhere[v.Sum] = v, nil
 	}
-	for _, lost := range elsewhere {
-		for _, v := range lost {
-			write(lostMark, v)
+	return failed, c.known && !c.whole
+}
+
+// Latest returns a time that no version began or ended after. It never waits for the disk.
+func (c *Copy) Latest() time.Time {
+	c.history.mu.Lock()
+	defer c.history.mu.Unlock()
+	return time.UnixMilli(c.history.latest)
+}
+
+// Redate has Run bring all later times back to one, since a clock that was ahead has given them.
+func (c *Copy) Redate(to time.Time) {
+	c.lock()
+	defer c.mu.Unlock()
+	c.redating = to.UnixMilli()
+	raise(c.woken)
+}
+
+// Store adds lines to the ledger, and then replaces the OrdersFile. Both are durable when it returns.
+func (c *Copy) Store(lines []Version, orders []byte) error {
+	return c.inRoot(func(root *os.Root) error {
+		c.history.writing.Lock()
+		defer c.history.writing.Unlock()
+		var text strings.Builder
+		for _, v := range lines {
+			text.WriteString(v.String() + "\n")
 		}
-	}
-	if undated == nil {
+		if err := root.MkdirAll(historyFolder, 0o777); err != nil {
+			return err
+		} else if name := dayFile(time.Now()); len(lines) > 0 {
+			if err := cmp.Or(appendTo(root, name, text.String()), syncFile(root, name)); err != nil {
+				return err
+			}
+		}
+		return cmp.Or(replace(root, OrdersFile, bytes.NewBuffer(orders)), disk.SyncDir(filepath.Join(c.Folder, historyFolder)))
+	})
+}
+
+// Erase removes the picked versions that have ended, with their lines. The line of a file that cannot be removed stays.
+func (c *Copy) Erase(pick func(Version) bool) error {
+	return c.inRoot(func(root *os.Root) (err error) {
+		gone := func(v Version) bool {
+			if !pick(v) {
+				return false
+			} else if v.Place == "" {
+				return true
+			} else if failed := eraseBinned(root, v.Place); failed != nil && !errors.Is(failed, fs.ErrNotExist) {
+				err = failed
+				return false
+			}
+			return true
+		}
+		h := &c.history
+		h.writing.Lock()
 		h.mu.Lock()
-		if h.listed == nil {
-			h.listed = listed
-		}
-		maps.Copy(h.listed, listed) // another restore may still be running
+		waiting := h.unwritten
 		h.mu.Unlock()
-	}
-	_ = lines.Flush()
-	return nil
-}
-
-const (
-	endOfVersions = "end"
-	keptMark      = "kept "
-	lostMark      = "lost "
-)
-
-// HasOrders reports whether any erasure depends on what NoteClaim is told.
-func (c *Copy) HasOrders() bool {
-	c.history.mu.Lock()
-	defer c.history.mu.Unlock()
-	return len(c.history.orders.Erasures) > 0
-}
-
-// erasures returns those that are yet to take effect, the earliest first.
-func (c *Copy) erasures() []Erasure {
-	c.history.mu.Lock()
-	defer c.history.mu.Unlock()
-	return c.history.claim.inForce(c.history.orders.Erasures)
-}
-
-// orderErasure counts the wait from the latest of three clocks: its own, the first holder's and the mesh's.
-func (c *Copy) orderErasure(top, at string, last bool) error {
-	c.lock()
-	failed := maps.Collect(c.failures)
-	c.mu.Unlock()
-	if err := c.checkBinned(top, slices.Collect(maps.Keys(failed))); err != nil { // any other is on its way there
-		return err
-	}
-	ended, _ := strconv.ParseInt(at, 10, 64) // without it, those that the follower has heard of go
-	h := &c.history
-	var refusal error
-	var e Erasure
-	now := time.Now().UTC().Truncate(time.Second)
-	c.believedTime()
-	given := now
-	for v := range c.allEnded() { // the clock may have been fast for some
-		if v.binnedAt().After(given) {
-			given = v.binnedAt()
-		}
-	}
-	err := c.changeOrders(func(o *orders) bool {
-		behind := max(time.UnixMilli(ended).Sub(now), h.claim.Behind, 0).Truncate(time.Minute)
-		e = Erasure{
-			Path: filelist.Escape(top), Ended: max(ended, h.latest), Given: given, Due: now.Add(behind).AddDate(0, 0, ErasureDays), Last: last,
-			Claim: h.claim.Version, Beaten: int(h.claim.Rank) + 1, Invitation: h.claim.Invitation, Token: rand.Text(),
-		}
-		switch {
-		case h.claim.Invitation == "":
-			refusal = errors.New("it has not yet caught up with the mesh")
-		case behind >= 24*time.Hour:
-			refusal = errors.New("its date is behind this router's or the mesh's: set the clock that is wrong")
-		case len(o.Erasures) == mostErasures:
-			refusal = fmt.Errorf("%d erasures are waiting already", mostErasures)
-		case !slices.ContainsFunc(o.Erasures, func(other Erasure) bool {
-			return other.Path == e.Path && other.Ended == e.Ended && other.Last == last && !h.claim.stays(other)
-		}):
-			o.Erasures = append(o.Erasures, e)
-			return true
-		}
-		return false
-	})
-	if err != nil { // the asker is told that it has failed
-		_ = c.changeOrders(func(o *orders) bool {
-			o.Erasures = slices.DeleteFunc(o.Erasures, func(other Erasure) bool { return other == e })
-			return true
-		})
-	}
-	return errors.Join(err, refusal)
-}
-
-// cancelErasures forgets those of a path and of all under it.
-func (c *Copy) cancelErasures(top string) error {
-	return c.changeOrders(func(o *orders) bool {
-		before := len(o.Erasures)
-		o.Erasures = slices.DeleteFunc(o.Erasures, func(e Erasure) bool { return IsUnder(e.Path, filelist.Escape(top)) })
-		return len(o.Erasures) < before
+		left := slices.DeleteFunc(slices.Clone(waiting), gone)
+		h.mu.Lock()
+		h.unwritten = append(left, h.unwritten[len(waiting):]...)
+		h.mu.Unlock()
+		h.writing.Unlock()
+		failed := c.rewriteLedger(root, func(v *Version) bool { return !gone(*v) })
+		return cmp.Or(err, failed, c.compact(root))
 	})
 }
 
-func (c *Copy) eraseNow(ctx context.Context, top string) error {
-	if err := c.carryOut(ctx, Erasure{Path: filelist.Escape(top), Ended: math.MaxInt64}); err != nil {
-		return err
+// compact rids the record of the names that the copy no longer has. One that runs leaves that to its next pass.
+func (c *Copy) compact(root *os.Root) error {
+	c.lock()
+	runs := c.goal != nil || c.Clock != nil
+	c.compacting = runs
+	raise(c.woken)
+	c.mu.Unlock()
+	if runs {
+		return nil
 	}
-	if err := c.checkBinned(top, c.record.names()); err != nil {
-		return err
-	}
-	return c.cancelErasures(top)
+	c.record.unfit = true
+	return c.rewrite(root)
 }
 
-// checkBinned fails if a version that has ended still lies at its name, where no erasure would find it.
-func (c *Copy) checkBinned(top string, names []string) error {
-	c.lock()
-	aimed := c.goal
-	c.mu.Unlock()
-	for _, name := range names {
-		if had := c.record.get(name); had.Name != "" && aimed != nil && IsUnder(name, top) && !had.IsFolder() && aimed.at(name).ends(had.Entry) {
-			return fmt.Errorf("an earlier version of %s has yet to reach its bin, as when its disk is full", name)
+// EraseCurrent removes the picked files and folders of a copy that does not run. It leaves any that the copy's own member has changed.
+func (c *Copy) EraseCurrent(pick func(Version) bool) error {
+	return c.inRoot(func(root *os.Root) (err error) {
+		for _, name := range slices.Backward(c.record.names()) { // so that a folder follows its files
+			had := c.record.get(name)
+			if !pick(Version{Entry: had.Entry, From: had.since, End: Current}) {
+				continue
+			} else if failed := removeUnchanged(root, had.Entry); failed != nil && !errors.Is(failed, fs.ErrNotExist) {
+				err = failed
+				continue
+			}
+			c.record.set(name, copied{})
+		}
+		for _, place := range c.allPlaces() { // nothing says which path an unfinished download was for
+			err = errors.Join(err, root.RemoveAll(place+partsFolder))
+		}
+		return errors.Join(err, c.compact(root))
+	})
+}
+
+func removeUnchanged(root *os.Root, e filelist.Entry) error {
+	if e.IsFolder() {
+		_ = root.Remove(e.Name) // unless something is left in it
+		return nil
+	}
+	if info, err := root.Lstat(e.Name); err != nil || !info.Mode().IsRegular() || info.Size() != e.Size {
+		return err
+	} else if found, err := hashOf(root, e.Name, e.Size); err != nil || found.Sum != e.Sum {
+		return err
+	}
+	return root.Remove(e.Name)
+}
+
+// OtherRecords returns when a mirror or another site's copy last wrote its record here, which it does after each change, and a hash of those records.
+func (c *Copy) OtherRecords() (last time.Time, sum func() string) {
+	entries, _ := os.ReadDir(filepath.Join(c.Folder, ownFolder)) // then it has no history either
+	own := path.Base(c.own(recordFile))
+	entries = slices.DeleteFunc(entries, func(e os.DirEntry) bool {
+		return !strings.HasPrefix(e.Name(), path.Base(recordFile)) || e.Name() == own || path.Ext(e.Name()) != ""
+	})
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
+			last = info.ModTime()
 		}
 	}
-	return nil
+	return last, func() string {
+		hash := sha256.New()
+		for _, entry := range entries {
+			text, _ := os.ReadFile(filepath.Join(c.Folder, ownFolder, entry.Name())) // then it counts as changed
+			hash.Write(text)
+		}
+		return hex.EncodeToString(hash.Sum(nil))
+	}
 }
-
-func (w want) ends(had filelist.Entry) bool { return !w.leave && (w.gone || w.Entry != had) }

@@ -233,13 +233,9 @@ func (p *pass) requestFor(parts []part, first bool) string {
 			files[i] = p.atSite(s.content)
 		}
 		return request(filelist.BundleURL(files), fields)
-	} else if p.fromHistory() {
-		return request(historyPrefix+filelist.ContentURL(p.atSite(s.content), s.from, s.to-s.from), fields)
 	}
 	return request(filelist.ContentURL(p.atSite(s.content), s.from, s.to-s.from), fields)
 }
-
-func (p *pass) fromHistory() bool { return p.mending != nil && p.mending.fromHistory }
 
 // atSite returns a content with a name that the site has for it.
 func (p *pass) atSite(c *content) filelist.Entry {
@@ -277,7 +273,7 @@ func (l *lane) next() []part {
 // take returns one part, or the whole files of a bundle. The caller holds the transfer's lock.
 func (l *lane) take() (parts []part) {
 	q, size, names := l.queue, int64(0), 0
-	many := len(q.waiting) >= leastBundled && !l.fromHistory()
+	many := len(q.waiting) >= leastBundled && (l.mending == nil || !l.mending.Singly)
 	fits := func(c *content) bool {
 		if l.helper != nil && (l.helper.failed || c.suspect) {
 			return false

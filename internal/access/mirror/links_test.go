@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"lanternwick.org/wick/internal/access/filelist"
 )
 
 func expectThroughLinks(t testing.TB, top string, want files) {
@@ -19,19 +21,15 @@ func expectThroughLinks(t testing.TB, top string, want files) {
 }
 
 func TestRestoringAPathBehindALinkChangesNoOtherPage(t *testing.T) {
-	for _, only := range []string{"current/harbour", "current"} {
-		onStage(t, func(s *stage) {
-			f, top := s.follower(""), s.TempDir()
-			then := s.put(files{"2026/harbour": "good", "current/harbour": "good"})
-			write(s, top, files{"2026/harbour": "bad", "2026/quay": "quay"})
-			must(s, os.Symlink("2026", filepath.Join(top, "current")))
-			r, err := Recall(s.Context(), f.remote(), only, then, 0)
-			must(s, err)
-			_, err = (&Copy{Folder: top}).Restore(s.Context(), []Source{f.remote()}, PastAt([]Recollection{r}, then), only)
-			must(s, err)
-			expectThroughLinks(s, top, files{"2026/harbour": "bad", "current/harbour": "good", "current/quay": "quay"})
-		})
-	}
+	onStage(t, func(s *stage) {
+		c := &Copy{Folder: s.TempDir()}
+		write(s, c.Folder, files{"2026/harbour": "bad", "2026/quay": "quay"})
+		must(s, os.Symlink("2026", filepath.Join(c.Folder, "current")))
+		good := s.first.keep("good")
+		_, err := c.Mend(s.Context(), []Source{s.first.Source}, Mending{Files: []filelist.Entry{{Name: "current/"}, {Name: "current/harbour", Size: good.Size, Sum: good.Sum}}})
+		must(s, err)
+		expectThroughLinks(s, c.Folder, files{"2026/harbour": "bad", "current/harbour": "good", "current/quay": "quay"})
+	})
 }
 
 func TestReplacingALinkedFolderTakesDownNoOtherPage(t *testing.T) {

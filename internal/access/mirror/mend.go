@@ -49,8 +49,8 @@ type Mending struct {
 	// Outdated reports whether the site has left a file's content behind. Any other file is the member's work, and stays,
 	// unless it is only the start of the site's. If Outdated is nil, all files may go.
 	Outdated func(filelist.Entry) bool
-
-	fromHistory bool
+	// Singly is for sources that give no bundles.
+	Singly bool
 }
 
 // Mend gives some paths the contents that the site has for them, and leaves the rest alone. What it replaces goes to the bin.

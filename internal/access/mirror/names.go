@@ -168,7 +168,7 @@ func (p *pass) respell(live, gone []want) error {
 			}
 		}
 		if p.record.get(e.Name).Name == "" {
-			if err := p.record.doubt(e, p.aimed.at(e.Name).since); err != nil {
+			if err := p.record.doubt(e, p.dated(p.aimed.at(e.Name).since)); err != nil {
 				return err
 			}
 		}

@@ -66,7 +66,6 @@ type pass struct {
 	aside       map[string]string // for each place, where files are set aside
 	batch       map[string]string // and where they are put in the bin
 	batchTime   time.Time
-	unjudged    []Version // have ended since the last flush
 	rounds      int
 	fromBacklog bool      // this round is
 	smallComing int       // contents
@@ -85,7 +84,7 @@ type pass struct {
 	reckon   bool  // the disk has lately been full
 	overflow error // of the write that found it so, if that was since the last pass began
 	leftOut  bool  // a file would not fit
-	cramped  bool  // but would without the bin
+	crowded  bool  // but would without the bin
 }
 
 func (p *pass) run(ctx context.Context) (err error) {
@@ -101,7 +100,7 @@ func (p *pass) run(ctx context.Context) (err error) {
 		}
 		p.shortage.note(err)
 		p.shortage.end(p.overflow != nil, p.leftOut, p.result.Fetched > fetched)
-		p.notePinch(pinch{p.cramped, len(p.shortage.unbinned)})
+		p.noteCramped(p.crowded || len(p.shortage.unbinned) > 0)
 		p.result.Received += p.meter.received.Load() - received
 	}()
 	release, err := p.open()
@@ -120,11 +119,7 @@ func (p *pass) run(ctx context.Context) (err error) {
 	if err == nil {
 		err = cmp.Or(p.adopted(), p.tidy())
 	}
-	flushed := p.flush()
-	if flushed == nil {
-		flushed = p.storeCoverage()
-	}
-	if err = cmp.Or(err, flushed); err != nil {
+	if err = cmp.Or(err, p.flush()); err != nil {
 		p.giveBack()
 	}
 	return cmp.Or(context.Cause(ctx), err, release())
@@ -150,9 +145,7 @@ func (p *pass) work(ctx context.Context) error {
 		if changed && p.lasting { // so that a small copy is whole when it says that it has the change
 			p.sweep()
 		}
-		round := p.takeDirty()
-		p.cover()
-		if err := p.compare(ctx, round); err != nil {
+		if err := cmp.Or(p.redate(), p.compare(ctx, p.takeDirty())); err != nil {
 			return err
 		}
 		for _, c := range p.finished.take() {
@@ -163,7 +156,10 @@ func (p *pass) work(ctx context.Context) error {
 		if err := cmp.Or(p.flush(), p.shortage.overflow); err != nil {
 			return err // after a full disk, the next pass makes room
 		}
-		if p.record.outdated() { // a pass may last for ever
+		p.lock()
+		p.record.unfit, p.compacting = p.record.unfit || p.compacting, false
+		p.mu.Unlock()
+		if p.record.unfit || p.record.outdated() { // a pass may last for ever
 			if err := p.reopenRecord(p.root); err != nil {
 				return err
 			}
@@ -182,10 +178,8 @@ func (p *pass) work(ctx context.Context) error {
 		case <-ticks:
 			if !p.isInPlace() {
 				return errMoved
-			} else if err := p.storeCoverage(); err != nil {
-				return err
 			}
-			p.tick(ctx)
+			p.tick()
 		}
 	}
 }
@@ -311,6 +305,9 @@ func (p *pass) flush() error {
 	p.lock()
 	for name, l := range p.settled {
 		delete(p.shortage.unbinned, name)
+		if delete(p.doubted, name); p.lasting && p.goal.at(name).leave {
+			p.doubted[name] = true
+		}
 		if p.lacks[name] == l && !p.dirty[name] {
 			delete(p.lacks, name)
 		}

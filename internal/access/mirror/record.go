@@ -29,8 +29,11 @@ const (
 	ownFolder = filelist.MirrorFolder
 	// ChangedFolder is where files that were changed in the copy are moved to.
 	ChangedFolder = ownFolder + "/changed"
-	// BinFolder is where the site's files are kept for a while once it has dropped or replaced them.
-	BinFolder     = ownFolder + "/bin"
+	// BinFolder is where the site's files are kept once it has dropped or replaced them.
+	BinFolder = ownFolder + "/bin"
+	// SealedFolder and OrdersFile are those of package history.
+	SealedFolder  = ownFolder + "/sealed"
+	OrdersFile    = historyFolder + "/orders.json"
 	historyFolder = ownFolder + "/history"
 	partsFolder   = ownFolder + "/parts"
 	wholeFolder   = ownFolder + "/whole"
@@ -78,14 +81,6 @@ func parseMoment(text string) (m Moment) {
 		run, _ := hex.DecodeString(fields[1])
 		copy(m.Stamp.Run[:], run)
 		m.Stamp.Count, _ = strconv.ParseUint(fields[2], 10, 64)
-	}
-	return m
-}
-
-// orNow gives an unknown time that of this machine.
-func (m Moment) orNow() Moment {
-	if m.Time == 0 {
-		m.Time = time.Now().UnixMilli()
 	}
 	return m
 }

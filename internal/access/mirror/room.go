@@ -34,7 +34,7 @@ type shortage struct {
 	at       time.Time       // of the last such write, or zero once all has fitted
 	stalls   int             // passes in a row that lacked room and gained nothing
 	mayHelp  bool            // the last pass lacked room that the next may find
-	unbinned map[string]bool // see pinch
+	unbinned map[string]bool // deleted files that had to stay at their names
 }
 
 func (s *shortage) leave(name string) {
@@ -152,7 +152,7 @@ func (p *pass) fitIn(place string, begun []*content, fits map[string]bool) {
 	cost := func(c *content) int64 { return weigh(c.Size) * int64(len(c.wants)) }
 	for _, c := range slices.SortedStableFunc(slices.Values(begun), func(a, b *content) int { return cmp.Compare(cost(a), cost(b)) }) {
 		if cost(c) > budget {
-			p.cramped = p.cramped || cost(c) <= budget+bin.kept
+			p.crowded = p.crowded || cost(c) <= budget+bin.kept
 			break
 		}
 		budget, need, takes, fits[c.path()] = budget-cost(c), need+cost(c)-(c.Size-c.missing.Load()), true, true
@@ -177,29 +177,31 @@ func (p *pass) emptyBin(bin survey, need int64) {
 		const note = "Some files were erased from this folder, because the disk needed the room and its member had agreed.\n"
 		_ = p.root.WriteFile(erasedFile, []byte(note), 0o666) // even an empty one tells
 	}
-	p.cramped = p.cramped || need > 0 && bin.kept >= need
+	p.crowded = p.crowded || need > 0 && bin.kept >= need
 }
 
 // A survey says how much room the bin of one place can make.
 type survey struct {
 	place   string
-	held    map[string]bool // the paths of a loss
 	forgone map[string]bool
 	all     bool // are forgone, since a mirror's member has asked for deletions
 	// The room that the forgone versions take, and that all others do.
 	spare, kept int64
 }
 
-func (s survey) givesWay(v binnedFile) bool { return (s.all || s.forgone[v.path]) && !s.held[v.path] }
+func (s survey) givesWay(v binnedFile) bool { return s.all || s.forgone[v.path] }
 
 func (p *pass) surveyBin(place string) survey {
-	s := survey{place: place, held: p.heldPaths(p.unconfirmed()), forgone: p.forgone(), all: p.Delete && !p.lasting && p.found == nil}
+	s := survey{place: place, forgone: p.forgone(), all: p.Delete && !p.lasting && p.found == nil}
 	for v := range p.binned(place) {
 		if weight := weigh(v.info.Size()); s.givesWay(v) {
 			s.spare += weight
 		} else {
 			s.kept += weight
 		}
+	}
+	for size := range p.sealedIn(place) {
+		s.kept += weigh(size)
 	}
 	return s
 }
@@ -238,4 +240,38 @@ func (p *pass) truncate(name string, size int64) error {
 		err = file.Truncate(size)
 	}
 	return errors.Join(err, file.Close())
+}
+
+// forgone returns where those versions lie that the first holder's member has agreed to do without.
+func (c *Copy) forgone() map[string]bool {
+	c.lock()
+	goal, follows := c.goal.(followed)
+	c.mu.Unlock()
+	if !follows {
+		return nil
+	}
+	paths := map[string]bool{}
+	for v := range c.allEnded() {
+		if v.Place != "" && v.Until.Stamp.Count > 0 && goal.edition.LossAccepted(goal.folder, v.Until.Stamp) {
+			paths[v.Place] = true
+		}
+	}
+	return paths
+}
+
+// Cramped reports whether the copy lacks changes that would fit if its bin gave way. It never waits for the disk.
+func (c *Copy) Cramped() bool {
+	c.lock()
+	defer c.mu.Unlock()
+	return c.cramped
+}
+
+func (c *Copy) noteCramped(now bool) {
+	c.lock()
+	changed := c.cramped != now
+	c.cramped = now
+	c.mu.Unlock()
+	if changed {
+		c.notify()
+	}
 }

@@ -46,14 +46,13 @@ func TestAFullFollowerTakesChangesAndRecoversOnceTheSiteFits(t *testing.T) {
 		}
 		s.delete("old")
 		f.expect(files{"page": "2"})
-		to := s.TempDir()
-		if s.restore(then, to); read(s, to)["old"] != bulk("old", 4) || !f.Report().Cramped {
-			s.Errorf("the bin has given way unasked, or nobody is asked: %+v", f.Report())
+		if s.expectPast(then, files{"old": bulk("old", 4), "page": "2"}); !f.Cramped() {
+			s.Error("nobody is asked")
 		}
 		s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
 		time.Sleep(time.Minute)
-		if f.Report() != (Report{}) {
-			s.Errorf("%+v", f.Report())
+		if f.Cramped() {
+			s.Error("it still asks")
 		}
 		f.expect(files{"new": bulk("new", 4), "page": "2"})
 		if _, err := os.Stat(filepath.Join(f.Folder, erasedFile)); err != nil {
@@ -75,7 +74,7 @@ func TestABinKeepsAReplacedFileOnAFullDiskUntilALaterConfirmation(t *testing.T) 
 		s.put(files{"new": bulk("new", 4)})
 		time.Sleep(2 * time.Minute)
 		s.expectPast(then, site)
-		if !f.Report().Cramped {
+		if !f.Cramped() {
 			s.Error("nobody is asked")
 		}
 		s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
@@ -102,8 +101,8 @@ func TestALargeLossGivesWayToNothingUntilItIsConfirmed(t *testing.T) {
 			s.delete("a", "d/b", "e/c")
 			s.put(files{"film": bulk("film", 1)})
 			s.expectPast(then, site)
-			if f.Report().Lost != 3 {
-				s.Errorf("%+v", f.Report())
+			if !f.Cramped() {
+				s.Error("nobody is asked")
 			}
 			if !inodes {
 				s.change(func(h *edition.Holder) { h.AcceptLosses(0) })
@@ -153,11 +152,6 @@ func TestAMirrorFillsADiskThatIsMountedInItsFolder(t *testing.T) {
 	if inner := read(t, filepath.Join(s.copy, "scans", BinFolder)); len(inner) != 2 || m.Bin().Files != 3 || len(m.Changed()) != 1 {
 		t.Errorf("its own bin has %q, of %+v, and %q are set aside", inner, m.Bin(), m.Changed())
 	}
-	write(t, s.copy, files{"scans/" + daysAgo(BinDays+1) + "due": "due"})
-	Expire(s.copy)
-	if m.Bin().Files != 3 {
-		t.Errorf("after 30 days: %+v", m.Bin())
-	}
 }
 
 func TestAConfirmedBinGivesWayOldestFirstAndOnlyToWhatFits(t *testing.T) {
@@ -183,42 +177,6 @@ func TestAConfirmedBinGivesWayOldestFirstAndOnlyToWhatFits(t *testing.T) {
 	})
 }
 
-func TestNoErasureSucceedsWhileAFullDiskKeepsTheTextAtItsName(t *testing.T) {
-	if !isolate.Test(t) {
-		return
-	}
-	onStage(t, func(s *stage) {
-		f := s.follower(filepath.Join(mountDisk(s.T, s.TempDir(), "size=6m"), "copy"))
-		s.put(files{"diary": bulk("old", 4)})
-		s.put(files{"diary": bulk("new", 4)})
-		f.expect(files{"diary": bulk("old", 4)})
-		for _, source := range []Source{f.remote(), f.OwnSource()} {
-			if _, err := Erase(s.Context(), source, "diary", time.Now()); err == nil {
-				s.Errorf("%q reports success", source.Name)
-			}
-		}
-	})
-}
-
-func TestAStoppedCopyIsUnsureOfTheTimeSinceItHasLackedAFile(t *testing.T) {
-	if !isolate.Test(t) {
-		return
-	}
-	onStage(t, func(s *stage) {
-		f := s.follower(filepath.Join(mountDisk(s.T, s.TempDir(), "size=6m"), "copy"))
-		before := s.put(files{"film": bulk("old", 4)})
-		after := s.put(files{"film": bulk("new", 4)})
-		s.put(files{"page": "1"})
-		f.stop()
-		for _, at := range []time.Time{before, after} {
-			r, err := Recall(s.Context(), (&Copy{Folder: f.Folder, Site: f.Site}).OwnSource(), "", at, 0)
-			if past := PastAt([]Recollection{r}, at); err != nil || (len(past.Unsure) > 0) != at.Equal(after) {
-				s.Errorf("at %v it has %+v, %v", at, past, err)
-			}
-		}
-	})
-}
-
 func filesLeft(t *testing.T, top string) int {
 	var figures unix.Statfs_t
 	must(t, unix.Statfs(top, &figures))
@@ -238,4 +196,19 @@ func TestAMirrorReplacesASiteThatFitsItsDiskOnlyOnce(t *testing.T) {
 		s.sync(s.deleting())
 		s.expect(read(t, s.site.Path))
 	}
+}
+
+func TestAFullDiskStrandsAVersionAtItsName(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	onStage(t, func(s *stage) {
+		f := s.follower(filepath.Join(mountDisk(s.T, s.TempDir(), "size=6m"), "copy"))
+		s.put(files{"diary": bulk("old", 4), "page": "1"})
+		s.put(files{"diary": bulk("new", 4)})
+		stranded, _ := f.Stranded()
+		if lacking, known := f.OutOfStep(9); !known || fmt.Sprint(lacking, stranded) != "[diary] map[diary:true]" {
+			s.Errorf("%q are out of step, and %v stranded", lacking, stranded)
+		}
+	})
 }

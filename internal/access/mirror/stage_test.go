@@ -32,7 +32,7 @@ type stage struct {
 
 func onStage(t *testing.T, play func(*stage)) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(time.Date(2036, 1, 1, 12, 0, 0, 0, time.UTC))) // no bin expires by a clock that was never set
+		time.Sleep(time.Until(time.Date(2036, 1, 1, 12, 0, 0, 0, time.UTC)))
 		s := &stage{T: t}
 		s.first = s.origin("first")
 		s.holder.Begin(edition.Run{1})
@@ -134,6 +134,7 @@ type follower struct {
 	*Copy
 	stage *stage
 	away  bool
+	ahead atomic.Int64 // its clock
 	stop  func()
 }
 
@@ -151,10 +152,9 @@ func (s *stage) follower(folder string) *follower {
 
 // start forgets all that was only in memory.
 func (f *follower) start() {
-	c := &Copy{Folder: f.Folder, Site: "site", Delete: true, swept: f.swept}
+	c := &Copy{Folder: f.Folder, Site: "site", Delete: true, swept: f.swept, Clock: func() time.Time { return time.Now().Add(time.Duration(f.ahead.Load())) }}
 	c.Sources([]Source{f.stage.first.Source})
 	c.Follow(f.stage.holder.Edition(), 0)
-	c.NoteClaim(Standing{Version: 1, Invitation: "first"})
 	ctx, cancel := context.WithCancel(f.stage.Context())
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(ctx) })
@@ -165,18 +165,6 @@ func (f *follower) start() {
 func (f *follower) restart() {
 	f.stop()
 	f.start()
-}
-
-// skip lets days pass while the follower is off.
-func (f *follower) skip(days int) {
-	f.stop()
-	for range days {
-		Expire(f.Folder) // as its router would
-		time.Sleep(24 * time.Hour)
-	}
-	f.start()
-	Expire(f.Folder)
-	time.Sleep(2 * defaultPoll)
 }
 
 func (f *follower) expect(want files) {
@@ -191,13 +179,4 @@ func (f *follower) expectBin(want ...string) {
 	f.stage.Helper()
 	synctest.Wait()
 	(&scene{T: f.stage.T, copy: f.Folder}).expectBin(want...)
-}
-
-// remote is the follower as its first holder reaches it.
-func (f *follower) remote() Source {
-	return Source{Name: f.Folder, Dial: func(context.Context) (net.Conn, error) {
-		ours, theirs := net.Pipe()
-		go server.ServeHTTP(f.stage.Context(), theirs, http.HandlerFunc(f.ServeHistory))
-		return ours, nil
-	}}
 }

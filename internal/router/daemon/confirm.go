@@ -3,8 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-
-	"lanternwick.org/wick/internal/access/mirror"
 )
 
 // A publishedFolder is one that this router's member publishes, or a follower's copy.
@@ -36,10 +34,6 @@ func (d *Daemon) Confirm(ctx context.Context, path string) (wasHeld bool, err er
 		changed := false
 		if f.isOwn() {
 			if changed, err = f.files.Confirm(ctx); err != nil {
-				return false, err
-			}
-			waited, err := (&mirror.Copy{Folder: path}).ConfirmLosses()
-			if changed = changed || waited; err != nil {
 				return false, err
 			}
 		}

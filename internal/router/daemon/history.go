@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
@@ -36,50 +38,20 @@ func (d *Daemon) heldFolder(path string) (publishedFolder, error) {
 	return slices.MinFunc(folders, func(a, b publishedFolder) int { return int(a.Port) - int(b.Port) }), nil
 }
 
-// ownCopy returns the copy at a path that the router keeps in step, whether or not it serves that, or nil.
-func (d *Daemon) ownCopy(path string) (_ *mirror.Copy, follows bool) {
-	d.engine.Lock()
-	defer d.engine.Unlock()
-	for _, f := range d.state.Follows {
-		for _, copied := range f.Copies() {
-			if s := d.sites[f.Link.Block]; copied.Folder == path && s != nil {
-				return s.Copy(copied.At()), true
-			} else if copied.Folder == path {
-				return nil, true
-			}
-		}
-	}
-	return nil, false
-}
-
-// A history is that of a first holder's folder, or of all that a block has unpublished.
-type history struct {
-	site    *holders.Site
-	keepers func() []mirror.Source
-	// settle gives followers a moment to take the latest changes, and names any that is of no use without them.
-	settle  func(context.Context) []string
-	doubted func() []string
-}
-
-func (d *Daemon) historyAt(path string) (history, error) {
-	block, err := claim.ParseHost(path)
-	if err != nil {
-		f, err := d.heldFolder(path)
-		if err != nil {
-			return history{}, err
-		}
-		return history{f.site, func() []mirror.Source { return f.site.Sources(f.At()) }, f.settle, f.doubted}, nil
-	}
+// siteAt returns the one with a host name, or nil if the router neither holds nor follows it just now.
+func (d *Daemon) siteAt(host string) *holders.Site {
+	block, _ := claim.ParseHost(host) // no site has the zero address
 	d.engine.Lock()
 	defer d.engine.Unlock()
 	s := d.sites[block]
 	if s == nil {
-		return history{}, errors.New("the router does not hold that site just now: \"wick status\" says why")
+		return nil
 	}
-	return history{s.Site, s.Remains, func(ctx context.Context) []string {
-		return awaitFollowers(ctx, s.Site, func(h control.Holder) bool { return h.HasLinks })
-	}, func() []string { return nil }}, nil
+	d.startSite(s)
+	return s.Site
 }
+
+var errNotHeld = errors.New("the router does not hold that site just now: \"wick status\" says why")
 
 func (d *Daemon) clockBehind() (_ time.Duration, unvouched bool) {
 	d.engine.Lock()
@@ -88,77 +60,75 @@ func (d *Daemon) clockBehind() (_ time.Duration, unvouched bool) {
 	return time.Duration(seconds) * time.Second, !vouched
 }
 
-func (f publishedFolder) settle(ctx context.Context) []string {
+// awaitFollowers gives those that are there a moment to take the latest changes.
+func awaitFollowers(ctx context.Context, s *holders.Site) {
 	ctx, cancel := context.WithTimeout(ctx, changeWait)
 	defer cancel()
-	_ = f.files.Scan(ctx) // a folder that cannot be read has no changes
-	awaitFollowers(ctx, f.site, func(h control.Holder) bool { return h.InStep })
-	return nil
-}
-
-// awaitFollowers gives those that are there a moment to become ready, and names the rest.
-func awaitFollowers(ctx context.Context, s *holders.Site, ready func(control.Holder) bool) (lagging []string) {
-	ctx, cancel := context.WithTimeout(ctx, changeWait)
-	defer cancel()
-	for {
-		lagging = nil
-		for _, h := range s.Followers(ctx) {
-			if h.IsUp() && !ready(h) {
-				lagging = append(lagging, h.Name)
-			}
-		}
-		if lagging == nil || !sleep(ctx, askAgain) {
-			return lagging
-		}
+	for slices.ContainsFunc(s.Followers(ctx), func(h control.Holder) bool { return h.IsUp() && !h.InStep }) && sleep(ctx, askAgain) {
 	}
 }
 
 // Keepers implements control.Historian.
-func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keepers, _ error) {
-	if c, follows := d.ownCopy(path); c != nil {
+func (d *Daemon) Keepers(ctx context.Context, host string) (found control.Keepers, _ error) {
+	s := d.siteAt(host)
+	if s == nil {
+		return found, errNotHeld
+	} else if s.History() != nil {
 		return control.Keepers{Present: []string{""}}, nil
-	} else if follows {
-		return found, nil
 	}
-	f, err := d.historyAt(path)
-	if err != nil {
-		return found, err
-	}
-	if b := (siteRouter{d}).State().BlockAt(f.site.Block); b != nil {
+	if b := (siteRouter{d}).State().BlockAt(s.Block); b != nil {
 		for _, h := range b.Holders {
 			if h.Joined() {
 				found.Absent = append(found.Absent, h.Name)
 			}
 		}
 	}
-	for began := time.Now(); len(found.Absent) > 0 && len(f.keepers()) == 0 && time.Since(began) < keeperWait; {
+	for began := time.Now(); len(found.Absent) > 0 && len(s.Keepers()) == 0 && time.Since(began) < keeperWait; {
 		if !sleep(ctx, askAgain) {
 			return found, ctx.Err()
 		}
 	}
-	lagging := f.settle(ctx)
-	for _, source := range f.keepers() {
-		if !slices.Contains(lagging, source.Name) {
-			found.Present = append(found.Present, source.Name)
-		}
+	folders := d.foldersThat(func(f *service) bool { return f.site == s })
+	scanning, cancel := context.WithTimeout(ctx, changeWait)
+	defer cancel()
+	for _, f := range folders {
+		_ = f.files.Scan(scanning) // a folder that cannot be read has no changes
 	}
-	found.Doubted, found.ClockOffset, found.OffsetSince = f.doubted(), f.site.ClockOffset(), f.site.DatesSince()
+	awaitFollowers(scanning, s)
+	for _, source := range s.Keepers() {
+		found.Present = append(found.Present, source.Name)
+	}
 	found.Absent = slices.DeleteFunc(found.Absent, func(name string) bool { return slices.Contains(found.Present, name) })
-	return found, nil
+	found.Doubted = map[string][]string{}
+	for _, f := range folders {
+		found.Doubted[string(s.HistoryOf(f.Folder))] = f.doubted()
+	}
+	seen, err := s.Holder().Edition().Vector().MarshalText()
+	found.Seen = string(seen)
+	return found, err
 }
 
 // DialKeeper implements control.Historian.
-func (d *Daemon) DialKeeper(ctx context.Context, path, name string) (net.Conn, error) {
-	if c, _ := d.ownCopy(path); c != nil {
-		return c.OwnSource().Dial(ctx)
+func (d *Daemon) DialKeeper(ctx context.Context, hostOrPath, name string) (net.Conn, error) {
+	var keepers func() []mirror.Source
+	switch s := d.siteAt(hostOrPath); {
+	case filepath.IsAbs(hostOrPath):
+		f, err := d.heldFolder(hostOrPath)
+		if err != nil {
+			return nil, err
+		}
+		keepers = func() []mirror.Source { return f.site.Sources(f.At()) }
+	case s == nil:
+		return nil, errNotHeld
+	case s.History() != nil:
+		return s.History().Own().Dial(ctx)
+	case name == "":
+		return history.SourceFor(history.OrderBook(s.ChangeOrders)).Dial(ctx)
+	default:
+		keepers = s.Keepers
 	}
-	f, err := d.historyAt(path)
-	if err != nil {
-		return nil, err
-	}
-	err = fmt.Errorf("the second router %s is out of reach", name)
 	for began := time.Now(); time.Since(began) < keeperWait; { // one that has just restarted is soon met again
-		sources := f.keepers()
+		sources := keepers()
 		if at := slices.IndexFunc(sources, func(s mirror.Source) bool { return s.Name == name }); at >= 0 {
 			if conn, failed := sources[at].Dial(ctx); failed == nil {
 				return conn, nil
@@ -168,7 +138,7 @@ func (d *Daemon) DialKeeper(ctx context.Context, path, name string) (net.Conn, e
 			break
 		}
 	}
-	return nil, err
+	return nil, fmt.Errorf("the second router %s is out of reach", name)
 }
 
 // Mending implements control.Historian.

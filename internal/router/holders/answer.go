@@ -7,11 +7,9 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
@@ -50,8 +48,8 @@ func (s *Site) Answer(conn net.Conn, link claim.Link) {
 	switch {
 	case g.Files != home.Port{}:
 		s.serveFiles(conn, &g, under)
-	case g.Remains:
-		s.serveRemains(conn, &g, under)
+	case g.History:
+		s.serveHistory(conn, &g, under)
 	case g.Collect:
 		s.serveSpool(conn, &g)
 	case g.Call:
@@ -143,12 +141,10 @@ func (s *Site) followers(v *view) []home.Key {
 func (s *Site) serveFiles(conn net.Conn, g *greeting, under claim.Claim) {
 	_ = conn.SetDeadline(time.Time{}) // if that fails, so does the first read
 	server.ServeVisitor(conn, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		files, c := s.Files(s.Block)[g.Files], (*s.copies.Load())[g.Files]
+		files := s.Files(s.Block)[g.Files]
 		switch b := s.block(); {
 		case b == nil || b.Claim != under:
 			panic(http.ErrAbortHandler)
-		case c != nil && g.Key == s.view().Leader.Key && strings.HasPrefix(r.URL.Path, mirror.HistoryPath):
-			c.ServeHistory(w, r)
 		case files != nil:
 			files.ServeHolder(announcing(w, r, conn), r)
 		default:

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/edition"
@@ -34,7 +33,7 @@ type replica struct {
 type reached struct {
 	mirror.Status
 	goal   edition.Vector
-	report mirror.Report
+	report report
 	copied bool // it has had some version of every file that its disk can take
 }
 
@@ -43,6 +42,7 @@ func (r *reached) whole() bool { return r.Read && r.Lacking == 0 && r.Err == nil
 // Offer tells a follower which folders there are. It waits for nothing, and does not call the Router.
 func (s *Site) Offer(f *home.Following) {
 	old, copies := *s.copies.Load(), map[home.Port]*replica{}
+	var running []*mirror.Copy
 	for _, folder := range f.Offer.Folders() {
 		c := old[folder.Files]
 		if c == nil || c.id != IDOf(folder) || c.Folder != f.Place(folder) {
@@ -53,8 +53,9 @@ func (s *Site) Offer(f *home.Following) {
 			}
 			c.reached.Store(&reached{})
 		}
-		copies[folder.Files] = c
+		copies[folder.Files], running = c, append(running, c.Copy)
 	}
+	s.keeper.Follow(running...)
 	s.copies.Store(&copies)
 }
 
@@ -70,26 +71,16 @@ func (s *Site) Copy(port home.Port) *mirror.Copy {
 func (s *Site) keepCopy(ctx context.Context, c *replica) {
 	var work sync.WaitGroup
 	defer work.Wait()
-	work.Go(func() {
-		if c.Run(ctx); s.running.Err() != nil { // or else the remains may be writing there already
-			c.StoreLapses(true)
-		}
-	})
-	for ctx.Err() == nil {
-		news, v, last := s.news.rung(), s.view(), c.reached.Load()
-		if p := s.present(); p != nil {
-			if m := p.first(); m != nil && m.merged.Load() {
-				c.NoteCurrent(m.heard().Seen, *m.heardAt.Load())
-				c.noteLapses(m)
-			}
-		}
-		c.NoteClaim(s.standing(ctx))
-		c.NoteTimed(v.timedAfter, v.timed)
+	work.Go(func() { c.Run(ctx) })
+	for touch := new(contact); ctx.Err() == nil; {
+		news, word := s.news.rung(), s.firstsWord()
+		v, last := s.view(), c.reached.Load()
 		c.Sources(s.Sources(c.id.Port))
 		// A copy takes its first goal only once the first holder has judged what this router has brought.
 		if v.hasScanned(c.id) && (last.goal != nil || !v.Foreign || !s.meetsFirst()) {
 			c.Follow(v.Edition(), folderAt(c.id.Port), v.Adopted...)
-			now := &reached{c.Status(), v.vector(), c.Report(), last.copied}
+			s.keeper.Note(c.Copy, s.sight(c, word, v, touch))
+			now := &reached{c.Status(), v.vector(), s.reportOn(c), last.copied}
 			now.copied = now.copied || now.Read && now.Lacking-now.Unfit <= v.changing()
 			c.reached.Store(now)
 			s.noteCopied()
@@ -102,12 +93,7 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 			}
 		}
 		pause(ctx, tellEvery/2, nil)
-		var again <-chan time.Time
-		if c.HasOrders() { // a newer claim is no news by itself
-			again = time.After(lookEvery)
-		}
 		select {
-		case <-again:
 		case <-news:
 		case <-c.moved:
 		case <-ctx.Done():

@@ -38,16 +38,11 @@ func (s *Site) keepFolders() {
 		}
 		if v := s.view(); s.first() && (len(s.followers(v)) > 0 || v.Restored || v.Behind() || len(v.vector()) > 0) {
 			offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
-			for _, l := range v.Lapses {
-				if !slices.ContainsFunc(offered, func(f home.Folder) bool { return f.Files == l.Port }) {
-					wanted[l.Port] = func(context.Context) { s.beginLapse(l.Port) }
-				}
-			}
 			for _, f := range offered {
 				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil && (len(s.followers(v)) > 0 || v.awaitsList(f.Files) || v.Behind()) {
 					wanted[w] = func(ctx context.Context) { s.watch(ctx, w) }
 				} else if w.files != nil {
-					wanted[w.files] = func(ctx context.Context) { s.beginLapse(f.Files); keepGlancing(ctx, w.files) }
+					wanted[w.files] = func(ctx context.Context) { keepGlancing(ctx, w.files) }
 				}
 			}
 		}
@@ -82,9 +77,6 @@ func (s *Site) watch(ctx context.Context, w watched) {
 		for asked := s.rescans.Load() + 1; asked != done && ctx.Err() == nil; {
 			err := w.files.Scan(ctx)
 			walked := err == nil || errors.Is(err, folder.ErrUnfinished)
-			if walked {
-				s.endLapse(w.id.Port)
-			}
 			if walked && !s.view().hasScanned(w.id) && !isAway(w.files) {
 				s.change(func(v *view) { v.Scanned = withFolder(v.Scanned, w.id) })
 			}
@@ -176,11 +168,14 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 	if s.view().Unconfirmed() && s.present() == nil {
 		return false, errors.New("the router has yet to catch up with the mesh, which may tell of later files: try again once a friend is up")
 	} else if s.first() {
-		wasHeld = s.waiveArbiters() || s.LacksChanges() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && (r.Lost > 0 || r.Cramped) })
+		cramped := slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Cramped })
+		wasHeld = s.waiveArbiters() || s.LacksChanges() || cramped
 		s.change(func(v *view) {
 			v.SetUnconfirmed(false)
 			v.Recalling, v.Known = false, nil
-			v.AcceptLosses(folderAt(port))
+			if cramped { // or else the member has not been asked, and has agreed to no erasure
+				v.AcceptLosses(folderAt(port))
+			}
 			v.Mirrors.Numbers = upgrade.GiveUp(v.Mirrors.Numbers, port)
 			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil
 		})

@@ -84,11 +84,10 @@ func (s *Site) takeInAsFirst(m *meeting, got *message) (merged bool, err error) 
 
 func (s *Site) takeInAsFollower(m *meeting, got *message) (merged bool, err error) {
 	e := s.change(func(v *view) {
-		v.compareClocks(got.Clock, got.Position.Seen)
 		merged, err = v.hearHolder(m, got.Position, got.difference)
 	}).Edition()
-	if got.Clock != nil {
-		m.ahead.Store(new(time.Until(time.Unix(got.Clock.Now, 0))))
+	if got.Orders != "" && m.withFirst {
+		s.keeper.Repeat(parseOrders(got.Orders))
 	}
 	if got.Differs {
 		s.seeNow(s.running)

@@ -36,11 +36,10 @@ type meeting struct {
 
 	told     atomic.Pointer[position] // nil until the other holder's first message has been taken in
 	heardAt  atomic.Pointer[time.Time]
-	ahead    atomic.Pointer[time.Duration] // how much later a first holder's times are than this machine's
-	merged   atomic.Bool                   // this holder has had all that the other has told of
-	diverged atomic.Bool                   // a follower owes its whole edition
-	pinged   atomic.Bool                   // it owes a message
-	scanned  atomic.Pointer[position]      // has the answer to a Check that a first holder owes
+	merged   atomic.Bool              // this holder has had all that the other has told of
+	diverged atomic.Bool              // a follower owes its whole edition
+	pinged   atomic.Bool              // it owes a message
+	scanned  atomic.Pointer[position] // has the answer to a Check that a first holder owes
 }
 
 // heard returns the other holder's position, which is zero before it has told one.

@@ -49,7 +49,7 @@ func (s *Site) PutBack() {
 			v.await(followers)
 		}
 	})
-	s.rescans.Add(1) // which ends the lapse
+	s.rescans.Add(1)
 	s.Notify()
 }
 
@@ -61,7 +61,6 @@ func (v *view) putBack() {
 		v.Covered = covered{}
 	}
 	v.PutBack()
-	v.loseTime()
 	v.SetUnconfirmed(true)
 }
 
@@ -126,9 +125,9 @@ func (s *Site) AwaitConfirmed(ctx context.Context) {
 
 // hearFriends gives a first holder's friends time to bring back the followers that its directory knows nothing of.
 func (s *Site) hearFriends(p *period) {
-	for s.view().asksFriends && p.Err() == nil {
+	for !s.view().vouches && p.Err() == nil {
 		if s.HeardFriends() || time.Since(p.began) >= longestLag {
-			s.change(func(v *view) { v.asksFriends = false })
+			s.change(func(v *view) { v.asksFriends, v.vouches = false, true })
 		}
 		pause(p, tellEvery, nil)
 	}

@@ -56,6 +56,9 @@ func (s *Site) lead(v *view, b *home.Block) {
 		v.Retire(namesOf(remaining))
 		v.Unlisted = nil
 	}
+	if reclaimed && len(remaining) == 0 { // a thief may have given those
+		v.SetMemo(ordersMemo, "")
+	}
 	if v.Upgraded {
 		v.Upgraded, v.Unmet = false, remaining
 	}

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
@@ -80,7 +81,7 @@ type Site struct {
 	shown      atomic.Pointer[edition.Vector] // a first holder's Published
 	period     atomic.Pointer[period]
 	copies     atomic.Pointer[map[home.Port]*replica]
-	remaining  sync.Mutex         // is held while the remains are used
+	keeper     *history.Keeper    // a follower's
 	reading    singleflight.Group // of the copies for a status, so that a stalled disk holds one thread
 
 	sharing sync.Mutex // guards links, and comes before changing
@@ -103,6 +104,9 @@ func New(ctx context.Context, config Config) *Site {
 		called: make(chan struct{}, 1), reposted: make(chan struct{}, 1),
 	}
 	s.copies.Store(&map[home.Port]*replica{})
+	if !s.first() {
+		s.keeper = s.newKeeper()
+	}
 	return s
 }
 
@@ -116,6 +120,9 @@ func (s *Site) Run() {
 	defer work.Wait()
 	work.Go(s.keepSaved)
 	work.Go(s.keepFolders)
+	if !s.first() {
+		work.Go(func() { s.keeper.Run(s.running) })
+	}
 	for s.running.Err() == nil {
 		inTouch, err := s.InTouch(s.running)
 		if err != nil {
@@ -154,7 +161,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 		}
 		v.LoseTouch()
 		v.showNoEarlier()
-		v.watching, v.tally = false, tally{outvoted: !s.first()}
+		v.watching, v.vouches, v.tally = false, false, tally{outvoted: !s.first()}
 	})
 	s.seeNow(ctx)
 	p := &period{Context: ctx, inTouch: inTouch, name: rand.Uint64(), began: time.Now(), aged: make(chan struct{}, 1), picks: map[home.Key]byte{}}
@@ -175,7 +182,6 @@ func (s *Site) runPeriod(inTouch context.Context) {
 		})
 		s.keepCalling(p)
 	} else {
-		go s.SettleRemains() // nobody waits for a disk that hangs
 		s.keepLooking(p)
 	}
 }

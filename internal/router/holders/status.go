@@ -13,7 +13,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -32,7 +31,19 @@ const unknownHolder = "(unknown)"
 // A report is what the first holder's member should know of one of a follower's copies.
 type report struct {
 	Port home.Port `json:"port"`
-	mirror.Report
+	// Cramped says that the copy lacks changes which would fit if its bin gave way.
+	Cramped bool `json:"cramped,omitempty"`
+	// Erasures are yet to take effect. The first does so at ErasesAt.
+	Erasures int       `json:"erasures,omitempty"`
+	ErasesAt time.Time `json:"erases_at,omitzero"`
+}
+
+func (s *Site) reportOn(c *replica) report {
+	r := report{Port: c.id.Port, Cramped: c.Cramped()}
+	if waiting := s.keeper.Waiting(c.Folder); len(waiting) > 0 {
+		r.Erasures, r.ErasesAt = len(waiting), waiting[0].Due
+	}
+	return r
 }
 
 // replicas returns a follower's copies, the main one first.
@@ -43,8 +54,8 @@ func (s *Site) replicas() []*replica {
 // reports returns a follower's own, or those of a first holder's followers.
 func (s *Site) reports() (reports []report) {
 	for _, c := range s.replicas() {
-		if r := c.reached.Load().report; r != (mirror.Report{}) {
-			reports = append(reports, report{c.id.Port, r})
+		if r := c.reached.Load().report; r.Cramped || r.Erasures > 0 {
+			reports = append(reports, r)
 		}
 	}
 	if p := s.present(); p != nil && s.first() {
@@ -130,7 +141,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 		if m != nil {
 			f.HasLinks = hasLinks(m)
 			for _, r := range m.heard().Reports {
-				f.Bins = append(f.Bins, control.BinReport{Port: r.Port.Port, Lost: r.Lost, LostAt: s.onOwnClock(r.LostAt), Cramped: r.Cramped, Erasures: r.Erasures, ErasesAt: r.ErasesAt})
+				f.Bins = append(f.Bins, control.BinReport{Port: r.Port.Port, Cramped: r.Cramped, Erasures: r.Erasures, ErasesAt: r.ErasesAt})
 			}
 		}
 		followers = append(followers, f)
@@ -160,7 +171,6 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id) && !s.mayBeAhead(c), f.Copied && reached.copied
 		f.BytesLeft, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Lacking+reached.Lacking
 		f.Preparing = f.Preparing || v.hasScanned(c.id) && !v.Foreign && !reached.Read && reached.Err == nil
-		f.ErasesAt = cmp.Or(f.ErasesAt, reached.report.ErasesAt)
 		problem = cmp.Or(problem, reached.Err)
 		if problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
 			problem = reached.Failed
@@ -180,10 +190,13 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	case f.Step == control.Away && f.Lacking > 0:
 		f.Problem = "it lacks the latest version of some files, and tells readers that those are not available"
 	}
+	if waiting := s.keeper.Waiting(""); len(waiting) > 0 {
+		f.ErasesAt = waiting[0].Due
+	}
 	select {
 	case read := <-s.reading.DoChan("", func() (any, error) { return s.keptAside(), nil }):
 		kept, _ := read.Val.(control.Following)
-		f.SetAside, f.Bins, f.ErasesAt = slices.Clone(kept.SetAside), slices.Clone(kept.Bins), cmp.Or(f.ErasesAt, kept.ErasesAt)
+		f.SetAside, f.Bins = slices.Clone(kept.SetAside), slices.Clone(kept.Bins)
 	case <-time.After(diskWait):
 		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", diskWait))
 	}
@@ -311,12 +324,9 @@ func (s *Site) keptAside() (f control.Following) {
 		for _, name := range c.Changed() {
 			f.SetAside = append(f.SetAside, path.Join(filepath.ToSlash(within), name))
 		}
-		if bin := c.Bin(); bin.Files > 0 || !bin.Erased.IsZero() {
+		if bin := c.Bin(); bin.Files+bin.Sealed > 0 || !bin.Erased.IsZero() {
 			f.Bins = append(f.Bins, control.Bin(bin))
 		}
-	}
-	if waiting := s.remains(s.running).Erasures(); len(waiting) > 0 {
-		f.ErasesAt = waiting[0].Due
 	}
 	return f
 }

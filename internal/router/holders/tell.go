@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"time"
@@ -17,6 +18,7 @@ type teller struct {
 	last     *position
 	sent     edition.Vector // the other holder has that, or will
 	shared   home.Key       // the links that it has sent, while the other holder has yet to take them
+	orders   string         // the ordersMemo that it has sent
 	compared bool           // a first holder has sent its edition's digest
 }
 
@@ -77,8 +79,8 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 			next.Shared, t.shared, ours.Links = &links.Shared, links.Digest, links.serial
 		}
 	}
-	if t.first() && (next.Differs || t.last == nil) {
-		next.Clock = t.readingAt(*v)
+	if orders := v.Memo(ordersMemo); t.first() && merged && orders != t.orders && v.Claim == idOf(&m.under) {
+		next.Orders, t.orders = cmp.Or(orders, "[]"), orders
 	}
 	if t.first() && merged && !t.compared {
 		next.Digest, t.compared = v.Edition().Digest(), true
@@ -88,7 +90,7 @@ func (t *teller) next(due bool) (next *message, lasts bool) {
 	if t.first() && t.last != nil && theirs.Firm.Covers(ours.Firm...) { // which is then worth no message of its own
 		t.last.Firm = ours.Firm
 	}
-	if next.Differs || next.Digest != (home.Key{}) || next.Shared != nil || !reflect.DeepEqual(ours, t.last) {
+	if next.Differs || next.Orders != "" || next.Digest != (home.Key{}) || next.Shared != nil || !reflect.DeepEqual(ours, t.last) {
 		next.Position, t.last = ours, ours
 	}
 	return next, t.lasts(m, links.block)
@@ -100,7 +102,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 	if s.first() {
 		ours.Firm, _ = p.dates()
 		ours.Published = s.publishedBut(m.key, p, v)
-		ours.Away, ours.Lapses = s.awayHere(), v.Lapses
+		ours.Away, ours.Vouching = s.awayHere(), s.vouchings(v)
 		ours.Panels = s.saved.Load().Panels
 		ours.Paces = v.Memo(folder.PacesMemo)
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]

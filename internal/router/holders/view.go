@@ -39,6 +39,7 @@ type view struct {
 	inherited   edition.Vector              // a first holder's at its start, until it has posted or no friend can show that its disk was put back
 	hasCovered  bool                        // its Covered is from since its start
 	asksFriends bool                        // it has started on a copy of its directory, and has yet to hear them
+	vouches     bool                        // a first holder has heard them in this period
 	replaced    map[version]edition.Vector  // what a follower may show in place of later versions, with the last edition that had each
 	firm        edition.Vector              // the changes that it knows to be firm, or cannot date
 	copied      edition.Vector              // and those whose bytes it has had before that
@@ -50,10 +51,6 @@ type view struct {
 	tally       tally                       // in this period
 	taken       bool                        // a follower has stored links since its start
 	untaken     error                       // why it could not store the last, as on a full disk
-
-	clockRead         time.Time
-	clockSet          edition.Vector // a reading's Since
-	timedAfter, timed edition.Vector // as mirror.Copy.NoteTimed is told
 }
 
 // Notes are what a Site stores with its edition.
@@ -85,8 +82,7 @@ type Notes struct {
 	Blank       bool           `json:"blank,omitempty"`     // or with no edition at all, and has merged none since
 	Ahead       edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
 	Main        home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
-	Lapses      []lapse        `json:"lapses,omitempty"`
-	Further     []home.Port    `json:"further,omitempty"` // the folders whose copies have ever lain elsewhere
+	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
 
 	// A follower's.
 	Passed  home.Key       `json:"passed,omitzero"`   // the signpost in spite of which its member has had it serve
@@ -165,7 +161,7 @@ func (s *Site) load() bool {
 		v.Recalling = false
 		v.SetUnconfirmed(false)
 	}
-	s.beginDating(v)
+	v.SetMemo("dating", "") // of release 0.6.0
 	if b := s.block(); s.first() && b != nil {
 		v.Begin(newRun())
 		v.await(v.unknown(s.followers(v)))
@@ -203,8 +199,7 @@ func (s *Site) change(change func(*view)) *view {
 	defer s.changing.Unlock()
 	v := new(*s.now.Load())
 	v.made++
-	v.readClock(time.Now())
-	v.SetTime(v.clockRead.Add(s.ClockOffset()))
+	v.SetTime(time.Now().Add(s.ClockOffset()))
 	change(v)
 	if v.Awaiting = v.Unconfirmed(); !v.Awaiting {
 		v.Awaited = nil

@@ -49,8 +49,8 @@ type greeting struct {
 	Files home.Port `json:"files,omitzero"`
 	// Collect says that it is to go on as HTTP for the deliveries that a follower has taken.
 	Collect bool `json:"collect,omitempty"`
-	// Remains says that it is to go on as HTTP for a follower's copies of unpublished folders.
-	Remains bool `json:"remains,omitempty"`
+	// History says that it is to go on as HTTP for a follower's history.Keeper.
+	History bool `json:"history,omitempty"`
 	// Call says that the first holder is there, and wants to be visited.
 	Call bool `json:"call,omitempty"`
 }
@@ -72,7 +72,8 @@ type message struct {
 	// Differs says that the difference follows, in a frame of its own.
 	Differs    bool `json:"differs,omitempty"`
 	difference edition.Difference
-	Clock      *reading `json:"clock,omitempty"` // with a first holder's difference
+	// Orders are all of a first holder's erasures, as in its ordersMemo, once in each meeting and after each change.
+	Orders string `json:"orders,omitempty"`
 	// Digest is that of the first holder's edition, once in each meeting. A follower that has the same
 	// vector and other entries sets Repair, and its difference is then its whole edition.
 	Digest home.Key `json:"digest,omitzero"`
@@ -133,8 +134,8 @@ type position struct {
 	Untaken   bool              `json:"untaken,omitempty"` // it could not store what was shared
 	Forgotten []home.Reminder   `json:"forgotten,omitempty"`
 	Reports   []report          `json:"reports,omitempty"`
-	// Lapses are a first holder's.
-	Lapses []lapse `json:"lapses,omitempty"`
+	// Vouching are a first holder's.
+	Vouching []vouching `json:"vouching,omitempty"`
 }
 
 // A place is a path in one of a first holder's folders.

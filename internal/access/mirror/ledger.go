@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,8 +22,8 @@ import (
 	"lanternwick.org/wick/internal/core/edition"
 )
 
-// The history has a line for each version that has ended, in a file for each day, and goes when that day's bin does.
-// With the record it tells what the site had at any moment. See journal/history.md.
+// The ledger has a line for each version that has left its name, in a file for each day. With the record it tells
+// what the copy had at any moment. Whether the site had the same is for package history to say.
 
 // recentVersions is how many of a name's versions in the bin are found by their hashes.
 const recentVersions = 8
@@ -35,10 +36,13 @@ const (
 	Current  End = "current" // it has not ended
 	Replaced End = "replaced"
 	Deleted  End = "deleted"
-	SetBack  End = "set-back" // it was replaced by a content that the path had had before, or that looks unfinished
-	// Unseen stands for any number of versions that came and went while the copy was out of touch, or for a change on whose time the clocks disagree.
+	SetBack  End = "set-back" // it was replaced by a content that the path had had before
+	// Unseen is no version, but says that the copy may not have had the site's at that name for that time.
 	Unseen End = "unseen"
 )
+
+// AnyFile is the name of an Unseen line that stands for all names.
+const AnyFile = "(any file)"
 
 // A Version is what a path had from one moment until another.
 type Version struct {
@@ -58,8 +62,8 @@ func (v Version) String() string {
 	return fmt.Sprintf("%s %s %s 0 %s %s", v.From, v.Until, v.End, batch, v.Entry)
 }
 
-// parseVersion reads a line.
-func parseVersion(line string) (v Version, err error) {
+// ParseVersion reads a line.
+func ParseVersion(line string) (v Version, err error) {
 	fields := strings.SplitN(line, " ", 6)
 	if len(fields) < 6 {
 		return v, errors.New("a version lacks some fields")
@@ -77,30 +81,19 @@ func parseVersion(line string) (v Version, err error) {
 	return v, nil
 }
 
-// history is what a Copy remembers of the versions that have ended.
-type history struct {
+// ledger is what a Copy remembers of the versions that have ended.
+type ledger struct {
 	writing sync.Mutex // is held while its files change
-	unsaved bool       // the disk lacks a change of the orders
 
 	mu        sync.Mutex // guards the rest, and is never held while the disk is used
 	byName    map[string][]Version
 	bySum     map[filelist.Sum]Version
-	listed    map[filelist.Sum]Version // those that the first holder has been told of, and may ask for
 	unwritten []Version
-	latest    int64     // the time of the latest change that the copy has heard of
-	unheld    []Version // see takeUnheld
-	pinch     pinch
-	covered   coverage // with the unwritten lines. The orders have what the disk covers
-	timed     stretch
-	orders    orders
-	claim     Standing
-	lapses    map[span]toldLapse // as NoteLapse was told, under mu
-	watch     watch              // likewise
-	found     *orders            // on the disk at the start, likewise
+	latest    int64 // no time in the ledger or the record is later
 }
 
 // remember is called with mu held.
-func (h *history) remember(v Version) {
+func (h *ledger) remember(v Version) {
 	if v.Place == "" {
 		return
 	} else if h.byName == nil {
@@ -118,14 +111,14 @@ func (h *history) remember(v Version) {
 }
 
 // find returns a version with a hash that was put in the bin. It may have left it since.
-func (h *history) find(sum filelist.Sum) Version {
+func (h *ledger) find(sum filelist.Sum) Version {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return cmp.Or(h.listed[sum], h.bySum[sum])
+	return h.bySum[sum]
 }
 
 // last returns the version of a name that was last put in the bin.
-func (h *history) last(name string) (v Version) {
+func (h *ledger) last(name string) (v Version) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if recent := h.byName[name]; len(recent) > 0 {
@@ -134,30 +127,88 @@ func (h *history) last(name string) (v Version) {
 	return v
 }
 
-func (h *history) add(v Version) {
+func (h *ledger) add(v Version) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.remember(v)
 	h.unwritten = append(h.unwritten, v)
 }
 
-// waiting counts the lines that the disk lacks.
-func (h *history) waiting() int {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return len(h.unwritten)
-}
-
 // ended notes that a version which the copy had is no longer at its name.
 func (p *pass) ended(was copied, v Version) {
-	v.Entry, v.From, v.Until = was.Entry, was.since, v.Until.orNow()
+	v.Entry, v.From, v.Until = was.Entry, was.since, p.dated(v.Until)
 	if was.Name != "" {
-		p.unjudged = append(p.unjudged, v)
 		p.history.add(v)
 		if p.lasting {
 			p.record.hold()
 		}
 		_ = p.writeHistory() // at once, in case of a crash. If it fails, syncHistory tries again
+	}
+}
+
+// redate carries out Redate.
+func (p *pass) redate() (err error) {
+	p.lock()
+	limit := p.redating
+	p.redating = 0
+	p.mu.Unlock()
+	if limit == 0 {
+		return nil
+	}
+	for had := range p.record.from("") {
+		if had.since.Time > limit {
+			had.since.Time = limit
+			p.record.set(had.Name, had)
+			err = cmp.Or(err, p.record.add(had.line()))
+		}
+	}
+	err = cmp.Or(err, p.writeHistory(), p.record.sync(), p.rewriteLedger(p.root, func(v *Version) bool {
+		v.From.Time, v.Until.Time = min(v.From.Time, limit), min(v.Until.Time, limit)
+		return true
+	}))
+	if err == nil {
+		p.history.mu.Lock()
+		defer p.history.mu.Unlock()
+		p.history.latest = limit
+	}
+	return err
+}
+
+// rewriteLedger leaves the written lines that keep picks, as it has changed them.
+func (c *Copy) rewriteLedger(root *os.Root, keep func(*Version) bool) (err error) {
+	c.history.writing.Lock()
+	defer c.history.writing.Unlock()
+	for _, day := range c.historyDays() {
+		var kept bytes.Buffer
+		var changed bool
+		for v := range c.endedOn(day) {
+			if now := v; keep(&now) {
+				kept.WriteString(now.String() + "\n")
+				changed = changed || now != v
+			} else {
+				c.history.forget(v)
+				changed = true
+			}
+		}
+		if changed && kept.Len() == 0 {
+			err = cmp.Or(err, root.Remove(dayFile(day)))
+		} else if changed {
+			err = cmp.Or(err, replace(root, dayFile(day), &kept))
+		}
+	}
+	return err
+}
+
+func (h *ledger) forget(v Version) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.bySum[v.Sum].Place == v.Place {
+		delete(h.bySum, v.Sum)
+	}
+	if recent := slices.DeleteFunc(h.byName[v.Name], func(other Version) bool { return other.Place == v.Place }); len(recent) > 0 {
+		h.byName[v.Name] = recent
+	} else {
+		delete(h.byName, v.Name)
 	}
 }
 
@@ -196,10 +247,9 @@ func (p *pass) writeHistory() error {
 	return nil
 }
 
-// syncHistory makes the new lines durable, and any loss that they show.
+// syncHistory makes the new lines durable.
 func (p *pass) syncHistory() error {
-	err := cmp.Or(p.holdLosses(p.unjudged), p.writeHistory())
-	p.unjudged = nil
+	err := p.writeHistory()
 	for name := range p.unsynced {
 		failed := syncFile(p.root, name)
 		if failed == nil {
@@ -256,7 +306,7 @@ func (c *Copy) readDay(day time.Time, yield func(Version) bool) bool {
 	}
 	defer file.Close()
 	for lines := bufio.NewScanner(file); lines.Scan(); {
-		if v, err := parseVersion(lines.Text()); err == nil && !yield(v) {
+		if v, err := ParseVersion(lines.Text()); err == nil && !yield(v) {
 			return false
 		}
 	}
@@ -265,27 +315,32 @@ func (c *Copy) readDay(day time.Time, yield func(Version) bool) bool {
 
 // readHistory goes with reading a record.
 func (c *Copy) readHistory(found *record) {
-	read := &history{orders: readOrders(c.Folder)}
-	var seen edition.Vector
+	read := &ledger{}
 	for had := range found.from("") {
-		read.latest, seen = max(read.latest, had.since.Time), seen.With(had.since.Stamp)
+		read.latest = max(read.latest, had.since.Time)
 	}
 	for v := range c.endedOn(c.historyDays()...) {
 		read.remember(v)
-		read.latest, seen = max(read.latest, v.Until.Time), seen.With(v.Until.Stamp)
-		if v.isLost() && !covered(read.orders.Losses, v) {
-			read.unheld = append(read.unheld, v)
-		}
-	}
-	if read.covered = read.orders.Covered; len(read.covered.Seen) == 0 { // version 1 does not say, so only what has left a trace counts
-		read.covered = coverageOf(seen, read.latest)
-		read.covered.guessed = true
+		read.latest = max(read.latest, v.Until.Time)
 	}
 	h := &c.history
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.byName, h.bySum, h.unheld, h.orders, h.latest = read.byName, read.bySum, read.unheld, read.orders, max(h.latest, read.latest)
-	h.covered, h.found = read.covered, cmp.Or(h.found, new(read.orders))
+	h.byName, h.bySum, h.latest = read.byName, read.bySum, read.latest
+}
+
+// dated gives a moment without a time that of the copy's Clock. No such time is before an earlier one.
+func (c *Copy) dated(m Moment) Moment {
+	if m.Time != 0 {
+		return m
+	} else if c.Clock == nil {
+		return Moment{m.Stamp, time.Now().UnixMilli()}
+	}
+	now := c.Clock().UnixMilli()
+	c.history.mu.Lock()
+	defer c.history.mu.Unlock()
+	c.history.latest = max(c.history.latest, now)
+	return Moment{m.Stamp, c.history.latest}
 }
 
 // adoptBin gives a line to each file in the bin that has none, as after a crash, or from a release before 0.5. It has to read them.

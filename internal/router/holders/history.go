@@ -1,0 +1,187 @@
+package holders
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/access/history"
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/web/server"
+)
+
+const (
+	// ordersMemo has, as JSON, the erasures that a first holder repeats at each meeting.
+	ordersMemo = "erasures"
+	// vouchedFor is how long a first holder's message speaks for its folders. No change is published so soon without the follower.
+	vouchedFor = 4 * time.Second
+)
+
+// A vouching is a folder for which the first holder's edition speaks.
+type vouching struct {
+	FolderID
+	Folder history.FolderID `json:"folder"`
+}
+
+// HistoryOf returns the ID of the history of a first holder's folder.
+func (s *Site) HistoryOf(path string) history.FolderID { return history.IDOf(s.Secret, path) }
+
+// vouchings has none until a first holder's friends have had their say on its disk, nor while it may lack changes.
+func (s *Site) vouchings(v *view) (all []vouching) {
+	l := s.share(serial{})
+	if l.block == nil || !v.Serving() || v.Unconfirmed() || !v.vouches {
+		return nil
+	}
+	for _, f := range l.Offer.Folders() {
+		if at := slices.IndexFunc(l.block.Services, func(s home.Service) bool { return s.At() == f.Files }); at >= 0 && v.hasScanned(IDOf(f)) {
+			all = append(all, vouching{IDOf(f), s.HistoryOf(l.block.Services[at].Folder)})
+		}
+	}
+	return all
+}
+
+// A word is the last that a follower has taken in from its first holder. It is zero if that is overdue.
+type word struct {
+	meeting *meeting
+	heardAt time.Time
+	*position
+}
+
+func (s *Site) firstsWord() word {
+	if p := s.present(); p != nil {
+		if m := p.first(); m != nil && m.merged.Load() && m.fresh() {
+			return word{m, *m.heardAt.Load(), m.heard()}
+		}
+	}
+	return word{position: &position{}}
+}
+
+// A contact is a time in which a follower has heard of each change of one folder at once.
+type contact struct {
+	word         // the last
+	check uint64 // the answer to which begins it
+}
+
+// sight returns the evidence that a view has a folder as it is published, or nil. The view must be later than the word.
+// A message may have been long on its way, so a contact begins only with the answer to a question.
+func (s *Site) sight(c *replica, theirs word, v *view, last *contact) *history.Sighting {
+	at := slices.IndexFunc(theirs.Vouching, func(w vouching) bool { return w.FolderID == c.id })
+	if at < 0 || !v.Edition().Covers(theirs.Seen...) {
+		*last = contact{}
+		return nil
+	} else if last.meeting != theirs.meeting || theirs.heardAt.Sub(last.heardAt) > overdue {
+		last.check = s.askForScan()
+	}
+	if last.word = theirs; theirs.Check < last.check {
+		return nil
+	}
+	state := sha256.Sum256(frame([]any{v.vector(), v.signpost[:], theirs.meeting.under[:], v.Leader, c.id}))
+	return &history.Sighting{
+		Folder: theirs.Vouching[at].Folder, Port: c.id.Port.Port, Contact: last.check, Holds: vouchedFor - time.Since(theirs.heardAt),
+		State: hex.EncodeToString(state[:16]), Edition: v.Edition(), Part: folderAt(c.id.Port),
+	}
+}
+
+// newKeeper returns that of a follower.
+func (s *Site) newKeeper() *history.Keeper {
+	return &history.Keeper{
+		Site: s.Block.Host(), Folders: s.places, Now: s.agreedTime, Standing: s.standing, Notify: s.Notify,
+		Owner: func() (claim.PublicKey, bool) {
+			if b := s.block(); b != nil {
+				return b.Claim.Owner(), true
+			}
+			return claim.PublicKey{}, false
+		},
+	}
+}
+
+// History returns a follower's, or nil.
+func (s *Site) History() *history.Keeper { return s.keeper }
+
+// places returns where a follower has copies, but for any that its member has published as another site since.
+func (s *Site) places() []string {
+	folders := (&home.Following{Folder: s.Following.Folder}).Places()
+	for _, b := range s.State().Blocks {
+		for _, service := range b.AllServices() {
+			folders = slices.DeleteFunc(folders, func(place string) bool { return home.Path(place).Covers(service.Folder) && b.Address != s.Block })
+		}
+	}
+	return folders
+}
+
+// standing goes by the mesh's claim, since a follower that a rekey has shut off keeps its own.
+func (s *Site) standing(ctx context.Context) (now history.Standing) {
+	ctx, cancel := context.WithTimeout(ctx, askEvery)
+	defer cancel()
+	if s.present() == nil {
+		return now
+	}
+	best, err := s.Claim(ctx, s.Block)
+	if err != nil {
+		return now
+	}
+	now = history.Standing{Version: best.Version(), Rank: best.Rank()}
+	if b := s.block(); b != nil && b.Claim == best {
+		invitation := claim.Derive(s.Following.Key, "wick erasure order 1", s.Following.Pass[:])
+		now.Invitation = hex.EncodeToString(invitation[:8])
+	}
+	now.Cancelled = func(token string) bool { return s.Version(home.CancelledErasure(token).Address(s.Network)) != 0 }
+	return now
+}
+
+// Keepers returns the followers that are there, as sources of the site's history.
+func (s *Site) Keepers() (sources []mirror.Source) {
+	if p := s.present(); p != nil {
+		for _, m := range p.met() {
+			sources = append(sources, mirror.Source{Name: s.nameFor(m.key), Dial: func(ctx context.Context) (net.Conn, error) {
+				return s.dial(ctx, m.key, greeting{History: true})
+			}})
+		}
+	}
+	return sources
+}
+
+func (s *Site) serveHistory(conn net.Conn, g *greeting, under claim.Claim) {
+	_ = conn.SetDeadline(time.Time{}) // if that fails, so does the first read
+	server.ServeVisitor(conn, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if b := s.block(); s.first() || g.Key != s.view().Leader.Key || b == nil || b.Claim != under {
+			panic(http.ErrAbortHandler)
+		} else if s.checkDisk() != nil {
+			http.Error(w, "its disk is not there", http.StatusServiceUnavailable)
+			return
+		}
+		s.keeper.ServeHTTP(w, r)
+	}))
+}
+
+func parseOrders(text string) (orders []history.Order) {
+	_ = json.Unmarshal([]byte(text), &orders) // there may be none
+	return orders
+}
+
+// ChangeOrders is a first holder's history.OrderBook.
+func (s *Site) ChangeOrders(ctx context.Context, change func([]history.Order) []history.Order) (orders []history.Order, _ error) {
+	s.current() // a rekey ends all earlier orders
+	v := s.change(func(v *view) {
+		var text []byte
+		if orders = change(parseOrders(v.Memo(ordersMemo))); len(orders) > 0 {
+			text, _ = json.Marshal(orders) // they have no value that could fail
+		}
+		v.SetMemo(ordersMemo, string(text))
+	})
+	if !s.await(ctx, scanWait, func() bool {
+		saved := s.saved.Load()
+		return saved != nil && saved.Memo(ordersMemo) == v.Memo(ordersMemo)
+	}) {
+		return nil, errors.New("this router cannot store the site's erasures")
+	}
+	return orders, nil
+}

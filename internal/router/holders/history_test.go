@@ -1,0 +1,63 @@
+package holders
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/history"
+	"lanternwick.org/wick/internal/harness/long"
+)
+
+func (h *holder) isSureOf(at time.Time) bool {
+	return history.PastAt(must(history.Recall(h.alive, h.History().Own(), "", at, nil)), at).Sure
+}
+
+// The first holder's disk is a snapshot that nobody notices, so its edition is the follower's whatever has happened meanwhile.
+func TestAnAbsenceIsSureOnlyIfNoSignpostWasPostedInIt(t *testing.T) {
+	long.Test(t)
+	for _, edited := range []bool{false, true} {
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			time.Sleep(time.Minute)
+			state, old := first.state, first.onDisk()
+			if second.stop(); edited {
+				first.put("lost")
+			}
+			time.Sleep(time.Minute)
+			then := time.Now()
+			first.stop()
+			first.state, first.stored = state, old
+			first.put("one")
+			time.Sleep(time.Minute)
+			first.start()
+			second.start()
+			time.Sleep(time.Minute)
+			if second.isSureOf(then) == edited {
+				t.Errorf("with an edit (%v), the follower is sure of its absence, or not", edited)
+			}
+		})
+	}
+}
+
+func TestAFirstHolderVouchesForNothingBeforeItHasHeardItsFriends(t *testing.T) {
+	long.Test(t)
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.stop()
+		first.put("later")
+		first.slowFriends.Store(true)
+		first.start()
+		second.serves("later")
+		unheard := time.Now()
+		time.Sleep(time.Second)
+		first.slowFriends.Store(false)
+		time.Sleep(10 * time.Second)
+		if second.isSureOf(unheard) || !second.isSureOf(time.Now()) {
+			t.Error("the follower is sure too soon, or never")
+		}
+	})
+}
