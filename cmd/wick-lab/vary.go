@@ -23,6 +23,9 @@ type variation struct {
 	notices, blackout        int
 	blackoutAt, blackoutFor  time.Duration
 	sleep, cutOver           time.Duration
+	ailing                   int
+	ailment                  string
+	ailingAt                 time.Duration
 	shared, unknown          bool
 }
 
@@ -52,6 +55,9 @@ func (v *variation) register(cmd *cobra.Command) {
 	flags.IntVar(&v.blackout, "blackout", 0, "the percentage of routers that lose power together")
 	flags.DurationVar(&v.blackoutAt, "blackout-at", 20*time.Second, "when they do")
 	flags.DurationVar(&v.blackoutFor, "blackout-for", 20*time.Second, "how long they stay off")
+	flags.IntVar(&v.ailing, "ailing", 0, "the percentage of routers that ail without dying")
+	flags.StringVar(&v.ailment, "ailment", "both", "stutter (run for 50 ms in every 2 s), narrow (to 0.3 Mbit/s), both by halves, or stop as a control")
+	flags.DurationVar(&v.ailingAt, "ailing-at", 0, "when they begin to")
 	flags.DurationVar(&v.cutOver, "cut-over", 0, "have the links of each partition fail one by one, over this long before it")
 }
 
@@ -71,8 +77,8 @@ func (v *variation) apply(w *workload.Workload) error {
 	switch {
 	case v.until < 0 || v.delay < 0 || v.mixBytes < 0 || v.cutOver < 0:
 		return errors.New("--until, --delay, --mix and --cut-over cannot be negative")
-	case min(v.mixPercent, v.sleepers.Percent, v.blackout) < 0 || max(v.mixPercent, v.sleepers.Percent, v.blackout) > 100:
-		return errors.New("--mix-percent, --sleepers and --blackout must be from 0 to 100")
+	case min(v.mixPercent, v.sleepers.Percent, v.blackout, v.ailing) < 0 || max(v.mixPercent, v.sleepers.Percent, v.blackout, v.ailing) > 100:
+		return errors.New("--mix-percent, --sleepers, --blackout and --ailing must be from 0 to 100")
 	case v.blackout > 0 && min(v.blackoutAt, v.blackoutFor) < time.Second:
 		return errors.New("--blackout-at and --blackout-for must be at least 1s")
 	case v.sleepers.Percent > 0 && v.sleep < time.Second:
@@ -106,6 +112,11 @@ func (v *variation) apply(w *workload.Workload) error {
 		w.AddBlackout(workload.Blackout{
 			Percent: v.blackout, At: workload.ToMillis(v.blackoutAt), Back: workload.ToMillis(v.blackoutAt + v.blackoutFor), StalePercent: v.sleepers.StalePercent,
 		})
+	}
+	if v.ailing > 0 {
+		if err := w.AddAiling(v.ailing, v.ailment, workload.ToMillis(v.ailingAt)); err != nil {
+			return err
+		}
 	}
 	w.Notices += v.notices
 	return w.Validate()

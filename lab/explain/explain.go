@@ -140,6 +140,12 @@ type Explainer struct {
 
 // New reads a run. From a fair sample of its pages, it learns whether requests wait for the handshake, and what padding costs.
 func New(run *record.Run, history *workload.History, pages []Fetch) *Explainer {
+	if run.Workload.Ailments() != nil {
+		// Scoring counts an ailing router as dead, but its guests may not.
+		well := *run.Workload
+		well.Events = slices.DeleteFunc(slices.Clone(well.Events), func(e workload.Event) bool { return e.Ails() || e.Do == workload.Recover })
+		history = workload.NewHistory(&well)
+	}
 	legs := run.Journals[0].Header.Legs
 	x := &Explainer{evidence: newEvidence(run), w: run.Workload, history: history, routes: newRoutes(run.Workload), guarded: legs == nil || *legs == 2}
 	x.shakes = x.waitForHandshake(pages)

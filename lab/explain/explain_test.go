@@ -99,6 +99,9 @@ func TestAFaultPlantedInTheMeshIsBlamedForTheSlowestPage(t *testing.T) {
 		{[]explain.Cause{explain.Failure}, fmt.Sprintf("kill router %d at 4 s", guard), func(w *workload.Workload) {
 			w.Events = []workload.Event{{At: 4000, Do: workload.Kill, Router: guard}}
 		}},
+		{[]explain.Cause{explain.Failure}, fmt.Sprintf("stutter router %d at 4 s", guard), func(w *workload.Workload) {
+			w.Events = []workload.Event{{At: 4000, Do: workload.Stutter, Router: guard, Down: 1950, Up: 50}}
+		}},
 	} {
 		t.Run(string(c.causes[0]), func(t *testing.T) {
 			t.Parallel()

@@ -19,10 +19,11 @@ type outage struct {
 
 // routes finds the cheapest paths at any moment of a workload. It is safe for concurrent use.
 type routes struct {
-	w       *workload.Workload
-	ends    [][]workload.End
-	mesh    *friendmap.Map // its links are in the order of ends
-	outages [][]outage     // by link
+	w        *workload.Workload
+	ends     [][]workload.End
+	mesh     *friendmap.Map             // its links are in the order of ends
+	outages  [][]outage                 // by link
+	ailments map[int][]workload.Ailment // by router; paths are assumed to cross those that ail
 	// metrics gives, for each destination, every router's distance to it while all links work.
 	metrics []func() []int32
 }
@@ -31,6 +32,10 @@ func newRoutes(w *workload.Workload) *routes {
 	r := &routes{w: w, ends: w.Ends(), mesh: friendmap.New(w, node.LinkCost), outages: make([][]outage, len(w.Links))}
 	for root := range w.Routers {
 		r.metrics = append(r.metrics, sync.OnceValue(func() []int32 { return r.mesh.Tree(root).Metric }))
+	}
+	r.ailments = map[int][]workload.Ailment{}
+	for _, a := range w.Ailments() {
+		r.ailments[a.Router] = append(r.ailments[a.Router], a)
 	}
 	state := workload.NewState(w)
 	for _, e := range w.Steps() {
@@ -74,6 +79,12 @@ func (r *routes) outage(link int, from, to Millis) *outage {
 		}
 	}
 	return nil
+}
+
+// ailing returns the ailments at a link's ends that overlap a time.
+func (r *routes) ailing(link int, from, to Millis) []workload.Ailment {
+	l := r.w.Links[link]
+	return slices.DeleteFunc(slices.Concat(r.ailments[l.A], r.ailments[l.B]), func(a workload.Ailment) bool { return a.At > to || a.Until <= from })
 }
 
 func (r *routes) works(link int, at Millis) bool { return r.outage(link, at, at) == nil }

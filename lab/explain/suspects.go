@@ -60,6 +60,7 @@ type rank struct {
 
 var ranks = []rank{
 	{(*Explainer).slowEnds, 1},
+	{(*Explainer).ailments, leastTimeout},
 	{func(x *Explainer, p *phase) []Share { return x.failures(p, 0, min(p.silence, freshFailure)) }, leastTimeout},
 	{func(x *Explainer, p *phase) []Share { return x.stalls(p, longStall, math.MaxInt64) }, 1},
 	{(*Explainer).queues, 1},
@@ -174,7 +175,7 @@ func (x *Explainer) failures(p *phase, before, most Millis) (suspects []Share) {
 		if o == nil {
 			continue
 		}
-		suspect := Share{Failure, most, fmt.Sprintf("%v at %g s", o.cause, o.from.Duration().Seconds())}
+		suspect := Share{Failure, most, eventName(o.cause)}
 		if o.to <= p.silentFrom && o.from < from {
 			returned := func(router int) bool { return !x.history.OnMainland(router, o.to-1, o.to) }
 			if !slices.ContainsFunc(ends, returned) {
@@ -187,6 +188,22 @@ func (x *Explainer) failures(p *phase, before, most Millis) (suspects []Share) {
 		}
 	}
 	return suspects
+}
+
+// ailments finds the routers on the path that stuttered, or whose lines had narrowed.
+func (x *Explainer) ailments(p *phase) (suspects []Share) {
+	for _, line := range p.crossed {
+		for _, a := range x.routes.ailing(line/2, p.from, p.to) {
+			if suspect := (Share{Failure, p.to - p.from, eventName(a.Event)}); !slices.Contains(suspects, suspect) {
+				suspects = append(suspects, suspect)
+			}
+		}
+	}
+	return suspects
+}
+
+func eventName(e workload.Event) string {
+	return fmt.Sprintf("%v at %g s", e, e.At.Duration().Seconds())
 }
 
 // lostHeralds blames a request's wait on the heralds, if none was in reach, or one of the nearest had just left or returned.
@@ -307,5 +324,5 @@ func (x *Explainer) retries(p *phase) []Share {
 
 // Faulted reports whether the workload gives a router reason to give up a line between two times.
 func (x *Explainer) Faulted(line int, from, to Millis) bool {
-	return x.routes.outage(line/2, from-silenceCost, to) != nil
+	return x.routes.outage(line/2, from-silenceCost, to) != nil || len(x.routes.ailing(line/2, from-silenceCost, to)) > 0
 }

@@ -32,6 +32,7 @@ type Millis = workload.Millis
 //     those. Its backlog is the unscored pages that it kept waiting, timed from the heal.
 //   - blackout: the same around the death of a tenth or more of the routers at once. recovering is the minute after their
 //     return. Pages that a router with an empty disk read or held stand apart for five minutes, as emptied.
+//   - ailing: the waits of pages while no router ails, in the 30 s after one began to, and from then on.
 //   - returns: for routers that restart with a stale, old or empty disk, the time until a first page, and the bytes of
 //     catching up.
 //   - explanation: Where the time went, for the median and for slow or failed fetches.
@@ -79,6 +80,7 @@ type Report struct {
 	BigOwner *BigOwner                 `json:"big_owner"`
 	Splits   []Split                   `json:"splits"`
 	Blackout *Blackout                 `json:"blackout"`
+	Ailing   *Ailing                   `json:"ailing"`
 	Returns  map[workload.Disk]Returns `json:"returns"`
 
 	Misdelivered  int         `json:"misdelivered"`
@@ -180,6 +182,7 @@ func Build(run *record.Run) *Report {
 	j.explainBigOwner()
 	j.explainSplits()
 	j.explainBlackout()
+	j.explainAiling()
 	j.sumReturns()
 	j.explainSlowFetches()
 	return r

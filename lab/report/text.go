@@ -160,6 +160,11 @@ func (r *Report) figures() (figures []figure) {
 		pages("  after that", b.After)
 		pages(fmt.Sprintf("  apart: of empty disks, for %d s", emptyRecovery/1000), b.Emptied)
 	}
+	if a := r.Ailing; a != nil {
+		pages(fmt.Sprintf("pages while none of %d routers ailed", a.Routers), a.Healthy)
+		pages("  in the 30 s after one began to", a.Onset)
+		pages("  from then on", a.Lasting)
+	}
 	for _, disk := range slices.Sorted(maps.Keys(r.Returns)) {
 		all, mb := r.Returns[disk], func(bytes int64) string { return fmt.Sprintf("%.1f", float64(bytes)/1e6) }
 		cost := func(name string, c record.Return) {

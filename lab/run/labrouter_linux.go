@@ -251,6 +251,7 @@ func (r *router) closeLog() error {
 	if p == nil || r.role.Observing == nil {
 		return nil
 	}
+	p.steady()
 	p.dismissed.Store(true)
 	defer time.AfterFunc(dismissalLimit, p.kill).Stop()
 	err := p.Signal(syscall.SIGTERM)

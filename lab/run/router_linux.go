@@ -45,6 +45,7 @@ type process struct {
 	*launch.Process
 	ctx       context.Context // ends with it
 	kill      context.CancelFunc
+	steady    func() // ends a stutter
 	paused    atomic.Bool
 	dismissed atomic.Bool            // asked to end
 	health    atomic.Pointer[health] // nil until it first answers
@@ -83,7 +84,7 @@ func (r *router) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p := new(process)
+	p := &process{steady: func() {}}
 	p.ctx, p.kill = context.WithCancel(ctx)
 	if p.Process, err = launch.Start(launch.Command(p.ctx, words[0], words[1:]...), r.dir+".log"); err != nil {
 		p.kill()
@@ -127,6 +128,10 @@ func (r *router) apply(ctx context.Context, e workload.Event) error {
 		p.paused.Store(e.Do == workload.Pause)
 		signal := map[workload.Action]syscall.Signal{workload.Pause: syscall.SIGSTOP, workload.Resume: syscall.SIGCONT}[e.Do]
 		_ = p.Signal(signal) // fails only if it has ended, which is reported elsewhere
+	case workload.Stutter:
+		p.steady = r.m.stutter(p, e)
+	case workload.Recover:
+		p.steady()
 	case workload.Restart:
 		if err := r.changeDisk(ctx, e); err != nil {
 			return err

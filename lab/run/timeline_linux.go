@@ -83,9 +83,11 @@ func (p *player) step(ctx context.Context, e workload.Event) {
 	}
 	p.state.Apply(e)
 	switch e.Do {
-	case workload.Cut, workload.Restore, workload.Partition, workload.Heal, workload.FlapDown, workload.FlapUp:
+	case workload.Cut, workload.Restore, workload.Partition, workload.Heal, workload.FlapDown, workload.FlapUp, workload.Narrow:
 		p.shaper.Follow(p.state)
 		return
+	case workload.Recover:
+		p.shaper.Follow(p.state)
 	}
 	r := p.routers[e.Router]
 	if r == nil {
@@ -111,7 +113,7 @@ func (p *player) fetch(ctx context.Context, f workload.Fetch) {
 	if f.Load >= 0 {
 		deadline = p.w.Loads[f.Load].Deadline
 	}
-	if !p.state.Running(f.Client) || sleepUntil(ctx, p.timeOf(f.At)) != nil {
+	if !p.state.Running(f.Client) || p.state.Stutters(f.Client) || sleepUntil(ctx, p.timeOf(f.At)) != nil {
 		return
 	}
 	p.pending.Go(func() {

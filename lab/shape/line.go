@@ -54,6 +54,12 @@ func LineOf(w *workload.Workload, seed uint64, link, from int, uplink Uplink) Li
 	}
 }
 
+// Follow narrows the line from one router to another as the state says, or widens it again. It may be called during a Send.
+func (l *Line) Follow(state *workload.State, from, to int) {
+	l.own.limit(min(state.MostKbit(from), state.MostKbit(to)))
+	l.uplink.limit(state.MostKbit(from))
+}
+
 // RateKbit is the most that the line carries.
 func (l *Line) RateKbit() int { return int(l.own.rateKbit.Load()) }
 

@@ -101,3 +101,28 @@ func TestLinesShareTheRateOfTheFastest(t *testing.T) {
 		}
 	}
 }
+
+func TestARoutersLinesNarrowBothWaysAndWidenAgain(t *testing.T) {
+	w := star(true, 12_000, 12_000)
+	state, uplink := workload.NewState(w), UplinkOf(w, w.Ends()[0])
+	out, other, in := new(LineOf(w, 1, 0, 0, uplink)), new(LineOf(w, 1, 1, 0, uplink)), new(LineOf(w, 1, 0, 1, Uplink{}))
+	for i, c := range []struct {
+		event workload.Event
+		want  [3]workload.Millis // for a packet on each line at once
+	}{
+		{workload.Event{Do: workload.Narrow, RateKbit: 300}, [3]workload.Millis{40, 80, 40}},
+		{workload.Event{Do: workload.Recover}, [3]workload.Millis{1, 2, 1}},
+		{workload.Event{Do: workload.Narrow, Router: 1, RateKbit: 300}, [3]workload.Millis{40, 2, 40}},
+	} {
+		state.Apply(c.event)
+		out.Follow(state, 0, 1)
+		other.Follow(state, 0, 2)
+		in.Follow(state, 1, 0)
+		now := time.Duration(i) * time.Second
+		for k, line := range []*Line{out, other, in} {
+			if arrival, _ := line.Send(now, MaxDatagram); arrival-now != c.want[k].Duration() {
+				t.Errorf("after %v, line %d took %v", c.event, k, arrival-now)
+			}
+		}
+	}
+}

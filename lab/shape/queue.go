@@ -9,15 +9,19 @@ import (
 
 // queue sends packets in order at one rate. Only the rate may be used by another goroutine than the sender's.
 type queue struct {
+	fullKbit int
 	rateKbit atomic.Int64
 	idleAt   time.Duration // when it will be empty
 }
 
 func newQueue(rateKbit int) *queue {
-	q := new(queue)
-	q.rateKbit.Store(int64(rateKbit))
+	q := &queue{fullKbit: rateKbit}
+	q.limit(rateKbit)
 	return q
 }
+
+// limit applies to the packets that are added from now on.
+func (q *queue) limit(kbit int) { q.rateKbit.Store(int64(min(q.fullKbit, kbit))) }
 
 func (q *queue) timeFor(bytes int) time.Duration {
 	return time.Duration(bytes) * 8 * time.Millisecond / time.Duration(q.rateKbit.Load())

@@ -58,6 +58,7 @@ func (l *link) update(s *Sim) {
 	working := true
 	for _, p := range l.ends {
 		p.passes = s.state.Passes(l.number, p.router.Number)
+		p.line.Follow(s.state, p.router.Number, p.Friend)
 		working = working && p.passes && s.state.Running(p.router.Number)
 	}
 	if working != l.working {
@@ -78,7 +79,7 @@ func (p *port) address() netip.AddrPort {
 // datagram is a UDP packet on its way.
 type datagram struct {
 	to      *port
-	arrived time.Duration
+	arrived time.Duration // as a kernel stamps it, however late its router reads it
 	size    int
 	bytes   [tunnel.MaxDatagram]byte
 }
@@ -109,8 +110,8 @@ func (w *wire) Send(to netip.AddrPort, bytes []byte) {
 	case shape.Arrives:
 		r.packets.Carried++
 		r.packets.Bytes += int64(len(bytes))
-		w.next.to, w.next.size = p.far, len(bytes)
-		r.sim.engine.Post(r.Number, p.Friend, max(arrival, r.now+1), w.next)
+		w.next.to, w.next.size, w.next.arrived = p.far, len(bytes), max(arrival, r.now+1)
+		r.sim.engine.Post(r.Number, p.Friend, w.next.arrived, w.next)
 		w.next = nil
 	case shape.Lost:
 		r.packets.Lost++
@@ -131,7 +132,7 @@ func (d *datagram) Happen(now time.Duration) {
 		datagrams.Put(d)
 		return
 	}
-	if d.arrived, r.unread = now, append(r.unread, d); !tunnel.IsPatient(d.bytes[:d.size]) {
+	if r.unread = append(r.unread, d); !tunnel.IsPatient(d.bytes[:d.size]) {
 		r.readSocket()
 		r.flush()
 	}

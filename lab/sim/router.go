@@ -46,9 +46,10 @@ type Router struct {
 	followed   []*Followed // of which it is a holder
 	copied     map[int]int // by block, the changes that it has as a follower
 
-	now     time.Duration
-	paused  bool
-	backlog []engine.Event // what came while paused
+	now        time.Duration
+	paused     bool
+	stuttering *workload.Event
+	backlog    []engine.Event // what came while paused
 	process
 
 	outranked   time.Duration // when it last stopped serving for a better claim

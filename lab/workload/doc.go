@@ -38,6 +38,9 @@
 //   - partition, heal (side, for the first): the listed routers are cut off from the others, or joined again. Partitions do
 //     not overlap.
 //   - flap (router, down_ms, up_ms, count): all its links fail and recover that many times.
+//   - stutter (router, down_ms, up_ms): its process stops and runs by turns, for those times.
+//   - narrow (router, rate_kbit): each of its links carries at most that in each direction, and so does a shared uplink.
+//   - recover (router): it ends either ailment. Until then the router has no other event, and scoring counts it as dead.
 //   - claim (block, router): it makes the block's first claim.
 //   - rival (block, router): another of the owner's routers makes a competing claim.
 //   - forge (block, router): it tries to serve the block without its key.

@@ -21,6 +21,9 @@ const (
 	Partition Action = "partition"
 	Heal      Action = "heal"
 	Flap      Action = "flap"
+	Stutter   Action = "stutter"
+	Narrow    Action = "narrow"
+	Recover   Action = "recover"
 	Claim     Action = "claim"
 	Rival     Action = "rival"
 	Forge     Action = "forge"
@@ -57,13 +60,14 @@ type Event struct {
 	Down         Millis
 	Up           Millis
 	Count        int
+	RateKbit     int
 }
 
 // fields maps the keys of e's action to where they are kept. It is nil for an unknown action.
 func (e *Event) fields() map[string]any {
 	fields := map[string]any{"at_ms": &e.At, "do": &e.Do}
 	switch e.Do {
-	case Kill, Pause, Resume:
+	case Kill, Pause, Resume, Recover:
 		fields["router"] = &e.Router
 	case Restart:
 		fields["router"], fields["disk"], fields["stale_percent"] = &e.Router, &e.Disk, &e.StalePercent
@@ -77,6 +81,10 @@ func (e *Event) fields() map[string]any {
 	case Flap:
 		fields["router"], fields["count"] = &e.Router, &e.Count
 		fields["down_ms"], fields["up_ms"] = &e.Down, &e.Up
+	case Stutter:
+		fields["router"], fields["down_ms"], fields["up_ms"] = &e.Router, &e.Down, &e.Up
+	case Narrow:
+		fields["router"], fields["rate_kbit"] = &e.Router, &e.RateKbit
 	case Claim, Rival, Forge:
 		fields["block"], fields["router"] = &e.Block, &e.Router
 	default:
@@ -116,7 +124,7 @@ func (e *Event) MarshalJSON() ([]byte, error) {
 
 // IsFailure reports whether e takes a router or link away.
 func (e Event) IsFailure() bool {
-	return slices.Contains([]Action{Kill, Pause, Cut, Partition, Flap, FlapDown}, e.Do)
+	return e.Ails() || slices.Contains([]Action{Kill, Pause, Cut, Partition, Flap, FlapDown}, e.Do)
 }
 
 // String describes e for people.
@@ -165,14 +173,14 @@ const RepairLimit Millis = 30_000
 const AgreementLimit Millis = 60_000
 
 // LoneFailures lists the failures of one router or link with no other failure or heal within
-// RepairLimit on either side, and that much of the run left.
+// RepairLimit on either side, and that much of the run left. An ailment is none, since no promise covers it.
 func (w *Workload) LoneFailures() []Event {
 	upsets := slices.DeleteFunc(w.Steps(), func(e Event) bool { return !e.IsFailure() && e.Do != Heal })
 	var lone []Event
 	for i, e := range upsets {
 		quietBefore := i == 0 || e.At-upsets[i-1].At >= RepairLimit
 		quietAfter := i == len(upsets)-1 || upsets[i+1].At-e.At >= RepairLimit
-		if quietBefore && quietAfter && e.Do != Partition && e.Do != Heal && e.At+RepairLimit <= w.Duration {
+		if quietBefore && quietAfter && e.Do != Partition && e.Do != Heal && !e.Ails() && e.At+RepairLimit <= w.Duration {
 			lone = append(lone, e)
 		}
 	}

@@ -1,5 +1,7 @@
 package workload
 
+import "math"
+
 // State is the condition of all routers and links at one moment of the timeline.
 type State struct {
 	w        *Workload
@@ -8,12 +10,16 @@ type State struct {
 	flapping []int     // down phases in force; flaps may overlap
 	cut      [][2]bool // per link: from A, from B
 	side     []bool    // nil without a partition
+	ailing   []*Event  // per router
 }
 
 // NewState is the state at time 0: everything works.
 func NewState(w *Workload) *State {
 	n := len(w.Routers)
-	return &State{w: w, killed: make([]bool, n), paused: make([]bool, n), flapping: make([]int, n), cut: make([][2]bool, len(w.Links))}
+	return &State{
+		w: w, killed: make([]bool, n), paused: make([]bool, n), flapping: make([]int, n), ailing: make([]*Event, n),
+		cut: make([][2]bool, len(w.Links)),
+	}
 }
 
 // Apply plays one of the workload's Steps, and reports whether it concerned routers or links.
@@ -27,6 +33,10 @@ func (s *State) Apply(e Event) bool {
 		s.flapping[e.Router]++
 	case FlapUp:
 		s.flapping[e.Router]--
+	case Stutter, Narrow:
+		s.ailing[e.Router] = new(e)
+	case Recover:
+		s.ailing[e.Router] = nil
 	case Cut:
 		l, cut := s.w.Links[e.Link], &s.cut[e.Link]
 		cut[0] = cut[0] || e.From == nil || *e.From == l.A
@@ -49,8 +59,23 @@ func (s *State) Apply(e Event) bool {
 // Running reports whether the router's process is neither killed nor paused.
 func (s *State) Running(router int) bool { return !s.killed[router] && !s.paused[router] }
 
-// Up reports whether the router is running and not in the down phase of a flap.
-func (s *State) Up(router int) bool { return s.Running(router) && s.flapping[router] == 0 }
+// Up reports whether the router is running, and neither ailing nor in the down phase of a flap.
+func (s *State) Up(router int) bool {
+	return s.Running(router) && s.flapping[router] == 0 && s.ailing[router] == nil
+}
+
+// Stutters reports whether the router's process runs only now and then.
+func (s *State) Stutters(router int) bool {
+	return s.ailing[router] != nil && s.ailing[router].Do == Stutter
+}
+
+// MostKbit is the rate to which the router's lines have narrowed, or more than any line's if they have not.
+func (s *State) MostKbit(router int) int {
+	if e := s.ailing[router]; e != nil && e.Do == Narrow {
+		return e.RateKbit
+	}
+	return math.MaxInt
+}
 
 // Passes reports whether the link carries what the router at one of its ends sends.
 func (s *State) Passes(link, from int) bool {
@@ -85,7 +110,7 @@ func (s *State) Islands() []Island {
 		return r
 	}
 	for i := range s.w.Links {
-		if l := &s.w.Links[i]; s.Running(l.A) && s.Running(l.B) && s.Passes(i, l.A) && s.Passes(i, l.B) {
+		if l := &s.w.Links[i]; s.Up(l.A) && s.Up(l.B) && s.Passes(i, l.A) && s.Passes(i, l.B) {
 			a, b := root(int32(l.A)), root(int32(l.B))
 			parent[max(a, b)] = min(a, b)
 		}

@@ -225,6 +225,14 @@ func (w *Workload) validateEvent(e Event, state *State, owners map[int]int) erro
 		return errors.New("the last partition has not healed")
 	case e.Do == Flap && (!within(e.Down, 1, maxMillis) || !within(e.Up, 0, maxMillis) || !within(e.Count, 1, maxSteps)):
 		return errors.New("down_ms, up_ms or count is out of range")
+	case e.Do == Stutter && (!within(e.Down, 1, maxMillis) || !within(e.Up, 1, maxMillis)) || e.Do == Narrow && e.RateKbit < 1:
+		return errors.New("down_ms, up_ms or rate_kbit is out of range")
+	case e.Ails() && !state.Running(e.Router):
+		return errors.New("the router is not running")
+	case e.Do == Recover && state.ailing[e.Router] == nil:
+		return errors.New("the router is not ailing")
+	case e.Do != Recover && e.fields()["router"] != nil && state.ailing[e.Router] != nil:
+		return errors.New("the router has not recovered")
 	case e.Do == Claim && claimed:
 		return errors.New("the block is already claimed")
 	case e.Do == Rival && (!claimed || owner != w.Routers[e.Router]):

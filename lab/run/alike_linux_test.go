@@ -7,7 +7,9 @@ import (
 
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/workload"
 	"lanternwick.org/wick/lab/workload/worktest"
 )
 
@@ -43,5 +45,25 @@ func TestRealAndSimulatedRoutersFillASharedUplinkAlike(t *testing.T) {
 	t.Logf("real routers delivered %.2f times the uplink, and simulated ones %.2f", got, want)
 	if math.Abs(got-want) > 0.2 {
 		t.Error("they differ")
+	}
+}
+
+func TestARouterAilsAndRecoversInRealAndSimulatedRuns(t *testing.T) {
+	long.Heavy(t)
+	t.Parallel()
+	for _, do := range []workload.Action{workload.Stutter, workload.Narrow} {
+		t.Run(string(do), func(t *testing.T) {
+			t.Parallel()
+			options := optionsFor(t, worktest.Ailing(do), "wick")
+			options.Observed = nil
+			real, simulated := bothWays(t, options)
+			for _, run := range []*record.Run{real, simulated} {
+				during, after := worktest.MedianWait(run, 0, worktest.Recovery/2), worktest.MedianWait(run, 3*worktest.Recovery/2, 2*worktest.Recovery)
+				t.Logf("%s: pages took %d ms while it ailed, and %d ms afterwards", run.Journals[0].Header.Source, during, after)
+				if r := report.Build(run); during < 2000 || after > 1500 || r.Err() != nil || r.Alarms.False > 0 {
+					t.Errorf("verdict %v; links given up: %+v", r.Err(), r.Alarms)
+				}
+			}
+		})
 	}
 }
