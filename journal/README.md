@@ -538,7 +538,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 3 | limit |
 | [keys-go-into-paused-folder](bugs/keys-go-into-paused-folder.md) | exposure | 3 | fixed |
 | [lan-address-publishes-the-routers-ports](bugs/lan-address-publishes-the-routers-ports.md) | exposure | 3 | fixed |
-| [link-in-a-body-reaches-the-program](bugs/link-in-a-body-reaches-the-program.md) | exposure | 3 | open |
+| [link-in-a-body-reaches-the-program](bugs/link-in-a-body-reaches-the-program.md) | exposure | 3 | fixed |
 | [link-in-an-address-stays-in-arguments](bugs/link-in-an-address-stays-in-arguments.md) | exposure | 3 | fixed |
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | exposure | 3 | fixed |
 | [log-names-second-router](bugs/log-names-second-router.md) | exposure | 3 | fixed |

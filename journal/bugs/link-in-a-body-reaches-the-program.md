@@ -1,13 +1,19 @@
 # link-in-a-body-reaches-the-program
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-A program sees a reader's link if a page's script sends it in a body or an encoded cookie, or packs or scrambles it.
+A program saw a reader's link if a page's script sent it in a body or an encoded cookie, or packed or scrambled it.
 
 **Found by.** Reading, by a model.
 
-**Cause.** The link is the name by which the browser knows the site, so every script of the site has it. The holder changes no body, and knows only some spellings.
+**Cause.** The link was the name by which the browser knew the site, so every script of the site had it. The holder changes no body, and knows only some spellings.
 
-**Tried and failed.** Editing bodies would corrupt uploads. Only a browser that never learns the link would end this.
+**Fix.** `wick browse` leads from the link to [an alias](../aliases.md) before the program has had a request. Scripts know only that.
 
-**Test.** `serve.TestAScriptCannotTellAProgramTheLink` is expected to fail.
+**Tried and failed.** Editing bodies would corrupt uploads.
+
+**Elsewhere.** A reader or a program of theirs that writes a link into a body still sends it.
+
+**Cost.** One round trip when a program's site is opened by its link. [The design](../aliases.md#the-price) has the rest.
+
+**Test.** `browser.TestAScriptCannotTellAProgramTheLink` and `TestABookmarkUnderAnAliasOutlastsTheBrowser`, in Chromium and Firefox. `browser.TestAnAliasIsTheSameForAllAndShowsOthersNoVisit` and `serve.TestABrowserIsAskedForAnAliasOnlyWhereLinksAreKeptFromTheProgram` need no browser.

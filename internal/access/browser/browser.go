@@ -118,6 +118,7 @@ func (b Browser) Run(ctx context.Context, s Session) (err error) {
 		return fmt.Errorf("cannot set up the browser's profile: %w", err)
 	}
 	defer func() { err = errors.Join(err, p.close()) }()
+	g.aliases.keepIn(p.live)
 	if s.home, err = g.openHome(p, s); err != nil {
 		return fmt.Errorf("cannot set up the home page: %w", err)
 	}

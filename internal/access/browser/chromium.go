@@ -17,7 +17,7 @@ import (
 )
 
 var chromiumKept = []keptFiles{
-	{"Default/Bookmarks", nil}, {"Default/Login Data*", nil},
+	{"Default/Bookmarks", nil}, {aliasesFile, nil}, {"Default/Login Data*", nil},
 	{"Default/Cookies*", nil}, {"Default/Network/Cookies*", nil},
 	{"Default/Preferences", jsonWithoutSites},
 	{"Local State", jsonWithoutSites}, // has the key to the cookies

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/web/message"
 )
 
@@ -19,7 +20,7 @@ import (
 var firefoxPreferences string
 
 var firefoxKept = []keptFiles{
-	{"places.sqlite", nil}, {"places.sqlite-wal", nil}, // the bookmarks
+	{"places.sqlite", nil}, {"places.sqlite-wal", nil}, {aliasesFile, nil}, // the bookmarks
 	{"cookies.sqlite", nil}, {"cookies.sqlite-wal", nil},
 	{"logins.*", nil}, {"key4.db", nil}, {"cert9.db", nil}, {"cert_override.txt", nil},
 	{"search.json.mozlz4", nil}, // the member's choice of a search engine
@@ -38,6 +39,9 @@ func prepareFirefox(_ context.Context, profile string, s Session, g *gate) ([]st
 	var secure string
 	if link, err := message.ParseAddress(s.Link); err == nil && s.Secure {
 		secure = link.Hostname()
+		if secret, _ := claim.ParseLink(secure); !secret.Bare() { // CanSecure has checked it
+			secure += "," + aliasOf(secret)
+		}
 	}
 	text := firefoxPreferences + firefoxProxy(g.address) + s.firefoxHome() + fmt.Sprintf("user_pref(\"dom.securecontext.allowlist\", %q);\n", secure)
 	args := []string{"--profile", profile, "--allow-downgrade"}

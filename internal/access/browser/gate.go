@@ -2,6 +2,7 @@ package browser
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,6 +34,8 @@ type gate struct {
 	address netip.AddrPort
 	forms   *forms // if the browser needs that
 	visits  visits
+	aliases aliases
+	pass    string // see passName
 	home    atomic.Pointer[http.Handler]
 	start   atomic.Pointer[detour]
 
@@ -46,7 +49,7 @@ func openGate(router netip.AddrPort, unnamedForms bool) (*gate, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &gate{address: address, router: router}
+	g := &gate{address: address, router: router, aliases: aliases{links: map[string]claim.Link{}}, pass: rand.Text()}
 	if unnamedForms {
 		g.forms = &forms{origins: map[claim.Address]string{}}
 	}
@@ -90,8 +93,20 @@ func (g *gate) needsPassword() bool {
 }
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	host := (&url.URL{Host: r.Host}).Hostname()
-	link, err := claim.ParseLink(host)
+	visit, origin := discreet.NewVisit(hostOf(r), g.aliases.expand), r.Header.Get("Origin") // no page is at a nickname
+	if aliasHost.MatchString(strings.ToLower(visit.Typed)) {
+		if r.Method == http.MethodConnect {
+			g.connectToPorch(w, r)
+			return
+		} else if !g.passPorch(w, r, visit) {
+			return
+		}
+		r.Host = visit.Field("Host", r.Host)
+	}
+	if r.Host != homeHost {
+		visit.Hide(r.Header)
+	}
+	link, err := claim.ParseLink(visit.Host)
 	g.sealed.noteLink(link)
 	if err == nil && g.forms != nil {
 		g.forms.name(r, link.Block)
@@ -106,9 +121,9 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case err != nil && !errors.Is(err, claim.ErrNotMesh):
 		g.offerNickname(w, r, err)
 	case r.Method == http.MethodConnect:
-		g.connect(w, r, link.Block, discreet.NewVisit(host, strings.Clone)) // no page is at a nickname
+		g.connect(w, r, link.Block, visit)
 	default:
-		g.forward(w, r, link)
+		g.forward(w, r, link, visit, origin)
 	}
 }
 
@@ -140,11 +155,28 @@ func targetOf(r *http.Request) string {
 // mayBeSaved reports whether the answer may be taken for a file, whatever its status. Firefox does so when it retries a download.
 func mayBeSaved(r *http.Request) bool { return r.Method == http.MethodGet && !opensPage(r) }
 
-func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) {
+// forward takes a request with no alias in it any more, and the Origin that the browser had given it.
+func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link, visit discreet.Visit, origin string) {
 	target, header := targetOf(r), fetch.Onward(r)
 	v, note := g.visits.of(r, g.isOwn(r)), func(*fetch.Answer) {}
 	header.Del(ownField)
 	header.Set(control.VisitField, v.label)
+	hosts := []string{link.Host(), link.ShortHost()}
+	if header.Del(message.AliasField); visit.ByNickname() {
+		hosts = []string{aliasOf(link)}
+		dropPass(header)
+	} else if !link.Bare() && opensPage(r) && r.Method == http.MethodGet {
+		header.Set(message.AliasField, "1")
+	}
+	edit := func(answer *fetch.Answer) {
+		visit.Restore(answer.Header, header.Get("Origin"), origin)
+		if !link.Bare() {
+			confine(answer, hosts)
+		}
+		if header[message.AliasField] != nil {
+			g.leadToAlias(answer, r, link)
+		}
+	}
 	if opensPage(r) {
 		v.parts.checkAll(g.head)
 	} else if r.Method == http.MethodGet {
@@ -152,7 +184,7 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) 
 		if fields != nil {
 			maps.Copy(w.Header(), fields)
 			w.Header().Set("Connection", "close")
-			confine(&fetch.Answer{Status: http.StatusNotModified, Header: w.Header()}, link)
+			edit(&fetch.Answer{Status: http.StatusNotModified, Header: w.Header()})
 			w.WriteHeader(http.StatusNotModified)
 			return
 		}
@@ -166,7 +198,7 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) 
 	fetch.Exchange{
 		Target: target, Host: r.Host, Header: header, ToProxy: true, FromBrowser: true, NoExcuses: mayBeSaved(r),
 		EditAnswer: func(answer *fetch.Answer) {
-			confine(answer, link)
+			edit(answer)
 			note(answer)
 			if g.forms != nil {
 				g.forms.answered(r, answer.Status)
@@ -197,20 +229,22 @@ func (g *gate) fail(w http.ResponseWriter, r *http.Request) {
 
 // confine keeps other sites' scripts and frames out of a page whose address is a secret, since they could read it.
 // It also stops the reports that a page may ask of the browser, which quote that address.
-func confine(answer *fetch.Answer, link claim.Link) {
+func confine(answer *fetch.Answer, hosts []string) {
 	const field = "Content-Security-Policy"
-	if !link.Bare() {
-		dropReports(answer.Header[field])
-		dropReports(answer.Header[field+"-Report-Only"])
-		answer.Header.Del("Reporting-Endpoints")
-		answer.Header.Del("Report-To")
-	}
+	dropReports(answer.Header[field])
+	dropReports(answer.Header[field+"-Report-Only"])
+	answer.Header.Del("Reporting-Endpoints")
+	answer.Header.Del("Report-To")
 	// The fields of a 304 replace those in the browser's cache, which may hold a policy of the site's as well.
-	if link.Bare() || answer.Status == http.StatusNotModified && answer.Header[field] == nil {
+	if answer.Status == http.StatusNotModified && answer.Header[field] == nil {
 		return
 	}
+	own := "'self' data: blob:"
+	for _, host := range hosts {
+		own += fmt.Sprintf(" %[1]s:* *.%[1]s:*", host)
+	}
 	const policy = "script-src OWN 'unsafe-inline' 'unsafe-eval'; frame-src OWN; object-src OWN"
-	answer.Header.Add(field, strings.ReplaceAll(policy, "OWN", fmt.Sprintf("'self' %[1]s:* *.%[1]s:* %[2]s:* *.%[2]s:* data: blob:", link.Host(), link.ShortHost())))
+	answer.Header.Add(field, strings.ReplaceAll(policy, "OWN", own))
 }
 
 var reporting = regexp.MustCompile(`(?i)(^|[;,])\s*report-(?:uri|to)\b[^;,]*`)

@@ -140,6 +140,7 @@ func (p *profile) save() error {
 	if err := errors.Join(os.RemoveAll(fresh), os.RemoveAll(old), disk.MakeDir(fresh), disk.MakeDir(p.stored)); err != nil {
 		return err
 	}
+	now.dropUnmarkedAliases()
 	if err := now.write(p.kept, fresh); err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"strings"
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
@@ -15,11 +14,6 @@ func breachIf(broken bool, got string) error {
 		return nil
 	}
 	return fmt.Errorf("%q arrived", got)
-}
-
-func TestAScriptCannotTellAProgramTheLink(t *testing.T) {
-	_, got := play(t, &Site{}, ">"+withBody("POST /count HTTP/1.1", "page="+secret.Host()))
-	knownbug.Expect(t, "link-in-a-body-reaches-the-program", breachIf(strings.Contains(got, secret.Host()), got))
 }
 
 func TestARangeOfAPageWithAPrivateNamePasses(t *testing.T) {

@@ -115,6 +115,9 @@ func (v *visit) editRequest(part *message.Part) error {
 
 func (v *visit) beginRequest(part *message.Part) error {
 	head := part.Head
+	if v.latest == nil && !v.mask.link.Bare() && head.IsSafe() && head.Has(message.AliasField) {
+		return refusal{message.UseAlias, "this site's pages are shown under an alias, which the browser could not note."}
+	}
 	if v.site.tellsReader() {
 		if err := v.vouchFor(head); err != nil {
 			return err

@@ -444,3 +444,15 @@ func TestAReaderGetsBackTheFormOfTheLinkThatItHasUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestABrowserIsAskedForAnAliasOnlyWhereLinksAreKeptFromTheProgram(t *testing.T) {
+	request := "GET / HTTP/1.1\r\n" + message.AliasField + ": 1\r\n\r\n"
+	for _, site := range []*Site{{}, {ReaderField: field}, {Unsaid: true}} {
+		if got, sent := play(t, site, ">"+request); !strings.HasPrefix(got, "HTTP/1.1 421 ") || sent != "" {
+			t.Errorf("the browser got %q, and the program %q", got, sent)
+		}
+	}
+	if got, _ := play(t, &Site{ShowLink: true}, ">"+request, ok); got != ok {
+		t.Errorf("a program that may see links answered %q", got)
+	}
+}

@@ -1,0 +1,57 @@
+package browser
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/message"
+)
+
+var diarysAlias = aliasOf(claim.Link{Block: claim.Address{1}, Secret: claim.Secret{1}})
+
+// asHolder answers as the holder of a program does, and reports whether it has.
+func asHolder(w http.ResponseWriter, r *http.Request) bool {
+	if r.Header[message.AliasField] != nil {
+		message.Excuse(w, "use an alias", message.UseAlias)
+	}
+	return r.Header[message.AliasField] != nil
+}
+
+func TestAnAliasIsTheSameForAllAndShowsOthersNoVisit(t *testing.T) {
+	const opens = " HTTP/1.1\r\nHost: x\r\nUpgrade-Insecure-Requests: 1"
+	site := func(w http.ResponseWriter, r *http.Request) {
+		if !asHolder(w, r) {
+			fmt.Fprint(w, r.Host, r.RequestURI, r.Header["Cookie"], r.Header["Origin"])
+		}
+	}
+	visited, fresh := gateTo(t, "", site), gateTo(t, "", site)
+	host := "7." + diarysAlias + ":81"
+	if _, header, _ := ask(t, visited.address, "GET http://7."+diary+":81/a?"+opens); header.Get("Location") != "http://"+host+"/a?" {
+		t.Fatalf("the link leads to %v", header)
+	}
+	for _, request := range []string{"GET http://" + host + "/" + opens, "GET http://" + host + porchPath + "/" + opens, "POST http://" + host + "/" + opens + "\r\nOrigin: http://" + other} {
+		answers := map[string]bool{}
+		for _, g := range []*gate{visited, fresh} {
+			answers[strings.ReplaceAll(fmt.Sprint(ask(t, g.address, request)), g.pass, "")] = true
+		}
+		if len(answers) != 1 {
+			t.Errorf("%s: %v", request, answers)
+		}
+	}
+	expectNoAnswer(t, visited, "GET http://"+host+"/picture HTTP/1.1")
+	withPass := func(g *gate) string {
+		return "GET http://" + host + "/a?" + opens + "\r\nCookie: a=1; " + passName + "=" + g.pass
+	}
+	if _, header, heard := ask(t, visited.address, withPass(visited)); heard != "7."+diary+":81/a?[a=1] []" || strings.Contains(fmt.Sprint(header), diary[24:60]) {
+		t.Errorf("the holder heard %s, and the browser %v", heard, header)
+	}
+	if status, _, _ := ask(t, fresh.address, withPass(fresh)); status != http.StatusForbidden {
+		t.Errorf("without the link, the alias gives %d", status)
+	}
+	if _, _, heard := ask(t, visited.address, "POST http://"+other+"/ HTTP/1.1\r\nHost: x\r\nOrigin: http://"+diarysAlias); strings.Contains(heard, "here-") || strings.Contains(heard, diary) {
+		t.Errorf("another site heard %s", heard)
+	}
+}

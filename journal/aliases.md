@@ -1,0 +1,52 @@
+# Keeping a link from a page's scripts
+
+## The problem
+
+A holder keeps a reader's link out of every head that its program gets. But the link was the name by which the browser knew the site, so any script had it.
+A counter that posts `location.href` put it into the program's database, from where another reader might see it. Bodies cannot be edited.
+
+So the browser must know the site by another name, an *alias*. Nothing below was measured for speed. The verdicts come from reasoning, and the choice was then tried in Chromium 156 and Firefox 153.
+
+## Which name
+
+| Option | Verdict |
+| --- | --- |
+| The bare name | Every member can work it out, so any page could act at an unlisted site with its reader's link |
+| The link, encrypted or hashed under a key of the reader's | Needs no table, but names the reader. Two sites that embed one link would get the same name |
+| The same, with a fresh nonce each time | A site can still try whether a name works in this browser, and cookies would never last |
+| **A hash of the link alone** | Chosen. It is the same for all who have that link. It shows a script which link was used, and opens nothing |
+
+## Who may use it
+
+The gate must remember which link an alias stands for, and that is state that all sites share. One site could make a browser open some of 32 links, and another could read the number back by embedding their aliases.
+Browsers send no `Sec-Fetch-Site` without TLS, and a frame's request looks like a window's. But they keep a `SameSite=Lax` cookie from whatever another site embeds.
+So a page at an alias is first sent to a *porch*, which sets such a cookie and wants it back. All that happens before the alias is looked up. A WebSocket's `CONNECT` has no cookie, so the gate agrees to it and judges the request within.
+
+A site can still send a window to an alias, and so test one guess. A cookie of its own would tell it as much, except in a private window.
+
+## Which sites
+
+| Option | Verdict |
+| --- | --- |
+| Every secret link | Folders have no program to tell, and their readers could no longer copy a page's address. A program with `--show-link` writes the link into its forms, which would lose their cookies on the way to the alias |
+| Ask the holder beforehand | A round trip before the first page of every folder |
+| Fetch the page, and again under the alias | The program would get one request twice |
+| **The request says that it could take an alias, and a program's holder answers 421 in the program's place** | Chosen. Folders and `--show-link` pay nothing. A program's first page takes one more round trip, each time that it is opened by its link |
+
+The gate does not remember that answer, since a site could time the shortcut.
+
+## Bookmarks
+
+A bookmark holds the alias, so the link must be stored beside it. A list of all links would be a history. Each save of the profile therefore keeps only those whose alias is in the file of bookmarks.
+Carrying the link in the porch's cookie would have needed no table, but the cookie must then last, which is a history too.
+
+## The price
+
+- A program's reader cannot copy a page's address for somebody else, and logs in once more, since cookies and saved passwords belong to the link's name.
+- Another site cannot show a program's page in a frame. That includes a folder on another port of the same site, if it was opened by the link.
+- Chromium writes even a session's cookies to its file. So the alias, though not the link, is on the disk until Chromium next starts.
+- The link still names a page that was opened by a `POST` to it, or in another program than `wick browse`.
+
+## Wrong guesses
+
+The test's WebSocket never opened in Firefox, and the gate was suspected. The test's server had closed right behind its greeting. Once it stayed, the socket worked.
