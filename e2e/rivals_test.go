@@ -209,14 +209,17 @@ func (w *world) startAfter(r *localmesh.Router, wait time.Duration) (await func(
 }
 
 func TestTheSecondOfTwoUnlistingsWithoutNewsTakesNoSiteBack(t *testing.T) {
-	var breach error
 	inVirtualTime(t, func(t testing.TB) {
-		breach = unlistTwice(t, func(w *world, _, copied *localmesh.Router) {
-			w.fails(copied, "exit status 3", "claim", "essays", "--unlisted")
+		if err := unlistTwice(t, func(w *world, _, copied *localmesh.Router) {
+			for _, listing := range []string{"--unlisted", "--public", "--unlisted"} {
+				w.fails(copied, "exit status 3", "claim", "essays", listing)
+			}
 			w.check(copied.Start(w.ctx))
-		})
+			w.shows(copied, "site list", "superseded")
+		}); err != nil {
+			t.Error(err)
+		}
 	})
-	knownbug.Expect(t, "two-blind-unlistings-take-a-site-back", breach)
 }
 
 func TestAnUnlistingWithoutNewsSaysThatItCouldLose(t *testing.T) {

@@ -14,9 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/harness/memhost"
 )
 
 // shows waits until a command prints all the patterns, and returns its output.
@@ -336,23 +337,40 @@ func TestAFirstHolderOnASnapshotTellsAFollowerAgainThatItHasMissedAChange(t *tes
 }
 
 // withOnlyFriendAddedAgain returns a site's owner on a disk from before it removed its friend and added it again.
-func withOnlyFriendAddedAgain(t testing.TB) (w *world, owner, friend *localmesh.Router, host string) {
+// A silent friend gives no sealed copy back.
+func withOnlyFriendAddedAgain(t testing.TB, silent bool) (w *world, owner, friend *localmesh.Router, host string) {
 	w, owner, friend = newPair(t)
 	_, host = w.publishFolder(owner, map[string]string{"a.txt": "text"})
 	putBack := w.copyDisk(owner)
 	w.fails(owner, "exit status 3", "friend", "remove", friend.Name)
 	w.check(localmesh.Befriend(w.ctx, owner, friend))
 	time.Sleep(45 * time.Second)
+	if silent {
+		friend.Kill()
+		w.host.(*memhost.Host).Configure = func(dir string, config *node.Config) {
+			if dir == friend.Dir {
+				config.Sealed = nil
+			}
+		}
+		w.check(friend.Start(w.ctx))
+	}
 	putBack()
-	time.Sleep(time.Minute)
+	for range 8 { // until the member's word, the friend carries nothing of the site's
+		ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+		if got, err := friend.Forgetful().Get(ctx, "socks5h", "http://"+host+"/a.txt"); err == nil {
+			t.Errorf("the friend reads %q", got)
+		}
+		<-ctx.Done()
+		cancel()
+	}
 	return w, owner, friend, host
 }
 
 func TestAnOldDiskKeepsTheCardOfItsOnlyFriendWhoWasAddedAgain(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
-		w, owner, friend, host := withOnlyFriendAddedAgain(t)
+		w, owner, friend, host := withOnlyFriendAddedAgain(t, true)
 		advice := regexp.MustCompile("again since, run: wick (.*)")
-		command := advice.FindStringSubmatch(w.shows(owner, "status", advice.String()))[1]
+		command := advice.FindStringSubmatch(w.shows(owner, "status", advice.String(), "may have had a tunnel to it, and seen its address"))[1]
 		if w.status(friend).Friends[0].Up {
 			t.Error("the friend has a tunnel before the member has said so")
 		}
@@ -364,8 +382,12 @@ func TestAnOldDiskKeepsTheCardOfItsOnlyFriendWhoWasAddedAgain(t *testing.T) {
 
 func TestAnOldDiskGetsBackItsOnlyFriendWhoWasAddedAgain(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
-		w, owner, friend, _ := withOnlyFriendAddedAgain(t)
-		_, err := owner.Wick(w.ctx, "friend", "resume", friend.Name)
-		knownbug.Expect(t, "old-disk-loses-a-friend-who-was-added-again", err)
+		w, owner, friend, host := withOnlyFriendAddedAgain(t, false)
+		if w.status(friend).Friends[0].Up {
+			t.Error("the friend has a tunnel before the member has said so")
+		}
+		w.run(owner, "friend", "resume", friend.Name)
+		w.check(owner.AwaitReachable(w.ctx, host))
+		w.reads(friend, host, "a.txt", "text")
 	})
 }

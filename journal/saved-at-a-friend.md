@@ -30,6 +30,17 @@ Only the last was built. The figures of the others are worked out, and count pag
 
 On a costly line a page leaves every five minutes in place of ten, which is the same number of bytes. No command waits for that.
 
+## Secret links
+
+Whoever has an old disk can read the copy, so other sites' links were in it only for a member with a phrase on paper. A friend can tell the member from a thief, though the friend's router cannot. None but the last of these was built.
+
+| Option | Verdict |
+| --- | --- |
+| A second kind of page, which the friend's router gives back only on its member's command | A second ring, pace and fetch, and a state for the permission |
+| Each friend's copy has boxes for that friend | An item would differ from friend to friend, and an old disk takes only the first that comes |
+| One key for all links, whose secret is boxed for every friend and then forgotten | Any friend could help, but each new friend needs a new key, and so every link sent again |
+| **A box for each of the two oldest confirmed friends** | The friend's secret is 16 words, so the paper's boxes and its command serve as they are. Two boxes still fit a short page |
+
 ## Measured
 
 Meshes of four idle routers, all friends, ran side by side on loopback: three of release 0.6.0 and three with this change. The figures are what one router sent, with headers, by its own count.

@@ -100,7 +100,11 @@ func (m member) owner() (home.Owner, config.Config) {
 func (m member) decisions(start member) string {
 	describe := func(o home.Owner, settings config.Config, old *home.State) string {
 		s := o.State
-		text := fmt.Sprintln(settings, s.Friends, s.Forwards, s.Nicknames, o.Names(), "keys:", len(o.Ring.Seeds) > 0)
+		friends := slices.Clone(s.Friends)
+		for i := range friends {
+			friends[i].Custody = home.Key{} // which the router learns by itself
+		}
+		text := fmt.Sprintln(settings, friends, s.Forwards, s.Nicknames, o.Names(), "keys:", len(o.Ring.Seeds) > 0)
 		for _, b := range s.Blocks {
 			text += fmt.Sprintln(b.Name, b.Host(), b.Standing, b.Legs, b.Services, b.Paused, collect(b.Holders, func(h home.Holder) string { return h.Name }),
 				collect(b.Links.Readers, func(r home.Reader) string { return r.Name + " " + r.Link.Host() }))

@@ -23,7 +23,7 @@ func friendCommand(a *app) *cobra.Command {
 		Short:   "Add, remove and list friends",
 		Long:    "Friends are the routers that yours connects to. Each side must add the other.\nThree to eight make a steady connection.",
 		Example: "wick friend add ada wickcard1...",
-	}, friendAddCommand(a), friendConfirmCommand(a), friendRemoveCommand(a), friendResumeCommand(a), friendListCommand(a))
+	}, friendAddCommand(a), friendConfirmCommand(a), friendRemoveCommand(a), friendResumeCommand(a), friendUnlockCommand(a), friendListCommand(a))
 }
 
 func friendAddCommand(a *app) *cobra.Command {

@@ -64,7 +64,7 @@ func linkAddCommand(a *app) *cobra.Command {
 				return fmt.Errorf("%q stands for the site's main link: give the reader another name", reader)
 			}
 			if old != "" {
-				return b.AdoptReader(reader, link, mesh)
+				return s.Adopt(b, reader, link, mesh)
 			}
 			had = act.LinksOf(b, reader)
 			learnReaderKey(owner, keysErr, b)
@@ -76,7 +76,7 @@ func linkAddCommand(a *app) *cobra.Command {
 		}
 		switch {
 		case spare:
-			a.sayf("This directory is a copy, and its router has yet to learn what was revoked since. So this is a further link for %s,\n"+
+			a.sayf("The router has yet to learn from a friend which links were revoked elsewhere. So this is a further link for %s,\n"+
 				"which your phrase alone cannot bring back. Their usual one works too, unless it was revoked.", reader)
 		case !mesh.Current:
 			a.sayf("The mesh could not be asked whether this link was revoked elsewhere. If it was, it will not work, and \"wick status\" will say so.")

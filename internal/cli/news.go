@@ -45,6 +45,9 @@ func (a *app) printLosses(state *home.State) {
 			what = b.Name + ": " + what
 		}
 		a.printf("  %s", what)
+		if loss.IsFriend() {
+			a.printf("    Until this router heard of that, they may have had a tunnel to it, and seen its address.")
+		}
 		if loss.LastFriend != nil {
 			a.printWayBack(loss.LastFriend)
 		}

@@ -95,7 +95,7 @@ func recoverCommand(a *app) *cobra.Command {
 		Use:   "recover",
 		Short: "Bring back every site from the recovery phrase",
 		Long: "Read the recovery phrase from standard input, and find its sites in the mesh. The router\n" +
-			"must be running, with a friend up. Their keys are stored here, but nothing changes in\nthe mesh until you rekey.",
+			"must be running, with a friend up. Their keys are stored here, but nothing changes in\nthe mesh until you rekey. With --links, the words may also be from \"wick friend unlock\".",
 		Example: "wick keys recover\nwick rekey --all",
 		Args:    arguments(0, 0),
 	}
@@ -167,9 +167,9 @@ func (a *app) openLinks(ctx context.Context, mesh home.Mesh, seed phrase.Seed) e
 	if err := a.changeBlocks(ctx, func(o home.Owner) error { opened, left = o.OpenLinks(seed, mesh); return nil }); err != nil {
 		return err
 	}
-	a.sayf("The phrase has opened %s. \"wick status\" shows what is left to do.", plural(opened, "link"))
+	a.sayf("The words have opened %s. \"wick status\" shows what is left to do.", plural(opened, "link"))
 	if left > 0 {
-		return fmt.Errorf("another phrase is needed for %s", plural(left, "link"))
+		return fmt.Errorf("other words are needed for %s", plural(left, "link"))
 	}
 	return nil
 }

@@ -184,10 +184,10 @@ func (c *Claim) unlist(owner home.Owner, b *home.Block, newest *claim.Claim, ask
 	if b.Public() && newest.Beats(&b.Claim) {
 		b.Standing = home.Superseded // as the router is about to store
 		return nil
+	} else if b.Public() && !asked {
+		c.Undated = append(c.Undated, b.Name)
+		return owner.Shut(b)
 	} else if b.Public() {
-		if owner.Undated = !asked; !asked { // or it would take back a block that has moved
-			c.Undated = append(c.Undated, b.Name)
-		}
 		return owner.Reclaim(b.Name, newest, home.Unlisted)
 	}
 	if !asked || !maySign(owner, b) || newest.Beats(&b.Claim) || b.Copied && !b.OpenedIn(owner.Mesh()) {

@@ -102,6 +102,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 	s.keepLosses(now, after.grants)
 	s.keepRemarks(now)
 	s.keepAwakened()
+	s.keepUndated()
 	s.keepServed()
 }
 

@@ -80,6 +80,7 @@ func (d *Dir) store(name string, value any) error {
 	err := d.Save(name, value)
 	if err == nil && name == store.StateFile {
 		d.stampState()
+		d.remember()
 	}
 	return err
 }

@@ -138,7 +138,7 @@ func (b *Block) exposureID(e Exposure) string {
 // Grants returns all that the router grants now, each before those that are within it.
 func (s *State) Grants() (grants []Grant) {
 	for _, f := range s.Friends {
-		grants = append(grants, Grant{id: friendID(f.Key), friend: true, what: "the friend " + f.Name, paused: f.Paused,
+		grants = append(grants, Grant{id: friendID(f.Key), friend: true, what: theFriend + f.Name, paused: f.Paused,
 			pause: func(s *State) { s.Friend(f.Name).Paused = true },
 			end:   func(s *State) { s.RemoveFriend(f.Name) }})
 	}

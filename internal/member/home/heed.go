@@ -2,6 +2,7 @@ package home
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -22,6 +23,12 @@ type Loss struct {
 	// LastFriend is set if no other was left. The member may have added this one again, and no other friend can then give it back.
 	LastFriend *Friend `json:"last_friend,omitempty"`
 }
+
+// IsFriend reports whether what was taken is a friend.
+func (l Loss) IsFriend() bool { return strings.HasPrefix(l.What, theFriend) }
+
+// theFriend starts the description of a friend's grant.
+const theFriend = "the friend "
 
 const lossShown = 30 * 24 * time.Hour
 
@@ -144,6 +151,12 @@ func (s *State) dropGiven(g *Grant, mesh Mesh) {
 	g.Former = slices.DeleteFunc(slices.Clone(g.Former), mesh.has)
 	g.Inherited = slices.DeleteFunc(slices.Clone(g.Inherited), func(i Inheritance) bool { return mesh.has(i.Notice) })
 	s.setHistory(g.id, g.History)
+}
+
+// LostOnly reports whether a notice has taken a friend from the state, and nobody has their name or id since.
+func (s *State) LostOnly(f Friend) bool {
+	return slices.ContainsFunc(s.Losses, func(l Loss) bool { return l.ID == friendID(f.Key) }) &&
+		s.friendWith(f.Key) == nil && s.Friend(f.Name) == nil && !slices.Contains(s.peerIDs(), f.ID)
 }
 
 func (s *State) lose(loss Loss) {

@@ -19,7 +19,7 @@ type Invitation struct {
 	Expires time.Time     `json:"expires"`
 	// Received says that this router is the newcomer.
 	Received bool `json:"received,omitempty"`
-	// Unseen says that a friendless router has not run since the invitation was made, and that the directory has shown no sign of being a copy.
+	// Unseen says that a friendless router has not run since the invitation was made, and that the directory is known not to have been put back.
 	Unseen bool `json:"unseen,omitempty"`
 	// Applicant is the first key that has come while the router could not tell whether a later disk has seen the invitation used.
 	Applicant Key `json:"applicant,omitzero"`

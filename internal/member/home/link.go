@@ -168,15 +168,37 @@ func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
 	return r.Link.Link, b.resumeReader(r)
 }
 
-// LinkFor is AddReader, but on a directory that is known to be a copy, and may lack a revocation, it returns a spare link.
+// errUnchecked refuses a link that may be dead.
+var errUnchecked = errors.New("only the mesh can say whether that link has been revoked, on another router or a later disk: run this again while the router runs with a friend up")
+
+// mayLackRevocation reports whether a link that works here may have been revoked.
+func (s *State) mayLackRevocation(b *Block, mesh Mesh) bool {
+	return !mesh.Current && (s.Unchecked || s.PutBack || b.Copied)
+}
+
+// Adopt is AdoptReader, unless the link may have been revoked.
+func (s *State) Adopt(b *Block, name string, link claim.Link, mesh Mesh) error {
+	err := b.AdoptReader(name, link, mesh)
+	if err == nil && s.mayLackRevocation(b, mesh) {
+		return errUnchecked
+	}
+	return err
+}
+
+// LinkFor is AddReader, but returns no link that may have been revoked. A new reader then gets a spare one.
+// So does any reader on a directory that is known to be a copy.
 func (s *State) LinkFor(b *Block, name string, mesh Mesh) (_ claim.Link, spare bool, _ error) {
+	known := b.Links.reader(name) != nil
 	link, err := b.AddReader(name, mesh)
-	if err == nil && s.PutBack && !mesh.Current {
+	if err == nil && s.mayLackRevocation(b, mesh) {
+		if known && !s.PutBack {
+			return claim.Link{}, false, fmt.Errorf("%s has a link already, but %w", name, errUnchecked)
+		}
 		if b.Links.inForce() >= mostInForce {
 			return claim.Link{}, false, b.errFull()
 		}
 		link = b.AddSpare(name)
-		s.Spares = append(s.Spares, Link{link})
+		s.Spares, s.Unchecked = append(s.Spares, Link{link}), true
 		return link, true, nil
 	}
 	return link, false, err

@@ -25,8 +25,8 @@ type Owner struct {
 	Claimed func(claim.Address) bool `json:"-"`
 	// ClockAhead is taken off the machine's clock, to date a claim.
 	ClockAhead time.Duration `json:"-"`
-	// Undated has a claim only just beat the newest that is known, and so lose to any rekey since.
-	Undated bool `json:"-"`
+	// undated has a claim only just beat the newest that is known, and so lose to any rekey since.
+	undated bool
 }
 
 // Mesh returns what the owner knows of the mesh.
@@ -167,7 +167,7 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 		best, unlisted, takeover = b.Claim, !b.Public(), b.Copied
 	}
 	now := time.Now().Add(-o.ClockAhead)
-	if o.Undated {
+	if o.undated {
 		now = firstDay
 	}
 	if renew {

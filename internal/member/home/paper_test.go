@@ -23,7 +23,7 @@ func TestAPhraseThatWasNeverStoredBringsSecretLinksBack(t *testing.T) {
 		s.Forwards = []Forward{{Listen: "127.0.0.1:2222", Host: kept, Port: 22}}
 	})
 	must(old.Recall(Key{1}, itemsOf(d), meshOf(d)))
-	if s := must(old.State()); strings.Contains(fmt.Sprint(s, itemsOf(d)), kept) || !slices.Equal(s.Remarks(config.Default()), []string{linksAwaitPaper}) {
+	if s := must(old.State()); strings.Contains(fmt.Sprint(s, itemsOf(d)), kept) || !slices.Equal(s.Remarks(config.Default()), []string{boxes{}.remedy()}) {
 		t.Fatalf("without the phrase, the old disk has %+v", s)
 	}
 	alter(t, d, func(s *State, _ *Block) { s.Nicknames = s.Nicknames[:1] })

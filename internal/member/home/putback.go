@@ -39,13 +39,14 @@ func (d *Dir) stamped() bool {
 func (d *Dir) stateToChange() (*State, error) {
 	state, err := d.State()
 	stamp, unread := os.ReadFile(d.Path(stampFile))
-	if err != nil || string(stamp) == d.stateStamp() {
+	stamped := string(stamp) == d.stateStamp()
+	if err != nil || stamped && d.remembered() {
 		return state, err
 	}
 	for i := range state.Invitations {
 		state.Invitations[i].Unseen = false
 	}
-	if unread == nil {
+	if state.Unchecked = true; !stamped && unread == nil {
 		state.PutBack, state.Replaced = true, state.Replaced || d.stateBornAfter(string(stamp))
 	}
 	return state, nil
@@ -88,13 +89,14 @@ func (d *Dir) NoteCopy() error {
 
 // CaughtUp records that the router has learnt from a friend what the mesh has.
 func (d *Dir) CaughtUp() error {
-	if state, err := d.stateToChange(); err != nil || !state.PutBack && !state.JustRenewed && !state.JustUpgraded {
+	if state, err := d.stateToChange(); err != nil || !state.Unchecked && !state.PutBack && !state.JustRenewed && !state.JustUpgraded {
 		return err
 	}
 	return d.Update(func(s *State) error {
-		s.PutBack, s.Replaced, s.JustUpgraded, s.Spares = false, false, false, nil
+		s.Unchecked, s.PutBack, s.Replaced, s.JustUpgraded, s.Spares = false, false, false, false, nil
 		s.settleRenewal(momentOf(time.Now()))
 		d.stampState() // as a state that stays the same is not written
+		d.remember()
 		return nil
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -240,7 +241,7 @@ func (s *State) remark(r Remark) {
 // keepRemarks drops those that need not be shown any more.
 func (s *State) keepRemarks(now time.Time) {
 	s.Recalled.Remarks = slices.DeleteFunc(s.Recalled.Remarks, func(r Remark) bool {
-		return r.At < momentOf(now.Add(-lossShown)) || r.Text == linksAwaitPaper && !slices.ContainsFunc(s.Recalled.Waiting, isShortcut) ||
+		return r.At < momentOf(now.Add(-lossShown)) || strings.HasPrefix(r.Text, linksAwait) && !slices.ContainsFunc(s.Recalled.Waiting, isShortcut) ||
 			r.Absent != Link{} && (!s.awaits(r.Absent.Block) || s.BlockAt(r.Absent.Block) != nil)
 	})
 }

@@ -120,12 +120,12 @@ func isShortcut(item sealed.Item) bool {
 }
 
 func (s *State) takeShortcut(item sealed.Item, waited bool) fate {
-	var hasBox bool
-	item.Name, _, hasBox = strings.Cut(item.Name, boxed)
+	var b boxes
+	item.Name, b = splitBoxes(item)
 	switch host, _, _ := strings.Cut(item.Data, " "); {
-	case hasBox && s.unveiled(host) == "":
+	case b.closed != "" && s.unveiled(host) == "":
 		if !waited {
-			s.remark(Remark{Text: linksAwaitPaper})
+			s.remark(Remark{Text: b.remedy()})
 		}
 		return waits
 	case item.Kind == sealed.Nickname:
@@ -138,7 +138,7 @@ func (s *State) takeShortcut(item sealed.Item, waited bool) fate {
 	return taken
 }
 
-const noSecretLinks = "has not returned, since friends keep no secret link"
+const noSecretLinks = "has not returned, since no confirmed friend could keep its secret link"
 
 func (s *State) takeNickname(item sealed.Item) {
 	name, err := CleanNickname(item.Name)

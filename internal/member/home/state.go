@@ -42,6 +42,7 @@ type State struct {
 	Unscreened []Path     `json:"unscreened,omitempty"`
 	TakenOver  []Link     `json:"taken_over,omitempty"`
 	Awakened   []Awakened `json:"awakened,omitempty"`
+	Undated    []Undated  `json:"undated,omitempty"`
 	// Served has the hashes of those claims from backups that the router has served while they were the newest.
 	Served []Key `json:"served,omitempty"`
 	// Spares are the spare links that were made since the router last caught up. A revocation of their reader's other link is older than they are.
@@ -54,6 +55,8 @@ type State struct {
 	PutBack bool `json:"put_back,omitempty"`
 	// Replaced is PutBack where it is certain, as a new owner or mode passes for a copy too.
 	Replaced bool `json:"replaced,omitempty"`
+	// Unchecked says that the state may be a snapshot, and that its router has not caught up since. Only a change finds that out.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// JustRenewed says that the router has not caught up since it was renewed.
 	JustRenewed bool `json:"just_renewed,omitempty"`
 
@@ -70,6 +73,8 @@ type Friend struct {
 	Paused bool `json:"paused,omitempty"`
 	// Unconfirmed says that the friend came by an invitation, and that the member has yet to compare their check words.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Custody is the public key of the words that the friend's router prints for this one.
+	Custody Key `json:"custody,omitzero"`
 }
 
 // A Forward passes TCP connections or UDP datagrams from a local address to a service in the mesh.

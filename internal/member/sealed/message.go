@@ -11,6 +11,7 @@ const (
 	knownKind              // in their place, if the asker has named the newest
 	storedKind             // the page with this nonce is on the friend's disk
 	refusedKind            // it is not
+	custodyKind            // comes before the answer to an Ask
 )
 
 // An Ask opens each sequence of a tunnel. No page is sent or kept before it.
@@ -46,6 +47,17 @@ func pageIn(message []byte, kind byte) Page {
 // ForKeeper reports whether a message is about its sender's copy. Any other is about its receiver's.
 func ForKeeper(message []byte) bool {
 	return len(message) > 0 && (message[0] == askKind || message[0] == keepKind)
+}
+
+// Custody returns the message with the public key for which a friend may box its secret links.
+func Custody(key [32]byte) []byte { return append([]byte{custodyKind}, key[:]...) }
+
+// ReadCustody undoes Custody.
+func ReadCustody(message []byte) (key [32]byte, ok bool) {
+	if len(message) != 1+len(key) || message[0] != custodyKind {
+		return key, false
+	}
+	return [32]byte(message[1:]), true
 }
 
 // Receipt returns the message that answers a page.

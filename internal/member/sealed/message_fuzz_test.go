@@ -6,7 +6,7 @@ import (
 )
 
 func FuzzFriendsMessages(f *testing.F) {
-	for kind := range byte(refusedKind + 2) {
+	for kind := range byte(custodyKind + 2) {
 		f.Add(append([]byte{kind}, make([]byte, PageSize)...), []byte{kind})
 		f.Add(append([]byte{kind}, make([]byte, ShortSize)...), append([]byte{kind}, make([]byte, len(Nonce{}))...))
 	}
@@ -20,6 +20,9 @@ func FuzzFriendsMessages(f *testing.F) {
 			}
 			if page := ReadPage(message); page != nil && !bytes.Equal(page, message[1:]) {
 				t.Error("it is read as another page")
+			}
+			if key, ok := ReadCustody(message); ok && !bytes.Equal(Custody(key), message) {
+				t.Error("it is read as another key")
 			}
 			copies.Receive(Peer{}, message)
 		}

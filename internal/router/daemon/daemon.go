@@ -232,6 +232,7 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	d.keepers.Go(d.keepNotices)
 	d.keepers.Go(d.keepHeeded)
 	d.keepers.Go(d.keepResting)
+	d.keepers.Go(d.keepReleasing)
 	d.keepers.Go(d.recordCaughtUp)
 	d.keepers.Go(func() { d.keepLooking(present) })
 	d.keepers.Go(d.keepReserve)

@@ -29,6 +29,7 @@ type friend struct {
 	backAt      time.Duration // from its last long absence
 	dialled     []netip.AddrPort
 	lookupError string
+	leavesAt    time.Duration // if it lingers
 	wentDown    signal
 	forget      context.CancelFunc
 }
@@ -39,7 +40,7 @@ func (d *Daemon) applyFriends(now time.Duration, state *home.State) {
 	for name, f := range d.friends {
 		next := state.Friend(name)
 		same := next != nil && !next.Paused && next.ID == f.ID && next.Key == f.Key
-		if same && slices.Equal(next.Addresses, f.Addresses) {
+		if same && f.leavesAt == 0 && slices.Equal(next.Addresses, f.Addresses) || d.lingers(now, f, state) {
 			continue
 		}
 		f.forget()

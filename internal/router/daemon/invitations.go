@@ -152,5 +152,8 @@ func (d *Daemon) applyUnconfirmed(state *home.State) {
 			ids = append(ids, f.ID)
 		}
 	}
+	for _, f := range d.leaving() {
+		ids = append(ids, f.ID)
+	}
 	d.node.SetUnconfirmed(ids)
 }

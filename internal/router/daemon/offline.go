@@ -33,10 +33,15 @@ func (d *Daemon) awaitMesh(ctx context.Context) error {
 
 // offline runs under the lock.
 func (d *Daemon) offline() bool {
+	return !d.friendUp() && d.engine.Now() > d.friendsChanged+friendsWait
+}
+
+// friendUp runs under the lock.
+func (d *Daemon) friendUp() bool {
 	for _, f := range d.friends {
 		if f.up {
-			return false
+			return true
 		}
 	}
-	return d.engine.Now() > d.friendsChanged+friendsWait
+	return false
 }

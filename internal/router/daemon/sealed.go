@@ -12,7 +12,7 @@ import (
 
 func (d *Daemon) newExchange() *sealing.Exchange {
 	return sealing.New(sealing.Router{
-		Dir: d.dir, Engine: d.engine, Recalled: d.recalled, PutBack: d.putBack,
+		Dir: d.dir, Engine: d.engine, Recalled: d.recalled, PutBack: d.putBack, Leaving: d.leaving,
 		Look: func() (*home.State, config.Config, bool) {
 			return d.state, d.config, d.settled.Load() && d.node.CaughtUp()
 		},

@@ -67,7 +67,7 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 	status := control.Status{
 		UptimeSeconds: int64(now / time.Second),
 		StaysOn:       now-d.engine.WokeAt() >= wholeDay,
-		Friends:       make([]control.Friend, len(d.friends)),
+		Friends:       make([]control.Friend, 0, len(d.friends)),
 		Doors:         routing.Doors,
 		Claims:        routing.Directory.Blocks,
 		CaughtUp:      routing.CaughtUp,
@@ -83,8 +83,8 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 	c.ReceivedBytes, c.ReceivedDatagrams = counts.Received.Bytes, counts.Received.Datagrams
 	c.StarvedMicros = uint64((d.node.HeldBack() + counts.HeldBack).Microseconds())
 	c.DroppedDatagrams = d.node.Tunnels().Stats().Dropped
-	for i, f := range d.state.Peers() {
-		status.Friends[i] = d.friendStatus(now, d.friends[f.Name])
+	for _, f := range d.state.Peers() {
+		status.Friends = append(status.Friends, d.friendStatus(now, d.friends[f.Name]))
 	}
 	cutOff := status.CutOff() // its own door then serves as entry and herald, and nobody else can reach that
 	split := slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Apart })

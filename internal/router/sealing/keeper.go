@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,9 +20,10 @@ const (
 
 // A keeper keeps friends' pages. It runs by itself, so that no receipt waits for work on the member's own copy, which would show.
 type keeper struct {
-	router Router
-	depot  depot
-	inbox  mailbox
+	router     Router
+	depot      depot
+	custodyFor func(friend home.Key) home.Key
+	inbox      mailbox
 
 	// The rest is run's own.
 	state   *home.State
@@ -49,7 +51,7 @@ func (k *keeper) run(ctx context.Context) {
 		}
 		if now := time.Now(); k.state != before || !now.Before(sweepAt) {
 			sweepAt = now.Add(sweepEvery)
-			k.depot.sweep(peersOf(k.state), now)
+			k.depot.sweep(peersOf(k.state.Friends), now)
 		}
 		_ = engine.AwaitFor(ctx, time.Until(sweepAt), func() bool { // the clock and ctx say which it was
 			state, _, _ := k.router.Look()
@@ -70,6 +72,7 @@ func (k *keeper) answer(c *client, box mail) (answers [][]byte) {
 	for _, message := range box.messages {
 		if ask, asks := sealed.ReadAsk(message); asks && c.file == nil {
 			c.file, answers = k.depot.answer(sealed.Peer(box.sequence.Key), ask)
+			answers = slices.Insert(answers, 0, sealed.Custody(k.custodyFor(home.Key(box.sequence.Key))))
 		} else if page := sealed.ReadPage(message); page != nil && c.file != nil && c.writes.Allow() {
 			pages = append(pages, page)
 		}

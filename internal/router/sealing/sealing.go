@@ -34,6 +34,8 @@ type Router struct {
 	Engine *engine.Engine
 	// Look runs under the lock. It returns what is in effect, and whether the router has caught up and heeded the mesh.
 	Look func() (_ *home.State, _ config.Config, current bool)
+	// Leaving runs under the lock. It returns removed friends who may yet give back what they have, and get no more.
+	Leaving func() []home.Friend
 	// Claimed runs under the lock, and reports whether the directory has a block.
 	Claimed func(claim.Address) bool
 	// PutBack is told that a friend has a page from a later disk than this one.
@@ -77,6 +79,8 @@ type link struct {
 	sequence node.Sequence
 	friend   sealed.Peer
 	asked    bool
+	leaving  bool
+	custody  home.Key  // see home.Friend
 	thrifty  bool      // as up has last found it
 	sentAt   time.Time // of our last page, or else when the sequence began
 }
@@ -84,7 +88,7 @@ type link struct {
 // New returns an exchange that does nothing until Run.
 func New(router Router) *Exchange {
 	return &Exchange{
-		router: router, keeper: keeper{router: router, depot: depot{router.Dir.Path(depotFolder), router.Dir.Present}},
+		router: router, keeper: keeper{router: router, custodyFor: router.Dir.CustodyFor, depot: depot{router.Dir.Path(depotFolder), router.Dir.Present}},
 		run: rand.Uint64(), copies: sealed.Copies{Key: sealed.KeyOf(router.Dir.Secret())},
 	}
 }
@@ -129,6 +133,7 @@ func (e *Exchange) Run(ctx context.Context) {
 		e.readMail()
 		if e.current && !e.failed {
 			e.fetch()
+			e.noteCustody()
 		}
 		if !time.Now().Before(e.pace.begin()) {
 			e.tick()
@@ -143,7 +148,7 @@ func (e *Exchange) leave() {
 	e.readMail()
 	for range lastPages {
 		for _, l := range e.links {
-			if l != nil && e.copies.Ready(l.friend) {
+			if l != nil && !l.leaving && e.copies.Ready(l.friend) {
 				e.router.send(l.sequence, e.pageFor(l))
 			}
 		}
@@ -168,10 +173,11 @@ func (e *Exchange) readMail() {
 	e.waits, e.newWaits = append(e.waits, e.newWaits...), nil
 	e.state, e.config, e.current = e.router.Look()
 	e.bounds.follow(e.current)
+	friends := slices.Concat(e.state.Friends, e.router.Leaving())
 	e.router.Engine.Unlock()
 
 	var links [tunnel.MaxPeers]*link
-	for _, f := range e.state.Friends {
+	for i, f := range friends {
 		box, l := inbox[f.ID], e.links[f.ID]
 		if box.sequence.Key != tunnel.PublicKey(f.Key) {
 			continue
@@ -179,9 +185,11 @@ func (e *Exchange) readMail() {
 		if l == nil || l.sequence != box.sequence {
 			l = &link{sequence: box.sequence, friend: sealed.Peer(f.Key), sentAt: time.Now()}
 		}
-		links[f.ID] = l
+		links[f.ID], l.leaving = l, i >= len(e.state.Friends)
 		for _, message := range box.messages {
-			if l.asked {
+			if key, ok := sealed.ReadCustody(message); ok {
+				l.custody = key
+			} else if l.asked {
 				e.copies.Receive(l.friend, message)
 			}
 		}
@@ -190,15 +198,15 @@ func (e *Exchange) readMail() {
 	if e.state != before {
 		e.Changed()
 		e.items, e.copies.Former = nil, sealed.Key(e.state.Recalled.Former.Key)
-		e.copies.KeepOnly(peersOf(e.state))
+		e.copies.KeepOnly(peersOf(friends))
 	}
 }
 
-func peersOf(state *home.State) (friends []sealed.Peer) {
-	for _, f := range state.Friends {
-		friends = append(friends, sealed.Peer(f.Key))
+func peersOf(friends []home.Friend) (peers []sealed.Peer) {
+	for _, f := range friends {
+		peers = append(peers, sealed.Peer(f.Key))
 	}
-	return friends
+	return peers
 }
 
 func (r Router) send(in node.Sequence, messages ...[]byte) {
@@ -230,6 +238,19 @@ func (e *Exchange) fetch() {
 	}
 	if len(e.state.Recalled.Waiting) > 0 && e.state != e.reviewed && e.recall(home.Key{}, nil) {
 		e.reviewed = e.state
+	}
+}
+
+// noteCustody stores the keys that the state needs to box its secret links, before any page or wait has those.
+func (e *Exchange) noteCustody() {
+	for _, l := range e.links {
+		if l == nil || !e.state.NeedsCustody(home.Key(l.friend), l.custody) {
+			continue
+		}
+		err := e.router.Dir.NoteCustody(home.Key(l.friend), l.custody)
+		e.router.Recalled(err == nil, false, err)
+		e.failed = e.failed || err != nil
+		e.readMail()
 	}
 }
 
@@ -274,7 +295,7 @@ func (e *Exchange) claimed(at claim.Address) bool {
 func (e *Exchange) up() (links []*link) {
 	e.router.Engine.With(func(_ time.Duration, n *node.Node) {
 		for i := range e.links {
-			if l := e.links[(e.turn+i)%len(e.links)]; l != nil {
+			if l := e.links[(e.turn+i)%len(e.links)]; l != nil && !l.leaving {
 				if info := n.Link(l.sequence.Friend); info.Up {
 					l.thrifty, links = info.Thrifty, append(links, l)
 				}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/sealed"
 )
 
@@ -111,6 +112,7 @@ func TestPagesThatAnEarlierReleaseKeptAreGivenBackAndDisplacedInOrder(t *testing
 
 // meet has a router ask a keeper, and returns what then sends it some pages.
 func meet(k *keeper, copies *sealed.Copies) (send func(pages int, items ...sealed.Item)) {
+	k.custodyFor = func(home.Key) home.Key { return home.Key{} }
 	deliver := func() {
 		for _, answer := range k.answer(&k.clients[0], k.inbox.take()[0]) {
 			copies.Receive(sealed.Peer{}, answer)

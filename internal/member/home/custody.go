@@ -1,0 +1,63 @@
+package home
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/phrase"
+)
+
+// A member with no phrase on paper has no secret that an old disk lacks. Their secret links are then boxed for words
+// that a friend's router can print, and that its member gives only to a person whom they know: journal/saved-at-a-friend.md.
+
+// mostCustodians is how many friends' boxes leave an item small enough for a short page.
+const mostCustodians = 2
+
+// WordsFor returns the seed that opens the links which a friend has boxed for this router.
+func (d *Dir) WordsFor(friend Key) phrase.Seed {
+	raw := claim.Derive(d.secret, "wick custody 1", friend[:])
+	return phrase.Seed(raw[:])
+}
+
+// CustodyFor returns the public key of that seed.
+func (d *Dir) CustodyFor(friend Key) Key {
+	public, _ := paperKeys(d.WordsFor(friend))
+	return *public
+}
+
+// NeedsCustody reports whether the public key that a friend has sent is news, and the state has a link to box for it.
+func (s *State) NeedsCustody(friend, custody Key) bool {
+	f := s.friendWith(friend)
+	return f != nil && custody != Key{} && f.Custody != custody && s.Paper == Key{} && slices.ContainsFunc(s.shortcutGrants(), func(g Grant) bool {
+		secret, _ := secretIn(g.host)
+		return secret != ""
+	})
+}
+
+// NoteCustody stores that key.
+func (d *Dir) NoteCustody(friend, custody Key) error {
+	return d.Update(func(s *State) error {
+		if f := s.friendWith(friend); f != nil {
+			f.Custody = custody
+		}
+		return nil
+	})
+}
+
+// custodians returns the oldest of the friends for whom links may be boxed.
+func (s *State) custodians() []Friend {
+	able := slices.DeleteFunc(s.Peers(), func(f Friend) bool { return f.Unconfirmed || f.Custody == Key{} })
+	return able[:min(len(able), mostCustodians)]
+}
+
+// packedLink is a link's bytes, which are fewer than its letters.
+func packedLink(link claim.Link) []byte {
+	packed, _ := binary.Append(nil, binary.BigEndian, link) // it has only arrays
+	return packed
+}
+
+func unpackedLink(packed []byte) (link claim.Link, ok bool) {
+	_, err := binary.Decode(packed, binary.BigEndian, &link)
+	return link, err == nil
+}

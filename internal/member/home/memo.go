@@ -1,0 +1,37 @@
+package home
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"path/filepath"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/store"
+)
+
+// A snapshot that was put back has the very bytes of a directory that was left alone. So the machine's memory has a hash of the last
+// state that was written. A state that matches is no snapshot. Any other may be one, as after each start of the machine.
+
+func (d *Dir) memoName() string {
+	path, _ := filepath.Abs(d.Path("")) // another name finds no memo, which is safe
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	name := claim.Derive(d.secret, "wick memo 1", []byte(path))
+	return hex.EncodeToString(name[:16])
+}
+
+// stateSum is empty until there is a state.
+func (d *Dir) stateSum() string {
+	text, err := store.ReadOptional(d.Path(store.StateFile))
+	if text == nil && err == nil {
+		return ""
+	}
+	sum := sha256.Sum256(text)
+	return hex.EncodeToString(sum[:])
+}
+
+func (d *Dir) remember() { disk.SetMemo(d.memoName(), d.stateSum()) }
+
+func (d *Dir) remembered() bool { return disk.Memo(d.memoName()) == d.stateSum() }
