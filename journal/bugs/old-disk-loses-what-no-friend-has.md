@@ -13,7 +13,7 @@ An old disk lost an addition or a setting whose command had succeeded without a 
 **Tried and failed.** Every command was once made to wait for the next page at the old pace. Five runs of `wick set` took 12 to 17 s each, a script added only 10 readers in three minutes, and four of ten end-to-end tests failed.
 
 **Elsewhere.** With a stopped router or no friend up nothing leaves the disk, so an old disk still loses the addition, as its command has said. The copy has no keys, since it must let nobody in: they return from the phrase or a backup.
-It has no agreements either, so their files are held back again and `wick status` names them. A site that was made public since is unlisted again.
+It has no agreements either, so their files are held back again and `wick status` names them. A site that was made public since is unlisted again, and `wick status` now says so.
 
 **Cost.** About 0.46 GB more a month, a synced write for each page that a friend sends, and up to 4 s for most commands.
 

@@ -165,6 +165,10 @@ func (r *recollection) take(item sealed.Item, waited bool) bool {
 		outcome = r.takeShortcut(item, waited)
 	case item.Kind == sealed.Invitation:
 		r.remark(Remark{Text: fmt.Sprintf("A later invitation for %s does not work on this disk. Make another with \"wick invite %s\".", item.Name, naming.Quote(item.Name))})
+	case item.Kind == sealed.Opening && (b == nil || b.Public() || item.Ending != b.openingEnding()):
+		outcome = outdated
+	case item.Kind == sealed.Opening:
+		r.remark(Remark{Text: fmt.Sprintf("Making %s public waits for your word: wick claim %s --public", b.Name, naming.Quote(b.Name))})
 	case b == nil && (item.Kind == sealed.Holder || !waited && r.own[item.Within] && !r.awaits(item.Block)):
 		outcome = outdated // a rekey will shut the holder off, or the member has forgotten the block here
 	case b == nil:

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -72,5 +73,21 @@ func TestAnOldDiskSaysHowToGetAnInboxBack(t *testing.T) {
 	s := must(old.State())
 	if remarks := s.Remarks(config.Default()); len(s.Block("poems").Paused) > 0 || len(remarks) != 1 || !strings.Contains(remarks[0], "wick inbox '/subs' --as poems") {
 		t.Errorf("the member is told %q", remarks)
+	}
+}
+
+func TestAnOldDiskTellsThatASiteWasMadePublicAndLeavesItUnlisted(t *testing.T) {
+	d := newDir(t)
+	check(t, mint(d, "essays"))
+	old := copyOf(t, d.Path(""))
+	alter(t, d, func(s *State, b *Block) { s.Open(b) })
+	opened := itemsOf(d)
+	must(old.Recall(Key{1}, opened, meshOf(d)))
+	if s := must(old.State()); s.Blocks[0].Public() || !strings.Contains(fmt.Sprint(s.Remarks(config.Default())), "wick claim essays --public") {
+		t.Errorf("it has %+v", s)
+	}
+	check(t, own(d, func(o Owner) error { return o.Reclaim("essays", &claim.Claim{}, Unlisted) }))
+	if must(d.Recall(Key{1}, opened, meshOf(d))) {
+		t.Error("it is news to the disk that has unlisted the site again")
 	}
 }

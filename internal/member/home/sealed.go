@@ -54,6 +54,9 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 			exposed = new(ending(b.exposureID(CutOff)))[:]
 		}
 		add(sealed.Block, within, b.Name, string(exposed))
+		if b.Links.Public {
+			add(sealed.Opening, b.openingEnding(), "", "")
+		}
 		for _, r := range b.Links.Readers {
 			if n, ok := b.NoticeOf(r.Link.Link); ok {
 				at, count := n.Address(network), binary.BigEndian.AppendUint32(nil, uint32(b.Links.Renewals()))
@@ -76,6 +79,12 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 		}
 	}
 	return slices.Concat(items, s.Recalled.Waiting, s.noticeItems(ending))
+}
+
+// openingEnding never has a notice, since only a newer claim unlists the block.
+func (b *Block) openingEnding() claim.Address {
+	raw := claim.Derive(sha256.Sum256(b.Claim[:]), "wick sealed opening 1")
+	return claim.Address(raw[:])
 }
 
 // sealedFriend follows the key in a friend's item.

@@ -59,6 +59,8 @@ const (
 	Nickname
 	Subscription
 	Forward
+	// Opening says that a claim's block has been made public.
+	Opening
 )
 
 // An Item is one decision of the member. It stands by itself, since any page may be lost.
