@@ -181,13 +181,15 @@ func maySign(owner home.Owner, b *home.Block) bool {
 // unlist signs that claim. A block that is public here needs no news, as it must be shut at once. For any other the followers
 // carry on, so no newer claim may have retired one. A holder from a backup shuts the first off only if the block is known to be open.
 func (c *Claim) unlist(owner home.Owner, b *home.Block, newest *claim.Claim, asked bool) error {
-	if b.Public() && newest.Beats(&b.Claim) {
+	switch {
+	case !b.Public():
+	case newest.Beats(&b.Claim):
 		b.Standing = home.Superseded // as the router is about to store
 		return nil
-	} else if b.Public() && !asked {
+	case !asked:
 		c.Undated = append(c.Undated, b.Name)
 		return owner.Shut(b)
-	} else if b.Public() {
+	default:
 		return owner.Reclaim(b.Name, newest, home.Unlisted)
 	}
 	if !asked || !maySign(owner, b) || newest.Beats(&b.Claim) || b.Copied && !b.OpenedIn(owner.Mesh()) {
