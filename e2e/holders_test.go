@@ -562,6 +562,10 @@ func TestAnEditOnADiskFromBeforeTheFirstInvitationReachesTheFollower(t *testing.
 		copied := e.invite(first, second)
 		w.inStep(first, second)
 		second.Kill()
+		first.Kill()
+		for _, r := range w.mesh { // so that nothing tells the old disk of its follower
+			w.check(os.RemoveAll(filepath.Join(r.Dir, "sealed")))
+		}
 		putBack()
 		w.check(first.AwaitReachable(w.ctx, e.main))
 		e.put("lamps.txt", "On lamps, again")
