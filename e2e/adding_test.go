@@ -36,7 +36,7 @@ func TestAnOldDiskGetsBackWhatWasAddedJustBeforeAKill(t *testing.T) {
 		"second-router invite essays attic": {"status", `attic .*, paused`},
 		"friend add later CARD":             {"status", `later +paused`},
 		"invite guest --at 192.0.2.1:7":     {"status", `A later invitation for guest`},
-		"nickname add verse MAIN":           {"status", `nickname verse`},
+		"nickname add verse MAIN":           {"status", `words\s+from\s+r1`},
 	} {
 		inVirtualTimeAs(t, command, func(t testing.TB) {
 			w := newWorld(t, 3, [][2]int{{0, 1}})

@@ -316,7 +316,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | fixed |
 | [old-disk-loses-additions](bugs/old-disk-loses-additions.md) | lost data | 2 | fixed |
 | [old-disk-loses-invitation](bugs/old-disk-loses-invitation.md) | lost data | 2 | fixed |
-| [old-disk-loses-secret-links](bugs/old-disk-loses-secret-links.md) | lost data | 2 | open |
+| [old-disk-loses-secret-links](bugs/old-disk-loses-secret-links.md) | lost data | 2 | fixed |
 | [old-disk-loses-stricter-setting](bugs/old-disk-loses-stricter-setting.md) | lost data | 2 | fixed |
 | [old-disk-loses-what-no-friend-has](bugs/old-disk-loses-what-no-friend-has.md) | lost data | 2 | fixed |
 | [old-disk-revives-a-cancelled-erasure](bugs/old-disk-revives-a-cancelled-erasure.md) | lost data | 2 | fixed |
@@ -335,6 +335,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
 | [old-disk-ends-boxing-of-secret-links](bugs/old-disk-ends-boxing-of-secret-links.md) | lost data | 3 | fixed |
 | [old-disk-erases-a-secret-link-that-it-has](bugs/old-disk-erases-a-secret-link-that-it-has.md) | lost data | 3 | fixed |
+| [old-disk-loses-a-friend-who-was-added-again](bugs/old-disk-loses-a-friend-who-was-added-again.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | fixed |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | lost data | 3 | fixed |
 | [remote-program-takes-upload](bugs/remote-program-takes-upload.md) | lost data | 3 | fixed |
@@ -571,10 +572,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | exposure | 3 | open |
 | [slow-gateway-keeps-the-port](bugs/slow-gateway-keeps-the-port.md) | exposure | 3 | fixed |
 | [snapshot-revives-a-first-invitation](bugs/snapshot-revives-a-first-invitation.md) | exposure | 3 | fixed |
-| [snapshot-revives-an-unseen-invitation](bugs/snapshot-revives-an-unseen-invitation.md) | exposure | 3 | open |
+| [snapshot-revives-an-unseen-invitation](bugs/snapshot-revives-an-unseen-invitation.md) | exposure | 3 | fixed |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
-| [two-blind-unlistings-take-a-site-back](bugs/two-blind-unlistings-take-a-site-back.md) | exposure | 3 | open |
+| [two-blind-unlistings-take-a-site-back](bugs/two-blind-unlistings-take-a-site-back.md) | exposure | 3 | fixed |
 | [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | exposure | 3 | limit |
 | [unpublished-erasure-waits-for-an-hour-up](bugs/unpublished-erasure-waits-for-an-hour-up.md) | exposure | 3 | fixed |
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
@@ -757,7 +758,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [slow-walk-delays-the-floor](bugs/slow-walk-delays-the-floor.md) | wrong answer | 2 | fixed |
 | [status-calls-a-silent-site-reachable](bugs/status-calls-a-silent-site-reachable.md) | wrong answer | 2 | fixed |
-| [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 2 | open |
+| [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 2 | fixed |
 | [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 2 | fixed |
 | [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | wrong answer | 2 | limit |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
@@ -1039,7 +1040,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | availability | 3 | not shown |
 | [new-claim-blocks-mirror-from-follower](bugs/new-claim-blocks-mirror-from-follower.md) | availability | 3 | fixed |
 | [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
-| [old-disk-loses-a-friend-who-was-added-again](bugs/old-disk-loses-a-friend-who-was-added-again.md) | availability | 3 | open |
 | [old-disk-takes-followers-files-down](bugs/old-disk-takes-followers-files-down.md) | availability | 3 | fixed |
 | [old-disk-waits-for-every-follower](bugs/old-disk-waits-for-every-follower.md) | availability | 3 | fixed |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | fixed |
