@@ -8,11 +8,11 @@ package control
 import (
 	"context"
 	"io"
-	"net"
 	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/stream"
 )
 
 // Version is sent with every request. A router refuses any other.
@@ -322,14 +322,8 @@ type Volume struct {
 	Capped    bool   `json:"capped"`    // the router has stopped carrying others' traffic
 }
 
-// Stream is a TCP-like connection across the mesh. Read returns io.EOF only
-// if the other side finished writing; a break is always another error.
-type Stream interface {
-	net.Conn
-	CloseWrite() error
-	// Abort closes the stream so that the other side sees an error, not an end.
-	Abort()
-}
+// Stream is a connection across the mesh.
+type Stream = stream.Conn
 
 // Listener yields the visitors of one port, which is published until Close.
 type Listener interface {
