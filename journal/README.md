@@ -1120,6 +1120,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [audit-misses-a-nearly-full-disk](bugs/audit-misses-a-nearly-full-disk.md) | checks | 3 | fixed |
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | checks | 3 | not shown |
 | [full-size-results-are-old](bugs/full-size-results-are-old.md) | checks | 3 | fixed |
+| [lab-calls-a-missing-claim-a-wrong-one](bugs/lab-calls-a-missing-claim-a-wrong-one.md) | checks | 3 | fixed |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | checks | 3 | open |
 | [monthly-cap-test-is-unsteady](bugs/monthly-cap-test-is-unsteady.md) | checks | 3 | not shown |
 | [old-disk-once-only-paused-a-port](bugs/old-disk-once-only-paused-a-port.md) | checks | 3 | fixed |

@@ -8,10 +8,10 @@ A page that a rebuild had shortened gave 503 for good, in spite of further edits
 
 **Cause.** A shorter file may be a restore that broke off, so `folder/truncated.go` compares it with the longer version at another holder. It took "nobody has it" for "nobody is within reach", and tried again at each scan.
 
-**Fix.** A relay now tells the two apart. Once every follower has said that it lacks the longer version, the shorter file is published, as it is at a site without followers. The restore's part belongs to [the history](../history.md).
+**Fix.** A relay now tells the two apart. Once every follower has said that it lacks the longer version, the shorter file is published, as it is at a site without followers. A restore now names the files that were in doubt, and fails.
 
 **Tried and failed.** To end the doubt at any write that the router watches was considered, and not built. A restore that is still running looks the same, and the rule above covers the case without it.
 
 **Elsewhere.** While a follower is off, the doubt stays, since it may have the longer version. `wick status` names the file, and `wick confirm` ends it.
 
-**Test.** `e2e.TestARebuiltPageIsServedIfNoRouterHasTheLongerOne` gets 503 without the fix.
+**Test.** `e2e.TestARebuiltPageIsServedIfNoRouterHasTheLongerOne` gets 503 without the fix. `history.TestARestoreNamesAFileThatWasInDoubt` has the restore.

@@ -26,6 +26,16 @@ type claimRecords struct {
 	censuses []record.Census
 }
 
+// lacking counts the routers whose directories were incomplete at the end.
+func (c claimRecords) lacking() (routers int) {
+	for _, census := range c.censuses {
+		if len(census.Missing) > 0 {
+			routers += len(census.Routers)
+		}
+	}
+	return routers
+}
+
 // compareClaims orders claims as routers must: by higher version, then lower hash. Best is greatest.
 func compareClaims(a, b record.ClaimID) int {
 	if a.Hash == "" || b.Hash == "" {
@@ -64,10 +74,11 @@ func (j *judge) checkClaims() {
 	if len(c.views) == 0 && len(c.censuses) == 0 {
 		return
 	}
-	j.Disagreements = new(j.differingViews(c) + j.differingCensuses(c) + j.fetchesFromLosers(c))
-	if *j.Disagreements > 0 {
-		j.breaks(2, "%d times a router named or used another claim than the best, after %v joined to it",
-			*j.Disagreements, workload.AgreementLimit.Duration())
+	named, used := j.differingViews(c)+j.differingCensuses(c), j.fetchesFromLosers(c)
+	if j.Disagreements = new(named + used); named+used > 0 {
+		j.breaks(2, "%d times a router did not go by the best claim, after %v joined to it: %d fetches were answered under another, "+
+			"and %d times a router had another or none. At the end, %d routers had none on some block",
+			named+used, workload.AgreementLimit.Duration(), used, named, c.lacking())
 	}
 	if len(c.views[j.w.Duration]) == 0 && len(c.censuses) == 0 {
 		return

@@ -127,6 +127,9 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		"a router's other claims differ": {func(_ *record.Run, j *record.Journal) {
 			j.Censuses = append(j.Censuses, record.Census{At: j.Censuses[0].At, Digest: "other", Routers: []int{5}})
 		}, "promise 2: 1 times"},
+		"a router is still catching up": {func(_ *record.Run, j *record.Journal) {
+			j.Censuses = append(j.Censuses, record.Census{At: j.Censuses[0].At, Digest: "part", Missing: []int{9}, Routers: []int{5}})
+		}, "0 fetches were answered under another, and 1 times a router had another or none. At the end, 1 routers had none"},
 		"a new claim vanishes":     {func(_ *record.Run, j *record.Journal) { j.Views[1].Claim = record.ClaimID{} }, "were lost (block 50"},
 		"a newer claim vanishes":   {func(_ *record.Run, j *record.Journal) { j.Saved[0].Claim.Version = 2 }, "were lost (block 50"},
 		"a first claim vanishes":   {func(_ *record.Run, j *record.Journal) { j.Censuses[0].Missing = []int{9} }, "were lost (block 9"},
