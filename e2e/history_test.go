@@ -475,3 +475,25 @@ func TestARekeyStopsAnErasureWhileTheFirstRouterIsOff(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoRoutersAloneKeepAHistoryThroughANight(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 2, [][2]int{{0, 1}})
+		w.ctx = t.Context() // the world's own would run out
+		first, second, restored := w.mesh[0], w.mesh[1], t.TempDir()
+		e := w.publishEssays(first)
+		e.invite(first, second)
+		w.calm(first, second)
+		first.Kill()
+		time.Sleep(2 * time.Minute)
+		night := time.Now().Format(time.RFC3339)
+		time.Sleep(time.Minute)
+		w.check(first.Start(w.ctx))
+		w.calm(first, second)
+		e.put("lamps.txt", "Spoilt")
+		w.run(first, "history", "restore", "essays", restored, "--at", night)
+		w.expectFiles(restored, map[string]string{"lamps.txt": "On lamps"})
+		w.run(first, "history", "erase", "essays", "lamps.txt")
+	})
+}

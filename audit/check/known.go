@@ -22,7 +22,6 @@ const (
 	restartedLacking  = "restarted-follower-refuses-an-edit"
 	followerAlone     = "follower-alone-serves-old-files"
 	slowWitnesses     = "slow-witnesses-fail-a-rekey"
-	historyMisdated   = "history-misdated"
 )
 
 // searchLimit is the 5 s for which a follower that returns looks for others, less a second by which the record may note its start late.

@@ -66,7 +66,7 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 		{"a reset beside another answer, with no wait", "", func(r *record.Record) { loseHolder(r, true, 3, "reset") }},
 		{"a revoked link opens a site on thin links", "", func(r *record.Record) { revoke(r, 35); r.Settings[0].Thin = true }},
 		{"a reset beside the same answer", "", func(r *record.Record) { loseHolder(r, false, 3, "reset") }},
-		{"a restore of an old version under a wrong clock", historyMisdated, func(r *record.Record) {
+		{"a restore of an old version under a wrong clock", "", func(r *record.Record) {
 			addFeatures(r)
 			r.Restorations[0].Files["a.md"] = content(r, 0)
 			addFaults(r, record.Fault{At: 20 * s, Router: r.Restorations[0].Reader, Kind: record.WrongClock, Detail: "-40s"})
@@ -250,7 +250,7 @@ func cutElsewhere(r *record.Record, at time.Duration) {
 
 func plants(all ...func(*record.Record)) []func(*record.Record) { return all }
 
-var expectable = []string{restartedLacking, refusedAtLoss, uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, historyMisdated, slowWitnesses}
+var expectable = []string{restartedLacking, refusedAtLoss, uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, slowWitnesses}
 
 // expectOnly wants a record to have a breach, which passes under a bug's name or not at all, while all bugs are in one state.
 func expectOnly(t *testing.T, what string, r *record.Record, state, bug string, expected bool) {

@@ -32,10 +32,6 @@ func (h *history) lastWatched(first int, by record.Time) record.Time {
 	return by - followLimit
 }
 
-func (h *history) hadWrongClock(router int, from, until record.Time) bool {
-	return !h.always(from, until, func(e epoch) bool { return h.clockOf(router, e.from) == e.from })
-}
-
 // restoresAreTrue takes wick's word for the files that it names as unsure or missing. One that failed says nothing by lacking a file.
 func restoresAreTrue(h *history, v *Verdict) {
 	for _, r := range h.Restorations {
@@ -46,15 +42,11 @@ func restoresAreTrue(h *history, v *Verdict) {
 		if r.At == 0 && r.Error != "" {
 			continue
 		}
-		like := ""
-		if r.At != 0 && h.hadWrongClock(r.Reader, from, until) {
-			like = historyMisdated
-		}
 		words := strings.FieldsFunc(r.Said, func(c rune) bool { return strings.ContainsRune(" \n,:\"", c) })
 		for _, g := range h.filesOf(r.Copy) {
 			if !slices.Contains(words, g.File) {
 				got, _ := h.latest(g)
-				v.judgeLike(like, slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(was version) bool {
+				v.judge(slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(was version) bool {
 					return was.Begin <= until && from <= was.replaced && was.explains(g) && (g.Missing || !was.Named || r.At == 0)
 				}), r.End, "router %d restored %s as of %.1f s, and got version %d (missing %v)", r.Reader, g.File, (until - h.Zero).Seconds(), got.Number, g.Missing)
 			}

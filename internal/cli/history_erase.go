@@ -333,7 +333,9 @@ func (c *claiming) upholdErasures(ctx context.Context, owner home.Owner, name st
 	if err == nil {
 		return func() { c.sayUpheld(b, all) }
 	}
-	orders, _ := history.Orders(context.WithoutCancel(ctx), c.keeperAt(b.Address.Host(), "")) // without the router, the member gets the general warning
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), control.AnswerWait)
+	defer cancel()
+	orders, _ := history.Orders(ctx, c.keeperAt(b.Address.Host(), "")) // without the router, the member gets the general warning
 	return func() {
 		if len(upheld) == 0 && !slices.ContainsFunc(orders, func(o history.Order) bool { return o.MayWait(time.Now()) }) {
 			c.sayf(erasuresStopped)

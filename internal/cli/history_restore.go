@@ -179,6 +179,8 @@ func whyUnsure(past history.Past, key *history.Key) string {
 	switch {
 	case past.Unopened > 0:
 		return whyUnopened(past.Unopened, key)
+	case past.Gone > 0:
+		return fmt.Sprintf("a second router's disk has lost %s", plural(past.Gone, "sealed version"))
 	case past.InStep.IsZero() && past.Resumed.IsZero():
 		return "no second router within reach has been in step"
 	case past.InStep.IsZero():

@@ -94,6 +94,7 @@ func (b *bin) read() book {
 	defer b.mu.Unlock()
 	now := b.book
 	now.Spans, now.Erasures, now.Doubts = slices.Clone(now.Spans), slices.Clone(now.Erasures), maps.Clone(now.Doubts)
+	now.Sealed = maps.Clone(now.Sealed)
 	return now
 }
 

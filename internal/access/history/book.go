@@ -98,6 +98,8 @@ type book struct {
 	Doubts map[string]int64 `json:"doubts,omitempty"`
 	// Unnamed says that the last span is from an earlier release, and is of the folder that the copy follows next.
 	Unnamed bool `json:"unnamed,omitempty"`
+	// Sealed counts the sealed versions of each day, so that a restore notices any that the copy's member has deleted.
+	Sealed map[string]int `json:"sealed,omitempty"`
 	// Erased covers the times at which the versions stood that have been erased on order.
 	Erased   Stretch   `json:"erased,omitzero"`
 	Erasures []Erasure `json:"erasures,omitempty"`

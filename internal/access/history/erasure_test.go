@@ -286,3 +286,17 @@ func TestAnotherSiteCanNeitherReadNorEraseACopy(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreNoticesSealedVersionsThatWereDeletedByHand(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		then := s.put(files{"a": "1", "b": "2"})
+		s.put(nil, "a")
+		f.skip(SealDays+2, true)
+		must(s, os.RemoveAll(filepath.Join(f.folder, mirror.SealedFolder)))
+		if past := s.expectDoubt(then, false, "b"); past.Gone != 1 {
+			s.Errorf("%+v", past)
+		}
+		s.expectPast(s.put(nil), files{"b": "2"})
+	})
+}

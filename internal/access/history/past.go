@@ -50,8 +50,8 @@ type Past struct {
 	Sure bool
 	// InStep is the last time until then at which that copy was in step, or zero. Resumed is the next, or zero.
 	InStep, Resumed time.Time
-	// Unopened counts the sealed versions that it may lack.
-	Unopened int
+	// Unopened and Gone count the sealed versions that it may lack.
+	Unopened, Gone int
 	// Erased is set if versions from around that time have been erased on order, and their names with them.
 	Erased bool
 }
@@ -68,7 +68,7 @@ func (r *Recollection) testify(at time.Time) testimony {
 	t, then := testimony{had: map[string]mirror.Version{}, doubted: map[string]bool{}}, at.UnixMilli()
 	span, begun := r.SpanAt(at)
 	if begun {
-		t.sure, t.inStep = span.has(then) && r.Unopened == 0, min(span.Until, then)
+		t.sure, t.inStep = span.has(then) && r.Unopened == 0 && r.Gone == 0, min(span.Until, then)
 	}
 	if next := r.Spans.index(then) + 1; next < len(r.Spans) {
 		t.resumed = r.Spans[next].From
@@ -90,7 +90,7 @@ func (r *Recollection) testify(at time.Time) testimony {
 			t.had[v.Name] = v.Version
 		}
 	}
-	if !t.sure && (t.resumed == 0 || t.inStep == 0 || r.Unopened > 0) { // nothing says which files have changed
+	if !t.sure && (t.resumed == 0 || t.inStep == 0 || r.Unopened > 0 || r.Gone > 0) { // nothing says which files have changed
 		for name, v := range t.had {
 			t.doubted[name] = t.doubted[name] || !v.IsFolder()
 		}
@@ -110,14 +110,14 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 	kept, names := map[filelist.Sum]bool{}, map[string]bool{}
 	for _, r := range recollections {
 		all = append(all, r.testify(at))
-		past.Unopened += r.Unopened
+		past.Unopened, past.Gone = past.Unopened+r.Unopened, past.Gone+r.Gone
 		past.Erased = past.Erased || r.Erased != Stretch{} && Stretch{r.Erased.From - blurredMargin, r.Erased.Until + blurredMargin}.has(at.UnixMilli())
 		for _, v := range r.Versions {
 			kept[v.Sum] = kept[v.Sum] || v.Kept
 		}
 	}
 	if past.Sure = slices.ContainsFunc(all, func(t testimony) bool { return t.sure }); past.Sure {
-		all, past.Unopened = slices.DeleteFunc(all, func(t testimony) bool { return !t.sure }), 0
+		all, past.Unopened, past.Gone = slices.DeleteFunc(all, func(t testimony) bool { return !t.sure }), 0, 0
 	} else if len(all) > 0 {
 		all = []testimony{slices.MaxFunc(all, func(a, b testimony) int { return cmp.Or(cmp.Compare(a.inStep, b.inStep), len(a.had)-len(b.had)) })}
 		past.InStep, past.Resumed = timeOf(all[0].inStep), timeOf(all[0].resumed)

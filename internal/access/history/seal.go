@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -38,8 +39,9 @@ const (
 	// SealDays is how many whole days a version stays readable in a follower's bin.
 	SealDays = 30
 	// sealedAtOnce is how many versions leave the bin together.
-	sealedAtOnce = 10_000
-	longestHead  = 64 << 10
+	sealedAtOnce   = 10_000
+	unfinishedFile = "unfinished"
+	longestHead    = 64 << 10
 )
 
 var sealedName = regexp.MustCompile(`^\d{4}-\d\d-\d\d/[A-Z2-7]{26}$`)
@@ -64,21 +66,56 @@ func (b *bin) sealed(c *mirror.Copy) map[string]string {
 }
 
 func (b *bin) eraseSealed(c *mirror.Copy, names []string, all bool) (err error) {
+	there, erased := b.sealed(c), map[string]int{}
 	if all {
-		for _, place := range c.Places() {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(b.folder, b.sealedFolder(place))))
-		}
-		return err
+		names = slices.Collect(maps.Keys(there))
 	}
-	there := b.sealed(c)
 	for _, name := range names {
-		if path := there[name]; path != "" {
-			err = errors.Join(err, os.Remove(path))
-			_ = os.Remove(filepath.Dir(path)) // if it is empty
-			delete(there, name)
+		if path := there[name]; path == "" {
+			continue
+		} else if failed := os.Remove(path); failed != nil {
+			err = failed
+			continue
+		}
+		_ = os.Remove(filepath.Dir(there[name])) // if it is empty
+		delete(there, name)
+		erased[path.Dir(name)]--
+	}
+	_ = b.change(func(now *book) bool { // or else the next change stores it
+		if all {
+			clear(now.Sealed)
+		}
+		return now.countSealed(erased) || all
+	})
+	return err
+}
+
+// countSealed adds to the count of each day.
+func (b *book) countSealed(more map[string]int) bool {
+	if b.Sealed == nil {
+		b.Sealed = map[string]int{}
+	}
+	for day, count := range more {
+		b.Sealed[day] += count
+	}
+	maps.DeleteFunc(b.Sealed, func(_ string, count int) bool { return count <= 0 })
+	return len(more) > 0
+}
+
+// countGone returns how many sealed versions from a day on are not among those that are there.
+func (b *book) countGone(since string, there map[string]string) (gone int) {
+	lacking := maps.Clone(b.Sealed)
+	for name := range there {
+		if lacking[path.Dir(name)] > 0 {
+			lacking[path.Dir(name)]--
 		}
 	}
-	return err
+	for day, count := range lacking {
+		if day >= since {
+			gone += count
+		}
+	}
+	return gone
 }
 
 // seal replaces each version that has had its days with a sealed one. It leaves those that an erasure waits for, which could not find them again.
@@ -86,6 +123,9 @@ func (b *bin) seal(ctx context.Context, owner claim.PublicKey) error {
 	c := b.copy()
 	agreed, _ := b.keeper.now()
 	before := agreed.UTC().Truncate(day).Add(-SealDays * day)
+	for _, place := range c.Places() {
+		_ = os.Remove(filepath.Join(b.folder, b.sealedFolder(place), unfinishedFile)) // as after a crash
+	}
 	if !c.HasDayBefore(before) {
 		return nil
 	}
@@ -118,7 +158,7 @@ func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to ag
 	if err != nil {
 		return false, err
 	}
-	done, folders := map[mirror.Version]bool{}, map[string]bool{}
+	done, folders, days := map[mirror.Version]bool{}, map[string]bool{}, map[string]int{}
 	for v := range all {
 		if more = len(done) == sealedAtOnce; more || ctx.Err() != nil {
 			break
@@ -131,6 +171,7 @@ func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to ag
 			err = failed
 			continue
 		}
+		days[path.Base(folder)]++
 		for done[v] = true; folder != "."; folder = path.Dir(folder) {
 			folders[folder] = true
 		}
@@ -143,6 +184,7 @@ func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to ag
 	if len(done) == 0 {
 		return false, err
 	}
+	_ = b.change(func(now *book) bool { return now.countSealed(days) }) // or else the next change stores it
 	failed := c.Erase(func(v mirror.Version) bool { return done[v] })
 	return more && failed == nil, cmp.Or(failed, err)
 }
@@ -167,7 +209,7 @@ func sealOne(root *os.Root, folder string, v mirror.Version, to age.Recipient) e
 	if err := cmp.Or(encrypt(&head, strings.NewReader(v.String()), to), root.MkdirAll(folder, 0o777)); err != nil {
 		return err
 	}
-	unfinished := path.Dir(folder) + "/unfinished"
+	unfinished := path.Dir(folder) + "/" + unfinishedFile
 	file, err := disk.OpenIn(root, unfinished, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err

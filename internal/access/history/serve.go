@@ -68,6 +68,8 @@ type Summary struct {
 	Erasures  []Erasure `json:"erasures,omitempty"`
 	// Sealed counts the sealed versions that the question may concern.
 	Sealed int `json:"sealed,omitempty"`
+	// Gone counts further ones, which have been deleted without an order.
+	Gone int `json:"gone,omitempty"`
 }
 
 // An Amendment changes what is to be erased.
@@ -224,11 +226,9 @@ func (b *bin) write(ctx context.Context, w io.Writer, q question, standing Stand
 		return err
 	}
 	near := Stretch{q.At - blurredMargin, q.At + blurredMargin}
-	sealed := b.sealed(c)
-	maps.DeleteFunc(sealed, func(name, _ string) bool {
-		return q.At != 0 && name < time.UnixMilli(near.From).UTC().Format(time.DateOnly)
-	})
-	summary := Summary{Published: b.runs(), Spans: now.Spans, Erased: now.Erased, Erasures: standing.inForce(now.Erasures), Sealed: len(sealed)}
+	sealed, since := b.sealed(c), time.UnixMilli(near.From).UTC().Format(time.DateOnly)
+	maps.DeleteFunc(sealed, func(name, _ string) bool { return q.At != 0 && name < since })
+	summary := Summary{Published: b.runs(), Spans: now.Spans, Erased: now.Erased, Erasures: standing.inForce(now.Erasures), Sealed: len(sealed), Gone: now.countGone(since, sealed)}
 	for i := range summary.Erasures {
 		summary.Erasures[i].Sealed = nil
 	}
