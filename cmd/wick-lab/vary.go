@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,8 @@ type variation struct {
 	notices, blackout        int
 	blackoutAt, blackoutFor  time.Duration
 	sleep, cutOver           time.Duration
+	nights                   workload.Nights
+	clock                    time.Duration
 	ailing                   int
 	ailment                  string
 	ailingAt                 time.Duration
@@ -51,6 +54,10 @@ func (v *variation) register(cmd *cobra.Command) {
 	flags.IntVar(&v.sleepers.Percent, "sleepers", 0, "the percentage of routers that sleep and wake by turns")
 	flags.DurationVar(&v.sleep, "sleep", 6*time.Hour, "mean length of a sleep, and of the time awake")
 	flags.IntVar(&v.sleepers.StalePercent, "stale-percent", 7, "the percentage of beacons that are out of date after a sleep which began before the run, or on a blackout's old disks")
+	flags.IntVar(&v.nights.Percent, "nights", 0, "the percentage of routers that are on for eight hours of each local day, and have been for a week")
+	flags.DurationVar(&v.clock, "clock", 3*time.Hour, "with --nights: the time since router 0's midnight as the load begins")
+	flags.IntVar(&v.nights.Zones, "zones", 3, "with --nights: how many hours the last router's clock is ahead of the first one's")
+	flags.IntVar(&v.nights.Speed, "day-speed", 1, "with --nights: how many times faster than life the hours pass during the run")
 	flags.IntVar(&v.notices, "notices", 0, "add this many records, which nobody serves, to every router's directory")
 	flags.IntVar(&v.blackout, "blackout", 0, "the percentage of routers that lose power together")
 	flags.DurationVar(&v.blackoutAt, "blackout-at", 20*time.Second, "when they do")
@@ -74,11 +81,16 @@ func (v *variation) open(path string) (*workload.Workload, error) {
 }
 
 func (v *variation) apply(w *workload.Workload) error {
+	percentages := []int{v.mixPercent, v.sleepers.Percent, v.nights.Percent, v.blackout, v.ailing}
 	switch {
 	case v.until < 0 || v.delay < 0 || v.mixBytes < 0 || v.cutOver < 0:
 		return errors.New("--until, --delay, --mix and --cut-over cannot be negative")
-	case min(v.mixPercent, v.sleepers.Percent, v.blackout, v.ailing) < 0 || max(v.mixPercent, v.sleepers.Percent, v.blackout, v.ailing) > 100:
-		return errors.New("--mix-percent, --sleepers, --blackout and --ailing must be from 0 to 100")
+	case slices.Min(percentages) < 0 || slices.Max(percentages) > 100:
+		return errors.New("--mix-percent, --sleepers, --nights, --blackout and --ailing must be from 0 to 100")
+	case v.clock < 0 || v.clock > workload.Day.Duration() || v.nights.Zones < 0 || v.nights.Zones > 24 || v.nights.Speed < 1 || v.nights.Speed > 10_000:
+		return errors.New("--clock must be from 0 to 24h, --zones from 0 to 24, and --day-speed from 1 to 10000")
+	case v.nights.Percent > 0 && w.Hours != nil:
+		return errors.New("the workload has its nights already: leave out --nights")
 	case v.blackout > 0 && min(v.blackoutAt, v.blackoutFor) < time.Second:
 		return errors.New("--blackout-at and --blackout-for must be at least 1s")
 	case v.sleepers.Percent > 0 && v.sleep < time.Second:
@@ -107,6 +119,10 @@ func (v *variation) apply(w *workload.Workload) error {
 	if v.sleepers.Percent > 0 {
 		v.sleepers.Sleep = workload.ToMillis(v.sleep)
 		w.AddSleepers(v.sleepers)
+	}
+	if v.nights.Percent > 0 {
+		v.nights.Clock, v.nights.StalePercent = workload.ToMillis(v.clock), v.sleepers.StalePercent
+		w.AddNights(v.nights)
 	}
 	if v.blackout > 0 {
 		w.AddBlackout(workload.Blackout{

@@ -28,6 +28,7 @@ type Millis = workload.Millis
 //     later pages stand apart, as NAME/later.
 //   - total: the scored fetches of all loads together, and the share of their bytes that was delivered in time.
 //   - sites: the pages of each block that has 100 scored ones. The block with the worst slowest 1% comes first.
+//   - reach: the pages between joined routers, and how many others had no reader, no holder or no path between them.
 //   - splits: for each partition, the waits of the pages asked for before it, during it, in the 15 s of healing and after
 //     those. Its backlog is the unscored pages that it kept waiting, timed from the heal.
 //   - blackout: the same around the death of a tenth or more of the routers at once. recovering is the minute after their
@@ -77,6 +78,7 @@ type Report struct {
 	Loads    map[string]*LoadSummary   `json:"loads"`
 	Total    Total                     `json:"total"`
 	Sites    []Site                    `json:"sites"`
+	Reach    *Reach                    `json:"reach"`
 	BigOwner *BigOwner                 `json:"big_owner"`
 	Splits   []Split                   `json:"splits"`
 	Blackout *Blackout                 `json:"blackout"`
@@ -169,6 +171,7 @@ func Build(run *record.Run) *Report {
 	j.scoreFetches()
 	j.sumLoads()
 	j.rankSites()
+	j.divideByReach()
 	j.checkDeliveries()
 	j.checkClaims()
 	j.checkRepairs()

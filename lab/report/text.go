@@ -146,6 +146,14 @@ func (r *Report) figures() (figures []figure) {
 	pages := func(name string, w *Waits) {
 		list(name, "%s of %s failed, p50 %s ms, p99 %s ms, p99.9 %s ms", w.Failed, w.Scored, w.P50, w.P99, w.P999)
 	}
+	if a := r.Reach; a != nil && a.ReaderAway.Pages+a.HolderAway.Pages+a.Apart.Pages > 0 {
+		unscored := func(name string, u Unscored) { list(name, "%s, of which %s arrived", u.Pages, u.Arrived) }
+		pages("pages between joined routers", a.Joined)
+		pages("  of those, off the mainland", a.InIslands)
+		unscored("not scored: the reader was away", a.ReaderAway)
+		unscored("  the holder was", a.HolderAway)
+		unscored("  no path joined them", a.Apart)
+	}
 	for _, s := range r.Splits {
 		pages(fmt.Sprintf("pages before the split at %d s", s.At/1000), s.Before)
 		pages(fmt.Sprintf("  until its heal at %d s", s.Healed/1000), s.During)

@@ -2,9 +2,13 @@ package run
 
 import (
 	"math"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"
@@ -65,5 +69,34 @@ func TestARouterAilsAndRecoversInRealAndSimulatedRuns(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRealRoutersKeepTheHistoryThatGoesWithHours(t *testing.T) {
+	long.Heavy(t)
+	t.Parallel()
+	const sleeper = 6
+	w := ring(8000, workload.Event{Do: workload.Kill, Router: sleeper})
+	w.Hours = []workload.Hours{{Router: sleeper, Wakes: workload.Day / 2, Awake: workload.Day / 3}} // it left four hours ago
+	w.Loads[0].Deadline = 20_000
+	options := optionsFor(t, w, "wick")
+	m := newMachine(options)
+	if err := m.run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := report.Write(options.Out); err != nil || r.Err() != nil || r.Reach.Joined.Failed > 0 || r.Reach.ReaderAway.Pages == 0 {
+		t.Fatalf("%v; %+v", err, r)
+	}
+	state, err := os.ReadFile(filepath.Join(m.routers[1].dir, hidingFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, routers := map[int]census.Known{}, m.doorRouters()
+	if _, err := node.ReviseMemory(state, func(memory *census.Memory) {
+		for _, k := range memory.Known {
+			got[routers[k.Door]] = k
+		}
+	}); err != nil || got[sleeper].Missed != 24 || got[2].Lasted != 7*144 {
+		t.Errorf("after the run, a router remembers %+v (%v)", got, err)
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/router/store"
 	"lanternwick.org/wick/lab/gauge"
@@ -24,12 +23,17 @@ const hidingFile = "hiding.state"
 // routersPerStrain keeps the journals of 9,000 routers under 30 MiB, so that they can be gathered.
 const routersPerStrain = 4
 
-func (m *machine) newGauge() *gauge.Gauge {
+// doorRouters gives the router of every door, open or not.
+func (m *machine) doorRouters() map[claim.Address]int {
 	doors := map[claim.Address]int{}
-	for id := range m.w.Routers {
-		doors[door.AddressOf(m.keys.network, m.keys.routerSecret(id))] = id
+	for id, address := range m.doorAddresses() {
+		doors[address] = id
 	}
-	g := gauge.New(m.w, slices.Sorted(maps.Keys(m.routers)), doors, m.shaper.Line)
+	return doors
+}
+
+func (m *machine) newGauge() *gauge.Gauge {
+	g := gauge.New(m.w, slices.Sorted(maps.Keys(m.routers)), m.doorRouters(), m.shaper.Line)
 	if len(m.Hosts) > 1 {
 		g.Room = 2 + len(m.routers)/routersPerStrain
 	}

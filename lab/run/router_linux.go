@@ -52,6 +52,12 @@ type process struct {
 	billed    usage                  // already in a sample
 }
 
+// end kills the process, and waits until it has gone.
+func (p *process) end() {
+	p.kill()
+	<-p.Exited()
+}
+
 func newRouter(m *machine, id int) *router {
 	r := &router{m: m, id: id, dir: filepath.Join(m.Disks, fmt.Sprint("r", id)), services: map[int][]home.Service{}, claimed: map[int]bool{}}
 	r.control = control.NewClient(r.dir)
@@ -121,8 +127,7 @@ func (r *router) apply(ctx context.Context, e workload.Event) error {
 	p := r.process.Load()
 	switch e.Do {
 	case workload.Kill:
-		p.kill()
-		<-p.Exited()
+		p.end()
 		return r.ageDisk(e.At)
 	case workload.Pause, workload.Resume:
 		p.paused.Store(e.Do == workload.Pause)

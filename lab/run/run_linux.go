@@ -173,6 +173,9 @@ func (m *machine) play(ctx context.Context) (err error) {
 	if err := m.fillDirectories(); err != nil {
 		return err
 	}
+	if err := m.recallHours(ctx); err != nil {
+		return err
+	}
 	if err := m.warmUp(ctx); err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"maps"
+	"slices"
+
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/gauge"
 	"lanternwick.org/wick/lab/record"
@@ -8,12 +11,18 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
-func (s *Sim) newGauge() *gauge.Gauge {
-	numbers, doors := make([]int, len(s.routers)), map[claim.Address]int{}
+// doorRouters gives the router of every door, open or not.
+func (s *Sim) doorRouters() map[claim.Address]int {
+	doors := map[claim.Address]int{}
 	for i, r := range s.routers {
-		numbers[i], doors[r.door] = i, i
+		doors[r.door] = i
 	}
-	return gauge.New(s.Workload, numbers, doors, func(line int) *shape.Line { return &s.links[line/2].ends[line%2].line })
+	return doors
+}
+
+func (s *Sim) newGauge() *gauge.Gauge {
+	doors := s.doorRouters()
+	return gauge.New(s.Workload, slices.Sorted(maps.Values(doors)), doors, func(line int) *shape.Line { return &s.links[line/2].ends[line%2].line })
 }
 
 // takeStrains asks each router what the lab would ask a real one.

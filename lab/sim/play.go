@@ -12,6 +12,7 @@ import (
 
 	"lanternwick.org/wick/lab/gauge"
 	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/warm"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -111,6 +112,9 @@ func (p *player) describe() {
 	}
 	if p.Warm {
 		p.journal.Add(record.Note{Text: "The warm-up began with a restart of all routers, from disks on which the simulator had put every block."})
+	}
+	if p.Workload.Hours != nil {
+		p.journal.Add(record.Note{Text: warm.UptimeNote})
 	}
 	if probed := len(p.probed()); probed < len(p.byName) && len(p.Workload.LoneFailures()) > 0 {
 		p.journal.Add(record.Note{Text: fmt.Sprintf("After lone failures all doors and tethers were watched, and %d of the blocks were also probed.", probed)})

@@ -17,6 +17,9 @@
 //     awaits a claim event.
 //   - notices: optional: how many more records every router has at time 0. Nobody serves them.
 //   - spikes: optional: percent, every_ms, shortest_ms and longest_ms; see Spikes.
+//   - hours: optional: [router, wakes_ms, awake_ms] for each router that has been on only for a part of every day, in
+//     ascending order. It woke wakes_ms after the time of day of time 0. Disks start with the memory that a week of that
+//     leaves. What such a router does during the run is up to the events.
 //   - shared_uplinks: optional: if true, all that a router sends first passes one more such queue as a link has, at the
 //     rate of the router's fastest link.
 //   - unknown_uplinks: optional: if true, routers are not told that rate, as they are not by default outside the lab.

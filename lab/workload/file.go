@@ -51,8 +51,9 @@ func Parse(data []byte) (*Workload, error) {
 	err := unmarshalObject(data, map[string]any{
 		"format": &w.Format, "name": &w.Name, "duration_ms": &w.Duration, "routers": &w.Routers,
 		"observers": &w.Observers, "links": &w.Links, "blocks": &w.Blocks, "loads": &w.Loads, "events": &w.Events,
-		"spikes": &w.Spikes, "notices": &w.Notices, "shared_uplinks": &w.SharedUplinks, "unknown_uplinks": &w.UnknownUplinks,
-	}, "spikes", "notices", "shared_uplinks", "unknown_uplinks")
+		"spikes": &w.Spikes, "notices": &w.Notices, "hours": &w.Hours,
+		"shared_uplinks": &w.SharedUplinks, "unknown_uplinks": &w.UnknownUplinks,
+	}, "spikes", "notices", "hours", "shared_uplinks", "unknown_uplinks")
 	if err != nil {
 		return nil, err
 	}

@@ -13,9 +13,19 @@ type Sleepers struct {
 	StalePercent int
 }
 
-// AddSleepers makes sleepers of routers that have no event of their own. Half of them are asleep when the run
-// begins. They leave at time 0, and so all else is put off until the mesh has got over that.
+// AddSleepers makes sleepers of routers that have no event of their own. Half of them are asleep when the run begins.
 func (w *Workload) AddSleepers(s Sleepers) {
+	w.putOff()
+	random := rand.New(rand.NewPCG(uint64(len(w.Routers)), uint64(len(w.Links))))
+	length := func() Millis { return s.Sleep/2 + 1 + Millis(random.IntN(int(s.Sleep))) }
+	for i, r := range w.idleRouters(random, s.Percent) {
+		w.addTurns(r, i%2 == 0, s.StalePercent, RepairLimit+Millis(random.IntN(int(s.Sleep))), length)
+	}
+	w.sortEvents()
+}
+
+// putOff delays all events and loads until the mesh has got over the routers that leave at time 0.
+func (w *Workload) putOff() {
 	for i := range w.Events {
 		w.Events[i].At += RepairLimit
 	}
@@ -24,21 +34,20 @@ func (w *Workload) AddSleepers(s Sleepers) {
 		w.Loads[i].End += RepairLimit
 	}
 	w.Duration += RepairLimit
+}
 
-	random := rand.New(rand.NewPCG(uint64(len(w.Routers)), uint64(len(w.Links))))
-	length := func() Millis { return s.Sleep/2 + 1 + Millis(random.IntN(int(s.Sleep))) }
-	for i, r := range w.idleRouters(random, s.Percent) {
-		asleep, next := i%2 == 0, Event{Do: Pause, Router: r}
-		if asleep {
-			w.Events = append(w.Events, Event{Do: Kill, Router: r})
-			next = Event{Do: Restart, Router: r, Disk: DiskKept, StalePercent: s.StalePercent}
-		}
-		for next.At = RepairLimit + Millis(random.IntN(int(s.Sleep))); next.At < w.Duration; {
-			w.Events, asleep = append(w.Events, next), !asleep
-			next = Event{At: next.At + length(), Do: map[bool]Action{true: Resume, false: Pause}[asleep], Router: r}
-		}
+// addTurns has a router sleep and wake by turns, first at one time and then after each length. One that is asleep at
+// first leaves at time 0, and returns with stale beacons.
+func (w *Workload) addTurns(router int, asleep bool, stalePercent int, first Millis, length func() Millis) {
+	next := Event{Do: Pause, Router: router}
+	if asleep {
+		w.Events = append(w.Events, Event{Do: Kill, Router: router})
+		next = Event{Do: Restart, Router: router, Disk: DiskKept, StalePercent: stalePercent}
 	}
-	w.sortEvents()
+	for next.At = first; next.At < w.Duration; {
+		w.Events, asleep = append(w.Events, next), !asleep
+		next = Event{At: next.At + length(), Do: map[bool]Action{true: Resume, false: Pause}[asleep], Router: router}
+	}
 }
 
 // idleRouters draws a percentage of all routers, as far as it can, from those that have no event.

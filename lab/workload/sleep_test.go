@@ -2,8 +2,6 @@ package workload
 
 import "testing"
 
-const hour Millis = 3600 * 1000
-
 func TestSleepersAreAwayHalfOfTheTimeForHours(t *testing.T) {
 	recipe := NewRecipe(400, 1)
 	recipe.Fetching, recipe.FetchesPerS, recipe.FaultsPerS = 48*hour, 0, 1e-6

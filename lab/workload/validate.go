@@ -41,7 +41,7 @@ func (w *Workload) Validate() error {
 	if err := w.validateRouterList(w.Observers); err != nil {
 		return fmt.Errorf("observers: %w", err)
 	}
-	for _, check := range []func() error{w.validateLinks, w.validateSpikes, w.validateBlocks, w.validateLoads, w.validateEvents} {
+	for _, check := range []func() error{w.validateLinks, w.validateSpikes, w.validateHours, w.validateBlocks, w.validateLoads, w.validateEvents} {
 		if err := check(); err != nil {
 			return err
 		}

@@ -31,6 +31,7 @@ type Workload struct {
 	Events    []Event `json:"events"`
 	Spikes    *Spikes `json:"spikes,omitempty"`
 	Notices   int     `json:"notices,omitempty"` // records that every router has at time 0, and that none serves
+	Hours     []Hours `json:"hours,omitempty"`   // of the routers that are not always on, in ascending order
 	// SharedUplinks has all of a router's links share the rate of its fastest, where each would have its own.
 	SharedUplinks bool `json:"shared_uplinks,omitempty"`
 	// UnknownUplinks leaves the routers' uplink_mbit at its default. Otherwise each is set to the truth.

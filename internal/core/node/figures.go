@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/route"
@@ -51,6 +52,16 @@ func (n *Node) Leave() { n.sessions.Leave() }
 
 // Left reports, after Leave, whether the other ends of all its streams have heard that they are over.
 func (n *Node) Left() bool { return n.sessions.Left() }
+
+// ReviseMemory changes the memory of doors in what Config.Save was given. The lab has no time to let one grow.
+func ReviseMemory(raw []byte, revise func(*census.Memory)) ([]byte, error) {
+	s, err := decodeState(raw)
+	if err != nil {
+		return nil, err
+	}
+	revise(&s.memory)
+	return s.encode(), nil
+}
 
 // StoredDoors reads the guards and entries from what Config.Save was given, each in order of preference.
 func StoredDoors(raw []byte) (guards, entries []doorset.Choice, err error) {
