@@ -252,3 +252,30 @@ func TestAnErasureNamesEveryOtherPathWithItsTextAndTakesNone(t *testing.T) {
 		w.expectFiles(copied, map[string]string{"lamps.txt": "On lamps", "current/diary": "Secret"})
 	})
 }
+
+func TestAnErasureReachesASecondRouterThatWasOffThoughTheFileHasChangedAgain(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		w.ctx = t.Context() // the world's own would run out
+		second, absent, e := w.mesh[2], w.mesh[4], w.publishEssays(first)
+		e.put("diary/a.txt", "Too candid")
+		e.put("diary/b.txt", "Present at the order")
+		e.invite(first, second)
+		copied := e.invite(first, absent)
+		w.settled(first, absent)
+		absent.Kill()
+		e.put("diary/a.txt", "Less so")
+		time.Sleep(30 * time.Second)
+		(&office{world: w}).says(first, 3, "repeats it when they next meet", "history", "erase", "essays", "diary")
+		e.put("diary/a.txt", "Edited again")
+		e.put("diary/b.txt", "Spoilt")
+		time.Sleep(30 * time.Second)
+		w.check(absent.Start(w.ctx))
+		time.Sleep(time.Minute)
+		w.hastenErasures(copied)
+		time.Sleep(10 * time.Second)
+		w.expectNoTrace(copied, "Too candid")
+		w.tells(absent, "replaced 20 B this router", "history", "essays")
+	})
+}

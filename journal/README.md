@@ -558,6 +558,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [programs-look-visitors-up](bugs/programs-look-visitors-up.md) | exposure | 3 | fixed |
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [record-keeps-erased-names](bugs/record-keeps-erased-names.md) | exposure | 3 | fixed |
+| [repeated-erasure-misses-some-versions](bugs/repeated-erasure-misses-some-versions.md) | exposure | 3 | open |
 | [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | fixed |
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
 | [restore-publishes-inside-the-routers-directory](bugs/restore-publishes-inside-the-routers-directory.md) | exposure | 3 | fixed |

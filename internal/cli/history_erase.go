@@ -114,14 +114,14 @@ func (e *erasing) erase(ctx context.Context) error {
 	if err := e.checkLeft(all, meant, key); err != nil || len(untold) == 0 {
 		return err
 	}
-	return unsavedError{fmt.Errorf("this has not reached %s. This router repeats it when they next meet, and the %d days begin then", strings.Join(untold, ", "), history.ErasureDays)}
+	return unsavedError{fmt.Errorf("this has not reached %s. This router repeats it when they next meet, and the %d days begin then. Run it again then to reach sealed versions too", strings.Join(untold, ", "), history.ErasureDays)}
 }
 
 // order has the first router keep the order, and gives it to each keeper that is to take it. It names those that have not.
 func (e *erasing) order(ctx context.Context, meant []history.Recollection) (untold []string, _ error) {
 	order := history.NewOrder(e.path, e.ids, nil, e.unpublished, e.agreedTime(ctx))
 	if !e.now && len(e.Present)+len(e.Absent) > 0 {
-		if err := cmp.Or(order.Seen.UnmarshalText([]byte(e.Seen)), history.Amend(ctx, e.orderBook(), history.Amendment{Order: &order})); err != nil {
+		if err := cmp.Or(order.Seen.UnmarshalText([]byte(e.Seen)), history.Amend(ctx, e.orderBook(), history.Amendment{Order: &order, Path: filelist.Escape(e.path)})); err != nil {
 			return nil, fmt.Errorf("no erasure is ordered, since this router must run and keep it: %w", err)
 		}
 		untold = slices.Clone(e.Absent)

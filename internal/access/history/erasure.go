@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -27,6 +28,7 @@ const (
 	// MostOrders bounds those that a first holder repeats, and that wait in one copy.
 	MostOrders = 1000
 
+	mostSpared    = 200
 	day           = 24 * time.Hour
 	standingLabel = "wick erasure stands 1"
 )
@@ -42,6 +44,9 @@ type Order struct {
 	Folders []FolderID `json:"folders,omitempty"`
 	// Seen are the changes that had been made when it was given.
 	Seen edition.Vector `json:"seen,omitempty"`
+	// Spares has a mark for each file that the path had then, unless those were too many. A follower that was away
+	// can so tell that its version had ended, although it hears only of a later change.
+	Spares *[]uint64 `json:"spares,omitempty"`
 	// Last says that the last versions go too, unless the folder has been published again.
 	Last bool `json:"last,omitempty"`
 	// Day is when it was given.
@@ -59,6 +64,21 @@ func (o Order) hash(path string) []byte {
 	mac := hmac.New(sha256.New, []byte(o.Token))
 	mac.Write([]byte(path))
 	return mac.Sum(nil)
+}
+
+func (o Order) mark(e filelist.Entry) uint64 { return binary.BigEndian.Uint64(o.hash(e.String())) }
+
+// spare is told the files that the site has now.
+func (o *Order) spare(path string, present iter.Seq[filelist.Entry]) {
+	marks := []uint64{}
+	for e := range present {
+		if !IsUnder(filelist.Escape(e.Name), path) {
+			continue
+		} else if marks = append(marks, o.mark(e)); e.Pending() || len(marks) > mostSpared {
+			return
+		}
+	}
+	o.Spares = &marks
 }
 
 // IsFor reports whether the order was given for just this path.
@@ -81,9 +101,11 @@ type Erasure struct {
 	Order
 	Path string `json:"path"` // percent-encoded
 	// Ended is a time by which versions go even if they ended by a change that Seen lacks.
-	Ended int64     `json:"ended,omitempty"`
-	Given time.Time `json:"given"` // when the copy took it
-	Due   time.Time `json:"due"`
+	Ended int64 `json:"ended,omitempty"`
+	// Heard are the changes that the copy had when it took the order.
+	Heard edition.Vector `json:"heard,omitempty"`
+	Given time.Time      `json:"given"` // when the copy took it
+	Due   time.Time      `json:"due"`
 	// Sealed names the sealed versions that go too. The follower cannot tell their paths.
 	Sealed []string `json:"sealed,omitempty"`
 	Claim  uint64   `json:"claim"` // the version of the block's claim then
@@ -142,7 +164,8 @@ func (e Erasure) takes(spans Spans, v mirror.Version) bool {
 	case v.End == mirror.Unseen:
 		return v.From.Time <= e.Given.UnixMilli() || e.precedes(v.From)
 	}
-	return v.End != mirror.Current && e.precedes(v.Until)
+	missed := e.Spares != nil && v.Until.Stamp.Count > 0 && e.Heard.Covers(v.Until.Stamp) && e.precedes(v.From) && !slices.Contains(*e.Spares, e.mark(v.Entry))
+	return v.End != mirror.Current && (e.precedes(v.Until) || missed)
 }
 
 // takesAllSealed reports whether no sealed version can be of another path or folder.
@@ -218,7 +241,7 @@ func (b *bin) consider(ctx context.Context, s Standing) error {
 		if err != nil {
 			return err
 		}
-		if e, found := resolve(o, now.Spans, all); !found {
+		if e, found := resolve(Erasure{Order: o, Heard: known.Seen}, now.Spans, all); !found {
 			idle = append(idle, o.Token)
 		} else if err := b.accept(e, s); err != nil {
 			return err
@@ -234,15 +257,16 @@ func (b *bin) consider(ctx context.Context, s Standing) error {
 }
 
 // resolve finds an order's path among the names of the versions that it would take, and those that may be out of step.
-func resolve(o Order, spans Spans, all iter.Seq[mirror.Version]) (_ Erasure, found bool) {
-	e, tried := Erasure{Order: o}, map[string]bool{}
+func resolve(e Erasure, spans Spans, all iter.Seq[mirror.Version]) (_ Erasure, found bool) {
+	tried := map[string]bool{}
 	for v := range all {
 		if v.End != mirror.Unseen && !e.takes(spans, v) {
 			continue
 		}
 		for name := path.Clean("/" + v.Name); !tried[name]; name = path.Dir(name) {
-			if tried[name] = true; o.IsFor(name[1:]) {
-				return Erasure{Order: o, Path: filelist.Escape(name[1:])}, true
+			if tried[name] = true; e.IsFor(name[1:]) {
+				e.Path = filelist.Escape(name[1:])
+				return e, true
 			}
 		}
 	}

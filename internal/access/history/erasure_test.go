@@ -5,6 +5,7 @@ package history
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -299,4 +301,20 @@ func TestARestoreNoticesSealedVersionsThatWereDeletedByHand(t *testing.T) {
 		}
 		s.expectPast(s.put(nil), files{"b": "2"})
 	})
+}
+
+func TestARepeatedOrderTakesASealedVersion(t *testing.T) {
+	var breach error
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		s.put(files{"diary": "1"})
+		s.put(nil, "diary")
+		f.skip(SealDays+2, true)
+		s.order("diary", false)
+		f.skip(0, true)
+		if f.skip(ErasureDays+1, true); (&mirror.Copy{Folder: f.folder}).Bin().Sealed > 0 {
+			breach = errors.New("it stays, sealed")
+		}
+	})
+	knownbug.Expect(t, "repeated-erasure-misses-some-versions", breach)
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"net"
 	"net/http"
@@ -308,13 +309,20 @@ func (k *Keeper) upheld(signatures map[string][]byte) map[string]bool {
 	return valid
 }
 
-// An OrderBook is where a first holder keeps the orders that it repeats. It stores what change returns, and returns that.
-// It answers Amend and Orders.
-type OrderBook func(ctx context.Context, change func([]Order) []Order) ([]Order, error)
+// An OrderBook is where a first holder keeps the orders that it repeats. It answers Amend and Orders.
+type OrderBook struct {
+	// Change stores what change returns, and returns that.
+	Change func(ctx context.Context, change func([]Order) []Order) ([]Order, error)
+	// Present goes through the files that some folders have now.
+	Present func([]FolderID) iter.Seq[filelist.Entry]
+}
 
 func (book OrderBook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := answer(r, func(a Amendment) error {
-		orders, err := book(r.Context(), func(orders []Order) []Order {
+		if a.Order != nil && !a.Order.Last {
+			a.Order.spare(a.Path, book.Present(a.Order.Folders))
+		}
+		orders, err := book.Change(r.Context(), func(orders []Order) []Order {
 			if a.Order != nil {
 				orders = append(orders[max(0, len(orders)+1-MostOrders):], *a.Order)
 			}

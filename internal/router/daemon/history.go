@@ -123,7 +123,7 @@ func (d *Daemon) DialKeeper(ctx context.Context, hostOrPath, name string) (net.C
 	case s.History() != nil:
 		return s.History().Own().Dial(ctx)
 	case name == "":
-		return history.SourceFor(history.OrderBook(s.ChangeOrders)).Dial(ctx)
+		return history.SourceFor(s.OrderBook()).Dial(ctx)
 	default:
 		keepers = s.Keepers
 	}

@@ -1,19 +1,23 @@
 package holders
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"iter"
 	"net"
 	"net/http"
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/web/server"
 )
@@ -167,8 +171,28 @@ func parseOrders(text string) (orders []history.Order) {
 	return orders
 }
 
-// ChangeOrders is a first holder's history.OrderBook.
-func (s *Site) ChangeOrders(ctx context.Context, change func([]history.Order) []history.Order) (orders []history.Order, _ error) {
+// OrderBook returns a first holder's.
+func (s *Site) OrderBook() history.OrderBook {
+	return history.OrderBook{Change: s.changeOrders, Present: s.presentIn}
+}
+
+// presentIn gives a file whose content is in doubt without a hash.
+func (s *Site) presentIn(ids []history.FolderID) iter.Seq[filelist.Entry] {
+	return func(yield func(filelist.Entry) bool) {
+		for _, service := range cmp.Or(s.block(), &home.Block{}).AllServices() {
+			if service.Folder == "" || !slices.Contains(ids, s.HistoryOf(service.Folder)) {
+				continue
+			}
+			for name, content := range s.view().Edition().Present(edition.Path{Folder: folderAt(service.At())}) {
+				if content.Kind != edition.Directory && !yield(filelist.Entry{Name: name, Size: content.Size, Sum: content.Sum}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *Site) changeOrders(ctx context.Context, change func([]history.Order) []history.Order) (orders []history.Order, _ error) {
 	s.current() // a rekey ends all earlier orders
 	v := s.change(func(v *view) {
 		var text []byte
