@@ -53,3 +53,20 @@ Comparing lengths also found that [a door's reply was a byte too short](bugs/doo
 
 Each layer has a `later_test.go`, in which a peer sets every spare byte or bit, or sends unknown kinds. In `node.TestAMeshWithALaterReleaseAgreesAndServes`,
 ten routers must store such a beacon unchanged, also one that was off, and have a route to such a door.
+No mesh of real routers has been run with a build that sets those bytes.
+
+## Leaks and loops
+
+The tests of `core/route`, `lab/sim`, `lab/sim/loops`, `lab/leak` and `lab/leak/study` pass. Study I, without `--mint`, ran once on each side, among 1,000 routers with seed 1.
+The later build is f04d9103, which also has dated hellos, friends' word on the time, and other changes of that day. A figure is the percentage named by the best analysis of its kind, with its 95% interval.
+
+| Observers name | 0.6.0 | f04d9103 |
+| --- | --- | --- |
+| An owner, from routing | 0.17 (0.05 to 0.60) | 0.33 (0.13 to 0.85) |
+| An owner, from flows | 0.08 (0.01 to 0.47) | 0.17 (0.05 to 0.60) |
+| An owner, by fetching | 3.4 (2.3 to 5.0) | 3.4 (2.3 to 5.1) |
+| A reader | 4.3 (2.5 to 7.3) | 3.9 (2.2 to 6.9) |
+| What a friend reads, pooled | 22 (13 to 35) | 20 (12 to 31) |
+| Two sites of one owner | 13.6 (11.1 to 16.6) | 15.2 (12.5 to 18.3) |
+
+No figure has left its interval. Study N was begun, and stopped halfway for lack of processor time. The others were not repeated.
