@@ -315,6 +315,7 @@ func TestAFirstHolderOnASnapshotTellsAFollowerAgainThatItHasMissedAChange(t *tes
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]
+		w.steadyPace()
 		e := w.publishEssays(first)
 		e.invite(first, second)
 		w.inStep(first, second)
@@ -325,7 +326,6 @@ func TestAFirstHolderOnASnapshotTellsAFollowerAgainThatItHasMissedAChange(t *tes
 		w.check(second.Start(w.ctx))
 		w.inStep(first, second)
 		second.Kill()
-		time.Sleep(20 * time.Second)
 		putBack()
 		w.check(first.Start(w.ctx))
 		time.Sleep(20 * time.Second)

@@ -126,6 +126,18 @@ func (e Edition) HasSignpost(id SignpostID, within Vector) bool {
 	return id == SignpostID{} || slices.ContainsFunc(e.At(id.path()), func(e Entry) bool { return within.Covers(e.Stamp) })
 }
 
+// HasSignpostsOf reports whether every signpost within one vector is within another too.
+func (e Edition) HasSignpostsOf(of, within Vector) bool {
+	for p := range e.Under(Path{Folder: signposts}) {
+		var id SignpostID
+		copy(id[:], p.Name)
+		if e.HasSignpost(id, of) && !e.HasSignpost(id, within) {
+			return false
+		}
+	}
+	return true
+}
+
 func (id SignpostID) path() Path { return Path{signposts, string(id[:])} }
 
 func (h *Holder) cover(id SignpostID) {
@@ -153,14 +165,7 @@ func (h *Holder) Acknowledged() bool {
 
 // AllAcknowledged is Acknowledged for every signpost that the edition has, though the mesh may have yet to show the last.
 func (h *Holder) AllAcknowledged() bool {
-	for p := range h.edition.Under(Path{Folder: signposts}) {
-		var id SignpostID
-		copy(id[:], p.Name)
-		if !h.edition.HasSignpost(id, h.trusted) {
-			return false
-		}
-	}
-	return h.mayTrust()
+	return h.mayTrust() && h.edition.HasSignpostsOf(h.edition.Vector(), h.trusted)
 }
 
 // Trusted returns the changes for which the first holder has stored a follower's acknowledgement, and whether it has any.
@@ -203,6 +208,13 @@ func (h *Holder) Acknowledge(name string, has, firm Vector) {
 	if f.acked != old.acked || old.unheard || !slices.Equal(f.has, old.has) {
 		h.followers = with(h.followers, name, f)
 	}
+}
+
+// Presume records that a follower may come to acknowledge the signpost, as if it had.
+func (h *Holder) Presume(name string) {
+	f := h.followers[name]
+	f.acked = true
+	h.followers = with(h.followers, name, f)
 }
 
 // Trust records, on a follower, that the first holder has stored its acknowledgement of this vector,

@@ -66,3 +66,8 @@ func (r siteRouter) HeardAllFriends() bool {
 	defer r.d.engine.Unlock()
 	return r.d.sealing.HeardAll(r.d.state.Friends)
 }
+
+// WaitMarked implements holders.Router.
+func (r siteRouter) WaitMarked(ctx context.Context, friends []home.Key) error {
+	return r.d.sealing.WaitMarked(ctx, friends)
+}

@@ -31,9 +31,6 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	m.heardAt.Store(new(time.Now()))
 	if m.withFirst {
 		p.note(func() { p.heardFirst = time.Now() })
-		if v := s.view(); v.Unmarked && m.merged.Load() && min(time.Since(v.trustedAt), time.Since(p.began)) > markedWithin {
-			s.change(func(v *view) { v.Unmarked = false })
-		}
 	}
 	if m.withFirst || cmp.Or(got.Position, m.heard()).Trust {
 		p.note(func() { p.heardKnown = time.Now() })
@@ -159,9 +156,8 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 		v.Vouch()
 	}
 	if m.withFirst && theirs.Trust {
-		v.Trust(theirs.Stored)
-		if v.Acknowledged() && !before.Acknowledged() {
-			v.Unmarked, v.trustedAt = true, time.Now()
+		if !theirs.Unmarked {
+			v.Trust(theirs.Stored)
 		}
 		v.Foreign, v.Passed = v.Foreign && !theirs.Seen.Covers(v.vector()...), home.Key{}
 		if !v.Foreign {

@@ -102,6 +102,7 @@ func servesAfterASnapshot(t *testing.T, friendDown bool, outlives time.Duration)
 		first.put("later")
 		time.Sleep(time.Minute)
 		snapshot := first.onDisk()
+		first.pageless.Store(!friendDown) // or else only that friend has a later page
 		second.start().serves("later")
 		first.stop()
 		time.Sleep(outlives)
@@ -135,7 +136,9 @@ func TestAFollowerThatOutlivesItsFirstHolderTellsASnapshotThatItHasCaughtUp(t *t
 }
 
 func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
-	knownbug.Expect(t, "old-disk-thinks-follower-is-shut-out", servesAfterASnapshot(t, false, 0))
+	if err := servesAfterASnapshot(t, false, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {

@@ -63,6 +63,7 @@ type holder struct {
 	friendDown  atomic.Bool
 	unheard     atomic.Bool   // no friend stores its claims
 	lostDoors   atomic.Uint32 // has a bit for each that it has no route to
+	pageless    atomic.Bool   // no sealed page leaves
 
 	*Site
 	m      *mesh
@@ -210,6 +211,14 @@ func (h *holder) Files(claim.Address) map[home.Port]Files {
 }
 
 func (h *holder) HeardFriends() bool { return !h.slowFriends.Load() }
+
+// WaitMarked takes as long as a sealed page may.
+func (h *holder) WaitMarked(ctx context.Context, _ []home.Key) error {
+	for left := false; !left && ctx.Err() == nil; left = !h.pageless.Load() {
+		pause(ctx, 4*time.Second, nil)
+	}
+	return ctx.Err()
+}
 
 func (h *holder) HeardAllFriends() bool { return h.HeardFriends() && !h.friendDown.Load() }
 

@@ -22,8 +22,6 @@ const (
 	handOver = time.Second
 	// leftAfter is how long after its message was overdue a follower is owed a signpost. That has then spread before startWait is over.
 	leftAfter = time.Second
-	// markedWithin is how soon a router's friends have a sealed page that shows its disk to have changed.
-	markedWithin = 20 * time.Second
 )
 
 // posted is the last signpost that a first holder has prepared.
@@ -32,6 +30,8 @@ type posted struct {
 	List   home.Key       `json:"list,omitzero"`
 	Latest edition.Vector `json:"latest,omitempty"` // the last changes that it stands for
 	Seen   edition.Vector `json:"seen,omitempty"`   // and all of them
+	// Friends are those that the router had then, and so that any snapshot with this signpost asks.
+	Friends []home.Key `json:"friends,omitempty"`
 }
 
 // current returns the view, after a first holder has taken up any new claim.
@@ -82,7 +82,7 @@ func idOf(record *claim.Claim) [sha256.Size]byte { return sha256.Sum256(record[:
 const (
 	// passedLabel says that its member has had it serve. The next change then needs another signpost.
 	passedLabel = "wick signpost passed 1"
-	// mergedLabel stands for an acknowledgement that may never arrive, or that a snapshot may lose.
+	// mergedLabel stands for an acknowledgement that may never arrive.
 	mergedLabel = "wick signpost merged 1"
 	// outranLabel says that it shows changes which the first holder has left unpublished. That stops the followers which have not met it since.
 	outranLabel = "wick signpost outran 1"
@@ -115,7 +115,7 @@ func (s *Site) owedNotice(v *view) string {
 	case v.signpost == claim.Claim{}:
 	case v.Passed == idOf(&v.signpost) && !s.isGiven(v, passedLabel):
 		return passedLabel
-	case (v.ServesUnacknowledged() || v.Unmarked && v.Acknowledged()) && p != nil && p.isOnItsOwn(v) && !s.isGiven(v, mergedLabel):
+	case v.ServesUnacknowledged() && p != nil && p.isOnItsOwn(v) && !s.isGiven(v, mergedLabel):
 		return mergedLabel
 	}
 	return ""
@@ -124,7 +124,7 @@ func (s *Site) owedNotice(v *view) string {
 func (p *period) isOnItsOwn(v *view) (alone bool) {
 	p.note(func() {
 		heard := p.heardKnown
-		if len(v.replaced) > 0 || v.Unmarked && v.Acknowledged() { // only the first holder is sure to end either
+		if len(v.replaced) > 0 { // only the first holder is sure to end that
 			heard = p.heardFirst
 		}
 		alone = min(time.Since(p.began), time.Since(heard)) >= overdue
@@ -244,7 +244,7 @@ func (s *Site) post(p *period) {
 		return
 	}
 	var b home.Block
-	followers := s.followers(s.view())
+	followers, abreast, friends := s.followers(s.view()), s.abreast(p), s.friends()
 	v := s.change(func(v *view) {
 		notice := home.Notice(v.SignpostKey)
 		var files edition.Sum
@@ -263,11 +263,14 @@ func (s *Site) post(p *period) {
 			}
 			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)
 			id := idOf(&b.Claim)
-			v.Posted = posted{id, list, edition.Vector{}.With(v.Edition().Latest()...), v.vector()}
+			v.Posted = posted{id, list, edition.Vector{}.With(v.Edition().Latest()...), v.vector(), friends}
 			v.inherited = nil
 			v.cover(id)
 			return id
 		})
+		if prepared {
+			v.presume(abreast)
+		}
 	})
 	if !prepared {
 		return

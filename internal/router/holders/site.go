@@ -35,6 +35,9 @@ type Router interface {
 	HeardFriends() bool
 	// HeardAllFriends reports whether every friend has had that since the router's start.
 	HeardAllFriends() bool
+	// WaitMarked waits until one of some friends has a sealed page that would show any snapshot from before the call for what it is.
+	// If the router has none of them any more, any friend does.
+	WaitMarked(_ context.Context, friends []home.Key) error
 	// Claim returns the best claim that the mesh has on a block, or a zero one.
 	Claim(context.Context, claim.Address) (claim.Claim, error)
 	// Version returns that of the mesh's claim on an address, or zero.
@@ -175,6 +178,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 	if s.first() {
 		work.Go(func() { s.keepConfirmed(p) })
 		work.Go(func() { s.hearFriends(p) })
+		work.Go(func() { s.keepMarked(p) })
 		work.Go(func() {
 			s.awaitFolderOrFollowers(p)
 			work.Go(func() { s.keepDated(p) })

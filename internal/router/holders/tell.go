@@ -107,6 +107,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 		ours.Paces = v.Memo(folder.PacesMemo)
 		ours.Stored, ours.Trust = s.saved.Load().acks[m.key]
 		ours.Trust = ours.Trust && !v.Unconfirmed() // or a follower that was shut out would serve the old disk's files
+		ours.Unmarked = v.unmarked(m.key, ours.Stored)
 		if shown := s.Published(); !m.heard().Stored.Covers(shown...) {
 			ours.Shown = shown
 		}

@@ -47,7 +47,6 @@ type view struct {
 	outranAt    home.Key                    // the signpost, if the mesh has its notice of outranLabel
 	watching    bool                        // it has merged with the first holder in this period
 	away        []place                     // likewise
-	trustedAt   time.Time                   // when it became Unmarked
 	tally       tally                       // in this period
 	taken       bool                        // a follower has stored links since its start
 	untaken     error                       // why it could not store the last, as on a full disk
@@ -57,6 +56,8 @@ type view struct {
 type Notes struct {
 	Leader leader `json:"leader,omitzero"`
 	Links  serial `json:"links,omitzero"`
+	// Marked has, for each follower of a first holder, the signposts whose acknowledgement no unnoticed snapshot lacks.
+	Marked map[home.Key]edition.Vector `json:"marked,omitempty"`
 	// Scanned are the folders of which the edition has a whole scan. Of any other it may lack most files.
 	Scanned []FolderID `json:"scanned,omitempty"`
 	Mirrors mirrors    `json:"mirrors,omitzero"`
@@ -95,8 +96,6 @@ type Notes struct {
 	Unpublished bool           `json:"unpublished,omitempty"`
 	Shown       edition.Vector `json:"shown,omitempty"`
 	Abreast     home.Key       `json:"abreast,omitzero"` // the signpost whose notice of outranLabel does not stop it
-	// Unmarked says that it has just acknowledged a signpost, and that a snapshot of the first holder from before may yet pass unnoticed.
-	Unmarked bool `json:"unmarked,omitempty"`
 	// Imported is what an earlier release has left, until its first holder has that.
 	Imported []upgrade.Numbers `json:"imported,omitempty"`
 }

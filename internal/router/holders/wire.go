@@ -105,6 +105,8 @@ type position struct {
 	// Between followers, Trust says that this has happened for the present signpost. To the first holder, it says that the follower has stored it for all.
 	Stored edition.Vector `json:"stored,omitempty"`
 	Trust  bool           `json:"trust,omitempty"`
+	// Unmarked says that the follower may not rely on a first holder's Stored yet, since a snapshot from before would pass unnoticed.
+	Unmarked bool `json:"unmarked,omitempty"`
 	// Firm are the changes from before which no follower is to show anything. To the first holder, a follower names those from before which it does not.
 	Firm edition.Vector `json:"firm,omitempty"`
 	// Published are the changes that a follower may show once it has them. To the first holder, it names those that it would show after a restart.

@@ -55,6 +55,7 @@ type Exchange struct {
 	newWaits []*wait
 	bounds   bounds
 
+	marking marking
 	changed atomic.Bool // the disk has, since its mark was raised
 
 	// The rest is Run's own.
@@ -140,6 +141,7 @@ func (e *Exchange) Run(ctx context.Context) {
 			e.pace.advance(time.Now())
 		}
 		e.release()
+		e.releaseMarked()
 	}
 	e.leave()
 }
@@ -171,6 +173,7 @@ func (e *Exchange) readMail() {
 	e.router.Engine.Lock()
 	inbox, before := e.inbox.take(), e.state
 	e.waits, e.newWaits = append(e.waits, e.newWaits...), nil
+	e.marking.read = e.marking.asked
 	e.state, e.config, e.current = e.router.Look()
 	e.bounds.follow(e.current)
 	friends := slices.Concat(e.state.Friends, e.router.Leaving())
@@ -332,6 +335,7 @@ func (e *Exchange) pageFor(l *link) []byte {
 	if e.changed.Swap(false) {
 		e.histories.Marks = e.histories.Marks.Raised(e.run)
 	}
+	e.marking.made(e.histories.Marks.Last())
 	_ = e.store() // the page then has the last mark that was stored, and the next one tries again
 	e.copies.Ceiling = e.raiseCeiling(l)
 	var nonce sealed.Nonce
