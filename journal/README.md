@@ -731,7 +731,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
 | [new-page-with-old-time-is-not-copied](bugs/new-page-with-old-time-is-not-copied.md) | wrong answer | 2 | fixed |
 | [old-disk-gives-too-low-a-floor](bugs/old-disk-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
-| [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | wrong answer | 2 | open |
+| [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | wrong answer | 2 | fixed |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
 | [old-first-holder-serves-below-the-floor](bugs/old-first-holder-serves-below-the-floor.md) | wrong answer | 2 | fixed |
 | [old-page-acts-on-what-came-later](bugs/old-page-acts-on-what-came-later.md) | wrong answer | 2 | fixed |

@@ -52,3 +52,20 @@ Meshes of four idle routers, all friends, ran side by side on loopback: three of
 
 So an idle router sends 0.46 GB more a month, however many friends it has, and gets as much on average. The pages alone were to add 0.29 GB: headers, receipts and the tunnel's acknowledgements were left out of that guess.
 With those, full pages at this pace would have added about 0.88 GB.
+With `monthly_gb = 2`, one mesh of each sent 163 and 166 B/s.
+
+Commands were timed in virtual time, with one friend 10 ms away. All but the first row come five minutes after the start.
+
+| Command | Runs | Mean, s | Longest, s |
+| --- | --- | --- | --- |
+| `link add`, just after the start | 10 | 0.3 | 0.6 |
+| `link add`, at random times | 40 | 1.8 | 3.6 |
+| `set` | 20 | 1.6 | 3.9 |
+| `publish` | 15 | 1.9 | 3.4 |
+| `link add`, each right after the last | 20 | 3.1 | 3.9 |
+
+They were also timed on the real routers above, but on a machine that was starved, so that 0.6.0's commands, which wait for nothing, took 0.06 to 1.6 s on average. Those with the wait took 1.9 to 5.0 s, and 6.5 s at most.
+
+## What the pace broke
+
+Two tests had counted on no page leaving between two steps, so that an old disk knew nothing of a second router. With the fast start it nearly always does.
