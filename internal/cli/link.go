@@ -88,7 +88,7 @@ func linkAddCommand(a *app) *cobra.Command {
 			a.sayf("This is the link that %s has already. For another person, choose another name, or revoking one shuts out both.", reader)
 		}
 		if a.attended() {
-			a.sayf("Send this link to %s alone, who opens it with \"wick browse LINK\", and never in their usual browser.", reader)
+			a.sayf("Send this link to %s alone, who pastes it into \"wick browse -\", and never into their usual browser.", reader)
 		}
 		a.printf("%s", link.Host())
 		return nil
