@@ -195,6 +195,12 @@ func TestWhatWaitsForAFriendIsNeitherAFailureNorDone(t *testing.T) {
 	d.open("inbox").press("Open an inbox", "path", d.top+"/in").shows("will open once").lacks(refused)
 }
 
+func TestAButtonSaysThatWhatItAddsIsOnlyOnThisDisk(t *testing.T) {
+	d := newDesk(t)
+	d.publishes("essays/a.txt", "")
+	d.open("sites").press("Give a link", "reader", "Ben").shows("only on this disk").lacks(refused)
+}
+
 func TestASiteThatWasTakenOffSaysSoAndComesBackWithItsLinks(t *testing.T) {
 	d := newDesk(t)
 	folder := d.publishes("essays/a.txt", "")
