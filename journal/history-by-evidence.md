@@ -56,6 +56,7 @@ A version that an erasure waits for is not sealed.
 
 - A restore to a time at which every second router was away fails if anything at all changed in that absence, even with `--only`. Before, a file that had changed once was dated by the first holder.
 - A restore to within 3 s of a change names that file and fails, also for a time that is copied from the list.
+- A file that keeps changing can fill the disk, and the copy then waits for a member. `wick confirm` frees the bin only while a follower asks for that, since the same command also settles doubts.
 - A crash loses up to an hour of evidence, which comes back only if nothing changes before the follower does.
 - Each meeting costs one more scan of the first holder's folders.
 - Bins grow. A mirror's, and the one that a restore leaves in a member's own folder, stay readable until the member deletes them.
