@@ -21,6 +21,7 @@ type watcher struct {
 	*Census
 	loop    sched.Loop
 	origins []claim.Origin
+	asleep  bool // its table is still told, so that it can stand for another router's
 }
 
 func newWatcher(doors int, seed byte) *watcher {
@@ -53,7 +54,7 @@ func (w *watcher) pass(t *testing.T, routed func(door int) bool) {
 	for range 2 {
 		virtual.Pass(&w.loop, round/2)
 		w.table.Tick(w.loop.Now())
-		w.Review(true)
+		w.Review(!w.asleep)
 	}
 }
 
@@ -87,7 +88,7 @@ func days(doors, days int, chance *rand.Rand) (open [][]bool) {
 }
 
 // loneNights returns an error unless a follower that is always on serves for 98% of three nights that follow a week.
-// Its first holder is on from the day's third hour to its eleventh, and learns of other arbiters only then.
+// Its first holder is on from the day's third hour to its eighth, when all laptops are, and learns of other arbiters only then.
 // If mints is set, it says in which rounds one member has 100 more doors open.
 func loneNights(t *testing.T, routers int, mints func(round int) bool) error {
 	const nights, seeds = 3, 5
@@ -101,9 +102,9 @@ func loneNights(t *testing.T, routers int, mints func(round int) bool) error {
 		var arbiters []claim.Address
 		for r, open := range days(routers, 7+nights, rand.New(rand.NewPCG(uint64(seed), 1))) {
 			w.pass(t, func(door int) bool { return door < routers && open[door] || door >= routers && mints(r) })
-			if hour := r % roundsADay * 24 / roundsADay; hour >= 3 && hour < 11 {
+			if hour := r % roundsADay * 24 / roundsADay; hour >= 3 && hour < 8 {
 				arbiters = w.Arbiters(arbiters)
-			} else if r >= 7*roundsADay {
+			} else if r >= 7*roundsADay && (hour < 3 || hour >= 11) {
 				rounds++
 				if w.ReachesMost(arbiters) {
 					served++
@@ -126,6 +127,29 @@ func TestWithAWeeksHistoryALoneFollowerServesAtNight(t *testing.T) {
 	byDay := func(r int) bool { return r%roundsADay < roundsADay/2 }
 	if err := errors.Join(loneNights(t, 18, nil), loneNights(t, 36, nil), loneNights(t, 150, nil), loneNights(t, 36, byDay)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestALaptopNamesArbitersThatItsFirstHolderReachesAtNight(t *testing.T) {
+	long.Test(t)
+	const routers, laptop = 36, 1
+	var reached, rounds float64
+	for seed := range byte(5) {
+		w := newWatcher(routers, seed)
+		var arbiters []claim.Address
+		for r, open := range days(routers, 10, rand.New(rand.NewPCG(uint64(seed), 1))) {
+			w.asleep = !open[laptop]
+			if w.pass(t, func(door int) bool { return open[door] }); !w.asleep {
+				arbiters = w.Arbiters(arbiters)
+			} else if r >= 7*roundsADay {
+				if rounds++; w.ReachesMost(arbiters) {
+					reached++
+				}
+			}
+		}
+	}
+	if t.Logf("it reaches most for %.1f%% of the nights", 100*reached/rounds); reached < 0.98*rounds {
+		t.Fail()
 	}
 }
 
