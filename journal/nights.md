@@ -27,3 +27,30 @@ Every rule lets a minter darken others. The last hides almost nothing: 20.4% are
 
 **Decision.** A site is served wherever its router is. What a split shows is [a stated limit](bugs/island-shows-its-owners.md), and `--stay-dark` stays for those who choose it.
 No migration is needed: 0.6.0 stored `stay_dark` only for a member's own choice, and its default was the absence of `serves_islands`.
+Second routers still need a majority of something, and got [arbiters](arbiters.md).
+
+## Figures
+
+Eighteen routers' cores ran in virtual time, with real tunnels. Six stay on, and twelve are on for eight hours a day. Every 30 s, just after laptops have come and gone, a reader asks a router that is joined to it for 5 KiB, which must come within 30 s. Each row is one run with seed 1.
+
+    go test ./internal/core/node -run ThroughTheNights -timeout 30m -nights 3
+
+| The routers that stay on | Release | Days | Pages that failed |
+| --- | --- | --- | --- |
+| Are joined among themselves | 0.6.0 | 1 | 1,919 of 2,880 |
+| Are joined among themselves | This | 3 | 0 of 8,640 |
+| Are scattered | This | 3 | 0 of 7,698 |
+
+With 10 of 18 real routers off, 10 of 10 pages now came, and `wick link remove` exited with 0.
+
+With the defaults, study E names 1.02% of owners by their guards and 0.36% by their heralds (one seed). The ring of islands had no loop, and none of its 6,583 scored pages failed. Of the 561 that had waited for the heal, 37 did.
+
+## What else needs most of the mesh
+
+| What | At night |
+| --- | --- |
+| Starting, claiming, rekeying, removing a link or a friend, inviting a second router | Works: `e2e.TestMembersCanDoEverythingAtNight` |
+| The agreed time | A router that starts then has no witnesses, and goes by its own clock. That [costs a round trip](bugs/wrong-clock-locks-out-without-witnesses.md). Asking whoever is awake was not built, since a minter's doors never sleep |
+| Replacing a site's heralds | Waits for the day. The fallback heralds serve meanwhile |
+| Shelves | Are not used |
+| A path between those who are awake | No rule makes one. In a model with random sleepers, the largest part at 03:00 held 12–50% of them. `wick doctor` therefore asks a router that stays on for two friends that do |

@@ -98,15 +98,16 @@ func (p *period) reached(key home.Key, v *view) edition.Vector {
 	changes, told := v.Has(nameOf(key)), v.told([]home.Key{key}, v.vector()) && v.signpost == v.savedPost && v.hearsRecords(key)
 	var silent bool
 	p.note(func() { silent = slices.Contains(p.silent, key) })
+	_, late := p.dates()
 	switch m := p.with(key); {
 	case m != nil && m.fresh():
-		if _, late := p.dates(); told { // though it may have merged the signpost, which then does not stop it
+		if told { // though it may have merged the signpost, which then does not stop it
 			changes = changes.With(m.heard().Firm...).With(late...)
 		}
 	case told && silent:
 		changes = v.vector()
 	case told && v.Posted.ID == idOf(&v.signpost):
-		changes = changes.With(v.Posted.Seen...)
+		changes = changes.With(v.Posted.Seen.Within(late)...)
 	}
 	return changes
 }
