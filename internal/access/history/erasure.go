@@ -176,9 +176,9 @@ func (e Erasure) takesAllSealed(spans Spans) bool {
 // accept stores an erasure, and counts its wait from the later of the machine's clock and the agreed time.
 // It names no change that the copy lacks, or a thief's would erase files as soon as they had gone.
 func (b *bin) accept(e Erasure, s Standing) error {
-	agreed, vouched := b.keeper.now()
+	agreed, _ := b.keeper.now()
 	switch {
-	case s.Invitation == "" || !vouched:
+	case !b.keeper.canCount(s):
 		return errors.New("it has not yet caught up with the mesh")
 	case !b.hasSeen(e.Order):
 		return errors.New("it has yet to hear of the site's latest changes")
@@ -204,6 +204,12 @@ func (b *bin) accept(e Erasure, s Standing) error {
 		return refusal == nil
 	})
 	return cmp.Or(err, refusal)
+}
+
+// canCount reports whether the keeper knows the claim and the time from which an erasure would wait.
+func (k *Keeper) canCount(s Standing) bool {
+	_, vouched := k.now()
+	return vouched && s.Invitation != ""
 }
 
 func (b *bin) hasSeen(o Order) bool { return !b.runs() || b.copy().Seen().Covers(o.Seen...) }

@@ -318,3 +318,13 @@ func TestARepeatedOrderTakesASealedVersion(t *testing.T) {
 	})
 	knownbug.Expect(t, "repeated-erasure-misses-some-versions", breach)
 }
+
+func TestAnOrderWaitsForAFollowerThatHasJustStarted(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		s.put(files{"a": "1"})
+		f.unvouched.Store(true)
+		time.AfterFunc(12*time.Second, func() { f.unvouched.Store(false) })
+		s.order("a", false, f)
+	})
+}

@@ -49,6 +49,8 @@ const (
 	longestBody  = 64 << 20
 	// evidenceWait is longer than any pause between a first holder's words.
 	evidenceWait = 7 * time.Second
+	// catchUpWait gives a follower that has just started three rounds of its witnesses.
+	catchUpWait = 30 * time.Second
 )
 
 // A question asks for the versions at a path, and under it.
@@ -258,6 +260,9 @@ func (b *bin) write(ctx context.Context, w io.Writer, q question, standing Stand
 
 func (k *Keeper) amend(ctx context.Context, a Amendment, own bool) (err error) {
 	standing := k.ask(ctx)
+	for began := time.Now(); a.Order != nil && !own && !k.canCount(standing) && time.Since(began) < catchUpWait && ctx.Err() == nil; standing = k.ask(ctx) {
+		time.Sleep(briefDoubt)
+	}
 	for _, b := range k.all() {
 		if failed := b.open(); failed != nil {
 			err = failed
