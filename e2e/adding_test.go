@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/cli"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memhost"
+	"lanternwick.org/wick/internal/member/sealed"
 )
 
 const onlyOnThisDisk = "only on this disk"
@@ -79,6 +81,35 @@ func TestACommandSaysAtOnceThatWhatItAddsIsOnlyOnThisDisk(t *testing.T) {
 				if said := w.said(owner, "set", "limit_mbit", "50"); !strings.Contains(said, onlyOnThisDisk) || !strings.Contains(said, reason) || time.Since(began) > 5*time.Second {
 					t.Errorf("after %v it says %q", time.Since(began), said)
 				}
+			}
+		})
+	}
+}
+
+func TestAFriendWhoAnswersNoPageHoldsUpNoCommand(t *testing.T) {
+	long.Test(t)
+	for name, hears := range map[string]func([]byte) bool{
+		"nothing": func([]byte) bool { return false },
+		"no page": func(message []byte) bool { return sealed.ReadPage(message) == nil },
+	} {
+		inVirtualTimeAs(t, name, func(t testing.TB) {
+			w := newWorld(t, 3, [][2]int{{0, 1}})
+			owner, deaf := w.mesh[0], w.mesh[2]
+			deaf.Kill()
+			w.host.(*memhost.Host).Configure = func(_ string, config *node.Config) {
+				receive := config.Sealed
+				config.Sealed = func(in node.Sequence, message []byte) {
+					if hears(message) {
+						receive(in, message)
+					}
+				}
+			}
+			w.check(deaf.Start(w.ctx))
+			w.check(localmesh.Befriend(w.ctx, owner, deaf))
+			w.shows(owner, "friend list", deaf.Name+" +up")
+			began := time.Now()
+			if said := w.said(owner, "set", "limit_mbit", "50"); said != "" {
+				t.Errorf("after %v it says %q", time.Since(began), said)
 			}
 		})
 	}

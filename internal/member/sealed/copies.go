@@ -233,6 +233,11 @@ func (c *Copies) Marked(friend Peer, mark Mark) bool {
 	return c.Ready(friend) && at.mark.Run == mark.Run && at.mark.Count >= mark.Count
 }
 
+// Answers reports whether a friend is Ready, and owes a receipt for no more than its last page.
+func (c *Copies) Answers(friend Peer) bool {
+	return c.Ready(friend) && len(c.friends[friend].unanswered) <= 1
+}
+
 // Refuses reports whether a friend could not store the last page that it has answered.
 func (c *Copies) Refuses(friend Peer) bool { return c.Ready(friend) && c.friends[friend].refused }
 

@@ -117,6 +117,7 @@ func (e *Exchange) takers() (friends []sealed.Peer, _ error) {
 // An old disk cannot ask a friend whom it does not know, so a friend's own item counts there only if no other can take it.
 func (e *Exchange) lacking(items []sealed.Item, takers []sealed.Peer) map[sealed.Item]bool {
 	lacking := map[sealed.Item]bool{}
+	takers = slices.DeleteFunc(slices.Clone(takers), func(friend sealed.Peer) bool { return !e.copies.Answers(friend) }) // or one could hold up every command
 	for _, item := range items {
 		other := func(friend sealed.Peer) bool {
 			return item.Kind != sealed.Friend || !strings.HasPrefix(item.Data, string(friend[:]))
