@@ -69,3 +69,6 @@ They were also timed on the real routers above, but on a machine that was starve
 ## What the pace broke
 
 Two tests had counted on no page leaving between two steps, so that an old disk knew nothing of a second router. With the fast start it nearly always does.
+
+The lab's hostile routers dropped every message about sealed copies, which had not mattered. A claim on one of them then never returned within a short run.
+That showed a fault of the rule for a friend's own entry: beside one honest friend and one that answers no page, every command waited 30 s. Only friends who answer count for that rule now.

@@ -138,7 +138,7 @@ func (r *Router) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
 	l := r.links[p]
 	parts, _ := node.SplitPayload(payload)
 	var encoder route.Encoder
-	var kept node.Payload
+	kept := node.Payload{Sealed: parts.Sealed}
 	for m, door := range r.decode(parts.Routing, l.theirs) {
 		if m.Kind == route.Update {
 			r.learn(m, door)
@@ -199,6 +199,9 @@ func (r *Router) takeFromNode(now time.Duration, l *link, room int) bool {
 	}
 	if kept := r.filterFrames(parts.Frames, func(t *tactic, f *flow.Frame) bool { return t.sayFrame == nil || t.sayFrame(l, f) }); kept != nil {
 		l.payloads = append(l.payloads, kept)
+	}
+	if len(parts.Sealed) > 0 {
+		l.payloads = append(l.payloads, node.Payload{Sealed: parts.Sealed}.Append(nil))
 	}
 	return len(payload) > 0
 }
