@@ -3,6 +3,7 @@ package census
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
@@ -15,6 +16,8 @@ const (
 	leastArbiters = 3
 	// MaxArbiters bounds a list of them.
 	MaxArbiters = 15
+	// missedAfter is more than lies between two rounds of a router that restarts, which begins its round anew.
+	missedAfter = 3 * round
 )
 
 // Arbiters returns an odd number of reachable doors, by address: those that have lasted at least half as long as the second
@@ -69,6 +72,7 @@ func (c *Census) routed(door claim.Address) bool {
 
 // countLasting adds a round to each door that has a route. The night's rounds count too, since they tell doors apart.
 func (c *Census) countLasting() {
+	c.CountedAt = c.unix
 	for i := range c.Known {
 		if k := &c.Known[i]; c.Reaches(k.Door) {
 			k.Lasted = min(k.Lasted+1, longestLasting)
@@ -78,10 +82,11 @@ func (c *Census) countLasting() {
 	}
 }
 
-// Miss says that a door has been away, although the router has not seen that. Its own must be missed after each of its
-// absences, as others miss it, or it would be the one laptop's door on the router's lists.
-func (c *Census) Miss(door claim.Address) {
-	if i, found := c.find(door); found {
+// NoteTime takes the wall clock before each Review. A router has its own door's route in every round that it counts, so it
+// misses that door by the clock, when others would. A list of arbiters that treated it otherwise would name it.
+func (c *Census) NoteTime(unix int64, own claim.Address) {
+	c.unix = unix
+	if i, found := c.find(own); found && max(unix-c.CountedAt, c.CountedAt-unix) > int64(missedAfter/time.Second) {
 		c.Known[i].Lasted = 0
 	}
 }

@@ -184,3 +184,23 @@ func TestNoTwoSidesReachMostArbiters(t *testing.T) {
 		}
 	}
 }
+
+// Of five routers, only the follower's stays on. The first holder and two more laptops are off, and the last one reads.
+func TestAFollowerThatIsTheOnlySteadyRouterServesAtNight(t *testing.T) {
+	const routers, follower, first = 5, 0, 1
+	w := newWatcher(routers, 1)
+	var arbiters []claim.Address
+	for r := range 7*roundsADay + roundsADay/3 {
+		byDay := r%roundsADay < roundsADay/3
+		if w.pass(t, func(door int) bool { return door == follower || byDay }); byDay {
+			arbiters = w.Arbiters(arbiters)
+		}
+	}
+	var unserved error
+	for reader := first + 1; reader < routers; reader++ {
+		if w.pass(t, func(door int) bool { return door == follower || door == reader }); !w.ReachesMost(arbiters) {
+			unserved = errors.Join(unserved, fmt.Errorf("it does not serve router %d, since it has %d arbiters", reader, len(arbiters)))
+		}
+	}
+	knownbug.Expect(t, "one-steady-router-cannot-serve-alone", unserved)
+}

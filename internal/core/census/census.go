@@ -41,6 +41,7 @@ type Census struct {
 	busySince   time.Duration // when the number of doors last held, or we came online
 	counted     int           // doors when the memory was last brought up to date
 	roundAt     time.Duration
+	unix        int64 // the wall clock at the last Review
 
 	reachable, pool []route.Door // until the next Review
 	absent          *absences    // likewise

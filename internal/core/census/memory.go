@@ -34,6 +34,8 @@ type Memory struct {
 	Known  []Known // by address
 	// Expected is how many doors the mesh had under a release that remembered none, until most of that many are known.
 	Expected int
+	// CountedAt is the Unix time at which the last round ended.
+	CountedAt int64
 }
 
 // Known is a remembered door.

@@ -34,9 +34,7 @@ func (n *Node) saveSoon() { n.loop.By(&n.saving, n.loop.Now()+reviewEvery) }
 
 // review has each part look at the doors again.
 func (n *Node) review() {
-	if !n.census.OnlineFor(0) {
-		n.census.Miss(n.dialer.Self)
-	}
+	n.census.NoteTime(n.clock.Own(), n.dialer.Self)
 	next := n.census.Review(n.caughtUp)
 	n.door.Need(n.owner.NamesOwnDoor())
 	doorAt := n.door.Review()
