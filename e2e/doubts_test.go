@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestARebuiltPageIsServedIfNoRouterHasTheLongerOne(t *testing.T) {
@@ -33,6 +34,35 @@ func TestARebuiltPageIsServedIfNoRouterHasTheLongerOne(t *testing.T) {
 		w.check(second.Start(w.ctx))
 		time.Sleep(time.Minute)
 		w.reads(reader, e.main, "wicks.txt", "On wicks, in short")
+	})
+}
+
+func TestATruncatedPageStaysInDoubtWhileTheCopysDiskIsAway(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		second := w.mesh[2]
+		e := w.publishEssays(first)
+		e.put("wicks.txt", "On wicks, at some length")
+		disk := filepath.Dir(e.invite(first, second))
+		w.inStep(first, second)
+		time.Sleep(15 * time.Second)
+		w.check(first.Signal(syscall.SIGTERM))
+		<-first.Exited()
+		w.check(os.Rename(disk, disk+"-unplugged"))
+		w.check(os.Rename(e.folder, e.folder+"-lost"))
+		e.put("lamps.txt", "On lamps")
+		e.put("wicks.txt", "On wicks, at s")
+		w.check(first.Start(w.ctx))
+		time.Sleep(time.Minute)
+		w.check(os.Rename(disk+"-unplugged", disk))
+		time.Sleep(15 * time.Second)
+		if got, _ := reader.Forgetful().Get(w.ctx, "socks5h", "http://"+e.main+"/wicks.txt"); string(got) == "On wicks, at s" {
+			t.Error("readers get the truncated page")
+		}
+		if kept, err := os.ReadFile(filepath.Join(disk, "essays", "wicks.txt")); string(kept) != "On wicks, at some length" {
+			t.Errorf("the copy has %q, %v", kept, err)
+		}
 	})
 }
 

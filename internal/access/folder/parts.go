@@ -54,7 +54,11 @@ func (v *view) openForPeer(name string, sum filelist.Sum, size int64, verify boo
 	} else if verify && len(v.holder.Edition().At(v.pathOf(name))) > 0 && v.trustAt(name) != away {
 		v.suspect(v.tree.leadsTo(name)).awaitFor(v.ctx, v.errand, v.patience())
 	}
-	return v.exact(filelist.Entry{Name: name, Size: size, Sum: sum})
+	file, err := v.exact(filelist.Entry{Name: name, Size: size, Sum: sum})
+	if errors.Is(err, errLacks) && v.Copy != nil && v.Copy.Check() != nil { // the first holder takes a lack as final
+		return nil, errAway
+	}
+	return file, err
 }
 
 // servePart sends some bytes of a file. It leaves out the headers that would outweigh a small one.
