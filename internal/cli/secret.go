@@ -227,10 +227,11 @@ func backupExists(path string) error {
 // writeBackup returns once the disk has given the backup back. The path is one that placeBackup returned.
 func (s *secret) writeBackup(path string, contents *backup.Backup) error {
 	write := store.CreateFile
-	if info, err := os.Stat(path); err == nil && s.force {
-		if key, err := os.Stat(s.keyFile); err == nil && os.SameFile(info, key) {
-			return fmt.Errorf("%s cannot be both the backup and its key file", path)
-		}
+	info, _ := os.Stat(path)
+	if key, err := os.Stat(s.keyFile); err == nil && os.SameFile(info, key) {
+		return fmt.Errorf("%s cannot be both the backup and its key file", path)
+	}
+	if info != nil && s.force {
 		if !info.Mode().IsRegular() {
 			return fmt.Errorf("%s is not a file: name one, such as sites.age", path)
 		}
@@ -257,6 +258,9 @@ func (s *secret) openBackup(path string) (*backup.Backup, error) {
 		return nil, err
 	}
 	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.IsDir() {
+		return nil, fmt.Errorf("%s is a folder: name one of the backups in it", path)
+	}
 	opened, err := backup.Open(file, s.forReading)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
