@@ -517,6 +517,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [wrong-date-keeps-links-readable](bugs/wrong-date-keeps-links-readable.md) | exposure | 2 | fixed |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
 | [answer-without-length-has-odd-size](bugs/answer-without-length-has-odd-size.md) | exposure | 3 | fixed |
+| [arbiters-name-a-restarted-follower](bugs/arbiters-name-a-restarted-follower.md) | exposure | 3 | fixed |
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
 | [closed-inbox-is-retried-at-full-pace](bugs/closed-inbox-is-retried-at-full-pace.md) | exposure | 3 | fixed |
 | [confirm-takes-another-newcomer](bugs/confirm-takes-another-newcomer.md) | exposure | 3 | fixed |
@@ -767,6 +768,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [two-retirements-hide-the-floor](bugs/two-retirements-hide-the-floor.md) | wrong answer | 2 | fixed |
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | wrong answer | 2 | limit |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
+| [unplugged-copy-passes-a-truncated-file](bugs/unplugged-copy-passes-a-truncated-file.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [unsaved-signpost-publishes-an-edit](bugs/unsaved-signpost-publishes-an-edit.md) | wrong answer | 2 | fixed |
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
@@ -917,6 +919,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-returns-dead-inbox](bugs/old-disk-returns-dead-inbox.md) | availability | 2 | fixed |
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
 | [one-second-router-shuts-the-inbox](bugs/one-second-router-shuts-the-inbox.md) | availability | 2 | fixed |
+| [one-steady-router-cannot-serve-alone](bugs/one-steady-router-cannot-serve-alone.md) | availability | 2 | open |
 | [open-connections-shut-out-newcomers](bugs/open-connections-shut-out-newcomers.md) | availability | 2 | fixed |
 | [ordinary-words-shut-a-site](bugs/ordinary-words-shut-a-site.md) | availability | 2 | fixed |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | availability | 2 | open |
