@@ -14,27 +14,28 @@ import (
 
 // variation holds the flags that change a workload before it is saved or played, whether for real or simulated.
 type variation struct {
-	until, delay             time.Duration
-	mixBytes, mixPercent     int
-	spikePercent             int
-	every, shortest, longest time.Duration
-	reading                  workload.Reading
-	ramp, laterAfter         time.Duration
-	sleepers                 workload.Sleepers
-	notices, blackout        int
-	blackoutAt, blackoutFor  time.Duration
-	sleep, cutOver           time.Duration
-	nights                   workload.Nights
-	clock                    time.Duration
-	ailing                   int
-	ailment                  string
-	ailingAt                 time.Duration
-	shared, unknown          bool
+	until, delay               time.Duration
+	mixBytes, mixPercent       int
+	spikePercent               int
+	every, shortest, longest   time.Duration
+	reading                    workload.Reading
+	ramp, laterAfter           time.Duration
+	sleepers                   workload.Sleepers
+	notices, blackout          int
+	blackoutAt, blackoutFor    time.Duration
+	sleep, cutOver             time.Duration
+	nights                     workload.Nights
+	clock                      time.Duration
+	ailing                     int
+	ailment                    string
+	ailingAt                   time.Duration
+	shared, unknown, underLoad bool
 }
 
 func (v *variation) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.DurationVar(&v.until, "until", 0, "leave out the workload's events and fetches from this time on")
+	flags.BoolVar(&v.underLoad, "under-load", false, "score only the fetches whose whole deadline lies under load")
 	flags.DurationVar(&v.delay, "delay", 0, "add this delay to every link, in each direction")
 	flags.BoolVar(&v.shared, "shared-uplinks", false, "have all of a router's links share the rate of its fastest, as on a home line")
 	flags.BoolVar(&v.unknown, "unknown-uplinks", false, "leave uplink_mbit unset on every router, as it is by default; otherwise each is told the truth")
@@ -98,6 +99,9 @@ func (v *variation) apply(w *workload.Workload) error {
 	}
 	if v.until > 0 {
 		w.EndAt(workload.ToMillis(v.until))
+	}
+	if v.underLoad {
+		w.ScoreUnderLoad()
 	}
 	w.Delay(v.delay)
 	w.SharedUplinks = w.SharedUplinks || v.shared

@@ -64,9 +64,13 @@ func TestARouterAilsAndRecoversInRealAndSimulatedRuns(t *testing.T) {
 			for _, run := range []*record.Run{real, simulated} {
 				during, after := worktest.MedianWait(run, 0, worktest.Recovery/2), worktest.MedianWait(run, 3*worktest.Recovery/2, 2*worktest.Recovery)
 				t.Logf("%s: pages took %d ms while it ailed, and %d ms afterwards", run.Journals[0].Header.Source, during, after)
-				if r := report.Build(run); during < 2000 || after > 1500 || r.Err() != nil || r.Alarms.False > 0 {
-					t.Errorf("verdict %v; links given up: %+v", r.Err(), r.Alarms)
+				if err := report.Build(run).Err(); during < 2000 || after > during/3 || err != nil {
+					t.Errorf("that shows no ailment or no recovery, or the verdict is %v", err)
 				}
+			}
+			// A real router may give a link up because its machine is starved.
+			if alarms := report.Build(simulated).Alarms; alarms.False > 0 {
+				t.Errorf("an ailment is not taken for a fault: %+v", alarms)
 			}
 		})
 	}

@@ -55,3 +55,24 @@ func TestATailChangesNoScoredFetchAndEndsWithTheRun(t *testing.T) {
 		t.Error("a tail may outlast the run")
 	}
 }
+
+func TestScoringUnderLoadChangesNoFetch(t *testing.T) {
+	w := open(t, smallPath)
+	whole, before := w.Fetches(), NewHistory(open(t, smallPath))
+	w.ScoreUnderLoad()
+	if err := w.Validate(); err != nil || !slices.Equal(w.Fetches(), whole) {
+		t.Fatalf("the fetches changed (%v)", err)
+	}
+	after, last, dropped := NewHistory(w), slices.MaxFunc(w.Loads, func(a, b Load) int { return int(a.Stop() - b.Stop()) }).Stop(), 0
+	for _, f := range whole {
+		drains := f.At+w.Loads[f.Load].Deadline >= last
+		if after.Scored(f) != (before.Scored(f) && !drains) {
+			t.Fatalf("%+v is scored: %v", f, after.Scored(f))
+		} else if before.Scored(f) && drains {
+			dropped++
+		}
+	}
+	if dropped == 0 {
+		t.Error("every fetch was under load already")
+	}
+}

@@ -22,3 +22,15 @@ func (w *Workload) EndAt(end Millis) {
 	}
 	w.Loads = slices.DeleteFunc(w.Loads, func(l Load) bool { return l.End <= l.Start })
 }
+
+// ScoreUnderLoad moves into the tails every fetch whose deadline comes after all loads have stopped. The fetches stay the same.
+func (w *Workload) ScoreUnderLoad() {
+	var last Millis
+	for _, l := range w.Loads {
+		last = max(last, l.Stop())
+	}
+	for i, l := range w.Loads {
+		end := max(l.Start, min(l.End, last-l.Deadline))
+		w.Loads[i].End, w.Loads[i].Tail = end, l.Stop()-end
+	}
+}

@@ -24,12 +24,12 @@ func Ailing(do workload.Action) *workload.Workload {
 	return w
 }
 
-// MedianWait covers the fetches that others than the holder began between two times. One that failed took its deadline.
+// MedianWait covers the fetches that began between two times. One that failed took its deadline.
 func MedianWait(run *record.Run, from, to workload.Millis) workload.Millis {
 	var waits []workload.Millis
 	fetches := run.Workload.Fetches()
 	for _, got := range run.Journals[0].Fetches {
-		if f := fetches[got.ID]; f.Client != 0 && from <= f.At && f.At < to {
+		if f := fetches[got.ID]; from <= f.At && f.At < to {
 			if got.Wait == record.Never {
 				got.Wait = run.Workload.Loads[0].Deadline
 			}
