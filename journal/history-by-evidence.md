@@ -48,6 +48,7 @@ A version that an erasure waits for is not sealed.
 
 - A new search of whole copies for a word showed that [the record kept erased names](bugs/record-keeps-erased-names.md).
 - A sealed version takes its line with it. So a member who deleted some by hand, to make room, would have got restores that succeeded without them. The copy now counts those of each day.
+- The audit's plan `histories` started a follower with its clock ahead, which sealed the whole bin at once, and then killed two restores, which left a hidden folder among the restored files. Sealing now waits 20 s for the witnesses, and that folder lies with the copy's own files.
 - A span at first ended with the last message, up to 6 s before the follower lost touch. A restore to 4 s before an unpublishing then failed. It now ends when that message ceases to hold.
 - An erasure that was due at a start was carried out before the copy had compared its files, and so missed a version that reached the bin a moment later. It now waits until no version of its path is still to end.
 - A repeated order at first took nothing that ended over a day after it came, as a guard against a thief's. That spared what a full disk had held up. An order may now name only changes that the follower has.

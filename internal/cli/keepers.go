@@ -243,7 +243,7 @@ func (k *keepers) pathOf(typed string) (string, error) {
 	}
 	if inner, err := filepath.Rel(k.meant.Top(), path); err == nil && filepath.IsLocal(inner) { // first, so that a link keeps its own name
 		path = inner
-	} else if inner, inside := locate(path).placeIn(locate(k.meant.Top())); filepath.IsAbs(path) && inside && k.meant.Top() != "" {
+	} else if inner, inside := k.placeOf(path); inside {
 		path = inner
 	} else if strings.HasPrefix(typed, ".") || slices.Contains(strings.Split(filepath.ToSlash(typed), "/"), "..") {
 		return "", fmt.Errorf("%q is no path in %s: write it from the site's top, as in drafts/novel.md", typed, cmp.Or(k.meant.Top(), k.block.Name))
@@ -251,6 +251,14 @@ func (k *keepers) pathOf(typed string) (string, error) {
 		path = pathIn(typed)
 	}
 	return strings.Trim(filepath.ToSlash(filepath.Clean("/"+path)), "/"), nil
+}
+
+// placeOf returns where an absolute path lies in the folder that is meant, whatever links lead there.
+func (k *keepers) placeOf(path string) (inner string, inside bool) {
+	if !filepath.IsAbs(path) || k.meant.Folder == "" {
+		return "", false
+	}
+	return locate(path).placeIn(locate(k.meant.Top()))
 }
 
 // mistakes reports whether pathOf would read a path on this machine as one from the site's top.

@@ -328,3 +328,16 @@ func TestAnOrderWaitsForAFollowerThatHasJustStarted(t *testing.T) {
 		s.order("a", false, f)
 	})
 }
+
+func TestAClockThatIsAheadAtTheStartSealsNothing(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		s.put(files{"a": "1"})
+		s.put(files{"a": "2"})
+		f.unvouched.Store(true)
+		f.ahead.Store(int64(400 * day))
+		time.AfterFunc(5*time.Second, func() { f.ahead.Store(0); f.unvouched.Store(false) })
+		f.Seal(s.Context())
+		f.expectBin("a=1")
+	})
+}

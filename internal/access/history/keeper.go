@@ -15,6 +15,9 @@ import (
 // lookEvery is how often a running copy's erasures are compared with the mesh, and how often its book is stored at most.
 const lookEvery = time.Second
 
+// witnessWait is how long sealing waits for the agreed time. It then goes by the machine's clock, which at worst seals too soon.
+const witnessWait = 20 * time.Second
+
 // A Keeper has the histories of all of one site's copies on this machine, whether or not their folders are still published.
 // Only Site and Folders must be set. It must not be copied.
 type Keeper struct {
@@ -221,6 +224,11 @@ func (k *Keeper) Seal(ctx context.Context) {
 		k.listed = nil
 	}
 	k.mu.Unlock()
+	for began := time.Now(); k.Now != nil && time.Since(began) < witnessWait && ctx.Err() == nil; time.Sleep(lookEvery) {
+		if _, vouched := k.Now(); vouched {
+			break
+		}
+	}
 	if owner, known := k.Owner(); known {
 		for _, b := range k.all() {
 			_ = b.seal(ctx, owner)

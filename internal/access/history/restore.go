@@ -29,14 +29,11 @@ func Restore(ctx context.Context, c *mirror.Copy, recollections []Recollection, 
 		}
 	}
 	if slices.ContainsFunc(recollections, func(r Recollection) bool { return len(r.opened) > 0 }) {
-		if err := os.MkdirAll(c.Folder, 0o777); err != nil {
+		opened := filepath.Join(c.Folder, mirror.UnsealedFolder)
+		if err := cmp.Or(os.RemoveAll(opened), os.MkdirAll(opened, 0o777)); err != nil { // a restore that was killed has left it
 			return mirror.Result{}, err
 		}
-		opened, err := os.MkdirTemp(c.Folder, ".wick-unsealed-") // no router publishes a hidden name
-		if err != nil {
-			return mirror.Result{}, err
-		}
-		defer os.RemoveAll(opened) //nolint:errcheck // the folder is about to have the same texts
+		defer os.RemoveAll(opened) //nolint:errcheck // or else the next one does
 		for _, r := range recollections {
 			r.unseal(ctx, past.Files, key, opened)
 		}

@@ -139,6 +139,7 @@ func hashOf(root *os.Root, name string, most int64) (filelist.Entry, error) {
 // clearUp leaves of the copy's own files only those that the member may want. Only empty folders go.
 func (c *Copy) clearUp() {
 	_ = os.Remove(filepath.Join(c.Folder, c.own(recordFile)))
+	_ = os.RemoveAll(filepath.Join(c.Folder, UnsealedFolder))
 	for _, place := range slices.Backward(c.allPlaces()) {
 		own := filepath.Join(c.Folder, place, ownFolder)
 		_ = os.Remove(filepath.Join(c.Folder, place, partsFolder))

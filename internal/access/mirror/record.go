@@ -31,16 +31,17 @@ const (
 	ChangedFolder = ownFolder + "/changed"
 	// BinFolder is where the site's files are kept once it has dropped or replaced them.
 	BinFolder = ownFolder + "/bin"
-	// SealedFolder and OrdersFile are those of package history.
-	SealedFolder  = ownFolder + "/sealed"
-	OrdersFile    = historyFolder + "/orders.json"
-	historyFolder = ownFolder + "/history"
-	partsFolder   = ownFolder + "/parts"
-	wholeFolder   = ownFolder + "/whole"
-	listFile      = ownFolder + "/list"
-	recordFile    = ownFolder + "/record"
-	placesFile    = ownFolder + "/places"
-	lockFile      = ownFolder + "/lock"
+	// SealedFolder, UnsealedFolder and OrdersFile are those of package history.
+	UnsealedFolder = ownFolder + "/unsealed"
+	SealedFolder   = ownFolder + "/sealed"
+	OrdersFile     = historyFolder + "/orders.json"
+	historyFolder  = ownFolder + "/history"
+	partsFolder    = ownFolder + "/parts"
+	wholeFolder    = ownFolder + "/whole"
+	listFile       = ownFolder + "/list"
+	recordFile     = ownFolder + "/record"
+	placesFile     = ownFolder + "/places"
+	lockFile       = ownFolder + "/lock"
 
 	// Version 1 of the record lacks the moments, and the lines that forget a name. The kept list still has its heading.
 	firstHeading  = "wick-mirror 1 "
