@@ -52,12 +52,12 @@ func TestCIFailsIfAnyStepDoesAndStillRunsTheOthers(t *testing.T) {
 		}
 	}
 	for script, failed := range map[string]string{
-		"in_turn good; lane 0 16 fine; idle_lane 0 16 last; wait":   "",
-		"in_turn bad1 good bad2 last":                               "bad1 bad2",
-		"lane 0 16 bad1 good; wait; idle_lane 0 16 bad2 last; wait": "bad1 bad2",
-		"lane 0 16 killing never; wait; in_turn last":               "killing never",
-		"lane 0 16 interrupted; wait; in_turn last":                 "interrupted",
-		"in_turn last; false":                                       "the script itself",
+		"in_turn good; lane 0 16 fine; yielding_lane 0 16 last; wait":   "",
+		"in_turn bad1 good bad2 last":                                   "bad1 bad2",
+		"lane 0 16 bad1 good; wait; yielding_lane 0 16 bad2 last; wait": "bad1 bad2",
+		"lane 0 16 killing never; wait; in_turn last":                   "killing never",
+		"lane 0 16 interrupted; wait; in_turn last":                     "interrupted",
+		"in_turn last; false":                                           "the script itself",
 	} {
 		top := t.TempDir()
 		for name, text := range map[string]string{"run": madeUpRun, "lanes": projectFile(t, ".ci/lanes")} {

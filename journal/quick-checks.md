@@ -4,7 +4,14 @@
 
 ## The README's command
 
-The whole suite needs 2,700 core-seconds, so no order fits it into five minutes on two cores. The command is now `go test -short ./...`, and every test that took over a second is marked as long.
+The whole suite needs 2,700 core-seconds, so no order fits it into five minutes on two cores. The command is now `go test -short ./...`, and slow tests are marked as long.
+
+| Marked | Core-seconds | Seconds on two cores |
+| --- | --- | --- |
+| The 536 tests of over a second | 661 | 556, on cores that others used too |
+| And 197 of over a third of a second | 456 | 257, on a busy machine |
+
+Each row is one run without root and with an empty build cache. Building, vetting and linking alone took 360 core-seconds in a third run. We had guessed that the first row would do, from 237 s with a warm cache.
 
 `-short` had already meant something: the race detector, the 32-bit build and the quick check used it to leave out the heaviest tests. Reusing it would have taken 500 tests from the race detector. So those three have the switch `WICK_SKIP_HEAVY`, which leaves out what `-short` used to.
 
@@ -14,18 +21,21 @@ A *lane* is a list of steps that run in turn on a range of cores.
 
 | Cores of 32 | First | Then |
 | --- | --- | --- |
-| 2 | The README's command | |
+| 2 | The README's command, and the Debian package | |
 | 12 | The tests that have deadlines, 32 bits, and the emulated boards | |
-| 18 | The race detector, and fuzzing | |
-| Those 30, when idle | Seeded tests, simulations, linters and builds | |
+| 18 | The race detector, fuzzing and simulations, and at a lower priority linters and builds | |
+| Those 30, at a lower priority | Seeded tests | |
 | 8 | | The real mesh |
 | 24 | | The audit, four plans at a time |
 
-Steps with deadlines never share cores with each other. The rest run under `SCHED_IDLE`, which gives way at once to a router that wakes, so no core stays idle while there is work.
+Real routers and browsers share their cores only with the seeded tests, which had always run beside them.
+Each package's tests have a network of their own. In a shared one, the routes that one package's routers added failed another's tests.
 The real mesh and the audit come last, with nothing beside them.
 
 ## Options that lost
 
+- At first, builds and seeded tests ran on all cores under `SCHED_IDLE` (06fd7ace). In the first whole run, on a machine that other work overloaded too, unrelated tests stood still for up to 90 s and then failed in the same second.
+  We suspect that a build was kept from the processor while it held up the file system's journal, but did not prove it. Nothing now runs below the priority that the seeded tests always had.
 - One queue for all steps, longest first, packs best. But it puts real routers beside 32 processes of the race detector, and one late page fails the whole run.
 - The second half leaves most cores idle: the audit's plans used 0.4 to 2.6 cores each, on average. Simulations could run there, but [the comparison with the real mesh](unsteady-tests.md) has the least margin of all checks.
 - Splitting `cli`, `e2e` and `node` into a process for each test was not needed, since their tests already run in parallel.
