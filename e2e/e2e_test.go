@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 	if runtime.NumCPU() < 4 {
 		_ = flag.Set("test.parallel", "4") // which exists, and the command line may still set
 	}
-	_ = os.Setenv(program.SpareRoutes, "1") // the name is valid
+	program.SpareRoutes = "yes"
 	m.Run()
 	launch.RemoveWick()
 }

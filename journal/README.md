@@ -524,6 +524,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | fixed |
 | [doors-reply-is-a-byte-shorter](bugs/doors-reply-is-a-byte-shorter.md) | exposure | 3 | fixed |
 | [embedded-request-begins-a-visit](bugs/embedded-request-begins-a-visit.md) | exposure | 3 | fixed |
+| [environment-lifts-the-visitors-check](bugs/environment-lifts-the-visitors-check.md) | exposure | 3 | fixed |
 | [erasure-passes-over-the-folders-own-bin](bugs/erasure-passes-over-the-folders-own-bin.md) | exposure | 3 | fixed |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
 | [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | exposure | 3 | fixed |

@@ -47,7 +47,8 @@ The routes helped only the package's users. Everybody else still gave visitors w
 `wick visitors` speaks netlink itself, so the package no longer needs `iproute2`. Each address that can be used needs a line in `/etc/hosts`,
 so visitors now have 7 addresses in each family in place of 63 and 255. A further one is taken only when the last has no port left.
 
-Tests must neither need root nor change the routes of a machine on which they have it. `WICK_TEST_WITHOUT_ROUTES` gives them 127.77.0.1 unasked.
+Tests must neither need root nor change the routes of a machine on which they have it. They get 127.77.0.1 unasked by `program.SpareRoutes`, which only Go code or the linker can set.
+It was first an environment variable, which [the released program would have obeyed too](bugs/environment-lifts-the-visitors-check.md).
 The demo, the lab and the audit publish only their own programs, and insist as a member would.
 
 One wrong guess: a test dropped `CAP_NET_ADMIN` from one thread, and the routes still appeared, because the tries of private pages dial from other goroutines.

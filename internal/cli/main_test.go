@@ -30,7 +30,7 @@ import (
 
 func TestMain(m *testing.M) {
 	findGateway = func(netip.AddrPort) (gateway.Gateway, error) { return gateway.Gateway{}, gateway.ErrNone }
-	_ = os.Setenv(program.SpareRoutes, "1") // the name is valid
+	program.SpareRoutes = "yes"
 	testscript.Main(m, map[string]func(){"wick": Main, "visit": visit})
 }
 
@@ -56,7 +56,6 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
-			env.Setenv(program.SpareRoutes, "1")
 			env.Setenv("FREE", localmesh.FreeAddress())
 			env.Setenv("FREE2", localmesh.FreeAddress())
 			return nil

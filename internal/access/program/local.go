@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"runtime"
 
 	"lanternwick.org/wick/internal/member/home"
@@ -20,11 +19,12 @@ func (p *Program) mayPassForLocal() bool {
 	return p.service.Lifts(home.LocalVisitors) || p.service.From.IsValid() && loopbacks(p.service.Target) != nil
 }
 
-// SpareRoutes names an environment variable for tests. If it is set, no route is added, and visitors come from the strangers'
-// range unasked. It is off because some programs trust all of loopback: see journal/visitors-address.md.
-const SpareRoutes = "WICK_TEST_WITHOUT_ROUTES"
+// SpareRoutes is empty in the product, where nothing can set it, because some programs trust all of loopback. Tests that must
+// need no root set it, and have the linker set it in the program that they build, which takes a string. No route is then added,
+// and visitors come from the strangers' range unasked. See journal/visitors-address.md.
+var SpareRoutes string
 
-func strangersPass() bool { return os.Getenv(SpareRoutes) != "" }
+func strangersPass() bool { return SpareRoutes != "" }
 
 // isLocalUsers reports whether a program may take an address for that of this machine's own users.
 func isLocalUsers(from netip.Addr) bool {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,7 +14,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	_ = os.Setenv(SpareRoutes, "1") // the name is valid
+	SpareRoutes = "yes"
 	m.Run()
 }
 

@@ -21,7 +21,7 @@ func onFreshMachine(t *testing.T) bool {
 		return false
 	}
 	isolate.Empty(t, "/etc")
-	t.Setenv(SpareRoutes, "")
+	SpareRoutes = "" // this process runs no other test
 	return true
 }
 

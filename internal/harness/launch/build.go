@@ -6,13 +6,18 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"lanternwick.org/wick/internal/access/program"
 )
 
-const wickPackage = "lanternwick.org/wick/cmd/wick"
+const (
+	wickPackage = "lanternwick.org/wick/cmd/wick"
+	spareRoutes = "lanternwick.org/wick/internal/access/program.SpareRoutes"
+)
 
 var built string // the folder that holds the program
 
-// Wick builds the wick program for a package's tests, once, and returns its path.
+// Wick builds the wick program for a package's tests, once, and returns its path. It spares the routes if those tests do.
 // It must first be called from a test, since only then does the test cache see what it reads.
 var Wick = sync.OnceValues(func() (path string, err error) {
 	if err := noteSources(); err != nil {
@@ -22,7 +27,7 @@ var Wick = sync.OnceValues(func() (path string, err error) {
 		return "", err
 	}
 	path = filepath.Join(built, "wick.exe") // the suffix is for Windows, and harmless elsewhere
-	_, err = Output(exec.Command("go", "build", "-o", path, wickPackage))
+	_, err = Output(exec.Command("go", "build", "-ldflags=-X "+spareRoutes+"="+program.SpareRoutes, "-o", path, wickPackage))
 	return path, err
 })
 

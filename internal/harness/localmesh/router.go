@@ -167,7 +167,7 @@ func (r *Router) Host(ctx context.Context, block string, site net.Addr, claimFla
 		return "", err
 	}
 	serve := []string{"serve", block, "80", site.String()}
-	if runtime.GOOS != "linux" || os.Getenv(program.SpareRoutes) == "" { // so that it needs no root, and changes no route
+	if runtime.GOOS != "linux" || program.SpareRoutes == "" { // so that it needs no root, and changes no route
 		serve = append(serve, "--insist=local")
 	}
 	if _, err := r.Wick(ctx, serve...); err != nil {

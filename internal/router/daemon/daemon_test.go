@@ -47,7 +47,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 func TestMain(m *testing.M) {
-	_ = os.Setenv(program.SpareRoutes, "1") // the name is valid
+	program.SpareRoutes = "yes"
 	m.Run()
 }
 
