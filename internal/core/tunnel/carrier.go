@@ -32,7 +32,7 @@ type Host interface {
 	// OpenSpare replaces a friend's spare port, and returns its number, or 0 on failure.
 	OpenSpare(p PeerID) uint16
 	CloseSpare(p PeerID)
-	// Moved says that OwnAddresses or some friend's Told has changed, or that
+	// Moved says that OwnAddresses, or some friend's Told or Dates, has changed, or that
 	// friends contradict the gateway.
 	Moved()
 }

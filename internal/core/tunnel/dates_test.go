@@ -90,7 +90,7 @@ func TestAClockThatWasSetBackDelaysNoTunnel(t *testing.T) {
 	knownbug.Expect(t, "set-back-clock-delays-a-moved-friend", breach)
 }
 
-// The friend dials in vain for an hour, over several restarts, while the router is off or runs at another address.
+// The friend dials in vain for an hour, over several restarts, while the router is off or runs at another address. Both reach the mesh by other friends.
 func TestAPatientReplayAtTheRecordedPaceDrawsNoAnswer(t *testing.T) {
 	eachSeed(t, 4, func(t *testing.T, seed uint64) {
 		n, waiter, dialler := met(t, seed)
@@ -143,5 +143,80 @@ func TestAHelloThatIsPassedOnAtOnceDrawsNoAnswer(t *testing.T) {
 		}
 	}
 	n.run(10 * time.Second)
+	knownbug.Expect(t, "undated-hello-draws-an-answer", breach)
+}
+
+func TestNoClockKeepsARouterOutOfTheMesh(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	for name, c := range map[string]struct{ waiters, diallers time.Duration }{
+		"the dialler's stood while it was off": {0, -week},
+		"the dialler's is an hour slow":        {0, -time.Hour},
+		"the waiter's has been set right":      {week, 0},
+	} {
+		for seed := range uint64(4) {
+			n, waiter, dialler := met(t, seed)
+			stored := dialler.Dates(dialler.now(), 0)
+			n.run(week + time.Minute)
+			waiter.cutOff, dialler.cutOff = seed < 2, seed >= 2
+			waiter.comeBack(c.waiters)
+			dialler.address = netip.MustParseAddrPort("198.51.100.9:7000")
+			dialler.comeBack(c.diallers, waiter.address)
+			dialler.RecallDates(dialler.now(), 0, stored)
+			if n.run(longestWait); waiter.info().Heard {
+				t.Errorf("%s: a shorter recording would do", name)
+			}
+			n.expect(name, 5*time.Second, bothUp(waiter, dialler))
+		}
+	}
+}
+
+func TestAClockThatWasSetRightCostsNothingAtTheNextStart(t *testing.T) {
+	eachSeed(t, 2, func(t *testing.T, seed uint64) {
+		n, waiter, dialler := met(t, seed)
+		waiter.comeBack(0)
+		dialler.comeBack(9*time.Hour, waiter.address)
+		n.expect("up", 5*time.Second, bothUp(waiter, dialler))
+		dialler.wallError -= 9 * time.Hour
+		n.run(time.Minute)
+		stored := dialler.Dates(dialler.now(), 0)
+		dialler.dead = true
+		n.run(12 * time.Hour)
+		dialler.address = netip.MustParseAddrPort("198.51.100.9:7000")
+		dialler.comeBack(0, waiter.address)
+		dialler.RecallDates(dialler.now(), 0, stored)
+		n.expect("up again", 5*time.Second, bothUp(waiter, dialler))
+	})
+}
+
+func TestSettingTheWaitersClockRightEndsTheWait(t *testing.T) {
+	eachSeed(t, 2, func(t *testing.T, seed uint64) {
+		n, waiter, dialler := met(t, seed)
+		waiter.comeBack(time.Hour)
+		dialler.address = netip.MustParseAddrPort("198.51.100.9:7000")
+		dialler.comeBack(0, waiter.address)
+		n.run(time.Minute)
+		waiter.wallError -= time.Hour
+		n.expect("up", 10*time.Second, bothUp(waiter, dialler))
+	})
+}
+
+func TestALongRecordingOfAFriendWhoWasCutOffDrawsNoAnswer(t *testing.T) {
+	n, waiter, dialler := met(t, 1)
+	nowhere, stranger := netip.MustParseAddrPort("198.51.100.9:7000"), netip.MustParseAddrPort("203.0.113.1:1")
+	waiter.comeBack(0)
+	dialler.cutOff = true
+	dialler.comeBack(0, nowhere)
+	var breach error
+	n.tap = func(d datagram) {
+		switch d.to {
+		case stranger:
+			breach = errors.New("whoever played the dialling back got an answer")
+		case nowhere:
+			n.inject(datagram{at: n.now + time.Hour, from: stranger, to: waiter.address, data: d.data})
+		}
+	}
+	n.run(2 * longestWait)
+	dialler.dead = true
+	n.run(time.Hour)
 	knownbug.Expect(t, "undated-hello-draws-an-answer", breach)
 }

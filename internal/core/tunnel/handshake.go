@@ -308,7 +308,7 @@ func (p *peer) adopt(now time.Duration, s *session, from Way) bool {
 		p.moveTo(now, from)
 		p.forgetPath(now)
 	}
-	p.dating.handshaken()
+	p.handshaken()
 	rest := p.rest()
 	p.previous, p.current = p.current, s
 	if p.rest() < rest {

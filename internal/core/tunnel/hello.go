@@ -11,12 +11,13 @@ import (
 // friends who cannot connect can still tell their members why.
 //
 // The datagram is typeHello, a nonce, and then sealed: the version, the kind, a byte with
-// the two flags, the next four fields (8 bytes each) and the body.
+// the flags, the next four fields (8 bytes each) and the body.
 type hello struct {
 	version     uint8
 	kind        helloKind
 	fromLeader  bool
 	copied      bool
+	cutOff      bool // the sender has no tunnel to us, and is cut off from the mesh
 	network     [8]byte
 	incarnation uint64 // drawn when the sender added us; new after each restart
 	counter     uint64 // rises with each hello, and has a date; see dating
@@ -45,6 +46,7 @@ const (
 
 	helloFromLeader = 1
 	helloCopied     = 2
+	helloCutOff     = 4
 )
 
 func (h *hello) append(b []byte) []byte {
@@ -54,6 +56,9 @@ func (h *hello) append(b []byte) []byte {
 	}
 	if h.copied {
 		bits |= helloCopied
+	}
+	if h.cutOff {
+		bits |= helloCutOff
 	}
 	b = append(append(b, h.version, byte(h.kind), bits), h.network[:]...)
 	b = binary.BigEndian.AppendUint64(b, h.incarnation)
@@ -71,6 +76,7 @@ func parseHello(b []byte) (hello, bool) {
 		kind:        helloKind(b[1]),
 		fromLeader:  b[2]&helloFromLeader != 0,
 		copied:      b[2]&helloCopied != 0,
+		cutOff:      b[2]&helloCutOff != 0,
 		network:     [8]byte(b[3:]),
 		incarnation: binary.BigEndian.Uint64(b[11:]),
 		counter:     binary.BigEndian.Uint64(b[19:]),
@@ -92,7 +98,7 @@ func (p *peer) transmitHello(to Way, h hello) {
 func (p *peer) nextHello(now time.Duration, kind helloKind, answers uint64, body []byte) hello {
 	e := p.endpoint
 	return hello{
-		version: e.version, kind: kind, fromLeader: p.leader, copied: now-p.duplicateAt < duplicateMemory,
+		version: e.version, kind: kind, fromLeader: p.leader, copied: now-p.duplicateAt < duplicateMemory, cutOff: !p.up && e.cutOff(),
 		network: e.networkHash, incarnation: p.incarnation, counter: p.nextCounter(now), answers: answers, body: body,
 	}
 }
@@ -128,7 +134,7 @@ func (p *peer) receiveHello(now time.Duration, from Way, h hello) bool {
 	if !p.acquaintances.admit(h.incarnation, h.counter, p.theirIncarnation()) && !p.assembly.lacks(h) {
 		return false
 	}
-	if !p.mayAnswer(now, from.Address.Addr(), h.counter) {
+	if !p.mayAnswer(now, from.Address.Addr(), h) {
 		return false
 	}
 	if unmet {

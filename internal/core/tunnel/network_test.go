@@ -63,6 +63,7 @@ func newNetwork(tb testing.TB, seed uint64) *network {
 // router is an Endpoint with its host: the Wire, and a Handler that checks the contract.
 type router struct {
 	wallError time.Duration
+	cutOff    bool // from most of the mesh
 	*Endpoint
 	net      *network
 	config   Config
@@ -276,6 +277,7 @@ func (n *network) addRouter(l line, uplinkMbit float64) *router {
 func (r *router) restart() {
 	r.config.Rand = rand.NewChaCha8(r.net.seed())
 	r.config.Unix = func() int64 { return 1_800_000_000 + int64((r.net.now+r.wallError)/time.Second) }
+	r.config.CutOff = func() bool { return r.cutOff }
 	r.Endpoint, r.friends, r.dead = New(r.config, r, r), [MaxPeers]friend{}, false
 }
 

@@ -74,6 +74,8 @@ type Config struct {
 	UplinkKbit int           // as configured by the member; 0 if unknown
 	// Unix is the wall clock, which need not be right. If it is nil, time seems to stop while the router is off.
 	Unix func() int64
+	// CutOff reports whether most of the mesh is out of reach. If it is nil, the router never is; see longestWait.
+	CutOff func() bool
 	// Measure has each tunnel try several times to find Info.ProbedKbit.
 	Measure bool
 }
