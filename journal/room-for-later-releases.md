@@ -42,9 +42,9 @@ A call with two inner signatures takes 1,024, where it took 768.
   That test counts whole pages of 4% each, and 3 of those seeds fail it with 0.6.0 too, so other changes may well tip it.
 - The terms first grew by six bytes, since a handshake's message goes in three equal parts. They now keep their length: the sender's incarnation, which the hello
   has anyway, is bound by the pre-shared key, and its eight bytes hold the bits and four spare ones.
-  The six bytes moved every seeded run of a tunnel, and two tests then failed, for faults that 0.6.0 has too. Neither fault is fixed.
+  The six bytes moved every seeded run of a tunnel, and two tests then failed, for faults that 0.6.0 has too. The first is not fixed.
   Three friends on a line of 64 kbit/s [lost a tunnel](bugs/friends-swamp-a-slow-line.md) with 7 of 200 seeds, and with 11 in 0.6.0, so that test's 16 seeds pass about half of all changes.
-  In one run of `tunnel.TestExactlyOnceThroughEveryFault`, a ping was still due after `Flush`, which costs one wake-up.
+  In one run of `tunnel.TestExactlyOnceThroughEveryFault`, [a ping was still due](bugs/ping-still-due-after-flush.md) after `Flush`, which costs one wake-up.
 - A hello of 400 bytes no longer held a request of 150, which `session.TestAHellosLengthSaysLittleOfItsPath` demands.
 
 Comparing lengths also found that [a door's reply was a byte too short](bugs/doors-reply-is-a-byte-shorter.md).

@@ -180,6 +180,12 @@ func (p *peer) ping(now time.Duration) {
 	p.sendControl(now, flagPing, 0)
 }
 
+func (p *peer) pingIfDue(now time.Duration) {
+	if now >= p.pingAt() {
+		p.ping(now)
+	}
+}
+
 // watch runs the timers that take a tunnel up and down.
 func (p *peer) watch(now time.Duration) {
 	if now-p.lastHeard >= suspectAfter {
@@ -195,9 +201,7 @@ func (p *peer) watch(now time.Duration) {
 		p.fail(now)
 		p.abandonFlight()
 	}
-	if now >= p.pingAt() {
-		p.ping(now)
-	}
+	p.pingIfDue(now)
 }
 
 func (p *peer) heartbeat(now time.Duration) {

@@ -351,44 +351,49 @@ func TestRateLimitHoldsAndIsShared(t *testing.T) {
 // The Handler checks order and content throughout; this makes the link as nasty as it can.
 func TestExactlyOnceThroughEveryFault(t *testing.T) {
 	long.Test(t)
-	eachSeed(t, 60, func(t *testing.T, seed uint64) {
-		n, a, b := connect(t, seed, homeLine, 10)
-		for range 60 {
-			r, other := a, b
-			if n.rand.IntN(2) == 0 {
-				r, other = b, a
-			}
-			r.friends[0].payloadSize = func(room int) int { return max(room-n.rand.IntN(2)*n.rand.IntN(room), 6) }
-			r.send(n.rand.IntN(100000))
-			switch l := &r.line; n.rand.IntN(10) {
-			case 0:
-				l.cut = n.rand.IntN(3) == 0
-			case 1:
-				l.loss = n.rand.Float64() * 0.4
-			case 2:
-				l.reorder, l.duplicate = n.rand.Float64()/2, n.rand.Float64()/2
-			case 3:
-				l.mtu = 576 + n.rand.IntN(1200)
-			case 4:
-				l.mbit, l.delay = 0.5+n.rand.Float64()*50, time.Duration(n.rand.IntN(200))*ms
-			case 5:
-				r.pause(time.Duration(n.rand.IntN(2000)) * ms)
-			case 6:
-				if n.rand.IntN(3) == 0 {
-					r.restart()
-					r.dial(0, other)
-				}
-			}
-			n.run(time.Duration(n.rand.IntN(1000)) * ms)
+	eachSeed(t, 60, throughEveryFault)
+}
+
+// With this seed a loss makes a ping due, and the network checks that Flush leaves nothing due.
+func TestAPingThatALossMakesDueGoesInTheSameFlush(t *testing.T) { throughEveryFault(t, 284) }
+
+func throughEveryFault(t *testing.T, seed uint64) {
+	n, a, b := connect(t, seed, homeLine, 10)
+	for range 60 {
+		r, other := a, b
+		if n.rand.IntN(2) == 0 {
+			r, other = b, a
 		}
-		a.line, b.line = homeLine, homeLine
-		n.run(maxHold + 4*time.Second)
-		n.expect("up", 0, bothUp(a, b))
-		n.transfer(a, b, 1000, 30*time.Second)
-		n.transfer(b, a, 1000, 30*time.Second)
-		n.run(time.Second)
-		if p := a.byID[0]; p.inFlight != 0 || p.outgoing.len() != 0 || a.held != 0 {
-			t.Errorf("left over: %d bytes in flight, %d payloads, %d held", p.inFlight, p.outgoing.len(), a.held)
+		r.friends[0].payloadSize = func(room int) int { return max(room-n.rand.IntN(2)*n.rand.IntN(room), 6) }
+		r.send(n.rand.IntN(100000))
+		switch l := &r.line; n.rand.IntN(10) {
+		case 0:
+			l.cut = n.rand.IntN(3) == 0
+		case 1:
+			l.loss = n.rand.Float64() * 0.4
+		case 2:
+			l.reorder, l.duplicate = n.rand.Float64()/2, n.rand.Float64()/2
+		case 3:
+			l.mtu = 576 + n.rand.IntN(1200)
+		case 4:
+			l.mbit, l.delay = 0.5+n.rand.Float64()*50, time.Duration(n.rand.IntN(200))*ms
+		case 5:
+			r.pause(time.Duration(n.rand.IntN(2000)) * ms)
+		case 6:
+			if n.rand.IntN(3) == 0 {
+				r.restart()
+				r.dial(0, other)
+			}
 		}
-	})
+		n.run(time.Duration(n.rand.IntN(1000)) * ms)
+	}
+	a.line, b.line = homeLine, homeLine
+	n.run(maxHold + 4*time.Second)
+	n.expect("up", 0, bothUp(a, b))
+	n.transfer(a, b, 1000, 30*time.Second)
+	n.transfer(b, a, 1000, 30*time.Second)
+	n.run(time.Second)
+	if p := a.byID[0]; p.inFlight != 0 || p.outgoing.len() != 0 || a.held != 0 {
+		t.Errorf("left over: %d bytes in flight, %d payloads, %d held", p.inFlight, p.outgoing.len(), a.held)
+	}
 }
