@@ -881,6 +881,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | availability | 2 | open |
 | [capped-owner-keeps-smaller-part](bugs/capped-owner-keeps-smaller-part.md) | availability | 2 | fixed |
 | [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | availability | 2 | fixed |
+| [clock-locks-out-a-moved-friend](bugs/clock-locks-out-a-moved-friend.md) | availability | 2 | fixed |
 | [closed-port-passes-for-unreachable](bugs/closed-port-passes-for-unreachable.md) | availability | 2 | fixed |
 | [collapse-when-starved](bugs/collapse-when-starved.md) | availability | 2 | not shown |
 | [command-at-start-passes-for-an-old-disk](bugs/command-at-start-passes-for-an-old-disk.md) | availability | 2 | fixed |
@@ -1021,6 +1022,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
+| [frozen-router-keeps-its-slow-clock](bugs/frozen-router-keeps-its-slow-clock.md) | availability | 3 | fixed |
 | [full-disk-refuses-without-a-word](bugs/full-disk-refuses-without-a-word.md) | availability | 3 | fixed |
 | [full-follower-waits-for-consent](bugs/full-follower-waits-for-consent.md) | availability | 3 | open |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
@@ -1054,6 +1056,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |
 | [patient-minter-becomes-the-arbiters](bugs/patient-minter-becomes-the-arbiters.md) | availability | 3 | open |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
+| [ping-still-due-after-flush](bugs/ping-still-due-after-flush.md) | availability | 3 | fixed |
 | [reader-asks-too-late-after-a-catch-up](bugs/reader-asks-too-late-after-a-catch-up.md) | availability | 3 | fixed |
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |

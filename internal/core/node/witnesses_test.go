@@ -32,6 +32,21 @@ func TestALargeMeshOfRightClocksAgreesOnTheRightTime(t *testing.T) {
 	}
 }
 
+func TestARouterWhoseClocksHaveStoodFindsTheTimeAgain(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for _, stood := range []time.Duration{time.Minute, 4 * time.Minute} { // its tunnels resume, or begin anew
+		m := nodemesh.New(t, 6, 1).Start()
+		frozen, other := m.Routers[0], m.Routers[3]
+		m.Run(time.Minute)
+		frozen.Freeze(stood)
+		m.Run(time.Minute)
+		if slow := other.Node.Clock().Unix() - frozen.Node.Clock().Unix(); slow > 2 {
+			t.Errorf("after %v, its agreed time is slow by %d s", stood, slow)
+		}
+	}
+}
+
 func TestWrongWitnessesLetNoRecordedRequestRepeat(t *testing.T) {
 	long.Test(t)
 	if err := replayBesideWrongWitnesses(t, false); err != nil {

@@ -63,6 +63,7 @@ type Router struct {
 	DayKeys daykey.Memory
 	Held    []Holding
 	Skew    int64
+	stood   time.Duration // how long all its clocks have
 	Adjust  func(*node.Config)
 	Paused  bool
 	unread  []func() // datagrams that wait in a paused router's socket
@@ -123,7 +124,7 @@ func (r *Router) Start() {
 	config := node.Config{
 		Network: networkName, Secret: Identity(r.Number), Rand: rand.NewChaCha8(m.Secret()), UplinkKbit: 20_000,
 		Store: r.Archive, Wire: r, State: r.State, Save: func(state []byte) { r.State = state },
-		Unix:      func() int64 { return 1e9 + r.Skew + int64(m.Loop.Now()/time.Second) },
+		Unix:      func() int64 { return 1e9 + r.Skew + int64(r.now()/time.Second) },
 		Published: func(_ claim.Address, s session.Service) bool { return s == Web },
 		Accept:    r.Serve,
 		DayKeys:   r.DayKeys.Content, DayKeyDisk: &r.DayKeys,
@@ -132,7 +133,7 @@ func (r *Router) Start() {
 		r.Adjust(&config)
 	}
 	var err error
-	if r.Node, err = node.New(m.Loop.Now(), config); err != nil {
+	if r.Node, err = node.New(r.now(), config); err != nil {
 		m.T.Fatal(err)
 	}
 	r.Node.SetHasty(m.Hasty)
@@ -140,7 +141,7 @@ func (r *Router) Start() {
 		r.Befriend(id)
 	}
 	for _, h := range r.Held {
-		r.Node.Hold(m.Loop.Now(), h)
+		r.Node.Hold(r.now(), h)
 	}
 	r.Flush()
 }
@@ -148,7 +149,7 @@ func (r *Router) Start() {
 // Befriend gives the node one of its Friends.
 func (r *Router) Befriend(id int) {
 	f := r.Friends[id]
-	r.Node.SetFriend(r.Mesh.Loop.Now(), tunnel.PeerID(id), node.TunnelKey(Identity(f)).Public(), []netip.AddrPort{address(f)})
+	r.Node.SetFriend(r.now(), tunnel.PeerID(id), node.TunnelKey(Identity(f)).Public(), []netip.AddrPort{address(f)})
 }
 
 // Kill drops the node, and keeps what it has stored.
@@ -165,11 +166,21 @@ func (r *Router) Resume() {
 	r.Flush()
 }
 
+// Freeze lets time pass while the router is paused with all its clocks, as a virtual machine can be.
+func (r *Router) Freeze(d time.Duration) {
+	r.Paused = true
+	r.Mesh.Run(d)
+	r.stood += d
+	r.Resume()
+}
+
+func (r *Router) now() time.Duration { return r.Mesh.Loop.Now() - r.stood }
+
 // Flush follows each call of the node, and sets its alarm.
 func (r *Router) Flush() {
-	if now := r.Mesh.Loop.Now(); r.Node != nil && !r.Paused {
+	if now := r.now(); r.Node != nil && !r.Paused {
 		r.Node.Flush(now)
-		r.Mesh.Loop.At(&r.Alarm, max(r.Node.Deadline(), now+100*time.Microsecond))
+		r.Mesh.Loop.At(&r.Alarm, max(min(r.Node.Deadline(), sched.Never-r.stood), now+100*time.Microsecond)+r.stood)
 	}
 }
 
@@ -184,7 +195,7 @@ func (r *Router) Send(to netip.AddrPort, datagram []byte) {
 	}
 	datagram, m.Sent = slices.Clone(datagram), m.Sent+len(datagram)
 	r.Busy[peer.Number] = max(r.Busy[peer.Number], m.Loop.Now()) + time.Duration(len(datagram))*max(r.ByteTime, peer.ByteTime)
-	receive := func() { peer.Node.Receive(m.Loop.Now(), address(r.Number), datagram) }
+	receive := func() { peer.Node.Receive(peer.now(), address(r.Number), datagram) }
 	virtual.At(&m.Loop, r.Busy[peer.Number]+m.Delay+r.Delay+peer.Delay, func() {
 		switch {
 		case peer.Node != nil && !peer.Paused:
@@ -232,7 +243,7 @@ func (r *Router) Hold(h Holding) claim.Address {
 	r.Mesh.T.Helper()
 	block := h.Claim.Address(Network)
 	r.Held = append(r.Held, h)
-	r.Node.Hold(r.Mesh.Loop.Now(), h)
+	r.Node.Hold(r.now(), h)
 	r.Flush()
 	r.Mesh.Must("saved and reachable", 5*time.Second, func() bool {
 		status := r.Node.Block(block)
@@ -288,7 +299,7 @@ func (r *Router) Record(block claim.Address) (record claim.Record) {
 func (r *Router) Busiest() (friend int) {
 	most := uint64(0)
 	for id, f := range r.Friends {
-		if sent := r.Node.Tunnels().Info(r.Mesh.Loop.Now(), tunnel.PeerID(id)).SentBytes; sent > most {
+		if sent := r.Node.Tunnels().Info(r.now(), tunnel.PeerID(id)).SentBytes; sent > most {
 			friend, most = f, sent
 		}
 	}
