@@ -46,7 +46,7 @@ Whole routers in virtual time were split 2 to 3, 4 to 4, 4 to 13 and 9 to 9, wit
 In the first run, four even splits served neither side, since the failed router between them was an arbiter. A split at 20 moments of a change of the list, with and without a crash, gave none either.
 Tests fail on each of these planted faults: either holder ignores the arbiters, the follower drops the old list at once or ignores the new one, a signpost counts at once, a follower publishes without the others' lists, or a laptop names its own door.
 
-The audit's plan `followers` with seed 9 found no breach.
+The audit found no breach in one run each of `followers` and `upgrade-followers` with seed 9, and of `merges` and `dark` with seed 1. Its routers were short of processor time in all four.
 
 ## Price
 
