@@ -63,6 +63,12 @@ func (c *Census) ReachesMost(arbiters []claim.Address) bool {
 	return 2*reached > len(arbiters)
 }
 
+// ReachesMostOfAny reports whether ReachesMost holds for every list that could be made of remembered doors.
+func (c *Census) ReachesMostOfAny() bool {
+	a := c.absences()
+	return !c.Partial() && 2*(a.lost+a.repairing) < leastArbiters
+}
+
 // routed is Reaches without the hope of a repair.
 func (c *Census) routed(door claim.Address) bool {
 	var hops [8]route.Hop

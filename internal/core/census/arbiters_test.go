@@ -159,6 +159,15 @@ func TestDoorsThatWereMintedForDaysHoldNoFollowerBack(t *testing.T) {
 	knownbug.Expect(t, "patient-minter-becomes-the-arbiters", loneNights(t, 36, forSixDays))
 }
 
+func TestTwoMissingDoorsMayBeMostOfSomeList(t *testing.T) {
+	w := newWatcher(9, 1)
+	for missing, want := range []bool{true, true, false} {
+		if w.pass(t, func(door int) bool { return door >= missing }); w.ReachesMostOfAny() != want {
+			t.Errorf("with %d doors missing, the answer is not %v", missing, want)
+		}
+	}
+}
+
 func TestNoTwoSidesReachMostArbiters(t *testing.T) {
 	chance := rand.New(rand.NewPCG(1, 1))
 	for _, doors := range []int{2, 3, 4, 5, 6, 16, 40} {

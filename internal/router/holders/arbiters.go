@@ -110,7 +110,7 @@ func (s *Site) keepCounted(p *period) {
 		since = map[home.Key]time.Time{}
 		var reached []home.Key
 		for _, key := range keys {
-			if !s.ReachesMost(v.panelOf(key).Doors) || key == own && len(v.Named) > 0 && !s.ReachesMost(v.Named) {
+			if !s.reachesArbiters(v, key) || key == own && len(v.Named) > 0 && !s.ReachesMost(v.Named) {
 				continue
 			}
 			if since[key] = cmp.Or(last[key], time.Now()); min(time.Since(since[key]), time.Since(v.savedAt)) >= spreadWithin {
@@ -129,6 +129,11 @@ func (s *Site) keepCounted(p *period) {
 			s.nameArbiters(p, own)
 		}
 	}
+}
+
+// reachesArbiters reports whether most of a follower's have a route now. It may have named others since the time of a disk that was put back.
+func (s *Site) reachesArbiters(v *view, follower home.Key) bool {
+	return s.ReachesMost(v.panelOf(follower).Doors) && (!v.Unconfirmed() || s.ReachesMostOfAny())
 }
 
 // awaitFollowers returns the site's followers, once it has any.
@@ -157,7 +162,7 @@ func (s *Site) holdsBack(v *view, follower home.Key) bool {
 		return false
 	}
 	m := p.with(follower)
-	return (m == nil || !m.fresh()) && !s.ReachesMost(panel.Doors)
+	return (m == nil || !m.fresh()) && !s.reachesArbiters(v, follower)
 }
 
 // waiveArbiters has a first holder go on without those that hold its changes back, and reports whether any did.

@@ -83,6 +83,23 @@ func TestNoSplitDuringAChangeOfArbitersYieldsTwoVersions(t *testing.T) {
 	}
 }
 
+// The first holder's disk is from before the follower named other arbiters, and the mesh splits between the two lists.
+func TestAnOldDisksArbitersYieldNoSecondVersion(t *testing.T) {
+	const old = 0b0000_0111
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		disk := first.onDisk()
+		second.lostDoors.Store(old)
+		time.Sleep(5 * time.Second)
+		first.stop()
+		first.stored = stored{edition: disk.edition, putBack: true}
+		part(first, second, old)
+		if got := versions(first.start(), second); !slices.Equal(got, []string{"one"}) {
+			t.Errorf("readers get %q", got)
+		}
+	})
+}
+
 func TestASignpostThatWentOutJustAfterASplitStopsNobody(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second := inStepPair(t)

@@ -279,6 +279,8 @@ func (h *holder) ReachesMost(arbiters []claim.Address) bool {
 	return 2*len(slices.DeleteFunc(slices.Clone(arbiters), func(door claim.Address) bool { return !h.reaches(door[0]) })) > len(arbiters)
 }
 
+func (h *holder) ReachesMostOfAny() bool { return bits.OnesCount32(h.lostDoors.Load()) <= 1 }
+
 const meshDoors = 8
 
 func (h *holder) reaches(door byte) bool { return h.lostDoors.Load()>>door&1 == 0 }

@@ -46,9 +46,10 @@ type Router interface {
 	Saved(claim.Address) bool
 	// Announce holds a throwaway block until its claim is Saved.
 	Announce(context.Context, *home.Block) error
-	// Arbiters and ReachesMost are as those of census.Census.
+	// Arbiters, ReachesMost and ReachesMostOfAny are as those of census.Census.
 	Arbiters(present []claim.Address) []claim.Address
 	ReachesMost(arbiters []claim.Address) bool
+	ReachesMostOfAny() bool
 	// Visit connects to Port within HandshakeWait, and sends a greeting. Heralds give each pick to another holder, until all have had one.
 	Visit(ctx context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error)
 	// Files returns a first holder's folders, or those of a follower's copies that it publishes.
