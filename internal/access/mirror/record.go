@@ -278,7 +278,7 @@ func (c *Copy) closeRecord(root *os.Root) error {
 }
 
 // outdated reports whether most of the record's lines are.
-func (r *record) outdated() bool { return r.lines > 2*r.files.Len()+100 }
+func (r *record) outdated() bool { return r.lines > 2*r.size()+100 }
 
 // rewrite leaves one line for each file, if the record needs that.
 func (c *Copy) rewrite(root *os.Root) error {
@@ -292,7 +292,7 @@ func (c *Copy) rewrite(root *os.Root) error {
 	}
 	err := replace(root, r.name, text)
 	if err == nil {
-		r.unfit, r.lines = false, r.files.Len()
+		r.unfit, r.lines = false, r.size()
 		r.held.Reset()
 		r.read, err = root.Stat(r.name)
 	}
@@ -462,4 +462,10 @@ func (r *record) sync() error {
 	}
 	r.unsynced = false
 	return r.log.Sync()
+}
+
+func (r *record) size() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.files.Len()
 }
