@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -481,7 +482,10 @@ func TestAFeedEndsSoonAfterItsHolderIsLost(t *testing.T) {
 	for kind, asked := range map[string]int{"text/event-stream": 1, "application/x-ndjson": 2} {
 		for _, loss := range []string{"stops", "dies"} {
 			inVirtualTimeAs(t, kind+", its holder "+loss, func(t testing.TB) {
+				var playing atomic.Int32
 				c := newCinema(t, 2, func(s showing) {
+					playing.Add(1)
+					defer playing.Add(-1)
 					_, err := fmt.Fprintf(s, "HTTP/1.1 200 OK\r\nContent-Type: %s\r\n\r\n", kind)
 					for sent := 0; err == nil; time.Sleep(time.Second) {
 						_, err = s.Write(feed[sent:][:2<<10])
@@ -499,6 +503,9 @@ func TestAFeedEndsSoonAfterItsHolderIsLost(t *testing.T) {
 					t.Errorf("it took %v", took)
 				}
 				c.wasAsked(asked)
+				if time.Sleep(5 * time.Second); playing.Load() > 0 { // a program finds out at its next write, and then sleeps once more
+					t.Errorf("%d programs still send the feed", playing.Load())
+				}
 			})
 		}
 	}
