@@ -53,7 +53,7 @@ Comparing lengths also found that [a door's reply was a byte too short](bugs/doo
 
 Each layer has a `later_test.go`, in which a peer sets every spare byte or bit, or sends unknown kinds. In `node.TestAMeshWithALaterReleaseAgreesAndServes`,
 ten routers must store such a beacon unchanged, also one that was off, and have a route to such a door.
-No mesh of real routers has been run with a build that sets those bytes.
+[Real routers have since run beside a build that sets those bytes](testing-clocks-and-later-releases.md).
 
 ## Leaks and loops
 

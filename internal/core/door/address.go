@@ -39,6 +39,20 @@ func OpensAnyway(secret [32]byte, uplinkKbit, friends int) bool {
 	return suits(luckOf(secret), uplinkKbit, friends)
 }
 
+// outbid lets the door open again after its router has run a later release, whose beacon the mesh keeps for good.
+// It raises the number only past a beacon that this release would not sign, so a restart raises nothing.
+func (d *Door) outbid() {
+	found, ok := d.Dialer.Table.Record(d.Address())
+	if !ok || found.Beacon == d.origin.Beacon || found.Claim != d.origin.Claim || !found.Beacon.Beats(&d.origin.Beacon) {
+		return
+	}
+	_, serving := Derive(d.Network, d.Secret, d.Number)
+	if d.origin = serving.Originate(&found.Claim, found.Beacon.Sequence()); d.origin.Beacon != found.Beacon {
+		d.origin = serving.Originate(&found.Claim, found.Beacon.Sequence()+1)
+	}
+	d.open = false // the table has put that beacon in the place of ours
+}
+
 // payPrice looks for an address that other routers have room for, and moves a
 // new door there. One that a block of ours already names stays where it is.
 func (d *Door) payPrice() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/harness/nodemesh"
@@ -64,4 +65,35 @@ func TestAMeshWithALaterReleaseAgreesAndServes(t *testing.T) {
 		}
 	}
 	late.Fetch(block, 100).From(owner, promised)
+}
+
+func TestADoorOpensAgainAfterItsRouterHasRunALaterRelease(t *testing.T) {
+	t.Parallel()
+	m := nodemesh.New(t, 6, 1).Start()
+	r := m.Routers[0]
+	origin, key := door.Derive(nodemesh.Network, nodemesh.Identity(0), 0)
+	origin = key.Originate(&origin.Claim, origin.Beacon.Sequence()+1)
+	origin.Beacon = withEverySpareByte(claim.Record{Claim: origin.Claim, Beacon: origin.Beacon}, key).Beacon
+	r.Kill()
+	if err := m.Routers[3].Node.Table().Originate(m.Loop.Now(), origin); err != nil {
+		t.Fatal(err)
+	}
+	m.Routers[3].Flush()
+	m.Run(5 * time.Second)
+	address := origin.Claim.Address(nodemesh.Network)
+	m.Routers[3].Node.Table().Withdraw(m.Loop.Now(), address)
+	m.Routers[3].Flush()
+
+	for start := range 2 { // the second must not raise the number again
+		r.Kill()
+		m.Run(5 * time.Second)
+		r.Start()
+		m.Run(10 * time.Second)
+		for _, other := range m.Routers[1:] {
+			record, _ := other.Node.Table().Record(address)
+			if len(other.Node.Table().Route(address, nil).Hops) == 0 || record.Beacon != key.Originate(&origin.Claim, origin.Beacon.Sequence()+1).Beacon {
+				t.Errorf("after start %d, router %d has no route, or the beacon %d", start, other.Number, record.Beacon.Sequence())
+			}
+		}
+	}
 }

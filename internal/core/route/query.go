@@ -148,13 +148,19 @@ func (t *Table) Originating(a claim.Address) bool {
 	return s != noSlot && t.doors.at(s).is(local)
 }
 
-// Claim returns the claim of a door in the table, routed or not.
-func (t *Table) Claim(a claim.Address) (claim.Claim, bool) {
+// Record returns the record of a door in the table, routed or not.
+func (t *Table) Record(a claim.Address) (claim.Record, bool) {
 	s := t.find(a)
 	if s == noSlot {
-		return claim.Claim{}, false
+		return claim.Record{}, false
 	}
-	return t.doors.at(s).record.Value().Claim, true
+	return t.doors.at(s).record.Value(), true
+}
+
+// Claim returns the claim in that record.
+func (t *Table) Claim(a claim.Address) (claim.Claim, bool) {
+	record, ok := t.Record(a)
+	return record.Claim, ok
 }
 
 // Doors returns the routed doors, ordered by address, in the memory of into.

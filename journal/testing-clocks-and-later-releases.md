@@ -1,0 +1,1 @@
+# Testing clocks, later releases and takeovers
