@@ -1007,6 +1007,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [dead-streams-hold-up-a-busy-site](bugs/dead-streams-hold-up-a-busy-site.md) | availability | 3 | fixed |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
+| [door-stays-shut-after-a-later-release](bugs/door-stays-shut-after-a-later-release.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
 | [download-fell-silent-under-faults](bugs/download-fell-silent-under-faults.md) | availability | 3 | not shown |
 | [droppers-still-cost-pages](bugs/droppers-still-cost-pages.md) | availability | 3 | open |
