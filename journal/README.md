@@ -408,6 +408,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [withdrawal-is-unstored-without-a-word](bugs/withdrawal-is-unstored-without-a-word.md) | exposure | 1 | fixed |
 | [withdrawn-file-still-served](bugs/withdrawn-file-still-served.md) | exposure | 1 | fixed |
 | [wrapped-phpinfo-is-published](bugs/wrapped-phpinfo-is-published.md) | exposure | 1 | fixed |
+| [alias-marks-a-private-window](bugs/alias-marks-a-private-window.md) | exposure | 2 | fixed |
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | exposure | 2 | fixed |
 | [busy-tls-server-is-let-through](bugs/busy-tls-server-is-let-through.md) | exposure | 2 | fixed |
 | [cancel-hits-another-folders-erasure](bugs/cancel-hits-another-folders-erasure.md) | exposure | 2 | fixed |

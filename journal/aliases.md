@@ -20,9 +20,19 @@ So the browser must know the site by another name, an *alias*. Nothing below was
 
 The gate must remember which link an alias stands for, and that is state that all sites share. One site could make a browser open some of 32 links, and another could read the number back by embedding their aliases.
 Browsers send no `Sec-Fetch-Site` without TLS, and a frame's request looks like a window's. But they keep a `SameSite=Lax` cookie from whatever another site embeds.
-So a page at an alias is first sent to a *porch*, which sets such a cookie and wants it back. All that happens before the alias is looked up. A WebSocket's `CONNECT` has no cookie, so the gate agrees to it and judges the request within.
+So an alias wants such a cookie, the *pass*, and that is judged before the alias is looked up. A WebSocket's `CONNECT` has no cookie, so the gate agrees to it and judges the request within.
 
-A site can still send a window to an alias, and so test one guess. A cookie of its own would tell it as much, except in a private window.
+At first every window got the pass for the asking, on the argument that a site could then test only one guess. But a page can steer a window that it has opened through any number of aliases,
+and [read its number in a private window](bugs/alias-marks-a-private-window.md). Now the pass is given for a *ticket*, which the gate adds to its redirect from the link and takes off again.
+
+| For a window with no pass and no ticket | Verdict |
+| --- | --- |
+| Refuse | No bookmark would work |
+| Give the pass if the alias is bookmarked | Not built. A site that gives each reader a link could name a reader who has a bookmark, in a private window |
+| **Show a page that has the ticket behind a click, as for a nickname** | Chosen. It is the same page whether or not the alias is known, and is sandboxed so that the site's scripts cannot read it |
+
+The ticket is in the query and not in the path, since a service worker may answer in the gate's place, and its page then still has the right path. Such a worker sees the ticket, which lasts until the browser ends.
+Only the site at which Firefox was started can have one.
 
 ## Which sites
 
@@ -45,6 +55,10 @@ Carrying the link in the porch's cookie would have needed no table, but the cook
 - A program's reader cannot copy a page's address for somebody else, and logs in once more, since cookies and saved passwords belong to the link's name.
 - Another site cannot show a program's page in a frame. That includes a folder on another port of the same site, if it was opened by the link.
 - Chromium writes even a session's cookies to its file. So the alias, though not the link, is on the disk until Chromium next starts.
+- A bookmark takes one click after each start of the browser, and in each private window.
+- The first page after the link or that click comes without the program's `SameSite=Strict` cookies, as after a link from any other site.
+- A page that its program has sandboxed gets none of that program's pictures, and cannot send it a form, since the browser takes it for another site.
+  In Firefox, a request that a script sends with neither cookies nor a referrer fails too, unless the browser was started at that link.
 - The link still names a page that was opened by a `POST` to it, or in another program than `wick browse`.
 
 ## Wrong guesses

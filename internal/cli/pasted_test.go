@@ -23,7 +23,7 @@ var (
 )
 
 func TestLinksAreFoundInTheirWrappings(t *testing.T) {
-	for _, host := range []string{pastedLink.Host(), pastedLink.Block.Host()} {
+	for _, host := range []string{pastedLink.Host(), pastedLink.ShortHost(), pastedLink.Block.Host()} {
 		head, tail := host[:15], host[15:]
 		for typed, port := range map[string]string{
 			host + "\u200b":                                                  "",
@@ -73,6 +73,12 @@ func TestMistypedLinksAreCaughtAndNotRepeated(t *testing.T) {
 				t.Errorf("%s gives %v, %v", typed, got, err)
 			}
 		}
+	}
+}
+
+func TestAnAddressThatStandsInForALinkIsCalledThat(t *testing.T) {
+	if _, err := findDestination(pastedState, "http://here-"+strings.Repeat("a", 24)+".wick/page"); err == nil || !strings.Contains(err.Error(), "stands in") {
+		t.Error(err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"lanternwick.org/wick/internal/access/browser"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
@@ -73,6 +74,9 @@ func findMeshHost(state *home.State, text string) (found destination, failure er
 
 // fullHost resolves one label. Scripts without spaces, and joined lines, may have put other words before a host name.
 func fullHost(state *home.State, label string) (string, error) {
+	if browser.IsAlias(label + claim.Suffix) {
+		return "", errors.New("that address stands in for a secret link, and works only in the browser that showed it: use the link that you were given")
+	}
 	host, err := expand(state, label)
 	const bareLetters = 24
 	for _, length := range []int{claim.LinkLetters, claim.ShortLinkLetters, bareLetters} {

@@ -24,6 +24,9 @@ const aliasesFile = "wick-aliases"
 // aliasHost matches an alias, which is too long for a nickname, behind any subdomains.
 var aliasHost = regexp.MustCompile(`^((?:[^.]+\.)*)(here-[a-z2-7]{24}\.wick)\.?$`)
 
+// IsAlias reports whether a host name is one that a browser shows in the place of a link.
+func IsAlias(host string) bool { return aliasHost.MatchString(strings.ToLower(host)) }
+
 // aliasOf returns the name under which a browser shows the pages of a program. It is a hash of the link and of nothing else:
 // one that differed between readers would let sites recognise them. See journal/aliases.md.
 func aliasOf(link claim.Link) string {

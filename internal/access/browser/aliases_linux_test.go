@@ -29,7 +29,7 @@ const tellsAll = `<form id=form method=post action=/form></form><script>(async (
 })()</script>`
 
 // probes tries an alias in each way that another site's page has.
-const probes = `<img src="http://ALIAS/probe"><iframe src="http://ALIAS/probe"></iframe><iframe src="http://ALIAS/.wick-porch/probe"></iframe>
+const probes = `<img src="http://ALIAS/probe"><iframe src="http://ALIAS/probe"></iframe><iframe src="http://ALIAS/probe?wick-pass=0"></iframe>
 	<iframe src="/bounce"></iframe><img src="/bounce"><form id=form method=post target=inner action="http://ALIAS/probe"></form><iframe name=inner></iframe>
 	<script>fetch("http://ALIAS/probe", {mode: "no-cors", credentials: "include"}); new WebSocket("ws://ALIAS/probe"); form.submit()
 	onload = () => setTimeout(() => fetch("/tell?name=probed&value=yes"), 2000)</script>`
@@ -118,7 +118,11 @@ func TestABookmarkUnderAnAliasOutlastsTheBrowser(t *testing.T) {
 				t.Errorf("a link without a bookmark is in %s", f.snapshot()["left on the disk"])
 			}
 			s.Link = "http://" + diarysAlias + "/again"
-			watchBrowser(t, b, s, func() { f.await(t, nil, "/again") })
+			watchBrowser(t, b, s, func() {
+				f.await(t, func() {
+					run(t, "xdotool", "sleep", "1", "mousemove", "400", "400", "click", "1", "key", "Tab", "Return")
+				}, "/again")
+			})
 		})
 	}
 }

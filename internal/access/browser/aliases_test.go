@@ -29,13 +29,28 @@ func TestAnAliasIsTheSameForAllAndShowsOthersNoVisit(t *testing.T) {
 	}
 	visited, fresh := gateTo(t, "", site), gateTo(t, "", site)
 	host := "7." + diarysAlias + ":81"
-	if _, header, _ := ask(t, visited.address, "GET http://7."+diary+":81/a?"+opens); header.Get("Location") != "http://"+host+"/a?" {
-		t.Fatalf("the link leads to %v", header)
+	ticket := visited.ticketFor(diarysAlias)
+	for _, typed := range []string{diary, diary + "."} {
+		if _, header, _ := ask(t, visited.address, "GET http://7."+typed+":81/a?"+opens); header.Get("Location") != "http://"+host+"/a?&"+ticket {
+			t.Fatalf("%s leads to %v", typed, header)
+		}
 	}
-	for _, request := range []string{"GET http://" + host + "/" + opens, "GET http://" + host + porchPath + "/" + opens, "POST http://" + host + "/" + opens + "\r\nOrigin: http://" + other} {
+	if _, header, _ := ask(t, visited.address, "GET http://"+host+"/a?&"+ticket+opens); header.Get("Location") != "http://"+host+"/a?" || !strings.Contains(header.Get("Set-Cookie"), visited.pass) {
+		t.Fatalf("the ticket leads to %v", header)
+	}
+	// A private window has none of the cookies that the link has left. A site may know the ticket for another alias.
+	for _, request := range []string{
+		"GET http://" + host + "/" + opens, "GET http://" + host + "/?" + visited.ticketFor(aliasOf(claim.Link{})) + opens,
+		"POST http://" + host + "/" + opens + "\r\nOrigin: http://" + other,
+	} {
 		answers := map[string]bool{}
 		for _, g := range []*gate{visited, fresh} {
-			answers[strings.ReplaceAll(fmt.Sprint(ask(t, g.address, request)), g.pass, "")] = true
+			status, header, page := ask(t, g.address, request)
+			if status != http.StatusForbidden || header["Set-Cookie"] != nil {
+				t.Errorf("%s: %d, %v", request, status, header)
+			}
+			header.Del("Date")
+			answers[strings.ReplaceAll(fmt.Sprint(header, page), g.ticketFor(diarysAlias), "")] = true
 		}
 		if len(answers) != 1 {
 			t.Errorf("%s: %v", request, answers)

@@ -94,7 +94,7 @@ func (g *gate) needsPassword() bool {
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	visit, origin := discreet.NewVisit(hostOf(r), g.aliases.expand), r.Header.Get("Origin") // no page is at a nickname
-	if aliasHost.MatchString(strings.ToLower(visit.Typed)) {
+	if IsAlias(visit.Typed) {
 		if r.Method == http.MethodConnect {
 			g.connectToPorch(w, r)
 			return

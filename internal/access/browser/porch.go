@@ -1,6 +1,9 @@
 package browser
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"html/template"
 	"io"
 	"net/http"
 	"net/url"
@@ -16,45 +19,66 @@ import (
 )
 
 const (
-	// porchPath comes before the path of a page while the browser shows that it has taken the pass.
-	porchPath = "/.wick-porch"
 	// passName is that of a cookie which a browser neither takes nor sends where another site embeds an alias. No site sees it.
 	passName = "wick-pass"
 
 	noSuchAlias = "wick: this address only stands in for a secret link, in a browser that has opened that link, and never within another site's page.\n\nOpen the link itself."
 )
 
+var porchPage = template.Must(template.New("").Parse(`<!doctype html>
+<meta charset="utf-8"><meta name="color-scheme" content="light dark"><title>wick</title>
+<h1><a {{.}}>Open this site</a></h1>
+<p>This address stands in for a secret link, if this browser has opened that link or has a bookmark here.
+If you did not choose it yourself, go back: a page may be testing where you have been.`))
+
+// ticketFor returns the end of a query for which a window gets the pass at one alias. No page can work it out.
+func (g *gate) ticketFor(alias string) string {
+	ticket := claim.Derive(sha256.Sum256([]byte(g.pass)), "wick browser ticket 1", []byte(alias))
+	return fmt.Sprintf("%s=%x", passName, ticket[:16])
+}
+
+// withTicket returns the address of a request's page at a host under an alias.
+func (g *gate) withTicket(host, alias string, r *http.Request) string {
+	path, joint := fetch.PathAndQuery(r), "?"
+	if strings.Contains(path, joint) {
+		joint = "&"
+	}
+	return "http://" + host + path + joint + g.ticketFor(alias)
+}
+
 // leadToAlias makes a redirect of a holder's wish for an alias. The program has not had the request.
 func (g *gate) leadToAlias(answer *fetch.Answer, r *http.Request, link claim.Link) {
 	if answer.Status == message.UseAlias && message.IsExcuse(answer.Header) && g.aliases.add(link) == nil {
+		// Behind a final dot, a browser would not take the pass.
+		host := strings.NewReplacer(link.HostAs(r.Host)+".", aliasOf(link), link.HostAs(r.Host), aliasOf(link)).Replace(strings.ToLower(r.Host))
 		answer.Status = http.StatusTemporaryRedirect
 		answer.Header.Set("Cache-Control", "no-store")
-		answer.Header.Set("Location", "http://"+strings.Replace(strings.ToLower(r.Host), link.HostAs(r.Host), aliasOf(link), 1)+fetch.PathAndQuery(r))
+		answer.Header.Set("Location", g.withTicket(host, aliasOf(link), r))
 	}
 }
 
-// passPorch reports whether a request may use an alias, and otherwise answers it. Only a window and the site's own pages may.
-// Or sites could write a number into a browser by the links that they make it open, and read it back by trying their aliases.
+// passPorch reports whether a request may use an alias, and otherwise answers it. Only the site's own pages may, and a window
+// that has come by the link or by the member's click. Or sites could write a number into a browser by the links that they make
+// it open, and read it back by trying their aliases, even in a private window.
 func (g *gate) passPorch(w http.ResponseWriter, r *http.Request, visit discreet.Visit) bool {
-	path, onPorch := strings.CutPrefix(fetch.PathAndQuery(r), porchPath+"/")
+	alias := aliasHost.FindStringSubmatch(strings.ToLower(visit.Typed))[2]
+	path, hasTicket := strings.CutSuffix(fetch.PathAndQuery(r), g.ticketFor(alias))
 	hasPass := slices.ContainsFunc(r.CookiesNamed(passName), func(c *http.Cookie) bool { return c.Value == g.pass })
 	origin, _ := message.SplitTarget(r.Header.Get("Origin"))
-	redirect := func(path string) {
+	switch mayAsk := hasPass || origin == r.Host || g.isOwn(r); {
+	case hasTicket:
+		http.SetCookie(w, &http.Cookie{Name: passName, Value: g.pass, Domain: alias, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode})
 		w.Header().Set("Cache-Control", "no-store")
-		w.Header().Set("Location", "http://"+r.Host+path)
+		w.Header().Set("Location", "http://"+r.Host+path[:len(path)-len("?")])
 		w.WriteHeader(http.StatusTemporaryRedirect)
-	}
-	switch {
-	case onPorch && hasPass:
-		redirect("/" + path)
-	case !onPorch && !hasPass && opensPage(r) && r.Method == http.MethodGet:
-		site := aliasHost.FindStringSubmatch(strings.ToLower(visit.Typed))[2]
-		http.SetCookie(w, &http.Cookie{Name: passName, Value: g.pass, Domain: site, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode})
-		redirect(porchPath + fetch.PathAndQuery(r))
-	case !onPorch && visit.ByNickname() && (hasPass || origin == r.Host || g.isOwn(r)):
+	case mayAsk && visit.ByNickname():
 		return true
 	case mayBeSaved(r):
 		server.BreakOff(w)
+	case !mayAsk && r.Method == http.MethodGet:
+		seclude(w)
+		w.WriteHeader(http.StatusForbidden)
+		_ = porchPage.Execute(w, href(g.withTicket(r.Host, alias, r))) // the browser may have left
 	default:
 		http.Error(w, noSuchAlias, http.StatusForbidden)
 	}
