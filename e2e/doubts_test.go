@@ -14,6 +14,7 @@ import (
 )
 
 func TestARebuiltPageIsServedIfNoRouterHasTheLongerOne(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]

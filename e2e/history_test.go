@@ -409,6 +409,7 @@ func TestARestoreIsUnsureOfWhatASecondRouterMissedBeforeARekey(t *testing.T) {
 }
 
 func TestARetiredSecondRouterStillErases(t *testing.T) {
+	long.Test(t)
 	for _, off := range []bool{false, true} {
 		inVirtualTimeAs(t, fmt.Sprint("off=", off), func(t testing.TB) {
 			w, first, _ := newRing(t, 6)

@@ -63,6 +63,7 @@ func TestOneRouterPerDirectory(t *testing.T) {
 }
 
 func TestBandwidthCapHolds(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		const mbit, burst = 4, 128 << 10
 		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})

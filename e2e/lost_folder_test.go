@@ -31,6 +31,7 @@ func TestAMemberReadsANewSiteFromItsFollowerOnceTheFolderIsGone(t *testing.T) {
 }
 
 func TestAFollowerServesALostFolderUntilItsMemberConfirms(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, reader := newRing(t, 6)
 		second := w.mesh[2]

@@ -64,6 +64,7 @@ func TestRekeysAtOnceOnOneRouterSucceedAndSpoilNoLaterOne(t *testing.T) {
 
 // Every command here has one clock. So the witnesses stand for the true time, and each machine is off by the opposite.
 func TestARekeyIsDatedWithinItsRunIfItsWitnessesAreRight(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	inVirtualTimeAs(t, "a clock that is a little off is waited out", func(t testing.TB) {
 		const off = 20 * time.Second
@@ -104,6 +105,7 @@ func rekeyBesideASlowWitness(t testing.TB, rekey func(*world, *localmesh.Router)
 }
 
 func TestAMembersWordOverrulesASlowWitness(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		if err := rekeyBesideASlowWitness(t, func(w *world, heir *localmesh.Router) {
 			w.fails(heir, "--clock-is-right", "rekey", "essays")
@@ -137,6 +139,7 @@ func TestARouterGivesOutNoLinkToASiteThatItDoesNotServe(t *testing.T) {
 }
 
 func TestAnUnlistingBeforeTheCatchUpTakesNoSiteBack(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
 		old, heir := w.mesh[0], w.mesh[2]
@@ -189,6 +192,7 @@ func unlistTwice(t testing.TB, again func(w *world, friend, copied *localmesh.Ro
 }
 
 func TestAnUnlistingWaitsForAFriendThatIsLate(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		if err := unlistTwice(t, func(w *world, friend, copied *localmesh.Router) {
 			friend.Kill()
@@ -209,6 +213,7 @@ func (w *world) startAfter(r *localmesh.Router, wait time.Duration) (await func(
 }
 
 func TestTheSecondOfTwoUnlistingsWithoutNewsTakesNoSiteBack(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		if err := unlistTwice(t, func(w *world, _, copied *localmesh.Router) {
 			for _, listing := range []string{"--unlisted", "--public", "--unlisted"} {

@@ -367,6 +367,7 @@ func withOnlyFriendAddedAgain(t testing.TB, silent bool) (w *world, owner, frien
 }
 
 func TestAnOldDiskKeepsTheCardOfItsOnlyFriendWhoWasAddedAgain(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, friend, host := withOnlyFriendAddedAgain(t, true)
 		advice := regexp.MustCompile("again since, run: wick (.*)")
@@ -381,6 +382,7 @@ func TestAnOldDiskKeepsTheCardOfItsOnlyFriendWhoWasAddedAgain(t *testing.T) {
 }
 
 func TestAnOldDiskGetsBackItsOnlyFriendWhoWasAddedAgain(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, owner, friend, host := withOnlyFriendAddedAgain(t, false)
 		if w.status(friend).Friends[0].Up {

@@ -121,6 +121,7 @@ func TestAFriendInCommonBringsTwoGatewaysTogether(t *testing.T) {
 }
 
 func TestASlowGatewayGetsItsPortBack(t *testing.T) {
+	long.Test(t)
 	net := newInternet(t)
 	net.prefix = "198.20"
 	h := net.addHome(symmetric).withoutIPv6()
@@ -186,6 +187,7 @@ upnp_nat_postrouting_chain=leaving
 
 // Both gateways are of the kind that dialling from both sides does not open.
 func TestTheGatewayIsAskedForAPort(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, settings := range map[string]string{
 		"NAT-PMP": "enable_natpmp=yes\nenable_upnp=no",

@@ -13,6 +13,7 @@ import (
 
 	"lanternwick.org/wick/internal/harness/foreigndisk"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestCtrlCAtAPassphraseLeavesTheTerminalAsItWas(t *testing.T) {
@@ -48,6 +49,7 @@ func TestCtrlCAtAPassphraseLeavesTheTerminalAsItWas(t *testing.T) {
 }
 
 func TestOfRoutersThatWriteOneBackupToAStickOnlyOneSucceeds(t *testing.T) {
+	long.Test(t)
 	if isolate.Test(t) {
 		writeSideBySide(t, foreigndisk.ExFAT(t))
 	}

@@ -100,6 +100,7 @@ func joinedBySearch(w *Workload, a, b int, from, to Millis) bool {
 }
 
 func TestJoinedAgreesWithASearch(t *testing.T) {
+	long.Test(t)
 	w := open(t, "../../workloads/medium.json.gz")
 	history, random := NewHistory(w), rand.New(rand.NewPCG(1, 1))
 	outcomes := map[bool]int{}

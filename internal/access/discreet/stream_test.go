@@ -8,6 +8,8 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // exchange passes all that a program sends under a nickname, and then the site's answers.
@@ -57,6 +59,7 @@ func TestFieldsAreEditedAndBodiesAreNot(t *testing.T) {
 }
 
 func TestAFilterEndsInOrderOnlyIfItHasPassedAll(t *testing.T) {
+	long.Test(t)
 	for n := range len(someRequests) + 1 {
 		sent := someRequests[:n]
 		if got, _, err := exchange(sent, strings.NewReader(""), false); (err == nil) != (got == sent) {

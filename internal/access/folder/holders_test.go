@@ -24,6 +24,7 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func emptyCopy(t *testing.T, follower *Handler) { copyOf(follower).folder = t.TempDir() }
@@ -301,6 +302,7 @@ func editUnseen(t *testing.T, h *Handler, name string) filelist.Sum {
 }
 
 func TestAnEditThatKeepsItsStampReachesTheEdition(t *testing.T) {
+	long.Test(t)
 	for way, notice := range map[string]func(*testing.T, *Handler){
 		"in the background": func(t *testing.T, h *Handler) {
 			ctx, stop := context.WithTimeout(t.Context(), 2*leastSlowRest)

@@ -186,6 +186,7 @@ func TestARestoreNamesAPathOnWhichFollowersDisagree(t *testing.T) {
 }
 
 func TestARestoreIntoAFolderWithFilesLosesNone(t *testing.T) {
+	long.Test(t)
 	onStage(t, func(s *stage) {
 		f := s.follower(s.TempDir())
 		then, mine := s.put(files{"a": "then", "same": "1"}), &follower{stage: s, folder: s.TempDir()}

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // mountDisk puts a real disk of a few mebibytes at a path.
@@ -31,6 +32,7 @@ func (s *scene) onSmallDisk(options string) string {
 }
 
 func TestAFullFollowerTakesChangesAndRecoversOnceTheSiteFits(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}
@@ -114,6 +116,7 @@ func TestALargeLossGivesWayToNothingUntilItIsConfirmed(t *testing.T) {
 }
 
 func TestAFollowerGoesOnOnceAnotherProgramFreesTheDisk(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}
@@ -155,6 +158,7 @@ func TestAMirrorFillsADiskThatIsMountedInItsFolder(t *testing.T) {
 }
 
 func TestAConfirmedBinGivesWayOldestFirstAndOnlyToWhatFits(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/unicode"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 const (
@@ -90,6 +92,7 @@ func TestTheFeedIsFoundWhereTheFrontPageSays(t *testing.T) {
 }
 
 func TestEveryDocumentIsReadInItsOwnEncoding(t *testing.T) {
+	long.Test(t)
 	wide, padding := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "<!--"+strings.Repeat(" ", 2000)+"-->"
 	for _, c := range []struct {
 		in                      encoding.Encoding

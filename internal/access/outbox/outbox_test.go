@@ -20,6 +20,7 @@ import (
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/inboxtest"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/web/server"
 )
@@ -109,6 +110,7 @@ func (m *hostileMesh) Dial(context.Context, string) (net.Conn, error) {
 }
 
 func TestAnInboxCannotWatchASenderByRefusing(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		o, mesh := In(inboxtest.NewDisk(1), t.TempDir()), &hostileMesh{}
 		e, err := add(o, "host", "text")

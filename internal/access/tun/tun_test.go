@@ -24,6 +24,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/conversation"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/stream/relay"
 )
 
@@ -223,6 +224,7 @@ func TestFailuresReachTheProgram(t *testing.T) {
 }
 
 func TestUDPKeepsDatagramsWholeOverMoreFlowsThanFit(t *testing.T) {
+	long.Test(t)
 	start(t)
 	got := make([]byte, mtu)
 	for flow := range conversation.Limit + 10 {
@@ -258,6 +260,7 @@ func TestPing(t *testing.T) {
 }
 
 func TestResolver(t *testing.T) {
+	long.Test(t)
 	resolvConf = filepath.Join(t.TempDir(), "resolv.conf")
 	must(t, os.WriteFile(resolvConf, []byte("nameserver fd77::53\nsearch lan Office.example.\n"), 0o600))
 	start(t)

@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // doors returns n doors, sorted by address, with routes of all kinds.
@@ -29,6 +30,7 @@ func TestMintedDoorsAreThinned(t *testing.T) {
 }
 
 func TestAMatureMemoryGrowsSlowlyAndForgetsInADay(t *testing.T) {
+	long.Test(t)
 	var m Memory
 	chance, honest, minted := rand.New(rand.NewPCG(1, 1)), doors(0, 900, 0), doors(1000, 5000, time.Hour)
 	m.admit(slices.Clone(honest), 0, 0, chance)

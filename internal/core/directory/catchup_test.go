@@ -264,6 +264,7 @@ func TestAnEmptyDiskFetchesEachRecordAboutOnce(t *testing.T) {
 }
 
 func TestARestartCostsTheDifferencesAndIdlingNothing(t *testing.T) {
+	long.Test(t)
 	for _, changes := range []int{0, 1, 100} {
 		m := newMesh(t, 1)
 		line := m.line(3, filled(25_000))

@@ -168,6 +168,7 @@ func TestASlowHostGivesAFloodOnlyPartOfItsTime(t *testing.T) {
 }
 
 func TestAddressesGroundIntoOneRangeCostNoMore(t *testing.T) {
+	long.Test(t)
 	m := newMesh(t, 1)
 	store := NewMemoryStore()
 	var crowd []*claim.Record

@@ -184,6 +184,7 @@ func TestAFloodOfGuestsKeepsNeitherTheFirstNorTheLastOut(t *testing.T) {
 }
 
 func TestAFloodOfTethersKeepsNoOwnerOut(t *testing.T) {
+	long.Test(t)
 	for _, stays := range []bool{true, false} {
 		r, next := newRig(t), 0
 		r.room = 400

@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
@@ -30,6 +31,7 @@ func withEverySpareByte(r claim.Record, key claim.ServingKey) *claim.Record {
 }
 
 func TestAMeshWithALaterReleaseAgreesAndServes(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 10, 1)
 	for _, r := range m.Routers[:5] {

@@ -129,6 +129,7 @@ func luredMesh(t *testing.T, honestGoesOnTo int, adjust func(m *nodemesh.Mesh, n
 }
 
 func TestAReaderDrawsAnEntryBehindAFriendThatIsTheBestWayToNone(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, dropping := luredMesh(t, 0, func(*nodemesh.Mesh, int, *node.Policy) {})
 	owner := m.Routers[3]
@@ -138,6 +139,7 @@ func TestAReaderDrawsAnEntryBehindAFriendThatIsTheBestWayToNone(t *testing.T) {
 }
 
 func TestAnEntryWhoseOnlyFeasibleFriendSwallowsHellosTriesAnother(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, dropping := luredMesh(t, beyond, func(_ *nodemesh.Mesh, number int, p *node.Policy) { p.NoEntry = number == lured })
 	owner := m.Routers[3]
@@ -147,6 +149,7 @@ func TestAnEntryWhoseOnlyFeasibleFriendSwallowsHellosTriesAnother(t *testing.T) 
 }
 
 func TestAGuardWhoseOnlyFeasibleFriendSwallowsItsLegsTriesAnother(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m, dropping := luredMesh(t, beyond, func(m *nodemesh.Mesh, number int, p *node.Policy) {
 		switch number {

@@ -130,6 +130,7 @@ func TestAnInnerGateStandsAtFallbackHeraldsToo(t *testing.T) {
 }
 
 func TestASiteWithoutAGuardServesAfterARevocation(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 12, 1).Start()
 	for legs := range 2 {

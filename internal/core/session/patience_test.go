@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAReaderThatIsPausedBehindItsHelloStartsAgain(t *testing.T) {
@@ -52,6 +53,7 @@ func TestAVisitorIsOutOfTouchDuringAnOutageAndRightAfterIt(t *testing.T) {
 }
 
 func TestANewStreamSoonFindsTheOneHolderOfManyThatWouldServeIt(t *testing.T) {
+	long.Test(t)
 	for absence := 10; absence < 40; absence += 2 {
 		r := newRig()
 		all := r.holders(8)

@@ -372,6 +372,7 @@ func TestUnconfirmedHellosCannotLockReadersOut(t *testing.T) {
 }
 
 func TestAReaderThatIsTurnedAwayTriesTheNextHolder(t *testing.T) {
+	long.Test(t)
 	w := newSite()
 	w.leg.mbit, w.holder.Shared = 10, true
 	w.flood(200, 0, page)

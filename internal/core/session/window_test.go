@@ -212,6 +212,7 @@ func TestNewcomersCannotKeepAnOlderStreamWaitingForEver(t *testing.T) {
 }
 
 func TestTheBacklogOfAnOutageIsServedAndNotRefused(t *testing.T) {
+	long.Test(t)
 	r, out := newRig(), false
 	r.blocked = func(*path) bool { return out }
 	r.reader.Dial(claim.Link{}, Service{}, nil)

@@ -64,6 +64,7 @@ func TestFriendsBehindGatewaysFindEachOther(t *testing.T) {
 }
 
 func TestAFriendWhoWasOffForHoursLearnsOfAMove(t *testing.T) {
+	long.Test(t)
 	n, a, b, others := chain(t, 1, 1)
 	n.expect("up", 10*time.Second, bothUp(a, b))
 	b.dead = true

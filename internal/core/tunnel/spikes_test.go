@@ -125,6 +125,7 @@ func TestALineBehindARadioIsKeptBusyThroughShortHolds(t *testing.T) {
 
 // Spikes must not become an excuse: a line that slows down, or serves its queue in rare turns, is followed.
 func TestAQueueAmongSpikesIsStillRemoved(t *testing.T) {
+	long.Test(t)
 	inTurns := func(*rand.Rand) (hold, calm time.Duration) { return 45 * ms, 5 * ms }
 	for _, shape := range []spikeShape{spikeShapes["mostly short"], spikeShapes["frequent"], inTurns} {
 		n, a, b := connect(t, 1, line{mbit: 25, delay: 15 * ms, queue: 2 * time.Second}, 25)
@@ -205,6 +206,7 @@ func TestALinkThatWorksForLongSpellsIsNeverHeldDown(t *testing.T) {
 }
 
 func TestTheRateComesBackQuicklyAfterADip(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 4, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 25, delay: 15 * ms, jitter: 2 * ms}, float64(seed%2)*25)
 		saturate(n, a, b, 3*time.Second)

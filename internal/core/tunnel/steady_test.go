@@ -60,6 +60,7 @@ func TestARoutersOwnStallIsNotItsFriendsSilence(t *testing.T) {
 }
 
 func TestLostHeartbeatsRaiseNoAlarm(t *testing.T) {
+	long.Test(t)
 	for _, loss := range []float64{0.005, 0.02, 0.1} {
 		n, home, allUp := star(t, line{mbit: 10, delay: 15 * ms, jitter: 6 * ms, queue: 100 * ms, loss: loss}, 4)
 		n.expect("up", 5*time.Second, allUp)

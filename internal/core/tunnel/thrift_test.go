@@ -3,9 +3,12 @@ package tunnel
 import (
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAThriftyTunnelIsCheapAndNoticesFailureWhenUsed(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 16, func(t *testing.T, seed uint64) {
 		n, a, b := oneDials(t, seed)
 		most := 40 // bytes a second, or 0.1 GB a month

@@ -13,6 +13,7 @@ import (
 	"filippo.io/age/armor"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -47,6 +48,7 @@ func open(sealed []byte, identity age.Identity) (*Backup, error) {
 }
 
 func TestStoredSample(t *testing.T) {
+	long.Test(t)
 	b := must(open(must(os.ReadFile("testdata/v1.age")), must(age.NewScryptIdentity("sample passphrase"))))
 	owner := router(t)
 	b.Restore(owner)
@@ -57,6 +59,7 @@ func TestStoredSample(t *testing.T) {
 }
 
 func TestSealAndOpen(t *testing.T) {
+	long.Test(t)
 	key, b := must(age.GenerateHybridIdentity()), of(router(t, "essays"))
 	sealed := must(b.Seal(key.Recipient()))
 	var armoured bytes.Buffer

@@ -82,6 +82,7 @@ func TestWhatAnOldDiskHasPublishedAgainEndsAtAFollowerThatWasOff(t *testing.T) {
 }
 
 func TestAPortThatALaterDiskHasClosedCanBePublishedAgain(t *testing.T) {
+	long.Test(t)
 	old := granting(t)
 	second, step := followerOf(t, old)
 	later := copyOf(t, old.Path(""))

@@ -7,11 +7,13 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 )
 
 // Its member has no phrase that was never stored.
 func TestAnOldDiskGetsBackASecretLinkOnlyByAConfirmedFriendsWords(t *testing.T) {
+	long.Test(t)
 	d, us, host := must(Create(t.TempDir(), config.Default())), Key{9}, "www."+claim.BlockKey{1}.MainLink(network).Host()
 	friends := map[string]*Dir{}
 	for i, name := range []string{"stranger", "ada", "ben", "cy"} {

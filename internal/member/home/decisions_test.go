@@ -94,6 +94,7 @@ func pauses(t *testing.T, who string, d *Dir, mesh Mesh) {
 }
 
 func TestASnapshotFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
+	long.Test(t)
 	for _, forgets := range []bool{false, true} {
 		d := granting(t)
 		old := copyOf(t, d.Path(""))
@@ -131,6 +132,7 @@ func TestARenewedOldDiskStillLearnsWhatWasTakenBack(t *testing.T) {
 }
 
 func TestWhatIsConfirmedOnAnOldDiskStaysUntilItIsTakenBackAgain(t *testing.T) {
+	long.Test(t)
 	d := granting(t)
 	old := copyOf(t, d.Path(""))
 	alter(t, d, takeBack)
@@ -248,6 +250,7 @@ func TestASecondUpgradeKeepsWhatWasAddedInBetween(t *testing.T) {
 }
 
 func TestARevocationStaysOwedWhenItsBlockNoLongerHasIt(t *testing.T) {
+	long.Test(t)
 	for what, change := range map[string]func(Owner, *Block) error{
 		"forgotten": func(o Owner, _ *Block) error { return o.Forget("essays") },
 		"renewed":   func(o Owner, _ *Block) error { return o.Renew("essays", &claim.Claim{}, AsBefore) },
@@ -358,6 +361,7 @@ func TestAnOldDiskLearnsOfAPortThatWasDroppedWhileItsBlockWasGivenUp(t *testing.
 }
 
 func TestADiskFromBeforeARenewalLearnsWhatWasTakenBackAfterIt(t *testing.T) {
+	long.Test(t)
 	for _, confirms := range []bool{false, true} {
 		d := granting(t)
 		old := copyOf(t, d.Path(""))
@@ -375,6 +379,7 @@ func TestADiskFromBeforeARenewalLearnsWhatWasTakenBackAfterIt(t *testing.T) {
 }
 
 func TestAnOriginalThatHasOutlivedItsCopyCanBeRenewedToo(t *testing.T) {
+	long.Test(t)
 	original := granting(t)
 	renewed := copyOf(t, original.Path(""))
 	must(renewed.RenewIdentity())

@@ -104,6 +104,7 @@ func TestEachFriendComesToHaveEveryItemAndANewOneLeavesInTheNextPage(t *testing.
 }
 
 func TestAnItemIsKeptOnlyWhileAFriendHasItOnDisk(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		copies, f := &Copies{Key: Key{1}}, &friend{}

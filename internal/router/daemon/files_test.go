@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestStoredSamplesOpen(t *testing.T) {
@@ -21,6 +23,7 @@ func TestStoredSamplesOpen(t *testing.T) {
 }
 
 func TestUnreadableFileStopsTheStartAndStays(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct{ name, content, want string }{
 		{earlyFile, "", "damaged"},
 		{earlyFile, `{"value":1}`, "damaged"},

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/harness/knownbug"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -92,6 +93,7 @@ func TestAnOldDiskBesideWrongWitnessesTakesNoEarlierStamp(t *testing.T) {
 }
 
 func TestOldDisksEverywhereTakeNoEarlierStamp(t *testing.T) {
+	long.Test(t)
 	inVirtualTime(t, func(t *testing.T) {
 		knownbug.Expect(t, "lost-pages-allow-an-early-replay", stampsTakenAgain(t, true))
 	})

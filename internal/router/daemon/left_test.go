@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memnet"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/stream/relay"
 )
 
 func TestOnlyAPageThatNobodyWaitsForIsGivenUp(t *testing.T) {
+	long.Test(t)
 	const page, upload = "GET /x HTTP/1.1\r\n\r\n", "PUT /x HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"
 	closes, halfCloses := func(c net.Conn) { _ = c.Close() }, func(c net.Conn) { _ = relay.CloseWrite(c) }
 	for i, c := range []struct {

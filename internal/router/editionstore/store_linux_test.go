@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAFullDiskLeavesAnOlderEditionAndIsMadeUpFor(t *testing.T) {
+	long.Test(t)
 	path := filepath.Join(t.TempDir(), "block")
 	s, _ := open(t, path)
 	h := site(50_000) // so that the limit is above the length of the test's own log
@@ -45,6 +47,7 @@ func TestAFullDiskLeavesAnOlderEditionAndIsMadeUpFor(t *testing.T) {
 }
 
 func TestEditionsTellABackupFromANewMode(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		backUp, then string
 		asWritten    bool

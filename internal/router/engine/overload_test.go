@@ -200,6 +200,7 @@ func TestRoutersThatShareACoreKeepFinishingPagesInAnOverload(t *testing.T) {
 }
 
 func TestStarvedRoutersAnswerEveryPage(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const offered = 200
 	var breach error

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	natpmp "github.com/jackpal/go-nat-pmp"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 const ours, theirs = "127.0.0.1", "192.0.2.9"
@@ -69,6 +71,7 @@ func byEachProtocol(t *testing.T, test func(t *testing.T, ports map[string]strin
 }
 
 func TestUDPAndTCPGetOneNumber(t *testing.T) {
+	long.Test(t)
 	for taken, want := range map[string]string{
 		"":                        "TCP7465 UDP7465",
 		"TCP7465":                 "TCP7466 UDP7466",

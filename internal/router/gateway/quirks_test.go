@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 	"unicode/utf16"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // A quirky gateway keeps a table of ports, and departs from the specification as its fields say.
@@ -78,6 +80,7 @@ func inUTF16(text string) string {
 }
 
 func TestQuirkyGatewaysGiveAndKeepOnePort(t *testing.T) {
+	long.Test(t)
 	for name, q := range map[string]quirky{
 		"none":                         {},
 		"402 for a lease":              {leaseCode: 402},

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAVPNThatHoldsTheDefaultRouteIsNoGateway(t *testing.T) {
+	long.Test(t)
 	if !isolate.Test(t) {
 		return
 	}

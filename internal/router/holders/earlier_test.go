@@ -43,6 +43,7 @@ func (h *holder) hasGivenUp(old string, replaced time.Time) {
 }
 
 func TestAFollowerWhoseMeetingStallsAfterTheNewsServesNoOldFile(t *testing.T) {
+	long.Test(t)
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()

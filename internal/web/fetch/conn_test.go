@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/stream"
 	"lanternwick.org/wick/internal/web/takeover"
 )
@@ -201,6 +202,7 @@ func partOf(fields, content string, from, to int) string {
 func without(last int, text string) string { return text[:len(text)-last] }
 
 func TestTheProgramGetsOneWholeAnswerOrABreak(t *testing.T) {
+	long.Test(t)
 	edited := strings.Replace(film, "so", "no", 1)
 	file, page, gzip := fileFields(film), "ETag: 1\r\n", "Content-Encoding: gzip\r\n"
 	notYet := reply{end: errors.Join(errNobody, session.ErrNotYet)}

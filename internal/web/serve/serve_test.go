@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/web/message"
 )
 
@@ -210,6 +211,7 @@ var realPages = map[string][]string{
 }
 
 func TestOnlyAServersOwnPageShutsASite(t *testing.T) {
+	long.Test(t)
 	const words = "<h1>Apache Server Status</h1> <h1>Apache Server Information</h1> Server-Status Scoreboard: Balancer Manager LDAP Cache Server-Features " +
 		`Active connections: 3, process manager, phpinfo() Rails version Werkzeug Debugger Types of profiles available "cmdline" propertySources`
 	for path, pages := range realPages {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // undisturbed fails the test if the router asks the program anything of its own.
@@ -61,6 +62,7 @@ func TestALinkIsHiddenInEverySpellingAndPlace(t *testing.T) {
 }
 
 func TestNoPauseLetsALinkThrough(t *testing.T) {
+	long.Test(t)
 	for _, link := range []claim.Link{secret, claim.BlockKey{2}.MainLink(claim.Network{})} {
 		for _, method := range []string{"GET", "PROPFIND"} {
 			sent := method + " /?next=" + strings.ToUpper(link.Host()) + " HTTP/1.1\r\nReferer: http://" + link.Host() + "/\r\n\r\n"

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // gossip passes rumours over a random graph whose delays tie often. Where a
@@ -45,6 +47,7 @@ func gossip(t *testing.T, workers int) (digests []uint64, events uint64) {
 }
 
 func TestResultIgnoresCoreCount(t *testing.T) {
+	long.Test(t)
 	want, events := gossip(t, 1)
 	if events < 100_000 {
 		t.Fatalf("only %d events", events)
