@@ -947,6 +947,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rekey-under-a-crowd-leaves-a-gap](bugs/rekey-under-a-crowd-leaves-a-gap.md) | availability | 2 | not shown |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
 | [reopened-inbox-shuts-second-router](bugs/reopened-inbox-shuts-second-router.md) | availability | 2 | fixed |
+| [restart-at-night-takes-back-edits](bugs/restart-at-night-takes-back-edits.md) | availability | 2 | fixed |
 | [restored-keys-make-no-site](bugs/restored-keys-make-no-site.md) | availability | 2 | fixed |
 | [retire-and-stop-takes-site-down](bugs/retire-and-stop-takes-site-down.md) | availability | 2 | fixed |
 | [retirement-changes-tags](bugs/retirement-changes-tags.md) | availability | 2 | fixed |

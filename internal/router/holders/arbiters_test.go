@@ -100,6 +100,26 @@ func TestAnOldDisksArbitersYieldNoSecondVersion(t *testing.T) {
 	})
 }
 
+func TestWhatWasPublishedByDayStaysSoAfterARestartAtNight(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		second.stop()
+		first.put("later")
+		time.Sleep(time.Minute)
+		first.serves("later")
+		first.stop()
+		first.lostDoors.Store(allDoors)
+		first.start()
+		if time.Sleep(time.Minute); first.shows("a.txt") != "later" || first.Followers(first.alive)[0].HoldsBack {
+			t.Error("it holds back what readers have had")
+		}
+		first.put("the last")
+		if time.Sleep(time.Minute); first.shows("a.txt") != "" {
+			t.Error("it shows a new edit without its arbiters")
+		}
+	})
+}
+
 func TestASignpostThatWentOutJustAfterASplitStopsNobody(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second := inStepPair(t)

@@ -72,6 +72,9 @@ func (s *Site) keepPublished(p *period) {
 		if s.first() {
 			if now := s.publishedBut(home.Key{}, p, v); !shown.Covers(now...) {
 				s.shown.Store(&now)
+				if !v.AllHave(namesOf(s.followers(v)), now) && !v.Released.Covers(now...) {
+					s.change(func(v *view) { v.Released = now })
+				}
 				s.Notify()
 			}
 		} else if m := p.first(); v.Unpublished && (m == nil || !m.fresh()) {
@@ -90,7 +93,7 @@ func (s *Site) publishedBut(one home.Key, p *period, v *view) edition.Vector {
 			changes = changes.Within(p.reached(key, v))
 		}
 	}
-	return s.Published().With(changes...)
+	return s.Published().With(v.Released...).With(changes...)
 }
 
 // reached returns the changes from before which a follower serves nothing, since it has them or is stopped.

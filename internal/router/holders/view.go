@@ -82,6 +82,7 @@ type Notes struct {
 	Unscanned   bool           `json:"unscanned,omitempty"` // it was put back with no whole scan, so any file would pass for new
 	Blank       bool           `json:"blank,omitempty"`     // or with no edition at all, and has merged none since
 	Ahead       edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
+	Released    edition.Vector `json:"released,omitempty"`  // the changes that it has published although a follower lacked them
 	Main        home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
 	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
 
