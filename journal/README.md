@@ -1139,5 +1139,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [one-seed-gives-two-results](bugs/one-seed-gives-two-results.md) | checks | 3 | not shown |
 | [outage-figure-was-redated](bugs/outage-figure-was-redated.md) | checks | 3 | fixed |
 | [tests-pass-by-skipping](bugs/tests-pass-by-skipping.md) | checks | 3 | open |
+| [three-lucky-pairs-fail-a-leak-test](bugs/three-lucky-pairs-fail-a-leak-test.md) | checks | 3 | fixed |
 
 <!-- End of the list. -->

@@ -343,3 +343,14 @@ func (p *plan) seenBy(coalition []int, manifest observe.Manifest, logs []*observ
 	}
 	return run
 }
+
+// AddTo pools the trials of the study's first coalition with those of other studies.
+func (s *Study) AddTo(scorer *leak.Scorer, base *workload.Workload, dir string) error {
+	manifest, logs, err := observe.Load(dir)
+	if err != nil {
+		return err
+	}
+	p := s.plan(base)
+	scorer.Add(p.seenBy(p.coalitions[s.Shares[0]][0], manifest, logs))
+	return nil
+}
