@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 )
@@ -277,5 +279,93 @@ func TestAnErasureReachesASecondRouterThatWasOffThoughTheFileHasChangedAgain(t *
 		time.Sleep(10 * time.Second)
 		w.expectNoTrace(copied, "Too candid")
 		w.tells(absent, "replaced 20 B this router", "history", "essays")
+	})
+}
+
+func TestAnErasureReachesTheOnlyKeeperOfAVersionThoughItIsOff(t *testing.T) {
+	long.Test(t)
+	for _, anotherIsUp := range []bool{false, true} {
+		inVirtualTimeAs(t, fmt.Sprint("another is up=", anotherIsUp), func(t testing.TB) {
+			w, first, _ := newRing(t, 6)
+			w.ctx = t.Context() // the world's own would run out
+			o, absent, e := &office{world: w}, w.mesh[4], w.publishEssays(first)
+			e.put("diary.txt", "Too candid")
+			e.put("novel.txt", "The good version")
+			copied := e.invite(first, absent)
+			w.settled(first, absent)
+			e.put("novel.txt", "Rubbish")
+			w.check(os.Remove(filepath.Join(e.folder, "diary.txt")))
+			if w.calm(first, absent); anotherIsUp {
+				e.invite(first, w.mesh[2])
+				w.settled(first, w.mesh[2])
+			}
+			absent.Kill()
+			time.Sleep(time.Minute)
+			o.says(first, 3, "repeats it when they next meet", "history", "erase", "essays", "diary.txt")
+			o.says(first, 1, "has not reached "+absent.Name, "history", "erase", "essays", "/", "--cancel")
+			o.says(first, 3, "repeats it when they next meet", "history", "erase", "essays", "diary.txt")
+			o.says(first, 3, "repeats it when they next meet", "history", "erase", "essays", "novel.txt")
+			o.says(first, 1, "has not reached "+absent.Name, "history", "erase", "essays", "novel.txt", "--cancel")
+			o.says(first, 1, "within reach", "history", "erase", "essays", "/", "--unpublished")
+			w.check(absent.Start(w.ctx))
+			time.Sleep(time.Minute)
+			w.hastenErasures(copied)
+			time.Sleep(10 * time.Second)
+			w.expectNoTrace(copied, "Too candid")
+			w.tells(first, "replaced 16 B "+absent.Name, "history", "essays")
+		})
+	}
+}
+
+func TestAnErasureNamesWhatAMovedFolderHadBefore(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, essays, _, settle := twoFolders(t)
+		w.ctx = t.Context() // the world's own would run out
+		moved, copied := essays+" moved", w.status(w.mesh[1]).Follows[0].Folder
+		w.check(os.Rename(essays, moved))
+		w.run(first, "publish", moved, "--as", "essays")
+		time.Sleep(time.Minute)
+		settle()
+		_, err := first.Wick(w.ctx, "history", "erase", moved, "diary.txt")
+		_, id, named := strings.Cut(fmt.Sprint(err), "--folder ")
+		if !named {
+			t.Fatal("it ends with:", err)
+		}
+		w.run(first, "history", "erase", "essays", "diary.txt", "--folder", id)
+		w.hastenErasures(copied)
+		time.Sleep(10 * time.Second)
+		w.expectNoTrace(copied, "Too candid in essays")
+		w.tells(first, "replaced 20 B", "history", "essays") // of the drafts
+	})
+}
+
+func TestAnErasureOfAllSaysThatItLeavesSealedVersionsAmongAnotherFolders(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		w.ctx = t.Context() // the world's own would run out
+		e, keys := w.publishEssays(first), filepath.Join(t.TempDir(), "keys.age")
+		e.invite(first, w.mesh[1])
+		w.calm(first, w.mesh[1])
+		w.check(os.Rename(e.folder, e.folder+" moved"))
+		e.folder += " moved"
+		w.run(first, "publish", e.folder, "--as", "essays")
+		for _, text := range []string{"Too candid", "Less so"} {
+			e.put("diary.txt", text)
+			time.Sleep(time.Minute)
+		}
+		w.run(first, "keys", "remove", keys, "--key-file", keys+".key")
+		w.passDays(history.SealDays+2, w.mesh...)
+		w.fails(first, "any sealed version of that path stays", "history", "erase", e.folder, "/")
+		w.run(first, "history", "erase", "essays", "/")
+	})
+}
+
+func TestAConfirmationThatErasesNothingDoesNotSaySo(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		w.publishEssays(first).invite(first, w.mesh[1])
+		(&office{world: w}).says(first, 0, "has lost.\n", "confirm", "essays")
 	})
 }

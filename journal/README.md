@@ -305,6 +305,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connect-shuts-shared-output](bugs/connect-shuts-shared-output.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | lost data | 2 | fixed |
+| [erasure-of-all-takes-later-versions](bugs/erasure-of-all-takes-later-versions.md) | lost data | 2 | fixed |
 | [fast-clock-at-upgrade-empties-the-bin](bugs/fast-clock-at-upgrade-empties-the-bin.md) | lost data | 2 | fixed |
 | [first-invitation-vanishes](bugs/first-invitation-vanishes.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
@@ -577,6 +578,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-gateway-keeps-the-port](bugs/slow-gateway-keeps-the-port.md) | exposure | 3 | fixed |
 | [snapshot-revives-a-first-invitation](bugs/snapshot-revives-a-first-invitation.md) | exposure | 3 | fixed |
 | [snapshot-revives-an-unseen-invitation](bugs/snapshot-revives-an-unseen-invitation.md) | exposure | 3 | fixed |
+| [stopped-erasure-keeps-its-text-unsealed](bugs/stopped-erasure-keeps-its-text-unsealed.md) | exposure | 3 | fixed |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
 | [two-blind-unlistings-take-a-site-back](bugs/two-blind-unlistings-take-a-site-back.md) | exposure | 3 | fixed |
@@ -780,6 +782,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [back-shows-revoked-link](bugs/back-shows-revoked-link.md) | wrong answer | 3 | fixed |
 | [backup-refuses-after-a-seizure](bugs/backup-refuses-after-a-seizure.md) | wrong answer | 3 | fixed |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |
+| [confirm-misstates-what-it-erases](bugs/confirm-misstates-what-it-erases.md) | wrong answer | 3 | fixed |
 | [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | wrong answer | 3 | fixed |
 | [confirmed-follower-gets-no-floor](bugs/confirmed-follower-gets-no-floor.md) | wrong answer | 3 | fixed |
 | [deleted-further-page-stalls-restore](bugs/deleted-further-page-stalls-restore.md) | wrong answer | 3 | fixed |
@@ -788,6 +791,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doctor-says-readers-wait-beside-a-follower](bugs/doctor-says-readers-wait-beside-a-follower.md) | wrong answer | 3 | fixed |
 | [early-refusals](bugs/early-refusals.md) | wrong answer | 3 | closed |
 | [empty-neighbours-end-catching-up](bugs/empty-neighbours-end-catching-up.md) | wrong answer | 3 | fixed |
+| [erasure-is-not-kept-for-the-only-keeper](bugs/erasure-is-not-kept-for-the-only-keeper.md) | wrong answer | 3 | fixed |
+| [erasure-leaves-what-a-moved-folder-had](bugs/erasure-leaves-what-a-moved-folder-had.md) | wrong answer | 3 | fixed |
 | [followed-site-in-old-encoding](bugs/followed-site-in-old-encoding.md) | wrong answer | 3 | fixed |
 | [follower-calls-stale-mirror-newer](bugs/follower-calls-stale-mirror-newer.md) | wrong answer | 3 | fixed |
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | fixed |

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -18,7 +20,7 @@ func confirmCommand(a *app) *cobra.Command {
 		Short: "Go on with a published folder as it is, though files seem lost",
 		Long: "Say that a published folder is as you want it. When it seems to have lost its disk, or to have\n" +
 			"come back from an old one, second routers and mirrors keep their files, and \"wick status\" says so.\n" +
-			"After this they take the folder as it is now, and a second router that has asked for room\n" +
+			"After this they take the folder as it is now, and if one has asked for room, any with a full disk\n" +
 			"erases its oldest versions. A site's name or link stands for all its folders.\n" +
 			"On a second router whose copy is out of date, or may be, it has that copy served all the same.\n" +
 			"On a first router that is cut off from most steady routers, it has the latest edits shown.",
@@ -38,7 +40,8 @@ func confirmCommand(a *app) *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			if err := a.checkNoOtherFolder(cmd.Context(), state, folders); err != nil {
+			status, _ := a.status(cmd.Context()) // without it, the confirmation fails too
+			if err := checkNoOtherFolder(status, state, folders); err != nil {
 				return err
 			}
 			for _, folder := range folders {
@@ -48,7 +51,10 @@ func confirmCommand(a *app) *cobra.Command {
 				case wasHeld:
 					a.sayf("Second routers and mirrors now take %s as it is.", folder)
 				default:
-					a.sayf("The router knows of nothing that %s has lost. Second routers that need the room may now erase its earlier versions.", folder)
+					a.sayf("The router knows of nothing that %s has lost.", folder)
+				}
+				if asksForRoom(status, state, folder) {
+					a.sayf("A second router has asked for room. So whenever any second router's disk is full, it may erase what %s has dropped or replaced until now, oldest first.", folder)
 				}
 			}
 			return nil
@@ -56,9 +62,23 @@ func confirmCommand(a *app) *cobra.Command {
 	}
 }
 
+// asksForRoom reports whether to confirm a folder lets its earlier versions go.
+func asksForRoom(status control.Status, state *home.State, folder string) bool {
+	for _, live := range status.Blocks {
+		b := cmp.Or(state.Block(live.Name), &home.Block{})
+		for _, h := range live.Holders {
+			for _, bin := range h.Bins {
+				if bin.Cramped && slices.ContainsFunc(b.Services, func(s home.Service) bool { return s.Folder == folder && s.Port == bin.Port }) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // checkNoOtherFolder fails if to confirm some of a block's folders would have the others served too, although they may be old.
-func (a *app) checkNoOtherFolder(ctx context.Context, state *home.State, folders []string) error {
-	status, _ := a.status(ctx) // without it, the confirmation fails too
+func checkNoOtherFolder(status control.Status, state *home.State, folders []string) error {
 	for _, live := range status.Blocks {
 		b := state.Block(live.Name)
 		if b == nil || !live.LacksChanges || !slices.ContainsFunc(b.Services, func(s home.Service) bool { return slices.Contains(folders, s.Folder) }) {

@@ -52,6 +52,15 @@ func newOpener(a *app, cmd *cobra.Command) *lender {
 	return l
 }
 
+func folderFlag(cmd *cobra.Command, id *history.FolderID, verb string) {
+	cmd.Flags().StringVar((*string)(id), "folder", "", verb+" the folder with this `ID`, as \"wick history\" shows it")
+}
+
+// cleanID takes one that was pasted from a sentence.
+func cleanID(typed history.FolderID) history.FolderID {
+	return history.FolderID(strings.ToLower(strings.Trim(string(typed), " ,:.")))
+}
+
 func shownTime(milliseconds int64) string {
 	if milliseconds == 0 {
 		return "unknown"

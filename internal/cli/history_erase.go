@@ -29,6 +29,7 @@ type erasing struct {
 	opener           *lender
 	now, unpublished bool
 	path             string
+	folder           history.FolderID // as typed
 	ids              []history.FolderID
 }
 
@@ -48,14 +49,17 @@ func historyEraseCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "cancel the erasures that wait for PATH, and for all under it")
 	cmd.Flags().BoolVar(&e.now, "now", false, "on a second router, erase from its own bin at once")
 	cmd.Flags().BoolVar(&e.unpublished, "unpublished", false, "mean the folders that the site no longer publishes, though it has others")
+	folderFlag(cmd, &e.folder, "erase from")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "now")
+	cmd.MarkFlagsMutuallyExclusive("folder", "unpublished")
+	cmd.MarkFlagsMutuallyExclusive("folder", "cancel")
 	e.opener = newOpener(a, cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if e.keepers, err = a.findKeepers(cmd.Context(), args[0]); err != nil {
+		if e.keepers, err = a.findKeepers(cmd.Context(), args[0]); err != nil && (e.now || len(e.Absent) == 0) { // this router keeps orders for the absent
 			return err
 		} else if cancel {
 			return e.cancel(cmd.Context(), args[1])
-		} else if err := e.checkOneFolder(); err != nil && !e.unpublished {
+		} else if err := e.checkOneFolder(); err != nil && !e.unpublished && e.folder == "" {
 			return err
 		}
 		e.path, err = e.pathOf(args[1])
@@ -66,12 +70,12 @@ func historyEraseCommand(a *app) *cobra.Command {
 			return fmt.Errorf(`%q would erase the history of the whole site: write "/" if you mean that`, args[1])
 		case e.unpublished && e.byPath:
 			return errors.New("--unpublished goes with the name of a site, and not with a folder")
-		case e.now && e.sources[len(e.sources)-1].Name != "":
+		case e.now && !e.keepsHere():
 			return fmt.Errorf("only a second router's own member can erase at once: leave out --now, and the second routers erase after %d days", history.ErasureDays)
 		case e.own && !e.now:
 			return errors.New("a second router erases from its own bin at once, and for good: add --now to do so")
 		}
-		e.unpublished = e.unpublished || len(e.folders) == 0 && !e.byPath
+		e.unpublished = e.unpublished || len(e.folders) == 0 && !e.byPath && e.folder == ""
 		return e.erase(cmd.Context())
 	}
 	return cmd
@@ -88,7 +92,9 @@ func (e *erasing) erase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e.ids = e.idsMeant(all, !e.unpublished)
+	if e.ids = e.idsMeant(all, !e.unpublished); e.folder != "" {
+		e.ids = []history.FolderID{cleanID(e.folder)}
+	}
 	meant := slices.DeleteFunc(slices.Clone(all), func(r history.Recollection) bool {
 		return !r.Spans.Has(e.ids) || e.unpublished && len(r.Spans) == 0 && e.isPublished(r)
 	})
@@ -99,22 +105,55 @@ func (e *erasing) erase(ctx context.Context) error {
 	}
 	if found := slices.ContainsFunc(meant, has); !found && e.unpublished && !e.own {
 		return fmt.Errorf("no second router within reach has %q in a folder that %s no longer publishes", "/"+e.path, e.block.Name)
-	} else if !found {
-		return errNoHistory(&e.keepers, e.path)
+	} else if !found && (len(e.Absent) == 0 || e.now || len(e.ids) == 0) {
+		return cmp.Or(e.checkFormer(meant), errNoHistory(&e.keepers, e.path))
 	}
 	untold, err := e.order(ctx, meant)
 	if err != nil {
 		return err
 	}
-	if top := e.meant.Top(); !e.own && top != "" && e.sources[len(e.sources)-1].Name != "" && locateWithin(top, awakeTime).err == nil {
+	if top := e.meant.Top(); !e.own && top != "" && !e.keepsHere() && locateWithin(top, awakeTime).err == nil {
 		if bin := (&mirror.Copy{Folder: top}).Bin(); bin.Files > 0 { // as after a restore into it
 			e.sayf("This leaves %s in %s on this machine: delete what you want to be rid of.", plural(bin.Files, "earlier version"), printable(bin.Folder))
 		}
 	}
-	if err := e.checkLeft(all, meant, key); err != nil || len(untold) == 0 {
-		return err
+	left := cmp.Or(e.checkLeft(all, meant, key), e.checkFormer(all))
+	if len(untold) == 0 {
+		return left
 	}
-	return unsavedError{fmt.Errorf("this has not reached %s. This router repeats it when they next meet, and the %d days begin then. Run it again then to reach sealed versions too", strings.Join(untold, ", "), history.ErasureDays)}
+	unsaved := fmt.Errorf("this has not reached %s. This router repeats it when they next meet, and the %d days begin then. Run it again then, since a repeated order can miss some versions", strings.Join(untold, ", "), history.ErasureDays)
+	if left != nil {
+		return errors.Join(left, unsaved)
+	}
+	return unsavedError{unsaved}
+}
+
+func (e *erasing) keepsHere() bool {
+	return slices.ContainsFunc(e.sources, func(s mirror.Source) bool { return s.Name == "" })
+}
+
+// checkFormer fails if the copy of a folder that is meant has the path from a former one, as that folder was before it moved.
+func (e *erasing) checkFormer(all []history.Recollection) error {
+	others, former := slices.Clone(e.ids), []history.FolderID{}
+	for _, r := range all {
+		if n := len(r.Spans); n > 0 && e.isPublished(r) {
+			others = append(others, r.Spans[n-1].Folder)
+		}
+	}
+	for _, r := range all {
+		for _, id := range r.Spans.Folders() {
+			if e.folder == "" && r.Spans.Has(e.ids) && !slices.Contains(others, id) && slices.ContainsFunc(r.Versions, func(v history.Recalled) bool {
+				return v.Kept && v.End != mirror.Current && history.IsUnder(v.Name, e.path) && !e.takes(r, v) && r.Spans.Gives([]history.FolderID{id}, v.Version)
+			}) {
+				former = append(former, id)
+			}
+		}
+	}
+	if len(former) == 0 {
+		return nil
+	}
+	return fmt.Errorf("versions of that path stay from a folder that was published before this one, as before a move. To erase those, run this with --folder %s",
+		strings.Join(collect(slices.Compact(slices.Sorted(slices.Values(former))), func(id history.FolderID) string { return string(id) }), ", and with --folder "))
 }
 
 // order has the first router keep the order, and gives it to each keeper that is to take it. It names those that have not.
@@ -177,7 +216,7 @@ func (e *erasing) checkLeft(all, meant []history.Recollection, key *history.Key)
 		return fmt.Errorf("the site is unpublished, but its last version stays as %s: delete that to be rid of it", printable(last))
 	case len(spared) > 0:
 		return fmt.Errorf("the same text stays under %s: %s. To be rid of it, delete and erase those too", plural(len(spared), "other path"), someNames(spared))
-	case e.path != "" && unopened(meant) > 0:
+	case slices.ContainsFunc(meant, func(r history.Recollection) bool { return r.Unopened > 0 && (e.path != "" || !r.Spans.HasOnly(e.ids)) }):
 		return fmt.Errorf("any sealed version of that path stays, since %s", whyUnopened(unopened(meant), key))
 	}
 	return nil

@@ -41,7 +41,7 @@ func historyRestoreCommand(a *app) *cobra.Command {
 	r := &restoring{app: a, opener: newOpener(a, cmd)}
 	cmd.Flags().StringVar(&typedTime, "at", "", "the `TIME` to go back to")
 	cmd.Flags().StringVar(&r.path, "only", "", "restore only this `PATH` of the site")
-	cmd.Flags().StringVar((*string)(&r.folder), "folder", "", "restore the folder with this `ID`, as \"wick history\" shows it")
+	folderFlag(cmd, &r.folder, "restore")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if typedTime == "" {
 			return usageError(cmd, "say with --at to which time to go back")
@@ -57,7 +57,7 @@ func historyRestoreCommand(a *app) *cobra.Command {
 		if r.path, err = r.pathOf(r.path); err != nil {
 			return err
 		}
-		r.into, r.folder = args[1], history.FolderID(strings.ToLower(strings.Trim(string(r.folder), " ,:.")))
+		r.into, r.folder = args[1], cleanID(r.folder)
 		return r.run(ctx)
 	}
 	return cmd

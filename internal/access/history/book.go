@@ -67,6 +67,11 @@ func (s Spans) Has(ids []FolderID) bool {
 	return len(s) == 0 || slices.ContainsFunc(s, func(span Span) bool { return slices.Contains(ids, span.Folder) })
 }
 
+// HasOnly reports whether the copy has had no folder but some.
+func (s Spans) HasOnly(ids []FolderID) bool {
+	return !slices.ContainsFunc(s, func(span Span) bool { return !slices.Contains(ids, span.Folder) })
+}
+
 // Gives reports whether a version is of any of some folders: if it stood in one of their spans, or else next to one.
 func (s Spans) Gives(ids []FolderID, v mirror.Version) bool {
 	first, last := max(s.index(v.From.Time), 0), len(s)-1

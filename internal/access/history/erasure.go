@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -168,9 +169,13 @@ func (e Erasure) takes(spans Spans, v mirror.Version) bool {
 	return v.End != mirror.Current && (e.precedes(v.Until) || missed)
 }
 
-// takesAllSealed reports whether no sealed version can be of another path or folder.
-func (e Erasure) takesAllSealed(spans Spans) bool {
-	return e.Path == "" && (len(e.Folders) == 0 || !slices.ContainsFunc(spans, func(s Span) bool { return !slices.Contains(e.Folders, s.Folder) }))
+// sealedFor names the versions that are sealed now, if an order is for every path and folder that they can be of.
+// An erasure takes only those that it names, since one that is sealed later may also have ended later.
+func (b *bin) sealedFor(o Order) []string {
+	if !o.IsFor("") || len(o.Folders) > 0 && !b.read().Spans.HasOnly(o.Folders) {
+		return nil
+	}
+	return slices.Collect(maps.Keys(b.sealed(b.copy())))
 }
 
 // accept stores an erasure, and counts its wait from the later of the machine's clock and the agreed time.
@@ -247,7 +252,8 @@ func (b *bin) consider(ctx context.Context, s Standing) error {
 		if err != nil {
 			return err
 		}
-		if e, found := resolve(Erasure{Order: o, Heard: known.Seen}, now.Spans, all); !found {
+		sealed := slices.DeleteFunc(b.sealedFor(o), func(name string) bool { return path.Dir(name) >= o.Day })
+		if e, found := resolve(Erasure{Order: o, Heard: known.Seen, Sealed: sealed}, now.Spans, all); !found && len(sealed) == 0 {
 			idle = append(idle, o.Token)
 		} else if err := b.accept(e, s); err != nil {
 			return err
@@ -333,10 +339,12 @@ func (b *bin) eraseNow(ctx context.Context, e Erasure) error {
 	if err := cmp.Or(b.checkBinned(e, true), b.carryOut(ctx, e)); err != nil {
 		return err
 	}
+	there := b.sealed(b.copy())
 	return b.change(func(now *book) bool {
 		var done []string
 		for _, other := range now.Erasures {
-			if IsUnder(other.Path, e.Path) && !other.Last && len(other.Sealed) == 0 && len(now.Spans.Folders()) <= 1 {
+			leaves := slices.ContainsFunc(other.Sealed, func(name string) bool { return there[name] != "" })
+			if IsUnder(other.Path, e.Path) && !other.Last && !leaves && len(now.Spans.Folders()) <= 1 {
 				done = append(done, other.Token)
 			}
 		}
@@ -353,13 +361,18 @@ func (b *bin) carryOut(ctx context.Context, e Erasure) error {
 	if err != nil {
 		return err
 	}
+	if e.Due.IsZero() {
+		e.Sealed = append(e.Sealed, b.sealedFor(e.Order)...)
+	} else if at := now.find(e.Token); at >= 0 { // more may have been sealed during the wait for the lock
+		e.Sealed = now.Erasures[at].Sealed
+	}
 	touched := now.Erased
 	for v := range all {
 		if v.End != mirror.Unseen && (last || v.End != mirror.Current) && e.takes(now.Spans, v) {
 			touched = Stretch{min(cmp.Or(touched.From, v.From.Time), v.From.Time), max(touched.Until, cmp.Or(v.Until.Time, time.Now().UnixMilli()))}
 		}
 	}
-	if len(e.Sealed) > 0 || e.takesAllSealed(now.Spans) && len(b.sealed(c)) > 0 {
+	if len(e.Sealed) > 0 {
 		touched = Stretch{1, max(touched.Until, time.Now().Add(-SealDays*day).UnixMilli())}
 	}
 	takes := func(v mirror.Version) bool { return e.takes(now.Spans, v) && (e.Given.IsZero() || !now.isOthers(v)) }
@@ -367,7 +380,7 @@ func (b *bin) carryOut(ctx context.Context, e Erasure) error {
 		now.Erased, b.lines = touched, slices.DeleteFunc(slices.Clone(b.lines), takes)
 		return true
 	})
-	err = cmp.Or(c.Erase(takes), b.eraseSealed(c, e.Sealed, e.takesAllSealed(now.Spans)))
+	err = cmp.Or(c.Erase(takes), b.eraseSealed(c, e.Sealed))
 	if last {
 		err = cmp.Or(err, c.EraseCurrent(takes))
 	}

@@ -341,3 +341,66 @@ func TestAClockThatIsAheadAtTheStartSealsNothing(t *testing.T) {
 		f.expectBin("a=1")
 	})
 }
+
+func TestAnErasureOfAllTakesNoVersionThatEndedLater(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		s.put(files{"a": "1"})
+		s.put(files{"a": "2"})
+		f.skip(SealDays+2, true)
+		s.put(files{"a": "3"})
+		s.order("", false, f)
+		then := s.put(nil)
+		s.put(files{"a": "rubbish"})
+		f.stand(Standing{}) // so that sealing comes first
+		f.skip(SealDays+2, true)
+		f.stand(Standing{Version: 1, Invitation: "first"})
+		f.skip(0, true)
+		s.expectPast(then, files{"a": "3"})
+		f.expectKept(0, 1)
+	})
+}
+
+func TestARepeatedErasureOfAllTakesJustWhatWasSealedOfItsTime(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		s.put(files{"a": "1"})
+		s.put(files{"a": "2"})
+		f.skip(1, true)
+		late := s.order("", false)
+		s.orders = nil
+		then := s.put(nil)
+		s.put(files{"a": "rubbish"})
+		f.skip(SealDays+2, true)
+		s.orders = []Order{late}
+		f.skip(0, true)
+		f.skip(ErasureDays+1, true)
+		s.expectPast(then, files{"a": "2"})
+		f.expectKept(0, 1)
+	})
+}
+
+func TestTheTextOfAnErasureThatIsHeldUpIsSealedAndStaysWithinItsReach(t *testing.T) {
+	for _, heldUp := range []Standing{{Version: 2}, {}} { // by a rekey, and by lack of friends
+		onStage(t, func(s *stage) {
+			f := s.follower(s.TempDir())
+			s.put(files{"diary": "the secret", "other": "2"})
+			s.put(nil, "diary", "other")
+			s.order("diary", false, f)
+			f.stand(heldUp)
+			f.skip(SealDays+2, true)
+			f.expectNoTrace("secret")
+			f.expectKept(0, 2)
+			f.stand(Standing{Version: 2, Invitation: "first"})
+			f.skip(0, true)
+			f.expectKept(0, 1)
+		})
+	}
+}
+
+func (f *follower) expectKept(readable, sealed int) {
+	f.stage.Helper()
+	if bin := (&mirror.Copy{Folder: f.folder}).Bin(); bin.Files != readable || bin.Sealed != sealed {
+		f.stage.Errorf("%+v", bin)
+	}
+}

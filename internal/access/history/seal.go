@@ -65,11 +65,8 @@ func (b *bin) sealed(c *mirror.Copy) map[string]string {
 	return found
 }
 
-func (b *bin) eraseSealed(c *mirror.Copy, names []string, all bool) (err error) {
+func (b *bin) eraseSealed(c *mirror.Copy, names []string) (err error) {
 	there, erased := b.sealed(c), map[string]int{}
-	if all {
-		names = slices.Collect(maps.Keys(there))
-	}
 	for _, name := range names {
 		if path := there[name]; path == "" {
 			continue
@@ -81,12 +78,7 @@ func (b *bin) eraseSealed(c *mirror.Copy, names []string, all bool) (err error) 
 		delete(there, name)
 		erased[path.Dir(name)]--
 	}
-	_ = b.change(func(now *book) bool { // or else the next change stores it
-		if all {
-			clear(now.Sealed)
-		}
-		return now.countSealed(erased) || all
-	})
+	_ = b.change(func(now *book) bool { return now.countSealed(erased) }) // or else the next change stores it
 	return err
 }
 
@@ -118,7 +110,7 @@ func (b *book) countGone(since string, there map[string]string) (gone int) {
 	return gone
 }
 
-// seal replaces each version that has had its days with a sealed one. It leaves those that an erasure waits for, which could not find them again.
+// seal replaces each version that has had its days with a sealed one. It leaves those that an erasure is sure to take.
 func (b *bin) seal(ctx context.Context, owner claim.PublicKey) error {
 	c := b.copy()
 	agreed, _ := b.keeper.now()
@@ -152,27 +144,33 @@ func (b *bin) seal(ctx context.Context, owner claim.PublicKey) error {
 
 // sealSome removes a version only once its sealed one is durable. One that cannot be sealed, as on a full disk, stays as it is.
 func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to age.Recipient, before int64) (more bool, _ error) {
+	standing := b.keeper.ask(ctx)
 	b.keeper.erasing.Lock()
 	defer b.keeper.erasing.Unlock()
 	now, all, err := b.versions(ctx, c)
 	if err != nil {
 		return false, err
 	}
-	done, folders, days := map[mirror.Version]bool{}, map[string]bool{}, map[string]int{}
+	var coming []Erasure
+	if standing.Version != 0 {
+		coming = standing.inForce(now.Erasures)
+	}
+	done, folders, days := map[mirror.Version]string{}, map[string]bool{}, map[string]int{}
 	for v := range all {
 		if more = len(done) == sealedAtOnce; more || ctx.Err() != nil {
 			break
-		} else if v.End == mirror.Current || v.Until.Time >= before || done[v] || slices.ContainsFunc(now.Erasures, func(e Erasure) bool { return e.takes(now.Spans, v) }) {
+		} else if v.End == mirror.Current || v.Until.Time >= before || done[v] != "" || slices.ContainsFunc(coming, func(e Erasure) bool { return e.takes(now.Spans, v) }) {
 			continue
 		}
 		place, _, _ := strings.Cut(v.Place, mirror.BinFolder+"/")
 		folder := b.sealedFolder(place) + "/" + time.UnixMilli(max(v.Until.Time, 0)).UTC().Format(time.DateOnly)
-		if failed := sealOne(root, folder, v, to); failed != nil {
+		name := rand.Text()[:26]
+		if failed := sealOne(root, folder, name, v, to); failed != nil {
 			err = failed
 			continue
 		}
 		days[path.Base(folder)]++
-		for done[v] = true; folder != "."; folder = path.Dir(folder) {
+		for done[v] = path.Base(folder) + "/" + name; folder != "."; folder = path.Dir(folder) {
 			folders[folder] = true
 		}
 	}
@@ -184,12 +182,28 @@ func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to ag
 	if len(done) == 0 {
 		return false, err
 	}
-	_ = b.change(func(now *book) bool { return now.countSealed(days) }) // or else the next change stores it
-	failed := c.Erase(func(v mirror.Version) bool { return done[v] })
+	_ = b.change(func(now *book) bool { // or else the next change stores it
+		now.keepInReach(done)
+		return now.countSealed(days)
+	})
+	failed := c.Erase(func(v mirror.Version) bool { return done[v] != "" })
 	return more && failed == nil, cmp.Or(failed, err)
 }
 
-func sealOne(root *os.Root, folder string, v mirror.Version, to age.Recipient) error {
+// keepInReach gives each erasure the names under which its versions have been sealed, since it could not find them again.
+func (b *book) keepInReach(sealed map[mirror.Version]string) {
+	for i := range b.Erasures {
+		e := &b.Erasures[i]
+		e.Sealed = slices.Clip(e.Sealed)
+		for v, name := range sealed {
+			if e.takes(b.Spans, v) {
+				e.Sealed = append(e.Sealed, name)
+			}
+		}
+	}
+}
+
+func sealOne(root *os.Root, folder, name string, v mirror.Version, to age.Recipient) error {
 	var content io.Reader
 	if v.Place != "" {
 		file, err := disk.OpenIn(root, v.Place, os.O_RDONLY|syscall.O_NONBLOCK)
@@ -221,7 +235,7 @@ func sealOne(root *os.Root, folder string, v mirror.Version, to age.Recipient) e
 		_ = root.Remove(unfinished) // it may have taken the disk's last room
 		return err
 	}
-	return root.Rename(unfinished, folder+"/"+rand.Text()[:26])
+	return root.Rename(unfinished, folder+"/"+name)
 }
 
 func encrypt(w io.Writer, plain io.Reader, to age.Recipient) error {

@@ -298,6 +298,7 @@ func (b *bin) order(ctx context.Context, e Erasure, standing Standing, own bool)
 	if err := b.checkBinned(e, false); err != nil {
 		return err
 	}
+	e.Sealed = slices.Compact(slices.Sorted(slices.Values(append(e.Sealed, b.sealedFor(e.Order)...))))
 	return b.accept(e, standing)
 }
 
