@@ -819,6 +819,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | fixed |
 | [old-disk-sets-dates-back](bugs/old-disk-sets-dates-back.md) | wrong answer | 3 | fixed |
+| [page-lists-a-revoked-link-without-a-word](bugs/page-lists-a-revoked-link-without-a-word.md) | wrong answer | 3 | fixed |
 | [proxy-changes-the-address](bugs/proxy-changes-the-address.md) | wrong answer | 3 | fixed |
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | wrong answer | 3 | fixed |
 | [rclone-keeps-an-old-page](bugs/rclone-keeps-an-old-page.md) | wrong answer | 3 | fixed |
@@ -834,6 +835,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | wrong answer | 3 | fixed |
 | [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
+| [two-forms-of-a-link-count-as-two-sites](bugs/two-forms-of-a-link-count-as-two-sites.md) | wrong answer | 3 | fixed |
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |

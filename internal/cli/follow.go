@@ -91,16 +91,20 @@ func unfollowCommand(a *app) *cobra.Command {
 	}
 }
 
-// followedHost returns the site of a pasted link, whichever of its pages that leads to.
+// followedHost returns the site of a pasted link, whichever of its pages that leads to. One that is followed keeps its form of the link.
 func followedHost(s *home.State, typed string) (string, error) {
 	found, err := findDestination(s, typed)
-	if found.port == "" || found.port == "80" || !strings.Contains(typed, ":"+found.port) {
-		return found.host, err
+	host := found.host
+	if found.port != "" && found.port != "80" && strings.Contains(typed, ":"+found.port) {
+		if _, err := parsePort(found.port); err != nil {
+			return "", err
+		}
+		host = net.JoinHostPort(host, found.port)
 	}
-	if _, err := parsePort(found.port); err != nil {
-		return "", err
+	if followed := s.Subscription(host); followed != nil {
+		host = followed.Host
 	}
-	return net.JoinHostPort(found.host, found.port), err
+	return host, err
 }
 
 func (a *app) newsReader(dir *home.Dir) *news.Reader {

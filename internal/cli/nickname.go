@@ -47,12 +47,15 @@ func nicknameAddCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				s.ConfirmShortcut(home.Nickname{Name: name, Host: host}, mesh)
-				if i := slices.Index(nicknames(s), name); i < 0 {
+				i := slices.Index(nicknames(s), name)
+				if i < 0 {
+					s.ConfirmShortcut(home.Nickname{Name: name, Host: host}, mesh)
 					s.Nicknames = append(s.Nicknames, home.Nickname{Name: name, Host: host})
-				} else if s.Nicknames[i].Host != host {
+					return nil
+				} else if !claim.SameHost(s.Nicknames[i].Host, host) {
 					return fmt.Errorf("%s already stands for %s: first run \"wick nickname remove %[1]s\"", name, home.Redact(s.Nicknames[i].Host))
 				}
+				s.ConfirmShortcut(s.Nicknames[i], mesh)
 				return nil
 			})
 		},

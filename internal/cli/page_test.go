@@ -324,3 +324,27 @@ func TestGoingBackShowsNothingThatHasStoppedBeingSo(t *testing.T) {
 	d.joins("fay", home.Key{1})
 	d.open(d.open("friends").press("The words are the same").shows("is confirmed").address).lacks("is confirmed")
 }
+
+func TestBothFormsOfALinkAreOneSiteToItsReader(t *testing.T) {
+	d := newDesk(t)
+	for _, forms := range [][2]string{{pastedLink.ShortHost(), pastedLink.Host()}, {pastedLink.Host(), pastedLink.ShortHost()}} {
+		for _, form := range forms {
+			d.wick("follow", form)
+			d.wick("nickname", "add", "library", form)
+		}
+		if followed := d.state().Subscriptions; len(followed) != 1 || followed[0].Host != forms[0] {
+			t.Fatalf("it follows %v", followed)
+		}
+		d.wick("unfollow", forms[1])
+		d.wick("nickname", "remove", "library")
+	}
+}
+
+func TestThePageSaysThatALinkWhichItListsMayBeRevoked(t *testing.T) {
+	const doubt = "may have been revoked"
+	d := newDesk(t)
+	d.open("sites").lacks(doubt)
+	d.publishes("essays/a.txt", "")
+	d.open("inbox").lacks(doubt).press("Open an inbox", "path", filepath.Join(d.top, "inbox")).shows(doubt)
+	d.open("sites").shows(doubt)
+}

@@ -85,9 +85,7 @@ func (p *patience) forNews(ctx context.Context) error {
 	})
 }
 
-func friendUp(status control.Status) bool {
-	return slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Up })
-}
+var friendUp = control.Status.FriendUp
 
 func (a *app) onlyUnconfirmedUp(status control.Status) bool {
 	state, err := a.state()

@@ -358,6 +358,11 @@ type Router interface {
 	Listen(ctx context.Context, network, block string, port uint16) (Listener, error)
 }
 
+// FriendUp reports whether any tunnel is up.
+func (s Status) FriendUp() bool {
+	return slices.ContainsFunc(s.Friends, func(f Friend) bool { return f.Up })
+}
+
 // CutOff reports whether friends are up, and none of them leads anywhere.
 func (s Status) CutOff() bool {
 	return slices.ContainsFunc(s.Friends, func(f Friend) bool { return f.Routeless }) &&

@@ -59,7 +59,7 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 			"Give a member's invitation to \"wick join\", or make one with \"wick invite NAME\". \"wick friend add NAME CARD\" takes a card instead.",
 		})
 	}
-	connected := slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Up })
+	connected := status.FriendUp()
 	for _, friend := range status.Friends {
 		if !friend.Up && !friend.Copied {
 			problem, remedy := whyDown(friend, status, addressesOf(state, friend.Name), knocks[friend.Name])

@@ -78,6 +78,9 @@ func (v *view) InFirefox() bool {
 	return !v.member.OrdinaryBrowser && strings.Contains(v.request.UserAgent(), "Firefox/")
 }
 
+// Current reports whether the router knows of each revocation that the mesh has.
+func (v *view) Current() bool { return v.Report.CaughtUp && v.Report.FriendUp() }
+
 // Trouble returns the first thing that does not work, or nil.
 func (v *view) Trouble() *doctor.Finding {
 	return first(v.Report.Warnings, func(f doctor.Finding) bool { return f.Severe })

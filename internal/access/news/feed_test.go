@@ -1,6 +1,7 @@
 package news
 
 import (
+	"net/url"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/unicode"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -30,6 +32,18 @@ func seenOf(t *testing.T, pages map[string]string) (site Site) {
 
 func lookAtFeed(t *testing.T, feed string) Site {
 	return seenOf(t, map[string]string{"/": `<html><link rel=alternate type=application/atom+xml href=/blog/feed>`, "/blog/feed": feed})
+}
+
+func TestASiteMayNameItselfByEitherFormOfItsLink(t *testing.T) {
+	link := claim.BlockKey{1}.MainLink(claim.Network{})
+	for followed, written := range map[string]string{link.Host(): link.ShortHost(), link.ShortHost(): link.Host()} {
+		at := &url.URL{Scheme: "http", Host: followed, Path: "/"}
+		front := readPage(document{at: at, html: true, text: []byte(`<link rel=alternate type=application/rss+xml href="http://` + written + `/feed">`)})
+		_, entries, _ := readFeed(document{at: at, text: []byte(rss("<item><link>http://" + written + "/a</link></item>"))})
+		if front.feed != at.String()+"feed" || len(entries) != 1 || entries[0].Other != "" || entries[0].Link != at.String()+"a" {
+			t.Errorf("at %s, the feed is %s, with %+v", followed, front.feed, entries)
+		}
+	}
 }
 
 func TestATitleIsItsText(t *testing.T) {

@@ -141,7 +141,9 @@ func (d document) entryAt(base *url.URL, href string) (e Entry, inMesh bool) {
 		return e, false
 	}
 	address.Host, address.Path = strings.ToLower(address.Host), cmp.Or(address.Path, "/")
-	if address.Host != d.at.Host {
+	if claim.SameHost(address.Host, d.at.Host) {
+		address.Host = d.at.Host
+	} else {
 		if _, err := claim.ParseLink(address.Hostname()); err != nil || !strings.HasSuffix(address.Hostname(), claim.Suffix) {
 			return e, false
 		}

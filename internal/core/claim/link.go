@@ -69,6 +69,19 @@ func (l Link) HostAs(text string) string {
 	return l.Host()
 }
 
+// SameHost reports whether two host names in lower case, which may have subdomains and a port, differ at most in the form of their link.
+func SameHost(a, b string) bool {
+	if len(a) < len(b) {
+		a, b = b, a
+	}
+	if len(a)-len(b) != LinkLetters-ShortLinkLetters {
+		return a == b
+	}
+	name, _, _ := strings.Cut(a, ":")
+	link, err := ParseLink(name)
+	return err == nil && strings.Replace(a, link.Host(), link.ShortHost(), 1) == b
+}
+
 func (l Link) host(letters int) string {
 	if l.Bare() {
 		return l.Block.Host()

@@ -3,6 +3,8 @@ package home
 import (
 	"cmp"
 	"fmt"
+
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 // MaxSubscriptions bounds the sites that one look at the home page asks.
@@ -29,12 +31,12 @@ func (s *State) Subscribe(wanted Subscription) error {
 
 // Subscription returns the one with a host, or nil.
 func (s *State) Subscription(host string) *Subscription {
-	return find(s.Subscriptions, func(known *Subscription) bool { return known.Host == host })
+	return find(s.Subscriptions, func(known *Subscription) bool { return claim.SameHost(known.Host, host) })
 }
 
 // Label returns what to call a followed site. The member's own names come before the title that it gives itself.
 func (s *State) Label(host, title string) string {
-	if nickname := find(s.Nicknames, func(n *Nickname) bool { return n.Host == host }); nickname != nil {
+	if nickname := find(s.Nicknames, func(n *Nickname) bool { return claim.SameHost(n.Host, host) }); nickname != nil {
 		title = nickname.Name
 	}
 	if followed := s.Subscription(host); followed != nil {
