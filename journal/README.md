@@ -999,7 +999,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
 | [answer-at-a-private-pages-name-is-refused](bugs/answer-at-a-private-pages-name-is-refused.md) | availability | 3 | open |
 | [big-owner-backlog](bugs/big-owner-backlog.md) | availability | 3 | open |
-| [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | availability | 3 | fixed |
+| [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | availability | 3 | open |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | fixed |
 | [busy-site-resets-its-console-page](bugs/busy-site-resets-its-console-page.md) | availability | 3 | fixed |
 | [choosy-entry-keeps-a-reader-out](bugs/choosy-entry-keeps-a-reader-out.md) | availability | 3 | fixed |
@@ -1077,6 +1077,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reset-waits-for-a-slow-answer](bugs/reset-waits-for-a-slow-answer.md) | availability | 3 | fixed |
 | [restart-resets-a-slowly-read-download](bugs/restart-resets-a-slowly-read-download.md) | availability | 3 | fixed |
 | [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | availability | 3 | open |
+| [restore-skips-what-one-follower-erased](bugs/restore-skips-what-one-follower-erased.md) | availability | 3 | fixed |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | availability | 3 | fixed |
 | [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | availability | 3 | fixed |
 | [restores-at-once-fail](bugs/restores-at-once-fail.md) | availability | 3 | fixed |

@@ -38,7 +38,7 @@ func mirrorCommand(a *app) *cobra.Command {
 		Long: "Make FOLDER a copy of a published folder, or bring it up to date. Only what differs is\n" +
 			"fetched, and each file is checked against its hash. Stop it at any time, and run it again\n" +
 			"to go on. A file that you changed in the copy is moved to " + mirror.ChangedFolder + ". What is\n" +
-			"replaced or removed is kept in " + mirror.BinFolder + " until you delete it there.",
+			"replaced or removed is kept in " + mirror.BinFolder + " until you delete it there,\nor with --delete until the disk is full.",
 		Example: "wick mirror ada.wick ~/archive/ada\nwick mirror http://ada.wick/essays/ essays --delete",
 		Args:    arguments(2, 2),
 	}
@@ -173,7 +173,8 @@ func (a *app) tellOfCopy(m *mirror.Copy, result mirror.Result) {
 		a.sayf("Removed %s that the site has dropped.", plural(result.Removed, "file"))
 	}
 	if result.Removed+result.Replaced > 0 {
-		a.sayf("What was removed or replaced is kept in %s, until you delete it there.", printable(filepath.Join(m.Folder, mirror.BinFolder)))
+		a.sayf("What was removed or replaced is kept in %s, until you delete it there%s.", printable(filepath.Join(m.Folder, mirror.BinFolder)),
+			either(m.Delete, " or the disk is full", ""))
 	}
 	if result.Erased > 0 {
 		a.sayf("The disk needed the room, so the bin lost %s.", plural(result.Erased, "file"))

@@ -368,7 +368,7 @@ func (b *bin) carryOut(ctx context.Context, e Erasure) error {
 	}
 	touched := now.Erased
 	for v := range all {
-		if v.End != mirror.Unseen && (last || v.End != mirror.Current) && e.takes(now.Spans, v) {
+		if (last || v.End != mirror.Current) && e.takes(now.Spans, v) {
 			touched = Stretch{min(cmp.Or(touched.From, v.From.Time), v.From.Time), max(touched.Until, cmp.Or(v.Until.Time, time.Now().UnixMilli()))}
 		}
 	}

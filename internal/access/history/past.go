@@ -145,17 +145,16 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 	return past
 }
 
-// agree returns a path's version by the first copy that has no doubt of it, or else by any that had one.
+// agree returns a path's version by a copy that has no doubt of it, or else by any that had one. One copy may have erased what another keeps.
 func agree(all []testimony, name string) (v mirror.Version, agreed bool) {
 	vouching := slices.DeleteFunc(slices.Clone(all), func(t testimony) bool { return t.doubted[name] })
-	if len(vouching) == 0 {
-		for _, t := range all {
-			v = cmp.Or(v, t.had[name])
-		}
-		return v, false
+	if len(vouching) > 0 {
+		all = vouching
 	}
-	v = vouching[0].had[name]
-	return v, name[len(name)-1] == '/' || !slices.ContainsFunc(vouching, func(t testimony) bool { return t.had[name].Entry != v.Entry })
+	for _, t := range all {
+		v = cmp.Or(v, t.had[name])
+	}
+	return v, len(vouching) > 0 && (name[len(name)-1] == '/' || !slices.ContainsFunc(vouching, func(t testimony) bool { return t.had[name].Entry != v.Entry }))
 }
 
 func timeOf(milliseconds int64) time.Time {

@@ -294,3 +294,60 @@ func TestAStoppedCopyIsUnsureOfAFileThatItLacked(t *testing.T) {
 		s.expectDoubt(after, true, "film")
 	})
 }
+
+func TestARestoreWritesAVersionThatOnlyOneFollowerHasErased(t *testing.T) {
+	for erasing := range 2 {
+		onStage(t, func(s *stage) {
+			both, site := []*follower{s.follower(s.TempDir()), s.follower(s.TempDir())}, files{"novel": "1", "still": "2"}
+			then := s.put(site)
+			s.put(nil, "novel")
+			o := NewOrder("novel", []FolderID{s.folder}, nil, false, time.Now())
+			must(s, Amend(s.Context(), both[erasing].Own(), Amendment{Order: &o, Path: "novel"}))
+			if past, got := s.restore(then, nil); !maps.Equal(got, site) {
+				s.Errorf("it gives %q, %+v", got, past)
+			}
+		})
+	}
+}
+
+func TestARestoreSaysThatAFileWhichNeverCameWasErased(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		s.withhold("never")
+		then := s.put(files{"never": "came", "still": "1"})
+		s.put(nil, "never")
+		s.order("never", false, f)
+		f.skip(ErasureDays+1, true)
+		if past, _ := s.restore(then, nil); !past.Erased {
+			s.Errorf("%+v", past)
+		}
+	})
+}
+
+func TestARestoreOutlastsTheStartOfAnother(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f, folder := s.follower(s.TempDir()), s.TempDir()
+		then := s.put(files{"a": "the first"})
+		for i := range 10 { // so that the copy no longer finds it by its hash
+			s.put(files{"a": fmt.Sprint(i)})
+		}
+		all, err := Recall(s.Context(), f.remote(), "", then, nil)
+		must(s, err)
+		s.restore(time.Now(), nil)
+		_, err = Restore(s.Context(), &mirror.Copy{Folder: folder}, all, PastAt(all, then), nil)
+		if got := read(s, folder); err != nil || got["a"] != "the first" {
+			s.Errorf("it gives %q, %v", got, err)
+		}
+	})
+}
+
+func TestACopyWithoutABookVouchesForNoEarlierTime(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		then := s.put(files{"a": "1"})
+		f.stop()
+		must(s, os.Remove(filepath.Join(f.folder, mirror.OrdersFile)))
+		f.start(true)
+		s.expectDoubt(then, false, "a")
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -179,6 +180,26 @@ func TestAConfirmedBinGivesWayOldestFirstAndOnlyToWhatFits(t *testing.T) {
 			s.Error("nobody is told")
 		}
 	})
+}
+
+func TestAFileThatKeepsChangingUsesUpNoDisksInodes(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	s := newScene(t, nil)
+	top := s.onSmallDisk("size=64m,nr_inodes=400")
+	for i := range 280 {
+		write(t, top, files{fmt.Sprint("other", i): ""})
+	}
+	var breach error
+	for i := 0; i < 60 && breach == nil; i++ {
+		write(t, s.site.Path, files{"log": fmt.Sprint(i)})
+		_, _ = s.deleting().Sync(t.Context()) // it may stop
+		if free := filesLeft(t, top); free < 35 {
+			breach = fmt.Errorf("after %d versions, the disk can take %d more files", i, free)
+		}
+	}
+	knownbug.Expect(t, "bin-uses-up-inodes", breach)
 }
 
 func filesLeft(t *testing.T, top string) int {
