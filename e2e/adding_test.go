@@ -48,7 +48,7 @@ func TestAnOldDiskGetsBackWhatWasAddedJustBeforeAKill(t *testing.T) {
 			putBack := w.copyDisk(owner)
 			w.steadyPace()
 			args, began := filled(command, strings.NewReplacer("FOLDER", e.folder, "MAIN", e.main, "CARD", w.run(later, "card")).Replace), time.Now()
-			if said := w.said(owner, args...); strings.Contains(said, onlyOnThisDisk) || time.Since(began) > 17*time.Second {
+			if said := w.said(owner, args...); strings.Contains(said, onlyOnThisDisk) || time.Since(began) > 21*time.Second { // four pages, and the gap after them
 				t.Errorf("after %v it says %q", time.Since(began), said)
 			}
 			putBack()
@@ -66,6 +66,11 @@ func TestACommandSaysAtOnceThatWhatItAddsIsOnlyOnThisDisk(t *testing.T) {
 		"costly line": func(w *world, _, friend *localmesh.Router) {
 			w.run(friend, "set", "monthly_gb", "2")
 			time.Sleep(10 * time.Second)
+		},
+		"no room": func(w *world, owner, _ *localmesh.Router) {
+			folder := filepath.Join(w.TempDir(), strings.Repeat(strings.Repeat("x", 99)+"/", sealed.PageSize/100))
+			w.check(os.MkdirAll(folder, 0o700))
+			w.run(owner, "publish", folder, "--as", "essays")
 		},
 		"can write to their disk": func(w *world, _, friend *localmesh.Router) {
 			w.check(os.RemoveAll(filepath.Join(friend.Dir, "sealed")))

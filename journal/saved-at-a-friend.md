@@ -54,7 +54,7 @@ So an idle router sends 0.46 GB more a month, however many friends it has, and g
 With those, full pages at this pace would have added about 0.88 GB.
 With `monthly_gb = 2`, one mesh of each sent 163 and 166 B/s.
 
-Commands were timed in virtual time, with one friend 10 ms away. All but the first row come five minutes after the start.
+Commands were timed before they came to [end half a gap later](bugs/receipt-times-a-scripts-next-command.md), in virtual time, with one friend 10 ms away. All but the first row come five minutes after the start.
 
 | Command | Runs | Mean, s | Longest, s |
 | --- | --- | --- | --- |

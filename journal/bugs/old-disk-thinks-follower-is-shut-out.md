@@ -16,7 +16,7 @@ A follower that is there and keeps up when a signpost is prepared counts as havi
 
 **Elsewhere.** A friend that loses its pages, or that the snapshot no longer reaches because it has been removed, shows nothing.
 
-**Cost.** After an absence with changes, "in step" comes one page later: up to 4 s, or five minutes on a costly line. While all friends from the time of the signpost are off, it does not come.
+**Cost.** After an absence with changes, "in step" comes [10 s later](receipt-times-a-followers-step.md), or up to five minutes and 20 s on a costly line. While all friends from the time of the signpost are off, it does not come.
 
 **Tried and failed.** To trust no disk would have each restart, with a change, show in the mesh while a follower is away. To wait for a friend before each meeting with a follower would show that friend the meetings.
 To distrust the stored signpost at the first change after each start was built, and mended the test below. It was undone, since `holders.TestOneAbsenceTakesOneSignpost` then counted five signposts for one absence. Those tie records in the mesh to the owner's restarts.

@@ -22,18 +22,31 @@ type marking struct {
 	mark       sealed.Mark
 }
 
+// markStep outlasts two pages, so that it hides one friend's receipt even if that is held back. Doubled five times, it outlasts thriftyGap.
+const markStep = 4*steadyGap + 2*time.Second
+
 // WaitMarked waits until one of some friends has a page that would show any snapshot from before the call for what it is.
 // If the router has none of them any more, any friend does.
+//
+// It ends only after markStep, or that doubled some times. A follower sees the moment, and could match it with a friend's receipt.
 func (e *Exchange) WaitMarked(ctx context.Context, friends []home.Key) error {
+	began := time.Now()
 	e.Changed()
 	e.router.Engine.Lock()
 	e.marking.asked++
 	turn := e.marking.asked
 	e.router.Engine.Unlock()
-	return e.router.Engine.Await(ctx, func() bool {
+	if err := e.router.Engine.Await(ctx, func() bool {
 		state, _, _ := e.router.Look()
 		return e.marking.has(turn, state.Friends, friends)
-	})
+	}); err != nil {
+		return err
+	}
+	wait := markStep
+	for wait < time.Since(began) {
+		wait *= 2
+	}
+	return sleepUntil(ctx, began.Add(wait))
 }
 
 func (m *marking) has(turn uint64, friends []home.Friend, wanted []home.Key) bool {

@@ -32,6 +32,10 @@ func (p *pace) hurry(now time.Time) {
 // begin returns when to make the page.
 func (p *pace) begin() time.Time { return p.due.Add(-min(p.least/2, longestLead)) }
 
+func (p *pace) anyTimeBeforeNext(now time.Time) time.Time {
+	return now.Add(rand.N(max(p.due.Sub(now), 1)))
+}
+
 // advance draws the next time from the last, and passes over those that the router has missed.
 func (p *pace) advance(now time.Time) {
 	for next := true; next; next = !p.due.After(now) {

@@ -147,11 +147,14 @@ func TestAPageThatCannotBeWrittenIsRefusedAndSentAgain(t *testing.T) {
 func TestAFriendWhoFloodsTakesLittleMemoryAndFewWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := &keeper{depot: newDepot(t)}
-		meet(k, &sealed.Copies{})(1000)
+		send := meet(k, &sealed.Copies{})
+		send(1000)
+		time.Sleep(5 * firstGap)
+		send(1000)
 		for range 1000 {
 			k.inbox.put(node.Sequence{}, []byte{1})
 		}
-		if waiting, written := len(k.inbox.from[0].messages), k.clients[0].file.pages; waiting != mostWaiting || written != 2*lastPages {
+		if waiting, written := len(k.inbox.from[0].messages), k.clients[0].file.pages; waiting != mostWaiting || written != 2*lastPages+5 {
 			t.Errorf("%d messages wait, and %d pages are written", waiting, written)
 		}
 	})

@@ -31,6 +31,7 @@ var (
 // A wait is one call of WaitKept.
 type wait struct {
 	outcome chan error
+	quietAt time.Time // before which the outcome is not told. The lock guards it.
 
 	// lacking has the subjects of the decisions that no friend had when it began, and has had since. It is nil before that.
 	lacking    map[sealed.Item]bool
@@ -50,10 +51,23 @@ func (e *Exchange) WaitKept(ctx context.Context) error {
 	if err := e.router.Engine.Await(ctx, func() bool { return len(w.outcome) > 0 }); err != nil {
 		return err
 	}
+	_ = sleepUntil(ctx, w.quietAt) // the outcome holds either way
 	return <-w.outcome
 }
 
+func sleepUntil(ctx context.Context, at time.Time) error {
+	select {
+	case <-time.After(time.Until(at)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 // release ends the waits that are over, or that nothing will end soon.
+//
+// Those that have lasted end at a random time before the next page. Otherwise a script's next command,
+// and what the mesh sees of that, would follow just after a friend's receipt.
 func (e *Exchange) release() {
 	if len(e.waits) == 0 {
 		return
@@ -67,8 +81,14 @@ func (e *Exchange) release() {
 	if !e.current {
 		silent = errBehind
 	}
+	quietAt := e.pace.anyTimeBeforeNext(now)
 	e.router.Engine.With(func(time.Duration, *node.Node) {
-		e.waits = slices.DeleteFunc(e.waits, func(w *wait) bool { return w.end(lacking, now, hopeless, silent) })
+		e.waits = slices.DeleteFunc(e.waits, func(w *wait) bool {
+			if w.lacking != nil {
+				w.quietAt = quietAt
+			}
+			return w.end(lacking, now, hopeless, silent)
+		})
 	})
 }
 
