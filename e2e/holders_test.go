@@ -402,43 +402,56 @@ func (w *world) copyDisk(r *localmesh.Router) (putBack func()) {
 	}
 }
 
+// losePages stops a router, and has its friends lose its sealed copy.
+func (w *world) losePages(of *localmesh.Router) {
+	of.Kill()
+	for _, r := range w.mesh {
+		w.check(os.RemoveAll(filepath.Join(r.Dir, "sealed")))
+	}
+}
+
 func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
 	long.Test(t)
-	inVirtualTime(t, func(t testing.TB) {
-		w, first, reader := newRing(t, 7)
-		second, stranger := w.mesh[2], w.mesh[5]
-		e := w.publishEssays(first)
-		w.run(first, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) }))
-		withdrawn, used := w.run(first, "holder", "invite", "essays", "cellar"), w.run(first, "holder", "invite", "essays", "attic")
-		putBack := w.copyDisk(first)
-		w.check(first.AwaitReachable(w.ctx, e.main))
-		w.run(first, "holder", "remove", "essays", "cellar")
-		w.run(second, "holder", "join", used, filepath.Join(w.TempDir(), "essays"))
-		w.run(first, "unserve", "essays", "7")
-		w.run(first, "friend", "remove", w.mesh[1].Name)
-		second.Kill()
+	for refusal, pagesLost := range map[string]bool{"already used this invitation": false, "invitation was withdrawn": true} {
+		inVirtualTimeAs(t, refusal, func(t testing.TB) {
+			w, first, reader := newRing(t, 7)
+			second, stranger := w.mesh[2], w.mesh[5]
+			e := w.publishEssays(first)
+			w.run(first, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) }))
+			withdrawn, used := w.run(first, "holder", "invite", "essays", "cellar"), w.run(first, "holder", "invite", "essays", "attic")
+			putBack := w.copyDisk(first)
+			w.check(first.AwaitReachable(w.ctx, e.main))
+			w.run(first, "holder", "remove", "essays", "cellar")
+			w.run(second, "holder", "join", used, filepath.Join(w.TempDir(), "essays"))
+			w.run(first, "unserve", "essays", "7")
+			w.run(first, "friend", "remove", w.mesh[1].Name)
+			second.Kill()
+			if pagesLost { // so that only the mesh's notices tell the old disk
+				w.losePages(first)
+			}
 
-		putBack()
-		// The second router might have the port, so the reader may not be told yet that it is closed.
-		if conn, err := reader.Dial(w.ctx, "tcp", e.main, 7); !errors.Is(err, control.ErrRefused) && !errors.Is(err, control.ErrUnreachable) {
-			t.Errorf("while the second router is off, the closed port gives %v, %v", conn, err)
-		}
-		w.fails(stranger, "invitation was withdrawn", "holder", "join", withdrawn, w.TempDir(), "--wait", "3s")
-		w.fails(stranger, "already used this invitation", "holder", "join", used, w.TempDir(), "--wait", "3s")
-		if friends := w.run(first, "friend", "list"); slices.ContainsFunc(w.status(first).Friends, func(f control.Friend) bool { return f.Name == w.mesh[1].Name }) {
-			t.Errorf("the removed friend is back: %s", friends)
-		}
+			putBack()
+			// The second router might have the port, so the reader may not be told yet that it is closed.
+			if conn, err := reader.Dial(w.ctx, "tcp", e.main, 7); !errors.Is(err, control.ErrRefused) && !errors.Is(err, control.ErrUnreachable) {
+				t.Errorf("while the second router is off, the closed port gives %v, %v", conn, err)
+			}
+			w.fails(stranger, "invitation was withdrawn", "holder", "join", withdrawn, w.TempDir(), "--wait", "3s")
+			w.fails(stranger, refusal, "holder", "join", used, w.TempDir(), "--wait", "3s")
+			if friends := w.run(first, "friend", "list"); slices.ContainsFunc(w.status(first).Friends, func(f control.Friend) bool { return f.Name == w.mesh[1].Name }) {
+				t.Errorf("the removed friend is back: %s", friends)
+			}
 
-		// The router that did use its invitation goes on following.
-		e.put("lamps.txt", "After the return")
-		w.check(second.Start(w.ctx))
-		w.check(first.Await(w.ctx, func(s control.Status) bool { return len(s.Blocks[0].Holders) == 1 && s.Blocks[0].Holders[0].InStep }))
-		if conn, err := reader.Dial(w.ctx, "tcp", e.main, 7); !errors.Is(err, control.ErrRefused) {
-			t.Errorf("the closed port gives %v, %v", conn, err)
-		}
-		first.Kill()
-		w.reads(reader, e.main, "lamps.txt", "After the return")
-	})
+			// The router that did use its invitation goes on following.
+			e.put("lamps.txt", "After the return")
+			w.check(second.Start(w.ctx))
+			w.check(first.Await(w.ctx, func(s control.Status) bool { return len(s.Blocks[0].Holders) == 1 && s.Blocks[0].Holders[0].InStep }))
+			if conn, err := reader.Dial(w.ctx, "tcp", e.main, 7); !errors.Is(err, control.ErrRefused) {
+				t.Errorf("the closed port gives %v, %v", conn, err)
+			}
+			first.Kill()
+			w.reads(reader, e.main, "lamps.txt", "After the return")
+		})
+	}
 }
 
 func TestAFollowerHasEachFolderUntilItIsTakenDown(t *testing.T) {
@@ -562,10 +575,7 @@ func TestAnEditOnADiskFromBeforeTheFirstInvitationReachesTheFollower(t *testing.
 		copied := e.invite(first, second)
 		w.inStep(first, second)
 		second.Kill()
-		first.Kill()
-		for _, r := range w.mesh { // so that nothing tells the old disk of its follower
-			w.check(os.RemoveAll(filepath.Join(r.Dir, "sealed")))
-		}
+		w.losePages(first) // so that nothing tells the old disk of its follower
 		putBack()
 		w.check(first.AwaitReachable(w.ctx, e.main))
 		e.put("lamps.txt", "On lamps, again")
