@@ -473,6 +473,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-floods-past-the-guards-window](bugs/reader-floods-past-the-guards-window.md) | exposure | 2 | fixed |
 | [reader-header-guesses-at-uploads](bugs/reader-header-guesses-at-uploads.md) | exposure | 2 | fixed |
 | [readers-see-a-holder-go-off](bugs/readers-see-a-holder-go-off.md) | exposure | 2 | open |
+| [receipt-times-a-followers-step](bugs/receipt-times-a-followers-step.md) | exposure | 2 | fixed |
+| [receipt-times-a-scripts-next-command](bugs/receipt-times-a-scripts-next-command.md) | exposure | 2 | fixed |
 | [recovered-site-relists-revoked-reader](bugs/recovered-site-relists-revoked-reader.md) | exposure | 2 | fixed |
 | [refused-own-visit-leaves-home](bugs/refused-own-visit-leaves-home.md) | exposure | 2 | fixed |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
@@ -745,6 +747,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-says-failed-and-publishes](bugs/page-says-failed-and-publishes.md) | wrong answer | 2 | fixed |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
+| [publish-prints-a-revoked-main-link](bugs/publish-prints-a-revoked-main-link.md) | wrong answer | 2 | fixed |
 | [raw-stream-that-is-a-request-is-edited](bugs/raw-stream-that-is-a-request-is-edited.md) | wrong answer | 2 | fixed |
 | [rclone-misses-edit](bugs/rclone-misses-edit.md) | wrong answer | 2 | fixed |
 | [reader-goes-back-for-seconds](bugs/reader-goes-back-for-seconds.md) | wrong answer | 2 | fixed |
@@ -782,6 +785,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [back-shows-revoked-link](bugs/back-shows-revoked-link.md) | wrong answer | 3 | fixed |
 | [backup-refuses-after-a-seizure](bugs/backup-refuses-after-a-seizure.md) | wrong answer | 3 | fixed |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |
+| [commands-hide-what-no-friend-keeps](bugs/commands-hide-what-no-friend-keeps.md) | wrong answer | 3 | fixed |
 | [confirm-misstates-what-it-erases](bugs/confirm-misstates-what-it-erases.md) | wrong answer | 3 | fixed |
 | [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | wrong answer | 3 | fixed |
 | [confirmed-follower-gets-no-floor](bugs/confirmed-follower-gets-no-floor.md) | wrong answer | 3 | fixed |
@@ -1067,6 +1071,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |
 | [patient-minter-becomes-the-arbiters](bugs/patient-minter-becomes-the-arbiters.md) | availability | 3 | open |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
+| [phrase-misses-a-random-link](bugs/phrase-misses-a-random-link.md) | availability | 3 | open |
 | [ping-still-due-after-flush](bugs/ping-still-due-after-flush.md) | availability | 3 | fixed |
 | [reader-asks-too-late-after-a-catch-up](bugs/reader-asks-too-late-after-a-catch-up.md) | availability | 3 | fixed |
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |

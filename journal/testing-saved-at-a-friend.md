@@ -4,11 +4,11 @@ A model that wrote none of [that design](saved-at-a-friend.md) or of [the memo](
 
 ## Commands, then a kill and an old disk
 
-Twelve commands ran on real routers with two friends up. Each router was killed as its command ended, and started on a disk from before.
+Thirteen commands ran on real routers with two friends up. Each router was killed as its command ended, and started on a disk from before.
 
 | Outcome | Commands |
 | --- | --- |
-| The change returned, or `wick status` named it and what to run | `link add`, `publish`, `follow`, `forward add`, `friend add`, `set`, `claim --public`, `claim --stay-dark` |
+| The change returned, or `wick status` named it and what to run | `link add`, `publish`, `follow`, `forward add`, `friend add`, `set`, `claim --public`, `claim --stay-dark`, `rekey` |
 | [Lost without a word](bugs/commands-hide-what-no-friend-keeps.md) | `allow`, `allow --name`, `site rename`, `friend add` with a new address |
 
 On a stopped router with an old disk, `publish` and `claim` [printed a revoked link](bugs/publish-prints-a-revoked-main-link.md).

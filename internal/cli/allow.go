@@ -18,6 +18,8 @@ import (
 	"lanternwick.org/wick/internal/member/naming"
 )
 
+const allowance = "What you allow"
+
 // A scope is a file or folder in something that is published.
 type scope struct {
 	home.Service
@@ -279,6 +281,8 @@ func (a *app) allow(dir *home.Dir, s scope, always bool, shown string, mesh home
 	}
 	if err := dir.Allow(s.Folder, places, versions, mesh); err != nil {
 		return err
+	} else if len(places)+len(versions) > 0 {
+		a.unkept = allowance
 	}
 	for _, file := range unagreed {
 		a.printf("Allowed %s, which names %s.", s.path(file), file.Traces)

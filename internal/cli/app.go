@@ -35,6 +35,7 @@ type app struct {
 	revokesAt string // the block, if it takes back only links of that
 	unsaved   error  // see settle
 	onlyHere  bool   // awaitKept has said so
+	unkept    string // what the command has changed, if friends' sealed copies do not bring that back
 	unordered error  // see checkOrder
 }
 

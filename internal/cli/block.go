@@ -104,6 +104,7 @@ func blockRenameCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			a.unkept = "The new name"
 			return a.changeBlocks(cmd.Context(), func(owner home.Owner) error { return owner.Rename(names[0], names[len(names)-1]) })
 		},
 	}

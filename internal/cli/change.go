@@ -20,11 +20,13 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 	}
 	taken := a.beforeChange()
 	var onlyHere []string
+	var unboxed int
 	if err := dir.Update(func(s *home.State) error {
 		if err := a.checkPremise(s); err != nil {
 			return err
 		}
 		had, shared, restored := breadths(s), s.ServedElsewhere(), restoredPorts(s)
+		unboxed = s.UnboxedLinks()
 		err := change(s)
 		taken.elsewhere = s.NoLongerServed(shared)
 		for name, has := range breadths(s) {
@@ -42,7 +44,13 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 		a.sayf("This holds on this router only. %s came from a backup, so the router that made it, and any second router of that one, may go on serving it.\n"+
 			"To shut them off, run \"wick rekey %s\".", name, naming.Quote(name))
 	}
-	return a.end(ctx, taken)
+	if err := a.end(ctx, taken); err != nil || a.onlyHere {
+		return err
+	}
+	if state, err := a.state(); err == nil && state.UnboxedLinks() > unboxed {
+		a.sayf("The secret link is only on this disk until a friend whom you have confirmed is up.")
+	}
+	return nil
 }
 
 // checkPremise asks only once, since the command's own change alters what the member saw.

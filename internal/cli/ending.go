@@ -25,7 +25,7 @@ const exitUnsaved = 3
 const savingWait = 2 * time.Minute
 
 // usualKeeping is how long a command waits for a sealed page without a word.
-const usualKeeping = 5 * time.Second
+const usualKeeping = 9 * time.Second
 
 var errReplaced = errors.New("an older copy of this directory has been put back meanwhile: run the command again")
 
@@ -62,7 +62,9 @@ func (a *app) end(ctx context.Context, t takeBack) error {
 // settle is end for a change that is in effect. If that is not saved, the command still goes on to print its result, and Run reports a.unsaved.
 func (a *app) settle(ctx context.Context, t takeBack) error {
 	err := a.settleTakeBack(ctx, t)
-	if err == nil && a.unsaved == nil {
+	if err == nil && a.unkept != "" {
+		a.sayf("%s is only on this disk. If you put an older copy of this directory back, run the command again.", a.unkept)
+	} else if err == nil && a.unsaved == nil {
 		a.awaitKept(ctx)
 	}
 	return err

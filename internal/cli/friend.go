@@ -65,6 +65,9 @@ func friendAddCommand(a *app) *cobra.Command {
 		}
 		mesh := a.news(cmd.Context())
 		if err := a.change(cmd.Context(), func(s *home.State) error {
+			if f := s.Friend(name); f != nil && !slices.Equal(f.Addresses, addresses) {
+				a.unkept = "The new address"
+			}
 			s.ConfirmFriend(home.Key(theirs.Key), mesh)
 			return s.AddFriend(name, home.Key(theirs.Key), addresses)
 		}); err != nil {

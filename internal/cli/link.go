@@ -77,7 +77,7 @@ func linkAddCommand(a *app) *cobra.Command {
 		switch {
 		case spare:
 			a.sayf("The router has yet to learn from a friend which links were revoked elsewhere. So this is a further link for %s,\n"+
-				"which your phrase alone cannot bring back. Their usual one works too, unless it was revoked.", reader)
+				"which your phrase alone cannot bring back. While a friend is up, this command prints one that it can.", reader)
 		case !mesh.Current:
 			a.sayf("The mesh could not be asked whether this link was revoked elsewhere. If it was, it will not work, and \"wick status\" will say so.")
 		}

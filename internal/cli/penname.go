@@ -34,6 +34,7 @@ func (a *app) allowNames(dir *home.Dir, s scope, names penNames, mesh home.Mesh)
 	if err := dir.AllowNames(s.Folder, names, mesh); err != nil {
 		return err
 	}
+	a.unkept = allowance
 	a.printf("From now on, %s holds back no file in %s.", &names, printable(s.Folder))
 	found, agreement, err := survey(dir, s.Service, nil)
 	if err != nil {

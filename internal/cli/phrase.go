@@ -192,6 +192,7 @@ func (a *app) keepRecovered(ctx context.Context, mesh home.Mesh, seed phrase.See
 	if err != nil {
 		return err
 	}
+	a.sayf("The keys are only on this disk and on your paper, so keep that.")
 	if err := rows.Flush(); err != nil || idle == 0 {
 		return err
 	}

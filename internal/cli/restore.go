@@ -56,7 +56,7 @@ func restoreCommand(a *app) *cobra.Command {
 		}
 		a.sayf("Restored %s.", plural(len(restored), "site"))
 		if len(contents.Keys) > 0 {
-			a.sayf("Their keys are now on this router: \"wick keys remove\" takes them off.")
+			a.sayf("Their keys are now on this router: \"wick keys remove\" takes them off. They are only on this disk and in the backup, so keep that.")
 		}
 		a.sayOtherHolders(contents)
 		a.sayTakenNicknames(contents)

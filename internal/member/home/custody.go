@@ -29,10 +29,25 @@ func (d *Dir) CustodyFor(friend Key) Key {
 // NeedsCustody reports whether the public key that a friend has sent is news, and the state has a link to box for it.
 func (s *State) NeedsCustody(friend, custody Key) bool {
 	f := s.friendWith(friend)
-	return f != nil && custody != Key{} && f.Custody != custody && s.Paper == Key{} && slices.ContainsFunc(s.shortcutGrants(), func(g Grant) bool {
-		secret, _ := secretIn(g.host)
-		return secret != ""
-	})
+	return f != nil && custody != Key{} && f.Custody != custody && s.linksForCustody() > 0
+}
+
+// linksForCustody counts the secret links that no phrase on paper would bring back.
+func (s *State) linksForCustody() (n int) {
+	for _, g := range s.shortcutGrants() {
+		if secret, _ := secretIn(g.host); secret != "" && s.Paper == (Key{}) {
+			n++
+		}
+	}
+	return n
+}
+
+// UnboxedLinks counts the secret links that the sealed copy lacks, since nobody could keep the words for them.
+func (s *State) UnboxedLinks() int {
+	if len(s.custodians()) > 0 {
+		return 0
+	}
+	return s.linksForCustody()
 }
 
 // NoteCustody stores that key.

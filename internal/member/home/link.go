@@ -176,6 +176,14 @@ func (s *State) mayLackRevocation(b *Block, mesh Mesh) bool {
 	return !mesh.Current && (s.Unchecked || s.PutBack || b.Copied)
 }
 
+// MainLink returns the host name of an unlisted block once it has heeded the mesh, unless that link may have been revoked.
+func (s *State) MainLink(b *Block, mesh Mesh) (string, error) {
+	if b.advanceMain(mesh); s.mayLackRevocation(b, mesh) {
+		return "", fmt.Errorf("%s has a link already, but %w", b.Name, errUnchecked)
+	}
+	return b.Host(), nil
+}
+
 // Adopt is AdoptReader, unless the link may have been revoked.
 func (s *State) Adopt(b *Block, name string, link claim.Link, mesh Mesh) error {
 	err := b.AdoptReader(name, link, mesh)

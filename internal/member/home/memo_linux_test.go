@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/member/store"
 )
 
@@ -66,6 +67,17 @@ func TestAfterTheMachinesStartOneCatchUpEndsTheDoubt(t *testing.T) {
 	if _, spare, err := linkFor(d, "ada", Mesh{}); spare || err != nil {
 		t.Errorf("the link is a spare one, or there is none: %v", err)
 	}
+}
+
+func TestThePhraseBringsBackALinkFromBeforeTheRouterCaughtUp(t *testing.T) {
+	d := newDir(t)
+	check(t, mint(d, "essays"))
+	recovered := must(d.State()).Blocks[0] // which has no readers, as after a recovery
+	restartMachine(d)
+	link, _, err := linkFor(d, "ada", Mesh{})
+	check(t, err)
+	must(recovered.AddReader("ada", Mesh{}))
+	knownbug.Expect(t, "phrase-misses-a-random-link", breachIf(!recovered.Admits(link), "the reader's name does not let the link in again"))
 }
 
 func TestASnapshotFromBeforeTheStartRevivesNoInvitation(t *testing.T) {
