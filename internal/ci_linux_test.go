@@ -2,6 +2,7 @@ package internal_test
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -74,5 +75,22 @@ func TestCIFailsIfAnyStepDoesAndStillRunsTheOthers(t *testing.T) {
 		if log, _ := os.ReadFile(filepath.Join(top, "out/ci/last.log")); string(log) != "this is last\n" {
 			t.Errorf("after %s, the last step's log is %q", script, log)
 		}
+	}
+}
+
+// A package that moves must not slip out of the pattern that picks them.
+func TestCILooksForRacesInEveryPackageThatStartsGoroutines(t *testing.T) {
+	raced := regexp.MustCompile(regexp.MustCompile(`readonly concurrent='(.*)'`).FindStringSubmatch(projectFile(t, ".ci/run"))[1])
+	starts := regexp.MustCompile(`(?m)^\s*go \w|\.Go\(`)
+	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		// cli is left out, since its scripts run it as a program of its own.
+		if dir := filepath.Dir(path); strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") && dir != "cli" &&
+			!raced.MatchString("/internal/"+dir) && starts.MatchString(projectFile(t, "internal/"+path)) {
+			t.Errorf("%s starts goroutines, and the race detector leaves out its package", path)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
