@@ -1148,6 +1148,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [lab-calls-a-missing-claim-a-wrong-one](bugs/lab-calls-a-missing-claim-a-wrong-one.md) | checks | 3 | fixed |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | checks | 3 | open |
 | [monthly-cap-test-is-unsteady](bugs/monthly-cap-test-is-unsteady.md) | checks | 3 | not shown |
+| [moved-packages-left-the-checks](bugs/moved-packages-left-the-checks.md) | checks | 3 | fixed |
 | [old-disk-once-only-paused-a-port](bugs/old-disk-once-only-paused-a-port.md) | checks | 3 | fixed |
 | [one-seed-gives-two-results](bugs/one-seed-gives-two-results.md) | checks | 3 | not shown |
 | [outage-figure-was-redated](bugs/outage-figure-was-redated.md) | checks | 3 | fixed |

@@ -13,7 +13,8 @@ State: fixed. Rank 3. Harm: checks.
 | 0.6.0 | 1 to 12 | 0.84% | 1.65% | 0 |
 | Now | 1 to 48 | 1.13% | 1.64% | 2, with the test's own seed among them |
 
-**Fix.** The seed and its run stay. Its analyses that name an owner are still held to twice a blind guess, and those that link blocks now to four times. Seeds 1 to 4 together are held to twice in both.
+**Fix.** The seed and its run stay. Its analyses that name an owner are still held to twice a blind guess, and those that link blocks now to four times. Seeds 1 to 4 together, without polls, are held to twice in both.
+An independent review, by a model, found that this let pass a leak that only the polls cause. So an analysis that links more blocks with the polls than without them is still held to twice on that one run.
 
 A planted fault had some routers post their records at their own doors.
 
@@ -23,4 +24,6 @@ A planted fault had some routers post their records at their own doors.
 | 1 in 16 | 3 | Yes |
 | 1 in 32 | 1 | No |
 
-**Cost.** The test takes about a minute more of one core. A leak that only links blocks, and shows in seed 1 alone, could now pass.
+The review also planted three pairs that came only with the polls, by taking the run without them from another seed. The test failed on them.
+
+**Cost.** The test takes about 80 s more of one core. A leak that only links blocks, and shows in seed 1 alone, with and without polls, could now pass.

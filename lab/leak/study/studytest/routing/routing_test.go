@@ -2,6 +2,7 @@
 package routing_test
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -116,24 +117,27 @@ func TestBlocksThatVanishWithARouterNameIt(t *testing.T) {
 
 func TestPollingNamesOwnersThatGoAway(t *testing.T) {
 	long.Test(t)
-	x, r := studytest.Run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners = 32, 50 })
+	_, r := studytest.Run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners = 32, 50 })
 	studytest.NamesAtLeast(t, r, 0.1, "traffic-uptime", "traffic-uptime-if-public", "traffic-and-uptime")
 	studytest.NamesAtLeast(t, r, 0, "flows-uptime")
-	studytest.RoutingTellsNothing(t, &leak.Results{Naming: r.Naming})
 	if err := studytest.RoutingExceeds(r, 4); err != nil {
 		t.Error(err)
 	}
 	// One run has under 30 pairs of blocks, so three lucky guesses would pass for a leak of twice a blind guess.
-	// So three more runs are judged together with it. They leave out the polls, which take nearly all of the time.
+	// So four runs are judged together. They leave out the polls, which take nearly all of the time.
 	pooled := leak.NewScorer()
 	for seed := range uint64(4) {
-		if seed > 0 {
-			x, _ = studytest.RunHere(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners, s.Options.Seed = 0, 50, seed+1 })
-		}
+		x, unpolled := studytest.RunHere(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners, s.Options.Seed = 0, 50, seed+1 })
 		if err := x.AddTo(pooled, x.Workload, x.Dir); err != nil {
 			t.Fatal(err)
 		}
+		if seed == 0 { // An analysis that gains from the polls is still judged on its one run.
+			maps.DeleteFunc(r.Linking, func(name string, polled *leak.Share) bool {
+				return polled != nil && unpolled.Linking[name] != nil && polled.Value <= unpolled.Linking[name].Value
+			})
+		}
 	}
+	studytest.RoutingTellsNothing(t, r)
 	studytest.RoutingTellsNothing(t, pooled.Results())
 }
 
