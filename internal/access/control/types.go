@@ -244,6 +244,8 @@ type Service struct {
 	ResetsOthers bool `json:"resets_other_protocols,omitempty"`
 	// ResetsWeb marks a port that has reset what looked like HTTP, since its member has not said what it speaks.
 	ResetsWeb bool `json:"resets_web,omitempty"`
+	// NamelessVisitors marks a program whose visitors have the routes, but no names in /etc/hosts.
+	NamelessVisitors bool `json:"nameless_visitors,omitempty"`
 	// SetBack marks a first holder's folder whose files are older than the site has had.
 	SetBack bool `json:"set_back,omitempty"`
 	Telling

@@ -106,7 +106,8 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 
 // serviceWarnings tells of each ailing folder or program once, however many ports lead to it.
 func serviceWarnings(blocks []control.Block) (findings []Finding) {
-	told := map[string]bool{}
+	const anyProgram = ""
+	told := map[string]bool{} // by source
 	for _, b := range blocks {
 		for _, s := range b.Services {
 			if inTrouble(s) && !b.Superseded && !told[s.Source] {
@@ -124,6 +125,12 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 				findings = append(findings, Finding{
 					Blocks, true, problem,
 					fmt.Sprintf("%s To stop publishing it, run \"wick unserve %s\".", remedy, unserveArguments(b.Name, s)),
+				})
+			}
+			if s.NamelessVisitors && !told[anyProgram] {
+				told[anyProgram] = true
+				findings = append(findings, Finding{
+					Blocks, false, "If a program of yours looks up its visitors' names, that tells your provider of each visit.", "Run \"sudo wick visitors\" once.",
 				})
 			}
 			if s.ResetsWeb {

@@ -44,6 +44,9 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 		{down(control.Friend{Problem: control.OtherVersion, PeerVersion: 99}), Friends, true, "version (99)"},
 		{down(control.Friend{Problem: control.OtherVersion, PeerVersion: 1}), Friends, true, "ada has not upgraded"},
 		{ailing(control.Service{Port: 80, Address: 1, Source: "/srv/essays", Trouble: control.Missing}), Blocks, true, "wick unserve essays 80"},
+		{func(s *control.Status) {
+			s.Blocks[0].Services = []control.Service{{Port: 80, NamelessVisitors: true}, {Port: 81, NamelessVisitors: true}}
+		}, Blocks, false, "sudo wick visitors"},
 		{ailing(control.Service{Source: "/srv/essays", Trouble: control.Unreadable}), Blocks, true, "cannot read /srv/essays"},
 		{ailing(control.Service{Source: "/srv/in", Inbox: true, Trouble: control.Full}), Blocks, true, "Nothing can be delivered to essays"},
 		{ailing(control.Service{Source: "127.0.0.1:8080", Trouble: control.NotListening}), Blocks, true, "Start that program"},

@@ -50,3 +50,14 @@ func TestARouterThatHasAddedTheRoutesItselfLetsNoNameServerBeAsked(t *testing.T)
 		knownbug.Expect(t, "roots-router-leaves-visitors-nameless", lookUpVisitor(t, 7000, "127.0.0.1:0"))
 	}
 }
+
+func TestARouterKnowsThatItsVisitorsLackNames(t *testing.T) {
+	if !onFreshMachine(t) {
+		return
+	}
+	p := New(home.Service{Port: 80, Target: listen(t, "tcp", "127.0.0.1:0").Addr().String()})
+	before := p.HasNamelessVisitors()
+	if check(t, visitors.Prepare()); !before || p.HasNamelessVisitors() {
+		t.Errorf("they lacked names at first: %v, and once root has helped: %v", before, p.HasNamelessVisitors())
+	}
+}

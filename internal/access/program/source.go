@@ -42,6 +42,12 @@ func (p *Program) sources(to netip.Addr) (netip.Prefix, error) {
 	return strangers, nil
 }
 
+// HasNamelessVisitors reports whether the program would ask a name server, if it looked up a visitor who comes from outside loopback.
+func (p *Program) HasNamelessVisitors() bool {
+	from, _ := p.usualSource() // Check reports that
+	return from.IsValid() && !from.IsLoopback() && !visitors.Named(from)
+}
+
 // wantsRoutes reports whether only a route on this machine stands between the program and its refusal.
 func (p *Program) wantsRoutes() bool {
 	return p.Network == network.Machine && !p.mayPassForLocal() && !strangersPass()

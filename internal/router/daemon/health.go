@@ -51,6 +51,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 		}
 		state.ResetsOthers = program.MayLackMarkedEnds(s.Service)
 		state.ResetsWeb = s.program != nil && s.program.HasResetWeb()
+		state.NamelessVisitors = s.program != nil && s.program.HasNamelessVisitors()
 		state.Telling = surveys[p](ctx)
 		state.SetBack = s.isSetBack()
 		found[p] = state
