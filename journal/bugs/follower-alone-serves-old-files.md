@@ -26,6 +26,11 @@ So every design that serves while the first router is off can give such a page. 
 **A second attempt.** A third model looked for a price that removes the rest. A follower could ask its arbiters for the signpost, and so not depend on those in between. But an arbiter can deny it as well, and would learn which record a follower cares for.
 The mirror's question to the first holder stays, since "may be out of date" is just what a lone follower knows. So does the audit's excuse, which covers only a version that was replaced under 20 s before.
 
+**A third attempt.** A fourth model found no way round an edit that no reader has seen: the two pasts leave the same packets. It did refute half of the second attempt.
+Neither holder need ask for a record. Each could reconcile its whole directory with most arbiters, over a channel that their doors' keys protect. An arbiter then learns no record of interest, and a router in between can only stop the follower.
+So withholding on the way has a price and is no impossibility: up to 15 flows from each holder just when the other goes away, which would mark both to those doors. That was argued, and not built.
+What stands is a hostile arbiter. Two majorities may share only that one, and doors cost nothing, so no larger quorum bounds their share. An honest arbiter [on an old disk](arbiter-on-an-old-disk-votes.md) does the same.
+
 **Parts that a price has removed.** [A stop](stop-loses-the-last-edit.md), [a signpost that no friend had](unsaved-signpost-publishes-an-edit.md) and [a first holder that is dark](follower-serves-where-its-first-is-dark.md).
 
 **Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder.
