@@ -782,6 +782,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
 | [wrong-clock-misdates-history](bugs/wrong-clock-misdates-history.md) | wrong answer | 2 | fixed |
 | [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | wrong answer | 3 | fixed |
+| [arbiter-on-an-old-disk-votes](bugs/arbiter-on-an-old-disk-votes.md) | wrong answer | 3 | open |
 | [back-shows-revoked-link](bugs/back-shows-revoked-link.md) | wrong answer | 3 | fixed |
 | [backup-refuses-after-a-seizure](bugs/backup-refuses-after-a-seizure.md) | wrong answer | 3 | fixed |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |
