@@ -26,6 +26,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Many senders, one slow line](crowded-lines.md) | In use |
 | [Routes leave a steady link sooner](earned-patience.md) | In use |
 | [Copies on long, lossy lines](long-lossy-lines.md) | In use |
+| [Room for later releases](room-for-later-releases.md) | In use |
+| [Testing clocks, later releases and takeovers](testing-clocks-and-later-releases.md) | A record of 0.7 |
 
 ## Routes and the directory
 
@@ -44,6 +46,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Owners that keep a flood going](beacon-storm.md) | **Gone.** Failures [no longer need a beacon](legs-and-junctions.md) |
 | [An overload that fed itself](overload.md) | Partly gone: the rules for beacons |
 | [Growing to 30,000 routers](growth.md) | In use |
+| [Time without feedback](time-without-feedback.md) | In use |
 
 ## Flows and sessions
 
@@ -69,6 +72,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Which late page goes first](late-pages.md) | In use |
 | [Shelves: serving a crowd from a home line](shelves.md) | In use |
 | [Shelves and large folders: lesser finds](shelves-lesser-finds.md) | In use |
+| [A stream is a pipe and one of two halves](parts-of-a-stream.md) | In use |
+| [Members and the simulator follow one rule for a takeover](one-rule-for-takeovers.md) | In use |
 
 ## Legs, and routers that drop
 
@@ -103,6 +108,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Stopping a revoked link at the herald](inner-gates.md) | In use |
 | [The leak studies of 0.5](leaks-0.5.md) | In use |
 | [The leak studies of 0.6](leaks-0.6.md) | In use |
+| [A mesh of laptops at night](nights.md) | In use |
+| [What wick cannot know](what-wick-cannot-know.md) | In use |
 
 ## The running router
 
@@ -121,7 +128,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [What a router enforces](enforcing.md) | In use |
 | [Joining with one message](invitations.md) | In use |
 | [A home page in place of the status page](home-page.md) | In use |
-| [Less to learn, and safer defaults](safe-defaults.md) | In use |
+| [Less to learn, and safer defaults](safe-defaults.md) | Partly gone: sites are [no longer dark by default](nights.md) |
 
 ## Keys and holders
 
@@ -132,7 +139,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Revoking a link at every holder](revoking.md) | In use |
 | [Keeping a site's routers in step](holders-in-step.md) | Partly gone: only its invitations and passes stay |
 | [What an old disk learns from the mesh](old-disks.md) | In use, but [additions now return](sealed-copies.md) |
-| [Friends keep a sealed copy](sealed-copies.md) | In use |
+| [Friends keep a sealed copy](sealed-copies.md) | In use, at [another pace](saved-at-a-friend.md) |
 | [Editions, restless files and stepping in](editions.md) | Partly gone: its numbers, marks and origins |
 | [Telling a follower that it is out of date](floors.md) | **Gone** |
 | [One point at which a command commits](one-commit-point.md) | In use |
@@ -143,13 +150,20 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [How holders meet](holders-that-meet.md) | In use |
 | [Scanning a folder into an edition](folder-scans.md) | In use |
 | [Copies that follow a goal, path by path](copies.md) | In use |
-| [History](history.md) | In use |
+| [History](history.md) | Partly gone: [history by evidence](history-by-evidence.md) replaced its times, gaps, losses and expiry |
 | [What a history covers](history-coverage.md) | In use |
 | [What passes between holders, and what it shows](leaks-between-holders.md) | In use |
 | [Bytes within a meeting](bytes-in-meetings.md) | In use |
 | [Large folders](large-folders.md) | In use |
 | [Firm changes](firm-changes.md) | In use |
 | [Publishing a change](publishing-a-change.md) | In use |
+| [Arbiters for second routers](arbiters.md) | In use |
+| [Arbiters, tested by another](arbiters-tested.md) | A record of 0.7 |
+| [A backup is never replaced](backups-are-never-replaced.md) | In use |
+| [Saved means that a friend has it](saved-at-a-friend.md) | In use |
+| [A router that has not caught up commits to nothing](unchecked-routers.md) | In use |
+| [Testing sealed copies with receipts](testing-saved-at-a-friend.md) | A record of 0.7 |
+| [History by evidence](history-by-evidence.md) | In use |
 
 ## Publishing and reading
 
@@ -165,14 +179,14 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Hiding which public site a browser started at](public-sites-and-forms.md) | In use |
 | [Fifty pictures at once](pictures.md) | Partly gone: [nothing travels by HTTP/2](greeter.md) now |
 | [Pictures at once, without HTTP/2](greeter.md) | In use |
-| [The bin](bin.md) | In use |
+| [The bin](bin.md) | Partly gone: [history by evidence](history-by-evidence.md) replaced the 30 days and the thinning |
 | [What the fixes of 0.6 cost the main job](price-of-0.6.md) | Measured |
 | [The audit on fresh seeds](fresh-seeds.md) | Measured |
-| [Consent to erase](consent-to-erase.md) | In use |
+| [Consent to erase](consent-to-erase.md) | Partly gone: only the rule for a full disk remains |
 | [Lapses and remains](lapses-and-remains.md) | In use |
 | [Turns at a folder's disk](disk-turns.md) | In use |
 | [One exchange for three HTTP hops](one-exchange.md) | Partly gone: holders no longer use it |
-| [The holder's side of the web](holders-web-side.md) | In use |
+| [The holder's side of the web](holders-web-side.md) | Partly gone: the refusal of uploads that quote a request |
 | [What a port speaks](what-a-port-speaks.md) | In use |
 | [Lesser finds in the web layer](web-layer-lesser-finds.md) | A list of what is left |
 | [An inbox](inbox.md) | In use |
@@ -182,6 +196,10 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A protocol description that can be read](short-manual.md) | In use |
 | [A writer's jobs, done from the manual](a-writers-jobs.md) | In use |
 | [Resets beside a working holder](resets-beside-a-working-holder.md) | In use |
+| [Keeping a link from a page's scripts](aliases.md) | In use |
+| [A button acts on what was on screen, or refuses](buttons.md) | In use |
+| [Heads as they come](heads-as-they-come.md) | In use |
+| [An independent test of aliases, longer links and the home page](test-of-aliases-links-and-buttons.md) | A record of 0.7 |
 
 ## The lab, tests and whole runs
 
@@ -209,6 +227,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Limits that break no promise](limits.md) | In use |
 | [The runs before 0.4.0](release-0.4.md) | A record of 0.4 |
 | [What the fixes of 0.4 cost in speed](cost-of-0.4.md) | In use |
+| [Checks that share the cores](quick-checks.md) | In use |
 
 The folder [reports](reports) has the summaries of runs that these entries cite.
 | [Beside Tor](beside-tor.md) | In use |
