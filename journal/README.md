@@ -151,7 +151,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Scanning a folder into an edition](folder-scans.md) | In use |
 | [Copies that follow a goal, path by path](copies.md) | In use |
 | [History](history.md) | Partly gone: [history by evidence](history-by-evidence.md) replaced its times, gaps, losses and expiry |
-| [What a history covers](history-coverage.md) | In use |
+| [What a history covers](history-coverage.md) | **Gone.** [History by evidence](history-by-evidence.md) replaced it |
 | [What passes between holders, and what it shows](leaks-between-holders.md) | In use |
 | [Bytes within a meeting](bytes-in-meetings.md) | In use |
 | [Large folders](large-folders.md) | In use |
@@ -183,7 +183,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [What the fixes of 0.6 cost the main job](price-of-0.6.md) | Measured |
 | [The audit on fresh seeds](fresh-seeds.md) | Measured |
 | [Consent to erase](consent-to-erase.md) | Partly gone: only the rule for a full disk remains |
-| [Lapses and remains](lapses-and-remains.md) | In use |
+| [Lapses and remains](lapses-and-remains.md) | Partly gone: [history by evidence](history-by-evidence.md) replaced its lapses |
 | [Turns at a folder's disk](disk-turns.md) | In use |
 | [One exchange for three HTTP hops](one-exchange.md) | Partly gone: holders no longer use it |
 | [The holder's side of the web](holders-web-side.md) | Partly gone: the refusal of uploads that quote a request |

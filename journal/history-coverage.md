@@ -1,5 +1,7 @@
 # What a history covers
 
+[History by evidence](history-by-evidence.md) has since replaced all of this.
+
 Four bugs made a restore give wrong files and succeed. In each, the history counted as complete unless some path of the code had noted a gap, and each path that forgot to was a wrong answer.
 
 Now `orders.json` stores the vector of changes for which the history has all its lines, and the time of the earliest version that the copy was still to get. It is written only after those lines and the record are on the disk. Whatever lies between it and the edition is worked out from the edition, by a pass or by a restore itself:
