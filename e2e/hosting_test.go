@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -156,12 +155,6 @@ func TestUnpublishEndsVisitsAndRetiresTheLink(t *testing.T) {
 	if other := w.run(owner, "publish", folders[1]); other == link {
 		t.Error("another folder of that name got the old link")
 	}
-}
-
-// readerField returns the name of the header in which a router tells its program the reader.
-func readerField(owner *localmesh.Router) string {
-	state, _ := os.ReadFile(filepath.Join(owner.Dir, "state.json")) // then there is none
-	return string(regexp.MustCompile(`\w{26}-Wick-Reader`).Find(state))
 }
 
 func TestAProgramLearnsWhoseLinkWasUsed(t *testing.T) {

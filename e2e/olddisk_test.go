@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -165,4 +167,10 @@ func TestAWitnessWhoseClockIsAheadMakesNoRekeyLose(t *testing.T) {
 		w.check(localmesh.Befriend(w.ctx, w.mesh[1], witness))
 		w.shows(heir, "status", "superseded")
 	})
+}
+
+// readerField returns the name of the header in which a router tells its program the reader.
+func readerField(owner *localmesh.Router) string {
+	state, _ := os.ReadFile(filepath.Join(owner.Dir, "state.json")) // then there is none
+	return string(regexp.MustCompile(`\w{26}-Wick-Reader`).Find(state))
 }
