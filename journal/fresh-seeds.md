@@ -83,3 +83,33 @@ Eighteen plans ran once each at f66920cf, on new seeds. They had four cores of a
 - Any failure in the 15 s after a follower's return to an old disk used to pass unseen. Only refusals do now, under that bug's name.
 - Any late or failed upload passed if the plan had thin links. It must now have reached its service in time, and still be under way when it is due.
 - `upgrade-followers` is back in CI, for releases that cannot talk. Two thirds of the mesh upgrade first, and part each kind of holder from the other. Its second run showed [another bug](bugs/restarted-follower-refuses-an-edit.md).
+
+## The eight failures again
+
+The seeds that had failed for an open or untraced cause were played once more, on a machine that was busy with other work. So `full` has still not run with cores to spare.
+Each breach that no open bug's rule covered was set beside its site's other requests of that time.
+
+| Plan and seed | Commit, cores and time waited | Result |
+| --- | --- | --- |
+| `full` 512274169, a new seed | 1a8d6743, 8, 25% | Passed, with 17,721 requests and 3 known breaches |
+| `crowds` 841551610 | 0.6.0, 4, 26% | **Failed**, with 128 of 2,963 late or refused |
+| `followers` 140031608 | 1a8d6743, 8, 15% | Passed. [Its bug](bugs/follower-refuses-page-as-first-returns.md) stays open |
+| `inboxes` 994643666, three times | 0.6.0, shared, starved | No rekey met the bug. They show that [witnesses are drawn evenly](bugs/slow-witnesses-fail-a-rekey.md) |
+| `rough` 726796811 | 1a8d6743, 8, 27% | Passed, with 10 known breaches |
+| `rough` 423931273 | 1a8d6743, 8, 29% | **Failed**, with 67 breaches beside 146 known ones |
+
+In `crowds`, each site is asked for nearly four times what its line carries, and shelves carry the rest. No request that was made in the first 35 s failed. Most failures followed a restart or a rekey of the site, when readers at times got under a tenth of what they asked for.
+Most refusals that can carry a reason said that something was overloaded. We infer that the shelves had to be filled again through [the one leg](bugs/crowd-exceeds-one-leg.md): the record does not show shelves.
+
+In `rough`, 49 requests failed after 27 to 52 s, and 47 of them never reached a program. All were for four sites. Three of those share a router with a site that has two routers, or are one, and such sites are among the few that get 30% of the load. At the fourth, pages took a median of over 70 s then. That is [a full leg](bugs/crowd-exceeds-one-leg.md).
+The other 18 breaches were of answers at the two sites with two routers, which were reset after 25 s of silence or more. That is [a slow second holder](bugs/slow-holder-finishes-no-answer.md). Both bugs have failing tests, and neither got an excuse in the audit.
+
+The two failures that were the audit's own had been fixed already. Two more of its faults showed since: [a stopping friend](bugs/audit-counts-a-stopping-friend-as-gone.md) and [an instant's link between two releases](bugs/audit-joins-two-releases-for-an-instant.md).
+
+### The upgrade from 0.6.0
+
+| Commit | `upgrade-first` | `upgrade-followers` |
+| --- | --- | --- |
+| 06fd7ace, beside a cold build on the same cores | **Failed**, starved | **Failed**, starved |
+| 66ef1bf8, twice | **Failed** both times: the audit took a link's longer form for another link | **Failed** both times. Once a lone follower did not serve for 50 s, which was not traced, and a page that names its author was refused for 7 s as the first holder returned. Once the audit joined two releases |
+| b5611733, with arbiters | Passed | Passed, with 127 known breaches, 116 of them put down to starvation |
