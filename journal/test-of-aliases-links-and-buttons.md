@@ -9,7 +9,7 @@ A model that wrote none of this code tried it on real routers, in Chromium 156 a
 | Visitors' routes and names | As root and not, twice, with the routes gone, with a read-only `/etc/hosts`, and undone | [A variable lifted the check](bugs/environment-lifts-the-visitors-check.md). The status was silent on [nameless visitors](bugs/roots-router-leaves-visitors-nameless.md) |
 | The reader's header | A forged field, a body that quotes it, `TRACE` | Nothing |
 | The home page's buttons, in Chromium | Up to 25 presses in each of six states: a friend up, none, the router stopped, the machine's memory emptied with and without a friend, and the keys on paper. Also a first friend who waited through two restarts | [Links were listed with no caution on an old disk](bugs/page-lists-a-revoked-link-without-a-word.md) |
-| Two feeds, a front page and a catalogue | 83 variants of encoding, line ends and markup | Nothing |
+| Two feeds, a front page and a catalogue | 83 variants of encoding, line ends and markup | No feed or page. A catalogue silently loses a line that has a terminal's colour codes around it, which was left |
 
 The program never heard the link, the pass or the ticket, and no field of an answer gave a script the link.
 
