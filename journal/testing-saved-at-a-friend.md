@@ -37,6 +37,12 @@ The leaks were in the other direction: what a router did next depended on a rece
 - The sealed copy has room for a site with the most readers that one can have, or for 87 sites with a folder each.
 - On a costly line, a second router joined in a second. After an absence with an edit, the first router called it in step after three minutes, and it called itself so within 20 s.
 
+## The audit
+
+The plans `followers` and `disks` had each failed once on a starved machine. On three cores, each passed once before these fixes and once after.
+Four of that run's five 503s were for a file that had been edited 5.6 s before its first holder was killed. The same reader got 53 other files of that site meanwhile, so the follower was not waiting for a page.
+It had probably heard of the edit and not yet copied it. The fifth was for a file of 3 MB that changed every few seconds, and was not traced.
+
 ## What tests left behind
 
 An hour of tests had left 16,887 memos in `/dev/shm`, since nothing removes that of a deleted directory before the machine's next start. Each step of the checks that has its own network now has its own `/dev/shm`. A plain `go test` still leaves its memos.
