@@ -1115,6 +1115,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rival-rekeys-both-lose](bugs/rival-rekeys-both-lose.md) | availability | 3 | open |
 | [room-is-counted-in-the-wrong-unit](bugs/room-is-counted-in-the-wrong-unit.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
+| [sandboxed-page-loses-its-parts](bugs/sandboxed-page-loses-its-parts.md) | availability | 3 | open |
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |
 | [second-edit-refuses-a-relayed-page](bugs/second-edit-refuses-a-relayed-page.md) | availability | 3 | fixed |
 | [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | availability | 3 | fixed |

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/web/message"
 )
 
@@ -69,4 +70,17 @@ func TestAnAliasIsTheSameForAllAndShowsOthersNoVisit(t *testing.T) {
 	if _, _, heard := ask(t, visited.address, "POST http://"+other+"/ HTTP/1.1\r\nHost: x\r\nOrigin: http://"+diarysAlias); strings.Contains(heard, "here-") || strings.Contains(heard, diary) {
 		t.Errorf("another site heard %s", heard)
 	}
+}
+
+// From a sandboxed page, a browser sends no origin and none of the site's usual cookies.
+func TestASandboxedPageCanSendItsProgramAForm(t *testing.T) {
+	g := gateTo(t, "", func(w http.ResponseWriter, r *http.Request) { asHolder(w, r) })
+	if status, _, _ := ask(t, g.address, "GET http://"+diary+"/ HTTP/1.1\r\nHost: x\r\nUpgrade-Insecure-Requests: 1"); status != http.StatusTemporaryRedirect {
+		t.Fatalf("the link gives %d", status)
+	}
+	var breach error
+	if status, _, _ := ask(t, g.address, "POST http://"+diarysAlias+"/ HTTP/1.1\r\nHost: x\r\nOrigin: null"); status != http.StatusOK {
+		breach = fmt.Errorf("the form gets %d", status)
+	}
+	knownbug.Expect(t, "sandboxed-page-loses-its-parts", breach)
 }
