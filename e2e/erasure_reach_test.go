@@ -369,3 +369,47 @@ func TestAConfirmationThatErasesNothingDoesNotSaySo(t *testing.T) {
 		(&office{world: w}).says(first, 0, "has lost.\n", "confirm", "essays")
 	})
 }
+
+// orderedLongAgo has an erasure of diary/a.txt that the second router, which is still off, has not had in its nine days.
+func orderedLongAgo(t testing.TB) (o *office, first, second *localmesh.Router) {
+	w, first, _ := newRing(t, 4)
+	w.ctx = t.Context() // the world's own would run out
+	o, second = &office{world: w}, w.mesh[1]
+	e := w.publishEssays(first)
+	e.put("diary/a.txt", "Too candid")
+	e.invite(first, second)
+	w.settled(first, second)
+	e.put("diary/a.txt", "Less so")
+	w.calm(first, second)
+	second.Kill()
+	time.Sleep(time.Minute)
+	o.says(first, 3, "repeats it", "history", "erase", "essays", "diary/a.txt")
+	w.passDays(history.ErasureDays+2, first, w.mesh[2], w.mesh[3])
+	return o, first, second
+}
+
+func TestACancellationStopsAnOldOrderThatIsYetToBeTakenOrFails(t *testing.T) {
+	long.Test(t)
+	for _, path := range []string{"diary/a.txt", "diary"} {
+		inVirtualTimeAs(t, path, func(t testing.TB) {
+			o, first, second := orderedLongAgo(t)
+			cancel := []string{"history", "erase", "essays", path, "--cancel"}
+			o.check(second.Start(o.ctx))
+			_, err := first.Wick(o.ctx, cancel...)
+			if time.Sleep(time.Minute); err != nil {
+				o.run(first, cancel...)
+			}
+			if waiting := o.status(second).Follows[0].ErasesAt; !waiting.IsZero() {
+				t.Error("it erases at", waiting)
+			}
+		})
+	}
+}
+
+func TestARetirementSaysThatAnOldOrderMayNotHaveBeenTaken(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		o, first, second := orderedLongAgo(t)
+		o.says(first, 3, "was not told that your erasures stand", "second-router", "remove", "essays", second.Name)
+	})
+}

@@ -42,7 +42,7 @@ No ID survives the loss of the computer, which is when a history matters most. S
 | The block's own Ed25519 key, as an age recipient | Chosen. Every claim has it, so there is nothing to store, send or forge. Like the inbox's, it is not post-quantum |
 
 A sealed version hides its name, so a follower cannot find it for an erasure. Tags that the follower could compute would let its thief test guesses. So the command opens the lines with the site's key, and names the files to erase.
-A version that an erasure waits for is not sealed.
+A version that an erasure in force waits for is not sealed. [An independent test](history-tested.md) followed.
 
 ## What the tests found
 

@@ -297,9 +297,10 @@ func (e *erasing) cancel(ctx context.Context, typed string) (err error) {
 	return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(slices.Compact(slices.Sorted(slices.Values(untold))), ", "))
 }
 
-// tokensToCancel also names the keepers that could not be asked.
+// tokensToCancel also names the keepers that could not be asked, or cannot yet tell.
 func (e *erasing) tokensToCancel(ctx context.Context) (tokens, untold []string) {
 	var all []history.Recollection
+	var unsure []string
 	for _, source := range e.sources {
 		some, err := history.Summaries(ctx, source)
 		if all = append(all, some...); err != nil {
@@ -321,13 +322,18 @@ func (e *erasing) tokensToCancel(ctx context.Context) (tokens, untold []string) 
 	if !e.own {
 		orders, _ := history.Orders(ctx, e.orderBook()) // without the router, every follower is named as absent
 		for _, o := range orders {
-			if isMeant(o) && (e.path == "" || o.IsFor(e.path)) && (len(e.Absent)+len(untold) > 0 || o.MayWait(time.Now())) {
+			lacking := slices.IndexFunc(all, func(r history.Recollection) bool { return r.Name != "" && r.Lacks(o) })
+			switch named := e.path == "" || o.IsFor(e.path); {
+			case !isMeant(o):
+			case named && (len(e.Absent)+len(untold) > 0 || lacking >= 0):
 				tokens = append(tokens, o.Token)
+			case lacking >= 0 && !slices.Contains(tokens, o.Token): // only a copy that has taken it can tell whether its path lies under this one
+				unsure = append(unsure, all[lacking].Name)
 			}
 		}
 	}
 	tokens = slices.Compact(slices.Sorted(slices.Values(tokens)))
-	return tokens[:min(len(tokens), history.MostOrders)], append(untold, e.Absent...)
+	return tokens[:min(len(tokens), history.MostOrders)], slices.Concat(untold, unsure, e.Absent)
 }
 
 // sayErasures passes over a bin that this router has from before it took the site over, since that has cancelled them.
@@ -369,14 +375,17 @@ func (c *claiming) upholdErasures(ctx context.Context, owner home.Owner, name st
 	if len(upheld) > 0 {
 		err = history.Amend(ctx, source, history.Amendment{Uphold: upheld})
 	}
-	if err == nil {
-		return func() { c.sayUpheld(b, all) }
-	}
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), control.AnswerWait)
 	defer cancel()
 	orders, _ := history.Orders(ctx, c.keeperAt(b.Address.Host(), "")) // without the router, the member gets the general warning
+	if err == nil && slices.ContainsFunc(all, func(r history.Recollection) bool { return slices.ContainsFunc(orders, r.Lacks) }) {
+		err = errors.New("it had yet to take them all")
+	}
+	if err == nil {
+		return func() { c.sayUpheld(b, all) }
+	}
 	return func() {
-		if len(upheld) == 0 && !slices.ContainsFunc(orders, func(o history.Order) bool { return o.MayWait(time.Now()) }) {
+		if len(upheld)+len(orders) == 0 {
 			c.sayf(erasuresStopped)
 			return
 		}

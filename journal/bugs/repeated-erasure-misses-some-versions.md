@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: exposure.
 
-A second router that was off during `wick history erase`, or whose disk is put back, keeps the sealed versions of that path, unless that is `/`. After a rekey no order is repeated at all. Run the command again when it is up.
+A second router that was off during `wick history erase`, or whose disk is put back, keeps the sealed versions of that path, unless that is `/`. After a rekey, or by a first router on an older disk, no order is repeated at all. Run the command again when it is up.
 
 **Found by.** The fix of [old-disk-forgets-an-erasure](old-disk-forgets-an-erasure.md), of which it is the rest.
 

@@ -85,10 +85,9 @@ func (o *Order) spare(path string, present iter.Seq[filelist.Entry]) {
 // IsFor reports whether the order was given for just this path.
 func (o Order) IsFor(path string) bool { return hmac.Equal(o.Hash, o.hash(path)) }
 
-// MayWait reports whether a follower that took the order at once may have yet to carry it out.
-func (o Order) MayWait(now time.Time) bool {
-	given, _ := time.Parse(time.DateOnly, o.Day) // without it, the order is old
-	return now.Sub(given) < (ErasureDays+1)*day
+// Lacks reports whether an order is for the copy, which has yet to take it. It needs a result of Summaries.
+func (s Summary) Lacks(o Order) bool {
+	return s.Spans.Has(o.Folders) && !slices.Contains(s.Settled, o.Token) && !slices.ContainsFunc(s.Erasures, func(e Erasure) bool { return e.Token == o.Token })
 }
 
 // Uphold returns the signature with which an order outlasts the retirement of its follower. A thief of the first holder's disk lacks that key.
@@ -243,9 +242,13 @@ func (b *bin) consider(ctx context.Context, s Standing) error {
 	known := b.read()
 	var idle []string
 	for _, o := range orders {
-		if known.find(o.Token) >= 0 || slices.Contains(known.Settled, o.Token) || !known.Spans.Has(o.Folders) || s.Cancelled(o.Token) {
+		switch {
+		case known.find(o.Token) >= 0 || slices.Contains(known.Settled, o.Token) || !known.Spans.Has(o.Folders):
 			continue
-		} else if b.runs() && !known.Seen.Covers(o.Seen...) {
+		case s.Cancelled(o.Token):
+			idle = append(idle, o.Token)
+			continue
+		case b.runs() && !known.Seen.Covers(o.Seen...):
 			return nil
 		}
 		now, all, err := b.versions(ctx, b.copy())

@@ -69,6 +69,8 @@ type Summary struct {
 	Spans     Spans     `json:"spans,omitempty"`
 	Erased    Stretch   `json:"erased,omitzero"`
 	Erasures  []Erasure `json:"erasures,omitempty"`
+	// Settled are the tokens of the orders that it is done with. Only a question for no versions gets them.
+	Settled []string `json:"settled,omitempty"`
 	// Sealed counts the sealed versions that the question may concern.
 	Sealed int `json:"sealed,omitempty"`
 	// Gone counts further ones, which have been deleted without an order.
@@ -234,6 +236,9 @@ func (b *bin) write(ctx context.Context, w io.Writer, q question, standing Stand
 	summary := Summary{Published: b.runs(), Spans: now.Spans, Erased: now.Erased, Erasures: standing.inForce(now.Erasures), Sealed: len(sealed), Gone: now.countGone(since, sealed)}
 	for i := range summary.Erasures {
 		summary.Erasures[i].Sealed = nil
+	}
+	if q.None {
+		summary.Settled = now.Settled
 	}
 	if own {
 		summary.Place = []byte(b.folder)
