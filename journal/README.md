@@ -318,6 +318,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unreadable-subfolder-is-deleted](bugs/unreadable-subfolder-is-deleted.md) | lost data | 1 | fixed |
 | [backup-from-old-disk-drops-nicknames](bugs/backup-from-old-disk-drops-nicknames.md) | lost data | 2 | fixed |
 | [busy-cookie-stops-saving-bookmarks](bugs/busy-cookie-stops-saving-bookmarks.md) | lost data | 2 | fixed |
+| [cancel-misses-an-order-that-is-yet-to-be-taken](bugs/cancel-misses-an-order-that-is-yet-to-be-taken.md) | lost data | 2 | fixed |
 | [closed-program-takes-upload](bugs/closed-program-takes-upload.md) | lost data | 2 | fixed |
 | [confirm-drops-a-disk-never-named](bugs/confirm-drops-a-disk-never-named.md) | lost data | 2 | fixed |
 | [connect-loses-second-request](bugs/connect-loses-second-request.md) | lost data | 2 | fixed |
