@@ -113,3 +113,4 @@ The two failures that were the audit's own had been fixed already. Two more of i
 | 06fd7ace, beside a cold build on the same cores | **Failed**, starved | **Failed**, starved |
 | 66ef1bf8, twice | **Failed** both times: the audit took a link's longer form for another link | **Failed** both times. Once a lone follower did not serve for 50 s, which was not traced, and a page that names its author was refused for 7 s as the first holder returned. Once the audit joined two releases |
 | b5611733, with arbiters | Passed | Passed, with 127 known breaches, 116 of them put down to starvation |
+| f5e3c4bf | Passed | Passed, with no breach |

@@ -10,8 +10,9 @@ The whole suite needs 2,700 core-seconds, so no order fits it into five minutes 
 | --- | --- | --- |
 | The 536 tests of over a second | 661 | 556, on cores that others used too |
 | And 197 of over a third of a second | 456 | 257, on a busy machine |
+| And 71 that were added or missed | 404 | **218**, on a busy machine |
 
-Each row is one run without root and with an empty build cache. Building, vetting and linking alone took 360 core-seconds in a third run. We had guessed that the first row would do, from 237 s with a warm cache.
+Each row is one run without root and with an empty build cache. The first two each had one failing test, which was then fixed. Building, vetting and linking alone took 360 core-seconds in another run. We had guessed that the first row would do, from 237 s with a warm cache.
 
 `-short` had already meant something: the race detector, the 32-bit build and the quick check used it to leave out the heaviest tests. Reusing it would have taken 500 tests from the race detector. So those three have the switch `WICK_SKIP_HEAVY`, which leaves out what `-short` used to.
 
@@ -23,7 +24,7 @@ A *lane* is a list of steps that run in turn on a range of cores.
 | --- | --- | --- |
 | 2 | The README's command, and the Debian package | |
 | 12 | The tests that have deadlines, 32 bits, and the emulated boards | |
-| 18 | The race detector, fuzzing and simulations, and at a lower priority linters and builds | |
+| 18 | The race detector and fuzzing, and at a lower priority simulations, linters and builds | |
 | Those 30, at a lower priority | Seeded tests | |
 | 8 | | The real mesh |
 | 24 | | The audit, four plans at a time |
@@ -31,6 +32,18 @@ A *lane* is a list of steps that run in turn on a range of cores.
 Real routers and browsers share their cores only with the seeded tests, which had always run beside them.
 Each package's tests have a network of their own. In a shared one, the routes that one package's routers added failed another's tests.
 The real mesh and the audit come last, with nothing beside them.
+
+Single runs of the steps on a busy machine took these core-seconds. With about 4,700 guessed for the seeded tests and the race detector's whole routers, the first half has 13,000, or seven minutes of 32 full cores. The real mesh takes seven more.
+
+| Step | Core-seconds |
+| --- | --- |
+| `test-timed` | 1,997 |
+| `race-parts` | 1,950 |
+| `sim-steady` and `sim-islands` | 877 and 323 |
+| `fuzz` | 910 |
+| `32bit` | 627 |
+| `readme` | 404 |
+| `cross`, `arm`, `programs`, `lint` and `package` | 348, 301, 232, 157 and 143 |
 
 ## Options that lost
 
