@@ -63,6 +63,9 @@ func TestAnOldDiskPrintsNoRevokedMainLink(t *testing.T) {
 		if out, err := owner.Wick(w.ctx, "publish", e.folder); err == nil || strings.Contains(out, e.main) {
 			t.Errorf("a stopped router prints %q, and ends with %v", out, err)
 		}
+		if out, err := owner.Wick(w.ctx, "invite", "ben", "--at", "127.0.0.1:9", "--link", "essays"); err == nil || !strings.Contains(err.Error(), "has been revoked") {
+			t.Errorf("an invitation with that link is %q, %v", out, err)
+		}
 		started := w.startAfter(owner, 300*time.Millisecond)
 		if link := w.run(owner, "claim", "essays"); link != next {
 			t.Errorf("a router that catches up meanwhile prints %s, and the revoked link is %s", link, e.main)

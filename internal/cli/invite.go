@@ -59,9 +59,10 @@ func inviteCommand(a *app) *cobra.Command {
 		var again bool
 		expires := time.Now().AddDate(0, 0, days)
 		_, silent := a.status(cmd.Context())
+		mesh := a.news(cmd.Context())
 		if err := a.change(cmd.Context(), func(s *home.State) (err error) {
 			again = s.Invitation(name) != nil
-			if text, err = invite(s, name, card.Welcome{Card: own, Expires: expires}, links); err == nil {
+			if text, err = invite(s, mesh, name, card.Welcome{Card: own, Expires: expires}, links); err == nil {
 				s.Invitation(name).Unseen = len(s.Friends) == 0 && errors.Is(silent, control.ErrNotRunning)
 			}
 			return err
@@ -84,13 +85,19 @@ func inviteCommand(a *app) *cobra.Command {
 }
 
 // invite completes an invitation with its secret and the pasted links.
-func invite(s *home.State, name string, welcome card.Welcome, links []string) (string, error) {
+func invite(s *home.State, mesh home.Mesh, name string, welcome card.Welcome, links []string) (string, error) {
 	for _, typed := range links {
 		host, err := resolve(s, typed)
 		if err != nil {
 			return "", err
 		}
 		link, err := claim.ParseLink(host)
+		// A router without friends can never ask whether its own site's link has been revoked.
+		if b := s.BlockAt(link.Block); err == nil && b != nil && !b.Public() && link.Host() == b.Host() && len(s.Friends) > 0 {
+			if host, err = s.MainLink(b, mesh); err == nil {
+				link, err = claim.ParseLink(host)
+			}
+		}
 		if err != nil {
 			return "", err
 		}

@@ -10,6 +10,6 @@ On an old disk, `wick publish`, `wick claim` and `wick inbox` printed a site's m
 
 **Fix.** They look again after the wait. If the link is not new and the state is still in doubt, they print none and exit with 3.
 
-**Elsewhere.** `wick status`, `wick site list` and `wick link list` show what the disk has, and `wick invite --link SITE` takes the main link from there too. A first member on another system than Linux is always in doubt, and needs those.
+**Elsewhere.** `wick status`, `wick site list` and `wick link list` show what the disk has. A first member on another system than Linux is always in doubt, and needs those. `wick invite --link SITE` had the same fault, and now fails too, unless the router has no friend to ask.
 
 **Test.** `e2e.TestAnOldDiskPrintsNoRevokedMainLink` fails without the fix, in both ways.
