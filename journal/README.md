@@ -164,6 +164,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A router that has not caught up commits to nothing](unchecked-routers.md) | In use |
 | [Testing sealed copies with receipts](testing-saved-at-a-friend.md) | A record of 0.7 |
 | [History by evidence](history-by-evidence.md) | In use |
+| [An independent test of histories](history-tested.md) | A record of 0.7 |
 
 ## Publishing and reading
 
