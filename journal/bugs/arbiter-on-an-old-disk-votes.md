@@ -9,8 +9,11 @@ A second router that is alone serves a version older than readers have had, if e
 **How it showed.** Three real routers were friends. While the second router was off, an edit was published and read. The first router then went off, and the third came back on a disk from before the edit. The second router returned and served the earlier page, with release 0.6.0 too. With the third's own disk it did not.
 
 **Cause.** An arbiter counts by its route alone. One whose disk was put back has the same door, and no longer has the signpost. Any running router that still has it passes it on.
+A router that has lost only `claims.db` does the same.
 
-**Tried and failed.** Nothing was built. To keep the door shut until all friends are heard proves nothing, since they may have lacked the signpost too, and one that has left would shut it for good.
-A router that notices an old disk could draw a new door, which no list has. Every site that uses it as a guard would then draw another, and what that shows was not measured. A snapshot that nobody notices would remain.
+**Tried and failed.** A router that noticed an old disk was made to [draw a new door](../doors-of-old-disks.md), which no list has. That mended the test below. It was not kept, since the new door showed every member which door a site's first router had, in 5 of 5 runs.
+To keep the door shut until all friends are heard proves nothing, since they may have lacked the signpost too, and one that has left would shut it for good.
+
+**Why this is no limit.** A design without the wrong answer exists, at the price of that exposure. Only a snapshot that nobody notices is beyond every design.
 
 **Test.** `e2e.TestAnArbiterOnAnOldDiskLetsNoFollowerServe`, which is expected to fail.

@@ -13,4 +13,5 @@ After any restart, a second router left its own door out of its arbiters for up 
 **Fix.** `hiding.state` has the time of the last round, and the own door starts anew only if that is over half an hour ago. A monotonic clock would not do, since it stands still while a laptop sleeps.
 A longer absence still shows in the list, as it does in the routes of every router that was on.
 
-**Test.** `node.TestARouterCountsItsOwnDoorAsOthersDo`.
+**Test.** `node.TestARouterCountsItsOwnDoorAsOthersDo`. It replaced a test that required this bug, and another model checked it. It fails if the own door never starts anew, or does so after 11 or 40 minutes.
+It has no absence of 10 to 30 minutes, and there the rule errs the other way. After 12, 20 and 26 minutes, another router had dropped the door from its list, and the door's own router had not.
