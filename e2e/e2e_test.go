@@ -74,11 +74,14 @@ type world struct {
 const tunnelDelay = 5 * time.Millisecond
 
 // A bubble is a test whose worlds are in memory.
-type bubble struct{ *testing.T }
+type bubble struct {
+	*testing.T
+	farther time.Duration // added to tunnelDelay
+}
 
 // inVirtualTime runs a test whose routers and commands are goroutines. It must open sockets only by way of its world.
 func inVirtualTime(t *testing.T, test func(t testing.TB)) {
-	memnet.InVirtualTime(t, func(t *testing.T) { test(bubble{t}) })
+	memnet.InVirtualTime(t, func(t *testing.T) { test(bubble{T: t}) })
 }
 
 // inMemory returns the insides of a running router in virtual time.
@@ -87,7 +90,7 @@ func inMemory(r *localmesh.Router) *memhost.Process { return r.Process.(*memhost
 func hostFor(t testing.TB) localmesh.Host {
 	switch test := t.(type) {
 	case bubble:
-		host := memhost.New(tunnelDelay)
+		host := memhost.New(tunnelDelay + test.farther)
 		t.Cleanup(host.Close)
 		return host
 	case *testing.T:

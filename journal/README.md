@@ -926,6 +926,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [crowds-plan-fails](bugs/crowds-plan-fails.md) | availability | 2 | open |
 | [download-waits-behind-copy](bugs/download-waits-behind-copy.md) | availability | 2 | fixed |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |
+| [fast-start-fills-a-slow-line](bugs/fast-start-fills-a-slow-line.md) | availability | 2 | fixed |
 | [floor-takes-newest-folder-for-old](bugs/floor-takes-newest-folder-for-old.md) | availability | 2 | fixed |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | availability | 2 | fixed |
 | [follower-with-only-a-list-takes-the-readers](bugs/follower-with-only-a-list-takes-the-readers.md) | availability | 2 | fixed |

@@ -24,7 +24,7 @@ Only the last was built. The figures of the others are worked out, and count pag
 
 - **Receipts.** A page that has left is not saved. The friend now syncs each one and says so, or says that it could not, so a command beside a full disk ends at once.
 - **A keeper apart from the sender.** A receipt that waited behind the router's work on its own state would show that work. For the same reason a page is made up to 200 ms before it is due.
-- **A fast start.** Members add most just after they join or start, and whatever they added offline waits then. The friend knows of that moment anyway. So gaps start at 200 to 400 ms and grow by a hundredth each.
+- **A fast start.** Members add most just after they join or start, and whatever they added offline waits then. The friend knows of that moment anyway. So gaps start at 200 to 400 ms and grow by a hundredth each. A [slow line](bugs/fast-start-fills-a-slow-line.md) gets fewer.
 - **A new friend's own entry.** That friend may be the first to get it, and an old disk would never ask there. So it counts only at another friend, if one is up.
 - **All decisions, and not the command's own.** A repeated command changes nothing, and must not pass for saved because of that.
 

@@ -13,9 +13,14 @@ const (
 	easing    = 100
 	// thriftyGap is the least time between two pages in a tunnel that saves traffic.
 	thriftyGap = 5 * time.Minute
+	// tripsInGap is how many of its round trips a tunnel rests between two pages of the fast start.
+	tripsInGap = 8
 	// A page is made up to longestLead before it is due, since the time that this takes shows what the member has and does.
 	longestLead = 200 * time.Millisecond
 )
+
+// leastGapAt keeps the fast start from filling a slow line, whose round trip grows as it fills. It never holds up the steady pace.
+func leastGapAt(trip time.Duration) time.Duration { return min(tripsInGap*trip, steadyGap) }
 
 // A pace says when the next page is due. It depends on nothing but chance, and the time since the router came to have a friend.
 type pace struct {

@@ -81,9 +81,10 @@ type link struct {
 	friend   sealed.Peer
 	asked    bool
 	leaving  bool
-	custody  home.Key  // see home.Friend
-	thrifty  bool      // as up has last found it
-	sentAt   time.Time // of our last page, or else when the sequence began
+	custody  home.Key      // see home.Friend
+	thrifty  bool          // as up has last found it
+	trip     time.Duration // likewise
+	sentAt   time.Time     // of our last page, or else when the sequence began
 }
 
 // New returns an exchange that does nothing until Run.
@@ -300,7 +301,7 @@ func (e *Exchange) up() (links []*link) {
 		for i := range e.links {
 			if l := e.links[(e.turn+i)%len(e.links)]; l != nil && !l.leaving {
 				if info := n.Link(l.sequence.Friend); info.Up {
-					l.thrifty, links = info.Thrifty, append(links, l)
+					l.thrifty, l.trip, links = info.Thrifty, info.RTT, append(links, l)
 				}
 			}
 		}
@@ -313,7 +314,11 @@ func (e *Exchange) tick() {
 	e.failed = false
 	for _, l := range e.up() {
 		if l.asked && e.copies.Ready(l.friend) && (!l.thrifty || e.pace.due.Sub(l.sentAt) >= thriftyGap) {
-			e.turn, l.sentAt = int(l.sequence.Friend)+1, e.pace.due
+			e.turn = int(l.sequence.Friend) + 1
+			if e.pace.due.Sub(l.sentAt) < leastGapAt(l.trip) {
+				return // no other friend gets this turn, which would tell it of this line's load
+			}
+			l.sentAt = e.pace.due
 			page := e.pageFor(l)
 			time.Sleep(time.Until(e.pace.due))
 			e.router.send(l.sequence, page)
