@@ -115,6 +115,7 @@ func TestAFolderOnANewPortHasNoOtherFoldersHistory(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, essays, drafts, settle := twoFolders(t)
 		then, another := w.calm(first, w.mesh[1]), t.TempDir()
+		time.Sleep(5 * time.Second) // a follower dates the end of a folder only by the last word before it
 		w.run(first, "unpublish", essays)
 		w.run(first, "unpublish", drafts)
 		w.run(first, "serve", "essays", "8080", drafts)

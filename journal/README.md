@@ -1177,6 +1177,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-once-only-paused-a-port](bugs/old-disk-once-only-paused-a-port.md) | checks | 3 | fixed |
 | [one-seed-gives-two-results](bugs/one-seed-gives-two-results.md) | checks | 3 | not shown |
 | [outage-figure-was-redated](bugs/outage-figure-was-redated.md) | checks | 3 | fixed |
+| [test-restores-too-near-a-folders-end](bugs/test-restores-too-near-a-folders-end.md) | checks | 3 | fixed |
 | [tests-pass-by-skipping](bugs/tests-pass-by-skipping.md) | checks | 3 | open |
 | [three-lucky-pairs-fail-a-leak-test](bugs/three-lucky-pairs-fail-a-leak-test.md) | checks | 3 | fixed |
 
