@@ -111,12 +111,6 @@ func (c *Census) count(forgotten int) {
 	c.changed()
 }
 
-// Forget drops a door that will never return.
-func (c *Census) Forget(door claim.Address) {
-	c.Known = slices.DeleteFunc(c.Known, func(k Known) bool { return k.Door == door })
-	c.counted, c.absent = 0, nil
-}
-
 // Routed returns how many doors had a route at the last Review. Anyone can raise that.
 func (c *Census) Routed() int { return c.doors }
 

@@ -20,7 +20,7 @@ func secretOf(secret [32]byte, number uint32) [32]byte {
 }
 
 // Derive returns a door of the router with this secret. Its number is 0, unless
-// it first opened during a flood of doors, or has been renewed.
+// it first opened during a flood of doors.
 func Derive(n claim.Network, secret [32]byte, number uint32) (claim.Origin, claim.ServingKey) {
 	return claim.NewDoor(n, secretOf(secret, number))
 }
@@ -56,39 +56,24 @@ func (d *Door) outbid() {
 // payPrice looks for an address that other routers have room for, and moves a
 // new door there. One that a block of ours already names stays where it is.
 func (d *Door) payPrice() {
-	price := d.Dialer.Table.Price()
+	table, now := d.Dialer.Table, d.loop.Now()
+	price := table.Price()
 	if d.needed || route.Work(d.Address()) >= price {
 		d.unpaid = false
 		return
 	}
 	for range triesAtOnce {
 		number := d.rand.Uint32()
-		if route.Work(claim.DoorAddress(d.Network, secretOf(d.Secret, number))) >= price && d.move(number) {
-			d.unpaid = false
+		address := claim.DoorAddress(d.Network, secretOf(d.Secret, number))
+		if route.Work(address) < price {
+			continue
+		}
+		origin, serving := Derive(d.Network, d.Secret, number)
+		if key, err := channel.NewKey(&origin.Claim, serving); err == nil {
+			table.Withdraw(now, d.Address())
+			d.origin, d.key, d.Number, d.open, d.unpaid = origin, key, number, false, false
+			d.Dialer.Self, d.Dialer.SelfClaim = address, origin.Claim
 			return // Review opens it, and has its number stored
 		}
 	}
-}
-
-// Renew gives up the door's address for good. The next one opens as a new router's would.
-func (d *Door) Renew() {
-	for moved := false; !moved; {
-		moved = d.move(d.rand.Uint32())
-	}
-	d.WasOpen, d.unpaid = false, true
-}
-
-// move closes the door and gives it another number, if that makes a key.
-func (d *Door) move(number uint32) bool {
-	origin, serving := Derive(d.Network, d.Secret, number)
-	key, err := channel.NewKey(&origin.Claim, serving)
-	if err != nil {
-		return false
-	}
-	if d.open {
-		d.Dialer.Table.Withdraw(d.loop.Now(), d.Address())
-	}
-	d.origin, d.key, d.Number, d.open = origin, key, number, false
-	d.Dialer.Self, d.Dialer.SelfClaim = origin.Claim.Address(d.Network), origin.Claim
-	return true
 }
