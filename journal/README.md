@@ -165,6 +165,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Testing sealed copies with receipts](testing-saved-at-a-friend.md) | A record of 0.7 |
 | [History by evidence](history-by-evidence.md) | In use |
 | [An independent test of histories](history-tested.md) | A record of 0.7 |
+| [A new door for an old disk](doors-of-old-disks.md) | **Gone.** It marked the owner's door |
 
 ## Publishing and reading
 

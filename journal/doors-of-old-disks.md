@@ -21,7 +21,7 @@ A follower must get other packets from an arbiter that was put back than from on
 
 ## What was built
 
-It took 66 new lines and removed 13, in two commits that are not on the main branch: "node: draw a new door when records may have been lost" and "census: forget a door that its own router has given up".
+It took 66 new lines and removed 13, in the commit "node: draw a new door on an old disk". The next commit removes it.
 The door took a random number, as it does in a flood of doors, and then opened as a new router's. That happened at a start on a known copy, at a start without `claims.db`, and when a friend's sealed page showed a snapshot.
 
 The bug's test then passed in 3 of 3 runs, with a copied directory and with a lost `claims.db`. Both had failed without the new door. Once the holders had met again, the follower served alone as before.

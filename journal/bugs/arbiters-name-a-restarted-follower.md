@@ -10,8 +10,10 @@ After any restart, a second router left its own door out of its arbiters for up 
 
 **Cause.** A router always has its own door's route, so it set that door's count to 0 whenever it was offline, even for a second. Others look only every ten minutes.
 
-**Fix.** `hiding.state` has the time of the last round, and the own door starts anew only if that is over half an hour ago. A monotonic clock would not do, since it stands still while a laptop sleeps.
+**Fix.** `hiding.state` has the time at which the present round began, and the own door starts anew only if that is over 11 minutes ago. A monotonic clock would not do, since it stands still while a laptop sleeps.
 A longer absence still shows in the list, as it does in the routes of every router that was on.
 
-**Test.** `node.TestARouterCountsItsOwnDoorAsOthersDo`. It replaced a test that required this bug, and another model checked it. It fails if the own door never starts anew, or does so after 11 or 40 minutes.
-It has no absence of 10 to 30 minutes, and there the rule errs the other way. After 12, 20 and 26 minutes, another router had dropped the door from its list, and the door's own router had not.
+**Test.** `node.TestARouterCountsItsOwnDoorAsOthersDo`. It replaced a test that required this bug, and another model checked it.
+
+**Tried and failed.** The first fix waited for half an hour, since a restart begins a round anew. After 12, 20 and 26 minutes away, other routers had then dropped the door and its own router had not.
+A start now counts as a round's beginning, and `node.TestARouterMissesItsOwnDoorWheneverOthersSurelyDo` has those three. An absence of under ten minutes is missed by chance, by each router apart.

@@ -16,8 +16,8 @@ const (
 	leastArbiters = 3
 	// MaxArbiters bounds a list of them.
 	MaxArbiters = 15
-	// missedAfter is more than lies between two rounds of a router that restarts, which begins its round anew.
-	missedAfter = 3 * round
+	// missedAfter is a little more than a round takes on a router that stays on.
+	missedAfter = round + time.Minute
 )
 
 // Arbiters returns an odd number of reachable doors, by address: those that have lasted at least half as long as the second
@@ -91,8 +91,11 @@ func (c *Census) countLasting() {
 // NoteTime takes the wall clock before each Review. A router has its own door's route in every round that it counts, so it
 // misses that door by the clock, when others would. A list of arbiters that treated it otherwise would name it.
 func (c *Census) NoteTime(unix int64, own claim.Address) {
-	c.unix = unix
 	if i, found := c.find(own); found && max(unix-c.CountedAt, c.CountedAt-unix) > int64(missedAfter/time.Second) {
 		c.Known[i].Lasted = 0
 	}
+	if c.unix == 0 { // a start begins the round anew
+		c.CountedAt = unix
+	}
+	c.unix = unix
 }

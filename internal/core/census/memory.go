@@ -34,7 +34,7 @@ type Memory struct {
 	Known  []Known // by address
 	// Expected is how many doors the mesh had under a release that remembered none, until most of that many are known.
 	Expected int
-	// CountedAt is the Unix time at which the last round ended.
+	// CountedAt is the Unix time at which the present round began.
 	CountedAt int64
 }
 
