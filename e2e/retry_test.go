@@ -104,7 +104,11 @@ type viewer struct {
 }
 
 func (w *world) view(reader *localmesh.Router, host string) *viewer {
-	conn := w.dial(w.forward(reader, host, "80"))
+	return w.viewAt(w.forward(reader, host, "80"))
+}
+
+func (w *world) viewAt(address string) *viewer {
+	conn := w.dial(address)
 	return &viewer{w, conn, bufio.NewReader(conn)}
 }
 
@@ -623,9 +627,18 @@ func (l *library) downloadFrom(holder *localmesh.Router) (*viewer, func() ([]byt
 		counters := l.status(holder).Counters
 		return int(counters.SentBytes) - int(counters.ReceivedBytes)
 	}
-	for {
+	// Each try needs a forward of its own, to be a new visit. Commands that run side by side share their wait for a friend.
+	var forwards [12]string
+	for try := 0; ; try++ {
+		if try%len(forwards) == 0 {
+			var adding sync.WaitGroup
+			for i := range forwards {
+				adding.Go(func() { forwards[i] = l.forward(l.reader, l.main, "80") })
+			}
+			adding.Wait()
+		}
 		before := surplus()
-		v := l.view(l.reader, l.main)
+		v := l.viewAt(forwards[try%len(forwards)])
 		v.ask("/film.bin")
 		if rest := v.begin(start); surplus() > before+start/2 {
 			return v, rest
