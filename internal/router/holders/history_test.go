@@ -51,10 +51,11 @@ func TestAFirstHolderVouchesForNothingBeforeItHasHeardItsFriends(t *testing.T) {
 		first.put("later")
 		first.slowFriends.Store(true)
 		first.start()
-		second.serves("later")
+		time.Sleep(longestLag - 2*time.Second) // after longestLag it waits for them no more
 		unheard := time.Now()
 		time.Sleep(time.Second)
 		first.slowFriends.Store(false)
+		second.serves("later")
 		time.Sleep(10 * time.Second)
 		if second.isSureOf(unheard) || !second.isSureOf(time.Now()) {
 			t.Error("the follower is sure too soon, or never")
