@@ -54,8 +54,10 @@ func TestAFirstHolderVouchesForNothingBeforeItHasHeardItsFriends(t *testing.T) {
 		time.Sleep(longestLag - 2*time.Second) // after longestLag it waits for them no more
 		unheard := time.Now()
 		time.Sleep(time.Second)
+		if shown := second.shows("a.txt"); shown != "later" {
+			t.Errorf("meanwhile the follower shows %q", shown)
+		}
 		first.slowFriends.Store(false)
-		second.serves("later")
 		time.Sleep(10 * time.Second)
 		if second.isSureOf(unheard) || !second.isSureOf(time.Now()) {
 			t.Error("the follower is sure too soon, or never")
