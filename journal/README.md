@@ -990,6 +990,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retirement-changes-tags](bugs/retirement-changes-tags.md) | availability | 2 | fixed |
 | [retirement-resets-a-new-request](bugs/retirement-resets-a-new-request.md) | availability | 2 | fixed |
 | [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | fixed |
+| [return-plan-answers-late](bugs/return-plan-answers-late.md) | availability | 2 | not shown |
 | [returning-follower-takes-the-site-down](bugs/returning-follower-takes-the-site-down.md) | availability | 2 | fixed |
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | fixed |
 | [second-outage-resets-an-answer](bugs/second-outage-resets-an-answer.md) | availability | 2 | open |
@@ -1072,6 +1073,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
 | [idle-data](bugs/idle-data.md) | availability | 3 | fixed |
+| [kept-connections-silent-for-54s](bugs/kept-connections-silent-for-54s.md) | availability | 3 | not shown |
 | [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | availability | 3 | fixed |
 | [late-holder-finishes-no-answer](bugs/late-holder-finishes-no-answer.md) | availability | 3 | open |
 | [leap-shuts-out-follower-in-step](bugs/leap-shuts-out-follower-in-step.md) | availability | 3 | fixed |
@@ -1171,6 +1173,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [audit-joins-two-releases-for-an-instant](bugs/audit-joins-two-releases-for-an-instant.md) | checks | 3 | fixed |
 | [audit-misses-a-nearly-full-disk](bugs/audit-misses-a-nearly-full-disk.md) | checks | 3 | fixed |
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | checks | 3 | not shown |
+| [forwards-use-up-a-tests-time](bugs/forwards-use-up-a-tests-time.md) | checks | 3 | fixed |
 | [full-size-results-are-old](bugs/full-size-results-are-old.md) | checks | 3 | fixed |
 | [lab-calls-a-missing-claim-a-wrong-one](bugs/lab-calls-a-missing-claim-a-wrong-one.md) | checks | 3 | fixed |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | checks | 3 | open |
@@ -1179,6 +1182,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-once-only-paused-a-port](bugs/old-disk-once-only-paused-a-port.md) | checks | 3 | fixed |
 | [one-seed-gives-two-results](bugs/one-seed-gives-two-results.md) | checks | 3 | not shown |
 | [outage-figure-was-redated](bugs/outage-figure-was-redated.md) | checks | 3 | fixed |
+| [test-judges-the-moment-of-vouching](bugs/test-judges-the-moment-of-vouching.md) | checks | 3 | fixed |
 | [test-restores-too-near-a-folders-end](bugs/test-restores-too-near-a-folders-end.md) | checks | 3 | fixed |
 | [tests-pass-by-skipping](bugs/tests-pass-by-skipping.md) | checks | 3 | open |
 | [three-lucky-pairs-fail-a-leak-test](bugs/three-lucky-pairs-fail-a-leak-test.md) | checks | 3 | fixed |

@@ -57,3 +57,12 @@ Single runs of the steps on a busy machine took these core-seconds. With about 4
 
 Both scripts ran with a stand-in for `go` that noted each package, flag, simulation and plan. All 364 calls of the old one were among the 369 of the new, but for the path of the earlier release. The five more are downloads, builds and a second report of skips.
 `internal.TestCIRunsTheSameStepsOnLargeAndSmallMachines` keeps every step in both schedules.
+
+## Whole runs
+
+| Run | First half | All | Result |
+| --- | --- | --- | --- |
+| Beside other work for five minutes | 704 s | 1,150 s | [One test ran out of time](bugs/forwards-use-up-a-tests-time.md), and another timed out under the race detector |
+| Quiet, with the race detector's whole routers after its parts and the fuzzing | 643 s | **1,072 s** | [One page of the audit was late](bugs/return-plan-answers-late.md) |
+
+That misses the 15 minutes. The first half took 13,500 core-seconds, and its last 130 s used only the race detector's 18 cores. To give that step the idle cores has not been tried.

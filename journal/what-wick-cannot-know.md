@@ -14,7 +14,7 @@ Here a model that had written neither the arguments nor the code tried that for 
 | --- | --- |
 | Leases, renewed by a key that is kept apart from the router | Whatever renews while the owner is away is online, and can be seized with the router. A split that outlasts the lease stops the honest site too, and one that does not is still served by the thief |
 | A rekey counts only once most of the old claim's heralds know it | The thief has the serving key, and names new heralds on its own side |
-| Arbiters named in the claim, which a reader must reach | It works, and it is the only attempt that does. But the smaller side of every split then reads nothing, and neither does a mesh whose arbiters sleep. The brief's third promise forbids that |
+| Arbiters named in the claim, which a reader must reach | It works, and it is the only attempt that does. But the smaller side of every split then reads nothing, and neither does a mesh whose arbiters sleep. The third main promise forbids that |
 
 So the first and third promises cannot both hold through a split. **wick now claims** that traffic goes by the best claim that has reached the reader's router, and `wick rekey` says that a router which is cut off can still reach the old holders.
 

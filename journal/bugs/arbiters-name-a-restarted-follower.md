@@ -17,3 +17,4 @@ A longer absence still shows in the list, as it does in the routes of every rout
 
 **Tried and failed.** The first fix waited for half an hour, since a restart begins a round anew. After 12, 20 and 26 minutes away, other routers had then dropped the door and its own router had not.
 A start now counts as a round's beginning, and `node.TestARouterMissesItsOwnDoorWheneverOthersSurelyDo` has those three. An absence of under ten minutes is missed by chance, by each router apart.
+By reading, a router that is off for some minutes and then starts without a network can still keep its door for up to 11 minutes more.

@@ -19,3 +19,5 @@ A request that the site's program has already had cannot be refused, and took up
 But 129 of 400 pages were then whole within 30 s, against 146, and the test that some pages stay quick in an overload failed.
 
 **Test.** `node.TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks`, in virtual time, which is expected to fail.
+
+**A later sight.** [With shared uplinks](../members-homes.md), a fetch among 9,000 simulated routers got no byte for 35 s after one failure, although routes were repaired in 2 s. That may be this bug, and was not traced.

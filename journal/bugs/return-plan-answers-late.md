@@ -1,0 +1,11 @@
+# return-plan-answers-late
+
+State: not shown. Rank 2. Harm: availability.
+
+In one run of the audit's plan `return`, a `GET` to a holder that was joined to its reader ended after 31.1 s, against the promised 30.
+
+**Found by.** A run of all checks on a quiet machine, with the seed 90031523. It was 1 of 787 cases, from router 19 at 25.7 s. The routers ran for 39.8 s, and waited 0.8 s for a processor.
+
+**Cause.** It is not traced, and it is not known whether 0.6.0 has it. The same plan had passed with the same product code in the run before.
+
+**The try.** Nothing was run again, and the check is unchanged.
