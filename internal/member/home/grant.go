@@ -74,6 +74,7 @@ func (g *Grant) Awaited() []Notice {
 	return notices
 }
 
+// grantID is part of a stored format, and so is the type of each of its parts.
 func grantID(parts ...any) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%#v", parts))
 	return hex.EncodeToString(sum[:12])
