@@ -19,9 +19,9 @@ func TestAReportNamesEverySetting(t *testing.T) {
 		t.Fatal(err)
 	}
 	for flags, want := range map[string][]string{
-		"--seed=2 --cores=1": {report.ToldUplinks},
-		"--unknown-uplinks":  {"--unknown-uplinks"},
-		"--unknown-uplinks --shared-uplinks --early --legs=1": {"--early", "--legs=1", "--shared-uplinks", "--unknown-uplinks"},
+		"--seed=2 --cores=1":                          {report.ToldUplinks},
+		"--unknown-uplinks":                           {"--unknown-uplinks"},
+		"--unknown-uplinks --shared-uplinks --legs=1": {"--legs=1", "--shared-uplinks", "--unknown-uplinks"},
 	} {
 		out := t.TempDir()
 		if err := execute(t, append([]string{"sim", file, "--out", out}, strings.Fields(flags)...)...); err != nil {

@@ -77,7 +77,7 @@ func (a *app) sayBinLeft(top string) {
 
 // checkErasures refuses to leave a copy in which an order waits. A new invitation voids those anyway. The Following may be nil.
 func checkErasures(f *home.Following, invitation claim.Link, path string) error {
-	if f == nil || f.Invitation() != invitation || locateWithin(string(f.Folder), awakeTime).err != nil || sameFolder(string(f.Folder), path) ||
+	if f == nil || f.Invitation().Pass != invitation.Pass || locateWithin(string(f.Folder), awakeTime).err != nil || sameFolder(string(f.Folder), path) ||
 		!(&history.Keeper{Site: f.Link.Block.Host(), Folders: f.Places}).HasErasures() {
 		return nil
 	}

@@ -30,10 +30,10 @@ type shutOut struct {
 
 const sites, firstHolder = 20, 100
 
-func newShutOut(t *testing.T) *shutOut { return newShutOutWith(t, false, false) }
+func newShutOut(t *testing.T) *shutOut { return newShutOutWith(t, false) }
 
-// newShutOutWith says whether hellos have passes, and whether the sites have inner gates.
-func newShutOutWith(t *testing.T, hasty, gated bool) *shutOut {
+// newShutOutWith says whether the sites have inner gates.
+func newShutOutWith(t *testing.T, gated bool) *shutOut {
 	t.Parallel()
 	w, err := workload.Generate(workload.NewRecipe(200, 2))
 	if err != nil {
@@ -42,7 +42,6 @@ func newShutOutWith(t *testing.T, hasty, gated bool) *shutOut {
 	w.Events, w.Loads = nil, nil
 	s := &shutOut{entries: map[leg.Name]map[int]bool{}, friends: map[int]map[route.Friend]bool{}}
 	s.Sim = sim.New(w, sim.Options{Seed: 1, Ideal: true, Follow: []int{}, Warmup: 40 * time.Second, Workers: 1, Configure: func(r *sim.Router, c *node.Config) {
-		c.Hiding.Hasty = hasty
 		c.Hiding.Learn = func(_ time.Duration, f door.Fact) { s.learn(r.Number, f) }
 	}})
 	s.RunUntil(s.Warmup)
@@ -115,15 +114,10 @@ func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
 
 func TestARevokedReaderSetsOffNoTest(t *testing.T) {
 	long.Heavy(t)
-	t.Parallel()
-	for name, hasty := range map[string]bool{"by its pass": true, "by the inner gate": false} {
-		t.Run(name, func(t *testing.T) {
-			s := newShutOutWith(t, hasty, !hasty)
-			s.tests = 0
-			if s.try(); s.tests > 0 {
-				t.Errorf("revoked links brought about %d tests", s.tests)
-			}
-		})
+	s := newShutOutWith(t, true)
+	s.tests = 0
+	if s.try(); s.tests > 0 {
+		t.Errorf("revoked links brought about %d tests", s.tests)
 	}
 }
 

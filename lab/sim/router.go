@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/record"
@@ -187,7 +188,8 @@ func (r *Router) boot(now time.Duration) {
 		State: r.disk.state, Save: func(state []byte) { r.disk.state, r.stored = slices.Clone(state), true },
 		Unix: func() int64 { return wallClock + int64(r.now/time.Second) }, EarlyFloor: r.disk.earlyFloor,
 		DayKeys: r.disk.dayKeys.Content, DayKeyDisk: &r.disk.dayKeys,
-		Accept: r.accept, Changed: func() { r.changed = true }, Hiding: s.Hiding,
+		ServesUnnamed: func(claim.Address, session.Service) bool { return true },
+		Accept:        r.accept, Changed: func() { r.changed = true }, Hiding: s.Hiding,
 	}
 	if s.Ideal {
 		config.Links = func(handler tunnel.Handler) node.Links {

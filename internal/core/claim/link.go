@@ -7,9 +7,21 @@ import (
 	"strings"
 )
 
-// Secret is what all the secret links of one block share. It gets a hello past
-// heralds and guards, and tells no reader from another.
+// Secret is what all the secret links of one block share. It tells no reader from another.
 type Secret [16]byte
+
+// gateMark begins every Gate.
+const gateMark = "\xe7\x1c\x9d"
+
+// Gate returns the hash of a secret that gets a hello past heralds and guards. An invitation has that in the secret's place,
+// so a gate is its own gate. One secret in 16 million is too, and its block then takes no common pass. Zeros stay zeros.
+func (s Secret) Gate() Secret {
+	if s == (Secret{}) || string(s[:len(gateMark)]) == gateMark {
+		return s
+	}
+	sum := sha256.Sum256(join("wick gate 1", s[:]))
+	return Secret(append([]byte(gateMark), sum[:]...))
+}
 
 // Pass is the part of a secret link that only the holder checks. Each link has
 // its own, so that one can be revoked. Only a key list lets it be guessed offline, and slowly.
@@ -130,9 +142,10 @@ type PublicKey [ed25519.PublicKeySize]byte
 // NewSigner returns the signer with this seed.
 func NewSigner(seed [32]byte) Signer { return Signer(ed25519.NewKeyFromSeed(seed[:])) }
 
-// Signer returns the key that everyone with the secret has for one purpose under one claim.
+// Signer returns the key that everyone with the secret's Gate has for one purpose under one claim.
 func (s Secret) Signer(purpose string, c *Claim) Signer {
-	return NewSigner(Derive(sha256.Sum256(s[:]), purpose, c[:]))
+	gate := s.Gate()
+	return NewSigner(Derive(sha256.Sum256(gate[:]), purpose, c[:]))
 }
 
 // Public returns the key that checks s's signatures.

@@ -48,7 +48,8 @@ type Opener [32]byte
 
 // OpenerOf takes a millisecond or two. A pass has only 64 bits, and a revoked reader can try guesses on a list.
 func OpenerOf(link claim.Link) Opener {
-	key, err := scrypt.Key(link.Pass[:], append([]byte("wick opener 1"), link.Secret[:]...), 512, 8, 1, len(Opener{}))
+	gate := link.Secret.Gate()
+	key, err := scrypt.Key(link.Pass[:], append([]byte("wick opener 1"), gate[:]...), 512, 8, 1, len(Opener{}))
 	if err != nil {
 		panic(err) // only for other parameters
 	}
@@ -75,6 +76,7 @@ const (
 // List wraps the key for each opener. The same arguments give the same list, so that a restart does not show,
 // and any others give one that has nothing in common with it.
 func (k Key) List(serving claim.ServingKey, secret claim.Secret, purpose string, openers []Opener) []byte {
+	secret = secret.Gate()
 	seed := claim.Derive(claim.Derive(serving, "wick list seed 1", k[:], secret[:], []byte(purpose)), "wick list seed 1",
 		sorted(openers, func(o Opener) []byte { return o[:] })...)
 	salt := claim.Derive(seed, "wick list salt 1")
@@ -105,9 +107,9 @@ func sorted[T any](items []T, bytesOf func(T) []byte) (parts [][]byte) {
 
 // Signed reports whether a record is a list that a holder of the claim has made.
 func Signed(list []byte, c *claim.Claim, secret claim.Secret) bool {
-	end := len(list) - len(claim.Signature{})
+	end, gate := len(list)-len(claim.Signature{}), secret.Gate()
 	return end > headSize && (end-headSize)%(places*len(Key{})) == 0 &&
-		c.Serving().Signed(claim.Signature(list[end:]), listLabel, secret[:], list[:end])
+		c.Serving().Signed(claim.Signature(list[end:]), listLabel, gate[:], list[:end])
 }
 
 // Open returns the key in a list that is Signed, if that has a place for the link.

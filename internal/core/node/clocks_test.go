@@ -9,8 +9,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/daykey"
-	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
@@ -40,12 +38,11 @@ func recordUntilSeizure(r *nodemesh.Router) (seize func(holder *nodemesh.Router)
 	return func(holder *nodemesh.Router) error {
 		skipDays(r.Mesh, 2)
 		held := holder.Held[0]
-		key, unusable := channel.NewKey(&held.Claim, held.Key)
-		ring, err := daykey.Open(new(sched.Loop), holder.DayKeys.Content, nil, nil)
-		if err = errors.Join(err, unusable); err != nil || len(hellos) == 0 {
+		key, err := channel.NewKey(&held.Claim, held.Key)
+		if err != nil || len(hellos) == 0 {
 			r.Mesh.T.Fatalf("with %d hellos: %v", len(hellos), err)
 		}
-		seized := session.Holder{Key: key, Keys: ring.Hold(held.Key), LinkSecret: claim.Secret{1}, Admits: func(l claim.Link) bool { return l.Pass == somePass }}
+		seized := session.Holder{Key: key, LinkSecret: claim.Secret{1}, Admits: func(l claim.Link) bool { return l.Pass == somePass }}
 		if i := slices.IndexFunc(hellos, seized.WouldAdmit); i >= 0 {
 			return fmt.Errorf("the disk opens hello %d of %d", i+1, len(hellos))
 		}
@@ -56,7 +53,7 @@ func recordUntilSeizure(r *nodemesh.Router) (seize func(holder *nodemesh.Router)
 // seizedAfterASlowVisit has a reader start with a wrong clock, and at once visit a holder that is silent for a while.
 func seizedAfterASlowVisit(t *testing.T, readersDays, holdersDays int64) error {
 	m := nodemesh.New(t, 8, 1)
-	m.Hasty = true
+	m.Fixed = true
 	holder, reader := m.Routers[0], m.Routers[4]
 	holder.Skew = holdersDays * claim.DaySeconds
 	m.Start()
@@ -85,31 +82,6 @@ func TestNoWrongDateKeepsAHelloOpen(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	if err := errors.Join(seizedAfterASlowVisit(t, 5, 0), seizedAfterASlowVisit(t, 0, 5)); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestKeysThatAFastClockHasErasedAreFetchedAgain(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	m := nodemesh.New(t, 8, 1)
-	m.Hasty = true
-	first, second, reader := m.Routers[0], m.Routers[2], m.Routers[4]
-	block := m.StartWithHolders((*nodemesh.Router).Serve, first, second)
-	m.Run(promised)
-	m.Split(1, true)
-	rebootWith(first, 6*claim.DaySeconds)
-	m.Run(70 * time.Second)
-	m.Split(1, false)
-	rebootWith(first, 0)
-	m.Run(10 * time.Minute)
-	second.Kill()
-	seize := recordUntilSeizure(reader)
-	page := reader.Follow(claim.Link{Block: block, Pass: somePass}, 1)
-	if page.From(first, promised); reader.Node.Counts().SecondTrips > 0 {
-		t.Error("the holder lacks the day's key")
-	}
-	if err := seize(first); err != nil {
 		t.Error(err)
 	}
 }
@@ -144,7 +116,7 @@ func TestAWrongClockLocksNoReaderOutOfAPublicSiteInAnIsland(t *testing.T) {
 	t.Parallel()
 	for _, skews := range [][2]int64{{0, -2 * 60 * 60}, {claim.DaySeconds, 0}} {
 		m := nodemesh.New(t, 8, 1)
-		m.Hasty = true
+		m.Fixed = true
 		m.Start()
 		inAnIslandWithAWrongClock(m, claim.Link{Block: m.Routers[0].Claim(2)}, skews[0], skews[1]).From(m.Routers[0], promised)
 	}
@@ -154,7 +126,7 @@ func TestAWrongClockLocksNoReaderOutOfAnUnlistedSiteInAnIsland(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 8, 1)
-	m.Hasty = true
+	m.Fixed = true
 	m.Start()
 	link, _ := unlisted(m.Routers[0])
 	if err := inAnIslandWithAWrongClock(m, link, 0, -2*60*60).Late(); err != nil {
@@ -165,7 +137,7 @@ func TestAWrongClockLocksNoReaderOutOfAnUnlistedSiteInAnIsland(t *testing.T) {
 func TestAFriendWithARightClockVouchesForNoWrongOne(t *testing.T) {
 	t.Parallel()
 	m := nodemesh.New(t, 2, 1)
-	m.Hasty = true
+	m.Fixed = true
 	m.Start()
 	owner, reader := m.Routers[0], m.Routers[1]
 	block, replay := owner.Claim(1), reader.Node.RecordHellos()

@@ -28,8 +28,8 @@ type Policy struct {
 	ByHerald bool
 	Race     int // how many heralds an entry tries at once
 
-	// Hasty and UseShelves start a router as if SetHasty and SetShelves had turned them on.
-	Hasty, UseShelves bool
+	// UseShelves starts a router as if SetShelves had turned that on.
+	UseShelves bool
 
 	// AlwaysShelve sends every repeated answer by shelves, though its site is calm. It is off because that
 	// costs a round trip, and is for studies of leaks; see journal/shelves.md.

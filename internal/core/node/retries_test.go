@@ -164,7 +164,7 @@ func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
 
 func shareAmongGuards(t *testing.T, trips int) {
 	m, visits := nodemesh.New(t, 48, 3), map[int]int{}
-	m.Hasty = trips == 1
+	m.Fixed = trips == 1
 	for _, r := range m.Routers {
 		r.Adjust = func(c *node.Config) {
 			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {

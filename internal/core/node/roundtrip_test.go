@@ -16,7 +16,7 @@ func TestAPageTakesOneTripThroughWrongClocksRestartsAndSecondHolders(t *testing.
 	long.Test(t)
 	t.Parallel()
 	m := nodemesh.New(t, 16, 1)
-	m.Hasty = true
+	m.Fixed = true
 	first, second, reader := m.Routers[3], m.Routers[9], m.Routers[14]
 	var early bool
 	reader.Skew, first.Skew = -3*claim.DaySeconds, -60*60
@@ -50,7 +50,7 @@ func TestAPageTakesOneTripThroughWrongClocksRestartsAndSecondHolders(t *testing.
 
 // browse fetches a page as part of a user's visit.
 func browse(r *nodemesh.Router, link claim.Link, user string) *nodemesh.Fetch {
-	return r.Read(r.Node.Open(r.Mesh.Loop.Now(), link, nodemesh.Web, []byte{0, 50}, session.Opening{Early: 2, User: user, Continues: true}), 50)
+	return r.Read(r.Node.Open(r.Mesh.Loop.Now(), link, nodemesh.Web, []byte{0, 50}, session.Opening{Early: 2, User: user, Continues: true, Fixed: r.Mesh.Fixed}), 50)
 }
 
 func TestLaterPagesSkipTheHeraldsWhileTheShortcutLasts(t *testing.T) {
@@ -131,7 +131,7 @@ func TestAnOldDiskWithAWrongClockRepeatsNoRequest(t *testing.T) {
 	t.Parallel()
 	for _, allWrong := range []bool{false, true} {
 		m := nodemesh.New(t, 12, 1)
-		m.Hasty = true
+		m.Fixed = true
 		m.Start()
 		owner, reader := m.Routers[0], m.Routers[6]
 		block, replay := owner.Claim(1), reader.Node.RecordHellos() // an honest guard would stop the recording

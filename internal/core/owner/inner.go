@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/keylist"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/session"
 )
 
 // Openers take so long to make that their gate lets only a few through at once.
@@ -34,6 +35,18 @@ type gating struct {
 type parting struct {
 	parted      []claim.Pass
 	partedUntil time.Duration
+}
+
+// commonPass follows the stopped links at once, whereas the gate waits for openers and lets parting links through.
+func (h *Holding) commonPass() claim.Pass {
+	if h.SecretIsOut || h.Secret.Gate() == h.Secret {
+		return claim.Pass{}
+	}
+	var key keylist.Key
+	if len(h.Revoked) > 0 {
+		key = keylist.NewKey(h.Key, h.Revoked)
+	}
+	return session.CommonPass(h.Secret, key)
 }
 
 func (b *block) cutOff(admits func(claim.Link) bool) {

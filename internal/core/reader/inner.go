@@ -33,6 +33,14 @@ func (r *Reader) InnerGates(link claim.Link, purpose string, current *claim.Clai
 	return gates
 }
 
+// InnerKey returns the newest key that a link has lately found, or zeros.
+func (r *Reader) InnerKey(link claim.Link) (key keylist.Key) {
+	if keys := r.keys[link]; len(keys) > 0 && r.loop.Now() < keys[0].until {
+		key = keys[0].Key
+	}
+	return key
+}
+
 // TakeKeyList reads what may be a herald's key list. It reports whether it is one, and whether it has a key for the link.
 func (r *Reader) TakeKeyList(link claim.Link, current *claim.Claim, record []byte) (isList, listed bool) {
 	if !keylist.Signed(record, current, link.Secret) {

@@ -114,9 +114,7 @@ func (t *attempt) replied(a *attachment, outcome byte) {
 	}
 	m.tendBacklog(w)
 	t.land()
-	if outcome != outcomeNoKey {
-		t.picks.hear(a, t.pipe.attachments)
-	}
+	t.picks.hear(a, t.pipe.attachments)
 	t.othersFollow = t.othersFollow || t.pipe.established && outcome == outcomeOthersFollow
 }
 

@@ -7,12 +7,11 @@ import (
 
 func FuzzHello(f *testing.F) {
 	f.Add(plain(&hello{}, []byte("GET /")...))
-	f.Add(plain(&hello{}, make([]byte, MaxEarly+visitOverhead+1)...))
-	f.Add(plain(&hello{Day: 1}))
-	holder := &newRig().holder
+	f.Add(plain(&hello{}, make([]byte, MaxEarly+1)...))
+	f.Add(plain(&hello{Cover: coverVisit}))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		o, ok := holder.unpack(bytes.Clone(message))
-		if ok && (o.Day != 0 || len(o.early) > MaxEarly+visitOverhead || !bytes.Contains(message, o.early)) {
+		o, ok := unpack(bytes.Clone(message))
+		if ok && (o.Cover != coverNone && (!o.Withheld || o.early != nil) || len(o.early) > MaxEarly || !bytes.Contains(message, o.early)) {
 			t.Errorf("it is read as %+v", o)
 		}
 	})

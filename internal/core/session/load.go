@@ -36,7 +36,7 @@ type origin struct {
 }
 
 func originOf(h *opened, block, herald claim.Address) origin {
-	from := origin{group{block: block, herald: herald}, group{block: block, entry: h.Note.entry(), pass: h.Pass}}
+	from := origin{group{block: block, herald: herald}, group{block: block, entry: h.Note.entry(), pass: h.Name.Pass}}
 	if from.source.entry == (claim.Address{}) {
 		return from.byEntrance()
 	}

@@ -12,12 +12,12 @@ import (
 // its recorded hellos, so the link's pass and the stream's first bytes go into one only as this allows.
 type opening struct {
 	early     int  // bytes at the start of the stream that a handshake may carry
-	private   bool // a hello may carry them only under a visit key
+	fixed     bool // see Opening
+	owesName  bool // a hello has shown the common pass
 	showsPass bool // the pass comes from the serving key, and so tells whoever has that nothing
 
-	user      string    // see Opening
-	visit     lastVisit // as it was when the stream began
-	toldNoKey bool      // a holder has told this very stream that it cannot open a box
+	user  string    // see Opening
+	visit lastVisit // as it was when the stream began
 
 	seed      seed // the deepest of its family
 	overtaken int  // by so many newer claims, before its first answer
@@ -45,77 +45,70 @@ func (o *opening) introduce(h *hello) {
 	}
 }
 
-// boxKey returns the key for a hello's box and its day, or day 0 for none. Only a day that witnesses
-// have given will do, since a key that lies ahead of the true date is not erased in time.
-func (o *opening) boxKey(m *Manager, h *hello, block claim.Address) (key [32]byte, day claim.Day) {
-	day = claim.DayOf(m.Clock.Unix())
-	key, published := m.DayKeys(block).Of(day)
-	mayBeErased := claim.DayOf(m.Clock.Own()) > day && h.Attempt%3 == 0 // if the witnesses are behind
-	if !m.hurries() || !published || mayBeErased || o.visit.keyless || h.Service == askKeys {
-		return key, 0
+// choose returns what a hello's content is to say, and notes in the hello which cover that needs.
+func (o *opening) choose(m *Manager, h *hello, link claim.Link, p *pipe) (shown name, early []byte) {
+	if link.Pass == (claim.Pass{}) || o.showsPass || h.Service == askKeys {
+		shown.Pass = link.Pass
+	} else {
+		h.Withheld = true
 	}
-	return key, day
+	// All the rest needs a stamp, and the router's own clock would mark its visits.
+	if _, vouched := m.Clock.Started(); p.established || !vouched {
+		return shown, nil
+	}
+	if key := o.visit.key; key != nil {
+		h.Cover, h.Key, h.Withheld = coverVisit, key.ID, false
+		return nameOf(link), o.first(p)
+	}
+	if !o.fixed || o.early == 0 {
+		return shown, nil
+	}
+	common := m.commonLink(link)
+	early, nameless := disguise(o.first(p), link, common)
+	if !nameless {
+		return shown, nil
+	}
+	o.owesName = o.owesName || h.Withheld
+	return name{Pass: common.Pass}, early
 }
 
-// hurries reports whether hellos may have early data. That needs a stamp, and the router's own clock would mark its visits.
-func (m *Manager) hurries() bool {
-	_, vouched := m.Clock.Started()
-	return m.Hasty && vouched
+// first returns the bytes that a handshake may carry.
+func (o *opening) first(p *pipe) []byte {
+	early := make([]byte, o.early)
+	p.out.Peek(early, 0)
+	return early
 }
 
 // pack returns the plain text of a hello, and how many bytes of the pipe it carries.
-func (o *opening) pack(m *Manager, h *hello, link claim.Link, p *pipe) (message []byte, early int) {
-	key, day := o.boxKey(m, h, link.Block)
-	boxed := day != 0
-	h.Day, h.Withheld = day, !boxed && link.Pass != claim.Pass{} && !o.showsPass && h.Service != askKeys
-	if !p.established && !h.Withheld && m.hurries() && (o.visit.key != nil || boxed && !o.private) {
-		early = o.early
-	}
-
-	inner, data := content{}, make([]byte, early)
-	if !h.Withheld {
-		inner.Pass = link.Pass
-	}
-	p.out.Peek(data, 0)
-	if early > 0 {
+func (o *opening) pack(m *Manager, h *hello, link claim.Link, p *pipe) (message []byte, carried int) {
+	shown, early := o.choose(m, h, link, p)
+	if len(early) > 0 || h.Cover != coverNone {
 		h.Stamp = m.Clock.Unix() / stampStep * stampStep
-		if k := o.visit.key; k != nil {
-			inner.Visit, data = k.ID, k.cipher(h).Seal(nil, visitNonce[:], data, nil)
-		}
 	}
-	inner.Early = uint16(len(data))
-	message, data = fixed.Append(m.buffer(), h), append(fixed.Append(nil, &inner), data...)
-	data = padded(data, HelloSize, channel.HelloOverhead+len(message)+channel.BoxOverhead)
-	if !boxed {
-		return append(append(message, data...), make([]byte, channel.BoxOverhead)...), early
+	message = fixed.Append(m.buffer(), h)
+	text := append(fixed.Append(nil, &content{shown, uint16(len(early))}), early...)
+	return append(message, o.cover(h.Cover, message, padded(text, HelloSize, channel.HelloOverhead+len(message)+coverOverhead))...), len(early)
+}
+
+// cover adds coverOverhead to the content that follows a hello, so that no length shows which cover it has.
+func (o *opening) cover(kind cover, head, text []byte) []byte {
+	if kind == coverVisit {
+		return o.visit.key.seal(head, text)
 	}
-	box, _ := channel.Box(m.Source, key, message, data) // a holder that has signed an unusable key says outcomeNoKey
-	return append(message, box...), early
+	return append(text, make([]byte, coverOverhead)...)
 }
 
 // packPass returns the answer to a holder that asks for the pass. It has all of the early bytes.
 func (o *opening) packPass(m *Manager, link claim.Link, p *pipe) []byte {
-	early := make([]byte, o.early)
-	p.out.Peek(early, 0)
-	return append(fixed.Append(m.buffer(), &content{Pass: link.Pass, Early: uint16(o.early)}), padded(early, helloUnit, 0)...)
-}
-
-// takeKey takes the visit key of a holder that cannot open the box, and reports whether the next hello can fare better.
-func (o *opening) takeKey(body []byte) bool {
-	key := new(visitKey)
-	if _, ok := fixed.Cut(body, key); !ok || o.visit.keyless {
-		return false
-	}
-	o.visit.key, o.visit.keyless, o.toldNoKey = key, true, true
-	return true
+	return append(fixed.Append(m.buffer(), &content{nameOf(link), uint16(o.early)}), padded(o.first(p), helloUnit, 0)...)
 }
 
 // dropKey follows the handshake. A stream may last for days, and its visit key must not.
-func (o *opening) dropKey() { o.visit.key, o.private = nil, o.private || o.visit.key != nil }
+func (o *opening) dropKey() { o.visit.key = nil }
 
 // join makes the stream part of its user's visit. If that has begun earlier, it returns the pick that led to its holder.
 func (o *opening) join(m *Manager, link claim.Link, wish Opening) (pick byte, continued bool) {
-	o.private, o.user = wish.Private, wish.User
+	o.fixed, o.user = wish.Fixed, wish.User
 	if wish.Apart {
 		o.user = ""
 	}
@@ -136,8 +129,7 @@ func (o *opening) handOn(m *Manager, link claim.Link, a *attachment, body []byte
 		return errRecord
 	}
 	if o.user != "" {
-		// Only the stream that was told so hands on that there is no key, so the one after the next tries a box again.
-		m.noteVisit(visitName{link, o.user}, lastVisit{o.visit.id, a.pick, key, o.toldNoKey, a.began + visitLasts})
+		m.noteVisit(visitName{link, o.user}, lastVisit{o.visit.id, a.pick, key, a.began + visitLasts})
 	}
 	return nil
 }

@@ -9,8 +9,9 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
-// Whoever seizes a holder can open the hellos that relays have recorded. So a hello without a box leaves out its
-// link's pass, and the holder asks for that. The pass and the early data then come under the keys of the handshake,
+// Whoever seizes a holder can open the hellos that relays have recorded. So a hello without a visit key leaves out
+// its link's pass, and unless the common pass will do, the holder asks for that.
+// The pass and the early data then come under the keys of the handshake,
 // which no seizure gives, and the holder replies as it would have to the hello.
 //
 // The question shows that a holder is up. It is the inner gate that keeps revoked links from hearing it.
@@ -27,7 +28,7 @@ type question struct {
 
 // mayAsk reports whether some pass could admit a hello.
 func (h *Holder) mayAsk(hello *hello) bool {
-	return hello.Withheld && (h.LinkSecret == claim.Secret{} || hello.Secret == h.LinkSecret)
+	return hello.Withheld && (h.LinkSecret == claim.Secret{} || hello.Gate == h.LinkSecret.Gate())
 }
 
 // askForPass calls then with the reader's answer, or closes the flow if none comes in time.

@@ -8,10 +8,10 @@ import (
 	"lanternwick.org/wick/internal/harness/long"
 )
 
-// newPatientRig has the default reader, and a holder that admits only readersLink.
+// newPatientRig has a holder that takes no common pass, and admits only readersLink.
 func newPatientRig() *rig {
 	r := newRig()
-	r.reader.Hasty, r.holder.Admits = false, func(link claim.Link) bool { return link == readersLink }
+	r.holder.Common, r.holder.Admits = claim.Pass{}, func(link claim.Link) bool { return link == readersLink }
 	return r
 }
 
@@ -26,18 +26,11 @@ func (r *rig) mustShowNothing(t *testing.T, request string) {
 
 func TestAHolderThatIsSeizedOnTheSameDayOpensNoHello(t *testing.T) {
 	r := newPatientRig()
-	for range 2 {
-		if !r.request(t, "GET /essay", Opening{User: "a", Continues: true}) {
-			t.Error("the request took a third round trip")
+	for i := range 2 {
+		if r.request(t, "GET /essay", Opening{User: "a", Continues: true}) != (i == 1) || r.accepted[0].EarlyStamp() == 0 {
+			t.Errorf("request %d took a round trip too many", i)
 		}
 	}
-	r.mustShowNothing(t, "/essay")
-}
-
-func TestAHelloWithoutADayKeyHasNoPass(t *testing.T) {
-	r := newRig()
-	r.holder.Published = ""
-	r.request(t, "GET /essay", Opening{})
 	r.mustShowNothing(t, "/essay")
 }
 

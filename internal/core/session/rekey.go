@@ -116,7 +116,12 @@ func (m *Manager) Suspend(block claim.Address) {
 // Carry takes the place of Drop, or follows Suspend, if the router goes on to serve the block under a newer claim.
 // If other holders may do so too, their readers are told to wait for them.
 func (m *Manager) Carry(to *Holder, shared bool) {
-	m.carryVisitors(to.Block, maxSilence, func(v *visitor) { v.issueTicket(to) })
+	m.carryVisitors(to.Block, maxSilence, func(v *visitor) {
+		v.issueTicket(to)
+		if v.unnamed() { // its pass is judged by the newer claim's links
+			v.holder = to
+		}
+	})
 	if shared {
 		to.followedUntil = m.Loop.Now() + carryWait
 	}

@@ -293,7 +293,7 @@ func TestAHolderThatIsRetiredNextCannotTakeARequestByTheSeedThatItHasRead(t *tes
 		r.step(1)
 	}
 	_, message, _ := channel.Answer(nil, nil, r.holder.Key, r.hellos[len(r.hellos)-1])
-	read, _ := r.holder.unpack(message)
+	read, _ := unpack(message)
 	if read.Resume.Holder != noHolder {
 		t.Fatal("the hello has no seed")
 	}

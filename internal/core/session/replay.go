@@ -38,23 +38,16 @@ func (m *Manager) fresh(h *hello) bool {
 	return vouched && h.Stamp > started+stampAhead && m.replays.fresh(h.ID, h.Stamp, m.Clock.Unix())
 }
 
-// coveredData returns the early data of an arrival, unless an earlier run may have acted on it. An answer to a question is no recording.
-func (m *Manager) coveredData(a *arrival) []byte {
-	if !a.asked && m.EarlyCovered != nil && !m.EarlyCovered(a.Stamp) {
-		return nil
-	}
-	return m.earlyData(&a.opened)
+// mayBeRecording reports whether an arrival's content is not fresh, or an earlier run may have acted on it. An answer to a question is no recording.
+func (m *Manager) mayBeRecording(a *arrival) bool {
+	return !m.fresh(&a.hello) || !a.asked && m.EarlyCovered != nil && !m.EarlyCovered(a.Stamp)
 }
 
 func (g *replayGuard) fresh(id streamID, stamp, now int64) bool {
 	if g.oldUntil < now-stampBehind {
 		g.rotate()
 	}
-	if g.knows(id) || stamp <= g.floor || stamp < now-stampBehind || stamp > now+stampAhead {
-		return false
-	}
-	g.spend(id, stamp, now)
-	return true
+	return !g.knows(id) && stamp > g.floor && stamp >= now-stampBehind && stamp <= now+stampAhead
 }
 
 func (g *replayGuard) knows(id streamID) bool {

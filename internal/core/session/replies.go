@@ -151,12 +151,7 @@ func (d *dialer) replied(a *attachment, record []byte) error {
 	case r.Outcome == outcomeFull:
 		p.drop(a)
 		t.foundFull(a)
-	case r.Outcome == outcomeNoKey && !runs[probe](d):
-		if d.opening.takeKey(rest) {
-			t.repeatAtOnce()
-		}
-		p.drop(a)
-	case (r.Outcome == outcomePong || r.Outcome == outcomeNoKey) && d.service.Kind == Ping:
+	case r.Outcome == outcomePong && d.service.Kind == Ping:
 		p.finishAnswered()
 	case r.Outcome == outcomeRefused:
 		t.picks.noteRefusal(refusal{pick: a.pick})
@@ -215,6 +210,7 @@ func (d *dialer) attach(a *attachment, r *reply) error {
 		}
 	}
 	d.opening.dropKey()
+	d.tellName(a)
 	p.choose(a, r.Received)
 	d.hear(a)
 	return p.acknowledged(r.Received)

@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/keylist"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/harness/long"
 )
@@ -67,21 +68,21 @@ func newRig() *rig {
 	r.flows = flow.New(flow.Config{Loop: &r.loop})
 	key, _ := channel.NewKey(&current, serving)
 	keys := daykey.Keys{Serving: serving, Seeds: new(new(daykey.Seeds).Next(rand.NewChaCha8([32]byte{9}), claim.DayOf(r.clock)))}
-	r.holder = Holder{Key: key, Keys: keys, Published: keys.Public()}
+	r.holder = Holder{Key: key, Keys: keys, Published: keys.Public(), Common: CommonPass(claim.Secret{}, keylist.Key{})}
 	r.reader, r.server = r.manager(0), r.manager(0)
 	r.clock += 30
 	return r
 }
 
 func (r *rig) manager(floor int64) *Manager {
-	m := New(Config{
+	return New(Config{
 		Loop: &r.loop, Source: rand.NewChaCha8([32]byte{byte(len(r.hellos))}), EarlyFloor: floor,
-		Clock:     &clock{now: &r.clock, started: r.clock},
-		DayKeys:   func(claim.Address) claim.DayKeys { return r.holder.Published },
-		Lookup:    func(claim.Address) (*claim.Claim, bool) { return &current, true },
-		AskShelf:  func(claim.Address, Service, channel.Peer, []byte) *channel.Channel { return nil },
-		Published: func(claim.Address, Service) bool { return true },
-		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
+		Clock:         &clock{now: &r.clock, started: r.clock},
+		ServesUnnamed: func(claim.Address, Service) bool { return true },
+		Lookup:        func(claim.Address) (*claim.Claim, bool) { return &current, true },
+		AskShelf:      func(claim.Address, Service, channel.Peer, []byte) *channel.Channel { return nil },
+		Published:     func(claim.Address, Service) bool { return true },
+		Accept:        func(s *Stream) { r.accepted = append(r.accepted, s) },
 		Send: func(_ claim.Link, try Try, seal func(Note) []byte) Way {
 			hello := seal(Note{})
 			end, near := r.flows.Pipe()
@@ -91,11 +92,9 @@ func (r *rig) manager(floor int64) *Manager {
 			return p
 		},
 	})
-	m.Hasty = true
-	return m
 }
 
-// plain returns the text of a hello that has no box.
+// plain returns the text of a hello that has no cover.
 func plain(h *hello, early ...byte) []byte {
 	return append(fixed.Append(fixed.Append(nil, h), &content{Early: uint16(len(early))}), early...)
 }
@@ -298,7 +297,6 @@ func FuzzReader(f *testing.F) {
 	f.Add(fixed.Append(nil, &reply{Received: 1 << 63}), []byte{recordEnd}, []byte{recordData, 1})
 	f.Add(fixed.Append(nil, &reply{Outcome: outcomeElsewhere}), []byte{}, []byte{recordReset})
 	f.Add(fixed.Append(nil, &reply{}), fixed.Append([]byte{recordVisitKey}, &visitKey{}), fixed.Append([]byte{recordOrder}, &orderRecord{}))
-	f.Add(fixed.Append(fixed.Append(nil, &reply{Outcome: outcomeNoKey}), &visitKey{}), []byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, answer, first, second []byte) {
 		r := newRig()
 		stream, client := r.reader.Dial(claim.Link{}, Service{}, []byte("early")), side{out: []byte("request")}

@@ -22,7 +22,7 @@ func (m *Manager) adoptStray(h *hello, beside [8]byte, link claim.Link, holder *
 	}
 	at := slices.IndexFunc(m.pool.visitors, func(v *visitor) bool {
 		return v.id.familyKey() == h.ID.familyKey() && v.pipe.err == nil && !v.pipe.established && v.carryUntil == 0 && v.ticket.Holder != beside &&
-			v.link == link && v.service == h.Service && v.pipe.received == uint64(h.Repeats)
+			v.mayHave(link) && v.service == h.Service && v.pipe.received == uint64(h.Repeats)
 	})
 	if at < 0 {
 		return nil

@@ -103,6 +103,9 @@ func (s *Stream) GotKey() bool { return s.dialer.attempt.keyLists.listed > 0 }
 
 // These are for an accepted stream.
 
+// Unnamed reports whether the visitor has shown only the common pass so far. Link then returns the common link, which admits nobody.
+func (s *Stream) Unnamed() bool { return s.visitor != nil && s.visitor.unnamed() }
+
 // EarlyStamp returns a number that must be on disk, for Config.EarlyFloor,
 // before the stream's bytes are acted on. It is 0 if there is no need.
 func (s *Stream) EarlyStamp() int64 {

@@ -2,7 +2,6 @@ package session
 
 import (
 	"crypto/cipher"
-	"encoding/binary"
 	"maps"
 	"time"
 
@@ -12,13 +11,13 @@ import (
 )
 
 // A visit is the streams that one user opens by one link within minutes of each other. They go to the same holder, by
-// a shortcut if there is one. That holder gives each a visit key, under which the next one's early data is encrypted.
+// a shortcut if there is one. That holder gives each a visit key, under which the next one's link and early data are encrypted.
 // It derives those from a secret that it keeps only in memory, so visitors cost it nothing.
 
 const (
 	// visitLasts is how long a visit outlasts its last handshake. A holder's secret gives keys for as long, and is kept for twice that.
 	visitLasts    = 5 * time.Minute
-	visitOverhead = chacha20poly1305.Overhead
+	coverOverhead = chacha20poly1305.Overhead
 	maxVisits     = 1 << 12
 )
 
@@ -26,8 +25,10 @@ const (
 type Opening struct {
 	// Early is how many of its first bytes may travel with a hello.
 	Early int
-	// Private says that they may do so only under a visit key.
-	Private bool
+	// Fixed says that they hold no secret but the stream's link, so that they may do so without a visit key. The common pass then takes its place.
+	Fixed bool
+	// Nameless says that they hold no credential, although they may tell which page is read.
+	Nameless bool
 	// User keeps visits apart. Without one, the stream is part of no visit.
 	User string
 	// Continues lets the stream gain from the user's earlier ones. Whoever can time it then learns that there were some.
@@ -46,11 +47,10 @@ type visitName struct {
 
 // lastVisit is what a stream hands on to the next.
 type lastVisit struct {
-	id      VisitID
-	pick    byte
-	key     *visitKey
-	keyless bool // the holder has said that it cannot open a box
-	until   time.Duration
+	id    VisitID
+	pick  byte
+	key   *visitKey
+	until time.Duration
 }
 
 type keyID [8]byte
@@ -63,13 +63,17 @@ type visitKey struct {
 // Each hello has its own key.
 var visitNonce [chacha20poly1305.NonceSize]byte
 
-func (k *visitKey) cipher(h *hello) cipher.AEAD {
-	key := claim.Derive(k.Key, "wick early data 1", h.ID[:], binary.BigEndian.AppendUint32(nil, h.Attempt))
+func (k *visitKey) cipher(head []byte) cipher.AEAD {
+	key := claim.Derive(k.Key, "wick visit cover 1", head)
 	aead, err := chacha20poly1305.New(key[:])
 	if err != nil {
 		panic(err) // only for a key of the wrong length
 	}
 	return aead
+}
+
+func (k *visitKey) seal(head, text []byte) []byte {
+	return k.cipher(head).Seal(nil, visitNonce[:], text, nil)
 }
 
 // visits is what a router remembers of them.
@@ -96,7 +100,7 @@ func (m *Manager) noteVisit(name visitName, v lastVisit) {
 	}
 }
 
-// newVisitKey returns one that only encrypts. It admits nobody, so it may go to a reader whose pass has not been seen.
+// newVisitKey returns one that only encrypts. It admits nobody, so it may go to a visitor that is still unnamed.
 func (m *Manager) newVisitKey() *visitKey {
 	secret := &m.visits.secrets[0]
 	if *secret == [32]byte{} {
@@ -112,14 +116,11 @@ func deriveVisitKey(secret [32]byte, id keyID) *visitKey {
 	return &visitKey{id, claim.Derive(secret, "wick visit key 1", id[:])}
 }
 
-// earlyData returns a hello's, or nil if that is under a visit key which this holder does not have.
-func (m *Manager) earlyData(o *opened) []byte {
-	if o.Visit == (keyID{}) {
-		return o.early
-	}
-	for _, secret := range m.visits.secrets {
-		if early, err := deriveVisitKey(secret, o.Visit).cipher(&o.hello).Open(nil, visitNonce[:], o.early, nil); err == nil && secret != [32]byte{} {
-			return early
+// open returns the content under a visit key, or nil if this holder does not have that.
+func (v *visits) open(id keyID, head, covered []byte) []byte {
+	for _, secret := range v.secrets {
+		if text, err := deriveVisitKey(secret, id).cipher(head).Open(nil, visitNonce[:], covered, nil); err == nil && secret != [32]byte{} {
+			return text
 		}
 	}
 	return nil

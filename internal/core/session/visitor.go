@@ -26,6 +26,8 @@ type visitor struct {
 	attempt              uint32 // the number of the newest hello
 	seedShown, seedSpent int    // the depth of the deepest seed in any hello, and in one under an earlier claim
 
+	naming naming
+
 	state   visitState
 	from    origin
 	holder  *Holder
@@ -94,7 +96,9 @@ func (v *visitor) receive() {
 				}
 				break
 			}
-			if v.handle(a, record) != nil {
+			if !v.hearName(record) {
+				v.leave(recordGone, ErrReset) // another holder may know the link
+			} else if v.handle(a, record) != nil {
 				v.leave(recordReset, ErrReset)
 			}
 		}
@@ -111,6 +115,7 @@ func (v *visitor) handle(a *attachment, record []byte) (err error) {
 	switch record[0] {
 	case recordMissed:
 		err = v.takeMiss(record[1:])
+	case recordName:
 	case recordWantReceipt:
 		p.oweReceipt()
 	default:
@@ -124,6 +129,9 @@ func (v *visitor) handle(a *attachment, record []byte) (err error) {
 
 func (v *visitor) send() {
 	p := v.pipe
+	if v.doubted() {
+		return
+	}
 	if p.ackDue() {
 		p.sendAck(recordAck)
 	}
@@ -149,6 +157,9 @@ func (v *visitor) watch() {
 	if !p.established && v.waiting() {
 		giveUp = p.heard + confirmWait
 	}
+	if v.doubted() {
+		giveUp = min(giveUp, v.naming.dueBy)
+	}
 	switch {
 	case p.complete() && !p.staysForReceipt():
 		v.leave(recordReset, ErrClosed)
@@ -162,6 +173,9 @@ func (v *visitor) watch() {
 }
 
 func (v *visitor) readRequest(data []byte) (int, error) {
+	if v.doubted() && v.pipe.err == nil {
+		return 0, nil
+	}
 	if v.repeatsRequest() {
 		v.refuse()
 	}
@@ -220,6 +234,9 @@ func (v *visitor) leave(record byte, err error) {
 
 func (v *visitor) forget() {
 	m := v.m
+	if v.doubted() {
+		v.pipe.stopReading()
+	}
 	m.forget(v.stream)
 	delete(m.accepted, v.id)
 	m.pool.reviewSoon()
@@ -251,7 +268,7 @@ func (v *visitor) waiting() bool { return v.state == waiting }
 // queued reports whether a visitor waits for room alone. It is no replay: its
 // hello was fresh, or its reader has used the keys of this handshake.
 func (v *visitor) queued() bool {
-	return v.waiting() && v.pipe.err == nil && len(v.pipe.attachments) > 0 && (v.pipe.established || v.earlyStamp != 0)
+	return v.waiting() && !v.doubted() && v.pipe.err == nil && len(v.pipe.attachments) > 0 && (v.pipe.established || v.earlyStamp != 0)
 }
 
 // gone is later than finished: a reader can finish a stream at will, and leave its program stuck.

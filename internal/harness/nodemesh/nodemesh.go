@@ -49,7 +49,7 @@ type Mesh struct {
 	Loss    map[[2]int]float64
 	Delay   time.Duration // of every link
 	Sent    int           // bytes, on all links
-	Hasty   bool          // see session.Manager; for the routers that start from now on
+	Fixed   bool          // fetches count as the fixed request, which a first hello may carry
 }
 
 // A Router is a node with its disk and its line. Node is nil while it is dead.
@@ -124,10 +124,11 @@ func (r *Router) Start() {
 	config := node.Config{
 		Network: networkName, Secret: Identity(r.Number), Rand: rand.NewChaCha8(m.Secret()), UplinkKbit: 20_000,
 		Store: r.Archive, Wire: r, State: r.State, Save: func(state []byte) { r.State = state },
-		Unix:      func() int64 { return 1e9 + r.Skew + int64(r.now()/time.Second) },
-		Published: func(_ claim.Address, s session.Service) bool { return s == Web },
-		Accept:    r.Serve,
-		DayKeys:   r.DayKeys.Content, DayKeyDisk: &r.DayKeys,
+		Unix:          func() int64 { return 1e9 + r.Skew + int64(r.now()/time.Second) },
+		Published:     func(_ claim.Address, s session.Service) bool { return s == Web },
+		ServesUnnamed: func(_ claim.Address, s session.Service) bool { return s == Web },
+		Accept:        r.Serve,
+		DayKeys:       r.DayKeys.Content, DayKeyDisk: &r.DayKeys,
 	}
 	if r.Adjust != nil {
 		r.Adjust(&config)
@@ -136,7 +137,6 @@ func (r *Router) Start() {
 	if r.Node, err = node.New(r.now(), config); err != nil {
 		m.T.Fatal(err)
 	}
-	r.Node.SetHasty(m.Hasty)
 	for id := range r.Friends {
 		r.Befriend(id)
 	}

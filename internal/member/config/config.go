@@ -33,18 +33,9 @@ type Config struct {
 	LimitMbit       float64  `toml:"limit_mbit"`
 	MonthlyGB       float64  `toml:"monthly_gb"`
 	FirstHopFriends []string `toml:"first_hop_friends"`
-	FirstRequests   string   `toml:"first_requests"`
 	Shelves         string   `toml:"shelves"`
 	Metrics         string   `toml:"metrics"`
 }
-
-// The values of FirstRequests. Early saves a round trip, which is nearly half of a page's time. It is off because whoever
-// records hellos, and seizes a holder on the same day, reads their links and paths. Turn it on if you read nothing
-// that you would mind a site's captor knowing of; see journal/bugs/seizure-reads-link-and-path.md.
-const (
-	Early          = "early"
-	AfterHandshake = "after-handshake"
-)
 
 // Default returns the settings that apply where config.toml is silent.
 func Default() Config {
@@ -54,13 +45,8 @@ func Default() Config {
 		Listen:  ":7465",
 		Proxy:   "127.0.0.1:7466",
 		Shelves: "keep",
-
-		FirstRequests: AfterHandshake,
 	}
 }
-
-// SendsEarly reports whether hellos carry links and requests.
-func (c Config) SendsEarly() bool { return c.FirstRequests == Early }
 
 // UsesShelves reports whether the router's crowded sites may leave pieces at doors, and so serve several times what their
 // line carries. It is off because any reader can then tell which pages others have just fetched. Turn it on for a crowded
@@ -96,8 +82,12 @@ func PlainText(data []byte) ([]byte, error) {
 
 // Parse reads the Text of a file, and names the line of any mistake.
 func Parse(path string, text []byte) (Config, error) {
-	config := Default()
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
+	file := struct {
+		Config
+		FirstRequests any `toml:"first_requests"` // which earlier releases wrote, and which no longer means anything
+	}{Config: Default()}
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file)
+	config := file.Config
 	if config.Version > version {
 		return Config{}, store.CheckVersion(path, config.Version, version)
 	}

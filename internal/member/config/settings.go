@@ -66,16 +66,6 @@ var Settings = []Setting{
 			return err
 		},
 	}, {
-		"first_requests", "When your requests leave. With \"early\", pages come nearly twice as fast, but somebody who\nrecords your visit and seizes the site on the same day learns your link and which page you opened first.",
-		`"after-handshake"`, func(c *Config) any { return &c.FirstRequests },
-		func(c *Config) error {
-			c.FirstRequests = strings.ToLower(strings.TrimSpace(c.FirstRequests))
-			if c.FirstRequests != Early && c.FirstRequests != AfterHandshake {
-				return fmt.Errorf("it is %q or %q", Early, AfterHandshake)
-			}
-			return nil
-		},
-	}, {
 		"shelves", "Crowded sites can leave encrypted pieces of their pages in strangers' memory. \"keep\" holds some for\nothers. \"use\" lets yours do so, but a reader can then tell which pages others read. There are also \"both\" and \"none\".",
 		`"both"`, func(c *Config) any { return &c.Shelves },
 		func(c *Config) error {
@@ -228,9 +218,6 @@ func (s Setting) Restricted(here Config, value string) string {
 		here.Shelves = later.Shelves
 	} else if later.Shelves != "both" && later.Shelves != here.Shelves {
 		here.Shelves = "none"
-	}
-	if !later.SendsEarly() {
-		here.FirstRequests = later.FirstRequests
 	}
 	if later.Metrics == "" {
 		here.Metrics = ""

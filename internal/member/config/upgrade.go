@@ -20,9 +20,6 @@ func Upgrade(text []byte) (_ []byte, was bool) {
 		}
 	}
 	replace("version", version)
-	if old.FirstRequests == Early {
-		replace("first_requests", Default().FirstRequests)
-	}
 	if old.Shelves == "both" {
 		replace("shelves", Default().Shelves)
 	}

@@ -11,21 +11,21 @@ import (
 )
 
 func TestNobodyIsExposedWithoutHavingChosenIt(t *testing.T) {
-	if c := config.Default(); c.SendsEarly() || c.UsesShelves() {
+	if c := config.Default(); c.UsesShelves() {
 		t.Errorf("the defaults are %+v", c)
 	}
 	d := newDir(t)
 	path := d.Path(store.ConfigFile)
 	check(t, os.WriteFile(path, []byte("# mine\nversion = 1\nfirst_requests = \"early\"\nshelves = \"both\"\nlimit_mbit = 3\n"), 0o600))
 	for range 2 {
-		if c := must(d.Config()); c.SendsEarly() || c.UsesShelves() || !c.KeepsShelf() || c.LimitMbit != 3 {
+		if c := must(d.Config()); c.UsesShelves() || !c.KeepsShelf() || c.LimitMbit != 3 {
 			t.Errorf("the defaults of version 1 are read as %+v", c)
 		}
 		d.UpgradeConfig()
 	}
-	text := strings.NewReplacer("after-handshake", "early", "keep", "both").Replace(string(must(os.ReadFile(path))))
+	text := strings.ReplaceAll(string(must(os.ReadFile(path))), "keep", "both")
 	check(t, os.WriteFile(path, []byte(text), 0o600))
-	if c := must(d.Config()); !c.SendsEarly() || !c.UsesShelves() || !strings.HasPrefix(text, "# mine") {
+	if c := must(d.Config()); !c.UsesShelves() || !strings.HasPrefix(text, "# mine") {
 		t.Errorf("the member's edit is read as %+v, from %q", c, text)
 	}
 }

@@ -215,7 +215,7 @@ func (b *Block) Uninvite(pass Pass) {
 	}
 }
 
-// Invite returns the link with which one more router can join. An empty name is filled in.
+// Invite returns the link with which one more router can join. It has only the secret's gate, so it cannot work out the common pass. An empty name is filled in.
 func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 	named := func(name string) *Holder { return find(b.Holders, func(h *Holder) bool { return h.Name == name }) }
 	name = cmp.Or(name, naming.Unused("second", func(name string) bool { return named(name) != nil }))
@@ -233,7 +233,7 @@ func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 		b.Holders = append(b.Holders, Holder{Name: name, Pass: Pass(random[:])})
 	}
 	h := *named(name)
-	return h, claim.Link{Block: b.Address, Secret: b.Links.Main.Secret, Pass: claim.Pass(h.Pass)}, nil
+	return h, claim.Link{Block: b.Address, Secret: b.Links.Main.Secret.Gate(), Pass: claim.Pass(h.Pass)}, nil
 }
 
 // Join makes the router a follower, and returns the block's name here. Joining again changes only the folder.

@@ -27,6 +27,8 @@ type Links struct {
 	Revoked []Link   `json:"revoked,omitempty"`
 	// Uninvited is the pass of the last invitation that was withdrawn. The inner gate that stops it stops the earlier ones too.
 	Uninvited Pass `json:"uninvited,omitzero"`
+	// Common says that the secret is known to have been in no invitation, so that it can make the common pass. Those of release 0.6 had it.
+	Common bool `json:"common_pass,omitempty"`
 	// Tally is the number of revocations, if that is more than this copy knows the links of.
 	Tally int `json:"tally,omitempty"`
 	// Successor stands in for Main once that is revoked.
@@ -317,6 +319,7 @@ func (b *Block) relink(links Links, mesh Mesh) {
 	b.Links = links
 	if old.Main == links.Main {
 		b.Links.Readers, b.Links.Revoked, b.Links.Tally, b.Links.Uninvited = old.Readers, old.Revoked, old.Tally, old.Uninvited
+		b.Links.Common = old.Common
 		return
 	}
 	for _, r := range old.Readers {
@@ -395,7 +398,7 @@ func (l *Links) merge(other Links) {
 		l.revoke(link)
 	}
 	l.raiseTally(other.Tally)
-	l.Uninvited = cmp.Or(l.Uninvited, other.Uninvited)
+	l.Uninvited, l.Common = cmp.Or(l.Uninvited, other.Uninvited), l.Common || other.Common
 	for _, r := range other.Readers {
 		if !slices.Contains(l.Revoked, r.Link) && l.readerWith(r.Link) == nil {
 			if same := l.reader(r.Name); same == nil || other.readerWith(same.Link) == nil { // or it is that reader's spare

@@ -127,7 +127,7 @@ func (o Owner) Mint(name string, listing Listing) error {
 	if key.Unlisted {
 		version |= unlistedBit
 	}
-	o.hold(key, claim.BlockKey(key.Key).Sign(o.Network, version, serving), serving, 0, key.Unlisted)
+	o.hold(key, claim.BlockKey(key.Key).Sign(o.Network, version, serving), serving, 0, key.Unlisted).Links.Common = key.Unlisted
 	return nil
 }
 
@@ -187,7 +187,7 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 		salt = key.salt(o.Mesh(), o.State.Block(name))
 	}
 	b := o.hold(key, c, serving, salt, listing == Unlisted || listing == AsBefore && unlisted)
-	b.Links.Left = slices.Concat(b.Links.Left, left)
+	b.Links.Left, b.Links.Common = slices.Concat(b.Links.Left, left), b.Links.Common || renew || !WasUnlisted(&best)
 	if b.Public() && alwaysPublic(&best) {
 		// With no legs, everyone sees who has signed this claim at this moment.
 		o.State.Withdrawn = append(o.State.Withdrawn, Withdrawal{Notice: key.publicity(&b.Claim), Friend: b.Legs == 0, StayDark: b.StayDark})

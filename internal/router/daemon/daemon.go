@@ -278,7 +278,7 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 		Published: func(block claim.Address, service session.Service) bool {
 			return d.handlerFor(port{block, service}) != nil
 		},
-		Repetition: d.repetition, Speech: d.speech, Accept: d.accept,
+		ServesUnnamed: d.servesUnnamed, Repetition: d.repetition, Speech: d.speech, Accept: d.accept,
 		Changed: d.changed.raise, Learned: d.learned, Sealed: d.sealing.Receive,
 	}
 	if configure != nil {

@@ -241,7 +241,6 @@ func TestRequestTravelsWithTheHello(t *testing.T) {
 			accept(s)
 		}
 	}})
-	check(t, reader.configure(`first_requests = "early"`))
 	service, visitor := localProgram(t)
 	host := owner.hold(0, service)
 	send := func(text string) arrival {

@@ -86,7 +86,6 @@ func TestAnAnswerBeforeAResetIsDelivered(t *testing.T) {
 func TestOpenSavesARoundTripAndStillTellsWhyItFails(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		owner, reader := pair(t, Options{})
-		check(t, reader.configure(`first_requests = "early"`))
 		host := owner.hold(0, home.Service{Port: 9, Target: programAt(t, func(conn net.Conn) {
 			_, _ = conn.Read(make([]byte, 1000))
 			_, _ = io.WriteString(conn, emptyReply)

@@ -39,7 +39,6 @@ func TestAHelloAloneReachesNoProgramThatWaitsForTheHandshake(t *testing.T) {
 		}
 	}})
 	paused.Store(reader)
-	check(t, reader.configure(`first_requests = "early"`))
 	requests := make(chan string, 1)
 	host := owner.hold(0, home.Service{Port: 80, AfterHandshake: true, Target: programAt(t, func(conn net.Conn) {
 		line, _ := bufio.NewReader(conn).ReadString('\n')
@@ -82,7 +81,11 @@ func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 		"the port for holders": func(t *testing.T, owner, reader *router, _ string) (io.Closer, error) {
 			b := &owner.enforced().Blocks[0]
 			link := claim.Link{Block: b.Address, Secret: b.Links.Main.Secret, Pass: b.HoldersPass()}
-			return siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, []byte(request))
+			conn, err := reader.engine.Prepare(t.Context(), link, holdersService)
+			if err == nil { // no router of ours sends a question so
+				_, err = conn.Send([]byte(request), session.Opening{Early: len(request), Fixed: true}, false)
+			}
+			return conn, err
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,7 +120,6 @@ func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 				}
 			}})
 			paused.Store(reader)
-			check(t, reader.configure(`first_requests = "early"`))
 			waiting := folderOn(t, 80)
 			waiting.AfterHandshake = true
 			host := owner.hold(0, waiting)
@@ -214,7 +216,7 @@ func TestAVisitToAHolderReturnsAfterItsHandshake(t *testing.T) {
 	}
 }
 
-func TestAReadersSettingDecidesWhetherARequestIsEarly(t *testing.T) {
+func TestOnlyTheFrontPageTravelsWithAFirstHello(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		early := make(chan bool, 1)
 		owner, reader := pair(t, Options{Configure: func(config *node.Config) {
@@ -226,14 +228,13 @@ func TestAReadersSettingDecidesWhetherARequestIsEarly(t *testing.T) {
 		}})
 		host := owner.hold(0, folderOn(t, 80))
 		time.Sleep(time.Minute)
-		for _, setting := range []string{"early", "after-handshake"} {
-			check(t, reader.configure(`first_requests = "`+setting+`"`))
+		for path, want := range map[string]string{"/": "a.txt", "/a.txt": "text"} {
 			conn, err := reader.Open(t.Context(), host, 80)
 			check(t, err)
-			_, err = io.WriteString(conn, "GET /a.txt HTTP/1.0\r\n\r\n")
+			_, err = io.WriteString(conn, "GET "+path+" HTTP/1.0\r\n\r\n")
 			check(t, err)
-			if got, _ := io.ReadAll(conn); <-early != (setting == "early") || !strings.HasSuffix(string(got), "text") {
-				t.Errorf("with %s, the request went the other way, or the answer is wrong: %q", setting, got)
+			if got, _ := io.ReadAll(conn); <-early != (path == "/") || !strings.Contains(string(got), want) {
+				t.Errorf("with %s, the request went the other way, or the answer is wrong: %q", path, got)
 			}
 			conn.Close()
 		}

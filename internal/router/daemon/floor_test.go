@@ -38,7 +38,6 @@ func (p *earlyPair) options(slow time.Duration) Options {
 func newEarlyPair(t *testing.T) *earlyPair {
 	p := &earlyPair{t: t, stamps: make(chan int64, 1)}
 	p.owner, p.reader = pair(t, p.options(0))
-	check(t, p.reader.configure(`first_requests = "early"`))
 	p.host = p.owner.hold(0, folderOn(t, 80))
 	time.Sleep(time.Minute)
 	return p
@@ -49,9 +48,9 @@ func (p *earlyPair) fetch() int64 {
 	conn, err := p.reader.Open(p.t.Context(), p.host, 80)
 	check(p.t, err)
 	defer conn.Close()
-	_, err = io.WriteString(conn, "GET /a.txt HTTP/1.0\r\n\r\n")
+	_, err = io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n")
 	check(p.t, err)
-	if got, _ := io.ReadAll(conn); !strings.HasSuffix(string(got), "text") {
+	if got, _ := io.ReadAll(conn); !strings.Contains(string(got), "a.txt") {
 		p.t.Errorf("the answer is %q", got)
 	}
 	return <-p.stamps

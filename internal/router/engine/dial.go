@@ -120,6 +120,18 @@ func (c *Conn) AwaitVisitor(ctx context.Context) error {
 	return c.waitUntil(ctx, func() bool { return hiding.MayServe(c.stream) })
 }
 
+// Named implements serve.Naming.
+func (c *Conn) Named() (link claim.Link, named bool) {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	return c.stream.Link(), !c.stream.Unnamed()
+}
+
+// AwaitName implements serve.Naming.
+func (c *Conn) AwaitName(ctx context.Context) error {
+	return c.waitUntil(ctx, func() bool { return !c.stream.Unnamed() })
+}
+
 // Speech is for relay.SpeechOf. Only the holder knows that of any port but the web's own.
 func (c *Conn) Speech() claim.Speech {
 	if c.service.Port == claim.WebPort {

@@ -21,8 +21,8 @@ var harmless = regexp.MustCompile(`(?i)^(Host|User-Agent|Accept(-Charset|-Encodi
 const tlsHandshake, tlsHeader, tlsClientHello = "\x16\x03", 5, 1
 
 // Opening says how a connection may begin, given its first bytes. Only what is safe to repeat travels early, since each of
-// a site's holders may act on it once. Whoever recorded a hello can read it if they seize a holder on the same day,
-// so a request that may hold a credential travels early only under a visit key.
+// a site's holders may act on it once. Whoever seizes a holder can open its recorded hellos, so it is
+// also said how much the bytes would tell.
 func Opening(first []byte) session.Opening {
 	switch {
 	case bytes.HasPrefix(first, []byte("SSH-")):
@@ -40,7 +40,7 @@ func Opening(first []byte) session.Opening {
 	timed := mayBeTimed(head)
 	opening := session.Opening{Continues: !timed, Apart: timed}
 	if head.IsSafe() {
-		opening.Early, opening.Private = n, mayHoldCredential(head)
+		opening.Early, opening.Nameless, opening.Fixed = n, !mayHoldCredential(head), isFixed(head)
 	}
 	return opening
 }

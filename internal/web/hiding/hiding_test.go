@@ -39,9 +39,9 @@ func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
 	}
 }
 
-// inABox returns what travels with the first hello of a visit.
+// inABox returns what may travel with the common pass.
 func inABox(first string) string {
-	if opening := Opening([]byte(first)); !opening.Private {
+	if opening := Opening([]byte(first)); opening.Nameless {
 		return first[:opening.Early]
 	}
 	return ""

@@ -116,7 +116,7 @@ func (v *visit) restore(fields *message.Fields, x *exchange) {
 	if x.host != "" {
 		fields.Edit(message.MovePort(x.host, v.site.Port))
 	}
-	v.mask.restore(fields, x.askedAs)
+	v.restoreLink(fields, x.askedAs)
 }
 
 func (v *visit) beginAnswer(x *exchange, part *message.Part) error {

@@ -173,10 +173,3 @@ func (m mask) settled(line message.Line, anyLink bool) (n int, known bool) {
 	}
 	return from + starts[n], known
 }
-
-// restore makes the site's redirects and cookies work under the link, in the form by which it was asked for.
-func (m mask) restore(fields *message.Fields, askedAs string) {
-	if !m.link.Bare() {
-		fields.Edit(message.Rename(m.link.Block.Host(), m.link.HostAs(askedAs)))
-	}
-}

@@ -26,7 +26,7 @@ import (
 
 var (
 	secret = claim.BlockKey{1}.MainLink(claim.Network{})
-	guest  = Visitor{secret, "guest"}
+	guest  = Visitor{Link: secret, Reader: "guest"}
 )
 
 // half is one end of two pipes, so that it can be half-closed.

@@ -53,6 +53,8 @@ func (s *Site) tellsReader() bool { return s.ReaderField != "" }
 type Visitor struct {
 	Link   claim.Link
 	Reader string // the member's name for that link; empty for the site's own
+	// Naming is nil unless Link is the common one, which stands in the first request for the visitor's own.
+	Naming Naming
 }
 
 // Join passes a visit on over a connection from Dial, and closes both. Any further connection is reset when ctx ends.
@@ -60,16 +62,17 @@ func (s *Site) Join(ctx context.Context, who Visitor, visitor, program net.Conn)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	v := &visit{site: s, ctx: ctx, who: who, mask: s.maskFor(who), visitor: visitor}
+	source := v.renaming(visitor)
 	switch {
 	case s.Unsaid:
 		v.line = newLine(program)
 		program = v.line
-		v.sameRequests = &message.Verbatim{Source: visitor, MayEdit: v.mayEdit}
+		v.sameRequests = &message.Verbatim{Source: source, MayEdit: v.mayEdit}
 		v.requests = message.EditRequests(v.sameRequests, headBuffer, v.lines())
 	case !s.tellsReader():
-		v.requests = message.EditRequests(visitor, headBuffer, v.lines())
+		v.requests = message.EditRequests(source, headBuffer, v.lines())
 	default:
-		v.requests.Reader = message.Requests(bufio.NewReaderSize(visitor, headBuffer))
+		v.requests.Reader = message.Requests(bufio.NewReaderSize(source, headBuffer))
 		// The program speaks second, so one that has tired of waiting for the first request can be called again.
 		_, err := v.requests.In.Peek(1)
 		if err == nil && hasHungUp(program) {
