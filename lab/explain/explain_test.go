@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/explain"
 	"lanternwick.org/wick/lab/record"
@@ -44,7 +43,7 @@ func play(t *testing.T, w *workload.Workload) *record.Run {
 
 func playOver(t *testing.T, w *workload.Workload, ideal bool) *record.Run {
 	t.Helper()
-	return playWith(t, w, sim.Options{Ideal: ideal})
+	return playWith(t, w, sim.Options{Ideal: ideal, AllFixed: true})
 }
 
 func playWith(t *testing.T, w *workload.Workload, o sim.Options) *record.Run {

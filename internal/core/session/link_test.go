@@ -16,6 +16,13 @@ func only(link claim.Link) func(claim.Link) bool {
 	return func(l claim.Link) bool { return l == link }
 }
 
+// dialInVisit starts a stream whose hellos have its link, under a visit key.
+func (r *rig) dialInVisit(link claim.Link, service Service) *Stream {
+	s := r.reader.Dial(link, service, nil)
+	s.dialer.opening.visit.key = r.server.newVisitKey()
+	return s
+}
+
 func TestAVisitorThatIsNotAdmittedIsSentNothing(t *testing.T) {
 	probe := claim.Link{Pass: ProbePass(serving)}
 	for _, test := range []struct {
@@ -28,7 +35,7 @@ func TestAVisitorThatIsNotAdmittedIsSentNothing(t *testing.T) {
 	} {
 		r := newRig()
 		r.holder.Admits, r.holder.Probe = only(annasLink), probe.Pass
-		r.reader.Dial(test.link, Service{Kind: test.kind}, nil)
+		r.dialInVisit(test.link, Service{Kind: test.kind})
 		r.step(1)
 		if far := r.paths[0].far; (far.Buffered() > 0) != test.admitted || !test.admitted && r.server.Len() > 0 {
 			t.Errorf("%+v: the holder sent %d bytes and has %d streams", test, far.Buffered(), r.server.Len())
@@ -38,7 +45,7 @@ func TestAVisitorThatIsNotAdmittedIsSentNothing(t *testing.T) {
 
 func TestRevokingALinkEndsItsStreamsAlone(t *testing.T) {
 	r, service := newRig(), Service{Host: 7, Port: 80}
-	kept, revoked := r.reader.Dial(annasLink, service, nil), r.reader.Dial(borisLink, service, nil)
+	kept, revoked := r.dialInVisit(annasLink, service), r.dialInVisit(borisLink, service)
 	r.step(5)
 	if s := r.accepted[0]; s.Link() != annasLink || s.Service() != service {
 		t.Errorf("the holder saw pass %x and service %v", s.Link().Pass, s.Service())
