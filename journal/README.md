@@ -55,7 +55,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Flows are reliable byte pipes](flows-as-byte-pipes.md) | In use |
 | [Sending the shortest transfer first, by announced size](shortest-first.md) | In use |
 | [Connections without TCP](direct-streams.md) | In use |
-| [Early data without replay, and without trusting clocks](early-data.md) | In use, with [day keys and witnesses](one-round-trip.md) besides |
+| [Early data without replay, and without trusting clocks](early-data.md) | In use, with [witnesses](one-round-trip.md) besides |
 | [Requests wait for the handshake](requests-wait.md) | **Gone.** [Day keys](one-round-trip.md) replaced it |
 | [Filler that rounds an answer's size](filler.md) | In use, with a record of its own |
 | [Racing heralds, and answering straight to the entry](races.md) | In use |
@@ -67,7 +67,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A busy owner's replies choose their own leg](busy-owners.md) | **Gone.** By default a site has [one guard](crowded-sites.md) |
 | [Stand-ins that do no harm](stand-ins.md) | **Gone** |
 | [A takeover is a retry above the session](takeover-by-retry.md) | In use |
-| [A page in one round trip](one-round-trip.md) | In use |
+| [A page in one round trip](one-round-trip.md) | Partly **gone**: [the common pass](common-pass.md) replaced day keys |
+| [The common pass](common-pass.md) | In use |
 | [Admission: one window at each end of a leg](admission.md) | In use |
 | [Which late page goes first](late-pages.md) | In use |
 | [Shelves: serving a crowd from a home line](shelves.md) | In use |

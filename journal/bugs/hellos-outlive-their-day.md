@@ -15,4 +15,4 @@ A seized disk showed the links in recorded hellos of earlier days, after short r
 
 **What is left.** [Some wrong dates](wrong-date-keeps-links-readable.md). A run of under a minute without witnesses erases nothing.
 
-**Test.** `node.TestASeizedDiskOpensNoEarlierDaysHello` and `node.TestKeysThatAFastClockHasErasedAreFetchedAgain`.
+**Test.** `node.TestASeizedDiskOpensNoEarlierDaysHello`. Since [the common pass](../common-pass.md), no hello is encrypted to a day key.

@@ -2,7 +2,7 @@
 
 State: limit. Rank 3. Harm: wrong answer.
 
-If a reader has set `first_requests` to `early`, its recorded `GET` can reach a site again when four things come together: the site's router has an old disk, its clock is slow, its witnesses are as slow, and no friend who is up has a page from its last 40 s.
+A `GET` that was recorded in a first packet can reach a site again when four things come together: the site's router has an old disk, its clock is slow, its witnesses are as slow, and no friend who is up has a page from its last 40 s.
 
 **Found by.** A model. It is what is left of [a fixed bug](wrong-witnesses-replay-an-early-request.md).
 

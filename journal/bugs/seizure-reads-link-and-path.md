@@ -12,7 +12,7 @@ That key must be on disk, or restarts would show.
 **Tried and failed.** 0.4.0 made [every request wait](../requests-wait.md), which hid the address and not the link, and made pages 1.8 times slower. Hourly keys would cost every router 19 to 192 MB a day, and show which sites are up.
 
 **Fix.** A hello now has neither the link's pass nor a request. The holder completes the handshake and asks for the pass, which comes with the request under keys that no seizure gives. Only then does it say anything of its ports.
-The [inner gate](../inner-gates.md) keeps revoked links from hearing that question, and now stops paused ones too. A reader who sets `first_requests` to `early` has the old way, under [day keys](../one-round-trip.md). Release 0.5.0 wrote that value into every `config.toml`, so version 2 of that file replaces it.
+The [inner gate](../inner-gates.md) keeps revoked links from hearing that question, and now stops paused ones too. A reader who set `first_requests` to `early` had the old way, under [day keys](../one-round-trip.md), until [the common pass](../common-pass.md) replaced it. Release 0.5.0 wrote that value into every `config.toml`, so version 2 of that file replaces it.
 
 **Cost.** A page takes two round trips. At an unlisted site, a request that is not safe to repeat takes three, and a ping two. [Safe defaults](../safe-defaults.md) has the figures. At first [a withdrawn invitation](withdrawn-invitation-sees-the-site-up.md) could hear the question.
 

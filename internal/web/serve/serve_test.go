@@ -48,6 +48,10 @@ func pipes() (a, b half) {
 // play writes each step once the one before has had its effect. Steps that start with > are the visitor's, and the others the program's.
 // It returns what each has read. A step with no text is an end, and a duration is a pause.
 func play(t *testing.T, site *Site, steps ...string) (visitorGot, programGot string) {
+	return playAs(t, site, func() Visitor { return guest }, steps...)
+}
+
+func playAs(t *testing.T, site *Site, who func() Visitor, steps ...string) (visitorGot, programGot string) {
 	synctest.Test(t, func(t *testing.T) {
 		visitor, visit := pipes()
 		program, conn := pipes()
@@ -55,7 +59,7 @@ func play(t *testing.T, site *Site, steps ...string) (visitorGot, programGot str
 			site.Dial = func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
 		}
 		var all sync.WaitGroup
-		all.Go(func() { site.Join(t.Context(), guest, visit, conn) })
+		all.Go(func() { site.Join(t.Context(), who(), visit, conn) })
 		all.Go(func() { got, _ := io.ReadAll(visitor); visitorGot = string(got) })
 		all.Go(func() { got, _ := io.ReadAll(program); programGot = string(got) })
 		for _, step := range steps {

@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/browsertest"
+	"lanternwick.org/wick/internal/harness/long"
+)
+
+// The fixed request is known by its fields, so this fails when a new version of a client sends others.
+func TestRealClientsGetAFrontPageInOneTrip(t *testing.T) {
+	long.Test(t)
+	w, owner, reader := newPair(t)
+	_, host := w.publishFolder(owner, map[string]string{"index.html": `<!doctype html><link rel="icon" href="data:,">On lamps`})
+	address := "http://" + host + "/"
+	efforts := func() control.Efforts {
+		status, err := reader.Status(w.ctx)
+		w.check(err)
+		return status.Efforts
+	}
+	inOneTrip := func(visit func()) bool {
+		before := efforts()
+		visit()
+		after := efforts()
+		return after.Openings > before.Openings && after.SecondTrips == before.SecondTrips
+	}
+	// Each password begins a visit of its own, so no request here has a visit key.
+	visits := 0
+	curl := func(scheme string) func() {
+		return func() {
+			visits++
+			proxy := fmt.Sprintf("%s://u%d:p%[2]d@%s", scheme, visits, reader.Proxy)
+			if page := w.tool("curl", "-sS", "--noproxy", "", "-x", proxy, address); !bytes.Contains(page, []byte("On lamps")) {
+				t.Errorf("curl got %q", page)
+			}
+		}
+	}
+	for began := time.Now(); !inOneTrip(curl("socks5h")); time.Sleep(time.Second) { // a holder takes no early data just after its start
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("curl always takes two trips")
+		}
+	}
+	if !inOneTrip(curl("http")) {
+		t.Error("curl takes two trips through the HTTP proxy")
+	}
+	if address += "index.html"; inOneTrip(curl("http")) {
+		t.Error("another page has travelled with a first hello")
+	}
+	address = "http://" + host + "/"
+
+	for _, scheme := range []string{"socks5", "http"} {
+		if !inOneTrip(func() { browsertest.Load(t, address, "--proxy-server="+scheme+"://"+reader.Proxy) }) {
+			t.Errorf("Chromium takes two trips through %s", scheme)
+		}
+	}
+	firefox, err := exec.LookPath("firefox-esr")
+	if err != nil {
+		t.Skip("needs firefox-esr on PATH")
+	}
+	ip, port, _ := net.SplitHostPort(reader.Proxy)
+	for _, kind := range []string{"socks", "http"} {
+		profile := t.TempDir()
+		w.check(os.WriteFile(filepath.Join(profile, "user.js"), fmt.Appendf(nil, `user_pref("network.proxy.type", 1);
+			user_pref("network.proxy.%s", %q); user_pref("network.proxy.%[1]s_port", %[3]s); user_pref("network.proxy.socks_remote_dns", true);
+			user_pref("network.proxy.ssl", %[2]q); user_pref("network.proxy.ssl_port", %[3]s);`, kind, ip, port), 0o600))
+		if !inOneTrip(func() {
+			w.tool("env", "HOME="+profile, firefox, "--headless", "--no-remote", "--profile", profile, "--screenshot", filepath.Join(profile, "page.png"), address)
+		}) {
+			t.Errorf("Firefox takes two trips through %s", kind)
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package home
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/member/store"
+)
+
+func TestOnlyASecretThatNoInvitationHasHadMakesTheCommonPass(t *testing.T) {
+	o, b := holder(t, Unlisted)
+	_, invitation, err := b.Invite("attic")
+	if check(t, err); !b.Links.Common || invitation.Secret == b.Secret() || invitation.Secret != b.Secret().Gate() || !b.AdmitsHolder(invitation) {
+		t.Errorf("a new block has the common pass: %v; its invitation has the secret: %v", b.Links.Common, invitation.Secret == b.Secret())
+	}
+	for _, was := range []bool{true, false} {
+		b.Links.Common = was
+		if check(t, o.Reclaim("essays", new(b.Claim), AsBefore)); b.Links.Common != was {
+			t.Errorf("a rekey has changed it from %v", was)
+		}
+	}
+	if check(t, o.Renew("essays", new(b.Claim), AsBefore)); !b.Links.Common {
+		t.Error("new links do not have it")
+	}
+	newest := b.Claim
+	o.State.Blocks = nil
+	if check(t, o.Reclaim("essays", &newest, AsBefore)); o.State.Block("essays").Links.Common {
+		t.Error("a block that has come back from its key alone has it")
+	}
+}
+
+func TestAnUpgradeGivesTheCommonPassOnlyToABlockThatHasInvitedNobody(t *testing.T) {
+	if must(copyOf(t, "testdata/0.6.0").State()).Block("essays").Links.Common {
+		t.Error("a block with an invitation has it")
+	}
+	for _, rekeyed := range []bool{false, true} {
+		d := newDir(t)
+		check(t, d.UpdateOwner("lanternwick", func(o Owner) error {
+			err := o.Mint("essays", Unlisted)
+			b := o.State.Block("essays")
+			if b.Links.Common = false; err == nil && rekeyed {
+				err = o.Reclaim("essays", new(b.Claim), AsBefore)
+			}
+			return err
+		}))
+		path := d.Path(store.StateFile)
+		check(t, os.WriteFile(path, []byte(strings.Replace(string(must(os.ReadFile(path))), `"version": 8`, `"version": 7`, 1)), 0o600))
+		if got := must(d.State()).Block("essays").Links.Common; got == rekeyed {
+			t.Errorf("after a rekey (%v), it has the common pass: %v", rekeyed, got)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+# The common pass
+
+## The problem
+
+Release 0.6.0 kept links and requests out of hellos, since whoever seizes a holder opens the recorded ones. So every page took two round trips:
+1.60 s against 0.5.0's 0.88 on 9,000 simulated routers. The setting `first_requests = "early"` gave one trip back, and with it a day's links and addresses to a seizure.
+
+A holder that answers a first packet needs two things from it: the request, and proof that the reader is let in. This entry takes the link out of that proof.
+
+## The options
+
+| Option | Result |
+| --- | --- |
+| The link's pass under a day key, as with `early` | A disk that is seized the same day, or was copied up to two weeks before, shows who read. Removed |
+| The secret that all links share, as the proof | A revoked link has it too. With the inner key left out, a prototype served 261 pages to stopped links |
+| The inner gate's key as the gate has it | It lags by 30 s for a link whose stream was cut |
+| **A hash of the secret and of the key for all stopped links** | Chosen. The real link follows as the reader's first record |
+| The common pass for any `GET`, under day keys | A prototype took 672 ms against 1,219 on 300 real routers, but a seized disk showed a day's addresses. Refused |
+| The common pass under visit keys too | Not built. Redirects and `--tell-reader` would take two trips on every page, to hide from memory what memory holds anyway |
+
+So without a visit key, only a request that holds no secret may travel: the fixed `GET /`.
+
+## Three holes of the prototype
+
+**An invitation read pages,** since it had the secret. It now has only the secret's hash, the gate, which is all that heralds, key lists and hellos use.
+A gate begins with three fixed bytes, and is its own gate. That costs 24 of its 128 bits, and saves a second kind of link in every package between the command line and the leg.
+
+Invitations of 0.6.0 cannot be recalled, and a rekey or a recovery forgets that there were any. So the state does not note that the secret is out, but that it is known not to be.
+That is so for a new block, for new links, and at the upgrade for a first claim with no second router. Any other block asks for every link until `wick rekey --new-links`, as does one that was recovered from its phrase.
+One case is left: a disk of 0.6.0 that was copied before its first invitation, and is upgraded in place of the real one.
+
+**Redirects led to the common link.** An answer whose head names the site now waits for the real link, and so takes two trips as before. The mask that keeps links from programs
+changes to the real link before the second request. Changing the head back at the reader would save that trip, but the mask would still have to change.
+
+**Only the plain spelling was replaced.** Rather than seek the link in each spelling, the reader holds back any request that has 60 letters or digits in a row once percent signs are undone.
+That also covers other sites' links. Base 64 of a link's letters never has a plus or a slash.
+
+## Other decisions
+
+- **Any change to a block makes its unnamed visitors wait,** whether or not the common pass has changed. A notice that is heard but not yet heeded stops a link without changing that pass.
+- **A stale hello gets the question, and no stream.** Otherwise a relay could fill a holder's waiting places with old recordings, which 0.6.0 did not allow at an unlisted site.
+- **A language is not taken out of a request,** since a program may answer in it. The default of both browsers passes, and `wick browse` always sends that. A reader whose own browser asks for another takes two trips.
+- Unnamed visitors of one entry share one place in a crowded holder's shares, as the readers of one link do.
