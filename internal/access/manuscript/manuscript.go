@@ -1,0 +1,97 @@
+// Package manuscript makes a Markdown page of a Word or OpenDocument text.
+//
+// It cleans nothing. It writes a new text from the few kinds of element that it knows, so that whatever it has
+// never heard of stays behind. See journal/pages-from-documents.md.
+package manuscript
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/markdown"
+	"lanternwick.org/wick/internal/access/metadata"
+)
+
+const (
+	// MaxFile is the size of the largest document, with its pictures.
+	MaxFile = 200e6
+	// maxUnpacked bounds the XML that is read of one document. A long novel has a third of that.
+	maxUnpacked = 24 << 20
+)
+
+// The refusals.
+var (
+	ErrDamaged  = errors.New("it is damaged, or is no Word or OpenDocument text. Save it again from your word processor")
+	ErrLocked   = errors.New("it has a password, or is in Word's old format. Save a copy as .docx or .odt, with no password")
+	ErrTooLarge = errors.New("it is too large for one page. Save each chapter as a document of its own")
+	ErrEmpty    = errors.New("it has no text that a page could take")
+)
+
+// A Page is what is made of a document.
+type Page struct {
+	Name string // of its file
+	Text []byte
+	// LeftOut names the kinds of thing that the document shows and the page lacks.
+	LeftOut []string
+	// Struck are the names of the document's authors that stood in its text or its file's name, and do so no more.
+	Struck []string
+	// Echoes are single words of such names that are still there, since they may be ordinary words.
+	Echoes []string
+}
+
+// Takes reports whether a file's name is that of a document which could become a page.
+func Takes(name string) bool {
+	return slices.Contains([]string{".docx", ".odt"}, strings.ToLower(filepath.Ext(name)))
+}
+
+// Convert only reads the file. Of the authors whom that names, only those among penNames may be named by the page.
+func Convert(name string, file *io.SectionReader, penNames []string) (Page, error) {
+	d, err := read(file)
+	if err != nil {
+		return Page{}, err
+	}
+	names := newStriker(append(d.authors, metadata.Find(name, file).Authors()...), penNames)
+	page := Page{Name: names.fromFileName(strings.TrimSuffix(name, filepath.Ext(name))) + ".md", LeftOut: slices.Sorted(maps.Keys(d.leftOut))}
+	page.Text = d.markdown(names)
+	page.Struck, page.Echoes = slices.Sorted(maps.Keys(names.struck)), slices.Sorted(maps.Keys(names.echoes))
+	switch {
+	case len(page.Text) == 0:
+		return Page{}, ErrEmpty
+	case len(page.Text) > markdown.MaxSize:
+		return Page{}, ErrTooLarge
+	}
+	return page, nil
+}
+
+// compoundFile starts Word's old format, in which it also wraps a document that has a password.
+var compoundFile = []byte{0xd0, 0xcf, 0x11, 0xe0}
+
+func read(file *io.SectionReader) (*document, error) {
+	head := make([]byte, len(compoundFile))
+	if _, err := file.ReadAt(head, 0); err == nil && bytes.Equal(head, compoundFile) {
+		return nil, ErrLocked
+	} else if file.Size() > MaxFile {
+		return nil, fmt.Errorf("it is over %d MB. Save a copy without its pictures, which a page leaves out anyway", int(MaxFile/1e6))
+	}
+	packed, err := zip.NewReader(file, file.Size())
+	if err != nil {
+		return nil, ErrDamaged
+	}
+	a, d := &archive{Reader: packed, left: maxUnpacked}, &document{leftOut: map[string]bool{}, room: markdown.MaxSize}
+	if a.find("content.xml") != nil {
+		readOpenDocument(a, d)
+	} else {
+		readWord(a, d)
+	}
+	if a.err == nil && d.room < 0 {
+		return nil, ErrTooLarge
+	}
+	return d, a.err
+}

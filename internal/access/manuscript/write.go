@@ -1,0 +1,170 @@
+package manuscript
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+)
+
+// mostColumns bounds the empty cells with which a table is made square.
+const mostColumns = 64
+
+// A writer turns blocks into Markdown in which the document's text stays text.
+type writer struct{ names *striker }
+
+func (d *document) markdown(names *striker) []byte {
+	w := writer{names}
+	text := w.blocks(d.blocks)
+	for i, note := range d.notes {
+		text = append(text, fmt.Sprintf("[^%d]: %s", i+1, indent(strings.Join(w.blocks(note), "\n\n"), "    ")))
+	}
+	if len(text) == 0 {
+		return nil
+	}
+	return []byte(strings.Join(text, "\n\n") + "\n")
+}
+
+// indent leaves the first line as it is.
+func indent(text, by string) string { return strings.ReplaceAll(text, "\n", "\n"+by) }
+
+func (w writer) blocks(blocks []block) (texts []string) {
+	var open []string // the indentation within each list item that is open
+	for _, b := range blocks {
+		text := w.inline(b)
+		if b.rows != nil {
+			text = w.table(b.rows)
+		}
+		if text == "" {
+			continue
+		}
+		switch {
+		case b.heading > 0:
+			text, open = strings.Repeat("#", min(b.heading, 6))+" "+oneLine(text), nil
+		case b.marker != "":
+			open = open[:min(b.depth-1, len(open))]
+			outer := strings.Join(open, "")
+			open = append(open, strings.Repeat(" ", len(b.marker)))
+			text = outer + b.marker + indent(text, strings.Join(open, ""))
+		case b.depth > 0:
+			open = open[:min(b.depth, len(open))]
+			text = strings.Join(open, "") + indent(text, strings.Join(open, ""))
+		case b.quote:
+			text, open = "> "+indent(text, "> "), nil
+		default:
+			open = nil
+		}
+		texts = append(texts, text)
+	}
+	return texts
+}
+
+func oneLine(text string) string { return strings.ReplaceAll(text, lineBreak, " ") }
+
+func (w writer) table(rows [][][]block) string {
+	var lines []string
+	columns := 0
+	for _, row := range rows {
+		columns = max(columns, len(row))
+	}
+	for i, row := range rows {
+		var cells []string
+		for _, cell := range row {
+			cells = append(cells, strings.Join(w.flat(cell), " "))
+		}
+		if i > 0 {
+			lines = append(lines, "| "+strings.Join(cells, " | ")+" |")
+		} else {
+			lines = append(lines, "| "+strings.Join(append(cells, make([]string, columns-len(cells))...), " | ")+" |", strings.Repeat("| --- ", columns)+"|")
+		}
+	}
+	if columns == 0 {
+		return ""
+	}
+	return strings.Join(lines, "\n")
+}
+
+// flat returns the paragraphs of a cell, and of any table in it.
+func (w writer) flat(blocks []block) (texts []string) {
+	for _, b := range blocks {
+		texts = append(texts, oneLine(w.inline(b)))
+		for _, row := range b.rows {
+			for _, cell := range row {
+				texts = append(texts, w.flat(cell)...)
+			}
+		}
+	}
+	return texts
+}
+
+const (
+	lineBreak = "\\\n"
+	// apart keeps two marks from being read as one. It shows nothing.
+	apart = "<!-- -->"
+)
+
+var (
+	escaper = strings.NewReplacer(
+		`\`, `\\`, "*", `\*`, "_", `\_`, "`", "\\`", "[", `\[`, "]", `\]`, "<", `\<`, ">", `\>`, "&", `\&`, "~", "&#126;", "|", `\|`, "#", `\#`,
+		"\t", " ", "\r", " ",
+	)
+	// blockStart matches what would make a line something else than a paragraph's.
+	blockStart = regexp.MustCompile(`^(\d*)([-+=.):;])`)
+)
+
+func (w writer) inline(b block) string {
+	var text strings.Builder
+	marked := false // the text ends in a mark
+	spans := w.names.strike(b.spans, inPlaceOfName)
+	for i := 0; i < len(spans); {
+		s := spans[i]
+		if i++; s.note > 0 {
+			fmt.Fprintf(&text, "[^%d]", s.note)
+			marked = false
+			continue
+		}
+		joined := []string{s.text}
+		for ; i < len(spans) && spans[i].note == 0 && spans[i].look == s.look; i++ {
+			joined = append(joined, spans[i].text)
+		}
+		if b.heading > 0 {
+			s.look = look{struck: s.look.struck}
+		}
+		// A mark counts only beside a letter, so other characters at the ends stay outside.
+		whole, edge := strings.Join(joined, ""), func(r rune) bool { return !inWord(r) }
+		rest := strings.TrimLeftFunc(whole, edge)
+		before, core := whole[:len(whole)-len(rest)], strings.TrimRightFunc(rest, edge)
+		opening, closing := s.look.marks()
+		if core == "" || opening == "" {
+			text.WriteString(escaper.Replace(whole))
+			marked = marked && whole == ""
+			continue
+		} else if before == "" && (marked || s.look.struck && text.Len() > 0) {
+			text.WriteString(apart)
+		}
+		text.WriteString(escaper.Replace(before) + opening + escaper.Replace(core) + closing + escaper.Replace(rest[len(core):]))
+		if marked = len(core) == len(rest); marked && s.look.struck {
+			text.WriteString(apart)
+		}
+	}
+	var lines []string
+	for line := range strings.SplitSeq(strings.TrimFunc(text.String(), unicode.IsSpace), "\n") {
+		if line = strings.Trim(line, " "); strings.HasSuffix(line, `\`) { // or the renderer takes it for part of the break
+			line += " "
+		}
+		lines = append(lines, blockStart.ReplaceAllString(line, `$1\$2`))
+	}
+	return strings.Join(lines, lineBreak)
+}
+
+func (l look) marks() (opening, closing string) {
+	for _, m := range []struct {
+		on   bool
+		mark string
+	}{{l.struck, "~~"}, {l.bold, "**"}, {l.italic, "*"}} {
+		if m.on {
+			opening, closing = opening+m.mark, m.mark+closing
+		}
+	}
+	return opening, closing
+}
