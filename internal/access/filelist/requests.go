@@ -23,6 +23,9 @@ const (
 // MaxFeedEntries bounds a feed. That of a larger folder has one entry, for all of it.
 const MaxFeedEntries = 50_000
 
+// TopTitle heads the list of a site that has no front page, so it tells no site from another.
+const TopTitle = "Contents"
+
 // EditionHeader has a list's edition in a reply, and the mirror's in a request for a part.
 // A request for the list has that as its query, so that it can travel with a hello.
 const EditionHeader = "Wick-Edition"

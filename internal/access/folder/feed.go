@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/xml"
 	"fmt"
@@ -39,7 +40,17 @@ func (v *view) serveFeed(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	feed, done, err := v.share(v.errand, fmt.Sprint("feed ", v.holder.Edition().Latest()), func() (text []byte, err error) {
-		v.errand.aside(elsewhere, func() { text, err = xml.Marshal(v.feed(v.holder.Edition())) })
+		e := v.holder.Edition()
+		var texts []filelist.Entry
+		v.errand.aside(elsewhere, func() {
+			for name, content := range e.List(v.Folder) {
+				if content.Kind == edition.File && isMarkdown(name) && len(texts) < filelist.MaxFeedEntries {
+					texts = append(texts, entryOf(name, content))
+				}
+			}
+		})
+		titles := v.titlesOf(texts)
+		v.errand.aside(elsewhere, func() { text, err = xml.Marshal(v.feed(e, titles)) })
 		return text, err
 	})
 	defer done()
@@ -51,14 +62,14 @@ func (v *view) serveFeed(w http.ResponseWriter, r *http.Request) {
 	v.sendList(w, r, feed, false)
 }
 
-func (h *Handler) feed(e edition.Edition) atomFeed {
+func (h *Handler) feed(e edition.Edition, titles titles) atomFeed {
 	site := tagUnder(h.FeedKey, sha256.Sum256([]byte(filelist.FeedPath)))[:8]
 	entry := func(name string, sum [sha256.Size]byte) (entry atomEntry) {
 		entry.ID, entry.Updated = fmt.Sprintf("wick:%x/%s", site, filelist.Escape(name)), tagUnder(h.FeedKey, sum).dateAfter(time.Time{})
 		if IsFrontPage(path.Base(name)) && !h.OneFile {
 			name, _ = path.Split(name)
 		}
-		entry.Title, entry.Link.Href = titleAfter(name), "/"+filelist.Escape(name)
+		entry.Title, entry.Link.Href = cmp.Or(titles[sum], titleAfter(name)), "/"+filelist.Escape(name)
 		return entry
 	}
 	var entries []atomEntry

@@ -82,6 +82,7 @@ type Handler struct {
 	searched    sync.Map // whether each file that only others have is telling
 
 	bodies    turns[string, madeBody]
+	titles    titleMemo
 	tooCostly sync.Map // by a text's sum, when it could not be made a page
 
 	came      func(*item) bool // for Strangers

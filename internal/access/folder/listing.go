@@ -16,31 +16,39 @@ import (
 
 // A row is one published entry of a directory.
 type row struct {
-	name, key, size string // a folder's name ends in a slash
+	name, key, size, title string // a folder's name ends in a slash
 }
 
 // listing makes a directory's page. It sorts folders first, then as people count.
-func listing(title string, children []edition.Found) []byte {
+func listing(directory string, children []edition.Found, titles titles) []byte {
 	rows := make([]row, 0, len(children))
 	for _, child := range children {
 		name := path.Base(child.Name)
 		switch key := strings.ToLower(norm.NFKD.String(name)); {
 		case child.Content == aDirectory:
-			rows = append(rows, row{name + "/", "1 " + key, ""})
+			rows = append(rows, row{name + "/", "1 " + key, "", ""})
 		case child.Content.IsFile():
-			rows = append(rows, row{name, "2 " + key, Size(child.Content.Size)})
+			rows = append(rows, row{name, "2 " + key, Size(child.Content.Size), titles[child.Content.Sum]})
 		default:
-			rows = append(rows, row{name, "2 " + key, ""})
+			rows = append(rows, row{name, "2 " + key, "", ""})
 		}
 	}
 	slices.SortFunc(rows, func(a, b row) int { return cmp.Or(natural.Compare(a.key, b.key), strings.Compare(a.name, b.name)) })
-	page := newPage(title)
+	title := filelist.TopTitle // the published folder's own name is the member's secret
+	if directory != "/" {
+		title = path.Base(directory)
+	}
+	page := newPage(title, directory == "/")
 	fmt.Fprintf(page, "<h1>%s</h1>\n<table class=list>\n", asText(title))
-	if title != "/" {
+	if directory != "/" {
 		fmt.Fprintln(page, `<tr><td><a href="../">../</a><td>`)
 	}
 	for _, r := range rows {
-		fmt.Fprintf(page, "<tr><td><a href=\"./%s\">%s</a><td>%s\n", asText(filelist.Escape(r.name)), asText(r.name), r.size)
+		below := ""
+		if r.title != "" {
+			below = "<small>" + asText(r.name) + "</small>"
+		}
+		fmt.Fprintf(page, "<tr><td><a href=\"./%s\">%s</a>%s<td>%s\n", asText(filelist.Escape(r.name)), asText(cmp.Or(r.title, r.name)), below, r.size)
 	}
 	fmt.Fprintln(page, "</table>")
 	return page.Bytes()

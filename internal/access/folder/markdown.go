@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +33,8 @@ func (v *view) serveMarkdown(w http.ResponseWriter, r *http.Request, file *conte
 	if v.isTooCostly(file) || !file.utf8 || file.size > markdown.MaxSize {
 		return false
 	}
-	page, done, err := v.share(v.errand, "markdown "+file.sum.String()+file.name, func() (page []byte, err error) {
+	isFront := v.OneFile || r.URL.Path == "/"
+	page, done, err := v.share(v.errand, fmt.Sprint("markdown ", file.sum, isFront, file.name), func() (page []byte, err error) {
 		if v.isTooCostly(file) { // as the request before this one has found
 			return nil, markdown.ErrTooCostly
 		}
@@ -45,7 +47,7 @@ func (v *view) serveMarkdown(w http.ResponseWriter, r *http.Request, file *conte
 		if err != nil {
 			return nil, err
 		}
-		v.errand.aside(elsewhere, func() { page, err = renderMarkdown(file.name, source) })
+		v.errand.aside(elsewhere, func() { page, err = renderMarkdown(file.name, source, isFront) })
 		if errors.Is(err, markdown.ErrTooCostly) {
 			v.tooCostly.Store(file.sum, time.Now())
 		}
@@ -63,8 +65,8 @@ func (h *Handler) isTooCostly(file *content) bool {
 	return costly && time.Since(failed.(time.Time)) < costlyFor
 }
 
-func renderMarkdown(title string, source []byte) ([]byte, error) {
-	page := newPage(title)
+func renderMarkdown(name string, source []byte, isFront bool) ([]byte, error) {
+	page := newPage(cmp.Or(markdown.Title(source), titleAfter(name)), isFront)
 	page.WriteString("<main dir=auto>\n")
 	err := markdown.Render(page, source)
 	fmt.Fprintf(page, "</main>\n<footer><a href=\"?%s\">Plain text</a></footer>\n", sourceQuery)

@@ -14,22 +14,34 @@ const pageHead = `<!doctype html>
 <meta name="color-scheme" content="light dark">
 <title>%s</title>
 <style>
-body { font: 1rem/1.6 system-ui, sans-serif; max-width: 44rem; margin: 2rem auto; padding: 0 1rem; overflow-wrap: break-word }
-h1, h2, h3 { line-height: 1.25 }
+body { font: 1.125rem/1.6 Charter, "Bitstream Charter", "Iowan Old Style", Georgia, serif; max-width: 38rem; margin: 2rem auto; padding: 0 1.25rem; overflow-wrap: break-word; background: light-dark(#f8f3e9, #1c1917); color: light-dark(#2b2420, #ece4d8) }
+h1, h2, h3 { line-height: 1.2 }
+h1 { font-weight: normal }
+a { color: light-dark(#a4470b, #f2a65a) }
+sup { line-height: 0 }
+li p { margin-block: .25rem }
 img { max-width: 100%% }
-pre { overflow-x: auto; padding: .75rem; background: #8882 }
+pre, main table { display: block; overflow-x: auto }
+pre { padding: .75rem; background: #8882 }
 blockquote { margin-inline: 0; padding-inline: 1rem; border-inline-start: .25rem solid #8886 }
 table { border-collapse: collapse }
-td, th { padding: .25rem .75rem; border-bottom: 1px solid #8884 }
-footer { margin-top: 3rem; font-size: .875rem }
+td, th { padding: .4rem .75rem .4rem 0; border-bottom: 1px solid #8884; text-align: start }
+nav, footer, small, .list td + td { font: .875rem/1.6 system-ui, sans-serif }
+footer { margin-top: 3rem }
 .list { width: 100%% }
+.list small { display: block; opacity: .7 }
 .list td:first-child { overflow-wrap: anywhere }
 .list td + td { text-align: end; white-space: nowrap; opacity: .7 }
 </style>
 `
 
-func newPage(title string) *bytes.Buffer {
-	return bytes.NewBuffer(fmt.Appendf(nil, pageHead, asText(title)))
+// newPage starts a page, which leads back to the site's front page unless it is that.
+func newPage(title string, isFront bool) *bytes.Buffer {
+	page := bytes.NewBuffer(fmt.Appendf(nil, pageHead, asText(title)))
+	if !isFront {
+		page.WriteString("<nav><a href=\"/\">← Front page</a></nav>\n")
+	}
+	return page
 }
 
 // servePage sends a page of our own making. It runs no script, and loads nothing from another site.

@@ -73,7 +73,7 @@ func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory 
 		} else if !v.holder.Serving() {
 			return nil, errUnsure
 		}
-		return listing(path.Join("/", directory.name), children), nil
+		return listing(path.Join("/", directory.name), children, v.titlesOf(entriesOf(children))), nil
 	})
 	defer done()
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"sync"
 
+	"github.com/yuin/goldmark/v2/ast"
 	"github.com/yuin/goldmark/v2/extension"
 	"github.com/yuin/goldmark/v2/parser"
 	"github.com/yuin/goldmark/v2/renderer/html"
@@ -59,7 +60,18 @@ var renderer = sync.OnceValue(func() html.Renderer {
 var rendering sync.Mutex
 
 // Render appends a text's HTML to page, without its front matter. It fails with ErrTooCostly, and never panics.
-func Render(page *bytes.Buffer, source []byte) (err error) {
+func Render(page *bytes.Buffer, source []byte) error {
+	_, source = split(source)
+	return parse(source, func(document ast.Node) error { return renderer().Render(limitedPage{page}, source, document) })
+}
+
+// split returns a text's front matter and the rest, with Unix's line ends.
+func split(source []byte) (matter, rest []byte) {
+	source = bytes.ReplaceAll(bytes.TrimPrefix(source, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
+	return metadata.FrontMatter(bytes.ReplaceAll(source, []byte("\r"), []byte("\n")))
+}
+
+func parse(source []byte, use func(document ast.Node) error) (err error) {
 	rendering.Lock()
 	defer rendering.Unlock()
 	defer func() {
@@ -67,11 +79,9 @@ func Render(page *bytes.Buffer, source []byte) (err error) {
 			err = ErrTooCostly
 		}
 	}()
-	source = bytes.ReplaceAll(bytes.TrimPrefix(source, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
-	_, source = metadata.FrontMatter(bytes.ReplaceAll(source, []byte("\r"), []byte("\n")))
 	context, budget := parser.NewContext(), newBudget(source)
 	context.Set(budgetKey, budget)
 	document := textParser().Parse(source, parser.WithContext(context))
 	linkHeadings(document, source)
-	return renderer().Render(limitedPage{page}, source, document)
+	return use(document)
 }

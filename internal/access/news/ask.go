@@ -92,6 +92,9 @@ func (v visit) read(ctx context.Context) (title string, _ []Entry, _ error) {
 		return "", nil, err
 	}
 	front := readPage(frontPage)
+	if front.title == filelist.TopTitle {
+		front.title = ""
+	}
 	_, entries, _ := readFeed(feed) // a program may answer anything at that path
 	if list := v.top.JoinPath(catalogueFile).String(); slices.ContainsFunc(entries, func(e Entry) bool { return e.Link == list }) {
 		catalogue, err := v.get(ctx, list, maxPage)
