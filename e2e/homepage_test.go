@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,7 +22,10 @@ import (
 	"lanternwick.org/wick/internal/harness/long"
 )
 
-var screenshots = flag.String("screenshots", "", "the `folder` for pictures of the home page")
+var (
+	screenshots = flag.String("screenshots", "", "the `folder` for pictures of the home page")
+	window      = flag.String("window", "1100,900", "the `size` of the browser's window")
+)
 
 // A desk is a member's browser, which "wick browse" has opened at the home page.
 type desk struct {
@@ -44,11 +48,19 @@ func inEachBrowser(t *testing.T, test func(t *testing.T, kind string)) {
 }
 
 func (w *world) openHome(r *localmesh.Router, kind string) desk {
+	return w.openWith(r, kind, "Reading", "browse")
+}
+
+// openWith waits for the page of a title.
+func (w *world) openWith(r *localmesh.Router, kind, title string, command ...string) desk {
 	ctx, cancel := context.WithTimeout(w.Context(), 2*patience) // a browser takes some hundreds of keys
 	w.Cleanup(cancel)
 	w.ctx = ctx
-	args := append([]string{"browse", "--browser", kind, "--", "--window-size=1100,900"}, browsertest.Remote(kind)...)
+	args := slices.Concat(command, []string{"--browser", kind, "--", "--window-size=" + *window}, browsertest.Remote(kind))
 	browse := r.Command(w.ctx, args...)
+	if command[0] == "open" { // so that no service manager finds what it installs
+		browse.Env = append(browse.Environ(), "HOME="+filepath.Dir(r.Dir), "XDG_CONFIG_HOME="+filepath.Dir(r.Dir))
+	}
 	browse.Cancel = func() error { return browse.Process.Signal(os.Interrupt) }
 	log, err := browse.StderrPipe()
 	w.check(err)
@@ -56,7 +68,7 @@ func (w *world) openHome(r *localmesh.Router, kind string) desk {
 	d := desk{w: w, own: r, kind: kind, close: sync.OnceFunc(func() { _, _ = browse.Cancel(), browse.Wait() })}
 	w.Cleanup(d.close)
 	d.Tab = browsertest.Attach(w.ctx, w, log)
-	d.Await("document.title", "Reading")
+	d.Await("document.title", title)
 	return d
 }
 

@@ -36,6 +36,7 @@ type app struct {
 	unsaved   error  // see settle
 	onlyHere  bool   // awaitKept has said so
 	unkept    string // what the command has changed, if friends' sealed copies do not bring that back
+	fleeting  bool   // this process runs the router, for as long as the browser is open
 	unordered error  // see checkOrder
 }
 

@@ -15,7 +15,7 @@ const rootHelp = `wick joins a private mesh of friends, in which members publish
 
 Join     join INVITATION    join by a friend's invitation
          invite NAME        invite a friend; the very first member runs "wick init" before
-Read     browse [LINK]      open your home page, or a site
+Read     open, browse LINK  open your home page, which has a button for each job; or a site
          follow LINK        see on your home page what is new at a site
 Publish  publish FOLDER     put a folder or a program on the mesh, and print its link
          unpublish FOLDER   take it off again

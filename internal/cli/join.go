@@ -89,7 +89,7 @@ func holderJoinCommand(a *app) *cobra.Command {
 				return nil
 			}))
 		} else if err != nil {
-			return fmt.Errorf("%s is not served here yet: %w.\nA running router keeps trying, and \"wick status\" tells how that goes. To stop it, run \"wick site forget %s\"", name, err, naming.Quote(name))
+			return laterError{fmt.Errorf("%s is not served here yet: %w.\nA running router keeps trying, and \"wick status\" tells how that goes. To stop it, run \"wick site forget %s\"", name, err, naming.Quote(name))}
 		}
 		a.sayf("This router now serves %s too, and keeps %s in step.", name, folder)
 		if f := before.Following(invitation.Link.Block); f != nil && !sameFolder(string(f.Folder), folder) && locateWithin(string(f.Folder), awakeTime).err == nil {

@@ -16,7 +16,12 @@ import (
 // Main runs the process's command, and exits.
 func Main() {
 	hideLinks()
-	os.Exit(Run(context.Background(), network.Machine, os.Stdout, os.Stderr, os.Args[1:]))
+	cobra.MousetrapHelpText = "" // or it turns a double click away
+	args := os.Args[1:]
+	if len(args) == 0 && clicked() {
+		args = []string{"open"}
+	}
+	os.Exit(Run(context.Background(), network.Machine, os.Stdout, os.Stderr, args))
 }
 
 // Run runs one command, and returns its exit code.
@@ -43,7 +48,7 @@ func rootCommand(a *app) *cobra.Command {
 		publishCommand(a), unpublishCommand(a), allowCommand(a), confirmCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), visitorsCommand(a),
 		inboxCommand(a), sendCommand(a), outboxCommand(a),
 		blockCommand(a), linkCommand(a), holderCommand(a), historyCommand(a),
-		browseCommand(a), followCommand(a), unfollowCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
+		openCommand(a), browseCommand(a), followCommand(a), unfollowCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),
 		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a), manualCommand(a),

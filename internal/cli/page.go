@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -59,7 +60,7 @@ func (a *app) homePage(dir *home.Dir) func(secret string) http.Handler {
 
 func (a *app) member(dir *home.Dir) homepage.Member {
 	return homepage.Member{
-		Dir: dir, News: a.newsReader(dir), Run: a.runAnother,
+		Dir: dir, News: a.newsReader(dir), Run: a.runAnother, Fleeting: a.fleeting,
 		Examine: func(ctx context.Context) doctor.Report { return doctor.Examine(ctx, dir, a.router(), doctor.Look) },
 		HeldBack: func(s home.Service) []folder.Telling {
 			found, _, _ := survey(dir, s, nil) // a warning tells of a folder that cannot be read
@@ -67,6 +68,11 @@ func (a *app) member(dir *home.Dir) homepage.Member {
 		},
 	}
 }
+
+// A laterError ends a command whose work the router goes on with.
+type laterError struct{ error }
+
+func (e laterError) Unwrap() error { return e.error }
 
 // runAnother runs a command on the same router, with no terminal.
 func (a *app) runAnother(ctx context.Context, c homepage.Command) homepage.Result {
@@ -85,6 +91,7 @@ func (a *app) runAnother(ctx context.Context, c homepage.Command) homepage.Resul
 	root.SetArgs(append([]string{"--dir", a.path}, c.Args...))
 	err = root.ExecuteContext(ctx)
 	result := homepage.Result{Out: out.String(), Said: said.String(), Err: another.outcome(err)}
+	result.Later = errors.As(err, new(laterError))
 	result.Unsaved = another.exit(err) == exitUnsaved
 	return result
 }

@@ -132,7 +132,7 @@ func (a *app) deliver(ctx context.Context, box *outbox.Sending, entry outbox.Ent
 				return fmt.Errorf("%s was not delivered: %w", entry.Name, err)
 			}
 			why := either(errors.Is(err, control.ErrUnreachable) && !errors.Is(err, control.ErrOffline), " Its router may be off, or your link may have been revoked.", "")
-			return fmt.Errorf("%s is not delivered yet: %w.%s\nIt waits in the outbox, and your router keeps trying whenever it runs. \"wick outbox\" tells how that goes", entry.Name, withCause(ctx, err), why)
+			return laterError{fmt.Errorf("%s is not delivered yet: %w.%s\nIt waits in the outbox, and your router keeps trying whenever it runs. \"wick outbox\" tells how that goes", entry.Name, withCause(ctx, err), why)}
 		}
 	} else {
 		a.sayf("Your router has delivered this file meanwhile, so it is not sent again.")

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +18,6 @@ import (
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
-	"lanternwick.org/wick/internal/router/daemon"
 )
 
 func joinCommand(a *app) *cobra.Command {
@@ -119,18 +117,11 @@ func (a *app) accept(ctx context.Context, wanted string, w card.Welcome) (name s
 	return name, err
 }
 
-// settleIn starts the router and opens the home page. Where no service can run the router, this process does.
+// settleIn starts the router and opens the home page.
 func (a *app) settleIn(ctx context.Context, inviter string, b browsing) error {
-	var router sync.WaitGroup
-	defer router.Wait()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	if _, err := a.status(ctx); errors.Is(err, control.ErrNotRunning) {
-		if err := a.installService(ctx); err != nil {
-			a.sayf("Note: %v.\nFor now, the router runs until this command ends. Next time, start it with \"wick run\".", err)
-			router.Go(func() { stop(daemon.Run(ctx, a.path, daemon.Options{Network: a.sockets, FindGateway: findGateway})) })
-		}
-	}
+	ctx, start, stop := a.routerStarter(ctx)
+	defer stop()
+	start(true)
 	if err := a.awaitInviter(ctx, inviter, startWait); err != nil {
 		return err
 	}
@@ -162,6 +153,6 @@ func (a *app) awaitInviter(ctx context.Context, name string, grace time.Duration
 			received = status.Friends[i].ReceivedBytes
 		}
 	}
-	return fmt.Errorf("your friend's router does not answer: it is off or out of reach, or waits until they confirm your check words, or the invitation was used or withdrawn. Ask them.\n"+
-		"A running router keeps trying. To stop that, run \"wick friend remove %s\"", naming.Quote(name))
+	return laterError{fmt.Errorf("your friend's router does not answer: it is off or out of reach, or waits until they confirm your check words, or the invitation was used or withdrawn. Ask them.\n"+
+		"A running router keeps trying. To stop that, run \"wick friend remove %s\"", naming.Quote(name))}
 }

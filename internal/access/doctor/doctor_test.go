@@ -70,7 +70,7 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 			s.Friends[0].Apart, s.Blocks[0].Reachable, s.Blocks[0].InPart = true, false, true
 		}, Mesh, true, "only through ada"},
 		{func(s *control.Status) { s.CaughtUp = false }, Mesh, false, "learning"},
-		{func(s *control.Status) { s.Doors = smallMesh - 1 }, Mesh, false, "too small to hide in"},
+		{func(s *control.Status) { s.Doors = SmallMesh - 1 }, Mesh, false, "too small to hide in"},
 		{func(s *control.Status) { s.Blocks[0].Superseded = true }, Blocks, true, "wick rekey essays"},
 		{func(s *control.Status) { s.Blocks[0].Crowded = true }, Blocks, false, "wick second-router invite essays"},
 		{func(s *control.Status) { s.Blocks[0].Saved = false }, Blocks, false, "saved the claim on essays"},
@@ -78,7 +78,7 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 	} {
 		state := &home.State{Friends: []home.Friend{{Name: "ada", Addresses: []string{"192.168.1.5:7465"}}}}
 		status := control.Status{
-			Listen: "[::]:7465", CaughtUp: true, Doors: smallMesh,
+			Listen: "[::]:7465", CaughtUp: true, Doors: SmallMesh,
 			Friends: []control.Friend{{Name: "ada", Up: true}},
 			Blocks:  []control.Block{{Name: "essays", Saved: true, Reachable: true}},
 		}

@@ -45,9 +45,9 @@ const (
 // Steps lists the steps in order.
 var Steps = []Step{Files, Router, Friends, Mesh, Blocks, Keys}
 
-// smallMesh is the number of doors below which a block's owner is one of few enough
+// SmallMesh is the number of doors below which a block's owner is one of few enough
 // to guess. In a mesh this small every router opens a door, so doors count routers.
-const smallMesh = 30
+const SmallMesh = 30
 
 // warnings explains a running router's status, and what knocking at friends' addresses found.
 // A cause hides its symptoms: with no friend up, nothing is said about routes or unsaved claims.
@@ -91,9 +91,9 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 	findings = append(findings, routelessWarnings(status)...)
 	findings = append(findings, carrierWarnings(status)...)
 	connected = connected && !status.CutOff()
-	if connected && status.CaughtUp && status.Doors < smallMesh {
+	if connected && status.CaughtUp && status.Doors < SmallMesh {
 		findings = append(findings, Finding{
-			Mesh, false, fmt.Sprintf("The mesh is too small to hide in: it has fewer than %d routers.", smallMesh),
+			Mesh, false, fmt.Sprintf("The mesh is too small to hide in: it has fewer than %d routers.", SmallMesh),
 			"Until more members join, assume that others can tell which sites are yours.",
 		})
 	}

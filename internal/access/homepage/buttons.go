@@ -17,17 +17,22 @@ type button struct {
 	subjects                  []subject
 	unused                    func(*home.State, url.Values) error // refuses a typed name that is taken
 	prepare                   func(url.Values)
+	input                     string                                                    // the field that the command reads, which no argument may show
+	run                       func(context.Context, Member, Command, url.Values) Result // in place of the command
+	busy                      string                                                    // is shown while a command that may take long is at work
 
 	back       string // the page that shows the outcome
 	done, note string
 	waits      string // takes the place of done until a friend has stored the change
 	prints     string // what the command's last line is, if that is to be copied
+	secret     bool   // what the command prints is shown once, and then forgotten
 }
 
 const (
 	publishWaits = "Your site will be published once your router runs with a friend up"
 	inboxWaits   = "Your inbox will open once your router runs with a friend up"
-	linkNote     = `A link opens with "wick browse", and never in a usual browser.`
+	linkNote     = "A link opens only in wick, and never in a usual browser."
+	sendWaits    = "Your file waits, and your router keeps trying"
 )
 
 var buttons = map[string]button{
@@ -67,6 +72,36 @@ var buttons = map[string]button{
 		back: "inbox", done: "Your inbox is open again", waits: inboxWaits, prints: "The link for senders",
 	},
 
+	"send": {
+		command: "send", flags: "allow", arguments: "path link", subjects: []subject{theFile},
+		back: "inbox", busy: "Sending your file", done: "Your file is delivered", waits: sendWaits,
+	},
+	"send-page":   {run: sendPage, subjects: []subject{thePage}, back: "inbox", busy: "Sending your page", done: "Your page is delivered", waits: sendWaits},
+	"save-page":   {run: savePage, subjects: []subject{thePage, theSite}, back: "sites", done: "The page is in your site's folder"},
+	"cancel-send": {command: "outbox", flags: "cancel", back: "inbox", done: "The file is off the list"},
+
+	"second-invite": {
+		command: "second-router invite", arguments: "site router", subjects: []subject{theSite},
+		back: "sites", done: "The invitation for a second router is ready", prints: "The invitation",
+	},
+	"second-join": {
+		command: "second-router join", arguments: "- path", input: "invitation", prepare: completePath,
+		back: "sites", busy: "Copying the site", done: "This computer is a second router of that site", waits: "The site is not served here yet", prints: "Its link",
+	},
+	"second-remove": {command: "second-router remove", arguments: "site router", subjects: []subject{theSite, theHolder}, back: "sites", done: "That router no longer serves the site"},
+	"go-on":         {command: "confirm", arguments: "path", subjects: []subject{theSite}, back: "sites", done: "The site goes on with the files as they are here"},
+	"fetch-back": {
+		command: "mirror", arguments: "link path", subjects: []subject{theSite},
+		back: "sites", busy: "Asking your second routers", done: "Your second routers have answered",
+	},
+
+	"show-words": {command: "keys phrase", back: "keys", done: "Your recovery phrase", secret: true},
+	"to-paper":   {command: "keys remove", input: "words", back: "keys", done: "Your keys are on paper"},
+
+	"join": {
+		command: "join", flags: "as=name", input: "invitation",
+		back: "friends", busy: "Calling your friend's router", done: "You have joined", waits: "You have accepted, and your friend has yet to answer",
+	},
 	"invite":  {command: "invite", flags: "link", arguments: "name", unused: newGuest, back: "friends", done: "Your invitation is ready", prints: "The invitation"},
 	"confirm": {command: "friend confirm", arguments: "name", subjects: []subject{theFriend}, back: "friends", done: "Your friend is confirmed"},
 	"remove": {
@@ -76,17 +111,23 @@ var buttons = map[string]button{
 }
 
 func (p *Page) act(w http.ResponseWriter, r *http.Request, name string) {
-	if !same(r.PostFormValue("token"), p.token) {
-		http.Error(w, "That form is out of date. Go back, and load the page again.", http.StatusForbidden)
-		return
-	}
 	var back string
 	switch b, known := buttons[name]; {
 	case known:
 		// Leaving the page must not break a command off halfway.
-		back = b.back + p.remember(p.press(context.WithoutCancel(r.Context()), b, r.Form))
+		ctx, form := context.WithoutCancel(r.Context()), r.Form
+		back = b.back + p.await(b.busy, func() outcome {
+			o := p.press(ctx, b, form)
+			if o.Failed {
+				o.Typed = typedIn(form)
+			}
+			return o
+		})
 	case name == "refresh":
 		p.member.News.Refresh()
+		if r.Form.Has("q") {
+			back = "search?" + url.Values{"q": r.Form["q"]}.Encode()
+		}
 	case name == "read":
 		if err := p.member.News.MarkRead(r.FormValue("link"), r.FormValue("look")); err != nil {
 			back = p.remember(failure("", err))
@@ -110,12 +151,19 @@ func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
 	if err != nil {
 		return failure("", err)
 	}
-	result := p.member.Run(ctx, Command{Args: b.args(form), Input: form.Get("phrase"), Premise: premise})
-	if result.Err != nil && !result.Unsaved {
+	var result Result
+	if command := (Command{Args: b.args(form), Input: form.Get(cmp.Or(b.input, "phrase")), Premise: premise}); b.run != nil {
+		result = b.run(ctx, p.member, command, form)
+	} else {
+		result = p.member.Run(ctx, command)
+	}
+	if result.Err != nil && !result.Unsaved && !result.Later {
 		return failure(result.Said, result.Err)
 	}
 	o, out := outcome{Heading: b.done, Label: b.prints}, strings.TrimSpace(result.Out)
-	if b.prints != "" {
+	if b.secret {
+		o.Secret, out = strings.TrimRight(result.Out, "\n"), ""
+	} else if b.prints != "" {
 		last := strings.LastIndex(out, "\n") + 1
 		out, o.Line = out[:last], out[last:]
 	}
@@ -123,10 +171,10 @@ func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
 	if result.Err != nil {
 		notes = append(notes, result.Err.Error())
 	}
-	o.Notes = strings.TrimSpace(strings.Join(notes, "\n"))
+	o.Notes = plain(strings.Join(notes, "\n"))
 	report := p.member.Examine(ctx)
 	o.stands = standing(report.State, o.Line, form.Get("name"))
-	if o.Waits = result.Unsaved || b.waits != "" && !isSaved(report, o.Line); o.Waits {
+	if o.Waits = result.Unsaved || result.Later || b.waits != "" && b.busy == "" && !isSaved(report, o.Line); o.Waits {
 		o.Heading = cmp.Or(b.waits, b.done+", but so far only on this router")
 	}
 	return o
@@ -145,7 +193,15 @@ func (b button) args(form url.Values) []string {
 	}
 	args = append(args, "--")
 	for argument := range strings.FieldsSeq(b.arguments) {
-		args = append(args, form.Get(argument))
+		if argument != "-" {
+			argument = form.Get(argument)
+		}
+		args = append(args, argument)
 	}
 	return args
+}
+
+// typedIn returns what a form that has failed gets back, which is never a phrase.
+func typedIn(form url.Values) map[string]string {
+	return map[string]string{"name": form.Get("name"), "invitation": form.Get("invitation")}
 }

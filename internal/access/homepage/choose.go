@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // A choice is one step of choosing a folder. A browser's own dialog would not tell the page its path.
@@ -15,6 +17,7 @@ type choice struct {
 	Folders      []subfolder
 	Files        []string
 	Beyond       int
+	ToSend       bool // a file is wanted, and not a folder
 	Err          error
 	Publish      template.URL // empty until the member has chosen a folder
 	PutBack      []putBack
@@ -74,8 +77,12 @@ func (v *view) Choice() choice {
 		chosen = typedPath(v.Field("at"))
 	}
 	path, pathErr := filepath.Abs(chosen)
-	c := choice{Path: path, Parent: filepath.Dir(path)}
-	if v.Field("in")+v.Field("at") != "" { // before the listing, so that a change between the two is refused
+	c := choice{Path: path, Parent: filepath.Dir(path), ToSend: v.Field("to") == "send"}
+	if info, err := os.Stat(path); c.ToSend && err == nil && !info.IsDir() {
+		c.Path, c.Files = c.Parent, []string{filepath.Base(path)}
+		return c
+	}
+	if v.Field("in")+v.Field("at") != "" && !c.ToSend { // before the listing, so that a change between the two is refused
 		c.Publish = v.Action("publish", "path", path)
 		for _, s := range v.sites() {
 			if s.TakenOff && !s.WasInbox() {
@@ -119,6 +126,25 @@ func linkedFolder(link string) string {
 
 // NewInbox returns the folder that is suggested for a first inbox.
 func (*view) NewInbox() string { return fromHome("wick-inbox") }
+
+// NewCopy returns the folder that is suggested for a second router's copy.
+func (*view) NewCopy() string {
+	return fromHome(naming.Unused("wick-copy", func(name string) bool { return exists(fromHome(name)) }))
+}
+
+// KeysOnDisk reports whether the router has the phrase of the member's sites.
+func (v *view) KeysOnDisk() bool {
+	ring, err := v.member.Dir.Keyring()
+	return err == nil && len(ring.Seeds) > 0
+}
+
+// Typed returns a field of the form that has just failed.
+func (v *view) Typed(field string) string {
+	if v.Outcome == nil {
+		return ""
+	}
+	return v.Outcome.Typed[field]
+}
 
 // NeedsPhrase reports whether the member has moved their keys onto paper.
 func (v *view) NeedsPhrase() bool {

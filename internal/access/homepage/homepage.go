@@ -33,6 +33,8 @@ type Member struct {
 	Run      func(context.Context, Command) Result
 	// OrdinaryBrowser says that the browser would give a link to the provider's name server, so that none may be clicked.
 	OrdinaryBrowser bool
+	// Fleeting says that the router ends with the browser, since no service runs it.
+	Fleeting bool
 }
 
 // A Command is one of wick's.
@@ -48,6 +50,7 @@ type Result struct {
 	Out, Said string
 	Err       error
 	Unsaved   bool // the change holds, but no friend has stored it, and any Err says just that
+	Later     bool // the router goes on trying, and Err says why it has not yet succeeded
 }
 
 // Page answers the browser.
@@ -77,20 +80,32 @@ var headers = map[string]string{
 }
 
 func (p *Page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch name, handled := p.admit(w, r); {
+	case handled:
+	case r.Method == http.MethodPost:
+		p.act(w, r, name)
+	default:
+		p.show(w, r, name)
+	}
+}
+
+// admit turns away a stranger, and answers what is the same for every member. Otherwise it returns the name of a page or a button.
+func (p *Page) admit(w http.ResponseWriter, r *http.Request) (name string, handled bool) {
 	for name, value := range headers {
 		w.Header().Set(name, value)
 	}
 	cut := strings.LastIndex(r.URL.Path, "/") + 1
 	switch top, name := r.URL.Path[:cut], r.URL.Path[cut:]; {
 	case !same(top, p.top):
-		http.Error(w, "Your home page has a new address each time that it starts. Press the browser's Home button or Alt+Home, or run \"wick browse\".", http.StatusNotFound)
-	case r.Method == http.MethodPost:
-		p.act(w, r, name)
+		http.Error(w, "Your home page has a new address each time that it starts. Press the browser's Home button or Alt+Home, or open wick again.", http.StatusNotFound)
+	case r.Method == http.MethodPost && !same(r.PostFormValue("token"), p.token):
+		http.Error(w, "That form is out of date. Go back, and load the page again.", http.StatusForbidden)
 	case name == "style.css", name == "flame.svg":
 		http.ServeFileFS(w, r, files, name)
 	default:
-		p.show(w, r, name)
+		return name, false
 	}
+	return "", true
 }
 
 func same(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }

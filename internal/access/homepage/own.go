@@ -3,13 +3,17 @@ package homepage
 import (
 	"cmp"
 	"errors"
+	"html/template"
 	"io/fs"
+	"net/url"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/inbox"
+	"lanternwick.org/wick/internal/access/manuscript"
 	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/access/outbox"
 	"lanternwick.org/wick/internal/member/act"
@@ -28,6 +32,7 @@ type site struct {
 	HeldBack  []heldFile
 	Beyond    int
 	PenNames  []penName
+	Copy      bool // this is one of its second routers
 
 	status control.Block
 }
@@ -37,9 +42,26 @@ type heldFile struct {
 	Traces             metadata.Traces
 	// Unallowed are the names that hold it back, if nothing else does.
 	Unallowed []string
+	Draft     template.URL // shows the page that it could become
 }
 
 type penName struct{ Name, Folder string }
+
+// conditions puts the doctor's terms into a member's words.
+var conditions = strings.NewReplacer(
+	"saved, reachable", "online", "saved, partly unreachable", "partly online", "saved, unreachable", "offline",
+	"not yet saved", "waiting for a friend", "superseded", "moved to another router",
+)
+
+// Seconds returns the name and the state of each of a site's second routers.
+func (v *view) Seconds(s site) (rows [][]string) {
+	for _, row := range doctor.HolderRows(v.Report.State, v.Report.Status) {
+		if cells := strings.Split(row, "\t"); cells[0] == s.Name {
+			rows = append(rows, cells[1:])
+		}
+	}
+	return rows
+}
 
 // sites reads no folder.
 func (v *view) sites() (sites []site) {
@@ -48,7 +70,7 @@ func (v *view) sites() (sites []site) {
 		if b == nil {
 			continue
 		}
-		s := site{Block: b, Condition: doctor.Condition(status, v.Report.Running), Healthy: doctor.Healthy(status), status: status}
+		s := site{Block: b, Condition: conditions.Replace(doctor.Condition(status, v.Report.Running)), Copy: v.Report.State.Following(b.Address) != nil, Healthy: doctor.Healthy(status), status: status}
 		if b.Standing == home.Held && len(b.Services) == 0 {
 			s.Condition, s.Healthy = "not published", false
 			s.TakenOff = len(b.Paused) == 0 && v.Report.State.Following(b.Address) == nil
@@ -73,7 +95,7 @@ func (v *view) Sites() []site {
 				s.PenNames = append(s.PenNames, penName{name, service.Folder})
 			}
 			if heldBackIn(s.status) > 0 {
-				s.HeldBack = append(s.HeldBack, v.member.heldFiles(service, names)...)
+				s.HeldBack = append(s.HeldBack, v.member.heldFiles(s.Name, service, names)...)
 			}
 		}
 		s.HeldBack, s.Beyond = firstFiles(s.HeldBack)
@@ -105,11 +127,14 @@ func (s site) statusOf(source string) control.Service {
 	return control.Service{}
 }
 
-func (m Member) heldFiles(service home.Service, penNames []string) (files []heldFile) {
+func (m Member) heldFiles(site string, service home.Service, penNames []string) (files []heldFile) {
 	for _, file := range m.HeldBack(service) {
 		held := heldFile{Name: file.Name, Path: service.Folder, Folder: service.Folder, Traces: file.Traces}
 		if !service.OneFile {
 			held.Path = filepath.Join(held.Path, file.Name)
+		}
+		if manuscript.Takes(file.Name) && !service.OneFile {
+			held.Draft = template.URL("draft?" + url.Values{"site": {site}, "path": {held.Path}, "pen": penNames}.Encode())
 		}
 		if file.Traces.OnlyNames() {
 			held.Unallowed = slices.DeleteFunc(file.Traces.Authors(), func(name string) bool { return naming.Among(penNames, name) })

@@ -59,7 +59,7 @@ func (v *view) News() iter.Seq[shelf] {
 		if unread := site.Unread(); len(unread) > 0 {
 			return v.shelf(site, unread, shownEntries)
 		}
-		s := v.shelf(site, site.Entries, 0)
+		s := v.shelf(site, site.Entries, shownEntries)
 		s.Quiet = true
 		return s
 	})

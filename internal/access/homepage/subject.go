@@ -26,6 +26,7 @@ var (
 	theSite   = subject{siteNamed, "That site has changed since the page was loaded."}
 	theLink   = subject{linkNamed, "That link has been revoked or replaced since the page was loaded."}
 	itsLinks  = subject{readersOf, "That site has other readers than the page has named."}
+	theHolder = subject{holderNamed, "That name no longer stands for the second router that the page showed."}
 	theFolder = subject{folderNamed, "That folder has changed since the page listed it."}
 	followed  = subject{isFollowed, "You have stopped following that site since the page was loaded."}
 )
@@ -72,6 +73,15 @@ func linkNamed(s *home.State, form url.Values) any {
 func readersOf(s *home.State, form url.Values) any {
 	if b := s.Block(form.Get("site")); b != nil {
 		return b.Links.Readers
+	}
+	return nil
+}
+
+func holderNamed(s *home.State, form url.Values) any {
+	if b := s.Block(form.Get("site")); b != nil {
+		if h := first(b.Holders, func(h home.Holder) bool { return h.Name == form.Get("router") }); h != nil {
+			return h.Pass
+		}
 	}
 	return nil
 }

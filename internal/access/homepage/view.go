@@ -4,11 +4,13 @@ import (
 	"crypto/rand"
 	"html/template"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/manuscript"
 )
 
 // pages are the templates and titles, by their paths.
@@ -16,7 +18,10 @@ var pages = map[string]struct{ file, title string }{
 	"":        {"reading.html", "Reading"},
 	"search":  {"search.html", "Search"},
 	"sites":   {"sites.html", "Your sites"},
-	"choose":  {"choose.html", "Choose a folder"},
+	"choose":  {"choose.html", "Choose"},
+	"send":    {"send.html", "Send a file"},
+	"draft":   {"draft.html", "A page of your document"},
+	"keys":    {"keys.html", "Your keys"},
 	"inbox":   {"inbox.html", "Inbox"},
 	"friends": {"friends.html", "Friends"},
 	"router":  {"router.html", "Router"},
@@ -46,7 +51,6 @@ func (p *Page) show(w http.ResponseWriter, r *http.Request, name string) {
 		http.Redirect(w, r, link, http.StatusSeeOther)
 		return
 	}
-	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	// Chromium keeps even a no-store page for the Back button, until a cookie changes. This one is never read.
 	http.SetCookie(w, &http.Cookie{Name: "wick-page", Value: rand.Text(), Path: "/", MaxAge: 1, HttpOnly: true, SameSite: http.SameSiteStrictMode})
 	report := p.member.Examine(r.Context())
@@ -54,7 +58,15 @@ func (p *Page) show(w http.ResponseWriter, r *http.Request, name string) {
 		Name: name, Title: page.title, Report: report, Outcome: p.recall(r.Form, report.State),
 		member: p.member, request: r, flush: http.NewResponseController(w).Flush,
 	}
-	if p.templates.ExecuteTemplate(w, page.file, v) != nil {
+	if v.Outcome != nil && v.Outcome.Busy && r.Form.Has("done") {
+		w.Header().Set("Refresh", "2")
+	}
+	p.render(w, page.file, v)
+}
+
+func (p *Page) render(w http.ResponseWriter, file string, data any) {
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	if p.templates.ExecuteTemplate(w, file, data) != nil {
 		panic(http.ErrAbortHandler) // half a page must not look whole
 	}
 }
@@ -66,6 +78,9 @@ func (p *Page) functions() template.FuncMap {
 		"list":      func(items ...any) []any { return items },
 		"size":      folder.Size,
 		"volume":    func(bytes uint64) string { return folder.Size(int64(bytes)) },
+		"plain":     sentence,
+		"document":  manuscript.Takes,
+		"join":      filepath.Join,
 		"tunnel":    doctor.Tunnel,
 	}
 }
@@ -81,10 +96,8 @@ func (v *view) InFirefox() bool {
 // Current reports whether the router knows of each revocation that the mesh has.
 func (v *view) Current() bool { return v.Report.CaughtUp && v.Report.FriendUp() }
 
-// Trouble returns the first thing that does not work, or nil.
-func (v *view) Trouble() *doctor.Finding {
-	return first(v.Report.Warnings, func(f doctor.Finding) bool { return f.Severe })
-}
+// Fleeting reports whether the router ends with the browser.
+func (v *view) Fleeting() bool { return v.member.Fleeting }
 
 func first[T any](items []T, matches func(T) bool) *T {
 	if i := slices.IndexFunc(items, matches); i >= 0 {

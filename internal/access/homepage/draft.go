@@ -1,0 +1,173 @@
+package homepage
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"html/template"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/manuscript"
+	"lanternwick.org/wick/internal/access/markdown"
+	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
+)
+
+// thePage is what a document has become on screen.
+var thePage = subject{func(_ *home.State, form url.Values) any {
+	page, _ := convert(form) // the button then fails for the same reason
+	return fmt.Sprintf("%s %x", page.Name, sha256.Sum256(page.Text))
+}, "That document has changed since its page was shown."}
+
+// theFile is one that is to be sent, with all that it gives away.
+var theFile = subject{func(_ *home.State, form url.Values) any {
+	traces, _ := tracesOf(form.Get("path")) // the command refuses what cannot be read
+	return traces
+}, "That file names something else than the page has shown."}
+
+func withFile(path string, use func(*io.SectionReader) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // a pipe would never open
+		return errors.New("it is not a file")
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return use(io.NewSectionReader(file, 0, info.Size()))
+}
+
+func tracesOf(path string) (traces metadata.Traces, err error) {
+	err = withFile(path, func(file *io.SectionReader) error {
+		traces = metadata.Find(filepath.Base(path), file)
+		return nil
+	})
+	return traces, err
+}
+
+// convert makes a page of the document at the field "path", which may name the pen names in "pen".
+func convert(form url.Values) (page manuscript.Page, err error) {
+	err = withFile(form.Get("path"), func(file *io.SectionReader) (err error) {
+		page, err = manuscript.Convert(filepath.Base(form.Get("path")), file, form["pen"])
+		return err
+	})
+	return page, err
+}
+
+// A draft is the page that a document would become. Nothing has been written.
+type draft struct {
+	manuscript.Page
+	Document string
+	Err      error
+	HTML     template.HTML
+	Keep     template.URL // saves it beside the document, or sends it
+}
+
+// Draft is for a site if the field "site" names one, and otherwise for sending.
+func (v *view) Draft() draft {
+	form := v.request.Form
+	d := draft{Document: filepath.Base(form.Get("path"))}
+	fields := []string{"path", form.Get("path")}
+	for _, name := range form["pen"] {
+		fields = append(fields, "pen", name)
+	}
+	// The digest comes first, so that a change between the two is refused.
+	if d.Keep = v.Action("send-page", fields...); form.Has("site") {
+		d.Keep = v.Action("save-page", append(fields, "site", form.Get("site"))...)
+	}
+	if d.Page, d.Err = convert(form); d.Err != nil {
+		return d
+	}
+	var page bytes.Buffer
+	if markdown.Render(&page, d.Text) != nil {
+		d.Err = manuscript.ErrTooLarge
+	}
+	// The renderer lets no markup through. Its links are disarmed, since this page must lead nowhere unasked.
+	d.HTML = template.HTML(strings.ReplaceAll(page.String(), `<a href="`, `<a title="`))
+	return d
+}
+
+// With returns the address of this page with one more field.
+func (v *view) With(field, value string) template.URL {
+	return template.URL(v.Name + "?" + v.request.URL.RawQuery + "&" + url.Values{field: {value}}.Encode())
+}
+
+// savePage writes beside the document, and replaces no file.
+func savePage(_ context.Context, _ Member, _ Command, form url.Values) Result {
+	page, err := convert(form)
+	if err != nil {
+		return Result{Err: err}
+	}
+	pathOf := func(stem string) string { return filepath.Join(filepath.Dir(form.Get("path")), stem+".md") }
+	wanted := pathOf(strings.TrimSuffix(page.Name, ".md"))
+	path := pathOf(naming.Unused(strings.TrimSuffix(page.Name, ".md"), func(stem string) bool {
+		there, _ := os.ReadFile(pathOf(stem)) // what cannot be read is not the same
+		return exists(pathOf(stem)) && !bytes.Equal(there, page.Text)
+	}))
+	if err := writeNew(path, page.Text); err != nil && !errors.Is(err, fs.ErrExist) {
+		return Result{Err: err}
+	}
+	said := fmt.Sprintf("It is the file %s. Your document is unchanged, and stays held back.", filepath.Base(path))
+	if path != wanted {
+		said += fmt.Sprintf("\n%s was there already, and is unchanged too. If that is an earlier page of this document, delete it.", page.Name)
+	}
+	return Result{Said: said}
+}
+
+func writeNew(path string, text []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// sendPage writes nothing beside the document, whose folder may be a site.
+func sendPage(ctx context.Context, m Member, c Command, form url.Values) Result {
+	page, err := convert(form)
+	if err != nil {
+		return Result{Err: err}
+	}
+	folder, err := os.MkdirTemp(m.Dir.Path(""), "sending-")
+	if err != nil {
+		return Result{Err: err}
+	}
+	defer os.RemoveAll(folder)
+	path := filepath.Join(folder, page.Name)
+	if err := writeNew(path, page.Text); err != nil {
+		return Result{Err: err}
+	}
+	c.Args = []string{"send", "--", path, form.Get("link")}
+	return m.Run(ctx, c)
+}
+
+// A parcel is a file that the member has chosen to send.
+type parcel struct {
+	Path, Name string
+	Traces     metadata.Traces
+	Err        error
+	Send       template.URL
+}
+
+// Parcel returns the file at the field "path".
+func (v *view) Parcel() parcel {
+	p := parcel{Path: v.Field("path"), Name: filepath.Base(v.Field("path")), Send: v.Action("send", "path", v.Field("path"))}
+	p.Traces, p.Err = tracesOf(p.Path)
+	return p
+}

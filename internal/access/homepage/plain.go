@@ -1,0 +1,84 @@
+package homepage
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// The commands and the doctor speak to a terminal. The page shows what they say, so that no warning is lost,
+// but in a member's words, and without the advice to type something. See journal/no-terminal.md.
+
+// rewordings are pairs of a pattern and what takes its place.
+var rewordings = []string{
+	`Port \d+ of (.+?) leads nowhere`, "Readers get nothing from $1",
+	`Port \d+ of `, "", ` on port \d+`, "", `, on that port`, "", ` \(here, port \d+\)`, "", `(?m)^  port `, "  ",
+	`, and their port is now closed`, "",
+	`A newer claim has replaced this router's on (.+?), which it no longer serves`, "Another router has taken over $1, which this one no longer serves",
+	`the claim on (.+?) is written but not yet saved`, "no friend's router has heard of $1 yet",
+	`No friend has yet saved the claim on`, "No friend's router has yet heard of",
+	`(a|no|the|newer|new|first|its) claim\b`, "$1 registration", `you claim with`, "you make with",
+	`is unlisted: its link is secret`, "has a secret link",
+	`Give a member's invitation to "wick join".*`, "Accept an invitation, or make one, under Friends.",
+	`Make friends with members whose routers also stay on: .*`, "Make friends with members whose routers also stay on.",
+	`Compare the check words that "wick friend list" shows.*`, "Compare your check words, under Friends.",
+	`Afterwards compare your check words, which "wick friend list" shows`, "Afterwards compare your check words on this page",
+	`who gives it to "wick join"`, "who opens wick and pastes it there",
+	`who pastes it into "wick browse -"`, "who pastes it into wick's search box",
+	`Members paste it into "wick browse -"`, "Readers paste it into wick's search box",
+	`Whoever first runs "wick second-router join INVITATION FOLDER" with it has\s`, "Whoever first pastes it under Your sites has ",
+	`Clean them, or run "wick allow .*`, "Your sites has a button for each.",
+	`Start it with "wick run".*`, "Close this browser, and open wick again.",
+	`cannot read what "wick send" brings`, "cannot read what wick's own Send button brings",
+	`, for instance with mat2`, "", ` You need not repeat the command\.?`, "", `run (?:the|the same|this) command again`, "try again",
+	` The packaged service [^.]*\.`, "", `, (?:or|and|which) (?:run )?"wick [^"]*"[^.\n]*`, "",
+}
+
+var (
+	reword = sync.OnceValue(func() (patterns []*regexp.Regexp) {
+		for pair := range slices.Chunk(rewordings, 2) {
+			patterns = append(patterns, regexp.MustCompile(pair[0]))
+		}
+		return patterns
+	})
+	// technical matches a command, a flag, a setting or a port.
+	technical = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`"(?:sudo )?(?:wick|chmod) [^"]*"|(?:^| )--[a-z]|\b(?:[Tt]he|[Tt]heir|that|a|from|UDP|TCP) ports?\b|\b(?:this|that|the) command\b|\b(?:first_hop_friends|monthly_gb|limit_mbit)\b`)
+	})
+	// A piece is a sentence or a clause, with what ends it.
+	piece = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?s)(?:"[^"\n]*"|.)*?(?:[.:;] +|\n|\z)`) })
+)
+
+// plain keeps of each sentence the clauses before the first that is technical.
+func plain(text string) string {
+	for i, pattern := range reword() {
+		text = pattern.ReplaceAllString(text, rewordings[2*i+1])
+	}
+	var kept, sentence string
+	cut := false
+	for _, clause := range piece().FindAllString(text, -1) {
+		if !cut && technical().MatchString(clause) {
+			if cut = true; sentence != "" {
+				sentence = strings.TrimRight(sentence, ":;, ") + ". "
+			}
+		} else if !cut {
+			sentence += clause
+		}
+		if end := strings.TrimRight(clause, " "); !strings.HasSuffix(end, ":") && !strings.HasSuffix(end, ";") {
+			if cut && strings.HasSuffix(end, "\n") && kept+sentence != "" && (sentence != "" || !strings.HasSuffix(kept, "\n")) {
+				sentence += "\n"
+			}
+			kept, sentence, cut = kept+sentence, "", false
+		}
+	}
+	return strings.TrimSpace(kept + sentence)
+}
+
+// sentence is plain for a message that must not come out empty, and that may start as an error does.
+func sentence(text string) string {
+	if text = plain(text); text == "" {
+		return "This page has no button for that. The manual tells what to do, or ask a friend who knows wick."
+	}
+	return text
+}

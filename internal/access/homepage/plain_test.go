@@ -1,0 +1,61 @@
+package homepage
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func TestPlainWordsKeepTheWarningAndDropTheCommand(t *testing.T) {
+	for said, want := range map[string]string{
+		"Ben still has a link to essays. To revoke one, run \"wick link remove essays ben\".\nDone.": "Ben still has a link to essays. \nDone.",
+		`that is a card: give it to "wick friend add NAME". Ask again.`:                              "that is a card. Ask again.",
+		"Port 80 of essays leads nowhere: the router does not find /a.b/c.":                          "Readers get nothing from essays: the router does not find /a.b/c.",
+		"Left out (hidden): port 80.txt, claim.md, \"a. b\"":                                         "Left out (hidden): port 80.txt, claim.md, \"a. b\"",
+		"Run \"wick run\".\nKeep it running.\nAdd --wait.":                                           "Keep it running.",
+	} {
+		if got := plain(said); got != want {
+			t.Errorf("%q became %q", said, got)
+		}
+	}
+}
+
+func TestADoubtHasButtonsInPlaceOfItsCommands(t *testing.T) {
+	s, b := newScene(t), home.Block{Name: "essays", Address: claim.Address{7}, Services: []home.Service{{Folder: "/my essays", Port: 80}}}
+	s.member.Examine = func(context.Context) doctor.Report {
+		return doctor.Report{State: &home.State{Blocks: []home.Block{b}}, Warnings: []doctor.Finding{{
+			Severe: true, Problem: `some files of essays on port 80 are older: fetch those back with "wick mirror - '/my essays'", or run "wick confirm '/my essays'" to go on`,
+		}}}
+	}
+	page := s.ask(http.MethodGet, "/SECRET/sites", "").Body.String()
+	if !strings.Contains(page, "some files of essays are older.") || !strings.Contains(page, `"go-on?path=%2Fmy`) || !strings.Contains(page, `"fetch-back?`) || strings.Contains(page, "wick confirm") {
+		t.Error(page)
+	}
+}
+
+func TestASlowButtonHoldsUpNothingAndItsEndIsShownOnAnyPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.member.Run = func(context.Context, Command) Result {
+			time.Sleep(time.Minute)
+			return Result{}
+		}
+		back := s.ask(http.MethodPost, "/SECRET/join", "token="+s.token).Header().Get("Location")
+		if reply := s.ask(http.MethodGet, back, ""); !strings.Contains(reply.Body.String(), "Calling your friend") || reply.Header().Get("Refresh") == "" {
+			t.Errorf("meanwhile it shows %v", reply)
+		}
+		time.Sleep(time.Minute)
+		for _, want := range []bool{true, false} {
+			if page := s.ask(http.MethodGet, "/SECRET/router", "").Body.String(); strings.Contains(page, "You have joined") != want {
+				t.Error(page)
+			}
+		}
+	})
+}
