@@ -104,11 +104,11 @@ func (d desk) publishesADocument(folder string, reader *localmesh.Router) (host 
 	d.says("Written by [name removed]", "comments")
 	d.picture("draft")
 	d.Press("Publish this page")
-	d.says("Salt by.md")
-	text, err := os.ReadFile(folder + "/Salt by.md")
+	d.says("Salt.md")
+	text, err := os.ReadFile(folder + "/Salt.md")
 	d.w.check(err)
 	d.w.namesNobody(text)
-	d.w.reads(reader, host, "Salt%20by.md", string(text))
+	d.w.reads(reader, host, "Salt.md", string(text))
 	for _, path := range []string{"", ".wick/list", ".wick/feed"} {
 		got, err := reader.Get(d.w.ctx, "http", "http://"+host+"/"+path)
 		d.w.check(err)
@@ -141,6 +141,9 @@ func (d desk) addsASecondRouter(friend *localmesh.Router) {
 	d.Press("Serve that site")
 	d.settles("is a second router of that site", "attic")
 	d.picture("second")
+	d.Type("Stop serving poems", "\n")
+	d.Press("Yes, stop serving it")
+	d.says("no longer serves that site")
 }
 
 func (d desk) putsTheKeysOnPaper() {
@@ -170,7 +173,7 @@ func (d desk) sendsADocument(folder string, editor *localmesh.Router) {
 	d.Submit("The link of their inbox", link)
 	d.settles("Your page is delivered")
 	d.picture("sent")
-	text, err := os.ReadFile(inbox + "/Salt by.md")
+	text, err := os.ReadFile(inbox + "/Salt.md")
 	d.w.check(err)
 	d.w.namesNobody(text)
 }

@@ -201,6 +201,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Resets beside a working holder](resets-beside-a-working-holder.md) | In use |
 | [Keeping a link from a page's scripts](aliases.md) | In use |
 | [A button acts on what was on screen, or refuses](buttons.md) | In use |
+| [A writer who never sees a terminal](no-terminal.md) | In use |
+| [Pages from Word and OpenDocument files](pages-from-documents.md) | In use |
 | [Heads as they come](heads-as-they-come.md) | In use |
 | [An independent test of aliases, longer links and the home page](test-of-aliases-links-and-buttons.md) | A record of 0.7 |
 

@@ -71,7 +71,11 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 		a.sayf("Left out (%s): %s", reason, someNames(found.LeftOut[reason]))
 	}
 	heldBack, inherited := found.Unagreed(agreement)
-	a.nameTelling("Held back, since readers would find an author or a place in them:", heldBack)
+	const mostNamed = 20
+	a.nameTelling("Held back, since readers would find an author or a place in them:", heldBack[:min(len(heldBack), mostNamed)])
+	if more := len(heldBack) - mostNamed; more > 0 {
+		a.sayf("  and %d more, which \"wick allow --list\" shows.\nFor an archive of other people's work, \"wick allow --always %s\" holds nothing back.", more, naming.Quote(path))
+	}
 	a.nameTelling("Still served as before the upgrade, although readers can find an author or a place in them:", inherited)
 	if len(heldBack)+len(inherited) > 0 {
 		a.sayf("Clean them, for instance with mat2, or publish them as they are with \"wick allow %s\".", naming.Quote(path))

@@ -89,6 +89,7 @@ var buttons = map[string]button{
 		back: "sites", busy: "Copying the site", done: "This computer is a second router of that site", waits: "The site is not served here yet", prints: "Its link",
 	},
 	"second-remove": {command: "second-router remove", arguments: "site router", subjects: []subject{theSite, theHolder}, back: "sites", done: "That router no longer serves the site"},
+	"second-leave":  {command: "site forget", arguments: "site", subjects: []subject{theSite}, back: "sites", done: "This computer no longer serves that site"},
 	"go-on":         {command: "confirm", arguments: "path", subjects: []subject{theSite}, back: "sites", done: "The site goes on with the files as they are here"},
 	"fetch-back": {
 		command: "mirror", arguments: "link path", subjects: []subject{theSite},
@@ -116,13 +117,20 @@ func (p *Page) act(w http.ResponseWriter, r *http.Request, name string) {
 	case known:
 		// Leaving the page must not break a command off halfway.
 		ctx, form := context.WithoutCancel(r.Context()), r.Form
-		back = b.back + p.await(b.busy, func() outcome {
+		run := func() outcome {
 			o := p.press(ctx, b, form)
 			if o.Failed {
 				o.Typed = typedIn(form)
 			}
 			return o
-		})
+		}
+		if b.busy != "" {
+			back = b.back + p.await(b.busy, run)
+		} else if o := run(); o.Failed && name == "publish" { // the folder need not be chosen again for a mistyped word
+			back = "choose" + p.remember(o) + "&" + url.Values{"in": form["path"]}.Encode()
+		} else {
+			back = b.back + p.remember(o)
+		}
 	case name == "refresh":
 		p.member.News.Refresh()
 		if r.Form.Has("q") {

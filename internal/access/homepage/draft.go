@@ -119,7 +119,7 @@ func savePage(_ context.Context, _ Member, _ Command, form url.Values) Result {
 	if err := writeNew(path, page.Text); err != nil && !errors.Is(err, fs.ErrExist) {
 		return Result{Err: err}
 	}
-	said := fmt.Sprintf("It is the file %s. Your document is unchanged, and stays held back.", filepath.Base(path))
+	said := fmt.Sprintf("It is the file %s. Your document is unchanged.", filepath.Base(path))
 	if path != wanted {
 		said += fmt.Sprintf("\n%s was there already, and is unchanged too. If that is an earlier page of this document, delete it.", page.Name)
 	}

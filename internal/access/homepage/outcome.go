@@ -69,11 +69,8 @@ func (p *Page) remember(o outcome) string {
 // patience is how long a button that may take long keeps the browser waiting.
 const patience = 3 * time.Second
 
-// await is remember for a command that has yet to run. With words for the meantime, it may return before that has ended.
+// await is remember for a command that has yet to run. It may return before that has ended.
 func (p *Page) await(meantime string, run func() outcome) string {
-	if meantime == "" {
-		return p.remember(run())
-	}
 	p.mu.Lock()
 	o, ended := &outcome{Heading: meantime + "…", Notes: "You may go to another of these pages meanwhile, but leave the browser open.", Waits: true, Busy: true}, make(chan struct{})
 	p.outcomes = append(p.outcomes, o)

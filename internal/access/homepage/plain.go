@@ -13,6 +13,8 @@ import (
 // rewordings are pairs of a pattern and what takes its place.
 var rewordings = []string{
 	`Port \d+ of (.+?) leads nowhere`, "Readers get nothing from $1",
+	`Read them to your friend, who must see the same.\n`, "", `(Your check words are: .*)`, "$1\nRead them to your friend, who must see the same.",
+	`(?m)^(?:Sending|Waiting) .*\.\.\.\n`, "",
 	`Port \d+ of `, "", ` on port \d+`, "", `, on that port`, "", ` \(here, port \d+\)`, "", `(?m)^  port `, "  ",
 	`, and their port is now closed`, "",
 	`A newer claim has replaced this router's on (.+?), which it no longer serves`, "Another router has taken over $1, which this one no longer serves",

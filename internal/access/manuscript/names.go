@@ -128,5 +128,6 @@ func (s *striker) strike(spans []span, instead string) []span {
 
 // fromFileName never returns the name of a hidden file.
 func (s *striker) fromFileName(stem string) string {
-	return cmp.Or(strings.Trim(s.strike([]span{{text: stem}}, "")[0].text, " -–—_.,"), "page")
+	rest := s.strike([]span{{text: stem}}, "")[0].text
+	return cmp.Or(strings.Trim(strings.TrimSuffix(rest, " by "), " -–—_.,"), "page")
 }
