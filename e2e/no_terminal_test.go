@@ -28,6 +28,9 @@ func (d desk) says(texts ...string) string {
 	if talk := terminalTalk.FindString(page); talk != "" {
 		d.w.Errorf("the page says %q:\n%s", talk, page)
 	}
+	if over := d.Value("document.documentElement.scrollWidth - document.documentElement.clientWidth"); over != "0" && !strings.HasPrefix(over, "-") {
+		d.w.Errorf("the page is %s pixels too wide:\n%s", over, page)
+	}
 	return page
 }
 
