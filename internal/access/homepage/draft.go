@@ -148,7 +148,7 @@ func sendPage(ctx context.Context, m Member, c Command, form url.Values) Result 
 	if err != nil {
 		return Result{Err: err}
 	}
-	defer os.RemoveAll(folder)
+	defer func() { _ = os.RemoveAll(folder) }() // what stays is in the router's private directory
 	path := filepath.Join(folder, page.Name)
 	if err := writeNew(path, page.Text); err != nil {
 		return Result{Err: err}

@@ -78,11 +78,12 @@ func (a *archive) parse(content io.Reader) (*element, error) {
 				}
 			}
 		}
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, err
-		} else if len(open) > maxDepth {
+		case len(open) > maxDepth:
 			return nil, ErrDamaged
-		} else if a.elements > 2*maxElements { // each has a start and an end
+		case a.elements > 2*maxElements: // each has a start and an end
 			return nil, ErrTooLarge
 		}
 		parent := open[len(open)-1]

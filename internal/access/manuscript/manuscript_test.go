@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -62,7 +63,7 @@ func rendered(t *testing.T, text []byte) string {
 func TestWhatRealProgramsHaveSavedBecomesAPageThatNamesNobody(t *testing.T) {
 	for _, name := range samples {
 		t.Run(name, func(t *testing.T) {
-			page, err := Convert("Realname, Joanna - Salt"+name[strings.Index(name, "."):], sectionOf(sample(t, name)), nil)
+			page, err := Convert("Realname, Joanna - Salt"+filepath.Ext(name), sectionOf(sample(t, name)), nil)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -128,9 +128,10 @@ func (r *openReader) rows(table *element) (rows [][][]block) {
 		case "table-row":
 			var cells [][]block
 			for _, cell := range e.inside() {
-				if cell.name == "table-cell" {
+				switch cell.name {
+				case "table-cell":
 					cells = append(cells, r.blocks(cell, place{}))
-				} else if cell.name == "covered-table-cell" {
+				case "covered-table-cell":
 					cells = append(cells, nil)
 				}
 			}
