@@ -15,6 +15,7 @@ import (
 )
 
 // forward opens a session for each request. That takes no longer than using an old one.
+// The request gets no Via, against RFC 9110, 7.6.3: nginx compresses nothing for a proxy. See journal/outside-the-mesh.md.
 func (p Proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
 	host := visit.Field("Host", r.URL.Host)
 	if encoded, err := httpguts.PunycodeHostPort(host); err == nil {
@@ -34,18 +35,15 @@ func (p Proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Reque
 		header.Set("Referer", cmp.Or(header.Get("Referer"), own+"/"))
 	}
 	visit.Hide(header)
-	header.Add("Via", via(r.ProtoMajor, r.ProtoMinor))
 	fetch.Exchange{
 		Target: fetch.PathAndQuery(r), Host: host, Header: header, Explain: explain,
 		EditTrailer: visit.Hide,
 		EditAnswer: func(answer *fetch.Answer) {
 			visit.Restore(answer.Header, header.Get("Origin"), r.Header.Get("Origin"))
-			answer.Header.Add("Via", via(1, answer.Minor))
+			answer.Header.Add("Via", fmt.Sprintf("1.%d wick", answer.Minor))
 			if answer.Status >= http.StatusOK && answer.Header["Date"] == nil { // RFC 9110, 6.6.1
 				answer.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 			}
 		},
 	}.Run(w, r, site)
 }
-
-func via(major, minor int) string { return fmt.Sprintf("%d.%d wick", major, minor) }

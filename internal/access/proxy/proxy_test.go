@@ -170,9 +170,9 @@ func TestEachRequestGoesToTheHostInItsAddress(t *testing.T) {
 		"OPTIONS http://mirror.wick/ HTTP/1.1\r\nHost: mirror.wick\r\nMax-Forwards: 2\r\n\r\n",
 	}
 	for i, want := range []string{
-		"GET /a%2Fb?x=1;y=%zz of mirror.wick\nVia: 1.1 wick\r\nX-Kept: 1\r\n",
-		"POST / of other.wick:8080\nContent-Length: 4\r\nVia: 1.1 wick\r\nbody",
-		"OPTIONS / of mirror.wick\nMax-Forwards: 1\r\nVia: 1.1 wick\r\n",
+		"GET /a%2Fb?x=1;y=%zz of mirror.wick\nX-Kept: 1\r\n",
+		"POST / of other.wick:8080\nContent-Length: 4\r\nbody",
+		"OPTIONS / of mirror.wick\nMax-Forwards: 1\r\n",
 	} {
 		// RFC 9112, 9.3.2: a client that pipelines sends again what has had no answer.
 		_, header, body := readResponse(t, bufio.NewReader(send(t, proxy, strings.Join(requests[i:], ""))))
