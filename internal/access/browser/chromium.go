@@ -58,7 +58,9 @@ var chromiumPreferences = map[string]any{
 	"custom_handlers.enabled":                        true,
 	// A page may start the mail program, which is outside the mesh, without a question. This handler leads nowhere instead.
 	"custom_handlers.registered_protocol_handlers": []map[string]any{{"protocol": "mailto", "url": "https://mail.invalid/%s", "default": true, "is_allowed_in_incognito": true}},
-	"translate.enabled":                            false,
+	// Or Chromium blocks each download that is no text, sound or film, since its site has no TLS. The mesh encrypts every site.
+	"profile.content_settings.exceptions.mixed_script": map[string]any{"http://*,*": map[string]any{"setting": 1}},
+	"translate.enabled": false,
 }
 
 // chromiumLocalState leaves Chromium one profile. A guest's, or any other, would have none of the preferences.

@@ -38,7 +38,7 @@ func awaitFile(t *testing.T, ending, text string) (found string) {
 func TestADownloadStaysInMemoryUntilTheReaderAgrees(t *testing.T) {
 	long.Test(t)
 	const text = "unmistakable-essay-text"
-	for name, kind := range map[string]string{"picture": "image/webp", "other": "application/octet-stream"} {
+	for name, kind := range map[string]string{"picture": "image/webp", "other": "application/octet-stream", "archive": "application/zip"} {
 		t.Run(name, func(t *testing.T) {
 			inEachBrowser(t, "http://"+other+"/", func(f *findings, w http.ResponseWriter, r *http.Request) {
 				if r.URL.Path != "/leaflet" {
@@ -58,7 +58,7 @@ func TestADownloadStaysInMemoryUntilTheReaderAgrees(t *testing.T) {
 				// The question must not offer the folder in memory, where the file would be lost.
 				f.await(t, func() {
 					run(t, "xdotool", "sleep", "1", "mousemove", "400", "300", "sleep", "1", "key", "alt+s", "sleep", "2")
-					if names, _ := filepath.Glob("/mnt/Downloads/leaflet*"); len(names) > 0 {
+					if names, _ := filepath.Glob("/mnt/Downloads/leaflet*"); len(names) > 0 && !strings.HasSuffix(names[0], ".crdownload") {
 						f.note("saved", "yes")
 					}
 				}, "saved")
