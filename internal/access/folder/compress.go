@@ -11,11 +11,14 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
-	// A smaller text fits in a packet, and a larger one would keep its reader waiting for the first byte.
-	leastPacked, mostPacked = 1 << 10, 4 << 20
+	// A smaller text fits in a packet, and a larger one would keep its reader waiting for over a second.
+	leastPacked, mostPacked = 1 << 10, 32 << 20
+	// A text over mostShared is compressed anew for each reader. A quick answer would show that somebody has read it.
+	mostShared = 4 << 20
 	// packedRoom bounds the compressed texts of all folders, also those that slow readers hold.
 	packedRoom = 16 << 20
 	// packedWeight is what an entry counts beside its bytes.
@@ -27,12 +30,13 @@ var (
 	packing     = make(chan struct{}, 1) // a compressor takes a megabyte
 	compressors = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
 	gzipped     packedTexts
+	longTexts   = semaphore.NewWeighted(2 * mostPacked) // bounds those that are being sent, by their plain size
 )
 
 // sendFile is send, in gzip if that suits the content and its reader. The compressed text is a content of its own, with its
 // own length, tag and digest, so no condition joins it to the plain one. A range is always of the plain one.
 func (v *view) sendFile(w http.ResponseWriter, r *http.Request, file *content) {
-	if file.utf8 && file.sum != [sha256.Size]byte{} && file.size >= leastPacked && file.size <= mostPacked {
+	if worthPacking(file, w.Header().Get("Content-Type")) {
 		w.Header().Add("Vary", "Accept-Encoding")
 		if r.Header.Get("Range") == "" && acceptsGzip.MatchString(strings.Join(r.Header["Accept-Encoding"], ",")) && v.sendPacked(w, r, file) {
 			return
@@ -41,50 +45,66 @@ func (v *view) sendFile(w http.ResponseWriter, r *http.Request, file *content) {
 	v.send(w, r, file.sum, file.reader())
 }
 
-// sendPacked reports whether it has answered.
-func (v *view) sendPacked(w http.ResponseWriter, r *http.Request, file *content) bool {
-	key := string(v.tag(file.sum)) // or a quick answer would show that another site with this text has the same router
-	text := gzipped.hold(key, nil)
-	if text == nil {
-		text = v.pack(key, file)
-	}
-	if text == nil {
-		return false
-	}
-	defer gzipped.release(text)
-	if text.bytes != nil {
-		v.send(inGzip{w}, r, text.sum, bytes.NewReader(text.bytes))
-	}
-	return text.bytes != nil
+// worthPacking holds for a text in any encoding, unless it would have to be fetched whole from another holder first.
+func worthPacking(file *content, kind string) bool {
+	_, remote := file.ReaderAt.(*relayed)
+	return (file.utf8 || strings.HasPrefix(kind, "text/")) && !remote &&
+		file.sum != [sha256.Size]byte{} && file.size >= leastPacked && file.size <= mostPacked
 }
 
-// pack returns nil if the file cannot be read, or there is no room.
-func (v *view) pack(key string, file *content) *packedText {
+// sendPacked reports whether it has answered.
+func (v *view) sendPacked(w http.ResponseWriter, r *http.Request, file *content) bool {
+	var text *packedText
+	if file.size <= mostShared {
+		if text = v.packShared(file); text != nil {
+			defer gzipped.release(text)
+		}
+	} else if longTexts.TryAcquire(file.size) {
+		defer longTexts.Release(file.size)
+		text = v.pack(file)
+	}
+	if text == nil || text.bytes == nil {
+		return false
+	}
+	v.send(inGzip{w}, r, text.sum, bytes.NewReader(text.bytes))
+	return true
+}
+
+// packShared returns a text that must be released, or nil if the file cannot be read or there is no room.
+func (v *view) packShared(file *content) *packedText {
+	key := string(v.tag(file.sum)) // or a quick answer would show that another site with this text has the same router
+	if text := gzipped.hold(key, nil); text != nil {
+		return text
+	}
 	giveBack, err := v.errand.borrow(packing)
 	if err != nil {
 		return nil
 	}
 	defer giveBack()
-	text := gzipped.hold(key, nil) // the request before this one may have made it
-	if text != nil {
+	if text := gzipped.hold(key, nil); text != nil { // the request before this one has made it
 		return text
 	}
+	return gzipped.hold(key, v.pack(file))
+}
+
+// pack returns nil if the file cannot be read.
+func (v *view) pack(file *content) *packedText {
 	var out bytes.Buffer
 	compressor := compressors.Get().(*gzip.Writer)
 	defer compressors.Put(compressor)
+	defer func() { out = bytes.Buffer{} }() // the compressor still points to it
 	compressor.Reset(&out)
+	var err error
 	for at := int64(0); at < file.size && err == nil; at += pieceSize {
 		_, err = io.CopyN(compressor, io.NewSectionReader(file, at, pieceSize), min(pieceSize, file.size-at))
 		err = cmp.Or(err, v.errand.giveWay())
 	}
 	if err != nil || compressor.Close() != nil {
 		return nil
+	} else if int64(out.Len()) >= file.size*9/10 {
+		return &packedText{}
 	}
-	text = &packedText{}
-	if int64(out.Len()) < file.size*9/10 {
-		text.body = body{bytes.Clone(out.Bytes()), sha256.Sum256(out.Bytes())}
-	}
-	return gzipped.hold(key, text)
+	return &packedText{body: body{bytes.Clone(out.Bytes()), sha256.Sum256(out.Bytes())}}
 }
 
 // inGzip names the coding only once the head is complete. Otherwise net/http states no length, by which an answer is queued and its size hidden.

@@ -16,6 +16,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func withEssay(t *testing.T, h *Handler, name, line string) string {
@@ -122,6 +124,20 @@ func TestATextIsCompressedToTheSameBytesEachTime(t *testing.T) {
 		first = cmp.Or(first, got)
 		if got != first || len(got) > len(source) {
 			t.Errorf("it has %d bytes, and had %d others", len(got), len(first))
+		}
+	}
+}
+
+func TestLongTextsAndOldEncodingsAreCompressed(t *testing.T) {
+	long.Test(t)
+	h := site(t)
+	for name, line := range map[string]string{"old.txt": "caf\xe9\n", "wide.txt": "a\x00\n\x00", "book.txt": strings.Repeat("word ", 200)} {
+		if text := withEssay(t, h, name, line); unpacked(t, get(h, "/"+name, "Accept-Encoding", "gzip")) != text {
+			t.Errorf("%s has changed", name)
+		} else if kept := gzipped.hold(string(h.tag(sha256.Sum256([]byte(text)))), nil); len(text) > mostShared && kept != nil {
+			t.Errorf("the next reader of %s could tell that it has been read", name)
+		} else if kept != nil {
+			gzipped.release(kept)
 		}
 	}
 }

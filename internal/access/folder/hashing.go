@@ -23,6 +23,7 @@ type hashing struct {
 }
 
 type hashJob struct {
+	queued time.Time
 	done   chan struct{}
 	result facts // without a sum if the file could not be read
 }
@@ -42,6 +43,15 @@ func (j *hashJob) await(ctx context.Context, e *errand) facts {
 	}
 }
 
+// dueBy returns until when the job is worth waiting for. One that has outlasted the usual wait is taken to be far off,
+// so that a player does not pay that wait at each seek. Only a reader with a copy to compare waits anew.
+func (j *hashJob) dueBy(patience time.Duration) time.Time {
+	if patience >= hashWaitToCompare {
+		return time.Now().Add(patience)
+	}
+	return j.queued.Add(patience)
+}
+
 // hashLater has a place hashed as it is when its turn comes.
 func (h *Handler) hashLater(place string) *hashJob {
 	q := &h.hashing
@@ -52,7 +62,7 @@ func (h *Handler) hashLater(place string) *hashJob {
 		go h.hashQueued()
 	}
 	if q.jobs[place] == nil {
-		q.jobs[place], q.queue = &hashJob{done: make(chan struct{})}, append(q.queue, place)
+		q.jobs[place], q.queue = &hashJob{queued: time.Now(), done: make(chan struct{})}, append(q.queue, place)
 	}
 	return q.jobs[place]
 }

@@ -37,9 +37,10 @@ func (h *Handler) version(ctx context.Context, file *item, patience time.Duratio
 	}
 	v.size, v.sum = file.stamp.Size, known.Sum
 	if !known.hashed() {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		job := h.hashLater(file.place)
+		ctx, cancel := context.WithDeadline(ctx, job.dueBy(patience))
 		defer cancel()
-		known = h.hashLater(file.place).await(ctx, file.errand)
+		known = job.await(ctx, file.errand)
 		if known.Stamp == file.stamp {
 			v.sum = known.Sum
 		}
