@@ -99,6 +99,12 @@ func (p *pipe) Readable() bool { return p.in.Len() > 0 || p.inEnded }
 // Taken returns how many bytes the other end is known to have read from its stream.
 func (p *pipe) Taken() uint64 { return p.peerConsumed }
 
+// Acknowledge tells the other end how much has been read, ahead of whatever is written next.
+func (p *pipe) Acknowledge() {
+	p.ackOwed = true
+	p.wake()
+}
+
 // Err returns why the stream has finished, or nil while it has not.
 func (p *pipe) Err() error { return p.err }
 

@@ -324,6 +324,13 @@ func (c *Conn) Expect(n uint64) {
 	}
 }
 
+// Acknowledge tells the other end how much has been read, ahead of whatever is written next.
+func (c *Conn) Acknowledge() {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	c.stream.Acknowledge()
+}
+
 // EndMessage says that a visitor's answer ends after n more bytes, where the stream's end counts as one.
 func (c *Conn) EndMessage(n uint64) {
 	c.e.mu.Lock()

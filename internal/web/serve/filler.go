@@ -16,6 +16,8 @@ const longestFollowed = 16 << 10
 type Stream interface {
 	io.ReadWriter
 	hiding.Sender
+	// Acknowledge lets the reader know that its upload has been read. Only then may its next request go to another holder.
+	Acknowledge()
 }
 
 // A Filler tells a stream where each HTTP/1 answer on it ends, so that filler hides the answer's size. It changes no byte,
@@ -28,6 +30,8 @@ type Filler struct {
 
 	reading  sync.Mutex
 	requests *message.Parser // nil once they are no HTTP/1
+	unsafe   bool            // to repeat the latest
+	uploaded atomic.Bool     // some of such a request has been read since the last answer began
 
 	mu    sync.Mutex
 	asked []asked // the requests that await an answer
@@ -63,6 +67,12 @@ func (f *Filler) Read(p []byte) (int, error) {
 	for rest := p[:n]; len(rest) > 0 && f.requests != nil; {
 		taken, part, _, unreadable := f.requests.Parse(rest)
 		rest = rest[taken:]
+		if part.Head != nil {
+			f.unsafe = !part.Head.IsSafe()
+		}
+		if f.unsafe && (part.Head != nil || part.Last) {
+			f.uploaded.Store(true)
+		}
 		f.mu.Lock()
 		if unreadable != nil || len(f.asked) == mostWaiting || len(f.requests.Held()) > longestFollowed {
 			f.requests = nil
@@ -110,6 +120,9 @@ func (f *Filler) follow(p []byte) (n int) {
 
 // beginAnswer takes a final head, of which n bytes are still to be written.
 func (f *Filler) beginAnswer(head *message.Head, n int) {
+	if f.uploaded.Swap(false) {
+		f.stream.Acknowledge()
+	}
 	if head.Length >= 0 {
 		hiding.Answer(f.stream, uint64(n)+uint64(head.Length))
 	}

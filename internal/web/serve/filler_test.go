@@ -11,10 +11,11 @@ import (
 type told struct {
 	io.Reader
 	written, end uint64
-	ends         []uint64
+	ends, acks   []uint64
 }
 
 func (s *told) Expect(uint64)       {}
+func (s *told) Acknowledge()        { s.acks = append(s.acks, s.written) }
 func (s *told) EndMessage(n uint64) { s.end = s.written + n }
 
 func (s *told) Write(p []byte) (int, error) {
@@ -51,5 +52,18 @@ func TestEachAnswersEndIsToldBeforeItIsWritten(t *testing.T) {
 		if !slices.Equal(stream.ends, want) {
 			t.Fatalf("in pieces of %d, the ends are %v and not %v", size, stream.ends, want)
 		}
+	}
+}
+
+func TestOnlyAnUploadIsAcknowledgedAheadOfItsAnswer(t *testing.T) {
+	stream := &told{}
+	f := NewFiller(stream)
+	for _, request := range []string{get, "POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nab", get} {
+		stream.Reader = strings.NewReader(request)
+		_, _ = io.ReadAll(f)
+		_, _ = io.WriteString(f, ok)
+	}
+	if !slices.Equal(stream.acks, []uint64{uint64(len(ok))}) {
+		t.Errorf("the acks went out at %v", stream.acks)
 	}
 }
