@@ -75,6 +75,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Shelves and large folders: lesser finds](shelves-lesser-finds.md) | In use |
 | [A stream is a pipe and one of two halves](parts-of-a-stream.md) | In use |
 | [Members and the simulator follow one rule for a takeover](one-rule-for-takeovers.md) | In use |
+| [Time that is lost outside the mesh](outside-the-mesh.md) | In use |
 
 ## Legs, and routers that drop
 
@@ -1037,6 +1038,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | fixed |
 | [busy-site-resets-its-console-page](bugs/busy-site-resets-its-console-page.md) | availability | 3 | fixed |
 | [choosy-entry-keeps-a-reader-out](bugs/choosy-entry-keeps-a-reader-out.md) | availability | 3 | fixed |
+| [chromium-blocks-downloads](bugs/chromium-blocks-downloads.md) | availability | 3 | fixed |
 | [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | availability | 3 | open |
 | [claim-goes-to-the-old-network](bugs/claim-goes-to-the-old-network.md) | availability | 3 | fixed |
 | [closed-listener-resets-next-visitor](bugs/closed-listener-resets-next-visitor.md) | availability | 3 | fixed |
@@ -1076,13 +1078,14 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
 | [idle-data](bugs/idle-data.md) | availability | 3 | fixed |
-| [kept-connections-silent-for-54s](bugs/kept-connections-silent-for-54s.md) | availability | 3 | not shown |
+| [kept-connections-silent-for-54s](bugs/kept-connections-silent-for-54s.md) | availability | 3 | fixed |
 | [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | availability | 3 | fixed |
 | [late-holder-finishes-no-answer](bugs/late-holder-finishes-no-answer.md) | availability | 3 | open |
 | [leap-shuts-out-follower-in-step](bugs/leap-shuts-out-follower-in-step.md) | availability | 3 | fixed |
 | [lone-page-of-a-round-size-is-doubted](bugs/lone-page-of-a-round-size-is-doubted.md) | availability | 3 | open |
 | [long-header-asks-for-declined-upload](bugs/long-header-asks-for-declined-upload.md) | availability | 3 | fixed |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |
+| [long-text-is-not-compressed](bugs/long-text-is-not-compressed.md) | availability | 3 | fixed |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
 | [mending-a-second-disk-freezes-site](bugs/mending-a-second-disk-freezes-site.md) | availability | 3 | fixed |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |
@@ -1091,19 +1094,24 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
 | [misses-fill-a-holder](bugs/misses-fill-a-holder.md) | availability | 3 | fixed |
 | [moved-host-name-costs-17s](bugs/moved-host-name-costs-17s.md) | availability | 3 | not shown |
+| [new-address-stalls-chromium](bugs/new-address-stalls-chromium.md) | availability | 3 | open |
 | [new-claim-blocks-mirror-from-follower](bugs/new-claim-blocks-mirror-from-follower.md) | availability | 3 | fixed |
+| [new-film-makes-each-request-wait](bugs/new-film-makes-each-request-wait.md) | availability | 3 | fixed |
 | [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
 | [old-disk-takes-followers-files-down](bugs/old-disk-takes-followers-files-down.md) | availability | 3 | fixed |
 | [old-disk-waits-for-every-follower](bugs/old-disk-waits-for-every-follower.md) | availability | 3 | fixed |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | fixed |
 | [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | availability | 3 | open |
+| [orderly-reboot-resets-download](bugs/orderly-reboot-resets-download.md) | availability | 3 | fixed |
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | availability | 3 | fixed |
 | [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |
+| [page-behind-a-form-hangs](bugs/page-behind-a-form-hangs.md) | availability | 3 | fixed |
 | [patient-minter-becomes-the-arbiters](bugs/patient-minter-becomes-the-arbiters.md) | availability | 3 | open |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [phrase-misses-a-random-link](bugs/phrase-misses-a-random-link.md) | availability | 3 | open |
 | [ping-still-due-after-flush](bugs/ping-still-due-after-flush.md) | availability | 3 | fixed |
+| [proxy-turns-compression-off](bugs/proxy-turns-compression-off.md) | availability | 3 | fixed |
 | [reader-asks-too-late-after-a-catch-up](bugs/reader-asks-too-late-after-a-catch-up.md) | availability | 3 | fixed |
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -96,15 +97,15 @@ const searchTimeouts = 3
 // search looks for a holder only for a few round trips, and takes none of those that it is to avoid.
 type search struct {
 	ordinary
-	avoid   [][8]byte // holders' marks
-	avoided int       // replies from those holders
-	putOff  bool      // a holder has said Elsewhere
+	avoid   [][]byte // how holders' marks begin
+	avoided int      // replies from those holders
+	putOff  bool     // a holder has said Elsewhere
 }
 
 func (*search) continues() bool { return true }
 
 func (e *search) avoids(holder [8]byte) bool {
-	if !slices.Contains(e.avoid, holder) {
+	if !slices.ContainsFunc(e.avoid, func(start []byte) bool { return bytes.HasPrefix(holder[:], start) }) {
 		return false
 	}
 	e.avoided++

@@ -64,7 +64,7 @@ func (s *Stream) DialAnother(avoid ...*Stream) *Stream {
 	id[len(id)-1] |= 1 // see streamID.first
 	for _, earlier := range avoid {
 		if earlier.established {
-			e.avoid = append(e.avoid, earlier.ticket.Holder)
+			e.avoid = append(e.avoid, earlier.dialer.avoidedMark())
 		}
 	}
 	other := d.m.dial(terms{id: id, link: s.link, service: s.service}, e, opening{seed: d.opening.seed, beside: s.ticket.Holder})

@@ -68,6 +68,13 @@ func (c *Conn) Repetition() session.Repetition {
 	return c.stream.Repetition()
 }
 
+// AllowRestarted implements fetch.Stream, for a conn that has started.
+func (c *Conn) AllowRestarted() {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
+	c.stream.AllowRestarted()
+}
+
 // GreetedAt implements fetch.Stream, for a conn that has started.
 func (c *Conn) GreetedAt() time.Time {
 	c.e.mu.Lock()

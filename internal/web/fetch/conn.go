@@ -45,6 +45,8 @@ type Stream interface {
 	// DialAnother starts a stream to the same service; see session.Stream.DialAnother.
 	// If it repeats the connection's first request, that is its opening, and need not be written.
 	DialAnother(opening []byte, avoid ...Stream) Stream
+	// AllowRestarted lets DialAnother take this stream's holder after a restart, though it is to be avoided.
+	AllowRestarted()
 	AwaitHandshake(ctx context.Context) error
 	// GreetedAt returns when the hello left that the stream was last attached by.
 	GreetedAt() time.Time

@@ -87,6 +87,7 @@ func (*scripted) SetWriteDeadline(time.Time) error                        { retu
 func (s *scripted) Expect(n uint64)                                       { s.expected = len(s.heard) + int(n) }
 func (s *scripted) Repetition() session.Repetition                        { return s.repetition }
 func (s *scripted) GreetedAt() time.Time                                  { return s.dialled }
+func (*scripted) AllowRestarted()                                         {}
 func (*scripted) Answered()                                               {}
 func (*scripted) Abort()                                                  {}
 

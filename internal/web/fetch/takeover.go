@@ -132,6 +132,9 @@ func (c *Conn) retry(ctx context.Context, r *request, try *takeover.Try) {
 	if !ofFolder(c.answer.head) {
 		avoid = slices.DeleteFunc(slices.Clone(r.had), isFolder)
 	}
+	if c.answer.head == nil { // any answer will do, and a GET may arrive once for each restart
+		c.from.stream.AllowRestarted()
+	}
 	request := c.answer.again(r.head)
 	var opening []byte
 	if r.serial == 1 {
