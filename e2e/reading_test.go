@@ -9,22 +9,25 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/harness/launch"
+	"lanternwick.org/wick/internal/harness/localmesh"
 	labsite "lanternwick.org/wick/lab/site"
 	"lanternwick.org/wick/lab/workload"
 )
 
 // BenchmarkReading has real browsers turn the pages of a published folder. Each has 25 kB of prose, a style and a logo.
-// The time is the browser's own, from the click to the load event.
+// The time is the browser's own, from the click to the load event, in round trips of a connection that is already open.
 func BenchmarkReading(b *testing.B) {
 	steps := []struct {
 		name           string
 		wait, pictures int // the seconds before it, and its own of 20 KiB
-	}{{"first, with 12 pictures", 3, 12}, {"later text", 3, 0}, {"later text", 3, 0}, {"later, with 12 pictures", 3, 12}, {"text after a minute", 65, 0}}
+	}{{"first, with 12 pictures", 3, 12}, {"later text", 3, 0}, {"later, with 12 pictures", 3, 12}, {"later text", 3, 0}}
 	w, owner, reader := newShapedRing(b)
 	folder := b.TempDir()
 	write := func(name string, content []byte) { w.check(os.WriteFile(filepath.Join(folder, name), content, 0o600)) }
@@ -53,7 +56,7 @@ func BenchmarkReading(b *testing.B) {
 			const times = location.hash.slice(1) + ([...document.images].every(i => i.naturalWidth) ? (performance.now() / 1000).toFixed(2) : "failed") + ","
 			setTimeout(() => location = %q + times, %d * 1000) }</script><link rel=stylesheet href=style.css><img src=logo.png>`, next, wait)
 		for j := range step.pictures {
-			write(fmt.Sprintf("%d-%d.png", i, j), noisePicture(20))
+			write(fmt.Sprintf("%d-%d.png", i, j), append(noisePicture(20), byte(i), byte(j))) // so that no two have one tag
 			page = fmt.Appendf(page, `<p><img src=%d-%d.png width=600 height=400>`, i, j)
 		}
 		write(fmt.Sprintf("%d.html", i), append(page, prose...))
@@ -63,19 +66,14 @@ func BenchmarkReading(b *testing.B) {
 	time.Sleep(40 * time.Second) // until the holder takes early data
 	for range 3 {
 		for _, name := range []string{"chromium", "firefox"} {
-			var trip time.Duration
-			for range 2 {
-				began := time.Now()
-				_, err := reader.Get(w.ctx, "http", link+"/style.css")
-				w.check(err)
-				trip = time.Since(began)
-			}
+			trip := w.openTrip(reader, link+"/style.css")
 			fmt.Printf("a round trip: %.2f s; %s", trip.Seconds(), name)
 			stop := w.browse(reader, name, start)
 			select {
 			case times := <-loaded:
 				for i, seconds := range strings.Split(times, ",")[:len(steps)] {
-					fmt.Printf("; %s: %s", steps[i].name, seconds)
+					took, _ := strconv.ParseFloat(seconds, 64) // a failure is told below
+					fmt.Printf("; %s: %.2f", steps[i].name, took/trip.Seconds())
 				}
 				if strings.Contains(times, "failed") {
 					b.Errorf("%s has not shown every picture", name)
@@ -87,4 +85,20 @@ func BenchmarkReading(b *testing.B) {
 			fmt.Println()
 		}
 	}
+}
+
+// openTrip returns the median time of a small request on an open connection.
+func (w *world) openTrip(reader *localmesh.Router, address string) time.Duration {
+	client := reader.Browser("socks5h")
+	client.Transport.(*http.Transport).DisableKeepAlives = false
+	defer client.CloseIdleConnections()
+	var times []time.Duration
+	for range 4 {
+		began := time.Now()
+		answer, err := client.Head(address)
+		w.check(err)
+		w.check(answer.Body.Close())
+		times = append(times, time.Since(began))
+	}
+	return slices.Sorted(slices.Values(times[1:]))[1]
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -19,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/stream/relay"
+	"lanternwick.org/wick/internal/web/along"
 	"lanternwick.org/wick/internal/web/fetch"
 	"lanternwick.org/wick/internal/web/message"
 	"lanternwick.org/wick/internal/web/server"
@@ -38,6 +38,8 @@ type gate struct {
 	pass    string // see passName
 	home    atomic.Pointer[http.Handler]
 	start   atomic.Pointer[detour]
+	pages   atomic.Int64 // that have been opened
+	owns    atomic.Bool  // some request has been its site's own
 
 	router   netip.AddrPort
 	toRouter *http.Transport
@@ -70,11 +72,7 @@ func listen() (net.Listener, netip.AddrPort, error) {
 
 // askRouter returns what the router's proxy says to a browser that opens an address which is no link. No site is visited.
 func (g *gate) askRouter(address string, credentials []string) (status int, header http.Header, err error) {
-	return g.head(address, http.Header{"Upgrade-Insecure-Requests": {"1"}, "Proxy-Authorization": credentials})
-}
-
-// head makes a request of the gate's own.
-func (g *gate) head(address string, fields http.Header) (status int, header http.Header, err error) {
+	fields := http.Header{"Upgrade-Insecure-Requests": {"1"}, "Proxy-Authorization": credentials}
 	ctx, cancel := context.WithTimeout(context.Background(), proxyWait)
 	defer cancel()
 	host, _ := message.SplitTarget(address)
@@ -158,8 +156,12 @@ func mayBeSaved(r *http.Request) bool { return r.Method == http.MethodGet && !op
 // forward takes a request with no alias in it any more, and the Origin that the browser had given it.
 func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link, visit discreet.Visit, origin string) {
 	target, header := targetOf(r), fetch.Onward(r)
-	v, note := g.visits.of(r, g.isOwn(r)), func(*fetch.Answer) {}
-	header.Del(ownField)
+	own := g.isOwn(r)
+	v := g.visits.of(r, own)
+	g.owns.CompareAndSwap(false, own && r.Header.Get("Cookie") == "")
+	for _, name := range []string{ownField, along.AskField, along.HasField} {
+		header.Del(name)
+	}
 	header.Set(control.VisitField, v.label)
 	hosts := []string{link.Host(), link.ShortHost()}
 	if header.Del(message.AliasField); visit.ByNickname() {
@@ -169,6 +171,9 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link, 
 		header.Set(message.AliasField, "1")
 	}
 	edit := func(answer *fetch.Answer) {
+		if !opensPage(r) {
+			v.parts.note(answer)
+		}
 		visit.Restore(answer.Header, header.Get("Origin"), origin)
 		if !link.Bare() {
 			confine(answer, hosts)
@@ -177,29 +182,26 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link, 
 			g.leadToAlias(answer, r, link)
 		}
 	}
-	if opensPage(r) {
-		v.parts.checkAll(g.head)
-	} else if r.Method == http.MethodGet {
-		fields := v.parts.unchanged(target, header)
-		if fields != nil {
-			maps.Copy(w.Header(), fields)
-			w.Header().Set("Connection", "close")
-			edit(&fetch.Answer{Status: http.StatusNotModified, Header: w.Header()})
-			w.WriteHeader(http.StatusNotModified)
+	if !opensPage(r) && v.parts.has(r) && !g.anotherUsers(r) {
+		if part := v.parts.take(r); part != nil {
+			sendPart(w, part, edit)
 			return
 		}
-		note = v.parts.watch(target, header)
 	}
 	router, err := g.dialRouter(r)
 	if err != nil {
 		g.fail(w, r)
 		return
 	}
+	if opensPage(r) {
+		page := &unpacker{Wrapper: relay.Wrapper{Conn: router}, method: r.Method, answered: v.parts.open(header, r.Header.Get("Proxy-Authorization"), g.wantsParts(r))}
+		defer page.end()
+		router = page
+	}
 	fetch.Exchange{
 		Target: target, Host: r.Host, Header: header, ToProxy: true, FromBrowser: true, NoExcuses: mayBeSaved(r),
 		EditAnswer: func(answer *fetch.Answer) {
 			edit(answer)
-			note(answer)
 			if g.forms != nil {
 				g.forms.answered(r, answer.Status)
 			}

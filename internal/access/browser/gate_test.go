@@ -243,7 +243,7 @@ func TestTheGatePassesAnAddressAsItWasSent(t *testing.T) {
 	for _, path := range []string{"/search?", "/100%_cotton", "/%/%25%2|"} {
 		address := "http://" + other + path
 		_, passed, _ := ask(t, g.address, "GET "+address+" HTTP/1.1\r\nHost: x")
-		if _, own, err := g.head(address, http.Header{}); passed.Get("Heard") != address || own.Get("Heard") != address {
+		if _, own, err := g.askRouter(address, nil); passed.Get("Heard") != address || own.Get("Heard") != address {
 			t.Errorf("%s became %v, and in the gate's own request %v (%v)", path, passed, own, err)
 		}
 	}

@@ -22,10 +22,6 @@ type visit struct {
 	parts parts
 }
 
-func newVisit(label string) *visit {
-	return &visit{label: label, parts: parts{byTarget: map[string]*part{}}}
-}
-
 // visits has the latest visit to each host.
 type visits struct {
 	mu     sync.Mutex
@@ -35,7 +31,7 @@ type visits struct {
 // of returns the visit of a request, which has no label if it belongs to none. Own says that the site's own page has made it.
 func (vs *visits) of(r *http.Request, own bool) *visit {
 	if !own && !opensPage(r) {
-		return newVisit("")
+		return &visit{}
 	}
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
@@ -43,7 +39,7 @@ func (vs *visits) of(r *http.Request, own bool) *visit {
 		vs.latest = map[string]*visit{}
 	}
 	if !own || vs.latest[r.Host] == nil {
-		vs.latest[r.Host] = newVisit(rand.Text())
+		vs.latest[r.Host] = &visit{label: rand.Text()}
 	}
 	return vs.latest[r.Host]
 }

@@ -18,6 +18,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/web/along"
 	"lanternwick.org/wick/internal/web/message"
 	"lanternwick.org/wick/internal/web/server"
 )
@@ -85,9 +86,10 @@ type Handler struct {
 	titles    titleMemo
 	tooCostly sync.Map // by a text's sum, when it could not be made a page
 
-	came      func(*item) bool // for Strangers
-	hashWait  time.Duration    // for tests
-	sweepRest time.Duration    // likewise
+	came       func(*item) bool // for Strangers
+	hashWait   time.Duration    // for tests
+	sweepRest  time.Duration    // likewise
+	gatherWait time.Duration    // likewise
 }
 
 func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait) }
@@ -95,7 +97,13 @@ func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait)
 // Serve answers one visitor's requests, and returns once it has closed conn.
 func (h *Handler) Serve(conn net.Conn) { server.ServeVisitor(conn, h) }
 
-func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.serve(w, r, false) }
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodGet && r.Header.Get(along.AskField) != "" {
+		h.serveAlong(w, r)
+	} else {
+		h.serve(w, r, false)
+	}
+}
 
 // ServeHolder answers another holder of the site, which gets any content that this one has, and nothing that it would have to relay.
 func (h *Handler) ServeHolder(w http.ResponseWriter, r *http.Request) { h.serve(w, r, true) }

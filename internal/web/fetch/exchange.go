@@ -289,7 +289,7 @@ func (e *exchange) nextAnswer() (*Answer, *message.Head, error) {
 	if e.ToProxy {
 		keep = append(keep, "Proxy-Authenticate")
 	}
-	dropHopByHop(a.Header, keep...)
+	DropHopByHop(a.Header, keep...)
 	e.EditAnswer(a)
 	return a, head, nil
 }

@@ -26,8 +26,8 @@ func fieldsOf(header http.Header) (fields message.Fields) {
 	return fields
 }
 
-// dropHopByHop removes the fields that concern only one connection (RFC 9110, 7.6.1), but for those to keep.
-func dropHopByHop(header http.Header, keep ...string) {
+// DropHopByHop removes the fields that concern only one connection (RFC 9110, 7.6.1), but for those to keep.
+func DropHopByHop(header http.Header, keep ...string) {
 	for _, name := range append(fieldsOf(header).Tokens("Connection"), hopByHop...) {
 		if !slices.Contains(keep, http.CanonicalHeaderKey(name)) {
 			header.Del(name)
@@ -46,7 +46,7 @@ var carriesRequests = regexp.MustCompile(`(?i)^(?:h[23]|(?:https?|tls|spdy)\b)`)
 // Onward returns the fields of a request that concern its next recipient, with Upgrade if the client asks for one that ends its requests.
 func Onward(r *http.Request) http.Header {
 	header := r.Header.Clone()
-	dropHopByHop(header)
+	DropHopByHop(header)
 	dropForwarding(header)
 	if httpguts.HeaderValuesContainsToken(r.Header["Te"], "trailers") {
 		header.Set("Te", "trailers")
