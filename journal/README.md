@@ -76,6 +76,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A stream is a pipe and one of two halves](parts-of-a-stream.md) | In use |
 | [Members and the simulator follow one rule for a takeover](one-rule-for-takeovers.md) | In use |
 | [Time that is lost outside the mesh](outside-the-mesh.md) | In use |
+| [A page's parts come along](parts-come-along.md) | In use |
 
 ## Legs, and routers that drop
 
@@ -194,7 +195,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [What a port speaks](what-a-port-speaks.md) | In use |
 | [Lesser finds in the web layer](web-layer-lesser-finds.md) | A list of what is left |
 | [An inbox](inbox.md) | In use |
-| [Later pages](later-pages.md) | In use |
+| [Later pages](later-pages.md) | Partly gone: the gate's checks, since [parts come along](parts-come-along.md) |
 | [Edge cases that the manual leaves to the program](edge-cases.md) | In use |
 | [A manual by the member's jobs](manual.md) | In use |
 | [A protocol description that can be read](short-manual.md) | In use |
@@ -1102,7 +1103,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-waits-for-every-follower](bugs/old-disk-waits-for-every-follower.md) | availability | 3 | fixed |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | fixed |
 | [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | availability | 3 | open |
-| [orderly-reboot-resets-download](bugs/orderly-reboot-resets-download.md) | availability | 3 | fixed |
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | availability | 3 | fixed |
 | [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |

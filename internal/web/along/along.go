@@ -18,15 +18,19 @@ import (
 )
 
 const (
-	// AskField, with the value 1, says that a page's request may be answered with a parcel.
+	// AskField says that a page's request may be answered with a parcel. Its value is 1.
 	AskField = "Wick-Along"
 	// HasField lists the Mark of each part that the reader has been given in this visit. Those come as 304.
 	HasField = "Wick-Has"
 	// pageField has the size of the page's answer, and each partField the size and the target of a part's.
 	pageField, partField = "Wick-Page", "Wick-Part"
 
-	// MostParts and MostBytes bound a parcel's parts, heads included, and MostPage the body of its page.
-	MostParts, MostBytes, MostPage = 64, 320 << 10, 128 << 10
+	// MostParts bounds the number of a parcel's parts.
+	MostParts = 64
+	// MostBytes bounds their answers together.
+	MostBytes = 320 << 10
+	// MostPage bounds the body of its page.
+	MostPage = 128 << 10
 	// LongestTarget keeps a parcel's head within what a proxy passes.
 	LongestTarget = 1 << 10
 

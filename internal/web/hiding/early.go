@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/web/along"
 	"lanternwick.org/wick/internal/web/message"
 )
 
@@ -15,7 +16,7 @@ import (
 // their own names for those, so no list of them could be complete.
 var harmless = regexp.MustCompile(`(?i)^(Host|User-Agent|Accept(-Charset|-Encoding|-Language)?|(Proxy-)?Connection|Keep-Alive|TE|Via|` +
 	`Cache-Control|Pragma|Priority|Range|If-(Range|Match|None-Match|Modified-Since|Unmodified-Since)|Origin|DNT|` +
-	message.AliasField + `|Git-Protocol|Upgrade-Insecure-Requests|Sec-(Fetch-[a-z]+|CH-[a-z-]+|GPC|Purpose))$`)
+	message.AliasField + `|` + along.AskField + `|Git-Protocol|Upgrade-Insecure-Requests|Sec-(Fetch-[a-z]+|CH-[a-z-]+|GPC|Purpose))$`)
 
 // A TLS record starts with its type, a version of two bytes and a length of two.
 const tlsHandshake, tlsHeader, tlsClientHello = "\x16\x03", 5, 1

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/along"
 	"lanternwick.org/wick/internal/web/message"
 )
 
@@ -23,7 +24,7 @@ var stockFields = regexp.MustCompile(`^(?:` + strings.Join([]string{
 	`Sec-Ch-Ua-Platform: "(?:Linux|Windows|macOS)"`,
 	`Sec-Fetch-(?:Dest: document|Mode: navigate|Site: none|User: \?1)`,
 	`Upgrade-Insecure-Requests: 1`,
-	`Via: 1\.[01] wick`,
+	along.AskField + `: 1`,
 	message.AliasField + `: 1`,
 }, "|") + `)$`)
 
