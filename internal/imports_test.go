@@ -16,6 +16,8 @@ var rules = []struct {
 }{
 	{`^internal/core/`, `^(os|net|sync|syscall|crypto/rand)$`, false,
 		"the core has no sockets, disk, locks or randomness of its own, so the simulator runs the code that members do"},
+	{`^internal/router/replica$`, `^(os|net|sync(/atomic)?|context|(crypto|math)/rand(/v2)?|internal/access/.*)$`, false,
+		"holders decide without sockets, disk, locks or randomness, so that a model can search their decisions"},
 	{`^internal/core/`, `^(internal/(router|member|access|harness)|lab|cmd)\b`, true,
 		"the core stands alone"},
 	{`^internal/core/(route|directory|flow|census|leg|doorset|door)$`, `^internal/core/(owner|reader|session)$`, true,

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"lanternwick.org/wick/internal/router/holders"
+	"lanternwick.org/wick/internal/router/replica"
 	"lanternwick.org/wick/lab/leak/analysis"
 )
 
@@ -18,7 +18,7 @@ func (t *truth) signposts(e *analysis.Evidence, outages [][]analysis.Span) (tria
 		}
 		var posted []time.Duration
 		for _, away := range outages[h[1]] {
-			missed := away.From - holders.PingEvery + holders.AwayAfter // its last message came a little before it left
+			missed := away.From - replica.PingEvery + replica.Overdue + replica.LeftAfter // its last message came a little before it left
 			at := max(missed, away.From+time.Duration(random.Float64()*float64(away.To-away.From)))
 			if at < away.To && !analysis.Covers(outages[h[0]], at) {
 				posted = append(posted, at)

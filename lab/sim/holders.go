@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/router/holders"
+	"lanternwick.org/wick/internal/router/replica"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -150,12 +151,12 @@ func (p *part) written() int {
 func (p *part) look(began time.Duration) {
 	r, from := p.router, byte(p.router.random.Uint32())
 	for next := range byte(bothPicks) {
-		if p.meeting == nil || r.now-p.meeting.heardAt > holders.Overdue {
+		if p.meeting == nil || r.now-p.meeting.heardAt > replica.Overdue {
 			p.greet(greetToMeet, from+next, func(v *visit, met int) { p.begin(v, met, from+next) })
 		}
 	}
 	pause := holders.LookPause(r.now - p.lastMet)
-	if p.meeting == nil && r.now-began < holders.LeastSearch {
+	if p.meeting == nil && r.now-began < replica.LeastSearch {
 		pause = holders.SearchPause
 	}
 	p.nextLook++
@@ -175,7 +176,7 @@ func (p *part) lookNow() {
 
 // begin has a follower meet the router that has welcomed it, if that is the one that it misses.
 func (p *part) begin(v *visit, met int, pick byte) {
-	if met != p.firstHolder() || p.meeting != nil && p.router.now-p.meeting.heardAt <= holders.Overdue {
+	if met != p.firstHolder() || p.meeting != nil && p.router.now-p.meeting.heardAt <= replica.Overdue {
 		v.end()
 		return
 	}
@@ -211,7 +212,7 @@ func (v *visit) relay(size int, done func()) {
 }
 
 func (v *visit) keepPinging() {
-	pause := v.about(holders.PingEvery)
+	pause := v.about(replica.PingEvery)
 	if v.Lacking {
 		pause /= 3
 	}

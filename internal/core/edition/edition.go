@@ -1,5 +1,5 @@
-// Package edition makes every decision by which a site's holders stay in step: what a change in a folder
-// means, how two holders merge what they know, and who may serve what. docs/protocol/holders.md explains it.
+// Package edition makes those decisions of a site's holders that need no time: what a change in a folder
+// means, how two holders merge what they know, and which signposts an edition covers. docs/protocol/holders.md explains it.
 //
 // An [Edition] is what holders replicate, and a [Holder] is one router's edition with its own records.
 // Both are values that are cheap to copy. A copy is a snapshot, which later changes leave alone and any

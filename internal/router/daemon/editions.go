@@ -11,7 +11,7 @@ import (
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/editionstore"
-	"lanternwick.org/wick/internal/router/holders"
+	"lanternwick.org/wick/internal/router/replica"
 	"lanternwick.org/wick/internal/router/upgrade"
 )
 
@@ -52,7 +52,7 @@ func (s *editionStore) Load() (stored edition.Holder, err error) {
 	if _, again := s.d.editionsRead.LoadOrStore(s.block, true); err != nil {
 		s.d.editionsRead.Delete(s.block)
 	} else if s.file.Damaged() || !again && (s.d.foundOld.Load() || s.d.startedOnCopy && !s.file.AsWritten()) {
-		holders.PutBack(&stored)
+		replica.PutBack(&stored)
 	}
 	return stored, s.note(err)
 }
@@ -68,7 +68,7 @@ func (s *editionStore) importOld(h *edition.Holder) (err error) {
 		old, err = upgrade.First(dir, b, s.offered)
 	}
 	if old != nil {
-		*h, s.imported = holders.Upgraded(old, following != nil), true
+		*h, s.imported = replica.Upgraded(old, following != nil), true
 	}
 	return err
 }
@@ -121,13 +121,13 @@ func (d *Daemon) pruneEditions() {
 }
 
 // readEditions returns the notes of a stopped router's editions.
-func readEditions(dir *home.Dir) (notes map[claim.Address]holders.Notes, failed error) {
+func readEditions(dir *home.Dir) (notes map[claim.Address]replica.Notes, failed error) {
 	files, _ := os.ReadDir(dir.Path(editionsFolder)) // there may be none
-	notes = map[claim.Address]holders.Notes{}
+	notes = map[claim.Address]replica.Notes{}
 	for _, file := range files {
 		if block := blockOf(file.Name()); file.Name() == block.Host() {
 			_, stored, err := editionstore.Open(editionPath(dir, block))
-			notes[block], failed = holders.NotesOf(&stored), errors.Join(failed, err)
+			notes[block], failed = replica.NotesOf(&stored), errors.Join(failed, err)
 		}
 	}
 	return notes, failed

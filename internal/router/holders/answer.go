@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 	"lanternwick.org/wick/internal/web/server"
 )
 
@@ -32,7 +33,7 @@ func (s *Site) Answer(conn net.Conn, link claim.Link) {
 	if receive(patient{conn}, maxGreeting, &g) != nil || !s.await(s.running, answerWait, func() bool { return s.present() != nil }) {
 		return
 	}
-	p := s.period.Load()
+	p := s.last().period
 	defer context.AfterFunc(p, func() { abrupt{conn}.Close() })()
 	if g.Seal != s.Seal {
 		s.conceal(p)
@@ -53,17 +54,17 @@ func (s *Site) Answer(conn net.Conn, link claim.Link) {
 	case g.Collect:
 		s.serveSpool(conn, &g)
 	case g.Call:
-		if !p.isMeeting(g.Key, g.Period) {
+		if !s.isMeeting(g.Key, g.Period) {
 			raise(s.called)
 		}
 	default:
-		s.meet(p, newMeeting(&meeting{conn: conn, key: g.Key, period: g.Period, under: under}))
+		s.meet(p, newMeeting(conn, replica.Peer{Key: g.Key, Period: g.Period, Under: under}))
 	}
 }
 
 // conceal runs before a first holder takes its first follower, which must learn no name that the site has ceased to have.
 func (s *Site) conceal(ctx context.Context) {
-	alone := func() bool { return s.first() && len(s.followers(s.view())) == 0 }
+	alone := func() bool { return s.first() && len(s.last().Followers()) == 0 }
 	if !alone() {
 		return
 	}
@@ -73,7 +74,7 @@ func (s *Site) conceal(ctx context.Context) {
 	if b := s.block(); b != nil && alone() {
 		s.Change(func(h *edition.Holder) {
 			h.Conceal(func(f edition.Folder) bool {
-				return slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return s.Folder != "" && folderAt(s.At()) == f })
+				return slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return s.Folder != "" && replica.FolderAt(s.At()) == f })
 			})
 		})
 	}
@@ -106,7 +107,7 @@ func (s *Site) recognise(ctx context.Context, link claim.Link, g *greeting) (und
 		return b.Claim, err
 	}
 	if !akin {
-		s.change(func(v *view) { v.know(v.unknown([]home.Key{g.Key})...) })
+		s.change(func(v *view) { v.Know(g.Key) })
 	}
 	defer s.AwaitTold(ctx) // so that no copy of this disk takes the invitation for unused
 	return b.Claim, s.Update(func(state *home.State) error {
@@ -116,25 +117,6 @@ func (s *Site) recognise(ctx context.Context, link claim.Link, g *greeting) (und
 		}
 		return err
 	})
-}
-
-// joined returns the keys of the followers that a block's state knows.
-func joined(b *home.Block) (keys []home.Key) {
-	for _, h := range b.Holders {
-		if h.Joined() {
-			keys = append(keys, h.Key)
-		}
-	}
-	return keys
-}
-
-// followers returns those of a first holder.
-func (s *Site) followers(v *view) []home.Key {
-	b := s.block()
-	if b == nil {
-		return nil
-	}
-	return slices.Concat(joined(b), v.Unlisted)
 }
 
 // serveFiles looks the folder up for each request, since the member may take it down at any time.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -176,16 +175,6 @@ func TestAMemberCanOverruleTheArbitersOnEitherSide(t *testing.T) {
 		first.put("the last")
 		if time.Sleep(time.Minute); first.shows("a.txt") != "" || second.takesVisitors() {
 			t.Error("a holder still goes on without the arbiters")
-		}
-	})
-}
-
-func FuzzArbiters(f *testing.F) {
-	f.Add(must(arbiters{{1}, {2}, {3}}.MarshalText()))
-	f.Fuzz(func(t *testing.T, text []byte) {
-		var read, again arbiters
-		if read.UnmarshalText(text) == nil && (again.UnmarshalText(must(read.MarshalText())) != nil || !slices.Equal[[]claim.Address](read, again)) {
-			t.Errorf("%v came back as %v", read, again)
 		}
 	})
 }

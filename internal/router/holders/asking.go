@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 // Bytes that somebody waits for travel within a meeting. A new connection would take a handshake, and
@@ -62,7 +64,8 @@ type asking struct {
 	got     atomic.Int64 // bytes of gifts
 }
 
-func newMeeting(m *meeting) *meeting {
+func newMeeting(conn net.Conn, peer replica.Peer) *meeting {
+	m := &meeting{conn: conn, Peer: peer}
 	m.over, m.writing, m.room = make(chan struct{}), make(chan struct{}, 1), semaphore.NewWeighted(maxAsked)
 	return m
 }
@@ -106,14 +109,11 @@ func (m *meeting) put(ctx context.Context, a ask, size int64) *gift {
 
 // HasChanged reports whether the first holder is within reach, and has a change at a name that it has yet to stamp.
 func (p *Part) HasChanged(ctx context.Context, name string) bool {
-	now := p.present()
-	if now == nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, overdue)
+	ctx, cancel := context.WithTimeout(ctx, replica.Overdue)
 	defer cancel()
-	m := now.first()
-	return m != nil && m.fresh() && m.ask(ctx, p.id.Port, filelist.StampedPrefix+filelist.Escape(name), 0).Status == http.StatusConflict
+	v := p.view()
+	m := v.WithFirst()
+	return v.Fresh(m) && lineOf(m).ask(ctx, p.id.Port, filelist.StampedPrefix+filelist.Escape(name), 0).Status == http.StatusConflict
 }
 
 // hearAsking takes an ask or a gift, and waits for nothing.
@@ -144,7 +144,8 @@ func (s *Site) give(ctx context.Context, a *ask) (g *gift) {
 	defer cancel()
 	g = &gift{ID: a.ID, Status: http.StatusServiceUnavailable}
 	if a.Earlier != "" {
-		if earlier, shown := s.earlierAt(a.Port, string(a.Earlier)); shown && s.standsIn(s.view()) {
+		f := s.view().AsFollower()
+		if earlier, shown := f.Earlier(pathAt(a.Port, string(a.Earlier))); shown && f.Standing() == replica.Serving {
 			g.Status, g.Earlier = http.StatusOK, &earlier
 		}
 		return g

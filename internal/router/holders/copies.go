@@ -17,12 +17,13 @@ import (
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
-// A replica is a follower's copy of one folder.
-type replica struct {
+// A folderCopy is a follower's copy of one folder.
+type folderCopy struct {
 	*mirror.Copy
-	id      FolderID
+	id      replica.FolderID
 	further bool // it lies within the main folder's copy
 	moved   chan struct{}
 	reached atomic.Pointer[reached]
@@ -33,20 +34,25 @@ type replica struct {
 type reached struct {
 	mirror.Status
 	goal   edition.Vector
-	report report
+	report replica.Report
 	copied bool // it has had some version of every file that its disk can take
 }
 
 func (r *reached) whole() bool { return r.Read && r.Lacking == 0 && r.Err == nil }
 
+func (c *folderCopy) state() replica.Copy {
+	r := c.reached.Load()
+	return replica.Copy{ID: c.id, Goal: r.goal, Whole: r.whole(), Read: r.Read, Failed: r.Err != nil, Ahead: len(r.Ahead) > 0}
+}
+
 // Offer tells a follower which folders there are. It waits for nothing, and does not call the Router.
 func (s *Site) Offer(f *home.Following) {
-	old, copies := *s.copies.Load(), map[home.Port]*replica{}
+	old, copies := *s.copies.Load(), map[home.Port]*folderCopy{}
 	var running []*mirror.Copy
 	for _, folder := range f.Offer.Folders() {
 		c := old[folder.Files]
-		if c == nil || c.id != IDOf(folder) || c.Folder != f.Place(folder) {
-			c = &replica{id: IDOf(folder), further: folder.Files != f.Offer.Files, moved: make(chan struct{}, 1)}
+		if c == nil || c.id != replica.IDOf(folder) || c.Folder != f.Place(folder) {
+			c = &folderCopy{id: replica.IDOf(folder), further: folder.Files != f.Offer.Files, moved: make(chan struct{}, 1)}
 			c.Copy = &mirror.Copy{
 				Folder: f.Place(folder), Site: s.Block.Host(), Delete: true,
 				Guard: func() error { return s.preparePlace(c) }, Notify: func() { raise(c.moved) },
@@ -68,7 +74,7 @@ func (s *Site) Copy(port home.Port) *mirror.Copy {
 }
 
 // keepCopy gives a copy each new edition and source, and notes how far it has come.
-func (s *Site) keepCopy(ctx context.Context, c *replica) {
+func (s *Site) keepCopy(ctx context.Context, c *folderCopy) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { c.Run(ctx) })
@@ -77,17 +83,16 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 		v, last := s.view(), c.reached.Load()
 		c.Sources(s.Sources(c.id.Port))
 		// A copy takes its first goal only once the first holder has judged what this router has brought.
-		if v.hasScanned(c.id) && (last.goal != nil || !v.Foreign || !s.meetsFirst()) {
-			c.Follow(v.Edition(), folderAt(c.id.Port), v.Adopted...)
+		if v.HasScanned(c.id) && (last.goal != nil || !v.Foreign || v.WithFirst() == nil) {
+			c.Follow(v.Edition(), replica.FolderAt(c.id.Port), v.Adopted...)
 			s.keeper.Note(c.Copy, s.sight(c, word, v, touch))
-			now := &reached{c.Status(), v.vector(), s.reportOn(c), last.copied}
-			now.copied = now.copied || now.Read && now.Lacking-now.Unfit <= v.changing()
+			now := &reached{c.Status(), v.Vector(), s.reportOn(c), last.copied}
+			now.copied = now.copied || now.Read && now.Lacking-now.Unfit <= v.AsFollower().Changing()
 			c.reached.Store(now)
-			s.noteCopied()
 			if now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
 				s.Notify()
 			}
-			if now.Read && len(now.Ahead) > 0 && s.hasFirstsEdition(v) && s.adopt(ctx, c, false) != nil {
+			if now.Read && len(now.Ahead) > 0 && v.AsFollower().HasFirstsEdition() && s.adopt(ctx, c, false) != nil {
 				pause(ctx, diskRetry, nil)
 				continue
 			}
@@ -101,27 +106,54 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 	}
 }
 
-// Sources returns the holders that are there now, of which a folder's bytes can be asked. A first holder names them as its member does.
-func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
-	p := s.present()
-	if p == nil {
+// adopt gives replica.Follower.Adopt the paths in which a copy is ahead.
+func (s *Site) adopt(ctx context.Context, c *folderCopy, prevail bool) error {
+	ahead, names := c.Status().Ahead, c.AheadNames()
+	if len(names) == 0 {
 		return nil
 	}
-	there := p.heard()
-	if s.first() { // whose member takes it to know what they have
-		there = p.met()
+	_, _, binned, err := c.Inheritance(ctx)
+	if err != nil {
+		return err
 	}
-	for _, m := range there {
-		source := mirror.Source{Name: fmt.Sprintf("%x", m.key), Epoch: fmt.Sprint(m.period, m.heard().Gained, m.heard().Away)}
+	earlier := map[string][]edition.Content{}
+	for i := range binned {
+		e := binned[len(binned)-1-i]
+		earlier[e.Name] = append(earlier[e.Name], edition.Content{Sum: e.Sum, Size: e.Size, Kind: edition.File})
+	}
+	all := make([]edition.Import, len(names))
+	for i, name := range names {
+		all[i] = edition.Import{Path: edition.Path{Folder: replica.FolderAt(c.id.Port), Name: name}, Earlier: earlier[name]}
+		if e, has := c.Has(name); has {
+			all[i].Content = edition.Content{Sum: e.Sum, Size: e.Size, Kind: edition.File}
+		}
+	}
+	s.change(func(v *view) { v.AsFollower().Adopt(all, ahead, prevail) })
+	return nil
+}
+
+// Sources returns the holders that are there now, of which a folder's bytes can be asked. A first holder names them as its member does.
+func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
+	if s.present() == nil {
+		return nil
+	}
+	v := s.view()
+	there := v.Heard()
+	if s.first() { // whose member takes it to know what they have
+		there = v.Met()
+	}
+	for _, met := range there {
+		m := lineOf(met)
+		source := mirror.Source{Name: fmt.Sprintf("%x", m.Key), Epoch: fmt.Sprint(m.Period, met.Theirs().Gained, met.Theirs().Away)}
 		if s.first() {
-			source.Name = s.nameFor(m.key)
+			source.Name = s.nameFor(m.Key)
 		}
 		if !s.first() && m.got.Load() < mostCopied {
 			source.Near = func(context.Context) (net.Conn, error) { return m.dialWithin(port), nil }
 		}
 		source.Dial = func(ctx context.Context) (net.Conn, error) {
-			conn, err := s.dialFiles(ctx, m.key, port)
-			if err != nil && ctx.Err() == nil && m.fresh() && !s.first() { // for a while, every pick may lead to another holder
+			conn, err := s.dialFiles(ctx, m.Key, port)
+			if v := s.view(); err != nil && ctx.Err() == nil && v.Fresh(v.On(m)) && !s.first() { // for a while, every pick may lead to another holder
 				return m.dialWithin(port), nil
 			}
 			return conn, err
@@ -131,19 +163,9 @@ func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
 	return sources
 }
 
-// lacking reports whether some copy is not as a view's edition has it.
-func (s *Site) lacking(v *view) bool {
-	for _, c := range *s.copies.Load() {
-		if r := c.reached.Load(); !r.whole() || !r.goal.Covers(v.vector()...) {
-			return true
-		}
-	}
-	return false
-}
-
 // lacksMuch reports whether a copy would gain by asking several holders at once.
 func (s *Site) lacksMuch() bool {
-	return slices.ContainsFunc(s.replicas(), func(c *replica) bool { return c.Progress().IsMuch() })
+	return slices.ContainsFunc(s.replicas(), func(c *folderCopy) bool { return c.Progress().IsMuch() })
 }
 
 func (s *Site) gained() (files int64) {
@@ -181,7 +203,7 @@ func (s *Site) checkDisk() error {
 }
 
 // preparePlace runs before a copy writes.
-func (s *Site) preparePlace(c *replica) error {
+func (s *Site) preparePlace(c *folderCopy) error {
 	if err := s.checkDisk(); err != nil || !c.further {
 		return err
 	}

@@ -5,14 +5,18 @@ import (
 	"net"
 	"time"
 
+	"lanternwick.org/wick/internal/router/replica"
 	"lanternwick.org/wick/internal/web/server"
 )
 
 // TakesDeliveries reports whether a follower stands in for the block's inbox, which it does only while the
 // first holder is away. It waits for nothing, and does not call the Router.
 func (s *Site) TakesDeliveries() bool {
-	p := s.present()
-	return p != nil && p.hasSearched() && p.find(func(m *meeting) bool { return m.withFirst && m.fresh() }) == nil
+	if !s.Loaded() {
+		return false
+	}
+	v := s.view()
+	return v.Searched && !v.Fresh(v.WithFirst())
 }
 
 // LeavesDeliveries is told whether a follower would refuse a delivery just now, and reports whether another follower should then get the visitor.
@@ -20,8 +24,11 @@ func (s *Site) LeavesDeliveries(refusing bool) bool {
 	if s.refusing.Swap(refusing) != refusing {
 		s.Notify()
 	}
-	p := s.present()
-	return refusing && p != nil && p.find(func(m *meeting) bool { return m.fresh() && m.told.Load() != nil && !m.heard().Refusing }) != nil
+	if !refusing || !s.Loaded() {
+		return false
+	}
+	v := s.view()
+	return v.Meets(func(m *replica.Meeting) bool { return v.Fresh(m) && m.Told != nil && !m.Told.Refusing })
 }
 
 // IsRefusing returns what LeavesDeliveries was last told.
@@ -33,10 +40,8 @@ func (s *Site) CheckFolder() error { return s.checkDisk() }
 // Spools returns a way to the deliveries of each follower that a first holder is meeting, by its name.
 func (s *Site) Spools() map[string]func(context.Context) (net.Conn, error) {
 	spools := map[string]func(context.Context) (net.Conn, error){}
-	if p := s.present(); p != nil {
-		for _, m := range p.met() {
-			spools[s.nameFor(m.key)] = func(ctx context.Context) (net.Conn, error) { return s.dial(ctx, m.key, greeting{Collect: true}) }
-		}
+	for _, m := range s.met() {
+		spools[s.nameFor(m.Key)] = func(ctx context.Context) (net.Conn, error) { return s.dial(ctx, m.Key, greeting{Collect: true}) }
 	}
 	return spools
 }

@@ -21,7 +21,7 @@ func (h *holder) until(holds func() bool) {
 
 func (h *holder) hearsAllOf(other *holder) {
 	h.m.Helper()
-	h.until(func() bool { return h.view().vector().Covers(other.view().vector()...) })
+	h.until(func() bool { return h.view().Vector().Covers(other.view().Vector()...) })
 }
 
 // edit returns when the edition has the change.

@@ -12,7 +12,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/member/home"
-	"lanternwick.org/wick/internal/router/upgrade"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 // Files is a published folder, as folder.Handler serves it.
@@ -36,10 +36,10 @@ func (s *Site) keepFolders() {
 		for _, c := range *s.copies.Load() {
 			wanted[c] = func(ctx context.Context) { s.keepCopy(ctx, c) }
 		}
-		if v := s.view(); s.first() && (len(s.followers(v)) > 0 || v.Restored || v.Behind() || len(v.vector()) > 0) {
-			offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
+		if v := s.view(); s.first() && (len(v.Followers()) > 0 || v.Restored || v.Behind() || len(v.Vector()) > 0) {
+			offered, all := s.share(replica.Serial{}).Offer.Folders(), s.Files(s.Block)
 			for _, f := range offered {
-				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil && (len(s.followers(v)) > 0 || v.awaitsList(f.Files) || v.Behind()) {
+				if w := (watched{all[f.Files], replica.IDOf(f)}); w.files != nil && (len(v.Followers()) > 0 || awaitsList(v, f.Files) || v.Behind()) {
 					wanted[w] = func(ctx context.Context) { s.watch(ctx, w) }
 				} else if w.files != nil {
 					wanted[w.files] = func(ctx context.Context) { keepGlancing(ctx, w.files) }
@@ -64,7 +64,7 @@ func (s *Site) keepFolders() {
 
 type watched struct {
 	files Files
-	id    FolderID
+	id    replica.FolderID
 }
 
 // watch also scans a folder whole at the start, and whenever a merge or a new claim may have changed what its files mean.
@@ -74,18 +74,20 @@ func (s *Site) watch(ctx context.Context, w watched) {
 	work.Go(func() { w.files.Watch(ctx) })
 	var done uint64
 	s.onNews(ctx, func() {
-		for asked := s.rescans.Load() + 1; asked != done && ctx.Err() == nil; {
+		for asked := s.last().Rescans + 1; asked != done && ctx.Err() == nil; {
 			err := w.files.Scan(ctx)
 			walked := err == nil || errors.Is(err, folder.ErrUnfinished)
-			if walked && !s.view().hasScanned(w.id) && !isAway(w.files) {
+			if walked && !s.view().HasScanned(w.id) && !isAway(w.files) {
 				s.change(func(v *view) { v.Scanned = withFolder(v.Scanned, w.id) })
 			}
-			if err != nil || !s.view().hasScanned(w.id) {
+			if err != nil || !s.view().HasScanned(w.id) {
 				pause(ctx, diskRetry, nil)
 				continue
 			}
 			s.noteFound(w.id.Port)
-			s.recogniseSignpost()
+			if s.last().AsFirst().Recognises() {
+				s.change(func(v *view) { v.AsFirst().GoOnIfRecognised() })
+			}
 			done = asked
 		}
 	})
@@ -106,13 +108,24 @@ func keepGlancing(ctx context.Context, files Files) {
 	}
 }
 
+// findFolder returns once a first holder has a folder that is not away, or none at all.
+func (s *Site) findFolder(p *period) {
+	for began := time.Now(); p.Err() == nil && time.Since(began) < longestRelay; pause(p, replica.SignpostEvery, nil) {
+		all := slices.Collect(maps.Values(s.Files(s.Block)))
+		if len(all) == 0 || slices.ContainsFunc(all, func(f Files) bool { return !isAway(f) }) {
+			s.changeWithin(p, func(v *view) { v.AsFirst().FindFolder() })
+			return
+		}
+	}
+}
+
 func isAway(files Files) bool {
 	return slices.ContainsFunc(files.Away(), func(loss *folder.LossError) bool { return loss.Place == "." })
 }
 
 // withFolder returns some folders with one more, in place of any other on its port.
-func withFolder(ids []FolderID, id FolderID) []FolderID {
-	return append(slices.DeleteFunc(slices.Clone(ids), func(other FolderID) bool { return other.Port == id.Port }), id)
+func withFolder(ids []replica.FolderID, id replica.FolderID) []replica.FolderID {
+	return append(slices.DeleteFunc(slices.Clone(ids), func(other replica.FolderID) bool { return other.Port == id.Port }), id)
 }
 
 // scan reports whether the edition has every change that was made to a first holder's folders before the call.
@@ -123,7 +136,7 @@ func (s *Site) scan(ctx context.Context) (whole bool) {
 
 // scanAll is scan. It also reports whether the edition has all that can be known while places are away.
 func (s *Site) scanAll(ctx context.Context) (finished, whole bool) {
-	offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
+	offered, all := s.share(replica.Serial{}).Offer.Folders(), s.Files(s.Block)
 	type outcome struct{ finished, whole bool }
 	scans := make(chan outcome, len(offered))
 	for _, f := range offered {
@@ -135,7 +148,7 @@ func (s *Site) scanAll(ctx context.Context) (finished, whole bool) {
 	finished, whole = true, true
 	for _, f := range offered {
 		o := <-scans
-		finished, whole = finished && o.finished, whole && o.whole && s.view().hasScanned(IDOf(f))
+		finished, whole = finished && o.finished, whole && o.whole && s.view().HasScanned(replica.IDOf(f))
 	}
 	return finished, whole
 }
@@ -143,7 +156,7 @@ func (s *Site) scanAll(ctx context.Context) (finished, whole bool) {
 // incomplete returns the folders whose lists, after a scan, would pass over a change.
 func (s *Site) incomplete() (ports []home.Port) {
 	all := s.Files(s.Block)
-	for _, f := range s.share(serial{}).Offer.Folders() {
+	for _, f := range s.share(replica.Serial{}).Offer.Folders() {
 		if all[f.Files] == nil || all[f.Files].Incomplete() {
 			ports = append(ports, f.Files)
 		}
@@ -152,11 +165,11 @@ func (s *Site) incomplete() (ports []home.Port) {
 }
 
 // awayHere returns the places of a first holder's folders that are away.
-func (s *Site) awayHere() (away []place) {
+func (s *Site) awayHere() (away []replica.Place) {
 	all := s.Files(s.Block)
-	for _, port := range slices.SortedFunc(maps.Keys(all), func(a, b home.Port) int { return cmp.Compare(folderAt(a), folderAt(b)) }) {
+	for _, port := range slices.SortedFunc(maps.Keys(all), func(a, b home.Port) int { return cmp.Compare(replica.FolderAt(a), replica.FolderAt(b)) }) {
 		for _, loss := range all[port].Away() {
-			away = append(away, place{port, home.Path(loss.Place)})
+			away = append(away, replica.Place{Port: port, Name: home.Path(loss.Place)})
 		}
 	}
 	return away
@@ -168,32 +181,19 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 	if s.view().Unconfirmed() && s.present() == nil {
 		return false, errors.New("the router has yet to catch up with the mesh, which may tell of later files: try again once a friend is up")
 	} else if s.first() {
-		cramped := slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Cramped })
-		wasHeld = s.waiveArbiters() || s.LacksChanges() || cramped
-		s.change(func(v *view) {
-			v.SetUnconfirmed(false)
-			v.Recalling, v.Known = false, nil
-			if cramped { // or else the member has not been asked, and has agreed to no erasure
-				v.AcceptLosses(folderAt(port))
+		cramped := slices.ContainsFunc(s.reports(), func(r replica.Report) bool { return r.Port == port && r.Cramped })
+		s.change(func(v *view) { wasHeld = v.AsFirst().Confirm(port, cramped) })
+	} else {
+		c := (*s.copies.Load())[port]
+		stopped := c != nil && s.view().AsFollower().Fitness(c.state()).Stopped()
+		if stopped {
+			if err := s.adopt(s.running, c, true); err != nil {
+				return false, err
 			}
-			v.Mirrors.Numbers = upgrade.GiveUp(v.Mirrors.Numbers, port)
-			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil
-		})
-	} else if c := (*s.copies.Load())[port]; c != nil && (!s.view().serves() || s.isAhead(c)) {
-		wasHeld = true
-		if err := s.adopt(s.running, c, true); err != nil {
-			return false, err
 		}
-		s.change(func(v *view) {
-			v.Confirm()
-			v.Passed, v.Abreast = idOf(&v.signpost), v.outranAt
-		})
-	}
-	if !s.first() && s.view().Unpublished {
-		wasHeld = true
-		s.change(func(v *view) { v.show(v.vector()) })
+		s.change(func(v *view) { wasHeld = v.AsFollower().Confirm(stopped) })
 	}
 	v := s.view()
-	s.await(s.running, scanWait, func() bool { return s.saved.Load().made >= v.made && s.owedNotice(v) != passedLabel }) // its member may switch it off next
+	s.await(s.running, scanWait, func() bool { return s.last().Saved.Confirms >= v.Confirms && !v.AsFollower().OwesPassed() }) // its member may switch it off next
 	return wasHeld, nil
 }

@@ -19,34 +19,24 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 	"lanternwick.org/wick/internal/web/server"
 )
 
-const (
-	// ordersMemo has, as JSON, the erasures that a first holder repeats at each meeting.
-	ordersMemo = "erasures"
-	// vouchedFor is how long a first holder's message speaks for its folders. No change is published so soon without the follower.
-	vouchedFor = 4 * time.Second
-)
-
-// A vouching is a folder for which the first holder's edition speaks.
-type vouching struct {
-	FolderID
-	Folder history.FolderID `json:"folder"`
-}
+// vouchedFor is how long a first holder's message speaks for its folders. No change is published so soon without the follower.
+const vouchedFor = 4 * time.Second
 
 // HistoryOf returns the ID of the history of a first holder's folder.
 func (s *Site) HistoryOf(path string) history.FolderID { return history.IDOf(s.Secret, path) }
 
-// vouchings has none until a first holder's friends have had their say on its disk, nor while it may lack changes.
-func (s *Site) vouchings(v *view) (all []vouching) {
-	l := s.share(serial{})
-	if l.block == nil || !v.Serving() || v.Unconfirmed() || !v.vouches {
+func (s *Site) vouchings(v *view) (all []replica.Vouching) {
+	l := s.share(replica.Serial{})
+	if l.block == nil || !v.AsFirst().Vouches() {
 		return nil
 	}
 	for _, f := range l.Offer.Folders() {
-		if at := slices.IndexFunc(l.block.Services, func(s home.Service) bool { return s.At() == f.Files }); at >= 0 && v.hasScanned(IDOf(f)) {
-			all = append(all, vouching{IDOf(f), s.HistoryOf(l.block.Services[at].Folder)})
+		if at := slices.IndexFunc(l.block.Services, func(s home.Service) bool { return s.At() == f.Files }); at >= 0 && v.HasScanned(replica.IDOf(f)) {
+			all = append(all, replica.Vouching{FolderID: replica.IDOf(f), Folder: string(s.HistoryOf(l.block.Services[at].Folder))})
 		}
 	}
 	return all
@@ -56,16 +46,15 @@ func (s *Site) vouchings(v *view) (all []vouching) {
 type word struct {
 	meeting *meeting
 	heardAt time.Time
-	*position
+	*replica.Position
 }
 
 func (s *Site) firstsWord() word {
-	if p := s.present(); p != nil {
-		if m := p.first(); m != nil && m.merged.Load() && m.fresh() {
-			return word{m, *m.heardAt.Load(), m.heard()}
-		}
+	v := s.view()
+	if m := v.WithFirst(); v.Fresh(m) && m.Merged {
+		return word{lineOf(m), m.HeardAt, m.Told}
 	}
-	return word{position: &position{}}
+	return word{Position: &replica.Position{}}
 }
 
 // A contact is a time in which a follower has heard of each change of one folder at once.
@@ -76,21 +65,22 @@ type contact struct {
 
 // sight returns the evidence that a view has a folder as it is published, or nil. The view must be later than the word.
 // A message may have been long on its way, so a contact begins only with the answer to a question.
-func (s *Site) sight(c *replica, theirs word, v *view, last *contact) *history.Sighting {
-	at := slices.IndexFunc(theirs.Vouching, func(w vouching) bool { return w.FolderID == c.id })
+func (s *Site) sight(c *folderCopy, theirs word, v *view, last *contact) *history.Sighting {
+	at := slices.IndexFunc(theirs.Vouching, func(w replica.Vouching) bool { return w.FolderID == c.id })
 	if at < 0 || !v.Edition().Covers(theirs.Seen...) {
 		*last = contact{}
 		return nil
-	} else if last.meeting != theirs.meeting || theirs.heardAt.Sub(last.heardAt) > overdue {
+	} else if last.meeting != theirs.meeting || theirs.heardAt.Sub(last.heardAt) > replica.Overdue {
 		last.check = s.askForScan()
 	}
 	if last.word = theirs; theirs.Check < last.check {
 		return nil
 	}
-	state := sha256.Sum256(frame([]any{v.vector(), v.signpost[:], theirs.meeting.under[:], v.Leader, c.id}))
+	_, signpost := v.Signpost()
+	state := sha256.Sum256(frame([]any{v.Vector(), signpost[:], theirs.meeting.Under[:], v.Leader, c.id}))
 	return &history.Sighting{
-		Folder: theirs.Vouching[at].Folder, Port: c.id.Port.Port, Contact: last.check, Holds: vouchedFor - time.Since(theirs.heardAt),
-		State: hex.EncodeToString(state[:16]), Edition: v.Edition(), Part: folderAt(c.id.Port),
+		Folder: history.FolderID(theirs.Vouching[at].Folder), Port: c.id.Port.Port, Contact: last.check, Holds: vouchedFor - time.Since(theirs.heardAt),
+		State: hex.EncodeToString(state[:16]), Edition: v.Edition(), Part: replica.FolderAt(c.id.Port),
 	}
 }
 
@@ -143,12 +133,10 @@ func (s *Site) standing(ctx context.Context) (now history.Standing) {
 
 // Keepers returns the followers that are there, as sources of the site's history.
 func (s *Site) Keepers() (sources []mirror.Source) {
-	if p := s.present(); p != nil {
-		for _, m := range p.met() {
-			sources = append(sources, mirror.Source{Name: s.nameFor(m.key), Dial: func(ctx context.Context) (net.Conn, error) {
-				return s.dial(ctx, m.key, greeting{History: true})
-			}})
-		}
+	for _, m := range s.met() {
+		sources = append(sources, mirror.Source{Name: s.nameFor(m.Key), Dial: func(ctx context.Context) (net.Conn, error) {
+			return s.dial(ctx, m.Key, greeting{History: true})
+		}})
 	}
 	return sources
 }
@@ -183,7 +171,7 @@ func (s *Site) presentIn(ids []history.FolderID) iter.Seq[filelist.Entry] {
 			if service.Folder == "" || !slices.Contains(ids, s.HistoryOf(service.Folder)) {
 				continue
 			}
-			for name, content := range s.view().Edition().Present(edition.Path{Folder: folderAt(service.At())}) {
+			for name, content := range s.view().Edition().Present(edition.Path{Folder: replica.FolderAt(service.At())}) {
 				if content.Kind != edition.Directory && !yield(filelist.Entry{Name: name, Size: content.Size, Sum: content.Sum}) {
 					return
 				}
@@ -196,14 +184,13 @@ func (s *Site) changeOrders(ctx context.Context, change func([]history.Order) []
 	s.current() // a rekey ends all earlier orders
 	v := s.change(func(v *view) {
 		var text []byte
-		if orders = change(parseOrders(v.Memo(ordersMemo))); len(orders) > 0 {
+		if orders = change(parseOrders(v.Memo(replica.OrdersMemo))); len(orders) > 0 {
 			text, _ = json.Marshal(orders) // they have no value that could fail
 		}
-		v.SetMemo(ordersMemo, string(text))
+		v.SetMemo(replica.OrdersMemo, string(text))
 	})
 	if !s.await(ctx, scanWait, func() bool {
-		saved := s.saved.Load()
-		return saved != nil && saved.Memo(ordersMemo) == v.Memo(ordersMemo)
+		return s.Loaded() && s.last().Saved.Memo(replica.OrdersMemo) == v.Memo(replica.OrdersMemo)
 	}) {
 		return nil, errors.New("this router cannot store the site's erasures")
 	}

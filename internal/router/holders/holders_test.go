@@ -16,6 +16,7 @@ import (
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
@@ -132,7 +133,7 @@ func TestOnlyTheRouterThatJoinedGetsTheServingKey(t *testing.T) {
 			var m message
 			g.Key, g.Proof = prove(secret, &signed)
 			// A failure leaves nothing shared.
-			_ = errors.Join(send(ours, g), receive(ours, maxGreeting, &welcome{}), send(ours, message{Position: &position{}}), m.read(ours))
+			_ = errors.Join(send(ours, g), receive(ours, maxGreeting, &welcome{}), send(ours, message{News: replica.News{Position: &replica.Position{}}}), m.read(ours))
 			return m.Shared
 		}
 		if ask(invitation, second.Following.Key, first.m.claim) == nil {
@@ -147,7 +148,7 @@ func TestOnlyTheRouterThatJoinedGetsTheServingKey(t *testing.T) {
 
 func FuzzReceive(f *testing.F) {
 	var whole bytes.Buffer
-	must(0, (&message{Position: &position{Seen: edition.Vector{{Count: 1}}}, Differs: true, Shared: &home.Shared{}}).write(&whole))
+	must(0, (&message{News: replica.News{Position: &replica.Position{Seen: edition.Vector{{Count: 1}}}, Differs: true}, Shared: &home.Shared{}}).write(&whole))
 	f.Add(whole.Bytes())
 	f.Add(frame(greeting{Proof: []byte{1}}))
 	f.Fuzz(func(t *testing.T, text []byte) {
@@ -157,7 +158,9 @@ func FuzzReceive(f *testing.F) {
 		}
 		var m message
 		if m.read(bytes.NewReader(text)) == nil && m.Position != nil {
-			_, _ = (&view{}).hearHolder(&meeting{}, m.Position, m.difference) // it may refuse, and must not panic
+			follower := replica.State{Config: replica.Config{Follower: home.Key{1}}}
+			follower.Meet(1, replica.Peer{})
+			_, _ = follower.Hear(1, &m.News) // it may refuse, and must not panic
 			must(0, m.write(io.Discard))
 		}
 	})

@@ -8,32 +8,27 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 // lastNumber bounds what another holder can make a first holder count to.
 const lastNumber = 1 << 62
 
-// A serial names one state of what is shared. The first holder counts the changes, so that a follower takes no older links from another.
-type serial struct {
-	Number uint64   `json:"number,omitempty"`
-	Digest home.Key `json:"digest,omitzero"`
-}
-
 // A sharing is what a holder can tell the others of a block, but for its files.
 type sharing struct {
 	home.Shared
-	serial
+	replica.Serial
 	first bool
 	block *home.Block // that it was made from
 	made  time.Time
 }
 
-func (l *sharing) isFor(theirs serial) bool {
+func (l *sharing) isFor(theirs replica.Serial) bool {
 	return l.block != nil && l.Digest != home.Key{} && theirs.Digest != l.Digest && (l.first || l.Number > theirs.Number)
 }
 
 // share returns the present sharing. A first holder numbers it above another's, which outlasts a disk that was put back.
-func (s *Site) share(theirs serial) *sharing {
+func (s *Site) share(theirs replica.Serial) *sharing {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
 	v := s.view() // before the state, which a follower changes first
@@ -43,7 +38,7 @@ func (s *Site) share(theirs serial) *sharing {
 		return &sharing{}
 	}
 	l := s.links
-	if l.block != b || time.Since(l.made) > pingEvery { // notices in the mesh change it too
+	if l.block != b || time.Since(l.made) > replica.PingEvery { // notices in the mesh change it too
 		l = sharing{Shared: owner.Share(b), first: s.first(), block: b, made: time.Now()}
 		if l.first {
 			s.arrange(&l.Offer)
@@ -52,9 +47,9 @@ func (s *Site) share(theirs serial) *sharing {
 		}
 	}
 	if highest := min(theirs.Number, lastNumber); l.first && (l.Digest != v.Links.Digest || highest > v.Links.Number) {
-		v = s.change(func(v *view) { v.Links = serial{max(v.Links.Number, highest) + 1, l.Digest} })
+		v = s.change(func(v *view) { v.Links = replica.Serial{Number: max(v.Links.Number, highest) + 1, Digest: l.Digest} })
 	}
-	l.serial = v.Links
+	l.Serial = v.Links
 	s.links = l
 	return &l
 }
@@ -81,22 +76,22 @@ func (s *Site) arrange(offer *home.Offer) {
 }
 
 // linksHad returns those that a follower says it has. Without the current claim, that is none.
-func (s *Site) linksHad(v *view, state *home.State) serial {
+func (s *Site) linksHad(v *view, state *home.State) replica.Serial {
 	b, f := state.BlockAt(s.Block), state.Following(s.Block)
 	if b == nil || b.Standing != home.Held || f == nil || f.Pending {
-		return serial{}
+		return replica.Serial{}
 	} else if !v.taken {
-		return serial{Number: v.Links.Number} // the state may have been changed while the router was off
+		return replica.Serial{Number: v.Links.Number} // the state may have been changed while the router was off
 	}
 	return v.Links
 }
 
 // take has a follower store what another holder has shared, or only its number.
-func (s *Site) take(shared *home.Shared, theirs serial, from *meeting) {
+func (s *Site) take(shared *home.Shared, theirs replica.Serial, from *meeting) {
 	s.taking <- struct{}{}
 	defer func() { <-s.taking }()
 	state, v := s.State(), s.view()
-	if shared == nil || !from.withFirst && theirs.Number <= s.linksHad(v, state).Number {
+	if shared == nil || !from.WithFirst && theirs.Number <= s.linksHad(v, state).Number {
 		if theirs.Digest == v.Links.Digest && theirs.Number > v.Links.Number {
 			s.change(func(v *view) { v.Links = theirs })
 		}
@@ -128,7 +123,7 @@ func (s *Site) recall(forgotten []home.Reminder, from *meeting) {
 		return
 	}
 	_ = s.Update(func(state *home.State) error { // or else the follower's next message does
-		if b := state.BlockAt(s.Block); b != nil && b.Claim == from.under {
+		if b := state.BlockAt(s.Block); b != nil && b.Claim == from.Under {
 			b.Recall(forgotten, mesh)
 		}
 		return nil

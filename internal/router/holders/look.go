@@ -6,12 +6,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 const (
@@ -19,11 +19,6 @@ const (
 	lookEvery = 3 * time.Second
 	// Once that has been away for patience times as long, the pause grows with its absence. It calls when it is back.
 	patience = 60
-	// A follower that returns looks this often and this long before it takes the others to be away.
-	leastLooks  = 3
-	leastSearch = 5 * time.Second
-	// startWait is how long a first holder waits for its followers after a start.
-	startWait = 2 * lookEvery
 	// calls is how often a first holder calls followers that stay away. That outlasts the time that the mesh takes to mend.
 	calls = 8
 )
@@ -31,7 +26,7 @@ const (
 // secret returns the key that the holder greets with.
 func (s *Site) secret(v *view) home.Key {
 	if s.first() {
-		return claim.Derive(v.SignpostKey, "wick first holder 1")
+		return v.AsFirst().GreetsWith()
 	}
 	return s.Following.Key
 }
@@ -131,7 +126,7 @@ func (s *Site) dial(ctx context.Context, key home.Key, g greeting) (net.Conn, er
 var errOutOfReach = errors.New("no router that has the file is within reach")
 
 // anyPick leaves room for the picks of leastLooks looks.
-func anyPick() byte { return rand.N[byte](255 - leastLooks*(home.MaxHolders+2)) }
+func anyPick() byte { return rand.N[byte](255 - replica.LeastLooks*(home.MaxHolders+2)) }
 
 // keepLooking has a follower meet the first holder, and the other followers while that is not enough.
 // One look can miss a holder: a herald passes the pick of one that has just failed to any other, and one
@@ -141,32 +136,26 @@ func (s *Site) keepLooking(p *period) {
 	defer meetings.Wait()
 	from, byInvitation, lastMet, gained := anyPick(), false, time.Now(), s.gained()
 	for looks := 0; p.Err() == nil; {
-		first, stuck := p.first(), s.lacking(s.view()) && (s.gained() == gained || s.lacksMuch())
+		v := s.view()
+		lacking := v.AsFollower().Lacking()
+		stuck := lacking && (s.gained() == gained || s.lacksMuch())
 		gained = s.gained()
-		if first == nil || !first.fresh() || stuck && len(p.met())+1 < int(s.picks()) {
+		if !v.Fresh(v.WithFirst()) || stuck && len(v.Met())+1 < int(s.picks()) {
 			byInvitation = s.look(p, &meetings, from, s.link(byInvitation)) && !byInvitation
 			from, looks = from+s.picks(), looks+1
-		} else if !s.lacking(s.view()) {
-			p.end(func(m *meeting) bool { return m.visiting && !m.withFirst })
+		} else if !lacking {
+			s.end(func(m *replica.Meeting) bool { return m.Visiting && !m.WithFirst })
 		}
-		searching := time.Since(p.began)
-		if (looks >= leastLooks && searching >= leastSearch && s.HeardFriends() || searching >= longestLag) && p.hasMerged() {
-			s.endSearch(p)
+		if v = s.view(); !v.Searched && v.AsFollower().HasSearched(looks) {
+			s.changeWithin(p, func(v *view) { v.Searched = v.Searched || v.AsFollower().HasSearched(looks) })
 		}
 		wait := SearchPause
-		if p.hasSearched() || searching >= longestLag {
+		if s.last().Searched || time.Since(v.Began) >= replica.LongestLag {
 			from, wait = anyPick(), LookPause(time.Since(lastMet))
 		}
-		if pause(p, wait, s.called) || p.first() != nil {
+		if pause(p, wait, s.called) || s.view().WithFirst() != nil {
 			lastMet = time.Now()
 		}
-	}
-}
-
-func (s *Site) endSearch(p *period) {
-	if !p.hasSearched() {
-		p.note(func() { p.searched = true })
-		s.Notify()
 	}
 }
 
@@ -184,11 +173,12 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 				outcomes <- err
 				return
 			}
-			m := newMeeting(&meeting{conn: to.Conn, key: to.Key, period: to.Period, under: to.under, visiting: true, withFirst: to.fromFirst()})
-			wanted := to.Key != s.key(s.view()) && p.begin(m)
+			m := newMeeting(to.Conn, replica.Peer{Key: to.Key, Period: to.Period, Under: to.under, Visiting: true, WithFirst: to.fromFirst()})
+			wanted := to.Key != s.key(s.view()) && s.begin(p, m)
 			outcomes <- nil
 			if wanted {
-				s.heed(&to.welcome)
+				s.change(func(v *view) { v.AsFollower().Heed(to.Leader, to.fromFirst()) })
+				s.seeNow(s.running)
 				s.meet(p, m)
 				abrupt{to.Conn}.Close()
 			}
@@ -212,27 +202,12 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 	return stranger
 }
 
-// heed takes the first holder that a welcome names, unless that is only another follower's word against what it knows.
-func (s *Site) heed(w *welcome) {
-	s.change(func(v *view) {
-		if w.Leader == v.Leader || !w.fromFirst() && v.Leader.Key != (home.Key{}) {
-			return
-		}
-		if v.Leader.Seal != w.Leader.Seal {
-			v.Foreign, v.Scanned, v.Links, v.Mirrors, v.Panels = len(v.vector()) > 0, nil, serial{}, mirrors{}, nil
-		}
-		v.Leader, v.Upgraded = w.Leader, false
-		v.Distrust()
-	})
-	s.seeNow(s.running)
-}
-
 // keepCalling has a first holder's followers look for it at once when it has returned, and each time that a part of the mesh has.
 func (s *Site) keepCalling(p *period) {
 	for p.Err() == nil {
 		for i := range calls {
 			pause(p, CallPause(i), nil) // heralds must have it first, and followers may come by themselves
-			if p.Err() != nil || len(p.missing(s.followers(s.view()))) == 0 {
+			if v := s.view(); p.Err() != nil || len(v.Missing(v.Followers())) == 0 {
 				break
 			}
 			var all sync.WaitGroup
@@ -257,14 +232,4 @@ func (p *period) note(f func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	f()
-}
-
-func (p *period) hasSearched() (searched bool) {
-	p.note(func() { searched = p.searched })
-	return searched
-}
-
-// missing returns those of some holders that it is not meeting.
-func (p *period) missing(keys []home.Key) []home.Key {
-	return slices.DeleteFunc(keys, func(key home.Key) bool { return p.with(key) != nil })
 }

@@ -20,9 +20,15 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 // This file stands in for the routers and the mesh. Folders and copies are real.
+
+const (
+	longestLag, startWait             = replica.LongestLag, replica.StartWait
+	firmAfter, lateAfter, outrunAfter = replica.FirmAfter, replica.LateAfter, replica.OutrunAfter
+)
 
 var (
 	network  = claim.NetworkNamed("test")
@@ -101,7 +107,7 @@ type holder struct {
 type published struct {
 	*folder.Handler
 	of       *holder
-	id       FolderID
+	id       replica.FolderID
 	withdraw func()
 }
 
@@ -180,10 +186,10 @@ func (h *holder) apply() {
 	}
 	for _, s := range b.Services {
 		offer := home.Owner{Network: network, State: state}.OfferOf(b).Folders()
-		f, id := old[s.At()], IDOf(offer[slices.IndexFunc(offer, func(f home.Folder) bool { return f.Files == s.At() })])
+		f, id := old[s.At()], replica.IDOf(offer[slices.IndexFunc(offer, func(f home.Folder) bool { return f.Files == s.At() })])
 		if f == nil || f.Path != s.Folder || f.id != id {
 			ctx, withdraw := context.WithCancel(h.alive)
-			f = &published{&folder.Handler{Path: s.Folder, Stop: ctx.Done(), Listed: !h.m.noList, Folder: folderAt(s.At()), Site: h.Part(ctx, id)}, h, id, withdraw}
+			f = &published{&folder.Handler{Path: s.Folder, Stop: ctx.Done(), Listed: !h.m.noList, Folder: replica.FolderAt(s.At()), Site: h.Part(ctx, id)}, h, id, withdraw}
 			if following != nil {
 				f.Copy = h.Copy(s.At())
 			}
@@ -331,7 +337,7 @@ func (h *holder) Load() (loaded edition.Holder, err error) {
 		err = loaded.Update(h.stored.edition)
 	}
 	if h.stored.putBack {
-		PutBack(&loaded)
+		replica.PutBack(&loaded)
 	}
 	return loaded, err
 }

@@ -240,7 +240,7 @@ func TestAnOldDiskNamesNoFollowerAsPresentBeforeItKnowsWhatThatHas(t *testing.T)
 		first.put("one")
 		first.putBack(old).start()
 		first.until(func() bool { return len(first.Sources(mainPort)) > 0 })
-		if !first.view().vector().Covers(second.view().vector()...) {
+		if !first.view().Vector().Covers(second.view().Vector()...) {
 			t.Error("it lacks the follower's changes")
 		}
 	})

@@ -8,34 +8,32 @@ import (
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 	"lanternwick.org/wick/internal/router/upgrade"
 )
 
 // A Part is one folder of a Site, for the handler that serves it. It implements folder.Site.
 type Part struct {
 	*Site
-	id        FolderID
+	id        replica.FolderID
 	published context.Context
 }
 
 // Part returns that of a folder, which changes the edition only while it is published.
-func (s *Site) Part(published context.Context, id FolderID) *Part { return &Part{s, id, published} }
+func (s *Site) Part(published context.Context, id replica.FolderID) *Part {
+	return &Part{s, id, published}
+}
 
 // Holder returns the edition, with what this router alone knows. It must not be changed.
 func (p *Part) Holder() *edition.Holder {
-	if p.first() && !slices.Contains(p.view().Published, p.id) {
+	if p.first() && !slices.Contains(p.last().Published, p.id) {
 		p.Change(func(*edition.Holder) {})
 	}
 	return p.Site.Holder()
 }
 
 // Followed reports whether a first holder has followers, present or not.
-func (p *Part) Followed() bool { return len(p.followers(p.view())) > 0 }
-
-// hasReplaced reports whether a first holder has last published another folder on the same port.
-func (n *Notes) hasReplaced(id FolderID) bool {
-	return slices.ContainsFunc(n.Published, func(last FolderID) bool { return last.Port == id.Port && last != id })
-}
+func (p *Part) Followed() bool { return len(p.last().Followers()) > 0 }
 
 // Change has a folder that the member has published anew believed. Files that only other holders have of the
 // last one on its port are put in doubt, since that may have been withdrawn.
@@ -45,8 +43,8 @@ func (p *Part) Change(change func(*edition.Holder)) {
 			return
 		}
 		if !slices.Contains(v.Published, p.id) {
-			if v.hasReplaced(p.id) {
-				folder.Forget(&v.Holder, folderAt(p.id.Port))
+			if v.HasReplaced(p.id) {
+				folder.Forget(&v.Holder, replica.FolderAt(p.id.Port))
 				_ = v.Join(edition.Difference{}) // an empty one cannot fail
 			}
 			v.Published = withFolder(v.Published, p.id)
@@ -55,29 +53,14 @@ func (p *Part) Change(change func(*edition.Holder)) {
 	})
 }
 
-// mirrors says which mirrors are not ahead of the site, although they have had stamps that its first holder has lost.
-type mirrors struct {
-	// GivenUp are such stamps.
-	GivenUp edition.Vector `json:"given_up,omitempty"`
-	// Found has the hash of each folder's list, as that was found after the last restore.
-	Found []found `json:"found,omitempty"`
-	// Numbers place the tokens of release 0.4.0 and earlier.
-	Numbers []upgrade.Numbers `json:"numbers,omitempty"`
-}
-
-type found struct {
-	Port home.Port `json:"port"`
-	List string    `json:"list"`
-}
-
-func (n *Notes) awaitsList(port home.Port) bool {
-	return n.Restored && !slices.ContainsFunc(n.Mirrors.Found, func(f found) bool { return f.Port == port })
+func awaitsList(v *view, port home.Port) bool {
+	return v.Restored && !slices.ContainsFunc(v.Mirrors.Found, func(f replica.Found) bool { return f.Port == port })
 }
 
 // noteFound follows each whole scan.
 func (s *Site) noteFound(port home.Port) {
-	if v := s.view(); v.awaitsList(port) {
-		list := found{port, folder.ListSum(v.Edition(), folderAt(port))}
+	if v := s.view(); awaitsList(v, port) {
+		list := replica.Found{Port: port, List: folder.ListSum(v.Edition(), replica.FolderAt(port))}
 		s.change(func(v *view) { v.Mirrors.Found = append(slices.Clip(v.Mirrors.Found), list) })
 	}
 }
@@ -95,7 +78,7 @@ func (p *Part) Token(e edition.Edition, after, list string) (string, error) {
 	case after != "" && !known && !old:
 		return token, folder.ErrUnordered
 	case !ahead && e.Vector().With(v.Mirrors.GivenUp...).Covers(had...):
-	case list != "" && (slices.Contains(v.Mirrors.Found, found{p.id.Port, list}) || list == folder.ListSum(e, folderAt(p.id.Port))):
+	case list != "" && (slices.Contains(v.Mirrors.Found, replica.Found{Port: p.id.Port, List: list}) || list == folder.ListSum(e, replica.FolderAt(p.id.Port))):
 	case p.first() && !v.Ahead.Covers(had...):
 		p.change(func(v *view) { v.Ahead = v.Ahead.With(had...) })
 		fallthrough
@@ -108,10 +91,10 @@ func (p *Part) Token(e edition.Edition, after, list string) (string, error) {
 // lasting returns the edition by which a mirror is to know e. If a restart would lose e's stamps, and no follower can bring
 // them back, that is the stored one. The mirror would otherwise be ahead for good, although the folder has only gone forward.
 func (s *Site) lasting(e edition.Edition) edition.Edition {
-	if !s.first() || s.await(s.running, diskWait, func() bool { return s.saved.Load().Edition().Covers(e.Latest()...) }) || len(s.followers(s.view())) > 0 {
+	if !s.first() || s.await(s.running, replica.DiskWait, func() bool { return s.last().Saved.Edition().Covers(e.Latest()...) }) || len(s.last().Followers()) > 0 {
 		return e
 	}
-	return s.saved.Load().Edition()
+	return s.last().Saved.Edition()
 }
 
 // MirrorIsAhead reports whether a mirror has had changes that a first holder lacks. It waits for nothing.
@@ -122,6 +105,5 @@ func (s *Site) MirrorIsAhead() bool {
 
 // LacksChanges reports whether a first holder knows of changes that it lacks, or may lack. It cannot tell to which folders they were.
 func (s *Site) LacksChanges() bool {
-	v := s.now.Load()
-	return v != nil && s.first() && (v.SurelyBehind() || v.Unconfirmed() && s.present() != nil || s.MirrorIsAhead())
+	return s.Loaded() && s.first() && s.view().AsFirst().LacksChanges()
 }

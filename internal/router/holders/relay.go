@@ -16,6 +16,7 @@ import (
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 	"lanternwick.org/wick/internal/web/server"
 )
 
@@ -23,9 +24,8 @@ const (
 	// askEvery is how long a holder has before the next one is asked too, and before it is asked again if it has refused.
 	askEvery = time.Second
 	// relayWait is how long a request waits for a file that the holders which are there have refused. They may have replaced it, which they will soon tell.
-	relayWait = 5 * time.Second
-	// longestRelay outlasts a failed holder's meeting, and the search for the others.
-	longestRelay = 25 * time.Second
+	relayWait    = 5 * time.Second
+	longestRelay = replica.Regroup
 )
 
 // Relay returns bytes that this holder lacks, from whichever other holder has them.
@@ -54,12 +54,11 @@ func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size in
 
 func (p *Part) meetsAllFollowers() bool {
 	const firstAndSelf = 2
-	now := p.present()
-	return now != nil && len(slices.DeleteFunc(now.heard(), func(m *meeting) bool { return m.withFirst }))+firstAndSelf >= int(p.picks())
+	return p.present() != nil && len(p.view().otherFollowers())+firstAndSelf >= int(p.picks())
 }
 
 func (p *Part) hasMovedOn(file filelist.Entry) bool {
-	now, _ := p.view().Answer(edition.Path{Folder: folderAt(p.id.Port), Name: file.Name})
+	now, _ := p.view().Answer(edition.Path{Folder: replica.FolderAt(p.id.Port), Name: file.Name})
 	return !now.IsFile() || now.Sum != file.Sum || p.hasCopied(file)
 }
 
@@ -88,7 +87,7 @@ func (p *Part) relay(ctx context.Context, file filelist.Entry, from, size int64,
 	ctx, stop := context.WithCancel(ctx)
 	end := from + size
 	return &longRelay{Reader: bytes.NewReader(head.bytes), stop: stop, at: from, end: end, ways: []func(int64) io.Reader{
-		func(at int64) io.Reader { return p.fetch(ctx, giver.key, filelist.ContentURL(file, at, end-at)) },
+		func(at int64) io.Reader { return p.fetch(ctx, giver.Key, filelist.ContentURL(file, at, end-at)) },
 		func(at int64) io.Reader { return readGifts(ctx, &gift{Version: head.Version}, at, end-at, get) },
 	}}, nil
 }
@@ -114,16 +113,21 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 	answers, open, asked := make(chan answer), map[*meeting]bool{}, map[*meeting]time.Time{}
 	lacking := map[home.Key]bool{}
 	for found, last := time.Now(), (time.Time{}); ctx.Err() == nil; {
-		news, now := p.news.rung(), p.present()
-		if now == nil {
+		news, now := p.news.rung(), p.view()
+		if !now.InTouch() {
 			break
 		}
 		// Without a hash, only the folder itself has the right bytes.
-		there := slices.DeleteFunc(now.heard(), func(m *meeting) bool { return file.Pending() && !m.withFirst })
+		var there []*meeting
+		for _, m := range now.Heard() {
+			if m.WithFirst || !file.Pending() {
+				there = append(there, lineOf(m))
+			}
+		}
 		if slices.ContainsFunc(there, func(m *meeting) bool { return asked[m].IsZero() }) {
 			found = time.Now()
 		}
-		sought := len(there) > 0 && time.Since(found) < relayWait || now.isRegrouping(there)
+		sought := len(there) > 0 && time.Since(found) < relayWait || now.isRegrouping()
 		if replaced(len(there) > 0 && !slices.ContainsFunc(there, func(m *meeting) bool { return open[m] || asked[m].IsZero() })) {
 			return &gift{}, nil, folder.ErrReplaced
 		} else if len(open) == 0 && !sought {
@@ -149,22 +153,22 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 				return a.gift, a.from, nil
 			}
 			delete(open, a.from)
-			asked[a.from], lacking[a.from.key] = time.Now(), a.Status == http.StatusNotFound
+			asked[a.from], lacking[a.from.Key] = time.Now(), a.Status == http.StatusNotFound
 		case <-news:
 		case <-time.After(askEvery / 4):
 		case <-ctx.Done():
 		}
 	}
-	if p.first() && !slices.ContainsFunc(p.followers(p.view()), func(key home.Key) bool { return !lacking[key] }) {
+	if p.first() && !slices.ContainsFunc(p.last().Followers(), func(key home.Key) bool { return !lacking[key] }) {
 		return &gift{}, nil, folder.ErrNobodyHas
 	}
 	return &gift{}, nil, errOutOfReach
 }
 
 // isRegrouping reports whether a follower has only just lost its first holder, and may yet meet the others.
-func (p *period) isRegrouping(there []*meeting) (lately bool) {
-	p.note(func() { lately = time.Since(p.heardFirst) < longestRelay })
-	return lately && !slices.ContainsFunc(there, func(m *meeting) bool { return m.withFirst && m.fresh() })
+func (v *view) isRegrouping() bool {
+	m := v.WithFirst()
+	return v.Since(v.HeardFirst) < longestRelay && (!v.Fresh(m) || m.HeardAt.IsZero())
 }
 
 // A giftReader gives a part of a file, and asks for as much ahead as a meeting carries.

@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 func TestARelayEndsAsSoonAsItsFileIsWithdrawn(t *testing.T) {
@@ -83,7 +84,7 @@ func TestARelayOutlastsTheFirstHolder(t *testing.T) {
 		"falls silent": func(first, _ *holder) { first.silent.Store(true) },
 		"hangs up": func(first, second *holder) {
 			first.stop()
-			second.present().end(func(*meeting) bool { return true })
+			second.end(func(*replica.Meeting) bool { return true })
 		},
 	} {
 		play(t, func(t *testing.T) {
@@ -155,7 +156,7 @@ func TestALongRelayLeavesTheMeetingToTheNews(t *testing.T) {
 		second.copiesNothing()
 		first.put(long)
 		time.Sleep(longestLag)
-		if got, within := second.shows("a.txt"), second.present().first().got.Load(); got != long || within > maxGift {
+		if got, within := second.shows("a.txt"), lineOf(second.view().WithFirst()).got.Load(); got != long || within > maxGift {
 			t.Errorf("a reader gets %d bytes, and the meeting has carried %d", len(got), within)
 		}
 	})

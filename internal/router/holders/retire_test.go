@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 // unplug takes a holder's folder away, and stops the other.
@@ -164,7 +165,7 @@ func TestEntriesThatARetiredHolderHasForgedDoNotOutlastIt(t *testing.T) {
 		// The thief stamps under the first holder's own run, with the count that this will use next.
 		forged := must(third.Load())
 		forged.Begin(forged.Edition().Latest()[0].Run)
-		forged.Withdraw(edition.Path{Folder: folderAt(mainPort), Name: "a.txt"})
+		forged.Withdraw(edition.Path{Folder: replica.FolderAt(mainPort), Name: "a.txt"})
 		victim := must(second.Load())
 		must(0, victim.Merge(forged.Edition().Since(victim.Edition().Vector())))
 		second.stored.edition = victim.AppendUpdate(nil, &edition.Holder{})

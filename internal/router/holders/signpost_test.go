@@ -488,7 +488,7 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			first.stop()
 			second.start().waits()
 			second.confirm()
-			if second.owedNotice(second.view()) != "" {
+			if second.view().AsFollower().OwesPassed() {
 				t.Error("the mesh lacks its notice")
 			}
 			second.stop()

@@ -1,8 +1,8 @@
 // Package holders keeps the routers that serve one block in step.
 //
 // Holders visit each other as a reader would, so none learns where another is. Two that meet merge their
-// editions, and then ask each other for bytes by their hash. Package edition makes the decisions, and this
-// one adds the mesh, the clock and the keys. docs/protocol/holders.md has the messages.
+// editions, and then ask each other for bytes by their hash. Package replica makes the decisions, and this
+// one adds the mesh, the clock and the disk. docs/protocol/holders.md has the messages.
 package holders
 
 import (
@@ -18,23 +18,17 @@ import (
 
 	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
-
-// longestLag is how far behind the first holder a follower's answers may be.
-const longestLag = 15 * time.Second
 
 // Router is what a Site needs of the router that it runs in.
 type Router interface {
+	replica.Mesh
 	State() *home.State
 	Update(func(*home.State) error) error
 	// InTouch waits until the router has caught up with the mesh. Its result ends as soon as the router may miss news.
 	InTouch(context.Context) (context.Context, error)
-	// HeardFriends reports whether the friends that are up have had their say on whether the disk was put back.
-	HeardFriends() bool
-	// HeardAllFriends reports whether every friend has had that since the router's start.
-	HeardAllFriends() bool
 	// WaitMarked waits until one of some friends has a sealed page that would show any snapshot from before the call for what it is.
 	// If the router has none of them any more, any friend does.
 	WaitMarked(_ context.Context, friends []home.Key) error
@@ -42,14 +36,8 @@ type Router interface {
 	Claim(context.Context, claim.Address) (claim.Claim, error)
 	// Version returns that of the mesh's claim on an address, or zero.
 	Version(claim.Address) uint64
-	// Saved reports whether a friend has stored that claim. Until then it may end with this router.
-	Saved(claim.Address) bool
 	// Announce holds a throwaway block until its claim is Saved.
 	Announce(context.Context, *home.Block) error
-	// Arbiters, ReachesMost and ReachesMostOfAny are as those of census.Census.
-	Arbiters(present []claim.Address) []claim.Address
-	ReachesMost(arbiters []claim.Address) bool
-	ReachesMostOfAny() bool
 	// Visit connects to Port within HandshakeWait, and sends a greeting. Heralds give each pick to another holder, until all have had one.
 	Visit(ctx context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error)
 	// Files returns a first holder's folders, or those of a follower's copies that it publishes.
@@ -80,13 +68,11 @@ type Site struct {
 	running context.Context
 	loaded  chan struct{} // closed once there is a view
 
-	changing   sync.Mutex // is held while a view is made
-	now, saved atomic.Pointer[view]
-	shown      atomic.Pointer[edition.Vector] // a first holder's Published
-	period     atomic.Pointer[period]
-	copies     atomic.Pointer[map[home.Port]*replica]
-	keeper     *history.Keeper    // a follower's
-	reading    singleflight.Group // of the copies for a status, so that a stalled disk holds one thread
+	changing sync.Mutex // is held while a view is made
+	now      atomic.Pointer[view]
+	copies   atomic.Pointer[map[home.Port]*folderCopy]
+	keeper   *history.Keeper    // a follower's
+	reading  singleflight.Group // of the copies for a status, so that a stalled disk holds one thread
 
 	sharing sync.Mutex // guards links, and comes before changing
 	links   sharing
@@ -95,9 +81,7 @@ type Site struct {
 	news     bell          // for whoever waits for a change
 	called   chan struct{} // holders that were out of reach may be back
 	reposted chan struct{} // the mesh has another signpost
-	rescans  atomic.Uint64 // how often a first holder's edition has changed apart from its folders
 	checks   atomic.Uint64 // how often a follower's member has asked whether it is in step
-	waited   atomic.Bool   // a first holder has given its followers time to tell of later files
 	refusing atomic.Bool   // see LeavesDeliveries
 }
 
@@ -107,7 +91,7 @@ func New(ctx context.Context, config Config) *Site {
 		Config: config, running: ctx, loaded: make(chan struct{}), taking: make(chan struct{}, 1),
 		called: make(chan struct{}, 1), reposted: make(chan struct{}, 1),
 	}
-	s.copies.Store(&map[home.Port]*replica{})
+	s.copies.Store(&map[home.Port]*folderCopy{})
 	if !s.first() {
 		s.keeper = s.newKeeper()
 	}
@@ -136,55 +120,38 @@ func (s *Site) Run() {
 	}
 }
 
-// A period is a time for which the router is in touch with the mesh. All that a holder knows of the others ends with it.
+// A period is a time for which the router is in touch with the mesh.
 type period struct {
 	context.Context
 	inTouch context.Context // ends at once, and not only soon
 	name    uint64
-	began   time.Time
-	aged    chan struct{} // further changes are late
+	work    sync.WaitGroup
 
-	mu         sync.Mutex
-	meetings   []*meeting
-	picks      map[home.Key]byte // that last led to each holder
-	searched   bool              // a follower has looked for the others, or one has vouched for it
-	heardFirst time.Time
-	heardKnown time.Time // the first holder, or a follower for which that will post
-	refusal    error
-	silent     []home.Key     // a first holder's followers that are away, and have given no notice
-	firm, late edition.Vector // a first holder's changes that are firmAfter and lateAfter old
+	mu      sync.Mutex
+	picks   map[home.Key]byte // that last led to each holder
+	refusal error
 }
+
+func (p *period) lasts() bool { return p != nil && p.Err() == nil && p.inTouch.Err() == nil }
 
 func (s *Site) runPeriod(inTouch context.Context) {
 	ctx, end := context.WithCancel(s.running)
 	defer context.AfterFunc(inTouch, end)()
 	defer s.Notify()
+	p := &period{Context: ctx, inTouch: inTouch, name: rand.Uint64(), picks: map[home.Key]byte{}}
+	of, signpost, err := s.readSignpost(p)
+	if err != nil {
+		return
+	}
 	s.change(func(v *view) {
-		if s.first() {
-			v.Begin(newRun())
-		}
-		v.LoseTouch()
-		v.showNoEarlier()
-		v.watching, v.vouches, v.tally = false, false, tally{outvoted: !s.first()}
+		v.period = p
+		v.Enter(of, signpost)
 	})
-	s.seeNow(ctx)
-	p := &period{Context: ctx, inTouch: inTouch, name: rand.Uint64(), began: time.Now(), aged: make(chan struct{}, 1), picks: map[home.Key]byte{}}
-	s.period.Store(p)
-	s.Notify()
-	var work sync.WaitGroup
-	defer work.Wait()
-	work.Go(func() { s.watchSignpost(p) })
-	work.Go(func() { s.keepPublished(p) })
-	work.Go(func() { s.keepCounted(p) })
+	defer p.work.Wait()
+	p.work.Go(func() { s.keepStepping(p) })
+	p.work.Go(func() { s.watchSignpost(p) })
 	if s.first() {
-		work.Go(func() { s.keepConfirmed(p) })
-		work.Go(func() { s.hearFriends(p) })
-		work.Go(func() { s.keepMarked(p) })
-		work.Go(func() {
-			s.awaitFolderOrFollowers(p)
-			work.Go(func() { s.keepDated(p) })
-			s.keepTold(p)
-		})
+		p.work.Go(func() { s.findFolder(p) })
 		s.keepCalling(p)
 	} else {
 		s.keepLooking(p)
@@ -193,8 +160,8 @@ func (s *Site) runPeriod(inTouch context.Context) {
 
 // present returns the period that lasts now, or nil.
 func (s *Site) present() *period {
-	if p := s.period.Load(); p != nil && p.Err() == nil && p.inTouch.Err() == nil {
-		return p
+	if v := s.now.Load(); v != nil && v.period.lasts() {
+		return v.period
 	}
 	return nil
 }
@@ -208,49 +175,26 @@ func (s *Site) Rejoined() { raise(s.called) }
 func (s *Site) first() bool { return s.Following == nil }
 
 // HasOtherHolders reports whether this is a follower or has any, present or not.
-func (s *Site) HasOtherHolders() bool { return !s.first() || len(s.followers(s.view())) > 0 }
+func (s *Site) HasOtherHolders() bool { return !s.first() || len(s.last().Followers()) > 0 }
 
 func (s *Site) block() *home.Block { return s.State().BlockAt(s.Block) }
 
 // Serves reports whether the holder takes visitors to a folder, who otherwise go on to the next. It waits for nothing, and
 // does not call the Router: version is as Router.Version.
 func (s *Site) Serves(b *home.Block, port home.Port, version func(claim.Address) uint64) bool {
-	v := s.now.Load()
-	if v == nil {
+	if !s.Loaded() {
 		return false
-	} else if at := v.Leader.Signpost; at != (home.Link{}) && version(at.Block) != v.signpost.Version() {
+	}
+	v := s.view()
+	if _, seen := v.Signpost(); v.Leader.Signpost != (home.Link{}) && version(v.Leader.Signpost.Block) != seen.Version() {
 		raise(s.reposted)
 		return false
 	} else if s.first() {
-		return s.hasWaited(b) && v.leads() && !v.asksFriends && len(v.unknown(joined(b))) == 0
+		return v.AsFirst().Standing(replica.Joined(b)) == replica.Serving
 	}
 	c := (*s.copies.Load())[port]
-	return c != nil && v.hasScanned(c.id) && s.standsIn(v) && !s.mayBeAhead(c)
+	return c != nil && v.AsFollower().Standing(c.state()) == replica.Serving
 }
-
-// hasWaited reports whether a first holder's followers have had time to show that its disk is an old one.
-func (s *Site) hasWaited(b *home.Block) bool {
-	if s.waited.Load() {
-		return true
-	}
-	p := s.present()
-	waited := len(joined(b)) == 0 || p != nil && (time.Since(p.began) > startWait || len(p.missing(joined(b))) == 0)
-	s.waited.Store(waited)
-	return waited
-}
-
-// leads reports whether a first holder has anything to serve. One that is behind has only what it has stamped since.
-func (v *view) leads() bool {
-	return v.Serving() || v.AnswersSome() && (!v.Unscanned || !v.Unconfirmed())
-}
-
-// standsIn reports whether a follower may serve.
-func (s *Site) standsIn(v *view) bool {
-	p := s.present()
-	return p != nil && v.serves() && p.hasSearched()
-}
-
-func folderAt(port home.Port) edition.Folder { return edition.FolderAt(port.Port, port.Host) }
 
 // A bell wakes all who wait for it. Its zero value is ready for use.
 type bell struct {

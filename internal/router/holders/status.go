@@ -15,31 +15,20 @@ import (
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 const (
 	// scanWait is how long a status waits for the scan that shows whether a follower is in step.
 	scanWait     = 5 * time.Second
 	longestCheck = 25 * time.Second
-	// diskWait is how long a command waits for a disk.
-	diskWait = 2 * time.Second
 )
 
 // unknownHolder stands for the name of a follower that joined after the first holder's disk was copied.
 const unknownHolder = "(unknown)"
 
-// A report is what the first holder's member should know of one of a follower's copies.
-type report struct {
-	Port home.Port `json:"port"`
-	// Cramped says that the copy lacks changes which would fit if its bin gave way.
-	Cramped bool `json:"cramped,omitempty"`
-	// Erasures are yet to take effect. The first does so at ErasesAt.
-	Erasures int       `json:"erasures,omitempty"`
-	ErasesAt time.Time `json:"erases_at,omitzero"`
-}
-
-func (s *Site) reportOn(c *replica) report {
-	r := report{Port: c.id.Port, Cramped: c.Cramped()}
+func (s *Site) reportOn(c *folderCopy) replica.Report {
+	r := replica.Report{Port: c.id.Port, Cramped: c.Cramped()}
 	if waiting := s.keeper.Waiting(c.Folder); len(waiting) > 0 {
 		r.Erasures, r.ErasesAt = len(waiting), waiting[0].Due
 	}
@@ -47,20 +36,20 @@ func (s *Site) reportOn(c *replica) report {
 }
 
 // replicas returns a follower's copies, the main one first.
-func (s *Site) replicas() []*replica {
-	return slices.SortedFunc(maps.Values(*s.copies.Load()), func(a, b *replica) int { return cmp.Compare(a.Folder, b.Folder) })
+func (s *Site) replicas() []*folderCopy {
+	return slices.SortedFunc(maps.Values(*s.copies.Load()), func(a, b *folderCopy) int { return cmp.Compare(a.Folder, b.Folder) })
 }
 
 // reports returns a follower's own, or those of a first holder's followers.
-func (s *Site) reports() (reports []report) {
+func (s *Site) reports() (reports []replica.Report) {
 	for _, c := range s.replicas() {
 		if r := c.reached.Load().report; r.Cramped || r.Erasures > 0 {
 			reports = append(reports, r)
 		}
 	}
-	if p := s.present(); p != nil && s.first() {
-		for _, m := range p.met() {
-			reports = append(reports, m.heard().Reports...)
+	if s.first() {
+		for _, m := range s.met() {
+			reports = append(reports, m.Theirs().Reports...)
 		}
 	}
 	return reports
@@ -91,47 +80,46 @@ func (s *Site) checkWait() time.Duration {
 
 // Followers returns how each of a first holder's followers is doing.
 func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
-	b, p := s.block(), s.present()
+	b := s.block()
 	if b == nil || !s.first() {
 		return nil
 	}
 	holders := slices.Clone(b.Holders)
-	if !s.Loaded() || p == nil {
-		p = &period{}
-	}
-	for _, m := range p.met() {
-		if s.nameFor(m.key) == unknownHolder {
-			holders = append(holders, home.Holder{Name: unknownHolder, Key: m.key})
+	for _, m := range s.met() {
+		if s.nameFor(m.Key) == unknownHolder {
+			holders = append(holders, home.Holder{Name: unknownHolder, Key: m.Key})
 		}
 	}
-	hasLinks := func(m *meeting) bool { return m.heard().Links.Digest == s.share(serial{}).Digest }
-	hasAll := func(m *meeting) bool {
-		theirs, v := m.heard(), s.view()
-		latest := v.Edition().Latest()
-		published := theirs.Published.Covers(latest...) && s.Published().Covers(latest...)
-		return published && hasLinks(m) && !theirs.Lacking && theirs.Trust && theirs.Stored.Covers(v.vector()...) && slices.Equal(theirs.Scanned, v.Scanned)
-	}
+	hasLinks := func(m *replica.Meeting) bool { return m.Theirs().Links.Digest == s.share(replica.Serial{}).Digest }
+	hasAll := func(m *replica.Meeting) bool { return hasLinks(m) && s.view().AsFirst().HasAll(m) }
 	// A member who is told that a change has arrived may switch this router off.
 	ctx, cancel := context.WithTimeout(ctx, s.checkWait())
 	defer cancel()
 	nothingOld := func(h home.Holder) bool {
-		v := s.now.Load()
-		return v != nil && h.Joined() && !v.Behind() && p.reached(h.Key, v).Covers(v.Edition().Latest()...)
+		if !s.Loaded() || !h.Joined() {
+			return false
+		}
+		v := s.view()
+		return !v.Behind() && v.AsFirst().Reached(h.Key).Covers(v.Edition().Latest()...)
 	}
 	var finished, scanned bool
-	if slices.ContainsFunc(p.met(), hasAll) || slices.ContainsFunc(holders, nothingOld) {
+	if slices.ContainsFunc(s.met(), hasAll) || slices.ContainsFunc(holders, nothingOld) {
 		finished, scanned = s.scanAll(ctx)
+	}
+	v := &view{}
+	if s.Loaded() {
+		v = s.view()
 	}
 	for _, h := range holders {
 		f := control.Holder{Name: h.Name, Step: control.Behind, NothingOld: finished && nothingOld(h)}
-		f.HoldsBack = h.Joined() && s.Loaded() && s.holdsBack(s.view(), h.Key)
-		m := p.with(h.Key)
+		f.HoldsBack = h.Joined() && v.AsFirst().HeldBackBy(h.Key)
+		m := v.With(h.Key)
 		switch {
 		case !h.Joined():
 			f.Step = control.Invited
-		case m == nil && s.Loaded() && slices.Contains(s.view().Unmet, h.Key):
+		case m == nil && slices.Contains(v.Unmet, h.Key):
 			f.Step = control.NotUpgraded
-		case m == nil || !m.fresh():
+		case !v.Fresh(m):
 			f.Step = control.Away
 		case hasAll(m) && scanned:
 			f.Step, f.InStep = control.InStep, true
@@ -140,7 +128,7 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 		}
 		if m != nil {
 			f.HasLinks = hasLinks(m)
-			for _, r := range m.heard().Reports {
+			for _, r := range m.Theirs().Reports {
 				f.Bins = append(f.Bins, control.BinReport{Port: r.Port.Port, Cramped: r.Cramped, Erasures: r.Erasures, ErasesAt: r.ErasesAt})
 			}
 		}
@@ -158,19 +146,18 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	}
 	f.Step = s.step(ctx)
 	v, b := s.view(), s.block()
-	f.Serving = b != nil && b.Standing == home.Held && s.standsIn(v)
+	standing, withholds := v.AsFollower().Standing(v.World.Copies()...), v.Withholds()
+	f.Serving = b != nil && b.Standing == home.Held && standing == replica.Serving
 	problem := v.untaken
 	f.Copied = v.taken
-	if p := s.present(); p != nil {
-		f.Preparing = p.find(func(m *meeting) bool { return m.withFirst && m.told.Load() == nil }) != nil
-	}
+	f.Preparing = v.Meets(func(m *replica.Meeting) bool { return m.WithFirst && m.Told == nil })
 	for _, c := range s.replicas() {
 		unsure := c.countUnsure(v.Edition())
 		f.InDoubt, f.Pending = f.InDoubt+unsure.inDoubt, f.Pending+unsure.pending
 		reached, copied := c.reached.Load(), c.Progress()
-		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id) && !s.mayBeAhead(c), f.Copied && reached.copied
+		f.Copied = f.Copied && reached.copied
 		f.BytesLeft, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Lacking+reached.Lacking
-		f.Preparing = f.Preparing || v.hasScanned(c.id) && !v.Foreign && !reached.Read && reached.Err == nil
+		f.Preparing = f.Preparing || v.HasScanned(c.id) && !v.Foreign && !reached.Read && reached.Err == nil
 		problem = cmp.Or(problem, reached.Err)
 		if problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
 			problem = reached.Failed
@@ -179,11 +166,11 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	switch {
 	case f.Step == control.Away && v.Upgraded:
 		f.OutOfDate, f.Problem = !v.Serving(), "it has met no other router since its upgrade, and they must be upgraded too"
-	case s.Withholds() && v.Serving() && v.isOutvoted():
+	case withholds && standing == replica.Outvoted:
 		f.OutOfDate, f.Problem = true, "neither the first router nor most of the mesh's steadiest routers are within reach, so it could not hear of a change, and the copy is not served"
-	case s.Withholds():
+	case withholds:
 		f.OutOfDate, f.Problem = true, "the site has changed since it was copied, or may have, so readers wait for a router with the later files"
-	case f.Step == control.Away && v.Unpublished && v.outranAt != home.Key{}:
+	case f.Step == control.Away && v.AsFollower().WaitsForOthers():
 		f.Problem = `it has changes that another second router may lack, so those files wait until either other router is back, or you run "wick confirm" for this site`
 	case problem != nil:
 		f.Problem = problem.Error()
@@ -197,8 +184,8 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	case read := <-s.reading.DoChan("", func() (any, error) { return s.keptAside(), nil }):
 		kept, _ := read.Val.(control.Following)
 		f.SetAside, f.Bins = slices.Clone(kept.SetAside), slices.Clone(kept.Bins)
-	case <-time.After(diskWait):
-		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", diskWait))
+	case <-time.After(replica.DiskWait):
+		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", replica.DiskWait))
 	}
 	if f.Step == control.InStep && f.Problem != "" {
 		f.Step = control.Behind
@@ -214,12 +201,12 @@ type unsure struct {
 }
 
 // countUnsure goes through each edition only once, since "wick holder join" keeps asking.
-func (c *replica) countUnsure(e edition.Edition) *unsure {
+func (c *folderCopy) countUnsure(e edition.Edition) *unsure {
 	if last := c.unsure.Load(); last != nil && slices.Equal(last.of, e.Vector()) {
 		return last
 	}
 	counts := &unsure{of: e.Vector()}
-	for _, content := range e.Present(edition.Path{Folder: folderAt(c.id.Port)}) {
+	for _, content := range e.Present(edition.Path{Folder: replica.FolderAt(c.id.Port)}) {
 		if content.Kind == edition.Unknown {
 			counts.inDoubt++
 		}
@@ -239,27 +226,30 @@ func (s *Site) step(ctx context.Context) control.Step {
 	}
 	var refusal error
 	p.note(func() { refusal = p.refusal })
-	m := p.first()
-	hasAll := func() bool {
-		theirs, v := m.heard(), s.view()
-		return !v.Unpublished && m.merged.Load() && v.Edition().Covers(theirs.Seen...) && !s.lacking(v) && s.linksHad(v, s.State()).Digest == theirs.Links.Digest && v.taken
+	v := s.view()
+	m := v.WithFirst()
+	hasAll := func(v *view) bool {
+		return v.AsFollower().HasAll() && v.taken && s.linksHad(v, s.State()).Digest == v.WithFirst().Theirs().Links.Digest
 	}
 	switch {
 	case m == nil && errors.Is(refusal, errUsedUp):
 		return control.TurnedDown
-	case m == nil && s.lacking(s.view()) && slices.ContainsFunc(p.met(), func(other *meeting) bool { return !other.heard().Lacking }):
+	case m == nil && v.AsFollower().Lacking() && slices.ContainsFunc(v.Met(), func(other *replica.Meeting) bool { return !other.Theirs().Lacking }):
 		return control.Behind
-	case m == nil && p.hasSearched():
+	case m == nil && v.Searched:
 		return control.Away
 	case m == nil:
 		return control.Looking
-	case !hasAll():
+	case !hasAll(v):
 		return control.Behind
 	}
 	asked := s.askForScan()
-	if !s.await(ctx, s.checkWait(), func() bool { return m.heard().Check >= asked || p.first() != m }) {
+	if !s.await(ctx, s.checkWait(), func() bool {
+		v = s.view()
+		return v.On(m.Line) == nil || v.On(m.Line).Theirs().Check >= asked
+	}) {
 		return control.Checking
-	} else if m.heard().Check >= asked && m.heard().Whole && hasAll() {
+	} else if v.On(m.Line).Theirs().Whole && hasAll(v) {
 		return control.InStep
 	}
 	return control.Behind
@@ -277,7 +267,7 @@ func (p *Part) CatchUp(ctx context.Context) bool {
 		answer := p.check(ctx)
 		if answer != nil && !slices.Contains(answer.Incomplete, p.id.Port) {
 			return true
-		} else if answer == nil || time.Since(began) >= longestLag {
+		} else if answer == nil || time.Since(began) >= replica.LongestLag {
 			return false
 		}
 	}
@@ -285,37 +275,30 @@ func (p *Part) CatchUp(ctx context.Context) bool {
 
 // check returns the first holder's position after a scan since the call, once a follower has merged that, or else nil.
 // It waits for a first holder that it has only just lost, or has yet to find.
-func (s *Site) check(ctx context.Context) (theirs *position) {
-	p := s.present()
-	if p == nil {
+func (s *Site) check(ctx context.Context) (theirs *replica.Position) {
+	if s.present() == nil {
 		return nil
 	}
-	lost := p.began
-	p.note(func() { lost = cmp.Or(p.heardFirst, lost) })
 	asked := s.askForScan()
-	answered := func(m *meeting) bool {
-		if told := m.heard(); m.withFirst && told.Check >= asked && s.view().Edition().Covers(told.Seen...) {
-			theirs = told
-		}
-		return theirs != nil
+	answered := func() bool {
+		v := s.view()
+		theirs = v.WithFirst().Theirs()
+		return theirs.Check >= asked && v.Edition().Covers(theirs.Seen...)
 	}
-	for due := lost.Add(longestRelay); !s.await(ctx, time.Until(due), func() bool { return p.find(answered) != nil }); {
-		p.note(func() { due = p.heardFirst.Add(longestRelay) })
-		if ctx.Err() != nil || time.Until(due) <= 0 {
-			return nil
+	for ctx.Err() == nil {
+		v := s.view()
+		left := longestRelay - v.Since(cmp.Or(v.HeardFirst, v.Began))
+		if s.await(ctx, left, answered) {
+			return theirs
+		} else if left <= 0 {
+			break
 		}
 	}
-	return theirs
+	return nil
 }
 
 // Withholds reports whether a holder serves no folder, and will not until a better one is back or its member confirms.
-func (s *Site) Withholds() bool {
-	v, p := s.now.Load(), s.present()
-	if v == nil || s.first() {
-		return v != nil && !v.leads()
-	}
-	return p != nil && p.hasSearched() && p.hasMerged() && (!v.serves() || slices.ContainsFunc(s.replicas(), s.isAhead))
-}
+func (s *Site) Withholds() bool { return s.Loaded() && s.view().Withholds() }
 
 // keptAside tells of the files that the copies keep besides the site's.
 func (s *Site) keptAside() (f control.Following) {

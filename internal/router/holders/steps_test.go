@@ -20,6 +20,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 // This file has what members do, and what they and their readers see.
@@ -169,7 +170,7 @@ func (h *holder) inStep() bool { return h.Followers(h.alive)[0].InStep }
 // isSetBack reports whether a first holder's status asks its member to mend or confirm.
 func (h *holder) isSetBack() bool {
 	_ = h.files.Scan(h.alive) // a folder that cannot be scanned is as it was last seen
-	return len(slices.Collect(h.Holder().Unsettled(folderAt(mainPort)))) > 0 || h.LacksChanges()
+	return len(slices.Collect(h.Holder().Unsettled(replica.FolderAt(mainPort)))) > 0 || h.LacksChanges()
 }
 
 // serves expects a follower to have a text, and to give it to readers, once the promised time has passed.

@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 func TestEditionsThatCouldNotBeWrittenStayOwed(t *testing.T) {
@@ -52,8 +53,8 @@ func TestAFollowerKeepsItsCopyOfARenewedFolderAndOfNoOther(t *testing.T) {
 	before.Ending.Block[0] = 1
 	renewed, other := home.Folder{Files: mainPort, Was: before.Ending}, home.Folder{Files: mainPort}
 	renewed.Ending.Block[0], other.Ending.Block[0] = 2, 3
-	notes := Notes{Scanned: []FolderID{IDOf(before)}}
-	if !notes.hasScanned(IDOf(renewed)) || notes.hasScanned(IDOf(other)) {
+	notes := replica.Notes{Scanned: []replica.FolderID{replica.IDOf(before)}}
+	if !notes.HasScanned(replica.IDOf(renewed)) || notes.HasScanned(replica.IDOf(other)) {
 		t.Error("it takes one folder for the other")
 	}
 }

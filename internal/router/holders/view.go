@@ -2,21 +2,17 @@ package holders
 
 import (
 	"crypto/rand"
-	"encoding/json"
-	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
-	"lanternwick.org/wick/internal/router/upgrade"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 const (
 	// saveEvery lets a burst of changes share a write.
 	saveEvery = 100 * time.Millisecond
 	diskRetry = 3 * time.Second
-	notesMemo = "holders"
 )
 
 // A Store keeps what a holder knows of one block. Its failures are the router's to report.
@@ -25,128 +21,58 @@ type Store interface {
 	Save(edition.Holder) error
 }
 
-// A view is all that a holder knows at one moment. It is never changed, nor are its maps and slices.
+// A view is all that a holder knows at one moment. It is never changed.
 type view struct {
-	edition.Holder
-	Notes
-
-	made        uint64                      // how many came before it
-	signpost    claim.Claim                 // the one that it has seen
-	signpostOf  leader                      // whose that is
-	savedPost   claim.Claim                 // a first holder's last signpost that was Saved
-	savedAt     time.Time                   // and when
-	acks        map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
-	inherited   edition.Vector              // a first holder's at its start, until it has posted or no friend can show that its disk was put back
-	hasCovered  bool                        // its Covered is from since its start
-	asksFriends bool                        // it has started on a copy of its directory, and has yet to hear them
-	vouches     bool                        // a first holder has heard them in this period
-	replaced    map[version]edition.Vector  // what a follower may show in place of later versions, with the last edition that had each
-	firm        edition.Vector              // the changes that it knows to be firm, or cannot date
-	copied      edition.Vector              // and those whose bytes it has had before that
-	elsewhere   edition.Vector              // the changes that another holder shows, so that a follower need not have stored them
-	outranAt    home.Key                    // the signpost, if the mesh has its notice of outranLabel
-	watching    bool                        // it has merged with the first holder in this period
-	away        []place                     // likewise
-	tally       tally                       // in this period
-	taken       bool                        // a follower has stored links since its start
-	untaken     error                       // why it could not store the last, as on a full disk
+	replica.State
+	period  *period // the last that has begun
+	taken   bool    // a follower has stored links since its start
+	untaken error   // why it could not store the last, as on a full disk
 }
 
-// Notes are what a Site stores with its edition.
-type Notes struct {
-	Leader leader `json:"leader,omitzero"`
-	Links  serial `json:"links,omitzero"`
-	// Marked has, for each follower of a first holder, the signposts whose acknowledgement no unnoticed snapshot lacks.
-	Marked map[home.Key]edition.Vector `json:"marked,omitempty"`
-	// Scanned are the folders of which the edition has a whole scan. Of any other it may lack most files.
-	Scanned []FolderID `json:"scanned,omitempty"`
-	Mirrors mirrors    `json:"mirrors,omitzero"`
-	// Panels are the followers' arbiters, as the first holder has them.
-	Panels []panel `json:"panels,omitempty"`
-	// Upgraded says that all this is from release 0.4.0 or earlier, and that no other holder has been met since.
-	Upgraded bool `json:"upgraded,omitempty"`
+// world is a Site as a replica.World.
+type world struct{ *Site }
 
-	// A first holder's.
-	SignpostKey home.Key       `json:"signpost_key,omitzero"`
-	Posted      posted         `json:"posted,omitzero"`
-	Claim       home.Key       `json:"claim,omitzero"`      // the hash of the last that it has served
-	Unlisted    []home.Key     `json:"unlisted,omitempty"`  // followers that its state knows nothing of, as on an old disk
-	Unmet       []home.Key     `json:"unmet,omitempty"`     // followers that it has not met since it was Upgraded
-	Published   []FolderID     `json:"published,omitempty"` // the last on each port
-	Restored    bool           `json:"restored,omitempty"`  // its directory has been put back
-	Awaiting    bool           `json:"awaiting,omitempty"`  // it is Unconfirmed, and had followers when that began
-	Awaited     []home.Key     `json:"awaited,omitempty"`   // the followers that may have what it has lost, retired ones too
-	Covered     covered        `json:"covered,omitzero"`
-	Recalling   bool           `json:"recalling,omitempty"` // it has been put back, so a follower that is not Known is from the lost time
-	Known       []home.Key     `json:"known,omitempty"`
-	Unscanned   bool           `json:"unscanned,omitempty"` // it was put back with no whole scan, so any file would pass for new
-	Blank       bool           `json:"blank,omitempty"`     // or with no edition at all, and has merged none since
-	Ahead       edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
-	Released    edition.Vector `json:"released,omitempty"`  // the changes that it has published although a follower lacked them
-	Main        home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
-	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
+func (w world) Block() *home.Block                    { return w.block() }
+func (w world) Given(n home.Notice) bool              { return w.Version(n.Address(w.Network)) != 0 }
+func (world) About(least time.Duration) time.Duration { return about(least) }
 
-	// A follower's.
-	Passed  home.Key       `json:"passed,omitzero"`   // the signpost in spite of which its member has had it serve
-	Adopted edition.Vector `json:"adopted,omitempty"` // stamps that only its copies had, whose changes it has stamped anew
-	Foreign bool           `json:"foreign,omitempty"` // its entries may be another first holder's, and this one has yet to store them
-	Disk    home.Path      `json:"disk,omitempty"`    // where the disk was mounted that its copy lies on
-	// Named are the arbiters that it has proposed. Until Panels has them, it counts both lists.
-	Named arbiters `json:"named,omitempty"`
-	// Unpublished says that it may show only the changes in Shown.
-	Unpublished bool           `json:"unpublished,omitempty"`
-	Shown       edition.Vector `json:"shown,omitempty"`
-	Abreast     home.Key       `json:"abreast,omitzero"` // the signpost whose notice of outranLabel does not stop it
-	// Imported is what an earlier release has left, until its first holder has that.
-	Imported []upgrade.Numbers `json:"imported,omitempty"`
-}
-
-// A leader is a first holder, as its followers know it.
-type leader struct {
-	Seal     home.Key  `json:"seal,omitzero"` // the key of the lists' editions, which tells it from every other router
-	Key      home.Key  `json:"key,omitzero"`  // that it greets with
-	Signpost home.Link `json:"signpost,omitzero"`
-}
-
-// NotesOf returns those that were stored with an edition.
-func NotesOf(h *edition.Holder) (notes Notes) {
-	_ = json.Unmarshal([]byte(h.Memo(notesMemo)), &notes) // a new holder has none
-	return notes
-}
-
-// Keep has the notes stored with an edition.
-func (n *Notes) Keep(h *edition.Holder) {
-	text, _ := json.Marshal(n) // it has no value that could fail
-	h.SetMemo(notesMemo, string(text))
-}
-
-// PutBack records that the directory from which an edition was read is a copy.
-func PutBack(h *edition.Holder) {
-	v := view{Holder: *h, Notes: NotesOf(h)}
-	v.putBack()
-	v.Keep(&v.Holder)
-	*h = v.Holder
-}
-
-// A FolderID stays the same for as long as a folder is published.
-type FolderID struct {
-	Port     home.Port `json:"port"`
-	Identity home.Link `json:"identity,omitzero"`
-}
-
-// IDOf returns that of an offered folder.
-func IDOf(f home.Folder) FolderID { return FolderID{f.Files, f.Identity()} }
-
-func (n *Notes) hasScanned(id FolderID) bool { return slices.Contains(n.Scanned, id) }
-
-func (v *view) vector() edition.Vector { return v.Edition().Vector() }
-
-func newRun() (run edition.Run) {
+func (world) NewRun() (run edition.Run) {
 	_, _ = rand.Read(run[:]) // documented never to fail
 	return run
 }
 
-// load reports false if the site has ended first.
+func (w world) Friends() (keys []home.Key) {
+	for _, f := range w.State().Friends {
+		keys = append(keys, f.Key)
+	}
+	return keys
+}
+
+func (w world) Copies() (all []replica.Copy) {
+	for _, c := range *w.copies.Load() {
+		all = append(all, c.state())
+	}
+	return all
+}
+
+func (w world) Copied(path edition.Path) edition.Content {
+	for port, c := range *w.copies.Load() {
+		if has, found := c.Has(path.Name); found && replica.FolderAt(port) == path.Folder {
+			return edition.Content{Sum: has.Sum, Size: has.Size, Kind: edition.File}
+		}
+	}
+	return edition.Content{}
+}
+
+func (s *Site) replicaConfig() replica.Config {
+	c := replica.Config{World: world{s}, Network: s.Network, Seal: s.Seal, Secret: s.Secret, Offset: s.ClockOffset()}
+	if !s.first() {
+		c.Follower = publicKey(s.Following.Key)
+	}
+	return c
+}
+
+// load reports false if the site has ended first, or has just been forgotten.
 func (s *Site) load() bool {
 	stored, err := s.Store.Load()
 	for ; err != nil; stored, err = s.Store.Load() {
@@ -155,31 +81,16 @@ func (s *Site) load() bool {
 			return false
 		}
 	}
-	v := &view{Holder: stored, Notes: NotesOf(&stored)}
-	s.saved.Store(new(*v))
-	if !s.first() {
-		v.Recalling = false
-		v.SetUnconfirmed(false)
+	state, ok := replica.Start(s.replicaConfig(), stored)
+	if ok {
+		s.now.Store(&view{State: state})
+		close(s.loaded)
 	}
-	v.SetMemo("dating", "") // of release 0.6.0
-	if b := s.block(); s.first() && b != nil {
-		v.Begin(newRun())
-		v.await(v.unknown(s.followers(v)))
-		v.asksFriends = v.Unconfirmed()
-		v.SetUnconfirmed(v.Unconfirmed() && (v.Awaiting || len(v.Awaited) > 0))
-		s.lead(v, b)
-		v.inherited = v.vector()
-		v.Keep(&v.Holder)
-	} else if s.first() {
-		return false // it has just been forgotten
-	}
-	s.now.Store(v)
-	close(s.loaded)
-	return true
+	return ok
 }
 
-// view waits until the site has been loaded. One that ends before that answers for nothing.
-func (s *Site) view() *view {
+// last returns the view as it was made, and waits until the site has been loaded. One that ends before that answers for nothing.
+func (s *Site) last() *view {
 	select {
 	case <-s.loaded:
 	case <-s.running.Done():
@@ -187,52 +98,77 @@ func (s *Site) view() *view {
 	if v := s.now.Load(); v != nil {
 		return v
 	}
-	return &view{}
+	return &view{State: replica.State{Config: s.replicaConfig(), Saved: &replica.Kept{}}}
+}
+
+// view returns a copy of that, as of now.
+func (s *Site) view() *view {
+	v := new(*s.last())
+	if v.At(time.Now()); !v.period.lasts() {
+		v.Lapse()
+	}
+	return v
 }
 
 // change makes the next view, and returns it. The function must not wait for anything.
 func (s *Site) change(change func(*view)) *view {
-	if v := s.view(); s.now.Load() == nil {
+	defer s.Notify()
+	return s.changeQuietly(change)
+}
+
+// changeWithin is change, unless a period has ended.
+func (s *Site) changeWithin(p *period, change func(*view)) {
+	s.change(func(v *view) {
+		if v.period == p && v.InTouch() {
+			change(v)
+		}
+	})
+}
+
+func (s *Site) changeQuietly(change func(*view)) *view {
+	if v := s.last(); !s.Loaded() {
 		return v
 	}
 	s.changing.Lock()
-	defer s.changing.Unlock()
-	v := new(*s.now.Load())
-	v.made++
-	v.SetTime(time.Now().Add(s.ClockOffset()))
+	before, v := s.last(), s.view()
 	change(v)
-	if v.Awaiting = v.Unconfirmed(); !v.Awaiting {
-		v.Awaited = nil
-	}
-	v.Keep(&v.Holder)
 	s.now.Store(v)
-	s.Notify()
+	s.changing.Unlock()
+	for _, m := range before.Meetings {
+		if v.On(m.Line) == nil {
+			abrupt{lineOf(m).conn}.Close()
+		}
+	}
 	return v
 }
 
 // Holder returns the edition, with what this router alone knows. It must not be changed.
-func (s *Site) Holder() *edition.Holder { return &s.view().Holder }
+func (s *Site) Holder() *edition.Holder { return &s.last().Holder }
 
 // Change changes them, and has that stored and told to the other holders. The function must not wait for anything.
 func (s *Site) Change(change func(*edition.Holder)) { s.change(func(v *view) { change(&v.Holder) }) }
 
+// PutBack records that the router's directory has turned out to be a copy.
+func (s *Site) PutBack() { s.change(func(v *view) { v.FindPutBack() }) }
+
+// keepSaved also stores what was loaded, since the Store may have changed that.
 func (s *Site) keepSaved() {
+	stored := false
 	s.onNews(s.running, func() {
-		for !s.save() && s.running.Err() == nil {
-			pause(s.running, diskRetry, nil)
+		for stored = stored && !s.last().Unsaved(); !stored && s.running.Err() == nil; {
+			if stored = s.save(); !stored {
+				pause(s.running, diskRetry, nil)
+			}
 		}
 	})
 }
 
 func (s *Site) save() (saved bool) {
-	v := s.view()
-	if v == s.saved.Load() {
-		return true
-	} else if s.Store.Save(v.Holder) != nil {
+	kept := s.last().Kept
+	if s.Store.Save(kept.Stored()) != nil {
 		return false
 	}
-	s.saved.Store(v)
-	s.Notify()
+	s.change(func(v *view) { v.Saved = &kept })
 	pause(s.running, saveEvery/2, nil)
 	return true
 }

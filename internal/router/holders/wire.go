@@ -10,9 +10,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
-	"lanternwick.org/wick/internal/router/upgrade"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 // Port is the TCP port on which a block's holders talk. No member can publish or dial it.
@@ -57,27 +56,18 @@ type greeting struct {
 
 // A welcome answers a greeting. Unless that asks for files, the visitor may then begin a meeting.
 type welcome struct {
-	Refusal  string   `json:"refusal,omitempty"`
-	Key      home.Key `json:"key,omitzero"`
-	Period   uint64   `json:"period,omitempty"`
-	Leader   leader   `json:"leader,omitzero"`
-	Features features `json:"features,omitempty"`
+	Refusal  string         `json:"refusal,omitempty"`
+	Key      home.Key       `json:"key,omitzero"`
+	Period   uint64         `json:"period,omitempty"`
+	Leader   replica.Leader `json:"leader,omitzero"`
+	Features features       `json:"features,omitempty"`
 }
 
 func (w *welcome) fromFirst() bool { return w.Key == w.Leader.Key }
 
-// A message is what either side of a meeting sends when it has news. One that has none only shows that it is there.
+// A message is what either side of a meeting sends when it has news.
 type message struct {
-	Position *position `json:"position,omitempty"`
-	// Differs says that the difference follows, in a frame of its own.
-	Differs    bool `json:"differs,omitempty"`
-	difference edition.Difference
-	// Orders are all of a first holder's erasures, as in its ordersMemo, once in each meeting and after each change.
-	Orders string `json:"orders,omitempty"`
-	// Digest is that of the first holder's edition, once in each meeting. A follower that has the same
-	// vector and other entries sets Repair, and its difference is then its whole edition.
-	Digest home.Key `json:"digest,omitzero"`
-	Repair bool     `json:"repair,omitempty"`
+	replica.News
 	// Shared is for a holder that has other links, and no later ones.
 	Shared *home.Shared `json:"shared,omitempty"`
 	// Ping asks for a message in return.
@@ -85,65 +75,6 @@ type message struct {
 	// A message with either of these has nothing else.
 	Ask  *ask  `json:"ask,omitempty"`
 	Gift *gift `json:"gift,omitempty"`
-}
-
-// A position is what one holder tells another of itself.
-type position struct {
-	Seen    edition.Vector `json:"seen,omitempty"`
-	Scanned []FolderID     `json:"scanned,omitempty"`
-	Serving bool           `json:"serving,omitempty"`
-	Links   serial         `json:"links,omitzero"`
-	Mirrors mirrors        `json:"mirrors,omitzero"`
-	// Refusing says that a follower had no room for deliveries when it last looked.
-	Refusing bool `json:"refusing,omitempty"`
-	// Paces is the first holder's folder.PacesMemo.
-	Paces string `json:"paces,omitempty"`
-	// A holder may have bytes that it has lacked when other places are Away, or it has Gained more files.
-	Away   []place `json:"away,omitempty"`
-	Gained int64   `json:"gained,omitempty"`
-	// Stored is what a follower has on its disk. The first holder repeats it once it has stored that in turn, and then sets Trust.
-	// Between followers, Trust says that this has happened for the present signpost. To the first holder, it says that the follower has stored it for all.
-	Stored edition.Vector `json:"stored,omitempty"`
-	Trust  bool           `json:"trust,omitempty"`
-	// Unmarked says that the follower may not rely on a first holder's Stored yet, since a snapshot from before would pass unnoticed.
-	Unmarked bool `json:"unmarked,omitempty"`
-	// Firm are the changes from before which no follower is to show anything. To the first holder, a follower names those from before which it does not.
-	Firm edition.Vector `json:"firm,omitempty"`
-	// Published are the changes that a follower may show once it has them. To the first holder, it names those that it would show after a restart.
-	Published edition.Vector `json:"published,omitempty"`
-	// Shown are those that wait for nobody. The first holder names them only to a follower that has not stored them.
-	Shown edition.Vector `json:"shown,omitempty"`
-	// Between followers, Copying are the changes from before which the sender still shows a file, and Copied those of the other's
-	// whose bytes it has. Ready are those that it has stored, and of which it has no bytes that another is still Copying.
-	Copying []edition.Stamp `json:"copying,omitempty"`
-	Copied  []edition.Stamp `json:"copied,omitempty"`
-	Ready   edition.Vector  `json:"ready,omitempty"`
-	// A follower raises Check to ask for a scan. The first holder repeats it once Seen has that scan, and sets Whole if the scan was.
-	Check uint64 `json:"check,omitempty"`
-	Whole bool   `json:"whole,omitempty"`
-	// Incomplete are the folders in which that scan has seen a change of which Seen shows nothing.
-	Incomplete []home.Port `json:"incomplete,omitempty"`
-	// Panels are those that the first holder has stored. They go with the changes, so that a follower can publish those.
-	Panels []panel `json:"panels,omitempty"`
-
-	// A follower's.
-	Named     arbiters          `json:"named,omitempty"` // as in Notes, once that is stored
-	Imported  []upgrade.Numbers `json:"imported,omitempty"`
-	Abreast   home.Key          `json:"abreast,omitzero"`  // as in Notes
-	Trusted   edition.Vector    `json:"trusted,omitempty"` // the last Stored that came with Trust, while a signpost stops it
-	Foreign   bool              `json:"foreign,omitempty"`
-	Lacking   bool              `json:"lacking,omitempty"` // its copies are not as Seen has them
-	Untaken   bool              `json:"untaken,omitempty"` // it could not store what was shared
-	Forgotten []home.Reminder   `json:"forgotten,omitempty"`
-	Reports   []report          `json:"reports,omitempty"`
-	// Vouching are a first holder's.
-	Vouching []vouching `json:"vouching,omitempty"`
-}
-
-// A place is a path in one of a first holder's folders.
-type place struct {
-	Port home.Port `json:"port"`
-	Name home.Path `json:"name"`
 }
 
 func publicKey(secret home.Key) home.Key { return home.Key(claim.NewSigner(secret).Public()) }
@@ -199,7 +130,7 @@ func (m *message) write(w io.Writer) error {
 	if m.Gift != nil {
 		text = appendFrame(text, m.Gift.bytes)
 	} else if m.Differs {
-		difference, err := m.difference.MarshalBinary()
+		difference, err := m.Difference.MarshalBinary()
 		if err != nil {
 			return err
 		}
@@ -221,7 +152,7 @@ func (m *message) read(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return m.difference.UnmarshalBinary(difference)
+	return m.Difference.UnmarshalBinary(difference)
 }
 
 // patient gives a slow line time, for as long as bytes keep coming.

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A follower serves alone only with routes to most of its arbiters, and a record in the mesh stops it only if the holder
+// that posts it has such routes too. Some arbiter then joins the two, so the follower has the record. The list that the
+// first holder counts is always one that the follower counts. See journal/arbiters.md.
+
+const (
+	// spreadWithin is how long arbiters must stay within reach. By then a record has crossed the mesh, and a route that led nowhere has gone.
+	spreadWithin = 3 * time.Second
+	// countEvery is about how often they are counted.
+	countEvery = 250 * time.Millisecond
+)
+
+// arbiters are doors, by address. The empty list stands for the whole mesh.
+type arbiters []claim.Address
+
+func (a arbiters) MarshalText() ([]byte, error) {
+	return base64.RawStdEncoding.AppendEncode(nil, fixed.Append(nil, a)), nil
+}
+
+func (a *arbiters) UnmarshalText(text []byte) error {
+	raw, err := base64.RawStdEncoding.AppendDecode(nil, text)
+	const size = len(claim.Address{})
+	if err != nil || len(raw)%size != 0 || len(raw) > census.MaxArbiters*size {
+		return errors.New("no list of arbiters")
+	}
+	*a = nil
+	for door := range slices.Chunk(raw, size) {
+		*a = append(*a, claim.Address(door))
+	}
+	return nil
+}
+
+// A panel is the arbiters that a first holder has for one follower.
+type panel struct {
+	Of    home.Key `json:"of"`
+	Doors arbiters `json:"doors,omitempty"`
+	// Waived says that the first holder's member has had it go on without them, until it next hears that follower.
+	Waived bool `json:"waived,omitempty"`
+}
+
+func (n *Notes) panelOf(follower home.Key) panel {
+	if at := slices.IndexFunc(n.Panels, func(p panel) bool { return p.Of == follower }); at >= 0 {
+		return n.Panels[at]
+	}
+	return panel{Of: follower}
+}
+
+func (n *Notes) setPanel(to panel) {
+	n.Panels = append(slices.DeleteFunc(slices.Clone(n.Panels), func(p panel) bool { return p.Of == to.Of }), to)
+}
+
+// hearArbiters takes those that a follower has named, if any, and drops retired followers'.
+func (s First) hearArbiters(follower home.Key, named arbiters) {
+	if had := s.panelOf(follower); len(named) > 0 && !slices.Equal(named, had.Doors) {
+		s.setPanel(panel{Of: follower, Doors: named})
+		followers := s.Followers()
+		s.Panels = slices.DeleteFunc(s.Panels, func(p panel) bool { return !slices.Contains(followers, p.Of) })
+	} else if had.Waived {
+		s.setPanel(panel{Of: follower, Doors: had.Doors})
+	}
+}
+
+// nameArbiters proposes better ones to a first holder that is there, once that has stored the last.
+func (s Follower) nameArbiters() {
+	if agreed := s.panelOf(s.Follower).Doors; len(s.Named) > 0 && slices.Equal(s.Named, agreed) {
+		s.Named = nil
+		s.changed()
+	} else if len(s.Named) == 0 && s.hearsFirst() {
+		if better := s.World.Arbiters(agreed); !slices.Equal(better, agreed) {
+			s.Named = better
+			s.changed()
+		}
+	}
+}
+
+func (s Follower) hearsFirst() bool {
+	return s.watching && s.Meets(func(m *Meeting) bool { return m.WithFirst && !m.HeardAt.IsZero() && s.Fresh(m) })
+}
+
+// A tally is what a holder has found out about arbiters in a period.
+type tally struct {
+	reached []home.Key // the followers of whose arbiters most have been within reach for spreadWithin
+	// outvoted says that a follower is not among those itself, and does not hear its first holder either.
+	outvoted bool
+}
+
+// count keeps the tally for some followers. Each signpost that a first holder has had saved needs its own time to spread.
+func (s *State) count(followers []home.Key) {
+	var now tally
+	last := s.since
+	s.since = map[home.Key]time.Time{}
+	for _, key := range followers {
+		if !s.reachesArbiters(key) || key == s.Follower && len(s.Named) > 0 && !s.World.ReachesMost(s.Named) {
+			continue
+		}
+		if s.since[key] = cmp.Or(last[key], s.Now); min(s.Since(s.since[key]), s.Since(s.savedAt)) >= spreadWithin {
+			now.reached = append(now.reached, key)
+		}
+	}
+	now.outvoted = !s.Leads() && !slices.Contains(now.reached, s.Follower) && !s.AsFollower().hearsFirst()
+	if now.outvoted != s.tally.outvoted || !slices.Equal(now.reached, s.tally.reached) {
+		s.tally = now
+		s.changed()
+	}
+}
+
+// reachesArbiters reports whether most of a follower's have a route now. It may have named others since the time of a disk that was put back.
+func (s *State) reachesArbiters(follower home.Key) bool {
+	return s.World.ReachesMost(s.panelOf(follower).Doors) && (!s.Unconfirmed() || s.World.ReachesMostOfAny())
+}
+
+// hearsRecords reports whether a follower has what this holder has posted, wherever it may serve alone.
+func (s *State) hearsRecords(follower home.Key) bool {
+	return slices.Contains(s.tally.reached, follower) || s.panelOf(follower).Waived
+}
+
+// HeldBackBy reports whether changes wait for a follower that is away, since its arbiters are too.
+func (s First) HeldBackBy(follower home.Key) bool {
+	latest := s.Edition().Latest()
+	if !s.InTouch() || s.panelOf(follower).Waived || s.shown.Covers(latest...) || s.Has(nameOf(follower)).Covers(latest...) {
+		return false
+	}
+	return !s.Fresh(s.With(follower)) && !s.reachesArbiters(follower)
+}
+
+// waiveArbiters goes on without those that hold changes back, and reports whether any did.
+func (s First) waiveArbiters() (waived bool) {
+	for _, key := range s.Followers() {
+		if s.HeldBackBy(key) {
+			s.setPanel(panel{key, s.panelOf(key).Doors, true})
+			waived = true
+		}
+	}
+	return waived
+}

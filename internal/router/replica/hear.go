@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/upgrade"
+)
+
+var errEnded = errors.New("the meeting has ended")
+
+// An Intake is a message that has been merged, and has yet to be Taken.
+type Intake struct {
+	// Merged says that the holder now has all that the other has told of.
+	Merged bool
+	// Unjudged says that a joining follower has brought entries. A scan must judge those first, since its copies wait until then.
+	Unjudged bool
+	position *Position
+}
+
+// Hear merges a message. If that Differs, a follower then reads the signpost again.
+func (s *State) Hear(line any, got *News) (Intake, error) {
+	m := s.own(line)
+	if m == nil {
+		return Intake{}, errEnded
+	}
+	if m.HeardAt = s.Now; m.WithFirst {
+		s.HeardFirst = s.Now
+	}
+	if m.WithFirst || cmp.Or(got.Position, m.Theirs()).Trust {
+		s.heardKnown = s.Now
+	}
+	if got.Position == nil {
+		return Intake{}, nil
+	}
+	in, err := s.role().hear(m, got)
+	in.position = got.Position
+	return in, err
+}
+
+// Taken follows Hear, once the caller has done its part with the message. Only then does the sender's position count.
+func (s *State) Taken(line any, in Intake) {
+	m, theirs := s.own(line), in.position
+	if m == nil || theirs == nil {
+		return
+	}
+	m.Told, m.Merged = theirs, m.Merged || in.Merged
+	if in.Merged && s.Leads() {
+		s.Acknowledge(nameOf(m.Key), theirs.Stored, theirs.Firm)
+		s.acks = with(s.acks, m.Key, theirs.Stored)
+		s.AsFirst().hearArbiters(m.Key, theirs.Named)
+	}
+	s.Searched = s.Searched || in.Merged && theirs.Serving
+}
+
+func (s First) hear(m *Meeting, got *News) (_ Intake, err error) {
+	theirs, d := got.Position, got.Difference
+	m.foreign = m.foreign && !m.Merged || theirs.Foreign || slices.ContainsFunc(theirs.Scanned, s.HasReplaced)
+	switch {
+	case got.Repair:
+		err = s.Repair(d)
+	case m.foreign && len(d.Seen) > 0:
+		s.Mirrors.Numbers, err = upgrade.Join(&s.Holder, d, s.Mirrors.Numbers, theirs.Imported)
+	case s.Blank && slices.Contains(s.Awaited, m.Key) && len(d.Changes) > 0:
+		s.Blank, err = false, s.Join(d)
+		for _, id := range theirs.Scanned { // whose history begins after the folder's time, so it cannot show which contents are old
+			s.Outdate(FolderAt(id.Port), d)
+		}
+	default:
+		err = s.Merge(d)
+	}
+	if !slices.Contains(s.Followers(), m.Key) && len(s.Unlisted) < home.MaxHolders {
+		s.Unlisted = append(slices.Clip(s.Unlisted), m.Key)
+	}
+	s.Unmet = without(s.Unmet, []home.Key{m.Key})
+	if got.Differs {
+		s.Rescans++
+	}
+	return Intake{Merged: s.Edition().Covers(theirs.Seen...), Unjudged: got.Differs && m.foreign}, err
+}
+
+func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
+	before, theirs := *s.State, got.Position
+	if err := s.Merge(got.Difference); err != nil {
+		return Intake{}, err
+	}
+	if got.Digest != (home.Key{}) && slices.Equal(s.Vector(), theirs.Seen) {
+		m.diverged = s.Edition().Digest() != got.Digest
+	}
+	s.show(before.showing().With(theirs.Published...))
+	s.elsewhere = s.elsewhere.With(theirs.Shown...)
+	if m.WithFirst {
+		s.away = theirs.Away
+	}
+	if m.WithFirst || !before.Vector().Covers(got.Difference.Seen...) { // a follower that has just returned calls all changes firm
+		s.noteReplaced(before.AsFollower(), theirs.Firm)
+		s.Panels = theirs.Panels
+	}
+	s.giveUpEarlier(theirs.Copied)
+	if !s.Edition().Covers(theirs.Seen...) {
+		return Intake{Merged: theirs.Foreign}, nil // which gives other followers nothing
+	}
+	if m.WithFirst {
+		s.Scanned, s.Mirrors, s.watching, s.tally.outvoted = theirs.Scanned, theirs.Mirrors, true, false
+	} else {
+		s.Scanned = slices.Concat(s.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), s.HasScanned))
+	}
+	if theirs.Serving {
+		s.Vouch()
+	}
+	if m.WithFirst && theirs.Trust {
+		if !theirs.Unmarked {
+			s.Trust(theirs.Stored)
+		}
+		s.Foreign, s.Passed = s.Foreign && !theirs.Seen.Covers(s.Vector()...), home.Key{}
+		if !s.Foreign {
+			s.Imported = nil
+		}
+	}
+	return Intake{Merged: true}, nil
+}
+
+// Heed takes the first holder that a welcome names, unless that is only another follower's word against what this one knows.
+// The caller then reads the signpost again.
+func (s Follower) Heed(named Leader, fromFirst bool) {
+	if named == s.Leader || !fromFirst && s.Leader.Key != (home.Key{}) {
+		return
+	}
+	if s.Leader.Seal != named.Seal {
+		s.Foreign, s.Scanned, s.Links, s.Mirrors, s.Panels = len(s.Vector()) > 0, nil, Serial{}, mirrors{}, nil
+	}
+	s.Leader, s.Upgraded = named, false
+	s.Distrust()
+}

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A follower gives a notice if it serves although the first holder may count on the signpost to stop it.
+const (
+	// passedLabel says that its member has had it serve. The next change then needs another signpost.
+	passedLabel = "wick signpost passed 1"
+	// mergedLabel stands for an acknowledgement that may never arrive.
+	mergedLabel = "wick signpost merged 1"
+	// outranLabel says that it shows changes which the first holder has left unpublished. That stops the followers which have not met it since.
+	outranLabel = "wick signpost outran 1"
+)
+
+// OutrunAfter is how long a follower leaves it to a silent first holder to publish what that has told it.
+const OutrunAfter = Overdue + 2*time.Second
+
+func (s *State) noticeAt(signpost home.Key, label string) home.Notice {
+	return claim.Derive(s.Leader.Seal, label, signpost[:])
+}
+
+func (s *State) isGiven(label string) bool { return s.World.Given(s.noticeAt(s.signpostID, label)) }
+
+func (s Follower) give(as stage, label string) {
+	s.record = record{stage: as, changes: s.Vector()}
+	s.begin(Task{Give: s.noticeAt(s.signpostID, label)})
+}
+
+// owedNotice returns the label of one that it has yet to give, if any.
+func (s Follower) owedNotice() string {
+	switch {
+	case s.OwesPassed():
+		return passedLabel
+	case s.signpostID != noSignpost && s.ServesUnacknowledged() && s.isOnItsOwn() && !s.isGiven(mergedLabel):
+		return mergedLabel
+	}
+	return ""
+}
+
+// OwesPassed reports whether the mesh has yet to hear that its member has had it serve.
+func (s Follower) OwesPassed() bool {
+	return s.signpostID != noSignpost && s.Passed == s.signpostID && !s.isGiven(passedLabel)
+}
+
+func (s Follower) isOnItsOwn() bool {
+	heard := s.heardKnown
+	if len(s.replaced) > 0 { // only the first holder is sure to end that
+		heard = s.HeardFirst
+	}
+	return min(s.Since(s.Began), s.Since(heard)) >= Overdue
+}
+
+// publishAlone publishes by a notice what a silent first holder has told, and heeds another follower's.
+// There is one for each signpost, so the first holder posts anew when it is back.
+func (s Follower) publishAlone() {
+	signpost, noticed := s.signpostID, home.Key{}
+	if s.Leader.Seal != (home.Key{}) && s.isGiven(outranLabel) {
+		noticed = signpost
+	}
+	vouches := func(m *Meeting) bool {
+		theirs := m.Theirs()
+		agrees := len(s.replaced) == 0 || theirs.Ready.Covers(theirs.Seen...)
+		return m.Merged && s.Fresh(m) && agrees && s.Edition().Covers(theirs.Seen...) && (m.WithFirst && theirs.Serving || theirs.Abreast == signpost)
+	}
+	switch {
+	case noticed == signpost && s.Abreast != signpost && s.Meets(vouches):
+		s.Abreast = signpost
+	case noticed != s.outranAt:
+		s.outranAt, s.work.Look = noticed, true
+	case noticed != signpost && s.record.stage == idle && s.Unpublished && s.Standing() == Serving && s.hasMerged() && s.Since(s.HeardFirst) >= OutrunAfter && s.allHear():
+		s.Abreast = signpost
+		s.give(outrunning, outranLabel)
+	default:
+		return
+	}
+	s.changed()
+}
+
+func (s Follower) allHear() bool {
+	for _, key := range s.Followers() {
+		if !s.hearsRecords(key) {
+			return false
+		}
+	}
+	return true
+}
+
+// keepOutrunning shows the changes once their notice has spread.
+func (s Follower) keepOutrunning() {
+	switch {
+	case s.record.stage != spreading:
+		return
+	case !s.allHear():
+		s.Abreast = home.Key{}
+	case s.before(s.record.until):
+		return
+	default:
+		s.show(s.showing().With(s.record.changes...))
+	}
+	s.record = record{}
+	s.changed()
+}
+
+// WaitsForOthers reports whether it has changes that no notice can publish any more.
+func (s Follower) WaitsForOthers() bool { return s.Unpublished && s.outranAt != home.Key{} }

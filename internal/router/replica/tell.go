@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"cmp"
+	"reflect"
+
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A Teller is what one side of a meeting has told the other. Its zero value has told nothing.
+type Teller struct {
+	Last     *Position
+	sent     edition.Vector // the other holder has that, or will
+	orders   string         // the OrdersMemo that it has sent
+	compared bool           // a first holder has sent its edition's digest, or a follower its whole edition
+}
+
+// Next returns the news for a meeting. The caller has filled in what ours says of links, scans and reports, and Next does the rest.
+func (t *Teller) Next(s *State, m *Meeting, ours *Position) (next News) {
+	ours.Seen, ours.Scanned, ours.Mirrors = s.Vector(), s.Scanned, s.Mirrors
+	s.role().position(m, ours)
+	if theirs := m.Told; theirs != nil {
+		t.sent = t.sent.With(theirs.Seen...)
+		unjudged := s.Leads() && theirs.Foreign && !ours.Seen.Covers(theirs.Seen...) // its copy must not follow what the join will put in doubt
+		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && !unjudged {
+			next.Differs, next.Difference, t.sent = true, s.Edition().Since(t.sent), t.sent.With(ours.Seen...)
+		}
+	}
+	if orders := s.Memo(OrdersMemo); s.Leads() && m.Merged && orders != t.orders && s.Claim == idOf(&m.Under) {
+		next.Orders, t.orders = cmp.Or(orders, "[]"), orders
+	}
+	if s.Leads() && m.Merged && !t.compared {
+		next.Digest, t.compared = s.Edition().Digest(), true
+	} else if m.diverged && !t.compared {
+		next.Differs, next.Repair, next.Difference, t.compared = true, true, s.Edition().Since(nil), true
+	}
+	if s.Leads() && t.Last != nil && m.Theirs().Firm.Covers(ours.Firm...) { // which is then worth no message of its own
+		t.Last = new(*t.Last)
+		t.Last.Firm = ours.Firm
+	}
+	if next.Differs || next.Orders != "" || next.Digest != (home.Key{}) || !reflect.DeepEqual(ours, t.Last) {
+		next.Position, t.Last = ours, ours
+	}
+	return next
+}
+
+func (s First) position(m *Meeting, ours *Position) {
+	ours.Serving, ours.Firm, ours.Published, ours.Panels = s.Serving(), s.dates.firm, s.publishedBut(m.Key), s.Saved.Panels
+	ours.Stored, ours.Trust = s.Saved.acks[m.Key]
+	ours.Trust = ours.Trust && !s.Unconfirmed() // or a follower that was shut out would serve the old disk's files
+	ours.Unmarked = s.unmarked(m.Key, ours.Stored)
+	if !m.Theirs().Stored.Covers(s.shown...) {
+		ours.Shown = s.shown
+	}
+}
+
+func (s Follower) position(m *Meeting, ours *Position) {
+	ours.Serving, ours.Foreign, ours.Lacking = s.Standing() == Serving && !s.Foreign, s.Foreign, s.Lacking()
+	ours.Imported, ours.Abreast = s.Imported, s.Abreast
+	if m.WithFirst {
+		ours.Stored, ours.Firm, ours.Trust, ours.Published = s.Saved.Vector(), s.FirmHere(), s.Saved.AllAcknowledged(), s.Saved.showing()
+		ours.Named = s.Saved.Named
+		if trusted, trusts := s.Trusted(); trusts && !ours.Serving && s.Searched && !s.Foreign {
+			ours.Trusted = trusted
+		}
+		return
+	}
+	ours.Firm, ours.Trust, ours.Published, ours.Panels = s.firm, s.Acknowledged(), s.showing(), s.Panels
+	ours.Copying, ours.Copied, ours.Ready = s.copying(), s.copiedOf(m.Theirs().Copying), s.ready().Within(m.Theirs().Seen)
+	if s.Abreast != s.signpostID { // the first holder's word leaves out this follower itself
+		ours.Published = ours.Published.Within(s.FirmHere()).Within(s.Saved.Vector())
+	}
+	ours.Shown = ours.Published
+}
