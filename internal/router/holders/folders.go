@@ -180,7 +180,8 @@ func (s *Site) awayHere() (away []replica.Place) {
 func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 	if s.view().Unconfirmed() && s.present() == nil {
 		return false, errors.New("the router has yet to catch up with the mesh, which may tell of later files: try again once a friend is up")
-	} else if s.first() {
+	}
+	if s.first() {
 		cramped := slices.ContainsFunc(s.reports(), func(r replica.Report) bool { return r.Port == port && r.Cramped })
 		s.change(func(v *view) { wasHeld = v.AsFirst().Confirm(port, cramped) })
 	} else {
