@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/maruel/natural"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
@@ -83,6 +86,7 @@ func (h *Handler) feed(e edition.Edition, titles titles) atomFeed {
 			entries = append(entries, entry(name, content.Sum))
 		}
 	}
+	slices.SortStableFunc(entries, func(a, b atomEntry) int { return natural.Compare(a.Link.Href, b.Link.Href) }) // 2 before 10
 	top := entry("", [sha256.Size]byte(whole.Sum(nil)))
 	if len(entries) > filelist.MaxFeedEntries {
 		entries = []atomEntry{top}

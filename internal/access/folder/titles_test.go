@@ -25,3 +25,9 @@ func TestATextHasItsTitleInItsTabItsListAndTheFeed(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedIsSortedAsPeopleCount(t *testing.T) {
+	if entries := feedOf(t, folderOf(t, map[string]string{"10.txt": "a", "2.txt": "b"})).Entries; entries[0].Title != "2" {
+		t.Errorf("the feed has %v", entries)
+	}
+}

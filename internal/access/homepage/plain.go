@@ -14,6 +14,7 @@ import (
 var rewordings = []string{
 	`Port \d+ of (.+?) leads nowhere`, "Readers get nothing from $1",
 	`Read them to your friend, who must see the same.\n`, "", `(Your check words are: .*)`, "$1\nRead them to your friend, who must see the same.",
+	`(?s)What you add is only on this disk[^\n]*no friend is up[^\n]*\n(.*You have joined)`, "$1", // which was so only until then
 	`(?m)^(?:Sending|Waiting) .*\.\.\.\n`, "",
 	`Port \d+ of `, "", ` on port \d+`, "", `, on that port`, "", ` \(here, port \d+\)`, "", `(?m)^  port `, "  ",
 	`, and their port is now closed`, "",
@@ -21,6 +22,9 @@ var rewordings = []string{
 	`the claim on (.+?) is written but not yet saved`, "no friend's router has heard of $1 yet",
 	`No friend has yet saved the claim on`, "No friend's router has yet heard of",
 	`(a|no|the|newer|new|first|its) claim\b`, "$1 registration", `you claim with`, "you make with",
+	`the newest claim on`, "the newest registration of", `to learn the mesh's claims`, "to learn the mesh", `have claimed a site`, "have made a site",
+	`Ports, readers' links`, "Folders, readers' links", `(?:Its port for friends|Its proxy port) cannot be opened`, "The router cannot open its connection",
+	`commands cannot reach it`, "this page cannot reach it", `another command has`, "something else has", `Run the same command again`, "Try again",
 	`is unlisted: its link is secret`, "has a secret link",
 	`Give a member's invitation to "wick join".*`, "Accept an invitation, or make one, under Friends.",
 	`Make friends with members whose routers also stay on: .*`, "Make friends with members whose routers also stay on.",

@@ -15,6 +15,7 @@ import (
 
 func TestPlainWordsKeepTheWarningAndDropTheCommand(t *testing.T) {
 	for said, want := range map[string]string{
+		"What you add is only on this disk, and no friend is up.\nYou have joined.":                  "You have joined.",
 		"Ben still has a link to essays. To revoke one, run \"wick link remove essays ben\".\nDone.": "Ben still has a link to essays. \nDone.",
 		`that is a card: give it to "wick friend add NAME". Ask again.`:                              "that is a card. Ask again.",
 		"Port 80 of essays leads nowhere: the router does not find /a.b/c.":                          "Readers get nothing from essays: the router does not find /a.b/c.",
