@@ -1037,6 +1037,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [big-owner-backlog](bugs/big-owner-backlog.md) | availability | 3 | open |
 | [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | availability | 3 | open |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | fixed |
+| [browsers-visit-is-kept-apart](bugs/browsers-visit-is-kept-apart.md) | availability | 3 | fixed |
 | [busy-site-resets-its-console-page](bugs/busy-site-resets-its-console-page.md) | availability | 3 | fixed |
 | [choosy-entry-keeps-a-reader-out](bugs/choosy-entry-keeps-a-reader-out.md) | availability | 3 | fixed |
 | [chromium-blocks-downloads](bugs/chromium-blocks-downloads.md) | availability | 3 | fixed |

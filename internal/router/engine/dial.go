@@ -43,7 +43,9 @@ func (c *Conn) start(first []byte, opening session.Opening) int {
 	if c.stream != nil {
 		return 0
 	}
-	opening.User, opening.Continues = c.user, opening.Continues || c.chosen
+	if opening.User = c.user; c.chosen {
+		opening.Continues, opening.Apart = true, false
+	}
 	c.attach(c.e.node.Open(c.e.Now(), c.link, c.service, first, opening))
 	if c.wantsReceipt {
 		c.stream.WantReceipt()

@@ -18,7 +18,7 @@ var stockFields = regexp.MustCompile(`^(?:` + strings.Join([]string{
 	`Accept-Encoding: (?:(?:gzip|deflate|br|zstd|identity)(?:, ?)?)+`,
 	`Accept-Language: en-US,en;q=0\.[59]`,
 	`Connection: (?i:keep-alive|close)`,
-	`Priority: u=0, i`,
+	`Priority: u=[01], i`,
 	`Sec-Ch-Ua: (?:"(?:Chromium|Google Chrome|HeadlessChrome|.?Not.A.Brand)";v="\d{1,3}"(?:, )?)+`,
 	`Sec-Ch-Ua-Mobile: \?0`,
 	`Sec-Ch-Ua-Platform: "(?:Linux|Windows|macOS)"`,

@@ -1,0 +1,35 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/long"
+)
+
+// Chromium sends no referrer, so only its gate's word tells a site's own request from one that another site has embedded.
+func TestABrowsersLaterPageTakesOneTripOnlyInTheVisitThatItsGateNames(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newRing(t, 8)
+		_, host := w.publishFolder(owner, map[string]string{"page.html": "a page"})
+		time.Sleep(time.Minute) // until the holder takes early data
+		for i, c := range []struct {
+			visit []string
+			trips uint64
+		}{{[]string{"a"}, 2}, {[]string{"a"}, 1}, {[]string{"b"}, 2}, {[]string{""}, 2}, {[]string{""}, 2}, {nil, 2}, {nil, 2}} {
+			request, err := http.NewRequestWithContext(w.ctx, http.MethodGet, "http://"+host+"/page.html", nil)
+			w.check(err)
+			request.Header = http.Header{"User-Agent": {"Mozilla/5.0"}, "Cookie": {"a=b"}, control.VisitField: c.visit}
+			before := w.status(reader).Efforts.SecondTrips
+			answer, err := reader.Browser("http").Do(request)
+			w.check(err)
+			w.check(answer.Body.Close())
+			if trips := 1 + w.status(reader).Efforts.SecondTrips - before; trips != c.trips || answer.StatusCode != http.StatusOK {
+				t.Errorf("request %d, of the visit %q, has %d after %d trips", i, c.visit, answer.StatusCode, trips)
+			}
+		}
+	})
+}
