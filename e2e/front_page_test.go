@@ -17,7 +17,7 @@ import (
 
 // The fixed request is known by its fields, so this fails when a new version of a client sends others.
 func TestRealClientsGetAFrontPageInOneTrip(t *testing.T) {
-	long.Test(t)
+	long.Heavy(t)
 	w, owner, reader := newPair(t)
 	_, host := w.publishFolder(owner, map[string]string{"index.html": `<!doctype html><link rel="icon" href="data:,">On lamps`})
 	address := "http://" + host + "/"
@@ -75,6 +75,15 @@ func TestRealClientsGetAFrontPageInOneTrip(t *testing.T) {
 			w.tool("env", "HOME="+profile, firefox, "--headless", "--no-remote", "--profile", profile, "--screenshot", filepath.Join(profile, "page.png"), address)
 		}) {
 			t.Errorf("Firefox takes two trips through %s", kind)
+		}
+	}
+	for _, name := range []string{"chromium", "firefox"} {
+		if !inOneTrip(func() {
+			before := efforts().Openings
+			defer w.browse(reader, name, host)()
+			w.check(reader.Await(w.ctx, func(s control.Status) bool { return s.Efforts.Openings > before }))
+		}) {
+			t.Errorf("%s takes two trips under wick browse", name)
 		}
 	}
 }

@@ -22,7 +22,7 @@ var stockFields = regexp.MustCompile(`^(?:` + strings.Join([]string{
 	`Sec-Ch-Ua: (?:"(?:Chromium|Google Chrome|HeadlessChrome|.?Not.A.Brand)";v="\d{1,3}"(?:, )?)+`,
 	`Sec-Ch-Ua-Mobile: \?0`,
 	`Sec-Ch-Ua-Platform: "(?:Linux|Windows|macOS)"`,
-	`Sec-Fetch-(?:Dest: document|Mode: navigate|Site: none|User: \?1)`,
+	`Sec-Fetch-(?:Dest: document|Mode: navigate|Site: (?:none|cross-site)|User: \?1)`,
 	`Upgrade-Insecure-Requests: 1`,
 	along.AskField + `: 1`,
 	message.AliasField + `: 1`,

@@ -27,7 +27,7 @@ func TestOnlyAStockRequestForTheFrontPageIsFixed(t *testing.T) {
 	for _, field := range []string{
 		"Referer: http://a/", `If-None-Match: "7"`, "If-Modified-Since: Sun, 10 Jan 2027 02:00:00 GMT", "Range: bytes=7-", "Cookie: a=1",
 		"Accept-Language: eu", "Accept-Language: en-US,en;q=0.9,eu;q=0.8", "User-Agent: curl/8 (anna)", "Accept: text/anna", "Cache-Control: max-age=0",
-		"Sec-Fetch-Site: cross-site", "X-Anna: 1", "no field",
+		"Sec-Fetch-Site: same-origin", "X-Anna: 1", "no field",
 	} {
 		others = append(others, request("GET /", link.Host(), firefox+field+"\n"))
 	}
