@@ -41,3 +41,30 @@ That also covers other sites' links. Base 64 of a link's letters never has a plu
 - **A stale hello gets the question, and no stream.** Otherwise a relay could fill a holder's waiting places with old recordings, which 0.6.0 did not allow at an unlisted site.
 - **A language is not taken out of a request,** since a program may answer in it. The default of both browsers passes, and `wick browse` always sends that. A reader whose own browser asks for another takes two trips.
 - Unnamed visitors of one entry share one place in a crowded holder's shares, as the readers of one link do.
+
+## What it gains by itself
+
+Ten real routers ran on one machine, with no delay but their own padding, beside a mesh of 0.6.0 on the same three cores. Three readers each fetched 50 KiB eight times with curl, as a new visitor each time.
+The same file was asked for as `/` and as `/index.html` in turn, so those two columns differ only by the common pass. Figures are the median and the slowest of 24, in ms.
+
+| Run | 0.6.0, `/` | Now, `/index.html` | Now, `/` | Now, a later page, by its visit key |
+| --- | --- | --- | --- | --- |
+| 1 | 362; 389 | 346; 365 | 179; 212 | 178; 192 |
+| 2 | 309; 350 | 374; 392 | 194; 214 | 193; 213 |
+| 3 | 318; 420 | 328; 404 | 171; 224 | 170; 209 |
+
+A front page takes 0.52 of two trips in each run. The lab never fetches `/`, so the common pass does not move the main number.
+
+Curl, Chromium and Firefox take one trip through both proxies, and both browsers under `wick browse`. The last failed at first in Firefox, which there says `Sec-Fetch-Site: cross-site` and `Priority: u=1, i`.
+
+## Checks
+
+Stopped links got nothing in 196 requests at two holders, and six pages with the inner key left out of the holder's pass. Only 16 pages of that run came by the common pass, since links change there all the time.
+Planted faults also failed the tests of doubted visitors, of unheeded notices and of real browsers.
+
+| Study, seed 1 | Before | After |
+| --- | --- | --- |
+| I: an owner by fetching; a reader by the site; what a friend reads, pooled | 3.4; 3.9; 19.7 | 3.4; 3.9; 16.4 (9.3 to 27.2) |
+| H, against 0.6.0's figures: an owner; what a friend reads by sizes; pooled | 0.25; 8.9; 26.5 | 0.25; 9.0; 25.7 |
+
+Their readers fetch no front page, so they judge only visit keys and the new hello. A first hop can tell one trip from two, and so learns that a visit began at a front page or that a request is a later one. No study scores that.
