@@ -3,12 +3,13 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 )
@@ -72,28 +73,43 @@ func TestNoSplitYieldsTwoVersions(t *testing.T) {
 // Of three routers, the one that is no holder has the only other copy of the signpost, and loses it.
 func TestAnArbiterOnAnOldDiskLetsNoFollowerServe(t *testing.T) {
 	long.Test(t)
-	var breach error
-	inVirtualTime(t, func(t testing.TB) {
-		w := newWorld(t, 3, localmesh.Ring(3, 1))
-		w.ctx = t.Context()
-		first, second, arbiter := w.mesh[0], w.mesh[1], w.mesh[2]
-		e := w.publishEssays(first)
-		e.invite(first, second)
-		time.Sleep(30 * time.Second)
-		putBack := w.copyDisk(arbiter)
-		second.Kill()
-		time.Sleep(30 * time.Second)
-		e.put("lamps.txt", "On lamps, corrected")
-		w.reads(arbiter, e.main, "lamps.txt", "On lamps, corrected")
-		first.Kill()
-		putBack()
-		w.check(second.Start(w.ctx))
-		time.Sleep(time.Minute)
-		if got := e.versionAt(arbiter); got != "" {
-			breach = fmt.Errorf("the reader gets %q", got)
-		}
-	})
-	knownbug.Expect(t, "arbiter-on-an-old-disk-votes", breach)
+	t.Parallel()
+	for loss, prepare := range map[string]func(*world, *localmesh.Router) func(){
+		"a copy": (*world).copyDisk,
+		"no records": func(w *world, r *localmesh.Router) func() {
+			return func() {
+				r.Kill()
+				w.check(os.Remove(filepath.Join(r.Dir, "claims.db")))
+				w.check(r.Start(w.ctx))
+			}
+		},
+	} {
+		inVirtualTimeAs(t, loss, func(t testing.TB) {
+			w := newWorld(t, 3, localmesh.Ring(3, 1))
+			w.ctx = t.Context()
+			first, second, arbiter := w.mesh[0], w.mesh[1], w.mesh[2]
+			e := w.publishEssays(first)
+			e.invite(first, second)
+			time.Sleep(30 * time.Second)
+			putBack := prepare(w, arbiter)
+			second.Kill()
+			time.Sleep(30 * time.Second)
+			e.put("lamps.txt", "On lamps, corrected")
+			w.reads(arbiter, e.main, "lamps.txt", "On lamps, corrected")
+			first.Kill()
+			putBack()
+			w.check(second.Start(w.ctx))
+			time.Sleep(time.Minute)
+			if got := e.versionAt(arbiter); got != "" {
+				t.Errorf("the reader gets %q", got)
+			}
+			// Once the arbiter has heard all its friends, it counts again.
+			w.check(first.Start(w.ctx))
+			time.Sleep(time.Minute)
+			first.Kill()
+			w.reads(arbiter, e.main, "lamps.txt", "On lamps, corrected")
+		})
+	}
 }
 
 func TestBothMembersAreToldWhenArbitersHoldThemBack(t *testing.T) {

@@ -44,7 +44,7 @@ type standing struct {
 }
 
 func (s *standing) hear(level uint8, blocks int) {
-	s.told, s.blocks = min(level, topLevel), blocks
+	s.told, s.blocks = min(level, topLevel+wholeDepth), blocks
 	s.reached, s.barrier.level = min(s.reached, s.told), min(s.barrier.level, s.told)
 }
 
@@ -160,10 +160,10 @@ func (d *Directory) review() {
 	if most == 0 {
 		c.level = 1
 	}
-	c.informed = c.informed || c.done() || most == topLevel
+	c.informed = c.informed || c.done() || most >= topLevel
 }
 
-func (f *friend) caughtUp() bool { return f.standing.told == topLevel }
+func (f *friend) caughtUp() bool { return f.standing.told >= topLevel }
 
 func (f *friend) reached() uint8 {
 	if !f.up {

@@ -38,6 +38,8 @@ type Config struct {
 	Changed func(block claim.Address)
 	// Replaced says that a known block has a better claim. Changed follows.
 	Replaced func(block claim.Address)
+	// Recovered says that Lacking has become false.
+	Recovered func()
 }
 
 // Stats counts what a directory holds and has done.
@@ -72,14 +74,15 @@ type Directory struct {
 	reading   map[claim.Address]*reading
 	cache     cache
 
-	friends []*friend                  // by route.Friend; nil for those that were never mentioned
-	door    friend                     // stands for the callers of Offer
-	offers  map[claim.Address][]*offer // at most one from each friend, and none that is closed
-	checker checker
-	rations rations
-	news    news
-	catchUp catchUp
-	saving  saving
+	friends  []*friend                  // by route.Friend; nil for those that were never mentioned
+	door     friend                     // stands for the callers of Offer
+	offers   map[claim.Address][]*offer // at most one from each friend, and none that is closed
+	checker  checker
+	rations  rations
+	news     news
+	catchUp  catchUp
+	recovery recovery
+	saving   saving
 
 	changed, replaced []claim.Address // for the callbacks
 }
@@ -126,6 +129,7 @@ func (d *Directory) run() {
 		d.pull(f)
 	}
 	d.review()
+	d.reviewRecovery()
 	d.release()
 	for f := range d.each {
 		if f.up && d.hasWord(f) && d.config.Wake != nil {

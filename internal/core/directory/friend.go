@@ -76,6 +76,7 @@ func (d *Directory) Down(id route.Friend) {
 func (d *Directory) Remove(id route.Friend) {
 	d.dropOffers(d.friend(id))
 	d.friends[id] = nil
+	delete(d.recovery.heard, id)
 	d.countCommon()
 	d.checkAlone()
 }

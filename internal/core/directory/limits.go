@@ -15,6 +15,8 @@ const (
 	pullWindow   = 256
 	// topLevel is the level of a router that has caught up; see catchUp.
 	topLevel = 16
+	// wholeDepth bears one fewer routers in a row that have lost records; see recovery.
+	wholeDepth = 16
 )
 
 // tickPeriod is how often news is released, for all blocks alike.

@@ -49,16 +49,16 @@ func (d *Directory) tell(news item, kind change) {
 
 // release lets out, once in a tick, the news and the level that follows it.
 func (d *Directory) release() {
-	n, now := &d.news, d.loop.Now()
-	n.level = min(n.level, d.catchUp.level)
-	if n.tickAt == 0 && (n.released < n.end() || n.leftOut || n.level != d.catchUp.level) {
+	n, now, level := &d.news, d.loop.Now(), d.toldLevel()
+	n.level = min(n.level, level)
+	if n.tickAt == 0 && (n.released < n.end() || n.leftOut || n.level != level) {
 		n.tickAt = now + tickPeriod - (now+n.phase)%tickPeriod
 	}
 	if n.tickAt != 0 && d.due(n.tickAt) {
-		if n.leftOut && (n.level != d.catchUp.level || d.take(&n.resyncs, resyncRate)) {
+		if n.leftOut && (n.level != level || d.take(&n.resyncs, resyncRate)) {
 			n.queue, n.leftOut = append(n.queue, item{missed: true}), false
 		}
-		n.released, n.level, n.tickAt = n.end(), d.catchUp.level, 0
+		n.released, n.level, n.tickAt = n.end(), level, 0
 		if n.leftOut {
 			d.due(now + resyncRate.gap)
 		}

@@ -101,6 +101,13 @@ func (d *Door) remoteness() time.Duration {
 // decide opens or closes the door. It opens at a secret time: at one that
 // friends can foresee, its first route would stand apart from those passed on.
 func (d *Door) decide() time.Duration {
+	if d.Directory.Lacking() { // to those who count arbiters, a route stands for every record that its router has stored
+		if d.open {
+			d.Dialer.Table.Withdraw(d.loop.Now(), d.Address())
+		}
+		d.open, d.openAt = false, 0
+		return sched.Never
+	}
 	if d.unpaid && d.open && d.Census.OnlineFor(0) {
 		d.payPrice()
 		if d.unpaid {

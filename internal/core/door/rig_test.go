@@ -136,3 +136,5 @@ func message(header any, body string) []byte {
 func (r *rig) second() *leg.Leg {
 	return r.herald.herald.names[leg.OpenName(&r.claim)][0].guest.Leg()
 }
+
+func (*rig) Lacking() bool { return false }

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,7 @@ type Daemon struct {
 	unwritten   signal      // the router has heard notices that its directory lacks
 
 	startedOnCopy bool        // the directory was known to be a copy when the router started
+	lostArchive   bool        // it had run before, and yet had no file of records
 	foundOld      atomic.Bool // friends have shown since that it was put back
 	editionsRead  sync.Map    // the blocks whose editions have been read since then
 
@@ -158,6 +160,7 @@ func Run(ctx context.Context, path string, options Options) error {
 	if err != nil {
 		return err
 	}
+	hadRun := exists(dir.Path(networkFile))
 	if err := leaveOtherNetwork(dir, config.Network); err != nil {
 		return err
 	}
@@ -166,6 +169,7 @@ func Run(ctx context.Context, path string, options Options) error {
 	started := context.AfterFunc(ctx, stop)
 	defer started()
 	d := newDaemon(running, dir, options)
+	d.lostArchive = hadRun && !exists(dir.Path(archiveFile))
 	if d.archive, err = store.Open(dir.Path(archiveFile), d.archived); err != nil {
 		return err
 	}
@@ -216,6 +220,10 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 		return err
 	}
 	d.startedOnCopy = d.dir.IsCopy()
+	if d.startedOnCopy || d.lostArchive {
+		d.noteLoss()
+		d.hiding.write() // before anything can hide the loss
+	}
 	d.finishUpgrade()
 	d.noteCopy()
 	d.prepareReach(options)
@@ -291,6 +299,19 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 
 // With runs f with the node locked, then sends what f gave rise to. It does nothing while the router is not running.
 func (d *Daemon) With(f func(now time.Duration, n *node.Node)) { d.engine.With(f) }
+
+// noteLoss shuts the router's door until its friends have given back the records that its disk has lost.
+func (d *Daemon) noteLoss() {
+	d.engine.Lock() // With does nothing before there is a socket
+	d.node.NoteLoss()
+	d.engine.Unlock()
+	d.With(func(time.Duration, *node.Node) {}) // the flush tells friends
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
 
 // archived is called when the store has finished a read or a write.
 func (d *Daemon) archived() {
