@@ -168,7 +168,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Testing sealed copies with receipts](testing-saved-at-a-friend.md) | A record of 0.7 |
 | [History by evidence](history-by-evidence.md) | In use |
 | [An independent test of histories](history-tested.md) | A record of 0.7 |
-| [A new door for an old disk](doors-of-old-disks.md) | **Gone.** It marked the owner's door |
+| [The door of an old disk](doors-of-old-disks.md) | In use. The new door is gone |
 
 ## Publishing and reading
 
@@ -811,7 +811,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
 | [wrong-clock-misdates-history](bugs/wrong-clock-misdates-history.md) | wrong answer | 2 | fixed |
 | [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | wrong answer | 3 | fixed |
-| [arbiter-on-an-old-disk-votes](bugs/arbiter-on-an-old-disk-votes.md) | wrong answer | 3 | open |
+| [arbiter-on-an-old-disk-votes](bugs/arbiter-on-an-old-disk-votes.md) | wrong answer | 3 | fixed |
 | [back-shows-revoked-link](bugs/back-shows-revoked-link.md) | wrong answer | 3 | fixed |
 | [backup-refuses-after-a-seizure](bugs/backup-refuses-after-a-seizure.md) | wrong answer | 3 | fixed |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |

@@ -1,12 +1,12 @@
-# A new door for an old disk
+# The door of an old disk
 
-This design was built and not kept, so [its bug](bugs/arbiter-on-an-old-disk-votes.md) is open.
+Two designs were built for [one bug](bugs/arbiter-on-an-old-disk-votes.md). A new door lost. A door that stays shut [was kept](#the-design-that-was-kept), although the table below first argued it away.
 
 **Problem.** An [arbiter](arbiters.md) counts by its route, and that route stands for every record that its router has stored. A router whose disk was put back has the same door and fewer records, so a lone follower can serve an older version than readers have had.
 
 ## Options
 
-Only the first was built. The others were argued.
+These are the verdicts as they stood when only the first had been built.
 
 | Option | Verdict |
 | --- | --- |
@@ -48,3 +48,18 @@ A new owner or mode also passes for a copy, so it drew a new door too.
 ## Wrong turn
 
 The first build changed nothing, since it asked for the new door through a call that does nothing before the router has a socket.
+
+## The design that was kept
+
+The verdict on the shut door was wrong. A router need not meet nearly every door: each record that it had came from a friend or went to one. So it has them all again once it has had the records of *every* friend, where ordinary catching up goes on without those that are off.
+A friend may have lost its disk too. The level that routers count while they catch up therefore goes on past 16, as a depth, which bears 15 such routers in a row and lets a mesh that was restored as a whole come back. No message was added.
+
+The door is shut from a start on a known copy, from a start without `claims.db`, and from the moment at which a friend's sealed page shows a snapshot. `hiding.state` keeps that across restarts. The router reads, serves and forwards meanwhile.
+
+The bug's test passed in 3 of 3 runs with a copied directory and with a lost `claims.db`, and so did all of `e2e`, `daemon`, `holders`, `node` and `cli` in one run. No former door lingers, so neither of the new door's other two prices is paid.
+
+**What it shows,** by argument and not by measurement. If every friend is up, the door returns as after any restart. Otherwise it looks like the door of a router that is still off, until the last friend has been heard. A reader who sees a site come back while one door stays away can suspect that door. That needs an old disk and an absent friend, and [a site's absences](bugs/readers-see-a-holder-go-off.md) already give such suspects. A new door was a certain mark each time.
+
+**What it costs.** A friend who has left for good keeps the door shut until the member removes that friend, and the mesh has one door fewer.
+
+One more option was argued: a follower counts only arbiters that have not restarted since it met its first holder. It would bear unnoticed snapshots too. But a door's record is the same after each start, so it needs a new record through the whole mesh at every restart, and no list would outlast a power cut.

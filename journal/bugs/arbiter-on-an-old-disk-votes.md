@@ -1,8 +1,8 @@
 # arbiter-on-an-old-disk-votes
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
-A second router that is alone serves a version older than readers have had, if every router that heard of the edit is off or has had its disk put back.
+A second router that is alone served a version older than readers have had, if every router that heard of the edit was off or had had its disk put back.
 
 **Found by.** A test of [arbiters](../arbiters-tested.md), by a model that had not written them.
 
@@ -12,8 +12,9 @@ A second router that is alone serves a version older than readers have had, if e
 A router that has lost only `claims.db` does the same.
 
 **Tried and failed.** A router that noticed an old disk was made to [draw a new door](../doors-of-old-disks.md), which no list has. That mended the test below. It was not kept, since the new door showed every member which door a site's first router had, in 5 of 5 runs.
-To keep the door shut until all friends are heard proves nothing, since they may have lacked the signpost too, and one that has left would shut it for good.
 
-**Why this is no limit.** A design without the wrong answer exists, at the price of that exposure. Only a snapshot that nobody notices is beyond every design.
+**Fix.** A router that notices the loss [keeps its door shut](../doors-of-old-disks.md#the-design-that-was-kept) until it has had the records of every friend. Friends that have lost theirs too must first hear their own.
 
-**Test.** `e2e.TestAnArbiterOnAnOldDiskLetsNoFollowerServe`, which is expected to fail.
+**What is left.** A snapshot that no running friend can tell from a restart gives the same packets as one, and belongs to [the limit on lone followers](follower-alone-serves-old-files.md). So does a record whose only other holder the member removes as a friend.
+
+**Test.** `e2e.TestAnArbiterOnAnOldDiskLetsNoFollowerServe` and `directory.TestRoutersThatHaveLostRecordsLackThemUntilEveryFriendIsHeard`.

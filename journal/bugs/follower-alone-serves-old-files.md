@@ -29,7 +29,7 @@ The mirror's question to the first holder stays, since "may be out of date" is j
 **A third attempt.** A fourth model found no way round an edit that no reader has seen: the two pasts leave the same packets. It did refute half of the second attempt.
 Neither holder need ask for a record. Each could reconcile its whole directory with most arbiters, over a channel that their doors' keys protect. An arbiter then learns no record of interest, and a router in between can only stop the follower.
 So withholding on the way has a price and is no impossibility: up to 15 flows from each holder just when the other goes away, which would mark both to those doors. That was argued, and not built.
-What stands is a hostile arbiter. Two majorities may share only that one, and doors cost nothing, so no larger quorum bounds their share. An honest arbiter [on an old disk](arbiter-on-an-old-disk-votes.md) does the same.
+What stands is a hostile arbiter. Two majorities may share only that one, and doors cost nothing, so no larger quorum bounds their share. An honest arbiter [on an old disk](arbiter-on-an-old-disk-votes.md) does the same, if nothing shows that the disk is old.
 
 **Parts that a price has removed.** [A stop](stop-loses-the-last-edit.md), [a signpost that no friend had](unsaved-signpost-publishes-an-edit.md) and [a first holder that is dark](follower-serves-where-its-first-is-dark.md).
 
