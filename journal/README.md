@@ -1155,6 +1155,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-witnesses-fail-a-rekey](bugs/slow-witnesses-fail-a-rekey.md) | availability | 3 | open |
 | [stalled-disk-resets-in-place-of-503](bugs/stalled-disk-resets-in-place-of-503.md) | availability | 3 | fixed |
 | [stalls-leave-a-standing-queue](bugs/stalls-leave-a-standing-queue.md) | availability | 3 | open |
+| [started-follower-does-not-wait](bugs/started-follower-does-not-wait.md) | availability | 3 | fixed |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | availability | 3 | fixed |
 | [stop-leaves-busy-feed-hanging](bugs/stop-leaves-busy-feed-hanging.md) | availability | 3 | fixed |
 | [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | availability | 3 | fixed |

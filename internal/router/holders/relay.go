@@ -165,10 +165,10 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 	return &gift{}, nil, errOutOfReach
 }
 
-// isRegrouping reports whether a follower has only just lost its first holder, and may yet meet the others.
+// isRegrouping reports whether a follower has only just lost its first holder, or returned itself, and may yet meet the others.
 func (v *view) isRegrouping() bool {
 	m := v.WithFirst()
-	return v.Since(v.HeardFirst) < longestRelay && (!v.Fresh(m) || m.HeardAt.IsZero())
+	return !v.Leads() && min(v.Since(v.HeardFirst), v.Since(v.Began)) < longestRelay && (!v.Fresh(m) || m.HeardAt.IsZero())
 }
 
 // A giftReader gives a part of a file, and asks for as much ahead as a meeting carries.
