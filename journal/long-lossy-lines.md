@@ -21,3 +21,19 @@ Such a path then sends twice the bytes until it is half full, unless either frie
 **Real routers.** Sixteen copies of the plan ran at once on 32 cores, three times for each commit, in turn. Routers waited 7 to 12 times as long as they ran.
 The slowest request after the return took 28.6, 29.2 and 27.6 s in each batch's median run before, and 25.4, 20.0 and 19.2 s after. All three batches had late answers before, and the first did after.
 But the worst request of all rose from 34.9 to 41.9 s. That was in the burst of the router behind the lossy link, which the audit does not judge until that router has caught up. It was not traced. One slow probe can raise a reader's timeout to 18 s, which may be why.
+
+## Repairs on a full path
+
+The plan `return` still had [one late answer](bugs/return-plan-answers-late.md) in a quiet run. In the record of another run, nothing came out of the lossy link for 6 s, twice, while two downloads of over 4 MB crossed it.
+A full path got no copies at all, and that is when it needs them most: with 4,000 payloads in flight and 5% loss, ten repairs are lost in each flight. So everything waited for two repairs, or three.
+
+A repair now gets as many copies, up to two, as make it unlikely that any in the flight fails. A narrow or a sound line has too few repairs in flight to get one.
+Each cell is 20 downloads of 5 MiB each way, in virtual time, at a round trip of 1.2 s with 5% loss. It gives the longest wait of any payload, in the median and the worst download. One crossing takes 0.6 s, and one repair makes that 1.8.
+
+| Line | Before, s | After, s |
+| --- | --- | --- |
+| 1,000 Mbit/s | 3.0; 3.0 | 1.8; 3.0 |
+| 20 Mbit/s, with its uplink set | 3.0; 4.3 | 1.8; 3.2 |
+| 20 Mbit/s, not set | 3.4; 4.6 | 3.1; 3.8 |
+
+At 5% loss the copies cost a tenth of a full line. The downloads were no slower, since they stall less.
