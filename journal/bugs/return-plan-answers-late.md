@@ -8,4 +8,4 @@ In one run of the audit's plan `return`, a `GET` to a holder that was joined to 
 
 **Cause.** It is not traced, and it is not known whether 0.6.0 has it. The same plan had passed with the same product code in the run before.
 
-**The try.** Nothing was run again, and the check is unchanged.
+**The try.** That run's record is lost. In another, every slow request crossed the link with a round trip of 1.2 s and 5% loss, which stalled for 6 s at a time beside two downloads. [Its repairs now get copies](../long-lossy-lines.md#repairs-on-a-full-path). That this was the cause is inferred, and the check is unchanged.
