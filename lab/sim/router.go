@@ -77,6 +77,7 @@ type process struct {
 type disk struct {
 	store      *directory.MemoryStore
 	state      []byte
+	silence    []byte
 	earlyFloor int64
 	dayKeys    daykey.Memory
 	holdings   []holding
@@ -186,6 +187,7 @@ func (r *Router) boot(now time.Duration) {
 		Network: NetworkName, Secret: r.secret, Rand: rand.NewChaCha8(s.secret("node", r.Number, r.starts)),
 		UplinkKbit: r.uplinkKbit, Store: r.disk.store, Verifier: &s.verifier, Wire: &wire{router: r},
 		State: r.disk.state, Save: func(state []byte) { r.disk.state, r.stored = slices.Clone(state), true },
+		Silence: r.disk.silence, NoteSilence: func(note []byte) { r.disk.silence = note },
 		Unix: func() int64 { return wallClock + int64(r.now/time.Second) }, EarlyFloor: r.disk.earlyFloor,
 		DayKeys: r.disk.dayKeys.Content, DayKeyDisk: &r.disk.dayKeys,
 		ServesUnnamed: func(claim.Address, session.Service) bool { return true },

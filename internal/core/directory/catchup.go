@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
@@ -128,6 +129,19 @@ func (d *Directory) countSilence(wasAway bool) {
 			f.standing.silence += gap
 		}
 	}
+	if d.config.Listened != nil {
+		d.config.Listened()
+	}
+}
+
+// Missed reports whether we have listened for a friend in vain for as long as a catch-up would.
+func (d *Directory) Missed(id route.Friend) bool {
+	return int(id) < len(d.friends) && d.friends[id] != nil && d.friends[id].standing.silence >= silentWait
+}
+
+// Recall says that the router's last run had Missed a friend when it last listened. It must come before Config.Listened is first called.
+func (d *Directory) Recall(id route.Friend, listenedAt time.Duration) {
+	d.friend(id).standing.silence, d.catchUp.listenedAt = silentWait, listenedAt
 }
 
 // review works out our level.

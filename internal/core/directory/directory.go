@@ -32,6 +32,8 @@ type Config struct {
 	Wake func(route.Friend)
 	// Heard returns when a friend whose tunnel is down last showed that it is there, or 0.
 	Heard func(route.Friend) time.Duration
+	// Listened, if not nil, is called at least every second while some friend is up. Missed may have changed.
+	Listened func()
 	// Incompatible, if not nil, reports whether a friend has said that it cannot talk to this router, as one of another release does.
 	Incompatible func(route.Friend) bool
 	// Changed says that Get or Saved may answer differently.

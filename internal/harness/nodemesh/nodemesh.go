@@ -60,6 +60,7 @@ type Router struct {
 	Node    *node.Node
 	Archive *directory.MemoryStore
 	State   []byte
+	Silence []byte
 	DayKeys daykey.Memory
 	Held    []Holding
 	Skew    int64
@@ -124,6 +125,7 @@ func (r *Router) Start() {
 	config := node.Config{
 		Network: networkName, Secret: Identity(r.Number), Rand: rand.NewChaCha8(m.Secret()), UplinkKbit: 20_000,
 		Store: r.Archive, Wire: r, State: r.State, Save: func(state []byte) { r.State = state },
+		Silence: r.Silence, NoteSilence: func(note []byte) { r.Silence = note },
 		Unix:          func() int64 { return 1e9 + r.Skew + int64(r.now()/time.Second) },
 		Published:     func(_ claim.Address, s session.Service) bool { return s == Web },
 		ServesUnnamed: func(_ claim.Address, s session.Service) bool { return s == Web },

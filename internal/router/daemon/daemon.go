@@ -83,6 +83,7 @@ type Daemon struct {
 	inboxes     inboxStores
 	courier     *outbox.Courier
 	hiding      *keeper
+	silence     *keeper
 	dayKeys     *keeper
 	early       earlyMark
 	settled     atomic.Bool // see home.Mesh
@@ -247,6 +248,7 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	d.keepers.Go(d.keepVolume)
 	d.keepers.Go(d.keepBins)
 	d.keepers.Go(d.keepEarlyMark)
+	d.keepers.Go(func() { d.silence.run(d.running) })
 	d.keepers.Go(func() { d.hiding.run(d.running) })
 	d.keepers.Go(func() { d.dayKeys.run(d.running) })
 
@@ -260,6 +262,7 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 
 func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) error {
 	d.sealing = d.newExchange()
+	d.silence = newKeeper(d.dir.Path(silenceFile), writeSilence, &d.problems)
 	d.hiding = newKeeper(d.dir.Path(hidingFile), files.WriteFile, &d.problems)
 	d.dayKeys = newKeeper(d.dir.Path(dayKeysFile), overwrite, &d.problems)
 	dayKeys, unreadable := readDayKeys(d.dir)
@@ -273,6 +276,8 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 		Rand:         rand.NewChaCha8(home.RandomKey()),
 		UplinkKbit:   chosen.UplinkKbit(),
 		Store:        d.archive,
+		Silence:      readSilence(d.silence.path),
+		NoteSilence:  d.silence.Save,
 		State:        hiding,
 		Save:         d.hiding.Save,
 		DayKeys:      dayKeys,
@@ -340,6 +345,7 @@ func (d *Daemon) shutDown() {
 	if !d.engine.Stop() {
 		return
 	}
+	d.silence.write()
 	d.hiding.write()
 	d.dayKeys.write()
 	d.early.settle()
