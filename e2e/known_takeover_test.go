@@ -10,12 +10,25 @@ import (
 	"lanternwick.org/wick/internal/harness/long"
 )
 
-func TestADownloadFromAFolderBreaksSoonIfItsOnlyHolderStops(t *testing.T) {
+// A download waits as long as for a cut. It breaks within the time of a repair once that is over.
+func TestADownloadFromAFolderOutlastsARebootOrBreaks(t *testing.T) {
 	long.Test(t)
-	inVirtualTime(t, func(t testing.TB) {
+	t.Parallel()
+	const outage = 3 * time.Minute
+	inVirtualTimeAs(t, "its holder returns", func(t testing.TB) {
 		l := newLibrary(t, 1, 4<<20)
 		v, rest := l.downloadFrom(l.holders[0])
-		if took := v.breaks(l.body, rest, func() { losses["stops"](l.world, l.holders[0]) }); took > repairPromise {
+		losses["stops"](l.world, l.holders[0])
+		time.Sleep(outage - 10*time.Second)
+		l.check(l.holders[0].Start(t.Context()))
+		l.check(v.SetDeadline(time.Now().Add(patience)))
+		v.gets(l.body, rest)
+	})
+	inVirtualTimeAs(t, "its holder stays away", func(t testing.TB) {
+		l := newLibrary(t, 1, 4<<20)
+		v, rest := l.downloadFrom(l.holders[0])
+		l.check(v.SetDeadline(time.Now().Add(2 * outage)))
+		if took := v.breaks(l.body, rest, func() { losses["stops"](l.world, l.holders[0]) }); took > outage+repairPromise {
 			t.Errorf("it took %v", took)
 		}
 	})

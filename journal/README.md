@@ -1105,6 +1105,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-waits-for-every-follower](bugs/old-disk-waits-for-every-follower.md) | availability | 3 | fixed |
 | [one-entry-opens-no-shelves](bugs/one-entry-opens-no-shelves.md) | availability | 3 | fixed |
 | [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | availability | 3 | open |
+| [orderly-reboot-resets-download](bugs/orderly-reboot-resets-download.md) | availability | 3 | fixed |
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | availability | 3 | fixed |
 | [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |

@@ -9,6 +9,7 @@ Each row is one script on a few real routers with no added delay, run once befor
 | A page from nginx by the HTTP proxy | Not compressed | 12,260 bytes, as directly |
 | A book of 5 MiB; a text in Windows-1252 | 100% of their size | 19%; 20% |
 | A seek in a film that is not yet hashed | 2.30 s | 0.34 s |
+| A download through its owner's reboot of a minute | Reset after 26 s | Whole |
 | A page on a kept connection, after a restart beside an absent friend | Reset after 46.7 s | Served after 22.1 s, with the first new connection |
 | The page behind a form, whose router has died | Nothing after 60 s | 1.5 s |
 | Chromium's pause after a change of address | 2.1 to 2.3 s | The same |
@@ -28,6 +29,12 @@ A visitor who keeps a stream's id can now tell that a holder has restarted since
 
 We first let every request go to a restarted holder, so that a program's download would outlast a crash. But a program that stalls at the same place again then kept its reader
 for three minutes, where a test demands a break within 15 s. So only a request with no answer so far goes there.
+
+## A reboot
+
+[0.6.0 promised](stronger-promises.md) that a folder's download breaks within 30 s if its only router stops. But a router cannot tell a reboot from a last stop, since both are one signal,
+so either that or the reboot has to give way. The download now waits as it does after a power cut: an early error saves its reader three minutes, and a reset can cost hours.
+A page that has not begun, a program's answer, and a download whose holder answers and refuses, all break as soon as before.
 
 ## Behind an upload
 

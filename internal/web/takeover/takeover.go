@@ -96,6 +96,7 @@ type Outage struct {
 	Patience Patience
 
 	began    time.Time // or when its holder was lost
+	sought   time.Time // since when the search counts; later than began if it has waited for a reboot
 	deadline time.Time // for another holder's answer to catch up, and for the search if its own will not return
 	next     time.Time // of the next try
 	pause    time.Duration
@@ -144,7 +145,7 @@ func (o *Outage) begin(f Facts, now time.Time) {
 	if lost && o.pause == 0 {
 		since = now
 	}
-	o.lost, o.began, o.next, o.pause = lost, now, now, firstPause
+	o.lost, o.began, o.sought, o.next, o.pause = lost, now, now, now, firstPause
 	o.deadline = later(since.Add(session.LongSilence), now.Add(leastTry))
 	if !lost && now.Sub(since) >= session.LongSilence { // the connection then waits this long for its own holder anyway
 		o.deadline = now.Add(session.LongSilence)
@@ -157,10 +158,13 @@ func (o Outage) afterTry(f Facts, now time.Time) (Step, Outage) {
 		return Step{Action: Look}, Outage{}
 	}
 	o.deadline = later(o.deadline, t.deadline)
+	if mayBeRebooting(f) && now.Sub(o.began) < session.LongestOutage {
+		o.sought, o.deadline = now, later(o.deadline, now.Add(session.LongSilence))
+	}
 	o.settle(f, now)
 	pause := o.pause
 	if o.lost && foundNobody(t.Err) {
-		pause = min(pause, searchTime(f)-now.Sub(o.began))
+		pause = min(pause, searchTime(f)-now.Sub(o.sought))
 	}
 	if pause <= 0 {
 		return Step{Action: Fail}, o
@@ -189,6 +193,13 @@ func (o *Outage) settle(f Facts, now time.Time) {
 // foundNobody reports whether a try that ended so gives no hope that the next will fare better.
 func foundNobody(err error) bool {
 	return (errors.Is(err, session.ErrUnreachable) || errors.Is(err, session.ErrRefused)) && !errors.Is(err, session.ErrNotYet)
+}
+
+// mayBeRebooting reports whether a folder's download has lost its holder, and a try has met only silence. A holder that says
+// goodbye then gets as long as one that loses its power: it can give the rest, and a reset would waste what has come.
+func mayBeRebooting(f Facts) bool {
+	silence := errors.Is(f.Tried.Err, session.ErrUnreachable) && foundNobody(f.Tried.Err)
+	return errors.Is(f.Lost, session.ErrGone) && f.Begun && f.ToFolder && silence
 }
 
 // searchTime returns how long tries go on that find nobody to take the place of a lost stream. A folder's own holder may do so when it is back.

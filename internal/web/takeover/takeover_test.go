@@ -80,3 +80,13 @@ func TestAHolderThatWasBackDuringATryEndsTheOutage(t *testing.T) {
 		t.Errorf("the next step is %+v, in %+v", step, o)
 	}
 }
+
+func TestAFoldersDownloadWaitsAsLongForARebootAsForAPowerCut(t *testing.T) {
+	download := Facts{Lost: session.ErrGone, Asks: true, Repeats: true, Begun: true, ToFolder: true}
+	for tried, want := range map[error]time.Duration{session.ErrUnreachable: session.LongestOutage, session.ErrRefused: 0} {
+		_, last, _ := strings.Cut(play(download, tried, 100), "fail@")
+		if took, err := time.ParseDuration(last + "s"); err != nil || took < want || took > want+30*time.Second {
+			t.Errorf("after tries that end in %q, it fails at %q s", tried, last)
+		}
+	}
+}
