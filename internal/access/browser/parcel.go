@@ -70,6 +70,7 @@ func (u *unpacker) readParts(coming []*arriving) {
 		p.answer = p.Read(u.in)
 		close(p.done)
 	}
+	_, _ = io.Copy(io.Discard, u.in) // to hang up before the filler would show relays the true size
 }
 
 // end follows the last Read. If the page has failed, nobody waits for its parts.

@@ -2,6 +2,7 @@
 // trip later. A published folder writes it, and the gate of "wick browse" reads it. See journal/parts-come-along.md.
 //
 // A parcel is an answer whose body has whole HTTP/1.1 answers: first the page's, and then one for each part. Its head lists them.
+// Zeros follow, so that the filler which a session puts before its last record holds up no part.
 package along
 
 import (
@@ -35,6 +36,8 @@ const (
 	LongestTarget = 1 << 10
 
 	markLength = 8
+	// tail is as long as a session's record.
+	tail = 2 << 10
 )
 
 // Mark shortens an entity tag. If two tags share one, the reader's copy does not match the 304, and it asks by itself.
@@ -78,6 +81,7 @@ func Send(w http.ResponseWriter, page *Answer, parts []Part) {
 		w.Header().Add(partField, fmt.Sprint(len(p.Text), " ", p.Target))
 		body = append(body, p.Text...)
 	}
+	body = append(body, make([]byte, tail)...)
 	w.Header().Set("Content-Type", "application/http; msgtype=response")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.Header().Set("Cache-Control", "no-store") // for a cache in front of the folder
@@ -105,7 +109,7 @@ func Contents(head *message.Head) (page int64, parts []Listed) {
 		}
 		parts, total = append(parts, Listed{target, size}), total+size
 	}
-	if total > MostBytes || head.Length != page+total {
+	if total > MostBytes || head.Length != page+total+tail {
 		return 0, nil
 	}
 	return page, parts

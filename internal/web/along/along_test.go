@@ -36,7 +36,7 @@ func FuzzParcel(f *testing.F) {
 	Send(w, answer, []Part{{"/a", answer.Bytes()}, {"/b", answer.NotModified().Bytes()}})
 	parcel := (&Answer{http.StatusOK, w.Header(), w.Body.Bytes()}).Bytes()
 	f.Add(parcel)
-	f.Add(parcel[:len(parcel)-1])
+	f.Add(parcel[:len(parcel)-tail-1])
 	f.Add([]byte(`<base href=x><img srcset=", a 1x">url(b)`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		named := InPage(&url.URL{Path: "/"}, text)
@@ -58,7 +58,7 @@ func FuzzParcel(f *testing.F) {
 				whole, size = whole+1, size+len(a.Body)
 			}
 		}
-		if size > MostBytes || whole > MostParts || bytes.Equal(text, parcel) && whole != 2 || bytes.Equal(text, parcel[:len(parcel)-1]) && whole != 1 {
+		if size > MostBytes || whole > MostParts || bytes.Equal(text, parcel) && whole != 2 || bytes.Equal(text, parcel[:len(parcel)-tail-1]) && whole != 1 {
 			t.Errorf("it has %d whole parts of %d bytes", whole, size)
 		}
 	})
