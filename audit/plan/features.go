@@ -72,9 +72,9 @@ func (p *Plan) stageVisits() {
 	p.restartOffBy(20, 13, day)
 }
 
-// stageCrowds asks two sites for more than their lines carry. Strangers, who may keep their shelves, fail meanwhile.
+// stageCrowds asks two sites for more than their lines carry. Strangers, who may be their guards, fail meanwhile.
 func (p *Plan) stageCrowds() {
-	p.Length, p.Aims = 120*time.Second, []string{"shelved", "intact", "whole", "revoked", "current"}
+	p.Length, p.Aims = 120*time.Second, []string{"depot", "intact", "whole", "revoked", "current"}
 	p.quietMainland(16)
 	p.setLines(0, 5*near)
 	for i := range 2 { // one of any two is unlisted

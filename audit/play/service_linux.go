@@ -112,6 +112,10 @@ func (s service) answer(conn *net.TCPConn) {
 			request, err = http.ReadRequest(in)
 		}
 	}
+	if err == nil && s.answerRouter(conn, request) {
+		_ = conn.SetLinger(-1)
+		return
+	}
 	var order record.Order
 	if err != nil || json.Unmarshal([]byte(request.Header.Get(orderHeader)), &order) != nil {
 		return

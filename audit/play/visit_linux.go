@@ -38,10 +38,8 @@ func (r *router) roam(ctx context.Context, block int) {
 // throng asks for a few documents again and again, some far more often than others.
 func (r *router) throng(ctx context.Context, block int) {
 	r.atRandom(ctx, throngRate, func() {
-		order := record.Order{Kind: record.Get, Link: r.drawLink(block), Size: pageSize, Unsigned: true, Document: 1 + int(2*rand.ExpFloat64())}
-		if order.Document%record.Paths == 0 {
-			order.Size = 3 * pageSize
-		}
+		order := record.Order{Kind: record.Get, Link: r.drawLink(block), Unsigned: true, Document: 1 + int(2*rand.ExpFloat64())}
+		order.Size = documentSize(order.Document)
 		if r.hasReaders(block) && rand.N(20) == 0 {
 			order.Link = record.Revoked
 		}

@@ -83,6 +83,9 @@ func condition(b *home.Block, running map[string]control.Block) string {
 	if b.Legs != home.DefaultLegs {
 		text += ", " + plural(b.Legs, "leg")
 	}
+	if b.Depot {
+		text += ", " + doctor.DepotCondition(live)
+	}
 	if b.AllGuards {
 		text += ", uses all guards"
 	}

@@ -33,6 +33,7 @@ type machine struct {
 	Options
 	w            *workload.Workload
 	history      *workload.History
+	busy         map[int][]workload.Fetch // see workload.Workload.BusyBlocks
 	ends         [][]workload.End
 	keys         *keys
 	owed         *owedRoutes
@@ -60,7 +61,7 @@ type machine struct {
 func Play(ctx context.Context, options Options) error { return newMachine(options).run(ctx) }
 
 func newMachine(options Options) *machine {
-	return &machine{Options: options, w: options.Workload, routers: map[int]*router{}}
+	return &machine{Options: options, w: options.Workload, busy: options.Workload.BusyBlocks(), routers: map[int]*router{}}
 }
 
 func (m *machine) run(ctx context.Context) (err error) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"lanternwick.org/wick/internal/access/offer"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/site"
@@ -23,12 +24,18 @@ type service struct {
 }
 
 func (s service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == offer.SitemapPath {
+		_, _ = w.Write(site.Sitemap(s.m.busy[s.block], s.number)) // the router asks again later
+		return
+	}
 	f, err := site.Asked(request, s.block, s.number)
 	if err != nil {
 		http.NotFound(w, request)
 		return
 	}
-	s.m.journal.Add(record.Delivery{At: s.m.now(), Fetch: f.ID, Block: s.block, Router: s.router})
+	if f.ID != site.NoFetch {
+		s.m.journal.Add(record.Delivery{At: s.m.now(), Fetch: f.ID, Block: s.block, Router: s.router})
+	}
 	w.Header().Set(routerHeader, strconv.Itoa(s.router))
 	w.Header().Set("Content-Type", site.ContentType(f))
 	w.Header().Set("Content-Length", strconv.Itoa(f.Bytes))
@@ -48,7 +55,12 @@ func (r *router) servicesOf(ctx context.Context, block int) ([]home.Service, err
 		server := &http.Server{Handler: service{r.m, r.id, block, number}}
 		context.AfterFunc(ctx, func() { server.Close() })
 		go func() { _ = server.Serve(listener) }() // ends only by Close
-		r.services[block] = append(r.services[block], home.Service{Port: uint16(site.FirstPort + number), Target: listener.Addr().String()}.Lifting(home.LocalVisitors))
+		r.services[block] = append(r.services[block], home.Service{Port: uint16(site.FirstPort + number), Target: listener.Addr().String(), HTTP: r.m.isBusy(block)}.Lifting(home.LocalVisitors))
 	}
 	return r.services[block], nil
+}
+
+func (m *machine) isBusy(block int) bool {
+	_, busy := m.busy[block]
+	return busy
 }

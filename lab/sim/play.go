@@ -88,6 +88,7 @@ func (s *Sim) Play(ctx context.Context, dir string, script Script) error {
 		return s.blocks[f.Block] == nil || script.Sizes != nil && !slices.Contains(script.Sizes, f.Bytes)
 	})
 	p.describe()
+	s.emptyDepots()
 	if s.Warm {
 		s.At(s.launched, p.timeRestart)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -18,6 +19,8 @@ import (
 const (
 	// FirstPort is the port of a block's first service. The others follow it.
 	FirstPort = 80
+	// NoFetch is the ID of a request for a document that no reader has made, as when a router fills its depot.
+	NoFetch = math.MinInt32
 
 	uniquePath = "/fetch/%d/bytes/%d"
 	sharedPath = "/document/%d/bytes/%d"
@@ -58,10 +61,24 @@ func Asked(request *http.Request, block, service int) (f workload.Fetch, err err
 	f = workload.Fetch{Block: block, Service: service, Text: text}
 	if id, shared := strings.CutPrefix(request.Header.Get(fetchField), fetchPrefix); shared {
 		_, err = fmt.Sscanf(id+path, "%d"+sharedPath, &f.ID, &f.Document, &f.Bytes)
+	} else if strings.HasPrefix(path, "/document/") {
+		f.ID = NoFetch
+		_, err = fmt.Sscanf(path, sharedPath, &f.Document, &f.Bytes)
 	} else {
 		_, err = fmt.Sscanf(path, uniquePath, &f.ID, &f.Bytes)
 	}
 	return f, err
+}
+
+// Sitemap lists those of a block's documents that one of its services has.
+func Sitemap(documents []workload.Fetch, service int) []byte {
+	text := []byte("<urlset>")
+	for _, f := range documents {
+		if f.Service == service {
+			text = fmt.Appendf(text, "<url><loc>%s</loc></url>", Path(f))
+		}
+	}
+	return append(text, "</urlset>"...)
 }
 
 // ContentType returns the type that a fetch's body is served as.

@@ -23,6 +23,7 @@
 //   - shared_uplinks: optional: if true, all that a router sends first passes one more such queue as a link has, at the
 //     rate of the router's fastest link.
 //   - unknown_uplinks: optional: if true, routers are not told that rate, as they are not by default outside the lab.
+//   - advised: optional: if true, the owner of each block that a load asks for 2 Mbit/s or more does what wick status advises.
 //
 // A link's direction is [delay_us, jitter_us, loss_ppm, rate_kbit]. It takes IP packets of up to 1,500 bytes, and drops any
 // that would queue for over 100 ms. Jitter is a uniform extra delay, and packets never overtake.

@@ -52,8 +52,8 @@ func Parse(data []byte) (*Workload, error) {
 		"format": &w.Format, "name": &w.Name, "duration_ms": &w.Duration, "routers": &w.Routers,
 		"observers": &w.Observers, "links": &w.Links, "blocks": &w.Blocks, "loads": &w.Loads, "events": &w.Events,
 		"spikes": &w.Spikes, "notices": &w.Notices, "hours": &w.Hours,
-		"shared_uplinks": &w.SharedUplinks, "unknown_uplinks": &w.UnknownUplinks,
-	}, "spikes", "notices", "hours", "shared_uplinks", "unknown_uplinks")
+		"shared_uplinks": &w.SharedUplinks, "unknown_uplinks": &w.UnknownUplinks, "advised": &w.Advised,
+	}, "spikes", "notices", "hours", "shared_uplinks", "unknown_uplinks", "advised")
 	if err != nil {
 		return nil, err
 	}

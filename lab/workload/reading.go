@@ -44,13 +44,17 @@ func (r *readers) withBody(f Fetch) Fetch {
 		return f
 	}
 	f.Document = 1 + r.random.choose(r.documents)
-	// A document is prose for all its readers, or for none.
+	f.Text = r.isText(f)
+	return f
+}
+
+// isText reports whether a document is prose, which it is for all its readers or for none.
+func (r Reading) isText(f Fetch) bool {
 	var own splitMix64
 	for _, n := range []int{f.Block, f.Service, f.Bytes, f.Document} {
 		own = splitMix64(own.draw(math.MaxUint64) + uint64(n))
 	}
-	f.Text = own.happens(r.TextPercent)
-	return f
+	return own.happens(r.TextPercent)
 }
 
 // happens draws nothing if the chance is 0.

@@ -36,6 +36,8 @@ type Workload struct {
 	SharedUplinks bool `json:"shared_uplinks,omitempty"`
 	// UnknownUplinks leaves the routers' uplink_mbit at its default. Otherwise each is set to the truth.
 	UnknownUplinks bool `json:"unknown_uplinks,omitempty"`
+	// Advised has the owners of BusyBlocks do what wick status advises for a crowded site, before the load begins.
+	Advised bool `json:"advised,omitempty"`
 }
 
 // Link joins routers A < B.

@@ -139,6 +139,9 @@ type Block struct {
 	Dark bool `json:"dark,omitempty"`
 	// Crowded says that within the last hour it has had more visitors than its path could carry.
 	Crowded bool `json:"crowded,omitempty"`
+	// DepotBytes is how much of it its guard keeps, if it has --depot. DepotRefused says that the guard takes no more.
+	DepotBytes   int  `json:"depot_bytes,omitempty"`
+	DepotRefused bool `json:"depot_refused,omitempty"`
 	// Holders are the routers that this one has invited to serve the block too.
 	Holders []Holder `json:"holders,omitempty"`
 	// Untold counts the revocations that the mesh has yet to save, and so to tell other holders of.

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,11 +42,8 @@ func Condition(b control.Block, running bool) string {
 const dark = "dark while most of the mesh is out of reach"
 
 func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
-	var superseded, retired, untold, hidden, unsaved, unreachable, crowded, exposed, paused []string
+	var superseded, retired, untold, hidden, unsaved, unreachable, exposed, paused []string
 	for _, b := range status.Blocks {
-		if b.Crowded {
-			crowded = append(crowded, b.Name)
-		}
 		if b.Untold > 0 {
 			untold = append(untold, b.Name)
 		}
@@ -89,8 +87,11 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 	}
 	about(unreachable, true, "Readers cannot reach %s just now.",
 		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends.")
-	about(crowded, false, "Within the last hour, visitors have asked more of %s than its one hidden path can carry, so some waited or were turned away.",
-		"A second router would share them: its first router runs \"wick second-router invite NAME\". Smaller pages and pictures help too, and so does a faster line or a higher limit_mbit.")
+	for _, b := range status.Blocks {
+		if b.Crowded {
+			findings = append(findings, crowding(cmp.Or(state.Block(b.Name), &home.Block{Name: b.Name}), b))
+		}
+	}
 	about(paused, false, "Ports, readers' links or invitations of %s are paused, as they may have been taken back elsewhere.",
 		"Check them with \"wick site list\", \"wick link list\" and \"wick second-router list\", then run \"wick site resume NAME\".")
 	var friends []string

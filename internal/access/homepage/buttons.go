@@ -49,6 +49,8 @@ var buttons = map[string]button{
 		back: "sites", done: "Your site is back, with the links that it had", waits: publishWaits, prints: "Its link",
 	},
 	"unpublish": {command: "unpublish", arguments: "path", subjects: []subject{theSite}, back: "sites", done: "Your router no longer publishes that"},
+	"depot":     {command: "claim --depot", arguments: "site", subjects: []subject{theSite}, back: "sites", done: "The site leaves copies with its guard"},
+	"no-depot":  {command: "claim --depot=false", arguments: "site", subjects: []subject{theSite}, back: "sites", done: "The site leaves no copies with its guard"},
 	"give-up":   {command: "site give-up", arguments: "site", subjects: []subject{theSite}, back: "sites", done: "The site is off your list"},
 	"give": {
 		command: "link add", arguments: "site reader", subjects: []subject{theSite}, unused: newReader,

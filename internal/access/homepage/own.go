@@ -63,6 +63,9 @@ func (v *view) Seconds(s site) (rows [][]string) {
 	return rows
 }
 
+// Advice returns what would help the site, if it is crowded.
+func (s site) Advice() []doctor.Advice { return doctor.Advise(s.Block, s.status) }
+
 // sites reads no folder.
 func (v *view) sites() (sites []site) {
 	for _, status := range v.Report.Blocks {

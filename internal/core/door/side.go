@@ -96,3 +96,11 @@ func (s *side) goesOn() bool {
 	}
 	return !s.lead.end.Closed() || slices.ContainsFunc(s.subflows, (*subflow).readable)
 }
+
+// outlet is a side as a depot.Outlet.
+type outlet struct{ *side }
+
+func (o outlet) Room() int               { return o.room() }
+func (o outlet) Write(data []byte)       { o.write(data) }
+func (o outlet) Announce(size flow.Size) { o.lead.end.Announce(size) }
+func (o outlet) Expect(n uint64)         { o.lead.end.Expect(n) }

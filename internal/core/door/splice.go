@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/depot"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
@@ -44,6 +45,8 @@ type splice struct {
 	// straight, if not nil, is told of the reply, and may open the way back that it has asked for, if any.
 	straight func(*leg.Return) *flow.End
 	ended    func()
+	// expander, if not nil, passes the answer on. Only a guard has one, and only one of its subflows ahead can have replied.
+	expander *depot.Expander
 
 	began    time.Duration
 	back     side // towards the reader
@@ -315,6 +318,10 @@ func (j *splice) pass(from, to *side) {
 	}
 	buffer := j.part.buffer
 	for _, s := range from.subflows {
+		if j.expander != nil && to == &j.back && s.hope == replied {
+			j.expander.Pass(s.end, outlet{to}, buffer)
+			continue
+		}
 		for to.lead != nil && s.readable() {
 			if known := to.total - s.got; known > 0 {
 				s.got += uint64(s.end.Read(buffer[:min(known, flow.MaxRecord)]))

@@ -268,6 +268,9 @@ func (c *carriers) review() {
 			}
 		}
 	}
+	for _, b := range o.order {
+		b.reviewDepot()
+	}
 	o.Changed()
 	o.loop.At(&c.task, next)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/depot"
 )
 
 // maxAttachments bounds a race.
@@ -23,7 +24,9 @@ type attachment struct {
 	arrived   uint64 // offset of the next byte to arrive
 	announced uint64 // offset up to which the flow has been told to expect bytes
 	answer    uint64 // what the records of the answer under way have taken; see fill
-	pieces    pieces
+	filled    uint64 // what that answer is to take, if it ends at filledFor; see filledTo
+	filledFor uint64
+	piece     *depot.Opener // the last one that the reader had notice of
 
 	greeting // only at the reader
 }
@@ -96,9 +99,6 @@ func (p *pipe) detach(unwanted func(*attachment) bool) {
 	p.attachments = slices.DeleteFunc(p.attachments, func(a *attachment) bool {
 		if unwanted(a) {
 			a.channel.End.Close()
-			for len(a.pieces.queue) > 0 {
-				p.forgetPiece(&a.pieces)
-			}
 			return true
 		}
 		return false

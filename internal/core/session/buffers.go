@@ -61,7 +61,11 @@ func (v *visitor) stock() (left, least int) { return visitorStock - v.m.pool.byt
 
 func (v *visitor) allowance(left int) (earned, ahead int) {
 	firstPage := pageSize - int(min(v.pipe.acked, pageSize))
-	return max(firstPage, min(v.earned, (left+min(v.m.pool.stalled, maxReused))/2)), min(max(left/64, 2*leastBuffer), maxUnsent)
+	leastAhead := 2 * leastBuffer
+	if v.ordering != nil {
+		leastAhead = pageSize // a whole piece, and the bytes before it
+	}
+	return max(firstPage, min(v.earned, (left+min(v.m.pool.stalled, maxReused))/2)), min(max(left/64, leastAhead), maxUnsent)
 }
 
 func (v *visitor) hold(n int) {

@@ -56,6 +56,9 @@ func (p *pipe) fill(a *attachment, n int) bool {
 	}
 	for n > 0 || a.answer > 0 {
 		owed := filledSize(a.answer+size) - a.answer - size
+		if a.filledFor == p.answerEnd && a.filled >= a.answer+size+recordOverhead { // pieces from the depot have taken less
+			owed = a.filled - a.answer - size
+		}
 		if owed == 0 {
 			break
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/fixed"
 )
 
@@ -46,7 +45,7 @@ func (d *dialer) receive() {
 	p := d.pipe
 	for _, a := range slices.Clone(p.attachments) {
 		for p.err == nil && (!a.ready || p.canTake()) { // a reply takes no room
-			record, ok := a.channel.Next()
+			record, ok := a.next()
 			if !ok {
 				d.drained(a)
 				break
@@ -55,9 +54,6 @@ func (d *dialer) receive() {
 			if d.handle(a, record) != nil {
 				d.leave(recordReset, ErrReset)
 			}
-		}
-		if p.takePieces(a, d.m.timeout) != nil {
-			d.leave(recordReset, ErrReset)
 		}
 		if a.channel.End.Closed() {
 			d.abandon(a)
@@ -84,7 +80,7 @@ func (d *dialer) drained(a *attachment) {
 // abandon drops a broken flow that the reader has had no room to empty. It must resume all
 // the same, or its holder gives up. Only a reset would not be sent again.
 func (d *dialer) abandon(a *attachment) {
-	for record, ok := a.channel.Next(); ok; record, ok = a.channel.Next() {
+	for record, ok := a.next(); ok; record, ok = a.next() {
 		switch {
 		case len(record) == 0:
 		case record[0] == recordReset:
@@ -112,10 +108,8 @@ func (d *dialer) handle(a *attachment, record []byte) error {
 	}
 	d.hear(a)
 	switch kind, body := record[0], record[1:]; kind {
-	case recordOrder:
-		return d.pipe.takeOrder(a, body, func(door channel.Peer, hello []byte) *channel.Channel {
-			return d.m.AskShelf(d.link.Block, d.service, door, hello)
-		})
+	case recordNotice:
+		return d.pipe.takeNotice(a, body)
 	case recordVisitKey:
 		return d.opening.handOn(d.m, d.link, a, body)
 	case recordRefuse, recordElsewhere:

@@ -43,14 +43,7 @@ func (p *pipe) announce(a *attachment) {
 // turn says how much of it may go now, unless turn is nil.
 func (p *pipe) send(a *attachment, upTo uint64, turn func(end *flow.End, size int) int) {
 	for gathers := p.gathers(a); !gathers && a.sent < upTo && a.channel.End.Room() > largeRecord; {
-		size := smallRecord
-		if a.sent >= bulkAfter {
-			size = largeRecord
-		}
-		if a.sent < a.resumedAt+tinyFor && a.announced > a.sent+pageSize {
-			size = tinyRecord
-		}
-		size = int(min(uint64(size), upTo-a.sent))
+		size := int(min(uint64(a.recordSize(a.sent, a.announced)), upTo-a.sent))
 		if turn != nil {
 			size = turn(a.channel.End, size)
 		}
@@ -71,6 +64,17 @@ func (p *pipe) send(a *attachment, upTo uint64, turn func(end *flow.End, size in
 		a.sent++
 	}
 	p.sent = max(p.sent, a.sent)
+}
+
+// recordSize returns how many bytes a record takes from an offset on, in a transfer that goes up to another.
+func (a *attachment) recordSize(at, upTo uint64) int {
+	switch {
+	case at < a.resumedAt+tinyFor && upTo > at+pageSize:
+		return tinyRecord
+	case at >= bulkAfter:
+		return largeRecord
+	}
+	return smallRecord
 }
 
 func (p *pipe) progress() ack {

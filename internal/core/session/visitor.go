@@ -50,7 +50,7 @@ type visitor struct {
 	due        bool // as of the last review; see markDue
 	begun      bool // some of its answers' bytes have left
 
-	shelving *shelving // nil until it has an answer that may go by shelves
+	ordering *ordering // nil until it has an answer that the depot may have
 
 	offered [][8]byte // the proofs of the latest replies, which its reader has not been heard on yet
 
@@ -113,8 +113,6 @@ func (v *visitor) handle(a *attachment, record []byte) (err error) {
 	v.offered, v.carryUntil = nil, 0
 	p.hear(a)
 	switch record[0] {
-	case recordMissed:
-		err = v.takeMiss(record[1:])
 	case recordName:
 	case recordWantReceipt:
 		p.oweReceipt()
@@ -140,7 +138,7 @@ func (v *visitor) send() {
 	}
 	a := p.attachments[0]
 	upTo := v.sendOrders(a)
-	if upTo > a.sent || !v.shelves() {
+	if upTo > a.sent || v.ordering == nil {
 		p.announce(a)
 	}
 	p.send(a, upTo, v.turn)

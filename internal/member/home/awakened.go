@@ -13,6 +13,7 @@ type Awakened struct {
 	// The rest is as the block had it. It is all zero if another router may have changed it since.
 	Services  []Service `json:"services,omitempty"`
 	FewerLegs int       `json:"fewer_legs,omitempty"`
+	Depot     bool      `json:"depot,omitempty"`
 	AllGuards bool      `json:"all_guards,omitempty"`
 }
 
@@ -20,7 +21,7 @@ type Awakened struct {
 func (s *State) Awaken(b *Block, current bool) {
 	a := Awakened{Block: Link{claim.Link{Block: b.Address}}, Version: b.Claim.Version()}
 	if current {
-		a.Services, a.FewerLegs, a.AllGuards = b.Services, DefaultLegs-b.Legs, b.AllGuards
+		a.Services, a.FewerLegs, a.AllGuards, a.Depot = b.Services, DefaultLegs-b.Legs, b.AllGuards, b.Depot
 	}
 	b.PausePorts()
 	b.Hide()
@@ -46,7 +47,7 @@ func (s *State) Rest(block claim.Address, c claim.Claim) bool {
 	if a == nil || b.Claim != c {
 		return false
 	}
-	b.Standing, b.Legs, b.AllGuards = GivenUp, DefaultLegs-a.FewerLegs, a.AllGuards
+	b.Standing, b.Legs, b.AllGuards, b.Depot = GivenUp, DefaultLegs-a.FewerLegs, a.AllGuards, a.Depot
 	for _, service := range a.Services {
 		if at := slices.Index(b.Paused, service); at >= 0 {
 			b.Services, b.Paused = append(b.Services, service), slices.Delete(b.Paused, at, at+1)

@@ -59,19 +59,27 @@ func (d *Dir) editedConfig(wanted config.Config, settings ...config.Setting) ([]
 }
 
 // UpgradeConfig stores config.toml in the present version, so that the member's later edits are read in that one.
-// If it cannot, the file is still read as if it had.
+// If it cannot, the file is still read as if it had. A member who had chosen shelves gets depots, which show readers less.
 func (d *Dir) UpgradeConfig() {
-	read := func() ([]byte, bool) {
+	read := func() []byte {
 		data, _ := os.ReadFile(d.Path(store.ConfigFile))
 		text, _ := config.PlainText(data)
-		return config.Upgrade(text)
+		return text
 	}
-	if _, old := read(); !old {
+	if _, old := config.Upgrade(read()); !old {
+		return
+	}
+	if config.ChoseShelves(read()) && d.Update(func(s *State) error {
+		for i := range s.Blocks {
+			s.Blocks[i].Depot = s.Blocks[i].Standing == Held
+		}
+		return nil
+	}) != nil {
 		return
 	}
 	if unlock, err := d.Lock(); err == nil {
 		defer unlock()
-		if text, old := read(); old {
+		if text, old := config.Upgrade(read()); old {
 			_ = d.Replace(store.ConfigFile, text)
 		}
 	}

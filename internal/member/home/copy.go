@@ -20,8 +20,8 @@ func (b *Block) Pause() {
 // PausePorts stops all of a block's services until Resume.
 func (b *Block) PausePorts() { b.Paused, b.Services = slices.Concat(b.Paused, b.Services), nil }
 
-// Hide takes back every choice that makes a block's owner easier to find. Resume does not bring those back.
-func (b *Block) Hide() { b.Legs, b.AllGuards = DefaultLegs, false }
+// Hide takes back every choice that makes a block's owner easier to find, or tells its guard more. Resume does not bring those back.
+func (b *Block) Hide() { b.Legs, b.AllGuards, b.Depot = DefaultLegs, false, false }
 
 // Resume publishes every paused service, reader's link and invitation.
 func (b *Block) Resume() {
@@ -43,6 +43,7 @@ func (b *Block) HasPaused() bool {
 // Follow takes back from a copy what the original has unpublished, revoked or hidden since.
 func (b *Block) Follow(original *Block) {
 	b.Legs, b.StayDark, b.AllGuards = original.Legs, original.StayDark, b.AllGuards && original.AllGuards
+	b.Depot = b.Depot && original.Depot
 	b.pauseBut(original.Services)
 	for _, link := range original.Links.Revoked {
 		if link.Secret == b.Links.Main.Secret {

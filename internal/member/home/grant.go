@@ -119,13 +119,14 @@ const (
 	idle        = "idle" // starts the ids of a given-up block's grants
 )
 
-// An Exposure is a choice that makes a block's owner easier to find. Each is a grant within the block's.
+// An Exposure is a choice that makes a block's owner easier to find, or tells its guard more. Each is a grant within the block's.
 type Exposure string
 
 // The exposures, by the flags that choose them.
 const (
 	FewerLegs Exposure = "legs"
 	AllGuards Exposure = "all-guards"
+	Depot     Exposure = "depot"
 	CutOff    Exposure = "stay-dark" // which is off
 )
 
@@ -223,6 +224,9 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 	}
 	if b.AllGuards {
 		add(Grant{id: b.exposureID(AllGuards), within: block, what: "--all-guards"}, func(b *Block) { b.AllGuards = false })
+	}
+	if b.Depot {
+		add(Grant{id: b.exposureID(Depot), within: block, what: "--depot"}, func(b *Block) { b.Depot = false })
 	}
 	if !b.StayDark {
 		add(Grant{id: b.exposureID(CutOff), within: block, what: "serving while cut off, so it has --stay-dark", stays: true, stayDark: true}, func(b *Block) { b.StayDark = true })

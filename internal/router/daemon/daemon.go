@@ -28,6 +28,7 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 	files "lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/internal/network"
+	"lanternwick.org/wick/internal/router/depotdisk"
 	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/internal/router/gateway"
 	"lanternwick.org/wick/internal/router/sealing"
@@ -76,6 +77,7 @@ type Daemon struct {
 	workers    sync.WaitGroup  // serve visitors, programs and sites
 
 	archive     *store.File
+	depot       *depotdisk.Disk
 	problems    problems
 	descriptors descriptors
 	stalls      program.Stalls
@@ -247,6 +249,8 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	d.keepers.Go(d.keepReserve)
 	d.keepers.Go(d.keepVolume)
 	d.keepers.Go(d.keepBins)
+	d.keepers.Go(d.keepStocked)
+	d.workers.Go(func() { d.depot.Run(d.running) })
 	d.keepers.Go(d.keepEarlyMark)
 	d.keepers.Go(func() { d.silence.run(d.running) })
 	d.keepers.Go(func() { d.hiding.run(d.running) })
@@ -270,6 +274,7 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 	if err = errors.Join(err, unreadable, d.loadCounts()); err != nil {
 		return err
 	}
+	d.depot = depotdisk.Open(d.dir.Path(depotFolder), func(f func()) { d.With(func(time.Duration, *node.Node) { f() }) })
 	settings := node.Config{
 		Network:      chosen.Network,
 		Secret:       d.dir.Secret(),
@@ -278,6 +283,8 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 		Store:        d.archive,
 		Silence:      readSilence(d.silence.path),
 		NoteSilence:  d.silence.Save,
+		DepotDisk:    d.depot,
+		DepotSecret:  home.RandomKey(),
 		State:        hiding,
 		Save:         d.hiding.Save,
 		DayKeys:      dayKeys,

@@ -36,6 +36,8 @@ type Study struct {
 	Flood int
 	// Shared is the percentage of those downloads, and of Pages, that ask for the same document of their block.
 	Shared int
+	// Depots gives every block a depot, with all the documents that its readers share.
+	Depots bool
 	// AllBlocks has the workload's other blocks exist and be read too, though their holders are not sought.
 	AllBlocks bool
 	// Lured is how many readers a hostile page makes fetch from many blocks at once.
@@ -238,6 +240,18 @@ func (s *Study) sample(w *workload.Workload, random *rand.Rand) (follow []int) {
 	return slices.Compact(follow)
 }
 
+// sharedDocuments returns what gives each block's.
+func (p *plan) sharedDocuments() func(block int) []workload.Fetch {
+	documents := map[int][]workload.Fetch{}
+	for _, f := range p.fetches {
+		d := workload.Fetch{Block: f.Block, Service: f.Service, Bytes: f.Bytes, Document: f.Document, Text: f.Text}
+		if d.Document > 0 && !slices.Contains(documents[d.Block], d) {
+			documents[d.Block] = append(documents[d.Block], d)
+		}
+	}
+	return func(block int) []workload.Fetch { return documents[block] }
+}
+
 // Run simulates the study, and leaves the observers' logs in dir.
 func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) error {
 	p, options := s.plan(base), s.Options
@@ -245,6 +259,9 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 		options.Strangers = p.w.Observers
 	}
 	options.Unfilled = func(block, size int) bool { return !p.filled || size != p.pages[block] }
+	if s.Depots {
+		options.Depots = p.sharedDocuments()
+	}
 	hostileDoors, siteGuard := map[claim.Address]bool{}, claim.Address{}
 	options.Configure = func(r *sim.Router, config *node.Config) {
 		_, observes := slices.BinarySearch(p.w.Observers, r.Number)

@@ -3,16 +3,15 @@ package node_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/depot"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
-	"lanternwick.org/wick/internal/core/shelf"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
@@ -24,25 +23,41 @@ type crowdedSite struct {
 	block    claim.Address
 	edition  func() byte // if not nil, gives each answer's second byte
 	requests int
+	holders  int
+	readers  []*nodemesh.Router
 }
 
+// newCrowdedSite has its holders leave the documents of 50 KiB and 1 MiB with their guards.
 func newCrowdedSite(t *testing.T, holders int) *crowdedSite {
-	c := newSiteWithoutShelves(t, holders)
-	for _, r := range c.Routers[:holders] {
-		r.Node.SetShelves(true, true)
-	}
+	c := newSiteWithoutDepot(t, holders)
+	c.stock(50, 1024)
 	return c
 }
 
-func newSiteWithoutShelves(t *testing.T, holders int) *crowdedSite {
+// stock has the holders leave the documents of these sizes with their guards, from now on.
+func (c *crowdedSite) stock(kib ...int) {
+	c.holding.Depot = depot.SourceOf(func() int { return len(kib) }, func(i int) (int, io.Reader) {
+		return kib[i]<<10 - 1, bytes.NewReader(nodemesh.Document(0, kib[i])[1:])
+	})
+	for _, r := range c.Routers[:c.holders] {
+		r.Hold(c.holding)
+	}
+}
+
+func (c *crowdedSite) awaitFull() {
+	c.Must("the depot fills", time.Minute, func() bool { return c.Routers[0].Node.Block(c.block).InDepot > 1074<<10 })
+}
+
+func newSiteWithoutDepot(t *testing.T, holders int) *crowdedSite {
 	t.Parallel()
-	c := &crowdedSite{Mesh: nodemesh.New(t, 16, 1)}
+	c := &crowdedSite{Mesh: nodemesh.New(t, 16, 1), holders: holders}
 	for _, r := range c.Routers[:holders] {
 		r.Delay = 30 * time.Millisecond // with no door either, it carries nothing for others
 		r.Adjust = func(config *node.Config) {
 			config.Hiding, config.Accept = node.Policy{DoorShare: 1e-9, MinDoors: -1}, c.serve
 		}
 	}
+	c.readers = c.Routers[8:]
 	c.holding = c.Start().Holding(c.Secret(), 1, 2)
 	c.holding.Shared = holders > 1
 	for _, r := range c.Routers[:holders] {
@@ -62,7 +77,7 @@ func (c *crowdedSite) serve(s *session.Stream) {
 				body[1] = c.edition()
 			}
 			s.Expect(uint64(len(body)))
-			s.Shelvable("/", 1, uint64(len(body)-1))
+			s.Body(1, uint64(len(body)-1))
 		}
 		n, _ := s.Write(body)
 		if body = body[n:]; n > 0 && len(body) == 0 {
@@ -73,15 +88,15 @@ func (c *crowdedSite) serve(s *session.Stream) {
 
 func (c *crowdedSite) crowd(kib, perSecond, seconds int) (all []*nodemesh.Fetch) {
 	for i := range perSecond * seconds {
-		all = append(all, c.Routers[8+i%8].Fetch(c.block, kib))
+		all = append(all, c.readers[i%len(c.readers)].Fetch(c.block, kib))
 		c.Run(time.Second / time.Duration(perSecond))
 	}
 	return all
 }
 
-// keepers returns the routers whose shelves hold something.
+// keepers returns the routers whose depots hold something.
 func (c *crowdedSite) keepers() []*nodemesh.Router {
-	return slices.DeleteFunc(slices.Clone(c.Routers), func(r *nodemesh.Router) bool { return r.Node == nil || r.Node.Door().Shelf.Bytes() == 0 })
+	return slices.DeleteFunc(slices.Clone(c.Routers), func(r *nodemesh.Router) bool { return r.Node == nil || r.Node.Door().Depot.Bytes() == 0 })
 }
 
 func (c *crowdedSite) allCome(all []*nodemesh.Fetch, within time.Duration) {
@@ -96,13 +111,11 @@ func (c *crowdedSite) allCome(all []*nodemesh.Fetch, within time.Duration) {
 	}
 }
 
-func TestShelvesServeACrowdThatOneLegCannot(t *testing.T) {
+func TestADepotServesACrowdThatOneLegCannot(t *testing.T) {
 	long.Test(t)
-	c := newCrowdedSite(t, 1)
+	c := newSiteWithoutDepot(t, 1)
 	c.allCome(c.crowd(50, 2, 5), 2*time.Second)
-	if len(c.keepers()) > 0 {
-		t.Error("a calm site uses shelves")
-	}
+	c.stock(50, 1024)
 	cold, warm := c.crowd(50, 25, 8), c.crowd(50, 25, 6)
 	c.allCome(cold, 15*time.Second)
 	c.allCome(warm, 3*time.Second)
@@ -112,22 +125,27 @@ func TestShelvesServeACrowdThatOneLegCannot(t *testing.T) {
 	c.allCome(c.crowd(1024, 2, 6), 30*time.Second) // the leg would take 50 s
 }
 
-func TestShelvesThatFailAtThePeakCostOnlyTime(t *testing.T) {
+func TestAGuardThatFailsAtThePeakCostsOnlyTime(t *testing.T) {
 	long.Test(t)
 	for name, fail := range map[string]func(*nodemesh.Router){
-		"refusing": func(r *nodemesh.Router) { r.Node.SetShelves(true, false) },
-		"dead": func(r *nodemesh.Router) {
-			if r.Number < 8 && r.Number%2 == 0 { // the readers and a way to the holder are left
-				r.Kill()
-			}
+		"emptied": func(r *nodemesh.Router) {
+			r.Node.SetDepotRoom(0)
+			r.Node.SetDepotRoom(depot.DefaultRoom)
 		},
+		"refusing":  func(r *nodemesh.Router) { r.Node.SetDepotRoom(0) },
+		"dead":      (*nodemesh.Router).Kill,
+		"restarted": func(r *nodemesh.Router) { r.Kill(); r.Start() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrowdedSite(t, 1)
+			guard := c.DoorOwner(c.Routers[0].Node.Guards()[0])
+			c.readers = slices.DeleteFunc(slices.Clone(c.Routers[8:]), func(r *nodemesh.Router) bool { return r == guard })
 			all := c.crowd(50, 25, 8)
-			for _, r := range c.keepers() {
-				fail(r)
+			if keepers := c.keepers(); len(keepers) != 1 || keepers[0] != guard {
+				t.Fatalf("%d routers keep pieces, or the guard does not", len(keepers))
 			}
+			fail(guard)
+			guard.Flush()
 			c.allCome(append(all, c.crowd(50, 25, 5)...), 30*time.Second)
 		})
 	}
@@ -162,75 +180,60 @@ func TestOneOfTwoHoldersServesTheCrowdWhenTheOtherDiesAtItsPeak(t *testing.T) {
 	}
 }
 
-func TestAnswersOfOneNameShareAPieceOnlyIfTheyAreEqual(t *testing.T) {
+// The holder has not been told of the change, so its guard still has the old bytes.
+func TestAnAnswerComesFromTheDepotOnlyIfThatHasItsVeryBytes(t *testing.T) {
 	long.Test(t)
-	for _, readers := range []int{1, 5} { // of each edition
-		t.Run(fmt.Sprint(readers), func(t *testing.T) {
-			c, seen := newCrowdedSite(t, 1), map[byte]int{}
-			c.edition = func() byte { return byte((c.requests - 1) / readers) }
-			for _, f := range c.crowd(50, 15, 4) {
-				c.Must("the page comes", time.Minute, f.Done)
-				body := f.Body.Bytes()
-				if len(body) != 50<<10 || seen[body[1]] == readers || !bytes.Equal(body[2:], nodemesh.Document(0, 50)[2:]) {
-					t.Fatalf("a reader got %d bytes that are not its own", len(body))
-				}
-				seen[body[1]]++
-			}
-			if used := len(c.keepers()); (used > 0) != (readers > 1) {
-				t.Errorf("%d shelves were used", used)
-			}
-		})
+	c, seen := newCrowdedSite(t, 1), map[byte]bool{}
+	c.awaitFull()
+	c.edition = func() byte { return nodemesh.Document(0, 50)[1] + byte(c.requests) - 3 }
+	for _, f := range c.crowd(50, 3, 4) {
+		c.Must("the page comes", time.Minute, f.Done)
+		body := f.Body.Bytes()
+		if len(body) != 50<<10 || seen[body[1]] || !bytes.Equal(body[2:], nodemesh.Document(0, 50)[2:]) {
+			t.Fatalf("a reader got %d bytes that are not its own", len(body))
+		}
+		seen[body[1]] = true
 	}
 }
 
-func TestARevokedLinkGetsNothingFromWarmShelves(t *testing.T) {
+func TestARevokedLinkGetsNothingFromAFullDepot(t *testing.T) {
 	long.Test(t)
 	c := newCrowdedSite(t, 1)
 	c.allCome(c.crowd(50, 25, 4), 30*time.Second)
 	c.holding.Admits = func(claim.Link) bool { return false }
 	c.Routers[0].Hold(c.holding)
 	if slices.ContainsFunc(c.crowd(50, 2, 5), func(f *nodemesh.Fetch) bool { return f.Body.Len() > 0 }) || len(c.keepers()) == 0 {
-		t.Errorf("it got bytes, or only %d shelves are warm", len(c.keepers()))
+		t.Errorf("it got bytes, or only %d depots are full", len(c.keepers()))
 	}
 }
 
-func TestASiteThatOptsOutUsesNoShelf(t *testing.T) {
+func TestASiteThatOptsOutLeavesNothingWithItsGuard(t *testing.T) {
 	long.Test(t)
 	c := newCrowdedSite(t, 1)
-	c.Routers[0].Node.SetShelves(false, true)
-	c.crowd(shelf.MaxPiece>>10, 25, 4)
+	c.awaitFull()
+	c.holding.Depot = nil
+	c.Routers[0].Hold(c.holding)
+	c.crowd(50, 25, 4)
 	if len(c.keepers()) > 0 {
-		t.Error("it uses one")
+		t.Error("it does")
 	}
 }
 
-// Two readers open a calm site's shelves with a burst of six seconds. A minute later one asks once for each of two pages.
-func TestAReaderCannotTellWhichPagesOthersHaveRead(t *testing.T) {
+func TestAHolderThatRestartsSendsNothingThatItsGuardHas(t *testing.T) {
 	long.Test(t)
-	c := newSiteWithoutShelves(t, 1)
-	for i := range 90 {
-		c.Routers[8+i%2].Fetch(c.block, 70)
-		c.Run(time.Second / 15)
-	}
-	c.Run(time.Minute)
-	shelved := func(r *nodemesh.Router, page byte) (ordered bool) {
-		c.edition = func() byte { return page }
-		r.Node.OnOrder(func(claim.Address) { ordered = true })
-		c.Must("the page comes", time.Minute, r.Fetch(c.block, 100).Done)
-		return ordered
-	}
-	const read, unread = 1, 2
-	for range 2 {
-		shelved(c.Routers[12], read)
-	}
-	if shelved(c.Routers[8], read) != shelved(c.Routers[8], unread) {
-		t.Error("only the page that another reader had fetched came from a shelf")
-	}
+	c := newCrowdedSite(t, 1)
+	c.awaitFull()
+	holder := c.Routers[0]
+	holder.Kill()
+	holder.Start()
+	c.Must("it is back", time.Minute, func() bool { return holder.Node.Block(c.block).Reachable })
+	c.Must("it finds the depot full", 2*time.Second, func() bool { return holder.Node.Block(c.block).InDepot > 1074<<10 }) // the leg would take 4 s
+	c.allCome(c.crowd(50, 25, 2), 3*time.Second)
 }
 
-func TestWithoutShelvesACrowdOutlastsAHolderAndLeavesNothingWithStrangers(t *testing.T) {
+func TestWithoutADepotACrowdOutlastsAHolderAndLeavesNothingWithStrangers(t *testing.T) {
 	long.Test(t)
-	c := newSiteWithoutShelves(t, 2)
+	c := newSiteWithoutDepot(t, 2)
 	c.crowd(50, 15, 4)
 	c.Routers[1].Kill()
 	c.allCome(c.crowd(50, 15, 4), time.Minute)
