@@ -72,7 +72,7 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&o.Warm, "warm", false, "start from disks that hold every block, which is quicker and leaves routing nothing to show")
 	flags.BoolVar(&o.Upgrade, "upgrade", false, "start from disks that hold the beacons of release 0.1")
 	flags.DurationVar(&o.Warmup, "warmup", 30*time.Second, "time from the routers' start to the workload's")
-	flags.BoolVar(&o.AllGuards, "all-guards", false, "every block is served by all its guards at once")
+	flags.BoolVar(&o.WideLeg, "wide-leg", false, "give every block --wide-leg")
 	flags.BoolVar(&f.Trust, "trust", false, "each router names two friends, neither an observer, to carry its first legs")
 	flags.BoolVar(&f.OpenDoors, "open-doors", false, "every observer opens a door")
 	flags.IntVar(&f.Mint, "mint", 0, "every observer also runs this many more doors")

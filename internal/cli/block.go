@@ -86,8 +86,8 @@ func condition(b *home.Block, running map[string]control.Block) string {
 	if b.Depot {
 		text += ", " + doctor.DepotCondition(live)
 	}
-	if b.AllGuards {
-		text += ", uses all guards"
+	if b.WideLeg {
+		text += ", wide leg"
 	}
 	if b.StayDark {
 		text += ", stays dark"

@@ -142,7 +142,7 @@ func (a *app) sayHidden(chosen []home.Block, restored []backup.Restored) {
 			continue
 		}
 		was := before.BlockAt(r.Block.Address)
-		flags := either(was.Legs < r.Block.Legs, fmt.Sprintf(" --legs %d", was.Legs), "") + either(was.AllGuards && !r.Block.AllGuards, " --all-guards", "") +
+		flags := either(was.Legs < r.Block.Legs, fmt.Sprintf(" --legs %d", was.Legs), "") + either(was.WideLeg && !r.Block.WideLeg, " --wide-leg", "") +
 			either(was.Depot && !r.Block.Depot, " --depot", "")
 		if flags != "" {
 			a.sayf("The backup has %s with%s, which gives up some secrecy, and is not in effect here. If you still want that, run \"wick claim %s%[2]s\".",

@@ -51,7 +51,7 @@ func (r *router) provision(ctx context.Context, withClaims bool) error {
 			if held.Services, err = r.servicesOf(ctx, block); err != nil {
 				return err
 			}
-			held.Depot = r.m.isBusy(block)
+			held.Depot, held.WideLeg = r.m.isBusy(block), r.m.isBusy(block)
 			state.Blocks = append(state.Blocks, held)
 		}
 		return nil

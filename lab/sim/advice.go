@@ -12,6 +12,7 @@ import (
 // advise gives a busy block's holding what wick status advises.
 func (s *Sim) advise(h *owner.Holding, block int) {
 	documents, busy := s.busy[block]
+	h.WideLeg = h.WideLeg || busy // which does nothing where it would not be advised
 	if s.Depots != nil {
 		documents = s.Depots(block)
 		busy = len(documents) > 0

@@ -22,7 +22,7 @@ func TestSimulatedRoutersHaveMembersDefaults(t *testing.T) {
 	if s.RunUntil(bootSpread); started != len(w.Routers) {
 		t.Errorf("%d routers started", started)
 	}
-	if h := s.blocks[0].first; h.Legs != home.DefaultLegs || h.AllGuards || h.StayDark || h.Depot != nil || h.Admits == nil {
+	if h := s.blocks[0].first; h.Legs != home.DefaultLegs || h.WideLeg || h.StayDark || h.Depot != nil || h.Admits == nil {
 		t.Errorf("a block is held as %+v", h)
 	}
 }

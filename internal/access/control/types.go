@@ -139,6 +139,8 @@ type Block struct {
 	Dark bool `json:"dark,omitempty"`
 	// Crowded says that within the last hour it has had more visitors than its path could carry.
 	Crowded bool `json:"crowded,omitempty"`
+	// NarrowLeg says that a router on the way to its guard has under 20 Mbit/s.
+	NarrowLeg bool `json:"narrow_leg,omitempty"`
 	// DepotBytes is how much of it its guard keeps, if it has --depot. DepotRefused says that the guard takes no more.
 	DepotBytes   int  `json:"depot_bytes,omitempty"`
 	DepotRefused bool `json:"depot_refused,omitempty"`

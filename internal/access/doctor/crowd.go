@@ -22,6 +22,12 @@ var depotAdvice = Advice{
 	"A guard that also has a link to the site could then tell which pages are read, though not by whom.",
 }
 
+var wideLegAdvice = Advice{
+	"wide-leg", "Look for a faster way",
+	"The way to the site's guard passes a slow router, and your router can look for another guard with a faster way.",
+	"Observers could then name you somewhat more often, as the owner of any site on this router.",
+}
+
 // Advise returns what would help a site that is crowded, and that its owner has not chosen yet.
 func Advise(b *home.Block, live control.Block) (all []Advice) {
 	if !live.Crowded || b.Legs != home.DefaultLegs {
@@ -29,6 +35,9 @@ func Advise(b *home.Block, live control.Block) (all []Advice) {
 	}
 	if !b.Depot && slices.ContainsFunc(b.Services, home.Service.SuitsDepot) {
 		all = append(all, depotAdvice)
+	}
+	if !b.WideLeg && live.NarrowLeg {
+		all = append(all, wideLegAdvice)
 	}
 	return all
 }

@@ -50,6 +50,7 @@ var buttons = map[string]button{
 	},
 	"unpublish": {command: "unpublish", arguments: "path", subjects: []subject{theSite}, back: "sites", done: "Your router no longer publishes that"},
 	"depot":     {command: "claim --depot", arguments: "site", subjects: []subject{theSite}, back: "sites", done: "The site leaves copies with its guard"},
+	"wide-leg":  {command: "claim --wide-leg", arguments: "site", subjects: []subject{theSite}, back: "sites", done: "Your router looks for a faster way"},
 	"no-depot":  {command: "claim --depot=false", arguments: "site", subjects: []subject{theSite}, back: "sites", done: "The site leaves no copies with its guard"},
 	"give-up":   {command: "site give-up", arguments: "site", subjects: []subject{theSite}, back: "sites", done: "The site is off your list"},
 	"give": {

@@ -69,7 +69,8 @@ type Set struct {
 	// strandedAt is since when no member has been up by way of the first hop, or 0; see stay.
 	strandedAt, drewAt time.Duration
 	stayed             bool
-	triedAt            int // the number of doors when a vacancy last could not be filled
+	search             search // see widen
+	triedAt            int    // the number of doors when a vacancy last could not be filled
 }
 
 // Members returns the set in order of preference. Do not change it.
@@ -115,19 +116,6 @@ func (t *Set) Usable() []*Member {
 // AllUp returns the members whose legs work, behind whichever friend. They are for when the usable ones pass nothing on.
 func (t *Set) AllUp() []*Member {
 	return slices.DeleteFunc(slices.Clone(t.Members()), func(m *Member) bool { return !m.Up() })
-}
-
-// Widest returns the sound members that carry most if each gets an equal share.
-func (t *Set) Widest() (best []*Member) {
-	sound := slices.DeleteFunc(slices.Clone(t.Members()), func(m *Member) bool { return !m.Sound() || t.place(m) == 2 })
-	slices.SortStableFunc(sound, func(a, b *Member) int { return cmp.Compare(b.Width(), a.Width()) })
-	most := 0
-	for i, m := range sound {
-		if all := (i + 1) * m.Width(); all >= most {
-			best, most = sound[:i+1], all
-		}
-	}
-	return best
 }
 
 // Doors returns the members' doors, the usable ones first.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
@@ -153,40 +152,6 @@ func TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick(t *testing.T) 
 	reader, deaf := apart(m, owner, block)
 	entry = deaf
 	reader.Fetch(block, 50).From(owner, 10*time.Second)
-}
-
-func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	shareAmongGuards(t, 1)
-	shareAmongGuards(t, 2)
-}
-
-func shareAmongGuards(t *testing.T, trips int) {
-	m, visits := nodemesh.New(t, 48, 3), map[int]int{}
-	m.Fixed = trips == 1
-	for _, r := range m.Routers {
-		r.Adjust = func(c *node.Config) {
-			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {
-				if d.Kind == door.GuardVisit {
-					visits[r.Number]++
-				}
-			}
-		}
-	}
-	owner := m.Start().Routers[0]
-	h := m.Holding(m.Secret(), 1, 2)
-	for _, want := range []int{1, 3, 1} {
-		h.AllGuards = want > 1
-		block, served := owner.Hold(h), owner.Requests
-		clear(visits)
-		for i := range 30 {
-			m.Routers[1+i].Fetch(block, 1).From(owner, time.Duration(trips)*time.Second)
-		}
-		if len(visits) != want || owner.Requests != served+30 {
-			t.Errorf("%d requests came by the guards %v; wanted %d guards", owner.Requests-served, visits, want)
-		}
-	}
 }
 
 func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {

@@ -30,7 +30,6 @@ type post struct {
 	secret  claim.Secret
 	inner   innerGate
 	blinded bool
-	shared  bool // see Holding.AllGuards
 }
 
 // tether is one of a block's posts.
@@ -69,9 +68,9 @@ func (b *block) wantedPosts() (posts []post) {
 		return posts
 	}
 	var guarded []post
-	for _, guard := range b.guards() {
+	for _, guard := range o.carriers.guards {
 		for _, p := range posts {
-			p.guard, p.shared = guard, b.AllGuards
+			p.guard = guard
 			guarded = append(guarded, p)
 		}
 	}
@@ -84,13 +83,6 @@ func (o *Owner) suitsAsFallback(door claim.Address) bool {
 		draw := claim.Derive(o.Secret, "wick fallback draw 1", door[:])
 		return binary.BigEndian.Uint64(draw[:])
 	})
-}
-
-func (b *block) guards() []*doorset.Member {
-	if c := &b.o.carriers; b.AllGuards && len(c.widest) > 0 {
-		return c.widest
-	}
-	return b.o.carriers.guards
 }
 
 // tether brings the block's tethers up to date, and returns when to look again.
@@ -111,7 +103,7 @@ func (b *block) tether() time.Duration {
 		case i >= 0:
 			t.expires, posts = 0, slices.Delete(posts, i, i+1)
 			return true
-		case t.secret != b.Secret, t.inner.key != b.inner.key, t.guard != nil && t.shared != b.AllGuards, (t.guard != nil) != (b.legs() == 2), t.guard != nil && !slices.Contains(b.guards(), t.guard):
+		case t.secret != b.Secret, t.inner.key != b.inner.key, (t.guard != nil) != (b.legs() == 2), t.guard != nil && !slices.Contains(o.carriers.guards, t.guard):
 			return false
 		case t.expires == 0:
 			t.expires = now + linger
@@ -165,9 +157,6 @@ func (b *block) add(posts []post) {
 		}
 		name := wire.Name()
 		holder, seat := claim.Derive(o.Secret, "wick holder mark 1", name[:]), claim.Derive(o.Secret, "wick seat 1", name[:], guard[:], p.herald[:])
-		if p.shared {
-			holder = claim.Derive(holder, "wick guard mark 1", guard[:]) // heralds share readers among marks
-		}
 		wire.Holder, wire.Seat = [4]byte(holder[:]), [8]byte(seat[:])
 		p.inner.fit(wire, &b.Claim)
 		wire.Sign(key)
@@ -195,7 +184,6 @@ func (b *block) reachable() bool {
 type carriers struct {
 	o      *Owner
 	guards []*doorset.Member
-	widest []*doorset.Member                 // for blocks with AllGuards
 	needed map[*doorset.Member]time.Duration // until when
 	// failOverAt is when another guard takes over; 0 while one of these is sound.
 	failOverAt time.Duration
@@ -259,14 +247,6 @@ func (c *carriers) review() {
 		c.guards = guards
 		o.tester.stop()
 		o.Review()
-	}
-	if widest := o.DoorSets.Guards.Widest(); !slices.Equal(widest, c.widest) {
-		c.widest = widest
-		for _, b := range o.order {
-			if b.AllGuards {
-				o.loop.Wake(&b.task)
-			}
-		}
 	}
 	for _, b := range o.order {
 		b.reviewDepot()

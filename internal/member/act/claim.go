@@ -17,9 +17,9 @@ type Claim struct {
 	Retiring        string // the one holder that a rekey is to shut off, if it keeps the others
 	Listing         home.Listing
 	// These are nil unless the member has said something of them.
-	Legs                       *int
-	StayDark, AllGuards, Depot *bool
-	Publishes                  *Publication // on the one block
+	Legs                     *int
+	StayDark, WideLeg, Depot *bool
+	Publishes                *Publication // on the one block
 
 	// Mesh is what the router knew before the change, and Newest has its claims on the addresses of ToBeat and ToUnlist.
 	Mesh   home.Mesh
@@ -121,8 +121,8 @@ func (c *Claim) choose(s *home.State, b *home.Block) error {
 	if c.Legs != nil {
 		b.Legs, exposures = *c.Legs, append(exposures, home.FewerLegs)
 	}
-	if c.AllGuards != nil {
-		b.AllGuards, exposures = *c.AllGuards, append(exposures, home.AllGuards)
+	if c.WideLeg != nil {
+		b.WideLeg, exposures = *c.WideLeg, append(exposures, home.WideLeg)
 	}
 	if c.Depot != nil {
 		b.Depot, exposures = *c.Depot, append(exposures, home.Depot)

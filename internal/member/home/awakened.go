@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // Awakened is a block that was given up, and is held only until a friend has saved a new claim on it.
@@ -11,17 +12,18 @@ type Awakened struct {
 	Block   Link   `json:"block"`
 	Version uint64 `json:"claim_version"`
 	// The rest is as the block had it. It is all zero if another router may have changed it since.
-	Services  []Service `json:"services,omitempty"`
-	FewerLegs int       `json:"fewer_legs,omitempty"`
-	Depot     bool      `json:"depot,omitempty"`
-	AllGuards bool      `json:"all_guards,omitempty"`
+	Services  []Service     `json:"services,omitempty"`
+	FewerLegs int           `json:"fewer_legs,omitempty"`
+	Depot     bool          `json:"depot,omitempty"`
+	AllGuards store.Dropped `json:"all_guards,omitzero"`
+	WideLeg   bool          `json:"wide_leg,omitempty"`
 }
 
 // Awaken holds a block that has just been signed for, fully hidden and with no port. It keeps those choices for later if they are current.
 func (s *State) Awaken(b *Block, current bool) {
 	a := Awakened{Block: Link{claim.Link{Block: b.Address}}, Version: b.Claim.Version()}
 	if current {
-		a.Services, a.FewerLegs, a.AllGuards, a.Depot = b.Services, DefaultLegs-b.Legs, b.AllGuards, b.Depot
+		a.Services, a.FewerLegs, a.WideLeg, a.Depot = b.Services, DefaultLegs-b.Legs, b.WideLeg, b.Depot
 	}
 	b.PausePorts()
 	b.Hide()
@@ -47,7 +49,7 @@ func (s *State) Rest(block claim.Address, c claim.Claim) bool {
 	if a == nil || b.Claim != c {
 		return false
 	}
-	b.Standing, b.Legs, b.AllGuards, b.Depot = GivenUp, DefaultLegs-a.FewerLegs, a.AllGuards, a.Depot
+	b.Standing, b.Legs, b.WideLeg, b.Depot = GivenUp, DefaultLegs-a.FewerLegs, a.WideLeg, a.Depot
 	for _, service := range a.Services {
 		if at := slices.Index(b.Paused, service); at >= 0 {
 			b.Services, b.Paused = append(b.Services, service), slices.Delete(b.Paused, at, at+1)

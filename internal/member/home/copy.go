@@ -21,7 +21,7 @@ func (b *Block) Pause() {
 func (b *Block) PausePorts() { b.Paused, b.Services = slices.Concat(b.Paused, b.Services), nil }
 
 // Hide takes back every choice that makes a block's owner easier to find, or tells its guard more. Resume does not bring those back.
-func (b *Block) Hide() { b.Legs, b.AllGuards, b.Depot = DefaultLegs, false, false }
+func (b *Block) Hide() { b.Legs, b.WideLeg, b.Depot = DefaultLegs, false, false }
 
 // Resume publishes every paused service, reader's link and invitation.
 func (b *Block) Resume() {
@@ -42,7 +42,7 @@ func (b *Block) HasPaused() bool {
 
 // Follow takes back from a copy what the original has unpublished, revoked or hidden since.
 func (b *Block) Follow(original *Block) {
-	b.Legs, b.StayDark, b.AllGuards = original.Legs, original.StayDark, b.AllGuards && original.AllGuards
+	b.Legs, b.StayDark, b.WideLeg = original.Legs, original.StayDark, b.WideLeg && original.WideLeg
 	b.Depot = b.Depot && original.Depot
 	b.pauseBut(original.Services)
 	for _, link := range original.Links.Revoked {

@@ -336,13 +336,13 @@ func TestAConfirmedFolderStaysTheSameToFollowersUnlessItWasTakenDown(t *testing.
 
 func TestAnOldDiskLearnsThatItsBlockIsBetterHidden(t *testing.T) {
 	d := granting(t)
-	alter(t, d, func(_ *State, b *Block) { b.Legs, b.AllGuards = 0, true })
+	alter(t, d, func(_ *State, b *Block) { b.Legs, b.WideLeg = 0, true })
 	old, confirmed := copyOf(t, d.Path("")), copyOf(t, d.Path(""))
-	alter(t, d, func(_ *State, b *Block) { b.Legs, b.AllGuards, b.StayDark = 2, false, true })
+	alter(t, d, func(_ *State, b *Block) { b.Legs, b.WideLeg, b.StayDark = 2, false, true })
 	alter(t, confirmed, func(s *State, b *Block) { s.ConfirmExposure(b, FewerLegs, Mesh{}) })
 	for dir, legs := range map[*Dir]int{old: 2, confirmed: 0} {
 		heeds(t, "the old disk", dir, meshOf(d), true)
-		if b := must(dir.State()).Blocks[0]; b.Legs != legs || b.AllGuards || !b.StayDark {
+		if b := must(dir.State()).Blocks[0]; b.Legs != legs || b.WideLeg || !b.StayDark {
 			t.Errorf("it should have %d legs, and has %+v", legs, b)
 		}
 	}

@@ -125,7 +125,7 @@ type Exposure string
 // The exposures, by the flags that choose them.
 const (
 	FewerLegs Exposure = "legs"
-	AllGuards Exposure = "all-guards"
+	WideLeg   Exposure = "all-guards" // which it has replaced, and whose notices still hold
 	Depot     Exposure = "depot"
 	CutOff    Exposure = "stay-dark" // which is off
 )
@@ -222,8 +222,8 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 	if b.Legs < DefaultLegs {
 		add(Grant{id: b.exposureID(FewerLegs), within: block, what: fmt.Sprintf("--legs %d", b.Legs)}, func(b *Block) { b.Legs = DefaultLegs })
 	}
-	if b.AllGuards {
-		add(Grant{id: b.exposureID(AllGuards), within: block, what: "--all-guards"}, func(b *Block) { b.AllGuards = false })
+	if b.WideLeg {
+		add(Grant{id: b.exposureID(WideLeg), within: block, what: "--wide-leg"}, func(b *Block) { b.WideLeg = false })
 	}
 	if b.Depot {
 		add(Grant{id: b.exposureID(Depot), within: block, what: "--depot"}, func(b *Block) { b.Depot = false })

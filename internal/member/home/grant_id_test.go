@@ -25,7 +25,7 @@ func TestGrantIDsKeepTheirForm(t *testing.T) {
 		`"port", "HOST", 0x50, false, 0x0, "C:\\site\xff", ""`: serviceID(b.Address, Service{Port: 80, Folder: "C:\\site\xff"}),
 		`"port", "HOST", 0x35, true, 0x2, "", "localhost:53"`:  serviceID(b.Address, Service{Port: 53, UDP: true, Host: 2, Target: "localhost:53"}),
 		`"legs", "HOST", 1`:                                    b.exposureID(FewerLegs),
-		`"all-guards", "HOST"`:                                 b.exposureID(AllGuards),
+		`"wide-leg", "HOST"`:                                   b.exposureID(WideLeg),
 		`"stay-dark", "HOST"`:                                  b.exposureID(CutOff),
 		`"list", "ID"`:                                         grantID(listOpening, "ID"),
 		`"idle", "ID"`:                                         grantID(idle, "ID"),

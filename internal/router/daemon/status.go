@@ -112,7 +112,7 @@ func (d *Daemon) blockStatus(b *home.Block) control.Block {
 		held := d.node.Block(b.Address)
 		status.Saved, status.Reachable, status.Superseded = held.Saved, held.Reachable, held.Superseded
 		status.Crowded, status.Dark = held.Crowded, held.Dark
-		status.DepotBytes, status.DepotRefused = held.InDepot, held.NoDepot
+		status.DepotBytes, status.DepotRefused, status.NarrowLeg = held.InDepot, held.NoDepot, held.NarrowLeg
 	}
 	return status
 }

@@ -1,0 +1,1 @@
+# A wide leg
