@@ -41,7 +41,7 @@ func (t *Sets) WantWideLeg(wanted bool) {
 // LegMbit returns the narrowest uplink beyond this router on the leg that is in use, up to flow.WideEnough, or 0.
 func (t *Set) LegMbit() int {
 	if usable := t.Usable(); len(usable) > 0 {
-		return usable[0].Width()
+		return usable[0].WidthBeyond()
 	}
 	return 0
 }
@@ -77,7 +77,7 @@ func (t *Set) widen() time.Duration {
 }
 
 func (t *Set) isWide(m *Member) bool {
-	return m.Sound() && m.Width() >= WideMbit && !m.scout && m.Door() != t.t.d.Self && slices.Contains(m.Starts(), m.Via)
+	return m.Sound() && m.WidthBeyond() >= WideMbit && !m.scout && m.Door() != t.t.d.Self && slices.Contains(m.Starts(), m.Via)
 }
 
 // tryAnother reports whether it has put a door on trial.

@@ -35,6 +35,7 @@ type End struct {
 	bundled  *bundled
 	record   int32 // length of the record being waited for, plus one
 	arrivals int64 // bytes
+	beyond   uint8 // see WidthBeyond
 	blocked  bool  // Room has been found short
 }
 

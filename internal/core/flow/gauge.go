@@ -15,6 +15,9 @@ func (e *End) Gauge() { e.s.narrow(e.port.other, WideEnough) }
 // Width returns what the other end's Gauge has found in Mbit/s, or 0.
 func (e *End) Width() int { return int(e.port.width) }
 
+// WidthBeyond is Width without this router's own uplink.
+func (e *End) WidthBeyond() int { return int(e.beyond) }
+
 func (s *Switch) narrow(p *port, mbit uint8) {
 	if s.Thin != nil && s.Thin() {
 		mbit = min(mbit, ThinBelow-1)

@@ -70,6 +70,7 @@ type Guest struct {
 	rtt    sched.Estimator
 	lag    time.Duration // of the last leg that was timed
 	width  int           // of the last leg, in Mbit/s
+	beyond int           // that, without this router
 	score  score
 	seen   [3]bool // Hopeful, Sound and late, as last reported
 
@@ -154,6 +155,9 @@ func (g *Guest) PaddedTrip() time.Duration {
 
 // Width returns the narrowest uplink on the last leg in Mbit/s, or 0.
 func (g *Guest) Width() int { return g.width }
+
+// WidthBeyond is Width without this router's own uplink.
+func (g *Guest) WidthBeyond() int { return g.beyond }
 
 // Probe tests the leg, if there is one.
 func (g *Guest) Probe() {
