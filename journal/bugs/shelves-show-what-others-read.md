@@ -23,4 +23,4 @@ A reader's entry is its own word, so one can pass for two. It can also report mi
 
 **Cost.** A crowded site serves only what its own line carries. [Safe defaults](../safe-defaults.md) has the figures.
 
-**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. `session.TestTwoHistoriesOfReadingLookTheSameToAThirdReader` shows that it has no such leak.
+**Test.** `node.TestAReaderCannotTellWhichPagesOthersHaveRead` failed before. `home.TestNobodyIsExposedWithoutHavingChosenIt` has the upgrade, and `node.TestWithoutShelvesACrowdOutlastsAHolderAndLeavesNothingWithStrangers` a fault.

@@ -146,8 +146,11 @@ func (s *Stock) MayHave(by *flow.Bundle, size int) bool {
 		s.Review()
 		return false
 	}
-	return s.sizes[size]
+	return s.Has(size)
 }
+
+// Has reports whether one of the documents has some size.
+func (s *Stock) Has(size int) bool { return s.sizes[size] }
 
 // Find returns what stands for a piece, but for its mask and filler, if the guard has that very piece.
 func (s *Stock) Find(p Piece) (_ Notice, _ Order, found bool) {

@@ -46,6 +46,7 @@ type Leg struct {
 	askedAt   time.Duration           // for reports; 0 once the door has agreed
 	trip      time.Duration           // that this took. It passes the pages that wait, and so shows the path without their queue
 	bundle    *flow.Bundle            // of its visits
+	uploading func(*flow.End, uint32) // is told of each branchUpload; nil at a guest
 	keeping   func(*flow.End, []byte) // takes each branchKeep; nil at a guest
 	backlog   *backlog                // nil unless it is one of the router's own
 
@@ -99,6 +100,9 @@ func (l *Leg) namedBranch(kind byte, header []byte) (*flow.End, uint32) {
 	l.branched()
 	end := l.channel.End.Branch()
 	end.Lag(l.channel.End.Lagging())
+	if kind == branchUpload {
+		l.bundle.Add(end, id)
+	}
 	end.WriteRecord(key.Seal(record, headerNonce[:], plain, nil))
 	end.Mask(mask)
 	return end, id
@@ -112,6 +116,8 @@ func (l *Leg) Keep(header []byte) *flow.End { return l.session(branchKeep, heade
 
 // Bundle returns that of the visits which a guest has had by this leg, or nil.
 func (l *Leg) Bundle() *flow.Bundle { return l.bundle }
+
+func (l *Leg) upload(header []byte) *flow.End { return l.session(branchUpload, header) }
 
 func (l *Leg) session(kind byte, header []byte) *flow.End {
 	end := l.branch(kind, header)
@@ -142,6 +148,9 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 			case plain[0] == branchSession:
 				end.OnArrival = l.carried
 				l.bundleVisit(end, branchID(record))
+				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
+			case plain[0] == branchUpload && l.uploading != nil:
+				l.uploading(end, branchID(record))
 				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
 			case plain[0] == branchKeep && l.keeping != nil:
 				end.OnArrival = l.carried

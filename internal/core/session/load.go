@@ -68,7 +68,7 @@ func (v *visitor) load() load {
 
 // memory estimates the bytes that a visitor takes, here and in the daemon.
 func (v *visitor) memory() int {
-	cost := stateCost + v.pipe.in.Len() + v.pipe.out.Len()
+	cost := stateCost + v.pipe.in.Len() + v.pipe.out.own()
 	for _, a := range v.pipe.attachments {
 		cost += stateCost + a.channel.End.Unsent()
 	}
@@ -100,7 +100,10 @@ func (v *visitor) moved(n int) {
 	}
 }
 
-func (v *visitor) delivered(n int) {
+func (v *visitor) delivered(n int, piece bool) {
+	if piece {
+		v.shelving.misses = 0
+	}
 	v.moved(n)
 	if v.stalled() {
 		v.earned = 0

@@ -1,181 +1,255 @@
 package session
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/depot"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/shelf"
 )
 
-// A holder whose guard has a piece of an answer sends an order in its place. See journal/depot.md.
+// A holder whose answers are late sends orders for shelves in place of their pieces. See journal/shelves.md.
 const (
-	// So many of one stream's bodies are followed at most.
-	maxBodies = 16
-	// After so many flows in a row have broken with orders out, those bytes are sent in full.
+	// A block's shelves open once this many of its visitors are late, which takes two readers, or an entry by which more keep coming.
+	lateVisitors = readersShare + 2
+	// While pages are late wherever they wait, all go by shelves. That lasts leastSpell, and twice as long each time that it was not enough.
+	leastSpell = 5 * time.Second
+	// So many of one stream's orders are outstanding at most.
+	maxOrders = 16
+	// After so many misses in a row, a stream is sent in full.
 	mostMisses = 2
-	// pieceWithin is how long the start of a piece waits for a program to write the rest.
-	pieceWithin = 250 * time.Millisecond
-	// An ordered byte stays in the outbox until it is acknowledged, and no flow holds orders back. These bound them.
-	leastOrdered, mostOrdered = 3 * depot.PieceSize, 2 << 20
+	// pieceWithin is how long the start of a piece waits for its program to write the rest.
+	pieceWithin = 100 * time.Millisecond
+	// A head and its order take a multiple of this on the flow.
+	orderUnit = 320
 )
 
-var noticeSize = uint64(recordOverhead + binary.Size(depot.Notice{}))
-
-// ordering is a visitor's use of the depot.
-type ordering struct {
-	bodies []body
-
-	by     *attachment // that had the last order
-	upTo   uint64      // the end of the furthest piece that was ordered
-	misses int         // since a byte beyond missed was acknowledged
-	missed uint64      // upTo at the last miss
-
-	awaited  uint64 // the end of the piece that its program has yet to write
-	since    time.Duration
-	lacking  uint64 // the end of the piece that the guard last lacked
-	lackedAt time.Duration
+// shelves is one block's use of them.
+type shelves struct {
+	*shelf.Set
+	neededAt       time.Duration
+	spell          time.Duration
+	pagesLateUntil time.Duration
 }
 
-// body is a stretch of a stream that may be a document.
-type body struct{ start, end uint64 }
+// shelving is a visitor's part in that.
+type shelving struct {
+	*shelves // nil while they are closed
+	bodies   []body
+	misses   int           // in a row
+	missed   claim.Address // the door of the last
 
-// Body says that after skip more bytes comes a body of n that other readers may get too.
-// A piece of it comes from the depot only if the depot has those very bytes, so a wrong word costs only time.
-func (s *Stream) Body(skip, n uint64) {
-	v := s.visitor
-	if v == nil || v.holder.Stock == nil || n == 0 || n > depot.MaxDocument {
+	// The next piece.
+	start uint64
+	since time.Duration
+	id    shelf.ID // zero until it is whole
+}
+
+// body is a stretch of a stream that may go by shelves.
+type body struct {
+	answer     [sha256.Size]byte
+	start, end uint64
+	counted    shelf.ID // the piece that it was counted by
+}
+
+// noteLate opens the shelves of blocks whose visitors are late, and forgets those that have not been needed.
+func (p *pool) noteLate() {
+	now := p.loop.Now()
+	all, pages := crowdCount{spell: lateAfter}, crowdCount{}
+	for _, v := range p.visitors {
+		if v.holder.Shelves == nil || !v.pipe.attached() {
+			continue
+		}
+		isPage, queued := v.pipe.foreseen() <= v.pipe.acked+pageSize, (v.pacer != nil || v.queued()) && now >= v.queuedAt+quiet/2
+		// A page that has been stalled for long has probably lost its reader.
+		stalled := v.pacer == nil && v.pipe.sent > v.pipe.acked && v.pipe.out.lent == 0 && v.stalled() && (!isPage || v.lag() < longestWait)
+		if (queued || stalled) && all.add(v) == lateVisitors {
+			v.m.openShelves(v.holder)
+		}
+		if open := p.shelves[v.holder]; stalled && isPage && pages.add(v) >= lateVisitors && open != nil && now >= open.pagesLateUntil {
+			if now >= open.pagesLateUntil+confirmWait {
+				open.spell = 0
+			}
+			open.spell = min(max(2*open.spell, leastSpell), shelf.Life)
+			open.pagesLateUntil = now + open.spell
+		}
+	}
+	maps.DeleteFunc(p.shelves, func(_ *Holder, open *shelves) bool { return now >= open.neededAt+shelf.Life })
+}
+
+func (m *Manager) openShelves(holder *Holder) *shelves {
+	if m.pool.shelves[holder] == nil {
+		m.pool.shelves[holder] = &shelves{Set: shelf.NewSet(&m.common, *holder.Shelves)}
+	}
+	open := m.pool.shelves[holder]
+	open.neededAt = m.Loop.Now()
+	return open
+}
+
+func (v *visitor) shelvable(name string, skip, n uint64) {
+	if n == 0 || v.holder.Shelves == nil || v.from.source.entry == (claim.Address{}) { // a reader with no entry would show itself to a shelf
 		return
 	}
-	if v.ordering == nil {
-		v.ordering = &ordering{}
+	if v.m.AlwaysShelve {
+		v.m.openShelves(v.holder).pagesLateUntil = sched.Never
 	}
-	if o := v.ordering; len(o.bodies) < maxBodies {
-		o.bodies = append(o.bodies, body{v.pipe.written() + skip, v.pipe.written() + skip + n})
+	if v.shelving == nil {
+		v.shelving = &shelving{}
+	}
+	if h := v.shelving; len(h.bodies) < maxOrders {
+		answer := sha256.Sum256(append(fixed.Append(nil, &v.service), name...))
+		h.bodies = append(h.bodies, body{answer: answer, start: v.pipe.written() + skip, end: v.pipe.written() + skip + min(n, 1<<40)})
 	}
 }
+
+// count counts a body once, by its bytes.
+func (h *shelving) count(b *body) {
+	if b.counted == (shelf.ID{}) {
+		b.counted = h.id
+		h.Count(h.id)
+	}
+}
+
+// takeMiss hears that a reader has given up on a piece. A flow that merely breaks says nothing against a door.
+func (v *visitor) takeMiss(ack []byte) error {
+	err := v.pipe.takeAck(ack)
+	if loan := v.pipe.out.firstLoan(); loan != nil {
+		v.shelving.missed = loan.Door.Address
+		loan.Miss()
+	}
+	return err
+}
+
+func (v *visitor) shelves() bool { return v.shelving != nil }
 
 // nextPiece returns the first piece that starts at or after an offset, and its body.
-func (o *ordering) nextPiece(offset uint64) (start, end uint64, of body, found bool) {
-	for _, b := range o.bodies {
-		start = b.start + (max(offset, b.start)-b.start+depot.PieceSize-1)/depot.PieceSize*depot.PieceSize
+func (h *shelving) nextPiece(offset uint64) (start, end uint64, of *body) {
+	for i := range h.bodies {
+		b := &h.bodies[i]
+		start = b.start + (max(offset, b.start)-b.start+shelf.MaxPiece-1)/shelf.MaxPiece*shelf.MaxPiece
 		if start < b.end {
-			return start, min(start+depot.PieceSize, b.end), b, true
+			return start, min(start+shelf.MaxPiece, b.end), b
 		}
 	}
-	return 0, 0, body{}, false
-}
-
-// review forgets what has arrived, and counts a miss if the reader has resumed before an ordered byte.
-func (o *ordering) review(p *pipe, a *attachment) {
-	o.bodies = slices.DeleteFunc(o.bodies, func(b body) bool { return b.end <= p.acked })
-	if p.acked >= o.missed {
-		o.misses = 0
-	}
-	if o.by != nil && o.by != a && a.sent < o.upTo {
-		if o.misses == 0 {
-			o.missed = min(o.upTo, a.sent+depot.PieceSize)
-		}
-		o.by, o.misses = nil, o.misses+1
-	}
+	return 0, 0, nil
 }
 
 // sendOrders sends as many as are due, and returns the offset up to which the stream's bytes are to go in full.
 func (v *visitor) sendOrders(a *attachment) uint64 {
-	o, p, stock := v.ordering, v.pipe, v.holder.Stock
-	if o == nil {
-		return p.written()
+	if !v.shelves() {
+		return v.pipe.written()
 	}
-	o.review(p, a)
+	h, now, flow := v.shelving, v.m.Loop.Now(), a.channel.End
+	if a.sent < v.pipe.acked+uint64(v.pipe.out.behind) {
+		v.pipe.recall()
+		h.misses++
+	}
+	h.shelves = v.m.pool.shelves[v.holder]
+	h.bodies = slices.DeleteFunc(h.bodies, func(b body) bool { return b.end <= v.pipe.acked })
 	for {
-		start, end, b, found := o.nextPiece(a.sent)
-		switch left, _ := v.stock(); {
-		case !found || stock == nil || o.misses >= mostMisses:
-			return p.written()
-		case !stock.MayHave(a.channel.End.Bundle(), int(b.end-b.start)):
-			return min(b.end, p.written())
+		start, end, b := h.nextPiece(a.sent)
+		switch {
+		case b == nil || h.shelves == nil || h.misses >= mostMisses || v.holder.Shelves == nil || !v.holder.Shelves.Whole():
+			return v.pipe.written()
 		case start > a.sent+smallRecord:
-			return min(start, p.written())
-		case a.sent >= p.acked+uint64(min(max(left/16, leastOrdered), mostOrdered)), a.channel.End.Room() <= largeRecord:
-			return a.sent
-		case end > p.written() && v.awaitsPiece(end):
-			return a.sent
-		case end > p.written(), !v.sendOrder(a, start, end, b):
-			return min(end, p.written())
+			return min(start, v.pipe.written())
+		case b.end-b.start <= pageSize && now >= h.pagesLateUntil && !v.m.pool.full(flow.Bundle(), h.PagesLent()):
+			return min(end, v.pipe.written()) // a page that need not wait is quicker without
+		case h.start != start || h.since == 0:
+			h.start, h.since, h.id = start, now, shelf.ID{}
 		}
+		switch {
+		case v.pipe.out.loans >= maxOrders || flow.Room() <= largeRecord:
+			h.since = now
+			return a.sent
+		case end > v.pipe.written() && now < h.since+pieceWithin && !v.pipe.outEnded:
+			v.pipe.wakeBy(h.since + pieceWithin)
+			return a.sent
+		case end > v.pipe.written():
+			return v.pipe.written()
+		}
+		want := v.want(a, b, start, end)
+		h.count(b)
+		h.FindDoors(want.By)
+		if !h.Popular(b.counted) {
+			return end
+		}
+		if !h.Has(want) { // its bytes cross the leg in the turn that the answer would have had
+			v.pipe.announcePiece(a, b.end-start)
+			if v.awaitsRoom(want.By, want.By != nil && want.By.Full(), 0) {
+				return a.sent
+			}
+		}
+		loan := h.Lend(want)
+		if loan == nil {
+			return end
+		}
+		v.sendOrder(a, start, loan)
 	}
 }
 
-// awaitsPiece reports whether to wait for the program to write a piece's end. One that has no room gets some with the next ack.
-func (v *visitor) awaitsPiece(end uint64) bool {
-	o, p, now := v.ordering, v.pipe, v.m.Loop.Now()
-	if o.awaited != end {
-		o.awaited, o.since = end, now
+func (v *visitor) want(a *attachment, b *body, start, end uint64) *shelf.Want {
+	h, size, bulk := v.shelving, int(end-start), b.end-b.start > pageSize
+	if h.id == (shelf.ID{}) {
+		sum := sha256.New()
+		sum.Write(binary.BigEndian.AppendUint64(b.answer[:], start-b.start))
+		for done := 0; done < size; {
+			part := v.m.buffer()[:min(size-done, largeRecord)]
+			done += v.pipe.out.Peek(part, int(start-v.pipe.acked)+done)
+			sum.Write(part)
+		}
+		sum.Sum(h.id[:0])
 	}
-	until := o.since + pieceWithin
-	if v.cramped && p.sent > p.acked {
-		until = o.since + freshFor
+	padded := shelf.MaxPiece
+	if start == b.start {
+		padded = min(int(filledSize(uint64(size))), padded)
 	}
-	if p.outEnded || now >= until {
-		return false
+	return &shelf.Want{
+		ID: h.id, Padded: padded, Bulk: bulk, By: a.channel.End.Bundle(), Entry: v.from.source.entry, Missed: h.missed,
+		Body: func() []byte {
+			piece := make([]byte, size)
+			v.pipe.out.Peek(piece, int(start-v.pipe.acked))
+			return piece
+		},
 	}
-	p.wakeBy(until)
-	return true
 }
 
-// sendOrder sends the few bytes before a piece, and an order in place of the piece. It reports whether the guard has that.
-func (v *visitor) sendOrder(a *attachment, start, end uint64, b body) bool {
-	o, p, now := v.ordering, v.pipe, v.m.Loop.Now()
-	if o.lacking == end && now < o.lackedAt+reviewGap { // an answer that awaits its turn is run often
-		return false
-	}
-	if v.m.piece == nil {
-		v.m.piece = new([depot.PieceSize]byte)
-	}
-	piece := v.m.piece[:end-start]
-	p.out.Peek(piece, int(start-p.acked))
-	notice, order, found := v.holder.Stock.Find(depot.Piece{Size: int(b.end - b.start), Index: int((start - b.start) / depot.PieceSize), Bytes: piece})
-	records := uint64(depot.OnFlow(len(piece)))
-	taken := a.answer + noticeSize + start - a.sent + records
-	rest, last := inRecords(b.end-end), end == p.answerEnd
-	if end <= p.answerEnd {
-		whole := p.filledTo(a)
-		rest = whole - min(taken, whole)
-		found = found && (!last || whole == taken || whole >= taken+depot.LeastFiller && rest <= depot.MaxFiller)
-	}
-	if !found {
-		o.lacking, o.lackedAt = end, now
-		return false
-	}
-	if last {
-		notice.Filler, taken = uint32(rest), 0
-	}
-	_, _ = v.m.Source.Read(notice.Mask[:])
-	order.Mask, order.Filler, order.Rest = notice.Mask, notice.Filler, uint32(records+rest)
+func inOrderUnits(size uint64) uint64 { return (size + orderUnit - 1) / orderUnit * orderUnit }
 
-	record := fixed.Append(append(p.scratch.buffer(), recordNotice), &notice)
-	a.channel.End.Expect(0) // so few bytes pass the answers that wait for the leg
-	a.channel.Send(record[:len(record)+p.out.Peek(record[len(record):][:start-a.sent], int(a.sent-p.acked))])
-	order.Send(a.channel.End)
-	a.sent, a.announced, a.answer, p.sent, p.active = end, 0, taken, max(p.sent, end), now
-	o.by, o.upTo = a, max(o.upTo, end)
+// sendOrder passes the answers that wait for the leg.
+func (v *visitor) sendOrder(a *attachment, start uint64, loan *shelf.Loan) {
+	v.pipe.sendOrder(a, start, loan)
+	v.shelving.neededAt = v.m.Loop.Now()
 	v.goesAhead()
 	if q := v.m.pool.pacers[a.channel.End.Bundle()]; q != nil {
-		q.earn(v, len(piece))
+		q.earn(v, int(loan.Length))
 	}
-	return true
 }
 
-// filledTo returns what the answer under way would take on a flow if the rest of it went in full. With orders it takes just as much.
-func (p *pipe) filledTo(a *attachment) uint64 {
-	if a.filledFor != p.answerEnd {
-		size := a.answer
-		for at := a.sent; at < p.answerEnd; size += recordOverhead {
-			n := min(uint64(a.recordSize(at, p.answerEnd)), p.answerEnd-at)
-			at, size = at+n, size+n
-		}
-		a.filledFor, a.filled = p.answerEnd, filledSize(size)
+// announcePiece tells a flow to expect n bytes, until the pipe next announces its own.
+func (*pipe) announcePiece(a *attachment, n uint64) {
+	a.channel.End.Expect(n)
+	a.announced = 0
+}
+
+// sendOrder sends the few bytes before a piece, and its order in place of the piece.
+func (p *pipe) sendOrder(a *attachment, start uint64, loan *shelf.Loan) {
+	head := int(start - a.sent)
+	a.channel.End.Expect(0)
+	record := fixed.Append(append(p.scratch.buffer(), recordOrder), &orderRecord{loan.Order, uint16(head)})
+	record = record[:len(record)+p.out.Peek(record[len(record):][:head], int(a.sent-p.acked))]
+	// Other pieces of the answer may go in full. Those before are padded here, and those after are filled up as if this one had too.
+	size := a.answer + uint64(len(record)-1+recordOverhead)
+	a.channel.Send(append(record, make([]byte, inOrderUnits(size)-size)...))
+	a.answer = inOrderUnits(shelf.MaxPiece)
+	p.lend(int(start-p.acked), loan)
+	a.sent, a.announced, p.active = start+uint64(loan.Length), 0, p.loop.Now()
+	if a.sent >= p.answerEnd {
+		a.answer = 0
 	}
-	return a.filled
 }

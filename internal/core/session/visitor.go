@@ -50,7 +50,8 @@ type visitor struct {
 	due        bool // as of the last review; see markDue
 	begun      bool // some of its answers' bytes have left
 
-	ordering *ordering // nil until it has an answer that the depot may have
+	shelving *shelving // nil until it has an answer that may go by shelves
+	ordering *ordering // likewise, for the depot
 
 	offered [][8]byte // the proofs of the latest replies, which its reader has not been heard on yet
 
@@ -113,6 +114,8 @@ func (v *visitor) handle(a *attachment, record []byte) (err error) {
 	v.offered, v.carryUntil = nil, 0
 	p.hear(a)
 	switch record[0] {
+	case recordMissed:
+		err = v.takeMiss(record[1:])
 	case recordName:
 	case recordWantReceipt:
 		p.oweReceipt()
@@ -137,8 +140,12 @@ func (v *visitor) send() {
 		return
 	}
 	a := p.attachments[0]
-	upTo := v.sendOrders(a)
-	if upTo > a.sent || v.ordering == nil {
+	sendInPlace := v.sendOrders
+	if v.orders() {
+		sendInPlace = v.sendNotices
+	}
+	upTo := sendInPlace(a)
+	if upTo > a.sent || !v.shelves() && !v.orders() {
 		p.announce(a)
 	}
 	p.send(a, upTo, v.turn)

@@ -59,27 +59,19 @@ func (d *Dir) editedConfig(wanted config.Config, settings ...config.Setting) ([]
 }
 
 // UpgradeConfig stores config.toml in the present version, so that the member's later edits are read in that one.
-// If it cannot, the file is still read as if it had. A member who had chosen shelves gets depots, which show readers less.
+// If it cannot, the file is still read as if it had.
 func (d *Dir) UpgradeConfig() {
-	read := func() []byte {
+	read := func() ([]byte, bool) {
 		data, _ := os.ReadFile(d.Path(store.ConfigFile))
 		text, _ := config.PlainText(data)
-		return text
+		return config.Upgrade(text)
 	}
-	if _, old := config.Upgrade(read()); !old {
-		return
-	}
-	if config.ChoseShelves(read()) && d.Update(func(s *State) error {
-		for i := range s.Blocks {
-			s.Blocks[i].Depot = s.Blocks[i].Standing == Held
-		}
-		return nil
-	}) != nil {
+	if _, old := read(); !old {
 		return
 	}
 	if unlock, err := d.Lock(); err == nil {
 		defer unlock()
-		if text, old := config.Upgrade(read()); old {
+		if text, old := read(); old {
 			_ = d.Replace(store.ConfigFile, text)
 		}
 	}
