@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/web/along"
 )
 
 // The owner's line takes 8 s for a crowd's pages.
@@ -75,6 +76,10 @@ func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 		if first < size || !crowd(lamp, http.Header{}, picture) {
 			t.Errorf("the crowd waits, with %d bytes in the depot", first)
 		}
+		page := `<!doctype html><img src="lamp.jpg">`
+		e.put("lamp.html", page)
+		crowd(e.main+"/lamp.html", http.Header{along.AskField: {"1"}}, page) // which a parcel would not be
+		first = kept()
 		if crowd(lamp, http.Header{"Cookie": {"name=ada"}}, picture) {
 			t.Error("the answers to a cookie come from the depot")
 		}

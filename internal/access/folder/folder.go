@@ -49,6 +49,8 @@ type Handler struct {
 	Copy Copy
 	// Admit, if it is set, is asked before each request opens anything. An error turns the request away.
 	Admit func() error
+	// PartsApart sends no page together with its parts. That costs a round trip, but a depot or a shelf can then give each.
+	PartsApart atomic.Bool
 	// Stop ends the work in the background when it is closed.
 	Stop <-chan struct{}
 
@@ -98,7 +100,7 @@ func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait)
 func (h *Handler) Serve(conn net.Conn) { server.ServeVisitor(conn, h) }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Method == http.MethodGet && r.Header.Get(along.AskField) != "" {
+	if r.Method == http.MethodGet && r.Header.Get(along.AskField) != "" && !h.PartsApart.Load() {
 		h.serveAlong(w, r)
 	} else {
 		h.serve(w, r, false)
