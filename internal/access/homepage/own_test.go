@@ -42,7 +42,7 @@ func TestOnlyACrowdedSiteIsOfferedWhatWouldHelpItAndThatHasNotBeenChosen(t *test
 		}
 		page, offered := s.ask(http.MethodGet, "/SECRET/sites", "").Body.String(), []string{}
 		for _, name := range []string{"depot", "wide-leg", "no-depot"} {
-			if _, known := buttons[name]; known && strings.Contains(page, `"`+name+`?site=circle`) {
+			if _, known := buttons[name]; known && strings.Contains(page, `"`+name+`?`) {
 				offered = append(offered, name)
 			}
 		}

@@ -40,7 +40,7 @@ type ordering struct {
 type stretch struct{ start, end uint64 }
 
 // usesDepot reports whether the visitor's next body is for the depot, and not for shelves. The two never have bytes under way together.
-// Where a block has both, shelves take what the depot lacks, and all while pages are late even so.
+// Where a block has both, shelves take over while they are open, since visitors have then been late even so.
 func (v *visitor) usesDepot(n uint64) bool {
 	p, stock, open := v.pipe, v.holder.Stock, v.m.pool.shelves[v.holder]
 	switch {
@@ -49,7 +49,7 @@ func (v *visitor) usesDepot(n uint64) bool {
 	case stock == nil, v.shelves() && slices.ContainsFunc(v.shelving.bodies, func(b body) bool { return b.end > p.acked }):
 		return false
 	}
-	return v.holder.Shelves == nil || stock.Has(int(min(n, 1<<30))) && (open == nil || v.m.Loop.Now() >= open.pagesLateUntil)
+	return v.holder.Shelves == nil || stock.Has(int(min(n, 1<<30))) && open == nil
 }
 
 // orders reports whether a body that is for the depot has yet to arrive.
