@@ -62,13 +62,11 @@ func (s *Store) Expander(task *sched.Task) *Expander { return &Expander{store: s
 func (x *Expander) Pass(from *flow.End, to Outlet, buffer []byte) {
 	for {
 		switch {
-		case (x.ordered || x.fetch != nil) && from.Closed():
+		case (x.ordered || x.fetch != nil) && from.Closed(), x.fetch != nil && x.fetch.ended && x.fetch.sealed == nil:
 			from.Close()
 			return
 		case x.fetch != nil && !x.fetch.ended:
 			return
-		case x.fetch != nil && x.fetch.sealed == nil:
-			from.Close()
 		case x.fetch != nil:
 			x.expand(to, buffer)
 		case to.Room() == 0, x.ordered && from.Buffered() < orderSize:

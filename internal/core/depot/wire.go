@@ -33,8 +33,10 @@ const (
 
 	// orderFlag is set in the length of a record that is for the guard. No other record is that long.
 	orderFlag = 1 << 15
-	// MaxFiller bounds an order's filler, and LeastFiller is the least but none.
-	MaxFiller, LeastFiller = 2 * PieceSize, lengthSize + 1
+	// MaxFiller bounds an order's filler.
+	MaxFiller = 2 * PieceSize
+	// LeastFiller is the least that it has, if it has any.
+	LeastFiller = lengthSize + 1
 )
 
 // An Order has a guard put a piece into the flow that it came on.
