@@ -36,9 +36,10 @@ type Expander struct {
 	store *Store
 	task  *sched.Task // its user's
 
-	length  []byte // what has come of a record's
 	left    int    // of the record that is passing
+	halfway bool   // through its length, so that left lacks the low byte
 	ordered bool   // an order is next
+	held    []byte // bytes that have been read past the start of an order
 	fetch   *fetch
 	rest    int // of an answer whose size an order has told
 }
@@ -69,36 +70,37 @@ func (x *Expander) Pass(from *flow.End, to Outlet, buffer []byte) {
 			return
 		case x.fetch != nil:
 			x.expand(to, buffer)
-		case to.Room() == 0, x.ordered && from.Buffered() < orderSize:
+		case len(x.held)+from.Buffered() == 0, x.ordered && (to.Room() == 0 || len(x.held)+from.Buffered() < lengthSize+orderSize):
 			return
 		case x.ordered:
 			x.obey(from, buffer)
-		case !x.copy(from, to, buffer[:min(len(buffer), max(to.Room(), lengthSize))]):
+		case !x.copy(from, to, buffer[:min(len(buffer), to.Room())]):
 			return
 		}
 	}
 }
 
-// copy passes records on up to the next order, and reports whether it has got further.
+func (x *Expander) read(from *flow.End, into []byte) []byte {
+	n := copy(into, x.held)
+	x.held = x.held[n:]
+	return into[:n+from.Read(into[n:])]
+}
+
+// copy passes on what has come, up to the next order. It reports whether it had room for any.
 func (x *Expander) copy(from *flow.End, to Outlet, buffer []byte) bool {
-	n, before := 0, from.Buffered()
-	for !x.ordered && from.Buffered() > 0 {
-		if x.left > 0 && n < len(buffer) {
-			got := from.Read(buffer[n:min(len(buffer), n+x.left)])
-			n, x.left = n+got, x.left-got
-			continue
-		} else if n+lengthSize > len(buffer) {
-			break
+	data, n := x.read(from, buffer), 0
+	for n < len(data) && !x.ordered {
+		switch next := int(data[n]); {
+		case x.halfway:
+			n, x.left, x.halfway = n+1, x.left+next, false
+		case x.left > 0:
+			passing := min(x.left, len(data)-n)
+			n, x.left = n+passing, x.left-passing
+		case next<<8 >= orderFlag:
+			x.ordered, x.held = true, slices.Concat(data[n:], x.held)
+		default:
+			n, x.left, x.halfway = n+1, next<<8, true
 		}
-		x.length = append(x.length, buffer[n:][:from.Read(buffer[n:][:lengthSize-len(x.length)])]...)
-		if len(x.length) < lengthSize {
-			break
-		}
-		length := int(binary.BigEndian.Uint16(x.length))
-		if x.ordered = length >= orderFlag; !x.ordered {
-			n, x.left = n+copy(buffer[n:], x.length), length
-		}
-		x.length = x.length[:0]
 	}
 	if n > 0 {
 		if x.rest <= 0 {
@@ -106,7 +108,7 @@ func (x *Expander) copy(from *flow.End, to Outlet, buffer []byte) bool {
 		}
 		x.write(to, buffer[:n])
 	}
-	return from.Buffered() < before
+	return len(data) > 0
 }
 
 func (x *Expander) write(to Outlet, data []byte) {
@@ -118,7 +120,7 @@ func (x *Expander) write(to Outlet, data []byte) {
 func (x *Expander) obey(from *flow.End, buffer []byte) {
 	s := x.store
 	f := &fetch{orderedAt: s.loop.Now()}
-	fixed.Cut(buffer[:from.Read(buffer[:orderSize])], &f.Order)
+	fixed.Cut(x.read(from, buffer[:lengthSize+orderSize])[lengthSize:], &f.Order)
 	x.ordered, x.fetch, f.piece = false, f, s.pieces[f.Slot]
 	if f.ended = f.piece == nil || !validFiller(f.Filler); f.ended {
 		return
