@@ -39,6 +39,8 @@ type Member struct {
 	lastDown time.Duration
 	usual    int // the least metric of its legs
 	usualAt  time.Duration
+	far      bool          // see leaveFar
+	farAt    time.Duration // when it will be, or 0
 }
 
 // Config describes one set.
@@ -148,6 +150,9 @@ func (t *Set) add(choice Choice) {
 // firstHop keeps a member's legs to its own first hop, or else the router's
 // second. A leg starts only as a forwarder might have sent it on.
 func (t *Set) firstHop(m *Member, r route.Route) (flow.Options, bool) {
+	if m.far {
+		return flow.Options{}, false
+	}
 	restricted := t.Role == leg.Guard && len(t.t.only) > 0
 	if m.Via == leg.Anyone {
 		i := slices.IndexFunc(r.Hops, func(h route.Hop) bool { return t.t.allows(h.Friend) && t.may(h.Friend) })

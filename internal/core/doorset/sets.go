@@ -109,7 +109,7 @@ func (t *Sets) run() {
 		}
 		for _, set := range t.both() {
 			set.prune()
-			next = min(next, set.renew(), set.stay(), set.rescue())
+			next = min(next, set.leaveFar(), set.renew(), set.stay(), set.rescue())
 			next = min(next, set.widen())
 			set.sort()
 			next = min(next, set.choose(), set.compare())

@@ -64,7 +64,7 @@ type link struct {
 	friend   Friend
 	cost     metric
 	handicap metric // see Table.SetHandicap
-	lossy    bool
+	ailing   bool
 	up       bool
 	usable   bool // up, and its routes are not left over from before an outage
 	demerits demerits
@@ -206,13 +206,13 @@ func (t *Table) SetHandicap(now time.Duration, f Friend, by int) {
 	}
 }
 
-// lossHandicap is less than a handicap can be, so that a member's choice of friends has the last word.
-const lossHandicap = 128
+// AilingHandicap is less than a handicap can be, so that a member's choice of friends has the last word.
+const AilingHandicap = 128
 
-// SetLossy says whether the link to f loses most of its packets. Its routes then have a handicap, and so serve only where no others do.
-func (t *Table) SetLossy(now time.Duration, f Friend, lossy bool) {
-	if l := t.link(f); l != nil && l.lossy != lossy {
-		l.lossy = lossy
+// SetAiling says whether the link to f is lossy, narrow or fitful. Its routes then have a handicap, and so serve only where no others do.
+func (t *Table) SetAiling(now time.Duration, f Friend, ailing bool) {
+	if l := t.link(f); l != nil && l.ailing != ailing {
+		l.ailing = ailing
 		t.touchVia(now, l)
 	}
 }
@@ -220,8 +220,8 @@ func (t *Table) SetLossy(now time.Duration, f Friend, lossy bool) {
 // counted returns what a friend's metric is taken for. A handicap takes no route away, however long that is.
 func (l *link) counted(s slot, handicap metric) metric {
 	advertised := l.cells.at(s).metric
-	if l.lossy {
-		handicap += lossHandicap
+	if l.ailing {
+		handicap += AilingHandicap
 	}
 	return max(advertised, min(advertised+handicap, claim.MaxMetric-l.cost))
 }

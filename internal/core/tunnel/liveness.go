@@ -109,6 +109,9 @@ func (p *peer) tryUp(now time.Duration) {
 		return
 	}
 	fresh := !p.begun
+	if fresh {
+		p.ailment.begunAt = now
+	}
 	p.up, p.begun, p.woken, p.since = true, true, true, now
 	p.place.ReportSoon()
 	p.endpoint.handler.Up(now, p.id, fresh)

@@ -22,6 +22,7 @@ type line struct {
 	mbit          float64
 	delay, jitter time.Duration
 	queue         time.Duration // 100 ms if zero
+	bucket        time.Duration // the line saves up so much idle time, as a shaper's tokens do
 	loss          float64
 	reorder       float64 // share of packets held for 10 ms more
 	duplicate     float64
@@ -229,11 +230,14 @@ func (r *router) transmit(d datagram) {
 	if start += wait; l.spikes == nil || !l.spikes.finishes {
 		start = l.spikes.sendable(start)
 	}
+	if l.bucket > 0 {
+		start = max(l.busyUntil, n.now-l.bucket)
+	}
 	l.busyUntil = start + time.Duration(float64(size)*8e3/l.mbit)
 	if n.rand.Float64() < l.loss {
 		return
 	}
-	l.lastArrival = max(l.lastArrival, l.busyUntil+l.delay+time.Duration(n.rand.Int64N(int64(l.jitter)+1)))
+	l.lastArrival = max(l.lastArrival, max(l.busyUntil, n.now)+l.delay+time.Duration(n.rand.Int64N(int64(l.jitter)+1)))
 	d.at = l.spikes.deliverable(l.lastArrival)
 	if n.rand.Float64() < l.reorder {
 		d.at += 10 * ms
@@ -370,6 +374,7 @@ func (n *network) arrive(d datagram) {
 			size := len(d.data) + ipOverhead(d.to)
 			if l.bytes += size; l.busyUntil-n.now <= l.queue {
 				l.busyUntil = max(l.busyUntil, n.now) + time.Duration(float64(size)*8e3/l.mbit)
+				d.at = l.busyUntil
 				virtual.At(&n.transit, l.busyUntil, func() { n.deliver(d) })
 			}
 			return
