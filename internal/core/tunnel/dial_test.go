@@ -56,12 +56,20 @@ func TestDiallingLeavesRoomOnASlowLine(t *testing.T) {
 	}
 }
 
+// On the slowest lines about one draw in six leaves a longer queue, so two thirds of fifteen must be good.
 func TestASlowLineIsNotFloodedAtFirst(t *testing.T) {
+	long.Test(t)
 	for _, mbit := range []float64{0.128, 0.25, 0.5, 1, 2} {
-		n, a, b := connect(t, 1, line{mbit: mbit, delay: 15 * ms, jitter: 2 * ms, queue: time.Second}, 0)
-		saturate(n, a, b, 8*time.Second)
-		if used, median := saturate(n, a, b, 20*time.Second), quantile(a.line.waits, 0.5); used < 0.9 || median > max(20*ms, scaled(6*ms, 1/mbit)) { // or half a packet
-			t.Errorf("%g Mbit/s: used %.2f with a queue of %v", mbit, used, median)
+		var bad []string
+		for seed := range uint64(15) {
+			n, a, b := connect(t, 1+seed, line{mbit: mbit, delay: 15 * ms, jitter: 2 * ms, queue: time.Second}, 0)
+			saturate(n, a, b, 8*time.Second)
+			if used, median := saturate(n, a, b, 20*time.Second), quantile(a.line.waits, 0.5); used < 0.9 || median > max(20*ms, scaled(6*ms, 1/mbit)) { // or half a packet
+				bad = append(bad, fmt.Sprintf("used %.2f with a queue of %v", used, median))
+			}
+		}
+		if len(bad) > 5 || mbit >= 0.5 && len(bad) > 0 {
+			t.Errorf("%g Mbit/s: %q", mbit, bad)
 		}
 	}
 }

@@ -244,7 +244,21 @@ func TestCopiedIdentityIsReportedAndHarmless(t *testing.T) {
 		exchange(n, a, twin)
 
 		twin.dead = true
-		n.expect("the original takes over", 4*time.Second, bothUp(a, b))
+		due := n.now + 3*time.Second
+		if s := b.byID[0].current; s != nil { // a refused session gets a second to work, or more if its hellos were lost
+			due += max(s.settledAt-b.now(), 0)
+		}
+		a.line.loss, b.line.loss = 0, 0
+		n.drop = func(d datagram) bool { // the same loss, but each lost hello may cost one more dialling
+			lost := n.rand.Float64() < 0.02
+			if lost && d.data[0] == typeHello {
+				due += slowDialInterval
+			}
+			return lost
+		}
+		if n.expect("the original takes over", time.Minute, bothUp(a, b)); n.now > due {
+			t.Errorf("it took over %v late", n.now-due)
+		}
 		n.run(duplicateMemory*2 + time.Second)
 		exchange(n, a, b)
 		if a.info().Duplicate || b.info().Copied {
