@@ -90,7 +90,7 @@ func (v *variation) apply(w *workload.Workload) error {
 		return errors.New("--until, --delay, --mix and --cut-over cannot be negative")
 	case slices.Min(percentages) < 0 || slices.Max(percentages) > 100:
 		return errors.New("--mix-percent, --sleepers, --nights, --blackout and --ailing must be from 0 to 100")
-	case v.clock < 0 || v.clock > workload.Day.Duration() || v.nights.Zones < 0 || v.nights.Zones > 24 || v.nights.Speed < 1 || v.nights.Speed > 10_000:
+	case v.nights != workload.Nights{} && (v.clock < 0 || v.clock > workload.Day.Duration() || v.nights.Zones < 0 || v.nights.Zones > 24 || v.nights.Speed < 1 || v.nights.Speed > 10_000):
 		return errors.New("--clock must be from 0 to 24h, --zones from 0 to 24, and --day-speed from 1 to 10000")
 	case v.nights.Percent > 0 && w.Hours != nil:
 		return errors.New("the workload has its nights already: leave out --nights")
