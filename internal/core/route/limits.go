@@ -35,6 +35,10 @@ const (
 	leastPace = 100 * time.Millisecond // a round trip counts as at least this
 	paceLasts = 5 * time.Second        // and is measured again this often while a repair waits
 
+	// A router that waits for its processor takes others to do so too, at every hop of a dead route's retraction. Its friends'
+	// answers would show that only after the first repairs had ended. A tick counts as mostLateness late at most, for latenessLasts.
+	latePace, mostLateness, latenessLasts = 8, 500 * time.Millisecond, time.Second
+
 	// The first hold-down leaves time for a repair in 30 s. The one after a relapse outlasts any chain of slow hops.
 	maxHoldDown, maxRelapsed = 20 * time.Second, time.Minute
 

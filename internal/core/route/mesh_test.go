@@ -36,6 +36,7 @@ type router struct {
 	table *Table // nil while dead
 	ends  []*end // by Friend
 	timer time.Duration
+	late  time.Duration // of every tick
 }
 
 type wire struct {
@@ -232,11 +233,13 @@ func (r *router) flush() {
 	if table == nil {
 		return
 	}
-	table.Tick(m.now)
+	if m.now-r.late >= table.Deadline() {
+		table.Tick(m.now)
+	}
 	for _, e := range r.ends {
 		e.send()
 	}
-	if at := table.Deadline(); at < r.timer {
+	if at := min(table.Deadline(), Never-r.late) + r.late; at < r.timer {
 		r.timer = at
 		m.after(at-m.now, func() {
 			if r.table == table && r.timer == at {

@@ -34,6 +34,12 @@ func (t *Table) holdDown(d *door, excess metric) time.Duration {
 	return min(t.pace*leastRoundTrips+t.pace*time.Duration(excess)/excessPerRoundTrip, longest)
 }
 
+// noteLateness takes how late a tick is. The mean fades with time too, or one pause would lengthen a repair much later.
+func (t *Table) noteLateness(now, due time.Duration) {
+	t.late >>= min(max(due-t.tickedAt, 0)/latenessLasts, 30)
+	t.late, t.tickedAt = (3*t.late+min(now-due, mostLateness))/4, now
+}
+
 // measurePace takes the round trip of the median friend, so that one slow or
 // hostile friend among several holds up nothing.
 func (t *Table) measurePace(now time.Duration) {
@@ -45,7 +51,7 @@ func (t *Table) measurePace(now time.Duration) {
 		}
 	}
 	slices.Sort(lags)
-	t.pace = leastPace
+	t.pace = max(leastPace, latePace*t.late)
 	if len(lags) > 0 {
 		t.pace = max(t.pace, lags[(len(lags)-1)/2])
 	}
@@ -105,6 +111,9 @@ func (t *Table) repair(now time.Duration, s slot) {
 	}
 	if wait := t.holdDown(d, excess) - d.repairAge(now); wait > 0 {
 		t.repairing.add(s)
+		if t.pace == latePace*t.late {
+			wait = min(wait, latenessLasts)
+		}
 		t.repairAt = min(t.repairAt, t.onTick(now+min(wait, paceLasts)))
 		t.renewPace(now)
 		return

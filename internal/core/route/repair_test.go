@@ -201,6 +201,32 @@ func routesLeftInASlowMesh(t *testing.T, seed uint64, after time.Duration) uint6
 	return m.total(func(s Stats) uint64 { return uint64(s.Doors) })
 }
 
+func TestLateTicksLengthenAHoldDownOnlyWhileTheyLast(t *testing.T) {
+	// repair returns how long a ring of six takes to go the long way round, if a router's ticks are so late before and after a cut.
+	repair := func(before, after time.Duration) time.Duration {
+		m := newMesh(t, 1, 6)
+		for i := range 6 {
+			m.join(i, (i+1)%6, 20*ms)
+		}
+		r := m.start().routers[1]
+		a := m.routers[0].mustOriginate(fakeDoor(0))
+		r.late = before
+		for door := range 8 {
+			m.routers[2].mustOriginate(fakeDoor(1 + door))
+			m.run(600 * ms)
+		}
+		r.late = after
+		m.setCut(m.wires[0], true)
+		m.until(5*time.Second, "the repair begins", func() bool { return r.table.Stats().Repairing > 0 })
+		m.until(20*time.Second, "the repair ends", func() bool { return len(r.table.Route(a, nil).Hops) > 0 })
+		return m.now - time.Duration(r.table.doors.at(r.table.find(a)).repairBegan)*ms
+	}
+	punctual, late, recovered := repair(0, 0), repair(100*ms, 100*ms), repair(400*ms, 0)
+	if t.Log(punctual, late, recovered); late < 3*punctual || 3*recovered > 2*late {
+		t.Fail()
+	}
+}
+
 func TestAHoldDownEndsWithTheOverloadThatMadeItLong(t *testing.T) {
 	m := randomMesh(t, 1, 60, 80).start()
 	a := m.routers[7].mustOriginate(fakeDoor(0))

@@ -79,6 +79,8 @@ type Table struct {
 	unsettled slotSet // to be looked at on the next tick
 	repairing slotSet
 	pace      time.Duration // how long friends take to answer
+	late      time.Duration // how late ticks have lately been
+	tickedAt  time.Duration
 
 	transit, wantTransit bool
 	handicaps            [MaxFriends]metric
@@ -132,6 +134,7 @@ func (t *Table) Tick(now time.Duration) {
 	if now < t.Deadline() {
 		return
 	}
+	t.noteLateness(now, t.Deadline())
 	if now >= t.sweepAt {
 		t.sweep(now)
 	}
