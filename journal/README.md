@@ -21,6 +21,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A note walks before it spreads](walking-notes.md) | In use |
 | [Gateways that depart from UPnP](gateway-quirks.md) | In use |
 | [Leaving a lossy link](lossy-links.md) | In use |
+| [Leaving a router that stutters, or whose line narrows](ailing-routers.md) | In use |
 | [Shares of a slow line](shares.md) | **Gone.** They slowed pages more than they helped |
 | [Splitting the tunnel and the legs](smaller-types.md) | In use |
 | [Many senders, one slow line](crowded-lines.md) | In use |

@@ -10,7 +10,7 @@ In a small mesh, a reader who asks for many pages may get them late or not at al
 
 **Fix.** In part. Before its door first opens, a router measures each link by the gap between two pings. If all are under 5 Mbit/s, it opens last, and only while the mesh has fewer than eight doors.
 A door that is open stays so, also one that an earlier release opened. But every router measures at each start, and its legs' gauges tell of a thin line. A reader then prefers its other entry behind the same friend, if it has one.
-In virtual time, four readers of six had one, and all four moved. A reader must not leave its entry under load, since a site could then move it at will. So a line that narrows while its router runs still goes unnoticed.
+In virtual time, four readers of six had one, and all four moved. A reader must not leave its entry under load, since a site could then move it at will. So a line that narrows while its router runs is [left only under 0.8 Mbit/s](../ailing-routers.md), and not if a token bucket narrows it.
 
 Each figure is one run of the plan, with the time that its routers waited for a processor as a multiple of the time that they ran.
 

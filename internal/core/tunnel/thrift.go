@@ -2,7 +2,7 @@ package tunnel
 
 import "time"
 
-// Heartbeats cost 1.2 GB a month for each friend. If either side is thrifty, both rest between
+// Heartbeats and pairs cost 1.4 GB a month for each friend. If either side is thrifty, both rest between
 // them, and a silence counts only from when a heartbeat or an answer is due.
 const (
 	thriftyRest = 10 * time.Second
