@@ -9,11 +9,11 @@ Among 600 simulated routers with real tunnels, six ail. All 2,309 pages begin at
 
 | The six routers | Before: failed; 99% | After |
 | --- | --- | --- |
-| Stop | 0; 2.12 s | AFTERSTOP |
-| Stutter | 0; 6.59 s | AFTERSTUTTER |
-| Narrow | 9; 19.3 s | AFTERNARROW |
+| Stop | 0; 2.12 s | 0; 2.11 s |
+| Stutter | 0; 6.59 s | 0; 2.12 s |
+| Narrow | 9; 19.3 s | 0; 2.13 s |
 
-Among 24 real routers, the busiest that holds no site ails while ten pages a second are fetched. These are the 500 pages that begin 30 to 80 s later, on three cores of a busy machine.
+The last column is of the first design below, with fourteen pairs. Among 24 real routers with the final one, the busiest that holds no site ails while ten pages a second are fetched. These are the 500 pages that begin 30 to 80 s later, on three cores of a busy machine.
 
 | It | Before: over 5 s; failed; 99% | After |
 | --- | --- | --- |
@@ -26,7 +26,7 @@ The later build also had visit keys by default, which took the healthy median fr
 
 A lossy link already gets [a handicap of 128](lossy-links.md), so an ailing one gets the same. All its friends give it, so its door is then far for the whole mesh. Draws and entries' races prefer near doors, and needed no change.
 A guard or entry that is already drawn needed one rule: its leg ends while its route is that long and a sibling's is not. It is then a dead door to every other mechanism, and exposes its guest as a death does.
-Holding it down in place of that was not built. The first guard keeps its tethers, and heralds would go on choosing them. ALONE
+Holding it down in place of that was not built. The first guard keeps its tethers, and heralds would go on choosing them. With the handicap alone, a page through a stuttering entry still took 5.4 s in virtual time, and one through a narrow entry 2.3 s.
 
 Nothing is handicapped unless another tunnel is sound, and has been for 3 s. A router that stutters itself finds all its tunnels ailing. So a mesh in which everybody is slow or starved changes no route.
 
