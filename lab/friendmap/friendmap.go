@@ -34,7 +34,7 @@ func New(w *workload.Workload, cost CostFunc) *Map {
 	m := &Map{Links: make([][]Link, len(w.Routers)), UplinkKbit: make([]int, len(w.Routers))}
 	configured := make([]int, len(w.Routers))
 	for r, ends := range w.Ends() {
-		m.UplinkKbit[r], configured[r] = workload.UplinkKbit(ends), w.ConfiguredKbit(ends)
+		m.UplinkKbit[r], configured[r] = workload.UplinkKbit(ends), w.KnownKbit(ends)
 	}
 	for _, l := range w.Links {
 		minRTT := time.Duration(l.AToB.DelayUS+l.BToA.DelayUS) * time.Microsecond

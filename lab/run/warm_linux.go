@@ -31,7 +31,7 @@ const (
 func (m *machine) fillDirectories() error {
 	var doors []int
 	for id := range m.w.Routers {
-		if door.OpensAnyway(m.keys.routerSecret(id), m.w.ConfiguredKbit(m.ends[id]), len(m.ends[id])) {
+		if door.OpensAnyway(m.keys.routerSecret(id), m.w.KnownKbit(m.ends[id]), len(m.ends[id])) {
 			doors = append(doors, id)
 		}
 	}

@@ -123,8 +123,13 @@ func (k *idealLinks) Info(now time.Duration, id tunnel.PeerID) tunnel.Info {
 	return tunnel.Info{
 		Up: p.up, Suspect: p.up && !p.link.working && now-p.link.changedAt > k.router.sim.Detect/2, Since: p.since,
 		MinRTT: p.roundTrip(), RTT: p.roundTrip() + jitter/2 + 2*burstTime, Rate: p.line.RateKbit() * 1000 / 8,
-		PeerUplinkKbit: p.far.router.uplinkKbit, SentBytes: p.sent, ReceivedBytes: p.received,
+		PeerUplinkKbit: p.far.router.knownKbit, SentBytes: p.sent, ReceivedBytes: p.received,
 	}
+}
+
+// Measured is right at once.
+func (k *idealLinks) Measured(time.Duration) (kbit int, coming bool) {
+	return k.router.knownKbit, false
 }
 
 func (k *idealLinks) Flush(now time.Duration) {

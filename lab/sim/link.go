@@ -39,6 +39,7 @@ func (s *Sim) connect() {
 	for number, ends := range s.Workload.Ends() {
 		r := s.routers[number]
 		r.ports, r.uplinkKbit = make([]port, len(ends)), s.Workload.ConfiguredKbit(ends)
+		r.knownKbit = s.Workload.KnownKbit(ends)
 		uplink := shape.UplinkOf(s.Workload, ends)
 		for i, end := range ends {
 			p, l := &r.ports[i], &s.links[end.Link]

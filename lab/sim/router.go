@@ -37,7 +37,8 @@ type Router struct {
 	secret     [32]byte
 	door       claim.Address
 	key        tunnel.PublicKey
-	uplinkKbit int
+	uplinkKbit int // as configured
+	knownKbit  int // that, or as a faultless measure finds it
 	random     *rand.Rand
 	disk       *disk
 	oldDisk    *disk // as at time 0, if the workload will want it

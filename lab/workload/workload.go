@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel"
 )
 
 // Version is the only format that this package reads and writes.
@@ -133,6 +135,14 @@ func (w *Workload) LineFrom(link, from int) int {
 func (w *Workload) ConfiguredKbit(ends []End) int {
 	if w.UnknownUplinks {
 		return 0
+	}
+	return UplinkKbit(ends)
+}
+
+// KnownKbit is the uplink that such a router goes by: the one that it is told of, or else what it should measure.
+func (w *Workload) KnownKbit(ends []End) int {
+	if w.UnknownUplinks {
+		return tunnel.Graded(float64(UplinkKbit(ends)))
 	}
 	return UplinkKbit(ends)
 }

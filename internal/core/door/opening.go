@@ -17,7 +17,7 @@ const (
 
 	narrowKbit, wideKbit = 20_000, 50_000
 	leastFriends         = 5
-	// unknownShare is the part of routers with no configured uplink that count as wide.
+	// unknownShare is the part of routers with an unknown uplink that count as wide.
 	unknownShare = 0.25
 	// A router whose nearest friend is remoteTrip away adds its door only to fewer than fewestDoors.
 	remoteTrip  = 500 * time.Millisecond
@@ -48,7 +48,7 @@ func (d *Door) regular() bool {
 	case d.open:
 		return suits(d.luck, d.UplinkKbit, leastFriends)
 	}
-	return suits(d.luck, d.UplinkKbit, d.Friends())
+	return !d.Measuring && suits(d.luck, d.UplinkKbit, d.Friends())
 }
 
 // suits picks about a tenth of all routers. Those with wide lines and many
@@ -85,9 +85,9 @@ func (d *Door) enough() int {
 	return d.MinDoors
 }
 
-// Thin reports whether every link has proved so. Such a door too is added only to fewer than fewestDoors, and after all others.
+// Thin reports whether the line has been measured to be so. Such a door too is added only to fewer than fewestDoors, and after all others.
 func (d *Door) Thin() bool {
-	return d.UplinkKbit == 0 && d.WidestKbit != nil && d.WidestKbit() > 0 && d.WidestKbit() < 1000*flow.ThinBelow
+	return d.Untold && d.UplinkKbit > 0 && d.UplinkKbit < 1000*flow.ThinBelow
 }
 
 // remoteness returns the round trip to the nearest friend, or 0 if that is an ordinary one.
@@ -116,7 +116,7 @@ func (d *Door) decide() time.Duration {
 	}
 	now, regular := d.loop.Now(), d.regular()
 	// Doors under repair still count, or one failure would open every door near it.
-	scarce := d.Census.OnlineFor(0) && d.Census.Routed()+d.Dialer.Table.Stats().Repairing < d.enough()
+	scarce := !d.Measuring && d.Census.OnlineFor(0) && d.Census.Routed()+d.Dialer.Table.Stats().Repairing < d.enough()
 	if !scarce {
 		d.openAt = 0
 	} else if d.openAt == 0 {

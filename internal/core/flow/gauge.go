@@ -19,9 +19,6 @@ func (e *End) Width() int { return int(e.port.width) }
 func (e *End) WidthBeyond() int { return int(e.beyond) }
 
 func (s *Switch) narrow(p *port, mbit uint8) {
-	if s.Thin != nil && s.Thin() {
-		mbit = min(mbit, ThinBelow-1)
-	}
 	p.width, p.widthOwed = uint8(min(int(mbit), s.UplinkMbit)), true
 }
 

@@ -11,6 +11,8 @@ const (
 	controlFindings = 6 // see ailing.go
 	controlPair     = 7 // see width.go
 
+	controlVolley, controlVolleyReport = 8, 9 // see measure.go
+
 	// What one friend may have us read: twice a note for each other friend in each locate.NoteInterval, and the reports.
 	controlsPerSecond = 24
 	controlsBurst     = 10 * time.Second
@@ -28,7 +30,12 @@ func (p *peer) receiveControlFrame(now time.Duration, control []byte, newest boo
 		p.hearFindings(now, body)
 	case kind == controlPair:
 		p.hearPair(now, body, gap)
-	case kind == 0 || p.endpoint.host == nil || !p.taken.Admits(now, controlsPerSecond, controlsBurst):
+	case kind == 0 || !p.taken.Admits(now, controlsPerSecond, controlsBurst):
+	case kind == controlVolley:
+		p.hearVolley(now, body)
+	case kind == controlVolleyReport:
+		p.hearVolleyReport(now, body)
+	case p.endpoint.host == nil:
 	case kind == controlWish:
 		p.receiveWish(now)
 	default:

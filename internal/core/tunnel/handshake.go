@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/cipher"
 	"crypto/mlkem"
 	"encoding/binary"
@@ -124,7 +125,7 @@ func (p *peer) ourTerms() terms {
 }
 
 func (e *Endpoint) settings() settings {
-	return settings{uint32(min(max(e.config.UplinkKbit, 0), math.MaxInt32)), e.thrifty}
+	return settings{uint32(min(max(cmp.Or(e.config.UplinkKbit, e.config.MeasuredKbit), 0), math.MaxInt32)), e.thrifty}
 }
 
 // mayExchange bounds the public-key work that one friend can cause.

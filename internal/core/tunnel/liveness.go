@@ -114,6 +114,7 @@ func (p *peer) tryUp(now time.Duration) {
 	}
 	p.up, p.begun, p.woken, p.since = true, true, true, now
 	p.place.ReportSoon()
+	p.joinSurvey(now)
 	p.endpoint.handler.Up(now, p.id, fresh)
 	p.deliverHeld(now)
 }

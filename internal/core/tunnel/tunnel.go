@@ -76,8 +76,9 @@ type Config struct {
 	Unix func() int64
 	// CutOff reports whether most of the mesh is out of reach. If it is nil, the router never is; see longestWait.
 	CutOff func() bool
-	// Measure has each tunnel try several times to find Info.ProbedKbit.
-	Measure bool
+	// Measure has the router measure its uplink unless that is configured. MeasuredKbit is what it last found, or 0.
+	Measure      bool
+	MeasuredKbit int
 }
 
 // Problem is the likeliest reason why a tunnel is not up.
@@ -108,7 +109,6 @@ type Info struct {
 	MinRTT, RTT    time.Duration
 	WorstRTT       time.Duration // the most that RTT has lately been
 	Rate           int           // estimate of what the path carries, in bytes a second
-	ProbedKbit     int           // what the path carries, by probes alone; 0 if unknown
 	PeerUplinkKbit int
 	PeerVersion    int            // wire version; 0 until heard from
 	Features       Features       // those that both friends have

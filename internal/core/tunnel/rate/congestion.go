@@ -81,7 +81,6 @@ type Controller struct {
 	window int // bytes in flight; only a safeguard
 
 	probed     float64       // see guessRate
-	widest     float64       // of all probes
 	hint       float64       // the configured uplink, or 0
 	resting    float64       // the part of the hint that the path has not disproved
 	hintProved time.Duration // when going above the hint last ended in a cut to it
@@ -243,16 +242,11 @@ func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duratio
 // behind another. A slow line would otherwise be given seconds of data at once.
 func (c *Controller) guessRate(s Sample, roundTrip time.Duration) {
 	before := c.holdups.previous
-	if s.Probe == 0 || s.Number != before.Number+1 || s.Sent != before.Sent {
+	if s.Probe == 0 || c.carried != 0 || s.Number != before.Number+1 || s.Sent != before.Sent {
 		return
 	}
 	took := max(s.arrivedAfter(before), 1)
-	probed := float64(s.Probe) / took.Seconds()
-	c.widest = max(c.widest, probed)
-	if c.carried != 0 {
-		return
-	}
-	c.probed = probed
+	c.probed = float64(s.Probe) / took.Seconds()
 	if took > highQueue { // less may be jitter
 		c.setRate(min(c.rate, c.probed), roundTrip)
 		c.resting = min(c.resting, c.rate)

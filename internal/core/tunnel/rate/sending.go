@@ -83,8 +83,5 @@ func (c *Controller) Measured() float64 {
 	return c.rate
 }
 
-// Probed is the best rate that a probe of the path has shown, or 0.
-func (c *Controller) Probed() float64 { return c.widest }
-
 // Crowded reports whether the tunnel is backing off from a slow line that overflows.
 func (c *Controller) Crowded() bool { return c.ceiling.rate != 0 }
