@@ -45,7 +45,7 @@ var Settings = []Setting{
 		`"five random words make one"`, func(c *Config) any { return &c.ProxyPassword },
 		func(c *Config) error { return checkPassword(c.ProxyPassword) },
 	}, {
-		"uplink_mbit", "Your connection's upload speed in Mbit/s, so that routes prefer fast links.\n0 means unknown.",
+		"uplink_mbit", "Your connection's upload speed in Mbit/s, so that routes prefer fast links.\n0 has the router measure it.",
 		"20", func(c *Config) any { return &c.UplinkMbit },
 		func(c *Config) error { return checkAmount(c.UplinkMbit) },
 	}, {
