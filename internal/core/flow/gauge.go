@@ -22,6 +22,16 @@ func (s *Switch) narrow(p *port, mbit uint8) {
 	p.width, p.widthOwed = uint8(min(int(mbit), s.UplinkMbit)), true
 }
 
+// SetUplink changes UplinkMbit. If the line has proved thin, flows that were gauged as wider are broken, so that their openers gauge again.
+func (s *Switch) SetUplink(mbit int) {
+	s.UplinkMbit = mbit
+	for _, l := range s.links {
+		if l != nil && mbit < ThinBelow {
+			s.abortAll(l, func(p *port) bool { return p.width >= ThinBelow })
+		}
+	}
+}
+
 // QuickestLink returns the least round trip to any friend that is up, or 0. No one friend can raise it.
 func (s *Switch) QuickestLink() (least time.Duration) {
 	for _, l := range s.links {

@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/cipher"
 	"crypto/mlkem"
 	"encoding/binary"
@@ -125,7 +124,7 @@ func (p *peer) ourTerms() terms {
 }
 
 func (e *Endpoint) settings() settings {
-	return settings{uint32(min(max(cmp.Or(e.config.UplinkKbit, e.config.MeasuredKbit), 0), math.MaxInt32)), e.thrifty}
+	return settings{uint32(min(max(e.uplinkKbit(), 0), math.MaxInt32)), e.thrifty}
 }
 
 // mayExchange bounds the public-key work that one friend can cause.

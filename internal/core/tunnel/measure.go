@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -169,6 +170,9 @@ func (p *peer) endVolleys() {
 func (e *Endpoint) sendsVolleys() bool {
 	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.up && p.volleys.wanted })
 }
+
+// uplinkKbit is what friends are told, and where a new tunnel's rate starts.
+func (e *Endpoint) uplinkKbit() int { return cmp.Or(e.config.UplinkKbit, e.config.MeasuredKbit) }
 
 // Measured returns the uplink as it was last measured, or 0, and whether a first result is about to come.
 func (e *Endpoint) Measured(now time.Duration) (kbit int, coming bool) {
