@@ -62,7 +62,7 @@ func TestThePageOnAPortGivesAnOrdinaryBrowserNoLinkToClick(t *testing.T) {
 	_, host := w.publishFolder(owner, map[string]string{"lamps.txt": "On lamps"})
 	w.run(owner, "follow", host)
 	link := w.servePage(owner)
-	for page, want := range map[string]string{"": "lamps.txt", "sites": "saved, reachable"} {
+	for page, want := range map[string]string{"": "lamps.txt", "sites": ">online<"} {
 		if document := browsertest.Load(t, link+page); !strings.Contains(document, want) || regexp.MustCompile(`href="[^"]*\.wick`).MatchString(document) {
 			t.Errorf("no %q, or a link to click, in\n%s", want, document)
 		}
@@ -75,14 +75,23 @@ func TestHomePageAndDoctorTellTheSamePresentTruth(t *testing.T) {
 	folder, _ := w.publishFolder(owner, nil)
 	link := w.servePage(owner)
 	check := func(missing bool) {
-		page, err := http.Get(link + "router")
-		w.check(err)
-		defer page.Body.Close()
-		html, _ := io.ReadAll(page.Body)
+		var html []byte
+		for _, tab := range []string{"router", "sites"} {
+			page, err := http.Get(link + tab)
+			w.check(err)
+			body, _ := io.ReadAll(page.Body)
+			page.Body.Close()
+			html = append(html, body...)
+		}
 		status, _ := owner.Command(w.ctx, "status").Output()
 		doctor, err := owner.Command(w.ctx, "doctor").Output()
-		for _, text := range []string{string(html), string(status), string(doctor)} {
-			if strings.Contains(text, "wick unserve essays 80") != missing || missing && strings.Contains(text, ", reachable") || (err != nil) != missing {
+		for _, said := range [][3]string{ // the page names no command
+			{string(html), "readers of essays get nothing", ">online<"},
+			{string(status), "wick unserve essays 80", ", reachable"},
+			{string(doctor), "wick unserve essays 80", ", reachable"},
+		} {
+			text, trouble, well := said[0], said[1], said[2]
+			if strings.Contains(text, trouble) != missing || missing && strings.Contains(text, well) || (err != nil) != missing {
 				t.Errorf("with the folder missing: %v, doctor ended with %v, and one said\n%s", missing, err, text)
 			}
 		}
