@@ -33,3 +33,18 @@ func TestABrowsersLaterPageTakesOneTripOnlyInTheVisitThatItsGateNames(t *testing
 		}
 	})
 }
+
+// Under a secret link, a connection that waits for its handshake takes two round trips before its first byte.
+func TestAMirrorsAndAFollowersRequestsGoWithTheHandshake(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newRing(t, 8)
+		_, host := w.publishFolder(owner, map[string]string{"page.html": "a page"})
+		for _, command := range [][]string{{"mirror", host, t.TempDir()}, {"follow", host}} {
+			before := w.status(reader).Efforts.Openings
+			if w.run(reader, command...); w.status(reader).Efforts.Openings == before {
+				t.Errorf("no handshake of %q has had a request", command[0])
+			}
+		}
+	})
+}

@@ -109,6 +109,6 @@ func followedHost(s *home.State, typed string) (string, error) {
 
 func (a *app) newsReader(dir *home.Dir) *news.Reader {
 	return &news.Reader{Dir: dir.Dir, Dial: func(ctx context.Context, host string, port uint16) (net.Conn, error) {
-		return a.router().Dial(ctx, "tcp", host, port)
+		return a.router().Open(ctx, host, port)
 	}}
 }

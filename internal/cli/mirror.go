@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,6 +22,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
+	"lanternwick.org/wick/internal/stream"
 )
 
 // exitUnchecked is the status that errUnchecked, errAhead and errUnordered give.
@@ -122,7 +124,10 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) (b *home.Block, publishe
 	}
 	site, _ := state.Resolve(found.host) // it was just resolved
 	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), inner
-	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }
+	visit := "mirror " + rand.Text() // so that the site cannot join it to another command's
+	m.Dial = func(ctx context.Context) (net.Conn, error) {
+		return a.router().Open(stream.WithVisit(ctx, visit), found.host, port)
+	}
 	b = state.BlockAt(site.Block)
 	if b != nil {
 		published, err = mendedBy(b, home.Port{Port: port, Host: claim.HostOf(found.host)}, m.Folder)

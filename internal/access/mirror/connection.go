@@ -9,9 +9,11 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/stream"
 )
 
 // Errors for a site that answers, but cannot be copied.
@@ -42,6 +44,7 @@ type connection struct {
 	limit    io.LimitedReader
 	replies  *bufio.Reader
 	requests *bufio.Writer
+	heard    bool
 	failure  error // of reading
 	// first are the files whose contents are still to be read from unasked, before any further reply.
 	first   []filelist.Entry
@@ -63,7 +66,13 @@ func (c *Copy) connect(ctx context.Context, source Source) (*connection, error) 
 func (c *connection) Read(p []byte) (n int, err error) {
 	_ = c.SetReadDeadline(time.Now().Add(c.patience)) // the read tells if the connection has gone
 	n, c.failure = c.Conn.Read(p)
+	c.heard = c.heard || n > 0
 	return n, c.failure
+}
+
+// neverAnswered reports whether the first read has told of a dial's failure. A dial may return before the site has answered.
+func (c *connection) neverAnswered() bool {
+	return !c.heard && (errors.Is(c.failure, stream.ErrRefused) || errors.Is(c.failure, stream.ErrUnreachable) || errors.Is(c.failure, os.ErrDeadlineExceeded))
 }
 
 // request says nothing of this program or machine.

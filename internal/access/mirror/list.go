@@ -212,11 +212,11 @@ func (l *lister) fetchOnce(ctx context.Context) (_ *listing, err error) {
 	}
 	conn := l.conn
 	conn.ask(request(path, headers))
-	l.reached = true
 	unwatch := context.AfterFunc(ctx, func() { conn.Close() })
 	if err = l.read(); !unwatch() {
 		err = context.Cause(ctx)
 	}
+	l.reached = l.reached || !conn.neverAnswered()
 	if err != nil {
 		if !errors.Is(err, errVerifying) {
 			l.hangUp()

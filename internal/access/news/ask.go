@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"unicode/utf8"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/stream"
 )
 
 const (
@@ -39,7 +41,7 @@ var (
 	textual        = regexp.MustCompile(`(?i)^(text/|application/([a-z]+\+)?xml\b)`)
 )
 
-// A visit is the requests of one look. They carry no cookie, tag or name of this program, and stay on the site.
+// A visit is the requests of one look. They carry no cookie, tag or name of this program, and stay on the site. No other look shares their key.
 type visit struct {
 	client *http.Client
 	top    *url.URL
@@ -54,7 +56,7 @@ type document struct {
 }
 
 func (r *Reader) ask(ctx context.Context, host string) Site {
-	ctx, cancel := context.WithTimeout(ctx, wholeWait)
+	ctx, cancel := context.WithTimeout(stream.WithVisit(ctx, "news "+rand.Text()), wholeWait)
 	defer cancel()
 	transport := &http.Transport{
 		DisableKeepAlives: true, ResponseHeaderTimeout: answerWait, MaxResponseHeaderBytes: maxHeader,
