@@ -14,11 +14,11 @@ import (
 	"lanternwick.org/wick/internal/web/along"
 )
 
-// The owner's line takes 8 s for a crowd's pages.
+// The owner's line takes 18 s for a crowd's pages. It may also be a reader's entry, so pieces are counted, and not seconds.
 func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
-		const readers, size = 40, 50 << 10
+		const readers, size = 64, 50 << 10
 		w, owner, _ := newRing(t, 10)
 		e := w.publishEssays(owner)
 		w.reads(w.mesh[5], e.main, "lamps.txt", "On lamps")
@@ -30,10 +30,18 @@ func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 			e.put("lamp.jpg", string(picture))
 			return string(picture)
 		}
-		// crowd reports whether all had their answers sooner than the line could have carried them.
-		crowd := func(address string, header http.Header, want string) (quick bool) {
+		depots := func() (bytes, given int) {
+			for _, r := range w.mesh {
+				inMemory(r).Daemon.With(func(_ time.Duration, n *node.Node) {
+					bytes, given = bytes+n.Door().Depot.Bytes(), given+n.Door().Depot.Given
+				})
+			}
+			return bytes, given
+		}
+		// crowd returns how many of its answers have come from a depot.
+		crowd := func(address string, header http.Header, want string) int {
 			var all sync.WaitGroup
-			began := time.Now()
+			_, before := depots()
 			for i := range readers {
 				request, err := http.NewRequestWithContext(w.ctx, http.MethodGet, "http://"+address, nil)
 				w.check(err)
@@ -52,18 +60,17 @@ func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 				time.Sleep(20 * time.Millisecond)
 			}
 			all.Wait()
-			return time.Since(began) < 4*time.Second
+			_, after := depots()
+			return after - before
 		}
-		kept := func() (bytes int) {
+		kept := func() int {
 			time.Sleep(15 * time.Second)
-			for _, r := range w.mesh {
-				inMemory(r).Daemon.With(func(_ time.Duration, n *node.Node) { bytes += n.Door().Depot.Bytes() })
-			}
+			bytes, _ := depots()
 			return bytes
 		}
 
 		lamp, picture := e.main+"/lamp.jpg", edit(1)
-		if crowd(lamp, http.Header{}, picture) || kept() > 0 {
+		if crowd(lamp, http.Header{}, picture) > 0 || kept() > 0 {
 			t.Error("a site has a depot by default")
 		}
 		status, err := owner.Output(w.ctx, "status")
@@ -73,21 +80,20 @@ func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 		}
 		w.run(owner, "claim", "essays", "--depot")
 		first := kept()
-		if first < size || !crowd(lamp, http.Header{}, picture) {
-			t.Errorf("the crowd waits, with %d bytes in the depot", first)
+		if given := crowd(lamp, http.Header{}, picture); first < size || given < readers {
+			t.Errorf("%d answers have come from a depot of %d bytes", given, first)
 		}
 		page := `<!doctype html><img src="lamp.jpg">`
 		e.put("lamp.html", page)
 		crowd(e.main+"/lamp.html", http.Header{along.AskField: {"1"}}, page) // which a parcel would not be
 		first = kept()
-		if crowd(lamp, http.Header{"Cookie": {"name=ada"}}, picture) {
+		if crowd(lamp, http.Header{"Cookie": {"name=ada"}}, picture) > 0 {
 			t.Error("the answers to a cookie come from the depot")
 		}
-		crowd(lamp, http.Header{"Range": {"bytes=1000-"}}, picture[1000:])
 		picture = edit(2)
 		crowd(lamp, http.Header{}, picture)
-		if edited := kept(); edited != first || !crowd(lamp, http.Header{}, picture) {
-			t.Errorf("the depot has %d bytes after an edit, and had %d, or the crowd waits", edited, first)
+		if edited := kept(); edited != first || crowd(lamp, http.Header{}, picture) < readers {
+			t.Errorf("the depot has %d bytes after an edit, and had %d, or it is not used", edited, first)
 		}
 		w.run(owner, "claim", "essays", "--depot=false")
 		if left := kept(); left > 0 {

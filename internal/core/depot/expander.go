@@ -174,6 +174,7 @@ func (x *Expander) expand(to Outlet, buffer []byte) {
 	f := x.fetch
 	x.fetch, x.rest = nil, int(min(f.Rest, 1<<30))
 	to.Expect(uint64(x.rest))
+	x.store.Given++
 	mask := f.Mask.stream()
 	send := func(record []byte) {
 		masked := binary.BigEndian.AppendUint16(buffer[:0], uint16(len(record)))[:lengthSize+len(record)]

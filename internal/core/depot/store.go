@@ -26,6 +26,9 @@ const (
 // Store is what a guard keeps for its guests. Each account has an equal share of its room, and loses its newest pieces if that shrinks.
 // Neither an order nor its absence changes what is kept.
 type Store struct {
+	// Given counts the pieces that have been put into answers.
+	Given int
+
 	loop     *sched.Loop
 	disk     Disk
 	secret   [32]byte
