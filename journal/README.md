@@ -39,6 +39,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Dead routes that never died](dead-routes.md) | Partly gone: its routes to blocks |
 | [Flapping is ranked last, and never suppressed](flapping.md) | Partly gone: its routes to blocks |
 | [Why a split cost twice the updates](the-split.md) | In use |
+| [Holding routes down while the processor is late](late-pace.md) | In use, but not its two other trials |
 | [A directory apart from the routes](directory.md) | In use |
 | [Catching up without being flooded](catch-up.md) | **Gone.** [The directory](directory.md) replaced it |
 | [A file of cells for claims](claim-store.md) | In use |
