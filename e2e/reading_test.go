@@ -27,7 +27,7 @@ func BenchmarkReading(b *testing.B) {
 	steps := []struct {
 		name           string
 		wait, pictures int // the seconds before it, and its own of 20 KiB
-	}{{"first, with 12 pictures", 3, 12}, {"later text", 3, 0}, {"later, with 12 pictures", 3, 12}, {"later text", 3, 0}}
+	}{{"the front page, with 12 pictures", 3, 12}, {"later text", 3, 0}, {"later, with 12 pictures", 3, 12}, {"later text", 3, 0}}
 	w, owner, reader := newShapedRing(b)
 	folder := b.TempDir()
 	write := func(name string, content []byte) { w.check(os.WriteFile(filepath.Join(folder, name), content, 0o600)) }
@@ -59,10 +59,10 @@ func BenchmarkReading(b *testing.B) {
 			write(fmt.Sprintf("%d-%d.png", i, j), append(noisePicture(20), byte(i), byte(j))) // so that no two have one tag
 			page = fmt.Appendf(page, `<p><img src=%d-%d.png width=600 height=400>`, i, j)
 		}
-		write(fmt.Sprintf("%d.html", i), append(page, prose...))
+		write(strings.Replace(fmt.Sprintf("%d.html", i), "0", "index", 1), append(page, prose...))
 	}
 	link := strings.TrimSuffix(launch.LastLine(w.run(owner, "publish", folder)), "/")
-	first = link + "/0.html"
+	first = link + "/"
 	time.Sleep(40 * time.Second) // until the holder takes early data
 	for range 3 {
 		for _, name := range []string{"chromium", "firefox"} {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +46,30 @@ func TestAMirrorsAndAFollowersRequestsGoWithTheHandshake(t *testing.T) {
 			if w.run(reader, command...); w.status(reader).Efforts.Openings == before {
 				t.Errorf("no handshake of %q has had a request", command[0])
 			}
+		}
+	})
+}
+
+// Under a secret link, a form takes three round trips outside a visit, and two within one.
+func TestAFormGainsFromItsVisit(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newRing(t, 8)
+		_, host := w.publishFolder(owner, map[string]string{"page.html": "a page"})
+		time.Sleep(time.Minute) // until the holder takes early data
+		quickest := func(client *http.Client) time.Duration {
+			least := time.Hour
+			for range 5 {
+				began := time.Now()
+				answer, err := client.Post("http://"+host+"/", "text/plain", strings.NewReader("a form"))
+				w.check(err)
+				w.check(answer.Body.Close())
+				least = min(least, time.Since(began))
+			}
+			return least
+		}
+		if within, outside := quickest(reader.Browser("http")), quickest(reader.Forgetful().Browser("http")); within > outside*85/100 {
+			t.Errorf("it takes %v within a visit, and %v outside", within, outside)
 		}
 	})
 }

@@ -21,6 +21,7 @@ import (
 type Conn struct {
 	user     string // see session.Opening
 	chosen   bool   // see stream.WithChosenVisit
+	expected uint64 // by Expect, before the start
 	e        *Engine
 	block    claim.Address
 	link     claim.Link // what was dialled
@@ -318,8 +319,9 @@ func (c *Conn) address(ofService bool) net.Addr {
 func (c *Conn) Expect(n uint64) {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
-	if c.failure == nil {
-		c.start(nil, session.Opening{})
+	if c.stream == nil { // only the first Write knows how it may open
+		c.expected = n
+	} else if c.failure == nil {
 		c.stream.Expect(n)
 	}
 }

@@ -47,6 +47,9 @@ func (c *Conn) start(first []byte, opening session.Opening) int {
 		opening.Continues, opening.Apart = true, false
 	}
 	c.attach(c.e.node.Open(c.e.Now(), c.link, c.service, first, opening))
+	if early := uint64(opening.Early); c.expected > early {
+		c.stream.Expect(c.expected - early)
+	}
 	if c.wantsReceipt {
 		c.stream.WantReceipt()
 	}
