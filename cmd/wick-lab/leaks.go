@@ -71,6 +71,7 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&f.unlisted, "unlisted", false, "the blocks are unlisted, and observers have no link")
 	flags.BoolVar(&o.Warm, "warm", false, "start from disks that hold every block, which is quicker and leaves routing nothing to show")
 	flags.BoolVar(&o.Upgrade, "upgrade", false, "start from disks that hold the beacons of release 0.1")
+	flags.Var((*age)(&o.Age), "age", ageUsage)
 	flags.DurationVar(&o.Warmup, "warmup", 30*time.Second, "time from the routers' start to the workload's")
 	flags.BoolVar(&o.WideLeg, "wide-leg", false, "give every block --wide-leg")
 	flags.BoolVar(&f.Trust, "trust", false, "each router names two friends, neither an observer, to carry its first legs")

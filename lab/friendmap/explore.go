@@ -28,7 +28,7 @@ func (m *Map) Explore(start int, visit func(Path) bool) {
 		}
 		for _, l := range m.Links[p.End] {
 			if !done[l.To] {
-				next := Path{l.To, p.Cost + l.Cost, p.Hops + 1, p.MinRTT + l.MinRTT, p.RTT + l.RTT}
+				next := Path{l.To, p.Cost + l.Back, p.Hops + 1, p.MinRTT + l.MinRTT, p.RTT + l.RTT}
 				at, _ := slices.BinarySearchFunc(frontier, next, dearestFirst)
 				frontier = slices.Insert(frontier, at, next)
 			}
@@ -36,13 +36,14 @@ func (m *Map) Explore(start int, visit func(Path) bool) {
 	}
 }
 
-// Repriced returns the same map with other costs, which must be positive.
+// Repriced returns the same map with other costs, which must be positive and the same both ways.
 func (m *Map) Repriced(cost func(Link) int) *Map {
 	other := &Map{UplinkKbit: m.UplinkKbit}
 	for _, links := range m.Links {
 		links = slices.Clone(links)
 		for i := range links {
 			links[i].Cost = cost(links[i])
+			links[i].Back = links[i].Cost
 			other.maxCost = max(other.maxCost, links[i].Cost)
 		}
 		other.Links = append(other.Links, links)

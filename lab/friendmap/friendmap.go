@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/toll"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -16,7 +18,8 @@ type CostFunc func(minRTT time.Duration, uplinkKbit, friendUplinkKbit int) int
 // Link is one direction of a tunnel.
 type Link struct {
 	To     int
-	Cost   int
+	Cost   int // towards To
+	Back   int // the cost from To, which differs by the routers' tolls
 	MinRTT time.Duration
 	RTT    time.Duration // with average jitter and empty queues
 	Kbit   int           // towards To
@@ -26,6 +29,7 @@ type Link struct {
 type Map struct {
 	Links      [][]Link
 	UplinkKbit []int
+	tolls      []int
 	maxCost    int
 }
 
@@ -41,10 +45,27 @@ func New(w *workload.Workload, cost CostFunc) *Map {
 		rtt := minRTT + time.Duration(l.AToB.JitterUS+l.BToA.JitterUS)*time.Microsecond/2
 		c := cost(minRTT, configured[l.A], configured[l.B])
 		m.maxCost = max(m.maxCost, c)
-		m.Links[l.A] = append(m.Links[l.A], Link{l.B, c, minRTT, rtt, l.AToB.RateKbit})
-		m.Links[l.B] = append(m.Links[l.B], Link{l.A, c, minRTT, rtt, l.BToA.RateKbit})
+		m.Links[l.A] = append(m.Links[l.A], Link{l.B, c, c, minRTT, rtt, l.AToB.RateKbit})
+		m.Links[l.B] = append(m.Links[l.B], Link{l.A, c, c, minRTT, rtt, l.BToA.RateKbit})
 	}
 	return m
+}
+
+// Levy adds each router's toll to the costs of its links, once. Observers are assumed to know all tolls.
+func (m *Map) Levy(tolls []int) {
+	m.tolls = tolls
+	for r := range tolls {
+		for i := range m.Links[r] {
+			l := &m.Links[r][i]
+			l.Cost, l.Back = min(l.Cost+tolls[r], route.MaxCost), min(l.Back+tolls[l.To], route.MaxCost)
+			m.maxCost = max(m.maxCost, l.Cost)
+		}
+	}
+}
+
+// AmidTolls reports whether a router has a friend whose toll it should notice.
+func (m *Map) AmidTolls(router int) bool {
+	return m.tolls != nil && slices.ContainsFunc(m.Links[router], func(l Link) bool { return m.tolls[l.To] >= toll.Noticeable })
 }
 
 // Routers returns how many routers the map has.
@@ -93,7 +114,7 @@ func (m *Map) Tree(roots ...int) *Tree {
 			}
 			t.Order = append(t.Order, r)
 			for _, l := range m.Links[r] {
-				if through := metric + int32(l.Cost); through < t.Metric[l.To] {
+				if through := metric + int32(l.Back); through < t.Metric[l.To] {
 					t.Metric[l.To], t.Next[l.To], t.RTT[l.To] = through, r, t.RTT[r]+l.RTT
 					slot := int(through) % len(buckets)
 					buckets[slot] = append(buckets[slot], int32(l.To))

@@ -107,6 +107,7 @@ func Evaluate(w *workload.Workload, manifest observe.Manifest, logs []*observe.L
 func (s *Scorer) Add(run Run) {
 	w := run.Workload
 	m := friendmap.New(w, node.LinkCost)
+	m.Levy(run.Tolls)
 	t := newTruth(run, m)
 	s.coalitions++
 	logs := slices.DeleteFunc(slices.Clone(run.Logs), func(l *observe.Log) bool { return !slices.Contains(w.Observers, l.Router) })

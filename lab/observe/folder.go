@@ -30,6 +30,8 @@ type Manifest struct {
 	Guards []claim.Address `json:",omitempty"`
 	// Lures holds the fetches that a hostile page caused, for each of its readers.
 	Lures [][]workload.Fetch `json:",omitempty"`
+	// Tolls has each router's toll, unless none has one.
+	Tolls []int `json:"tolls,omitempty"`
 }
 
 func folder(runDir string) (string, error) {

@@ -132,6 +132,9 @@ func (p *player) run(ctx context.Context) error {
 		p.report()
 	}
 	p.journal.Add(p.startup)
+	for _, note := range p.tollNotes {
+		p.journal.Add(note)
+	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}

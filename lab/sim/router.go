@@ -194,6 +194,9 @@ func (r *Router) boot(now time.Duration) {
 		ServesUnnamed: func(claim.Address, session.Service) bool { return true },
 		Accept:        r.accept, Changed: func() { r.changed = true }, Hiding: s.Hiding,
 	}
+	if s.Age.old() && now < s.launched {
+		config.Hiding.TollPace = quickPace
+	}
 	if s.Ideal {
 		config.Links = func(handler tunnel.Handler) node.Links {
 			r.ideal = &idealLinks{router: r, handler: handler}

@@ -10,13 +10,19 @@ const (
 	// FullRadius is the round trip that guests pad their legs to. At 160 ms, timing
 	// names too many of them; see journal/calm-pages.md.
 	FullRadius = 180 * time.Millisecond
+	// Tolls spread legs over more paths, which tells their guests apart. tollRadius makes up for that; see journal/tolls.md.
+	tollRadius = 24 * time.Millisecond
 	// In a small or quick mesh it need reach only one door in withinPart, and past leastWithin.
 	withinPart, leastWithin = 10, 9
 )
 
 // Radius returns the radius of a door among so many, given the metric to the nth nearest. Its own is the 0th.
-func Radius(doors int, metric func(nth int) int) time.Duration {
-	return min(time.Duration(metric(min(max(doors/withinPart, leastWithin), doors-1)))*leg.MetricUnit, FullRadius)
+func Radius(doors int, amidTolls bool, metric func(nth int) int) time.Duration {
+	radius := min(time.Duration(metric(min(max(doors/withinPart, leastWithin), doors-1)))*leg.MetricUnit, FullRadius)
+	if amidTolls {
+		radius += tollRadius
+	}
+	return radius
 }
 
 // padding is the round trip that the door's guests pad their legs to. It
@@ -54,7 +60,7 @@ func (d *Door) remeasure() {
 	if len(pool) == 0 {
 		return
 	}
-	if radius := Radius(len(pool), func(nth int) int { return pool[nth].Distance }); radius != p.radius {
+	if radius := Radius(len(pool), d.AmidTolls, func(nth int) int { return pool[nth].Distance }); radius != p.radius {
 		p.radius = radius
 		d.host.Announce(leg.Guard, radius)
 		d.host.Announce(leg.Entry, radius)

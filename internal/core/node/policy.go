@@ -44,6 +44,7 @@ type Policy struct {
 	NoPad bool
 	Wait  time.Duration // bound of a router's secret addition to the padding; negative for none
 
+	TollPace  time.Duration // stands in for toll.Pace, so that the lab's tolls settle in seconds
 	Keepalive time.Duration // mean gap between probes on a router's own legs
 	SelfTest  time.Duration // mean gap between an owner's polls of a block's herald, which may set off a test; negative for none
 

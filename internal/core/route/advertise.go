@@ -66,7 +66,8 @@ func (t *Table) settle(now time.Duration, s slot) {
 // What they know stays above our next hops' metrics either way.
 func (t *Table) advertise(s slot, m metric) {
 	d := t.doors.at(s)
-	if d.is(advertised) && m+improvementSlack >= d.metric && m <= d.metric+worseningSlack {
+	near := m == d.metric || !d.is(stale) && m+improvementSlack >= d.metric && m <= d.metric+worseningSlack
+	if d.unset(stale); d.is(advertised) && near {
 		return
 	}
 	q := improving

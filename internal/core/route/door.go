@@ -25,6 +25,7 @@ const (
 	local               // we originate the door
 	advertised          // friends are told door.metric
 	relapsed            // the last repair began soon after one that ended with a longer route
+	stale               // see Table.Refresh
 
 	// What Config.Changed last reported.
 	reportedRouted

@@ -322,7 +322,7 @@ func (e *Evidence) findRadii() {
 		return metrics
 	}
 	for _, s := range placed {
-		e.radii[s.router] = door.Radius(len(placed), func(nth int) int { return int(metrics(s.router)[nth]) + claim.MaxHeight/2 })
+		e.radii[s.router] = door.Radius(len(placed), e.m.AmidTolls(s.router), func(nth int) int { return int(metrics(s.router)[nth]) + claim.MaxHeight/2 })
 	}
 	for router := 0; router < len(e.reach) && len(placed) > 0; router++ {
 		e.reach[router] = metrics(router)[min(census.NearAmong(len(placed)), len(placed)-1)]

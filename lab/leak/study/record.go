@@ -73,7 +73,7 @@ func (r *Recording) Save(s *sim.Sim, dir string) error {
 		}
 		r.starts[i] = nil
 	}
-	m := observe.Manifest{Addresses: make([]claim.Address, len(s.Workload.Blocks)), Zero: s.Warmup, Lures: r.Lures}
+	m := observe.Manifest{Addresses: make([]claim.Address, len(s.Workload.Blocks)), Zero: s.Warmup, Lures: r.Lures, Tolls: s.Tolls}
 	for block := range m.Addresses {
 		m.Guards = append(m.Guards, guardOf(s, block))
 		if m.Addresses[block] = s.Address(block); r.store == nil {
