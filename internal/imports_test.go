@@ -20,7 +20,7 @@ var rules = []struct {
 		"holders decide without sockets, disk, locks or randomness, so that a model can search their decisions"},
 	{`^internal/core/`, `^(internal/(router|member|access|harness)|lab|cmd)\b`, true,
 		"the core stands alone"},
-	{`^internal/core/(route|directory|flow|census|leg|doorset|door)$`, `^internal/core/(owner|reader|session)$`, true,
+	{`^internal/core/(route|directory|flow|census|leg|doorset|door|toll)$`, `^internal/core/(owner|reader|session)$`, true,
 		"nothing that a router does for others may depend on what it owns or reads"},
 	{`^internal/core/route$`, `^internal/core/directory$`, true,
 		"repair needs no directory, and routing work must not grow with blocks"},
