@@ -21,7 +21,7 @@ const (
 	pacesPerStep = 3
 	// Settling is how many paces the tolls of a new mesh need.
 	Settling = pacesPerStep * (route.MaxToll + 4)
-	// A friend's toll is Noticeable from this on. One less may be a link's cost that its ends round differently.
+	// Noticeable is the least toll that shows in a friend's metrics. One less may be a link's cost that its ends round differently.
 	Noticeable = 2
 
 	// A router wants kbitPerCrossing of uplink for each unit of route.Table.Crossing. That is four times what
