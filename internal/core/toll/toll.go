@@ -63,9 +63,11 @@ type Keeper struct {
 func New(config Config, stored State) *Keeper {
 	k := &Keeper{Config: config, State: State{min(stored.Toll, route.MaxToll), stored.Amid}}
 	k.task.Run = k.run
-	k.wait()
 	return k
 }
+
+// Start has the toll follow the routes from now on.
+func (k *Keeper) Start() { k.wait() }
 
 // wait draws each time anew, so that neighbours do not all step together and overshoot.
 func (k *Keeper) wait() {
