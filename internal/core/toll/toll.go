@@ -24,13 +24,13 @@ const (
 	// Noticeable is the least toll that shows in a friend's metrics. One less may be a link's cost that its ends round differently.
 	Noticeable = 2
 
-	// A router wants kbitPerCrossing of uplink for each unit of route.Table.Crossing. That is four times what
+	// A router wants kbitPerCrossing of uplink for each unit of route.Table.Crossing. That is about five times what
 	// Lanternwick's traffic puts there, since the estimate may be half the truth, and a line that is half full has queues.
-	kbitPerCrossing = 21_000
+	kbitPerCrossing = 25_000
 	// A toll falls only if the routes that it would bring back leave this share of the uplink, so it does not swing.
 	spare = 0.1
 	// In a mesh with fewer than plentyOfDoors, many have opened to make up a number, and each stands for fewer routers.
-	plentyOfDoors = 170
+	plentyOfDoors = 128
 )
 
 // Config connects a Keeper to the rest of a router.

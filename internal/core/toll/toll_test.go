@@ -26,7 +26,7 @@ func TestATollNeverSwings(t *testing.T) {
 }
 
 func TestASmallMeshWantsLess(t *testing.T) {
-	if small, large := wanted(1, 24), wanted(1, 900); small > large/40 || large != wanted(1, 3000) {
+	if small, large := wanted(1, 24), wanted(1, 900); small > large/25 || large != wanted(1, 3000) {
 		t.Errorf("one crossing wants %g kbit/s among 24 doors, and %g among 900", small, large)
 	}
 }
