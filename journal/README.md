@@ -242,6 +242,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Checks that share the cores](quick-checks.md) | In use |
 | [A lab that is true to members' homes](members-homes.md) | In use |
 | [A router measures its uplink](measured-uplinks.md) | In use |
+| [Tolls: spreading routes without counting traffic](tolls.md) | Built, and off by default |
 | [A review of the checks that changed after 0.6.0](checks-reviewed.md) | A record of 0.7 |
 
 The folder [reports](reports) has the summaries of runs that these entries cite.
