@@ -21,7 +21,7 @@ const MaxPayload = flow.MaxRecord - 64
 // HelloOverhead is what Begin adds to a hello: the tag, a key and an authenticator.
 const HelloOverhead = 1 + 32 + 16
 
-// NoticeSize is the length of the one record that may come before a reply.
+// NoticeSize is the length of a Notice, the only record that may come before a reply.
 const NoticeSize = 2
 
 // TakenSize is the length of a record that tells doors not to wait for a reply, which is taking another way.
@@ -36,6 +36,8 @@ type Channel struct {
 	End *flow.End
 	// Notified says that a router on the way has sent a record before the reply. Anyone can.
 	Notified bool
+	// LongAway has those of the notices that say so.
+	LongAway []Notice
 	// NoReply, if not nil, is given a record that has come in the reply's place. The flow is then closed.
 	NoReply func(record []byte)
 	// Proof is known to the two sides alone, once the reply has passed. It tells nothing of their keys.
@@ -170,8 +172,7 @@ func (c *Channel) complete(holders *noise.CipherState) {
 // flow.End.ReadRecord. A record that is not authentic closes the flow.
 func (c *Channel) Next() (payload []byte, ok bool) {
 	record, ok := c.End.ReadRecord()
-	if ok && c.handshake != nil && !c.Notified && len(record) == NoticeSize {
-		c.Notified = true
+	for ok && c.takeNotice(record) {
 		record, ok = c.End.ReadRecord()
 	}
 	if !ok {

@@ -7,7 +7,7 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 )
 
-// A seat is troubled for troubleLasts after a hello that its reader has retried troubleAfter times.
+// A seat is troubled for troubleLasts after a hello that its reader has retried troubleAfter times, or whose holders are said to be long away.
 const (
 	troubleAfter = 2
 	troubleLasts = time.Minute
@@ -23,9 +23,6 @@ type complaint struct {
 
 // noteTrouble trusts the reader's count and not the replies, since a guard could answer with nonsense.
 func (h *herald) noteTrouble(wish *leg.Wish, hello []byte, seats []*seat) {
-	if wish.Turn < troubleAfter {
-		return
-	}
 	until := h.loop.Now() + troubleLasts
 	hello = leg.BareHello(wish.Inner, hello)
 	for _, s := range seats {

@@ -21,7 +21,7 @@ func (h held) wake(name leg.Name) {
 }
 
 func (j *splice) waits() bool {
-	return !j.over && j.reply == nil && j.part.loop.Now() < j.began+waitFor
+	return !j.over && j.reply == nil && j.part.loop.Now() < j.began+j.patience()
 }
 
 // trim forgets a name's oldest splices, as far as they wait no more.

@@ -169,23 +169,33 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	}
 	h.Note(end, func() Fact { return Fact{Kind: HeraldVisit, Block: seats[0].block} })
 	inner := innerGates{}
-	h.noteTrouble(&wish, hello, slices.DeleteFunc(slices.Clone(seats), func(s *seat) bool { return !inner.pass(s, &wish, hello) }))
+	passed := slices.DeleteFunc(slices.Clone(seats), func(s *seat) bool { return !inner.pass(s, &wish, hello) })
+	if wish.Turn >= troubleAfter {
+		h.noteTrouble(&wish, hello, passed)
+	}
+	var asked []askedSeat
 	var tried []*leg.Leg
 	var round round
-	h.join(end, &splice{width: 1, holds: &wish.Name, ended: func() { round.withdraw(h.loop.Now()) }, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
+	j := &splice{width: 1, holds: &wish.Name, ended: func() { round.withdraw(h.loop.Now()) }, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
 		for _, s := range h.order(&wish, h.admitted(&wish, hello, gates)) {
 			if over := s.guest.Leg(); over != nil && !slices.Contains(tried, over) {
 				if !inner.pass(s, &wish, hello) {
+					asked = append(asked, askedSeat{s, &subflow{}})
 					return h.offerKeyList(s)
 				}
 				tried, s.askedAt = append(tried, over), cmp.Or(s.askedAt, h.loop.Now())
 				round.asked, round.askedAt = s, h.loop.Now()
 				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof, Inner: wish.Inner, Spare: wish.Spare}), hello...)
-				return &subflow{end: s.guest.Visit(header), judged: func(good bool) { round.judge(s, good, h.loop.Now()) }}
+				by := &subflow{end: s.guest.Visit(header), judged: func(good bool) { round.judge(s, good, h.loop.Now()) }}
+				asked = append(asked, askedSeat{s, by})
+				return by
 			}
 		}
 		return nil
-	}})
+	}}
+	j.longAway = func() bool { return len(passed) == len(seats) && allLongAway(asked, h.admitted(&wish, hello, gates)) }
+	j.toldLongAway = func() { h.noteTrouble(&wish, hello, passed) } // a guard may have forged it, and the reader will seldom retry
+	h.join(end, j)
 	return true
 }
 

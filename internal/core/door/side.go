@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lanternwick.org/wick/internal/core/bytequeue"
+	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/flow"
 )
 
@@ -27,6 +28,9 @@ type subflow struct {
 	straight bool // it is a guard's flow to an entry
 	hope     hope
 	got      uint64
+
+	longAway bool           // it has said so
+	from     channel.Notice // at an entry, what stands for the herald that it leads to
 }
 
 func (s *subflow) judge(verdict hope) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/depot"
 	"lanternwick.org/wick/internal/core/fixed"
@@ -42,6 +43,9 @@ type splice struct {
 	holds *leg.Name
 	// discreet keeps from a reader who gets no reply whether the holder refused it or is away; see withholds.
 	discreet bool
+	// longAway, if not nil, reports whether the hello waits only for holders that are so. A herald says that once, and then calls toldLongAway.
+	longAway     func() bool
+	toldLongAway func()
 	// straight, if not nil, is told of the reply, and may open the way back that it has asked for, if any.
 	straight func(*leg.Return) *flow.End
 	ended    func()
@@ -87,7 +91,7 @@ func (j *splice) copy(from *flow.End) {
 		return
 	}
 	if j.away {
-		from.WriteRecord(make([]byte, leg.AwaySize))
+		from.WriteRecord(j.notice().Record())
 	}
 	if j.stalled {
 		from.WriteRecord(nil)
@@ -167,7 +171,10 @@ func (j *splice) listen(s *subflow) {
 			continue
 		case len(record) == leg.AwaySize:
 			if j.straight == nil {
-				j.outOfReach()
+				long := channel.ReadNotice(record) != 0
+				if j.outOfReach(); long {
+					j.heardLongAway(s)
+				}
 			} else if j.reply == nil {
 				j.turnAway() // the holder has no room
 			}
@@ -196,7 +203,7 @@ func (j *splice) outOfReach() {
 	}
 	j.away = true
 	if !j.discreet {
-		j.tellAway()
+		j.tell(0)
 	}
 	if j.holds == nil {
 		j.width = 0
@@ -239,10 +246,11 @@ func (j *splice) ask() (next time.Duration, alive bool) {
 	case j.holds != nil && now < j.began+holdFor:
 		j.stall()
 		return j.began + holdFor, true
-	case j.holds != nil && now < j.began+waitFor:
+	case j.holds != nil && now < j.began+j.patience():
 		j.stall()
+		j.tellLongAway()
 		j.tellWithheld()
-		return j.began + waitFor, true
+		return j.began + j.patience(), true
 	case j.withholds():
 		j.tellWithheld()
 		return 0, false
@@ -275,11 +283,9 @@ func (j *splice) withholds() bool { return j.discreet && j.asked }
 func (j *splice) tellWithheld() {
 	if j.withholds() && !j.told {
 		j.told = true
-		j.tellAway()
+		j.tell(0)
 	}
 }
-
-func (j *splice) tellAway() { j.back.subflows[0].end.WriteRecord(make([]byte, leg.AwaySize)) }
 
 // choose settles on one subflow each way, once the reader's first bytes have come.
 func (j *splice) choose() {

@@ -42,7 +42,8 @@ type tries struct {
 	wayAt     time.Duration // when there last came to be a way; Never while there is none
 	away      bool          // a door has said that a holder is out of reach
 	held      uint32        // the newest attempt of which it has said so
-	hurried   bool          // something has changed, so the next hello is due now
+	longAway  longAway
+	hurried   bool // something has changed, so the next hello is due now
 
 	othersFollow bool // a holder has said so; see Manager.Carry
 }
@@ -94,7 +95,10 @@ func (t *attempt) hurry() {
 func (t *attempt) repeatAtOnce() { t.hellos, t.hurried = max(t.hellos-1, 0), true }
 
 // heldAtDoor takes a door's word that a hello waits there for a holder which is out of reach.
-func (t *attempt) heldAtDoor(a *attachment) { t.away, t.held = true, max(t.held, a.attempt) }
+func (t *attempt) heldAtDoor(a *attachment) {
+	t.away, t.held = true, max(t.held, a.attempt)
+	t.heardNotices(a)
+}
 
 // replied takes any holder's reply to a hello.
 func (t *attempt) replied(a *attachment, outcome byte) {
@@ -196,9 +200,11 @@ func (t *attempt) claimReplaced() {
 	t.pipe.wake()
 }
 
-// Retry wakes the streams that wait for a block's claim.
+// Retry wakes the streams that wait for a block's claim, or whose hellos may wait at heralds that it has left.
 func (m *Manager) Retry(block claim.Address) {
-	m.hurry(func(d *dialer) bool { return d.attempt.notBefore != 0 && d.link.Block == block })
+	m.hurry(func(d *dialer) bool {
+		return (d.attempt.notBefore != 0 || d.attempt.waitsForSleeper(0)) && d.link.Block == block
+	})
 }
 
 // RetryAll says that the router has a new way. Every stream that awaits an answer tries it.

@@ -132,6 +132,9 @@ func (t Try) Plan(slow bool) Plan {
 		// New streams get the few places that are left, and must not all take the ways that have just failed.
 		p.Listed, p.Path = true, plans[min(t.Unanswered, RepeatFrom)].Path
 	}
+	if t.Confirms {
+		p.InControl, p.Fallback = true, false
+	}
 	if t.Away || slow {
 		p.More, p.Detours = 0, min(p.Detours, 1) // a slow mesh or a dead site must not get more hellos for that
 	}
@@ -199,7 +202,7 @@ func (t *attempt) nextHello() time.Duration {
 	if call := max(t.dialled+lastCallsFrom, t.last+max(lastCallGap, t.timeout())); t.away && !p.established && call < t.dialled+promised {
 		due = min(due, max(call, t.place.landAt))
 	}
-	return max(due, t.notBefore)
+	return max(due, t.notBefore, t.restUntil())
 }
 
 // nextPing comes soon after data, when more may be missing, and then ever later.
@@ -272,6 +275,7 @@ func (t *attempt) try() Try {
 		Resumes:    t.pipe.established && t.misled > 0 || !t.pipe.established && refused,
 		TurnedAway: refused,
 		Away:       t.away,
+		Confirms:   t.longAway.twice && t.count+1 == t.longAway.hidden,
 		First:      t.count == 0,
 	}
 }

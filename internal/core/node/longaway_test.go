@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/harness/nodemesh"
+)
+
+// sleepingSite returns a mesh in which a site's only holder has just been killed, and routers that are no friends of it.
+func sleepingSite(t *testing.T, seed uint64, secret claim.Secret) (m *nodemesh.Mesh, link claim.Link, wake func(), readers []*nodemesh.Router) {
+	m = nodemesh.New(t, 24, seed).Start()
+	owner, holding := m.Routers[0], m.Holding(m.Secret(), 1, 2)
+	holding.Secret = secret
+	link = claim.Link{Block: owner.Hold(holding), Secret: secret}
+	m.Routers[8].Follow(link, 1).From(owner, promised)
+	owner.Kill()
+	readers = slices.DeleteFunc(slices.Clone(m.Routers[8:16]), func(r *nodemesh.Router) bool { return slices.Contains(owner.Friends, r.Number) })
+	return m, link, func() {
+		owner.Start()
+		owner.Node.Hold(m.Loop.Now(), holding)
+	}, readers
+}
+
+func TestASleepingSiteIsSeldomAskedForAndYetFoundAsSoonAsItWakes(t *testing.T) {
+	long.Test(t)
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m, link, wake, readers := sleepingSite(t, seed, claim.Secret{byte(seed % 2)})
+			m.Run(70 * time.Second)
+			var pages []*nodemesh.Fetch
+			for _, r := range readers {
+				pages = append(pages, r.Follow(link, 5))
+			}
+			m.Run(5 * time.Second)
+			for _, page := range pages {
+				if !page.Stream.LongAway() {
+					t.Error("a reader does not know after 5 s")
+				}
+			}
+			m.Run(55 * time.Second)
+			for _, page := range pages {
+				if t.Log("hellos", page.Stream.Attempts()); page.Stream.Attempts() > 7 {
+					t.Errorf("%d hellos in a minute", page.Stream.Attempts())
+				}
+			}
+			m.Run(time.Duration(seed*7%25) * time.Second)
+			wake()
+			m.Must("it catches up", promised, m.Routers[0].Node.CaughtUp)
+			back := m.Loop.Now()
+			for _, page := range pages {
+				page.From(m.Routers[0], promised)
+			}
+			if took := m.Loop.Now() - back; took > 2*time.Second {
+				t.Errorf("the last page came %v after the holder was back", took)
+			}
+		})
+	}
+}
