@@ -34,6 +34,7 @@ type gate struct {
 	address netip.AddrPort
 	forms   *forms // if the browser needs that
 	visits  visits
+	away    awayPages
 	aliases aliases
 	pass    string // see passName
 	home    atomic.Pointer[http.Handler]
@@ -155,6 +156,7 @@ func mayBeSaved(r *http.Request) bool { return r.Method == http.MethodGet && !op
 
 // forward takes a request with no alias in it any more, and the Origin that the browser had given it.
 func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link, visit discreet.Visit, origin string) {
+	tellAway := g.away.ask(r, g.anotherUsers)
 	target, header := targetOf(r), fetch.Onward(r)
 	own := g.isOwn(r)
 	v := g.visits.of(r, own)
@@ -201,6 +203,7 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link, 
 	fetch.Exchange{
 		Target: target, Host: r.Host, Header: header, ToProxy: true, FromBrowser: true, NoExcuses: mayBeSaved(r),
 		EditAnswer: func(answer *fetch.Answer) {
+			tellAway(answer)
 			edit(answer)
 			if g.forms != nil {
 				g.forms.answered(r, answer.Status)

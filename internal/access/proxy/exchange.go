@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
+	"lanternwick.org/wick/internal/stream"
 	"lanternwick.org/wick/internal/web/fetch"
 )
 
@@ -21,6 +22,7 @@ func (p Proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Reque
 	if encoded, err := httpguts.PunycodeHostPort(host); err == nil {
 		host = encoded
 	}
+	ctx = stream.WithAway(ctx, stream.Away(r.Header.Get(control.AwayField)))
 	site, err := p.dial(ctx, visit.Host, cmp.Or(r.URL.Port(), "80"))
 	if err != nil {
 		showFailure(w, err)
@@ -28,6 +30,7 @@ func (p Proxy) forward(ctx context.Context, w http.ResponseWriter, r *http.Reque
 	}
 	header := fetch.Onward(r)
 	header.Del(control.VisitField)
+	header.Del(control.AwayField)
 	// Told to send no referrers, Chromium does not name the site to its own forms, which sites then refuse.
 	own := "http://" + r.URL.Host
 	if origin := header.Get("Origin"); origin == own || origin == "null" && header.Get("Sec-Fetch-Site") == "same-origin" {

@@ -143,6 +143,8 @@ func explain(err error) (status int, text string) {
 	case errors.Is(err, control.ErrOffline):
 		status, err = http.StatusGatewayTimeout, control.ErrOffline
 		advice = "Check this computer's network. If that works, your friends' routers may be off, and \"wick doctor\" tells more."
+	case errors.Is(err, stream.ErrAway):
+		return control.StatusAway, "wick: this site is away.\n\nIts computer seems to have been off or asleep for over a minute. This page keeps trying, and shows the site as soon as it is back."
 	case errors.Is(err, control.ErrOverloaded):
 		status, advice = http.StatusGatewayTimeout, "Try again in a moment, with fewer pages at once."
 	case errors.Is(err, control.ErrUnreachable):

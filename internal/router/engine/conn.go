@@ -22,6 +22,7 @@ type Conn struct {
 	user     string // see session.Opening
 	chosen   bool   // see stream.WithChosenVisit
 	expected uint64 // by Expect, before the start
+	away     stream.Away
 	e        *Engine
 	block    claim.Address
 	link     claim.Link // what was dialled
@@ -76,6 +77,10 @@ func (c *Conn) notify() {
 	if c.whenOver != nil && (c.failure != nil || c.stream.Err() != nil) {
 		go c.whenOver()
 		c.whenOver = nil
+	}
+	if c.away == stream.AwayAtOnce && c.stream != nil && c.stream.LongAway() {
+		go c.end(stream.ErrAway, (*session.Stream).Abort)
+		c.away = ""
 	}
 	if c.whenEvicted != nil && c.stream.Evicted() {
 		go c.whenEvicted()

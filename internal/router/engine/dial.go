@@ -34,6 +34,7 @@ func (e *Engine) Prepare(ctx context.Context, link claim.Link, service session.S
 	c := e.newConn(link.Block, service)
 	c.link, c.dialled, c.leavePlace = link, true, leave
 	c.user, c.chosen = stream.VisitOf(ctx), stream.VisitIsChosen(ctx)
+	c.away = stream.AwayOf(ctx)
 	c.timer = time.AfterFunc(openingWait, c.Start)
 	return c, nil
 }
@@ -68,6 +69,8 @@ func (c *Conn) expectAnswer(within time.Duration) {
 		case c.stream.Established() || c.failure != nil:
 		case c.e.options.Offline != nil && c.e.options.Offline():
 			cause = stream.ErrOffline
+		case within <= step && c.away == stream.AwayAtLast && c.stream.LongAway():
+			cause = stream.ErrAway
 		case within <= step:
 			cause = stream.ErrUnreachable
 		default:

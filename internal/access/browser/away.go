@@ -1,0 +1,74 @@
+package browser
+
+import (
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/web/fetch"
+	"lanternwick.org/wick/internal/web/message"
+)
+
+// A window that opens a site which is away is soon shown a page that says so, and that loads its address again.
+// The browser keeps it on the screen while that request waits for the site.
+const (
+	// reloadWithin covers a tab in the background, whose timers run once a minute.
+	reloadWithin = 2 * time.Minute
+	// A request that comes later than promptReload may be the member's own, in a blank window, and so does not wait.
+	promptReload = 5 * time.Second
+)
+
+// awayPages has the addresses at which such a page has been shown.
+type awayPages struct {
+	mu    sync.Mutex
+	shown map[string]awayPage
+}
+
+type awayPage struct {
+	at     time.Time
+	header http.Header // of the request that first led to it
+}
+
+// ask prepares a request, and returns what edits its answer. A reload gets the header of the first request:
+// the browser takes it for the site's own, and adds cookies which it keeps from the requests that other sites cause.
+func (a *awayPages) ask(r *http.Request, anotherUsers func(*http.Request) bool) (edit func(*fetch.Answer)) {
+	r.Header.Del(control.AwayField)
+	if !opensPage(r) || r.Method != http.MethodGet {
+		return func(*fetch.Answer) {}
+	}
+	target := targetOf(r)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.shown, func(_ string, page awayPage) bool { return time.Since(page.at) > reloadWithin })
+	page, reloads := a.shown[target]
+	if reloads && anotherUsers(r) { // who must not be lent the member's cookies
+		return func(*fetch.Answer) {}
+	} else if reloads {
+		r.Header = page.header.Clone()
+	}
+	first, when := r.Header.Clone(), stream.AwayAtOnce
+	if reloads && time.Since(page.at) < promptReload {
+		when = stream.AwayAtLast
+	}
+	r.Header.Set(control.AwayField, string(when))
+	return func(answer *fetch.Answer) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.shown, target)
+		if answer.Status != control.StatusAway || !message.IsExcuse(answer.Header) {
+			return
+		}
+		answer.Status = http.StatusServiceUnavailable
+		answer.Header.Set("Cache-Control", "no-store")
+		if a.shown == nil {
+			a.shown = map[string]awayPage{}
+		}
+		if len(a.shown) < mostVisits && !anotherUsers(r) {
+			a.shown[target] = awayPage{time.Now(), first}
+			answer.Header.Set("Refresh", "1")
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package browser
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/proxy"
+	"lanternwick.org/wick/internal/stream"
+	"lanternwick.org/wick/internal/stream/relay"
+)
+
+func TestAWindowIsToldThatASiteIsAwayAndAsksAgainAsItFirstDid(t *testing.T) {
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Header) }))
+	defer site.Close()
+	listener, router, err := listen()
+	must(t, err)
+	asked := make(chan stream.Away, 1)
+	go proxy.Proxy{Expand: expand, Open: func(ctx context.Context, _ string, _ uint16) (control.Stream, error) {
+		if asked <- stream.AwayOf(ctx); stream.AwayOf(ctx) == stream.AwayAtOnce {
+			return nil, stream.ErrAway
+		}
+		conn, err := net.Dial("tcp", site.Listener.Addr().String())
+		if err != nil {
+			return nil, err
+		}
+		return relay.Guard(conn).(control.Stream), nil
+	}}.Serve(t.Context(), listener)
+	g, err := openGate(router, false)
+	must(t, err)
+	defer g.close()
+
+	const rest = "/a HTTP/1.1\r\nHost: x\r\nWick-Away: at-once"
+	const window = "\r\nUpgrade-Insecure-Requests: 1"
+	for _, request := range []string{"GET http://" + other + rest, "POST http://" + other + rest + window} {
+		if status, _, _ := ask(t, g.address, request); <-asked != "" || status != http.StatusOK {
+			t.Errorf("%q did not wait: %d", request, status)
+		}
+	}
+	status, header, page := ask(t, g.address, "GET http://"+other+rest+window+"\r\nCookie: lax=1")
+	if <-asked != stream.AwayAtOnce || status != http.StatusServiceUnavailable || header.Get("Refresh") != "1" || !strings.Contains(page, "away") {
+		t.Fatalf("the window got %d %v %q", status, header, page)
+	}
+	status, header, page = ask(t, g.address, "GET http://"+other+rest+window+"\r\nCookie: lax=1; strict=1")
+	if <-asked != stream.AwayAtLast || status != http.StatusOK || header.Get("Refresh") != "" {
+		t.Errorf("the reload got %d %v", status, header)
+	}
+	if !strings.Contains(page, "lax") || strings.Contains(page, "strict") || strings.Contains(page, control.AwayField) {
+		t.Errorf("the site got %s", page)
+	}
+}
