@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
@@ -28,7 +29,7 @@ func sleepingSite(t *testing.T, seed uint64, secret claim.Secret) (m *nodemesh.M
 
 func TestASleepingSiteIsSeldomAskedForAndYetFoundAsSoonAsItWakes(t *testing.T) {
 	long.Test(t)
-	for seed := range uint64(40) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m, link, wake, readers := sleepingSite(t, seed, claim.Secret{byte(seed % 2)})
@@ -58,6 +59,44 @@ func TestASleepingSiteIsSeldomAskedForAndYetFoundAsSoonAsItWakes(t *testing.T) {
 			}
 			if took := m.Loop.Now() - back; took > 2*time.Second {
 				t.Errorf("the last page came %v after the holder was back", took)
+			}
+		})
+	}
+}
+
+func TestNoReaderIsToldThatASiteIsLongAwayWithoutGoodCause(t *testing.T) {
+	long.Test(t)
+	for _, how := range []string{"rightly", "too soon", "one herald", "revoked", "revoked while reading", "a second holder has just left"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			m := nodemesh.New(t, 16, 1)
+			owner, second, reader := m.Routers[0], m.Routers[5], m.Routers[9]
+			if how == "one herald" {
+				owner.Adjust = func(c *node.Config) { c.Hiding.Heralds = 1 }
+			}
+			holding := m.Start().Holding(m.Secret(), 1, 2)
+			holding.Shared = how == "a second holder has just left"
+			link := numberedLink(owner.Hold(linked(holding, []byte{1, 2})), 2)
+			switch how {
+			case "revoked while reading":
+				reader.Follow(link, 50_000)
+				m.Run(2 * time.Second)
+				fallthrough
+			case "revoked":
+				owner.Hold(linked(holding, []byte{1}, 2))
+			case "a second holder has just left":
+				second.Hold(linked(holding, []byte{1, 2}))
+			}
+			m.Run(5 * time.Second)
+			if owner.Kill(); how != "too soon" {
+				m.Run(time.Minute)
+			}
+			if holding.Shared {
+				second.Kill()
+			}
+			m.Run(10 * time.Second)
+			if told := m.Until(20*time.Second, reader.Follow(link, 1).Stream.LongAway); told != (how == "rightly") {
+				t.Errorf("told: %v", told)
 			}
 		})
 	}

@@ -21,6 +21,7 @@ const (
 type innerGate struct {
 	key               keylist.Key
 	list, blindedList string
+	parting           bool // it lets some through for now
 }
 
 // gating is a block's inner gate, and what that is made from.
@@ -87,7 +88,7 @@ func (b *block) gate() bool {
 	}
 	passes, revoked := b.gatedLinks()
 	if len(revoked) == 0 || b.Secret == (claim.Secret{}) {
-		b.gating = gating{gated: true}
+		b.gating = gating{inner: innerGate{parting: len(revoked) < len(b.Revoked)}, gated: true}
 		return true
 	}
 	if b.openers == nil {
@@ -107,7 +108,7 @@ func (b *block) gate() bool {
 		openers = append(openers, b.openers[link])
 	}
 	key := keylist.NewKey(b.Key, revoked)
-	b.inner = innerGate{key, string(key.List(b.Key, b.Secret, leg.GateKey, openers)), string(key.List(b.Key, b.Secret, leg.BlindKey, openers))}
+	b.inner = innerGate{key, string(key.List(b.Key, b.Secret, leg.GateKey, openers)), string(key.List(b.Key, b.Secret, leg.BlindKey, openers)), len(revoked) < len(b.Revoked)}
 	b.gated = true
 	return true
 }
@@ -120,8 +121,11 @@ func (g *innerGate) signers(purpose string, c *claim.Claim) []claim.Signer {
 	return []claim.Signer{g.key.Signer(purpose, c)}
 }
 
-// fit gives a tether the gate, if there is one.
+// fit gives a tether the gate, if there is one, and says whether it is exact.
 func (g *innerGate) fit(t *leg.Tether, c *claim.Claim) {
+	if !g.parting {
+		t.Exact[0] = 1
+	}
 	purpose, list := leg.GateKey, g.list
 	if t.Blinded() {
 		purpose, list = leg.BlindKey, g.blindedList

@@ -103,7 +103,7 @@ func (b *block) tether() time.Duration {
 		case i >= 0:
 			t.expires, posts = 0, slices.Delete(posts, i, i+1)
 			return true
-		case t.secret != b.Secret, t.inner.key != b.inner.key, (t.guard != nil) != (b.legs() == 2), t.guard != nil && !slices.Contains(o.carriers.guards, t.guard):
+		case t.secret != b.Secret, t.inner.key != b.inner.key, t.inner.parting != b.inner.parting, (t.guard != nil) != (b.legs() == 2), t.guard != nil && !slices.Contains(o.carriers.guards, t.guard):
 			return false
 		case t.expires == 0:
 			t.expires = now + linger
