@@ -95,7 +95,8 @@ func TestNoReaderIsToldThatASiteIsLongAwayWithoutGoodCause(t *testing.T) {
 				second.Kill()
 			}
 			m.Run(10 * time.Second)
-			if told := m.Until(20*time.Second, reader.Follow(link, 1).Stream.LongAway); told != (how == "rightly") {
+			// Later hellos go to fallback heralds, of which one may be a second.
+			if told := m.Until(7*time.Second, reader.Follow(link, 1).Stream.LongAway); told != (how == "rightly") {
 				t.Errorf("told: %v", told)
 			}
 		})
