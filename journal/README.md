@@ -82,6 +82,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Members and the simulator follow one rule for a takeover](one-rule-for-takeovers.md) | In use |
 | [Time that is lost outside the mesh](outside-the-mesh.md) | In use |
 | [A page's parts come along](parts-come-along.md) | In use |
+| [Doors say that a site is long away](long-away.md) | In use |
 
 ## Legs, and routers that drop
 

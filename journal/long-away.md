@@ -1,0 +1,36 @@
+# Doors say that a site is long away
+
+**Problem.** In `lanternwick-30000`, 26% of fetches are for a site that sleeps, and 86% of the real run's hellos were retries. One such fetch sent 20 hellos in a minute,
+since a hello waited only 10 s at its doors. A member saw a blank window for 45 s.
+
+**Decision.** A guard whose guest has had no leg for a minute says so in the notice that it gave anyway. A herald passes that on once it has it for every holder, and both then hold the hello for 30 s.
+The entry marks each notice with its herald. After two heralds, the reader sends one hello inside a control, where the entry cannot see the block's name. If that brings the notice too, the next follows after 25 s.
+A hello that brings none returns the stream to its usual retries, and so does the end of its flow, a new way or a new record.
+
+| Trial | Before | After |
+| --- | --- | --- |
+| Hellos in a minute, for 320 fetches on 40 meshes of 24 routers, half of them unlisted | 20, among 300 real routers | 6 in every one |
+| The last of those pages, after the holder has caught up | | Under 2 s |
+| All packets of 300 simulated routers that ask 6 times a second for sleeping sites | 1,195,000 | 691,000 |
+| Until `wick browse` shows a page, in Chromium and in Firefox | 45 s | 3.3 and 3.5 s |
+
+The third row includes the mesh's start, and 30 s of load before the sites count as long away. It and the last were measured once.
+
+## What each guard is for
+
+- **Any notice as the trigger** was a prototype's. An unlisted block also seems away when its hellos are dropped, so the slowest 1% beside black holes rose from 6.8 to 7.9 s.
+- **The guard judges when the hello comes,** and never later. A notice in the 60th second would tell the reader just when the owner had left.
+- **A forging guard** has the herald mark its seat as troubled, so the owner's next poll finds it. The new guard's tether then wakes the hello.
+- **A detour's notice does not count,** since it may have met the same herald.
+- **Revoked links.** Our first version relied on the second signature, and `door.TestARefusedReaderCannotTellWhetherTheHolderIsUp` failed. A link whose revocation cut a stream passes for 30 s more,
+  and for the whole night if the owner then shuts the laptop. So a tether now says whether its gates are exact, and only then is the notice given. The cost is that a herald sees those 30 s begin.
+
+## The page
+
+The gate asks the proxy to give up at the notice, and shows a page that reloads itself after a second. That reload waits the usual 45 s while the browser keeps the page on the screen.
+A browser takes a reload for the site's own request, and would add cookies that it keeps from a link on another site. So the gate repeats the first request's header.
+No other request ends sooner than before.
+
+## Not done
+
+Leak studies C and O have not been repeated with the notice.
