@@ -12,9 +12,10 @@ A hello that brings none returns the stream to its usual retries, and so does th
 | Hellos in a minute, for 320 fetches on 40 meshes of 24 routers, half of them unlisted | 20, among 300 real routers | 6 in every one |
 | The last of those pages, after the holder has caught up | | Under 2 s |
 | All packets of 300 simulated routers that ask 6 times a second for sleeping sites | 1,195,000 | 691,000 |
+| The slowest 1% beside `black-hole`, on three seeds | 6.41; 7.15; 5.58 s | The same, to the millisecond |
 | Until `wick browse` shows a page, in Chromium and in Firefox | 45 s | 3.3 and 3.5 s |
 
-The third row includes the mesh's start, and 30 s of load before the sites count as long away. It and the last were measured once.
+The third row includes the start of the mesh, and 30 s of load before the sites count as long away. It and the last were measured once. The first four were taken before tethers said whether their gates are exact.
 
 ## What each guard is for
 
