@@ -17,10 +17,13 @@ The last column is of the first design below, with fourteen pairs. Among 24 real
 
 | It | Before: over 5 s; failed; 99% | After |
 | --- | --- | --- |
-| Stutters | 20; 0; 7.5 s | 0; 0; 0.7 s |
-| Narrows | 185; 72; 57.5 s | 0; 0; 0.7 s |
+| Stutters | 20; 0; 7.5 s | 0; 0; 0.7 s, and 0.5 in a second run |
+| Narrows | 185; 72; 57.5 s | 0; 0; 0.7 s, twice |
 
-The later build also had visit keys by default, which took the healthy median from 1.0 to 0.4 s. In the first 30 s of `narrow`, 67 of 300 pages still took over 5 s, and the last of them began before 20 s.
+The later build also had visit keys by default, which took the healthy median from 1.0 to 0.4 s. In the first 30 s of `narrow`, 67 and 42 of 300 pages still took over 5 s, and the last of them began before 20 s.
+
+Study N was played once among 300 routers with `--tunnels`, where observers crowd each site. Its best analysis named 4.7% of 235 holders before, and 4.3% after, which is within the noise.
+No router ailed in it, so what a real ailment shows of an owner has not been studied.
 
 ## What to do with such a router
 
