@@ -592,6 +592,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-forgets-an-erasure](bugs/old-disk-forgets-an-erasure.md) | exposure | 3 | fixed |
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | fixed |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
+| [old-invitation-reads-pages](bugs/old-invitation-reads-pages.md) | exposure | 3 | open |
 | [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) | exposure | 3 | open |
 | [old-link-reaches-a-name-server](bugs/old-link-reaches-a-name-server.md) | exposure | 3 | limit |
 | [other-users-ping-an-unlisted-site](bugs/other-users-ping-an-unlisted-site.md) | exposure | 3 | fixed |

@@ -1,10 +1,12 @@
 package home
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/member/store"
 )
 
@@ -50,4 +52,25 @@ func TestAnUpgradeGivesTheCommonPassOnlyToABlockThatHasInvitedNobody(t *testing.
 			t.Errorf("after a rekey (%v), it has the common pass: %v", rekeyed, got)
 		}
 	}
+}
+
+func TestADiskFromBeforeAnInvitationIsUpgradedWithoutTheCommonPass(t *testing.T) {
+	d := newDir(t)
+	check(t, d.UpdateOwner("lanternwick", func(o Owner) error {
+		err := o.Mint("essays", Unlisted)
+		o.State.Block("essays").Links.Common = false
+		return err
+	}))
+	path := d.Path(store.StateFile)
+	backup := strings.Replace(string(must(os.ReadFile(path))), `"version": 8`, `"version": 7`, 1)
+	check(t, d.Update(func(s *State) error {
+		_, _, err := s.Block("essays").Invite("attic")
+		return err
+	}))
+	check(t, os.WriteFile(path, []byte(backup), 0o600))
+	var breach error
+	if must(d.State()).Block("essays").Links.Common {
+		breach = errors.New("a secret that an invitation has had makes the common pass")
+	}
+	knownbug.Expect(t, "old-invitation-reads-pages", breach)
 }
