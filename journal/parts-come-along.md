@@ -49,6 +49,8 @@ Visit keys at first gained Chromium nothing, since [its requests were kept out o
 
 **What is left is not in the gate.** A plain client had a parcel's head after 1.00 round trips, and its 267 kB only 0.57 to 0.75 s later, where the links' rate allows 0.28.
 The last 50 to 130 ms held the filler, so a parcel now ends in zeros and no part waits for that.
+In a further mesh of 0.72 s, on a busy machine, three visits in each browser then took 1.94 to 2.21 for the front page, and once 3.81, which was not traced.
+A later page took 1.52 to 2.15 and later text 1.14 to 1.30. Meshes differ by more than the zeros can gain, so this does not show that gain.
 
 ## The other ways in
 
