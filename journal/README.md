@@ -168,6 +168,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Publishing a change](publishing-a-change.md) | In use |
 | [Arbiters for second routers](arbiters.md) | In use |
 | [Arbiters, tested by another](arbiters-tested.md) | A record of 0.7 |
+| [Second routers as a state machine, and its model](replica-model.md) | In use |
 | [A backup is never replaced](backups-are-never-replaced.md) | In use |
 | [Saved means that a friend has it](saved-at-a-friend.md) | In use |
 | [A router that has not caught up commits to nothing](unchecked-routers.md) | In use |
@@ -746,6 +747,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [backup-from-before-upgrade-serves-old-files](bugs/backup-from-before-upgrade-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | wrong answer | 2 | fixed |
 | [confirm-after-old-disk-raises-no-floor](bugs/confirm-after-old-disk-raises-no-floor.md) | wrong answer | 2 | fixed |
+| [confirmed-old-disk-counts-old-arbiters](bugs/confirmed-old-disk-counts-old-arbiters.md) | wrong answer | 2 | open |
 | [content-range-answers-for-another-site](bugs/content-range-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | wrong answer | 2 | fixed |
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
@@ -760,8 +762,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
 | [follower-serves-where-its-first-is-dark](bugs/follower-serves-where-its-first-is-dark.md) | wrong answer | 2 | fixed |
 | [followers-list-passes-over-an-unfinished-scan](bugs/followers-list-passes-over-an-unfinished-scan.md) | wrong answer | 2 | fixed |
+| [followers-part-when-lost-bytes-return](bugs/followers-part-when-lost-bytes-return.md) | wrong answer | 2 | fixed |
 | [full-follower-stops-its-clock](bugs/full-follower-stops-its-clock.md) | wrong answer | 2 | fixed |
 | [full-lender-hides-a-follower](bugs/full-lender-hides-a-follower.md) | wrong answer | 2 | fixed |
+| [handed-signpost-stops-nobody](bugs/handed-signpost-stops-nobody.md) | wrong answer | 2 | fixed |
 | [history-misdated](bugs/history-misdated.md) | wrong answer | 2 | fixed |
 | [in-step-after-one-slow-walk](bugs/in-step-after-one-slow-walk.md) | wrong answer | 2 | fixed |
 | [interim-answers-for-another-site](bugs/interim-answers-for-another-site.md) | wrong answer | 2 | fixed |
@@ -781,6 +785,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
 | [old-first-holder-serves-below-the-floor](bugs/old-first-holder-serves-below-the-floor.md) | wrong answer | 2 | fixed |
 | [old-page-acts-on-what-came-later](bugs/old-page-acts-on-what-came-later.md) | wrong answer | 2 | fixed |
+| [one-way-stall-yields-two-versions](bugs/one-way-stall-yields-two-versions.md) | wrong answer | 2 | fixed |
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | wrong answer | 2 | fixed |
 | [page-says-failed-and-publishes](bugs/page-says-failed-and-publishes.md) | wrong answer | 2 | fixed |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | wrong answer | 2 | fixed |
@@ -793,6 +798,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [refusals-outrun-a-late-holder](bugs/refusals-outrun-a-late-holder.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | fixed |
 | [rekeys-at-once-run-ahead](bugs/rekeys-at-once-run-ahead.md) | wrong answer | 2 | fixed |
+| [relayed-file-is-denied-again](bugs/relayed-file-is-denied-again.md) | wrong answer | 2 | fixed |
 | [replaced-router-gives-out-a-dead-link](bugs/replaced-router-gives-out-a-dead-link.md) | wrong answer | 2 | fixed |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
@@ -806,6 +812,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [slow-walk-delays-the-floor](bugs/slow-walk-delays-the-floor.md) | wrong answer | 2 | fixed |
 | [status-calls-a-silent-site-reachable](bugs/status-calls-a-silent-site-reachable.md) | wrong answer | 2 | fixed |
+| [stopped-follower-shows-earlier-version](bugs/stopped-follower-shows-earlier-version.md) | wrong answer | 2 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 2 | fixed |
 | [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 2 | fixed |
 | [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | wrong answer | 2 | limit |
@@ -815,8 +822,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | wrong answer | 2 | limit |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unplugged-copy-passes-a-truncated-file](bugs/unplugged-copy-passes-a-truncated-file.md) | wrong answer | 2 | fixed |
+| [unpublished-version-is-shown-as-earlier](bugs/unpublished-version-is-shown-as-earlier.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [unsaved-signpost-publishes-an-edit](bugs/unsaved-signpost-publishes-an-edit.md) | wrong answer | 2 | fixed |
+| [vouched-follower-lags-unknown-to-the-first](bugs/vouched-follower-lags-unknown-to-the-first.md) | wrong answer | 2 | fixed |
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
 | [wrong-clock-misdates-history](bugs/wrong-clock-misdates-history.md) | wrong answer | 2 | fixed |
 | [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | wrong answer | 3 | fixed |

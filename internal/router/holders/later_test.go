@@ -13,8 +13,8 @@ func TestAHolderOfALaterReleaseIsUnderstood(t *testing.T) {
 	var g greeting
 	var w welcome
 	var m message
-	err := errors.Join(receive(later(`"period":7`), maxGreeting, &g), receive(later(`"period":8`), maxGreeting, &w), m.read(later(`"ping":true`)))
-	if all := ^features(0); err != nil || g.Features != all || g.Period != 7 || w.Features != all || w.Period != 8 || !m.Ping {
+	err := errors.Join(receive(later(`"period":7`), maxGreeting, &g), receive(later(`"period":8`), maxGreeting, &w), m.read(later(`"ping":9`)))
+	if all := ^features(0); err != nil || g.Features != all || g.Period != 7 || w.Features != all || w.Period != 8 || m.Ping != 9 {
 		t.Errorf("%+v, %+v, %+v: %v", g, w, m, err)
 	}
 }

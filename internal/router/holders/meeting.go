@@ -104,16 +104,16 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) (err error) {
 	if got.Ask != nil || got.Gift != nil {
 		return s.hearAsking(p, m, &got)
 	}
-	if got.Ping {
-		m.pinged.Store(true)
-	}
 	var intake replica.Intake
-	v := s.change(func(v *view) {
+	v := s.changeQuietly(func(v *view) {
 		if intake, err = v.Hear(m, &got.News); intake.Merged && m.WithFirst {
 			v.SetMemo(folder.PacesMemo, got.Position.Paces)
 		}
 	})
-	if v.On(m) == nil {
+	if got.Ping != 0 {
+		m.pinged.Store(true)
+	}
+	if s.Notify(); v.On(m) == nil {
 		return err
 	}
 	defer s.recall(cmp.Or(got.Position, v.On(m).Theirs()).Forgotten, m)

@@ -11,10 +11,12 @@ import (
 
 // Published returns the changes that this holder may show.
 func (s *Site) Published() edition.Vector {
-	if v := s.now.Load(); v != nil {
+	if !s.Loaded() {
+		return nil
+	} else if v := s.last(); !v.Unpublished { // which then does not depend on the time
 		return v.Showable()
 	}
-	return nil
+	return s.view().Showable()
 }
 
 // AwaitPublished reports whether some changes have become such before ctx ended.

@@ -49,7 +49,11 @@ func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size in
 		due = time.Now().Add(2 * askEvery)
 		return found
 	}
-	return p.relay(ctx, file, from, size, func() bool { return from == 0 && (p.hasMovedOn(file) || hasEarlier()) })
+	content, err := p.relay(ctx, file, from, size, func() bool { return from == 0 && (p.hasMovedOn(file) || hasEarlier()) })
+	if path := pathAt(p.id.Port, file.Name); err == nil && p.last().AsFollower().HasEarlier(path) {
+		p.change(func(v *view) { v.AsFollower().Relay(path) })
+	}
+	return content, err
 }
 
 func (p *Part) meetsAllFollowers() bool {

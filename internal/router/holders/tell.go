@@ -31,7 +31,9 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 			if !lasts {
 				return
 			} else if next.Position != nil || due {
-				next.Ping = ping && m.Visiting
+				if ping && m.Visiting {
+					s.changeQuietly(func(v *view) { next.Ping = v.Ping(m) })
+				}
 				if m.send(next) != nil {
 					return
 				}

@@ -70,8 +70,6 @@ type message struct {
 	replica.News
 	// Shared is for a holder that has other links, and no later ones.
 	Shared *home.Shared `json:"shared,omitempty"`
-	// Ping asks for a message in return.
-	Ping bool `json:"ping,omitempty"`
 	// A message with either of these has nothing else.
 	Ask  *ask  `json:"ask,omitempty"`
 	Gift *gift `json:"gift,omitempty"`

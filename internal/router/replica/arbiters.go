@@ -88,7 +88,11 @@ func (s Follower) nameArbiters() {
 }
 
 func (s Follower) hearsFirst() bool {
-	return s.watching && s.Meets(func(m *Meeting) bool { return m.WithFirst && !m.HeardAt.IsZero() && s.Fresh(m) })
+	return s.reachesFirst() && s.Meets(func(m *Meeting) bool { return m.WithFirst && m.Merged })
+}
+
+func (s Follower) reachesFirst() bool {
+	return s.Since(s.reachedFirst) < Overdue
 }
 
 // A tally is what a holder has found out about arbiters in a period.
@@ -141,7 +145,7 @@ func (s First) HeldBackBy(follower home.Key) bool {
 func (s First) waiveArbiters() (waived bool) {
 	for _, key := range s.Followers() {
 		if s.HeldBackBy(key) {
-			s.setPanel(panel{key, s.panelOf(key).Doors, true})
+			s.setPanel(panel{Of: key, Doors: s.panelOf(key).Doors, Waived: true})
 			waived = true
 		}
 	}

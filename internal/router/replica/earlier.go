@@ -18,6 +18,12 @@ type Version struct {
 	Size int64
 }
 
+// A past is what a follower remembers of a Version that it may show.
+type past struct {
+	stood   edition.Vector  // the last edition that had it
+	entries edition.Entries // there, which may have yet to be published
+}
+
 // FirmHere returns the changes from before which it shows nothing.
 func (s Follower) FirmHere() edition.Vector {
 	if len(s.replaced) == 0 {
@@ -30,17 +36,17 @@ func (s Follower) FirmHere() edition.Vector {
 func (s Follower) noteReplaced(before Follower, firm edition.Vector) {
 	stood := before.Vector()
 	s.firm, s.copied = s.firm.With(firm...), before.FirmHere()
-	if !before.watching || !before.Serving() || before.Behind() {
+	if !before.watching || before.Fitness() != Serving || before.Behind() {
 		s.replaced = nil
 		return
 	}
-	s.replaced = map[Version]edition.Vector{}
-	defer maps.DeleteFunc(s.replaced, func(old Version, _ edition.Vector) bool { // a deletion shows at once
+	s.replaced = map[Version]past{}
+	defer maps.DeleteFunc(s.replaced, func(old Version, _ past) bool { // a deletion shows at once
 		return old.Sum != edition.Sum{} && s.Edition().At(old.Path).Is(edition.Content{})
 	})
-	for old, stood := range before.replaced {
-		if stood.Covers(s.firm...) || slices.ContainsFunc(s.away, func(p Place) bool { return FolderAt(p.Port) == old.Path.Folder && p.Name.Covers(old.Path.Name) }) {
-			s.replaced[old] = stood
+	for old, was := range before.replaced {
+		if was.stood.Covers(s.firm...) || slices.ContainsFunc(s.away, func(p Place) bool { return FolderAt(p.Port) == old.Path.Folder && p.Name.Covers(old.Path.Name) }) {
+			s.replaced[old] = was
 		}
 	}
 	if !stood.Covers(s.firm...) { // a path's entry does not tell whether that change was to it too
@@ -49,7 +55,7 @@ func (s Follower) noteReplaced(before Follower, firm edition.Vector) {
 	for path := range s.Edition().ChangedSince(stood) {
 		scanned := slices.ContainsFunc(s.Scanned, func(id FolderID) bool { return FolderAt(id.Port) == path.Folder })
 		if was, sure := before.Edition().At(path).Sure(); sure && scanned && (was.Kind == edition.File || was.Kind == edition.Absent) {
-			s.replaced[Version{path, was.Sum, was.Size}] = stood
+			s.replaced[Version{path, was.Sum, was.Size}] = past{stood, before.Edition().At(path)}
 		}
 	}
 }
@@ -83,12 +89,28 @@ func (s Follower) giveUpEarlier(copied []edition.Stamp) {
 		return
 	}
 	s.replaced = maps.Clone(s.replaced)
-	maps.DeleteFunc(s.replaced, func(old Version, _ edition.Vector) bool {
+	maps.DeleteFunc(s.replaced, func(old Version, _ past) bool {
 		return slices.ContainsFunc(s.Edition().At(old.Path), func(e edition.Entry) bool {
 			_, found := slices.BinarySearchFunc(copied, e.Stamp, edition.CompareStamps)
 			return found
 		})
 	})
+}
+
+// Relay comes before a reader gets the edition's file from another holder. The follower may not go back from that if the other then fails.
+func (s Follower) Relay(path edition.Path) {
+	s.replaced = maps.Clone(s.replaced)
+	maps.DeleteFunc(s.replaced, func(old Version, _ past) bool { return old.Path == path })
+}
+
+// HasEarlier reports whether Relay would change anything.
+func (s Follower) HasEarlier(path edition.Path) bool {
+	for old := range s.replaced {
+		if old.Path == path {
+			return true
+		}
+	}
+	return false
 }
 
 // Changing counts the files that have just been replaced by others.
@@ -102,25 +124,29 @@ func (s Follower) Changing() int {
 	return len(paths)
 }
 
-// showsEarlier reports whether the edition has a file at a path, and no other holder takes this one to be stopped, by the signpost or by a notice.
-func (s Follower) showsEarlier(path edition.Path) bool {
-	now, sure := s.Answer(path)
+// showsEarlier reports whether a version was published and has been replaced by a file, and no other holder takes this one to be stopped,
+// by the signpost or by a notice.
+func (s Follower) showsEarlier(old Version) bool {
+	was, replaced := s.replaced[old]
+	if !replaced || slices.ContainsFunc(was.entries, func(e edition.Entry) bool { return !s.Showable().Covers(e.Stamp) }) {
+		return false
+	}
+	now, sure := s.Answer(old.Path)
 	return sure && now.IsFile() && !s.Behind() && !s.ServesUnacknowledged() && (s.Abreast == s.signpostID || !s.isGiven(outranLabel))
 }
 
 // Earlier returns what its copy has at a path, if that may be shown in place of the edition's file.
 func (s Follower) Earlier(path edition.Path) (earlier edition.Content, shown bool) {
 	earlier = s.World.Copied(path)
-	_, replaced := s.replaced[Version{path, earlier.Sum, earlier.Size}]
-	return earlier, replaced && !s.Edition().At(path).Is(earlier) && s.showsEarlier(path)
+	return earlier, s.showsEarlier(Version{path, earlier.Sum, earlier.Size}) && !s.Edition().At(path).Is(earlier)
 }
 
 // Replaced returns all versions that may be shown in place of a file, each with the last edition that had it.
 func (s Follower) Replaced(path edition.Path) map[Version]edition.Vector {
 	all := map[Version]edition.Vector{}
-	for old, stood := range s.replaced {
-		if old.Path == path && s.showsEarlier(path) {
-			all[old] = stood
+	for old, was := range s.replaced {
+		if old.Path == path && s.showsEarlier(old) {
+			all[old] = was.stood
 		}
 	}
 	return all

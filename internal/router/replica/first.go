@@ -42,6 +42,7 @@ func (s First) step() {
 	if len(followers) > 0 && s.dating && s.record.stage == idle && s.due(&s.lookAt, SignpostEvery) && s.owesSignpost(followers) {
 		s.prepare(followers)
 	}
+	s.keepHanded()
 	s.keepPosting()
 	s.keepPublished(followers)
 }

@@ -19,6 +19,10 @@ func (s Follower) step() {
 		s.replaced = nil
 		s.changed()
 	}
+	if s.ServesUnacknowledged() && !s.reachesFirst() && s.Meets(func(m *Meeting) bool { return m.Theirs().HearsFirst }) {
+		s.LoseTouch()
+		s.changed()
+	}
 	if s.due(&s.countAt, countEvery) {
 		followers := s.Followers()
 		if !slices.Contains(followers, s.Follower) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/upgrade"
@@ -26,10 +27,12 @@ func (s *State) Hear(line any, got *News) (Intake, error) {
 	if m == nil {
 		return Intake{}, errEnded
 	}
-	if m.HeardAt = s.Now; m.WithFirst {
-		s.HeardFirst = s.Now
+	if m.HeardAt, m.pong = s.Now, max(m.pong, got.Ping); got.Pong == m.ping && !m.pingedAt.IsZero() {
+		m.sureAt, m.pingedAt = m.pingedAt, time.Time{}
 	}
-	if m.WithFirst || cmp.Or(got.Position, m.Theirs()).Trust {
+	if m.WithFirst {
+		s.HeardFirst, s.reachedFirst = s.Now, m.sureAt
+	} else if cmp.Or(got.Position, m.Theirs()).Trust {
 		s.heardKnown = s.Now
 	}
 	if got.Position == nil {
@@ -94,20 +97,28 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 	if m.WithFirst {
 		s.away = theirs.Away
 	}
-	if m.WithFirst || !before.Vector().Covers(got.Difference.Seen...) { // a follower that has just returned calls all changes firm
+	news := !before.Vector().Covers(got.Difference.Seen...)
+	if news && theirs.HearsFirst { // the first holder does not know that this one has any signpost among that
+		s.LoseTouch()
+	}
+	if m.WithFirst || news { // a follower that has just returned calls all changes firm
 		s.noteReplaced(before.AsFollower(), theirs.Firm)
 		s.Panels = theirs.Panels
+	}
+	if !m.WithFirst {
+		s.othersCopying = with(s.othersCopying, m.Key, theirs.Copying)
 	}
 	s.giveUpEarlier(theirs.Copied)
 	if !s.Edition().Covers(theirs.Seen...) {
 		return Intake{Merged: theirs.Foreign}, nil // which gives other followers nothing
 	}
 	if m.WithFirst {
-		s.Scanned, s.Mirrors, s.watching, s.tally.outvoted = theirs.Scanned, theirs.Mirrors, true, false
+		s.Scanned, s.Mirrors, s.watching = theirs.Scanned, theirs.Mirrors, true
+		s.tally.outvoted = s.tally.outvoted && !s.reachesFirst()
 	} else {
 		s.Scanned = slices.Concat(s.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), s.HasScanned))
 	}
-	if theirs.Serving {
+	if theirs.Serving && (m.WithFirst || !theirs.HearsFirst) {
 		s.Vouch()
 	}
 	if m.WithFirst && theirs.Trust {

@@ -28,6 +28,23 @@ type Meeting struct {
 
 	foreign  bool // what the follower has may be another router's, or of a folder that is no longer published
 	diverged bool // a follower owes its whole edition
+
+	// A message may have been long on its way, and the way back may be stalled. Only the answer to a ping shows that the other holder
+	// has heard this one, and so when it may at the earliest take it to be away.
+	ping, pong uint64    // the last that this holder has sent, and heard
+	pingedAt   time.Time // when it first sent that, until the answer has come
+	sureAt     time.Time // when it sent the last that was answered, or else began the meeting
+}
+
+// Ping returns the number for a visitor's message.
+func (s *State) Ping(line any) uint64 {
+	m := s.own(line)
+	if m == nil {
+		return 0
+	} else if m.pingedAt.IsZero() {
+		m.ping, m.pingedAt = m.ping+1, s.Now
+	}
+	return m.ping
 }
 
 var untold = &Position{}
@@ -99,7 +116,7 @@ func (s *State) Meet(line any, p Peer) (begun bool) {
 		return old.Key == p.Key && (old.Period != p.Period || !p.Visiting && !old.Visiting) || old.WithFirst && p.WithFirst && old.Key != p.Key
 	})
 	if begun = !p.Visiting || !s.Meets(func(old *Meeting) bool { return old.Key == p.Key }); begun {
-		s.Meetings = append(s.Meetings, &Meeting{Peer: p, Line: line})
+		s.Meetings = append(s.Meetings, &Meeting{Peer: p, Line: line, sureAt: s.Now})
 	}
 	return begun
 }

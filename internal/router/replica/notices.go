@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"maps"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -48,11 +50,8 @@ func (s Follower) OwesPassed() bool {
 }
 
 func (s Follower) isOnItsOwn() bool {
-	heard := s.heardKnown
-	if len(s.replaced) > 0 { // only the first holder is sure to end that
-		heard = s.HeardFirst
-	}
-	return min(s.Since(s.Began), s.Since(heard)) >= Overdue
+	alone := len(s.replaced) > 0 || s.Since(s.heardKnown) >= Overdue // only the first holder is sure to end an earlier version
+	return alone && min(s.Since(s.Began), s.Since(s.reachedFirst)) >= Overdue
 }
 
 // publishAlone publishes by a notice what a silent first holder has told, and heeds another follower's.
@@ -72,7 +71,7 @@ func (s Follower) publishAlone() {
 		s.Abreast = signpost
 	case noticed != s.outranAt:
 		s.outranAt, s.work.Look = noticed, true
-	case noticed != signpost && s.record.stage == idle && s.Unpublished && s.Standing() == Serving && s.hasMerged() && s.Since(s.HeardFirst) >= OutrunAfter && s.allHear():
+	case noticed != signpost && s.record.stage == idle && s.holdsBack() && s.Standing() == Serving && s.hasMerged() && s.Since(s.HeardFirst) >= OutrunAfter && s.allHear():
 		s.Abreast = signpost
 		s.give(outrunning, outranLabel)
 	default:
@@ -100,11 +99,16 @@ func (s Follower) keepOutrunning() {
 	case s.before(s.record.until):
 		return
 	default:
-		s.show(s.showing().With(s.record.changes...))
+		s.agreed, s.othersCopying = s.agreed.With(s.record.changes...), maps.Clone(s.othersCopying)
+		maps.DeleteFunc(s.othersCopying, func(key home.Key, _ []edition.Stamp) bool { return s.With(key) == nil })
 	}
 	s.record = record{}
 	s.changed()
 }
 
+func (s Follower) holdsBack() bool {
+	return !s.showing().With(s.stillAgreed()...).Covers(s.Edition().Latest()...)
+}
+
 // WaitsForOthers reports whether it has changes that no notice can publish any more.
-func (s Follower) WaitsForOthers() bool { return s.Unpublished && s.outranAt != home.Key{} }
+func (s Follower) WaitsForOthers() bool { return s.holdsBack() && s.outranAt != home.Key{} }

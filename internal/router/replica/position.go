@@ -20,6 +20,9 @@ type News struct {
 	// vector and other entries sets Repair, and its difference is then its whole edition.
 	Digest home.Key `json:"digest,omitzero"`
 	Repair bool     `json:"repair,omitempty"`
+	// Ping is a visitor's number that asks for a message in return. Each message repeats the last that its sender has heard as Pong.
+	Ping uint64 `json:"ping,omitempty"`
+	Pong uint64 `json:"pong,omitempty"`
 }
 
 // A Position is what one holder tells another of itself.
@@ -62,15 +65,17 @@ type Position struct {
 	Panels []panel `json:"panels,omitempty"`
 
 	// A follower's.
-	Named     arbiters          `json:"named,omitempty"` // as in Notes, once that is stored
-	Imported  []upgrade.Numbers `json:"imported,omitempty"`
-	Abreast   home.Key          `json:"abreast,omitzero"`  // as in Notes
-	Trusted   edition.Vector    `json:"trusted,omitempty"` // the last Stored that came with Trust, while a signpost stops it
-	Foreign   bool              `json:"foreign,omitempty"`
-	Lacking   bool              `json:"lacking,omitempty"` // its copies are not as Seen has them
-	Untaken   bool              `json:"untaken,omitempty"` // it could not store what was shared
-	Forgotten []home.Reminder   `json:"forgotten,omitempty"`
-	Reports   []Report          `json:"reports,omitempty"`
+	// HearsFirst says that the first holder is there, and so may be counting on the signpost to stop another follower that it has not met.
+	HearsFirst bool              `json:"hears_first,omitempty"`
+	Named      arbiters          `json:"named,omitempty"` // as in Notes, once that is stored
+	Imported   []upgrade.Numbers `json:"imported,omitempty"`
+	Abreast    home.Key          `json:"abreast,omitzero"`  // as in Notes
+	Trusted    edition.Vector    `json:"trusted,omitempty"` // the last Stored that came with Trust, while a signpost stops it
+	Foreign    bool              `json:"foreign,omitempty"`
+	Lacking    bool              `json:"lacking,omitempty"` // its copies are not as Seen has them
+	Untaken    bool              `json:"untaken,omitempty"` // it could not store what was shared
+	Forgotten  []home.Reminder   `json:"forgotten,omitempty"`
+	Reports    []Report          `json:"reports,omitempty"`
 	// Vouching are a first holder's.
 	Vouching []Vouching `json:"vouching,omitempty"`
 }

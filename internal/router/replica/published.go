@@ -15,7 +15,7 @@ func (s *State) Showable() edition.Vector {
 	if s.Leads() {
 		return s.shown
 	}
-	return s.showing().Within(s.Saved.Vector().With(s.elsewhere...)) // or a crash would bring back what those changes have replaced
+	return s.showing().With(s.AsFollower().stillAgreed()...).Within(s.Saved.Vector().With(s.elsewhere...)) // or a crash would bring back what those changes have replaced
 }
 
 // showing returns the changes that a follower knows to be published.
@@ -90,10 +90,28 @@ func (s Follower) keepPublished() {
 			had = had.Within(s.With(key).Theirs().Ready)
 		}
 	}
-	if !s.Shown.Covers(had...) {
-		s.show(s.Shown.With(had...))
+	if !s.agreed.Covers(had...) {
+		s.agreed = s.agreed.With(had...)
 		s.changed()
 	}
+	if agreed := s.stillAgreed(); !s.Shown.Covers(agreed...) && !s.Lacking() {
+		s.show(s.Shown.With(agreed...))
+		s.changed()
+	}
+}
+
+// stillAgreed returns what followers have published among themselves, unless this one may now get bytes in whose place another shows the
+// version before. So that one lost edit holds up no others, they do not wait for bytes that none of them has.
+func (s Follower) stillAgreed() edition.Vector {
+	if !s.Unpublished || s.Fresh(s.WithFirst()) {
+		return nil
+	}
+	for _, changes := range s.othersCopying {
+		if !s.Shown.Covers(s.copiedOf(changes)...) {
+			return nil
+		}
+	}
+	return s.agreed
 }
 
 // ready returns its position's Ready.

@@ -31,6 +31,8 @@ type posted struct {
 	Seen   edition.Vector `json:"seen,omitempty"`   // and all of them
 	// Friends are those that the router had then, and so that any snapshot with this signpost asks.
 	Friends []home.Key `json:"friends,omitempty"`
+	// Handed are the followers that it has met since. One that has merged the signpost is not stopped by it, though it may never acknowledge it.
+	Handed []home.Key `json:"handed,omitempty"`
 }
 
 // A record is a signpost or a notice on its way into the mesh. A holder has one at a time.
@@ -100,11 +102,36 @@ func (s First) GoOnIfRecognised() {
 }
 
 // told is Told, but counts on an inherited signpost for no later change. The disk may be a snapshot from before a follower acknowledged that.
+// Nor does it count on one that was handed to a follower which has since gone.
 func (s First) told(followers []home.Key, changes edition.Vector) bool {
 	if s.inherited != nil && !s.inherited.Covers(changes...) {
 		return s.AllHave(namesOf(followers), changes)
 	}
-	return s.Told(namesOf(followers), changes)
+	hasLeftWithIt := func(key home.Key) bool {
+		return slices.Contains(s.Posted.Handed, key) && !s.Fresh(s.With(key)) && !s.Has(nameOf(key)).Covers(changes...)
+	}
+	return s.Told(namesOf(followers), changes) && (s.Posted.Latest.Covers(s.Edition().Latest()...) || !slices.ContainsFunc(followers, hasLeftWithIt))
+}
+
+// keepHanded notes each follower that is there, before that gets the signpost.
+func (s First) keepHanded() {
+	for _, m := range s.Meetings {
+		if s.Posted.ID != (home.Key{}) && s.Fresh(m) && !slices.Contains(s.Posted.Handed, m.Key) {
+			s.Posted.Handed, s.handedBy = append(slices.Clip(s.Posted.Handed), m.Key), s.Now.Add(DiskWait)
+			s.changed()
+		}
+	}
+	if !s.handedBy.IsZero() && !s.before(s.handedBy) {
+		s.handedBy = time.Time{}
+		s.changed()
+	}
+}
+
+// mayHand reports whether a follower may get changes. A disk that has the signpost must first have that note too, unless it hangs.
+func (s First) mayHand(follower home.Key) bool {
+	saved := &s.Saved.Posted
+	stored := saved.ID != s.Posted.ID || slices.Contains(saved.Handed, follower) || s.handedBy.IsZero()
+	return s.Posted.ID == home.Key{} || slices.Contains(s.Posted.Handed, follower) && stored
 }
 
 // A sighting is when a follower was last there in this period, or else was first missed.
@@ -156,7 +183,7 @@ func (s First) prepare(followers []home.Key) {
 			b.Key = listKey(s.Seal, version, list)
 		}
 		b.Claim = claim.BlockKey(s.SignpostKey).Sign(s.Network, version, b.Key)
-		s.Posted = posted{idOf(&b.Claim), list, edition.Vector{}.With(s.Edition().Latest()...), s.Vector(), s.World.Friends()}
+		s.Posted = posted{idOf(&b.Claim), list, edition.Vector{}.With(s.Edition().Latest()...), s.Vector(), s.World.Friends(), nil}
 		s.cover(s.Posted.ID)
 		return edition.SignpostID(s.Posted.ID)
 	})

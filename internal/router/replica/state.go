@@ -106,6 +106,7 @@ type Kept struct {
 type leading struct {
 	savedPost   home.Key       // its last signpost that was Saved
 	savedAt     time.Time      // and when
+	handedBy    time.Time      // how long the latest of Posted.Handed waits for the disk
 	shown       edition.Vector // the changes that it has published
 	inherited   edition.Vector // those at its start, until it has posted or no friend can show that its disk was put back
 	hasCovered  bool           // its Covered is from since its start
@@ -116,13 +117,15 @@ type leading struct {
 
 // following is what a follower forgets when it stops.
 type following struct {
-	replaced  map[Version]edition.Vector // what it may show in place of later versions, with the last edition that had each
-	firm      edition.Vector             // the changes that it knows to be firm, or cannot date
-	copied    edition.Vector             // and those whose bytes it has had before that
-	elsewhere edition.Vector             // the changes that another holder shows, so that it need not have stored them
-	outranAt  home.Key                   // the signpost, if the mesh has its notice of outranLabel
-	watching  bool                       // it has merged with the first holder in this period
-	away      []Place                    // what that has last said is away
+	replaced      map[Version]past             // what it may show in place of later versions
+	firm          edition.Vector               // the changes that it knows to be firm, or cannot date
+	copied        edition.Vector               // and those whose bytes it has had before that
+	elsewhere     edition.Vector               // the changes that another holder shows, so that it need not have stored them
+	agreed        edition.Vector               // those that followers have published among themselves, perhaps without their bytes
+	othersCopying map[home.Key][]edition.Stamp // what each other follower has last told as its Copying
+	outranAt      home.Key                     // the signpost, if the mesh has its notice of outranLabel
+	watching      bool                         // it has merged with the first holder in this period
+	away          []Place                      // what that has last said is away
 }
 
 // A period is a time for which the router is in touch with the mesh. All that a holder knows of the others ends with it.
@@ -142,9 +145,10 @@ type period struct {
 	silent                     []home.Key // its followers that are away, and have given no notice
 
 	// A follower's.
-	Searched   bool // it has looked for the others, or one has vouched for it
-	HeardFirst time.Time
-	heardKnown time.Time // the first holder, or a follower for which that will post
+	Searched     bool // it has looked for the others, or one has vouched for it
+	HeardFirst   time.Time
+	reachedFirst time.Time // the last time after which the first holder has surely heard it
+	heardKnown   time.Time // when it last heard a follower for which the first holder will post
 }
 
 // Work is what a step leaves to its caller.

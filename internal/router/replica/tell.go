@@ -18,19 +18,21 @@ type Teller struct {
 
 // Next returns the news for a meeting. The caller has filled in what ours says of links, scans and reports, and Next does the rest.
 func (t *Teller) Next(s *State, m *Meeting, ours *Position) (next News) {
+	next.Pong = m.pong
 	ours.Seen, ours.Scanned, ours.Mirrors = s.Vector(), s.Scanned, s.Mirrors
 	s.role().position(m, ours)
 	if theirs := m.Told; theirs != nil {
 		t.sent = t.sent.With(theirs.Seen...)
 		unjudged := s.Leads() && theirs.Foreign && !ours.Seen.Covers(theirs.Seen...) // its copy must not follow what the join will put in doubt
-		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && !unjudged {
+		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && !unjudged && (!s.Leads() || s.AsFirst().mayHand(m.Key)) {
 			next.Differs, next.Difference, t.sent = true, s.Edition().Since(t.sent), t.sent.With(ours.Seen...)
 		}
 	}
-	if orders := s.Memo(OrdersMemo); s.Leads() && m.Merged && orders != t.orders && s.Claim == idOf(&m.Under) {
+	inSync := s.Leads() && m.Merged && t.sent.Covers(ours.Seen...) // a follower judges orders and the digest by the edition
+	if orders := s.Memo(OrdersMemo); inSync && orders != t.orders && s.Claim == idOf(&m.Under) {
 		next.Orders, t.orders = cmp.Or(orders, "[]"), orders
 	}
-	if s.Leads() && m.Merged && !t.compared {
+	if inSync && !t.compared {
 		next.Digest, t.compared = s.Edition().Digest(), true
 	} else if m.diverged && !t.compared {
 		next.Differs, next.Repair, next.Difference, t.compared = true, true, s.Edition().Since(nil), true
@@ -66,10 +68,8 @@ func (s Follower) position(m *Meeting, ours *Position) {
 		}
 		return
 	}
-	ours.Firm, ours.Trust, ours.Published, ours.Panels = s.firm, s.Acknowledged(), s.showing(), s.Panels
+	ours.Firm, ours.Trust, ours.Panels, ours.HearsFirst = s.firm, s.Acknowledged(), s.Panels, s.hearsFirst()
 	ours.Copying, ours.Copied, ours.Ready = s.copying(), s.copiedOf(m.Theirs().Copying), s.ready().Within(m.Theirs().Seen)
-	if s.Abreast != s.signpostID { // the first holder's word leaves out this follower itself
-		ours.Published = ours.Published.Within(s.FirmHere()).Within(s.Saved.Vector())
-	}
+	ours.Published = s.showing().Within(s.FirmHere()).Within(s.Saved.Vector()) // the first holder's word leaves out this follower itself
 	ours.Shown = ours.Published
 }

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
+)
+
+var blind = flag.Int("blind", 0, "have up to so many random stories find each planted bug, in place of its own story")
+
+// A planting brings a fixed bug back. It is named after the bug's entry in the journal, and BUG in its text says whether it is in effect.
+// The story shows it. journal/replica-model.md says which ones a blind search has found.
+type planting struct{ bug, file, sound, faulty, breaks, story string }
+
+var plantings = []planting{
+	{"seen-edit-is-taken-back", "published.go", "		if key != one {", "if key != one && !BUG {", "forward", "2; delete b, 1 events"},
+	{"second-routers-publish-to-each-other", "tell.go", "	ours.Shown = ours.Published", "if BUG { ours.Published = s.showing() }; ours.Shown = ours.Published", "forward", "2; slow copy at 2, a record; edit a, a record"},
+	{"unsaved-signpost-publishes-an-edit", "signpost.go", "s.World.Saved(s.signpostOf.Signpost.Block)", "(BUG || s.World.Saved(s.signpostOf.Signpost.Block))", "forward", "1; restart 0, 2s; only 1 is up, 2s; edit a, 3 events; restart 0, 2s; edit a, 3 events; snapshot of 0, 5 events; unsaved records at 0, 10s"},
+	{"stalled-meeting-serves-old-file", "hear.go", "		s.acks = with(", "if BUG { s.Acknowledge(nameOf(m.Key), theirs.Stored, theirs.Stored) }; s.acks = with(", "forward", "2; edit a, 500ms"},
+	{"reader-goes-back-for-seconds", "earlier.go", "for old := range s.replaced {\n\t\tfor _, e", "if BUG { return nil }; for old := range s.replaced {\n\t\tfor _, e", "forward", "2; slow copy at 2, 0s; edit a, 2s; crash 0, 30s"},
+	{"restart-at-night-takes-back-edits", "published.go", "&& !s.Released.Covers(now...)", "&& !s.Released.Covers(now...) && !BUG", "lasting", "2; crash 1, 16s; edit a, a record; hung disk at 1, 30s; restart 0, 2 events; edit b, a record; doors 00011 sleep, 2s"},
+	{"old-disk-counts-old-arbiters", "arbiters.go", "(!s.Unconfirmed() ||", "(BUG || !s.Unconfirmed() ||", "forward", "1; other doors last longer, 5s; split 0 off with 00011, 0s; restore 0, 2s; edit a, 30s"},
+	{"old-first-holder-serves-after-20s", "old_disk.go", "len(s.Awaited) > 0 && s.knowsWhatTheyHave(s.Awaited)", "len(s.Awaited) > 0 && (s.knowsWhatTheyHave(s.Awaited) || BUG && s.Since(s.Began) > 20*time.Second)", "forward", "1; edit a, 500ms; back up 1, 8 events; restore 0 with its folder, 8 events; cut-off at 1, 30s"},
+	{"old-disk-thinks-follower-is-shut-out", "hear.go", "if !theirs.Unmarked {", "if BUG || !theirs.Unmarked {", "forward", "1; crash 1, 10s; edit a, 30s; back up 0, 0s; restart 1, 5s; crash 1, 0s; snapshot of 0, 10s; edit a, 30s; only 1 is up, 30s"},
+	{"follower-on-old-disk-serves-old-files", "old_disk.go", "	s.PutBack()\n", "if !BUG || s.SignpostKey != (home.Key{}) { s.PutBack() }\n", "forward", "1; edit a, 5s; crash 0, 0s; restore 1 with its folder, 30s"},
+	{"follower-alone-serves-old-files", "standing.go", "case s.tally.outvoted &&", "case !BUG && s.tally.outvoted &&", "forward", "2; edit a, 500ms; split 1 off with 11001, 0s"},
+	{"in-step-said-too-early", "standing.go", "!theirs.Lacking &&", "(BUG || !theirs.Lacking) &&", "in-step", "1"},
+	{"unpublished-version-is-shown-as-earlier", "earlier.go", "!replaced || slices", "!replaced || !BUG && slices", "forward", "2; edit a, 0s; stall at 2, 5s; edit a, 1 events"},
+	{"followers-part-when-lost-bytes-return", "published.go", "&& !s.Lacking() {", "&& (BUG || !s.Lacking()) {", "forward", "2; edit a, 2 events; crash 0, 16s"},
+	{"relayed-file-is-denied-again", "earlier.go", "if old.Path == path {", "if old.Path == path && !BUG {", "forward", "1; delete b, 5s; slow copy at 1, 0s; reading at 1, 0s; edit b, 2s; crash 0, 10s"},
+	{"one-way-stall-yields-two-versions", "hear.go", "= s.Now, m.sureAt\n", "= s.Now, m.sureAt; if BUG { s.reachedFirst = s.Now }\n", "forward", "1; stall at 0, 10s; edit a, a record; split 0 off with 00011, 8 events"},
+	{"vouched-follower-lags-unknown-to-the-first", "tell.go", "s.Panels, s.hearsFirst()", "s.Panels, s.hearsFirst() && !BUG", "forward", "2; edit a, 30s; restart 0, 5s; restart 0, 8 events; edit a, a reading; restart 0, 8 events; restart 0, 10s; edit a, 30s"},
+	{"handed-signpost-stops-nobody", "signpost.go", "|| !slices.ContainsFunc(followers, hasLeftWithIt)", "|| BUG || !slices.ContainsFunc(followers, hasLeftWithIt)", "forward", "1; hung disk at 1, 3 events; edit a, a reading; restart 0, 5s; edit a, 0s"},
+	{"stopped-follower-shows-earlier-version", "earlier.go", "before.Fitness() != Serving", "(!BUG && before.Fitness() != Serving || !before.Serving())", "forward", "1; split 1 off with 00000, 5s; edit a, a reading; slow copy at 1, 0s; heal, 5s"},
+}
+
+// buildPlanted returns this package's tests with all plantings, of which the variable PLANTED puts one into effect.
+func buildPlanted(t *testing.T) (program string) {
+	dir, sources := t.TempDir(), map[string]string{"planted.go": "package replica\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED\")\n"}
+	for _, p := range plantings {
+		if sources[p.file] == "" {
+			sources[p.file] = string(must(os.ReadFile(p.file)))
+		}
+		if strings.Count(sources[p.file], p.sound) != 1 {
+			t.Fatalf("%s does not have %q once", p.file, p.sound)
+		}
+		sources[p.file] = strings.Replace(sources[p.file], p.sound, strings.ReplaceAll(p.faulty, "BUG", fmt.Sprintf("(planted == %q)", p.bug)), 1)
+	}
+	replaced := map[string]string{}
+	for name, text := range sources {
+		replaced[name] = filepath.Join(dir, name)
+		must(0, os.WriteFile(replaced[name], []byte(text), 0o600))
+	}
+	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted.exe")
+	must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": replaced})), 0o600))
+	if out, err := exec.Command("go", "test", "-c", "-vet", "off", "-overlay", overlay, "-o", program, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return program
+}
+
+func TestTheModelFindsEachPlantedBug(t *testing.T) {
+	long.Heavy(t)
+	program := buildPlanted(t)
+	for _, p := range plantings {
+		t.Run(p.bug, func(t *testing.T) {
+			run, want := exec.Command(program, "-test.run", "TestRandomStories", "-story", p.story, "-test.timeout", "1m"), p.breaks+" is broken"
+			if *blind > 0 {
+				run.Args, want = append(run.Args[:3], "-stories", fmt.Sprint(*blind), "-first-seed", fmt.Sprint(*firstSeed), "-failures", "1"), " breaks "
+			}
+			run.Env = append(os.Environ(), "PLANTED="+p.bug)
+			out, _ := run.CombinedOutput()
+			if t.Logf("%s", out); !strings.Contains(string(out), want) {
+				t.Error("it was not found")
+			}
+		})
+	}
+}
+
+func TestEachPlantedBugsStoryIsSoundWithoutIt(t *testing.T) {
+	long.Test(t)
+	for _, p := range plantings {
+		if w := parseStory(t, p.story).play(); w.broken != "" {
+			t.Errorf("the story of %s breaks %s: %s", p.bug, w.broken, w.detail)
+		}
+		if _, err := os.Stat("../../../journal/bugs/" + p.bug + ".md"); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+# Second routers as a state machine, and its model
+
+**Problem.** Of the 342 bugs of 0.6.0 that lost data or answered wrongly, 187 were in folders, copies and second routers. The model of `core/edition` has no time, so it saw none of the
+rules for publishing. Those lay in `router/holders`, on a dozen goroutines with timers, and testers found their bugs one at a time.
+
+**Decision.** Package `router/replica` has those decisions as one value, with no clock, disk or goroutine. `router/holders` keeps the connections and one loop that steps it. A model drives the same value.
+
+## Design
+
+| Choice | Why |
+| --- | --- |
+| The package lies in `router/`, and not in `core/` | Its stored notes have types of `member/home`, which the core may not import. An import rule keeps it pure |
+| It asks a `World` about notices, routes and copies | Which notice matters depends on the state. As events, the caller would have to decide that too |
+| `First` and `Follower` are two sets of methods on one `State` | A snapshot stays one plain copy, and readers take no lock |
+| What is unsaved is found by comparing with the last save | No event can forget to ask for a write |
+| Records keep their random pace of 0.5 to 1 s | To post at the very event would time an edit more exactly in the mesh |
+| One `Standing` says who serves, and the status is made from it | They were three separate conditions |
+
+The move changed no message or stored field. The tests of `holders` passed at the first run, with only names changed.
+
+**It did not get shorter.** `holders` had 4,788 lines, and now has 3,296 beside the 2,238 of `replica`. The move cost 610 of the difference, in named stages, exported names and their comments, and the fixes 136.
+The plan had guessed at a saving, most of it from splitting `folder.Handler`. That was not done, so `folder` still composes a path's answer from `Answer`, `Showable` and `Earlier`, and the model repeats that in 20 lines.
+The simulator still imitates the holders' traffic, and both directions still share one `Position`.
+
+## The model
+
+One or two followers, five doors and three files run in virtual time. A story has 16 actions, each followed by a wait. Some waits end after a few events or at a record, so that a crash falls between two steps.
+Each story draws on only a few kinds of fault. It takes about 26 ms of one core. After every event the model asks what every holder would give for both changing files.
+It leaves out retirement, a third follower, several folders, mirrors, `wick confirm` before the end, and a second old disk.
+
+## What it found
+
+All eight let a reader get an earlier page after a later one. The seed is that of the first story that showed it, once those above were fixed. The drawing of stories changed before the last two.
+
+| Bug | Seed | With real folders, before the move |
+| --- | --- | --- |
+| [Followers part when lost bytes return](bugs/followers-part-when-lost-bytes-return.md) | 104 | Fails 3 of 3 runs |
+| [An unpublished version is shown as the earlier one](bugs/unpublished-version-is-shown-as-earlier.md) | 181 | 3 of 3 |
+| [A relayed file is denied again](bugs/relayed-file-is-denied-again.md) | 251 | 3 of 3 |
+| [A one-way stall](bugs/one-way-stall-yields-two-versions.md) | 446 | 10 of 10 |
+| [A stopped follower shows an earlier version](bugs/stopped-follower-shows-earlier-version.md) | 708 | Not run |
+| [A vouched follower lags](bugs/vouched-follower-lags-unknown-to-the-first.md) | 3,250 | Not run |
+| [A signpost that was handed over](bugs/handed-signpost-stops-nobody.md) | 1,402 | Not run |
+| [A confirmed old disk's arbiters](bugs/confirmed-old-disk-counts-old-arbiters.md) | 4,095 | Not run |
+
+The first seven are fixed, and the last is open. With a fix for that too, 2,500 stories of fresh seeds broke nothing. About one story in 5,000 showed the last three, so that is too few to say that none is left.
+
+## Planted bugs
+
+`TestTheModelFindsEachPlantedBug` builds the package with twelve earlier bugs and seven of the new ones, and each breaks an invariant in its stored story. With `-blind N`, random stories must find it instead.
+
+| Earlier bug | First seed that finds it |
+| --- | --- |
+| seen-edit-is-taken-back, stalled-meeting-serves-old-file, in-step-said-too-early | 0 |
+| second-routers-publish-to-each-other | 19 |
+| follower-alone-serves-old-files, in a split | 23, with the earlier drawing |
+| restart-at-night-takes-back-edits | 151 with the earlier drawing, and none of 1,000 with the present one |
+| old-first-holder-serves-after-20s | 198 |
+| unsaved-signpost-publishes-an-edit | 220 |
+| old-disk-counts-old-arbiters | None of 1,000. Its story was written for it, and seed 4,095 found what its fix had left |
+| follower-on-old-disk-serves-old-files | 244 |
+| reader-goes-back-for-seconds, its first window | None of 1,000. Its story was written for it |
+| old-disk-thinks-follower-is-shut-out | Not searched to an end. Its story of eight steps was written for it |
+
+The fourth window of reader-goes-back-for-seconds, a change that is shown before it is stored, was planted first. 3,250 stories missed it, and it was replaced by the first window. So the invariants see each bug, but a blind search of this size misses those that need four faults at once.
+
+## Wrong turns
+
+- The first fix for the vouched follower asked whether it still heard the first holder itself. A meeting with a process that has just ended looks alive for 8 s, and the model found that within 3,500 stories.
+- Making a returning follower wait for the note of a handed signpost opened a new hole: it heard the first holder, so needed no arbiters, and had yet to merge. Seed 4,655 showed it.
+- With that wait, the digest of the edition also went out before the changes, and was not compared. The model now checks that.
+- To count a handed signpost as acknowledged was not built. A follower with a hung disk would then draw a new signpost every second.
+- Three kinds of failure were the model's own: it dropped a router's records when that lost touch, left out the adoption of a copy that is ahead, and expected an unstored edit to need no command after a crash.
+
+## Not settled
+
+- The audit's plan `followers` with seed 9 ran once, with the first five fixes, on three cores that other work shared. Its routers waited six times as long as they ran, and **served** failed with 12 late or refused readings of 1,971. No other check failed. No run without the change stands beside it.
+- `e2e.TestAnErasureReachesASecondRouterThatWasOffThoughTheFileHasChangedAgain` failed in 2 of about 100 runs, and in none of 21 before the move. The follower then had no record of the order. The test rewrites `orders.json` in place exactly a minute after that router's start, which may meet the router's own write, but that was not shown.
