@@ -17,3 +17,6 @@ A fluid model gave 8.7% of such owners as named, against 6.1%, so it is the owne
 A door on trial gets no tether, so it learns of no site.
 
 We found no default that ends the lottery and names no more owners. Any rule that prefers wide paths shrinks the set of routers that could have drawn a guard.
+
+**Not measured:** what it gains by itself, and how often it names an owner in a simulated study. `wick-lab sim` and `leaks` take `--wide-leg` for that.
+In [ten meshes of 600](depot.md), every site that had it ended with a wide leg.

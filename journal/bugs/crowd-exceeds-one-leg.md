@@ -14,6 +14,8 @@ One of those sites had a second router, which answered far sooner. A refused vis
 
 **Fix.** In part: answers that repeat can go by [shelves](../shelves.md) or [a depot](../depot.md), and those that a holder has no room for are [refused within 30 s](full-site-keeps-visitors-waiting.md).
 
+A depot moves the bottleneck to narrow routers beyond the guard, and the audit's plan `depots` failed `answered` in its one, starved run.
+
 **Tried and failed.** [Nine wider designs](../crowded-sites.md) named more owners, or slowed pages.
 A request that the site's program has already had cannot be refused, and took up to 124 s on a simulated leg of 1 Mbit/s that was asked for twice that. Putting all such requests first after 12 s made it 86 s.
 But 129 of 400 pages were then whole within 30 s, against 146, and the test that some pages stay quick in an overload failed.
