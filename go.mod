@@ -1,6 +1,6 @@
 module lanternwick.org/wick
 
-go 1.26.0
+go 1.26.8
 
 require (
 	filippo.io/age v1.4.0
@@ -8,8 +8,10 @@ require (
 	github.com/bep/imagemeta v1.2.1
 	github.com/cloudflare/circl v1.6.5
 	github.com/cockroachdb/datadriven v1.0.3
+	github.com/drand/kyber v1.3.3
 	github.com/flynn/noise v1.1.0
 	github.com/fsnotify/fsnotify v1.10.1
+	github.com/godbus/dbus/v5 v5.2.4
 	github.com/gofrs/flock v0.13.2
 	github.com/google/btree v1.1.3
 	github.com/huin/goupnp v1.3.1

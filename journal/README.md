@@ -72,6 +72,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A takeover is a retry above the session](takeover-by-retry.md) | In use |
 | [A page in one round trip](one-round-trip.md) | Partly **gone**: [the common pass](common-pass.md) replaced day keys |
 | [The common pass](common-pass.md) | In use |
+| [Slot keys under a lock that friends keep](slot-keys.md) | In use |
 | [Admission: one window at each end of a leg](admission.md) | In use |
 | [Which late page goes first](late-pages.md) | In use |
 | [Shelves: serving a crowd from a home line](shelves.md) | In use |
@@ -571,12 +572,14 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
 | [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | exposure | 3 | fixed |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
+| [first-answer-shows-a-slow-processor](bugs/first-answer-shows-a-slow-processor.md) | exposure | 3 | open |
 | [first-own-site-stores-its-key](bugs/first-own-site-stores-its-key.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
 | [friend-can-test-a-clocks-error](bugs/friend-can-test-a-clocks-error.md) | exposure | 3 | open |
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | exposure | 3 | open |
+| [hostile-friend-and-seizure-show-addresses](bugs/hostile-friend-and-seizure-show-addresses.md) | exposure | 3 | open |
 | [hostile-leg-tricks](bugs/hostile-leg-tricks.md) | exposure | 3 | fixed |
 | [https-site-hears-links](bugs/https-site-hears-links.md) | exposure | 3 | fixed |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | exposure | 3 | fixed |
@@ -591,6 +594,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 3 | limit |
 | [no-legs-ignores-first-hop-friends](bugs/no-legs-ignores-first-hop-friends.md) | exposure | 3 | fixed |
 | [old-disk-forgets-an-erasure](bugs/old-disk-forgets-an-erasure.md) | exposure | 3 | fixed |
+| [old-disk-keeps-slot-keys-again](bugs/old-disk-keeps-slot-keys-again.md) | exposure | 3 | open |
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | fixed |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
 | [old-invitation-reads-pages](bugs/old-invitation-reads-pages.md) | exposure | 3 | open |

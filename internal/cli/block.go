@@ -92,6 +92,9 @@ func condition(b *home.Block, running map[string]control.Block) string {
 	if b.StayDark {
 		text += ", stays dark"
 	}
+	if b.NoSlotKeys {
+		text += ", answers only after the handshake"
+	}
 	return text
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/explain"
 	"lanternwick.org/wick/lab/record"
@@ -43,7 +44,7 @@ func play(t *testing.T, w *workload.Workload) *record.Run {
 
 func playOver(t *testing.T, w *workload.Workload, ideal bool) *record.Run {
 	t.Helper()
-	return playWith(t, w, sim.Options{Ideal: ideal, AllFixed: true})
+	return playWith(t, w, sim.Options{Ideal: ideal, Configure: func(_ *sim.Router, c *node.Config) { c.ForceSlotKeys = true }})
 }
 
 func playWith(t *testing.T, w *workload.Workload, o sim.Options) *record.Run {
@@ -214,7 +215,8 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 }
 
 func TestTheSecondRoundTripIsCalledTheHandshake(t *testing.T) {
-	two := report.Build(playWith(t, calm(t), sim.Options{})).Explanation.Bands[0]
+	asksForPasses := func(_ *sim.Router, c *node.Config) { c.ServesUnnamed = nil }
+	two := report.Build(playWith(t, calm(t), sim.Options{Configure: asksForPasses})).Explanation.Bands[0]
 	trip := 2 * two.FirstByte
 	if got := two.Causes[explain.Handshake]; got < trip/2 || got > trip || two.Causes[explain.Padding] > two.Wait/4 {
 		t.Errorf("a round trip takes about %d ms with its padding: %+v", trip, two)

@@ -55,7 +55,7 @@ func (r *router) servicesOf(ctx context.Context, block int) ([]home.Service, err
 		server := &http.Server{Handler: service{r.m, r.id, block, number}}
 		context.AfterFunc(ctx, func() { server.Close() })
 		go func() { _ = server.Serve(listener) }() // ends only by Close
-		r.services[block] = append(r.services[block], home.Service{Port: uint16(site.FirstPort + number), Target: listener.Addr().String(), HTTP: r.m.isBusy(block)}.Lifting(home.LocalVisitors))
+		r.services[block] = append(r.services[block], home.Service{Port: uint16(site.FirstPort + number), Target: listener.Addr().String(), HTTP: true}.Lifting(home.LocalVisitors))
 	}
 	return r.services[block], nil
 }

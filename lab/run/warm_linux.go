@@ -11,17 +11,16 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/door"
-	"lanternwick.org/wick/internal/member/store"
+	"lanternwick.org/wick/internal/core/slotkey"
 	archive "lanternwick.org/wick/internal/router/store"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/warm"
 )
 
 const (
-	storeName   = "claims.db"
-	dayKeysName = "day-keys"
+	storeName    = "claims.db"
+	slotKeysName = "slot-keys"
 	// From this many doors on, every block has all its heralds, and no router opens a door out of need.
 	warmFrom = 8 * claim.MaxHeralds
 )
@@ -38,7 +37,7 @@ func (m *machine) fillDirectories() error {
 	blocks := 0
 	if !m.Cold && len(doors) >= warmFrom {
 		blocks = len(m.w.Blocks)
-		m.journal.Add(record.Note{At: record.Never, Text: "routers started from disks that held every block, with heralds that the lab drew"})
+		m.journal.Add(record.Note{At: record.Never, Text: "routers started from disks that held every block, with heralds and slot keys that the lab drew"})
 	}
 	if blocks+m.w.Notices == 0 {
 		return nil
@@ -50,12 +49,25 @@ func (m *machine) fillDirectories() error {
 	}
 	defer func() { _ = os.Remove(path) }() // the disks go with the run anyway
 	return m.eachRouter(func(r *router) error {
-		var keys []daykey.Keys
+		err := copyFile(path, filepath.Join(r.dir, storeName))
 		for _, block := range r.firstBlocks {
-			keys = append(keys, warm.DayKeys(m.keys.firstClaim(block, 0).Key, m.date))
+			if blocks > 0 {
+				err = errors.Join(err, m.warmKeys(block).Store(folder(filepath.Join(r.dir, slotKeysName))))
+			}
 		}
-		return errors.Join(copyFile(path, filepath.Join(r.dir, storeName)), store.WriteFile(filepath.Join(r.dir, dayKeysName), daykey.Encode(keys...)))
+		return err
 	})
+}
+
+func (m *machine) warmKeys(block int) warm.Keys {
+	return warm.Keys{Scheme: slotkey.Pairings{}, Serving: m.keys.firstClaim(block, 0).Key, Unix: m.date}
+}
+
+// folder is made when its first file is written.
+type folder string
+
+func (f folder) Write(name string, content []byte) error {
+	return errors.Join(os.MkdirAll(string(f), 0o700), os.WriteFile(filepath.Join(string(f), name), content, 0o600))
 }
 
 // writeStore writes the notices, and the first so many blocks.
@@ -104,5 +116,5 @@ func (m *machine) firstRecord(block int, doors []int, addresses []claim.Address)
 		}
 	}
 	held := m.keys.firstClaim(block, 0)
-	return warm.Record(&held.Claim, held.Key, claim.Salt(seed[:]), heralds, m.date)
+	return m.warmKeys(block).Record(&held.Claim, claim.Salt(seed[:]), heralds)
 }

@@ -77,7 +77,7 @@ func TestADiskAgesOnlyInTheSleepBeforeAStaleReturn(t *testing.T) {
 	for _, killed := range []workload.Millis{100, 300} {
 		err := r.ageDisk(killed)
 		content, _ := os.ReadFile(path)
-		current := slices.ContainsFunc(slices.Collect(store.Records(content)), func(r *claim.Record) bool { return r.DayKeys != "" })
+		current := slices.ContainsFunc(slices.Collect(store.Records(content)), func(r *claim.Record) bool { return r.Masters != "" })
 		if err != nil || current != (killed == 100) {
 			t.Errorf("killed at %d: some beacon is current: %v; %v", killed, current, err)
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -9,11 +10,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/slotkey"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/record"
@@ -71,6 +72,7 @@ type process struct {
 	hostile  *hostile.Router
 	changed  bool // the node has news of its blocks
 	routeLog routeLog
+	pairings pairings
 	parts    map[int]*part // by block
 }
 
@@ -80,7 +82,7 @@ type disk struct {
 	state      []byte
 	silence    []byte
 	earlyFloor int64
-	dayKeys    daykey.Memory
+	slotKeys   slotkey.Memory
 	holdings   []holding
 }
 
@@ -88,7 +90,7 @@ func (s *Sim) newRouter(number int) *Router {
 	r := &Router{
 		Number: number, sim: s, secret: s.secret("router", number),
 		random: rand.New(rand.NewChaCha8(s.secret("machine", number))),
-		disk:   &disk{store: s.firstStore.Clone()},
+		disk:   &disk{store: s.firstStore.Clone(), slotKeys: slotkey.Memory{}},
 		copied: map[int]int{},
 	}
 	r.door = door.AddressOf(s.Network, r.secret)
@@ -190,7 +192,7 @@ func (r *Router) boot(now time.Duration) {
 		State: r.disk.state, Save: func(state []byte) { r.disk.state, r.stored = slices.Clone(state), true },
 		Silence: r.disk.silence, NoteSilence: func(note []byte) { r.disk.silence = note },
 		Unix: func() int64 { return wallClock + int64(r.now/time.Second) }, EarlyFloor: r.disk.earlyFloor,
-		DayKeys: r.disk.dayKeys.Content, DayKeyDisk: &r.disk.dayKeys,
+		SlotKeys: r.disk.slotKeys, Scheme: &r.pairings, Work: r.work,
 		ServesUnnamed: func(claim.Address, session.Service) bool { return true },
 		Accept:        r.accept, Changed: func() { r.changed = true }, Hiding: s.Hiding,
 	}
@@ -296,7 +298,7 @@ func (s *Sim) keepOldDisks() {
 
 func (d *disk) clone() *disk {
 	copied := *d
-	copied.store, copied.holdings, copied.dayKeys.Content = d.store.Clone(), slices.Clone(d.holdings), slices.Clone(d.dayKeys.Content)
+	copied.store, copied.holdings, copied.slotKeys = d.store.Clone(), slices.Clone(d.holdings), maps.Clone(d.slotKeys)
 	return &copied
 }
 
@@ -305,7 +307,7 @@ func (r *Router) diskAfter(kind workload.Disk) *disk {
 	case workload.DiskOld:
 		return r.oldDisk.clone()
 	case workload.DiskEmpty:
-		empty := &disk{store: r.sim.emptyStore.Clone()}
+		empty := &disk{store: r.sim.emptyStore.Clone(), slotKeys: slotkey.Memory{}}
 		for _, h := range r.disk.holdings {
 			if h.standing != superseded {
 				empty.holdings = append(empty.holdings, holding{block: h.block, standing: wanted, asked: r.sim.Now()})

@@ -12,10 +12,10 @@ import (
 // Notices returns so many records that nobody serves, which are the same in every run.
 func Notices(network claim.Network, count int) []*claim.Record {
 	records := make([]*claim.Record, count)
-	keys := claim.NewDayKeys(1, new([claim.Days][32]byte))
+	masters := claim.NewMasters(1, [claim.Terms]claim.Master{})
 	engine.Each(runtime.GOMAXPROCS(0), count, func(i int) {
 		c, key := noticeClaim(network, i)
-		records[i] = &claim.Record{Claim: c, Beacon: key.Announce(&c, nil, claim.Salt{}, nil, keys), DayKeys: keys}
+		records[i] = &claim.Record{Claim: c, Beacon: key.Announce(&c, nil, claim.Salt{}, nil, masters), Masters: masters}
 	})
 	return records
 }

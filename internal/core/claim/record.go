@@ -1,30 +1,27 @@
 package claim
 
 // Record is what routers keep of a block or door: its best claim, and that
-// claim's best beacon with the day keys that it signs.
+// claim's best beacon with the masters that it signs.
 type Record struct {
 	Claim   Claim
 	Beacon  Beacon
-	DayKeys DayKeys
+	Masters Masters
 }
 
-// The lengths of an encoded Record, without and with day keys.
+// The lengths of an encoded Record: without masters, and at most.
 const (
 	RecordSize    = ClaimSize + BeaconSize
-	MaxRecordSize = RecordSize + DayKeysSize
+	MaxRecordSize = RecordSize + MaxMastersSize
 )
 
 // Append encodes r.
 func (r *Record) Append(to []byte) []byte {
-	return append(append(append(to, r.Claim[:]...), r.Beacon[:]...), r.DayKeys...)
+	return append(append(append(to, r.Claim[:]...), r.Beacon[:]...), r.Masters...)
 }
 
-// Decode reads r from at least RecordSize bytes. It has day keys if all their bytes follow, and are not all zeros.
+// Decode reads r from at least RecordSize bytes.
 func (r *Record) Decode(from []byte) {
-	*r = Record{Claim: Claim(from), Beacon: Beacon(from[ClaimSize:])}
-	if len(from) >= MaxRecordSize && [DayKeysSize]byte(from[RecordSize:]) != [DayKeysSize]byte{} {
-		r.DayKeys = DayKeys(from[RecordSize:MaxRecordSize])
-	}
+	*r = Record{Claim: Claim(from), Beacon: Beacon(from[ClaimSize:]), Masters: MastersIn(from[RecordSize:])}
 }
 
 // The least and the greatest length of what Pack writes.
@@ -33,7 +30,7 @@ const (
 	MaxPackedSize = MinPackedSize + BeaconSpareSize
 )
 
-// Pack encodes r for a friend, without its day keys. A count precedes the spare bytes, whose last zeros are left out.
+// Pack encodes r for a friend, without its masters. A count precedes the spare bytes, whose last zeros are left out.
 func (r *Record) Pack(to []byte) []byte {
 	spare := r.Beacon.usedSpare()
 	to = append(append(to, r.Claim[:]...), r.Beacon[:beaconSpare]...)

@@ -19,7 +19,7 @@ type Signatures struct{}
 
 // Signed reports whether both signatures of r hold.
 func (Signatures) Signed(n Network, r *Record) bool {
-	return r.Claim.Verify(n) && r.Beacon.Verify(&r.Claim, r.DayKeys)
+	return r.Claim.Verify(n) && r.Beacon.Verify(&r.Claim, r.Masters)
 }
 
 // Proves reports whether token is b's token for metric.
@@ -61,7 +61,7 @@ func (batch *Batch) Add(n Network, r *Record) {
 	c, b := &r.Claim, &r.Beacon
 	batch.malformed = batch.malformed || !c.knownKind()
 	batch.signatures.Add(c.blockKey(), c.signed(n), c[claimSignature:])
-	batch.signatures.Add(c.servingKey(), b.signed(c, r.DayKeys), b.signature())
+	batch.signatures.Add(c.servingKey(), b.signed(c, r.Masters), b.signature())
 }
 
 // Verify reports whether everything added would pass its own Verify. It uses

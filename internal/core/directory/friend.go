@@ -10,7 +10,7 @@ import (
 // friend is the state of one link. It outlasts a tunnel that resumes, because
 // that loses no message, and is replaced when one starts afresh.
 type friend struct {
-	dayKeys      string // what has come of the next record's
+	masters      string // what has come of the next record's
 	id           route.Friend
 	up, expected bool
 
@@ -100,14 +100,11 @@ func (d *Directory) Receive(id route.Friend, batch []byte) (err error) {
 
 func (d *Directory) handle(f *friend, m *Message) error {
 	if m.Record != nil {
-		if len(f.dayKeys) == claim.DayKeysSize {
-			m.Record.DayKeys = claim.DayKeys(f.dayKeys)
-		}
-		f.dayKeys = ""
+		m.Record.Masters, f.masters = claim.MastersIn([]byte(f.masters)), ""
 	}
 	switch m.Kind {
 	case KindKeys:
-		f.dayKeys = f.dayKeys[max(len(f.dayKeys)-len(m.Keys), 0):] + m.Keys
+		f.masters += m.Keys[:min(len(m.Keys), claim.MaxMastersSize-len(f.masters))]
 	case KindNews:
 		d.hearNews(f, m.Name, nil)
 	case KindPush:

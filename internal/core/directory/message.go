@@ -30,7 +30,7 @@ const (
 	KindAnswer  // Record, Stored
 	KindMissing // Block: the sender cannot read the record
 
-	KindKeys // Keys: half the day keys of the next record, since a narrow path has no room for them beside it
+	KindKeys // Keys: the masters of the next record, or a piece of older keys, since a narrow path has no room for them beside it
 )
 
 // headerSize covers a message's kind and the length of its body.
@@ -50,21 +50,21 @@ type Message struct {
 	Keys   string
 }
 
-// bodySize has the least length of each kind's body. Only a record's can be longer.
+// bodySize has the least length of each kind's body. Only a record's and that of its keys can be longer.
 var bodySize = map[Kind]int{
 	KindNews: NameSize, KindListed: NameSize, KindPush: 1 + claim.MinPackedSize, KindAnswer: 1 + claim.MinPackedSize,
 	KindLevel: 1 + 4, KindExpand: 1 + claim.AddressSize, KindDigest: len(claim.Hash{}),
-	KindPull: claim.AddressSize, KindMissing: claim.AddressSize, KindKeys: claim.DayKeysSize / 2,
+	KindPull: claim.AddressSize, KindMissing: claim.AddressSize,
 }
 
 // Append encodes m.
 func (m *Message) Append(to []byte) []byte {
 	if m.Kind == KindPush || m.Kind == KindAnswer {
-		for half := range slices.Chunk([]byte(m.Record.DayKeys), bodySize[KindKeys]) {
-			to = (&Message{Kind: KindKeys, Keys: string(half)}).Append(to)
+		for piece := range slices.Chunk([]byte(m.Record.Masters), claim.MaxMastersSize/2) {
+			to = (&Message{Kind: KindKeys, Keys: string(piece)}).Append(to)
 		}
 	}
-	to = binary.BigEndian.AppendUint16(append(to, byte(m.Kind)), uint16(bodySize[m.Kind]))
+	to = binary.BigEndian.AppendUint16(append(to, byte(m.Kind)), uint16(bodySize[m.Kind]+len(m.Keys)))
 	switch m.Kind {
 	case KindNews, KindListed:
 		return append(to, m.Name[:]...)
@@ -114,7 +114,7 @@ func (m *Message) Cut(batch []byte) (rest []byte, err error) {
 			return nil, ErrMalformed
 		}
 	case KindKeys:
-		m.Keys = string(body[:bodySize[KindKeys]])
+		m.Keys = string(body)
 	case KindLevel:
 		m.Level, m.Blocks = body[0], int32(binary.BigEndian.Uint32(body[1:]))
 	case KindExpand:

@@ -95,7 +95,7 @@ func TestAClaimMadeWhileStoppedPublishesNoWrongDate(t *testing.T) {
 	rebootWith(owner, -400*claim.DaySeconds)
 	block := holding.Claim.Address(nodemesh.Network)
 	m.Routers[4].Fetch(block, 1).From(owner, promised)
-	if keys := m.Routers[4].Record(block).DayKeys; keys != "" {
+	if keys := m.Routers[4].Record(block).Masters; keys != "" {
 		t.Errorf("the beacon is dated %d days ago", claim.DayOf(1e9)-keys.First())
 	}
 }

@@ -26,7 +26,7 @@ func (l laterFriends) Deliver(now time.Duration, p tunnel.PeerID, payload []byte
 
 func withEverySpareByte(r claim.Record, key claim.ServingKey) *claim.Record {
 	copy(r.Beacon[claim.BeaconSize-claim.BeaconSpareSize:], bytes.Repeat([]byte{0xff}, claim.BeaconSpareSize))
-	r.Beacon.Sign(key, &r.Claim, r.DayKeys)
+	r.Beacon.Sign(key, &r.Claim, r.Masters)
 	return &r
 }
 
@@ -45,7 +45,7 @@ func TestAMeshWithALaterReleaseAgreesAndServes(t *testing.T) {
 	late.Kill()
 
 	record, key := later.Record(block), owner.Held[0].Key
-	record.Beacon = key.Announce(&record.Claim, &record.Beacon, record.Beacon.Salt(), record.Beacon.Heralds(), record.DayKeys)
+	record.Beacon = key.Announce(&record.Claim, &record.Beacon, record.Beacon.Salt(), record.Beacon.Heralds(), record.Masters)
 	want := withEverySpareByte(record, key)
 	later.Node.Directory().Offer(want)
 	origin, doorKey := claim.NewDoor(nodemesh.Network, m.Secret())

@@ -10,6 +10,7 @@ import (
 // of other kinds are skipped, so later versions can add some.
 const (
 	routingSection   = 0
+	lockSection      = 0xfc
 	timeSection      = 0xfd
 	sealedSection    = 0xfe
 	directorySection = 0xff
@@ -19,7 +20,7 @@ const (
 var errPayload = errors.New("malformed payload")
 
 // Payload is what a tunnel carries in one piece.
-type Payload struct{ Routing, Directory, Sealed, Time, Frames []byte }
+type Payload struct{ Routing, Directory, Sealed, Time, Lock, Frames []byte }
 
 // SplitPayload returns the parts of a payload, which point into it.
 func SplitPayload(payload []byte) (parts Payload, err error) {
@@ -38,6 +39,8 @@ func SplitPayload(payload []byte) (parts Payload, err error) {
 			parts.Sealed = payload[sectionHeader:end]
 		case timeSection:
 			parts.Time = payload[sectionHeader:end]
+		case lockSection:
+			parts.Lock = payload[sectionHeader:end]
 		case directorySection:
 			parts.Directory = payload[sectionHeader:end]
 		}
@@ -51,7 +54,7 @@ func SplitPayload(payload []byte) (parts Payload, err error) {
 func (p Payload) Append(buf []byte) []byte {
 	buf = AppendDirectory(AppendRouting(buf, p.Routing), p.Directory)
 	buf = appendSection(appendSection(buf, sealedSection, p.Sealed), timeSection, p.Time)
-	return append(buf, p.Frames...)
+	return append(appendSection(buf, lockSection, p.Lock), p.Frames...)
 }
 
 // AppendRouting adds routing messages, if there are any, to a payload that has no frames yet.

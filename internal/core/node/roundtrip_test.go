@@ -42,7 +42,7 @@ func TestAPageTakesOneTripThroughWrongClocksRestartsAndSecondHolders(t *testing.
 	check("after a restart with the clock set back", first)
 
 	first.Kill()
-	first.DayKeys.Content = nil
+	clear(first.SlotKeys)
 	first.Start()
 	m.Run(35 * time.Second)
 	check("without its keys", first)

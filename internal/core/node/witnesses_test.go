@@ -64,7 +64,7 @@ func TestWrongWitnessesLetNoEarlyRequestRepeat(t *testing.T) {
 func replayBesideWrongWitnesses(t *testing.T, hasty bool) error {
 	t.Parallel()
 	m := nodemesh.New(t, 12, 1)
-	m.Fixed = hasty
+	m.Private = !hasty
 	m.Start()
 	owner, reader := m.Routers[0], m.Routers[6]
 	block, replay := owner.Claim(1), reader.Node.RecordHellos()

@@ -12,6 +12,6 @@ func (o *Owner) Unheld(c claim.Claim, key claim.ServingKey) *claim.Record {
 	b.holder.Block = c.Address(o.Network)
 	_, _ = o.Dialer.Source.Read(b.salt[:])
 	b.salt.Grind(b.holder.Block, o.Directory.Price(), unheldGrind)
-	keys := o.throwawayKeys()
-	return &claim.Record{Claim: c, Beacon: key.Announce(&c, nil, b.salt, b.draw(nil), keys), DayKeys: keys}
+	masters := o.Vault.Throwaway()
+	return &claim.Record{Claim: c, Beacon: key.Announce(&c, nil, b.salt, b.draw(nil), masters), Masters: masters}
 }

@@ -7,9 +7,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/daykey"
-	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/slotkey"
 )
 
 // An errand is what a stream was dialled for. Each kind but the ordinary one embeds that, and has only what it does differently.
@@ -136,24 +135,20 @@ func (e *search) review(d *dialer) {
 	d.leave(recordReset, errors.Join(causes...))
 }
 
-// keySearch is one holder's search for another that has the seeds of its day keys.
+// keySearch is one holder's search for another that has its slot keys.
 type keySearch struct {
 	search
-	seeds *daykey.Seeds // nil until they are found
+	keys *slotkey.Keys
 }
 
-// AskKeys looks, for a few round trips, for a holder that has the keys of the block's beacon.
+// AskKeys looks, for a few round trips, for a holder that has the keys of the block's beacon, and takes them.
 func (m *Manager) AskKeys(holder *Holder) *Stream {
-	return m.dialFirst(claim.Link{Block: holder.Block, Secret: holder.LinkSecret, Pass: holder.Probe}, askKeys, nil, &keySearch{}).stream
+	return m.dialFirst(claim.Link{Block: holder.Block, Secret: holder.LinkSecret, Pass: holder.Probe}, askKeys, nil, &keySearch{keys: holder.Keys}).stream
 }
-
-// Seeds returns what AskKeys has found, or nil.
-func (s *Stream) Seeds() *daykey.Seeds { return s.dialer.errand.(*keySearch).seeds }
 
 func (e *keySearch) replied(d *dialer, outcome byte, rest []byte) {
 	e.search.replied(d, outcome, rest)
 	if outcome == outcomePong {
-		e.seeds = new(daykey.Seeds)
-		fixed.Cut(rest, e.seeds)
+		e.keys.Take(rest)
 	}
 }

@@ -13,11 +13,13 @@ import (
 type opening struct {
 	early     int  // bytes at the start of the stream that a handshake may carry
 	fixed     bool // see Opening
+	nameless  bool // likewise
 	owesName  bool // a hello has shown the common pass
 	showsPass bool // the pass comes from the serving key, and so tells whoever has that nothing
 
-	user  string    // see Opening
-	visit lastVisit // as it was when the stream began
+	user    string    // see Opening
+	visit   lastVisit // as it was when the stream began
+	capsule *capsule  // see awaitsCapsule
 
 	seed      seed // the deepest of its family
 	overtaken int  // by so many newer claims, before its first answer
@@ -60,13 +62,16 @@ func (o *opening) choose(m *Manager, h *hello, link claim.Link, p *pipe) (shown 
 		h.Cover, h.Key, h.Withheld = coverVisit, key.ID, false
 		return nameOf(link), o.first(p)
 	}
-	if !o.fixed || o.early == 0 {
+	if !o.fixed && !o.hasCapsule() || o.early == 0 {
 		return shown, nil
 	}
 	common := m.commonLink(link)
 	early, nameless := disguise(o.first(p), link, common)
 	if !nameless {
 		return shown, nil
+	}
+	if !o.fixed {
+		h.Cover, h.Key = coverSlot, o.capsule.key.ID
 	}
 	o.owesName = o.owesName || h.Withheld
 	return name{Pass: common.Pass}, early
@@ -86,14 +91,21 @@ func (o *opening) pack(m *Manager, h *hello, link claim.Link, p *pipe) (message 
 		h.Stamp = m.Clock.Unix() / stampStep * stampStep
 	}
 	message = fixed.Append(m.buffer(), h)
+	head := message
+	if h.Cover == coverSlot {
+		message = append(message, o.capsule.sealed[:]...)
+	}
 	text := append(fixed.Append(nil, &content{shown, uint16(len(early))}), early...)
-	return append(message, o.cover(h.Cover, message, padded(text, HelloSize, channel.HelloOverhead+len(message)+coverOverhead))...), len(early)
+	return append(message, o.cover(h.Cover, head, padded(text, HelloSize, channel.HelloOverhead+len(message)+coverOverhead))...), len(early)
 }
 
 // cover adds coverOverhead to the content that follows a hello, so that no length shows which cover it has.
 func (o *opening) cover(kind cover, head, text []byte) []byte {
-	if kind == coverVisit {
+	switch kind {
+	case coverVisit:
 		return o.visit.key.seal(head, text)
+	case coverSlot:
+		return o.capsule.key.seal(head, text)
 	}
 	return append(text, make([]byte, coverOverhead)...)
 }
@@ -103,12 +115,12 @@ func (o *opening) packPass(m *Manager, link claim.Link, p *pipe) []byte {
 	return append(fixed.Append(m.buffer(), &content{nameOf(link), uint16(o.early)}), padded(o.first(p), helloUnit, 0)...)
 }
 
-// dropKey follows the handshake. A stream may last for days, and its visit key must not.
-func (o *opening) dropKey() { o.visit.key = nil }
+// dropKey follows the handshake. A stream may last for days, and the keys of its covers must not.
+func (o *opening) dropKey() { o.visit.key, o.capsule = nil, nil }
 
 // join makes the stream part of its user's visit. If that has begun earlier, it returns the pick that led to its holder.
 func (o *opening) join(m *Manager, link claim.Link, wish Opening) (pick byte, continued bool) {
-	o.fixed, o.user = wish.Fixed, wish.User
+	o.fixed, o.nameless, o.user = wish.Fixed, wish.Nameless, wish.User
 	if wish.Apart {
 		o.user = ""
 	}

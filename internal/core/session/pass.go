@@ -62,8 +62,9 @@ func (m *Manager) endQuestion(q *question) *channel.Channel {
 	return q.channel
 }
 
-// DropQuestions takes no more passes for the hellos that a block has had so far. Their readers try again.
+// DropQuestions takes no more passes, and opens no more capsules, for the hellos that a block has had so far. Their readers try again.
 func (m *Manager) DropQuestions(block claim.Address) {
+	m.opener.drop(func(of claim.Address) bool { return of == block })
 	for _, q := range slices.Clone(m.questions) {
 		if q.block == block {
 			m.endQuestion(q).End.Close()

@@ -15,7 +15,7 @@ import (
 func (r *rig) rekey(version byte) (newer *claim.Claim, tell func()) {
 	key := claim.ServingKey{version}
 	signed := claim.BlockKey{2}.Sign(claim.Network{}, uint64(version), key)
-	r.holder = Holder{Secret: r.holder.Secret, Keys: r.holder.Keys, Published: r.holder.Published}
+	r.holder = Holder{Secret: r.holder.Secret}
 	r.holder.Key, _ = channel.NewKey(&signed, key)
 	return &signed, func() {
 		r.reader.Lookup = func(claim.Address) (*claim.Claim, bool) { return &signed, true }

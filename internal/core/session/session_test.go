@@ -11,7 +11,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/depot"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
@@ -68,8 +67,7 @@ func newRig() *rig {
 	r := &rig{clock: someTime}
 	r.flows = flow.New(flow.Config{Loop: &r.loop})
 	key, _ := channel.NewKey(&current, serving)
-	keys := daykey.Keys{Serving: serving, Seeds: new(new(daykey.Seeds).Next(rand.NewChaCha8([32]byte{9}), claim.DayOf(r.clock)))}
-	r.holder = Holder{Key: key, Keys: keys, Published: keys.Public(), Common: CommonPass(claim.Secret{}, keylist.Key{})}
+	r.holder = Holder{Key: key, Common: CommonPass(claim.Secret{}, keylist.Key{})}
 	r.reader, r.server = r.manager(0), r.manager(0)
 	r.clock += 30
 	return r
@@ -322,7 +320,7 @@ func FuzzReader(f *testing.F) {
 // otherHolder makes the rig's flows lead to a second holder, until undone.
 func (r *rig) otherHolder() (undo func()) {
 	server, holder := r.server, r.holder
-	r.server, r.holder = r.manager(0), Holder{Key: holder.Key, Keys: holder.Keys, Published: holder.Published, Secret: [32]byte{9}}
+	r.server, r.holder = r.manager(0), Holder{Key: holder.Key, Keys: holder.Keys, Secret: [32]byte{9}}
 	return func() { r.server, r.holder = server, holder }
 }
 

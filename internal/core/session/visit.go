@@ -27,7 +27,7 @@ type Opening struct {
 	Early int
 	// Fixed says that they hold no secret but the stream's link, so that they may do so without a visit key. The common pass then takes its place.
 	Fixed bool
-	// Nameless says that they hold no credential, although they may tell which page is read.
+	// Nameless says that they hold no credential, although they may tell which page is read. They may then travel under a slot's key.
 	Nameless bool
 	// User keeps visits apart. Without one, the stream is part of no visit.
 	User string
@@ -76,6 +76,12 @@ func (k *visitKey) seal(head, text []byte) []byte {
 	return k.cipher(head).Seal(nil, visitNonce[:], text, nil)
 }
 
+// open returns nil for content that is under another key.
+func (k *visitKey) open(head, covered []byte) []byte {
+	text, _ := k.cipher(head).Open(nil, visitNonce[:], covered, nil)
+	return text
+}
+
 // visits is what a router remembers of them.
 type visits struct {
 	own     map[visitName]lastVisit
@@ -119,7 +125,7 @@ func deriveVisitKey(secret [32]byte, id keyID) *visitKey {
 // open returns the content under a visit key, or nil if this holder does not have that.
 func (v *visits) open(id keyID, head, covered []byte) []byte {
 	for _, secret := range v.secrets {
-		if text, err := deriveVisitKey(secret, id).cipher(head).Open(nil, visitNonce[:], covered, nil); err == nil && secret != [32]byte{} {
+		if text := deriveVisitKey(secret, id).open(head, covered); text != nil && secret != [32]byte{} {
 			return text
 		}
 	}
@@ -135,3 +141,6 @@ func (m *Manager) ageVisits() {
 		m.Loop.At(&v.aging, now+visitLasts)
 	}
 }
+
+// ForgetVisits wipes the secrets that a holder derives visit keys from.
+func (m *Manager) ForgetVisits() { clear(m.visits.secrets[:]) }

@@ -19,8 +19,10 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/memnet"
+	"lanternwick.org/wick/internal/harness/standin"
 	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/daemon"
+	"lanternwick.org/wick/internal/router/suspend"
 )
 
 // Commands ask for signals. The first to do so starts a goroutine that waits in the kernel, which would stop a bubble's clock.
@@ -89,8 +91,11 @@ func (h *Host) Start(dir, logPath string) (localmesh.Process, error) {
 	ctx, stop := context.WithCancelCause(context.Background())
 	p, ready := &Process{Process: h.machine.Process(), stop: stop, exited: make(chan struct{})}, make(chan *daemon.Daemon, 1)
 	options := daemon.Options{Log: slog.New(slog.NewTextHandler(log, nil)), Network: p.Process, Ready: func(d *daemon.Daemon) { ready <- d }}
-	if configure := h.Configure; configure != nil {
-		options.Configure = func(config *node.Config) { configure(dir, config) }
+	configure := h.Configure
+	options.Sleep, options.Configure = suspend.Never, func(config *node.Config) {
+		if config.Scheme = (standin.Scheme{}); configure != nil {
+			configure(dir, config)
+		}
 	}
 	if h.Disk != nil {
 		options.Disk = h.Disk(dir)

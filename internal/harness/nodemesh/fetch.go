@@ -57,7 +57,7 @@ func (r *Router) Fetch(block claim.Address, kib int) *Fetch {
 
 // Follow asks by a link.
 func (r *Router) Follow(link claim.Link, kib int) *Fetch {
-	return r.Read(r.Node.Open(r.now(), link, Web, []byte{byte(kib >> 8), byte(kib)}, session.Opening{Early: 2, Fixed: r.Mesh.Fixed}), kib)
+	return r.Read(r.Node.Open(r.now(), link, Web, []byte{byte(kib >> 8), byte(kib)}, session.Opening{Early: 2, Fixed: r.Mesh.Fixed, Nameless: !r.Mesh.Private}), kib)
 }
 
 // Read collects a stream's answer.

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/slotkey"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/standin"
 	"lanternwick.org/wick/internal/harness/virtual"
 )
 
@@ -50,24 +51,25 @@ type Mesh struct {
 	Delay   time.Duration // of every link
 	Sent    int           // bytes, on all links
 	Fixed   bool          // fetches count as the fixed request, which a first hello may carry
+	Private bool          // they count as requests with a credential, which it may not
 }
 
 // A Router is a node with its disk and its line. Node is nil while it is dead.
 type Router struct {
-	Mesh    *Mesh
-	Number  int
-	Friends []int
-	Node    *node.Node
-	Archive *directory.MemoryStore
-	State   []byte
-	Silence []byte
-	DayKeys daykey.Memory
-	Held    []Holding
-	Skew    int64
-	stood   time.Duration // how long all its clocks have
-	Adjust  func(*node.Config)
-	Paused  bool
-	unread  []func() // datagrams that wait in a paused router's socket
+	Mesh     *Mesh
+	Number   int
+	Friends  []int
+	Node     *node.Node
+	Archive  *directory.MemoryStore
+	State    []byte
+	Silence  []byte
+	SlotKeys slotkey.Memory
+	Held     []Holding
+	Skew     int64
+	stood    time.Duration // how long all its clocks have
+	Adjust   func(*node.Config)
+	Paused   bool
+	unread   []func() // datagrams that wait in a paused router's socket
 
 	ByteTime time.Duration // on its links
 	Delay    time.Duration // that its line adds
@@ -81,7 +83,7 @@ type Router struct {
 func New(t testing.TB, size int, seed uint64) *Mesh {
 	m := &Mesh{T: t, Delay: LinkDelay, Rand: rand.New(rand.NewPCG(seed, 1)), Cut: map[[2]int]bool{}}
 	for i := range size {
-		r := &Router{Mesh: m, Number: i, Archive: directory.NewMemoryStore(), ByteTime: ByteTime, Busy: map[int]time.Duration{}}
+		r := &Router{Mesh: m, Number: i, Archive: directory.NewMemoryStore(), SlotKeys: slotkey.Memory{}, ByteTime: ByteTime, Busy: map[int]time.Duration{}}
 		r.Alarm.Run = r.Flush
 		m.Routers = append(m.Routers, r)
 	}
@@ -130,7 +132,7 @@ func (r *Router) Start() {
 		Published:     func(_ claim.Address, s session.Service) bool { return s == Web },
 		ServesUnnamed: func(_ claim.Address, s session.Service) bool { return s == Web },
 		Accept:        r.Serve,
-		DayKeys:       r.DayKeys.Content, DayKeyDisk: &r.DayKeys,
+		SlotKeys:      r.SlotKeys, Scheme: standin.Scheme{}, ForceSlotKeys: true,
 	}
 	if r.Adjust != nil {
 		r.Adjust(&config)

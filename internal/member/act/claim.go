@@ -17,9 +17,9 @@ type Claim struct {
 	Retiring        string // the one holder that a rekey is to shut off, if it keeps the others
 	Listing         home.Listing
 	// These are nil unless the member has said something of them.
-	Legs                     *int
-	StayDark, WideLeg, Depot *bool
-	Publishes                *Publication // on the one block
+	Legs                                 *int
+	StayDark, WideLeg, Depot, NoSlotKeys *bool
+	Publishes                            *Publication // on the one block
 
 	// Mesh is what the router knew before the change, and Newest has its claims on the addresses of ToBeat and ToUnlist.
 	Mesh   home.Mesh
@@ -129,6 +129,9 @@ func (c *Claim) choose(s *home.State, b *home.Block) error {
 	}
 	if c.StayDark != nil {
 		b.StayDark, exposures = *c.StayDark, append(exposures, home.CutOff)
+	}
+	if c.NoSlotKeys != nil {
+		b.NoSlotKeys = *c.NoSlotKeys
 	}
 	if c.Listing == home.Public && !b.Public() {
 		if err := s.CheckFirst(b); err != nil {

@@ -43,7 +43,7 @@ func (b *Block) HasPaused() bool {
 // Follow takes back from a copy what the original has unpublished, revoked or hidden since.
 func (b *Block) Follow(original *Block) {
 	b.Legs, b.StayDark, b.WideLeg = original.Legs, original.StayDark, b.WideLeg && original.WideLeg
-	b.Depot = b.Depot && original.Depot
+	b.Depot, b.NoSlotKeys = b.Depot && original.Depot, b.NoSlotKeys || original.NoSlotKeys
 	b.pauseBut(original.Services)
 	for _, link := range original.Links.Revoked {
 		if link.Secret == b.Links.Main.Secret {

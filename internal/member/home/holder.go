@@ -76,6 +76,8 @@ type Offer struct {
 	// StayDark says that its folders are not to be served while most of the mesh is out of reach.
 	StayDark bool          `json:"stay_dark,omitempty"`
 	Islands  store.Dropped `json:"avoids_islands,omitzero"`
+	// NoSlotKeys says that no holder is to keep any.
+	NoSlotKeys bool `json:"no_slot_keys,omitempty"`
 }
 
 // A Folder is one that followers copy.
@@ -404,7 +406,7 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 	if f := o.State.Following(b.Address); f != nil {
 		return f.Offer
 	}
-	offer.Inbox = o.inboxOffer(b)
+	offer.Inbox, offer.NoSlotKeys = o.inboxOffer(b), b.NoSlotKeys
 	for _, service := range slices.SortedFunc(slices.Values(b.Services), func(x, y Service) int {
 		return cmp.Or(cmp.Compare(x.Host, y.Host), cmp.Compare(x.Port, y.Port))
 	}) {

@@ -20,8 +20,7 @@ func CheckFiles(dir *home.Dir, network string) error {
 		return errors.Join(checkMayLeave(dir, last, network), counts) // the start removes the rest
 	}
 	_, hiding := readHiding(dir)
-	_, dayKeys := readDayKeys(dir)
-	return errors.Join(err, archive.Check(dir.Path(archiveFile)), hiding, dayKeys, counts)
+	return errors.Join(err, archive.Check(dir.Path(archiveFile)), hiding, counts)
 }
 
 // loadCounts reads what the router has counted, on whatever network.

@@ -33,13 +33,13 @@ import (
 	"lanternwick.org/wick/internal/router/gateway"
 	"lanternwick.org/wick/internal/router/sealing"
 	"lanternwick.org/wick/internal/router/store"
+	"lanternwick.org/wick/internal/router/suspend"
 )
 
 // The files that a router keeps in its directory, beside its member's.
 const (
 	archiveFile = "claims.db"
 	hidingFile  = "hiding.state"
-	dayKeysFile = "day-keys"
 	earlyFile   = "early.json"
 	volumeFile  = "volume.json"
 	networkFile = "network.json"
@@ -62,6 +62,8 @@ type Options struct {
 	LookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	// FindGateway is gateway.Find in a member's router; nil = no gateway is ever asked for a port.
 	FindGateway func(listen netip.AddrPort) (gateway.Gateway, error)
+	// Sleep tells of the machine's sleep; nil = suspend.Watch.
+	Sleep suspend.Watcher
 	// Contended is engine.AwaitTurns in a process that is only a router. It is told when the processor becomes scarce, and when that ends.
 	Contended func(bool)
 }
@@ -86,7 +88,6 @@ type Daemon struct {
 	courier     *outbox.Courier
 	hiding      *keeper
 	silence     *keeper
-	dayKeys     *keeper
 	early       earlyMark
 	settled     atomic.Bool // see home.Mesh
 	changed     signal      // the node may have news about a friend or a block
@@ -129,6 +130,7 @@ type Daemon struct {
 	proxy     string
 	volume    volume
 	diskWait  time.Duration // how long visitors have waited for the early mark
+	sleep     suspend.State
 
 	friendsChanged time.Duration // when one was last added, came up or went down
 
@@ -150,7 +152,7 @@ func Run(ctx context.Context, path string, options Options) error {
 		return err
 	}
 	defer lock.Unlock()
-	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, receiptFile, archiveFile, editionsFolder+"/*")
+	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, receiptFile, archiveFile, editionsFolder+"/*", slotKeysFolder+"/*")
 	// Before the state is read: a command that changes it later must find us.
 	socket, err := control.ListenSocket(options.Network, dir.Path(""))
 	if err != nil {
@@ -233,6 +235,7 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	if err := d.reload(atStart); err != nil {
 		return err
 	}
+	d.heedSleep(options.Sleep)
 	d.keepers.Go(d.engine.KeepFlushed)
 	d.keepers.Go(d.keepReachable)
 	d.workers.Go(func() { control.Serve(d.running, present.socket, rationedRouter{d}) })
@@ -254,7 +257,6 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	d.keepers.Go(d.keepEarlyMark)
 	d.keepers.Go(func() { d.silence.run(d.running) })
 	d.keepers.Go(func() { d.hiding.run(d.running) })
-	d.keepers.Go(func() { d.dayKeys.run(d.running) })
 
 	status, _ := d.Status(d.running)
 	d.log.Info("router started", "network", status.Network, "listen", status.Listen, "proxy", status.Proxy, "friends", len(status.Friends))
@@ -268,10 +270,8 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 	d.sealing = d.newExchange()
 	d.silence = newKeeper(d.dir.Path(silenceFile), writeSilence, &d.problems)
 	d.hiding = newKeeper(d.dir.Path(hidingFile), files.WriteFile, &d.problems)
-	d.dayKeys = newKeeper(d.dir.Path(dayKeysFile), overwrite, &d.problems)
-	dayKeys, unreadable := readDayKeys(d.dir)
 	hiding, err := readHiding(d.dir)
-	if err = errors.Join(err, unreadable, d.loadCounts()); err != nil {
+	if err = errors.Join(err, d.loadCounts()); err != nil {
 		return err
 	}
 	d.depot = depotdisk.Open(d.dir.Path(depotFolder), func(f func()) { d.With(func(time.Duration, *node.Node) { f() }) })
@@ -287,8 +287,8 @@ func (d *Daemon) startNode(chosen config.Config, configure func(*node.Config)) e
 		DepotSecret:  home.RandomKey(),
 		State:        hiding,
 		Save:         d.hiding.Save,
-		DayKeys:      dayKeys,
-		DayKeyDisk:   d.dayKeys,
+		SlotKeys:     newSlotKeyFolder(d.dir, &d.problems),
+		Work:         d.engine.Work,
 		Unix:         func() int64 { return time.Now().Unix() },
 		EarlyFloor:   d.early.stored.Load(),
 		EarlyCovered: func(stamp int64) bool { return d.sealing.Covers(d.node, stamp) },
@@ -354,7 +354,6 @@ func (d *Daemon) shutDown() {
 	}
 	d.silence.write()
 	d.hiding.write()
-	d.dayKeys.write()
 	d.early.settle()
 	d.saveVolume(true)
 	d.log.Info("router stopped")

@@ -25,9 +25,11 @@ import (
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memnet"
+	"lanternwick.org/wick/internal/harness/standin"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
+	"lanternwick.org/wick/internal/router/suspend"
 )
 
 func check(t *testing.T, err error) {
@@ -105,6 +107,15 @@ func start(t *testing.T, dir *home.Dir, options Options) *router {
 	ctx, cancel := context.WithCancel(t.Context())
 	ready, ended := make(chan *Daemon), make(chan error, 1)
 	options.Network = socketsOf(t)
+	configure := options.Configure
+	options.Configure = func(c *node.Config) {
+		if c.Scheme, c.ForceSlotKeys = (standin.Scheme{}), true; configure != nil {
+			configure(c)
+		}
+	}
+	if options.Sleep == nil {
+		options.Sleep = suspend.Never
+	}
 	options.Ready = func(d *Daemon) { ready <- d }
 	go func() { ended <- Run(ctx, dir.Path(""), options) }()
 	r := &router{t: t, sockets: options.Network, stop: sync.OnceFunc(func() {

@@ -216,7 +216,7 @@ func TestAVisitToAHolderReturnsAfterItsHandshake(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFrontPageTravelsWithAFirstHello(t *testing.T) {
+func TestNoQueryTravelsWithAFirstHello(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		early := make(chan bool, 1)
 		owner, reader := pair(t, Options{Configure: func(config *node.Config) {
@@ -228,12 +228,12 @@ func TestOnlyTheFrontPageTravelsWithAFirstHello(t *testing.T) {
 		}})
 		host := owner.hold(0, folderOn(t, 80))
 		time.Sleep(time.Minute)
-		for path, want := range map[string]string{"/": "a.txt", "/a.txt": "text"} {
+		for path, want := range map[string]string{"/": "a.txt", "/a.txt": "text", "/a.txt?key": "text"} {
 			conn, err := reader.Open(t.Context(), host, 80)
 			check(t, err)
 			_, err = io.WriteString(conn, "GET "+path+" HTTP/1.0\r\n\r\n")
 			check(t, err)
-			if got, _ := io.ReadAll(conn); <-early != (path == "/") || !strings.Contains(string(got), want) {
+			if got, _ := io.ReadAll(conn); <-early == strings.Contains(path, "?") || !strings.Contains(string(got), want) {
 				t.Errorf("with %s, the request went the other way, or the answer is wrong: %q", path, got)
 			}
 			conn.Close()

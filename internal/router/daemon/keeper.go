@@ -12,7 +12,6 @@ type keeper struct {
 	path     string
 	store    func(path string, content []byte) error
 	problems *problems
-	untried  atomic.Pointer[[]byte] // until its first write has ended
 	pending  atomic.Pointer[[]byte]
 	wake     signal
 }
@@ -21,16 +20,12 @@ func newKeeper(path string, store func(string, []byte) error, problems *problems
 	return &keeper{path: path, store: store, problems: problems, wake: newSignal()}
 }
 
-// Save implements daykey.Disk.
+// Save begins to write new content.
 func (k *keeper) Save(content []byte) {
 	content = slices.Clone(content)
-	k.untried.Store(&content)
 	k.pending.Store(&content)
 	k.wake.raise()
 }
-
-// Saving implements daykey.Disk.
-func (k *keeper) Saving() bool { return k.untried.Load() != nil }
 
 func (k *keeper) run(ctx context.Context) {
 	for wait := never; k.wake.pause(ctx, wait); {
@@ -44,7 +39,6 @@ func (k *keeper) write() bool {
 	if content == nil {
 		return true
 	}
-	defer k.untried.CompareAndSwap(content, nil)
 	if k.problems.note(k.path, k.store(k.path, *content)) != nil {
 		k.pending.CompareAndSwap(nil, content)
 		return false

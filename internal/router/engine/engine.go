@@ -37,6 +37,7 @@ type Engine struct {
 	started   time.Time
 	running   context.Context // ends when the router stops
 	unflushed chan struct{}   // see flushSoon
+	jobs      sync.WaitGroup  // see Work
 
 	mu         sync.Mutex // guards all below
 	node       *node.Node
@@ -110,5 +111,6 @@ func (e *Engine) Stop() (ran bool) {
 	if socket != nil {
 		_ = socket.Close()
 	}
+	e.awaitJobs()
 	return socket != nil
 }

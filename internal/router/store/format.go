@@ -13,7 +13,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// The file is a header page and then pages of cells. A cell is a record, zeros if that has no day keys, and a
+// The file is a header page and then pages of cells. A cell is a record, zeros up to the greatest length of one, and a
 // checksum; one with a wrong checksum is empty. No cell spans two pages.
 const (
 	pageSize     = 4096
@@ -72,7 +72,7 @@ func checkHeader(found []byte, size int64) (whole bool, err error) {
 }
 
 func appendCell(to []byte, r *claim.Record) []byte {
-	to = append(r.Append(to), make([]byte, claim.DayKeysSize-len(r.DayKeys))...)
+	to = append(r.Append(to), make([]byte, claim.MaxMastersSize-len(r.Masters))...)
 	return binary.BigEndian.AppendUint32(to, crc32.Checksum(to[len(to)-claim.MaxRecordSize:], castagnoli))
 }
 

@@ -15,10 +15,10 @@ import (
 	files "lanternwick.org/wick/internal/member/store"
 )
 
-// Before version 3 beacons had no spare bytes, and version 1 had no room for day keys.
+// Before version 3 beacons had no spare bytes, and version 1 had no room for their keys.
 const (
 	cellSize2 = cellSize - claim.BeaconSpareSize
-	cellSize1 = cellSize2 - claim.DayKeysSize
+	cellSize1 = cellSize2 - claim.MaxMastersSize
 )
 
 // oldCellSize returns 0 unless the file has an earlier version.

@@ -437,7 +437,7 @@ func TestAStoreWithoutSpareBytesOpensWhole(t *testing.T) {
 	for i, r := range records {
 		block := byte(i + 1)
 		if !(claim.Signatures{}).Signed(claim.Network{}, r) || r.Claim != (claim.BlockKey{block}).Sign(claim.Network{}, 1, claim.ServingKey{block}) ||
-			!slices.Equal(r.Beacon.Heralds(), []claim.Address{{block}}) || (r.DayKeys != "") != (block%2 == 1) {
+			!slices.Equal(r.Beacon.Heralds(), []claim.Address{{block}}) || (r.Masters != "") != (block%2 == 1) {
 			t.Errorf("block %d: %v", block, r)
 		}
 	}

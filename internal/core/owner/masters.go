@@ -4,30 +4,28 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/daykey"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/witness"
 )
 
 // No beacon has a deadline, since that would date a restart and link an owner's blocks. Each block has its own
-// chances to sign, as a Poisson process in running time. It takes any once its keys are old or missing, and otherwise about one a week.
+// chances to sign, as a Poisson process in running time. It takes any once its masters are old or it has never had their keys,
+// and otherwise about one a week. A lost lock brings no beacon, or a friend who withheld the lock would learn the router's blocks.
 const (
 	chanceEvery  = 12 * time.Hour
 	chancesAWeek = 14
-	// oldAfter is the age, in days from the first of its keys, at which a beacon has five days left.
+	// oldAfter is the age, in days from the first of its masters, at which a beacon has five days left.
 	oldAfter = claim.Days - 5
 
-	// A holder asks the others for a beacon's keys after about askIn, or after askSoon if it lacks today's.
+	// A holder asks the others for a beacon's keys after about askIn, or after askSoon if it lacks the present slot's.
 	askIn   = time.Hour
 	askSoon = 2 * time.Second
-	// saveWait is how long a beacon waits for its keys to reach the disk. Losing them only costs readers time.
-	saveWait = time.Second
 )
 
-// keying is a block's part in the upkeep of day keys.
+// keying is a block's part in the upkeep of slot keys.
 type keying struct {
-	fit      bool // the holder has had the keys of the beacon
+	masters  claim.Masters // the beacon's
 	renewAt  time.Duration
 	renewing bool // the chance at renewAt has been taken
 
@@ -51,27 +49,18 @@ func (o *Owner) awaitsWitnesses() bool {
 	return !vouched && !o.Census.OnlineFor(witness.Patience)
 }
 
-func (b *block) hasKeys() bool { return b.fit && !b.holder.Keys.Erased(b.o.today()) }
-
-// drawKeys returns the day keys for the next beacon.
-func (b *block) drawKeys() claim.DayKeys {
-	o, keys := b.o, b.holder.Keys
-	if !o.KnowsDate() {
-		return b.holder.Published
+// drawMasters returns those for the next beacon.
+func (b *block) drawMasters() claim.Masters {
+	if !b.o.KnowsDate() {
+		return b.masters
 	}
-	o.Ring.Replace(keys, new(keys.Next(o.Dialer.Source, o.today())))
-	return keys.Public()
+	return b.holder.Keys.Draw()
 }
 
-// throwawayKeys are for a block that is never served.
-func (o *Owner) throwawayKeys() claim.DayKeys {
-	return daykey.Keys{Seeds: new(new(daykey.Seeds).Next(o.Dialer.Source, o.today()))}.Public()
-}
-
-func (b *block) adoptKeys(published claim.DayKeys) {
+func (b *block) adoptMasters(masters claim.Masters) {
 	b.stopAsking()
-	b.holder.Published = published
-	b.keying = keying{fit: b.holder.Keys.Fit(published)}
+	b.keying = keying{masters: masters}
+	b.holder.Keys.Publish(masters)
 	b.skipChance()
 }
 
@@ -82,7 +71,7 @@ func (b *block) skipChance() {
 // renewal returns when the block may next sign for the sake of its keys. That is past if it is to do so now.
 func (b *block) renewal() time.Duration {
 	if o := b.o; !b.renewing && o.loop.Now() >= b.renewAt {
-		stale := o.KnowsDate() && (!b.hasKeys() || o.today()-b.holder.Published.First() >= oldAfter)
+		stale := o.KnowsDate() && (b.holder.Keys.Need().Last || o.today()-b.masters.First() >= oldAfter)
 		b.renewing = stale || o.rand.IntN(chancesAWeek) == 0
 		if !b.renewing {
 			b.skipChance()
@@ -92,22 +81,23 @@ func (b *block) renewal() time.Duration {
 }
 
 // fetchKeys asks the block's other holders for the keys of a beacon that one of them has signed. It returns when to look again.
-// A router may not know that there are others, since a backup can set one up.
+// A router may not know that there are others, since a backup can set one up. But it does not look for any because of a lock.
 func (b *block) fetchKeys() time.Duration {
 	o, h, now := b.o, &b.holder, b.o.loop.Now()
 	if b.asking != nil && b.asking.Err() != nil {
-		if seeds := b.asking.Seeds(); seeds != nil && (daykey.Keys{Serving: b.Key, Seeds: seeds}).FitFrom(h.Published, o.today()) {
-			o.Ring.Replace(h.Keys, seeds)
-			b.fit = true
-		}
 		b.asking = nil
 	}
-	if b.hasKeys() || h.Published == "" || b.asking != nil {
+	need := h.Keys.Need()
+	if !need.Some || need.Locked && !b.Shared {
+		b.askAt = 0
+		return sched.Never
+	}
+	if b.asking != nil {
 		return sched.Never
 	}
 	if b.askAt == 0 {
 		mean := askIn
-		if h.Keys.Lack(h.Published, o.today()) {
+		if need.Present && !need.Locked {
 			mean = sched.Doubled(askSoon, b.asked, askIn)
 		}
 		b.askAt = now + sched.Around(o.rand, mean)

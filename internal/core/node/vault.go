@@ -1,0 +1,62 @@
+package node
+
+import (
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/lock"
+	"lanternwick.org/wick/internal/core/slotkey"
+	"lanternwick.org/wick/internal/core/tunnel"
+)
+
+// slotKeysOn gives every first GET one round trip, which takes a page 0.57 of the time. Without it no hello has a capsule, no router draws
+// a lock or derives a key, and beacons have masters whose secrets are thrown away. Turn it off if a seized disk is found to open
+// what docs/protocol/slots.md says that it does not; see journal/slot-keys.md.
+const slotKeysOn = true
+
+// startVault makes the parts that keep slot keys, and the locks on this router's and its friends'.
+func (n *Node) startVault(c *Config) {
+	n.steward = lock.New(lock.Config{
+		Loop: &n.loop, Source: c.fork(), Clock: n.clock, Changed: func() { n.vault.LockChanged() },
+		Wake: func(friend int) {
+			if friend < len(n.friends) && n.friends[friend].up {
+				n.links.Wake(tunnel.PeerID(friend))
+			}
+		},
+	})
+	n.vault = slotkey.New(slotkey.Config{
+		Loop: &n.loop, Source: c.fork(), Clock: n.clock, Steward: n.steward, Scheme: c.Scheme, Disk: c.SlotKeys, Work: c.Work,
+		Changed: func() {
+			if n.owner != nil {
+				n.owner.Review()
+			}
+		},
+	})
+	n.hasSlotKeys = slotKeysOn || c.ForceSlotKeys
+	n.vault.Shut(!n.hasSlotKeys)
+}
+
+// confirmFriends tells the steward who may keep the router's lock.
+func (n *Node) confirmFriends() {
+	for id, link := range n.sealedLinks {
+		n.steward.Confirm(id, link.sequence.Key != tunnel.PublicKey{} && !slices.Contains(n.unconfirmed, tunnel.PeerID(id)))
+	}
+}
+
+func (n *Node) masters(block claim.Address) claim.Masters {
+	if record, ok := n.directory.Get(block); ok && n.hasSlotKeys {
+		return record.Masters
+	}
+	return ""
+}
+
+// ShutVault is for a machine that is about to sleep, or that could do so without a warning. The router forgets its lock, its slot keys
+// and the secrets of its visit keys, so that its memory opens no hello that is sent later. With false, it asks its friends for the lock.
+func (n *Node) ShutVault(shut bool) {
+	if n.vault.Shut(shut || !n.hasSlotKeys); shut {
+		n.sessions.ForgetVisits()
+	}
+}
+
+// VaultIdle reports whether no job beside the loop has a key.
+func (n *Node) VaultIdle() bool { return n.vault.Idle() && n.sessions.OpensNothing() }

@@ -1,0 +1,1 @@
+# Slot keys under a lock that friends keep
