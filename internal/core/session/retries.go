@@ -151,6 +151,8 @@ func (t *attempt) afterClose() time.Duration {
 	gap := longestWait
 	if t.misled > 1 || t.misled > 0 && t.pipe.established { // the holder that it needs may be back, but only one pick in several leads to it
 		gap = min(gap, t.longestGap())
+	} else if t.away && !t.pipe.established { // the hello that waited at a door may have ended before the next was due
+		gap = t.longestGap()
 	}
 	return t.last + min(max(retryGap*time.Duration(t.hellos), t.waited()/4), gap)
 }
