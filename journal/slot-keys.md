@@ -1,1 +1,56 @@
 # Slot keys under a lock that friends keep
+
+## The problem
+
+After [the common pass](common-pass.md), every first request but `GET /` still took two round trips, and so did every page of the lab. A holder that answers a first packet can open it until some key is gone.
+Day keys left a day's addresses on the disk, and a disk that was stopped or copied opened up to 15 days. A router that is off erases nothing, so something outside its disk has to forget.
+
+## The options
+
+| Option | Result |
+| --- | --- |
+| An X25519 key for each five minutes | 138 kB in each record |
+| Keys in memory alone | Each restart shows, and costs days of second trips |
+| **Identity-based keys for each slot, stored under a hash chain that friends step** | Chosen. [The protocol](../docs/protocol/slots.md) describes it |
+| Two chains at different friends | Lost after 10% of absences, against 1.1% (modelled) |
+| A beacon as soon as a lock is lost | After three losses a friend ranks the owner's block 43rd of 25,000 (modelled) |
+| Friends drop the old chain when told | Not built. When they are told would show the disk's work, and an old disk would lose its keys. They keep eight |
+| Ten masters of 48 bytes, with keys in the larger group | 484 bytes, as for day keys |
+| **Two masters of 96 bytes, with keys in the smaller group** | 196 bytes, so a record has 525 in place of 813. A key has half the size, and takes about half the time |
+| One master | All 15 days would have to be derived within one slot |
+| A beacon keeps the present master | It would show whether that was lost, or prolong the loss. So all are new, and a late second holder borrows keys |
+
+On a busy Xeon, sealing takes 9.0 ms, opening 5.9 and a key 0.84. A 32-bit build takes 80, 50 and 7.9. A beacon's keys take about 3.6 s in all, and 200 kB of disk.
+We have not read the assessment of the library's scheme, and CIRCL gives no guarantee. Noise lies outside it, so a flaw opens nothing without a seizure as well.
+
+## What it gains
+
+0.6.0 (51a7cbd3) and this change ran in turn on 32 EPYC cores, each with its own lab and defaults. The change includes the common pass, which by itself does not move these figures. No page failed.
+
+    wick-lab bench --routers 600 --seed SEED --settle 25s
+
+| Seed | 0.6.0: median; 99%, in ms | Cores | Slot keys | Cores | Second trips |
+| --- | --- | --- | --- | --- | --- |
+| 771401, first pace | 1,365; 1,868 | 4.85 | 807; 1,216 | 11.2 | 19 of 3,472 |
+| 771402, first pace | 1,331; 1,948 | 4.33 | 773; 1,244 | 10.3 | 10 of 3,420 |
+| 771403, first pace | 1,435; 3,297 | 4.79 | 790; 1,508 | 10.5 | 9 of 3,476 |
+| 552911 | 1,473; 2,223 | 5.61 | 826; 1,596 | 6.74 | 6 of 3,490 |
+| 552912 | 1,405; 2,099 | 5.17 | 803; 1,601 | 7.78 | 9 of 3,437 |
+| 552913 | 1,436; 1,967 | 5.52 | 829; 1,373 | 6.36 | 17 of 3,434 |
+
+In the last three pairs the median is 0.56 to 0.58 of 0.6.0's, against a target of 0.6. **The slowest 1% is 0.70 to 0.76, against 0.65, and processor time 1.15 to 1.50, against 1.2.**
+The host took the most time from the run with 1.50. The slowest pages were not traced. 300 simulated routers gave 626 and 849 ms, with no second trip. A run with 9,000 was not finished.
+
+## What failed
+
+- **The first pace derived four keys a second for 18 minutes.** The lab's 1,700 blocks are all new, so that doubled its processor time. The first term is now derived within 23 s, which also shortens the time in which a crash loses it, and the second ten minutes later.
+  That moves the work out of the measured time, and does not remove it: whole runs, with their start, took 1.6 times the processor time at either pace. A site signs about once in five days.
+- A quarter of the lab's pages took two trips, since its further ports were not said to speak HTTP. It now says so, as a member does with `--http`.
+- One share of a core for all pairings let a flood at one site delay another by 24 ms, which would link them. Each block now has its own. A flood by all heralds still costs the same site's readers a trip.
+- A holder that was paused with all its clocks told friends its lock at the old slot, so posing to them opened the whole pause. An independent test found that. A kept lock now never stays behind the agreed time.
+- A shut capsule first drew the question for the pass at a public site too, which made refusals slow.
+
+## What stays open
+
+[A hostile friend](bugs/hostile-friend-and-seizure-show-addresses.md) helps a seizure, [an answer's time](bugs/first-answer-shows-a-slow-processor.md) shows a slow board, and [an old disk](bugs/old-disk-keeps-slot-keys-again.md) forgets that a site opted out.
+A router whose friends all restart while it is off loses its lock, and its sites take two trips until their next beacons. macOS and Windows give this router no warning of sleep, so their sites always do.
