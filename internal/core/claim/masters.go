@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 )
 
-// Day is the number of a day in UTC, and Slot that of five minutes. Both are counted from the start of 1970.
-type (
-	Day  uint32
-	Slot uint32
-)
+// Day is the number of a day in UTC, counted from the start of 1970.
+type Day uint32
+
+// Slot is the number of five minutes, counted likewise.
+type Slot uint32
 
 // The lengths of a Day and a Slot.
 const (
@@ -37,8 +37,10 @@ type Term struct {
 func (t *Term) Has(s Slot) bool { return s >= t.Start && s < t.End }
 
 const (
-	// Terms is how many masters come with a beacon, and Days how long they last together.
-	Terms, Days = 2, 15
+	// Terms is how many masters come with a beacon.
+	Terms = 2
+	// Days is how long they last together.
+	Days = 15
 	// firstTermDays is short, since a holder must derive those keys at once. It has a day or more for the rest.
 	firstTermDays = 2
 	// MastersSize is the length of a beacon's masters.

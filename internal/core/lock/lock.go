@@ -78,8 +78,8 @@ func start(l *Lock, into int64, now moment) *running {
 // follow steps by the time that has passed, and at least to the agreed time, since all the clocks of a paused machine may stand
 // still: this one's, or those of the friend who told the lock. It reports whether the lock is still of use, and wipes it otherwise.
 func (r *running) follow(now moment) bool {
-	steps := (now.age - r.began) / slotLength
-	to, began := int64(r.At)+int64(steps), r.began+steps*slotLength
+	passed := (now.age - r.began).Truncate(slotLength)
+	to, began := int64(r.At)+int64(passed/slotLength), r.began+passed
 	if present := Present(now.unix); int64(present) > to {
 		to, began = int64(present), now.age-time.Duration(into(now.unix))*time.Second
 	}

@@ -41,7 +41,7 @@ func (s *slotSite) takes(trips uint64, when string, from *nodemesh.Router) {
 	s.T.Helper()
 	before := s.reader.Node.Counts().SecondTrips
 	s.reader.Follow(s.link, 1).From(from, promised)
-	if took := 1 + uint64(s.reader.Node.Counts().SecondTrips-before); took != trips {
+	if took := 1 + s.reader.Node.Counts().SecondTrips - before; took != trips {
 		s.T.Errorf("%s, a first page takes %d trips", when, took)
 	}
 }

@@ -89,7 +89,7 @@ func (p *gt) Mul(s kyber.Scalar, q kyber.Point) kyber.Point {
 }
 
 func (p *gt) MarshalTo(w io.Writer) (int, error) {
-	raw, err := p.Gt.MarshalBinary()
+	raw, err := p.MarshalBinary()
 	if err != nil {
 		return 0, err
 	}

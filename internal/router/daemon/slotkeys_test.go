@@ -89,7 +89,7 @@ func TestNoDiskHasASlotKeyAndAFriendGivesThemBack(t *testing.T) {
 			t.Fatalf("only %d bytes of keys are stored", stored)
 		}
 		time.Sleep(time.Hour)
-		owner = start(t, owner.dir, options)
+		start(t, owner.dir, options)
 		reader.wantTrips(1, ada, "after a restart")
 	})
 }
