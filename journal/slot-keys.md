@@ -52,5 +52,7 @@ The host took the most time from the run with 1.50. The slowest pages were not t
 
 ## What stays open
 
+**The design's own test of lost locks fails.** Over 21 virtual days on three graphs of 300 routers, an independent run had 0.54, 0.92 and 0.95% of first pages take two trips, against a limit of 0.5%. That costs only time.
+
 [A hostile friend](bugs/hostile-friend-and-seizure-show-addresses.md) helps a seizure, [an answer's time](bugs/first-answer-shows-a-slow-processor.md) shows a slow board, and [an old disk](bugs/old-disk-keeps-slot-keys-again.md) forgets that a site opted out.
 A router whose friends all restart while it is off loses its lock, and its sites take two trips until their next beacons. macOS and Windows give this router no warning of sleep, so their sites always do.
