@@ -14,6 +14,8 @@ const (
 	// linkBlur and pathBlur are how far a flow's start may be from what the map predicts, over one link and over many.
 	linkBlur = 4 * time.Millisecond
 	pathBlur = 10 * time.Millisecond
+	// sealing is how long a simulated reader takes to make a first hello's capsule, if that has one.
+	sealing = 9 * time.Millisecond
 	// raced is how many of its nearest heralds a hello is sent to at once.
 	raced = 2
 	// favourites is how many popular blocks are weighed even when no flow points at them.
@@ -94,7 +96,8 @@ func (e *Evidence) firstHop(v Visit) (first passage, seen bool) {
 			continue
 		}
 		link := e.m.Link(p.friend, p.observer)
-		if miss := (p.Start - v.At - link.RTT/2).Abs(); miss < least && miss < linkBlur+link.RTT-link.MinRTT {
+		late := p.Start - v.At - link.RTT/2
+		if miss := min(late.Abs(), (late - sealing).Abs()); miss < least && miss < linkBlur+link.RTT-link.MinRTT {
 			first, least, seen = p, miss, true
 		}
 	}
