@@ -66,16 +66,21 @@ The routers' own keepers set the tolls, at 300 times their true pace, and then a
 | 11 | First constants, `--age joined` | 1.70; 2.17 | 0 of 790 | **26 of 112** |
 | 12 | The same | 1.73; 2.16 | 0 of 768 | **18 of 130** |
 | 13 | The same | 1.72; 2.13 | 0 of 801 | **8 of 107** |
+| 14 | Present constants, `--age joined` | 1.75; 2.21 | 0 of 769 | **9 of 118** |
+| 15 | The same | 1.74; 2.17 | 0 of 722 | **7 of 122** |
+| 16 | The same | 1.73; 2.20 | 0 of 772 | **16 of 115** |
+
+**The aim of 3% is missed.** The present constants, on seeds that they had not met, lose 6 to 14% of 5 MiB, and deliver 95 to 98% of the bytes. No page failed in any run. Seeds 11 to 16 were not run without tolls; 0.6.0 lost 47 to 62% on seeds 1 to 3.
 
 **The first constants were tuned to seed 1.** They scaled the estimate down below 170 doors, to spare small meshes. That mesh has 174, and the next three had 147 to 160, so far too few routers took a toll. The scaling now begins at 128, and the factor is a fifth higher.
 
 **Members who drew their guards before the tolls gain less,** as the row for `settled` shows. We did not trace it. A leg keeps its first hop when that is no longer the best, and then takes a random path, which heeds tolls little. That would also show its owner to more routers over time.
 
-**Tolls settle in about three hours.** On seed 1, in each 38 minutes, they rose by 418, 517, 415, 170, 26 and 19 in all, and fell by 0, 62, 35, 32, 59 and 41. On seed 11 they stood still in the last. Settling took about ten times the updates of a cold start on seed 1.
+**Tolls settle in about three hours.** On seed 1, in each 38 minutes, they rose by 418, 517, 415, 170, 26 and 19 in all, and fell by 0, 62, 35, 32, 59 and 41. On seed 11 they stood still in the last, and on seeds 14 to 16 they made 35 to 55 steps among 2,000 routers. We did not run on to see whether those die out. Settling took about ten times the updates of a cold start on seed 1.
 
 ## Before they go on
 
 1. Run the studies A, H, J and N with `--age settled` and `--age joined`, and C for legs that take random paths. The observers know all tolls. We began N and a small A, and had too little processor time to finish either.
-2. Find what `settled` loses.
+2. Find what `settled` loses, and where the last downloads of `joined` wait.
 3. Simulate `islands-9000`, a mesh of a few hundred routers, whose load the estimate overstates, and `even` without `--ideal`.
 4. Make `Policy.Tolls` the default, and describe the padding in the protocol. The report's explanations do not know of tolls yet.
