@@ -10,9 +10,9 @@ import (
 )
 
 // slotKeysOn gives every first GET one round trip, which takes a page 0.57 of the time. Without it no hello has a capsule, no router draws
-// a lock or derives a key, and beacons have masters whose secrets are thrown away. Turn it off if a seized disk is found to open
-// what docs/protocol/slots.md says that it does not; see journal/slot-keys.md.
-const slotKeysOn = true
+// a lock or derives a key, and beacons have masters whose secrets are thrown away. It is off since lost locks leave over 0.5% of pages with
+// two trips, which fails its gate. Turn it on once that is mended and the gate passes; see journal/slot-keys-gate.md.
+const slotKeysOn = false
 
 // startVault makes the parts that keep slot keys, and the locks on this router's and its friends'.
 func (n *Node) startVault(c *Config) {
