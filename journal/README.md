@@ -73,6 +73,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A page in one round trip](one-round-trip.md) | Partly **gone**: [the common pass](common-pass.md) replaced day keys |
 | [The common pass](common-pass.md) | In use |
 | [Slot keys under a lock that friends keep](slot-keys.md) | In use |
+| [The gate for slot keys](slot-keys-gate.md) | In use |
 | [Admission: one window at each end of a leg](admission.md) | In use |
 | [Which late page goes first](late-pages.md) | In use |
 | [Shelves: serving a crowd from a home line](shelves.md) | In use |
@@ -625,6 +626,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [snapshot-revives-an-unseen-invitation](bugs/snapshot-revives-an-unseen-invitation.md) | exposure | 3 | fixed |
 | [stopped-erasure-keeps-its-text-unsealed](bugs/stopped-erasure-keeps-its-text-unsealed.md) | exposure | 3 | fixed |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
+| [trips-show-which-routers-keep-keys](bugs/trips-show-which-routers-keep-keys.md) | exposure | 3 | open |
 | [tun-nickname-spells-out-the-link](bugs/tun-nickname-spells-out-the-link.md) | exposure | 3 | fixed |
 | [two-blind-unlistings-take-a-site-back](bugs/two-blind-unlistings-take-a-site-back.md) | exposure | 3 | fixed |
 | [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | exposure | 3 | limit |
@@ -1111,6 +1113,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [long-header-asks-for-declined-upload](bugs/long-header-asks-for-declined-upload.md) | availability | 3 | fixed |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |
 | [long-text-is-not-compressed](bugs/long-text-is-not-compressed.md) | availability | 3 | fixed |
+| [lost-lock-slows-a-site-for-days](bugs/lost-lock-slows-a-site-for-days.md) | availability | 3 | open |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
 | [mending-a-second-disk-freezes-site](bugs/mending-a-second-disk-freezes-site.md) | availability | 3 | fixed |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |
