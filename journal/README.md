@@ -50,6 +50,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Growing to 30,000 routers](growth.md) | In use |
 | [Time without feedback](time-without-feedback.md) | In use |
 | [A friend's silence outlasts a quick restart](silence-outlasts-a-restart.md) | In use |
+| [Doors open on routers that stay on](doors-that-stay-on.md) | In use |
 
 ## Flows and sessions
 

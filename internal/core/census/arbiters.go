@@ -78,6 +78,7 @@ func (c *Census) routed(door claim.Address) bool {
 
 // countLasting adds a round to each door that has a route. The night's rounds count too, since they tell doors apart.
 func (c *Census) countLasting() {
+	c.countAbsence(c.unix, round)
 	c.CountedAt = c.unix
 	for i := range c.Known {
 		if k := &c.Known[i]; c.Reaches(k.Door) {
@@ -95,6 +96,7 @@ func (c *Census) NoteTime(unix int64, own claim.Address) {
 		c.Known[i].Lasted = 0
 	}
 	if c.unix == 0 { // a start begins the round anew
+		c.countAbsence(unix, round)
 		c.CountedAt = unix
 	}
 	c.unix = unix

@@ -36,6 +36,8 @@ type Memory struct {
 	Expected int
 	// CountedAt is the Unix time at which the present round began.
 	CountedAt int64
+	// Absence is the router's own, until then.
+	Absence Absence
 }
 
 // Known is a remembered door.

@@ -22,6 +22,9 @@ const (
 	// A router whose nearest friend is remoteTrip away adds its door only to fewer than fewestDoors.
 	remoteTrip  = 500 * time.Millisecond
 	fewestDoors = 8
+	// A door that leaves and returns costs the mesh as much as 15 other routers do. So where there are enough, a router opens one only if
+	// it has been absent for under opensBelow of the last week, and keeps it up to keptBelow, which no single outage reaches.
+	opensBelow, keptBelow = 0.10, 0.15
 )
 
 // Need says whether the router names its own door as a herald, which then must be open.
@@ -46,10 +49,14 @@ func (d *Door) regular() bool {
 	case d.Share != 0:
 		return d.luck < d.Share
 	case d.open:
-		return suits(d.luck, d.UplinkKbit, leastFriends)
+		return d.Census.Absence.Share() < keptBelow && suits(d.luck, d.UplinkKbit, leastFriends)
+	case d.sleeps():
+		return false
 	}
 	return !d.Measuring && suits(d.luck, d.UplinkKbit, d.Friends())
 }
+
+func (d *Door) sleeps() bool { return d.Census.Absence.Share() >= opensBelow }
 
 // suits picks about a tenth of all routers. Those with wide lines and many
 // friends have the shortest paths, and room for others' pages.
@@ -124,7 +131,7 @@ func (d *Door) decide() time.Duration {
 		d.openAt += 3 * d.remoteness() // the others' doors take that long to become known
 	}
 	openAt := d.openAt
-	if d.Thin() { // which may be known only since then
+	if d.Thin() || d.sleeps() { // the first may be known only since then
 		openAt += openWithin
 	}
 	switch {

@@ -1,10 +1,14 @@
 package node
 
 import (
+	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/session"
 )
+
+// SleepersState returns the state of a router that is off for half of the time, and has drawn nothing yet.
+func SleepersState() []byte { return (&state{memory: census.Memory{Absence: 1 << 15}}).encode() }
 
 func (n *Node) DoorSets() *doorset.Sets { return n.sets }
 

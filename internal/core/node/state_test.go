@@ -25,7 +25,7 @@ func TestStoredStateOpens(t *testing.T) {
 		t.Fatalf("format 1 gives %+v, %v", s, err)
 	}
 	s.entries = []doorset.Choice{{Door: claim.Address{9}, Via: 3, Pool: 900}}
-	s.memory = census.Memory{Rounds: 2, Known: []census.Known{{Door: claim.Address{1}, Missed: 5}, {Door: claim.Address{2}, Lasted: 1000}}, Expected: 800, CountedAt: 1e9}
+	s.memory = census.Memory{Rounds: 2, Known: []census.Known{{Door: claim.Address{1}, Missed: 5}, {Door: claim.Address{2}, Lasted: 1000}}, Expected: 800, CountedAt: 1e9, Absence: 300}
 	if again, err := decodeState(s.encode()); err != nil || !reflect.DeepEqual(again, s) {
 		t.Fatalf("%+v came back as %+v, %v", s, again, err)
 	}
