@@ -32,6 +32,7 @@ The gate asks the proxy to give up at the notice, and shows a page that reloads 
 A browser takes a reload for the site's own request, and would add cookies that it keeps from a link on another site. So the gate repeats the first request's header.
 No other request ends sooner than before.
 
-## Not done
+## Leaks
 
-Leak studies C and O have not been repeated with the notice.
+Study O, with seed 1 and the first version, named 3.2% (2.4 to 4.3) of 1,398 holders by its best analysis, against 3.4% (2.5 to 4.4) in [the last full run](leaks-0.5.md).
+Its failures last 40 s on average, so few give the notice. **Study C was not finished,** for lack of processor time. It is the one in which visitors note when a site is down, and none of its analyses reads the notice.
