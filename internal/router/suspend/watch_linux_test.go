@@ -68,8 +68,9 @@ func (l fakeLogind) Inhibit(what, _, _, mode string) (dbus.UnixFD, *dbus.Error) 
 	if err != nil || what != "sleep" || mode != "delay" {
 		return 0, &dbus.ErrMsgInvalidArg
 	}
+	inhibitor := dbus.UnixFD(w.Fd())
 	l.pipes <- [2]*os.File{r, w}
-	return dbus.UnixFD(w.Fd()), nil
+	return inhibitor, nil
 }
 
 func TestASleepWaitsUntilTheWarningHasBeenTaken(t *testing.T) {
