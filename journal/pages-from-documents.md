@@ -19,7 +19,7 @@ An allow-list of elements is not enough, since a name can be ordinary text in an
 
 - Pandoc writes the author as a paragraph of the style "Author". That style is left out, as are "Sender" and "Signature".
 - Word stores the result of a field such as AUTHOR or FILENAME as plain runs between two marks. So fields have an allow-list of their own, and a content control that is bound to a property is left out unless that is the title.
-- A writer types her own byline, or names the file after herself. So the names in the properties are struck from the text and the file's name, across runs, in either order of the words. A single word of a name is only pointed out, since "Rose" or "Smith" may be part of the story.
+- A writer types her own byline, or names the file after herself. So the names in the properties are struck from the text and the file's name, across runs, in either order of the words. A single word of a name is only pointed out in the text, since "Rose" or "Smith" may be part of the story. It is taken out of the file's name.
 
 A name that is in no property cannot be found. The preview says so, and she sees the page before anything is written.
 
@@ -43,6 +43,10 @@ Each time is of one run on a busy machine.
 
 Escaping each special character with a backslash seemed enough to keep text as text. A test of 3,000 random paragraphs through wick's own
 renderer found two cases in which it was not: a line that ends in a backslash before a hard break, and a tilde before struck text.
+
+Single words of a name were at first sought only as the properties spell them, or in capitals. So `realname_salt.docx`, `RealnameSalt.docx`,
+"Jose Garcia" for José García and `jrealname@` all left with no warning. Words are now compared without case or accents, and those of five letters or more
+also within other words. That points out "blacksmith" to a Smith, which costs her a glance.
 
 ## Not done
 

@@ -124,6 +124,35 @@ func TestAPenNameStaysAndAPartOfANameIsPointedOut(t *testing.T) {
 	}
 }
 
+func TestNoPartOfANameLeavesUnsaidHoweverItIsSpelt(t *testing.T) {
+	by := func(author, name, text string) Page {
+		page, err := Convert(name+".docx", sectionOf(word("<p><r><t>"+text+"</t></r></p>", "docProps/core.xml", "<p><creator>"+author+"</creator></p>")), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return page
+	}
+	for name, want := range map[string]string{
+		"realname_salt": "salt", "Realname_Salt": "Salt", "RealnameSalt": "Salt", "JRealname-Salt": "J-Salt", "joserealnamesalt": "page",
+		"salt-jose2": "salt-2", "José M. Realname - Salt": "Salt", "LeeSalt": "Salt",
+	} {
+		if page := by("José Lee Realname", name, "Text"); page.Name != want+".md" || len(page.Struck) != 1 {
+			t.Errorf("%s has become %s, and %q were struck", name, page.Name, page.Struck)
+		}
+	}
+	for _, c := range []struct{ author, text, echoes string }{
+		{"José García", "By Jose Garcia", "Garcia Jose"},
+		{"Joanna Realname", `jrealname@a.example, C:\Users\realname`, "jrealname realname"},
+		{"jrealname", "By Joanna Realname", "Realname"},
+		{"joanna.realname@a.example", "By Joanna Realname", "Joanna Realname"},
+		{"Lee Name", "Asleep, by Lee M. Name, or Lee Na\u2060me", ""},
+	} {
+		if page := by(c.author, "Asleep", c.text); strings.Join(page.Echoes, " ") != c.echoes || page.Name != "Asleep.md" || c.echoes == "" && bytes.Contains(page.Text, []byte("Lee")) {
+			t.Errorf("%s by %s is %q, and points out %q", page.Name, c.author, page.Text, page.Echoes)
+		}
+	}
+}
+
 func TestWhatCannotBecomeAWholePageIsRefused(t *testing.T) {
 	good := sample(t, "libreoffice.docx")
 	flipped := bytes.Clone(good)

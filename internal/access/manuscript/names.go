@@ -18,12 +18,14 @@ const (
 	inPlaceOfName = "[name removed]"
 	// mostNames are looked for, each of at most mostNameWords words.
 	mostNames, mostNameWords = 32, 8
+	// mostEchoes are pointed out.
+	mostEchoes = 50
 )
 
 // A striker takes the names that a document's properties give out of its text, where a writer may also have typed hers.
 type striker struct {
 	names          []writtenName
-	words          map[string]bool // of those names
+	parts          nameParts
 	struck, echoes map[string]bool
 }
 
@@ -39,7 +41,7 @@ func wordsIn(text string) []string {
 func inWord(r rune) bool { return unicode.In(r, unicode.L, unicode.M, unicode.N) }
 
 func newStriker(authors, penNames []string) *striker {
-	s := &striker{words: map[string]bool{}, struck: map[string]bool{}, echoes: map[string]bool{}}
+	s := &striker{struck: map[string]bool{}, echoes: map[string]bool{}}
 	for _, name := range authors {
 		name = strings.TrimSpace(norm.NFC.String(name))
 		words := wordsIn(name)
@@ -47,19 +49,15 @@ func newStriker(authors, penNames []string) *striker {
 		if known || utf8.RuneCountInString(name) < 2 || len(name) > 200 || len(words) == 0 || len(words) > mostNameWords || len(s.names) == mostNames || naming.Among(penNames, name) {
 			continue
 		}
-		const gap = `[^\pL\pM\pN]{0,3}`
+		const gap, initials = `[^\pL\pM\pN]{0,3}`, `(?:[ .]{1,3}\pL){1,2}[ .]{1,3}`
 		first, last := words[0], words[len(words)-1]
 		pattern := first // a name of one word may be an ordinary one, such as "user", so its case counts
 		if len(words) > 1 {
 			others := strings.Join(words[:len(words)-1], gap)
-			pattern = "(?i)" + strings.Join([]string{others + gap + last, last + gap + others, first + gap + last}, "|")
+			pattern = "(?i)" + strings.Join([]string{others + gap + last, last + gap + others, first + gap + last, first + initials + last}, "|")
 		}
 		s.names = append(s.names, writtenName{name, strings.ToLower(last), regexp.MustCompile(pattern)})
-		for _, word := range words {
-			if utf8.RuneCountInString(word) > 2 {
-				s.words[word], s.words[strings.ToUpper(word)] = true, true
-			}
-		}
+		s.parts.add(name)
 	}
 	return s
 }
@@ -90,10 +88,10 @@ func (s *striker) find(text string) (places [][]int) {
 }
 
 // shapeless drops what could lie unseen within a name.
-var shapeless = strings.NewReplacer("\u00ad", "", "\u200b", "", "\ufeff", "")
+var shapeless = strings.NewReplacer("\u00ad", "", "\u200b", "", "\u2060", "", "\ufeff", "")
 
-// strike reads a paragraph as one text, since a word processor may have cut a name into several spans.
-func (s *striker) strike(spans []span, instead string) []span {
+// strike reads a paragraph as one text, since a word processor may have cut a name into several spans. It also returns the text that is left.
+func (s *striker) strike(spans []span, instead string) ([]span, string) {
 	var whole strings.Builder
 	spans = slices.Clone(spans)
 	for i := range spans {
@@ -118,16 +116,31 @@ func (s *striker) strike(spans []span, instead string) []span {
 		spans[i].text = string(kept)
 		whole.Write(kept)
 	}
-	for _, word := range wordsIn(whole.String()) {
-		if s.words[word] {
+	return spans, whole.String()
+}
+
+// fromText notes the parts of names that it leaves, since a word of the text may be an ordinary one.
+func (s *striker) fromText(spans []span) []span {
+	spans, rest := s.strike(spans, inPlaceOfName)
+	for _, word := range letters.FindAllString(strings.ReplaceAll(rest, inPlaceOfName, " "), -1) {
+		if len(s.echoes) < mostEchoes && s.parts.nameIn(word) != "" {
 			s.echoes[word] = true
 		}
 	}
 	return spans
 }
 
-// fromFileName never returns the name of a hidden file.
+// fromFileName takes out the parts of names too, since manuscripts are often called Surname_Title. It never returns the name of a hidden file.
 func (s *striker) fromFileName(stem string) string {
-	rest := s.strike([]span{{text: stem}}, "")[0].text
+	drop := func(word string) string {
+		name := s.parts.nameIn(word)
+		if name == "" {
+			return word
+		}
+		s.struck[name] = true
+		return ""
+	}
+	_, rest := s.strike([]span{{text: stem}}, "")
+	rest = letters.ReplaceAllStringFunc(capitalised.ReplaceAllStringFunc(rest, drop), drop)
 	return cmp.Or(strings.Trim(strings.TrimSuffix(rest, " by "), " -–—_.,"), "page")
 }

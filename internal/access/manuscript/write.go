@@ -115,7 +115,7 @@ var (
 func (w writer) inline(b block) string {
 	var text strings.Builder
 	marked := false // the text ends in a mark
-	spans := w.names.strike(b.spans, inPlaceOfName)
+	spans := w.names.fromText(b.spans)
 	for i := 0; i < len(spans); {
 		s := spans[i]
 		if i++; s.note > 0 {
