@@ -90,6 +90,7 @@ func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 		if crowd(lamp, http.Header{"Cookie": {"name=ada"}}, picture) > 0 {
 			t.Error("the answers to a cookie come from the depot")
 		}
+		crowd(lamp, http.Header{"Range": {"bytes=1000-1999"}}, picture[1000:2000])
 		picture = edit(2)
 		crowd(lamp, http.Header{}, picture)
 		if edited := kept(); edited != first || crowd(lamp, http.Header{}, picture) < readers {
