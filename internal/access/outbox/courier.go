@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -27,6 +28,7 @@ const (
 var (
 	errAway    = errors.New("the inbox does not answer")
 	errUndone  = errors.New("you had cancelled this delivery, and an older disk had brought it back: send the file again if you want it sent")
+	errGone    = errors.New("you have taken it off the list")
 	errRefused = errors.New(`an inbox keeps refusing a file of yours: see "wick outbox"`)
 )
 
@@ -130,6 +132,8 @@ func (c *Courier) Deliver(ctx context.Context, id inbox.ID) error {
 		switch {
 		case errors.Is(last, inbox.ErrTooLarge), errors.Is(last, inbox.ErrNoInbox), errors.Is(last, inbox.ErrDamaged):
 			return errors.Join(last, c.outbox.Remove(id))
+		case errors.Is(last, fs.ErrNotExist):
+			return errGone
 		case last == nil, errors.Is(last, errUndone), errors.Is(last, inbox.ErrFull), errors.Is(last, inbox.ErrForgedKey), errors.Is(last, inbox.ErrUnavailable),
 			time.Since(moved)+againAfter >= Patience, !pause(ctx, againAfter):
 			return last

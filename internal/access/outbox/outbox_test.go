@@ -184,6 +184,21 @@ func TestRetriesDoNotShowWhenARouterCameOnline(t *testing.T) {
 	}
 }
 
+func TestACommandStopsWaitingForWhatIsTakenOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := In(inboxtest.NewDisk(1), t.TempDir())
+		e, err := add(o, "host", "text")
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(againAfter+time.Second, func() { _ = o.Remove(e.ID) }) // or the wait is too long
+		began := time.Now()
+		if err := NewCourier(t.Context(), o, &hostileMesh{}).Deliver(t.Context(), e.ID); !errors.Is(err, errGone) || time.Since(began) > Patience/2 {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
 func TestAnAttemptUnderWayDeliversNothingOnceItsEntryIsTakenOut(t *testing.T) {
 	for _, cancelled := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
