@@ -30,6 +30,8 @@ var rewordings = []string{
 	`Make friends with members whose routers also stay on: .*`, "Make friends with members whose routers also stay on.",
 	`Compare the check words that "wick friend list" shows.*`, "Compare your check words, under Friends.",
 	`Afterwards compare your check words, which "wick friend list" shows`, "Afterwards compare your check words on this page",
+	`prints it with: wick invite NAME`, "makes it under Friends", `prints it with: wick second-router invite NAME`, "makes it under Your sites",
+	`ask for the output of: wick .*`, "ask for a new one", `first run: wick friend remove .*`, "first remove that friend",
 	`who gives it to "wick join"`, "who opens wick and pastes it there",
 	`who pastes it into "wick browse -"`, "who pastes it into wick's search box",
 	`Members paste it into "wick browse -"`, "Readers paste it into wick's search box",

@@ -10,6 +10,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -20,10 +21,22 @@ func TestPlainWordsKeepTheWarningAndDropTheCommand(t *testing.T) {
 		`that is a card: give it to "wick friend add NAME". Ask again.`:                              "that is a card. Ask again.",
 		"Port 80 of essays leads nowhere: the router does not find /a.b/c.":                          "Readers get nothing from essays: the router does not find /a.b/c.",
 		"Left out (hidden): port 80.txt, claim.md, \"a. b\"":                                         "Left out (hidden): port 80.txt, claim.md, \"a. b\"",
+		`you have a friend "jo" already: choose another name, or first run: wick friend remove jo`:   `you have a friend "jo" already: choose another name, or first remove that friend`,
+		"it was not made by wick: ask for the output of: wick invite NAME":                           "it was not made by wick: ask for a new one",
 		"Run \"wick run\".\nKeep it running.\nAdd --wait.":                                           "Keep it running.",
 	} {
 		if got := plain(said); got != want {
 			t.Errorf("%q became %q", said, got)
+		}
+	}
+}
+
+func TestAWrongInvitationIsRefusedWithoutACommand(t *testing.T) {
+	_, friends := card.ParseWelcome("Hello")
+	_, routers := card.ParseInvitation("Hello")
+	for want, err := range map[string]error{"under Friends": friends, "under Your sites": routers} {
+		if got := sentence(err.Error()); !strings.Contains(got, want) || strings.Contains(got, "wick ") {
+			t.Errorf("%q became %q", err, got)
 		}
 	}
 }
