@@ -276,7 +276,8 @@ func (w *world) hastenErasures(copied string) {
 	orders := filepath.Join(copied, ".wick-mirror", "history", "orders.json")
 	text, err := os.ReadFile(orders)
 	w.check(err)
-	w.write(orders, regexp.MustCompile(`"due":"\d+`).ReplaceAllString(string(text), `"due":"2000`))
+	w.write(orders+".hastened", regexp.MustCompile(`"due":"\d+`).ReplaceAllString(string(text), `"due":"2000`))
+	w.check(os.Rename(orders+".hastened", orders)) // as the router does, which may be reading it just now
 }
 
 func TestAnUnpublishedSiteCanBeErased(t *testing.T) {
