@@ -754,7 +754,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [backup-from-before-upgrade-serves-old-files](bugs/backup-from-before-upgrade-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | wrong answer | 2 | fixed |
 | [confirm-after-old-disk-raises-no-floor](bugs/confirm-after-old-disk-raises-no-floor.md) | wrong answer | 2 | fixed |
-| [confirmed-old-disk-counts-old-arbiters](bugs/confirmed-old-disk-counts-old-arbiters.md) | wrong answer | 2 | open |
+| [confirmed-old-disk-counts-old-arbiters](bugs/confirmed-old-disk-counts-old-arbiters.md) | wrong answer | 2 | fixed |
 | [content-range-answers-for-another-site](bugs/content-range-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | wrong answer | 2 | fixed |
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
@@ -828,6 +828,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [two-retirements-hide-the-floor](bugs/two-retirements-hide-the-floor.md) | wrong answer | 2 | fixed |
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | wrong answer | 2 | limit |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
+| [unnoticed-snapshot-counts-old-arbiters](bugs/unnoticed-snapshot-counts-old-arbiters.md) | wrong answer | 2 | open |
 | [unplugged-copy-passes-a-truncated-file](bugs/unplugged-copy-passes-a-truncated-file.md) | wrong answer | 2 | fixed |
 | [unpublished-version-is-shown-as-earlier](bugs/unpublished-version-is-shown-as-earlier.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |

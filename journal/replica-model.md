@@ -43,11 +43,11 @@ All eight let a reader get an earlier page after a later one. The seed is that o
 | [A signpost that was handed over](bugs/handed-signpost-stops-nobody.md) | 1,402 | Not run |
 | [A confirmed old disk's arbiters](bugs/confirmed-old-disk-counts-old-arbiters.md) | 4,095 | Not run |
 
-The first seven are fixed, and the last is open. With a fix for that too, 2,500 stories of fresh seeds broke nothing. About one story in 5,000 showed the last three, so that is too few to say that none is left.
+All are fixed. With an earlier fix for the last, 2,500 stories of fresh seeds broke nothing. About one story in 5,000 showed the last three, so that is too few to say that none is left.
 
 ## Planted bugs
 
-`TestTheModelFindsEachPlantedBug` builds the package with twelve earlier bugs and seven of the new ones, and each breaks an invariant in its stored story. With `-blind N`, random stories must find it instead.
+`TestTheModelFindsEachPlantedBug` builds the package with twelve earlier bugs and the eight new ones, and each breaks an invariant in its stored story. With `-blind N`, random stories must find it instead.
 
 | Earlier bug | First seed that finds it |
 | --- | --- |
@@ -75,4 +75,8 @@ The fourth window of reader-goes-back-for-seconds, a change that is shown before
 ## Not settled
 
 - The audit's plan `followers` with seed 9 ran once, with the first five fixes, on three cores that other work shared. Its routers waited six times as long as they ran, and **served** failed with 12 late or refused readings of 1,971. No other check failed. No run without the change stands beside it.
-- `e2e.TestAnErasureReachesASecondRouterThatWasOffThoughTheFileHasChangedAgain` failed in 2 of about 100 runs, and in none of 21 before the move. The follower then had no record of the order. The test rewrites `orders.json` in place exactly a minute after that router's start, which may meet the router's own write, but that was not shown.
+
+## A test that failed in 2 of 100 runs
+
+`e2e.TestAnErasureReachesASecondRouterThatWasOffThoughTheFileHasChangedAgain` rewrote `orders.json` in place, exactly a minute after the router's start. The keeper looks at that file each second. It could read it empty, take it for damaged and store a book without the order.
+With 200 ms between emptying and writing, 8 of 42 runs failed, and the keeper had read an empty file in just those 8. The test now renames a new file into place, as the router does.

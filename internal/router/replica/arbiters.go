@@ -48,13 +48,17 @@ func (a *arbiters) UnmarshalText(text []byte) error {
 type panel struct {
 	Of    home.Key `json:"of"`
 	Doors arbiters `json:"doors,omitempty"`
+	// Serial counts the follower's lists, so that a disk that was put back brings back no earlier one.
+	Serial uint64 `json:"serial,omitempty"`
 	// Waived says that the first holder's member has had it go on without them, until it next hears that follower.
 	Waived bool `json:"waived,omitempty"`
 }
 
-func (n *Notes) panelOf(follower home.Key) panel {
-	if at := slices.IndexFunc(n.Panels, func(p panel) bool { return p.Of == follower }); at >= 0 {
-		return n.Panels[at]
+func (n *Notes) panelOf(follower home.Key) panel { return panelIn(n.Panels, follower) }
+
+func panelIn(panels []panel, follower home.Key) panel {
+	if at := slices.IndexFunc(panels, func(p panel) bool { return p.Of == follower }); at >= 0 {
+		return panels[at]
 	}
 	return panel{Of: follower}
 }
@@ -63,28 +67,81 @@ func (n *Notes) setPanel(to panel) {
 	n.Panels = append(slices.DeleteFunc(slices.Clone(n.Panels), func(p panel) bool { return p.Of == to.Of }), to)
 }
 
-// hearArbiters takes those that a follower has named, if any, and drops retired followers'.
-func (s First) hearArbiters(follower home.Key, named arbiters) {
-	if had := s.panelOf(follower); len(named) > 0 && !slices.Equal(named, had.Doors) {
-		s.setPanel(panel{Of: follower, Doors: named})
-		followers := s.Followers()
-		s.Panels = slices.DeleteFunc(s.Panels, func(p panel) bool { return !slices.Contains(followers, p.Of) })
-	} else if had.Waived {
-		s.setPanel(panel{Of: follower, Doors: had.Doors})
+// takeLater takes those of some panels that are later than its own, and reports whether there were any.
+func (s *State) takeLater(panels []panel) (taken bool) {
+	for _, p := range panels {
+		if had := s.panelOf(p.Of); p.Serial > had.Serial && (p.Of == s.Follower || slices.Contains(s.Followers(), p.Of)) {
+			p.Waived, taken = had.Waived, true
+			s.setPanel(p)
+		}
+	}
+	return taken
+}
+
+// hearPanels takes another holder's, but for those of which it has later ones.
+func (s Follower) hearPanels(theirs []panel) {
+	had := s.Panels
+	s.Panels = theirs
+	s.takeLater(had)
+}
+
+// recallPanels takes from a follower those that its own disk has lost. What it has counted without them is void.
+func (s First) recallPanels(theirs []panel) {
+	if s.takeLater(theirs) {
+		s.tally, s.since = tally{}, nil
 	}
 }
 
-// nameArbiters proposes better ones to a first holder that is there, once that has stored the last.
+// othersLackPanel reports whether another follower could vouch for an old disk, and give that an earlier list for this one.
+// One that a signpost stops cannot.
+func (s First) othersLackPanel(follower home.Key) bool {
+	latest := s.Edition().Latest()
+	return slices.ContainsFunc(s.Followers(), func(other home.Key) bool {
+		m := s.With(other)
+		if other == follower || panelIn(m.Theirs().Panels, follower).Serial >= s.Saved.panelOf(follower).Serial {
+			return false
+		}
+		return s.Fresh(m) || s.Has(nameOf(other)).Covers(latest...) || !s.Reached(other).Covers(latest...)
+	})
+}
+
+// hearArbiters takes those that a follower has named, if any, and drops retired followers'.
+func (s First) hearArbiters(follower home.Key, named arbiters) {
+	if had := s.panelOf(follower); len(named) > 0 && !slices.Equal(named, had.Doors) {
+		s.setPanel(panel{Of: follower, Doors: named, Serial: max(had.Serial, had.Serial+1)})
+		followers := s.Followers()
+		s.Panels = slices.DeleteFunc(s.Panels, func(p panel) bool { return !slices.Contains(followers, p.Of) })
+	} else if had.Waived {
+		had.Waived = false
+		s.setPanel(had)
+	}
+}
+
+// nameArbiters proposes better ones to a first holder that is there, once all that could count the last have stored it.
 func (s Follower) nameArbiters() {
-	if agreed := s.panelOf(s.Follower).Doors; len(s.Named) > 0 && slices.Equal(s.Named, agreed) {
+	agreed, first := s.panelOf(s.Follower), s.WithFirst().Theirs()
+	idle := len(s.Named) == 0 && len(s.Former) == 0
+	if len(s.Named) > 0 && slices.Equal(s.Named, agreed.Doors) {
 		s.Named = nil
 		s.changed()
-	} else if len(s.Named) == 0 && s.hearsFirst() {
-		if better := s.World.Arbiters(agreed); !slices.Equal(better, agreed) {
-			s.Named = better
+	}
+	if len(s.Named) > 0 || !s.hearsFirst() {
+		return
+	}
+	if len(s.Former) > 0 && !first.OthersLackPanel && panelIn(first.Panels, s.Follower).Serial >= agreed.Serial {
+		s.Former = nil
+		s.changed()
+	} else if idle {
+		if better := s.World.Arbiters(agreed.Doors); !slices.Equal(better, agreed.Doors) {
+			s.Named, s.Former = better, []arbiters{agreed.Doors}
 			s.changed()
 		}
 	}
+}
+
+// reachesOtherLists reports whether most arbiters have a route in each list that it counts beside its panel's.
+func (s Follower) reachesOtherLists() bool {
+	return (len(s.Named) == 0 || s.World.ReachesMost(s.Named)) && !slices.ContainsFunc(s.Former, func(a arbiters) bool { return !s.World.ReachesMost(a) })
 }
 
 func (s Follower) hearsFirst() bool {
@@ -108,7 +165,7 @@ func (s *State) count(followers []home.Key) {
 	last := s.since
 	s.since = map[home.Key]time.Time{}
 	for _, key := range followers {
-		if !s.reachesArbiters(key) || key == s.Follower && len(s.Named) > 0 && !s.World.ReachesMost(s.Named) {
+		if !s.reachesArbiters(key) || key == s.Follower && !s.AsFollower().reachesOtherLists() {
 			continue
 		}
 		if s.since[key] = cmp.Or(last[key], s.Now); min(s.Since(s.since[key]), s.Since(s.savedAt)) >= spreadWithin {
@@ -145,7 +202,9 @@ func (s First) HeldBackBy(follower home.Key) bool {
 func (s First) waiveArbiters() (waived bool) {
 	for _, key := range s.Followers() {
 		if s.HeldBackBy(key) {
-			s.setPanel(panel{Of: key, Doors: s.panelOf(key).Doors, Waived: true})
+			p := s.panelOf(key)
+			p.Waived = true
+			s.setPanel(p)
 			waived = true
 		}
 	}

@@ -50,6 +50,9 @@ func (s *State) Taken(line any, in Intake) {
 		return
 	}
 	m.Told, m.Merged = theirs, m.Merged || in.Merged
+	if s.Leads() {
+		s.AsFirst().recallPanels(theirs.Panels)
+	}
 	if in.Merged && s.Leads() {
 		s.Acknowledge(nameOf(m.Key), theirs.Stored, theirs.Firm)
 		s.acks = with(s.acks, m.Key, theirs.Stored)
@@ -103,7 +106,7 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 	}
 	if m.WithFirst || news { // a follower that has just returned calls all changes firm
 		s.noteReplaced(before.AsFollower(), theirs.Firm)
-		s.Panels = theirs.Panels
+		s.hearPanels(theirs.Panels)
 	}
 	if !m.WithFirst {
 		s.othersCopying = with(s.othersCopying, m.Key, theirs.Copying)
@@ -141,6 +144,7 @@ func (s Follower) Heed(named Leader, fromFirst bool) {
 	}
 	if s.Leader.Seal != named.Seal {
 		s.Foreign, s.Scanned, s.Links, s.Mirrors, s.Panels = len(s.Vector()) > 0, nil, Serial{}, mirrors{}, nil
+		s.Named, s.Former = nil, nil
 	}
 	s.Leader, s.Upgraded = named, false
 	s.Distrust()

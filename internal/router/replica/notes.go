@@ -56,6 +56,8 @@ type Notes struct {
 	Disk    home.Path      `json:"disk,omitempty"`    // where the disk was mounted that its copy lies on
 	// Named are the arbiters that it has proposed. Until Panels has them, it counts both lists.
 	Named arbiters `json:"named,omitempty"`
+	// Former has the list from before that, which it also counts for as long as another follower may give it to an old disk.
+	Former []arbiters `json:"former,omitempty"`
 	// Unpublished says that it may show only the changes in Shown.
 	Unpublished bool           `json:"unpublished,omitempty"`
 	Shown       edition.Vector `json:"shown,omitempty"`

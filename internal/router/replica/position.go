@@ -62,7 +62,10 @@ type Position struct {
 	// Incomplete are the folders in which that scan has seen a change of which Seen shows nothing.
 	Incomplete []home.Port `json:"incomplete,omitempty"`
 	// Panels are those that the first holder has stored. They go with the changes, so that a follower can publish those.
+	// To the first holder, a follower names those that it has stored in turn.
 	Panels []panel `json:"panels,omitempty"`
+	// OthersLackPanel is a first holder's, and says that the follower must still count its Former arbiters.
+	OthersLackPanel bool `json:"others_lack_panel,omitempty"`
 
 	// A follower's.
 	// HearsFirst says that the first holder is there, and so may be counting on the signpost to stop another follower that it has not met.

@@ -51,7 +51,7 @@ func (s First) position(m *Meeting, ours *Position) {
 	ours.Serving, ours.Firm, ours.Published, ours.Panels = s.Serving(), s.dates.firm, s.publishedBut(m.Key), s.Saved.Panels
 	ours.Stored, ours.Trust = s.Saved.acks[m.Key]
 	ours.Trust = ours.Trust && !s.Unconfirmed() // or a follower that was shut out would serve the old disk's files
-	ours.Unmarked = s.unmarked(m.Key, ours.Stored)
+	ours.Unmarked, ours.OthersLackPanel = s.unmarked(m.Key, ours.Stored), s.othersLackPanel(m.Key)
 	if !m.Theirs().Stored.Covers(s.shown...) {
 		ours.Shown = s.shown
 	}
@@ -62,7 +62,7 @@ func (s Follower) position(m *Meeting, ours *Position) {
 	ours.Imported, ours.Abreast = s.Imported, s.Abreast
 	if m.WithFirst {
 		ours.Stored, ours.Firm, ours.Trust, ours.Published = s.Saved.Vector(), s.FirmHere(), s.Saved.AllAcknowledged(), s.Saved.showing()
-		ours.Named = s.Saved.Named
+		ours.Named, ours.Panels = s.Saved.Named, s.Saved.Panels
 		if trusted, trusts := s.Trusted(); trusts && !ours.Serving && s.Searched && !s.Foreign {
 			ours.Trusted = trusted
 		}
