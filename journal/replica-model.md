@@ -44,6 +44,7 @@ All eight let a reader get an earlier page after a later one. The seed is that o
 | [A confirmed old disk's arbiters](bugs/confirmed-old-disk-counts-old-arbiters.md) | 4,095 | Not run |
 
 All are fixed. With an earlier fix for the last, 2,500 stories of fresh seeds broke nothing. About one story in 5,000 showed the last three, so that is too few to say that none is left.
+With the present fix, 5 of 6,000 further stories broke **forward**. Two were [an unnoticed snapshot](bugs/unnoticed-snapshot-counts-old-arbiters.md), and three [a follower that goes back](bugs/one-of-two-followers-goes-back.md). Both are open, and their stories fail without that fix too.
 
 ## Planted bugs
 
@@ -75,6 +76,8 @@ The fourth window of reader-goes-back-for-seconds, a change that is shown before
 ## Not settled
 
 - The audit's plan `followers` with seed 9 ran once, with the first five fixes, on three cores that other work shared. Its routers waited six times as long as they ran, and **served** failed with 12 late or refused readings of 1,971. No other check failed. No run without the change stands beside it.
+  Six were late, and the audit puts them down to starvation. The other six were 503s for one small file that had been edited twice within 6 s before its first holder was paused. Neither follower had copied either edit, and both had the version before.
+  The model refuses none of 200 stories of that shape. If the wait before the failure may be longer, it refuses 19 of 100, and as many with each of the seven fixes undone. So the cause is not known.
 
 ## A test that failed in 2 of 100 runs
 
