@@ -1215,6 +1215,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [audit-forgets-a-first-holders-catch-up](bugs/audit-forgets-a-first-holders-catch-up.md) | checks | 3 | fixed |
 | [audit-joins-two-releases-for-an-instant](bugs/audit-joins-two-releases-for-an-instant.md) | checks | 3 | fixed |
 | [audit-misses-a-nearly-full-disk](bugs/audit-misses-a-nearly-full-disk.md) | checks | 3 | fixed |
+| [audit-misses-news-that-crosses-a-split](bugs/audit-misses-news-that-crosses-a-split.md) | checks | 3 | fixed |
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | checks | 3 | not shown |
 | [forwards-use-up-a-tests-time](bugs/forwards-use-up-a-tests-time.md) | checks | 3 | fixed |
 | [full-size-results-are-old](bugs/full-size-results-are-old.md) | checks | 3 | fixed |

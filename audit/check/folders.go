@@ -251,21 +251,52 @@ func holdersAreInStep(h *history, v *Verdict) {
 	}
 }
 
-// missedAnEdit reports whether a follower has been away while its first holder ran, and its disk still lacks an edit of that time.
+// missedAnEdit reports whether a follower may have been told that it missed an edit, and its disk still lacks that.
 // That must be of the file with a name, unless it is empty. It no longer counts once the follower has had its time to copy.
 func (h *history) missedAnEdit(follower int, host, name string, at record.Time) bool {
 	first := h.holdings[host][0].Router
-	s, returned := h.lastAbsence(follower, at)
-	if follower == first || !returned || s.until < s.from+awayLimit || !h.runs(first, s.from, s.from+awayLimit) ||
-		h.joinedFor(followLimit+copyLimit, follower, first, h.offeredAt(first, s.until)) < at {
+	lacks := func(stood record.Time) bool {
+		for file, versions := range h.versions {
+			if file[0] == host && (name == "" || file[1] == name) && h.lacks(copiedFile{follower, host, file[1]}, versions, stood, at) {
+				return true
+			}
+		}
 		return false
 	}
-	for file, versions := range h.versions {
-		if file[0] == host && (name == "" || file[1] == name) && h.lacks(copiedFile{follower, host, file[1]}, versions, s.until, at) {
-			return true
+	if follower == first {
+		return false
+	} else if left, crossed := h.newsCrossed(first, follower, at); crossed && lacks(left) {
+		return true
+	}
+	s, returned := h.lastAbsence(follower, at)
+	return returned && s.from+awayLimit <= s.until && h.runs(first, s.from, s.from+awayLimit) &&
+		at <= h.joinedFor(followLimit+copyLimit, follower, first, h.offeredAt(first, s.until)) && lacks(s.until)
+}
+
+// newsCrossed reports whether a split still parts two holders, and a router has come over to the follower that stayed
+// with the first until that could tell the mesh of it. It returns when the last such router left the first.
+func (h *history) newsCrossed(first, follower int, at record.Time) (left record.Time, crossed bool) {
+	split := h.lastJoined(first, follower, at)
+	for router := range h.Setting.Routers {
+		if until := h.lastWith(router, first, at); until >= split+awayLimit && h.lastJoined(router, follower, at+slack) > until {
+			left, crossed = max(left, until), true
 		}
 	}
-	return false
+	return left, crossed && h.runs(first, split, split+awayLimit)
+}
+
+// lastWith is lastJoined for a router that goes on talking to its friends for a while after it is told to stop.
+func (h *history) lastWith(router, other int, by record.Time) record.Time {
+	last := h.lastJoined(router, other, by)
+	for _, f := range h.faults[router] {
+		linked := func(e epoch) bool {
+			return e.joins(f.Friend, other) && e.cuts[[2]int{router, f.Friend}]+e.cuts[[2]int{f.Friend, router}] == 0
+		}
+		if f.Kind == record.LastWord && last < f.At && f.At <= by && h.always(f.At, f.At, linked) {
+			last = f.At
+		}
+	}
+	return last
 }
 
 // lacks reports whether a copy had, at some time, neither the version that stood at an earlier one nor a later version.

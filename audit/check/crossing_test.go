@@ -1,0 +1,47 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+// In a line of five, router 0 is the first holder and router 4 its follower. The line is cut between 2 and 3 at 20 s.
+func TestAFollowerBeyondASplitIsExcusedOnlyOnceNewsCanHaveCrossed(t *testing.T) {
+	const s, host = time.Second, "folder.wick"
+	comesOver := func(at time.Duration) []record.Fault {
+		return []record.Fault{{At: at, Kind: record.Cut, Router: 1, Friend: 2}, {At: at + 1, Kind: record.Mend, Router: 2, Friend: 3}}
+	}
+	stopsSlowly := func(lastWordTo int) []record.Fault {
+		return append([]record.Fault{
+			{At: 21 * s, Kind: record.Stop, Router: 2}, {At: 34 * s, Kind: record.LastWord, Router: 2, Friend: lastWordTo},
+		}, append(comesOver(35*s), record.Fault{At: 36 * s, Kind: record.Up, Router: 2})...)
+	}
+	for what, c := range map[string]struct {
+		faults  []record.Fault
+		edited  time.Duration
+		excused bool
+	}{
+		"nobody comes over":                        {nil, 22 * s, false},
+		"a router comes over":                      {comesOver(35 * s), 22 * s, true},
+		"it left before the mesh was told":         {comesOver(24 * s), 22 * s, false},
+		"it left before the edit":                  {comesOver(35 * s), 40 * s, false},
+		"it has yet to come":                       {comesOver(55 * s), 22 * s, false},
+		"it talked to the first's side as it quit": {stopsSlowly(1), 22 * s, true},
+		"it talked only into the cut":              {stopsSlowly(3), 22 * s, false},
+	} {
+		h := newHistory(&record.Record{
+			Settings: []record.Setting{{Routers: 5, Links: [][2]int{{0, 1}, {1, 2}, {2, 3}, {3, 4}}}},
+			Holdings: []record.Holding{{Host: host}},
+			Edits:    []record.Edit{{Host: host, File: "a.md"}, {Begin: c.edited, End: c.edited, Host: host, File: "a.md", Number: 1}},
+			Faults: append([]record.Fault{
+				{Kind: record.Up}, {Kind: record.Up, Router: 1}, {Kind: record.Up, Router: 2}, {Kind: record.Up, Router: 3}, {Kind: record.Up, Router: 4},
+				{At: 20 * s, Kind: record.Cut, Router: 2, Friend: 3},
+			}, c.faults...),
+		})
+		if got := h.missedAnEdit(4, host, "", 50*s); got != c.excused {
+			t.Errorf("%s: excused is %v", what, got)
+		}
+	}
+}
