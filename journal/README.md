@@ -196,6 +196,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Pictures at once, without HTTP/2](greeter.md) | In use |
 | [The bin](bin.md) | Partly gone: [history by evidence](history-by-evidence.md) replaced the 30 days and the thinning |
 | [What the fixes of 0.6 cost the main job](price-of-0.6.md) | Measured |
+| [What the defaults cost and gain since 0.6](defaults-after-0.6.md) | Measured |
 | [The audit on fresh seeds](fresh-seeds.md) | Measured |
 | [Consent to erase](consent-to-erase.md) | Partly gone: only the rule for a full disk remains |
 | [Lapses and remains](lapses-and-remains.md) | Partly gone: [history by evidence](history-by-evidence.md) replaced its lapses |
