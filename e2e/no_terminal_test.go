@@ -15,6 +15,9 @@ import (
 // terminalTalk is what no page may say.
 var terminalTalk = regexp.MustCompile(`(?i)"wick |\s--[a-z]|\bports?\b|\bclaim|\bcommand|mat2`)
 
+// checkWords are drawn at random, as a phrase's are, from a list that has "claim".
+var checkWords = regexp.MustCompile(`(?i)check words(?: are)?:(?: [a-z]+){8}`)
+
 // settles returns the page once its button's work has ended, and expects texts there.
 func (d desk) settles(texts ...string) string {
 	d.w.Helper()
@@ -25,7 +28,8 @@ func (d desk) settles(texts ...string) string {
 func (d desk) says(texts ...string) string {
 	d.w.Helper()
 	page := d.Shows(texts...)
-	if talk := terminalTalk.FindString(page); talk != "" {
+	prose := strings.Replace(page, d.Value(`document.querySelector(".phrase")?.textContent ?? ""`), "", 1)
+	if talk := terminalTalk.FindString(checkWords.ReplaceAllString(prose, "")); talk != "" {
 		d.w.Errorf("the page says %q:\n%s", talk, page)
 	}
 	if over := d.Value("document.documentElement.scrollWidth - document.documentElement.clientWidth"); over != "0" && !strings.HasPrefix(over, "-") {

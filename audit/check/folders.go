@@ -277,7 +277,7 @@ func (h *history) missedAnEdit(follower int, host, name string, at record.Time) 
 // with the first until that could tell the mesh of it. It returns when the last such router left the first.
 func (h *history) newsCrossed(first, follower int, at record.Time) (left record.Time, crossed bool) {
 	split := h.lastJoined(first, follower, at)
-	for router := range h.Setting.Routers {
+	for router := range h.Routers {
 		if until := h.lastWith(router, first, at); until >= split+awayLimit && h.lastJoined(router, follower, at+slack) > until {
 			left, crossed = max(left, until), true
 		}

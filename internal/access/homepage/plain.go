@@ -21,7 +21,7 @@ var rewordings = []string{
 	`A newer claim has replaced this router's on (.+?), which it no longer serves`, "Another router has taken over $1, which this one no longer serves",
 	`the claim on (.+?) is written but not yet saved`, "no friend's router has heard of $1 yet",
 	`No friend has yet saved the claim on`, "No friend's router has yet heard of",
-	`(a|no|the|newer|new|first|its) claim\b`, "$1 registration", `you claim with`, "you make with",
+	`\b(a|no|the|newer|new|its|(?:a|the|its|your) first) claim\b`, "$1 registration", `you claim with`, "you make with",
 	`the newest claim on`, "the newest registration of", `to learn the mesh's claims`, "to learn the mesh", `have claimed a site`, "have made a site",
 	`Ports, readers' links`, "Folders, readers' links", `(?:Its port for friends|Its proxy port) cannot be opened`, "The router cannot open its connection",
 	`commands cannot reach it`, "this page cannot reach it", `another command has`, "something else has", `Run the same command again`, "Try again",
