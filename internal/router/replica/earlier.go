@@ -132,7 +132,7 @@ func (s Follower) showsEarlier(old Version) bool {
 		return false
 	}
 	now, sure := s.Answer(old.Path)
-	return sure && now.IsFile() && !s.Behind() && !s.ServesUnacknowledged() && (s.Abreast == s.signpostID || !s.isGiven(outranLabel))
+	return sure && now.IsFile() && !s.Behind() && !s.ServesUnacknowledged() && (s.Abreast == s.signpostID || !s.isOutran(s.signpostID))
 }
 
 // Earlier returns what its copy has at a path, if that may be shown in place of the edition's file.

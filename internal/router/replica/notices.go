@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"maps"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -27,6 +29,24 @@ func (s *State) noticeAt(signpost home.Key, label string) home.Notice {
 }
 
 func (s *State) isGiven(label string) bool { return s.World.Given(s.noticeAt(s.signpostID, label)) }
+
+// outranLabels are by a follower's rank, so that two which give the notice at once can tell. All later followers share the last.
+var outranLabels = [...]string{outranLabel, outranLabel + " second", outranLabel + " third"}
+
+// rank counts the followers that come before this one.
+func (s Follower) rank() (rank int) {
+	for _, key := range s.Followers() {
+		if bytes.Compare(key[:], s.Follower[:]) < 0 {
+			rank++
+		}
+	}
+	return min(rank, len(outranLabels)-1)
+}
+
+// isOutran reports whether the mesh has any follower's notice of outranLabel for a signpost.
+func (s *State) isOutran(signpost home.Key) bool {
+	return slices.ContainsFunc(outranLabels[:], func(label string) bool { return s.World.Given(s.noticeAt(signpost, label)) })
+}
 
 func (s Follower) give(as stage, label string) {
 	s.record = record{stage: as, changes: s.Vector()}
@@ -58,7 +78,7 @@ func (s Follower) isOnItsOwn() bool {
 // There is one for each signpost, so the first holder posts anew when it is back.
 func (s Follower) publishAlone() {
 	signpost, noticed := s.signpostID, home.Key{}
-	if s.Leader.Seal != (home.Key{}) && s.isGiven(outranLabel) {
+	if s.Leader.Seal != (home.Key{}) && s.isOutran(s.signpostID) {
 		noticed = signpost
 	}
 	vouches := func(m *Meeting) bool {
@@ -73,7 +93,7 @@ func (s Follower) publishAlone() {
 		s.outranAt, s.work.Look = noticed, true
 	case noticed != signpost && s.record.stage == idle && s.holdsBack() && s.Standing() == Serving && s.hasMerged() && s.Since(s.HeardFirst) >= OutrunAfter && s.allHear():
 		s.Abreast = signpost
-		s.give(outrunning, outranLabel)
+		s.give(outrunning, outranLabels[s.rank()])
 	default:
 		return
 	}
@@ -89,12 +109,12 @@ func (s Follower) allHear() bool {
 	return true
 }
 
-// keepOutrunning shows the changes once their notice has spread.
+// keepOutrunning shows the changes once their notice has spread. It gives way to one of an earlier rank that has crossed its own.
 func (s Follower) keepOutrunning() {
 	switch {
 	case s.record.stage != spreading:
 		return
-	case !s.allHear():
+	case !s.allHear() || slices.ContainsFunc(outranLabels[:s.rank()], s.isGiven):
 		s.Abreast = home.Key{}
 	case s.before(s.record.until):
 		return

@@ -36,7 +36,7 @@ func (s First) cover(by home.Key) {
 func (s First) keptUp(theirs *Position) bool {
 	last := s.Covered.ID
 	acknowledged := len(theirs.Trusted) > 0 && (last == noSignpost || s.Edition().HasSignpost(edition.SignpostID(last), theirs.Trusted))
-	return s.Covered.By == s.signpostID && acknowledged && (theirs.Abreast == last || !s.World.Given(s.noticeAt(last, outranLabel)))
+	return s.Covered.By == s.signpostID && acknowledged && (theirs.Abreast == last || !s.isOutran(last))
 }
 
 // PutBack records that the directory from which an edition was read is a copy.

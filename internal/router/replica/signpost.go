@@ -160,7 +160,7 @@ func (s First) owesSignpost(followers []home.Key) bool {
 	s.noteSilent(away)
 	lagging := !s.AllHave(namesOf(followers), s.dates.late) && s.isGiven(mergedLabel)
 	passed := len(away) > 0 && !s.Posted.Latest.Covers(s.Edition().Latest()...) && s.isGiven(passedLabel)
-	return lagging || passed || s.isGiven(outranLabel) || !s.told(followers, s.dates.late) || !s.told(append(away, left...), s.Vector())
+	return lagging || passed || s.isOutran(s.signpostID) || !s.told(followers, s.dates.late) || !s.told(append(away, left...), s.Vector())
 }
 
 // prepare puts a new signpost into the edition, if the holder may post one.
