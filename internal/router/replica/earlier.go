@@ -97,6 +97,17 @@ func (s Follower) giveUpEarlier(copied []edition.Stamp) {
 	})
 }
 
+// giveUpUnshown comes before followers agree on some changes. A version that is published only together with what has replaced it
+// must never be shown, if another follower is Copying that path: its copy may be earlier still.
+func (s Follower) giveUpUnshown(agreed edition.Vector) {
+	shown, copying := s.Showable(), slices.Concat(slices.Collect(maps.Values(s.othersCopying))...)
+	s.replaced = maps.Clone(s.replaced)
+	maps.DeleteFunc(s.replaced, func(old Version, was past) bool {
+		return slices.ContainsFunc(was.entries, func(e edition.Entry) bool { return !shown.Covers(e.Stamp) }) &&
+			slices.ContainsFunc(s.Edition().At(old.Path), func(e edition.Entry) bool { return agreed.Covers(e.Stamp) && slices.Contains(copying, e.Stamp) })
+	})
+}
+
 // Relay comes before a reader gets the edition's file from another holder. The follower may not go back from that if the other then fails.
 func (s Follower) Relay(path edition.Path) {
 	s.replaced = maps.Clone(s.replaced)

@@ -91,6 +91,7 @@ func (s Follower) keepPublished() {
 		}
 	}
 	if !s.agreed.Covers(had...) {
+		s.giveUpUnshown(had)
 		s.agreed = s.agreed.With(had...)
 		s.changed()
 	}
