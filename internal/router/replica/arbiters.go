@@ -155,7 +155,8 @@ func (s Follower) reachesFirst() bool {
 // A tally is what a holder has found out about arbiters in a period.
 type tally struct {
 	reached []home.Key // the followers of whose arbiters most have been within reach for spreadWithin
-	// outvoted says that a follower is not among those itself, and does not hear its first holder either.
+	// outvoted says that a follower is not among those itself, and does not hear a first holder that serves either.
+	// One on an old disk may lack what another follower has published.
 	outvoted bool
 }
 
@@ -172,7 +173,7 @@ func (s *State) count(followers []home.Key) {
 			now.reached = append(now.reached, key)
 		}
 	}
-	now.outvoted = !s.Leads() && !slices.Contains(now.reached, s.Follower) && !s.AsFollower().hearsFirst()
+	now.outvoted = !s.Leads() && !slices.Contains(now.reached, s.Follower) && (!s.AsFollower().hearsFirst() || !s.WithFirst().Theirs().Serving)
 	if now.outvoted != s.tally.outvoted || !slices.Equal(now.reached, s.tally.reached) {
 		s.tally = now
 		s.changed()

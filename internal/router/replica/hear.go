@@ -117,7 +117,7 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 	}
 	if m.WithFirst {
 		s.Scanned, s.Mirrors, s.watching = theirs.Scanned, theirs.Mirrors, true
-		s.tally.outvoted = s.tally.outvoted && !s.reachesFirst()
+		s.tally.outvoted = s.tally.outvoted && (!s.reachesFirst() || !theirs.Serving)
 	} else {
 		s.Scanned = slices.Concat(s.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), s.HasScanned))
 	}
