@@ -793,7 +793,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
 | [old-first-holder-serves-below-the-floor](bugs/old-first-holder-serves-below-the-floor.md) | wrong answer | 2 | fixed |
 | [old-page-acts-on-what-came-later](bugs/old-page-acts-on-what-came-later.md) | wrong answer | 2 | fixed |
-| [one-of-two-followers-goes-back](bugs/one-of-two-followers-goes-back.md) | wrong answer | 2 | open |
+| [one-of-two-followers-goes-back](bugs/one-of-two-followers-goes-back.md) | wrong answer | 2 | fixed |
 | [one-way-stall-yields-two-versions](bugs/one-way-stall-yields-two-versions.md) | wrong answer | 2 | fixed |
 | [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | wrong answer | 2 | fixed |
 | [page-says-failed-and-publishes](bugs/page-says-failed-and-publishes.md) | wrong answer | 2 | fixed |

@@ -1,8 +1,8 @@
 # one-of-two-followers-goes-back
 
-State: open. Rank 2. Harm: wrong answer.
+State: fixed. Rank 2. Harm: wrong answer.
 
-If the first router fails just after an edit while one of two second routers is stalled or split off, a reader can get the edit from one of them and then the version before from the other.
+If the first router fails just after an edit while one of two second routers is stalled or split off, a reader could get the edit from one of them and then the version before from the other.
 
 **Found by.** [The model of second routers](../replica-model.md), in 3 of 6,000 stories of fresh seeds, and 3 of 1,800 that were aimed at arbiters. It was not run with real routers.
 
@@ -11,5 +11,13 @@ If the first router fails just after an edit while one of two second routers is 
 1. Both followers gave the notice by which one publishes alone, within about a second, and each took it for its own. The notice now depends on the follower's rank, and the later rank gives way. That mends the first two stories.
 2. After two edits in a row, followers published both at once, and each showed its own copy in place of the lost second one. A follower now gives up a version that was never published by itself, if another is still copying that path.
 3. A follower that heard a first holder on an old disk needed no arbiters, so another's notice did not stop it. Only a first holder that serves now stands in for them.
+4. A follower that a signpost had stopped got that signpost from another which did not serve, and went on by a holder's word from long before. It now needs a new word.
 
-**Test.** `replica.TestNoFollowerGoesBackInOtherWays` has the remaining stories, and is expected to fail.
+Each fix mended only its own stories. Of 3,000 stories of fresh seeds, the same two broke an invariant before and after, neither by these causes.
+
+**Not built.** A follower could give up its earlier versions when it publishes alone while another is silent. That would refuse a lost edit's page whenever one of two followers sleeps.
+A second notice to break the tie would make the pair recognisable in the mesh.
+
+**Not settled.** No story has shown these, and none was aimed at them: the third and later followers share a rank, the earlier rank's notice may be held up for over 3 s, and the second fix does not cover publishing by a notice.
+
+**Test.** `replica.TestNoFollowerShowsAnEarlierVersionThanAnotherHasShown`.

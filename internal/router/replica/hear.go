@@ -101,7 +101,8 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		s.away = theirs.Away
 	}
 	news := !before.Vector().Covers(got.Difference.Seen...)
-	if news && theirs.HearsFirst { // the first holder does not know that this one has any signpost among that
+	// The first holder does not know that this one has any signpost among that, and may count on one that has stopped it.
+	if news && (theirs.HearsFirst || !m.WithFirst && before.Behind()) {
 		s.LoseTouch()
 	}
 	if m.WithFirst || news { // a follower that has just returned calls all changes firm
