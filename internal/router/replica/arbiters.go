@@ -52,8 +52,6 @@ type panel struct {
 	Serial uint64 `json:"serial,omitempty"`
 	// Waived says that the first holder's member has had it go on without them, until it next hears that follower.
 	Waived bool `json:"waived,omitempty"`
-	// Unmarked says that a snapshot with the list before would still pass unnoticed. The follower then counts both.
-	Unmarked bool `json:"unmarked,omitempty"`
 }
 
 func (n *Notes) panelOf(follower home.Key) panel { return panelIn(n.Panels, follower) }
@@ -110,7 +108,7 @@ func (s First) othersLackPanel(follower home.Key) bool {
 // hearArbiters takes those that a follower has named, if any, and drops retired followers'.
 func (s First) hearArbiters(follower home.Key, named arbiters) {
 	if had := s.panelOf(follower); len(named) > 0 && !slices.Equal(named, had.Doors) {
-		s.setPanel(panel{Of: follower, Doors: named, Serial: max(had.Serial, had.Serial+1), Unmarked: true})
+		s.setPanel(panel{Of: follower, Doors: named, Serial: max(had.Serial, had.Serial+1)})
 		followers := s.Followers()
 		s.Panels = slices.DeleteFunc(s.Panels, func(p panel) bool { return !slices.Contains(followers, p.Of) })
 	} else if had.Waived {
@@ -130,7 +128,7 @@ func (s Follower) nameArbiters() {
 	if len(s.Named) > 0 || !s.hearsFirst() {
 		return
 	}
-	if len(s.Former) > 0 && !first.OthersLackPanel && !agreed.Unmarked && panelIn(first.Panels, s.Follower).Serial >= agreed.Serial {
+	if len(s.Former) > 0 && !first.OthersLackPanel && panelIn(first.Panels, s.Follower).Serial >= agreed.Serial {
 		s.Former = nil
 		s.changed()
 	} else if idle {

@@ -156,12 +156,6 @@ func (s First) keepMarked() {
 			s.begin(Task{Friends: s.Posted.Friends, follower: key, stored: stored})
 		}
 	}
-	for _, p := range s.Saved.Panels {
-		if !s.marking && p.Unmarked && s.panelOf(p.Of).Unmarked {
-			s.marking = true
-			s.begin(Task{follower: p.Of, serial: p.Serial})
-		}
-	}
 }
 
 // abreast returns the followers that are there and keep up, for which no new signpost is meant.

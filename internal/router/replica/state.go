@@ -171,7 +171,6 @@ type Task struct {
 	Friends  []home.Key
 	follower home.Key
 	stored   edition.Vector
-	serial   uint64 // of the follower's panel
 }
 
 // A First is the State of the router that publishes the site's folders.
@@ -260,10 +259,6 @@ func (s *State) Done(t Task) {
 	case t.Give == home.Notice{}:
 		s.marking = false
 		s.AsFirst().mark(t.follower, t.stored)
-		if p := s.panelOf(t.follower); p.Unmarked && p.Serial == t.serial {
-			p.Unmarked = false
-			s.setPanel(p)
-		}
 	case s.record.stage == outrunning:
 		s.record.stage, s.record.until = spreading, s.Now.Add(spreadWithin)
 	default:
