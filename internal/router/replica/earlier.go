@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // A follower shows the state of a file from before a change while the new bytes are on their way, until the change is firm. It cannot time that
@@ -95,6 +97,38 @@ func (s Follower) giveUpEarlier(copied []edition.Stamp) {
 			return found
 		})
 	})
+}
+
+// mostInterim keeps a position small.
+const mostInterim = 256
+
+// interim returns its position's Interim, in an order that stays the same.
+func (s Follower) interim() (sums []home.Key) {
+	if s.Abreast != s.signpostID {
+		return nil
+	}
+	for old := range s.replaced {
+		if old.Sum != (edition.Sum{}) && s.World.Copied(old.Path).Sum == old.Sum {
+			sums = append(sums, home.Key(old.Sum))
+		}
+	}
+	slices.SortFunc(sums, func(a, b home.Key) int { return bytes.Compare(a[:], b[:]) })
+	return sums[:min(len(sums), mostInterim)]
+}
+
+// giveUpBefore has it show no version from before one that another follower shows at the same path.
+func (s Follower) giveUpBefore(interim []home.Key) {
+	if len(interim) == 0 {
+		return
+	}
+	shown := map[edition.Path]edition.Vector{}
+	for old, was := range s.replaced {
+		if slices.Contains(interim, home.Key(old.Sum)) {
+			shown[old.Path] = shown[old.Path].With(was.stood...)
+		}
+	}
+	s.replaced = maps.Clone(s.replaced)
+	maps.DeleteFunc(s.replaced, func(old Version, was past) bool { return !was.stood.Covers(shown[old.Path]...) })
 }
 
 // giveUpUnshown comes before followers agree on some changes. A version that is published only together with what has replaced it

@@ -29,6 +29,7 @@ func TestNoFollowerShowsAnEarlierVersionThanAnotherHasShown(t *testing.T) {
 		"2; split 1 off with 00011, 1 events; edit a, 5s; edit a, 1 events; crash 0, a reading; heal, 30s",
 		"2; edit b, 1 events; crash 1, 8 events; other doors last longer, 3 events; restart 2, 0s; split 2 off with 00011, 1 events; restore 0 with its folder, 10s; restart 1, 10s",
 		"2; stall at 1, 5 events; edit a, a record; snapshot of 0, 1 events; stall at 0, 2 events; restart 2, 10s; edit a, 500ms",
+		"2; slow copy at 1, 3 events; edit a, 2s; split 2 off with 00011, 5s; edit a, 500ms; crash 0, a record; heal, a reading",
 	} {
 		if w := parseStory(t, story).play(); w.broken != "" {
 			t.Errorf("%s is broken: %s, after\n%s", w.broken, w.detail, story)

@@ -56,6 +56,8 @@ type Position struct {
 	Copying []edition.Stamp `json:"copying,omitempty"`
 	Copied  []edition.Stamp `json:"copied,omitempty"`
 	Ready   edition.Vector  `json:"ready,omitempty"`
+	// Interim are the sums of the versions that it shows in place of Copying, once a notice has published those. It names at most mostInterim.
+	Interim []home.Key `json:"interim,omitempty"`
 	// A follower raises Check to ask for a scan. The first holder repeats it once Seen has that scan, and sets Whole if the scan was.
 	Check uint64 `json:"check,omitempty"`
 	Whole bool   `json:"whole,omitempty"`

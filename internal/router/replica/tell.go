@@ -70,6 +70,7 @@ func (s Follower) position(m *Meeting, ours *Position) {
 	}
 	ours.Firm, ours.Trust, ours.Panels, ours.HearsFirst = s.firm, s.Acknowledged(), s.Panels, s.hearsFirst()
 	ours.Copying, ours.Copied, ours.Ready = s.copying(), s.copiedOf(m.Theirs().Copying), s.ready().Within(m.Theirs().Seen)
+	ours.Interim = s.interim()
 	ours.Published = s.showing().Within(s.FirmHere()).Within(s.Saved.Vector()) // the first holder's word leaves out this follower itself
 	ours.Shown = ours.Published
 }
