@@ -66,3 +66,12 @@ Both scripts ran with a stand-in for `go` that noted each package, flag, simulat
 | Quiet, with the race detector's whole routers after its parts and the fuzzing | 643 s | **1,072 s** | [One page of the audit was late](bugs/return-plan-answers-late.md) |
 
 That misses the 15 minutes. The first half took 13,500 core-seconds, and its last 130 s used only the race detector's 18 cores. To give that step the idle cores has not been tried.
+
+## Later whole runs
+
+| Commit | Time | What failed |
+| --- | --- | --- |
+| 4b1096cd, on another machine | 1,047 s | One plan of the audit. Its name was cut from the log, so failures are now repeated at the end |
+| "node: turn slot keys off until they pass their gate" | 1,131 s | A race in a new test. The host took 41% of the processor during the last two steps, and `disks`, `followers` and the comparison with the simulator failed |
+| "replica: record a follower that goes back", the last two steps only | 447 s | `upgrade-followers`, through [a fault of its check](bugs/audit-misses-news-that-crosses-a-split.md) |
+| "audit: know that a router can carry a signpost across a split" | About 1,190 s | A finding of the linter, and a browser test that took the random check word "claim" for jargon |
