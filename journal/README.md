@@ -1098,6 +1098,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | availability | 3 | not shown |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
+| [followers-refuse-a-twice-edited-page](bugs/followers-refuse-a-twice-edited-page.md) | availability | 3 | not shown |
 | [form-leaves-its-visit](bugs/form-leaves-its-visit.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [frozen-router-keeps-its-slow-clock](bugs/frozen-router-keeps-its-slow-clock.md) | availability | 3 | fixed |

@@ -75,3 +75,4 @@ That misses the 15 minutes. The first half took 13,500 core-seconds, and its las
 | "node: turn slot keys off until they pass their gate" | 1,131 s | A race in a new test. The host took 41% of the processor during the last two steps, and `disks`, `followers` and the comparison with the simulator failed |
 | "replica: record a follower that goes back", the last two steps only | 447 s | `upgrade-followers`, through [a fault of its check](bugs/audit-misses-news-that-crosses-a-split.md) |
 | "audit: know that a router can carry a signpost across a split" | About 1,190 s | A finding of the linter, and a browser test that took the random check word "claim" for jargon |
+| "journal: record the whole runs of the checks", with nothing else running | About 1,170 s | The plans [`return`](bugs/return-plan-answers-late.md) and [`followers`](bugs/followers-refuse-a-twice-edited-page.md) |
