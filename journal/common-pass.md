@@ -26,8 +26,8 @@ So without a visit key, only a request that holds no secret may travel: the fixe
 A gate begins with three fixed bytes, and is its own gate. That costs 24 of its 128 bits, and saves a second kind of link in every package between the command line and the leg.
 
 Invitations of 0.6.0 cannot be recalled, and a rekey or a recovery forgets that there were any. So the state does not note that the secret is out, but that it is known not to be.
-That is so for a new block, for new links, and at the upgrade for a first claim with no second router. Any other block asks for every link until `wick rekey --new-links`, as does one that was recovered from its phrase.
-One case is left: a disk of 0.6.0 that was copied before its first invitation, and is upgraded in place of the real one.
+That is so for a new block and for new links. Any other block asks for every link until `wick rekey --new-links`, as does one that was recovered from its phrase.
+At first an upgrade also trusted a first claim with no second router, but [its disk may be older than an invitation](bugs/old-invitation-reads-pages.md).
 
 **Redirects led to the common link.** An answer whose head names the site now waits for the real link, and so takes two trips as before. The mask that keeps links from programs
 changes to the real link before the second request. Changing the head back at the reader would save that trip, but the mask would still have to change.

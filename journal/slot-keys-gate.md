@@ -87,4 +87,4 @@ Routers on macOS and Windows always take two trips, and are not counted. Later p
 ## The common pass and parcels
 
 Three real routers gave no wrong result. A parcel had no hidden file, backup file or linked file, in any of ten ways that a page named them, and followed a change and a removal at once. Of 40 requests, none reached a program twice.
-A revoked link got nothing in ten tries, with and without its visit key. The test of a fast clock, which had gone with the day keys, applies again and is back. One hole stays open: [an old disk's invitation](bugs/old-invitation-reads-pages.md).
+A revoked link got nothing in ten tries, with and without its visit key. The test of a fast clock, which had gone with the day keys, applies again and is back. One hole, [an old disk's invitation](bugs/old-invitation-reads-pages.md), was closed later.

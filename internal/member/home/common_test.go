@@ -1,12 +1,10 @@
 package home
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/member/store"
 )
 
@@ -32,28 +30,6 @@ func TestOnlyASecretThatNoInvitationHasHadMakesTheCommonPass(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeGivesTheCommonPassOnlyToABlockThatHasInvitedNobody(t *testing.T) {
-	if must(copyOf(t, "testdata/0.6.0").State()).Block("essays").Links.Common {
-		t.Error("a block with an invitation has it")
-	}
-	for _, rekeyed := range []bool{false, true} {
-		d := newDir(t)
-		check(t, d.UpdateOwner("lanternwick", func(o Owner) error {
-			err := o.Mint("essays", Unlisted)
-			b := o.State.Block("essays")
-			if b.Links.Common = false; err == nil && rekeyed {
-				err = o.Reclaim("essays", new(b.Claim), AsBefore)
-			}
-			return err
-		}))
-		path := d.Path(store.StateFile)
-		check(t, os.WriteFile(path, []byte(strings.Replace(string(must(os.ReadFile(path))), `"version": 8`, `"version": 7`, 1)), 0o600))
-		if got := must(d.State()).Block("essays").Links.Common; got == rekeyed {
-			t.Errorf("after a rekey (%v), it has the common pass: %v", rekeyed, got)
-		}
-	}
-}
-
 func TestADiskFromBeforeAnInvitationIsUpgradedWithoutTheCommonPass(t *testing.T) {
 	d := newDir(t)
 	check(t, d.UpdateOwner("lanternwick", func(o Owner) error {
@@ -68,9 +44,9 @@ func TestADiskFromBeforeAnInvitationIsUpgradedWithoutTheCommonPass(t *testing.T)
 		return err
 	}))
 	check(t, os.WriteFile(path, []byte(backup), 0o600))
-	var breach error
-	if must(d.State()).Block("essays").Links.Common {
-		breach = errors.New("a secret that an invitation has had makes the common pass")
+	for _, upgraded := range []*Dir{d, copyOf(t, "testdata/0.6.0")} {
+		if must(upgraded.State()).Block("essays").Links.Common {
+			t.Error("a secret that an invitation has had makes the common pass")
+		}
 	}
-	knownbug.Expect(t, "old-invitation-reads-pages", breach)
 }

@@ -103,10 +103,6 @@ func (d *Dir) State() (*State, error) {
 	state.account(ledger{}, func(id string) Key { return claim.Derive(d.secret, "wick first grant 1", []byte(id)) })
 	state.Upgrading = state.Upgrading || state.Version < 4 && len(state.Granted) > 0 && !d.stamped()
 	state.JustUpgraded = state.JustUpgraded || state.Upgrading
-	for i := 0; i < len(state.Blocks) && state.Version < 8; i++ {
-		b := &state.Blocks[i] // a later claim may have dropped invitations, and a copy may not know of them
-		b.Links.Common = !b.Links.Main.Bare() && isFirst(&b.Claim) && !b.Copied && len(b.Holders) == 0
-	}
 	state.Version = stateVersion // earlier versions only lack fields
 	if err := state.check(); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", d.Path(store.StateFile), err)
