@@ -30,8 +30,8 @@ type pairing struct {
 	since time.Duration
 }
 
-// pairer runs pairings one at a time. Those whose block, then whose herald, and then whose entry have the fewest waiting
-// go first, so a flood waits behind itself, and only its own hellos do without.
+// pairer runs pairings one at a time. The block that has used least of its share goes first, and there the hellos whose herald, and then whose
+// entry, have the fewest waiting. So a flood waits behind itself, and only its own hellos do without.
 type pairer struct {
 	loop    *sched.Loop
 	work    sched.Work
@@ -92,13 +92,16 @@ func (p *pairer) next() {
 	}
 	gap := pairingShare * p.cost
 	limit := now + pairingBurst*gap
-	maps.DeleteFunc(p.spent, func(_ claim.Address, until time.Duration) bool { return until <= now })
+	maps.DeleteFunc(p.spent, func(_ claim.Address, until time.Duration) bool { return until+pairingPatience <= now })
 	due := slices.DeleteFunc(slices.Clone(p.waiting), func(job *pairing) bool { return p.spent[job.from.block] > limit })
 	if len(due) == 0 || p.all > limit {
 		p.loop.By(&p.task, now+max(p.cost, time.Millisecond))
 		return
 	}
-	job := slices.MinFunc(due, p.byCrowd())
+	byCrowd := p.byCrowd()
+	job := slices.MinFunc(due, func(a, b *pairing) int {
+		return cmp.Or(cmp.Compare(p.spent[a.from.block], p.spent[b.from.block]), byCrowd(a, b))
+	})
 	p.spent[job.from.block], p.all = max(p.spent[job.from.block], now)+gap, max(p.all, now)+gap/2
 	for _, later := range p.waiting { // the newest of one way goes first, so that some are in time
 		if later.from == job.from {

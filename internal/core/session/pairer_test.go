@@ -16,6 +16,9 @@ func TestAFloodOfCapsulesWaitsBehindItself(t *testing.T) {
 	reader := group{block: claim.Address{1}, herald: claim.Address{1}}
 	for name, flood := range map[string]func(i int) group{
 		"at another block, by ever new ways": func(i int) group { return group{block: claim.Address{2}, entry: claim.Address{byte(i)}} },
+		"at three blocks, and most at the reader's": func(i int) group {
+			return group{block: claim.Address{byte(max(i%4, 1))}, herald: claim.Address{2}, entry: claim.Address{byte(i)}}
+		},
 		"at the same block, by other heralds": func(i int) group {
 			return group{block: reader.block, herald: claim.Address{byte(2 + i%2)}, entry: claim.Address{byte(i)}}
 		},
@@ -42,11 +45,15 @@ func TestAFloodOfCapsulesWaitsBehindItself(t *testing.T) {
 				virtual.Pass(&loop, time.Millisecond)
 			}
 			virtual.Pass(&loop, time.Second)
+			share := lasts/pairingShare + (pairingBurst+40)*cost
 			limit := 2 * cost // the one under way, and its own
 			if flood(0).block == reader.block {
 				limit += pairingShare * cost
 			}
-			if longest > limit || busy > lasts/pairingShare+(pairingBurst+40)*cost || open != 0 {
+			if flood(0).block != flood(3).block {
+				limit, share = limit+2*cost, 2*share // three blocks take turns at twice the share of one
+			}
+			if longest > limit || busy > share || open != 0 {
 				t.Errorf("beside a flood %s, a pairing of %v takes %v; all take %v, and %d never end", name, cost, longest, busy, open)
 			}
 		}
