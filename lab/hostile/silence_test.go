@@ -25,7 +25,9 @@ type shutOut struct {
 	entries map[leg.Name]map[int]bool     // the doors that were asked for each site as entries
 	friends map[int]map[route.Friend]bool // that carried each reader's hellos
 	tests   int                           // visits that holders made to their own sites
-	blinded int                           // tethers at fallback heralds
+	held    []owner.Holding
+	opening session.Opening
+	blinded int // tethers at fallback heralds
 }
 
 const sites, firstHolder = 20, 100
@@ -43,6 +45,7 @@ func newShutOutWith(t *testing.T, gated bool) *shutOut {
 	s := &shutOut{entries: map[leg.Name]map[int]bool{}, friends: map[int]map[route.Friend]bool{}}
 	s.Sim = sim.New(w, sim.Options{Seed: 1, Ideal: true, Follow: []int{}, Warmup: 40 * time.Second, Workers: 1, Configure: func(r *sim.Router, c *node.Config) {
 		c.Hiding.Learn = func(_ time.Duration, f door.Fact) { s.learn(r.Number, f) }
+		c.Accept = func(*session.Stream) {}
 	}})
 	s.RunUntil(s.Warmup)
 	for i := range sites {
@@ -55,6 +58,7 @@ func newShutOutWith(t *testing.T, gated bool) *shutOut {
 			h.Passes, h.Revoked = []claim.Pass{main.Pass}, []claim.Pass{revoked.Pass}
 		}
 		s.Router(firstHolder + i).Do(func(now time.Duration, n *node.Node) { n.Hold(now, h) })
+		s.held = append(s.held, h)
 		s.links, s.entries[leg.OpenName(&c)], s.friends[i] = append(s.links, revoked), map[int]bool{}, map[route.Friend]bool{}
 	}
 	s.RunUntil(s.Now() + 15*time.Second)
@@ -78,10 +82,26 @@ func (s *shutOut) learn(router int, f door.Fact) {
 func (s *shutOut) try() {
 	for reader, link := range s.links {
 		s.Router(reader).Do(func(now time.Duration, n *node.Node) {
-			n.Dial(now, link, session.Service{Kind: session.TCP, Port: 80}, nil)
+			n.Open(now, link, session.Service{Kind: session.TCP, Port: 80}, nil, s.opening)
 		})
 	}
 	s.RunUntil(s.Now() + 45*time.Second)
+}
+
+// visitBeforeRevoking gives each reader a visit key, since only under that does a hello have its link's pass.
+func (s *shutOut) visitBeforeRevoking() {
+	s.opening = session.Opening{User: "reader", Continues: true}
+	for _, lenient := range []bool{true, false} {
+		for i, h := range s.held {
+			if lenient {
+				h.Admits = func(claim.Link) bool { return true }
+			}
+			s.Router(firstHolder + i).Do(func(now time.Duration, n *node.Node) { n.Hold(now, h) })
+		}
+		if lenient {
+			s.try()
+		}
+	}
 }
 
 func TestASilentSiteHearsOneEntryAndOneFriend(t *testing.T) {
@@ -114,10 +134,18 @@ func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
 
 func TestARevokedReaderSetsOffNoTest(t *testing.T) {
 	long.Heavy(t)
-	s := newShutOutWith(t, true)
-	s.tests = 0
-	if s.try(); s.tests > 0 {
-		t.Errorf("revoked links brought about %d tests", s.tests)
+	t.Parallel()
+	for name, gated := range map[string]bool{"by its pass": false, "by the inner gate": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newShutOutWith(t, gated)
+			if !gated {
+				s.visitBeforeRevoking()
+			}
+			s.tests = 0
+			if s.try(); s.tests > 0 {
+				t.Errorf("revoked links brought about %d tests", s.tests)
+			}
+		})
 	}
 }
 

@@ -43,7 +43,7 @@ func recordUntilSeizure(r *nodemesh.Router) (seize func(holder *nodemesh.Router)
 			r.Mesh.T.Fatalf("with %d hellos: %v", len(hellos), err)
 		}
 		seized := session.Holder{Key: key, LinkSecret: claim.Secret{1}, Admits: func(l claim.Link) bool { return l.Pass == somePass }}
-		if i := slices.IndexFunc(hellos, seized.WouldAdmit); i >= 0 {
+		if i := slices.IndexFunc(hellos, func(hello []byte) bool { return new(session.Manager).WouldAdmit(&seized, hello) }); i >= 0 {
 			return fmt.Errorf("the disk opens hello %d of %d", i+1, len(hellos))
 		}
 		return nil

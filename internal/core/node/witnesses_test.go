@@ -49,22 +49,27 @@ func TestARouterWhoseClocksHaveStoodFindsTheTimeAgain(t *testing.T) {
 
 func TestWrongWitnessesLetNoRecordedRequestRepeat(t *testing.T) {
 	long.Test(t)
-	if err := replayBesideWrongWitnesses(t, false); err != nil {
+	if err := replayBesideWrongWitnesses(t, func(m *nodemesh.Mesh) { m.Private = true }); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestWrongWitnessesLetNoEarlyRequestRepeat(t *testing.T) {
 	long.Test(t)
-	if err := replayBesideWrongWitnesses(t, true); err != nil {
-		t.Error(err)
+	t.Parallel()
+	for name, fixed := range map[string]bool{"the fixed request": true, "under a slot key": false} {
+		t.Run(name, func(t *testing.T) {
+			if err := replayBesideWrongWitnesses(t, func(m *nodemesh.Mesh) { m.Fixed = fixed }); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
-func replayBesideWrongWitnesses(t *testing.T, hasty bool) error {
+func replayBesideWrongWitnesses(t *testing.T, choose func(*nodemesh.Mesh)) error {
 	t.Parallel()
 	m := nodemesh.New(t, 12, 1)
-	m.Private = !hasty
+	choose(m)
 	m.Start()
 	owner, reader := m.Routers[0], m.Routers[6]
 	block, replay := owner.Claim(1), reader.Node.RecordHellos()

@@ -134,7 +134,7 @@ func (p *poller) start() {
 func (b *block) believes(bulletin leg.Bulletin) bool {
 	const mostOpened = 64 // more than an honest herald has room for
 	hellos := bulletin.Hellos[:min(len(bulletin.Hellos), mostOpened)]
-	return b.Secret == claim.Secret{} || slices.ContainsFunc(hellos, b.holder.WouldAdmit)
+	return b.Secret == claim.Secret{} || slices.ContainsFunc(hellos, func(hello []byte) bool { return b.o.Sessions.WouldAdmit(&b.holder, hello) })
 }
 
 func (b *block) testable() bool {

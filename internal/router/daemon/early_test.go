@@ -17,7 +17,9 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/slotkey"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/harness/standin"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/engine"
 )
@@ -216,16 +218,34 @@ func TestAVisitToAHolderReturnsAfterItsHandshake(t *testing.T) {
 	}
 }
 
+// unsealing is a Scheme under which no hello has a slot key.
+type unsealing struct{ standin.Scheme }
+
+func (unsealing) Seal(*claim.Master, claim.Slot, *[32]byte) (_ slotkey.Capsule, ok bool) {
+	return slotkey.Capsule{}, false
+}
+
+func TestOnlyTheFrontPageTravelsWithAFirstHelloThatNoSlotKeySeals(t *testing.T) {
+	wantWithFirstHellos(t, unsealing{}, "/")
+}
+
 func TestNoQueryTravelsWithAFirstHello(t *testing.T) {
+	wantWithFirstHellos(t, standin.Scheme{}, "/", "/a.txt")
+}
+
+func wantWithFirstHellos(t *testing.T, scheme slotkey.Scheme, travel ...string) {
 	inVirtualTime(t, func(t *testing.T) {
 		early := make(chan bool, 1)
-		owner, reader := pair(t, Options{Configure: func(config *node.Config) {
+		owner := start(t, newDir(t), Options{Configure: func(config *node.Config) {
 			accept := config.Accept
 			config.Accept = func(s *session.Stream) {
 				early <- s.EarlyStamp() != 0
 				accept(s)
 			}
 		}})
+		reader := start(t, newDir(t), Options{Configure: func(config *node.Config) { config.Scheme = scheme }})
+		reader.befriend(owner)
+		owner.befriend(reader, reader.status().Listen)
 		host := owner.hold(0, folderOn(t, 80))
 		time.Sleep(time.Minute)
 		for path, want := range map[string]string{"/": "a.txt", "/a.txt": "text", "/a.txt?key": "text"} {
@@ -233,7 +253,7 @@ func TestNoQueryTravelsWithAFirstHello(t *testing.T) {
 			check(t, err)
 			_, err = io.WriteString(conn, "GET "+path+" HTTP/1.0\r\n\r\n")
 			check(t, err)
-			if got, _ := io.ReadAll(conn); <-early == strings.Contains(path, "?") || !strings.Contains(string(got), want) {
+			if got, _ := io.ReadAll(conn); <-early != slices.Contains(travel, path) || !strings.Contains(string(got), want) {
 				t.Errorf("with %s, the request went the other way, or the answer is wrong: %q", path, got)
 			}
 			conn.Close()
