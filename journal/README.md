@@ -75,6 +75,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [The common pass](common-pass.md) | In use |
 | [Slot keys under a lock that friends keep](slot-keys.md) | In use |
 | [The gate for slot keys](slot-keys-gate.md) | In use |
+| [Friends store the locks that they keep](lost-locks.md) | In use |
 | [Admission: one window at each end of a leg](admission.md) | In use |
 | [Which late page goes first](late-pages.md) | In use |
 | [Shelves: serving a crowd from a home line](shelves.md) | In use |
@@ -600,7 +601,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-keeps-slot-keys-again](bugs/old-disk-keeps-slot-keys-again.md) | exposure | 3 | open |
 | [old-disk-opens-the-inner-gate](bugs/old-disk-opens-the-inner-gate.md) | exposure | 3 | fixed |
 | [old-disk-port-outlives-unserve](bugs/old-disk-port-outlives-unserve.md) | exposure | 3 | fixed |
-| [old-invitation-reads-pages](bugs/old-invitation-reads-pages.md) | exposure | 3 | open |
+| [old-invitation-reads-pages](bugs/old-invitation-reads-pages.md) | exposure | 3 | fixed |
 | [old-key-lists-show-which-link](bugs/old-key-lists-show-which-link.md) | exposure | 3 | open |
 | [old-link-reaches-a-name-server](bugs/old-link-reaches-a-name-server.md) | exposure | 3 | limit |
 | [other-users-ping-an-unlisted-site](bugs/other-users-ping-an-unlisted-site.md) | exposure | 3 | fixed |
@@ -1118,7 +1119,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [long-header-asks-for-declined-upload](bugs/long-header-asks-for-declined-upload.md) | availability | 3 | fixed |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |
 | [long-text-is-not-compressed](bugs/long-text-is-not-compressed.md) | availability | 3 | fixed |
-| [lost-lock-slows-a-site-for-days](bugs/lost-lock-slows-a-site-for-days.md) | availability | 3 | open |
+| [lost-lock-slows-a-site-for-days](bugs/lost-lock-slows-a-site-for-days.md) | availability | 3 | fixed |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
 | [mending-a-second-disk-freezes-site](bugs/mending-a-second-disk-freezes-site.md) | availability | 3 | fixed |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |

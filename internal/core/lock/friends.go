@@ -22,6 +22,7 @@ const (
 
 // friend is what a router and one friend have of each other's locks.
 type friend struct {
+	name      Name
 	confirmed bool
 	told      bool // the router's present lock, since the tunnel began
 	knows     bool // one of this run's locks
@@ -39,10 +40,10 @@ func (s *Steward) friend(id int) *friend {
 	return &s.friends[id]
 }
 
-// Confirm says whether a friend may be told the router's lock. One that may not any longer makes the router draw another.
-func (s *Steward) Confirm(id int, confirmed bool) {
+// Confirm names a friend, and says whether it may be told the router's lock. One that may not any longer makes the router draw another.
+func (s *Steward) Confirm(id int, name Name, confirmed bool) {
 	f := s.friend(id)
-	if f.confirmed == confirmed {
+	if f.name = name; f.confirmed == confirmed {
 		return
 	}
 	if f.confirmed = confirmed; f.knows {
@@ -54,8 +55,12 @@ func (s *Steward) Confirm(id int, confirmed bool) {
 
 // Remove forgets a friend, and the locks that were kept for it.
 func (s *Steward) Remove(id int) {
-	s.Confirm(id, false)
+	s.Confirm(id, Name{}, false)
 	f := s.friend(id)
+	if len(f.kept) > 0 {
+		s.edition++
+		s.Changed()
+	}
 	f.kept.wipe()
 	f.returned.wipe()
 	*f = friend{}
@@ -93,7 +98,7 @@ func (s *Steward) Fill(id int, buf []byte) int {
 
 func (r *running) appendTo(to []byte, kind byte, now moment) []byte {
 	to = binary.BigEndian.AppendUint32(append(append(to, kind), r.ID[:]...), uint32(r.At))
-	return binary.BigEndian.AppendUint16(append(to, r.Value[:]...), uint16((now.age-r.began)/time.Second))
+	return binary.BigEndian.AppendUint16(append(to, r.Value[:]...), uint16(max(now.age-r.began, 0)/time.Second))
 }
 
 // Parse reads one message. Given says that it has a lock of its receiver's.
@@ -110,11 +115,17 @@ func (s *Steward) Receive(id int, messages []byte) {
 			continue
 		}
 		switch l, into, given := Parse([MessageSize]byte(message)); {
+		case s.shut:
 		case !given:
+			if !f.kept.has(l.ID) {
+				f.told = false // it may have slept, and forgotten ours
+				s.edition++
+				s.Changed()
+			}
 			f.kept.add(start(&l, min(into, claim.SlotSeconds), now))
 			f.asked = true
 			s.Wake(id)
-		case f.awaited > 0 && s.own != nil:
+		case f.awaited > 0 && s.own != nil && !f.returned.has(l.ID):
 			f.awaited--
 			f.returned.add(&running{Lock: l, end: l.At + Lasts})
 			s.Changed()

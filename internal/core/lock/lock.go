@@ -2,11 +2,13 @@
 //
 // A router that is off erases nothing, so something outside its disk has to forget. A lock is a hash chain that steps
 // once a slot and is never stored. Friends step it in memory while the router is off, and give back only its present value.
+// They also store its later values under their own locks, which their friends keep in turn.
 // Every router has one and keeps its friends' alike, whether or not it owns a block. See journal/slot-keys.md.
 package lock
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"golang.org/x/crypto/chacha20"
@@ -66,7 +68,7 @@ type moment struct {
 // running is a lock that follows the time.
 type running struct {
 	Lock
-	began time.Duration // the age at which it came to its slot
+	began time.Duration // the age at which it came to its slot, or will
 	end   claim.Slot    // at which it is forgotten
 }
 
@@ -78,7 +80,7 @@ func start(l *Lock, into int64, now moment) *running {
 // follow steps by the time that has passed, and at least to the agreed time, since all the clocks of a paused machine may stand
 // still: this one's, or those of the friend who told the lock. It reports whether the lock is still of use, and wipes it otherwise.
 func (r *running) follow(now moment) bool {
-	passed := (now.age - r.began).Truncate(slotLength)
+	passed := max(now.age-r.began, 0).Truncate(slotLength)
 	to, began := int64(r.At)+int64(passed/slotLength), r.began+passed
 	if present := Present(now.unix); int64(present) > to {
 		to, began = int64(present), now.age-time.Duration(into(now.unix))*time.Second
@@ -111,6 +113,10 @@ func (list *locks) keep(wanted func(*running) bool) {
 		}
 	}
 	*list = kept
+}
+
+func (list *locks) has(id ID) bool {
+	return slices.ContainsFunc(*list, func(r *running) bool { return r.ID == id })
 }
 
 func (list *locks) add(r *running) {

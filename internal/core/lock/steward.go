@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/witness"
 )
 
 const (
@@ -17,26 +18,19 @@ const (
 	retellEvery = 24 * time.Hour
 )
 
-// Clock is a witness.Clock.
-type Clock interface {
-	Unix() int64
-	Own() int64
-	Started() (unix int64, ok bool)
-}
-
 // Config connects a Steward to the rest of a router.
 type Config struct {
 	Loop   *sched.Loop
 	Source *rand.ChaCha8
-	Clock  Clock
+	Clock  witness.Time
 	// Wake says that Fill has something for a friend.
 	Wake func(friend int)
-	// Changed says that Own or Earlier may have.
+	// Changed says that Own, Earlier or Edition may have.
 	Changed func()
 }
 
-// Steward has a router's own lock, and keeps those of its friends. What it tells them never depends on what the lock wraps,
-// or on what they have given back. So no friend learns that the router owns a block, or that a lock was lost.
+// Steward has a router's own lock, and keeps those of its friends. What it tells them never depends on which keys the lock wraps,
+// so no friend learns that the router owns a block. A friend can tell that a lock was lost only by missing its own earlier ones.
 type Steward struct {
 	Config
 	task  sched.Task
@@ -47,6 +41,7 @@ type Steward struct {
 	former   locks    // of this run
 	retellAt time.Duration
 	friends  []friend
+	edition  uint64
 }
 
 // New returns a steward that has drawn no lock yet.
@@ -66,16 +61,22 @@ func (s *Steward) Slept(length time.Duration) {
 	s.Review()
 }
 
-// Shut forgets the router's own locks and draws none, or with false ends that. Those of friends stay.
-func (s *Steward) Shut(shut bool) {
-	if s.shut = shut; shut {
-		s.retire()
-		s.former.wipe()
-		for i := range s.friends {
-			s.friends[i].returned.wipe()
-		}
+// Forget wipes every lock, so that the router draws another. Those of friends go too, since with a friend's deposit they give the router's own.
+func (s *Steward) Forget() {
+	s.retire()
+	s.former.wipe()
+	for i := range s.friends {
+		s.friends[i].returned.wipe()
+		s.friends[i].kept.wipe()
 	}
-	s.Review()
+}
+
+// Shut has the router draw no lock and take none, or with false ends that.
+func (s *Steward) Shut(shut bool) {
+	if s.shut != shut {
+		s.shut = shut
+		s.Review()
+	}
 }
 
 // Own returns the router's lock, or nil. It is the steward's, and a copy must be wiped.

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -129,7 +128,7 @@ func (s *seizure) opens(c sentCapsule, disk slotkey.Memory, messages []byte) boo
 	keys := vault.Hold(s.holder.Held[0].Key)
 	virtual.Pass(loop, time.Second)
 	for i, message := range slices.Collect(slices.Chunk(slices.Clone(messages), lock.MessageSize)) {
-		steward.Confirm(i, true)
+		steward.Confirm(i, lock.Name{}, true)
 		steward.Fill(i, make([]byte, lock.MostFilled))
 		message[0] = 1 // as if it were given back
 		steward.Receive(i, message)
@@ -177,7 +176,7 @@ func TestASeizerWhoPosesToFriendsOpensNoRecordedHelloOfAnEarlierSlot(t *testing.
 			return maps.Clone(s.holder.SlotKeys)
 		},
 		"a sleep": func(s *seizure) slotkey.Memory {
-			s.holder.Node.ShutVault(true)
+			s.holder.Node.HeedSleep(slotkey.Imminent)
 			s.whileFrozen(s.holder, away)
 			return s.holder.SlotKeys
 		},
@@ -222,7 +221,7 @@ func TestNeitherVisitorsNorFriendsCanTellThatARouterKeepsNoSlotKeys(t *testing.T
 	var told []byte
 	friend := s.Routers[1]
 	friend.Adjust, friend.Friends = tapLocks(&told), friend.Friends[:1] // which is the holder
-	signs := func() string {
+	trips := func() uint64 {
 		told = nil
 		s.restart(friend)
 		before := s.reader.Node.Counts().SecondTrips
@@ -231,13 +230,19 @@ func TestNeitherVisitorsNorFriendsCanTellThatARouterKeepsNoSlotKeys(t *testing.T
 			_, _, given := lock.Parse([lock.MessageSize]byte(message))
 			return !given
 		})
-		return fmt.Sprintf("%d trips, and a lock: %v", 1+s.reader.Node.Counts().SecondTrips-before, toldALock)
+		if !toldALock {
+			t.Error("a friend is told no lock")
+		}
+		return 1 + s.reader.Node.Counts().SecondTrips - before
 	}
-	keeping := signs()
-	s.holder.Node.ShutVault(true)
+	keeping := trips()
+	s.holder.Kill()
+	clear(s.holder.SlotKeys)
+	s.holder.Start()
+	s.holder.Node.HeedSleep(slotkey.Unwarned)
 	var breach error
-	if shut := signs(); shut != keeping {
-		breach = fmt.Errorf("one that keeps them shows %s; another %s", keeping, shut)
+	if shut := trips(); shut != keeping {
+		breach = fmt.Errorf("one that keeps them takes %d trips, and another %d", keeping, shut)
 	}
 	knownbug.Expect(t, "trips-show-which-routers-keep-keys", breach)
 }
@@ -259,10 +264,5 @@ func TestAFirstPageTakesOneTripAnHourAfterAllFriendsHaveRestarted(t *testing.T) 
 	s := newSlotSite(t, nil)
 	s.restart(s.holder, s.Routers[1], s.Routers[3], s.Routers[5])
 	s.Run(time.Hour)
-	s.reader.Follow(s.link, 1).From(s.holder, promised)
-	var breach error
-	if s.reader.Node.Counts().SecondTrips > 0 {
-		breach = errors.New("it takes two")
-	}
-	knownbug.Expect(t, "lost-lock-slows-a-site-for-days", breach)
+	s.takes(1, "then", s.holder)
 }

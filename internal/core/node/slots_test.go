@@ -69,6 +69,8 @@ func TestOneFriendIsEnoughToGiveTheLockBack(t *testing.T) {
 	long.Test(t)
 	s := newSlotSite(t, nil)
 	old := maps.Clone(s.holder.SlotKeys)
+	clear(s.Routers[1].SlotKeys)
+	clear(s.Routers[3].SlotKeys)
 	s.restart(s.holder, s.Routers[1], s.Routers[3])
 	s.takes(1, "after a restart with all friends but one", s.holder)
 	s.holder.SlotKeys = old
@@ -79,7 +81,7 @@ func TestOneFriendIsEnoughToGiveTheLockBack(t *testing.T) {
 func TestALostLockCostsATripAndBringsNoHello(t *testing.T) {
 	long.Test(t)
 	s := newSlotSite(t, nil)
-	s.restart(s.holder, s.Routers[1], s.Routers[3], s.Routers[5])
+	s.restart(s.Routers...)
 	s.holder.Node.OnHello(func([]byte) { t.Error("the holder visits its own block") })
 	s.takes(2, "without the lock", s.holder)
 }
@@ -90,6 +92,8 @@ func TestAnUnconfirmedFriendIsNotToldTheLock(t *testing.T) {
 	s.holder.Node.SetUnconfirmed([]tunnel.PeerID{tunnel.PeerID(slices.Index(s.holder.Friends, 5))})
 	s.holder.Flush()
 	s.Run(time.Second)
+	clear(s.Routers[1].SlotKeys)
+	clear(s.Routers[3].SlotKeys)
 	s.restart(s.holder, s.Routers[1], s.Routers[3])
 	s.takes(2, "by that friend alone", s.holder)
 }
@@ -97,13 +101,13 @@ func TestAnUnconfirmedFriendIsNotToldTheLock(t *testing.T) {
 func TestASleepingMachineOpensNothingUntilFriendsAnswer(t *testing.T) {
 	long.Test(t)
 	s := newSlotSite(t, nil)
-	s.holder.Node.ShutVault(true)
+	s.holder.Node.HeedSleep(slotkey.Imminent)
 	s.takes(2, "while the vault is shut", s.holder)
 	s.holder.Freeze(20 * time.Minute)
 	s.holder.Skew += 20 * 60
 	s.holder.Node.Slept(20 * time.Minute)
 	s.holder.Node.Directory().Resync()
-	s.holder.Node.ShutVault(false)
+	s.holder.Node.HeedSleep(slotkey.Awake)
 	s.holder.Flush()
 	s.Run(time.Minute)
 	s.takes(1, "after the sleep", s.holder)

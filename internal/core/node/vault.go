@@ -33,13 +33,13 @@ func (n *Node) startVault(c *Config) {
 		},
 	})
 	n.hasSlotKeys = slotKeysOn || c.ForceSlotKeys
-	n.vault.Shut(!n.hasSlotKeys)
+	n.HeedSleep(slotkey.Awake)
 }
 
 // confirmFriends tells the steward who may keep the router's lock.
 func (n *Node) confirmFriends() {
 	for id, link := range n.sealedLinks {
-		n.steward.Confirm(id, link.sequence.Key != tunnel.PublicKey{} && !slices.Contains(n.unconfirmed, tunnel.PeerID(id)))
+		n.steward.Confirm(id, lock.Name(link.sequence.Key[:]), link.sequence.Key != tunnel.PublicKey{} && !slices.Contains(n.unconfirmed, tunnel.PeerID(id)))
 	}
 }
 
@@ -50,12 +50,16 @@ func (n *Node) masters(block claim.Address) claim.Masters {
 	return ""
 }
 
-// ShutVault is for a machine that is about to sleep, or that could do so without a warning. The router forgets its lock, its slot keys
-// and the secrets of its visit keys, so that its memory opens no hello that is sent later. With false, it asks its friends for the lock.
-func (n *Node) ShutVault(shut bool) {
-	if n.vault.Shut(shut || !n.hasSlotKeys); shut {
+// HeedSleep says whether the machine may sleep. If so, the router forgets its locks, its slot keys and the secrets of its visit keys,
+// so that its memory opens no hello that is sent later. Once it is awake, it asks its friends for the lock.
+func (n *Node) HeedSleep(sleep slotkey.Sleep) {
+	if sleep != slotkey.Awake {
 		n.sessions.ForgetVisits()
 	}
+	if !n.hasSlotKeys {
+		sleep = slotkey.Imminent
+	}
+	n.vault.Heed(sleep)
 }
 
 // VaultIdle reports whether no job beside the loop has a key.

@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/slotkey"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -27,8 +28,10 @@ func TestALostLockChangesNoBeaconsTimeAndBringsNoHello(t *testing.T) {
 			blocks = append(blocks, block)
 		}
 		r.Pass(time.Hour)
-		r.owner.Vault.Shut(loses) // and no friend gives the lock back
-		r.owner.Vault.Shut(false)
+		if loses {
+			r.owner.Vault.Heed(slotkey.Imminent) // and no friend gives the lock back
+		}
+		r.owner.Vault.Heed(slotkey.Awake)
 		if r.Pass(time.Minute); r.owner.blocks[blocks[0]].holder.Keys.Need().Locked != loses {
 			t.Fatal("the lock is not as the test wants it")
 		}

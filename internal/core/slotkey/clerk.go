@@ -65,20 +65,27 @@ func (v *Vault) file() {
 			return
 		}
 	}
+	v.fileDeposit(own)
 }
 
 // seekLocks has each file tended that may now be opened, or wrapped anew. One that cannot be stays, since a late friend may have its lock.
 func (v *Vault) seekLocks(own *lock.Lock) {
 	known := map[lock.ID]bool{{}: true}
-	for _, t := range v.terms {
-		if _, sought := known[t.lock]; !sought {
-			earlier := v.Steward.Earlier(t.lock)
-			known[t.lock] = len(earlier) > 0
+	isBack := func(id lock.ID) bool {
+		if _, sought := known[id]; !sought {
+			earlier := v.Steward.Earlier(id)
+			known[id] = len(earlier) > 0
 			clear(earlier)
 		}
-		if t.stored && t.lock != own.ID && known[t.lock] {
+		return id != own.ID && known[id]
+	}
+	for _, t := range v.terms {
+		if t.stored && isBack(t.lock) {
 			t.dueAt = 0
 		}
+	}
+	for _, d := range v.files {
+		d.due = !d.restored && isBack(d.lock)
 	}
 }
 
@@ -98,12 +105,15 @@ func (v *Vault) start(t *term, job func() error, done func(ok bool)) {
 // list finds the files of earlier runs, and removes those that are none of a vault's.
 func (v *Vault) list() {
 	var found []header
+	var files []*deposit
 	v.start(nil, func() error {
 		names, err := v.Disk.Names()
 		for _, name := range names {
 			content, unread := v.Disk.Read(name)
 			if h, _, ok := decode(content, v.Scheme.KeySize()); ok && h.fileName() == name {
 				found = append(found, h)
+			} else if r, ok := lock.ReadReceipt(content); ok && depositName(r.Lock) == name {
+				files = append(files, &deposit{lock: r.Lock, last: r.Last()})
 			} else if unread == nil {
 				_ = v.Disk.Remove(name) // the next start tries again
 			}
@@ -113,6 +123,7 @@ func (v *Vault) list() {
 		if v.listed, v.listAt = ok, v.Loop.Now()+retryAfter; !ok {
 			return
 		}
+		v.files = files
 		for _, h := range found {
 			if v.find(h.Holder, &h.Master) == nil {
 				v.terms = append(v.terms, &term{label: h.label, filing: filing{stored: true, lock: h.Lock}})
@@ -140,10 +151,10 @@ func (v *Vault) save(t *term, own lock.Lock) {
 		return v.Disk.Write(l.fileName(), content)
 	}, func(ok bool) {
 		if !ok {
-			t.unsaved = !t.gone && !v.shut && t.pace.whole
+			t.unsaved = !t.gone && !v.shut() && t.pace.whole
 			return
 		}
-		t.lock, t.opened, t.storedUntil, t.dueAt = id, !v.shut, until, v.Loop.Now()+tendEvery
+		t.lock, t.opened, t.storedUntil, t.dueAt = id, !v.shut(), until, v.Loop.Now()+tendEvery
 		if !t.unsaved && !v.derives(t) {
 			v.takeKeys(t, new(t.upTo(v.present()+inMemory, size)))
 		}
@@ -185,7 +196,7 @@ func (v *Vault) tend(t *term) {
 		if t.lock = job.lock; !ok {
 			t.dueAt = 0
 		}
-		if !job.opened || t.gone || v.shut {
+		if !job.opened || t.gone || v.shut() {
 			return
 		}
 		wasOpen := t.opened

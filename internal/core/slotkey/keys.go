@@ -44,7 +44,7 @@ func (k *Keys) Discard(discards bool) {
 	}
 }
 
-func (k *Keys) keeps() bool { return !k.discards && !k.v.shut }
+func (k *Keys) keeps() bool { return !k.discards && !k.v.shut() }
 
 // Publish says which masters the block's beacon has. The keys of others linger for a while.
 func (k *Keys) Publish(masters claim.Masters) {

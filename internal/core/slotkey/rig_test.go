@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -41,12 +42,13 @@ func (h hashes) Derive(to []byte, s *Secret, from claim.Slot, count int) []byte 
 	return to
 }
 
-// world has routers that consist of a steward and a vault. The first is a friend of all others.
+// world has routers that consist of a steward and a vault. The first is a friend of all others, unless they form a line.
 type world struct {
 	t       *testing.T
 	loop    sched.Loop
 	source  *rand.ChaCha8
 	routers []*router
+	line    bool
 	heard   func(from, to int, messages []byte) // may change them
 }
 
@@ -69,8 +71,10 @@ type router struct {
 	witnesses int64 // how wrong they are
 }
 
-func newWorld(t *testing.T, friends int) *world {
-	w := &world{t: t, source: rand.NewChaCha8([32]byte{byte(friends)}), heard: func(int, int, []byte) {}}
+func newWorld(t *testing.T, friends int) *world { return newShape(t, friends, false) }
+
+func newShape(t *testing.T, friends int, line bool) *world {
+	w := &world{t: t, line: line, source: rand.NewChaCha8([32]byte{byte(friends)}), heard: func(int, int, []byte) {}}
 	for i := range 1 + friends {
 		r := &router{w: w, number: i, disk: Memory{}}
 		r.alarm.Run = r.flush
@@ -100,6 +104,9 @@ func (r *router) Unix() int64            { return r.w.unix() + r.witnesses }
 func (r *router) Started() (int64, bool) { return 0, !r.unvouched }
 
 func (r *router) friends() []*router {
+	if all := r.w.routers; r.w.line {
+		return slices.Concat(all[max(r.number-1, 0):r.number], all[r.number+1:min(r.number+2, len(all))])
+	}
 	if r.number == 0 {
 		return r.w.routers[1:]
 	}
@@ -107,6 +114,8 @@ func (r *router) friends() []*router {
 }
 
 func (r *router) up() bool { return r.vault != nil && !r.away }
+
+func nameOfRouter(number int) lock.Name { return lock.Name{1, byte(number)} }
 
 func servingKey(site int) claim.ServingKey { return claim.ServingKey{1, byte(site)} }
 
@@ -129,7 +138,7 @@ func (r *router) start() {
 		r.keys[i].Publish(masters)
 	}
 	for _, f := range r.friends() {
-		r.steward.Confirm(f.number, true)
+		r.steward.Confirm(f.number, nameOfRouter(f.number), true)
 	}
 	r.connect()
 }
@@ -227,7 +236,10 @@ func (w *world) overhear(receiver int) *[]lock.Lock {
 // plunder returns the slots whose keys a disk gives with some locks, and with none. It heeds no ID, check or slot that a lock claims.
 func plunder(disk Memory, locks []lock.Lock) (slots []claim.Slot) {
 	for _, content := range disk {
-		h, wrapped, _ := decode(content, hashSize)
+		h, wrapped, ok := decode(content, hashSize)
+		if !ok {
+			continue
+		}
 		for _, l := range append(locks[:len(locks):len(locks)], lock.Lock{At: h.First}) {
 			slot := wrapped.from
 			for stored := range slices.Chunk(wrapped.keys, hashSize) {
@@ -249,6 +261,42 @@ func plunder(disk Memory, locks []lock.Lock) (slots []claim.Slot) {
 	}
 	slices.Sort(slots)
 	return slots
+}
+
+// unseal returns some locks, and all that they give from the deposits on some disks, however indirectly.
+func unseal(locks []lock.Lock, disks ...Memory) []lock.Lock {
+	earliest := map[lock.ID]lock.Lock{}
+	for queue := slices.Clone(locks); len(queue) > 0; queue = queue[1:] {
+		l := queue[0]
+		if known, ok := earliest[l.ID]; ok && known.At <= l.At {
+			continue
+		}
+		earliest[l.ID] = l
+		for _, disk := range disks {
+			for _, content := range disk {
+				entries, _ := lock.Withdraw(content, l)
+				for _, e := range entries {
+					queue = append(queue, e.Lock)
+				}
+			}
+		}
+	}
+	return slices.Collect(maps.Values(earliest))
+}
+
+// count returns how many of a router's files are deposits, and how many are not.
+func (r *router) count() (deposits, terms int) {
+	for _, content := range r.disk.(Memory) {
+		if _, ok := lock.ReadReceipt(content); ok {
+			deposits++
+		}
+	}
+	return deposits, len(r.disk.(Memory)) - deposits
+}
+
+func (r *router) terms() int {
+	_, terms := r.count()
+	return terms
 }
 
 // fullDisk takes no new file while it is full.

@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/lock"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/witness"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 type Config struct {
 	Loop    *sched.Loop
 	Source  *rand.ChaCha8
-	Clock   lock.Clock
+	Clock   witness.Time
 	Steward *lock.Steward
 	Scheme  Scheme
 	Disk    Disk
@@ -36,10 +37,11 @@ type Config struct {
 type Vault struct {
 	Config
 	task  sched.Task
-	shut  bool
+	sleep Sleep
 	held  map[holderName]*Keys
 	terms []*term
 	clerk
+	deposits
 	deriver
 }
 
@@ -67,14 +69,35 @@ func (v *Vault) LockChanged() {
 	v.Loop.Wake(&v.task)
 }
 
-// Shut forgets the router's lock and every key in memory, or with false ends that. A shut vault throws new secrets away.
-// It is for a machine that is about to sleep, or that could do so without a warning.
-func (v *Vault) Shut(shut bool) {
-	if v.shut == shut {
+// A Sleep says how a machine stands towards sleeping, in which it forgets nothing.
+type Sleep int
+
+const (
+	// Awake says that it cannot sleep, or will give a warning first.
+	Awake Sleep = iota
+	// Imminent is that warning. The router has no key and no lock in memory, and throws new secrets away.
+	Imminent
+	// Unwarned says that it could sleep at any moment. That is the same while the disk has slot keys.
+	// Once it has none, the router has a lock and keeps its friends' as any other does.
+	Unwarned
+)
+
+func (v *Vault) shut() bool { return v.sleep != Awake }
+
+// shutSteward keeps every lock out of a memory that may sleep beside stored keys.
+func (v *Vault) shutSteward() {
+	v.Steward.Shut(v.sleep == Imminent || v.sleep == Unwarned && (!v.listed || slices.ContainsFunc(v.terms, func(t *term) bool { return t.stored })))
+}
+
+// Heed takes a change of that standing. Each forgets all keys and locks in memory, so none that may have slept wraps a key.
+func (v *Vault) Heed(sleep Sleep) {
+	if v.sleep == sleep {
 		return
 	}
-	v.shut = shut
-	v.Steward.Shut(shut)
+	v.sleep = sleep
+	v.Steward.Forget()
+	v.shutSteward()
+	v.forgetDeposits()
 	for _, t := range v.terms {
 		t.wipe()
 		t.unsaved, t.opened, t.dueAt = false, false, 0
@@ -145,6 +168,7 @@ func (v *Vault) run() {
 	if len(v.terms) > 0 || !v.listed {
 		v.Loop.At(&v.task, now+lookEvery)
 	}
+	v.shutSteward()
 	v.file()
 	v.derive()
 }

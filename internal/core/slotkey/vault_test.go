@@ -39,7 +39,7 @@ func TestEverySlotOpensThroughNightsUntilTheMastersEnd(t *testing.T) {
 		w.pass(9*time.Hour - time.Second)
 		owner.restart()
 	}
-	if w.pass(time.Minute); len(owner.disk.(Memory)) > 0 {
+	if w.pass(time.Minute); owner.terms() > 0 {
 		t.Error("keys outlast their masters")
 	}
 }
@@ -95,7 +95,7 @@ func TestAHostileFriendAndASeizureOpenOnlyTheLastHourAndTheAbsence(t *testing.T)
 
 func TestAFriendThatWasRemovedOrIsUnconfirmedOpensNothing(t *testing.T) {
 	for name, end := range map[string]func(*lock.Steward){
-		"removed": func(s *lock.Steward) { s.Remove(1) }, "unconfirmed": func(s *lock.Steward) { s.Confirm(1, false) },
+		"removed": func(s *lock.Steward) { s.Remove(1) }, "unconfirmed": func(s *lock.Steward) { s.Confirm(1, nameOfRouter(1), false) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, owner := withSite(t, 2)
@@ -221,7 +221,7 @@ func TestAKeeperThatWasPausedGivesNoValueOfThePast(t *testing.T) {
 func TestAShutVaultHasNoKeyAndGetsThemBack(t *testing.T) {
 	w, owner := withSite(t, 1)
 	keys, own := owner.vault.terms[0].keys, owner.steward.Own()
-	owner.vault.Shut(true)
+	owner.vault.Heed(Imminent)
 	w.pass(time.Second)
 	for _, term := range owner.vault.terms {
 		keys = slices.Concat(keys, term.keys, term.secret[:])
@@ -231,7 +231,7 @@ func TestAShutVaultHasNoKeyAndGetsThemBack(t *testing.T) {
 	}
 	owner.pause(9 * time.Hour)
 	owner.steward.Slept(9 * time.Hour)
-	owner.vault.Shut(false)
+	owner.vault.Heed(Awake)
 	owner.away = false // even by a tunnel that never went down
 	w.pass(time.Second)
 	owner.mustOpen("after its sleep", true)
@@ -239,15 +239,16 @@ func TestAShutVaultHasNoKeyAndGetsThemBack(t *testing.T) {
 
 func TestSecretsAreThrownAwayByAShutVaultAndByASiteThatOptsOut(t *testing.T) {
 	for name, refuse := range map[string]func(*router){
-		"shut": func(r *router) { r.vault.Shut(true) }, "opted out": func(r *router) { r.keys[0].Discard(true) },
+		"shut": func(r *router) { r.vault.Heed(Imminent) }, "unwarned": func(r *router) { r.vault.Heed(Unwarned) },
+		"opted out": func(r *router) { r.keys[0].Discard(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, owner := withSite(t, 1)
 			refuse(owner)
 			masters := owner.sign(0)
 			w.pass(linger + time.Minute)
-			if owner.mustOpen("then", false); len(masters) != claim.MastersSize || len(owner.disk.(Memory)) > 0 || owner.keys[0].Need() != (Need{}) {
-				t.Errorf("it has %d files, and needs %+v", len(owner.disk.(Memory)), owner.keys[0].Need())
+			if owner.mustOpen("then", false); len(masters) != claim.MastersSize || owner.terms() > 0 || owner.keys[0].Need() != (Need{}) {
+				t.Errorf("it has %d files, and needs %+v", owner.terms(), owner.keys[0].Need())
 			}
 		})
 	}
@@ -362,18 +363,18 @@ func TestASlowBoardKeepsUpWithTwentySites(t *testing.T) {
 
 func TestKeysGoWithTheirBeaconOrBlock(t *testing.T) {
 	w, owner := withSite(t, 1)
-	disk, old := owner.disk.(Memory), owner.sites[0]
+	old := owner.sites[0]
 	current := owner.sign(0)
 	w.pass(linger - time.Minute)
 	owner.sites[0] = old
 	owner.mustOpen("for a reader who has not heard of the new beacon", true)
 	owner.sites[0] = current
-	if w.pass(2 * time.Minute); len(disk) != claim.Terms {
-		t.Errorf("%d files are left after a beacon", len(disk))
+	if w.pass(2 * time.Minute); owner.terms() != claim.Terms {
+		t.Errorf("%d files are left after a beacon", owner.terms())
 	}
 	owner.keys[0].Release()
-	if w.pass(time.Second); len(disk) > 0 {
-		t.Errorf("%d files are left of a block that was given up", len(disk))
+	if w.pass(time.Second); owner.terms() > 0 {
+		t.Errorf("%d files are left of a block that was given up", owner.terms())
 	}
 }
 
@@ -382,12 +383,17 @@ func FuzzFilesGiftsAndMessages(f *testing.F) {
 	_, content := Unlocked(hashes{}, servingKey(0), term, term.End-9, make([]byte, 9*hashSize))
 	f.Add(content)
 	f.Add(make([]byte, 300))
+	under := lock.Lock{ID: lock.ID{1}, At: term.End}
+	f.Add(lock.Deposit(lock.NewReceipt(&under, [24]byte{1}), []lock.Entry{{Friend: nameOfRouter(1), Lock: under, End: term.End + 99}}, &under))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		w := newWorld(t, 1)
 		owner := w.routers[0]
 		h, _, _ := decode(raw, hashSize)
-		owner.disk = Memory{h.fileName(): raw}
+		receipt, _ := lock.ReadReceipt(raw)
+		owner.disk = Memory{h.fileName(): raw, depositName(receipt.Lock): raw}
 		owner.restart()
+		entries, _ := lock.Withdraw(raw, lock.Lock{ID: lock.ID{1}, At: term.End})
+		owner.steward.Restore(entries)
 		owner.hold(owner.vault.Throwaway()).Take(slices.Clone(raw))
 		owner.steward.Receive(1, slices.Clone(raw))
 		w.pass(time.Minute)

@@ -191,3 +191,10 @@ func (c *Clock) endRound() {
 	}
 	c.open, c.answers = nil, nil
 }
+
+// Time is what a Clock tells the other parts of a router.
+type Time interface {
+	Unix() int64
+	Own() int64
+	Started() (unix int64, ok bool)
+}

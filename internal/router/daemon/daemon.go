@@ -130,7 +130,6 @@ type Daemon struct {
 	proxy     string
 	volume    volume
 	diskWait  time.Duration // how long visitors have waited for the early mark
-	sleep     suspend.State
 
 	friendsChanged time.Duration // when one was last added, came up or went down
 

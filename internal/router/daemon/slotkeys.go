@@ -97,8 +97,7 @@ func (d *Daemon) heedSleep(watch suspend.Watcher) {
 	d.keepers.Go(func() {
 		watch(d.running, func(state suspend.State) {
 			d.With(func(_ time.Duration, n *node.Node) {
-				d.sleep = state
-				n.ShutVault(state != suspend.Awake)
+				n.HeedSleep(state)
 			})
 			if known.raise(); state == suspend.Imminent {
 				ctx, cancel := context.WithTimeout(d.running, shutWait)

@@ -77,7 +77,7 @@ func TestNoDiskHasASlotKeyAndAFriendGivesThemBack(t *testing.T) {
 		stored := 0
 		check(t, filepath.WalkDir(filepath.Dir(owner.dir.Path(slotKeysFolder)), func(path string, entry fs.DirEntry, err error) error {
 			content, _ := os.ReadFile(path)
-			if strings.Contains(path, slotKeysFolder) {
+			if strings.Contains(path, slotKeysFolder) && isOfKeys(path) {
 				stored += len(content)
 			}
 			if slices.ContainsFunc(scheme.seen, func(key []byte) bool { return bytes.Contains(content, key) }) {
@@ -117,6 +117,9 @@ func TestOnlyAMachineThatWillBeWarnedOfSleepKeepsSlotKeys(t *testing.T) {
 	})
 }
 
+// isOfKeys is false for the files with friends' locks.
+func isOfKeys(path string) bool { return !strings.HasPrefix(filepath.Base(path), "friends-") }
+
 func TestASiteThatOptsOutHasNoSlotKeys(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
 		owner, reader := pair(t, Options{})
@@ -124,8 +127,8 @@ func TestASiteThatOptsOutHasNoSlotKeys(t *testing.T) {
 		reader.wantTrips(1, ada, "at first")
 		check(t, owner.change(func(s *home.State) { s.Blocks[0].NoSlotKeys = true }))
 		reader.wantTrips(2, ada, "then")
-		if left, err := os.ReadDir(owner.dir.Path(slotKeysFolder)); len(left) > 0 || err != nil {
-			t.Errorf("%d files are left, and %v", len(left), err)
+		if left, err := filepath.Glob(owner.dir.Path(slotKeysFolder) + "/*"); slices.ContainsFunc(left, isOfKeys) || err != nil {
+			t.Errorf("%v are left, and %v", left, err)
 		}
 	})
 }

@@ -2,19 +2,21 @@
 // A sleeping machine forgets nothing, so a router must not take keys into its sleep.
 package suspend
 
-import "context"
+import (
+	"context"
+
+	"lanternwick.org/wick/internal/core/slotkey"
+)
 
 // A State is what is known of the machine.
-type State int
+type State = slotkey.Sleep
 
 // The states.
 const (
-	// Unwarned says that the machine could sleep at any moment, without a word.
-	Unwarned State = iota
-	// Awake says that it cannot sleep, or will give a warning first.
-	Awake
-	// Imminent is that warning. The machine waits for a few seconds, or until it has been taken.
-	Imminent
+	Unwarned = slotkey.Unwarned
+	Awake    = slotkey.Awake
+	// Imminent has the machine wait for a few seconds, or until the warning has been taken.
+	Imminent = slotkey.Imminent
 )
 
 // A Watcher tells the state at once, and then each change, until ctx ends or there can be none.
