@@ -29,7 +29,14 @@ So a [deposit](../docs/protocol/slots.md#deposits) has a row for each later hour
 The model is the gate's: 300 routers for 21 days, a crash every 1.67 days, 30% of routers on for eight hours a day, and a tenth with an old disk. No constant was tuned, and these graphs are new.
 The commit "slotkey: measure three weeks of locks with deposits" has the code. Figures are the percentages of first pages that take two trips.
 
-RESULTS
+| Graph | Nights | Before | With deposits | Of those, a lost lock | An old disk without the beacon's keys | Masters that ended |
+| --- | --- | --- | --- | --- | --- | --- |
+| 101 | Sleep | 0.61 | **0.20** | 0.02 | 0.13 | 0.05 |
+| 102 | Sleep | Not run | **0.42** | 0.04 | 0.32 | 0.06 |
+| 103 | Sleep | Not run | **0.30** | 0.15 | 0.14 | 0.01 |
+| 101 | Shut down | Not run | 0.13 | 0.03 | 0.05 | 0.06 |
+
+On graph 101, lost locks had cost 0.43. Most of what is left comes from old disks, whose sites sign again after 12 hours on average. To sign sooner would show friends which blocks a router has.
 
 ## The flood
 
