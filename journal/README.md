@@ -169,6 +169,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Bytes within a meeting](bytes-in-meetings.md) | In use |
 | [Large folders](large-folders.md) | In use |
 | [Firm changes](firm-changes.md) | In use |
+| [Edits that no second router has copied yet](uncopied-edits.md) | In use |
 | [Publishing a change](publishing-a-change.md) | In use |
 | [Arbiters for second routers](arbiters.md) | In use |
 | [Arbiters, tested by another](arbiters-tested.md) | A record of 0.7 |
@@ -837,6 +838,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [unsaved-signpost-publishes-an-edit](bugs/unsaved-signpost-publishes-an-edit.md) | wrong answer | 2 | fixed |
 | [vouched-follower-lags-unknown-to-the-first](bugs/vouched-follower-lags-unknown-to-the-first.md) | wrong answer | 2 | fixed |
+| [waiting-reader-gets-a-lost-edit](bugs/waiting-reader-gets-a-lost-edit.md) | wrong answer | 2 | fixed |
 | [witnesses-repeat-a-wrong-time](bugs/witnesses-repeat-a-wrong-time.md) | wrong answer | 2 | fixed |
 | [wrong-clock-misdates-history](bugs/wrong-clock-misdates-history.md) | wrong answer | 2 | fixed |
 | [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | wrong answer | 3 | fixed |
@@ -1099,7 +1101,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | availability | 3 | not shown |
 | [follower-stays-stale-after-mending](bugs/follower-stays-stale-after-mending.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | fixed |
-| [followers-refuse-a-twice-edited-page](bugs/followers-refuse-a-twice-edited-page.md) | availability | 3 | not shown |
+| [followers-refuse-a-twice-edited-page](bugs/followers-refuse-a-twice-edited-page.md) | availability | 3 | fixed |
 | [form-leaves-its-visit](bugs/form-leaves-its-visit.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [frozen-router-keeps-its-slow-clock](bugs/frozen-router-keeps-its-slow-clock.md) | availability | 3 | fixed |
@@ -1148,6 +1150,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [proxy-turns-compression-off](bugs/proxy-turns-compression-off.md) | availability | 3 | fixed |
 | [reader-asks-too-late-after-a-catch-up](bugs/reader-asks-too-late-after-a-catch-up.md) | availability | 3 | fixed |
 | [reader-header-502-on-idle-connection](bugs/reader-header-502-on-idle-connection.md) | availability | 3 | fixed |
+| [reader-is-refused-before-the-signpost](bugs/reader-is-refused-before-the-signpost.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | fixed |
 | [reflected-probe-passes](bugs/reflected-probe-passes.md) | availability | 3 | fixed |
 | [reinstalled-routers-darken-a-small-mesh](bugs/reinstalled-routers-darken-a-small-mesh.md) | availability | 3 | fixed |

@@ -1,13 +1,13 @@
 # followers-refuse-a-twice-edited-page
 
-State: not shown. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-In two runs of the audit's plan `followers`, a small file got 503 after it had been edited repeatedly just before its first holder was lost.
+If a file was edited twice just before its first router failed, while a larger file was being copied, both second routers refused it, although both had the first edit.
 
-**Found by.** The check **served**, with seed 9. One run was starved, and is described with [the model](../replica-model.md#not-settled). The other had a quiet machine, and 2 of 2,030 readings failed.
+**Found by.** The check **served** in the audit's plan `followers`, with seed 9, which failed two whole runs of the checks in a row.
 
-**How it showed.** The file was edited at 35.6, 38.3 and 40.4 s. Readings began at 39.8 and 39.9 s, and the first holder was cut off from 40.8 to 57.8 s. Both were refused at about 61.6 s, after it was back, and just as the file was edited twice more. One of the two followers had returned from an absence at 30.6 s.
+**Cause.** The large file held up the publishing of all later changes. A follower gave up an unpublished version whenever another was still copying that path, since the other's copy might be earlier. It could not know.
 
-**Cause.** It is not traced. The plan passed two other runs that day with the model's first eight fixes. The quiet failure had five more, which refuse slightly more pages in the model.
+**Fix.** Followers [tell each other how early their copies are](../uncopied-edits.md), and only the earlier gives way.
 
-**The try.** Nothing was run again, and the check is unchanged. Start at `noteReplaced` and `showsEarlier` in package `replica`, and at the end of `seek` in `holders`.
+**Test.** `holders.TestFollowersShowTheLastEditThatTheyHaveCopied`.

@@ -17,9 +17,11 @@ If the first router fails just after an edit while one of two second routers is 
 Each fix mended only its own stories. Of 3,000 stories of fresh seeds, the same two broke an invariant before and after, neither by these causes. Of 2,000 more, one did so afterwards, by [an unnoticed snapshot](unnoticed-snapshot-counts-old-arbiters.md).
 Of 2,000 stories that were aimed at a crash just after an edit, 18 broke one before and none after. In 157 and then 165 of them, no follower gave the edited page 25 s later. The fifth cause was the one that the first 1,200 of these still showed after four fixes.
 
+The second and fifth fixes have since become [one rule](../uncopied-edits.md), which has no limit of 256 files.
+
 **Not built.** A follower could give up its earlier versions when it publishes alone while another is silent. That would refuse a lost edit's page whenever one of two followers sleeps.
 A second notice to break the tie would make the pair recognisable in the mesh. To give up all earlier versions on being vouched for would refuse pages that both followers agree on.
 
-**Not settled.** No story has shown these, and none was aimed at them: the third and later followers share a rank, the earlier rank's notice may be held up for over 3 s, and the fifth fix covers only 256 files, and only versions that the other follower has heard of.
+**Not settled.** No story has shown these, and none was aimed at them: the third and later followers share a rank, and the earlier rank's notice may be held up for over 3 s.
 
 **Test.** `replica.TestNoFollowerShowsAnEarlierVersionThanAnotherHasShown`.

@@ -24,8 +24,6 @@ const (
 	mostReplaced = 16
 	// A reader who has waited for longer gets an earlier state, if that may be shown.
 	worthAskingAnew = 5 * time.Second
-	// After a longer wait, a file's bytes may lie elsewhere than before it.
-	worthSeekingAnew = time.Second
 	// anySize stands for the size of a content that is asked for by its hash alone.
 	anySize = -1
 )
@@ -56,64 +54,53 @@ func (v *version) content(name string, close func()) *content {
 }
 
 // open returns the bytes of a file that a reader may have, from this holder or else from another.
+// It relays none before the change is published: followers publish one whose bytes none of them has, and go on showing the version before.
 func (v *view) open(t target) (*content, error) {
-	due := time.Now().Add(publishWait)
-	file, err := v.bytesOf(t) // first, so that the waits for a silent first holder do not add up
-	sought := time.Now()
-	if unpublished := v.awaitPublishedBy(due, t.name); unpublished != nil {
-		if err == nil {
-			file.close()
-		}
-		return nil, unpublished
-	}
-	switch {
-	case t.own != nil || time.Since(sought) < worthSeekingAnew || err == nil && file.size <= relayedWhole:
-		return file, err
-	case errors.Is(err, ErrReplaced):
-		if copied, lack := v.held(entryOf(t.name, t.content)); lack == nil {
-			return copied, nil
-		}
+	if err := v.awaitPublished(t.name); err != nil {
 		return nil, err
-	case err == nil: // whoever gave its head may have gone
-		file.close()
-	}
-	return v.bytesOf(t)
-}
-
-func (v *view) bytesOf(t target) (*content, error) {
-	if t.own != nil {
+	} else if t.own != nil {
 		return t.own.content(t.name, func() {}), nil
 	}
 	e := entryOf(t.name, t.content)
 	if own, err := v.held(e); err == nil || v.peer {
 		return own, err
+	} else if !v.forPage() {
+		return v.relay(e, v.site().Relay)
+	} else if own := v.heldEarlier(t.name); own != nil {
+		return own, nil
 	}
-	if v.forPage() {
-		return v.relay(e, v.site().RelayPage)
+	return v.relay(e, v.site().RelayPage)
+}
+
+// heldEarlier returns the version that a follower's copy has, if that may be shown in place of the edition's.
+func (v *view) heldEarlier(name string) *content {
+	if earlier, shown := v.site().Earlier(name); shown && earlier.IsFile() {
+		if own, err := v.held(entryOf(name, earlier)); err == nil {
+			return own
+		}
 	}
-	return v.relay(e, v.site().Relay)
+	return nil
 }
 
 func (v *view) forPage() bool { return !v.pageAt.IsZero() }
 
 // openPage is open, but lets a follower show an earlier version while it fetches the new one.
 func (v *view) openPage(t target) (*content, error) {
-	earlier, shown := v.site().Earlier(t.name)
-	if shown && earlier.IsFile() {
-		if own, err := v.held(entryOf(t.name, earlier)); err == nil {
-			return own, nil
-		}
-	}
-	if !v.forPage() {
+	if own := v.heldEarlier(t.name); own != nil {
+		return own, nil
+	} else if !v.forPage() {
 		v.pageAt = time.Now()
 	}
 	file, err := v.openLasting(t)
-	switch {
-	case !errors.Is(err, errLacks), errors.Is(err, ErrReplaced) && time.Since(v.pageAt) < worthAskingAnew:
+	if !errors.Is(err, errLacks) || errors.Is(err, ErrReplaced) && time.Since(v.pageAt) < worthAskingAnew {
 		return file, err
-	case shown && !earlier.IsFile():
+	} else if own := v.heldEarlier(t.name); own != nil {
+		return own, nil
+	}
+	earlier, shown := v.site().Earlier(t.name)
+	if shown && !earlier.IsFile() {
 		return nil, fs.ErrNotExist
-	case v.peer:
+	} else if v.peer {
 		return nil, err
 	}
 	var other filelist.Entry

@@ -17,8 +17,9 @@ import (
 
 // A reader is shown a change only once it is published, which is when no other holder would give what it has replaced.
 
-// publishWait outlasts the time in which a follower gets a change, or is stopped.
-const publishWait = 20 * time.Second
+// publishWait outlasts the time in which a follower gets a change, or is stopped. The longest is for one that falls silent just as
+// the change becomes firm: 9 s until then, 9 s to be missed, and the time for a signpost to be saved and to spread.
+const publishWait = 28 * time.Second
 
 var errUnpublished = fmt.Errorf("%w: it has yet to be published", errLacks)
 
@@ -27,14 +28,10 @@ func (v *view) showsAtOnce() bool { return v.peer || v.Copy == nil && !v.site().
 
 // awaitPublished fails unless what the view has at some names may be shown.
 func (v *view) awaitPublished(names ...string) error {
-	return v.awaitPublishedBy(time.Now().Add(publishWait), names...)
-}
-
-func (v *view) awaitPublishedBy(due time.Time, names ...string) error {
 	if v.showsAtOnce() {
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(v.ctx, due)
+	ctx, cancel := context.WithTimeout(v.ctx, publishWait)
 	defer cancel()
 	var changes edition.Vector
 	for _, name := range names {

@@ -35,6 +35,11 @@ func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64)
 
 // RelayPage is Relay for a reader, who gets an earlier state once every other follower has had relayWait to give the file.
 func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
+	if from > 0 {
+		return p.Relay(ctx, file, from, size)
+	} else if err := p.outlastEarlier(ctx, file); err != nil {
+		return nil, err
+	}
 	due := time.Now().Add(relayWait)
 	hasEarlier := func() bool {
 		if !p.meetsAllFollowers() {
@@ -42,18 +47,38 @@ func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size in
 		}
 		if time.Now().Before(due) {
 			return false
-		} else if earlier, shown := p.Earlier(file.Name); shown && !earlier.IsFile() {
-			return true
 		}
-		_, found := p.EarlierElsewhere(ctx, file.Name)
+		found := p.findsEarlier(ctx, file.Name)
 		due = time.Now().Add(2 * askEvery)
 		return found
 	}
-	content, err := p.relay(ctx, file, from, size, func() bool { return from == 0 && (p.hasMovedOn(file) || hasEarlier()) })
-	if path := pathAt(p.id.Port, file.Name); err == nil && p.last().AsFollower().HasEarlier(path) {
-		p.change(func(v *view) { v.AsFollower().Relay(path) })
+	return p.relay(ctx, file, from, size, func() bool { return p.hasMovedOn(file) || hasEarlier() })
+}
+
+// outlastEarlier waits while this follower may still show an earlier state in place of a file. That ends when the change becomes firm,
+// or some follower has copied it. While neither can happen, it fails as soon as the reader can have that state.
+func (p *Part) outlastEarlier(ctx context.Context, file filelist.Entry) error {
+	path, firmBy := pathAt(p.id.Port, file.Name), time.Now().Add(replica.FirmAfter+askEvery)
+	for ; ctx.Err() == nil; pause(ctx, askEvery, p.news.rung()) {
+		switch v := p.view(); {
+		case p.hasMovedOn(file):
+			return folder.ErrReplaced
+		case !v.AsFollower().HasEarlier(path):
+			return nil
+		case v.InTouch() && v.Fresh(v.WithFirst()) && time.Now().Before(firmBy): // a change to a folder that has gone never does
+		case !v.InTouch(), !v.isRegrouping(), p.meetsAllFollowers() && p.findsEarlier(ctx, file.Name):
+			return errOutOfReach
+		}
 	}
-	return content, err
+	return errOutOfReach
+}
+
+func (p *Part) findsEarlier(ctx context.Context, name string) bool {
+	_, found := p.Earlier(name)
+	if !found {
+		_, found = p.EarlierElsewhere(ctx, name)
+	}
+	return found
 }
 
 func (p *Part) meetsAllFollowers() bool {

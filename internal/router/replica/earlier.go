@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/edition"
-	"lanternwick.org/wick/internal/member/home"
 )
 
 // A follower shows the state of a file from before a change while the new bytes are on their way, until the change is firm. It cannot time that
@@ -62,93 +60,78 @@ func (s Follower) noteReplaced(before Follower, firm edition.Vector) {
 	}
 }
 
-// copying returns the changes from before which it may still show a file, in an order that stays the same.
-func (s Follower) copying() (changes []edition.Stamp) {
-	for old := range s.replaced {
-		for _, e := range s.Edition().At(old.Path) {
-			changes = append(changes, e.Stamp)
-		}
-	}
-	slices.SortFunc(changes, edition.CompareStamps)
-	return slices.Compact(changes)
+// A lag names a path by one of its latest changes, and a point in that path's past.
+type lag struct {
+	Change edition.Stamp  `json:"change"`
+	Point  edition.Vector `json:"point,omitempty"`
 }
 
-// copiedOf returns those of another follower's copying whose bytes this one has.
-func (s Follower) copiedOf(changes []edition.Stamp) (copied []edition.Stamp) {
-	for _, change := range changes {
-		if path, found := s.Edition().PathOf(change); found {
-			if has := s.World.Copied(path); has.IsFile() && has.Sum == s.Edition().At(path).Kept().Sum {
-				copied = append(copied, change)
-			}
+// copying returns the paths at which it may still show an earlier state, in an order that stays the same. It shows none that had ended by the Point.
+func (s Follower) copying() (lags []lag) {
+	points := map[edition.Path]edition.Vector{}
+	for old, was := range s.replaced {
+		if point, known := points[old.Path]; known {
+			points[old.Path] = point.Within(was.stood)
+		} else {
+			points[old.Path] = was.stood
 		}
 	}
-	return copied
+	for path, point := range points {
+		for _, e := range s.Edition().At(path) {
+			lags = append(lags, lag{e.Stamp, point})
+		}
+	}
+	slices.SortFunc(lags, func(a, b lag) int { return edition.CompareStamps(a.Change, b.Change) })
+	return lags
 }
 
-// giveUpEarlier has it relay some changes from another follower that has copied them, so that both may show them.
-func (s Follower) giveUpEarlier(copied []edition.Stamp) {
+// copiedOf returns those of another follower's copying at which this one would show something later, each with the Point at which that began.
+// It cannot judge a path that only one of the two knows to have changed again, and returns those changes as unknown.
+func (s Follower) copiedOf(lags []lag) (copied []lag, unknown edition.Vector) {
+	for _, l := range lags {
+		path, found := s.Edition().PathOf(l.Change)
+		if !found {
+			unknown = unknown.With(l.Change)
+			continue
+		}
+		has, entries := s.World.Copied(path), s.Edition().At(path)
+		if !has.IsFile() || has.Sum != entries.Kept().Sum {
+			entries = s.replaced[Version{path, has.Sum, has.Size}].entries
+		}
+		var began edition.Vector
+		for _, e := range entries {
+			began = began.With(e.Stamp)
+		}
+		if !l.Point.Covers(began...) {
+			copied = append(copied, lag{l.Change, began})
+		}
+	}
+	return copied, unknown
+}
+
+// isAheadOf reports whether to publish its changes could have it show something later than another follower, which is copying those paths.
+func (s Follower) isAheadOf(lags []lag, published edition.Vector) bool {
+	copied, unknown := s.copiedOf(lags)
+	return !published.Covers(unknown...) || slices.ContainsFunc(copied, func(l lag) bool { return !published.Covers(l.Point...) })
+}
+
+// giveUpEarlier has it show nothing from before what another follower has copied. It relays that instead, so that both may show it.
+func (s Follower) giveUpEarlier(copied []lag) {
 	if len(copied) == 0 {
 		return
 	}
-	s.replaced = maps.Clone(s.replaced)
-	maps.DeleteFunc(s.replaced, func(old Version, _ past) bool {
-		return slices.ContainsFunc(s.Edition().At(old.Path), func(e edition.Entry) bool {
-			_, found := slices.BinarySearchFunc(copied, e.Stamp, edition.CompareStamps)
-			return found
-		})
-	})
-}
-
-// mostInterim keeps a position small.
-const mostInterim = 256
-
-// interim returns its position's Interim, in an order that stays the same.
-func (s Follower) interim() (sums []home.Key) {
-	if s.Abreast != s.signpostID {
-		return nil
-	}
-	for old := range s.replaced {
-		if old.Sum != (edition.Sum{}) && s.World.Copied(old.Path).Sum == old.Sum {
-			sums = append(sums, home.Key(old.Sum))
-		}
-	}
-	slices.SortFunc(sums, func(a, b home.Key) int { return bytes.Compare(a[:], b[:]) })
-	return sums[:min(len(sums), mostInterim)]
-}
-
-// giveUpBefore has it show no version from before one that another follower shows at the same path.
-func (s Follower) giveUpBefore(interim []home.Key) {
-	if len(interim) == 0 {
-		return
-	}
-	shown := map[edition.Path]edition.Vector{}
-	for old, was := range s.replaced {
-		if slices.Contains(interim, home.Key(old.Sum)) {
-			shown[old.Path] = shown[old.Path].With(was.stood...)
+	began := map[edition.Path]edition.Vector{}
+	for _, l := range copied {
+		if path, found := s.Edition().PathOf(l.Change); found {
+			began[path] = l.Point
 		}
 	}
 	s.replaced = maps.Clone(s.replaced)
-	maps.DeleteFunc(s.replaced, func(old Version, was past) bool { return !was.stood.Covers(shown[old.Path]...) })
+	maps.DeleteFunc(s.replaced, func(old Version, was past) bool { return !was.stood.Covers(began[old.Path]...) })
 }
 
-// giveUpUnshown comes before followers agree on some changes. A version that is published only together with what has replaced it
-// must never be shown, if another follower is Copying that path: its copy may be earlier still.
-func (s Follower) giveUpUnshown(agreed edition.Vector) {
-	shown, copying := s.Showable(), slices.Concat(slices.Collect(maps.Values(s.othersCopying))...)
-	s.replaced = maps.Clone(s.replaced)
-	maps.DeleteFunc(s.replaced, func(old Version, was past) bool {
-		return slices.ContainsFunc(was.entries, func(e edition.Entry) bool { return !shown.Covers(e.Stamp) }) &&
-			slices.ContainsFunc(s.Edition().At(old.Path), func(e edition.Entry) bool { return agreed.Covers(e.Stamp) && slices.Contains(copying, e.Stamp) })
-	})
-}
-
-// Relay comes before a reader gets the edition's file from another holder. The follower may not go back from that if the other then fails.
-func (s Follower) Relay(path edition.Path) {
-	s.replaced = maps.Clone(s.replaced)
-	maps.DeleteFunc(s.replaced, func(old Version, _ past) bool { return old.Path == path })
-}
-
-// HasEarlier reports whether Relay would change anything.
+// HasEarlier reports whether it may yet show an earlier state of a path. No reader gets the new one from another holder meanwhile,
+// since the follower could not go back from that if the other then failed.
 func (s Follower) HasEarlier(path edition.Path) bool {
 	for old := range s.replaced {
 		if old.Path == path {

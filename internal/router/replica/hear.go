@@ -113,7 +113,6 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		s.othersCopying = with(s.othersCopying, m.Key, theirs.Copying)
 	}
 	s.giveUpEarlier(theirs.Copied)
-	s.giveUpBefore(theirs.Interim)
 	if !s.Edition().Covers(theirs.Seen...) {
 		return Intake{Merged: theirs.Foreign}, nil // which gives other followers nothing
 	}

@@ -106,17 +106,9 @@ func (r *router) answer(p int) (file, bool) {
 	unpublished := slices.ContainsFunc(r.s.Edition().At(path), func(e edition.Entry) bool { return !r.s.Showable().Covers(e.Stamp) })
 	if shown && earlier.IsFile() {
 		return r.files[p], true
-	} else if !r.hasBytes(now) && r.canRelay(now) && r.s.AsFollower().HasEarlier(path) { // where a real request changes the state
-		if !r.faults[read] {
-			return file{}, false
-		}
-		r.s.AsFollower().Relay(path)
-		r.soon(0, r.react)
-	}
-	if !unpublished && (r.hasBytes(now) || r.canRelay(now)) {
+	} else if !unpublished && (r.hasBytes(now) || r.canRelay(now) && !r.s.AsFollower().HasEarlier(path)) {
 		return now, true
 	}
-	_, shown = r.s.AsFollower().Earlier(path)
 	return r.files[p], shown
 }
 

@@ -56,11 +56,10 @@ const (
 	unheard                 // no friend saves its records
 	cutOff                  // it has no friend, and knows that
 	friendDown              // the only friend that could show a snapshot is off
-	read                    // is no fault: readers really come, so that it relays for them
 	faultKinds
 )
 
-var faultNames = [faultKinds]string{"hung disk", "stall", "slow copy", "unsaved records", "cut-off", "absent friend", "reading"}
+var faultNames = [faultKinds]string{"hung disk", "stall", "slow copy", "unsaved records", "cut-off", "absent friend"}
 
 type world struct {
 	now     time.Time
@@ -335,7 +334,7 @@ var actions = func() (all []action) {
 			add("alone", on((*world).leaveAlone), "only %d is up", i)
 		}
 		for f := range faultKinds {
-			if kind := fmt.Sprint(f, i); (i == 0 || f != friendDown) && (i != 0 || f != slowCopy && f != read) {
+			if kind := fmt.Sprint(f, i); (i == 0 || f != friendDown) && (i != 0 || f != slowCopy) {
 				add(kind, on(func(_ *world, r *router) bool { return r.setFault(f, true) }), "%s at %d", faultNames[f], i)
 				add(kind, on(func(_ *world, r *router) bool { return r.setFault(f, false) }), "no %s at %d", faultNames[f], i)
 			}

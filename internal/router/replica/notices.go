@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -120,7 +119,7 @@ func (s Follower) keepOutrunning() {
 		return
 	default:
 		s.agreed, s.othersCopying = s.agreed.With(s.record.changes...), maps.Clone(s.othersCopying)
-		maps.DeleteFunc(s.othersCopying, func(key home.Key, _ []edition.Stamp) bool { return s.With(key) == nil })
+		maps.DeleteFunc(s.othersCopying, func(key home.Key, _ []lag) bool { return s.With(key) == nil })
 	}
 	s.record = record{}
 	s.changed()

@@ -51,13 +51,11 @@ type Position struct {
 	Published edition.Vector `json:"published,omitempty"`
 	// Shown are those that wait for nobody. The first holder names them only to a follower that has not stored them.
 	Shown edition.Vector `json:"shown,omitempty"`
-	// Between followers, Copying are the changes from before which the sender still shows a file, and Copied those of the other's
-	// whose bytes it has. Ready are those that it has stored, and of which it has no bytes that another is still Copying.
-	Copying []edition.Stamp `json:"copying,omitempty"`
-	Copied  []edition.Stamp `json:"copied,omitempty"`
-	Ready   edition.Vector  `json:"ready,omitempty"`
-	// Interim are the sums of the versions that it shows in place of Copying, once a notice has published those. It names at most mostInterim.
-	Interim []home.Key `json:"interim,omitempty"`
+	// Between followers, Copying are the paths at which the sender may still show an earlier state, and Copied those of the other's
+	// at which it has a later one. Ready are the changes that it has stored, unless it has such a later state.
+	Copying []lag          `json:"copying,omitempty"`
+	Copied  []lag          `json:"copied,omitempty"`
+	Ready   edition.Vector `json:"ready,omitempty"`
 	// A follower raises Check to ask for a scan. The first holder repeats it once Seen has that scan, and sets Whole if the scan was.
 	Check uint64 `json:"check,omitempty"`
 	Whole bool   `json:"whole,omitempty"`

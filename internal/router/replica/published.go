@@ -56,13 +56,13 @@ func (s First) publishedBut(one home.Key) edition.Vector {
 // Reached returns the changes from before which a follower serves nothing, since it has them or is stopped.
 func (s First) Reached(key home.Key) edition.Vector {
 	changes := s.Has(nameOf(key))
-	switch m := s.With(key); {
-	case !s.told([]home.Key{key}, s.Vector()) || s.signpostID != s.savedPost || !s.hearsRecords(key):
-	case s.Fresh(m): // it may have merged the signpost, which then does not stop it
+	switch m, told := s.With(key), s.told([]home.Key{key}, s.Vector()); {
+	case s.signpostID != s.savedPost || !s.hearsRecords(key):
+	case told && s.Fresh(m): // it may have merged the signpost, which then does not stop it
 		return changes.With(m.Theirs().Firm...).With(s.dates.late...)
-	case slices.Contains(s.silent, key):
+	case told && slices.Contains(s.silent, key):
 		return s.Vector()
-	case s.Posted.ID == s.signpostID:
+	case s.Posted.ID == s.signpostID && s.stops([]home.Key{key}, s.Posted.Seen): // whether or not later changes need another
 		return changes.With(s.Posted.Seen.Within(s.dates.late)...)
 	}
 	return changes
@@ -91,7 +91,6 @@ func (s Follower) keepPublished() {
 		}
 	}
 	if !s.agreed.Covers(had...) {
-		s.giveUpUnshown(had)
 		s.agreed = s.agreed.With(had...)
 		s.changed()
 	}
@@ -107,8 +106,8 @@ func (s Follower) stillAgreed() edition.Vector {
 	if !s.Unpublished || s.Fresh(s.WithFirst()) {
 		return nil
 	}
-	for _, changes := range s.othersCopying {
-		if !s.Shown.Covers(s.copiedOf(changes)...) {
+	for _, lags := range s.othersCopying {
+		if s.isAheadOf(lags, s.Shown) {
 			return nil
 		}
 	}
@@ -121,7 +120,7 @@ func (s Follower) ready() edition.Vector {
 	for _, m := range s.Meetings {
 		if m.WithFirst || m.Told == nil || !s.Fresh(m) {
 			continue
-		} else if len(s.copiedOf(m.Told.Copying)) > 0 {
+		} else if s.isAheadOf(m.Told.Copying, nil) {
 			return nil
 		}
 		changes = changes.Within(m.Told.Seen)

@@ -101,16 +101,20 @@ func (s First) GoOnIfRecognised() {
 	}
 }
 
-// told is Told, but counts on an inherited signpost for no later change. The disk may be a snapshot from before a follower acknowledged that.
-// Nor does it count on one that was handed to a follower which has since gone.
-func (s First) told(followers []home.Key, changes edition.Vector) bool {
+// stops is Told, but counts on an inherited signpost for no later change. The disk may be a snapshot from before a follower acknowledged that.
+func (s First) stops(followers []home.Key, changes edition.Vector) bool {
 	if s.inherited != nil && !s.inherited.Covers(changes...) {
 		return s.AllHave(namesOf(followers), changes)
 	}
+	return s.Told(namesOf(followers), changes)
+}
+
+// told is stops, but counts on a signpost for no later change if it was handed to a follower which has since gone.
+func (s First) told(followers []home.Key, changes edition.Vector) bool {
 	hasLeftWithIt := func(key home.Key) bool {
 		return slices.Contains(s.Posted.Handed, key) && !s.Fresh(s.With(key)) && !s.Has(nameOf(key)).Covers(changes...)
 	}
-	return s.Told(namesOf(followers), changes) && (s.Posted.Latest.Covers(s.Edition().Latest()...) || !slices.ContainsFunc(followers, hasLeftWithIt))
+	return s.stops(followers, changes) && (s.Posted.Latest.Covers(s.Edition().Latest()...) || !slices.ContainsFunc(followers, hasLeftWithIt))
 }
 
 // keepHanded notes each follower that is there, before that gets the signpost.

@@ -117,15 +117,15 @@ type leading struct {
 
 // following is what a follower forgets when it stops.
 type following struct {
-	replaced      map[Version]past             // what it may show in place of later versions
-	firm          edition.Vector               // the changes that it knows to be firm, or cannot date
-	copied        edition.Vector               // and those whose bytes it has had before that
-	elsewhere     edition.Vector               // the changes that another holder shows, so that it need not have stored them
-	agreed        edition.Vector               // those that followers have published among themselves, perhaps without their bytes
-	othersCopying map[home.Key][]edition.Stamp // what each other follower has last told as its Copying
-	outranAt      home.Key                     // the signpost, if the mesh has its notice of outranLabel
-	watching      bool                         // it has merged with the first holder in this period
-	away          []Place                      // what that has last said is away
+	replaced      map[Version]past   // what it may show in place of later versions
+	firm          edition.Vector     // the changes that it knows to be firm, or cannot date
+	copied        edition.Vector     // and those whose bytes it has had before that
+	elsewhere     edition.Vector     // the changes that another holder shows, so that it need not have stored them
+	agreed        edition.Vector     // those that followers have published among themselves, perhaps without their bytes
+	othersCopying map[home.Key][]lag // what each other follower has last told as its Copying
+	outranAt      home.Key           // the signpost, if the mesh has its notice of outranLabel
+	watching      bool               // it has merged with the first holder in this period
+	away          []Place            // what that has last said is away
 }
 
 // A period is a time for which the router is in touch with the mesh. All that a holder knows of the others ends with it.

@@ -1,0 +1,99 @@
+package holders
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/router/replica"
+)
+
+// These tests lose a holder while an edit is still being copied.
+
+// stamp has the first holder find its folder's changes, and tell of them.
+func (h *holder) stamp() {
+	must(0, h.files.Scan(h.alive))
+	time.Sleep(time.Second)
+	synctest.Wait()
+}
+
+func TestAReaderOutwaitsAFollowerThatLeavesAsAnEditBecomesFirm(t *testing.T) {
+	for _, stays := range []time.Duration{replica.FirmAfter - 4*time.Second, replica.FirmAfter - 2*time.Second, replica.FirmAfter - 1100*time.Millisecond} {
+		play(t, func(t *testing.T) {
+			first, second := inStepPair(t)
+			second.copiesNothing()
+			first.put("later")
+			began, answered := time.Now(), make(chan string)
+			go func() { answered <- first.shows("a.txt") }()
+			first.stamp()
+			time.Sleep(stays)
+			second.silent.Store(true)
+			for text := "b"; ; text += "b" {
+				select {
+				case got := <-answered:
+					if got != "later" {
+						t.Errorf("the follower leaves after %v, and a reader gets %q after %v", stays, got, time.Since(began))
+					}
+					return
+				case <-time.After(time.Second / 2):
+					first.write("b.txt", text)
+					must(0, first.files.Scan(first.alive))
+				}
+			}
+		})
+	}
+}
+
+func TestFollowersShowTheLastEditThatTheyHaveCopied(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		first.write(endless, "whose copying holds up the publishing of what follows")
+		first.stamp()
+		first.put("copied")
+		first.stamp()
+		first.stuck.Store(new("a.txt"))
+		first.put("never copied")
+		first.stamp()
+		first.stop()
+		time.Sleep(longestLag)
+		if a, b := second.shows("a.txt"), third.shows("a.txt"); a != "copied" || b != "copied" {
+			t.Errorf("they show %q and %q", a, b)
+		}
+	})
+}
+
+func TestAReaderHastensNoEditThatOnlyTheFirstHolderHas(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		second.copiesNothing()
+		first.write("b.txt", "new")
+		first.stamp()
+		go second.get("/b.txt")
+		time.Sleep(time.Second)
+		first.stop()
+		if code := second.get("/b.txt").Code; code != http.StatusNotFound {
+			t.Errorf("a reader gets %d, although the edit was not firm", code)
+		}
+	})
+}
+
+func TestAWaitingReaderGetsNoEditThatFollowersThenGoWithout(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		second.copiesNothing()
+		third.copiesNothing()
+		first.put("later")
+		first.stamp()
+		third.start().until(third.takesVisitors)
+		answered := make(chan string)
+		go func() { answered <- third.shows("a.txt") }()
+		time.Sleep(time.Second)
+		first.stop()
+		if waiting, next := <-answered, second.shows("a.txt"); waiting != "one" || next != "one" {
+			t.Errorf("one reader gets %q, and the next %q", waiting, next)
+		}
+	})
+}
