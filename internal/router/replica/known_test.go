@@ -36,3 +36,17 @@ func TestNoFollowerShowsAnEarlierVersionThanAnotherHasShown(t *testing.T) {
 		}
 	}
 }
+
+// The message has the changes too, and is dropped whole.
+func TestADigestThatComesAfterItsMeetingHasEndedBreaksNothing(t *testing.T) {
+	isSound(t, "1; crash 1, 3 events; edit a, 3 events; stall at 1, 5s; no stall at 1, a reading; edit a, 1 events; restart 1, 8 events; stall at 1, 8 events; no stall at 1, 2s")
+}
+
+func isSound(t *testing.T, stories ...string) {
+	t.Helper()
+	for _, story := range stories {
+		if w := parseStory(t, story).play(); w.broken != "" {
+			t.Errorf("%s is broken: %s, after\n%s", w.broken, w.detail, story)
+		}
+	}
+}

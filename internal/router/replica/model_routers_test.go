@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"math/bits"
 	"slices"
 	"time"
@@ -579,7 +580,7 @@ func (e *end) hear(p *News) {
 	if p.Differs && e.number != 0 {
 		e.s.SeeSignpost(e.s.Leader, e.signpost())
 	}
-	if p.Digest != (home.Key{}) && !e.s.Vector().Covers(p.Position.Seen...) {
+	if p.Digest != (home.Key{}) && !errors.Is(err, errEnded) && !e.s.Vector().Covers(p.Position.Seen...) {
 		e.w.fail("settles", "holder %d gets a digest before the changes", e.number)
 	}
 	if e.s.Taken(e, intake); err != nil {
