@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"errors"
+	"reflect"
 	"slices"
 	"time"
 
@@ -52,6 +53,10 @@ type panel struct {
 	Serial uint64 `json:"serial,omitempty"`
 	// Waived says that the first holder's member has had it go on without them, until it next hears that follower.
 	Waived bool `json:"waived,omitempty"`
+	// Next is the list that the follower wants. It names that only once it is Ripe: a friend has a sealed page that gives away
+	// each disk without it. So a disk that passes for the present one has the follower's list, as Doors or as Next.
+	Next arbiters `json:"next,omitempty"`
+	Ripe bool     `json:"ripe,omitempty"`
 }
 
 func (n *Notes) panelOf(follower home.Key) panel { return panelIn(n.Panels, follower) }
@@ -105,15 +110,35 @@ func (s First) othersLackPanel(follower home.Key) bool {
 	})
 }
 
-// hearArbiters takes those that a follower has named, if any, and drops retired followers'.
-func (s First) hearArbiters(follower home.Key, named arbiters) {
-	if had := s.panelOf(follower); len(named) > 0 && !slices.Equal(named, had.Doors) {
-		s.setPanel(panel{Of: follower, Doors: named, Serial: max(had.Serial, had.Serial+1)})
+// hearArbiters takes those that a follower has named or wants, if any, and drops retired followers'.
+func (s First) hearArbiters(follower home.Key, theirs *Position) {
+	if had := s.panelOf(follower); len(theirs.Named) > 0 && !slices.Equal(theirs.Named, had.Doors) {
+		s.setPanel(panel{Of: follower, Doors: theirs.Named, Serial: max(had.Serial, had.Serial+1)})
 		followers := s.Followers()
 		s.Panels = slices.DeleteFunc(s.Panels, func(p panel) bool { return !slices.Contains(followers, p.Of) })
+	} else if !slices.Equal(theirs.Wanted, had.Next) {
+		s.setPanel(panel{Of: follower, Doors: had.Doors, Serial: had.Serial, Next: theirs.Wanted})
+		s.ripens = false
 	} else if had.Waived {
 		had.Waived = false
 		s.setPanel(had)
+	}
+}
+
+// keepRipening waits for a sealed page once the disk has each list that is wanted.
+func (s First) keepRipening() {
+	unripe := func(p panel) bool { return len(p.Next) > 0 && !p.Ripe }
+	if !s.ripening && slices.ContainsFunc(s.Panels, unripe) && reflect.DeepEqual(s.Panels, s.Saved.Panels) {
+		s.ripening, s.ripens = true, true
+		s.begin(Task{})
+	}
+}
+
+// ripen follows that wait.
+func (s First) ripen() {
+	s.ripening, s.Panels = false, slices.Clone(s.Panels)
+	for i, p := range s.Panels {
+		s.Panels[i].Ripe = p.Ripe || s.ripens && len(p.Next) > 0
 	}
 }
 
@@ -132,11 +157,27 @@ func (s Follower) nameArbiters() {
 		s.Former = nil
 		s.changed()
 	} else if idle {
-		if better := s.World.Arbiters(agreed.Doors); !slices.Equal(better, agreed.Doors) {
-			s.Named, s.Former = better, []arbiters{agreed.Doors}
-			s.changed()
-		}
+		s.propose(agreed.Doors, panelIn(first.Panels, s.Follower))
 	}
+}
+
+// propose names a better list once the first holder has that as Ripe.
+func (s Follower) propose(present arbiters, firsts panel) {
+	better, noted := s.World.Arbiters(present), slices.Equal(firsts.Next, s.wanted)
+	if slices.Equal(better, present) {
+		better = nil
+	} else if len(s.wanted) > 0 {
+		better = s.World.Arbiters(s.wanted) // or chance would choose among equals anew
+	}
+	switch same := slices.Equal(better, s.wanted); {
+	case len(better) > 0 && (same && noted && firsts.Ripe):
+		s.Named, s.Former, s.wanted = better, []arbiters{present}, nil
+	case !same && noted:
+		s.wanted = better
+	default:
+		return
+	}
+	s.changed()
 }
 
 // reachesOtherLists reports whether most arbiters have a route in each list that it counts beside its panel's.
@@ -182,7 +223,11 @@ func (s *State) count(followers []home.Key) {
 
 // reachesArbiters reports whether most of a follower's have a route now. It may have named others since the time of a disk that was put back.
 func (s *State) reachesArbiters(follower home.Key) bool {
-	return s.World.ReachesMost(s.panelOf(follower).Doors) && (!s.Unconfirmed() || s.World.ReachesMostOfAny())
+	p := s.panelOf(follower)
+	if _, met := s.acks[follower]; s.Leads() && !met && len(p.Next) > 0 && !s.World.ReachesMost(p.Next) {
+		return false
+	}
+	return s.World.ReachesMost(p.Doors) && (!s.Unconfirmed() || s.World.ReachesMostOfAny())
 }
 
 // hearsRecords reports whether a follower has what this holder has posted, wherever it may serve alone.

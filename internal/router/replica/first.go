@@ -31,6 +31,7 @@ func (s First) step() {
 	s.hearFriends()
 	s.keepConfirmed(followers)
 	s.keepMarked()
+	s.keepRipening()
 	s.noteSaved()
 	if s.dating || s.hasFolder || len(s.Missing(followers)) == 0 || !s.before(s.Began.Add(Regroup)) {
 		s.keepDated()

@@ -56,7 +56,7 @@ func (s *State) Taken(line any, in Intake) {
 	if in.Merged && s.Leads() {
 		s.Acknowledge(nameOf(m.Key), theirs.Stored, theirs.Firm)
 		s.acks = with(s.acks, m.Key, theirs.Stored)
-		s.AsFirst().hearArbiters(m.Key, theirs.Named)
+		s.AsFirst().hearArbiters(m.Key, theirs)
 	}
 	s.Searched = s.Searched || in.Merged && theirs.Serving
 }

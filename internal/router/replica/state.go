@@ -140,12 +140,14 @@ type period struct {
 
 	// A first holder's.
 	hasFolder, dating, marking bool
+	ripening, ripens           bool // it waits for a sealed page for the Next lists, and those are still the same
 	dates                      dates
 	lastMet                    map[home.Key]sighting
 	silent                     []home.Key // its followers that are away, and have given no notice
 
 	// A follower's.
-	Searched     bool // it has looked for the others, or one has vouched for it
+	Searched     bool     // it has looked for the others, or one has vouched for it
+	wanted       arbiters // that it would name
 	HeardFirst   time.Time
 	reachedFirst time.Time // the last time after which the first holder has surely heard it
 	heardKnown   time.Time // when it last heard a follower for which the first holder will post
@@ -256,6 +258,8 @@ func (s *State) Done(t Task) {
 	switch {
 	case t.Post != nil:
 		s.record, s.lookAt = record{}, s.Now.Add(s.World.About(SignpostEvery))
+	case t.Give == home.Notice{} && t.follower == home.Key{}:
+		s.AsFirst().ripen()
 	case t.Give == home.Notice{}:
 		s.marking = false
 		s.AsFirst().mark(t.follower, t.stored)
