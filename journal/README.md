@@ -902,6 +902,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | wrong answer | 3 | fixed |
 | [two-forms-of-a-link-count-as-two-sites](bugs/two-forms-of-a-link-count-as-two-sites.md) | wrong answer | 3 | fixed |
 | [unsafe-get-travels-early](bugs/unsafe-get-travels-early.md) | wrong answer | 3 | fixed |
+| [unstored-change-outlasts-its-undo](bugs/unstored-change-outlasts-its-undo.md) | wrong answer | 3 | open |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | fixed |

@@ -23,6 +23,7 @@ In that model, arbiters held a follower back for up to 18% of the first two days
 - **The list is every door that has lasted half as long as the second most lasting,** where the model took the best quarter. With no history, that is up to 15 doors, so a young mesh of five survives any two failures. With history, two routers that stay on are enough, whatever their share.
 - **It is named whenever it has changed,** and not daily. Equals keep their seats, so that is seldom, and a mesh that empties in the evening is followed while the two still meet.
 - **A router's own door starts anew after each absence.** A laptop never misses its own door, which would have been the only laptop's on its list. To leave it out always would show a router that stays on. Both were argued, and neither was measured.
+- **A change waits for [a sealed page](bugs/unnoticed-snapshot-counts-old-arbiters.md),** which takes 10 s, unless most of the present list is out of reach.
 - **Routes must last for 3 s.** A route outlives its path for a moment, and a signpost takes one to spread.
 - **Followers get each other's lists,** since one can publish a change by a notice that must stop the others.
 - **Before a list is agreed, the whole remembered mesh is the list.** That covers an upgrade, and a follower that has joined through another. The first list then needs no case of its own.

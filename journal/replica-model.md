@@ -45,7 +45,8 @@ All eight let a reader get an earlier page after a later one. The seed is that o
 
 All are fixed. With an earlier fix for the last, 2,500 stories of fresh seeds broke nothing. About one story in 5,000 showed the last three, so that is too few to say that none is left.
 With the present fix, 5 of 6,000 further stories broke **forward**. Two were [an unnoticed snapshot](bugs/unnoticed-snapshot-counts-old-arbiters.md), and three [a follower that goes back](bugs/one-of-two-followers-goes-back.md). Their stories fail without that fix too. The first is open, and the second had five causes, which are fixed.
-Of 3,000 more, seed 7,100,960 showed the unnoticed snapshot. In seed 7,100,549 a follower got the digest before the changes, so that it was not compared. That also happens without those fixes, and was not traced.
+Of 3,000 more, seed 7,100,960 showed the unnoticed snapshot. In seed 7,100,549 a follower seemed to get the digest before the changes. That was the model's fault: one message had both, and came after the follower had ended that meeting, so it was dropped whole. The next meeting sends both again.
+Of 6,000 more, from seed 9,200,000, one showed that again, and one [an undo that passes for an old disk](bugs/unstored-change-outlasts-its-undo.md), which the model now excuses.
 
 ## Planted bugs
 

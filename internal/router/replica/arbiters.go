@@ -147,7 +147,7 @@ func (s Follower) nameArbiters() {
 	agreed, first := s.panelOf(s.Follower), s.WithFirst().Theirs()
 	idle := len(s.Named) == 0 && len(s.Former) == 0
 	if len(s.Named) > 0 && slices.Equal(s.Named, agreed.Doors) {
-		s.Named = nil
+		s.Named, s.wanted = nil, nil
 		s.changed()
 	}
 	if len(s.Named) > 0 || !s.hearsFirst() {
@@ -161,18 +161,21 @@ func (s Follower) nameArbiters() {
 	}
 }
 
-// propose names a better list once the first holder has that as Ripe.
+// propose names a better list once the first holder has that as Ripe. It waits for nothing if it has none that it could serve by.
+// It wants another only after the first holder has repeated the last, so that no Ripe is from an earlier wish.
 func (s Follower) propose(present arbiters, firsts panel) {
-	better, noted := s.World.Arbiters(present), slices.Equal(firsts.Next, s.wanted)
+	favoured := present
+	if len(s.wanted) > 0 {
+		favoured = s.wanted
+	}
+	better, repeated := s.World.Arbiters(favoured), slices.Equal(firsts.Next, s.wanted)
 	if slices.Equal(better, present) {
 		better = nil
-	} else if len(s.wanted) > 0 {
-		better = s.World.Arbiters(s.wanted) // or chance would choose among equals anew
 	}
 	switch same := slices.Equal(better, s.wanted); {
-	case len(better) > 0 && (same && noted && firsts.Ripe):
-		s.Named, s.Former, s.wanted = better, []arbiters{present}, nil
-	case !same && noted:
+	case len(better) > 0 && (same && repeated && firsts.Ripe || len(present) == 0 || !s.World.ReachesMost(present)):
+		s.Named, s.Former = better, []arbiters{present}
+	case !same && repeated:
 		s.wanted = better
 	default:
 		return
@@ -221,7 +224,8 @@ func (s *State) count(followers []home.Key) {
 	}
 }
 
-// reachesArbiters reports whether most of a follower's have a route now. It may have named others since the time of a disk that was put back.
+// reachesArbiters reports whether most of a follower's have a route now. It may have named others since the time of a disk that was put back,
+// and the Next ones since that of any disk.
 func (s *State) reachesArbiters(follower home.Key) bool {
 	p := s.panelOf(follower)
 	if _, met := s.acks[follower]; s.Leads() && !met && len(p.Next) > 0 && !s.World.ReachesMost(p.Next) {

@@ -2,39 +2,47 @@ package replica
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAFollowerCountsItsFormerArbitersWhileAnotherCouldGiveThemToAnOldDisk(t *testing.T) {
-	story := "2; crash 1, 2s; other doors last longer, 500ms; split 2 off with 11100, 2s; restore 0 with its folder, 3 events; restart 1, a record; edit a, 1 events"
-	if w := parseStory(t, story).play(); w.broken != "" {
-		t.Errorf("%s is broken: %s", w.broken, w.detail)
+	isSound(t,
+		"2; crash 1, 2s; other doors last longer, 500ms; split 2 off with 11100, 2s; restore 0 with its folder, 3 events; restart 1, a record; edit a, 1 events",
+		"2; crash 1, 2s; other doors last longer, 16s; split 2 off with 11100, 2s; restore 0 with its folder, 3 events; restart 1, a record; edit a, 1 events")
+}
+
+// The snapshot is from before the follower wants other arbiters, or from any second of their change.
+func TestAnUnnoticedSnapshotCountsAFollowersPresentArbiters(t *testing.T) {
+	isSound(t,
+		"1; other doors last longer, 16s; split 1 off with 11100, 8 events; snapshot of 0, 500ms; edit a, 3 events",
+		"2; other doors last longer, a record; edit a, 0s; split 2 off with 11100, 16s; snapshot of 0, 30s")
+	for at := range 14 {
+		for _, then := range []string{"0s", "2s", "16s"} {
+			isSound(t, "1; other doors last longer, 500ms"+strings.Repeat("; back up 1, 500ms", 2*at)+"; back up 0, "+then+"; split 1 off with 11100, 2s; snapshot of 0, 500ms; edit a, 30s")
+		}
 	}
 }
 
-func TestAnUnnoticedSnapshotCountsAFollowersPresentArbiters(t *testing.T) {
+func TestASnapshotThatNoFriendGivesAwayCountsAFollowersPresentArbiters(t *testing.T) {
 	var breach error
-	if w := parseStory(t, "1; other doors last longer, 16s; split 1 off with 11100, 8 events; snapshot of 0, 500ms; edit a, 3 events").play(); w.broken != "" {
+	if w := parseStory(t, "1; other doors last longer, 16s; absent friend at 0, 0s; split 1 off with 11100, 8 events; snapshot of 0, 500ms; edit a, 3 events").play(); w.broken != "" {
 		breach = errors.New(w.detail)
 	}
 	knownbug.Expect(t, "unnoticed-snapshot-counts-old-arbiters", breach)
 }
 
 func TestNoFollowerShowsAnEarlierVersionThanAnotherHasShown(t *testing.T) {
-	for _, story := range []string{
+	isSound(t,
 		"2; edit b, 5 events; stall at 1, 0s; other doors last longer, 500ms; crash 0, 16s",
 		"2; restart 0, 8 events; edit a, 30s; edit a, 8 events; stall at 1, 5s; crash 0, 10s",
 		"2; split 1 off with 00011, 1 events; edit a, 5s; edit a, 1 events; crash 0, a reading; heal, 30s",
 		"2; edit b, 1 events; crash 1, 8 events; other doors last longer, 3 events; restart 2, 0s; split 2 off with 00011, 1 events; restore 0 with its folder, 10s; restart 1, 10s",
 		"2; stall at 1, 5 events; edit a, a record; snapshot of 0, 1 events; stall at 0, 2 events; restart 2, 10s; edit a, 500ms",
 		"2; slow copy at 1, 3 events; edit a, 2s; split 2 off with 00011, 5s; edit a, 500ms; crash 0, a record; heal, a reading",
-	} {
-		if w := parseStory(t, story).play(); w.broken != "" {
-			t.Errorf("%s is broken: %s, after\n%s", w.broken, w.detail, story)
-		}
-	}
+	)
 }
 
 // The message has the changes too, and is dropped whole.

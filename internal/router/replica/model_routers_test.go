@@ -209,7 +209,7 @@ func (r *router) hearFriends() {
 			r.soon(time.Second, r.hearFriends)
 			return
 		}
-		r.w.diskMarked = r.w.marked
+		r.w.diskMarked = r.w.marks
 		r.s.FindPutBack()
 	}
 	r.react()
@@ -289,9 +289,13 @@ func (r *router) begin(t Task) {
 		r.pending.notices = append(r.pending.notices, t.Give)
 		r.w.posts++
 	default:
+		r.w.marks++
+		mark := r.w.marks
+		if r.w.diskMarked >= r.w.marked { // the disk has a mark before any friend does, so a snapshot from the wait is not given away
+			r.w.diskMarked = mark
+		}
 		r.soon(markTakes, func() {
-			r.w.marked++
-			r.w.diskMarked = r.w.marked
+			r.w.marked = max(r.w.marked, mark)
 			r.s.Done(t)
 			r.react()
 		})
@@ -358,6 +362,7 @@ func (r *router) wantScan() {
 }
 
 func (r *router) scan() {
+	r.w.noteUndone()
 	r.s.Scan(r.found())
 	r.watched, r.rescans, r.s.Scanned = true, r.s.Rescans, []FolderID{folderID}
 	r.s.AsFirst().GoOnIfRecognised()

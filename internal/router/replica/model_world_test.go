@@ -75,9 +75,9 @@ type world struct {
 	lastDoors     bool               // make the better arbiters
 	changedAt     time.Time
 
-	backups             [3]*backup
-	marked, diskMarked  int // count the sealed pages that the first holder has waited for, and those that its disk knows of
-	runs, events, posts int
+	backups                   [3]*backup
+	marks, marked, diskMarked int // count the sealed pages that the first holder has asked for, that a friend has, and that its disk knows of
+	runs, events, posts       int
 	ghosts
 }
 
@@ -230,6 +230,7 @@ func (w *world) call() {
 // say is an act of the member.
 func (w *world) say(p int, exists bool) {
 	w.words++
+	w.undone[p] = w.undone[p] && !exists
 	w.routers[0].files[p] = file{w.words, exists}
 	w.routers[0].wantScan()
 }
