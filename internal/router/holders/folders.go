@@ -110,7 +110,7 @@ func keepGlancing(ctx context.Context, files Files) {
 
 // findFolder returns once a first holder has a folder that is not away, or none at all.
 func (s *Site) findFolder(p *period) {
-	for began := time.Now(); p.Err() == nil && time.Since(began) < longestRelay; pause(p, replica.SignpostEvery, nil) {
+	for ; p.Err() == nil && time.Now().Before(s.last().RegroupsUntil()); pause(p, replica.SignpostEvery, nil) {
 		all := slices.Collect(maps.Values(s.Files(s.Block)))
 		if len(all) == 0 || slices.ContainsFunc(all, func(f Files) bool { return !isAway(f) }) {
 			s.changeWithin(p, func(v *view) { v.AsFirst().FindFolder() })

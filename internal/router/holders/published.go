@@ -49,6 +49,6 @@ func (s *Site) AwaitCopied(ctx context.Context, changes []edition.Stamp) bool {
 // AwaitConfirmed implements folder.Site.
 func (s *Site) AwaitConfirmed(ctx context.Context) {
 	if s.present() != nil {
-		s.await(ctx, longestRelay-time.Since(s.last().Began), func() bool { return len(s.last().Awaited) == 0 })
+		s.await(ctx, time.Until(s.last().RegroupsUntil()), func() bool { return len(s.last().Awaited) == 0 })
 	}
 }

@@ -286,8 +286,7 @@ func (s *Site) check(ctx context.Context) (theirs *replica.Position) {
 		return theirs.Check >= asked && v.Edition().Covers(theirs.Seen...)
 	}
 	for ctx.Err() == nil {
-		v := s.view()
-		left := longestRelay - v.Since(cmp.Or(v.HeardFirst, v.Began))
+		left := time.Until(s.view().RegroupsUntil())
 		if s.await(ctx, left, answered) {
 			return theirs
 		} else if left <= 0 {

@@ -40,7 +40,7 @@ func (s *Site) keepStepping(p *period) {
 func (s *Site) finish(p *period, task replica.Task) {
 	for ; p.lasts(); pause(p, diskRetry, nil) {
 		if s.try(p, task) == nil {
-			s.changeWithin(p, func(v *view) { v.Done(task) })
+			s.changeWithin(p, func(v *view) { task.Done(&v.State) })
 			return
 		}
 	}

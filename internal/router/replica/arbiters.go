@@ -130,12 +130,12 @@ func (s First) keepRipening() {
 	unripe := func(p panel) bool { return len(p.Next) > 0 && !p.Ripe }
 	if !s.ripening && slices.ContainsFunc(s.Panels, unripe) && reflect.DeepEqual(s.Panels, s.Saved.Panels) {
 		s.ripening, s.ripens = true, true
-		s.begin(Task{})
+		s.begin(Task{Done: (*State).ripen})
 	}
 }
 
 // ripen follows that wait.
-func (s First) ripen() {
+func (s *State) ripen() {
 	s.ripening, s.Panels = false, slices.Clone(s.Panels)
 	for i, p := range s.Panels {
 		s.Panels[i].Ripe = p.Ripe || s.ripens && len(p.Next) > 0

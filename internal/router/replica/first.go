@@ -33,7 +33,7 @@ func (s First) step() {
 	s.keepMarked()
 	s.keepRipening()
 	s.noteSaved()
-	if s.dating || s.hasFolder || len(s.Missing(followers)) == 0 || !s.before(s.Began.Add(Regroup)) {
+	if s.dating || s.hasFolder || len(s.Missing(followers)) == 0 || !s.before(s.RegroupsUntil()) {
 		s.keepDated()
 	}
 	if len(followers) > 0 && s.due(&s.countAt, countEvery) {

@@ -296,14 +296,14 @@ func (r *router) begin(t Task) {
 		}
 		r.soon(markTakes, func() {
 			r.w.marked = max(r.w.marked, mark)
-			r.s.Done(t)
+			t.Done(&r.s)
 			r.react()
 		})
 		return
 	}
 	r.flush(func() {
 		r.seeSignpost()
-		r.s.Done(t)
+		t.Done(&r.s)
 		r.react()
 	})
 }

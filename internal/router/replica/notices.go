@@ -49,7 +49,13 @@ func (s *State) isOutran(signpost home.Key) bool {
 
 func (s Follower) give(as stage, label string) {
 	s.record = record{stage: as, changes: s.Vector()}
-	s.begin(Task{Give: s.noticeAt(s.signpostID, label)})
+	s.begin(Task{Give: s.noticeAt(s.signpostID, label), Done: func(s *State) {
+		if as == outrunning {
+			s.record.stage, s.record.until = spreading, s.Now.Add(spreadWithin)
+		} else {
+			s.record, s.lookAt = record{}, s.Now
+		}
+	}})
 }
 
 // owedNotice returns the label of one that it has yet to give, if any.

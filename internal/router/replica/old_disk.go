@@ -153,7 +153,10 @@ func (s First) keepMarked() {
 	for _, key := range slices.SortedFunc(maps.Keys(s.Saved.acks), func(a, b home.Key) int { return bytes.Compare(a[:], b[:]) }) {
 		if stored := s.Saved.acks[key]; !s.marking && !s.Marked[key].Covers(stored...) && s.unmarked(key, stored) {
 			s.marking = true
-			s.begin(Task{Friends: s.Posted.Friends, follower: key, stored: stored})
+			s.begin(Task{Friends: s.Posted.Friends, Done: func(s *State) {
+				s.marking = false
+				s.AsFirst().mark(key, stored)
+			}})
 		}
 	}
 }

@@ -206,7 +206,7 @@ func (s First) keepPosting() {
 	}
 	if r.stage == storing && (s.Saved.Vector().Covers(r.changes...) || !s.before(r.until)) {
 		r.stage = giving
-		s.begin(Task{Post: r.signpost})
+		s.begin(Task{Post: r.signpost, Done: func(s *State) { s.record, s.lookAt = record{}, s.Now.Add(s.World.About(SignpostEvery)) }})
 	}
 }
 

@@ -7,6 +7,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"time"
@@ -164,15 +165,15 @@ type Work struct {
 	WakeAt time.Time
 }
 
-// A Task takes time, and ends with State.Done or with the period.
+// A Task takes time, and ends with the period at the latest.
 type Task struct {
 	// Post is a signpost, and Give a notice. Either is held until a friend has saved it. A Post is Done only after SeeSignpost.
 	Post *home.Block
 	Give home.Notice
 	// Otherwise the task is to wait until one of these Friends has a sealed page that would show any snapshot from before for what it is.
-	Friends  []home.Key
-	follower home.Key
-	stored   edition.Vector
+	Friends []home.Key
+	// Done is the event of its end. It is due only while the task's period lasts.
+	Done func(*State)
 }
 
 // A First is the State of the router that publishes the site's folders.
@@ -244,6 +245,9 @@ func (s *State) Lapse() { s.period = period{} }
 // InTouch reports whether a period lasts.
 func (s *State) InTouch() bool { return !s.Began.IsZero() }
 
+// RegroupsUntil returns when the holders that it has not met count as away, after its own return or a follower's loss of the first holder.
+func (s *State) RegroupsUntil() time.Time { return cmp.Or(s.HeardFirst, s.Began).Add(Regroup) }
+
 // Step takes every decision that is due.
 func (s *State) Step() (w Work) {
 	if s.InTouch() {
@@ -251,23 +255,6 @@ func (s *State) Step() (w Work) {
 	}
 	w, s.work = s.work, Work{}
 	return w
-}
-
-// Done ends a task of the present period.
-func (s *State) Done(t Task) {
-	switch {
-	case t.Post != nil:
-		s.record, s.lookAt = record{}, s.Now.Add(s.World.About(SignpostEvery))
-	case t.Give == home.Notice{} && t.follower == home.Key{}:
-		s.AsFirst().ripen()
-	case t.Give == home.Notice{}:
-		s.marking = false
-		s.AsFirst().mark(t.follower, t.stored)
-	case s.record.stage == outrunning:
-		s.record.stage, s.record.until = spreading, s.Now.Add(spreadWithin)
-	default:
-		s.record, s.lookAt = record{}, s.Now
-	}
 }
 
 func (s *State) changed() { s.work.News = true }
