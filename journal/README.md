@@ -790,6 +790,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
 | [new-page-with-old-time-is-not-copied](bugs/new-page-with-old-time-is-not-copied.md) | wrong answer | 2 | fixed |
 | [old-disk-counts-old-arbiters](bugs/old-disk-counts-old-arbiters.md) | wrong answer | 2 | fixed |
+| [old-disk-frees-an-outrun-follower](bugs/old-disk-frees-an-outrun-follower.md) | wrong answer | 2 | fixed |
 | [old-disk-gives-too-low-a-floor](bugs/old-disk-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [old-disk-thinks-follower-is-shut-out](bugs/old-disk-thinks-follower-is-shut-out.md) | wrong answer | 2 | fixed |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
@@ -810,6 +811,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | fixed |
 | [rekeys-at-once-run-ahead](bugs/rekeys-at-once-run-ahead.md) | wrong answer | 2 | fixed |
 | [relayed-file-is-denied-again](bugs/relayed-file-is-denied-again.md) | wrong answer | 2 | fixed |
+| [repeated-signpost-stops-nobody](bugs/repeated-signpost-stops-nobody.md) | wrong answer | 2 | fixed |
 | [replaced-router-gives-out-a-dead-link](bugs/replaced-router-gives-out-a-dead-link.md) | wrong answer | 2 | fixed |
 | [republished-folder-gives-too-low-a-floor](bugs/republished-folder-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |

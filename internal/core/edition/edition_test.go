@@ -50,7 +50,7 @@ func forks(t testing.TB, seed uint64, each func(i int, h *Holder)) []*Holder {
 		case n < 5:
 			h.Scan(Scan{Found: []Found{{Name: name}}, Replaced: n == 4})
 		case n == 5:
-			h.Prepare(false, func(uint64, Sum) SignpostID { return SignpostID{byte(step), 1} })
+			h.Prepare(false, 0, func(uint64, Sum) SignpostID { return SignpostID{byte(step), 1} })
 			h.SetMemo(name, strings.Repeat("x", random.IntN(2)))
 			h.AcceptLosses(0)
 		case n == 6:
@@ -214,7 +214,7 @@ func TestTheFirstSignpostOfACopyPassesAFollowerWithItsList(t *testing.T) {
 	same.take(t, h)
 	h.PutBack()
 	for id := range byte(2) {
-		s, _ := h.Prepare(false, func(uint64, Sum) SignpostID { return SignpostID{1 + id} })
+		s, _ := h.Prepare(false, 0, func(uint64, Sum) SignpostID { return SignpostID{1 + id} })
 		same.See(s)
 		other.See(s)
 		if same.Serving() != (id == 0) || other.Serving() {
@@ -237,7 +237,7 @@ func TestAConfirmedFollowerServesUntilTheNextSignpost(t *testing.T) {
 func TestAHolderThatIsDisplacedTwiceStopsPosting(t *testing.T) {
 	h := firstHolder(1)
 	for round := range byte(3) {
-		s, ok := h.Prepare(false, func(uint64, Sum) SignpostID { return SignpostID{round, 1} })
+		s, ok := h.Prepare(false, 0, func(uint64, Sum) SignpostID { return SignpostID{round, 1} })
 		if ok != (round < 2) || h.Displaced() == ok {
 			t.Fatalf("in round %d it posts: %v", round, ok)
 		}
@@ -265,7 +265,7 @@ func TestATokenShowsOnlyToHoldersThatPathsHaveChanged(t *testing.T) {
 	empty := h.Edition().Token(seal)
 	h.put("a", text("one"))
 	token := h.Edition().Token(seal)
-	h.Prepare(false, func(uint64, Sum) SignpostID { return SignpostID{1} })
+	h.Prepare(false, 0, func(uint64, Sum) SignpostID { return SignpostID{1} })
 	if token == empty || len(token) != len(empty) || h.Edition().Token(seal) != token {
 		t.Errorf("the tokens are %s, %s and %s", empty, token, h.Edition().Token(seal))
 	}
@@ -477,7 +477,7 @@ func TestAnOldDiskWithNoNewFilePostsNothing(t *testing.T) {
 	h.Begin(Run{2})
 	h.See(Signpost{Version: 1, ID: SignpostID{1}})
 	h.put("a", Content{})
-	if _, ok := h.Prepare(false, func(uint64, Sum) SignpostID { return SignpostID{2} }); ok {
+	if _, ok := h.Prepare(false, 0, func(uint64, Sum) SignpostID { return SignpostID{2} }); ok {
 		t.Error("it posts")
 	}
 }

@@ -190,7 +190,7 @@ func (w *world) told() bool {
 func (w *world) prepare() bool {
 	f := w.first()
 	w.posts++
-	s, ok := f.Prepare(false, func(uint64, Sum) SignpostID { return SignpostID{w.posts} })
+	s, ok := f.Prepare(false, 0, func(uint64, Sum) SignpostID { return SignpostID{w.posts} })
 	f.pending = s
 	return ok
 }

@@ -248,16 +248,16 @@ func (h *Holder) Told(followers []string, changes Vector) bool {
 // That is a running copy of its directory, and this one stops posting.
 func (h *Holder) Displaced() bool { return h.displaced >= 2 }
 
-// Prepare puts a new signpost into the edition. sign makes its record and returns the ID. The caller then stores
+// Prepare puts a new signpost of at least some version into the edition. sign makes its record and returns the ID. The caller then stores
 // the edition, lets present followers merge it, and posts the record. A named one lets followers with the present list pass.
 //
 // A holder that is Displaced prepares none. Nor does one that is SurelyBehind, unless it AnswersSome. Its edition then
 // goes on awaiting the signpost that it posts over.
-func (h *Holder) Prepare(named bool, sign func(version uint64, list Sum) SignpostID) (Signpost, bool) {
+func (h *Holder) Prepare(named bool, least uint64, sign func(version uint64, list Sum) SignpostID) (Signpost, bool) {
 	if h.SurelyBehind() && !h.AnswersSome() || h.Displaced() {
 		return Signpost{}, false
 	}
-	s := Signpost{Version: max(h.mesh.Version, h.posted.Version) + 1}
+	s := Signpost{Version: max(h.mesh.Version+1, h.posted.Version+1, least)}
 	if (named || h.putBack) && !h.SurelyBehind() {
 		s.List, h.putBack = h.edition.ListHash(), false
 	}

@@ -58,3 +58,11 @@ func isSound(t *testing.T, stories ...string) {
 		}
 	}
 }
+
+func TestASignpostAfterACrashStopsAFollowerThatHasMergedTheUnpostedOne(t *testing.T) {
+	isSound(t, "2; only 2 is up, 10s; restart 0, 8 events; edit a, a record; restart 0, a reading; edit b, 8 events")
+}
+
+func TestAnOldDisksSignpostLetsNoFollowerPassThatAnotherHasOutrun(t *testing.T) {
+	isSound(t, "2; stall at 1, 2 events; edit b, a record; only 2 is up, 10s; restart 1, 5s; restore 0 with its folder, 0s")
+}

@@ -180,8 +180,10 @@ func (s First) prepare(followers []home.Key) {
 	// A follower that lacks only bytes need not stop serving the other files.
 	onlyBytes := !slices.ContainsFunc(followers, func(key home.Key) bool { return !s.acks[key].Covers(s.Edition().Latest()...) })
 	abreast, b := s.abreast(followers), home.Notice(s.SignpostKey).Block(s.Network)
-	_, prepared := s.Prepare(onlyBytes, func(version uint64, list edition.Sum) edition.SignpostID {
-		version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
+	_, prepared := s.Prepare(onlyBytes, s.drawVersion(&b.Claim), func(version uint64, list edition.Sum) edition.SignpostID {
+		if s.Unconfirmed() && s.isOutran(s.signpostID) { // a follower has published what this disk may lack, so none may pass with its files
+			list = edition.Sum{}
+		}
 		b.StayDark, b.Key = of.StayDark, listKey(s.SignpostKey, version, files)
 		if list != (edition.Sum{}) {
 			b.Key = listKey(s.Seal, version, list)
@@ -196,6 +198,14 @@ func (s First) prepare(followers []home.Key) {
 		s.inherited, s.record = nil, record{handingOver, s.Now.Add(handOver), s.Vector(), &b}
 		s.changed()
 	}
+}
+
+// drawVersion counts signposts in its high bits, from a number that looks random and leaves room for the rest. The low bits are
+// drawn, so that a new signpost differs from one that a follower has merged, and that a crash has kept from the mesh.
+func (s First) drawVersion(notice *claim.Claim) uint64 {
+	const low = 1<<24 - 1
+	last, chance := max(s.signpost.Version(), min(notice.Version(), math.MaxUint64-1<<48)), s.World.NewRun()
+	return (last | low) + 1 + binary.LittleEndian.Uint64(chance[:])&low
 }
 
 func (s First) keepPosting() {
