@@ -20,7 +20,11 @@ The move changed no message or stored field. The tests of `holders` passed at th
 
 **It did not get shorter.** `holders` had 4,788 lines, and now has 3,296 beside the 2,238 of `replica`. The move cost 610 of the difference, in named stages, exported names and their comments, and the fixes 136.
 The plan had guessed at a saving, most of it from splitting `folder.Handler`. That was not done, so `folder` still composes a path's answer from `Answer`, `Showable` and `Earlier`, and the model repeats that in 20 lines.
-The simulator still imitates the holders' traffic, and both directions still share one `Position`.
+Both directions still share one `Position`. A later search of `holders`, `replica`, `folder` and `edition` found no function without a caller, and one rule that was written five times: how long holders regroup.
+
+**The simulator does not run this package.** Its 375 lines in `lab/sim/holders.go` have none of these decisions: no edition, signpost, notice or standing. They play looks, calls, pings and downloads over simulated sessions, for the leak studies.
+Those are the part of `holders` that stays outside the state machine, and both take their pace from `holders/pace.go`. To run `replica` there would delete about 25 lines, which answer a position with a difference, and add a third driver with disks, scans and records, beside `holders` and the model's 590 lines.
+The price is that the studies' messages have fixed sizes, and that none is played for a change of arbiters.
 
 ## The model
 
@@ -47,6 +51,9 @@ All are fixed. With an earlier fix for the last, 2,500 stories of fresh seeds br
 With the present fix, 5 of 6,000 further stories broke **forward**. Two were [an unnoticed snapshot](bugs/unnoticed-snapshot-counts-old-arbiters.md), and three [a follower that goes back](bugs/one-of-two-followers-goes-back.md). Their stories fail without that fix too. The first is open, and the second had five causes, which are fixed.
 Of 3,000 more, seed 7,100,960 showed the unnoticed snapshot. In seed 7,100,549 a follower seemed to get the digest before the changes. That was the model's fault: one message had both, and came after the follower had ended that meeting, so it was dropped whole. The next meeting sends both again.
 Of 6,000 more, from seed 9,200,000, one showed that again, and one [an undo that passes for an old disk](bugs/unstored-change-outlasts-its-undo.md), which the model now excuses.
+
+Stories that always draw on some kinds of fault find more. With splits, snapshots and many changes of arbiters, 6 of 4,000 broke an invariant without [the wait for a sealed page](bugs/unnoticed-snapshot-counts-old-arbiters.md), and none with it.
+With stalls, slow copies and crashes, 2 of 4,000 showed [a repeated signpost](bugs/repeated-signpost-stops-nobody.md) and [an old disk that frees a follower](bugs/old-disk-frees-an-outrun-follower.md), which 15,000 ordinary ones had missed.
 
 ## Planted bugs
 

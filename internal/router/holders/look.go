@@ -14,15 +14,6 @@ import (
 	"lanternwick.org/wick/internal/router/replica"
 )
 
-const (
-	// lookEvery is about how often a follower looks for a first holder that is away.
-	lookEvery = 3 * time.Second
-	// Once that has been away for patience times as long, the pause grows with its absence. It calls when it is back.
-	patience = 60
-	// calls is how often a first holder calls followers that stay away. That outlasts the time that the mesh takes to mend.
-	calls = 8
-)
-
 // secret returns the key that the holder greets with.
 func (s *Site) secret(v *view) home.Key {
 	if s.first() {
@@ -205,7 +196,7 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 // keepCalling has a first holder's followers look for it at once when it has returned, and each time that a part of the mesh has.
 func (s *Site) keepCalling(p *period) {
 	for p.Err() == nil {
-		for i := range calls {
+		for i := range Calls {
 			pause(p, CallPause(i), nil) // heralds must have it first, and followers may come by themselves
 			if v := s.view(); p.Err() != nil || len(v.Missing(v.Followers())) == 0 {
 				break

@@ -8,8 +8,14 @@ import (
 
 // The simulator plays the traffic between holders at this pace.
 const (
-	SilentAfter = silentAfter
-	Calls       = calls
+	// lookEvery is about how often a follower looks for a first holder that is away.
+	lookEvery = 3 * time.Second
+	// Once that has been away for patience times as long, the pause grows with its absence. It calls when it is back.
+	patience = 60
+	// Calls is how often a first holder calls followers that stay away. That outlasts the time that the mesh takes to mend.
+	Calls = 8
+	// SilentAfter is how long another holder may be silent before it counts as away.
+	SilentAfter = 14 * time.Second
 	// SearchPause is about how long a follower that has just returned waits after a look.
 	SearchPause = lookEvery / 8
 )

@@ -27,8 +27,6 @@ const (
 	answerWait = 10 * time.Second
 	// HandshakeWait is for the round trip that comes before a first answer's own.
 	HandshakeWait = answerWait
-	// silentAfter is how long another holder may be silent before it counts as away.
-	silentAfter = 14 * time.Second
 )
 
 // features has a bit for each addition to meetings that a holder understands. Two holders use only those that both have.
@@ -157,7 +155,7 @@ func (m *message) read(r io.Reader) error {
 type patient struct{ net.Conn }
 
 func (c patient) Read(p []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(silentAfter)); err != nil {
+	if err := c.SetReadDeadline(time.Now().Add(SilentAfter)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Read(p)
