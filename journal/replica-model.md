@@ -22,7 +22,7 @@ The move changed no message or stored field. The tests of `holders` passed at th
 The plan had guessed at a saving, most of it from splitting `folder.Handler`. That was not done, so `folder` still composes a path's answer from `Answer`, `Showable` and `Earlier`, and the model repeats that in 20 lines.
 Both directions still share one `Position`. A later search of `holders`, `replica`, `folder` and `edition` found no function without a caller, and one rule that was written five times: how long holders regroup.
 
-**The simulator does not run this package.** Its 375 lines in `lab/sim/holders.go` have none of these decisions: no edition, signpost, notice or standing. They play looks, calls, pings and downloads over simulated sessions, for the leak studies.
+**The simulator does not run this package.** Its 378 lines in `lab/sim/holders.go` have none of these decisions: no edition, signpost, notice or standing. They play looks, calls, pings and downloads over simulated sessions, for the leak studies.
 Those are the part of `holders` that stays outside the state machine, and both take their pace from `holders/pace.go`. To run `replica` there would delete about 25 lines, which answer a position with a difference, and add a third driver with disks, scans and records, beside `holders` and the model's 590 lines.
 The price is that the studies' messages have fixed sizes, and that none is played for a change of arbiters.
 
