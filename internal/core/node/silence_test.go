@@ -84,3 +84,30 @@ func TestARestartShortensTheWaitOnlyForAFriendWhoWasMissedUntilJustBefore(t *tes
 		}
 	}
 }
+
+// Its guard passes them on as soon as it has a leg, which is before the catch-up ends and the tethers are worked out again.
+func TestARestartedHolderAnswersTheHellosThatCameDuringItsCatchUp(t *testing.T) {
+	long.Test(t)
+	for seed := range uint64(3) {
+		m := nodemesh.New(t, 12, seed).Start()
+		r := m.Routers[0]
+		block := r.Claim(2)
+		r.Kill()
+		m.Routers[r.Friends[len(r.Friends)-1]].Kill() // so the catch-up takes 20 s
+		m.Run(3 * time.Second)
+		var pages []*nodemesh.Fetch
+		for _, reader := range m.Routers[4:8] {
+			pages = append(pages, reader.Fetch(block, 1))
+			m.Run(500 * time.Millisecond)
+		}
+		r.Start()
+		m.Must("it has caught up", 25*time.Second, r.Node.CaughtUp)
+		m.Run(time.Second)
+		for i, page := range pages {
+			if !page.Done() {
+				t.Errorf("seed %d: reader %d has to ask again", seed, i)
+			}
+			page.From(r, promised)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package owner
 import (
 	"slices"
 
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 )
@@ -12,18 +13,22 @@ const maxEarly = 256
 
 // visit is a hello as it came down a tether.
 type visit struct {
+	tether leg.ID
 	end    *flow.End
 	over   *leg.Leg
 	header []byte
 }
 
-// putOff takes a hello that may not be served now. During a catch-up it waits unread, and its
-// guard is told so, which has heralds try other holders meanwhile.
+// mayYetHave reports whether a visit's tether may be one from before the router's start. Those are worked out only after
+// the catch-up, while a guard passes on the hellos that have waited for it as soon as it has a leg.
+// Only a guard that is to have the tethers gets that benefit, since any other would learn that there are some.
+func (o *Owner) mayYetHave(v visit) bool {
+	return o.tethers[v.tether] == nil && !o.Complete() &&
+		slices.ContainsFunc(o.carriers.guards, func(m *doorset.Member) bool { return m.Keeps(v.over) })
+}
+
+// putOff has a hello wait unread for the end of a catch-up. Its guard is told so, which has heralds try other holders meanwhile.
 func (o *Owner) putOff(v visit) {
-	if o.Directory.CaughtUp() {
-		v.end.Close()
-		return
-	}
 	if len(o.early) == maxEarly {
 		i := max(slices.IndexFunc(o.early, func(old visit) bool { return old.end.Closed() }), 0)
 		o.early[i].end.Close()
@@ -40,8 +45,10 @@ func (o *Owner) ServeEarlyVisits() {
 		return
 	}
 	early := o.early
-	o.early = nil
+	o.early = slices.DeleteFunc(slices.Clone(early), func(v visit) bool { return !o.mayYetHave(v) })
 	for _, v := range slices.Backward(early) { // a stream's newest hello makes its others needless
-		o.Visit(v.end, v.over, v.header)
+		if !o.mayYetHave(v) {
+			o.Visit(v.end, v.over, v.header)
+		}
 	}
 }
