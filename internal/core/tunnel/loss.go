@@ -20,6 +20,8 @@ const (
 	spellWeight             = 0.25
 	// More losses in a row than this are an outage, which is judged as a silence.
 	longestLossRun = 8
+	// The chance of a loss goes by about chancePackets. A new link counts as having lost one in firstPackets.
+	chancePackets, firstPackets = 1024, 20
 )
 
 // lossGauge follows the share of packets that one direction of a link loses.
@@ -33,17 +35,31 @@ type lossGauge struct {
 	lossyFor      int // spells
 	wasSlow       bool
 	onTrial       bool // only slow spells are missing for the verdict
+
+	recent, recentLost float64 // packets, fading
+}
+
+// chance is that of losing the next packet. Unlike share it goes by packets and not by time, so that a few do not sway it.
+func (g *lossGauge) chance() float64 { return (g.recentLost + 1) / (g.recent + firstPackets) }
+
+func (g *lossGauge) count(packets, lost float64) {
+	g.recent, g.recentLost = g.recent+packets, g.recentLost+lost
+	if g.recent >= 2*chancePackets {
+		g.recent, g.recentLost = g.recent/2, g.recentLost/2
+	}
 }
 
 func (g *lossGauge) miss(packets uint64) {
 	packets = min(packets, longestLossRun-g.run)
 	g.run += packets
 	g.lost += int(packets)
+	g.count(float64(packets), float64(packets))
 }
 
 // arrive counts a packet. One that was overtaken had been missed.
 func (g *lossGauge) arrive(now time.Duration, bytes int, overtaken bool) {
 	g.arrived, g.run, g.bytes = g.arrived+1, 0, g.bytes+bytes
+	g.count(1, 0)
 	if overtaken {
 		g.lost = max(g.lost-1, 0)
 	}

@@ -3,6 +3,8 @@ package tunnel
 import (
 	"encoding/binary"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/erasure"
 )
 
 // The first byte of a datagram.
@@ -29,6 +31,7 @@ const (
 	packetOverhead = headerSize + 1 + tagSize
 	dataOverhead   = packetOverhead + 4
 	partHeaderSize = 3
+	parityBit      = 0x8000 // in a part's size
 )
 
 // flags is the first byte of a packet's plaintext.
@@ -109,12 +112,14 @@ func (a *ack) parse(b []byte) (rest []byte, ok bool) {
 // A packet's header is its type (1 byte), the receiver's session index (3) and the low bits of its number (4). That is the
 // associated data, and the whole number is the nonce. The plaintext is the flags, any ack, and then data or a control frame.
 // Data begins with the low bits of the payload's number (4), and a part adds the payload's size (2) and its own index (1).
+// A parity is laid out as a part. It has the number of its group's first packet, and for a size that group's packets and parityBit.
 type frame struct {
 	flags    flags
 	ack      ack
 	sequence uint32
 	size     int // of the whole payload
 	part     int
+	group    int    // 0 unless data is a parity, of which part is the index
 	data     []byte // without flagData, a control frame or padding
 }
 
@@ -122,7 +127,7 @@ func (f *frame) parse(b []byte) (ok bool) {
 	if len(b) == 0 {
 		return false
 	}
-	f.flags, b = flags(b[0]), b[1:]
+	f.flags, f.group, b = flags(b[0]), 0, b[1:]
 	if f.flags&flagAck != 0 {
 		if b, ok = f.ack.parse(b); !ok {
 			return false
@@ -145,6 +150,10 @@ func (f *frame) parse(b []byte) (ok bool) {
 	}
 	f.size, f.part = int(binary.BigEndian.Uint16(f.data)), int(f.data[2])
 	f.data = f.data[partHeaderSize:]
+	if f.size&parityBit != 0 {
+		f.group = f.size &^ parityBit
+		return 0 < f.group && f.group <= erasure.MaxSymbols && f.part < erasure.MaxParities && symbolHeaderSize < len(f.data) && len(f.data) <= maxPayload
+	}
 	return f.size <= maxPayload && len(f.data) == min(partSize, f.size-f.part*partSize)
 }
 

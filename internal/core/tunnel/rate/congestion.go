@@ -96,6 +96,7 @@ type Controller struct {
 	beforeCrawl float64 // the rate to return to, or 0; see Crawl
 
 	ceiling    ceiling
+	rounds     rounds
 	tolerance  tolerance
 	holdups    holdups
 	unread     unread
@@ -134,6 +135,7 @@ func (c *Controller) SetUplink(kbit int) {
 
 // SearchAfresh forgets what held the rate down, which may have been the carrier's doing.
 func (c *Controller) SearchAfresh() {
+	c.rounds = rounds{}
 	c.step, c.cutTo, c.ownLoss, c.burstLimit, c.resting, c.tolerance = 1, 0, 0, MaxBurst, c.hint, tolerance{}
 }
 
@@ -147,6 +149,9 @@ func (c *Controller) setRate(rate float64, roundTrip time.Duration) {
 	}
 	if c.ceiling.rate != 0 {
 		c.rate = min(c.rate, c.ceiling.rate)
+	}
+	if c.rounds.limit != 0 {
+		c.rate = min(c.rate, c.rounds.limit)
 	}
 	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit)
 	c.window = int(min(c.rate*(2*roundTrip+4*MaxAckDelay).Seconds(), MaxPackets*MaxDatagram)) + min(max(int(c.rate/4), MaxDatagram), LeastWindow)
@@ -207,6 +212,10 @@ func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duratio
 		c.step, c.cutTo = 1, 0
 	} else if c.Crowded() {
 		c.resting = min(c.resting, max(c.ceiling.rate, Min))
+	}
+	held := c.rate == c.rounds.limit
+	if c.rounds.observe(now, s, c.acked, c.rate, overflowLoss+2*c.ownLoss); held {
+		c.rate = max(c.rate, min(c.rounds.limit, c.resting)) // the setting has met nothing against it
 	}
 	c.acked = tally{}
 	gap := s.Sent - c.lastSampled
