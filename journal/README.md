@@ -26,7 +26,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Splitting the tunnel and the legs](smaller-types.md) | In use |
 | [Many senders, one slow line](crowded-lines.md) | In use |
 | [Routes leave a steady link sooner](earned-patience.md) | In use |
-| [Copies on long, lossy lines](long-lossy-lines.md) | In use |
+| [Long, lossy lines](long-lossy-lines.md) | In use |
 | [Room for later releases](room-for-later-releases.md) | In use |
 | [Testing clocks, later releases and takeovers](testing-clocks-and-later-releases.md) | A record of 0.7 |
 

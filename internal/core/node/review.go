@@ -46,6 +46,11 @@ func (n *Node) review() {
 		n.owner.Review()
 	}
 	n.owner.ServeEarlyVisits()
+	if cutOff := n.census.CutOff(); cutOff != n.wasCutOff {
+		if n.wasCutOff = cutOff; !cutOff {
+			n.sessions.Rejoined()
+		}
+	}
 	n.loop.At(&n.reviewing, sched.Never)
 	for _, at := range []time.Duration{next, doorAt} {
 		if at <= n.loop.Now() {

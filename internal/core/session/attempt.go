@@ -212,6 +212,17 @@ func (m *Manager) RetryAll() {
 	m.hurry(func(d *dialer) bool { return !d.pipe.attached() })
 }
 
+// Rejoined says that the router has been cut off from much of the mesh, and is no longer. That explains the hellos that
+// have failed. So the next ones take the shortest ways again, and not the roundabout ones and long gaps that are for droppers.
+func (m *Manager) Rejoined() {
+	for _, s := range m.streams {
+		if d := s.dialer; d != nil && !d.pipe.attached() {
+			d.attempt.tries, d.attempt.place.window.cuts = tries{last: d.attempt.last, wayAt: sched.Never}, 0
+		}
+	}
+	m.RetryAll()
+}
+
 func (m *Manager) hurry(wanted func(*dialer) bool) {
 	for _, s := range slices.Backward(m.streams) {
 		if s.dialer != nil && wanted(s.dialer) {

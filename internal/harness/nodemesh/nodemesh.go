@@ -2,6 +2,7 @@
 package nodemesh
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -48,10 +49,19 @@ type Mesh struct {
 	Routers []*Router
 	Cut     map[[2]int]bool
 	Loss    map[[2]int]float64
-	Delay   time.Duration // of every link
-	Sent    int           // bytes, on all links
-	Fixed   bool          // fetches count as the fixed request, which a first hello may carry
-	Private bool          // they count as requests with a credential, which it may not
+	Lines   map[[2]int]*Line // of single links, each way
+	Delay   time.Duration    // of every link
+	Sent    int              // bytes, on all links
+	Fixed   bool             // fetches count as the fixed request, which a first hello may carry
+	Private bool             // they count as requests with a credential, which it may not
+	usual   Line
+}
+
+// A Line is one direction of a link that differs from the others.
+type Line struct {
+	Delay time.Duration // that it adds
+	Room  int           // for datagrams on their way, if not 0. It drops the rest
+	held  int
 }
 
 // A Router is a node with its disk and its line. Node is nil while it is dead.
@@ -194,13 +204,17 @@ func (r *Router) Buffer() []byte { return r.buffer[:] }
 // Send puts a datagram on a line.
 func (r *Router) Send(to netip.AddrPort, datagram []byte) {
 	m, peer := r.Mesh, r.Mesh.Routers[to.Port()-1000]
-	if way := [2]int{r.Number, peer.Number}; m.Cut[way] || m.Loss[way] > 0 && m.Rand.Float64() < m.Loss[way] {
+	way := [2]int{r.Number, peer.Number}
+	line := cmp.Or(m.Lines[way], &m.usual)
+	if m.Cut[way] || m.Loss[way] > 0 && m.Rand.Float64() < m.Loss[way] || line.Room > 0 && line.held == line.Room {
 		return
 	}
+	line.held++
 	datagram, m.Sent = slices.Clone(datagram), m.Sent+len(datagram)
 	r.Busy[peer.Number] = max(r.Busy[peer.Number], m.Loop.Now()) + time.Duration(len(datagram))*max(r.ByteTime, peer.ByteTime)
 	receive := func() { peer.Node.Receive(peer.now(), address(r.Number), datagram) }
-	virtual.At(&m.Loop, r.Busy[peer.Number]+m.Delay+r.Delay+peer.Delay, func() {
+	virtual.At(&m.Loop, r.Busy[peer.Number]+m.Delay+r.Delay+peer.Delay+line.Delay, func() {
+		line.held--
 		switch {
 		case peer.Node != nil && !peer.Paused:
 			receive()
