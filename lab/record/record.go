@@ -112,8 +112,10 @@ func (t *Tables) Join(u Tables) *Tables {
 type Load struct {
 	CPU          float64 `json:"cpu"`              // share of all cores, from 0 to 1
 	Stolen       float64 `json:"stolen,omitempty"` // the part of CPU in which a virtual machine waited for its host
+	DiskWait     float64 `json:"disk_wait"`        // the share of all cores that were idle while a task waited for a disk
 	RouterCPU    Millis  `json:"router_cpu"`       // processor time of all routers
-	BusiestCPU   Millis  `json:"busiest_cpu"`      // of the one that used the most
+	KernelCPU    Millis  `json:"kernel_cpu"`       // the kernel's part of it, which is mostly sending, receiving and waking
+	BusiestCPU   Millis  `json:"busiest_cpu"`      // of the router that used the most
 	LabCPU       Millis  `json:"lab_cpu"`          // of the shaper, readers and services
 	MemoryShare  float64 `json:"memory_share"`     // of the machine's memory in use
 	SocketDrops  int64   `json:"socket_drops"`     // by the kernel, because a UDP buffer was full

@@ -20,7 +20,7 @@ const sampleEvery workload.Millis = 1000
 // usage is a process's totals since it started.
 type usage struct {
 	updates, routingBytes, directoryBytes int64
-	cpuSeconds                            float64
+	cpuSeconds, kernelSeconds             float64
 }
 
 // sampler turns running totals into one Sample a second.
@@ -30,6 +30,7 @@ type sampler struct {
 	taken         time.Time // the last sample
 	idleSeconds   float64
 	stolenSeconds float64
+	diskSeconds   float64
 	labSeconds    float64
 	drops         map[uint64]uint64 // by socket
 }
@@ -58,7 +59,7 @@ func (m *machine) sampleUntilEnd(ctx context.Context) {
 
 func (s *sampler) take(at workload.Millis) record.Sample {
 	var updates, routingBytes, directoryBytes int64
-	var routerSeconds, busiestSeconds float64
+	var routerSeconds, kernelSeconds, busiestSeconds float64
 	unreachable, missingRoutes := 0, 0
 	for _, r := range s.routers {
 		p := r.running()
@@ -66,7 +67,8 @@ func (s *sampler) take(at workload.Millis) record.Sample {
 			continue
 		}
 		now := p.billed
-		now.cpuSeconds = max(now.cpuSeconds, s.cpuSeconds(p.PID()))
+		all, kernel := s.cpuSeconds(p.PID())
+		now.cpuSeconds, now.kernelSeconds = max(now.cpuSeconds, all), max(now.kernelSeconds, kernel)
 		if h := p.health.Load(); h != nil {
 			now.updates, now.routingBytes, now.directoryBytes = int64(h.counters.Updates), int64(h.counters.RoutingBytes), int64(h.counters.DirectoryBytes)
 			unreachable += h.unreachable
@@ -76,11 +78,12 @@ func (s *sampler) take(at workload.Millis) record.Sample {
 		routingBytes += now.routingBytes - p.billed.routingBytes
 		directoryBytes += now.directoryBytes - p.billed.directoryBytes
 		routerSeconds += now.cpuSeconds - p.billed.cpuSeconds
+		kernelSeconds += now.kernelSeconds - p.billed.kernelSeconds
 		busiestSeconds = max(busiestSeconds, now.cpuSeconds-p.billed.cpuSeconds)
 		p.billed = now
 	}
 	largest, all := s.memory()
-	load := &record.Load{RouterCPU: toMillis(routerSeconds), BusiestCPU: toMillis(busiestSeconds), RouterMemKiB: all}
+	load := &record.Load{RouterCPU: toMillis(routerSeconds), KernelCPU: toMillis(kernelSeconds), BusiestCPU: toMillis(busiestSeconds), RouterMemKiB: all}
 	s.measureMachine(load)
 	s.countDrops(load)
 	// Summed over machines, this is the holders' own count plus the mean router's missing routes.
@@ -111,14 +114,14 @@ func toMillis(seconds float64) workload.Millis {
 	return workload.Millis(math.Round(seconds * float64(time.Second/time.Millisecond)))
 }
 
-// cpuSeconds is 0 for a process that has just ended.
-func (s *sampler) cpuSeconds(pid int) float64 {
+// cpuSeconds is a process's processor time and the kernel's part of it, or 0 if it has just ended.
+func (s *sampler) cpuSeconds(pid int) (all, kernel float64) {
 	if proc, err := s.fs.Proc(pid); err == nil {
 		if stat, err := proc.Stat(); err == nil {
-			return stat.CPUTime()
+			return stat.CPUTime(), procfs.ProcStat{STime: stat.STime}.CPUTime()
 		}
 	}
-	return 0
+	return 0, 0
 }
 
 // memory is the honest routers' resident memory that is not backed by files, in KiB.
@@ -136,7 +139,7 @@ func (m *machine) memory() (largest, all int64) {
 }
 
 func (s *sampler) measureMachine(load *record.Load) {
-	lab := s.cpuSeconds(os.Getpid())
+	lab, _ := s.cpuSeconds(os.Getpid())
 	load.LabCPU, s.labSeconds = toMillis(lab-s.labSeconds), lab
 	if stat, err := s.fs.Stat(); err == nil {
 		// Idle time is measured, but busy time is sampled on a tick that beats against the shaper's.
@@ -144,7 +147,8 @@ func (s *sampler) measureMachine(load *record.Load) {
 		available := now.Sub(s.taken).Seconds() * float64(len(stat.CPU))
 		load.CPU = max(0, math.Round(1000-1000*(idle-s.idleSeconds)/available)/1000)
 		load.Stolen = math.Round(1000*(stat.CPUTotal.Steal-s.stolenSeconds)/available) / 1000
-		s.taken, s.idleSeconds, s.stolenSeconds = now, idle, stat.CPUTotal.Steal
+		load.DiskWait = math.Round(10_000*(stat.CPUTotal.Iowait-s.diskSeconds)/available) / 10_000
+		s.taken, s.idleSeconds, s.stolenSeconds, s.diskSeconds = now, idle, stat.CPUTotal.Steal, stat.CPUTotal.Iowait
 	}
 	if memory, err := s.fs.Meminfo(); err == nil && memory.MemAvailable != nil {
 		load.MemoryShare = math.Round(1000-1000*float64(*memory.MemAvailable)/float64(*memory.MemTotal)) / 1000
