@@ -27,6 +27,7 @@ type Millis = workload.Millis
 //   - fetches, loads, big_owner: failed fetches, waits and throughput, also for a router with 100 blocks or more. A load's
 //     later pages stand apart, as NAME/later.
 //   - total: the scored fetches of all loads together, and the share of their bytes that was delivered in time.
+//   - limit: the least that the scored pages could have taken on these lines, with one round trip and no hiding.
 //   - sites: the pages of each block that has 100 scored ones. The block with the worst slowest 1% comes first.
 //   - reach: the pages between joined routers, and how many others had no reader, no holder or no path between them.
 //   - splits: for each partition, the waits of the pages asked for before it, during it, in the 15 s of healing and after
@@ -51,7 +52,7 @@ type Millis = workload.Millis
 //   - named, readers_named, attacks: promise 4: the share of holders and readers that each attack names. No routing-…
 //     attack may beat blind by more than luck.
 //   - episodes: the routing updates for each group of events under 10 s apart, until 30 s after its last.
-//   - startup, restart: the times until every block is reachable, at first and after all routers have restarted.
+//   - startup, restart: when machines had come how far at first, and when blocks answered after all routers had restarted.
 //   - memory_mib, host_cpu, cost: the largest router's private memory, the busiest machine's mean CPU share, the CPU for
 //     each packet, and each machine's stolen time.
 //   - saturated: some machine passed 85% CPU over 10 s, 95% of memory, 1% of packets over 5 ms late, or 0.1% dropped. The
@@ -77,6 +78,7 @@ type Report struct {
 	Fetches  map[string]map[int]*Waits `json:"fetches"`
 	Loads    map[string]*LoadSummary   `json:"loads"`
 	Total    Total                     `json:"total"`
+	Limit    *Waits                    `json:"limit"`
 	Sites    []Site                    `json:"sites"`
 	Reach    *Reach                    `json:"reach"`
 	BigOwner *BigOwner                 `json:"big_owner"`
@@ -121,7 +123,7 @@ type Report struct {
 	Saturated *bool           `json:"saturated"`
 	Cost      *Cost           `json:"cost"`
 	Packets   *record.Packets `json:"packets"`
-	Startup   *record.Startup `json:"startup"`
+	Startup   *Startup        `json:"startup"`
 	Restart   *Restart        `json:"restart"`
 
 	Explanation *Explanation `json:"explanation"`
@@ -176,7 +178,9 @@ func Build(run *record.Run) *Report {
 	j.checkClaims()
 	j.checkRepairs()
 	j.checkLeaks()
+	j.findLimit()
 	j.sumSamples()
+	j.sumStartups()
 	j.explainCauses()
 	j.sumLinks()
 	j.countAlarms()

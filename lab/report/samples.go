@@ -23,7 +23,9 @@ type Cost struct {
 	MeanStolen        float64         `json:"mean_stolen"`   // the share of time in which machines waited for their hosts
 	Stolen            map[int]float64 `json:"stolen"`        // by machine
 	WorstStolen       float64         `json:"worst_stolen"`
-	RouterCores       float64         `json:"router_cores"` // all routers together
+	MeanDiskWait      float64         `json:"mean_disk_wait"` // the share of time in which machines were idle and waited for a disk
+	RouterCores       float64         `json:"router_cores"`   // all routers together
+	KernelCores       float64         `json:"kernel_cores"`   // the kernel's part of those
 	LabCores          float64         `json:"lab_cores"`
 	RouterUSPerPacket float64         `json:"router_us_per_packet"`
 	LabUSPerPacket    float64         `json:"lab_us_per_packet"`
@@ -54,14 +56,14 @@ func (t timeline) at(when Millis) *second { return &t[min(max(int(when-500)/1000
 
 // machineUse sums the samples of one machine.
 type machineUse struct {
-	machine           int
-	cpu, stolen       []float64
-	routerCPU, labCPU Millis
-	memoryShare       float64
-	routerMemoryKiB   int64
-	drops             int64
-	packets           record.Packets
-	seconds           float64
+	machine                      int
+	cpu, stolen, diskWait        []float64
+	routerCPU, kernelCPU, labCPU Millis
+	memoryShare                  float64
+	routerMemoryKiB              int64
+	drops                        int64
+	packets                      record.Packets
+	seconds                      float64
 }
 
 func (j *judge) sumSamples() {
@@ -74,9 +76,6 @@ func (j *judge) sumSamples() {
 		}
 		if use.cpu != nil {
 			machines = append(machines, use)
-		}
-		for _, s := range journal.Startups {
-			j.addStartup(s)
 		}
 	}
 	if machines != nil {
@@ -116,8 +115,9 @@ func (u *machineUse) add(s record.Sample) {
 		u.packets.Add(*s.Packets)
 	}
 	if l := s.Load; l != nil {
-		u.cpu, u.stolen = append(u.cpu, l.CPU), append(u.stolen, l.Stolen)
+		u.cpu, u.stolen, u.diskWait = append(u.cpu, l.CPU), append(u.stolen, l.Stolen), append(u.diskWait, l.DiskWait)
 		u.routerCPU += l.RouterCPU
+		u.kernelCPU += l.KernelCPU
 		u.labCPU += l.LabCPU
 		u.memoryShare = max(u.memoryShare, l.MemoryShare)
 		u.routerMemoryKiB = max(u.routerMemoryKiB, l.RouterMemKiB)
@@ -171,6 +171,8 @@ func (j *judge) sumCost(machines []machineUse) {
 		c.MeanStolen, c.WorstStolen = c.MeanStolen+mean(u.stolen)/float64(len(machines)), max(c.WorstStolen, mean(u.stolen))
 		c.PeakHostCPU = max(c.PeakHostCPU, u.peakCPU())
 		c.RouterCores += u.routerCPU.Duration().Seconds() / seconds
+		c.KernelCores += u.kernelCPU.Duration().Seconds() / seconds
+		c.MeanDiskWait += mean(u.diskWait) / float64(len(machines))
 		c.LabCores += u.labCPU.Duration().Seconds() / seconds
 		c.PacketsPerS += float64(u.packets.Carried) / seconds
 		c.MeanMemoryMiB += float64(u.routerMemoryKiB) / 1024 / float64(j.Routers)
@@ -181,22 +183,4 @@ func (j *judge) sumCost(machines []machineUse) {
 		c.RouterUSPerPacket, c.LabUSPerPacket = c.RouterCores*1e6/c.PacketsPerS, c.LabCores*1e6/c.PacketsPerS
 		c.MeanLatenessUS = ratio(j.Packets.LatenessUS, j.Packets.Carried)
 	}
-}
-
-// addStartup keeps the slowest machine's times.
-func (j *judge) addStartup(s record.Startup) {
-	if j.Startup == nil {
-		j.Startup = &s
-		return
-	}
-	later := func(a, b Millis) Millis {
-		if a == record.Never || b == record.Never {
-			return record.Never
-		}
-		return max(a, b)
-	}
-	all := j.Startup
-	all.Launched, all.Connected = later(all.Launched, s.Launched), later(all.Connected, s.Connected)
-	all.Routed, all.Ready, all.Zero = later(all.Routed, s.Routed), later(all.Ready, s.Ready), later(all.Zero, s.Zero)
-	all.MemoryKiB = max(all.MemoryKiB, s.MemoryKiB)
 }

@@ -53,16 +53,10 @@ func (j *judge) traits() map[string]trait {
 			disturbed[router] = append(disturbed[router], e.At)
 		}
 	}
-	holder := func(o *outcome) int {
-		if o.got != nil && o.got.Router >= 0 && o.got.Router < len(ends) {
-			return o.got.Router
-		}
-		return j.history.Claims(o.Block)[0].Holders[0]
-	}
 	uplinks, seconds := []int{4, 10, 25, 100}, []int{0, 2, 5, 10, 30}
 	return map[string]trait{
 		"block rank":    {"", []int{1, 10, 100, 1000, 10_000}, func(o *outcome) int { return o.Block - j.w.Loads[o.Load].Blocks.First + 1 }},
-		"holder uplink": {" Mbit/s", uplinks, func(o *outcome) int { return workload.UplinkKbit(ends[holder(o)]) / 1000 }},
+		"holder uplink": {" Mbit/s", uplinks, func(o *outcome) int { return workload.UplinkKbit(ends[j.holder(o)]) / 1000 }},
 		"client uplink": {" Mbit/s", uplinks, func(o *outcome) int { return workload.UplinkKbit(ends[o.Client]) / 1000 }},
 		"first byte": {" ms", []int{500, 1000, 2000, 4000, 8000}, func(o *outcome) int {
 			if o.got == nil || o.got.FirstByte < 0 {
@@ -72,7 +66,7 @@ func (j *judge) traits() map[string]trait {
 		}},
 		"since any failure":         {" s", seconds, func(o *outcome) int { return secondsSince(failures, o) }},
 		"since event near a client": {" s", seconds, func(o *outcome) int { return secondsSince(disturbed[o.Client], o) }},
-		"since event near a holder": {" s", seconds, func(o *outcome) int { return secondsSince(disturbed[holder(o)], o) }},
+		"since event near a holder": {" s", seconds, func(o *outcome) int { return secondsSince(disturbed[j.holder(o)], o) }},
 	}
 }
 

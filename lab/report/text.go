@@ -85,6 +85,9 @@ func (r *Report) figures() (figures []figure) {
 	}
 	list("settings", "%s", cmp.Or(strings.Join(r.Settings, " "), "the defaults"))
 	list("uplinks", "%s", map[bool]string{true: "shared by a router's links", false: "each link has the whole of one"}[r.SharedUplinks])
+	if w := r.Limit; w != nil {
+		list("the least that pages could take", "p50 %s ms, p99 %s ms, by the quickest path and with no hiding", w.P50, w.P99)
+	}
 	list("misdelivered, wrong bytes", "%s, %s", r.Misdelivered, r.WrongBytes)
 	list("lost claims, disagreements", "%s, %s", r.LostClaims, r.Disagreements)
 	for _, a := range r.Agreement {
@@ -193,7 +196,14 @@ func (r *Report) figures() (figures []figure) {
 		list("named: "+a.Attack, "%s (observers' friends %s, others %s)", a.Share, a.Friends, a.Strangers)
 	}
 	if s := r.Startup; s != nil {
-		list("start-up", "launched %s, connected %s, routed %s, ready %s ms; largest router %s MiB", s.Launched, s.Connected, s.Routed, s.Ready, s.MemoryKiB>>10)
+		stage := func(name string, w *Waits) {
+			list(name, "half of the machines by %s ms, 90%% by %s, the last by %s", w.P50, w.P90, w.Max)
+		}
+		stage("start-up: launched", s.Launched)
+		stage("  connected", s.Connected)
+		stage("  routed", s.Routed)
+		stage("  ready", s.Ready)
+		list("  largest router", "%s MiB", s.MemoryKiB>>10)
 	}
 	if s := r.Restart; s != nil {
 		w := s.Answered
@@ -204,7 +214,9 @@ func (r *Report) figures() (figures []figure) {
 	if c := r.Cost; c != nil {
 		list("machines' CPU share", "mean %s, busiest %s, peak %s; saturated: %s", c.MeanHostCPU, r.HostCPU, c.PeakHostCPU, r.Saturated)
 		list("  stolen by their hosts", "mean %s, worst machine %s", c.MeanStolen, c.WorstStolen)
+		list("  idle and waiting for a disk", "mean %s", c.MeanDiskWait)
 		list("cores", "routers %s (%s µs a packet), lab %s (%s µs), at %s packets/s", c.RouterCores, c.RouterUSPerPacket, c.LabCores, c.LabUSPerPacket, int(c.PacketsPerS))
+		list("  routers' in the kernel", "%s", c.KernelCores)
 	}
 	if p := r.Packets; p != nil {
 		list("packets", "%s carried, %s lost, %s overflowed a queue, %s too large", p.Carried, p.Lost, p.Overflowed, p.TooLarge)
