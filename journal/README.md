@@ -260,6 +260,7 @@ The folder [reports](reports) has the summaries of runs that these entries cite.
 | [The audit of the features of 0.5](audit-0.5.md) | In use |
 | [What the slowest pages wait for](what-the-tail-is.md) | In use |
 | [The release at full size](full-size-0.5.md) | In use |
+| [Where the time goes](where-the-time-goes.md) | In use |
 | [Upgrading to 0.5](upgrading-to-0.5.md) | In use |
 | [Fault scripts, hostile trials and fuzzing before 0.5](fault-runs-0.5.md) | In use |
 | [Taking back weaker promises](stronger-promises.md) | In use |
