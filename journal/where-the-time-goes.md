@@ -25,7 +25,7 @@ So the last column has the pages whose estimated path met only *punctual* machin
 | [4. As 3, with shared uplinks](reports/time-shared-uplinks.txt) | The same | **2,083** of 81,240 | **1.70; over 60** | 1.55; over 60, of 34% |
 
 **No run met either target, even on punctual machines.** None misdelivered a request, gave a wrong byte or lost a claim. **Run 4 broke promise 3** after each lone failure, with fetches that were silent for 32 to 36 s.
-Slot keys give 0.56 of the defaults' median, and their routers used 138 cores against 131. With them, 0.2% of requests took a second trip. The last column of runs 1, 2 and 4 is from every fourth page.
+Slot keys give 0.56 of the defaults' median, and their routers used 138 cores against 131. With them, 0.2% of requests took a second trip. For runs 1, 2 and 4, the last column and the phases below are from every fourth page.
 
 **How the limits were counted.** The first is one round trip by the quickest path of friends between each reader and its holder, and the page's bytes over all of that holder's links at once. The report now prints it.
 The second is the round trip through an entry, a herald and a guard with both paddings, which is 816 and 1,045 ms in `lab/model`, and 40 ms for a page on the usual narrowest line. Neither has a queue, a failure or any computing.
@@ -41,7 +41,7 @@ The phases are measured, at the reader and at the holder. Cells are each phase's
 | Then until the first byte | 455; 1,018 | 441; 1,193 | 551; 9,029 |
 | Then until the last | 83; 373 | 77; 353 | 346; 49,922 |
 
-Run 4's figures leave out the pages that got no byte. The causes below are [inferred](explanations.md) from what routers and machines recorded on each page's estimated path. They are mean ms, and cover both loads but for the column of punctual machines.
+Run 4's figures leave out the pages that got no byte. The causes below are [inferred](explanations.md) from what routers and machines recorded on each page's estimated path. They are mean ms, and cover all loads but for the column of punctual machines.
 
 | What the page did | Run 3: median | Near 99% | Near 99%, on punctual machines | Run 2: median | Run 4: median |
 | --- | --- | --- | --- | --- | --- |
@@ -92,7 +92,7 @@ This is the lab's doing, since members' routers do not stall by the hundred. It 
 
 On punctual machines the page near 99% simply has far to go. Failures decide the slowest 0.1%: a page that meets one mostly loses 1 to 2 s, [as before](what-the-tail-is.md#under-churn).
 
-**With shared uplinks the last pages wait for other people's downloads.** Only 68% of the bytes arrived, and 53% of the downloads of 5 MiB failed. Ten holders have 3,406 of the 4,849 failed pages of both loads.
+**With shared uplinks the last pages wait for other people's downloads.** Only 68% of the bytes arrived, and 53% of the downloads of 5 MiB failed. Ten holders have 3,406 of the 4,849 failed pages of all loads.
 The report puts 3,014 behind five routers of 25 Mbit/s that carry others' legs. [Ideal links](members-homes.md) had lost 0.16% of the pages where real routers lose 3%.
 
 ## What stands in the way
@@ -116,7 +116,7 @@ With an uplink for each link, distance and padding are 1.10 s of the 1.41 near 9
 | All eight heralds at once | 806; 1,025 | The same | [It names the block](races.md) |
 | Sixteen heralds | 803; 1,029 | The same | Twice the tethers, and twice as many doors see a site's visits |
 
-**Whatever gains more than 20 ms names more owners, so nothing was changed.** Of eleven other mixes of padding and secret wait, none that names no more gains over 4 ms.
+**Whatever gains more than 20 ms gives away more of owners, so nothing was changed.** Of eleven mixes of padding and secret wait, none that names no more gains over 4 ms.
 The page's bytes leave little too. After its first byte, the median page on the most punctual machines took 69 ms behind a line of 10 Mbit/s, which needs 52 for it and its filler.
 
 Two ideas failed on paper. A reader could skip the padding for a first request, which answers nothing. But a page can make the browser wait for any time before it asks.
