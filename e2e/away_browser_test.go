@@ -12,13 +12,16 @@ func TestAWindowSaysThatASiteIsAwayAndShowsItOnceItIsBack(t *testing.T) {
 	long.Heavy(t)
 	inEachBrowser(t, func(t *testing.T, kind string) {
 		w, owner, reader := newRing(t, 8)
-		_, host := w.publishFolder(owner, map[string]string{"index.html": "<!doctype html><title>Essays</title>Awake again"})
+		_, host := w.publishFolder(owner, map[string]string{"index.html": "<!doctype html><title>Essays</title>Awake again", "b.html": "Another page"})
 		_, err := reader.Get(w.ctx, "http", "http://"+host+"/")
 		w.check(err)
-		owner.Kill()
-		left := time.Now()
 		d := w.openHome(reader, kind)
-		time.Sleep(65*time.Second - time.Since(left))
+		for _, page := range [][2]string{{"/", "Awake again"}, {"/b.html", "Another page"}} { // so that the browser has a copy
+			d.Value(fmt.Sprintf("setTimeout(() => location = %q)", "http://"+host+page[0]))
+			d.Await("document.body.textContent", page[1])
+		}
+		owner.Kill()
+		time.Sleep(65 * time.Second)
 		d.Value(fmt.Sprintf("setTimeout(() => location = %q)", "http://"+host+"/"))
 		opened := time.Now()
 		d.Await("document.body.textContent", "this site is away")

@@ -3,6 +3,8 @@ package browser
 import (
 	"maps"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +34,20 @@ type awayPage struct {
 	header http.Header // of the request that first led to it
 }
 
+// headerFor returns the first request's header, without what the browser has lost since. The page that says "away" has
+// taken the place of its copy, so a 304 or a range would leave the window blank. And its member may have logged out.
+func (p awayPage) headerFor(reload *http.Request) http.Header {
+	header := p.header.Clone()
+	for _, name := range []string{"If-None-Match", "If-Modified-Since", "If-Range", "Range", "Cookie"} {
+		header.Del(name)
+	}
+	first, now := strings.Split(p.header.Get("Cookie"), "; "), strings.Split(reload.Header.Get("Cookie"), "; ")
+	if kept := strings.Join(slices.DeleteFunc(first, func(cookie string) bool { return !slices.Contains(now, cookie) }), "; "); kept != "" {
+		header.Set("Cookie", kept)
+	}
+	return header
+}
+
 // ask prepares a request, and returns what edits its answer. A reload gets the header of the first request:
 // the browser takes it for the site's own, and adds cookies which it keeps from the requests that other sites cause.
 func (a *awayPages) ask(r *http.Request, anotherUsers func(*http.Request) bool) (edit func(*fetch.Answer)) {
@@ -47,7 +63,7 @@ func (a *awayPages) ask(r *http.Request, anotherUsers func(*http.Request) bool) 
 	if reloads && anotherUsers(r) { // who must not be lent the member's cookies
 		return func(*fetch.Answer) {}
 	} else if reloads {
-		r.Header = page.header.Clone()
+		r.Header = page.headerFor(r)
 	}
 	first, when := r.Header.Clone(), stream.AwayAtOnce
 	if reloads && time.Since(page.at) < promptReload {

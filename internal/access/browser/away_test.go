@@ -15,9 +15,10 @@ import (
 	"lanternwick.org/wick/internal/stream/relay"
 )
 
-func TestAWindowIsToldThatASiteIsAwayAndAsksAgainAsItFirstDid(t *testing.T) {
+// gateToAwaySite returns a gate whose site is away for each request that does not wait, and otherwise quotes its header.
+func gateToAwaySite(t *testing.T) (*gate, <-chan stream.Away) {
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Header) }))
-	defer site.Close()
+	t.Cleanup(site.Close)
 	listener, router, err := listen()
 	must(t, err)
 	asked := make(chan stream.Away, 1)
@@ -33,8 +34,12 @@ func TestAWindowIsToldThatASiteIsAwayAndAsksAgainAsItFirstDid(t *testing.T) {
 	}}.Serve(t.Context(), listener)
 	g, err := openGate(router, false)
 	must(t, err)
-	defer g.close()
+	t.Cleanup(g.close)
+	return g, asked
+}
 
+func TestAWindowIsToldThatASiteIsAwayAndAsksAgainAsItFirstDid(t *testing.T) {
+	g, asked := gateToAwaySite(t)
 	const rest = "/a HTTP/1.1\r\nHost: x\r\nWick-Away: at-once"
 	const window = "\r\nUpgrade-Insecure-Requests: 1"
 	for _, request := range []string{"GET http://" + other + rest, "POST http://" + other + rest + window} {
@@ -51,6 +56,18 @@ func TestAWindowIsToldThatASiteIsAwayAndAsksAgainAsItFirstDid(t *testing.T) {
 		t.Errorf("the reload got %d %v", status, header)
 	}
 	if !strings.Contains(page, "lax") || strings.Contains(page, "strict") || strings.Contains(page, control.AwayField) {
+		t.Errorf("the site got %s", page)
+	}
+}
+
+func TestAReloadTellsOfNoCopyOrCookieThatTheBrowserHasLostSince(t *testing.T) {
+	g, asked := gateToAwaySite(t)
+	window := "GET http://" + other + "/a HTTP/1.1\r\nHost: x\r\nUpgrade-Insecure-Requests: 1"
+	const copies = "\r\nIf-None-Match: lost\r\nIf-Modified-Since: lost\r\nIf-Range: lost\r\nRange: lost"
+	if status, _, _ := ask(t, g.address, window+copies+"\r\nCookie: a=kept; session=lost; b=kept"); <-asked != stream.AwayAtOnce || status != http.StatusServiceUnavailable {
+		t.Fatalf("the window got %d", status)
+	}
+	if _, _, page := ask(t, g.address, window+"\r\nCookie: a=kept; b=kept"); strings.Contains(page, "lost") || !strings.Contains(page, "[a=kept; b=kept]") {
 		t.Errorf("the site got %s", page)
 	}
 }
