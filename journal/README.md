@@ -754,6 +754,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
 | [abandoned-takeover-repeats-a-get](bugs/abandoned-takeover-repeats-a-get.md) | wrong answer | 2 | fixed |
 | [archived-site-loses-its-scripts](bugs/archived-site-loses-its-scripts.md) | wrong answer | 2 | fixed |
+| [away-page-replays-an-old-header](bugs/away-page-replays-an-old-header.md) | wrong answer | 2 | fixed |
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-from-before-upgrade-serves-old-files](bugs/backup-from-before-upgrade-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | wrong answer | 2 | fixed |
@@ -908,6 +909,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unstored-change-outlasts-its-undo](bugs/unstored-change-outlasts-its-undo.md) | wrong answer | 3 | open |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | wrong answer | 3 | fixed |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
+| [vanished-readers-count-as-a-crowd](bugs/vanished-readers-count-as-a-crowd.md) | wrong answer | 3 | open |
 | [wrong-time-sticks](bugs/wrong-time-sticks.md) | wrong answer | 3 | fixed |
 | [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | wrong answer | 3 | fixed |
 | [wrong-witnesses-misorder-rekeys](bugs/wrong-witnesses-misorder-rekeys.md) | wrong answer | 3 | limit |
