@@ -91,7 +91,7 @@ func (h *history) hasNoTunnel(router int, at record.Time) bool {
 func (h *history) hadStoppingFriend(router int, from, until record.Time) bool {
 	for _, friend := range h.friends(router) {
 		var stopped record.Time
-		cut := func(e epoch) bool { return e.cuts[[2]int{router, friend}]+e.cuts[[2]int{friend, router}] > 0 }
+		cut := func(e epoch) bool { return e.isCut(router, friend) }
 		for _, f := range h.faults[friend] {
 			if f.Kind == record.Stop {
 				stopped = f.At

@@ -290,7 +290,7 @@ func (h *history) lastWith(router, other int, by record.Time) record.Time {
 	last := h.lastJoined(router, other, by)
 	for _, f := range h.faults[router] {
 		linked := func(e epoch) bool {
-			return e.joins(f.Friend, other) && e.cuts[[2]int{router, f.Friend}]+e.cuts[[2]int{f.Friend, router}] == 0
+			return e.joins(f.Friend, other) && !e.isCut(router, f.Friend)
 		}
 		if f.Kind == record.LastWord && last < f.At && f.At <= by && h.always(f.At, f.At, linked) {
 			last = f.At

@@ -119,8 +119,11 @@ func (e epoch) joins(a, b int) bool { return e.island[a] != away && e.island[a] 
 
 // links reports whether two friends' own link works.
 func (e epoch) links(a, b int) bool {
-	return e.joins(a, b) && e.cuts[[2]int{a, b}]+e.cuts[[2]int{b, a}] == 0
+	return e.joins(a, b) && !e.isCut(a, b)
 }
+
+// isCut reports whether the link between two routers is cut in either direction.
+func (e epoch) isCut(a, b int) bool { return e.cuts[[2]int{a, b}]+e.cuts[[2]int{b, a}] > 0 }
 
 func (h *history) epochAt(at record.Time) int {
 	return sort.Search(len(h.epochs), func(i int) bool { return h.epochs[i].from > at }) - 1
