@@ -1,7 +1,7 @@
 # Edits that no second router has copied yet
 
 **Problem.** The audit's plan `followers` failed two whole runs of the checks in a row, each time with 503s. Its edits are random, so one seed does not repeat a failure.
-With three runs on six cores, each run failed. A build that logged every meeting, relay and refusal then showed three causes, and reading that code showed a wrong answer.
+With three runs on six cores, each run failed. A build that logged every meeting, relay and refusal then showed four causes, and reading that code showed a wrong answer.
 
 On that plan's full links a file of 3 MiB often takes over 9 s to copy. Changes are published in their order, so every later edit waits behind it, and the first holder fails with several unpublished.
 
@@ -11,6 +11,7 @@ On that plan's full links a file of 3 MiB often takes over 9 s to copy. Changes 
 | A new file got 503, though it was under 9 s old | A relay to one reader ended the showing of "no file", which published a change that nobody had copied | [No relay while an earlier state may be shown](bugs/relayed-file-is-denied-again.md) |
 | [The first holder refused after 20 s](bugs/reader-is-refused-before-the-signpost.md) | A follower that leaves just as a change becomes firm takes longer to stop | The first signpost counts, and a reader waits for 28 s |
 | [A reader got an edit, and the next the version before](bugs/waiting-reader-gets-a-lost-edit.md) | Bytes were relayed before the change was published | They are relayed afterwards |
+| A file that only the first holder had ended in a 502 after 33 s | The follower waited 25 s for that holder, which outlasted the reader's own try | It refuses after 13 s, once it has met all other followers |
 
 ## One rule in place of three
 
@@ -27,7 +28,8 @@ The model's stored stories and planted bugs pass unchanged, but for one step tha
 | Send a small file's bytes with its change | Not built. It hides the first cause only for small files, and a meeting that has carried much counts as a download on full links |
 | Publish each path by itself | Not built. It would also end the wait of up to 9 s behind a large file, but every holder's word is a vector today |
 | Have a follower wait longer before it refuses | Not built. Such readers would be answered after more than the promised 30 s |
-| **The four changes above** | Each has a test in virtual time that fails without it |
+| Keep a connection for large copies open | Not built. A dial took about 4 s of a copy's 8 to 18 s, so many would still be late |
+| **The five changes above** | Each has a test in virtual time that fails without it |
 
 In virtual time, a reader whose follower leaves 8.9 s after the edit was refused at 20 s. With the first signpost counted it waits 18.6 to 19.0 s. On loaded routers the second signpost can overtake the first, hence the 28 s.
 

@@ -287,28 +287,6 @@ func TestAFileStaysUpThoughItsEditWasFirmBeforeItWasCopied(t *testing.T) {
 	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
 }
 
-func TestAReaderOfAnUncopiedEditHearsInTimeThoughTheFirstHolderFails(t *testing.T) {
-	var breach error
-	play(t, func(t *testing.T) {
-		first := newFirst(t)
-		second := first.invite()
-		second.serves("one")
-		second.copiesNothing()
-		first.edit("later")
-		time.Sleep(firmAfter + time.Second)
-		first.edit("later still")
-		asked := time.Now()
-		time.AfterFunc(firmAfter-time.Second, first.stop)
-		if first.get("/a.txt").Code == http.StatusOK {
-			return
-		}
-		if code := second.get("/a.txt").Code; time.Since(asked) > 30*time.Second {
-			breach = fmt.Errorf("a reader gets %d after %v", code, time.Since(asked))
-		}
-	})
-	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
-}
-
 func TestAFileStaysUpThoughItsFollowerRestartedBeforeItWasCopied(t *testing.T) {
 	var breach error
 	play(t, func(t *testing.T) {

@@ -26,6 +26,9 @@ const (
 	// relayWait is how long a request waits for a file that the holders which are there have refused. They may have replaced it, which they will soon tell.
 	relayWait    = 5 * time.Second
 	longestRelay = replica.Regroup
+	// restartWait is how long after its last word a first holder that alone has a file may be back, if it only restarts.
+	// A reader who has waited at that holder until an edit became firm is then still answered within the promised 30 s.
+	restartWait = 13 * time.Second
 )
 
 // Relay returns bytes that this holder lacks, from whichever other holder has them.
@@ -66,7 +69,7 @@ func (p *Part) outlastEarlier(ctx context.Context, file filelist.Entry) error {
 		case !v.AsFollower().HasEarlier(path):
 			return nil
 		case v.InTouch() && v.Fresh(v.WithFirst()) && time.Now().Before(firmBy): // a change to a folder that has gone never does
-		case !v.InTouch(), !v.isRegrouping(), p.meetsAllFollowers() && p.findsEarlier(ctx, file.Name):
+		case !v.InTouch(), !p.mayMeetMore(v), p.meetsAllFollowers() && p.findsEarlier(ctx, file.Name):
 			return errOutOfReach
 		}
 	}
@@ -156,7 +159,7 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 		if slices.ContainsFunc(there, func(m *meeting) bool { return asked[m].IsZero() }) {
 			found = time.Now()
 		}
-		sought := len(there) > 0 && time.Since(found) < relayWait || now.isRegrouping()
+		sought := len(there) > 0 && time.Since(found) < relayWait || p.mayMeetMore(now)
 		if replaced(len(there) > 0 && !slices.ContainsFunc(there, func(m *meeting) bool { return open[m] || asked[m].IsZero() })) {
 			return &gift{}, nil, folder.ErrReplaced
 		} else if len(open) == 0 && !sought {
@@ -194,10 +197,13 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 	return &gift{}, nil, errOutOfReach
 }
 
-// isRegrouping reports whether a follower has only just lost its first holder, or returned itself, and may yet meet the others.
-func (v *view) isRegrouping() bool {
+// mayMeetMore reports whether a follower has only just lost its first holder, or returned itself, and may yet meet a holder that it is not meeting.
+func (p *Part) mayMeetMore(v *view) bool {
 	m := v.WithFirst()
-	return !v.Leads() && min(v.Since(v.HeardFirst), v.Since(v.Began)) < longestRelay && (!v.Fresh(m) || m.HeardAt.IsZero())
+	if v.Leads() || v.Fresh(m) && !m.HeardAt.IsZero() || !v.Now.Before(v.RegroupsUntil()) {
+		return false
+	}
+	return v.HeardFirst.IsZero() || v.Since(v.HeardFirst) < restartWait || v.Fresh(m) || !p.meetsAllFollowers()
 }
 
 // A giftReader gives a part of a file, and asks for as much ahead as a meeting carries.

@@ -97,3 +97,23 @@ func TestAWaitingReaderGetsNoEditThatFollowersThenGoWithout(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderOfAnUncopiedEditHearsInTimeThoughTheFirstHolderFails(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.copiesNothing()
+		first.edit("later")
+		time.Sleep(firmAfter + time.Second)
+		first.edit("later still")
+		asked := time.Now()
+		time.AfterFunc(firmAfter-time.Second, first.stop)
+		if first.get("/a.txt").Code == http.StatusOK {
+			return
+		}
+		if code := second.get("/a.txt").Code; time.Since(asked) > 30*time.Second {
+			t.Errorf("a reader gets %d after %v", code, time.Since(asked))
+		}
+	})
+}
