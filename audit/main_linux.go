@@ -96,6 +96,7 @@ func playCommand(known *string) *cobra.Command {
 	flags.StringVar(&options.Disks, "disks", "", "folder for the routers' directories (default: in --out)")
 	flags.StringVar(&options.Wick, "wick", besideUs("wick"), "the router program")
 	flags.StringVar(&options.OldWick, "old-wick", "", "an earlier release, which each router runs until the plan first restarts it")
+	flags.StringVar(&options.LaterWick, "later-wick", "", "a later release, or what audit/build-later makes, which every other router runs")
 	flags.StringVar(&options.SkewedWick, "skewed-wick", besideUs("wick-skewed"), "a build of it that obeys $CLOCK_OFFSET, for wrong clocks")
 	return command
 }

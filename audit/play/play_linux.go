@@ -39,6 +39,8 @@ type Options struct {
 	// OldWick, if set, is what each router runs until the plan first restarts it.
 	// It must be able to talk to Wick, unless the plan restarts all at once.
 	OldWick string
+	// LaterWick, if set, is what the routers with odd numbers run in place of Wick.
+	LaterWick string
 	// SkewedWick is a build whose wall clock is off by $CLOCK_OFFSET seconds.
 	// Without it, or without Strace for slow disks, those faults are left out.
 	SkewedWick, Strace string
@@ -79,7 +81,7 @@ type machine struct {
 // Run plays a plan. If Out holds a run that a loss of power cut short, it
 // carries on with that one.
 func Run(ctx context.Context, p *plan.Plan, options Options) (err error) {
-	m := &machine{Options: options, plan: p, wires: map[[2]int]*wire{}, modern: knowLinks(options.Wick, options.OldWick), stepsTaken: make(chan struct{})}
+	m := &machine{Options: options, plan: p, wires: map[[2]int]*wire{}, modern: knowLinks(options.Wick, options.OldWick, options.LaterWick), stepsTaken: make(chan struct{})}
 	if err := errors.Join(os.MkdirAll(m.Out, 0o700), os.MkdirAll(m.Disks, 0o700)); err != nil {
 		return err
 	}

@@ -95,6 +95,9 @@ func (r *router) program() string {
 	if r.OldWick != "" && !r.restarted.Load() {
 		return r.OldWick
 	}
+	if r.LaterWick != "" && r.id%2 == 1 {
+		return r.LaterWick
+	}
 	return r.Wick
 }
 

@@ -51,7 +51,7 @@ func rootCommand(a *app) *cobra.Command {
 		openCommand(a), browseCommand(a), followCommand(a), unfollowCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),
-		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a), manualCommand(a),
+		setCommand(a), reloadCommand(a), demoCommand(a), releaseCommand(a), versionCommand(a), manualCommand(a),
 	)
 	a.readLinks(root)
 	root.InitDefaultCompletionCmd()

@@ -153,6 +153,12 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		return s.answerHistorian(ctx, req)
 	case opDeliver, opCollect:
 		r, err = s.answerPostman(ctx, req)
+	case opReadRelease:
+		if reader, ok := s.router.(ReleaseReader); ok {
+			r.Bytes, err = reader.ReadRelease(ctx, req.Name, req.File, req.Offset)
+		} else {
+			err = errors.ErrUnsupported
+		}
 	case opListen:
 		err = s.listen(ctx, req, socket)
 	case opAccept:

@@ -31,6 +31,7 @@ const (
 	opDeliver      = "deliver"
 	opCollect      = "collect"
 	opAccept       = "accept"
+	opReadRelease  = "read-release"
 
 	maxRequest = 16 << 10
 	// claimsBatch is how many addresses fit well within a request.
@@ -49,6 +50,8 @@ type request struct {
 	Path     []byte   `json:"path,omitempty"`  // it may not be UTF-8
 	Listener uint64   `json:"listener,omitempty"`
 	Blocks   [][]byte `json:"blocks,omitempty"`
+	File     [32]byte `json:"file,omitzero"`
+	Offset   uint32   `json:"offset,omitempty"`
 }
 
 type reply struct {
@@ -61,6 +64,7 @@ type reply struct {
 	WasHeld  bool          `json:"was_held,omitempty"`
 	Keepers  Keepers       `json:"keepers,omitzero"`
 	Mending  Mending       `json:"mending,omitzero"`
+	Bytes    []byte        `json:"bytes,omitempty"`
 	Listener uint64        `json:"listener,omitempty"`
 	Reader   string        `json:"reader,omitempty"`
 	Speech   claim.Speech  `json:"speech,omitempty"` // of the port that was dialled

@@ -194,7 +194,7 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 			"Ask them to upgrade. The tunnel then comes back by itself, with the same cards."
 	case friend.Problem == control.OtherVersion:
 		return fmt.Sprintf("%s runs a newer wick, with another protocol version (%d).", name, friend.PeerVersion),
-			"Upgrade wick here, and restart the router."
+			"Upgrade wick here, and restart the router. If they offer their release, \"wick release fetch\" gets it from them."
 	case friend.Problem == control.Flapping:
 		return fmt.Sprintf("The link to %s failed so often that it is resting.", name),
 			"It comes back by itself. If this repeats, one of you has an unsteady connection."

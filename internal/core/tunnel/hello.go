@@ -36,6 +36,8 @@ const (
 	kindEcho                       // it does
 	kindNote                       // the sender's addresses; only ever passed on by other friends
 	kindIntroduce                  // a newcomer's key, under an Invitation; never answered
+	kindWant                       // see release.go
+	kindPiece
 )
 
 const (
@@ -148,15 +150,18 @@ func (p *peer) receiveHello(now time.Duration, from Way, h hello) bool {
 		p.copiedAt = now
 	}
 	e := p.endpoint
-	if h.version != e.version || h.network != e.networkHash {
-		p.mismatchAt, p.mismatchVersion = now, h.version
+	mismatch := h.version != e.version || h.network != e.networkHash
+	if p.mismatchAt = longAgo; mismatch {
+		p.mismatchAt, p.mismatchVersion, p.mismatchWay = now, h.version, from
+	}
+	switch {
+	case h.kind == kindWant || h.kind == kindPiece:
+		return p.receiveOfRelease(h)
+	case mismatch:
 		if h.answers == 0 {
 			p.sendHello(now, from, kindNotice, h.incarnation, nil)
 		}
 		return true
-	}
-	p.mismatchAt = longAgo
-	switch {
 	case p.invited != nil:
 		return p.receiveIntroduction(h)
 	case h.kind == kindKnock:

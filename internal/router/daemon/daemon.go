@@ -24,6 +24,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	files "lanternwick.org/wick/internal/member/store"
@@ -130,6 +131,7 @@ type Daemon struct {
 	proxy     string
 	volume    volume
 	diskWait  time.Duration // how long visitors have waited for the early mark
+	releases  releases
 
 	friendsChanged time.Duration // when one was last added, came up or went down
 
@@ -211,6 +213,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 		listeners: map[port]*listener{},
 	}
 	d.volume.wake = newSignal()
+	d.releases = releases{map[tunnel.PeerID]tunnel.Want{}, newSignal(), map[tunnel.PeerID]*awaited{}}
 	d.problems.log, d.problems.current = log, map[string]string{}
 	d.descriptors.log = log
 	d.inboxes.disk, d.inboxes.memory = cmp.Or(options.Disk, inbox.Machine), dir.Path("received")
@@ -223,6 +226,7 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	if err := d.startNode(settings, options.Configure); err != nil {
 		return err
 	}
+	d.node.Tunnels().SetReleases(&d.releases) // there is no socket yet
 	d.startedOnCopy = d.dir.IsCopy()
 	if d.startedOnCopy || d.lostArchive {
 		d.noteLoss()
@@ -241,6 +245,7 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 	d.workers.Go(func() { d.sealing.Run(d.running) })
 	d.workers.Go(d.keepDelivering)
 	d.workers.Go(d.keepForwarding)
+	d.workers.Go(d.keepOffering)
 	d.keepers.Go(d.watch)
 	d.keepers.Go(d.keepNotices)
 	d.keepers.Go(d.keepHeeded)

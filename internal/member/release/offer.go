@@ -1,0 +1,63 @@
+package release
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Offered is the folder, in a router's directory, that has copies of the files which friends may fetch. Each is named by its Hash.
+const Offered = "release"
+
+func pathOf(offered string, file Hash) string {
+	return filepath.Join(offered, hex.EncodeToString(file[:]))
+}
+
+// Offer replaces what is offered by the list in a folder, and by those of its files that are there. It returns both.
+func Offer(offered, folder string) (list List, files []File, err error) {
+	if list, err = os.ReadFile(filepath.Join(folder, signedList)); errors.Is(err, fs.ErrNotExist) {
+		list, err = os.ReadFile(filepath.Join(folder, plainList))
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("that folder is no release: %w", err)
+	}
+	next := offered + ".new"
+	defer os.RemoveAll(next)
+	if err := errors.Join(os.RemoveAll(next), os.Mkdir(next, 0o700), os.WriteFile(pathOf(next, Hash{}), list, 0o600)); err != nil {
+		return nil, nil, err
+	}
+	for _, file := range list.Files() {
+		content, err := os.ReadFile(filepath.Join(folder, file.Name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, nil, err
+		} else if sha256.Sum256(content) != file.Hash {
+			return nil, nil, fmt.Errorf("%s does not have its checksum in %s", file.Name, list.Name())
+		} else if err := os.WriteFile(pathOf(next, file.Hash), content, 0o600); err != nil {
+			return nil, nil, err
+		}
+		files = append(files, file)
+	}
+	if len(files) == 0 {
+		return nil, nil, fmt.Errorf("that folder has no program of wick that %s names", list.Name())
+	}
+	return list, files, errors.Join(os.RemoveAll(offered), os.Rename(next, offered))
+}
+
+// ReadOffered returns up to size bytes of a file, and none of one that is not offered.
+func ReadOffered(offered string, file Hash, offset, size int64) ([]byte, error) {
+	f, err := os.Open(pathOf(offered, file))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.NewSectionReader(f, offset, size))
+}
