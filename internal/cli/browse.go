@@ -65,7 +65,7 @@ func untilHungUp(cmd *cobra.Command) (context.Context, context.CancelFunc) {
 }
 
 func browserFlag(cmd *cobra.Command, choice *string) {
-	cmd.Flags().StringVar(choice, "browser", os.Getenv("WICK_BROWSER"), "chromium, firefox, or the `PATH` of either (default $WICK_BROWSER)")
+	cmd.Flags().StringVar(choice, "browser", os.Getenv("WICK_BROWSER"), "chromium, firefox, edge, or the `PATH` of one (default $WICK_BROWSER)")
 }
 
 func (a *app) browse(ctx context.Context, b browsing) error {

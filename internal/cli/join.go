@@ -168,7 +168,7 @@ func (a *app) awaitServing(ctx context.Context, name string, limit time.Duration
 			return control.Block{}, errTurnedDown
 		case f.InStep && j >= 0 && status.Blocks[j].Serves() && a.answered(name), time.Since(unserved) > joinSettling:
 			for _, path := range f.SetAside {
-				a.sayf("A file that differed from the site's now lies at %q.", filepath.Join(f.Folder, path))
+				a.sayf("A file that differed from the site's now lies at %s.", printable(filepath.Join(f.Folder, path)))
 			}
 			if f.Problem != "" {
 				a.sayf("Note: %s.", f.Problem)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/inconshreveable/mousetrap"
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/member/home"
@@ -21,7 +22,12 @@ func Main() {
 	if len(args) == 0 && clicked() {
 		args = []string{"open"}
 	}
-	os.Exit(Run(context.Background(), network.Machine, os.Stdout, os.Stderr, args))
+	code := Run(context.Background(), network.Machine, os.Stdout, os.Stderr, args)
+	if code != 0 && len(os.Args) == 1 && mousetrap.StartedByExplorer() { // whose window would close before she has read why
+		fmt.Fprintln(os.Stderr, "Press Enter to close this window.")
+		_, _ = fmt.Scanln()
+	}
+	os.Exit(code)
 }
 
 // Run runs one command, and returns its exit code.

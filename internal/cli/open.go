@@ -46,8 +46,8 @@ func openCommand(a *app) *cobra.Command {
 		} else if err != nil {
 			return err
 		}
-		service, _ := a.service() // without one it is not installed
-		start(service.Installed())
+		service, err := a.service()
+		start(err == nil && service.Installed())
 		return withCause(ctx, a.browse(ctx, b))
 	}
 	return cmd

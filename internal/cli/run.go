@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/member/autostart"
 	"lanternwick.org/wick/internal/router/daemon"
 	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/internal/router/logqueue"
@@ -28,6 +29,8 @@ func runCommand(a *app) *cobra.Command {
 				options.Level = slog.LevelDebug
 			}
 			ctx, stop := untilStopped(cmd)
+			defer stop()
+			ctx, stop = autostart.UntilStopped(ctx, a.path)
 			defer stop()
 			log := logqueue.New(a.progress)
 			defer log.Close()

@@ -232,7 +232,7 @@ func (s *secret) writeBackup(path string, contents *backup.Backup) error {
 		return fmt.Errorf("%s cannot be both the backup and its key file", path)
 	}
 	if info != nil && s.force {
-		if !info.Mode().IsRegular() {
+		if !disk.IsFile(info) {
 			return fmt.Errorf("%s is not a file: name one, such as sites.age", path)
 		}
 		write = store.WriteFile

@@ -21,6 +21,7 @@ import (
 	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/access/outbox"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -106,7 +107,7 @@ func enqueue(box *outbox.Sending, path, host string, agreed func(metadata.Traces
 	there := locate(path)
 	if there.err != nil {
 		return outbox.Entry{}, there.err
-	} else if !there.info.Mode().IsRegular() {
+	} else if !disk.IsFile(there.info) {
 		return outbox.Entry{}, fmt.Errorf("%s is not a file: to send a folder, pack it into one first", printable(path))
 	}
 	file, err := os.Open(path)

@@ -66,7 +66,9 @@ func (a *app) installService(ctx context.Context) error {
 		return err
 	}
 	before, _ := a.status(ctx) // no router has the process number 0
-	if err := service.Install(); err != nil {
+	if err := service.Install(); err != nil && runtime.GOOS == "windows" {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w\nThe service is written to %s, but has not started. Try again from your own login, without su or sudo. "+
 			"On a system without systemd, have it start \"wick run\" in its own way", err, service.File)
 	}
@@ -74,6 +76,8 @@ func (a *app) installService(ctx context.Context) error {
 		switch now, err := a.status(ctx); {
 		case err != nil:
 			continue
+		case now.PID == before.PID && runtime.GOOS == "windows":
+			a.printf("The router will start at every login. Until then, process %d runs it.", now.PID)
 		case now.PID == before.PID:
 			a.printf("The router will start at every login. The service takes over once you stop process %d, which runs it now.", now.PID)
 		default:

@@ -127,12 +127,7 @@ func someNames(names []string) string {
 }
 
 // printable quotes a file's name if it could move a terminal's cursor.
-func printable(name string) string {
-	if quoted := strconv.QuoteToGraphic(name); quoted[1:len(quoted)-1] != name {
-		return quoted
-	}
-	return name
-}
+func printable(name string) string { return naming.Printable(name) }
 
 // checkPublishable refuses a folder that would give away the router's keys, or a follower's copy of another site.
 func (a *app) checkPublishable(state *home.State, path string) error {

@@ -35,3 +35,6 @@ func stampFrom(s *unix.Stat_t) Stamp {
 	}
 	return Stamp{kind, uint32(s.Nlink), s.Ino, s.Size, s.Mtim.Nano(), s.Ctim.Nano()}
 }
+
+// IsFile reports whether info is that of an ordinary file.
+func IsFile(info fs.FileInfo) bool { return info.Mode().IsRegular() }

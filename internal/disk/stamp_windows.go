@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/windows"
@@ -35,21 +36,33 @@ func StampOf(file *os.File) (Stamp, error) {
 }
 
 // StampIn returns the stamp of an entry in an open directory. It follows no link.
+// It asks only for attributes, so it neither waits for an editor that has the file open, nor makes that editor's save fail.
 func StampIn(directory *os.File, name string) (Stamp, error) {
 	path := filepath.Join(directory.Name(), name)
-	info, err := os.Lstat(path)
-	switch {
+	wide, err := windows.UTF16PtrFromString(path)
+	var handle windows.Handle
+	if err == nil {
+		handle, err = windows.CreateFile(wide, windows.FILE_READ_ATTRIBUTES, windows.FILE_SHARE_READ|windows.FILE_SHARE_WRITE|windows.FILE_SHARE_DELETE,
+			nil, windows.OPEN_EXISTING, windows.FILE_FLAG_BACKUP_SEMANTICS|windows.FILE_FLAG_OPEN_REPARSE_POINT, 0)
+	}
+	if err != nil {
+		return Stamp{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	file := os.NewFile(uintptr(handle), path)
+	defer file.Close()
+	switch info, err := file.Stat(); {
 	case err != nil:
 		return Stamp{}, err
 	case info.Mode().Type() == fs.ModeSymlink:
 		return Stamp{Type: fs.ModeSymlink}, nil
-	case !info.IsDir() && !info.Mode().IsRegular():
+	case !info.IsDir() && !IsFile(info):
 		return Stamp{Type: fs.ModeIrregular}, nil
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return Stamp{}, err
-	}
-	defer file.Close()
 	return StampOf(file)
+}
+
+// IsFile reports whether info is that of an ordinary file. That includes one in a cloud's folder, which Go calls irregular, as it does a junction.
+func IsFile(info fs.FileInfo) bool {
+	data, ok := info.Sys().(*syscall.Win32FileAttributeData)
+	return info.Mode().IsRegular() || ok && info.Mode().Type() == fs.ModeIrregular && data.FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY == 0
 }

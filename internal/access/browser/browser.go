@@ -50,16 +50,24 @@ type kind struct {
 	showsSecureHost bool
 	// fixedName is that of the live profile's folder, for a browser that forgets the member's search engine if it changes.
 	fixedName string
+	// onlyByChoice says that it is never taken unasked. Edge is on every Windows machine, so it would save installing a browser.
+	// But no test has shown that it keeps links from Microsoft. Set this to false once one has: journal/windows.md.
+	onlyByChoice bool
 }
 
 var kinds = []kind{
 	{"chromium", []string{
 		"chromium", "chromium-browser", "google-chrome", "/Applications/Chromium.app/Contents/MacOS/Chromium",
-		"/Applications/Google Chrome.app/Contents/MacOS/Google Chrome", `C:\Program Files\Google\Chrome\Application\chrome.exe`,
-	}, prepareChromium, chromiumKept, nil, true, true, ""},
+		"/Applications/Google Chrome.app/Contents/MacOS/Google Chrome",
+		`${ProgramFiles}\Google\Chrome\Application\chrome.exe`, `${LocalAppData}\Google\Chrome\Application\chrome.exe`, `${LocalAppData}\Chromium\Application\chrome.exe`,
+	}, prepareChromium, chromiumKept, nil, true, true, "", false},
 	{"firefox", []string{
-		"firefox", "firefox-esr", "/Applications/Firefox.app/Contents/MacOS/firefox", `C:\Program Files\Mozilla Firefox\firefox.exe`,
-	}, prepareFirefox, firefoxKept, firefoxCode, false, false, "profile"},
+		"firefox", "firefox-esr", "/Applications/Firefox.app/Contents/MacOS/firefox",
+		`${ProgramFiles}\Mozilla Firefox\firefox.exe`, `${LocalAppData}\Mozilla Firefox\firefox.exe`,
+	}, prepareFirefox, firefoxKept, firefoxCode, false, false, "profile", false},
+	{"edge", []string{
+		`${ProgramFiles(x86)}\Microsoft\Edge\Application\msedge.exe`, `${ProgramFiles}\Microsoft\Edge\Application\msedge.exe`,
+	}, prepareChromium, chromiumKept, nil, true, true, "", true},
 }
 
 // A Browser is an installed program of a known kind.
@@ -68,20 +76,25 @@ type Browser struct {
 	program string
 }
 
-// Find returns the browser that choice names: "chromium", "firefox", or the path of either.
+// Find returns the browser that choice names: "chromium", "firefox", "edge", or the path of one.
 // With no choice it returns the first that is installed.
 func Find(choice string) (Browser, error) {
 	for _, k := range kinds {
-		programs := k.programs
+		var programs []string
+		for _, name := range k.programs {
+			programs = append(programs, os.ExpandEnv(name))
+		}
 		if choice != "" && !strings.EqualFold(choice, k.name) {
 			// Both "chromium" and "chrome" start so.
-			if !strings.Contains(strings.ToLower(filepath.Base(choice)), k.name[:5]) {
+			if !strings.Contains(strings.ToLower(filepath.Base(choice)), k.name[:min(len(k.name), 5)]) {
 				continue
 			}
 			programs = []string{choice}
 		}
 		for _, name := range programs {
-			if program, err := exec.LookPath(name); err == nil {
+			if program, err := exec.LookPath(name); err == nil && choice == "" && k.onlyByChoice {
+				return Browser{}, errOnlyEdge
+			} else if err == nil {
 				return Browser{k, program}, nil
 			}
 		}
@@ -91,6 +104,9 @@ func Find(choice string) (Browser, error) {
 	}
 	return Browser{}, fmt.Errorf("%q is no installed Chromium or Firefox, and no other browser can be kept to the mesh", choice)
 }
+
+var errOnlyEdge = errors.New("neither Firefox nor Chrome is installed: install one. " +
+	"wick can use Edge if you add --browser edge, but has not been shown to keep Edge from telling Microsoft which links you open")
 
 // CanSecure reports whether a page's site can count as secure without showing a secret link to the machine's other users.
 func (b Browser) CanSecure(page string) bool {

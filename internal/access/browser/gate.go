@@ -222,7 +222,7 @@ func (g *gate) dialRouter(r *http.Request) (net.Conn, error) {
 }
 
 // noRouter never quotes an error: a page can read it, and the system's errors hold both machines' addresses.
-const noRouter = "wick: the router's proxy does not answer.\n\nRun \"wick doctor\"."
+const noRouter = "wick: the router's proxy does not answer.\n\nClose this browser, and open wick again. If that does not help, the Router tab of its home page tells more."
 
 func (g *gate) fail(w http.ResponseWriter, r *http.Request) {
 	if mayBeSaved(r) {

@@ -308,7 +308,7 @@ func (t *tree) open(place string) (*item, error) {
 	// Opening a pipe or a device may already do something.
 	if info, err := t.Stat(place); err != nil {
 		return nil, err
-	} else if !t.serves(info.Mode().Type()) {
+	} else if !disk.IsFile(info) && !t.serves(info.Mode().Type()) {
 		return nil, ErrSpecial
 	}
 	return t.openIn(t.Root, place, place)

@@ -23,6 +23,7 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/web/server"
 )
 
@@ -180,7 +181,7 @@ func (k *Keeper) writeKept(ctx context.Context, w io.Writer, sums []filelist.Sum
 		for v := range all {
 			if !wanted[v.Sum] || v.Place == "" || found[v.Sum].binned != "" {
 				continue
-			} else if info, err := os.Lstat(filepath.Join(b.folder, v.Place)); err != nil || !info.Mode().IsRegular() || info.Size() != v.Size {
+			} else if info, err := os.Lstat(filepath.Join(b.folder, v.Place)); err != nil || !disk.IsFile(info) || info.Size() != v.Size {
 				continue
 			}
 			if found[v.Sum] = (finding{c, v.Place}); v.End == mirror.Current {

@@ -17,6 +17,7 @@ import (
 	"lanternwick.org/wick/internal/access/manuscript"
 	"lanternwick.org/wick/internal/access/markdown"
 	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -34,7 +35,7 @@ var theFile = subject{func(_ *home.State, form url.Values) any {
 }, "That file names something else than the page has shown."}
 
 func withFile(path string, use func(*io.SectionReader) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // a pipe would never open
+	if info, err := os.Stat(path); err == nil && !disk.IsFile(info) { // a pipe would never open
 		return errors.New("it is not a file")
 	}
 	file, err := os.Open(path)

@@ -12,6 +12,7 @@ import (
 
 // rewordings are pairs of a pattern and what takes its place.
 var rewordings = []string{
+	`("wick [^"]* )"[^"]*"`, "${1}X", `("wick [^"]* )"[^"]*"`, "${1}X", // on Windows, up to two arguments of a command have quotes of their own
 	`Port \d+ of (.+?) leads nowhere`, "Readers get nothing from $1",
 	`Read them to your friend, who must see the same.\n`, "", `(Your check words are: .*)`, "$1\nRead them to your friend, who must see the same.",
 	`(?s)What you add is only on this disk[^\n]*no friend is up[^\n]*\n(.*You have joined)`, "$1", // which was so only until then

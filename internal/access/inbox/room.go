@@ -63,7 +63,7 @@ func (s *space) checkRoom(limits home.InboxLimits) error {
 	}
 	var stored int64
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && !strings.HasPrefix(entry.Name(), Partial) {
+		if info, err := entry.Info(); err == nil && disk.IsFile(info) && !strings.HasPrefix(entry.Name(), Partial) {
 			stored += info.Size()
 		}
 	}

@@ -62,9 +62,10 @@ type Copy struct {
 	// Patience is how long a source may be silent or out of reach. The default is two minutes.
 	Patience time.Duration
 
-	swept   int                                   // for tests
-	poll    time.Duration                         // for tests
-	measure func() (free, total int64, err error) // for tests
+	asOnWindows bool                                  // for tests
+	swept       int                                   // for tests
+	poll        time.Duration                         // for tests
+	measure     func() (free, total int64, err error) // for tests
 
 	record  record
 	history ledger

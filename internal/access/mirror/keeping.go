@@ -206,7 +206,7 @@ func removeUnchanged(root *os.Root, e filelist.Entry) error {
 		_ = root.Remove(e.Name) // unless something is left in it
 		return nil
 	}
-	if info, err := root.Lstat(e.Name); err != nil || !info.Mode().IsRegular() || info.Size() != e.Size {
+	if info, err := root.Lstat(e.Name); err != nil || !disk.IsFile(info) || info.Size() != e.Size {
 		return err
 	} else if found, err := hashOf(root, e.Name, e.Size); err != nil || found.Sum != e.Sum {
 		return err

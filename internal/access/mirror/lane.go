@@ -239,7 +239,7 @@ func (p *pass) requestFor(parts []part, first bool) string {
 
 // atSite returns a content with a name that the site has for it.
 func (p *pass) atSite(c *content) filelist.Entry {
-	return filelist.Entry{Name: cmp.Or(p.list, &listing{}).prefix + c.name, Size: c.Size, Sum: c.Sum}
+	return filelist.Entry{Name: cmp.Or(p.list, &listing{}).atSite(c.name), Size: c.Size, Sum: c.Sum}
 }
 
 // next waits for the parts of a request and the room for them. It returns none once the connection has stopped, or the lane has nothing left.

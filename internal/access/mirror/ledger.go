@@ -20,6 +20,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/disk"
 )
 
 // The ledger has a line for each version that has left its name, in a file for each day. With the record it tells
@@ -395,7 +396,7 @@ func (c *Copy) adoptBin(ctx context.Context, root *os.Root) error {
 
 // describe dates a file from when it was written until when it went to the bin.
 func describe(root *os.Root, b binnedFile) (v Version, err error) {
-	if !b.info.Mode().IsRegular() || !edition.ValidName(b.name) {
+	if !disk.IsFile(b.info) || !edition.ValidName(b.name) {
 		return v, fs.ErrInvalid
 	}
 	v = Version{From: Moment{Time: min(b.info.ModTime().UnixMilli(), b.at.UnixMilli()-1)}, Until: Moment{Time: b.at.UnixMilli()}, End: Replaced, Place: b.path}

@@ -66,7 +66,7 @@ func (c *Copy) readKept(list *listing) (edition string) {
 func (c *Copy) kept() *listing {
 	list := &listing{}
 	list.edition = c.readKept(list)
-	if list.edition == "" || list.narrow(c.Within) != nil {
+	if list.edition == "" || c.localise(list) != nil {
 		return nil
 	}
 	return list
@@ -111,8 +111,10 @@ type listing struct {
 	all     []filelist.Entry // as the site names them
 	entries []filelist.Entry
 	prefix  string // what the site has before each name
-	tag     string
-	stuck   bool // all files without a hash are unreadable or in doubt
+	// siteNames has the site's name, without the prefix, for each entry that was renamed.
+	siteNames map[string]string
+	tag       string
+	stuck     bool // all files without a hash are unreadable or in doubt
 	// unchecked is as in Result.
 	unchecked bool
 }
@@ -283,7 +285,7 @@ func (l *lister) read() error {
 	}
 	list := &listing{edition: edition, all: entries, tag: header.Get("ETag")}
 	list.noteFaults(header)
-	if err = list.narrow(l.Within); err != nil {
+	if err = l.localise(list); err != nil {
 		return err
 	}
 	if !l.Older && l.readKept(nil) != "" && (edition == "" || header.Get(filelist.UnorderedHeader) != "") {

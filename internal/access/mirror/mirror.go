@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -76,7 +77,7 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 		if list == nil {
 			return nil, err
 		}
-		result.Unchecked = list.unchecked
+		result.Unchecked, result.Renamed = list.unchecked, slices.Sorted(maps.Keys(list.siteNames))
 		list = restless.amend(list)
 		m.aimAt(list)
 		return &pass{list: list, lent: site.lend(), arrived: restless.arrived, verify: verify, before: site.adopt(list)}, nil

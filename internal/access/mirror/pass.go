@@ -34,6 +34,7 @@ type Result struct {
 	Erased   int      // files that left the bin early, because the disk needed the room
 	Dropped  []string // files that the site does not have, and that were kept
 	Damaged  []string // those of them that Verify has found damaged, and that nothing can repair
+	Renamed  []string // the names in the copy of what this system refuses under the site's names
 	SetAside []string // where files that had been changed in the copy now lie, from the copy's top
 }
 

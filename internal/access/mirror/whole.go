@@ -69,7 +69,7 @@ func (ch *chase) catch(ctx context.Context, site *lister, list *listing) (*listi
 	if len(files) == 0 {
 		return list, nil
 	}
-	caught, err := ch.fetch(ctx, site, list.prefix, files)
+	caught, err := ch.fetch(ctx, site, list, files)
 	later := list
 	if err == nil {
 		later, err = site.fetch(ctx)
@@ -87,7 +87,7 @@ func (ch *chase) catch(ctx context.Context, site *lister, list *listing) (*listi
 	return later, nil
 }
 
-func (ch *chase) fetch(ctx context.Context, site *lister, prefix string, files []filelist.Entry) (map[string]filelist.Entry, error) {
+func (ch *chase) fetch(ctx context.Context, site *lister, list *listing, files []filelist.Entry) (map[string]filelist.Entry, error) {
 	conn, caught := site.conn, map[string]filelist.Entry{}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	root, err := os.OpenRoot(site.Folder)
@@ -100,7 +100,7 @@ func (ch *chase) fetch(ctx context.Context, site *lister, prefix string, files [
 	}
 	for batch := range slices.Chunk(files, wholeBatch) {
 		for _, e := range batch {
-			conn.ask(request(filelist.WholePrefix+filelist.Escape(prefix+e.Name), ""))
+			conn.ask(request(filelist.WholePrefix+filelist.Escape(list.atSite(e.Name)), ""))
 		}
 		_ = conn.requests.Flush() // a failure shows when the reply is read
 		for _, e := range batch {

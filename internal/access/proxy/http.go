@@ -40,7 +40,7 @@ func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	refuse := func(status int, text string) { message.Excuse(w, text, status) }
 	switch {
 	case r.URL.Host == "":
-		refuse(http.StatusBadRequest, "This is wick's proxy, not a site. To read sites in a browser, run \"wick browse\".")
+		refuse(http.StatusBadRequest, "This is wick's proxy, not a site. To read sites in a browser, open wick, which starts one.")
 	case r.URL.Scheme != "http":
 		refuse(http.StatusNotImplemented, "wick: only http:// addresses can be requested this way. For the rest, use CONNECT or SOCKS5.")
 	case !spendForward(r):
@@ -126,6 +126,9 @@ func showFailure(w http.ResponseWriter, err error) {
 	message.Excuse(w, text, status)
 }
 
+// seeRouter names no command, since its reader may have no terminal.
+const seeRouter = "the Router tab of wick's home page tells more."
+
 var errNoAnswer = errors.New("no usable answer came")
 
 // explain quotes only the router's own errors. A page can read the text, and the system's errors may hold addresses.
@@ -137,19 +140,19 @@ func explain(err error) (status int, text string) {
 	case errors.Is(err, control.ErrBadHost):
 		status, advice = http.StatusForbidden, "This proxy reaches only .wick links and your nicknames for them, never the ordinary Internet."
 	case errors.Is(err, control.ErrUnknown):
-		advice = "Check the link, and that it is for the same network as you. If \"wick status\" shows no friend up, run \"wick doctor\"."
+		advice = "Check the link, and that it is for the same network as you. If no site loads at all, " + seeRouter
 	case errors.Is(err, control.ErrRefused):
 		err, advice = control.ErrRefused, "The site's router answered, so the link is right. Check the port, or try later: the program behind it may be stopped."
 	case errors.Is(err, control.ErrOffline):
 		status, err = http.StatusGatewayTimeout, control.ErrOffline
-		advice = "Check this computer's network. If that works, your friends' routers may be off, and \"wick doctor\" tells more."
+		advice = "Check this computer's network. If that works, your friends' routers may be off, and " + seeRouter
 	case errors.Is(err, stream.ErrAway):
 		return control.StatusAway, "wick: this site is away.\n\nIts computer seems to have been off or asleep for over a minute. This page keeps trying, and shows the site as soon as it is back."
 	case errors.Is(err, control.ErrOverloaded):
 		status, advice = http.StatusGatewayTimeout, "Try again in a moment, with fewer pages at once."
 	case errors.Is(err, control.ErrUnreachable):
 		status, err = http.StatusGatewayTimeout, control.ErrUnreachable
-		advice = "Its router may be switched off, or this link may have been revoked. If no site loads at all, run \"wick doctor\"."
+		advice = "Its router may be switched off, or this link may have been revoked. If no site loads at all, " + seeRouter
 	case !errors.Is(err, control.ErrReset):
 		err = errNoAnswer
 	}

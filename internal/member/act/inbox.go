@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -29,7 +30,7 @@ func Inboxes(s *home.State) (inboxes []Inbox) {
 func (i Inbox) Files() (files []fs.FileInfo, _ error) {
 	entries, err := os.ReadDir(i.Folder)
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && !strings.HasPrefix(info.Name(), ".") {
+		if info, err := entry.Info(); err == nil && disk.IsFile(info) && !strings.HasPrefix(info.Name(), ".") {
 			files = append(files, info)
 		}
 	}

@@ -21,7 +21,21 @@ import (
 type Service struct {
 	File string // where it is described
 	Log  string // the command that shows its log
+	entry
+}
 
+type entry interface {
+	// Installed reports whether the service is described.
+	Installed() bool
+	// Install starts the service, now and at every login. One that is running starts again.
+	Install() error
+	// Remove stops the service for good.
+	Remove() error
+}
+
+// A managed entry is a file, which a service manager is told of by commands.
+type managed struct {
+	file        string
 	text        string
 	reset       []string // stops an earlier copy, and fails if there is none
 	start, stop [][]string
@@ -32,17 +46,21 @@ func For(goos, program, dir string) (Service, error) {
 	if strings.ContainsFunc(program+dir, unicode.IsControl) {
 		return Service{}, fmt.Errorf("a service cannot run %q in %q: rename what has a control character", program, dir)
 	}
-	name := "wick"
-	if config, _ := os.UserConfigDir(); dir != filepath.Join(config, name) { // a member may run several routers
-		name += fmt.Sprintf("-%.4x", sha256.Sum256([]byte(dir)))
-	}
+	name := nameFor(dir)
 	switch goos {
 	case "linux":
 		return systemd(name+".service", program, dir)
 	case "darwin":
 		return launchd("org.lanternwick."+name, program, dir)
 	}
-	return Service{}, errors.New(`wick knows only the service managers of Linux and macOS; on Windows, put a shortcut to "wick run" in the folder shell:startup`)
+	return atLogin(name, program, dir)
+}
+
+func nameFor(dir string) string {
+	if config, _ := os.UserConfigDir(); dir != filepath.Join(config, "wick") { // a member may run several routers
+		return fmt.Sprintf("wick-%.4x", sha256.Sum256([]byte(dir)))
+	}
+	return "wick"
 }
 
 const unit = `# Written by "wick service install", and removed by "wick service remove".
@@ -69,14 +87,14 @@ func systemd(name, program, dir string) (Service, error) {
 	config, err := os.UserConfigDir()
 	systemctl := func(args ...string) []string { return append([]string{"systemctl", "--user"}, args...) }
 	quote := strings.NewReplacer(`\`, `\\`, `"`, `\"`, "%", "%%").Replace
-	return Service{
-		File:  filepath.Join(config, "systemd", "user", name),
-		Log:   "journalctl --user -u " + name,
+	file := filepath.Join(config, "systemd", "user", name)
+	return Service{file, "journalctl --user -u " + name, managed{
+		file:  file,
 		text:  fmt.Sprintf(unit, quote(program), strings.ReplaceAll(quote(dir), "$", "$$")), // only arguments have variables
 		reset: systemctl("stop", name),
 		start: [][]string{systemctl("daemon-reload"), systemctl("enable", "--now", name)},
 		stop:  [][]string{systemctl("disable", "--now", name)},
-	}, err
+	}}, err
 }
 
 const agent = `<?xml version="1.0" encoding="UTF-8"?>
@@ -93,36 +111,32 @@ func launchd(label, program, dir string) (Service, error) {
 	user, err := os.UserHomeDir()
 	file, log := filepath.Join(user, "Library", "LaunchAgents", label+".plist"), filepath.Join(user, "Library", "Logs", label+".log")
 	unload := []string{"launchctl", "unload", "-w", file}
-	return Service{
-		File:  file,
-		Log:   "tail " + naming.Quote(log),
+	return Service{file, "tail " + naming.Quote(log), managed{
+		file:  file,
 		text:  fmt.Sprintf(agent, label, html.EscapeString(program), html.EscapeString(dir), html.EscapeString(log)),
 		reset: unload,
 		start: [][]string{{"launchctl", "load", "-w", file}},
 		stop:  [][]string{unload},
-	}, err
+	}}, err
 }
 
-// Installed reports whether the service is described.
-func (s Service) Installed() bool {
-	_, err := os.Stat(s.File)
+func (s managed) Installed() bool {
+	_, err := os.Stat(s.file)
 	return err == nil
 }
 
-// Install starts the service, now and at every login. One that is running starts again.
-func (s Service) Install() error {
-	if err := os.MkdirAll(filepath.Dir(s.File), 0o700); err != nil {
+func (s managed) Install() error {
+	if err := os.MkdirAll(filepath.Dir(s.file), 0o700); err != nil {
 		return err
 	}
 	_ = run(s.reset)
-	if err := store.WriteFile(s.File, []byte(s.text)); err != nil {
+	if err := store.WriteFile(s.file, []byte(s.text)); err != nil {
 		return err
 	}
 	return run(s.start...)
 }
 
-// Remove stops the service for good.
-func (s Service) Remove() error { return errors.Join(run(s.stop...), os.Remove(s.File)) }
+func (s managed) Remove() error { return errors.Join(run(s.stop...), os.Remove(s.file)) }
 
 func run(commands ...[]string) error {
 	for _, command := range commands {

@@ -19,7 +19,7 @@ func TestSystemdReadsOddPathsAsTheyAre(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "my 50% wick")
 	s, err := For("linux", program, oddDir)
 	file := filepath.Join(t.TempDir(), filepath.Base(s.File))
-	if err != nil || os.WriteFile(file, []byte(s.text), 0o644) != nil || os.WriteFile(program, nil, 0o700) != nil {
+	if err != nil || os.WriteFile(file, []byte(s.entry.(managed).text), 0o644) != nil || os.WriteFile(program, nil, 0o700) != nil {
 		t.Fatal(err)
 	}
 	verify := exec.Command("systemd-analyze", "verify", file)
@@ -35,7 +35,7 @@ func TestLaunchdIsGivenOddPathsAsTheyAre(t *testing.T) {
 	var plist struct {
 		Arguments []string `xml:"dict>array>string"`
 	}
-	if err := xml.Unmarshal([]byte(s.text), &plist); err != nil || !slices.Equal(plist.Arguments, []string{"/bin/wick", "--dir", oddDir, "run"}) {
+	if err := xml.Unmarshal([]byte(s.entry.(managed).text), &plist); err != nil || !slices.Equal(plist.Arguments, []string{"/bin/wick", "--dir", oddDir, "run"}) {
 		t.Errorf("%q, %v", plist.Arguments, err)
 	}
 }

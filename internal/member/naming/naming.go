@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -98,10 +100,25 @@ func Unused(wanted string, taken func(string) bool) string {
 	return name
 }
 
+// Printable returns a name or a path as it is, unless it could disturb a terminal or be misread. It is then quoted as in Go.
+func Printable(name string) string {
+	plain := name
+	if runtime.GOOS == "windows" {
+		plain = filepath.ToSlash(name)
+	}
+	if quoted := strconv.QuoteToGraphic(plain); quoted[1:len(quoted)-1] != plain {
+		return strconv.QuoteToGraphic(name)
+	}
+	return name
+}
+
 // Quote returns a name as it must be typed into a shell.
 func Quote(name string) string {
 	if plainName.MatchString(name) {
 		return name
+	} else if runtime.GOOS == "windows" {
+		// cmd keeps single quotes. Backslashes stand for themselves, except before a quote.
+		return `"` + strings.ReplaceAll(name, `"`, `""`) + name[len(strings.TrimRight(name, `\`)):] + `"`
 	}
 	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }
