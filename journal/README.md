@@ -28,6 +28,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Routes leave a steady link sooner](earned-patience.md) | In use |
 | [Long, lossy lines](long-lossy-lines.md) | In use |
 | [Room for later releases](room-for-later-releases.md) | In use |
+| [Passing a release between friends](passing-a-release.md) | In use |
 | [Testing clocks, later releases and takeovers](testing-clocks-and-later-releases.md) | A record of 0.7 |
 
 ## Routes and the directory
@@ -217,6 +218,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Keeping a link from a page's scripts](aliases.md) | In use |
 | [A button acts on what was on screen, or refuses](buttons.md) | In use |
 | [A writer who never sees a terminal](no-terminal.md) | In use |
+| [Windows](windows.md) | In use |
+| [A site that exists already](a-site-that-exists.md) | In use |
 | [Pages from Word and OpenDocument files](pages-from-documents.md) | In use |
 | [Heads as they come](heads-as-they-come.md) | In use |
 | [An independent test of aliases, longer links and the home page](test-of-aliases-links-and-buttons.md) | A record of 0.7 |

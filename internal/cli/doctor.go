@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -27,6 +28,11 @@ func doctorCommand(a *app) *cobra.Command {
 				return err
 			}
 			r := doctor.Examine(cmd.Context(), dir, a.router(), doctor.Probe)
+			visiting, cancel := context.WithTimeout(cmd.Context(), control.AnswerWait) // for all together
+			defer cancel()
+			for _, b := range r.State.Blocks {
+				r.Warnings = append(r.Warnings, doctor.Visit(visiting, a.network(), b)...)
+			}
 			var failed error
 			for _, step := range doctor.Steps {
 				own := slices.DeleteFunc(slices.Clone(r.Warnings), func(f doctor.Finding) bool { return f.Step != step })

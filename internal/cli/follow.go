@@ -36,7 +36,8 @@ func followCommand(a *app) *cobra.Command {
 				return collect(s.Subscriptions, func(f home.Subscription) string { return s.Label(f.Host, reader.Title(f.Host)) + "\t" + f.Host })
 			})(cmd, nil)
 		}
-		if _, err := naming.Clean("site", wanted.Name); wanted.Name != "" && err != nil {
+		// It stands in no list, address or path, so it may have the signs of a title.
+		if _, err := naming.Clean("site", strings.NewReplacer(",", " ", ":", " ").Replace(wanted.Name)); wanted.Name != "" && err != nil {
 			return err
 		}
 		wanted.Name = strings.Join(strings.Fields(naming.Visible(wanted.Name)), " ")

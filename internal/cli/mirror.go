@@ -194,7 +194,7 @@ func (a *app) tellOfCopy(m *mirror.Copy, result mirror.Result) {
 		a.sayf("Found damage in %s that the site has dropped, and so cannot repair: %s", plural(len(result.Damaged), "file"), someNames(result.Damaged))
 	}
 	if len(result.Renamed) > 0 {
-		a.sayf("Windows refuses %s of the site's, so the copy has similar ones: %s", plural(len(result.Renamed), "name"), someNames(result.Renamed))
+		a.sayf("Windows refuses %s of the site's, so the copy has instead: %s", plural(len(result.Renamed), "name"), someNames(result.Renamed))
 	}
 	if len(result.SetAside) > 0 {
 		a.sayf("These were not as the site had sent them, or were in the way of its files, so they were moved aside:")

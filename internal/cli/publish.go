@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -69,11 +70,27 @@ func publishCommand(a *app) *cobra.Command {
 		if err := a.confirmReadable(cmd.Context(), service); err != nil {
 			return err
 		}
+		a.tellOfVisit(cmd.Context(), service)
 		// Pasted into an ordinary browser, the link fails, and shows the name to a DNS provider.
 		a.sayf("Members paste it into \"wick browse -\", and never into their usual browser.")
 		return nil
 	}
 	return cmd
+}
+
+// tellOfVisit says what would fail for the readers of a service that has just been published.
+func (a *app) tellOfVisit(ctx context.Context, service home.Service) {
+	state, err := a.state()
+	if err != nil {
+		return
+	}
+	for _, b := range state.Blocks {
+		if slices.ContainsFunc(b.Services, func(s home.Service) bool { return s.SamePort(service) && s.Source() == service.Source() }) {
+			for _, f := range doctor.Visit(ctx, a.network(), b) {
+				a.sayf("%s\n%s", f.Problem, f.Remedy)
+			}
+		}
+	}
 }
 
 // confirmReadable asks a running router, which as a system service sees less than this command does.

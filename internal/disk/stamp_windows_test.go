@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-func TestAFileIsStampedWhileAnEditorHasItAlone(t *testing.T) {
+func TestAFileIsStampedWhileAnEditorHasItAloneOnWindows(t *testing.T) {
 	directory, err := os.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -43,7 +43,7 @@ func (r reparsed) Sys() any {
 	return &syscall.Win32FileAttributeData{FileAttributes: r.attributes | windows.FILE_ATTRIBUTE_REPARSE_POINT}
 }
 
-func TestACloudsFileIsOneAndALinkIsNone(t *testing.T) {
+func TestACloudsFileIsOneAndALinkIsNoneOnWindows(t *testing.T) {
 	cloud, junction, link := reparsed{mode: fs.ModeIrregular}, reparsed{mode: fs.ModeIrregular, attributes: windows.FILE_ATTRIBUTE_DIRECTORY}, reparsed{mode: fs.ModeSymlink}
 	if !IsFile(cloud) || IsFile(junction) || IsFile(link) {
 		t.Error(IsFile(cloud), IsFile(junction), IsFile(link))

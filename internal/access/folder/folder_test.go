@@ -63,7 +63,7 @@ func get(h *Handler, path string, headers ...string) *httptest.ResponseRecorder 
 func TestPublishedFiles(t *testing.T) {
 	h := site(t)
 	for path, want := range map[string]string{
-		"/poem.txt": "0123456789", "/latest": "0123456789", "/essays/": "<p>essays", "/" + awkwardName: "awkward", "/plain/é.md": "accent",
+		"/poem.txt": "0123456789", "/latest": "0123456789", "/essays/": "<p>essays", "/essays/index": "<p>essays", "/" + awkwardName: "awkward", "/plain/é.md": "accent",
 	} {
 		if reply := get(h, path); reply.Code != http.StatusOK || reply.Body.String() != want {
 			t.Errorf("%s: %d %q", path, reply.Code, reply.Body)
@@ -76,7 +76,8 @@ func TestPublishedFiles(t *testing.T) {
 
 var unpublished = []string{
 	"/.env", "/.git/", "/.git/config", "/essays/.draft", "/../outside.txt", "/essays/../.env", "/bad-up/outside.txt", "/bad-up/site/poem.txt",
-	"/bad-out", "/bad-absolute", "/bad-env", "/bad-git/config", "/bad-loop", "/bad-pipe", "/plain/index.html", "/poem.txt\x00",
+	"/bad-out", "/bad-absolute", "/bad-env", "/bad-git/config", "/bad-loop", "/bad-pipe", "/plain/index.html", "/plain/index", "/essays/index/", "/poem.txt\x00",
+	"/" + strings.Repeat("a", 253), // which is too long with an ending
 }
 
 func TestUnpublishedLooksMissing(t *testing.T) {

@@ -21,7 +21,9 @@ func (v *view) servePath(w http.ResponseWriter, r *http.Request, name string) {
 		t.close()
 		t, err = v.resolve(name, v.patienceFor(r))
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) && v.serveWithEnding(w, r, name) {
+		return
+	} else if err != nil {
 		v.refuse(w, err)
 		return
 	}
@@ -35,6 +37,17 @@ func (v *view) servePath(w http.ResponseWriter, r *http.Request, name string) {
 	default:
 		v.serveDirectory(w, r, t)
 	}
+}
+
+// serveWithEnding answers /about with about.html, as the usual hosts of static sites do. It reports whether it has answered.
+func (v *view) serveWithEnding(w http.ResponseWriter, r *http.Request, name string) bool {
+	if v.peer || v.OneFile || strings.HasSuffix(r.URL.Path, "/") || strings.HasSuffix(name, ".html") {
+		return false
+	} else if !v.learnOf(name + ".html") {
+		unavailable(w)
+		return true
+	}
+	return v.serveFront(w, r, name+".html")
 }
 
 // awaitConfirmed reports whether the view was of an old disk, and has since learned what the followers have.

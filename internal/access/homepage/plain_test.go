@@ -23,6 +23,7 @@ func TestPlainWordsKeepTheWarningAndDropTheCommand(t *testing.T) {
 		"Left out (hidden): port 80.txt, claim.md, \"a. b\"":                                         "Left out (hidden): port 80.txt, claim.md, \"a. b\"",
 		`you have a friend "jo" already: choose another name, or first run: wick friend remove jo`:   `you have a friend "jo" already: choose another name, or first remove that friend`,
 		"it was not made by wick: ask for the output of: wick invite NAME":                           "it was not made by wick: ask for a new one",
+		`It is off, or run "wick publish "C:\a.b" --as "my site"" again. Done.`:                      "It is off. Done.",
 		"Run \"wick run\".\nKeep it running.\nAdd --wait.":                                           "Keep it running.",
 	} {
 		if got := plain(said); got != want {

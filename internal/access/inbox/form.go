@@ -9,6 +9,7 @@ import (
 	"mime/multipart"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/member/home"
@@ -18,6 +19,9 @@ import (
 const formSlack = 16 << 10
 
 var errNoFile = errors.New("no file was chosen")
+
+// fromBrowser undoes the escapes that browsers put into a file's name.
+var fromBrowser = strings.NewReplacer("%22", `"`, "%0D", " ", "%0A", " ")
 
 const page = `<!doctype html>
 <html lang="en">
@@ -42,7 +46,7 @@ button { padding: .4rem 2rem }
 <button>Send</button>
 </form>
 <p>The inbox does not learn where you are. But the file goes as it is, and documents and photographs often have a name or a place hidden in them.
-<code>wick send FILE</code> looks for those first, and seals the file so that only the inbox's owner can read it.
+Sending it from the Inbox tab of wick's home page looks for those first, and seals the file so that only the inbox's owner can read it.
 `
 
 // takeForm stores each file of a form. The form's nonce makes a reload harmless.
@@ -78,7 +82,7 @@ func (h *Handler) takeParts(parts *multipart.Reader) (delivered []string, _ erro
 		case err != nil:
 			return delivered, err
 		case part.FileName() != "":
-			d := Delivery{nonce, SafeName(part.FileName()), part}
+			d := Delivery{nonce, SafeName(fromBrowser.Replace(part.FileName())), part}
 			if err := h.Store.take(d, h.Terms); err != nil {
 				return delivered, err
 			}

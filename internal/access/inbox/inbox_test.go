@@ -202,6 +202,7 @@ func TestTheForm(t *testing.T) {
 		{parcel{"Tom & Jo's.txt", "one"}.form(), 200, "Delivered: <bdi>Tom &amp; Jo&#39;s.txt"},
 		{parcel{"Tom & Jo's.txt", "one"}.form(), 200, "Delivered: <bdi>Tom &amp; Jo&#39;s.txt"}, // a reload
 		{parcel{"Tom & Jo's.txt", "two"}.form(), 200, "Delivered: <bdi>Tom &amp; Jo&#39;s.txt"},
+		{parcel{"On %22Ulysses%22.txt", "3"}.form(), 200, "Delivered: <bdi>On _Ulysses_.txt"}, // as a browser spells quotes
 		{parcel{"large.txt", strings.Repeat("x", 1001)}.form(), 413, "too large"},
 		{parcel{"huge.txt", strings.Repeat("x", 1e5)}.form(), 413, "too large"},
 		{parcel{"", ""}.form(), 400, "Choose one first"},
@@ -212,7 +213,7 @@ func TestTheForm(t *testing.T) {
 			t.Errorf("got %d, want %d and %q:\n%s", status, c.status, c.says, page)
 		}
 	}
-	expectFiles(t, f, "Tom & Jo's.txt=one", "Tom & Jo's (2).txt=two")
+	expectFiles(t, f, "Tom & Jo's.txt=one", "Tom & Jo's (2).txt=two", "On _Ulysses_.txt=3")
 }
 
 func TestVisitorsLearnNothingOfOtherDeliveries(t *testing.T) {

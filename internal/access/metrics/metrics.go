@@ -98,6 +98,9 @@ func write(w io.Writer, status control.Status) {
 		m.describe(w)
 		m.sample(w, "")
 	}
+	release := metric{"build_info", "Always 1, with the router's release as a label.", 1}
+	release.describe(w)
+	release.sample(w, `{version="`+control.Release+`"}`)
 	escape := strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 	for i, family := range ofFriend(control.Friend{}) {
 		family.describe(w)

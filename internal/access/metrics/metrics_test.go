@@ -43,6 +43,7 @@ func scrape(t *testing.T, router Router, host string) (int, string) {
 func TestScrape(t *testing.T) {
 	_, text := scrape(t, busy, "")
 	for _, line := range []string{
+		`wick_build_info{version="` + control.Release + `"} 1`,
 		"wick_routes 25000", "# TYPE wick_sent_bytes_total counter", "wick_sent_bytes_total 1099511627776",
 		`wick_friend_rtt_seconds{friend="ada"} 0.025`, `wick_friend_up{friend="b\"e\\n\n"} 0`,
 	} {

@@ -82,6 +82,9 @@ func (r *Reader) ask(ctx context.Context, host string) Site {
 	return site
 }
 
+// hiddenField matches what a form draws anew for each visitor, which is no change of its page.
+var hiddenField = regexp.MustCompile(`(?i)<input\s[^>]*\btype=["']?hidden\b[^>]*>`)
+
 // read prefers the feed that the front page names to a folder's own. With neither, the front page is the one entry.
 func (v visit) read(ctx context.Context) (title string, _ []Entry, _ error) {
 	var frontPage, feed document
@@ -120,7 +123,7 @@ func (v visit) read(ctx context.Context) (title string, _ []Entry, _ error) {
 		}
 	}
 	if len(entries) == 0 && len(frontPage.text) > 0 {
-		entries = []Entry{{Title: "Front page", Link: v.top.String(), id: frontPageID, version: shortHash(string(frontPage.text))}}
+		entries = []Entry{{Title: "Front page", Link: v.top.String(), id: frontPageID, version: shortHash(string(hiddenField.ReplaceAll(frontPage.text, nil)))}}
 	}
 	return front.title, distinct(append(front.listed, entries...)), nil
 }

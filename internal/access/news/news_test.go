@@ -174,3 +174,20 @@ func TestAnEncodingsOwnControlCharactersStay(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAFormsNewNonceIsNoChange(t *testing.T) {
+	dir := t.TempDir()
+	look := func(heading, nonce string) (*Reader, Site) {
+		r := readerOf(t, dir, map[string]string{"/": "<h1>" + heading + `</h1><form><input type="hidden" name="nonce" value="` + nonce + `"></form>`})
+		return r, r.Look(t.Context(), here)
+	}
+	r, first := look("Send a file", "1")
+	if err := r.MarkRead(here, first.Look); err != nil {
+		t.Fatal(err)
+	}
+	for heading, unread := range map[string]int{"Send a file": 0, "Closed": 1} {
+		if _, site := look(heading, "2"); site.Err != nil || len(site.Unread()) != unread {
+			t.Errorf("%s: %s, %v", heading, describe(site.Entries), site.Err)
+		}
+	}
+}

@@ -129,7 +129,10 @@ func showFailure(w http.ResponseWriter, err error) {
 // seeRouter names no command, since its reader may have no terminal.
 const seeRouter = "the Router tab of wick's home page tells more."
 
-var errNoAnswer = errors.New("no usable answer came")
+var (
+	errNoAnswer = errors.New("no usable answer came")
+	errNoSite   = errors.New("this network has no site with that link")
+)
 
 // explain quotes only the router's own errors. A page can read the text, and the system's errors may hold addresses.
 func explain(err error) (status int, text string) {
@@ -140,7 +143,7 @@ func explain(err error) (status int, text string) {
 	case errors.Is(err, control.ErrBadHost):
 		status, advice = http.StatusForbidden, "This proxy reaches only .wick links and your nicknames for them, never the ordinary Internet."
 	case errors.Is(err, control.ErrUnknown):
-		advice = "Check the link, and that it is for the same network as you. If no site loads at all, " + seeRouter
+		err, advice = errNoSite, "Check the link, and that it is for the same network as you. If no site loads at all, "+seeRouter
 	case errors.Is(err, control.ErrRefused):
 		err, advice = control.ErrRefused, "The site's router answered, so the link is right. Check the port, or try later: the program behind it may be stopped."
 	case errors.Is(err, control.ErrOffline):

@@ -257,7 +257,7 @@ func TestErrorPagesNameTheCause(t *testing.T) {
 		{"CONNECT example.org:443", 403, "never the ordinary Internet"},
 		{"CONNECT echo.wick", 400, "HOST:PORT"},
 		{"GET http://mirror.wick:70000/", 400, "1 to 65535"},
-		{"GET http://unknown.wick/", 502, "has claimed"},
+		{"GET http://unknown.wick/", 502, "no site with that link"},
 		{"GET http://closed.wick/", 502, "Check the port"},
 		{"GET http://off.wick/", 504, "switched off"},
 		{"GET ftp://mirror.wick/", 501, "only http://"},
@@ -266,6 +266,9 @@ func TestErrorPagesNameTheCause(t *testing.T) {
 		status, header, body := readResponse(t, bufio.NewReader(send(t, proxy, c.request+" HTTP/1.1\r\nHost: x\r\n\r\n")))
 		if status != c.status || !strings.Contains(body, c.want) || !strings.HasPrefix(header.Get("Content-Type"), "text/plain") {
 			t.Errorf("%s: got %d %q, want plain text with %d and %q", c.request, status, body, c.status, c.want)
+		}
+		if strings.Contains(body, `"wick `) {
+			t.Errorf("%s: the page names a command: %q", c.request, body)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (d *Daemon) addFriend(now time.Duration, stored home.Friend) {
 	}
 	d.dialAt(now, f, fixed)
 	d.prepareFriend(stored)
-	if len(named) > 0 {
+	if len(named) > 0 || slices.ContainsFunc(fixed, mayNeedTranslation) {
 		d.workers.Go(func() { d.followNames(ctx, f, fixed, named) })
 	}
 }
@@ -83,7 +83,7 @@ func (d *Daemon) addFriend(now time.Duration, stored home.Friend) {
 // look-up. One that went down, also because this machine slept, gets one at once.
 func (d *Daemon) followNames(ctx context.Context, f *friend, fixed []netip.AddrPort, named []string) {
 	found := make([][]netip.AddrPort, len(named))
-	var last []netip.AddrPort
+	last := fixed
 	for gap := firstLookupGap; ; {
 		lookupError := ""
 		for i, address := range named {
@@ -95,6 +95,7 @@ func (d *Daemon) followNames(ctx context.Context, f *friend, fixed []netip.AddrP
 			}
 		}
 		all := slices.Concat(fixed, slices.Concat(found...))
+		all = append(all, d.translated(ctx, all)...)
 		d.With(func(now time.Duration, _ *node.Node) {
 			if ctx.Err() == nil && !slices.Equal(all, last) {
 				d.dialAt(now, f, all)
