@@ -31,6 +31,12 @@ stop those requests. Until somebody has watched the network while Edge opens a s
 Two faults were found by reading. A scan opened each file for reading, without leave to delete it, so an editor's save by renaming could fail at that moment.
 It now asks only for attributes. And Go calls a file in a cloud's folder irregular, so it went unpublished. Wine has no such files, so only the rule is tested.
 
+## Files in use
+
+The fifth run under Wine failed: the router did not start at login, since a command was reading the control socket's file as the router removed it.
+That read was the stand-in's, but the kind is real. Windows refuses to replace a file that is open, so any command could have failed to write `state.json`
+while the router read it. The router's own files are now replaced, removed and opened with up to 2 s of patience.
+
 ## What Wine lacks
 
 `.ci/windows` makes up for four gaps of Wine 8. None of it is in a release.

@@ -37,7 +37,7 @@ func Remove(dir string, names ...string) error { return remove(dir, names, SyncD
 
 func remove(dir string, names []string, sync func(string) error) error {
 	for _, name := range names {
-		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := WhenFree(func() error { return os.Remove(filepath.Join(dir, name)) }); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

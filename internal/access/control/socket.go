@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/store"
 	"lanternwick.org/wick/internal/network"
 )
@@ -117,7 +118,7 @@ func listenIn(sockets network.Network, folder string) (net.Listener, error) {
 	if err := os.Chmod(folder, 0o700); err != nil {
 		return nil, err
 	}
-	if err := os.Remove(filepath.Join(folder, socketName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := disk.WhenFree(func() error { return os.Remove(filepath.Join(folder, socketName)) }); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	return withShortPath(folder, func(path string) (net.Listener, error) {

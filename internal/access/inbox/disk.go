@@ -24,9 +24,11 @@ var Machine Disk = machine{}
 
 type machine struct{}
 
-func (machine) Rename(from, to string) error { return os.Rename(from, to) }
-func (machine) Remove(path string) error     { return os.Remove(path) }
-func (machine) SyncDir(path string) error    { return disk.SyncDir(path) }
+func (machine) Rename(from, to string) error { return disk.Rename(from, to) }
+func (machine) Remove(path string) error {
+	return disk.WhenFree(func() error { return os.Remove(path) })
+}
+func (machine) SyncDir(path string) error { return disk.SyncDir(path) }
 
 func (machine) Write(path string, content io.Reader) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

@@ -18,6 +18,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -69,7 +70,7 @@ type Note struct {
 func (o Outbox) pathOf(id inbox.ID) string { return filepath.Join(o.path, id.String()) }
 
 func (e Entry) withContent(path string, use func(*io.SectionReader) error) error {
-	file, err := os.Open(path)
+	file, err := disk.Open(path)
 	if err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func (o Outbox) List() (entries []Entry, failure error) {
 }
 
 func (o Outbox) read(id inbox.ID) (Entry, error) {
-	file, err := os.Open(o.pathOf(id))
+	file, err := disk.Open(o.pathOf(id))
 	if err != nil {
 		return Entry{}, err
 	}
@@ -109,9 +110,9 @@ func (o Outbox) read(id inbox.ID) (Entry, error) {
 	if err != nil || json.Unmarshal(line, &e.Label) != nil || e.Version != version {
 		return e, fmt.Errorf("%s is damaged or from a newer wick, so it is not sent", file.Name())
 	}
-	note, _ := os.ReadFile(o.pathOf(id) + noteSuffix) // see Note
+	note, _ := disk.ReadFile(o.pathOf(id) + noteSuffix) // see Note
 	_ = json.Unmarshal(note, &e.Note)
-	if hosts, _ := os.ReadFile(o.pathOf(id) + hostsSuffix); json.Unmarshal(hosts, &e.Hosts) != nil || len(e.Hosts) == 0 {
+	if hosts, _ := disk.ReadFile(o.pathOf(id) + hostsSuffix); json.Unmarshal(hosts, &e.Hosts) != nil || len(e.Hosts) == 0 {
 		e.Hosts = []string{e.Host}
 	}
 	return e, nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/store"
 )
@@ -24,7 +25,7 @@ func (d *Dir) configText() ([]byte, error) {
 	if info, err := os.Stat(path); err == nil && info.Size() > maxConfigSize {
 		return nil, fmt.Errorf("%s is larger than 1 MiB, so it is not a configuration", path)
 	}
-	data, err := os.ReadFile(path)
+	data, err := disk.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +63,7 @@ func (d *Dir) editedConfig(wanted config.Config, settings ...config.Setting) ([]
 // If it cannot, the file is still read as if it had.
 func (d *Dir) UpgradeConfig() {
 	read := func() ([]byte, bool) {
-		data, _ := os.ReadFile(d.Path(store.ConfigFile))
+		data, _ := disk.ReadFile(d.Path(store.ConfigFile))
 		text, _ := config.PlainText(data)
 		return config.Upgrade(text)
 	}

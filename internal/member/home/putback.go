@@ -16,7 +16,7 @@ import (
 const stampFile = "state.stamp"
 
 func (d *Dir) stateStamp() string {
-	file, err := os.Open(d.Path(store.StateFile))
+	file, err := disk.Open(d.Path(store.StateFile))
 	if err != nil {
 		return ""
 	}
@@ -38,7 +38,7 @@ func (d *Dir) stamped() bool {
 // stateToChange is State for a writer, which must keep what its write would hide.
 func (d *Dir) stateToChange() (*State, error) {
 	state, err := d.State()
-	stamp, unread := os.ReadFile(d.Path(stampFile))
+	stamp, unread := disk.ReadFile(d.Path(stampFile))
 	stamped := string(stamp) == d.stateStamp()
 	if err != nil || stamped && d.remembered() {
 		return state, err
@@ -55,7 +55,7 @@ func (d *Dir) stateToChange() (*State, error) {
 // stateBornAfter reports whether state.json is known to be another file than was stamped. A new mode or hard link does not make it so.
 func (d *Dir) stateBornAfter(stamp string) bool {
 	stamped, damaged := strconv.ParseInt(strings.TrimSpace(stamp), 10, 64)
-	file, err := os.Open(d.Path(store.StateFile))
+	file, err := disk.Open(d.Path(store.StateFile))
 	if err != nil {
 		return false
 	}

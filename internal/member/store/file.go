@@ -20,7 +20,7 @@ func WriteFile(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return write(path, data, os.Rename)
+	return write(path, data, disk.Rename)
 }
 
 // behindLink returns the file to replace. Renaming would replace a link, and so put keys that were meant for another disk on this one.
@@ -48,7 +48,7 @@ func CreateFile(path string, data []byte) error {
 		if err != nil {
 			return err
 		}
-		if err = errors.Join(empty.Close(), os.Rename(from, to)); err != nil {
+		if err = errors.Join(empty.Close(), disk.Rename(from, to)); err != nil {
 			discard(to)
 		}
 		return err

@@ -86,7 +86,7 @@ func (d *Dir) writeInSpare(name string, data []byte) error {
 	// Under these names the next writer wipes them, should we be killed.
 	temporary := filepath.Join(filepath.Dir(path), strings.TrimSuffix(temporaryPattern(path), "*"))
 	old := temporary + "-old"
-	if err := os.Rename(spare, temporary); err != nil {
+	if err := disk.Rename(spare, temporary); err != nil {
 		return errors.Join(err, os.Remove(spare))
 	}
 	file, err := os.OpenFile(temporary, os.O_WRONLY, 0)
@@ -95,11 +95,11 @@ func (d *Dir) writeInSpare(name string, data []byte) error {
 	}
 	_ = file.Chmod(0o600) // a copy may have widened it; a memory stick has no modes
 	if !recycled(name) || os.Link(path, old) != nil {
-		return writeThrough(file, path, data, os.Rename)
+		return writeThrough(file, path, data, disk.Rename)
 	}
 	padding := bytes.Repeat([]byte(" "), max(0, int(largest.Size())-len(data)))
 	// Only once the new version is durable may the old one be written over.
-	if err = writeThrough(file, path, slices.Concat(data, padding), os.Rename); err != nil || makeSpare(old, spare) != nil {
+	if err = writeThrough(file, path, slices.Concat(data, padding), disk.Rename); err != nil || makeSpare(old, spare) != nil {
 		_ = os.Remove(old) // the next writer tries again
 	}
 	return err
@@ -119,7 +119,7 @@ func makeSpare(old, spare string) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(old, spare)
+	return disk.Rename(old, spare)
 }
 
 // ownSpare reports whether what is written to a spare stays in this directory.

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"lanternwick.org/wick/internal/disk"
 )
 
 // CheckVersion refuses a file of a later release, or one with no version.
@@ -91,7 +93,7 @@ func ReadOptional(path string) ([]byte, error) {
 }
 
 func readFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
+	file, err := disk.Open(path)
 	if err != nil {
 		return nil, err
 	}
