@@ -30,7 +30,7 @@ It fails if such a line has gone. Half of the routers ran that build. Each run h
 | Plan | Runs | Result |
 | --- | --- | --- |
 | `short`, seed 1 | 5 | Four passed. In the first, a rekey never signed |
-| `rough`, as CI plays it | 5 | All passed, in 96 to 104 s |
+| `rough`, as CI plays it | 6 | All passed, in 96 to 104 s |
 
 In the run that failed, the machine's disk stalled. One router's steps came 5 s late, so a link was mended just as the rekeying router lost its other friend.
 That router then had to wait 20 s for the silent one, and the plan, which lasts 28 s, leaves its rekey one try of 15 s. Nothing there involves the later build,

@@ -49,3 +49,5 @@ while the router read it. The router's own files are now replaced, removed and o
 | Unix sockets | An overlay in which the control socket is TCP on loopback |
 
 So the real control socket has never run on Windows, and neither has a browser.
+
+With the patience for files in use, the step passed ten times of ten, two at a time on two busy cores, in 23 to 34 s. Building its programs took up to a minute there.

@@ -96,7 +96,7 @@ func (a *app) fetchRelease(ctx context.Context, name, into string, vouch release
 	if err := os.Mkdir(into, 0o755); err != nil {
 		return fmt.Errorf("the release needs a new folder: %w", err)
 	}
-	defer os.Remove(into) // which it is only while empty
+	defer os.Remove(into) //nolint:errcheck // it goes only while it is empty
 	list, err := source.List(vouch)
 	if err != nil {
 		return err

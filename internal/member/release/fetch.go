@@ -31,11 +31,12 @@ func (s Source) List(vouch Voucher) (List, error) {
 // Content fetches a file, and returns it only if it has its hash.
 func (s Source) Content(file File) ([]byte, error) {
 	content, err := s.whole(file.Hash, longestFile)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if len(content) == 0 {
+	case len(content) == 0:
 		return nil, fmt.Errorf("that friend does not have %s", file.Name)
-	} else if sha256.Sum256(content) != file.Hash {
+	case sha256.Sum256(content) != file.Hash:
 		return nil, fmt.Errorf("the %s that came has been altered or damaged, so it was not kept", file.Name)
 	}
 	return content, nil

@@ -27,7 +27,7 @@ func Offer(offered, folder string) (list List, files []File, err error) {
 		return nil, nil, fmt.Errorf("that folder is no release: %w", err)
 	}
 	next := offered + ".new"
-	defer os.RemoveAll(next)
+	defer os.RemoveAll(next) //nolint:errcheck // or else the next offer does
 	if err := errors.Join(os.RemoveAll(next), os.Mkdir(next, 0o700), os.WriteFile(pathOf(next, Hash{}), list, 0o600)); err != nil {
 		return nil, nil, err
 	}
