@@ -4,22 +4,32 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/harness/memhost"
 	"lanternwick.org/wick/internal/web/along"
 )
 
-// The owner's line takes 18 s for a crowd's pages. It may also be a reader's entry, so pieces are counted, and not seconds.
+// The owner's line takes 18 s for a crowd's pages. It has one friend and no door, so all that it sends is its own.
 func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		const readers, size = 64, 50 << 10
-		w, owner, _ := newRing(t, 10)
+		host := hostFor(t)
+		host.(*memhost.Host).Configure = func(dir string, config *node.Config) {
+			if filepath.Base(dir) == "r10" {
+				config.Hiding.DoorShare, config.Hiding.MinDoors = 1e-9, -1
+			}
+		}
+		w := newWorldOn(t, host, 11, append(localmesh.Ring(10, 1, 2), [2]int{0, 10}))
+		owner := w.mesh[10]
 		e := w.publishEssays(owner)
 		w.reads(w.mesh[5], e.main, "lamps.txt", "On lamps")
 		w.run(owner, "set", "limit_mbit", "2")
@@ -38,10 +48,11 @@ func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 			}
 			return bytes, given
 		}
-		// crowd returns how many of its answers have come from a depot.
+		// crowd returns how many of its answers have come from a depot. The owner must have sent the others in full, and little for those.
 		crowd := func(address string, header http.Header, want string) int {
 			var all sync.WaitGroup
 			_, before := depots()
+			sentBefore := w.status(owner).Counters.SentBytes
 			for i := range readers {
 				request, err := http.NewRequestWithContext(w.ctx, http.MethodGet, "http://"+address, nil)
 				w.check(err)
@@ -61,7 +72,11 @@ func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 			}
 			all.Wait()
 			_, after := depots()
-			return after - before
+			given, sent := after-before, int(w.status(owner).Counters.SentBytes-sentBefore)
+			if inFull := (readers - given) * len(want); sent < inFull || sent > 2*inFull+readers*size/8 {
+				t.Errorf("with %v, the owner has sent %d bytes, and depots have given %d answers", header, sent, given)
+			}
+			return given
 		}
 		kept := func() int {
 			time.Sleep(15 * time.Second)
@@ -90,6 +105,7 @@ func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 		if crowd(lamp, http.Header{"Cookie": {"name=ada"}}, picture) > 0 {
 			t.Error("the answers to a cookie come from the depot")
 		}
+		crowd(lamp, http.Header{"Range": {"bytes=1000-"}}, picture[1000:])
 		crowd(lamp, http.Header{"Range": {"bytes=1000-1999"}}, picture[1000:2000])
 		picture = edit(2)
 		crowd(lamp, http.Header{}, picture)
@@ -98,7 +114,7 @@ func TestACrowdReadsFromADepotOnceItsOwnerHasTakenTheAdvice(t *testing.T) {
 		}
 		w.run(owner, "claim", "essays", "--depot=false")
 		if left := kept(); left > 0 {
-			t.Errorf("the guard still has %d bytes", left)
+			t.Errorf("strangers still have %d bytes", left)
 		}
 	})
 }

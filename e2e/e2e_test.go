@@ -103,7 +103,10 @@ func hostFor(t testing.TB) localmesh.Host {
 }
 
 func newWorld(t testing.TB, routers int, links [][2]int) *world {
-	host := hostFor(t) // a cold build must not use up the patience
+	return newWorldOn(t, hostFor(t), routers, links) // a cold build must not use up the patience
+}
+
+func newWorldOn(t testing.TB, host localmesh.Host, routers int, links [][2]int) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	w := &world{TB: t, ctx: ctx, host: host}

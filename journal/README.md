@@ -79,10 +79,10 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Friends store the locks that they keep](lost-locks.md) | In use |
 | [Admission: one window at each end of a leg](admission.md) | In use |
 | [Which late page goes first](late-pages.md) | In use |
-| [Shelves: serving a crowd from a home line](shelves.md) | In use |
-| [Shelves and large folders: lesser finds](shelves-lesser-finds.md) | In use |
+| [Shelves: serving a crowd from a home line](shelves.md) | **Gone.** [The depot](depot.md) replaced them |
 | [A depot at the guard](depot.md) | In use |
 | [A wide leg](wide-leg.md) | In use |
+| [Shelves and large folders: lesser finds](shelves-lesser-finds.md) | In use for large folders |
 | [A stream is a pipe and one of two halves](parts-of-a-stream.md) | In use |
 | [Members and the simulator follow one rule for a takeover](one-rule-for-takeovers.md) | In use |
 | [Time that is lost outside the mesh](outside-the-mesh.md) | In use |

@@ -1,5 +1,7 @@
 # Shelves: serving a crowd from a home line
 
+**Gone.** [The depot](depot.md) has replaced them. The commit "depot: share a crowd among the heralds, and delete shelves" removes their code.
+
 **Problem.** Every byte of a site crossed one leg, so a site on 10 Mbit/s served about 16 pages a second. [Wider legs](crowded-sites.md) name more owners.
 
 ## Where to keep the bytes

@@ -112,8 +112,8 @@ var featureCases = []struct {
 	{"in-step", "its old file is served", func(r *record.Record) { loseFolder(r); r.Readings[0].Body = content(r, 0) }},
 
 	{"one-trip", "every page waits for a handshake", func(r *record.Record) { r.Arrivals[get].At = (r.Arrivals[get].At + r.Requests[get].Answered) / 2 }},
-	{"shelved", "the site sends every byte itself", func(r *record.Record) { r.Traces[0].Sent = int64(r.Requests[get].Bytes) }},
-	{"intact", "a shelf gives another document of that address", func(r *record.Record) {
+	{"depot", "the site sends every byte itself", func(r *record.Record) { r.Traces[0].Sent = int64(r.Requests[get].Bytes) }},
+	{"intact", "a guard gives another document of that address", func(r *record.Record) {
 		q := &r.Requests[get]
 		q.Size = 40_000
 		q.Body = record.Consume(q.Payload())

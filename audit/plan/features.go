@@ -72,9 +72,9 @@ func (p *Plan) stageVisits() {
 	p.restartOffBy(20, 13, day)
 }
 
-// stageCrowds asks two sites for more than their lines carry. Strangers, who may keep their shelves, fail meanwhile.
+// stageCrowds asks two sites for more than their lines carry. Strangers, who may be their guards, fail meanwhile.
 func (p *Plan) stageCrowds() {
-	p.Length, p.Aims = 120*time.Second, []string{"shelved", "intact", "whole", "revoked", "current"}
+	p.Length, p.Aims = 120*time.Second, []string{"depot", "intact", "whole", "revoked", "current"}
 	p.quietMainland(16)
 	p.setLines(0, 5*near)
 	for i := range 2 { // one of any two is unlisted
@@ -95,12 +95,6 @@ func (p *Plan) stageCrowds() {
 	p.part(56, 60, 8)
 	p.emptyDisk(84, 17)
 	p.add(85, 16, Renew)
-}
-
-// stageDepots is stageCrowds with depots in place of shelves.
-func (p *Plan) stageDepots() {
-	p.stageCrowds()
-	p.Depots = true
 }
 
 // stageInboxes has four inboxes, of which three have a second router. Every side of a delivery fails in every way.

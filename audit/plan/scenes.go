@@ -28,7 +28,6 @@ var scenes = map[string]func(*Plan){
 
 	"visits":      (*Plan).stageVisits,
 	"crowds":      (*Plan).stageCrowds,
-	"depots":      (*Plan).stageDepots,
 	"inboxes":     (*Plan).stageInboxes,
 	"invitations": (*Plan).stageInvitations,
 	"merges":      (*Plan).stageMerges,

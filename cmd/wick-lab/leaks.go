@@ -58,7 +58,7 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&f.AllBlocks, "all", false, "the other blocks exist and are read too, and all disks hold them from the start")
 	flags.IntVar(&f.Pages, "pages", 0, "with --length: pages that members fetch each second, of all the workload's blocks")
 	flags.BoolVar(&f.PageSizes, "page-sizes", false, "each block's page has a size of its own, from 10 to 60 KiB, which observers know")
-	flags.IntVar(&f.Shared, "shared", 0, "the percentage of --pages and of --flood that ask for a block's one shared document, which shelves or a depot may serve")
+	flags.IntVar(&f.Shared, "shared", 0, "the percentage of --pages and of --flood that ask for a block's one shared document, which a depot may serve")
 	flags.BoolVar(&f.Depots, "depots", false, "give every block a depot with its shared documents")
 	flags.IntVar(&f.Flood, "flood", 0, "observers crowd each block for 20 s, with this many downloads of about 120 KiB every 4 s")
 	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")

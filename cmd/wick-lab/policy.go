@@ -15,8 +15,6 @@ func policyFlags(cmd *cobra.Command, policy *node.Policy) {
 	flags.IntVar(&policy.Heralds, "heralds", 0, "policy: heralds for each block (in all policy flags, 0 is the router's default)")
 	flags.Float64Var(&policy.DoorShare, "door-share", 0, "policy: share of routers that open a door, whatever their uplink")
 	flags.IntVar(&policy.MinDoors, "min-doors", 0, "policy: more routers open doors until there are this many")
-	flags.BoolVar(&policy.UseShelves, "shelves", false, "policy: let crowded blocks use shelves")
-	flags.BoolVar(&policy.AlwaysShelve, "always-shelve", false, "policy: send every repeated answer by shelves")
 	flags.BoolVar(&policy.NoPad, "no-pad", false, "policy: do not pad the first leg")
 	flags.DurationVar(&policy.Wait, "secret-wait", 0, "policy: bound of the owner's secret wait; negative for none")
 	flags.BoolVar(&policy.NoEntry, "no-entry", false, "policy: send hellos straight to the heralds")

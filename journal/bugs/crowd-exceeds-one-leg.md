@@ -12,7 +12,7 @@ One of those sites had a second router, which answered far sooner. A refused vis
 
 **Cause.** A site has one leg, which is as wide as its narrowest router.
 
-**Fix.** In part: answers that repeat can go by [shelves](../shelves.md) or [a depot](../depot.md), and those that a holder has no room for are [refused within 30 s](full-site-keeps-visitors-waiting.md).
+**Fix.** In part: answers that repeat can come from [a depot](../depot.md), and those that a holder has no room for are [refused within 30 s](full-site-keeps-visitors-waiting.md).
 
 A depot moves the bottleneck to narrow routers beyond the guard, and the audit's plan `depots` failed `answered` in its one, starved run.
 

@@ -12,4 +12,4 @@ A reader who reported false misses could make a crowded site's router keep more 
 
 **Fix.** Only a piece that a door still has is let through.
 
-**Test.** `shelf.TestMissesCannotMakeAHolderKeepMoreCopiesThanItsLimit` fails without the fix.
+**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. `session.TestEveryByteArrivesOnceThroughABadGuardAndBreaks` finds that a holder keeps nothing after misses.

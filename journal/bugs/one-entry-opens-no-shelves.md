@@ -15,4 +15,4 @@ One was traced to a shared entry. At the other seven a reader had drawn a router
 
 **Cost.** One reader who keeps eight requests waiting can open the shelves of a site that allows them. It could before, by naming two entries.
 
-**Test.** `node.TestShelvesServeACrowdBehindOneEntry`.
+**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. `node.TestADepotServesACrowdBehindOneEntry` has the same case.

@@ -17,4 +17,4 @@ A reader looked up each order's door in its own table, and missed at once if tha
 **Cost.** Orders are padded to 320 bytes in place of 256. The first piece reached a shelf 0.2 s later on each of 12 seeds, after 4.9 to 8.5 s.
 Orders now show the guard's table, which a reader could already probe by naming such doors as its entry. A hostile guard chooses the shelves.
 
-**Test.** `node.TestOrdersDoNotShowWhichDoorsTheHolderHasRoutesTo` and `node.TestAReaderFollowsAnOrderWhetherOrNotItKnowsTheDoor` fail without the fix.
+**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. An order now names no door.

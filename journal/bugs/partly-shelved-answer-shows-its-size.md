@@ -12,4 +12,4 @@ If only some pieces of an answer came from shelves, the reader's first hop learn
 
 **Fix.** An order pads what has gone before it, and what follows is filled up like the end of a long answer.
 
-**Test.** `session.TestAnAnswerThatIsPartlyShelvedHidesItsSizeAsWell` fails without the fix.
+**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. `session.TestAnAnswerTakesAsManyBytesByDepotAsInFull` has the same case.

@@ -16,4 +16,4 @@ A door that is asked for a copy puts the piece at the ticket's door, with the li
 **Cost.** An order has 14 more bytes, within the same padding. A shelf keeps up to 524,288 spent tickets. A reader can still use late an order that it has never used, as it can read late any bytes that it was sent.
 In `node.TestShelvesServeACrowdThatOneLegCannot`, the slowest page took 5.7 s with cold shelves and 1.2 s with warm ones, against 5.7 and 1.4 s.
 
-**Test.** `shelf.TestAnOrderOpensNothingOnceItsRequestIsOver` failed before. `shelf.TestAReaderThatAsksForACopyGetsNoByteOfIt` and `shelf.TestCopyingDoesNotProlongAPiece` have the copies.
+**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. No reader can ask it for a piece; see `node.TestARevokedLinkGetsNothingFromAFullDepot`.

@@ -14,4 +14,4 @@ Shelves can also link a site to its owner: `shelves = "none"` shows both at the 
 
 **Cost.** In a true crowd of over 512 at one shelf, the slowest transfer is cut where the newest was refused. Either reader resumes at the holder.
 
-**Test.** `shelf.TestAStrangerCannotTakeAllOfAShelfsPlaces` failed before. `shelf.TestAFloodByOneFriendPushesOutNothingThatCameByAnother` has the shares.
+**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. `depot.TestNewcomersTakeOnlyThePlacesOfHoldersThatAreLongAway` and `depot.TestGuestsHaveEqualSharesAndKeepTheirFirstDocuments` have its bounds.

@@ -13,4 +13,4 @@ The reader was still fetching the first ones, counted over 16, and took that for
 
 **Cost.** None.
 
-**Test.** `session.TestAReaderThatResumesWhileItsPiecesArriveIsNotReset` fails without the fix.
+**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. `session.TestEveryByteArrivesOnceThroughABadGuardAndBreaks` has its resumptions.

@@ -19,8 +19,8 @@ A reader's entry is its own word, so one can pass for two. It can also report mi
 | Open shelves only for a true crowd | One member can fill a home line |
 | Count each link apart | A crowd mostly shares one link |
 
-**Fix.** A site uses no shelves unless its member sets `shelves` to `use` or `both`, and the setting's help says what that shows. Release 0.5.0 wrote `both` into every `config.toml`, so version 2 of that file replaces it.
+**Fix.** Release 0.6.0 turned shelves off by default, and the next deleted them.
 
-**Cost.** A crowded site serves only what its own line carries. [Safe defaults](../safe-defaults.md) has the figures.
+**Cost.** A crowded site without a depot serves only what its own line carries. [Safe defaults](../safe-defaults.md) has the figures.
 
-**Test.** `node.TestAReaderCannotTellWhichPagesOthersHaveRead` failed before. `home.TestNobodyIsExposedWithoutHavingChosenIt` has the upgrade, and `node.TestWithoutShelvesACrowdOutlastsAHolderAndLeavesNothingWithStrangers` a fault.
+**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. `session.TestTwoHistoriesOfReadingLookTheSameToAThirdReader` shows that it has no such leak.

@@ -14,4 +14,4 @@ A hostile site could send its readers to one router's shelf, and so fill that ro
 With this and [the tickets](revoked-reader-fetches-known-pieces.md), one simulated run of `crowd-300` failed no page, and its slowest 1% took 5.2 s, as before. On the same map with ideal links and 50 documents, 300 pages a second failed 3 of 9,039 against 17, and 600 failed 6,072 of 18,013 against 5,807.
 The crowds of 800 pages a second and more in [the journal](../shelves.md) were not played again.
 
-**Test.** `shelf.TestASiteCannotAimItsReadersAtOneShelf` fails without the fix. `shelf.TestACrowdByOneFriendDelaysNoGetByAnother` has the turns.
+**Test.** Shelves and their tests are gone, and [the depot](../depot.md) has taken their place. An order now names no door.

@@ -18,8 +18,8 @@ type Advice struct {
 
 var depotAdvice = Advice{
 	"depot", "Leave copies with the guard",
-	"A depot leaves encrypted copies of the site's files with its guard, the stranger's router that all visits pass, so each crosses your line only once.",
-	"A guard that also has a link to the site could then tell which pages are read, though not by whom.",
+	"A depot leaves encrypted copies of the site's files with its guard, the stranger's router that all visits pass, so each crosses your line only once. The guard passes them to up to eight more strangers, who share a crowd.",
+	"All of them would see when the site changes, and one who also has a link to it could tell which pages are read, though not by whom.",
 }
 
 var wideLegAdvice = Advice{

@@ -49,7 +49,7 @@ type Handler struct {
 	Copy Copy
 	// Admit, if it is set, is asked before each request opens anything. An error turns the request away.
 	Admit func() error
-	// PartsApart sends no page together with its parts. That costs a round trip, but a depot or a shelf can then give each.
+	// PartsApart sends no page together with its parts. That costs a round trip, but a depot can then give each.
 	PartsApart atomic.Bool
 	// Stop ends the work in the background when it is closed.
 	Stop <-chan struct{}

@@ -72,6 +72,7 @@ type holder struct {
 	guest     byte
 	documents [][]byte
 	puts      int
+	heralds   Heralds
 }
 
 func (h *holder) Keep(header []byte) *flow.End {
@@ -80,7 +81,7 @@ func (h *holder) Keep(header []byte) *flow.End {
 		h.puts++
 	}
 	near, far := h.rig.flows.Pipe()
-	h.rig.store.Serve([16]byte{h.guest}, far, header)
+	h.rig.store.Serve([16]byte{h.guest}, h.heralds, far, header)
 	return near
 }
 
@@ -88,12 +89,17 @@ func (*holder) Bundle() *flow.Bundle { return nil }
 
 func (r *rig) holder(guest, name byte, documents ...[]byte) *holder {
 	h := &holder{rig: r, guest: guest, documents: documents}
+	h.stock(name)
+	return h
+}
+
+func (h *holder) stock(name byte) {
+	r, guest := h.rig, h.guest
 	h.Stock = NewStock(Config{
 		Loop: &r.loop, Name: [32]byte{guest, name}, Keys: [32]byte{guest, name}, Guard: func() (claim.Address, Leg) { return claim.Address{1}, h },
 		Source: SourceOf(func() int { return len(h.documents) }, func(i int) (int, io.Reader) { return len(h.documents[i]), bytes.NewReader(h.documents[i]) }),
 	})
 	r.run(time.Second)
-	return h
 }
 
 func noise(seed byte, n int) []byte {
@@ -117,12 +123,17 @@ type visit struct{ holder, reader *flow.End }
 func (r *rig) visit() visit {
 	holder, from := r.flows.Pipe()
 	to, reader := r.flows.Pipe()
+	expand(r.store, from, to)
+	return visit{holder, reader}
+}
+
+func expand(s *Store, from, to *flow.End) *Expander {
 	task := &sched.Task{}
-	x := r.store.Expander(task)
+	x := s.Expander(task)
 	task.Run = func() { x.Pass(from, to, make([]byte, flow.MaxRecord)) }
 	from.Watch(task)
 	to.Watch(task)
-	return visit{holder, reader}
+	return x
 }
 
 // order returns the records that come for a document of one piece.

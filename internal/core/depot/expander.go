@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/sched"
@@ -33,6 +34,9 @@ type Outlet interface {
 // Expander passes a holder's records on, with a piece in the place of each order. An order that it cannot obey
 // closes the flow, and the reader resumes. So does one from a holder that has hung up, which may have shut the reader out.
 type Expander struct {
+	// Herald is the one that the outlet leads to, or zeros. Orders for the pieces of its copy are passed on.
+	Herald claim.Address
+
 	store *Store
 	task  *sched.Task // its user's
 
@@ -73,7 +77,7 @@ func (x *Expander) Pass(from *flow.End, to Outlet, buffer []byte) {
 		case len(x.held)+from.Buffered() == 0, x.ordered && (to.Room() == 0 || len(x.held)+from.Buffered() < lengthSize+orderSize):
 			return
 		case x.ordered:
-			x.obey(from, buffer)
+			x.obey(from, to, buffer)
 		case !x.copy(from, to, buffer[:min(len(buffer), to.Room())]):
 			return
 		}
@@ -116,13 +120,19 @@ func (x *Expander) write(to Outlet, data []byte) {
 	to.Write(data)
 }
 
-// obey reads an order, and starts to fetch its piece.
-func (x *Expander) obey(from *flow.End, buffer []byte) {
+// obey reads an order, and passes it on or starts to fetch its piece.
+func (x *Expander) obey(from *flow.End, to Outlet, buffer []byte) {
 	s := x.store
 	f := &fetch{orderedAt: s.loop.Now()}
 	fixed.Cut(x.read(from, buffer[:lengthSize+orderSize])[lengthSize:], &f.Order)
 	x.ordered, x.fetch, f.piece = false, f, s.pieces[f.Slot]
 	if f.ended = f.piece == nil || !validFiller(f.Filler); f.ended {
+		return
+	}
+	if at, found := f.piece.copyAt(x.Herald); found {
+		f.Slot, x.fetch, x.rest = at, nil, 0
+		to.Expect(0)
+		to.Write(f.record())
 		return
 	}
 	f.task.Run = func() {

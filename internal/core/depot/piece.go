@@ -2,7 +2,8 @@
 //
 // The holder's Stock leaves them in a fixed order, in which no reader has a part, and the guard's Store keeps them. Every request
 // still reaches the holder. In place of a piece of its answer, the holder sends the reader a Notice and the guard an Order.
-// The guard's Expander then puts the piece into the same flow, and the reader's Opener checks it. See journal/depot.md.
+// The guard's Expander then puts the piece into the same flow, and the reader's Opener checks it.
+// The guard leaves copies with the block's heralds, whose Expanders do the same for a crowd. See journal/depot.md.
 package depot
 
 import (

@@ -15,15 +15,16 @@ import (
 )
 
 const (
-	// DefaultRoom is how much a guard keeps for all its guests together.
+	// DefaultRoom is how much a door keeps for all its guests together.
 	DefaultRoom = 1 << 30
 	// The bounds on accounts bound the pieces that are on their way, and so in memory, to 33 MiB.
 	maxAccounts, maxOfAGuest = 32, 8
-	// An account outlasts its line by this much, for a holder that restarts.
+	// An account outlasts its line by this much, for a holder that restarts. It also lasts for as long as its block
+	// has tethers here, or the end of its copies would tell the heralds when the holder had left.
 	keptFor = time.Hour
 )
 
-// Store is what a guard keeps for its guests. Each account has an equal share of its room, and loses its newest pieces if that shrinks.
+// Store is what a guard or a herald keeps for its guests. Each account has an equal share of its room, and loses its newest pieces if that shrinks.
 // Neither an order nor its absence changes what is kept.
 type Store struct {
 	// Given counts the pieces that have been put into answers.
@@ -48,6 +49,8 @@ type tenant struct {
 	used   int // by those, and by the ones on their way
 	puts   []*put
 
+	copies copies
+
 	line     *flow.End // nil while its holder is away
 	room     int       // that the line has told
 	unlisted [][]byte  // records that the line has yet to take
@@ -58,6 +61,7 @@ type tenant struct {
 type stored struct {
 	tenant *tenant
 	slot   slot
+	first  hash
 	number uint64
 	cost   int
 	sum    uint32 // of what was written
@@ -115,8 +119,8 @@ func (s *Store) reshare() {
 	}
 }
 
-// Serve takes a branch from a guest.
-func (s *Store) Serve(guest [16]byte, end *flow.End, header []byte) {
+// Serve takes a branch from a guest. Its pieces are copied to its heralds, unless that is nil.
+func (s *Store) Serve(guest [16]byte, heralds Heralds, end *flow.End, header []byte) {
 	var r request
 	_, ok := fixed.Cut(header, &r)
 	var t *tenant
@@ -129,7 +133,9 @@ func (s *Store) Serve(guest [16]byte, end *flow.End, header []byte) {
 	case !ok || t == nil:
 		end.Close()
 	case r.Length == 0:
+		t.copies.heralds, t.copies.block = heralds, Block(r.Slot)
 		t.list(end)
+		t.changed()
 	default:
 		t.take(end, r)
 	}
@@ -196,12 +202,15 @@ func (t *tenant) run() {
 			return
 		}
 	}
-	if loop.Now() < t.leftAt+keptFor {
+	switch {
+	case loop.Now() < t.leftAt+keptFor:
 		loop.At(&t.task, t.leftAt+keptFor)
-		return
+	case len(t.copies.wanted()) > 0:
+		loop.At(&t.task, loop.Now()+keptFor)
+	default:
+		t.forget()
+		t.store.reshare()
 	}
-	t.forget()
-	t.store.reshare()
 }
 
 // hangUp ends the line and the puts. A holder that is there then asks anew what the account has.
@@ -222,6 +231,7 @@ func (t *tenant) hangUp() {
 func (t *tenant) forget() {
 	s := t.store
 	t.hangUp()
+	t.endCopies()
 	for _, p := range t.inOrder() {
 		t.drop(p)
 	}
@@ -237,6 +247,7 @@ func (t *tenant) drop(p *stored) {
 		delete(t.store.pieces, p.slot)
 		t.used -= p.cost
 		t.store.disk.Remove(p.number)
+		t.changed()
 	}
 }
 
@@ -261,19 +272,21 @@ func (t *tenant) take(end *flow.End, r request) {
 // write stores a piece that has come whole. Routers on the leg can change its bytes, but not the header with its slot.
 func (t *tenant) write(p *put) {
 	s, line := t.store, t.line
-	if first, whole := firstOf(p.sealed); !whole || t.name.slotOf(first) != p.Slot {
+	first, whole := firstOf(p.sealed)
+	if !whole || t.name.slotOf(first) != p.Slot {
 		t.endPut(p)
 		return
 	}
 	s.numbers++
 	p.writing, p.task.Run = true, func() {}
 	s.veil(s.numbers, p.sealed)
-	piece := &stored{t, p.Slot, s.numbers, costOf(len(p.sealed)), crc32.ChecksumIEEE(p.sealed)}
+	piece := &stored{t, p.Slot, first, s.numbers, costOf(len(p.sealed)), crc32.ChecksumIEEE(p.sealed)}
 	s.disk.Write(piece.number, p.sealed, func(ok bool) {
 		if ok && t.line == line {
 			t.drop(t.pieces[p.Slot])
 			t.pieces[p.Slot], s.pieces[p.Slot], t.used = piece, piece, t.used+piece.cost
 			p.end.WriteRecord(nil)
+			t.changed()
 		} else {
 			s.disk.Remove(piece.number)
 		}

@@ -13,8 +13,12 @@ type request struct {
 	// Length is that of the sealed piece which follows. The guard answers with a record once it has stored that.
 	// With 0, the branch is the account's line.
 	Length uint32
-	Slot   slot
+	// Slot is that of the piece. A holder's line has its Block here.
+	Slot slot
 }
+
+// Block is the name that a block's tethers have.
+type Block [16]byte
 
 // On a line, the guard sends a record with the account's room in four bytes, then records of listed pieces, then an empty one.
 // It closes the line when any of that changes without the holder's word. The holder sends records of slots to drop, or an empty one to drop all.
@@ -61,8 +65,10 @@ type Notice struct {
 func OnFlow(n int) int { return n + (n+partSize-1)/partSize*(lengthSize+hashSize) }
 
 // Send writes an order among a session's records.
-func (o *Order) Send(end *flow.End) {
-	end.Write(fixed.Append(binary.BigEndian.AppendUint16(nil, orderFlag|uint16(orderSize)), o))
+func (o *Order) Send(end *flow.End) { end.Write(o.record()) }
+
+func (o *Order) record() []byte {
+	return fixed.Append(binary.BigEndian.AppendUint16(nil, orderFlag|uint16(orderSize)), o)
 }
 
 var orderSize = binary.Size(Order{})

@@ -28,8 +28,6 @@ func (d *Door) control(end *flow.End, wish *leg.Wish, hello []byte) bool {
 			r.Decode(content[1:])
 			d.Directory.Offer(&r)
 		}
-	case leg.Shelf:
-		return d.Shelf.Serve(c, content[1:])
 	case leg.PassOn:
 		return !wish.PassedOn && d.entry.passOn(end, content[1:])
 	}
@@ -41,16 +39,6 @@ func (d *Door) control(end *flow.End, wish *leg.Wish, hello []byte) bool {
 		leg.Echo(d.loop, end)
 	}
 	return errand == leg.AskEcho
-}
-
-// drawShelf draws evenly from all doors that have a route, this one included. Readers see thousands
-// of draws, so any door that was left out, or that only this router remembers, would point to it.
-func (d *Door) drawShelf() channel.Peer {
-	doors := d.Census.Reachable()
-	if len(doors) == 0 {
-		return channel.Peer{}
-	}
-	return d.Dialer.Peer(doors[d.rand.IntN(len(doors))].Address)
 }
 
 // passOn takes a call that its reader has hidden from its entry.

@@ -48,8 +48,10 @@ type splice struct {
 	toldLongAway func()
 	// straight, if not nil, is told of the reply, and may open the way back that it has asked for, if any.
 	straight func(*leg.Return) *flow.End
-	ended    func()
-	// expander, if not nil, passes the answer on. Only a guard has one, and only one of its subflows ahead can have replied.
+	// relay, if not nil, may open a way back that is to be the only one.
+	relay func(*leg.Return) *flow.End
+	ended func()
+	// expander, if not nil, passes the answer on. A guard has one, and so has a herald that relays. Only one of their subflows ahead can have replied.
 	expander *depot.Expander
 
 	began    time.Duration
@@ -63,6 +65,7 @@ type splice struct {
 	told     bool // they have heard what is withheld
 	held     bool // see Door.held
 	taken    bool // the reply is taking another way
+	relayed  bool // it is taking that of relay
 	over     bool
 	queue    *admission // at which the hello waits for its turn
 	queuedAt time.Duration
@@ -106,7 +109,11 @@ func (j *splice) lead(s *subflow) {
 
 // answered takes the first reply.
 func (j *splice) answered(reply []byte) {
-	j.reply, j.next, j.back.lead, j.back.logging = slices.Clone(reply), nil, j.back.subflows[0], j.straight != nil
+	reply = slices.Clone(reply)
+	if j.relay != nil {
+		j.keepTo(j.relay(j.asks))
+	}
+	j.reply, j.next, j.back.lead, j.back.logging = reply, nil, j.back.subflows[0], j.straight != nil && !j.relayed
 	j.began = j.part.loop.Now()
 	if j.away {
 		j.tellWithheld()
@@ -120,6 +127,17 @@ func (j *splice) answered(reply []byte) {
 	if end := j.straight(j.asks); end != nil {
 		j.copy(end)
 		j.back.lead = j.back.subflows[len(j.back.subflows)-1]
+	}
+}
+
+// keepTo makes a flow the only one back, unless it is nil. The orders that are sent on it would mean nothing on any other.
+func (j *splice) keepTo(end *flow.End) {
+	if j.relayed = end != nil; j.relayed {
+		for _, back := range j.back.subflows {
+			leg.CloseTaken(back.end)
+		}
+		j.back.subflows = []*subflow{{end: end, hope: replied}}
+		end.Watch(&j.task)
 	}
 }
 

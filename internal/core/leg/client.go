@@ -70,6 +70,9 @@ func (c *Client) Name() ID { return c.name }
 // Role returns what the guest wants of the door.
 func (c *Client) Role() Role { return c.role }
 
+// Tethered reports whether the door keeps any tether for the guest.
+func (c *Client) Tethered() bool { return len(c.tethers) > 0 }
+
 // Link returns the friend and label by which the guest's leg arrives.
 func (c *Client) Link() (route.Friend, flow.Label, bool) {
 	if c.leg == nil {

@@ -21,7 +21,6 @@ const (
 	AskEcho            // after the reply, the door sends back all that comes, under the channel's secret as a mask
 	Post               // a claim.Record follows, for the directory
 	PassOn             // a HiddenCall and its hello follow, and the door does with them what an entry would
-	Shelf              // the rest is for the door's shelf
 )
 
 // ControlUnit is what controls are padded to a multiple of. It holds a record or an ordinary hello.
@@ -56,30 +55,13 @@ func (d *Dialer) sealControl(door channel.Peer, errand Errand, content []byte, u
 
 // Control sends one through the guest's door, and returns nil if the far door is unknown. The guest must be Up.
 func (g *Guest) Control(door claim.Address, path flow.Path, errand Errand, content []byte) *channel.Channel {
-	return g.ControlAt(g.d.Peer(door), path, errand, content)
-}
-
-// ControlAt is a Control for a door that this router need not know.
-func (g *Guest) ControlAt(door channel.Peer, path flow.Path, errand Errand, content []byte) *channel.Channel {
-	return g.control(g.end.Branch, door, path, errand, content)
-}
-
-// Upload is a ControlAt whose bytes count in the window of a bundle. It returns nil unless that is the bundle of the guest's leg.
-func (g *Guest) Upload(by *flow.Bundle, door channel.Peer, errand Errand, content []byte) *channel.Channel {
-	if l := g.Leg(); l == nil || by == nil || l.bundle != by {
-		return nil
-	}
-	return g.control(g.end.upload, door, flow.Clear, errand, content)
-}
-
-func (g *Guest) control(start func(header []byte) *flow.End, door channel.Peer, path flow.Path, errand Errand, content []byte) *channel.Channel {
 	unit := ControlUnit
 	if errand == AskEcho && g.Role == Guard {
 		unit = headerUnit // a guard that passes only short exchanges must be seen to take it
 	}
-	c, wish, hello := g.d.sealControl(door, errand, content, unit)
+	c, wish, hello := g.d.sealControl(g.d.Peer(door), errand, content, unit)
 	if c != nil {
-		c.End = start(append(fixed.Append(nil, &Call{Wish: wish, Plan: Plan{Path: path}, Heralds: [claim.MaxHeralds]claim.Address{door.Address}}), hello...))
+		c.End = g.end.Branch(append(fixed.Append(nil, &Call{Wish: wish, Plan: Plan{Path: path}, Heralds: [claim.MaxHeralds]claim.Address{door}}), hello...))
 	}
 	return c
 }

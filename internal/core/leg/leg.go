@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -46,8 +47,8 @@ type Leg struct {
 	askedAt   time.Duration           // for reports; 0 once the door has agreed
 	trip      time.Duration           // that this took. It passes the pages that wait, and so shows the path without their queue
 	bundle    *flow.Bundle            // of its visits
-	uploading func(*flow.End, uint32) // is told of each branchUpload; nil at a guest
 	keeping   func(*flow.End, []byte) // takes each branchKeep; nil at a guest
+	relaying  func(*flow.End, []byte) // likewise, each branchRelay
 	backlog   *backlog                // nil unless it is one of the router's own
 
 	probe     *probe // at most one is under way
@@ -100,9 +101,6 @@ func (l *Leg) namedBranch(kind byte, header []byte) (*flow.End, uint32) {
 	l.branched()
 	end := l.channel.End.Branch()
 	end.Lag(l.channel.End.Lagging())
-	if kind == branchUpload {
-		l.bundle.Add(end, id)
-	}
 	end.WriteRecord(key.Seal(record, headerNonce[:], plain, nil))
 	end.Mask(mask)
 	return end, id
@@ -111,13 +109,14 @@ func (l *Leg) namedBranch(kind byte, header []byte) (*flow.End, uint32) {
 // Branch starts a session. The other end gets the header first.
 func (l *Leg) Branch(header []byte) *flow.End { return l.session(branchSession, header) }
 
-// Keep starts a branch to the depot of the guard at the other end.
+// Keep starts a branch to the depot of the door at the other end.
 func (l *Leg) Keep(header []byte) *flow.End { return l.session(branchKeep, header) }
+
+// Relay starts a branch whose bytes the herald at the other end passes on to an entry.
+func (l *Leg) Relay(back *Return) *flow.End { return l.session(branchRelay, fixed.Append(nil, back)) }
 
 // Bundle returns that of the visits which a guest has had by this leg, or nil.
 func (l *Leg) Bundle() *flow.Bundle { return l.bundle }
-
-func (l *Leg) upload(header []byte) *flow.End { return l.session(branchUpload, header) }
 
 func (l *Leg) session(kind byte, header []byte) *flow.End {
 	end := l.branch(kind, header)
@@ -149,12 +148,12 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 				end.OnArrival = l.carried
 				l.bundleVisit(end, branchID(record))
 				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
-			case plain[0] == branchUpload && l.uploading != nil:
-				l.uploading(end, branchID(record))
-				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
 			case plain[0] == branchKeep && l.keeping != nil:
 				end.OnArrival = l.carried
 				l.keeping(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
+			case plain[0] == branchRelay && l.relaying != nil:
+				end.OnArrival = l.carried
+				l.relaying(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
 			case plain[0] == branchReport:
 				end.Close()
 				l.hearReports(plain[3:][:binary.BigEndian.Uint16(plain[1:])])

@@ -36,7 +36,6 @@ type visit struct {
 	flow.Report
 	end    *flow.End
 	listed bool
-	upload bool
 }
 
 func branchID(nonce []byte) uint32 { return binary.BigEndian.Uint32(nonce) }
@@ -47,10 +46,6 @@ func (b *serverEnd) visit(header []byte) *flow.End {
 	v.end, v.ID = b.namedBranch(branchSession, header)
 	b.reportOn(v)
 	return v.end
-}
-
-func (b *serverEnd) reportOnUpload(end *flow.End, id uint32) {
-	b.reportOn(&visit{Report: flow.Report{ID: id}, end: end, upload: true})
 }
 
 func (b *serverEnd) reportOn(v *visit) {
@@ -99,7 +94,7 @@ func (b *serverEnd) report() {
 		var header []byte
 		for _, v := range visits {
 			report := v.Report
-			if !v.upload && v.end.Buffered() >= flow.ReportAfter { // the rest waits for its reader, and not for the leg
+			if v.end.Buffered() >= flow.ReportAfter { // the rest waits for its reader, and not for the leg
 				report.Arrived = flow.AllArrived
 			}
 			v.listed, header = false, fixed.Append(header, &report)

@@ -10,7 +10,7 @@ import (
 	"lanternwick.org/wick/internal/harness/nodemesh"
 )
 
-func TestShelvesServeACrowdBehindOneEntry(t *testing.T) {
+func TestADepotServesACrowdBehindOneEntry(t *testing.T) {
 	long.Test(t)
 	c := newCrowdedSite(t, 1)
 	var all []*nodemesh.Fetch
@@ -20,7 +20,7 @@ func TestShelvesServeACrowdBehindOneEntry(t *testing.T) {
 	}
 	c.Run(15 * time.Second)
 	if late := slices.DeleteFunc(all, func(f *nodemesh.Fetch) bool { return f.Body.Len() >= 50<<10 }); len(late) > 0 {
-		t.Errorf("%d pages are late, and %d routers keep shelves", len(late), len(c.keepers()))
+		t.Errorf("%d pages are late, and %d routers keep a depot", len(late), len(c.keepers()))
 	}
 }
 

@@ -28,13 +28,6 @@ type Policy struct {
 	ByHerald bool
 	Race     int // how many heralds an entry tries at once
 
-	// UseShelves starts a router as if SetShelves had turned that on.
-	UseShelves bool
-
-	// AlwaysShelve sends every repeated answer by shelves, though its site is calm. It is off because that
-	// costs a round trip, and is for studies of leaks; see journal/shelves.md.
-	AlwaysShelve bool
-
 	// NoHome sends an owner's visits to its new block through the mesh. It is off because observers
 	// can then blame the first visitor, and is for the lab's control; see journal/first-visits.md.
 	NoHome bool

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/long"
@@ -27,54 +25,6 @@ func mintWithin(r *nodemesh.Router, distance int) claim.Address {
 
 func routes(r *nodemesh.Router, door claim.Address) bool {
 	return len(r.Node.Table().Route(door, nil).Hops) > 0
-}
-
-// doorsOnlyFor has a router whose one friend is the target announce doors, and returns those that reach no further.
-func doorsOnlyFor(r *nodemesh.Router, target *nodemesh.Router) (doors []claim.Address) {
-	for distance := 1; len(doors) == 0; distance++ {
-		door := mintWithin(r, distance)
-		r.Mesh.Run(time.Second)
-		for routes(target, door) && len(doors) < 16 {
-			doors = append(doors, mintWithin(r, distance))
-		}
-	}
-	r.Mesh.Must("the doors arrive", time.Minute, func() bool {
-		return !slices.ContainsFunc(doors, func(door claim.Address) bool { return !routes(target, door) })
-	})
-	return doors
-}
-
-func TestOrdersDoNotShowWhichDoorsTheHolderHasRoutesTo(t *testing.T) {
-	long.Test(t)
-	c := newCrowdedSite(t, 1)
-	holder := c.Routers[0]
-	minter := &nodemesh.Router{Mesh: c.Mesh, Number: len(c.Routers), Friends: []int{0}, Archive: directory.NewMemoryStore(), Busy: map[int]time.Duration{}}
-	minter.Alarm.Run, c.Routers, holder.Friends = minter.Flush, append(c.Routers, minter), append(holder.Friends, minter.Number)
-	holder.Befriend(len(holder.Friends) - 1)
-	minter.Start()
-	c.Run(8 * time.Second)
-	marked, orders, telling := doorsOnlyFor(minter, holder), 0, 0
-	for _, r := range c.Routers[8:] {
-		r.Node.OnOrder(func(door claim.Address) {
-			orders++
-			if slices.Contains(marked, door) {
-				telling++
-			}
-		})
-	}
-	c.allCome(c.crowd(50, 15, 6), 30*time.Second)
-	if orders == 0 || telling > 0 {
-		t.Errorf("%d of %d orders name a door that only the holder has a route to", telling, orders)
-	}
-}
-
-func TestAReaderFollowsAnOrderWhetherOrNotItKnowsTheDoor(t *testing.T) {
-	m := nodemesh.New(t, 8, 1).Start()
-	unheardOf, _ := claim.NewDoor(nodemesh.Network, m.Secret())
-	door, err := channel.PeerOf(unheardOf.Claim.Address(nodemesh.Network), &unheardOf.Claim)
-	if err != nil || !m.Routers[1].Node.FollowsOrder(door) {
-		t.Errorf("the site sees a miss at once (%v)", err)
-	}
 }
 
 // A site whose only herald is such a door sees at which attempt each reader turns to the fallback heralds.

@@ -3,7 +3,6 @@ package node
 import (
 	"slices"
 
-	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
 )
@@ -32,18 +31,4 @@ func (n *Node) OnHello(see func(sealed []byte)) {
 			return hello
 		})
 	}
-}
-
-// OnOrder shows the door of each order that the router gets from now on.
-func (n *Node) OnOrder(see func(door claim.Address)) {
-	ask := n.sessions.AskShelf
-	n.sessions.AskShelf = func(block claim.Address, service session.Service, door channel.Peer, hello []byte) *channel.Channel {
-		see(door.Address)
-		return ask(block, service, door, hello)
-	}
-}
-
-// FollowsOrder reports whether the router calls a door that a site names.
-func (n *Node) FollowsOrder(door channel.Peer) bool {
-	return n.sessions.AskShelf(claim.Address{}, session.Service{Kind: session.TCP, Port: 80}, door, nil) != nil
 }

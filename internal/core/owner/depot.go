@@ -6,6 +6,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/depot"
+	"lanternwick.org/wick/internal/core/leg"
 )
 
 // planDepot gives the block a stock if it is to have one. The keys change with the claim and with each revocation,
@@ -26,7 +27,7 @@ func (b *block) planDepot() {
 	}
 	if b.holder.Stock == nil && keys != [32]byte{} {
 		b.holder.Stock = depot.NewStock(depot.Config{
-			Loop: b.o.loop, Source: b.Depot, Guard: b.depotGuard, Keys: keys, Name: claim.Derive(keys, "wick depot name 1"),
+			Loop: b.o.loop, Source: b.Depot, Block: depot.Block(leg.OpenName(&b.Claim)), Guard: b.depotGuard, Keys: keys, Name: claim.Derive(keys, "wick depot name 1"),
 		})
 	}
 }

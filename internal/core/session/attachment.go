@@ -26,7 +26,6 @@ type attachment struct {
 	answer    uint64 // what the records of the answer under way have taken; see fill
 	filled    uint64 // what that answer is to take, if it ends at filledFor; see filledTo
 	filledFor uint64
-	pieces    pieces
 	piece     *depot.Opener // the last from a depot that the reader had notice of
 
 	greeting // only at the reader
@@ -100,9 +99,6 @@ func (p *pipe) detach(unwanted func(*attachment) bool) {
 	p.attachments = slices.DeleteFunc(p.attachments, func(a *attachment) bool {
 		if unwanted(a) {
 			a.channel.End.Close()
-			for len(a.pieces.queue) > 0 {
-				p.forgetPiece(&a.pieces)
-			}
 			return true
 		}
 		return false

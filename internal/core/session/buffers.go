@@ -62,7 +62,7 @@ func (v *visitor) stock() (left, least int) { return visitorStock - v.m.pool.byt
 func (v *visitor) allowance(left int) (earned, ahead int) {
 	firstPage := pageSize - int(min(v.pipe.acked, pageSize))
 	leastAhead := 2 * leastBuffer
-	if v.orders() {
+	if v.ordering != nil {
 		leastAhead = pageSize // a whole piece, and the bytes before it
 	}
 	return max(firstPage, min(v.earned, (left+min(v.m.pool.stalled, maxReused))/2)), min(max(left/64, leastAhead), maxUnsent)

@@ -13,8 +13,10 @@ import (
 const (
 	// So many of one stream's bodies are followed at most.
 	maxBodies = 16
-	// restWithin is how long the start of a piece waits for a program to write the rest.
-	restWithin = 250 * time.Millisecond
+	// After so many flows in a row have broken with orders out, those bytes are sent in full.
+	mostMisses = 2
+	// pieceWithin is how long the start of a piece waits for a program to write the rest.
+	pieceWithin = 250 * time.Millisecond
 	// An ordered byte stays in the outbox until it is acknowledged, and no flow holds orders back. These bound them.
 	leastOrdered, mostOrdered = 3 * depot.PieceSize, 2 << 20
 )
@@ -23,7 +25,7 @@ var noticeSize = uint64(recordOverhead + binary.Size(depot.Notice{}))
 
 // ordering is a visitor's use of the depot.
 type ordering struct {
-	bodies []stretch
+	bodies []body
 
 	by     *attachment // that had the last order
 	upTo   uint64      // the end of the furthest piece that was ordered
@@ -36,54 +38,38 @@ type ordering struct {
 	lackedAt time.Duration
 }
 
-// A stretch is a part of a stream that may be a document.
-type stretch struct{ start, end uint64 }
+// body is a stretch of a stream that may be a document.
+type body struct{ start, end uint64 }
 
-// usesDepot reports whether the visitor's next body is for the depot, and not for shelves. The two never have bytes under way together.
-// Where a block has both, shelves take over while they are open, since visitors have then been late even so.
-func (v *visitor) usesDepot(n uint64) bool {
-	p, stock, open := v.pipe, v.holder.Stock, v.m.pool.shelves[v.holder]
-	switch {
-	case v.orders():
-		return true
-	case stock == nil, v.shelves() && slices.ContainsFunc(v.shelving.bodies, func(b body) bool { return b.end > p.acked }):
-		return false
-	}
-	return v.holder.Shelves == nil || stock.Has(int(min(n, 1<<30))) && open == nil
-}
-
-// orders reports whether a body that is for the depot has yet to arrive.
-func (v *visitor) orders() bool {
-	return v.ordering != nil && slices.ContainsFunc(v.ordering.bodies, func(b stretch) bool { return b.end > v.pipe.acked })
-}
-
-// expectBody notes a body, of which a piece comes from the depot only if the depot has those very bytes.
-func (v *visitor) expectBody(skip, n uint64) {
-	if n == 0 || n > depot.MaxDocument {
+// Body says that after skip more bytes comes a body of n that other readers may get too.
+// A piece of it comes from the depot only if the depot has those very bytes, so a wrong word costs only time.
+func (s *Stream) Body(skip, n uint64) {
+	v := s.visitor
+	if v == nil || v.holder.Stock == nil || n == 0 || n > depot.MaxDocument {
 		return
 	}
 	if v.ordering == nil {
 		v.ordering = &ordering{}
 	}
-	o := v.ordering
-	if o.bodies = slices.DeleteFunc(o.bodies, func(b stretch) bool { return b.end <= v.pipe.acked }); len(o.bodies) < maxBodies {
-		o.bodies = append(o.bodies, stretch{v.pipe.written() + skip, v.pipe.written() + skip + n})
+	if o := v.ordering; len(o.bodies) < maxBodies {
+		o.bodies = append(o.bodies, body{v.pipe.written() + skip, v.pipe.written() + skip + n})
 	}
 }
 
 // nextPiece returns the first piece that starts at or after an offset, and its body.
-func (o *ordering) nextPiece(offset uint64) (start, end uint64, of stretch, found bool) {
+func (o *ordering) nextPiece(offset uint64) (start, end uint64, of body, found bool) {
 	for _, b := range o.bodies {
 		start = b.start + (max(offset, b.start)-b.start+depot.PieceSize-1)/depot.PieceSize*depot.PieceSize
 		if start < b.end {
 			return start, min(start+depot.PieceSize, b.end), b, true
 		}
 	}
-	return 0, 0, stretch{}, false
+	return 0, 0, body{}, false
 }
 
-// review counts a miss if the reader has resumed before an ordered byte.
+// review forgets what has arrived, and counts a miss if the reader has resumed before an ordered byte.
 func (o *ordering) review(p *pipe, a *attachment) {
+	o.bodies = slices.DeleteFunc(o.bodies, func(b body) bool { return b.end <= p.acked })
 	if p.acked >= o.missed {
 		o.misses = 0
 	}
@@ -95,9 +81,12 @@ func (o *ordering) review(p *pipe, a *attachment) {
 	}
 }
 
-// sendNotices sends as many as are due, each with its order, and returns the offset up to which the stream's bytes are to go in full.
-func (v *visitor) sendNotices(a *attachment) uint64 {
+// sendOrders sends as many as are due, and returns the offset up to which the stream's bytes are to go in full.
+func (v *visitor) sendOrders(a *attachment) uint64 {
 	o, p, stock := v.ordering, v.pipe, v.holder.Stock
+	if o == nil {
+		return p.written()
+	}
 	o.review(p, a)
 	for {
 		start, end, b, found := o.nextPiece(a.sent)
@@ -112,7 +101,7 @@ func (v *visitor) sendNotices(a *attachment) uint64 {
 			return a.sent
 		case end > p.written() && v.awaitsPiece(end):
 			return a.sent
-		case end > p.written(), !v.sendNotice(a, start, end, b):
+		case end > p.written(), !v.sendOrder(a, start, end, b):
 			return min(end, p.written())
 		}
 	}
@@ -124,7 +113,7 @@ func (v *visitor) awaitsPiece(end uint64) bool {
 	if o.awaited != end {
 		o.awaited, o.since = end, now
 	}
-	until := o.since + restWithin
+	until := o.since + pieceWithin
 	if v.cramped && p.sent > p.acked {
 		until = o.since + freshFor
 	}
@@ -135,8 +124,8 @@ func (v *visitor) awaitsPiece(end uint64) bool {
 	return true
 }
 
-// sendNotice sends the few bytes before a piece, and an order in place of the piece. It reports whether the guard has that.
-func (v *visitor) sendNotice(a *attachment, start, end uint64, b stretch) bool {
+// sendOrder sends the few bytes before a piece, and an order in place of the piece. It reports whether the guard has that.
+func (v *visitor) sendOrder(a *attachment, start, end uint64, b body) bool {
 	o, p, now := v.ordering, v.pipe, v.m.Loop.Now()
 	if o.lacking == end && now < o.lackedAt+reviewGap { // an answer that awaits its turn is run often
 		return false

@@ -26,7 +26,7 @@ type guardedRig struct {
 
 func (g *guardedRig) Keep(header []byte) *flow.End {
 	near, far := g.flows.Pipe()
-	g.store.Serve([16]byte{}, far, header)
+	g.store.Serve([16]byte{}, nil, far, header)
 	return near
 }
 
@@ -93,7 +93,7 @@ func (g *guardedRig) fetch(t *testing.T, head int, body []byte) (seen []arrivalA
 	end.OnArrival = func(total int) { seen = append(seen, arrivalAt{g.loop.Now() - began, total - before}) }
 	holder.Expect(uint64(len(want)))
 	holder.EndMessage(uint64(len(want)))
-	holder.Shelvable("", uint64(head), uint64(len(body)))
+	holder.Body(uint64(head), uint64(len(body)))
 	var got []byte
 	for rest, buffer := want, make([]byte, 1<<18); len(got) < len(want) && g.loop.Now() < began+time.Minute; {
 		n, _ := holder.Write(rest)
@@ -115,7 +115,7 @@ func (g *guardedRig) fetch(t *testing.T, head int, body []byte) (seen []arrivalA
 	return seen
 }
 
-func documentOf(seed, n int) []byte {
+func noise(seed, n int) []byte {
 	data := make([]byte, n)
 	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}).Read(data)
 	return data
@@ -127,14 +127,9 @@ func TestEveryByteArrivesOnceThroughABadGuardAndBreaks(t *testing.T) {
 	t.Parallel()
 	for seed := range 10 {
 		random := rand.New(rand.NewPCG(uint64(seed), 1))
-		some := func(most int) []byte { return documentOf(random.IntN(1<<16), 1+random.IntN(most)) }
+		some := func(most int) []byte { return noise(random.IntN(1<<16), 1+random.IntN(most)) }
 		bodies := [][]byte{some(4000), some(1500 << 10), some(100 << 10)}
 		g, ordered := newGuardedRig(inMemory, bodies...), false
-		if seed%2 == 1 { // which take what the depot lacks
-			g.openShelves(random, 3)
-			g.server.AlwaysShelve = seed%4 == 1
-			bodies = slices.Insert(bodies, 1, some(200<<10))
-		}
 		g.spoil = func(data []byte) {
 			if len(data) > 2 && random.IntN(300) == 0 {
 				data[2+random.IntN(len(data)-2)] ^= 1
@@ -148,7 +143,7 @@ func TestEveryByteArrivesOnceThroughABadGuardAndBreaks(t *testing.T) {
 			}
 			for _, body := range bodies {
 				server.out = append(server.out, some(3000)...)
-				g.accepted[0].Shelvable("", uint64(len(server.out)), uint64(len(body)))
+				g.accepted[0].Body(uint64(len(server.out)), uint64(len(body)))
 				server.out = append(server.out, body...)
 			}
 			want := server.out
@@ -164,19 +159,19 @@ func TestEveryByteArrivesOnceThroughABadGuardAndBreaks(t *testing.T) {
 					g.store.SetRoom(depot.DefaultRoom)
 				}
 			}
-			ordered = ordered || g.accepted[0].visitor.ordering != nil && g.accepted[0].visitor.ordering.upTo > 0
+			ordered = ordered || g.accepted[0].visitor.ordering.upTo > 0
 			if !bytes.Equal(client.in, want) || g.server.buffered != 0 || g.reader.buffered != 0 {
 				t.Fatalf("seed %d: %d of %d bytes and %v; the ends keep %d and %d", seed, len(client.in), len(want), client.err, g.server.buffered, g.reader.buffered)
 			}
 		}
-		if !ordered && !g.server.AlwaysShelve {
+		if !ordered {
 			t.Errorf("seed %d used no depot", seed)
 		}
 	}
 }
 
 func TestAReaderGetsInFullWhatTheGuardSpoilsEveryTime(t *testing.T) {
-	body := documentOf(1, 200<<10)
+	body := noise(1, 200<<10)
 	g := newGuardedRig(inMemory, body)
 	g.spoil = func(data []byte) {
 		if len(data) == depot.OnFlow(3<<10) { // only the records of pieces have that length
@@ -185,7 +180,7 @@ func TestAReaderGetsInFullWhatTheGuardSpoilsEveryTime(t *testing.T) {
 	}
 	stream, client, server := g.reader.Dial(claim.Link{}, Service{}, nil), side{}, side{out: body}
 	g.step(10)
-	g.accepted[0].Shelvable("", 0, uint64(len(body)))
+	g.accepted[0].Body(0, uint64(len(body)))
 	for i := 0; i < 30*second && client.err == nil; i++ {
 		client.work(stream)
 		server.work(g.accepted[0])
@@ -213,7 +208,7 @@ func TestAnAnswerTakesAsManyBytesByDepotAsInFull(t *testing.T) {
 	}
 	without, saved := newGuardedRig(inMemory), 0
 	for _, size := range sizes {
-		body := documentOf(size, size)
+		body := noise(size, size)
 		full := without.fetch(t, head, body)
 		// In the other documents, only one piece is the answer's.
 		first, last := slices.Clone(body), slices.Clone(body)
@@ -252,7 +247,7 @@ func (d *cachingDisk) Read(number uint64, done func([]byte)) {
 
 // Two crowds read different documents, of which the depot has room for half. A third reader then asks for each.
 func TestTwoHistoriesOfReadingLookTheSameToAThirdReader(t *testing.T) {
-	documents := [][]byte{documentOf(0, 50<<10), documentOf(1, 150<<10), documentOf(2, 50<<10), documentOf(3, 150<<10)}
+	documents := [][]byte{noise(0, 50<<10), noise(1, 150<<10), noise(2, 50<<10), noise(3, 150<<10)}
 	after := func(history ...int) (seen [][]arrivalAt, kept int) {
 		g := newGuardedRig(func(loop *sched.Loop) depot.Disk { return &cachingDisk{depot.Memory{}, loop, map[uint64]bool{}} }, documents...)
 		g.store.SetRoom(220 << 10)

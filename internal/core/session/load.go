@@ -68,7 +68,7 @@ func (v *visitor) load() load {
 
 // memory estimates the bytes that a visitor takes, here and in the daemon.
 func (v *visitor) memory() int {
-	cost := stateCost + v.pipe.in.Len() + v.pipe.out.own()
+	cost := stateCost + v.pipe.in.Len() + v.pipe.out.Len()
 	for _, a := range v.pipe.attachments {
 		cost += stateCost + a.channel.End.Unsent()
 	}
@@ -100,10 +100,7 @@ func (v *visitor) moved(n int) {
 	}
 }
 
-func (v *visitor) delivered(n int, piece bool) {
-	if piece {
-		v.shelving.misses = 0
-	}
+func (v *visitor) delivered(n int) {
 	v.moved(n)
 	if v.stalled() {
 		v.earned = 0

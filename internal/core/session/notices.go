@@ -9,7 +9,7 @@ import (
 func (p *pipe) takeNotice(a *attachment, body []byte) error {
 	var notice depot.Notice
 	head, ok := fixed.Cut(body, &notice)
-	if a.piece = depot.NewOpener(&notice); !ok || a.piece == nil || len(a.pieces.queue) > 0 {
+	if a.piece = depot.NewOpener(&notice); !ok || a.piece == nil {
 		return errRecord
 	}
 	return p.take(a, head)

@@ -123,12 +123,7 @@ func (v *visitor) awaitsTurn(end *flow.End, size int) bool {
 	if !end.Paced() {
 		b = nil
 	}
-	return v.awaitsRoom(b, b != nil && end.Crowded(), size)
-}
-
-// awaitsRoom is awaitsTurn for bytes that count in a bundle, unless that is nil.
-func (v *visitor) awaitsRoom(b *flow.Bundle, crowded bool, size int) bool {
-	p := &v.m.pool
+	crowded := b != nil && end.Crowded()
 	q := p.pacers[b]
 	switch {
 	case b == nil || b.Closed():
@@ -195,7 +190,7 @@ func (q *pacer) run() {
 	if p.loop.Now() >= q.offeredAt+reviewGap {
 		q.offeredAt = p.loop.Now()
 		for _, v := range slices.Backward(q.waiting) {
-			if v.owedTrickle(p.loop.Now()) || v.orders() || v.shelves() && p.shelves[v.holder] != nil { // its piece may have reached a door
+			if v.owedTrickle(p.loop.Now()) || v.ordering != nil { // its piece may have reached the guard
 				v.pipe.wake()
 			}
 		}
@@ -243,12 +238,6 @@ func (q *pacer) run() {
 func (q *pacer) earn(v *visitor, bytes int) {
 	q.credit = min(q.credit+bytes, mostCredit)
 	q.pool.overshoot.sent(v, bytes)
-}
-
-// full reports whether a new answer would have to wait for a leg, which may be nil, if that also carried the bytes that are lent.
-// Those are on their way for about twice as long as a window's.
-func (p *pool) full(b *flow.Bundle, lent int) bool {
-	return b != nil && (p.pacers[b] != nil || b.Full() || lent >= 2*b.Size())
 }
 
 // affords reports whether the leg that a new visitor has come by can spare it a reply. Retries leave half the credit to fresh readers.

@@ -23,11 +23,11 @@ type pipe struct {
 	heard, spoke time.Duration // when anything last came, and when the last ack went
 	active       time.Duration // when data last came or went
 
-	out          outbox
-	acked        uint64 // offset of out's first byte
-	sent         uint64 // the most that any attachment has sent
-	expected     uint64 // offset that the program will write up to, by its own word or by a guess
-	answerEnd    uint64 // see EndMessage
+	out          bytequeue.Queue // what was written and is not yet acknowledged
+	acked        uint64          // offset of out's first byte
+	sent         uint64          // the most that any attachment has sent
+	expected     uint64          // offset that the program will write up to, by its own word or by a guess
+	answerEnd    uint64          // see EndMessage
 	peerConsumed uint64
 	peerWindow   int
 	outEnded     bool
@@ -75,8 +75,8 @@ type half interface {
 	hold(n int)
 	// moved credits the stream with bytes that a program has read, at either end.
 	moved(n int)
-	// delivered credits it with bytes that the other end has acknowledged, and says whether a lent piece was among them.
-	delivered(n int, piece bool)
+	// delivered credits it with bytes that the other end has acknowledged.
+	delivered(n int)
 }
 
 func (p *pipe) init(m *Manager, h half, run func()) {
@@ -161,6 +161,12 @@ func (p *pipe) queue(data []byte) {
 	p.half.hold(len(data))
 }
 
+// release drops the first n bytes that were written.
+func (p *pipe) release(n int) {
+	p.out.Drop(n)
+	p.half.hold(-n)
+}
+
 // guessGain turns what a program has been seen to have into a guess at its whole answer.
 const guessGain = 4
 
@@ -219,7 +225,7 @@ func (p *pipe) finish(err error) {
 		p.stopReading()
 	}
 	p.stranded = p.out.Len() > 0
-	p.release(p.out.Len(), false)
+	p.release(p.out.Len())
 	p.detachAll()
 	p.half.forget()
 	p.loop.At(&p.task, sched.Never)

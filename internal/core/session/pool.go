@@ -66,7 +66,6 @@ type pool struct {
 
 	refusingUntil time.Duration // see refuse
 	crowdedAt     map[claim.Address]time.Duration
-	shelves       map[*Holder]*shelves // those that are open
 
 	reviewed time.Duration
 	task     sched.Task
@@ -102,7 +101,7 @@ func (t *tally) allows(from origin, resource, limit int) bool {
 
 func (p *pool) init(loop *sched.Loop) {
 	p.loop, p.task.Run, p.crowdedAt = loop, p.review, map[claim.Address]time.Duration{}
-	p.pacers, p.shelves = map[*flow.Bundle]*pacer{}, map[*Holder]*shelves{}
+	p.pacers = map[*flow.Bundle]*pacer{}
 }
 
 func (p *pool) reviewSoon() { p.loop.By(&p.task, p.reviewed+reviewGap) }
@@ -171,7 +170,6 @@ func (p *pool) review() {
 	p.reviewed = p.loop.Now()
 	p.count()
 	p.markDue()
-	p.noteLate()
 	if p.used.total[places] > maxPlaces || p.used.total[memory] > evictAbove {
 		p.shedPlaces()
 		p.shedMemory()
@@ -184,31 +182,20 @@ func (p *pool) review() {
 
 // crowdCount counts visitors by block, and each reader's only up to readersShare.
 type crowdCount struct {
-	// A crowd may share one entry. So unless spell is 0, those who asked that much later than a reader's first count as another's.
-	spell   time.Duration
-	sources map[group]readerCount
+	sources map[group]int
 	blocks  map[claim.Address]int
-}
-
-type readerCount struct {
-	visitors int
-	since    time.Duration
 }
 
 // add returns the count of a visitor's block, or 0 if it does not count.
 func (c *crowdCount) add(v *visitor) int {
 	if c.sources == nil {
-		c.sources, c.blocks = map[group]readerCount{}, map[claim.Address]int{}
+		c.sources, c.blocks = map[group]int{}, map[claim.Address]int{}
 	}
 	source := group{block: v.link.Block, entry: v.from.source.entry, pass: v.link.Pass} // one reader comes by every herald
-	r := c.sources[source]
-	if r.visitors == 0 || c.spell > 0 && v.askedAt >= r.since+c.spell && !v.begun {
-		r = readerCount{since: v.askedAt}
-	}
-	if r.visitors >= readersShare {
+	if c.sources[source] >= readersShare {
 		return 0
 	}
-	c.sources[source] = readerCount{r.visitors + 1, r.since}
+	c.sources[source]++
 	c.blocks[v.link.Block]++
 	return c.blocks[v.link.Block]
 }

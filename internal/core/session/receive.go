@@ -19,9 +19,6 @@ func (p *pipe) hearPart() { p.heard, p.active = p.loop.Now(), p.loop.Now() }
 func (p *pipe) handle(a *attachment, record []byte) error {
 	switch kind, body := record[0], record[1:]; kind {
 	case recordData, recordEnd:
-		if len(a.pieces.queue) > 0 {
-			return p.keepBehindPiece(a, record)
-		}
 		return p.takeContent(a, record)
 	case recordAck, recordPing:
 		p.ackOwed = p.ackOwed || kind == recordPing
@@ -101,9 +98,9 @@ func (p *pipe) acknowledged(offset uint64) error {
 	offset = min(offset, p.written())
 	if offset > p.acked {
 		n := int(offset - p.acked)
-		piece := p.release(n, true)
+		p.release(n)
 		p.acked = offset
-		p.half.delivered(n, piece)
+		p.half.delivered(n)
 	}
 	// An attachment that lags behind the ack has lost the race.
 	p.detach(func(a *attachment) bool { return a.ready && a.sent < p.acked })

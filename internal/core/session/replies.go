@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/fixed"
 )
 
@@ -55,9 +54,6 @@ func (d *dialer) receive() {
 			if d.handle(a, record) != nil {
 				d.leave(recordReset, ErrReset)
 			}
-		}
-		if p.takePieces(a, d.m.timeout) != nil {
-			d.leave(recordReset, ErrReset)
 		}
 		if a.channel.End.Closed() {
 			d.abandon(a)
@@ -112,10 +108,6 @@ func (d *dialer) handle(a *attachment, record []byte) error {
 	}
 	d.hear(a)
 	switch kind, body := record[0], record[1:]; kind {
-	case recordOrder:
-		return d.pipe.takeOrder(a, body, func(door channel.Peer, hello []byte) *channel.Channel {
-			return d.m.AskShelf(d.link.Block, d.service, door, hello)
-		})
 	case recordNotice:
 		return d.pipe.takeNotice(a, body)
 	case recordVisitKey:

@@ -211,7 +211,7 @@ func (t *attempt) nextHello() time.Duration {
 func (t *attempt) nextPing() time.Duration {
 	p := t.pipe
 	switch {
-	case !p.attached(), p.attachments[0].pieces.orders > 0: // a piece has its own time limit
+	case !p.attached():
 		return sched.Never
 	case t.pinged > p.heard:
 		return t.pinged + longestWait

@@ -79,7 +79,6 @@ func (r *rig) manager(floor int64) *Manager {
 		Clock:         &clock{now: &r.clock, started: r.clock},
 		ServesUnnamed: func(claim.Address, Service) bool { return true },
 		Lookup:        func(claim.Address) (*claim.Claim, bool) { return &current, true },
-		AskShelf:      func(claim.Address, Service, channel.Peer, []byte) *channel.Channel { return nil },
 		Published:     func(claim.Address, Service) bool { return true },
 		Accept:        func(s *Stream) { r.accepted = append(r.accepted, s) },
 		Send: func(_ claim.Link, try Try, seal func(Note) []byte) Way {
@@ -295,8 +294,7 @@ func FuzzReader(f *testing.F) {
 	f.Add(fixed.Append(nil, &reply{}), []byte{recordData, 1}, fixed.Append([]byte{recordAck}, &ack{Received: 1, Consumed: 9}))
 	f.Add(fixed.Append(nil, &reply{Received: 1 << 63}), []byte{recordEnd}, []byte{recordData, 1})
 	f.Add(fixed.Append(nil, &reply{Outcome: outcomeElsewhere}), []byte{}, []byte{recordReset})
-	f.Add(fixed.Append(nil, &reply{}), fixed.Append([]byte{recordVisitKey}, &visitKey{}), fixed.Append([]byte{recordOrder}, &orderRecord{}))
-	f.Add(fixed.Append(nil, &reply{}), fixed.Append([]byte{recordNotice}, &depot.Notice{Length: 1}), make([]byte, 1))
+	f.Add(fixed.Append(nil, &reply{}), fixed.Append([]byte{recordVisitKey}, &visitKey{}), fixed.Append([]byte{recordNotice}, &depot.Notice{Length: 1}))
 	f.Fuzz(func(t *testing.T, answer, first, second []byte) {
 		r := newRig()
 		stream, client := r.reader.Dial(claim.Link{}, Service{}, []byte("early")), side{out: []byte("request")}

@@ -126,13 +126,3 @@ func (s *Stream) Refuse() { s.visitor.refuse() }
 // SendOn ends an accepted stream that another holder should have. If nothing has been read, its reader starts again,
 // and never takes that for a refusal. Otherwise it gets ErrGone, as from a holder that stops, and may ask another.
 func (s *Stream) SendOn() { s.visitor.sendOn() }
-
-// Shelvable says that after skip more bytes comes a body of n that is the same for every reader who asks by that name.
-// Pieces are shared only between equal bodies of one name and service, so a wrong name costs only time. A depot goes by the bytes alone.
-func (s *Stream) Shelvable(name string, skip, n uint64) {
-	if v := s.visitor; v != nil && v.usesDepot(n) {
-		v.expectBody(skip, n)
-	} else if v != nil {
-		v.shelvable(name, skip, n)
-	}
-}

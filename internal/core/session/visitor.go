@@ -50,8 +50,8 @@ type visitor struct {
 	due        bool // as of the last review; see markDue
 	begun      bool // some of its answers' bytes have left
 
-	shelving *shelving // nil until it has an answer that may go by shelves
-	ordering *ordering // likewise, for the depot
+	ordering *ordering // nil until it has an answer that the depot may have
+	ways     []way     // of its latest hellos, oldest first; empty unless its block has a depot
 
 	offered [][8]byte // the proofs of the latest replies, which its reader has not been heard on yet
 
@@ -114,8 +114,6 @@ func (v *visitor) handle(a *attachment, record []byte) (err error) {
 	v.offered, v.carryUntil = nil, 0
 	p.hear(a)
 	switch record[0] {
-	case recordMissed:
-		err = v.takeMiss(record[1:])
 	case recordName:
 	case recordWantReceipt:
 		p.oweReceipt()
@@ -140,12 +138,8 @@ func (v *visitor) send() {
 		return
 	}
 	a := p.attachments[0]
-	sendInPlace := v.sendOrders
-	if v.orders() {
-		sendInPlace = v.sendNotices
-	}
-	upTo := sendInPlace(a)
-	if upTo > a.sent || !v.shelves() && !v.orders() {
+	upTo := v.sendOrders(a)
+	if upTo > a.sent || v.ordering == nil {
 		p.announce(a)
 	}
 	p.send(a, upTo, v.turn)

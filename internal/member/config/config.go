@@ -33,7 +33,6 @@ type Config struct {
 	LimitMbit       float64  `toml:"limit_mbit"`
 	MonthlyGB       float64  `toml:"monthly_gb"`
 	FirstHopFriends []string `toml:"first_hop_friends"`
-	Shelves         string   `toml:"shelves"`
 	DepotMiB        float64  `toml:"depot_mib"`
 	Metrics         string   `toml:"metrics"`
 }
@@ -41,31 +40,16 @@ type Config struct {
 // Default returns the settings that apply where config.toml is silent.
 func Default() Config {
 	return Config{
-		Version: version,
-		Network: "lanternwick",
-		Listen:  ":7465",
-		Proxy:   "127.0.0.1:7466",
-		Shelves: "keep",
-
+		Version:  version,
+		Network:  "lanternwick",
+		Listen:   ":7465",
+		Proxy:    "127.0.0.1:7466",
 		DepotMiB: 1024,
 	}
 }
 
-// UsesShelves reports whether the router's crowded sites may leave pieces at doors, and so serve several times what their
-// line carries. It is off because any reader can then tell which pages others have just fetched. Turn it on for a crowded
-// site whose readers need not hide that; see journal/bugs/shelves-show-what-others-read.md.
-func (c Config) UsesShelves() bool { return c.Shelves == "both" || c.Shelves == "use" }
-
-// KeepsShelf reports whether the router's door keeps such pieces for others.
-func (c Config) KeepsShelf() bool { return c.Shelves == "both" || c.Shelves == "keep" }
-
-// DepotBytes is the most that the router keeps on disk for the sites whose guard it is. A member who keeps no shelf keeps nothing for strangers.
-func (c Config) DepotBytes() int {
-	if !c.KeepsShelf() {
-		return 0
-	}
-	return int(min(c.DepotMiB*(1<<20), math.MaxInt32))
-}
+// DepotBytes is the most that the router keeps on disk for the sites whose guard it is.
+func (c Config) DepotBytes() int { return int(min(c.DepotMiB*(1<<20), math.MaxInt32)) }
 
 // UplinkKbit is the configured upload speed; 0 means unknown.
 func (c Config) UplinkKbit() int { return int(math.Ceil(c.UplinkMbit * 1e3)) }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -66,17 +67,7 @@ var Settings = []Setting{
 			return err
 		},
 	}, {
-		"shelves", "Crowded sites can leave encrypted pieces of their pages in strangers' memory. \"keep\" holds some for\nothers. \"use\" lets yours do so, but a reader can then tell which pages others read. There are also \"both\" and \"none\".",
-		`"both"`, func(c *Config) any { return &c.Shelves },
-		func(c *Config) error {
-			c.Shelves = strings.ToLower(strings.TrimSpace(c.Shelves))
-			if !c.UsesShelves() && !c.KeepsShelf() && c.Shelves != "none" {
-				return fmt.Errorf("%q is not one of both, use, keep and none", c.Shelves)
-			}
-			return nil
-		},
-	}, {
-		"depot_mib", "How many MiB of disk your router may lend to strangers' busy sites, for encrypted copies of their files.\nIt lends none if this is 0, or if it keeps no shelf.",
+		"depot_mib", "How many MiB of disk your router may lend to strangers' busy sites, for encrypted copies of their files.\n0 means none.",
 		"1024", func(c *Config) any { return &c.DepotMiB },
 		func(c *Config) error { return checkAmount(c.DepotMiB) },
 	}, {
@@ -97,6 +88,9 @@ func Find(name string) (Setting, error) {
 }
 
 func unknownSetting(name string) error {
+	if strings.EqualFold(strings.TrimSpace(name), "shelves") {
+		return errors.New("there are no shelves any more: \"wick claim NAME --depot\" helps a crowded site, and depot_mib says how much you keep for others")
+	}
 	names := make([]string, len(Settings))
 	for i, s := range Settings {
 		names[i] = s.Name
@@ -219,11 +213,6 @@ func (s Setting) Restricted(here Config, value string) string {
 		here.Proxy = ""
 	}
 	here.DepotMiB = min(here.DepotMiB, later.DepotMiB)
-	if here.Shelves == "both" {
-		here.Shelves = later.Shelves
-	} else if later.Shelves != "both" && later.Shelves != here.Shelves {
-		here.Shelves = "none"
-	}
 	if later.Metrics == "" {
 		here.Metrics = ""
 	}

@@ -40,7 +40,7 @@ func wantError(t *testing.T, err error, want string) {
 
 var sampleConfig = config.Config{
 	Version: 2, Network: "lanternwick", Listen: ":7465", PublicAddresses: []string{"home.example.org:7465"},
-	Proxy: "127.0.0.1:7466", UplinkMbit: 20, LimitMbit: 2.5, MonthlyGB: 500, FirstHopFriends: []string{"ada"}, Shelves: "keep", DepotMiB: 1024,
+	Proxy: "127.0.0.1:7466", UplinkMbit: 20, LimitMbit: 2.5, MonthlyGB: 500, FirstHopFriends: []string{"ada"}, DepotMiB: 1024,
 }
 
 func TestConfigReadsTheSameHoweverSaved(t *testing.T) {

@@ -3,7 +3,6 @@ package home
 import (
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"lanternwick.org/wick/internal/member/config"
@@ -11,22 +10,15 @@ import (
 )
 
 func TestNobodyIsExposedWithoutHavingChosenIt(t *testing.T) {
-	if c := config.Default(); c.UsesShelves() {
-		t.Errorf("the defaults are %+v", c)
-	}
 	d := newDir(t)
+	check(t, mint(d, "essays"))
 	path := d.Path(store.ConfigFile)
 	check(t, os.WriteFile(path, []byte("# mine\nversion = 1\nfirst_requests = \"early\"\nshelves = \"both\"\nlimit_mbit = 3\n"), 0o600))
 	for range 2 {
-		if c := must(d.Config()); c.UsesShelves() || !c.KeepsShelf() || c.LimitMbit != 3 {
-			t.Errorf("the defaults of version 1 are read as %+v", c)
-		}
 		d.UpgradeConfig()
-	}
-	text := strings.ReplaceAll(string(must(os.ReadFile(path))), "keep", "both")
-	check(t, os.WriteFile(path, []byte(text), 0o600))
-	if c := must(d.Config()); !c.UsesShelves() || !strings.HasPrefix(text, "# mine") {
-		t.Errorf("the member's edit is read as %+v, from %q", c, text)
+		if c := must(d.Config()); must(d.State()).Blocks[0].Depot || c.DepotMiB != config.Default().DepotMiB || c.LimitMbit != 3 {
+			t.Errorf("the defaults of version 1 are read as %+v, or give a depot", c)
+		}
 	}
 }
 

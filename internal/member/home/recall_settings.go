@@ -136,7 +136,7 @@ func (d *Dir) RecallSettings(h Histories, c config.Config, items []sealed.Item) 
 // Remarks returns what the member has yet to see or decide, of all that friends have given back.
 func (s *State) Remarks(c config.Config) (texts []string) {
 	for _, r := range s.Recalled.Remarks {
-		if setting, err := config.Find(r.Setting); err != nil || setting.Shown(c) == r.Here {
+		if setting, err := config.Find(r.Setting); r.Setting == "" || err == nil && setting.Shown(c) == r.Here {
 			texts = append(texts, r.Text)
 		}
 	}

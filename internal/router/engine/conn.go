@@ -345,9 +345,9 @@ func (c *Conn) EndMessage(n uint64) {
 	c.stream.EndMessage(n)
 }
 
-// Shelvable is session.Stream.Shelvable.
-func (c *Conn) Shelvable(name string, skip, n uint64) {
+// Body is session.Stream.Body.
+func (c *Conn) Body(skip, n uint64) {
 	c.e.mu.Lock()
 	defer c.e.mu.Unlock()
-	c.stream.Shelvable(name, skip, n)
+	c.stream.Body(skip, n)
 }

@@ -23,8 +23,8 @@ type Stream interface {
 // A Filler tells a stream where each HTTP/1 answer on it ends, so that filler hides the answer's size. It changes no byte,
 // and so serves folders, programs and Go listeners alike. It follows the requests too, since an answer to HEAD has no body.
 type Filler struct {
-	// Shelvable, if not nil, is told of each body that other readers may get too; see session.Stream.Shelvable.
-	Shelvable func(name string, skip, n uint64)
+	// Body, if not nil, is told of each body that other readers may get too; see session.Stream.Body.
+	Body func(skip, n uint64)
 
 	stream Stream
 
@@ -42,8 +42,11 @@ type Filler struct {
 	unsized atomic.Bool     // an answer is under way, and its end has not been told
 }
 
-// asked is what is kept of a request. Its path is empty unless the answer may be shelved.
-type asked struct{ method, path string }
+// asked is what is kept of a request.
+type asked struct {
+	method string
+	shared bool // other readers may get the same answer
+}
 
 // NewFiller returns what to read and write in the place of a stream.
 func NewFiller(stream Stream) *Filler {
@@ -77,7 +80,7 @@ func (f *Filler) Read(p []byte) (int, error) {
 		if unreadable != nil || len(f.asked) == mostWaiting || len(f.requests.Held()) > longestFollowed {
 			f.requests = nil
 		} else if part.Head != nil {
-			f.asked = append(f.asked, asked{brief(part.Head.Method), brief(hiding.SharedPath(part.Head))})
+			f.asked = append(f.asked, asked{brief(part.Head.Method), hiding.AsksShared(part.Head)})
 		}
 		f.mu.Unlock()
 	}
@@ -131,13 +134,13 @@ func (f *Filler) beginAnswer(head *message.Head, n int) {
 	}
 	f.unsized.Store(head.Length < 0)
 	f.mu.Lock()
-	name := ""
+	shared := false
 	if len(f.asked) > 0 {
-		name, f.asked = hiding.ShelfName(f.asked[0].path, head), f.asked[1:]
+		shared, f.asked = f.asked[0].shared && hiding.AnswersShared(head), f.asked[1:]
 	}
 	f.mu.Unlock()
-	if name != "" && f.Shelvable != nil {
-		f.Shelvable(name, uint64(n), uint64(head.Length))
+	if shared && f.Body != nil {
+		f.Body(uint64(n), uint64(head.Length))
 	}
 }
 

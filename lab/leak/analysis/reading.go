@@ -92,7 +92,7 @@ func (e *Evidence) firstHop(v Visit) (first passage, seen bool) {
 	const longestLink = 300 * time.Millisecond
 	least := never
 	for _, p := range e.passagesBetween(v.At, v.At+longestLink) {
-		if p.friend != v.Router || e.withPiece(p) < int64(v.Bytes) {
+		if p.friend != v.Router || p.Back < int64(v.Bytes) {
 			continue
 		}
 		link := e.m.Link(p.friend, p.observer)
@@ -102,19 +102,6 @@ func (e *Evidence) firstHop(v Visit) (first passage, seen bool) {
 		}
 	}
 	return first, seen
-}
-
-// withPiece returns the bytes that a flow brought back, or else those of the piece that its reader then fetched from a shelf.
-func (e *Evidence) withPiece(first passage) int64 {
-	const longestOrder, longestGap = 2 << 10, 1500 * time.Millisecond
-	if replied := first.Start + first.Reply; 0 < first.Back && first.Back < longestOrder {
-		for _, p := range e.passagesBetween(replied, replied+longestGap) {
-			if p.crossing == first.crossing && p.Back >= longestOrder {
-				return p.Back
-			}
-		}
-	}
-	return first.Back
 }
 
 // likeliest weighs each block's popularity by how well the flows in view fit a race to its heralds.
@@ -233,7 +220,7 @@ func (l *Library) BySize(visits []Visit, pages map[claim.Address]int) []claim.Ad
 	}
 	carried := each(visits, func(v Visit) int {
 		if first, seen := l.e.firstHop(v); seen {
-			return int(l.e.withPiece(first))
+			return int(first.Back)
 		}
 		return 0
 	})
