@@ -81,6 +81,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Which late page goes first](late-pages.md) | In use |
 | [Shelves: serving a crowd from a home line](shelves.md) | **Gone.** [The depot](depot.md) replaced them |
 | [A depot at the guard](depot.md) | In use |
+| [Copies of a depot at the heralds](copies-at-heralds.md) | In use |
 | [A wide leg](wide-leg.md) | In use |
 | [Shelves and large folders: lesser finds](shelves-lesser-finds.md) | In use for large folders |
 | [A stream is a pipe and one of two halves](parts-of-a-stream.md) | In use |

@@ -1,12 +1,13 @@
 # A depot at the guard
 
 **Problem.** Every byte of a site crosses one leg. By a fluid model of the main workload, 95% of failed downloads waited there, and 63% were at the three busiest owners.
-Wider legs [name more owners](crowded-sites.md), so fewer bytes must cross it. [Shelves](shelves.md) do that for repeated answers. But they fill by reading, so [any reader can tell what others have read](bugs/shelves-show-what-others-read.md), and they add a round trip.
+Wider legs [name more owners](crowded-sites.md), so fewer bytes must cross it. [Shelves](shelves.md) did that for repeated answers. But they filled by reading, so [any reader could tell what others had read](bugs/shelves-show-what-others-read.md), and they added a round trip.
 
 **Decision.** With `--depot`, a holder leaves its documents with the guard that it has already, in a fixed order. [The protocol](../docs/protocol/sessions.md#the-depot) has the mechanism.
 It is off by default, since a guard that has a link can tell which pages are read. We found no depot that hides that: the guard must be told which stored piece to send, and hiding even that takes private information retrieval over all that it keeps, for each piece.
 
-**We meant to delete shelves, and did not.** The commit "depot: leave a busy site's documents with its guard, in place of shelves" deletes them, with a migration of the setting. The commit "shelf: keep shelves beside the depot" brings them back, for the reason under *A crowd of 100 pages a second*.
+A depot at the guard alone served a crowd far worse than shelves, so those stayed for a while. They were deleted once the guard left [copies with the heralds](copies-at-heralds.md).
+A site that used shelves gets no depot by an upgrade, since a depot shows strangers other things than shelves did.
 
 ## Choices
 
@@ -23,9 +24,11 @@ It is off by default, since a guard that has a link can tell which pages are rea
 | The guard's copy | Files under a key that ends with the router, and a fixed 15 ms before each piece leaves | Memory, of which 128 MiB is too much to ask of every volunteer |
 | Bounds | 1 GiB of disk, in equal shares among at most 32 sites. Pieces on their way take at most 49 MiB of memory. A holder sends at most 1 GiB a day for a site | |
 
-A parcel of [a page and its parts](parts-come-along.md) differs from reader to reader, so a site with a depot or shelves sends them apart. That costs its browsers a round trip.
+A parcel of [a page and its parts](parts-come-along.md) differs from reader to reader, so a site with a depot sends them apart. That costs its browsers a round trip.
 
 ## A crowd of 100 pages a second
+
+All figures from here on are of a depot at the guard alone. [Those with copies](copies-at-heralds.md) are better.
 
 One site on 10 Mbit/s among 600 simulated routers has 50 pages of 50 KiB. The load rises for 20 s and stays for 20, and the deadline is 20 s. Uplinks are shared, and pages take one round trip. Each seed also generates its mesh, and has about 3,000 pages.
 A cell has the pages that failed, and the slowest 1% in seconds. No run had a wrong byte.
@@ -46,10 +49,10 @@ A cell has the pages that failed, and the slowest 1% in seconds. No run had a wr
 
 With tunnels, a depot and a wide leg gave 39; never, 0; 1.4 and 792; never. That was an early build, whose search counted the owner's own line, and so could not succeed.
 
-**The target, that none fails and 99% come in 3 s, is missed.** The leg is no longer the bottleneck. The crowd's 53 Mbit/s now leave one router, and its shortest paths put a large part of them through some router of 4 or 10 Mbit/s, one to four hops on.
+**The target, that none fails and 99% come in 3 s, was missed.** The leg is no longer the bottleneck. The crowd's 53 Mbit/s now leave one router, and its shortest paths put a large part of them through some router of 4 or 10 Mbit/s, one to four hops on.
 In seed 74 the guard itself had 25 Mbit/s. Shelves send from many doors, and move readers off one that is slow.
 In the third row, the guard drew for each answer among all friends whose route was at most 16 longer and did not lead back. The paths soon meet again at the same narrow routers, so that was not kept.
-In the last row, pages went back to the depot after each spell, and were late again. Shelves now keep them for as long as they are open, which was not measured.
+In the last row, pages went back to the depot after each spell, and were late again.
 
 **Wrong guess.** The prototype had failed no page on three meshes, and we took that to mean that shelves could go. Each of its links had the router's whole uplink.
 
@@ -66,7 +69,7 @@ Each is one simulation with ideal links and `--advised`. Depots were full when t
 
 With the defaults, 40 s of `medium` gave the same count of packets before and after, 4,674,842. That took three tries, since even a read of no bytes moves a flow's window.
 
-The audit's plan `depots` is `crowds` with depots in place of shelves. It ran once, with seed 71, on routers that waited 14 times as long for a processor as they ran, so its times prove little.
+The audit's plan `crowds` now has depots in place of shelves, and was first called `depots`. It ran once, with seed 71, on routers that waited 14 times as long for a processor as they ran, so its times prove little.
 **`answered` failed, for 1,017 of 2,725 requests,** most of them while routers were failing. Every other check held. In the last 30 s each site served 15 pages a second on 2 Mbit/s, with a median of about 0.9 s.
 A revocation empties a depot, as a new guard does, and the plan has both under load. We did not find out how much of the failure is that.
 

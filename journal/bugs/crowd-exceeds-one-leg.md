@@ -14,7 +14,7 @@ One of those sites had a second router, which answered far sooner. A refused vis
 
 **Fix.** In part: answers that repeat can come from [a depot](../depot.md), and those that a holder has no room for are [refused within 30 s](full-site-keeps-visitors-waiting.md).
 
-A depot moves the bottleneck to narrow routers beyond the guard, and the audit's plan `depots` failed `answered` in its one, starved run.
+With shared uplinks, `crowd-300` [still overloads the mesh](../copies-at-heralds.md#crowd-300) and breaks the promise of 30 s, with a depot as with shelves.
 
 **Tried and failed.** [Nine wider designs](../crowded-sites.md) named more owners, or slowed pages.
 A request that the site's program has already had cannot be refused, and took up to 124 s on a simulated leg of 1 Mbit/s that was asked for twice that. Putting all such requests first after 12 s made it 86 s.
