@@ -11,7 +11,7 @@ On that plan's full links a file of 3 MiB often takes over 9 s to copy. Changes 
 | A new file got 503, though it was under 9 s old | A relay to one reader ended the showing of "no file", which published a change that nobody had copied | [No relay while an earlier state may be shown](bugs/relayed-file-is-denied-again.md) |
 | [The first holder refused after 20 s](bugs/reader-is-refused-before-the-signpost.md) | A follower that leaves just as a change becomes firm takes longer to stop | The first signpost counts, and a reader waits for 28 s |
 | [A reader got an edit, and the next the version before](bugs/waiting-reader-gets-a-lost-edit.md) | Bytes were relayed before the change was published | They are relayed afterwards |
-| A file that only the first holder had ended in a 502 after 33 s | The follower waited 25 s for that holder, which outlasted the reader's own try | It refuses after 13 s, once it has met all other followers |
+| A file that only the first holder had ended in a 502 after 33 s | The follower waited 25 s for that holder, which outlasted the reader's own try | Once it has met all other followers, a request waits for 13 s. For the earliest, that counts from the first holder's last word |
 
 ## One rule in place of three
 
@@ -37,6 +37,8 @@ In virtual time, a reader whose follower leaves 8.9 s after the edit was refused
 
 - The first wait for a change to become firm had no end. A change to a folder whose disk has gone never does, and an existing test hung.
 - With the relay after the wait, the two waits for a silent first holder added up to 14 s, against a test's 12.5. A follower that has met all others now shows an earlier state at once.
+- At first every request's 13 s counted from the first holder's last word. Readers who came just as that holder returned were then refused at once, and 3 of 4 starved runs failed, against 1 of 10 before.
+- One of those runs showed a fault in the audit. It took a follower with no file to have a deletion that was made during the first holder's absence, and so did not recognise the open bug below.
 
 ## What is left
 

@@ -173,8 +173,9 @@ func (h *history) leftUncopied(g record.Reading, versions []version) bool {
 	return slices.ContainsFunc([]record.Time{g.Begin, g.End}, func(at record.Time) bool {
 		lost := h.lastJoined(g.Reader, first, at)
 		fresh := func(v version) bool { return v.Begin < lost && lost < v.End+followLimit }
+		told := slices.DeleteFunc(slices.Clone(versions), func(v version) bool { return v.Begin > lost }) // an empty copy does not have a later deletion
 		return lost < at && slices.ContainsFunc(versions, fresh) && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
-			return holder != first && !h.lacks(copiedFile{holder, g.Host, g.File}, versions, lost-firmLimit, max(g.Begin, lost))
+			return holder != first && !h.lacks(copiedFile{holder, g.Host, g.File}, told, lost-firmLimit, max(g.Begin, lost))
 		})
 	})
 }

@@ -175,6 +175,20 @@ func TestARefusalIsExpectedOnlyOfAnEditThatLeftWithItsFirstHolder(t *testing.T) 
 	}
 }
 
+func TestAnEmptyCopyHasOnlyADeletionFromBeforeTheLoss(t *testing.T) {
+	const s = time.Second
+	for deleted, expected := range map[time.Duration]bool{55 * s: false, 61 * s: true} {
+		r := sample(t)
+		g, _ := addFolder(r)
+		moveTo(g, 62)
+		g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503 Service Unavailable"}, nil
+		r.Edits[2].Begin, r.Edits[2].End, r.Edits[2].Named, r.Edits[2].Gone = deleted, deleted, false, true
+		glimpse(r, 200*s)
+		pause(r, 0, 60*s, 80*s)
+		expectOnly(t, "a deletion at "+deleted.String(), r, "open", refusedAtLoss, expected)
+	}
+}
+
 func TestARefusalAsAFirstHolderReturnsIsNotExpected(t *testing.T) {
 	const s = time.Second
 	r := sample(t)

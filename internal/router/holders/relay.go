@@ -26,8 +26,8 @@ const (
 	// relayWait is how long a request waits for a file that the holders which are there have refused. They may have replaced it, which they will soon tell.
 	relayWait    = 5 * time.Second
 	longestRelay = replica.Regroup
-	// restartWait is how long after its last word a first holder that alone has a file may be back, if it only restarts.
-	// A reader who has waited at that holder until an edit became firm is then still answered within the promised 30 s.
+	// restartWait is how long a request waits for a first holder that alone has its file, and has just fallen silent.
+	// A reader who has already waited there for an edit to become firm is then still answered within the promised 30 s.
 	restartWait = 13 * time.Second
 )
 
@@ -61,15 +61,15 @@ func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size in
 // outlastEarlier waits while this follower may still show an earlier state in place of a file. That ends when the change becomes firm,
 // or some follower has copied it. While neither can happen, it fails as soon as the reader can have that state.
 func (p *Part) outlastEarlier(ctx context.Context, file filelist.Entry) error {
-	path, firmBy := pathAt(p.id.Port, file.Name), time.Now().Add(replica.FirmAfter+askEvery)
+	path, began := pathAt(p.id.Port, file.Name), time.Now()
 	for ; ctx.Err() == nil; pause(ctx, askEvery, p.news.rung()) {
 		switch v := p.view(); {
 		case p.hasMovedOn(file):
 			return folder.ErrReplaced
 		case !v.AsFollower().HasEarlier(path):
 			return nil
-		case v.InTouch() && v.Fresh(v.WithFirst()) && time.Now().Before(firmBy): // a change to a folder that has gone never does
-		case !v.InTouch(), !p.mayMeetMore(v), p.meetsAllFollowers() && p.findsEarlier(ctx, file.Name):
+		case v.InTouch() && v.Fresh(v.WithFirst()) && v.Since(began) < replica.FirmAfter+askEvery: // a change to a folder that has gone never does
+		case !v.InTouch(), !p.mayMeetMore(v, began), p.meetsAllFollowers() && p.findsEarlier(ctx, file.Name):
 			return errOutOfReach
 		}
 	}
@@ -143,8 +143,8 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 		from *meeting
 	}
 	answers, open, asked := make(chan answer), map[*meeting]bool{}, map[*meeting]time.Time{}
-	lacking := map[home.Key]bool{}
-	for found, last := time.Now(), (time.Time{}); ctx.Err() == nil; {
+	lacking, began := map[home.Key]bool{}, time.Now()
+	for found, last := began, (time.Time{}); ctx.Err() == nil; {
 		news, now := p.news.rung(), p.view()
 		if !now.InTouch() {
 			break
@@ -159,7 +159,7 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 		if slices.ContainsFunc(there, func(m *meeting) bool { return asked[m].IsZero() }) {
 			found = time.Now()
 		}
-		sought := len(there) > 0 && time.Since(found) < relayWait || p.mayMeetMore(now)
+		sought := len(there) > 0 && time.Since(found) < relayWait || p.mayMeetMore(now, began)
 		if replaced(len(there) > 0 && !slices.ContainsFunc(there, func(m *meeting) bool { return open[m] || asked[m].IsZero() })) {
 			return &gift{}, nil, folder.ErrReplaced
 		} else if len(open) == 0 && !sought {
@@ -197,13 +197,17 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 	return &gift{}, nil, errOutOfReach
 }
 
-// mayMeetMore reports whether a follower has only just lost its first holder, or returned itself, and may yet meet a holder that it is not meeting.
-func (p *Part) mayMeetMore(v *view) bool {
+// mayMeetMore reports whether a search that began at some time should wait for a holder that this one is not meeting.
+// That is only so for a follower which had then just lost its first holder, or returned itself.
+func (p *Part) mayMeetMore(v *view, began time.Time) bool {
 	m := v.WithFirst()
-	if v.Leads() || v.Fresh(m) && !m.HeardAt.IsZero() || !v.Now.Before(v.RegroupsUntil()) {
+	if v.Leads() || v.Fresh(m) && !m.HeardAt.IsZero() || !began.Before(v.RegroupsUntil()) {
 		return false
+	} else if began.Sub(v.HeardFirst) < restartWait { // its reader may have come from that holder
+		began = v.HeardFirst
 	}
-	return v.HeardFirst.IsZero() || v.Since(v.HeardFirst) < restartWait || v.Fresh(m) || !p.meetsAllFollowers()
+	unmet := v.HeardFirst.IsZero() || v.Fresh(m) || !p.meetsAllFollowers()
+	return v.Since(began) < restartWait || unmet && v.Now.Before(v.RegroupsUntil())
 }
 
 // A giftReader gives a part of a file, and asks for as much ahead as a meeting carries.

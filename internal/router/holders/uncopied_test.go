@@ -117,3 +117,21 @@ func TestAReaderOfAnUncopiedEditHearsInTimeThoughTheFirstHolderFails(t *testing.
 		}
 	})
 }
+
+func TestAReaderWhoComesDuringARebootWaitsForTheFirstHolder(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		second.copiesNothing()
+		first.edit("later")
+		time.Sleep(firmAfter + time.Second)
+		first.stop()
+		time.Sleep(restartWait + 5*time.Second)
+		answered := make(chan string)
+		go func() { answered <- second.shows("a.txt") }()
+		time.Sleep(restartWait / 2)
+		first.start()
+		if got := <-answered; got != "later" {
+			t.Errorf("a reader gets %q", got)
+		}
+	})
+}
