@@ -1036,7 +1036,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [retirement-changes-tags](bugs/retirement-changes-tags.md) | availability | 2 | fixed |
 | [retirement-resets-a-new-request](bugs/retirement-resets-a-new-request.md) | availability | 2 | fixed |
 | [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | fixed |
-| [return-plan-answers-late](bugs/return-plan-answers-late.md) | availability | 2 | not shown |
+| [return-plan-answers-late](bugs/return-plan-answers-late.md) | availability | 2 | fixed |
 | [returning-follower-takes-the-site-down](bugs/returning-follower-takes-the-site-down.md) | availability | 2 | fixed |
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | fixed |
 | [second-outage-resets-an-answer](bugs/second-outage-resets-an-answer.md) | availability | 2 | open |

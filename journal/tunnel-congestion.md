@@ -59,7 +59,7 @@ cheapest paths on the graph of `lanternwick-steady` at full load, and charged a 
 | Links with a round trip over 60 ms | 0 / 59 ms | 1.034 s |
 | All links | 0 / 0 | 1.030 s |
 
-Perfect repair would gain 50 ms at the slowest 1%, and real parity takes bandwidth from links that are already full.
+Perfect repair would gain 50 ms at the slowest 1%, and real parity takes bandwidth from links that are already full. Only [lines of 400 ms and more](long-lossy-lines.md) get it.
 
 ## The sender's rules in 0.2.0
 

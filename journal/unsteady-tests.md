@@ -114,7 +114,7 @@ The audit's short plans were played again and again, and each test of whole rout
 
 | What failed, or nearly | Cause | Change |
 | --- | --- | --- |
-| The plan `return` | [A long, lossy tunnel was nearly always stalled](long-lossy-lines.md) | It sends payloads twice |
+| The plan `return` | [A long, lossy tunnel was nearly always stalled](long-lossy-lines.md) | It sent payloads twice, and now sends parities |
 | The plan `overload`: pages had no byte for up to 33 s after their holder had the request | Downloads without a length filled the leg's window, and crawled at a far link | Only answers of its own class or a shorter one count against an answer. Two of three runs then had no such wait over 7 s |
 | The third of those runs, with 24 s | Other pages filled the window, and the late ones go newest first | An answer that has waited for 8 s sends a tiny record, twice a second at most for each leg |
 | **alone**, once | A starved router kept its tunnels up, and served its own member | It sends no hello to its own sites unless it has heard a friend in the last 0.9 s |

@@ -1,14 +1,19 @@
 # return-plan-answers-late
 
-State: not shown. Rank 2. Harm: availability.
+State: fixed. Rank 2. Harm: availability.
 
-In one run of the audit's plan `return`, a `GET` to a holder that was joined to its reader ended after 31.1 s, against the promised 30.
+After a router returned behind a long, lossy link, a request could take up to 47 s, against the promised 30.
 
-**Found by.** A run of all checks on a quiet machine, with the seed 90031523. It was 1 of 787 cases, from router 19 at 25.7 s. The routers ran for 39.8 s, and waited 0.8 s for a processor.
+**Found by.** The audit's plan `return` with the seed 90031523, in about one run of five. One run had a `GET` of 31.1 s, and another had two requests of 37.9 and 47.1 s. It is not known whether 0.6.0 has it.
 
-**Cause.** It is not traced, and it is not known whether 0.6.0 has it. The same plan had passed with the same product code in the run before.
+**Cause.** There were four, and [traces of the slowest requests](../long-lossy-lines.md#where-the-time-went) show each. The tunnel's rate ran away, until two thirds of its packets overflowed the link.
+Losses kept the tunnel stalled in spite of copies. A restarted holder threw away the hellos that had waited for it. And readers who had been cut off went on with the slow retries that are meant for droppers.
 
-**The try.** That run's record is lost. In another, every slow request crossed the link with a round trip of 1.2 s and 5% loss, which stalled for 6 s at a time beside two downloads. [Its repairs now get copies](../long-lossy-lines.md#repairs-on-a-full-path). That this was the cause is inferred, and the check is unchanged.
+**Fix.** A long path's rate follows what a whole round trip has carried, and parities take the place of copies. Early hellos wait for their tethers, and retries begin anew when a router rejoins the mesh. The plan and its check are unchanged.
 
-**It is not mended.** With those copies the plan passed three runs on cores of its own, and then failed on a quiet machine: 2 of 764 requests took 37.9 and 47.1 s. Both were for one site.
-The links were mended at 24 s. Router 17, beside the lossy link, took the `GET` only 38 s after that, and its own small uploads arrived 39 s after it. Downloads of 6 MB or more crossed that link meanwhile. Whether its legs or the link itself held them up is not traced.
+**Elsewhere.** [A tunnel on TCP](starved-returns-by-tcp-are-late.md) had the same runaway, and has its own bound.
+
+**Tried and failed.** More copies of each repair. They did not end it, and are removed.
+
+**Test.** `node.TestRequestsAreSoonAnsweredAfterAReturnBehindALongLossyLine` plays the plan in virtual time. `tunnel.TestALongLineBehindAPolicerIsNotFlooded`, `tunnel.TestADownloadSeldomHoldsUpALongLine`,
+`node.TestARestartedHolderAnswersTheHellosThatCameDuringItsCatchUp` and `node.TestReadersWhoWereCutOffAreSoonAnswered` each fail without one of the four.

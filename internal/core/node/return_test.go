@@ -222,7 +222,7 @@ func (p *returns) wait(e *errand) time.Duration {
 
 var returnSeeds = flag.Uint64("returns", 3, "how many seeds of the plan \"return\" to play")
 
-// The protocol's round trips take 12 s. See journal/long-lossy-lines.md.
+// The protocol's round trips take 13 s. See journal/long-lossy-lines.md.
 func TestRequestsAreSoonAnsweredAfterAReturnBehindALongLossyLine(t *testing.T) {
 	long.Heavy(t)
 	t.Parallel()
