@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: exposure.
 
-With slot keys, which are off, a visitor can time how long a site's router takes to open a first request, and so tell a small board from a desktop computer.
+A visitor can time how long a site's router takes to open a first request, and so tell a small board from a desktop computer.
 
 **Found by.** The design of [slot keys](../slot-keys.md).
 

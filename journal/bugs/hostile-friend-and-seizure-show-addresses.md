@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: exposure.
 
-With slot keys, which are off, a relay that records, a seizure of a site's disk and a hostile friend of its router together show the addresses that began visits while that disk was not running, and in the hour before. They show no link.
+A relay that records, a seizure of a site's disk and a hostile friend of its router together show the addresses that began visits while that disk was not running, and in the hour before. They show no link.
 
 **Found by.** The design of [slot keys](../slot-keys.md), which accepts it.
 

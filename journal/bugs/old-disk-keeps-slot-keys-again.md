@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: exposure.
 
-A disk from before `wick claim NAME --after-handshake` has lost that choice, so in a build with slot keys, which are off, the site keeps them again. Run the command again.
+A disk from before `wick claim NAME --after-handshake` has lost that choice, so the site keeps slot keys again. Run the command again.
 
 **Found by.** Reading the code.
 

@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: exposure.
 
-With slot keys on, which they are not by default, a visitor can tell from one round trip or two whether a site's router keeps slot keys, which none does on macOS or Windows. A friend who knows a router's machine can so rule it in or out as the owner.
+A visitor can tell from one round trip or two whether a site's router keeps slot keys, which none does on macOS or Windows. A friend who knows a router's machine can so rule it in or out as the owner.
 
 **Found by.** [The gate for slot keys](../slot-keys-gate.md). No leak study scores it, since every simulated router keeps keys.
 

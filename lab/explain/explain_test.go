@@ -44,7 +44,7 @@ func play(t *testing.T, w *workload.Workload) *record.Run {
 
 func playOver(t *testing.T, w *workload.Workload, ideal bool) *record.Run {
 	t.Helper()
-	return playWith(t, w, sim.Options{Ideal: ideal, Configure: func(_ *sim.Router, c *node.Config) { c.ForceSlotKeys = true }})
+	return playWith(t, w, sim.Options{Ideal: ideal})
 }
 
 func playWith(t *testing.T, w *workload.Workload, o sim.Options) *record.Run {

@@ -9,11 +9,6 @@ import (
 	"lanternwick.org/wick/internal/core/tunnel"
 )
 
-// slotKeysOn gives every first GET one round trip, which takes a page 0.57 of the time. Without it no hello has a capsule, no router draws
-// a lock or derives a key, and beacons have masters whose secrets are thrown away. It is off since lost locks leave over 0.5% of pages with
-// two trips, which fails its gate. Turn it on once that is mended and the gate passes; see journal/slot-keys-gate.md.
-const slotKeysOn = false
-
 // startVault makes the parts that keep slot keys, and the locks on this router's and its friends'.
 func (n *Node) startVault(c *Config) {
 	n.steward = lock.New(lock.Config{
@@ -32,8 +27,6 @@ func (n *Node) startVault(c *Config) {
 			}
 		},
 	})
-	n.hasSlotKeys = slotKeysOn || c.ForceSlotKeys
-	n.HeedSleep(slotkey.Awake)
 }
 
 // confirmFriends tells the steward who may keep the router's lock.
@@ -44,7 +37,7 @@ func (n *Node) confirmFriends() {
 }
 
 func (n *Node) masters(block claim.Address) claim.Masters {
-	if record, ok := n.directory.Get(block); ok && n.hasSlotKeys {
+	if record, ok := n.directory.Get(block); ok {
 		return record.Masters
 	}
 	return ""
@@ -55,9 +48,6 @@ func (n *Node) masters(block claim.Address) claim.Masters {
 func (n *Node) HeedSleep(sleep slotkey.Sleep) {
 	if sleep != slotkey.Awake {
 		n.sessions.ForgetVisits()
-	}
-	if !n.hasSlotKeys {
-		sleep = slotkey.Imminent
 	}
 	n.vault.Heed(sleep)
 }

@@ -142,7 +142,7 @@ func (r *Router) Start() {
 		Published:     func(_ claim.Address, s session.Service) bool { return s == Web },
 		ServesUnnamed: func(_ claim.Address, s session.Service) bool { return s == Web },
 		Accept:        r.Serve,
-		SlotKeys:      r.SlotKeys, Scheme: standin.Scheme{}, ForceSlotKeys: true,
+		SlotKeys:      r.SlotKeys, Scheme: standin.Scheme{},
 	}
 	if r.Adjust != nil {
 		r.Adjust(&config)

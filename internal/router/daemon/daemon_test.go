@@ -109,7 +109,7 @@ func start(t *testing.T, dir *home.Dir, options Options) *router {
 	options.Network = socketsOf(t)
 	configure := options.Configure
 	options.Configure = func(c *node.Config) {
-		if c.Scheme, c.ForceSlotKeys = (standin.Scheme{}), true; configure != nil {
+		if c.Scheme = (standin.Scheme{}); configure != nil {
 			configure(c)
 		}
 	}
