@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -15,7 +16,19 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/browsertest"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/router/suspend"
 )
+
+// keepsSlotKeys reports whether routers on this machine do.
+func keepsSlotKeys(t *testing.T) (keeps bool) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	suspend.Watch(ctx, func(state suspend.State) {
+		keeps = keeps || state == suspend.Awake
+		cancel()
+	})
+	return keeps
+}
 
 // The fixed request is known by its fields, so this fails when a new version of a client sends others.
 func TestRealClientsGetAFrontPageInOneTrip(t *testing.T) {
@@ -50,13 +63,17 @@ func TestRealClientsGetAFrontPageInOneTrip(t *testing.T) {
 			t.Fatal("curl always takes two trips")
 		}
 	}
-	if !inOneTrip(curl("http")) {
+	if address += "index.html"; !inOneTrip(curl("http")) && keepsSlotKeys(t) {
+		t.Error("another page takes two trips under a slot key")
+	}
+	// From here on, only the fixed request can take one trip.
+	w.run(owner, "claim", "essays", "--after-handshake")
+	if inOneTrip(curl("http")) {
+		t.Error("without a slot key, another page was read from a first hello")
+	}
+	if address = "http://" + host + "/"; !inOneTrip(curl("http")) {
 		t.Error("curl takes two trips through the HTTP proxy")
 	}
-	if address += "index.html"; inOneTrip(curl("http")) {
-		t.Error("another page has travelled with a first hello")
-	}
-	address = "http://" + host + "/"
 
 	for _, scheme := range []string{"socks5", "http"} {
 		if !inOneTrip(func() { browsertest.Load(t, address, "--proxy-server="+scheme+"://"+reader.Proxy) }) {

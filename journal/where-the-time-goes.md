@@ -7,7 +7,7 @@ One machine holds 600 routers, whose paths are shorter and whose busiest owner h
 
 ## The runs
 
-Each run played `lanternwick-steady` with commit 09fd872a and seed 69001, on 80 shared virtual machines of 8 AMD EPYC cores. "Slot keys" is that commit with `slotKeysOn` set to true. These are all the runs that we made.
+Each run played `lanternwick-steady` with commit 09fd872a and seed 69001, on 80 shared virtual machines of 8 AMD EPYC cores. "Slot keys" is that commit with slot keys turned on. These are all the runs that we made.
 
     wick-lab run workloads/lanternwick-steady.json.gz --out out --hosts HOSTS --index N --seed 69001 --warmup 100s --settle 15s --census 2000 [--until 220s] [--shared-uplinks]
 

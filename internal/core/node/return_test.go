@@ -52,7 +52,7 @@ func playReturns(t *testing.T, seed uint64) *returns {
 	p.Delay, p.Loss, p.Lines = 2*time.Millisecond, map[[2]int]float64{}, map[[2]int]*nodemesh.Line{}
 	for _, r := range p.Routers {
 		r.Friends, r.ByteTime = nil, 8*time.Nanosecond
-		r.Adjust = func(c *node.Config) { c.UplinkKbit, c.ForceSlotKeys, c.Accept = 0, false, answerErrand }
+		r.Adjust = func(c *node.Config) { c.UplinkKbit, c.Accept = 0, answerErrand }
 	}
 	for i, r := range p.Routers[:mainland] {
 		if join(r, p.Routers[(i+1)%mainland]); i < mainland/2 {
