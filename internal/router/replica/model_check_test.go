@@ -24,7 +24,7 @@ type ghosts struct {
 	words      int
 	deletions  map[edition.Stamp]int // the word of each
 	seen       [paths]int            // the latest word that a reader could have got
-	confirmed  [3][paths]int         // and that each follower was called in step with
+	confirmed  [routers][paths]int   // and that each follower was called in step with
 	scans      []scan
 	soundAt    time.Time // since when the first holder could tell of each change
 	lasting    edition.Vector
@@ -118,7 +118,7 @@ func (w *world) check() {
 	if first.process == nil || first.period == nil || first.faults[unheard] || w.apart != 0 || first.s.Behind() {
 		w.soundAt = w.now
 	}
-	var given [3][paths]*file
+	var given [routers][paths]*file
 	for i, r := range w.routers {
 		for p, takes := 0, r.takesReaders(); p < 2 && takes; p++ {
 			if got, ok := r.answer(p); ok {
@@ -244,7 +244,7 @@ func (w *world) settle() {
 		}
 	}
 	if calm(); !settled() && (w.restored != nil || w.lostWrites) && w.broken == "" {
-		w.seen, w.confirmed = [paths]int{}, [3][paths]int{}
+		w.seen, w.confirmed = [paths]int{}, [routers][paths]int{}
 		for p, f := range first.files { // the member stands by these, so they are the latest
 			w.say(p, f.exists)
 		}
@@ -260,7 +260,7 @@ func (w *world) settle() {
 }
 
 // trace prints a line whenever a holder's state has changed, in a story that is played by itself.
-func (w *world) trace(given [3][paths]*file) {
+func (w *world) trace(given [routers][paths]*file) {
 	var line string
 	for i, r := range w.routers {
 		if line += " |"; r.process == nil {

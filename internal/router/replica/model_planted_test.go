@@ -73,7 +73,7 @@ func TestTheModelFindsEachPlantedBug(t *testing.T) {
 	program := buildPlanted(t)
 	for _, p := range plantings {
 		t.Run(p.bug, func(t *testing.T) {
-			run, want := exec.Command(program, "-test.run", "TestRandomStories", "-story", p.story, "-test.timeout", "1m"), p.breaks+" is broken"
+			run, want := exec.Command(program, "-test.run", "TestRandomStories$", "-story", p.story, "-test.timeout", "1m"), p.breaks+" is broken"
 			if *blind > 0 {
 				run.Args, want = append(run.Args[:3], "-stories", fmt.Sprint(*blind), "-first-seed", fmt.Sprint(*firstSeed), "-failures", "1"), " breaks "
 			}

@@ -64,14 +64,17 @@ func parseStory(t testing.TB, text string) (s story) {
 }
 
 // odds has one in how many stories draws on a kind of action, if that is not one in eight.
-var odds = map[string]int{"crash0": 2, "crash1": 2, "crash2": 3, "alone": 3, "split": 3, "b": 3, "disk0": 4, "snapshot": 5, "disk1": 5}
+var odds = map[string]int{"crash0": 2, "crash1": 2, "crash2": 3, "crash3": 3, "alone": 3, "split": 3, "b": 3, "disk0": 4, "snapshot": 5, "disk1": 5}
 
-func drawStory(seed int) story {
+// drawStory gives it one or two followers, or else three.
+func drawStory(seed int, three bool) story {
 	random := rand.New(rand.NewPCG(uint64(seed), 1))
 	chosen := map[string]bool{"": true}
 	var urn []*action
 	for i, a := range actions {
-		if _, drawn := chosen[a.kind]; !drawn {
+		if a.followers == 3 && !three {
+			continue
+		} else if _, drawn := chosen[a.kind]; !drawn {
 			chosen[a.kind] = random.IntN(cmp.Or(odds[a.kind], 8)) == 0
 		}
 		if chosen[a.kind] && (!strings.HasPrefix(a.name, "split") || random.IntN(4) == 0) {
@@ -79,6 +82,9 @@ func drawStory(seed int) story {
 		}
 	}
 	s := story{followers: 1 + random.IntN(2)}
+	if three {
+		s.followers = 3
+	}
 	for range 16 {
 		s.steps = append(s.steps, step{urn[random.IntN(len(urn))], &waits[random.IntN(len(waits))]})
 	}
@@ -112,7 +118,7 @@ func (s story) shrink(broken string) story {
 }
 
 // search plays the stories of some seeds, and returns the lowest few of those that break an invariant.
-func search(from, count, enough int) (failing []int) {
+func search(from, count, enough int, three bool) (failing []int) {
 	var all sync.WaitGroup
 	var mu sync.Mutex
 	var next, found atomic.Int64
@@ -121,7 +127,7 @@ func search(from, count, enough int) (failing []int) {
 			for found.Load() < int64(enough) {
 				if n := int(next.Add(1)) - 1; n >= count {
 					return
-				} else if drawStory(from+n).play().broken != "" {
+				} else if drawStory(from+n, three).play().broken != "" {
 					found.Add(1)
 					mu.Lock()
 					failing = append(failing, from+n)
@@ -143,12 +149,21 @@ func TestRandomStories(t *testing.T) {
 		}
 		return
 	}
+	playRandom(t, false)
+}
+
+func TestRandomStoriesOfThreeFollowers(t *testing.T) {
+	long.Test(t)
+	playRandom(t, true)
+}
+
+func playRandom(t *testing.T, three bool) {
 	count := *stories
 	if long.SkipHeavy() {
 		count /= 10
 	}
-	for _, seed := range search(*firstSeed, count, *failures) {
-		s := drawStory(seed)
+	for _, seed := range search(*firstSeed, count, *failures, three) {
+		s := drawStory(seed, three)
 		s = s.shrink(s.play().broken)
 		t.Errorf("seed %d breaks %s: %s, after\n%s", seed, s.play().broken, s.play().detail, s)
 	}

@@ -16,6 +16,7 @@ import (
 // This file has the model's time and mesh, and what members and faults do.
 
 const (
+	routers  = 4 // at most
 	doors    = 5
 	allDoors = 1<<doors - 1
 
@@ -66,16 +67,16 @@ type world struct {
 	queue   queue
 	routers []*router
 	block   home.Block
-	jitter  [3]*rand.Rand
+	jitter  [routers]*rand.Rand
 	periods []*int
 
-	nodes         [doors + 3]records // the doors, and then each router's friend
-	apart, asleep uint               // each has a bit for a node
-	lingering     [3]uint            // the doors to which each router has a route that leads nowhere
-	lastDoors     bool               // make the better arbiters
+	nodes         [doors + routers]records // the doors, and then each router's friend
+	apart, asleep uint                     // each has a bit for a node
+	lingering     [routers]uint            // the doors to which each router has a route that leads nowhere
+	lastDoors     bool                     // make the better arbiters
 	changedAt     time.Time
 
-	backups                   [3]*backup
+	backups                   [routers]*backup
 	marks, marked, diskMarked int // count the sealed pages that the first holder has asked for, that a friend has, and that its disk knows of
 	runs, events, posts       int
 	ghosts
@@ -313,18 +314,21 @@ func (w *world) mend() {
 type action struct {
 	kind, name string
 	do         func(*world) bool
+	followers  int // that it takes
 }
 
 var actions = func() (all []action) {
+	var fewest int
 	add := func(kind string, do func(*world) bool, format string, args ...any) {
-		all = append(all, action{kind, fmt.Sprintf(format, args...), do})
+		all = append(all, action{kind, fmt.Sprintf(format, args...), do, fewest})
 	}
 	for range 3 {
 		add("", func(w *world) bool { w.say(0, true); return true }, "edit a")
 	}
 	add("b", func(w *world) bool { w.say(1, true); return true }, "edit b")
 	add("b", func(w *world) bool { w.say(1, false); return true }, "delete b")
-	for i := range 3 {
+	for i := range routers {
+		fewest = i
 		on := func(do func(*world, *router) bool) func(*world) bool {
 			return func(w *world) bool { return i < len(w.routers) && do(w, w.routers[i]) }
 		}
@@ -350,6 +354,7 @@ var actions = func() (all []action) {
 			add(fmt.Sprint("disk", i), on(func(w *world, r *router) bool { return w.restore(r, true, true) }), "restore %d with its folder", i)
 		}
 	}
+	fewest = 0
 	add("split", func(w *world) bool { w.lastDoors = !w.lastDoors; return true }, "other doors last longer")
 	add("snapshot", func(w *world) bool { return w.backUp(w.routers[0]) }, "back up 0")
 	add("snapshot", func(w *world) bool { return w.restore(w.routers[0], false, false) }, "snapshot of 0")
