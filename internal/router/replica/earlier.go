@@ -138,6 +138,18 @@ func (s Follower) HasEarlier(path edition.Path) bool {
 			return true
 		}
 	}
+	return len(s.othersCopying) > 1 && s.othersLagAt(path) // one could give the bytes, while another still shows that state
+}
+
+// othersLagAt reports whether another follower is copying a path's change, which is at most agreed among followers.
+func (s Follower) othersLagAt(path edition.Path) bool {
+	for _, lags := range s.othersCopying {
+		for _, e := range s.Edition().At(path) {
+			if !s.showing().Covers(e.Stamp) && slices.ContainsFunc(lags, func(l lag) bool { return l.Change == e.Stamp }) {
+				return true
+			}
+		}
+	}
 	return false
 }
 
