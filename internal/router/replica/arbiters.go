@@ -209,11 +209,13 @@ func (s *State) count(followers []home.Key) {
 	var now tally
 	last := s.since
 	s.since = map[home.Key]time.Time{}
+	// A follower needs no arbiters for as long as it takes a meeting of the first holder's last period to be alive.
+	early := s.Leads() && s.Since(s.Began) < Overdue
 	for _, key := range followers {
 		if !s.reachesArbiters(key) || key == s.Follower && !s.AsFollower().reachesOtherLists() {
 			continue
 		}
-		if s.since[key] = cmp.Or(last[key], s.Now); min(s.Since(s.since[key]), s.Since(s.savedAt)) >= spreadWithin {
+		if s.since[key] = cmp.Or(last[key], s.Now); min(s.Since(s.since[key]), s.Since(s.savedAt)) >= spreadWithin && !early {
 			now.reached = append(now.reached, key)
 		}
 	}

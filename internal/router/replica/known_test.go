@@ -66,3 +66,15 @@ func TestASignpostAfterACrashStopsAFollowerThatHasMergedTheUnpostedOne(t *testin
 func TestAnOldDisksSignpostLetsNoFollowerPassThatAnotherHasOutrun(t *testing.T) {
 	isSound(t, "2; stall at 1, 2 events; edit b, a record; only 2 is up, 10s; restart 1, 5s; restore 0 with its folder, 0s")
 }
+
+func TestAFirstHolderThatHasJustStartedPublishesNothingPastAFollowerThatStillHearsItsLastRun(t *testing.T) {
+	isSound(t, "3; split 3 off with 00011, 3 events; restart 1, 30s; edit a, 500ms; heal, 500ms; snapshot of 0, a record; split 1 off with 00000, 8 events")
+}
+
+func TestNoFollowerRelaysFromASecondWhatAThirdStillLacks(t *testing.T) {
+	isSound(t,
+		"3; edit b, 3 events; split 3 off with 11001, 500ms; crash 0, 5s; heal, 2s",
+		"3; edit a, 5 events; restart 3, 1 events; crash 0, 5s; slow copy at 1, a reading",
+		"3; crash 0, 30s; crash 1, a reading; edit a, 2 events; restart 1, 5s; crash 3, 500ms",
+		"3; cut-off at 2, 8 events; cut-off at 0, a record; restart 3, 8 events; edit a, 1 events")
+}
