@@ -795,6 +795,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [missing-inbox-is-called-empty](bugs/missing-inbox-is-called-empty.md) | wrong answer | 2 | fixed |
 | [move-during-list-drops-files](bugs/move-during-list-drops-files.md) | wrong answer | 2 | fixed |
 | [new-page-with-old-time-is-not-copied](bugs/new-page-with-old-time-is-not-copied.md) | wrong answer | 2 | fixed |
+| [notice-misses-one-of-many-followers](bugs/notice-misses-one-of-many-followers.md) | wrong answer | 2 | fixed |
 | [old-disk-counts-old-arbiters](bugs/old-disk-counts-old-arbiters.md) | wrong answer | 2 | fixed |
 | [old-disk-frees-an-outrun-follower](bugs/old-disk-frees-an-outrun-follower.md) | wrong answer | 2 | fixed |
 | [old-disk-gives-too-low-a-floor](bugs/old-disk-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
@@ -823,6 +824,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [restart-loses-the-leap](bugs/restart-loses-the-leap.md) | wrong answer | 2 | fixed |
 | [restart-revives-dropped-page](bugs/restart-revives-dropped-page.md) | wrong answer | 2 | fixed |
+| [restarted-first-holder-publishes-too-soon](bugs/restarted-first-holder-publishes-too-soon.md) | wrong answer | 2 | fixed |
 | [restic-restore-passes-for-edits](bugs/restic-restore-passes-for-edits.md) | wrong answer | 2 | fixed |
 | [restore-skips-a-nickname](bugs/restore-skips-a-nickname.md) | wrong answer | 2 | fixed |
 | [returning-neighbours-end-catching-up](bugs/returning-neighbours-end-catching-up.md) | wrong answer | 2 | fixed |
@@ -834,6 +836,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [stopped-follower-shows-earlier-version](bugs/stopped-follower-shows-earlier-version.md) | wrong answer | 2 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 2 | fixed |
 | [styles-stay-a-minute-old](bugs/styles-stay-a-minute-old.md) | wrong answer | 2 | fixed |
+| [third-follower-lags-behind-a-relay](bugs/third-follower-lags-behind-a-relay.md) | wrong answer | 2 | fixed |
 | [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | wrong answer | 2 | limit |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
 | [two-readers-share-one-link](bugs/two-readers-share-one-link.md) | wrong answer | 2 | fixed |

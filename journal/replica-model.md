@@ -28,9 +28,9 @@ The price is that the studies' messages have fixed sizes, and that none is playe
 
 ## The model
 
-One or two followers, five doors and three files run in virtual time. A story has 16 actions, each followed by a wait. Some waits end after a few events or at a record, so that a crash falls between two steps.
+One to four followers, five doors and three files run in virtual time. A story has 16 actions, each followed by a wait. Some waits end after a few events or at a record, so that a crash falls between two steps.
 Each story draws on only a few kinds of fault. It takes about 26 ms of one core. After every event the model asks what every holder would give for both changing files.
-It leaves out retirement, a third follower, several folders, mirrors, `wick confirm` before the end, and a second old disk.
+It leaves out retirement, a fifth follower, several folders, mirrors, `wick confirm` before the end, and a second old disk.
 
 ## What it found
 
@@ -54,6 +54,9 @@ Of 6,000 more, from seed 9,200,000, one showed that again, and one [an undo that
 
 Stories that always draw on some kinds of fault find more. With splits, snapshots and many changes of arbiters, 6 of 4,000 broke an invariant without [the wait for a sealed page](bugs/unnoticed-snapshot-counts-old-arbiters.md), and none with it.
 With stalls, slow copies and crashes, 2 of 4,000 showed [a repeated signpost](bugs/repeated-signpost-stops-nobody.md) and [an old disk that frees a follower](bugs/old-disk-frees-an-outrun-follower.md), which 15,000 ordinary ones had missed.
+
+The model first had at most two followers, and a site may have seven. With three, it at once found [a relay past the third](bugs/third-follower-lags-behind-a-relay.md) and [a start that publishes too soon](bugs/restarted-first-holder-publishes-too-soon.md).
+With four, it found [notices that miss a follower](bugs/notice-misses-one-of-many-followers.md). Each widening has found more, so five or more followers should be expected to hide others.
 
 ## Planted bugs
 

@@ -22,6 +22,6 @@ The second and fifth fixes have since become [one rule](../uncopied-edits.md), w
 **Not built.** A follower could give up its earlier versions when it publishes alone while another is silent. That would refuse a lost edit's page whenever one of two followers sleeps.
 A second notice to break the tie would make the pair recognisable in the mesh. To give up all earlier versions on being vouched for would refuse pages that both followers agree on.
 
-**Not settled.** No story has shown these, and none was aimed at them: the third and later followers share a rank, and the earlier rank's notice may be held up for over 3 s.
+**Not settled.** No story has shown these, and none was aimed at them: and the earlier rank's notice may be held up for over 3 s.
 
 **Test.** `replica.TestNoFollowerShowsAnEarlierVersionThanAnotherHasShown`.

@@ -210,3 +210,24 @@ func TestAReturningFollowerTriesThreePicksForEachHolder(t *testing.T) {
 		}
 	})
 }
+
+func TestThreeFollowersKeepAPageUpWhoseEditNoneHasCopied(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		fourth := first.invite()
+		fourth.serves("one")
+		first.stuck.Store(new("a.txt"))
+		first.put("later")
+		first.stamp()
+		third.start().until(third.takesVisitors)
+		first.stop()
+		for range 3 {
+			time.Sleep(longestLag)
+			for i, h := range []*holder{second, third, fourth} {
+				if got := h.shows("a.txt"); got != "one" {
+					t.Errorf("follower %d shows %q", i+1, got)
+				}
+			}
+		}
+	})
+}

@@ -78,3 +78,10 @@ func TestNoFollowerRelaysFromASecondWhatAThirdStillLacks(t *testing.T) {
 		"3; crash 0, 30s; crash 1, a reading; edit a, 2 events; restart 1, 5s; crash 3, 500ms",
 		"3; cut-off at 2, 8 events; cut-off at 0, a record; restart 3, 8 events; edit a, 1 events")
 }
+
+func TestANoticeStopsEachOfManyFollowersUntilItHasTheChanges(t *testing.T) {
+	isSound(t,
+		"4; stall at 1, 0s; stall at 2, 0s; edit a, 500ms; stall at 3, 0s; edit a, 2s; crash 0, 30s",
+		"4; edit a, 10s; stall at 2, a reading; crash 4, 500ms; edit a, 1 events; no stall at 2, 0s; crash 0, 0s; stall at 3, 2 events",
+		"4; stall at 1, 0s; stall at 2, 0s; edit b, 5 events; stall at 3, 0s; stall at 4, 0s; edit a, 2s; crash 0, 30s")
+}

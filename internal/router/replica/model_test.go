@@ -20,6 +20,7 @@ import (
 var (
 	stories   = flag.Int("stories", 300, "the number of seeded random stories")
 	firstSeed = flag.Int("first-seed", 0, "that of the first")
+	many      = flag.Int("followers", 3, "how many count as many: 3 or 4")
 	failures  = flag.Int("failures", 5, "stop after so many have broken an invariant")
 	told      = flag.String("story", "", "play only this story, as a failure prints it")
 )
@@ -64,15 +65,15 @@ func parseStory(t testing.TB, text string) (s story) {
 }
 
 // odds has one in how many stories draws on a kind of action, if that is not one in eight.
-var odds = map[string]int{"crash0": 2, "crash1": 2, "crash2": 3, "crash3": 3, "alone": 3, "split": 3, "b": 3, "disk0": 4, "snapshot": 5, "disk1": 5}
+var odds = map[string]int{"crash0": 2, "crash1": 2, "crash2": 3, "crash3": 3, "crash4": 3, "alone": 3, "split": 3, "b": 3, "disk0": 4, "snapshot": 5, "disk1": 5}
 
-// drawStory gives it one or two followers, or else three.
-func drawStory(seed int, three bool) story {
+// drawStory gives it so many followers, or one or two if that is zero.
+func drawStory(seed, followers int) story {
 	random := rand.New(rand.NewPCG(uint64(seed), 1))
 	chosen := map[string]bool{"": true}
 	var urn []*action
 	for i, a := range actions {
-		if a.followers == 3 && !three {
+		if a.followers > max(followers, 2) {
 			continue
 		} else if _, drawn := chosen[a.kind]; !drawn {
 			chosen[a.kind] = random.IntN(cmp.Or(odds[a.kind], 8)) == 0
@@ -81,10 +82,7 @@ func drawStory(seed int, three bool) story {
 			urn = append(urn, &actions[i])
 		}
 	}
-	s := story{followers: 1 + random.IntN(2)}
-	if three {
-		s.followers = 3
-	}
+	s := story{followers: cmp.Or(followers, 1+random.IntN(2))}
 	for range 16 {
 		s.steps = append(s.steps, step{urn[random.IntN(len(urn))], &waits[random.IntN(len(waits))]})
 	}
@@ -118,7 +116,7 @@ func (s story) shrink(broken string) story {
 }
 
 // search plays the stories of some seeds, and returns the lowest few of those that break an invariant.
-func search(from, count, enough int, three bool) (failing []int) {
+func search(from, count, enough, followers int) (failing []int) {
 	var all sync.WaitGroup
 	var mu sync.Mutex
 	var next, found atomic.Int64
@@ -127,7 +125,7 @@ func search(from, count, enough int, three bool) (failing []int) {
 			for found.Load() < int64(enough) {
 				if n := int(next.Add(1)) - 1; n >= count {
 					return
-				} else if drawStory(from+n, three).play().broken != "" {
+				} else if drawStory(from+n, followers).play().broken != "" {
 					found.Add(1)
 					mu.Lock()
 					failing = append(failing, from+n)
@@ -149,21 +147,21 @@ func TestRandomStories(t *testing.T) {
 		}
 		return
 	}
-	playRandom(t, false)
+	playRandom(t, 0)
 }
 
-func TestRandomStoriesOfThreeFollowers(t *testing.T) {
+func TestRandomStoriesOfManyFollowers(t *testing.T) {
 	long.Test(t)
-	playRandom(t, true)
+	playRandom(t, *many)
 }
 
-func playRandom(t *testing.T, three bool) {
+func playRandom(t *testing.T, followers int) {
 	count := *stories
 	if long.SkipHeavy() {
 		count /= 10
 	}
-	for _, seed := range search(*firstSeed, count, *failures, three) {
-		s := drawStory(seed, three)
+	for _, seed := range search(*firstSeed, count, *failures, followers) {
+		s := drawStory(seed, followers)
 		s = s.shrink(s.play().broken)
 		t.Errorf("seed %d breaks %s: %s, after\n%s", seed, s.play().broken, s.play().detail, s)
 	}

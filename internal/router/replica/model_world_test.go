@@ -16,7 +16,7 @@ import (
 // This file has the model's time and mesh, and what members and faults do.
 
 const (
-	routers  = 4 // at most
+	routers  = 5 // at most
 	doors    = 5
 	allDoors = 1<<doors - 1
 

@@ -29,8 +29,10 @@ func (s *State) noticeAt(signpost home.Key, label string) home.Notice {
 
 func (s *State) isGiven(label string) bool { return s.World.Given(s.noticeAt(s.signpostID, label)) }
 
-// outranLabels are by a follower's rank, so that two which give the notice at once can tell. All later followers share the last.
-var outranLabels = [...]string{outranLabel, outranLabel + " second", outranLabel + " third"}
+// outranLabels are by a follower's rank, so that two which give the notice at once can tell.
+var outranLabels = [home.MaxHolders]string{
+	outranLabel, outranLabel + " second", outranLabel + " third", outranLabel + " fourth", outranLabel + " fifth", outranLabel + " sixth", outranLabel + " seventh",
+}
 
 // rank counts the followers that come before this one.
 func (s Follower) rank() (rank int) {
@@ -86,16 +88,22 @@ func (s Follower) publishAlone() {
 	if s.Leader.Seal != (home.Key{}) && s.isOutran(s.signpostID) {
 		noticed = signpost
 	}
+	// With a third follower, the notice may be for changes that have just come by way of that, and this one may never meet its giver.
+	// So the first holder's word must be later than the notice, and a follower that goes on shows nothing earlier by itself.
+	many := len(s.Followers()) > 2
 	vouches := func(m *Meeting) bool {
 		theirs := m.Theirs()
 		agrees := len(s.replaced) == 0 || theirs.Ready.Covers(theirs.Seen...)
-		return m.Merged && s.Fresh(m) && agrees && s.Edition().Covers(theirs.Seen...) && (m.WithFirst && theirs.Serving || theirs.Abreast == signpost)
+		current := !many || s.outranAt == signpost && !m.sureAt.Before(s.outranSince)
+		return m.Merged && s.Fresh(m) && agrees && s.Edition().Covers(theirs.Seen...) && (m.WithFirst && theirs.Serving && current || theirs.Abreast == signpost)
 	}
 	switch {
 	case noticed == signpost && s.Abreast != signpost && s.Meets(vouches):
-		s.Abreast = signpost
+		if s.Abreast = signpost; many {
+			s.replaced = nil
+		}
 	case noticed != s.outranAt:
-		s.outranAt, s.work.Look = noticed, true
+		s.outranAt, s.outranSince, s.work.Look = noticed, s.Now, true
 	case noticed != signpost && s.record.stage == idle && s.holdsBack() && s.Standing() == Serving && s.hasMerged() && s.Since(s.HeardFirst) >= OutrunAfter && s.allHear():
 		s.Abreast = signpost
 		s.give(outrunning, outranLabels[s.rank()])

@@ -125,6 +125,7 @@ type following struct {
 	agreed        edition.Vector     // those that followers have published among themselves, perhaps without their bytes
 	othersCopying map[home.Key][]lag // what each other follower has last told as its Copying
 	outranAt      home.Key           // the signpost, if the mesh has its notice of outranLabel
+	outranSince   time.Time          // when it found that
 	watching      bool               // it has merged with the first holder in this period
 	away          []Place            // what that has last said is away
 }
