@@ -94,10 +94,8 @@ type Daemon struct {
 	changed     signal      // the node may have news about a friend or a block
 	unwritten   signal      // the router has heard notices that its directory lacks
 
-	startedOnCopy bool        // the directory was known to be a copy when the router started
-	lostArchive   bool        // it had run before, and yet had no file of records
-	foundOld      atomic.Bool // friends have shown since that it was put back
-	editionsRead  sync.Map    // the blocks whose editions have been read since then
+	diskState    atomic.Int32 // diskPresent, or what the directory may have lost
+	editionsRead sync.Map     // the blocks whose editions have been read since the start
 
 	storing chan struct{} // has a token while a follower writes the state
 
@@ -175,7 +173,9 @@ func Run(ctx context.Context, path string, options Options) error {
 	started := context.AfterFunc(ctx, stop)
 	defer started()
 	d := newDaemon(running, dir, options)
-	d.lostArchive = hadRun && !exists(dir.Path(archiveFile))
+	if hadRun && !exists(dir.Path(archiveFile)) {
+		d.diskState.Store(diskLostRecords)
+	}
 	if d.archive, err = store.Open(dir.Path(archiveFile), d.archived); err != nil {
 		return err
 	}
@@ -227,8 +227,10 @@ func (d *Daemon) start(present presence, settings config.Config, options Options
 		return err
 	}
 	d.node.Tunnels().SetReleases(&d.releases) // there is no socket yet
-	d.startedOnCopy = d.dir.IsCopy()
-	if d.startedOnCopy || d.lostArchive {
+	if d.dir.IsCopy() {
+		d.diskState.Store(diskCopied)
+	}
+	if d.diskState.Load() != diskPresent {
 		d.noteLoss()
 		d.hiding.write() // before anything can hide the loss
 	}

@@ -51,7 +51,7 @@ func (s *editionStore) Load() (stored edition.Holder, err error) {
 	}
 	if _, again := s.d.editionsRead.LoadOrStore(s.block, true); err != nil {
 		s.d.editionsRead.Delete(s.block)
-	} else if s.file.Damaged() || !again && (s.d.foundOld.Load() || s.d.startedOnCopy && !s.file.AsWritten()) {
+	} else if state := s.d.diskState.Load(); s.file.Damaged() || !again && (state == diskOld || state == diskCopied && !s.file.AsWritten()) {
 		replica.PutBack(&stored)
 	}
 	return stored, s.note(err)

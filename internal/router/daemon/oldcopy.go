@@ -5,6 +5,14 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
+// The states of a router's directory. Each implies the doubts of those before it, and a running router never goes back.
+const (
+	diskPresent     int32 = iota
+	diskLostRecords       // the router had run before, and yet had no file of records
+	diskCopied            // the directory was known to be a copy at the start
+	diskOld               // friends have shown since that it was put back
+)
+
 // finishUpgrade runs before any friend can add to the directory.
 func (d *Daemon) finishUpgrade() {
 	d.engine.Lock()

@@ -39,7 +39,7 @@ func (d *Daemon) recalled(state, settings bool, err error) {
 // putBack tells the sites that the directory is an old one, although nothing in it shows that.
 func (d *Daemon) putBack() {
 	d.log.Warn("friends have kept something of a later copy of this directory, so it has been put back")
-	if !d.foundOld.Swap(true) && !d.startedOnCopy && !d.lostArchive {
+	if d.diskState.Swap(diskOld) == diskPresent {
 		d.noteLoss()
 	}
 	var started []*site
