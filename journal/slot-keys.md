@@ -41,6 +41,32 @@ We have not read the assessment of the library's scheme, and CIRCL gives no guar
 In the last three pairs the median is 0.56 to 0.58 of 0.6.0's, against a target of 0.6. **The slowest 1% is 0.70 to 0.76, against 0.65, and processor time 1.15 to 1.50, against 1.2.**
 The host took the most time from the run with 1.50. The slowest pages were not traced. 300 simulated routers gave 626 and 849 ms, with no second trip. A run with 9,000 was not finished.
 
+## Once they were the default
+
+The same command ran on three more seeds, on a host that took much of the processors' time. In the third build, [sealed pages](saved-at-a-friend.md) skip their fast start, which shows what that costs. It is no default.
+
+| Seed | Build | Median; 99%, in ms | Cores | Taken by the host | Second trips |
+| --- | --- | --- | --- | --- | --- |
+| 863521 | 0.6.0 | 13,200; 468 pages failed | 8.3 | 65% | |
+| | Default | 1,718; 7,067 | 10.8 | 58% | 1.8% |
+| | No fast start | 826; 1,811 | 7.67 | 11% | 1.2% |
+| 863522 | 0.6.0 | 1,412; 3,439 | 6.17 | 12% | |
+| | Default | 817; 1,753 | 8.65 | 17% | 0.61% |
+| | No fast start | 806; 2,044 | 7.65 | 13% | 0.55% |
+| 863523 | 0.6.0 | 1,501; 2,528 | 5.85 | 4% | |
+| | Default | 830; 1,572 | 7.43 | 4% | 0.58% |
+| | No fast start | 857; 2,277 | 6.15 | 0.2% | 0.46% |
+
+The first pair shows only the host. In the other two, the median is 0.58 and 0.55 of 0.6.0's, and the slowest 1% is 0.51 and 0.62. **Processor time is 1.40 and 1.27, against 1.2, and second trips miss their 0.5%.**
+Those were not traced here. In a run of 9,000 routers, holders that had just restarted asked for the pass for up to 50 s.
+
+**The tail is failures.** In those two runs, three quarters of the slowest 1% had a retry. A router that was killed or paused on their way, or a cut link, cost them 0.9 and 2.0 s, against 1.6 and 2.0 s in 0.6.0.
+Slot keys save a round trip, and not that wait. So the ratio depends on whom the faults happen to hit: the third build has the same protocol, and had 0.59 and 0.90.
+
+**Most of the extra processor time is not in slot keys.** In a profile of 80 real routers, pairings took 5%. Sealed pages took 8% by themselves, and each also wakes the runtime's monitor and syncs a friend's disk.
+An idle router cost 1.5 times as much as in 0.6.0. The bench runs within the first three minutes of all routers, when those pages leave about three times as often as later. Without that fast start, the ratios were 1.24 and 1.05, although the host took less from those runs than from the default's.
+We did not shorten it, since commands wait for those pages. The rest of the profile is flat: the kernel has 37%, and Go's scheduler and collector 18%.
+
 ## What failed
 
 - **The first pace derived four keys a second for 18 minutes.** The lab's 1,700 blocks are all new, so that doubled its processor time. The first term is now derived within 23 s, which also shortens the time in which a crash loses it, and the second ten minutes later.
@@ -52,7 +78,11 @@ The host took the most time from the run with 1.50. The slowest pages were not t
 
 ## What stays open
 
-**The design's own test of lost locks fails.** Over 21 virtual days on three graphs of 300 routers, an independent run had 0.54, 0.92 and 0.95% of first pages take two trips, against a limit of 0.5%. That costs only time.
+The design's own test of lost locks failed at first, so slot keys stayed off until [friends stored their locks](lost-locks.md).
 
 [A hostile friend](bugs/hostile-friend-and-seizure-show-addresses.md) helps a seizure, [an answer's time](bugs/first-answer-shows-a-slow-processor.md) shows a slow board, and [an old disk](bugs/old-disk-keeps-slot-keys-again.md) forgets that a site opted out.
-A router whose friends all restart while it is off loses its lock, and its sites take two trips until their next beacons. macOS and Windows give this router no warning of sleep, so their sites always do.
+
+**Sites on macOS and Windows always take two trips,** because a machine that sleeps with a lock in its memory could open all that is sent meanwhile, and the router hears no warning there. Two ways would end that, and neither was built.
+
+- Both systems have a warning: `PowerRegisterSuspendResumeNotification`, and `IORegisterForSystemPower`, which needs C. We could make neither system sleep, and a warning that fails would fail silently and give up a secret. It needs a trial on real machines, with modern standby and an empty battery.
+- A router could keep no lock in memory, and ask its friends in each slot for that slot's key alone. That needs no warning, but has a message to each friend every five minutes, and a lock of its own for each term.
