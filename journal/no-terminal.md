@@ -43,3 +43,9 @@ Sending to an inbox that is off takes 60 s, and joining up to 45 s. A shorter li
 A Markdown text's title is its first heading. Lists and feeds need it too, so that search finds an essay by its title. It is read only from
 bytes that have the published hash, so a file that is held back gives none. One list reads at most 500 texts or 16 MB, and remembers them by
 hash, so a large archive gets its titles over several looks. A site's top list is headed "Contents", since the folder's own name may be the member's.
+
+## Rough edges that are left
+
+- The Inbox tab has no badge for new files, which would need a stored note of what she has seen. A full inbox's form warns only after the upload.
+- A folder with no front page is still called "The site dy7mih…" until she names it, and no command renames a friend.
+- A revoked reader waits 35 to 45 s for an error, which is the price of not answering a bad link.

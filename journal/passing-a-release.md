@@ -22,6 +22,11 @@ should make that rare, but only a way that needs no tunnel can be added before i
 
 There is no compression and no resuming. Each would have to stay the same for ever, to save a few minutes once in years.
 
+## Figures
+
+One real router of wire version 6 fetched a signed program of 29.9 MB from one of version 7, on loopback. That took 348 s, or 0.69 Mbit/s, on busy cores.
+The pace allows 0.78: each piece of 400 bytes is counted as a whole hello of 512. A real line adds a round trip for each 25.6 kB.
+
 ## The mixed mesh
 
 `audit/build-later` changes single lines of the source through Go's overlay, so the product has no code for posing as a later release.
@@ -30,7 +35,8 @@ It fails if such a line has gone. Half of the routers ran that build. Each run h
 | Plan | Runs | Result |
 | --- | --- | --- |
 | `short`, seed 1 | 5 | Four passed. In the first, a rekey never signed |
-| `rough`, as CI plays it | 6 | All passed, in 96 to 104 s |
+| `rough`, as CI plays it | 7 | All passed, in 96 to 104 s |
+| The same, where this release resets a stream at a record that it should skip | 1 | It failed, as it must: 116 requests went unanswered, and 37 connections broke |
 
 In the run that failed, the machine's disk stalled. One router's steps came 5 s late, so a link was mended just as the rekeying router lost its other friend.
 That router then had to wait 20 s for the silent one, and the plan, which lasts 28 s, leaves its rekey one try of 15 s. Nothing there involves the later build,
