@@ -13,7 +13,8 @@ var bugLists = regexp.MustCompile(`(?s)<!-- From journal/bugs.*<!-- End of the l
 
 // references are the pages that are looked things up in, as those of the protocol are. A member reads any other whole.
 var references = []string{
-	"architecture.md", "audit.md", "lab.md", "performance.md", "promises.md", "stored-formats.md", "threat-model.md",
+	"architecture.md", "audit.md", "contributing.md", "lab.md", "performance.md", "promises.md", "stored-formats.md", "terms.md",
+	"threat-model.md", "timers.md",
 }
 
 func TestTheREADMEAndEachMembersPageStayShort(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"testing/fstest"
 )
 
-var update = flag.Bool("update", false, "write the lists of bugs in README.md, docs/known-issues.md and journal/README.md from the files in journal/bugs")
+var update = flag.Bool("update", false, "write the lists of bugs in README.md, docs/known-issues.md and journal/bug-index.md from the files in journal/bugs")
 
 // harms are in the order of the lists.
 var harms = []string{"lost data", "exposure", "wrong answer", "crash or hang", "availability", "checks"}
@@ -30,6 +30,7 @@ const (
 type bug struct {
 	name, state, rank, sees string
 	harm                    int
+	packages                []string // of the tests that its entry names
 }
 
 var (
@@ -48,7 +49,7 @@ func readBugs(project fs.FS) (bugs []bug, err error) {
 			err = errors.Join(err, fmt.Errorf("%s does not open with its name, its state, rank and harm, and what a member sees", file))
 			continue
 		}
-		bugs = append(bugs, bug{m[1], m[2], m[3], strings.Join(strings.Fields(link.ReplaceAllString(m[5], "$1")), " "), harm})
+		bugs = append(bugs, bug{m[1], m[2], m[3], strings.Join(strings.Fields(link.ReplaceAllString(m[5], "$1")), " "), harm, testedIn(string(text))})
 	}
 	slices.SortStableFunc(bugs, func(a, b bug) int { return cmp.Or(cmp.Compare(a.harm, b.harm), cmp.Compare(a.rank, b.rank)) })
 	return bugs, err
@@ -136,58 +137,41 @@ func knownIssues(causes []cause, tests map[string]string) (list string) {
 	return list
 }
 
-// summary describes every open bug and limit. It groups only those that lose nothing, give no wrong answer and let nobody in.
+// isGrave tells whether a bug of the given cause loses data, gives a wrong answer or lets somebody in.
+func (b bug) isGrave(c cause) bool {
+	return b.harm <= wrongAnswer && (b.harm != exposure || !slices.Contains(watching, c.title))
+}
+
+// summary has a sentence for each open bug that is grave, and counts the rest.
 func summary(bugs []bug, causes []cause) string {
-	open, grouped := inState(bugs, "open", "limit"), ""
+	var lists [wrongAnswer + 1]string
+	graveLimits := 0
 	for _, c := range causes {
-		var links []string
 		for _, b := range c.bugs {
-			if c.about != "" && (b.harm > wrongAnswer || b.harm == exposure && slices.Contains(watching, c.title)) {
-				links = append(links, fmt.Sprintf("[%s](journal/bugs/%[1]s.md)", b.name))
-				open = slices.DeleteFunc(open, func(other bug) bool { return other == b })
+			switch {
+			case !b.isGrave(c):
+			case b.state == "limit":
+				graveLimits++
+			default:
+				lists[b.harm] += fmt.Sprintf("- %s ([bug](journal/bugs/%s.md))\n", b.brief(), b.name)
 			}
 		}
-		if len(links) > 0 {
-			grouped += fmt.Sprintf("- **%s.** %s (%s)\n", c.title, link.ReplaceAllString(c.about, "$1"), strings.Join(links, ", "))
+	}
+	text := fmt.Sprintf("\nThe [full list](docs/known-issues.md) has %d open bugs and %d *limits*, which no known design removes. "+
+		"Of the limits, %d can lose data, give away access or a secret, or give a wrong answer. The open bugs that can do so are listed here.\n",
+		len(inState(bugs, "open")), len(inState(bugs, "limit")), graveLimits)
+	for harm, title := range []string{"Lost data", exposure: "Access and secrets", wrongAnswer: "Wrong answers"} {
+		if lists[harm] != "" {
+			text += "\n### " + title + "\n\n" + lists[harm]
 		}
 	}
-	const lesser, impossible = 3, 4
-	titles := []string{"Lost data", "Access and secrets", "Wrong answers", lesser: "Privacy, delays and failures", impossible: "What no design removes"}
-	lists := []string{lesser: grouped, impossible: ""}
-	for _, b := range open {
-		list := min(b.harm, lesser)
-		if b.state == "limit" {
-			list = impossible
-		}
-		lists[list] += fmt.Sprintf("- %s ([%s](journal/bugs/%s.md))\n", b.brief(), b.kind(), b.name)
-	}
-	text := fmt.Sprintf("\nThere are [%d known issues](docs/known-issues.md), each with a test that shows it.", len(inState(bugs, "open", "limit")))
-	if limits := inState(bugs, "limit"); len(limits) > 0 {
-		text += fmt.Sprintf(" We know of no design that removes %d of them, the *limits*.", len(limits))
-	}
-	text += "\n"
-	for i, list := range lists {
-		if list != "" {
-			text += "\n### " + titles[i] + "\n\n" + list
-		}
-	}
-	return text + suspicions(bugs)
+	return text
 }
 
-// suspicions lists what was reported of the product, and has been neither repeated nor explained.
+// suspicions lists what was reported, and has been neither repeated nor explained.
 func suspicions(bugs []bug) (list string) {
 	for _, b := range inState(bugs, "not shown") {
-		if harms[b.harm] != "checks" {
-			list = cmp.Or(list, "\n### Reported, and not reproduced\n\n") + fmt.Sprintf("- %s ([report](journal/bugs/%s.md))\n", b.brief(), b.name)
-		}
-	}
-	return list
-}
-
-func index(bugs []bug) string {
-	list := "\n| Bug | Harm | Rank | State |\n| --- | --- | --- | --- |\n"
-	for _, b := range bugs {
-		list += fmt.Sprintf("| [%s](bugs/%[1]s.md) | %s | %s | %s |\n", b.name, harms[b.harm], b.rank, b.state)
+		list = cmp.Or(list, "\n## Reported, and not reproduced\n\n") + fmt.Sprintf("- %s ([report](../journal/bugs/%s.md))\n", b.brief(), b.name)
 	}
 	return list
 }
@@ -206,8 +190,8 @@ func TestEveryBugIsListedAndEveryOpenOneHasATest(t *testing.T) {
 	causes := causesIn(string(manual), bugs)
 	for file, list := range map[string]string{
 		"README.md":            summary(bugs, causes),
-		"docs/known-issues.md": knownIssues(causes, tests),
-		"journal/README.md":    index(bugs),
+		"docs/known-issues.md": knownIssues(causes, tests) + suspicions(bugs),
+		"journal/bug-index.md": index(bugs, tests),
 	} {
 		text, err := os.ReadFile(root + file)
 		at := listed.FindSubmatchIndex(text)
@@ -259,19 +243,22 @@ func TestTheListsFollowTheBugs(t *testing.T) {
 	}
 }
 
-func TestTheREADMEGroupsOnlyLesserBugsWhoseCauseItDescribes(t *testing.T) {
-	for section, grouped := range map[string][]string{
-		"Clocks":                       nil,
-		"Clocks\n\nThe cause.":         {"crash or hang", "availability", "checks"},
-		watching[0] + "\n\nThe cause.": {"crash or hang", "availability", "checks", "exposure"},
+func TestTheREADMEHasEachGraveOpenBugAndTheManualHasAll(t *testing.T) {
+	for section, grave := range map[string][]string{
+		"Clocks":                       {"lost data", "exposure", "wrong answer"},
+		"Clocks\n\nThe cause.":         {"lost data", "exposure", "wrong answer"},
+		watching[0] + "\n\nThe cause.": {"lost data", "wrong answer"},
 	} {
 		for harm, name := range harms {
-			for _, state := range []string{"open", "limit"} {
+			for _, state := range []string{"open", "limit", "not shown"} {
 				bugs := []bug{{name: "one", state: state, sees: "The sentence.", harm: harm}}
-				got := summary(bugs, causesIn("\n## "+section+"\n\n- ([bug](../journal/bugs/one.md))\n", bugs))
-				want := slices.Contains(grouped, name)
-				if strings.Count(got, "(journal/bugs/one.md)") != 1 || strings.Contains(got, "The cause.") != want || strings.Contains(got, "The sentence.") == want {
-					t.Errorf("%s, %s, under %q: %q", state, name, section, got)
+				causes := causesIn("\n## "+section+"\n\n- ([bug](../journal/bugs/one.md))\n", bugs)
+				readme, manual := summary(bugs, causes), knownIssues(causes, nil)+suspicions(bugs)
+				isGrave := slices.Contains(grave, name)
+				if strings.Contains(readme, "The sentence.") != (isGrave && state == "open") ||
+					strings.Contains(readme, "Of the limits, 1 can") != (isGrave && state == "limit") ||
+					strings.Count(manual, "The sentence.") != 1 {
+					t.Errorf("%s, %s, under %q: the README has %q and the manual %q", state, name, section, readme, manual)
 				}
 			}
 		}
