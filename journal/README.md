@@ -4,8 +4,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 its day, and is not brought up to date. For how wick works now, read [the architecture](../docs/architecture.md).
 
 The last column says whether that code is still there. **Gone** means that it has been removed or replaced, and the entry stays for its reasons and figures.
+Such an entry says so under its title too.
 
-Each bug has an entry of its own, and [the index of bugs](bug-index.md) lists them by area.
+Each bug has an entry of its own, and [the index of bugs](bug-index.md) lists them by area. [Recurring causes](recurring-causes.md) has the mistakes
+that were made more than once. The folder [reports](reports) has the summaries of runs that these entries cite.
 
 ## Tunnels
 
@@ -50,7 +52,7 @@ Each bug has an entry of its own, and [the index of bugs](bug-index.md) lists th
 | [A minter who waits](patient-minting.md) | In use |
 | [Owners that keep a flood going](beacon-storm.md) | **Gone.** Failures [no longer need a beacon](legs-and-junctions.md) |
 | [An overload that fed itself](overload.md) | Partly gone: the rules for beacons |
-| [Growing to 30,000 routers](growth.md) | In use |
+| [Growing to 30,000 routers](growth.md) | Partly gone: its day keys, which [slot keys](slot-keys.md) have succeeded |
 | [Time without feedback](time-without-feedback.md) | In use |
 | [A friend's silence outlasts a quick restart](silence-outlasts-a-restart.md) | In use |
 | [Doors open on routers that stay on](doors-that-stay-on.md) | In use |
@@ -74,7 +76,7 @@ Each bug has an entry of its own, and [the index of bugs](bug-index.md) lists th
 | [A busy owner's replies choose their own leg](busy-owners.md) | **Gone.** By default a site has [one guard](crowded-sites.md) |
 | [Stand-ins that do no harm](stand-ins.md) | **Gone** |
 | [A takeover is a retry above the session](takeover-by-retry.md) | In use |
-| [A page in one round trip](one-round-trip.md) | Partly **gone**: [the common pass](common-pass.md) replaced day keys |
+| [A page in one round trip](one-round-trip.md) | Partly gone: [the common pass](common-pass.md) replaced day keys |
 | [The common pass](common-pass.md) | In use |
 | [Slot keys under a lock that friends keep](slot-keys.md) | In use |
 | [The gate for slot keys](slot-keys-gate.md) | In use |
@@ -85,7 +87,7 @@ Each bug has an entry of its own, and [the index of bugs](bug-index.md) lists th
 | [A depot at the guard](depot.md) | In use |
 | [Copies of a depot at the heralds](copies-at-heralds.md) | In use |
 | [A wide leg](wide-leg.md) | In use |
-| [Shelves and large folders: lesser finds](shelves-lesser-finds.md) | In use for large folders |
+| [Shelves and large folders: lesser finds](shelves-lesser-finds.md) | Partly gone: its shelves, which [the depot](depot.md) replaced |
 | [A stream is a pipe and one of two halves](parts-of-a-stream.md) | In use |
 | [Members and the simulator follow one rule for a takeover](one-rule-for-takeovers.md) | In use |
 | [Time that is lost outside the mesh](outside-the-mesh.md) | In use |
@@ -184,7 +186,7 @@ Each bug has an entry of its own, and [the index of bugs](bug-index.md) lists th
 | [Testing sealed copies with receipts](testing-saved-at-a-friend.md) | A record of 0.7 |
 | [History by evidence](history-by-evidence.md) | In use |
 | [An independent test of histories](history-tested.md) | A record of 0.7 |
-| [The door of an old disk](doors-of-old-disks.md) | In use. The new door is gone |
+| [The door of an old disk](doors-of-old-disks.md) | Partly gone: the new door, which lost |
 
 ## Publishing and reading
 
@@ -258,8 +260,6 @@ Each bug has an entry of its own, and [the index of bugs](bug-index.md) lists th
 | [A router measures its uplink](measured-uplinks.md) | In use |
 | [Tolls: spreading routes without counting traffic](tolls.md) | Built, and off by default |
 | [A review of the checks that changed after 0.6.0](checks-reviewed.md) | A record of 0.7 |
-
-The folder [reports](reports) has the summaries of runs that these entries cite.
 | [Beside Tor](beside-tor.md) | In use |
 | [An independent test of the one round trip](round-trip-lesser-finds.md) | In use |
 | [Lesser finds in the writer's features](writers-features-lesser-finds.md) | In use |

@@ -1,5 +1,7 @@
 # The baseline
 
+**Gone.** It is the commit that others are measured against.
+
 The first commit that does the main job with default settings is
 
     5b4c9a6f2a108ee65a804d2119d9f6bdfde73e90

@@ -1,5 +1,7 @@
 # Owners that keep a flood going
 
+**Gone.** Failures [no longer need a beacon](legs-and-junctions.md).
+
 ## Problem
 
 The first run of 9,000 real processes with all 25,000 blocks (commit de09f5a, 115 machines of 8 cores) took 188 s to route everything, and then

@@ -1,6 +1,6 @@
 # The bin
 
-[History by evidence](history-by-evidence.md) has since replaced the 30 days and the thinning.
+**Partly gone.** [History by evidence](history-by-evidence.md) has since replaced the 30 days and the thinning.
 
 A follower or a mirror often has the only other copy of an archive. A list can be wrong in ways that no router can notice, so no list may make a copy destroy bytes at once.
 Whatever a copy would delete or overwrite is moved to `.wick-mirror/bin/DAY/TIME/NAME`, and stays for 30 days. [Its history](history.md) came later, with one exception to that time. [The manual](../docs/history.md#getting-a-file-back) says how members use it.

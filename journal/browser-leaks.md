@@ -1,5 +1,7 @@
 # What pages learnt in 0.2's browser
 
+**Partly gone:** [a public site is no longer secure](public-sites-and-forms.md) unasked.
+
 **Problem.** 0.2 had a guard for each leak that its test knew, and each guard had unguarded siblings. Scripts that used it as a member would
 found that a page could name all 4 of its reader's sites among 25,000 in half a second, confirm nicknames, and learn an embedding page's secret
 link. Pages also stayed in the caches on the disk. We tried Chromium 156 and Firefox 153. `TestRealBrowsersKeepToTheMesh` has the probes,

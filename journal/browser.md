@@ -1,5 +1,7 @@
 # A browser that keeps to the mesh
 
+**Partly gone:** its list of secure hosts, and its redirect from nicknames.
+
 ## The problem
 
 The manual said to give a separate browser profile the proxy. `TestRealBrowsersKeepToTheMesh` does just that as its

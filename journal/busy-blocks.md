@@ -1,5 +1,7 @@
 # Busy blocks on narrow legs
 
+**Gone.** So are its extra legs, and [its order of queues](shortest-first.md).
+
 ## Problem
 
 Lanternwick's most popular block draws 60 Mbit/s and 3% of all fetches, so it alone can decide the slowest 1%. All of it

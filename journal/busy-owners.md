@@ -1,5 +1,7 @@
 # A busy owner's replies choose their own leg
 
+**Gone.** By default a site has [one guard](crowded-sites.md).
+
 **Problem.** In 0.1.2, 9% of 1 MiB fetches failed at full load, nearly all at six owners. The most fetched block asks for 59 Mbit/s.
 
 **Method.** `wick-lab sim --ideal --hot 12 --blocks 50` on 40 s of `lanternwick-steady`, with a deadline of 20 s and 0.225 Gbit/s offered. The draw of the first hop matters more than anything below, so compare within a column.

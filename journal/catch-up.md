@@ -1,5 +1,7 @@
 # Catching up without being flooded
 
+**Gone.** [The directory](directory.md) replaced it.
+
 ## The problem
 
 A record is 329 bytes, so a table is 8.6 MB. Sent by each of five friends, it would take a new router on a 10 Mbit/s line 40 s, against a target

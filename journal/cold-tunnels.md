@@ -1,5 +1,7 @@
 # A cold tunnel's first flight
 
+**Gone.** No limit was kept.
+
 **Problem.** In `narrow-owner-60`, pages' slowest 1% was 1.1 to 3.2 s over five seeds, against a target of 2. We had blamed the narrow link. But in three seeds we listed the 24 slowest pages, and all but one were asked for in the first 7 s.
 
 A tunnel starts at its member's uplink, here 100 Mbit/s, and that link carries 4. Each 40 ms before the first verdict lets in a second's worth of downloads. A tunnel delivers in order, so all of that is sent again before any page.

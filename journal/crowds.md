@@ -1,5 +1,7 @@
 # Crowds, floods and retries
 
+**Gone.** [One pool](session-pool.md) replaced it.
+
 ## Problem
 
 Four findings had one cause: nothing limited the work that readers in trouble could make.

@@ -1,5 +1,7 @@
 # Dead routes that never died
 
+**Partly gone:** its routes to blocks.
+
 ## Problem
 
 The second run of `lanternwick-split` with 9,000 real processes (93a1da2, 118 machines of 8 cores) delivered almost nothing from the moment of the split.

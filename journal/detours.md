@@ -1,5 +1,7 @@
 # Finding a way past a friend that swallows flows
 
+**Gone.** Today's detours are the reader's.
+
 ## The problem
 
 `TestEveryKindOfEventOnTwoMachines` lost two fetches on a busy machine with two cores. Load was the obvious suspect, and the wrong

@@ -1,5 +1,7 @@
 # The door of an old disk
 
+**Partly gone:** the new door, which lost.
+
 Two designs were built for [one bug](bugs/arbiter-on-an-old-disk-votes.md). A new door lost. A door that stays shut [was kept](#the-design-that-was-kept), although the table below first argued it away.
 
 **Problem.** An [arbiter](arbiters.md) counts by its route, and that route stands for every record that its router has stored. A router whose disk was put back has the same door and fewer records, so a lone follower can serve an older version than readers have had.

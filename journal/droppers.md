@@ -1,5 +1,7 @@
 # Getting round routers that swallow flows
 
+**Partly gone:** all that is from 0.1.
+
 **Problem.** A router that advertises honestly and drops traffic is invisible to routing. The first trial (e5adcae) put 5% of them among 200
 routers, and 42% of fetches missed a 30 s deadline. Three things were wrong:
 

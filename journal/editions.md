@@ -1,5 +1,7 @@
 # Editions, restless files and stepping in
 
+**Partly gone:** its numbers, marks and origins.
+
 ## The problems
 
 The audit's `followers` plan, with the routers waiting for a processor 2.4 times as long as they ran, gave 38 stale readings in 3,306. Reading the code showed four causes, and a fifth fault of the same kind.

@@ -1,5 +1,7 @@
 # Flapping is ranked last, and never suppressed
 
+**Partly gone:** its routes to blocks.
+
 ## The problem
 
 A friend that offers a short route and then retracts it is worse than one that only drops traffic. Each offer lowers our feasible distance, which

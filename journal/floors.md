@@ -1,5 +1,7 @@
 # Telling a follower that it is out of date
 
+**Gone.** The entry stays for its reasons and figures.
+
 ## The problem
 
 A follower that returned when no other holder was up served what it had, however old. It had to, or a site would be down just when its first holder was lost.

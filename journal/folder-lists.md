@@ -1,5 +1,7 @@
 # A folder's list, and copying by it
 
+**Partly gone:** followers [no longer copy by lists](copies.md).
+
 ## The problem
 
 In 0.2 a file above 64 MiB had a tag from its inode. Two holders gave one file different tags, and 3 of 4 harmless changes (an append, a `chmod`, a rename)

@@ -1,5 +1,7 @@
 # What a published folder must not say
 
+**Partly gone:** its tag.
+
 `http.FileServer` would have been one line. Its replies describe the machine, and the machine is the secret.
 
 | It tells | Why that matters | What we do |

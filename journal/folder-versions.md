@@ -1,5 +1,7 @@
 # Telling one version of a file from another
 
+**Partly gone:** [the tags of large files](folder-lists.md).
+
 ## The problem
 
 The entity tag was an HMAC of size, time and path ([folder-privacy.md](folder-privacy.md)). Reproducible builds give every

@@ -1,5 +1,7 @@
 # Growing to 30,000 routers
 
+**Partly gone:** its day keys, which [slot keys](slot-keys.md) have succeeded.
+
 ## The problem
 
 The aim is I2P's size: 30,000 routers, 83,000 blocks and 250,000 records, with 30% of routers asleep twice a day. A study of 0.4.0 found that routing holds there, and that four things do not.

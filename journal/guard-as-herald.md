@@ -1,5 +1,7 @@
 # A guard that is also a herald
 
+**Gone,** with 0.1's beacons.
+
 **Problem.** In the study of 9,000 routers, `routing-hand-over` linked 0.16, 0.24 and 0.34% of blocks with 1, 10 and 20% observers, against
 0.07% blind. That is a few dozen hits from one run, which could be luck, a fault of the study, or a leak.
 

@@ -1,5 +1,7 @@
 # Near guards, four heralds, and padded replies
 
+**Partly gone:** its model and its numbers. See [entries](entries.md).
+
 **Problem.** Two legs cost three paths across the mesh, and the limits were tight: 5% of routers may name no more owners than a blind
 guess from routing, 1% from flow tables, and 5% from traffic. The default had to be the fastest design inside them.
 

@@ -1,6 +1,6 @@
 # What a history covers
 
-[History by evidence](history-by-evidence.md) has since replaced all of this.
+**Gone.** [History by evidence](history-by-evidence.md) has since replaced all of this.
 
 Four bugs made a restore give wrong files and succeed. In each, the history counted as complete unless some path of the code had noted a gap, and each path that forgot to was a wrong answer.
 

@@ -1,6 +1,6 @@
 # History
 
-[History by evidence](history-by-evidence.md) has since replaced its times, gaps, losses and expiry.
+**Partly gone.** [History by evidence](history-by-evidence.md) has since replaced its times, gaps, losses and expiry.
 
 A follower's [bin](bin.md) had every replaced file, but a member had to log in to that machine and search it by hand. Nothing said which versions had stood together. A pool that started without one disk also showed that 30 days can be too few: 18 of 20 files went to the bin unnoticed, and would have been erased there.
 [The protocol](../docs/protocol/folders.md) has the format, and [the manual](../docs/history.md#getting-a-file-back) the commands.

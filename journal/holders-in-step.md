@@ -1,5 +1,7 @@
 # Keeping a site's routers in step
 
+**Partly gone:** only its invitations and passes stay.
+
 ## The problem
 
 A second holder is the only answer to downtime and to crowds, and in 0.2 its files and links were carried over by hand. It should be possible to give the job to a friend,

@@ -1,6 +1,6 @@
 # The holder's side of the web
 
-The refusal of uploads that quote a request, and the holding of their answers, have been removed. [A secret name](bugs/reader-header-guesses-at-uploads.md) for the reader's header took their place.
+**Partly gone.** The refusal of uploads that quote a request, and the holding of their answers, have been removed. [A secret name](bugs/reader-header-guesses-at-uploads.md) for the reader's header took their place.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Lapses and remains
 
-[History by evidence](history-by-evidence.md) has since replaced the lapses.
+**Partly gone.** [History by evidence](history-by-evidence.md) has since replaced the lapses.
 
 A second router, or follower, keeps a site's [history](history.md). Two designs deal with the times in which the first holder has no follower for a folder. Only the chosen options were built, so the others have reasons and no numbers.
 

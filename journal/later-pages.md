@@ -1,5 +1,7 @@
 # Later pages
 
+**Partly gone:** the gate's checks, since [parts come along](parts-come-along.md).
+
 ## Which requests belong to one visit
 
 A shortcut makes a site's next page quicker, and a visit key lets a cookie travel with the hello. So a page that embeds another site's picture could time whether its reader has just been there,

@@ -1,5 +1,7 @@
 # Leaks that the analyses found
 
+**Partly gone:** the mends from 0.1.
+
 **Problem.** Heralds are drawn without regard to the owner, so routing was thought to leak nothing by construction. What is sent does not,
 but when it is sent did, and so did who is replaced. The analyses were written apart from the hiding code, against its logs alone.
 

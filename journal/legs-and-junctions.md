@@ -1,5 +1,7 @@
 # One probe, one junction and one team in place of `hide`
 
+**Partly gone:** [only the reader retries](only-the-reader-retries.md) now, and [polls](polls.md) replaced self-tests.
+
 **Problem.** `hide` (last at 70a1e4c) had 66 named durations and seven detectors of a bad path. Most existed because owners could answer
 trouble by signing beacons, which made more trouble. With heralds named in a directory, no failure needs a beacon, so the package was written
 again (55dac13) and not pruned.

@@ -1,5 +1,7 @@
 # Lost folders, old disks and the rank of followers
 
+**Gone.** The entry stays for its reasons and figures.
+
 Copies delete what a list omits. [The bin](bin.md) makes that recoverable, and these rules keep wrong lists from being given at all. [The protocol](../docs/protocol/holders.md) has the details.
 
 ## Telling a lost folder from an emptied one

@@ -1,5 +1,7 @@
 # A notice ends only what was decided before it
 
+**Partly gone:** a renewed copy pauses, and compares no clocks.
+
 ## The problem
 
 Each grant had [one random notice](old-disks.md). That told an old disk what had been taken back, but it said nothing of when, or by whom. A renewed copy shared every key with its original,

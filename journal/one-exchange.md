@@ -1,5 +1,7 @@
 # One exchange for three HTTP hops
 
+**Partly gone:** holders no longer use it.
+
 Three places read an HTTP request and write it anew: the HTTP proxy, the browser's gate, and a holder with `--tell-reader header`. Each ran its own
 `httputil.ReverseProxy`, and each had been cured of different traps. All three now use `relay.Exchange`. The rule is that a hop behaves as a direct
 connection would: a body arrives whole or ends in a reset, and nothing is sent twice.

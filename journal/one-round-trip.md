@@ -1,5 +1,7 @@
 # A page in one round trip
 
+**Partly gone:** [the common pass](common-pass.md) replaced day keys.
+
 [The protocol](../docs/protocol/sessions.md) has the messages. This entry has the reasons. It undoes [the wait for the handshake](requests-wait.md).
 
 ## The problem

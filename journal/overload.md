@@ -1,5 +1,7 @@
 # An overload that fed itself
 
+**Partly gone:** the rules for beacons.
+
 ## Problem
 
 The first run of `lanternwick-split` with 9,000 real processes (fe2df98, 98 machines of 8 cores) broke promise 2. The split saturated the machines, as expected.

@@ -1,5 +1,7 @@
 # Fewer wake-ups, without making pages wait
 
+**Partly gone:** [trains](trains.md) replaced its timer.
+
 **Problem.** The aim was half of 0.1.2's processor time for each delivered byte. A relayed packet needs under 1 µs of cipher and cost 30 to 60 µs. The profile
 of 100 routers at Lanternwick's load was flat: 26% going to sleep and waking, 19% socket calls, and the rest spread over code that runs with cold caches. Home
 links space packets 0.5 to 3 ms apart, so nearly each one is a wake-up. [Napping for all packets](event-loop.md) had failed, and would cost a page at each of 56 hops.

@@ -1,5 +1,7 @@
 # Fifty pictures at once
 
+**Partly gone:** [nothing travels by HTTP/2](greeter.md) now.
+
 **Problem.** A browser asks a host for six things at a time, and here each takes a round trip of a second. A model gave 9.1 s for a page with 50 pictures. With real routers, 0.2 took
 7.9 to 10.0 s in Chromium, in three meshes whose page alone took 0.8 to 1.05 s. Firefox showed no pictures at all: on a secure page it asked for them by https. The aim was 3.5 s, with nothing more told to the site.
 

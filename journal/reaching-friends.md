@@ -1,5 +1,7 @@
 # Reaching a friend from any network
 
+**Partly gone:** a note no longer spreads [from its writer](walking-notes.md).
+
 **Problem.** A tunnel was UDP from one port to the addresses on a card. It stayed down for good where UDP was blocked, or where a
 gateway kept a dead entry for that port, since each retry kept the entry alive. Members behind gateways had to look their address up.
 

@@ -1,5 +1,7 @@
 # How long a repair waits
 
+**Partly gone:** its routes to blocks are now [routes to doors](door-routes.md).
+
 ## The problem
 
 A router without a feasible friend retracts, and must then decide when to take a longer route. Too soon, and it takes a route that is

@@ -1,5 +1,7 @@
 # Requests wait for the handshake
 
+**Gone.** [Day keys](one-round-trip.md) replaced it.
+
 ## Problem
 
 A request in the hello saves a round trip, and has two flaws. A recording [can reach a service again](bugs/old-disk-and-clock-repeat-a-get.md) after an old disk and a clock that was set back.

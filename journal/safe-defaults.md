@@ -1,6 +1,6 @@
 # Safe defaults
 
-*Partly gone: [sites are no longer dark by default](nights.md).*
+**Partly gone:** sites are [no longer dark by default](nights.md).
 
 Release 0.5.0 gave up secrecy for speed or availability in three places. Each is now a switch that is off. Every figure is from one run in virtual time, with only that switch changed.
 

@@ -1,5 +1,7 @@
 # One pool at the holder, and rescues that tell a queue from a failure
 
+**Partly gone:** its rescues, and its fixed rate of admission.
+
 [crowds.md](crowds.md) tells how 0.1 came to have a lobby, openings, eviction and parting. This entry tells what was wrong with them, and what replaced
 them in 166b896. The session went from 28 named times to 14. It did not get shorter: windows, refusals that move on, and the backlog took more lines than the detours gave back.
 

@@ -1,5 +1,7 @@
 # Shares of a slow line
 
+**Gone.** They slowed pages more than they helped.
+
 A tunnel never slows below 64 kbit/s, because any download on the same line would otherwise starve it. [Enough friends then swamp a slow line](bugs/friends-swamp-a-slow-line.md).
 
 ## At the sender alone

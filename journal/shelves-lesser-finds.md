@@ -1,5 +1,7 @@
 # Shelves and large folders: lesser finds
 
+**Partly gone:** its shelves, which [the depot](depot.md) replaced.
+
 A model that had built neither read [shelves](shelves.md), [large folders](large-folders.md) and [firm changes](firm-changes.md), and played its main suspicions in virtual time.
 It found [doors that locate](bugs/orders-locate-owner-and-reader.md), [also without shelves](bugs/short-routes-locate-a-reader.md), [a sign of what others read](bugs/shelves-show-what-others-read.md),
 [unbounded copies](bugs/misses-fill-a-holder.md), [finer sizes](bugs/partly-shelved-answer-shows-its-size.md), and a follower that kept an old file if its meeting stalled just after a signpost.

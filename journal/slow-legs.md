@@ -1,5 +1,7 @@
 # Telling a slow leg from a spoiled one
 
+**Gone,** with [the package that had it](legs-and-junctions.md).
+
 **Problem.** When 9,000 routers overloaded after a split, round trips were 3 to 10 s for minutes. Echoes had 3 s and hellos 6 s. So doors called sound legs
 spoiled, owners strayed and drew guards, and each new guard opened every second leg again. That was more load, and more samples for observers.
 

@@ -1,5 +1,7 @@
 # Lines that stall, crawl or cost money
 
+**Partly gone:** [routes now leave a stalling link](the-split.md).
+
 ## A stall is not a death
 
 **Problem.** A line that stalled for 1.2 s in every 8 s took its member off the mesh for good. Each stall passed the limit of 900 ms, and from the eighth the link had to work for 8 s before it counted as up.

@@ -1,5 +1,7 @@
 # Stand-ins that do no harm
 
+**Gone.** The entry stays for its reasons and figures.
+
 A stand-in asks a block's other holder for the answer that a silent holder owes. In 0.3.1 it could end a stream that would have survived with one holder.
 The rule now is that only an answer which is known to differ shortens the wait.
 

@@ -1,6 +1,6 @@
 # The status page is a command, not a port of the router
 
-The [home page](home-page.md) has replaced it.
+**Gone.** The [home page](home-page.md) has replaced it.
 
 The page names the member's blocks. As a port that is always open, every router would pay for a listener, a history and
 a timer, and every one would have a door to its main secret. As `wick page` it exists only while somebody is looking,

@@ -1,6 +1,6 @@
 # Where a visitor seems to come from
 
-The comparison of a front page from two addresses has been removed. [The refusal](#no-visit-from-loopback-unasked) took its place.
+**Partly gone.** The comparison of a front page from two addresses has been removed. [The refusal](#no-visit-from-loopback-unasked) took its place.
 
 ## The problem
 
