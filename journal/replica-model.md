@@ -18,13 +18,26 @@ rules for publishing. Those lay in `router/holders`, on a dozen goroutines with 
 
 The move changed no message or stored field. The tests of `holders` passed at the first run, with only names changed.
 
-**It did not get shorter.** `holders` had 4,788 lines, and now has 3,296 beside the 2,238 of `replica`. The move cost 610 of the difference, in named stages, exported names and their comments, and the fixes 136.
+**It did not get shorter.** `holders` had 4,788 lines, and now has 3,296 beside the 2,238 of `replica`. The move cost 610 of the difference, in named stages, exported names and their comments, and the fixes 136. Later fixes brought the two to 3,325 and 2,436.
 The plan had guessed at a saving, most of it from splitting `folder.Handler`. That was not done, so `folder` still composes a path's answer from `Answer`, `Showable` and `Earlier`, and the model repeats that in 20 lines.
 Both directions still share one `Position`. A later search of `holders`, `replica`, `folder` and `edition` found no function without a caller, and one rule that was written five times: how long holders regroup.
 
 **The simulator does not run this package.** Its 378 lines in `lab/sim/holders.go` have none of these decisions: no edition, signpost, notice or standing. They play looks, calls, pings and downloads over simulated sessions, for the leak studies.
 Those are the part of `holders` that stays outside the state machine, and both take their pace from `holders/pace.go`. To run `replica` there would delete about 25 lines, which answer a position with a difference, and add a third driver with disks, scans and records, beside `holders` and the model's 590 lines.
 The price is that the studies' messages have fixed sizes, and that none is played for a change of arbiters.
+
+## What it costs
+
+Four real routers shared two cores, with 100,000 files of 4 kB and one follower. The two builds took turns, three times each, and the later one had slot keys off. An edit's time runs from its write until the follower's copy has it, and each run had 15.
+Memory is the median of 15 readings of private memory, from 45 s after the first copy. The builds differ by less than the runs do.
+
+| | 0.6.0 | With the state machine |
+| --- | --- | --- |
+| An edit, median in s | 0.66, 0.61, 0.69 | 0.59, 0.64, 0.67 |
+| The slowest edit | 1.18, 0.97, 0.70 | 0.60, 1.06, 1.16 |
+| The first holder at rest, MiB | 45.5, 43.8, 38.4 | 38.1, 42.9, 40.8 |
+| The follower at rest | 36.0, 42.0, 34.6 | 37.2, 36.1, 36.1 |
+| The first copy, s | 29, 22, 24 | 23, 20, 24 |
 
 ## The model
 
@@ -56,7 +69,7 @@ Stories that always draw on some kinds of fault find more. With splits, snapshot
 With stalls, slow copies and crashes, 2 of 4,000 showed [a repeated signpost](bugs/repeated-signpost-stops-nobody.md) and [an old disk that frees a follower](bugs/old-disk-frees-an-outrun-follower.md), which 15,000 ordinary ones had missed.
 
 The model first had at most two followers, and a site may have seven. With three, it at once found [a relay past the third](bugs/third-follower-lags-behind-a-relay.md) and [a start that publishes too soon](bugs/restarted-first-holder-publishes-too-soon.md).
-With four, it found [notices that miss a follower](bugs/notice-misses-one-of-many-followers.md). Each widening has found more, so five or more followers should be expected to hide others.
+With four, it found [notices that miss a follower](bugs/notice-misses-one-of-many-followers.md). After those fixes, 2,000 stories with four followers broke nothing. Before the last, 8,000 with three and 6,000 with up to two had broken nothing. Each widening has found more, so five or more followers should be expected to hide others.
 
 ## Planted bugs
 
