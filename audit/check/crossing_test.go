@@ -45,3 +45,35 @@ func TestAFollowerBeyondASplitIsExcusedOnlyOnceNewsCanHaveCrossed(t *testing.T) 
 		}
 	}
 }
+
+// In the same line, the follower restarts just after the cut, and router 3 asks it for a file.
+func TestA502PassesForARefusalOnlyIfTheFollowerLackedTheFileAndThenHadToStop(t *testing.T) {
+	const s, host = time.Second, "folder.wick"
+	for what, c := range map[string]struct {
+		file      string
+		comesOver time.Duration
+		bug       string
+	}{
+		"both":                     {"a.md", 35 * s, restartedLacking},
+		"it had the file":          {"b.md", 35 * s, ""},
+		"the news came too late":   {"a.md", 55 * s, ""},
+		"the news has yet to come": {"a.md", 99 * s, ""},
+	} {
+		h := newHistory(&record.Record{
+			Settings:   []record.Setting{{Routers: 5, Links: [][2]int{{0, 1}, {1, 2}, {2, 3}, {3, 4}}}},
+			Holdings:   []record.Holding{{Host: host}},
+			Followings: []record.Following{{Router: 4, Host: host}},
+			Edits:      []record.Edit{{Host: host, File: "a.md"}, {Host: host, File: "b.md"}, {Begin: 19 * s, End: 19 * s, Host: host, File: "a.md", Number: 1}},
+			Glimpses:   []record.Glimpse{{From: s, Until: s, Router: 4, Host: host, File: "a.md"}, {From: s, Until: s, Router: 4, Host: host, File: "b.md"}},
+			Faults: []record.Fault{
+				{Kind: record.Up}, {Kind: record.Up, Router: 1}, {Kind: record.Up, Router: 2}, {Kind: record.Up, Router: 3}, {Kind: record.Up, Router: 4},
+				{At: 20 * s, Kind: record.Cut, Router: 2, Friend: 3}, {At: 20*s + 1, Kind: record.Stop, Router: 4}, {At: 21 * s, Kind: record.Up, Router: 4},
+				{At: c.comesOver, Kind: record.Cut, Router: 1, Friend: 2}, {At: c.comesOver + 1, Kind: record.Mend, Router: 2, Friend: 3},
+			},
+		})
+		g := record.Reading{Begin: 23 * s, End: 60 * s, Reader: 3, Host: host, File: c.file, Body: record.Body{Error: "502 Bad Gateway"}}
+		if got := h.refusedBy(g); got != c.bug {
+			t.Errorf("%s: it looks like %q", what, got)
+		}
+	}
+}

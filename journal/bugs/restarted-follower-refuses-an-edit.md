@@ -9,6 +9,9 @@ If a second router restarts or returns amid an edit, and then cannot reach the f
 **Cause.** A follower that has restarted cannot know whether readers have seen the edit, so it shows no earlier version. It lacks the new one.
 The same goes for one that was cut off, and hears of an edit before it has caught up. That fits a run of `followers` on crowded cores, with 10 of 2,016 readings refused: a follower returned at 30.6 s, a file of 3 MB was made at 34.8 s, and the first router was cut off at 40.8 s, before any copy was whole. The follower's own state was not recorded. An excuse for that trigger was added to the audit, and taken out again on review, since the cause was only inferred.
 
+**A 502 in place of the refusal.** The follower seeks its first holder for 25 s before it refuses. In one run a [signpost crossed the split](audit-misses-news-that-crosses-a-split.md) in that time, and the follower rightly stopped.
+Two readers of the missing file then had a 502 after 34 and 36 s, while every other file had been served. The audit names that as this bug only if the follower lacked that very file, and the news could come within 30 s of the request.
+
 **Tried and failed.** Nothing was built. A follower could store which versions it still shows. But its first holder may be up on the other side of a split, as during an upgrade, and have published the edit there. The follower would then serve a file that it knows to be old, which is worse than the refusal.
 
 **Test.** `holders.TestAFileStaysUpThoughItsFollowerRestartedBeforeItWasCopied` and `holders.TestAFileStaysUpThoughItWasEditedAsItsFollowerReturned`, which are expected to fail.
