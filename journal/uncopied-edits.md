@@ -37,6 +37,8 @@ In virtual time, a reader whose follower leaves 8.9 s after the edit was refused
 
 - The first wait for a change to become firm had no end. A change to a folder whose disk has gone never does, and an existing test hung.
 - With the relay after the wait, the two waits for a silent first holder added up to 14 s, against a test's 12.5. A follower that has met all others now shows an earlier state at once.
+- A reader of a file that was edited every few seconds then waited for each edit in turn, once for 31 s. A follower now gives up the earlier states of a path as soon as its own copy is none of them.
+- A reader who was sent to an earlier state got 503 if the first holder returned in that moment. The page is now resolved anew.
 - At first every request's 13 s counted from the first holder's last word. Readers who came just as that holder returned were then refused at once, and 3 of 4 starved runs failed, against 1 of 10 before.
 - One of those runs showed a fault in the audit. It took a follower with no file to have a deletion that was made during the first holder's absence, and so did not recognise the open bug below.
 

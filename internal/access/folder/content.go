@@ -92,7 +92,7 @@ func (v *view) openPage(t target) (*content, error) {
 		v.pageAt = time.Now()
 	}
 	file, err := v.openLasting(t)
-	if !errors.Is(err, errLacks) || errors.Is(err, ErrReplaced) && time.Since(v.pageAt) < worthAskingAnew {
+	if !errors.Is(err, errLacks) || errors.Is(err, ErrReplaced) && !errors.Is(err, ErrEarlier) && time.Since(v.pageAt) < worthAskingAnew {
 		return file, err
 	} else if own := v.heldEarlier(t.name); own != nil {
 		return own, nil
@@ -244,7 +244,7 @@ func (v *view) relay(e filelist.Entry, get relayer) (*content, error) {
 
 func relayFailure(err error) error {
 	if errors.Is(err, ErrReplaced) {
-		return errors.Join(errLacks, ErrReplaced)
+		return errors.Join(errLacks, err)
 	}
 	return errLacks
 }

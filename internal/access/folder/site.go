@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -44,7 +45,7 @@ type Site interface {
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile,
 	// and with ErrNobodyHas once every other holder has said that it lacks the content.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
-	// RelayPage also fails so after a few seconds, if an earlier state can be shown.
+	// RelayPage also fails with ErrEarlier.
 	RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Token names an edition to a mirror, which has had the token after and the list with a ListSum. Either may be empty.
 	// It fails with ErrOlder, or with any other error if it cannot tell just now. ErrUnordered comes with a token.
@@ -53,6 +54,9 @@ type Site interface {
 
 // ErrReplaced says that a file could not be relayed, and that asking anew would give something else.
 var ErrReplaced = errors.New("the file has been replaced")
+
+// ErrEarlier says that an earlier state could just be shown. If it no longer can, the site has moved on.
+var ErrEarlier = fmt.Errorf("%w by an earlier state", ErrReplaced)
 
 // ErrNobodyHas says that a content could not be relayed, and that no holder which has it is merely out of reach.
 var ErrNobodyHas = errors.New("no router of the site has that version")

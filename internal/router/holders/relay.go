@@ -36,17 +36,21 @@ func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64)
 	return p.relay(ctx, file, from, size, func() bool { return from == 0 && p.hasMovedOn(file) })
 }
 
-// RelayPage is Relay for a reader, who gets an earlier state once every other follower has had relayWait to give the file.
+// RelayPage is Relay for a reader, who gets an earlier state once every other follower has had its time to give the file.
 func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
 	if from > 0 {
 		return p.Relay(ctx, file, from, size)
 	} else if err := p.outlastEarlier(ctx, file); err != nil {
 		return nil, err
 	}
-	due := time.Now().Add(relayWait)
+	wait := relayWait
+	if v := p.view(); !v.Fresh(v.WithFirst()) { // so no news of a later edit is on its way
+		wait = askEvery
+	}
+	due := time.Now().Add(wait)
 	hasEarlier := func() bool {
 		if !p.meetsAllFollowers() {
-			due = time.Now().Add(relayWait)
+			due = time.Now().Add(wait)
 		}
 		if time.Now().Before(due) {
 			return false
@@ -69,7 +73,9 @@ func (p *Part) outlastEarlier(ctx context.Context, file filelist.Entry) error {
 		case !v.AsFollower().HasEarlier(path):
 			return nil
 		case v.InTouch() && v.Fresh(v.WithFirst()) && v.Since(began) < replica.FirmAfter+askEvery: // a change to a folder that has gone never does
-		case !v.InTouch(), !p.mayMeetMore(v, began), p.meetsAllFollowers() && p.findsEarlier(ctx, file.Name):
+		case v.InTouch() && p.meetsAllFollowers() && p.findsEarlier(ctx, file.Name):
+			return folder.ErrEarlier
+		case !v.InTouch(), !p.mayMeetMore(v, began):
 			return errOutOfReach
 		}
 	}

@@ -1,11 +1,14 @@
 package holders
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/router/replica"
 )
 
@@ -132,6 +135,49 @@ func TestAReaderWhoComesDuringARebootWaitsForTheFirstHolder(t *testing.T) {
 		first.start()
 		if got := <-answered; got != "later" {
 			t.Errorf("a reader gets %q", got)
+		}
+	})
+}
+
+func TestAReaderOfAFileThatKeepsChangingWaitsForOneEditOnly(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		second.copiesNothing()
+		third.copiesNothing()
+		first.write("b.txt", "b")
+		first.stamp()
+		began, answered := time.Now(), make(chan string)
+		go func() { answered <- second.shows("b.txt") }()
+		for text := "bb"; ; text += "b" {
+			select {
+			case got := <-answered:
+				if got == "" || time.Since(began) > longestLag {
+					t.Errorf("a reader gets %q after %v", got, time.Since(began))
+				}
+				return
+			case <-time.After(firmAfter / 2):
+				first.write("b.txt", text)
+				first.stamp()
+			}
+		}
+	})
+}
+
+// The first holder may return just then, and so end the showing of that state.
+func TestAReaderWhoIsSentToAnEarlierStateMayAskAnew(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		first.stuck.Store(new("a.txt"))
+		first.put("never copied")
+		first.stamp()
+		first.stop()
+		time.Sleep(longestLag)
+		lost := second.Holder().Edition().At(pathAt(mainPort, "a.txt")).Kept()
+		file := filelist.Entry{Name: "a.txt", Size: lost.Size, Sum: lost.Sum}
+		if _, err := second.Part(second.alive, second.handlers[mainPort].id).RelayPage(second.alive, file, 0, file.Size); !errors.Is(err, folder.ErrReplaced) {
+			t.Errorf("the relay fails with %v", err)
 		}
 	})
 }

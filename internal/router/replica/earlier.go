@@ -130,6 +130,18 @@ func (s Follower) giveUpEarlier(copied []lag) {
 	maps.DeleteFunc(s.replaced, func(old Version, was past) bool { return !was.stood.Covers(began[old.Path]...) })
 }
 
+// giveUpUncopied has it show nothing earlier at paths where its copy has no such state. Readers would otherwise wait for each of a run of edits.
+func (s Follower) giveUpUncopied() {
+	copied := map[edition.Path]bool{}
+	for old := range s.replaced {
+		if has := s.World.Copied(old.Path); has.Sum == old.Sum {
+			copied[old.Path] = true
+		}
+	}
+	s.replaced = maps.Clone(s.replaced)
+	maps.DeleteFunc(s.replaced, func(old Version, _ past) bool { return !copied[old.Path] })
+}
+
 // HasEarlier reports whether it may yet show an earlier state of a path. No reader gets the new one from another holder meanwhile,
 // since the follower could not go back from that if the other then failed.
 func (s Follower) HasEarlier(path edition.Path) bool {

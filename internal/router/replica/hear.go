@@ -112,7 +112,9 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 	if !m.WithFirst {
 		s.othersCopying = with(s.othersCopying, m.Key, theirs.Copying)
 	}
-	s.giveUpEarlier(theirs.Copied)
+	if s.giveUpEarlier(theirs.Copied); m.WithFirst {
+		s.giveUpUncopied()
+	}
 	if !s.Edition().Covers(theirs.Seen...) {
 		return Intake{Merged: theirs.Foreign}, nil // which gives other followers nothing
 	}
