@@ -40,6 +40,25 @@ These have real tunnels. No run had a wrong byte.
 The median page took 0.9 to 1.5 s, against 1.3 to 1.6 with shelves. **Seed 92 misses the target of 3 s.** Answers in transit overflowed the owner's own shared uplink. The tunnel with its leg then sent next to nothing for 3.5 s, with the line almost idle,
 and the backlog took 20 s to clear. That is a matter of how tunnels share an uplink, and was not mended here.
 
+At 300 pages a second, with ideal links and the meshes of seeds 91 and 93, copies failed 18 and 7 of about 9,000 pages. Shelves failed 502 and 972.
+All of these runs, and those of `crowd-300`, were made before slot keys were on.
+
+## lottery
+
+The mesh has 1,500 routers, ideal links, shared uplinks and 50 documents a site. Seven sites at 23 pages a second give each router about the load that 40 give 9,000.
+A cell has the failed pages, and the slowest 1% of the worst site in seconds, for which the target is 1.6.
+
+| | Seed 91 | 92 | 93 |
+| --- | --- | --- | --- |
+| Seven sites and 3,220 pages, with the guard alone | 0; 2.2 | 213; never | |
+| With copies | 0; 2.6 | 0; 6.5 | 0; 2.6 |
+| **With copies, and slot keys as by default** | 0; 1.35 | **3; 5.1** | 0; 1.46 |
+| All 40 sites and 18,400 pages, with the guard alone | 4,195 | | |
+| With copies | 2,939 | 3,967 | 3,008 |
+
+Only the bold row has slot keys, so most first pages of the others took two round trips. In seed 92, the slow pages waited at one router of 10 Mbit/s. Where the guard alone was enough, copies cost the worst site 0.3 s.
+Forty sites ask six times the usual load of so small a mesh, and fill it. `busy` and `hot-split` were not run.
+
 ## crowd-300
 
 It is played until 180 s with 1,000 documents, ideal links and `--advised`. A cell has the crowd's failed pages of 8,359, its slowest 1%, and the longest silence after a kill, in seconds.
@@ -56,7 +75,7 @@ It is played until 180 s with 1,000 documents, ideal links and `--advised`. A ce
 
 ## The audit
 
-The plan `crowds` now has depots. With seed 71 it passed every check, and none of 2,795 requests was late, although its routers waited 1.7 times as long for a processor as they ran. Its one earlier run with depots had failed 1,017, at 14 times.
+The plan `crowds` now has depots. With the seeds 71 and 9172 it passed every check, and none of 2,795 and 2,733 requests was late, although its routers waited 1.7 times as long for a processor as they ran. Its one earlier run with depots had failed 1,017, at 14 times, and that was not traced.
 
 ## What it costs
 
@@ -67,6 +86,6 @@ The plan `crowds` now has depots. With seed 71 it passed every check, and none o
 
 ## Not done
 
-- Shelves were shown to serve 300 pages a second on real routers, and 800 in the simulator. Copies have nine senders at most, and were not tried beyond 100.
+- Shelves were shown to serve 300 pages a second on real routers, and 800 in the simulator. Copies have nine senders at most, and were tried up to 300 among 600 simulated routers. On real routers they have met only the audit.
 - Shelves also took ranges, and any answer that repeated. A depot has only a folder's files, and the pages that a program lists.
 - A retry that asks for its reply by the herald gets its bytes from the guard.
