@@ -260,6 +260,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [A router measures its uplink](measured-uplinks.md) | In use |
 | [Tolls: spreading routes without counting traffic](tolls.md) | Built, and off by default |
 | [A review of the checks that changed after 0.6.0](checks-reviewed.md) | A record of 0.7 |
+| [An independent check of 0.7](check-of-0.7.md) | A record of 0.7 |
 | [Beside Tor](beside-tor.md) | In use |
 | [An independent test of the one round trip](round-trip-lesser-finds.md) | In use |
 | [Lesser finds in the writer's features](writers-features-lesser-finds.md) | In use |

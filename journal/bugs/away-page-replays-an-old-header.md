@@ -4,7 +4,7 @@ State: fixed. Rank 2. Harm: wrong answer.
 
 After `wick browse` had said that a site is away, Firefox showed a blank window in place of a page that it had read before. For two minutes, that address was also asked for with cookies that the browser no longer had.
 
-**Found by.** An independent check, by a model. Release 0.6.0 had no such page.
+**Found by.** [An independent check](../check-of-0.7.md), by a model. Release 0.6.0 had no such page.
 
 **Cause.** The gate gives [the page's reload](../long-away.md#the-page) the header of the first request. That had `If-None-Match`, but Firefox had dropped its copy on the 503, and then got a 304. Chromium showed the page.
 

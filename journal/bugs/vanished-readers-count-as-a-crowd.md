@@ -4,7 +4,7 @@ State: open. Rank 3. Harm: wrong answer.
 
 After a split, or when many readers' routers have failed amid their pages, `wick status` can call a quiet site crowded for an hour, and advise a depot that it does not need.
 
-**Found by.** An independent check, by a model.
+**Found by.** [An independent check](../check-of-0.7.md), by a model.
 
 **How it showed.** In two runs with splits, 6 of 12 sites were said to have had more visitors than their path can carry. They had served 0.5 to 1.6 Mbit/s, on links of 20 Mbit/s or more. Some routers in the first run also had narrow lines, and none in the second.
 
