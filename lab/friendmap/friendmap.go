@@ -79,6 +79,15 @@ func (m *Map) Slot(router, friend int) int {
 // Link returns the link from router to one of its friends.
 func (m *Map) Link(router, friend int) Link { return m.Links[router][m.Slot(router, friend)] }
 
+// Narrowest returns the least rate in kbit/s on a router's way to the root of a tree, given the tree's Next.
+func (m *Map) Narrowest(router int, next []int32) int {
+	kbit := m.UplinkKbit[router]
+	for at := router; next[at] >= 0; at = int(next[at]) {
+		kbit = min(kbit, m.Link(at, int(next[at])).Kbit)
+	}
+	return kbit
+}
+
 // Unreachable is the metric of a router with no path to any root.
 const Unreachable = math.MaxInt32
 

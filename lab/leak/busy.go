@@ -1,6 +1,7 @@
 package leak
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -31,16 +32,22 @@ func (t *truth) findBusy(run Run, m *friendmap.Map, e *analysis.Evidence) {
 			guards[holders[0]] = f.Block
 		}
 	}
-	narrowest := slices.Clone(m.UplinkKbit)
+	t.legKbit = make([]int, m.Routers())
 	for _, holder := range slices.Sorted(maps.Keys(guards)) {
 		if next := e.NextHops(run.Guards[guards[holder]]); next != nil {
-			for at := holder; next[at] >= 0; at = int(next[at]) {
-				narrowest[holder] = min(narrowest[holder], m.Link(at, int(next[at])).Kbit)
-			}
+			t.legKbit[holder] = m.Narrowest(holder, next)
 		}
 	}
 	t.busy = make([]bool, m.Routers())
 	for w, demand := range bits {
-		t.busy[w.holder] = t.busy[w.holder] || demand >= float64(narrowest[w.holder])*busyWindow
+		t.busy[w.holder] = t.busy[w.holder] || demand >= float64(cmp.Or(t.legKbit[w.holder], m.UplinkKbit[w.holder]))*busyWindow
 	}
+}
+
+// widths returns, for each block, the rate of its first holder's leg in kbit/s, or 0 if findBusy found none.
+func (t *truth) widths() (kbit []int) {
+	for _, holders := range t.holders {
+		kbit = append(kbit, t.legKbit[holders[0]])
+	}
+	return kbit
 }

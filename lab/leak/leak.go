@@ -120,8 +120,9 @@ func (s *Scorer) Add(run Run) {
 	named["traffic-guards"] = traffic.Guards()
 	named["traffic-and-uptime"] = traffic.WithUptime()
 	named["traffic-uptime"] = e.Uptime(nil)
-	// The one analysis that is told more than the logs: a bound for observers who see every outage.
+	// Two analyses are told more than the logs. They are bounds for observers who see every outage, or measure each leg's width without error.
 	named["traffic-uptime-if-public"] = e.Uptime(outages(w))
+	named["traffic-width"] = traffic.WithWidth(t.widths())
 
 	for name, guesses := range named {
 		if s.naming[name] == nil {

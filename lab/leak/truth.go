@@ -19,6 +19,7 @@ type truth struct {
 	held      map[int]int // how many of them each router holds
 	isFriend  []bool      // of an observer
 	busy      []bool      // by router
+	legKbit   []int       // by router, the narrowest line on the way to its guard, or 0
 	// How many routers a blind guess picks from.
 	friends, strangers int
 }

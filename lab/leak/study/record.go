@@ -74,8 +74,9 @@ func (r *Recording) Save(s *sim.Sim, dir string) error {
 		r.starts[i] = nil
 	}
 	m := observe.Manifest{Addresses: make([]claim.Address, len(s.Workload.Blocks)), Zero: s.Warmup, Lures: r.Lures, Tolls: s.Tolls}
+	history := workload.NewHistory(s.Workload)
 	for block := range m.Addresses {
-		m.Guards = append(m.Guards, guardOf(s, block))
+		m.Guards = append(m.Guards, guardOf(s, history, block))
 		if m.Addresses[block] = s.Address(block); r.store == nil {
 			continue
 		}
@@ -86,10 +87,13 @@ func (r *Recording) Save(s *sim.Sim, dir string) error {
 	return m.Write(dir)
 }
 
-func guardOf(s *sim.Sim, block int) claim.Address {
-	for _, holder := range s.Workload.Blocks[block].Holders {
-		if n := s.Router(holder).Node(); n != nil && len(n.Guards()) > 0 {
-			return n.Guards()[0]
+// guardOf goes by the history, since a block that is claimed during the run has no holder at its start.
+func guardOf(s *sim.Sim, history *workload.History, block int) claim.Address {
+	for _, c := range history.Claims(block) {
+		for _, holder := range c.Holders {
+			if n := s.Router(holder).Node(); n != nil && len(n.Guards()) > 0 {
+				return n.Guards()[0]
+			}
 		}
 	}
 	return claim.Address{}

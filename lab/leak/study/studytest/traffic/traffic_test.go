@@ -86,3 +86,12 @@ func TestCrowdedOwnersAreScoredAsBusyAndTheirGuardsAreFound(t *testing.T) {
 	}
 	studytest.NamesAtLeast(t, r, 0.1, "traffic-guards")
 }
+
+func TestTheWidthOfALegNamesMoreOwners(t *testing.T) {
+	long.Test(t)
+	_, r := studytest.Run(t, 2, func(s *study.Study) {
+		s.Owners, s.Coalitions, s.Probes, s.ClaimLate = studytest.Routers, 4, 4, true
+		s.Options.Hiding.DoorShare, s.Options.Hiding.MinDoors = 0.1, 1
+	})
+	studytest.NamesAtLeast(t, r, 1.05*r.Naming["traffic-padded"].All.Value, "traffic-width")
+}
