@@ -258,7 +258,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Checks that share the cores](quick-checks.md) | In use |
 | [A lab that is true to members' homes](members-homes.md) | In use |
 | [A router measures its uplink](measured-uplinks.md) | In use |
-| [Tolls: spreading routes without counting traffic](tolls.md) | Built, and off by default |
+| [Tolls: spreading routes without counting traffic](tolls.md) | In use |
 | [A review of the checks that changed after 0.6.0](checks-reviewed.md) | A record of 0.7 |
 | [An independent check of 0.7](check-of-0.7.md) | A record of 0.7 |
 | [Beside Tor](beside-tor.md) | In use |

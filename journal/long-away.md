@@ -35,4 +35,14 @@ No other request ends sooner than before.
 ## Leaks
 
 Study O, with seed 1 and the first version, named 3.2% (2.4 to 4.3) of 1,398 holders by its best analysis, against 3.4% (2.5 to 4.4) in [the last full run](leaks-0.5.md).
-Its failures last 40 s on average, so few give the notice. **Study C was not finished,** for lack of processor time. It is the one in which visitors note when a site is down, and none of its analyses reads the notice.
+Its failures last 40 s on average, so few give the notice.
+
+Study C, in which visitors note when a site is down, ran later with the notice on, without tolls, on 09fd872a with seed 1. It has 1,000 routers, and is no worse than [in 0.6](leaks-0.6.md).
+
+| Observers name an owner in a day | 0.6 | With the notice |
+| --- | --- | --- |
+| By fetching | 7.4% (6.1 to 8.9) | 7.7% (6.4 to 9.2) |
+| By polling | 3.9% | 3.9% (2.9 to 5.1) |
+| By both | 11.7% (10.0 to 13.5) | 11.7% (10.1 to 13.6) |
+
+None of its analyses reads the notice itself. One that is told every router's outages names 7.9% (6.5 to 9.7) by polling alone.

@@ -1,9 +1,9 @@
 # Tolls: spreading routes without counting traffic
 
-**State.** Built, and off by default. The lab turns them on with `--age`. [What is missing](#before-they-go-on) is at the end.
+**State.** In use. The first half of this entry has the constants that were built first. [The second](#turning-them-on) has today's, with the leak studies and what is still missed.
 
 **Problem.** On [shared uplinks](members-homes.md), half of the downloads of 5 MiB in `even` miss their minute. Shortest paths pile onto a few routers of 10 Mbit/s that happen to have good links.
-The aim was under 3%, no failure of 1 MiB, and no more owners named. A router adds a *toll* of 0 to 8 to the cost of its links. The question is how it knows that it should, since no metric may depend on traffic.
+The aim was under 3%, no failure of 1 MiB, and no more owners named. A router adds a *toll*, at first of 0 to 8, to the cost of its links. The question is how it knows that it should, since no metric may depend on traffic.
 
 Figures marked M are from a fluid model with shortest paths and the best possible guess, on `even` with seed 1 unless another mesh is named. It is in the commit "lab: model tolls that count flows, and their attackers", and the next removes it.
 It fails more downloads than the simulator does. One router in twenty is an observer.
@@ -66,21 +66,124 @@ The routers' own keepers set the tolls, at 300 times their true pace, and then a
 | 11 | First constants, `--age joined` | 1.70; 2.17 | 0 of 790 | **26 of 112** |
 | 12 | The same | 1.73; 2.16 | 0 of 768 | **18 of 130** |
 | 13 | The same | 1.72; 2.13 | 0 of 801 | **8 of 107** |
-| 14 | Present constants, `--age joined` | 1.75; 2.21 | 0 of 769 | **9 of 118** |
+| 14 | Second constants, `--age joined` | 1.75; 2.21 | 0 of 769 | **9 of 118** |
 | 15 | The same | 1.74; 2.17 | 0 of 722 | **7 of 122** |
 | 16 | The same | 1.73; 2.20 | 0 of 772 | **16 of 115** |
 
-**The aim of 3% is missed.** The present constants, on seeds that they had not met, lose 6 to 14% of 5 MiB, and deliver 95 to 98% of the bytes. No page failed in any run. Seeds 11 to 16 were not run without tolls; 0.6.0 lost 47 to 62% on seeds 1 to 3.
+**The aim of 3% was missed.** The second constants, on seeds that they had not met, lose 6 to 14% of 5 MiB, and deliver 95 to 98% of the bytes. No page failed in any run. Seeds 11 to 16 were not run without tolls; 0.6.0 lost 47 to 62% on seeds 1 to 3.
 
 **The first constants were tuned to seed 1.** They scaled the estimate down below 170 doors, to spare small meshes. That mesh has 174, and the next three had 147 to 160, so far too few routers took a toll. The scaling now begins at 128, and the factor is a fifth higher.
 
-**Members who drew their guards before the tolls gain less,** as the row for `settled` shows. We did not trace it. A leg keeps its first hop when that is no longer the best, and then takes a random path, which heeds tolls little. That would also show its owner to more routers over time.
+**Members who drew their guards before the tolls gain less,** as the row for `settled` shows. We guessed as follows, and [were wrong](#what-settled-loses). A leg keeps its first hop when that is no longer the best, and then takes a random path, which heeds tolls little. That would also show its owner to more routers over time.
 
 **Tolls settle in about three hours.** On seed 1, in each 38 minutes, they rose by 418, 517, 415, 170, 26 and 19 in all, and fell by 0, 62, 35, 32, 59 and 41. On seed 11 they stood still in the last, and on seeds 14 to 16 they made 35 to 55 steps among 2,000 routers. We did not run on to see whether those die out. Settling took about ten times the updates of a cold start on seed 1.
 
-## Before they go on
+## Turning them on
 
-1. Run the studies A, H, J and N with `--age settled` and `--age joined`, and C for legs that take random paths. The observers know all tolls. We began N and a small A, and had too little processor time to finish either.
-2. Find what `settled` loses, and where the last downloads of `joined` wait.
-3. Simulate `islands-9000`, a mesh of a few hundred routers, whose load the estimate overstates, and `even` without `--ideal`.
-4. Make `Policy.Tolls` the default, and describe the padding in the protocol. The report's explanations do not know of tolls yet.
+The model of this part is in the commit "lab: model tolls with other constants, and members who drew their guards before them", and the next removes it. It runs the routers' estimator round by round.
+
+### Where the last downloads waited
+
+**The limit.** With shared uplinks, any routing could carry 4.5 to 7 times the load of `even` (M, seed 16). With tolls and a free choice of path between doors, 1 to 3% of 5 MiB still fail, on the two legs.
+
+Downloads waited at a few dozen transit routers of 4 to 25 Mbit/s, about half on legs and half between doors. There were two causes.
+
+- **The highest toll was too low.** The fullest routers had it already. When all tolls were made stronger under a cap of 12, routers of 4 Mbit/s sat at the cap and got what their neighbours had shed.
+- **The estimate fell faster than the load.** A router with a toll of 8 carried about all of its estimate, and one with none about half. Doors now weigh `exp(−distance / 12)`.
+
+| 5 MiB failed (M), by mesh | Seed 14 | 16 | 21 |
+| --- | --- | --- | --- |
+| Cap 8, weights by 8 | 12% | 16 to 20% | 14% |
+| The same weights, a factor 1.6 times as high | | 16% | |
+| That, with a cap of 16 | | 9% | |
+| Weights by 12, cap 8 | 12% | 14% | |
+| Weights by 12, a higher factor, cap 12 | | 6% | 9% |
+| That, with a cap of 20 | 4% | 4% | 3% |
+| **Weights by 12, today's factor, cap 20 or 24** | 6% | 6% | 1 to 3% |
+| Weights by 24; no weights | 4 to 12%; 23% | 13 to 15%; 27% | |
+| Cap 8, and twice the cost for narrow lines | 17% | 33% | |
+| Cap 8, and three times the penalty for a full link between doors | 12% | 17% | |
+| Cap 8, and stripes by three friends of the guard | 6% | 8% | |
+| Cap 8, and guards and entries drawn among 16 doors, not 32 | 4% | 6% | |
+
+Each figure has two or three draws of the load, and is uncertain by a third. The last row halves the doors among which an owner hides, so it was not taken.
+
+### What `settled` loses
+
+It is not the random paths. On seed 16 with the second constants, 39% of 5 MiB failed for such members, and 39% if their legs took the best path after the first hop (M). It was 32% with any first hop, 17% for `joined`, and 71% with no tolls.
+**They keep doors that lie behind the full routers,** where a newcomer draws doors that are near with the tolls counted. Only drawing again would mend that, and each draw is one more chance for observers. So routers do not, and a mesh gains the rest as members come, or guards change for other reasons.
+
+About 4% of the guards that were drawn before can no longer be reached by their first hop, against 2% under a cap of 8 (M). Those are replaced as after a failure. Another 11% are reached by a random path.
+
+### In the simulator, with today's constants
+
+The command is the one above, and each row is one run. Seeds 22 to 24 had no part in choosing the constants. Pages take two round trips.
+
+| Mesh | Age | Median; 99% of pages, s | 1 MiB failed | 5 MiB failed |
+| --- | --- | --- | --- | --- |
+| `even`, seed 16, second constants | `joined` | 1.73; 2.30 | 4 of 772 | 14 of 115 |
+| Seed 21, a cap of 12 and a higher factor | `joined` | 1.77; 2.57 | 3 of 757 | 10 of 130 |
+| Seed 22, with 158 doors | `joined` | 1.83; 2.30 | 0 of 777 | 0 of 129 |
+| Seed 23, with 133 | `joined` | 1.90; 2.39 | **3** of 771 | **15** of 134 |
+| Seed 24, with 154 | `joined` | 1.86; 2.34 | 0 of 757 | 2 of 118 |
+| Seed 22 | `settled` | SETTLED |
+| `even` with 300 routers, seed 5, simulated tunnels | `fresh` | 1.47; 4.95 | 0 of 106 | 6 of 27 |
+| | `joined` | 1.63; 2.36 | 0 | 0 |
+| The first 40 s of `islands-600`, seed 5 | `fresh` | 2.02; 3.18 | 0 of 161 | 0 of 17 |
+| | `joined` | **2.29; 3.54** | 0 | 0 |
+
+No page failed in any of them.
+
+**The aim is met on two meshes of three.** Together they lose 4.5% of 5 MiB. The estimate counts doors, and takes each to stand for as many routers. Seed 23 has 15 routers for each door, where seed 22 has under 13, so its tolls are too low. A router cannot count routers, and we know no other count that a stranger could not raise.
+
+**Tolls cost a calm page 10 to 13%,** as the medians of the small mesh and of `islands-600` show. Over half of that is padding. In `islands-600` it buys only quicker downloads: 99% of 1 MiB took 8.5 s against 13.1.
+We took that for the sake of the meshes that fail without tolls: [among 9,000 real routers on shared uplinks](where-the-time-goes.md), 2.6% of pages did. A real run is over long before its first toll, so the lab's figures for real routers do not show this cost.
+
+Tolls settle in four to five hours, for about 1.5 updates a second from each router. In the seventh hour, one router in seven to twenty still made a step, mostly down.
+
+### Leaks
+
+Stronger tolls name more owners, so the padding rose from 24 to 48 ms. These are the best possible guesses, with ten sets of observers, or five in the last two rows.
+
+| Owners named (M) | Seed 14 | 16 | 21 |
+| --- | --- | --- | --- |
+| No tolls | 7.04% | 7.13% | 7.34% |
+| Today's tolls, and 32 ms | 7.36% | 7.06% | 7.47% |
+| **And 48 ms** | 7.06% | 6.73% | 7.18% |
+| No tolls, and observers claim wide lines | | 8.89% | 8.63% |
+| Today's, and observers claim wide lines and take no toll | | 9.27% | 9.38% |
+
+**So observers who change their routers gain up to 0.75 points by tolls.** One can also raise an honest friend's toll, with a door that only that friend reaches. In the two ways that we tried, that named fewer owners than taking no toll alone, since routes then shun the observer too. A cleverer choice may exist.
+
+The studies had [the manual's flags](../docs/lab.md#leak-studies) and seed 1. All had 1,000 routers but J, which had 2,000 in place of 9,000. A had `--lure 300`. A figure is the percentage named by the best analysis of its kind, with its 95% interval.
+
+| Study | Observers name | No tolls | `joined` | `settled` |
+| --- | --- | --- | --- | --- |
+| A, `--coalitions 20 --owners 300` | An owner, by visiting | 4.6 (4.1 to 5.1) | 4.4 (3.9 to 5.0) | 4.2 (3.7 to 4.8) |
+| | An owner, as its guard | 0.14 (0.07 to 0.28) | 0.19 (0.11 to 0.34) | 0.12 (0.06 to 0.25) |
+| | A reader | 4.9 (4.4 to 5.5) | 4.9 (4.4 to 5.5) | 4.9 (4.3 to 5.5) |
+| H | An owner, by watching real readers | 0.23 (0.13 to 0.41) | 0.17 (0.08 to 0.33) | 0.21 (0.11 to 0.38) |
+| | An owner, as its guard | 0.10 (0.03 to 0.32) | 0.25 (0.12 to 0.52) | 0.12 (0.05 to 0.34) |
+| | What a friend reads: by sizes; pooled | 9.2; 25 (22 to 28) | 9.4; 19 (16 to 22) | 9.5; 20 (17 to 23) |
+| J | A crowded owner | 3.5 (2.4 to 5.1) | 4.2 (3.0 to 5.9) | Not run |
+| N | The same | 4.4 (3.2 to 6.2) | 5.6 (4.2 to 7.5) | Not run |
+| N, `--coalitions 20 --owners 100` | The same | NFRESH | NJOINED | Not run |
+| C | An owner in a day, by visiting | 7.7 (6.4 to 9.2) | Not run | 6.3 (5.1 to 7.7) |
+| | The same, also noting when the site is down | 11.7 (10.1 to 13.6) | Not run | 9.3 (7.9 to 10.9) |
+
+**Four coalitions are too few to compare two routings.** With four, A gave 4.4% without tolls, 5.0% with the second constants and 5.4% with a cap of 12, all `joined`. Readers went from 5.4 to 5.2 and 6.6%, and `settled` gave owners 4.3 and 4.1%.
+Nearly every owner who is named has an observer as its first hop, and tolls change which routers are first hops to many. The intervals leave out that luck. With twenty coalitions every router observes in one, so it cancels. We chose that form after seeing the rise, and did not run it with those constants.
+
+The analyses expect shortest paths, so they understate `settled`, where a tenth of the legs are not. The model, which knows each path, gave 7.41% for it on seed 21, and the same without tolls.
+Study C packs a day's failures into an hour, in which tolls take only four steps. Nobody has measured how many more routers a leg meets while tolls move for weeks.
+
+### Observers who measure a leg's width
+
+A visitor can time downloads, and observers know each router's uplink. The analysis `traffic-width` is told the narrowest line of each leg, up to 100 Mbit/s, and doubts suspects whose leg would have another.
+With tolls it names 6.1% (4.6 to 8.1) in J, 7.6% (5.9 to 9.7) in N and 9.4% (8.0 to 11.1) in C, which is half as many again as the clock alone. WIDTH The best possible guess on `lanternwick-steady` without tolls is 8.6%, against 6.1% (M).
+
+### Not done
+
+- `even` at full size with simulated tunnels, `islands-9000` and `lanternwick-steady` with today's constants, and any run of real routers that is long enough for tolls.
+- The report's explanations still assume paths without tolls.
+- The lab still tells routers their uplinks unless it has `--unknown-uplinks`. Changing that would move every seeded test and every published figure at once. The audit's routers have never had `uplink_mbit`.

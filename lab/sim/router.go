@@ -196,7 +196,7 @@ func (r *Router) boot(now time.Duration) {
 		ServesUnnamed: func(claim.Address, session.Service) bool { return true },
 		Accept:        r.accept, Changed: func() { r.changed = true }, Hiding: s.Hiding,
 	}
-	if config.Hiding.Tolls = config.Hiding.Tolls || s.Age.old(); s.Age.old() && now < s.launched {
+	if s.Age.old() && now < s.launched {
 		config.Hiding.TollPace = quickPace
 	}
 	if s.Ideal {

@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/toll"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
@@ -52,5 +53,31 @@ func TestTollsSettleOutlastARestartAndIgnoreTraffic(t *testing.T) {
 	s.RunUntil(s.Time(recipe.Fetching))
 	if busy, queued := crossings(); queued < 1<<20 || !slices.Equal(idle, busy) {
 		t.Errorf("with %d bytes queued, the estimates went from\n%v to\n%v", queued, idle, busy)
+	}
+}
+
+// This runs at the true pace, so pages meet the repairs that each step of a toll causes.
+func TestRoutersTakeTollsUnaskedAndLoseNoPageMeanwhile(t *testing.T) {
+	long.Heavy(t)
+	recipe := workload.NewRecipe(100, 1).For(workload.Even)
+	recipe.Routers = 100
+	w, err := workload.Generate(recipe)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := New(w, Options{Seed: 1, Ideal: true, Workers: 1, Hiding: node.Policy{DoorShare: 1}})
+	var pages, failed int
+	for at := workload.Millis(0); at < workload.ToMillis(7*toll.Pace); at += 1000 {
+		s.RunUntil(s.Time(at))
+		pages++
+		s.Fetch(workload.Fetch{ID: -1, At: at, Client: pages * 37 % len(s.routers), Block: pages % len(w.Blocks), Bytes: 1000}, 5*time.Second, func(f record.Fetch) {
+			if f.Wait == record.Never {
+				failed++
+			}
+		})
+	}
+	s.RunUntil(s.Now() + 5*time.Second)
+	if tolled := slices.ContainsFunc(s.routers, func(r *Router) bool { return r.node.Toll() > 0 }); !tolled || failed > 0 {
+		t.Errorf("some router has a toll: %v; %d of %d pages failed", tolled, failed, pages)
 	}
 }

@@ -11,7 +11,7 @@ const (
 	// names too many of them; see journal/calm-pages.md.
 	FullRadius = 180 * time.Millisecond
 	// Tolls spread legs over more paths, which tells their guests apart. tollRadius makes up for that; see journal/tolls.md.
-	tollRadius = 24 * time.Millisecond
+	tollRadius = 48 * time.Millisecond
 	// In a small or quick mesh it need reach only one door in withinPart, and past leastWithin.
 	withinPart, leastWithin = 10, 9
 )

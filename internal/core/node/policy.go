@@ -32,9 +32,6 @@ type Policy struct {
 	// can then blame the first visitor, and is for the lab's control; see journal/first-visits.md.
 	NoHome bool
 
-	// Tolls has a router set a toll. On shared uplinks that mends most failed downloads. It is off until the leak
-	// studies A, H, J and N have been run with --age settled, and found no worse; see journal/tolls.md.
-	Tolls    bool
 	TollPace time.Duration // stands in for toll.Pace, so that the lab's tolls settle in seconds
 
 	// NoPad leaves legs unpadded. It is quicker, and off because a router on a

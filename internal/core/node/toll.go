@@ -17,9 +17,6 @@ func (n *Node) startToll(c *Config, stored *state) {
 			n.saveSoon()
 		},
 	}, stored.toll)
-	if c.Hiding.Tolls {
-		n.toll.Start()
-	}
 	n.door.AmidTolls = n.toll.Amid
 }
 

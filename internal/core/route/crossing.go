@@ -7,10 +7,11 @@ import (
 
 const (
 	// MaxToll is the most that a router adds to the cost of each of its links; see package toll.
-	MaxToll = 8
+	// It is well above the usual toll, or the thinnest lines would get the routes that their wider neighbours shed.
+	MaxToll = 20
 	// A door's weight falls by a factor of e with each falloff of its distance. The further apart two
 	// doors are, the likelier it is that a shorter way than this router's joins them.
-	falloff = 8
+	falloff = 12
 )
 
 // Crossing estimates how many routes pass through this router, in arbitrary units. Two doors count, by their weights,

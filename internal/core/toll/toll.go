@@ -24,9 +24,9 @@ const (
 	// Noticeable is the least toll that shows in a friend's metrics. One less may be a link's cost that its ends round differently.
 	Noticeable = 2
 
-	// A router wants kbitPerCrossing of uplink for each unit of route.Table.Crossing. That is about five times what
+	// A router wants kbitPerCrossing of uplink for each unit of route.Table.Crossing. That is a few times what
 	// Lanternwick's traffic puts there, since the estimate may be half the truth, and a line that is half full has queues.
-	kbitPerCrossing = 25_000
+	kbitPerCrossing = 17_000
 	// A toll falls only if the routes that it would bring back leave this share of the uplink, so it does not swing.
 	spare = 0.1
 	// In a mesh with fewer than plentyOfDoors, many have opened to make up a number, and each stands for fewer routers.
@@ -63,11 +63,9 @@ type Keeper struct {
 func New(config Config, stored State) *Keeper {
 	k := &Keeper{Config: config, State: State{min(stored.Toll, route.MaxToll), stored.Amid}}
 	k.task.Run = k.run
+	k.wait()
 	return k
 }
-
-// Start has the toll follow the routes from now on.
-func (k *Keeper) Start() { k.wait() }
 
 // wait draws each time anew, so that neighbours do not all step together and overshoot.
 func (k *Keeper) wait() {
