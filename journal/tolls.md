@@ -126,7 +126,7 @@ The command is the one above, and each row is one run. Seeds 22 to 24 had no par
 | Seed 22, with 158 doors | `joined` | 1.83; 2.30 | 0 of 777 | 0 of 129 |
 | Seed 23, with 133 | `joined` | 1.90; 2.39 | **3** of 771 | **15** of 134 |
 | Seed 24, with 154 | `joined` | 1.86; 2.34 | 0 of 757 | 2 of 118 |
-| Seed 22 | `settled` | SETTLED |
+| Seed 22 | `settled` | 1.85; **3.45** | **39** of 777 | **34** of 129 |
 | `even` with 300 routers, seed 5, simulated tunnels | `fresh` | 1.47; 4.95 | 0 of 106 | 6 of 27 |
 | | `joined` | 1.63; 2.36 | 0 | 0 |
 | The first 40 s of `islands-600`, seed 5 | `fresh` | 2.02; 3.18 | 0 of 161 | 0 of 17 |
@@ -167,12 +167,12 @@ The studies had [the manual's flags](../docs/lab.md#leak-studies) and seed 1. Al
 | | What a friend reads: by sizes; pooled | 9.2; 25 (22 to 28) | 9.4; 19 (16 to 22) | 9.5; 20 (17 to 23) |
 | J | A crowded owner | 3.5 (2.4 to 5.1) | 4.2 (3.0 to 5.9) | Not run |
 | N | The same | 4.4 (3.2 to 6.2) | 5.6 (4.2 to 7.5) | Not run |
-| N, `--coalitions 20 --owners 100` | The same | NFRESH | NJOINED | Not run |
+| N, `--coalitions 20 --owners 100` | The same | 4.6 (3.7 to 5.6) | 4.3 (3.5 to 5.3) | Not run |
 | C | An owner in a day, by visiting | 7.7 (6.4 to 9.2) | Not run | 6.3 (5.1 to 7.7) |
 | | The same, also noting when the site is down | 11.7 (10.1 to 13.6) | Not run | 9.3 (7.9 to 10.9) |
 
 **Four coalitions are too few to compare two routings.** With four, A gave 4.4% without tolls, 5.0% with the second constants and 5.4% with a cap of 12, all `joined`. Readers went from 5.4 to 5.2 and 6.6%, and `settled` gave owners 4.3 and 4.1%.
-Nearly every owner who is named has an observer as its first hop, and tolls change which routers are first hops to many. The intervals leave out that luck. With twenty coalitions every router observes in one, so it cancels. We chose that form after seeing the rise, and did not run it with those constants.
+Nearly every owner who is named has an observer as its first hop, and tolls change which routers are first hops to many. The intervals leave out that luck. With twenty coalitions every router observes in one, so it cancels. J and N rose in the same way with four, and N did not with twenty. We chose that form after seeing the rise, and did not run it with the earlier constants.
 
 The analyses expect shortest paths, so they understate `settled`, where a tenth of the legs are not. The model, which knows each path, gave 7.41% for it on seed 21, and the same without tolls.
 Study C packs a day's failures into an hour, in which tolls take only four steps. Nobody has measured how many more routers a leg meets while tolls move for weeks.
@@ -180,7 +180,8 @@ Study C packs a day's failures into an hour, in which tolls take only four steps
 ### Observers who measure a leg's width
 
 A visitor can time downloads, and observers know each router's uplink. The analysis `traffic-width` is told the narrowest line of each leg, up to 100 Mbit/s, and doubts suspects whose leg would have another.
-With tolls it names 6.1% (4.6 to 8.1) in J, 7.6% (5.9 to 9.7) in N and 9.4% (8.0 to 11.1) in C, which is half as many again as the clock alone. WIDTH The best possible guess on `lanternwick-steady` without tolls is 8.6%, against 6.1% (M).
+With tolls it names 6.1% (4.6 to 8.1) in J, 7.6% (5.9 to 9.7) in N and 9.4% (8.0 to 11.1) in C, which is a third to a half more than the clock alone. N with twenty coalitions gave 6.1% (5.1 to 7.3) without tolls, and 4.6% (3.8 to 5.7) with them.
+The best possible guess on `lanternwick-steady` without tolls is 8.6%, against 6.1% (M).
 
 ### Not done
 

@@ -6,7 +6,7 @@ Members who have a site's link and run one router in twenty can name its owner a
 
 **Found by.** The project's own leak studies.
 
-**How it showed.** Runs A, C and D of [the leak studies](../figures/leaks.md#runs), which are simulated. Routing itself names nobody. Among 1,000 routers, observers who crowd a site [do better than with 0.4.0](../leaks-0.5.md#what-got-worse), since its leg no longer collapses. Those who also [measure its leg's width](../tolls.md#observers-who-measure-a-legs-width) name half as many again.
+**How it showed.** Runs A, C and D of [the leak studies](../figures/leaks.md#runs), which are simulated. Routing itself names nobody. Among 1,000 routers, observers who crowd a site [do better than with 0.4.0](../leaks-0.5.md#what-got-worse), since its leg no longer collapses. Those who also [measure its leg's width](../tolls.md#observers-who-measure-a-legs-width) name a third to a half more.
 
 **Cause.** A site's traffic must leave its owner through some friend. An observer that is this first hop sees its own visits pass, and blames the router that they came from. Failing over shows a second friend, and a site that did not fail over would break promise 3.
 
