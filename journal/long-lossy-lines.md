@@ -94,7 +94,7 @@ The slowest of its 123 downloads of 5 MiB took 46 s before and 51 s after, on a 
 A friend that cuts a reader off and lets it back can time its next hellos, as it could before by way of its entry.
 
 **Real routers.** With three copies of the plan on six cores, routers waited up to six times as long as they ran. All 15 runs passed, five of them with fresh seeds. The slowest request took 14.6 to 20.9 s, and 17.8 s in the median run.
-Three runs were over 20 s, each in that router's burst. Before the changes, two copies at once took 20.6 to 25.1 s, and four at once 22.4 to 30.8 s.
+Three runs were over 20 s, each in that router's burst. Seven later runs passed too, beside other plans, in 16.8 to 19.8 s. Five of those had slot keys on. Before the changes, two copies at once took 20.6 to 25.1 s, and four at once 22.4 to 30.8 s.
 
 **What stands in the way.** The median run is within 1.4 times the limit, and the rest is the protocol's own round trips.
 
