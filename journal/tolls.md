@@ -134,6 +134,9 @@ The command is the one above, and each row is one run. Seeds 22 to 24 had no par
 
 No page failed in any of them.
 
+Seed 24 ran again once [slot keys](slot-keys.md) were on. Pages took 1.07 s at the median and **2.07 s** at 99%, which misses the aim of 1.4 s. Downloads failed as before.
+Of all requests, 3.3% still took two round trips, and that is enough to set the slowest 1%. The load begins 15 s after all routers restart, which may be why. We did not trace it.
+
 **The aim is met on two meshes of three.** Together they lose 4.5% of 5 MiB. The estimate counts doors, and takes each to stand for as many routers. Seed 23 has 15 routers for each door, where seed 22 has under 13, so its tolls are too low. A router cannot count routers, and we know no other count that a stranger could not raise.
 
 **Tolls cost a calm page 10 to 13%,** as the medians of the small mesh and of `islands-600` show. Over half of that is padding. In `islands-600` it buys only quicker downloads: 99% of 1 MiB took 8.5 s against 13.1.
