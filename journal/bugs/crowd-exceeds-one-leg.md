@@ -23,3 +23,5 @@ But 129 of 400 pages were then whole within 30 s, against 146, and the test that
 **Test.** `node.TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks`, in virtual time, which is expected to fail.
 
 **A later sight.** [With shared uplinks](../members-homes.md), a fetch among 9,000 simulated routers got no byte for 35 s after one failure, although routes were repaired in 2 s. That may be this bug, and was not traced.
+[Real routers](../where-the-time-goes.md) then showed silences of 32 to 36 s after all three lone failures, and failed 3% of their pages. Most waited at a few full routers that carried others' legs.
+One cause is that a router's tunnels share its uplink unevenly: one sent 10 Mbit/s, while another got 1.8 and its pages waited 15 s.
