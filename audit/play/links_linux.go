@@ -107,7 +107,8 @@ func (r *router) intrude(ctx context.Context) {
 	link := []record.Link{record.Bare, record.WrongSecret, record.WrongPass, record.Revoked, record.Revoked}[rand.N(5)]
 	if r.links[block][link] != "" && !slices.Contains(r.plan.Holds(r.id), block) && r.clock.now() < r.zero+r.plan.Length*9/10 &&
 		(link.Strangers() || r.hasReaders(block)) {
-		r.request(ctx, record.Order{Kind: m.kind, Link: link, Size: m.least}, block)
+		// A GET without a credential shows only the common pass, which the secret alone gives while no link is stopped.
+		r.request(ctx, record.Order{Kind: m.kind, Link: link, Size: m.least, Cookie: link == record.WrongPass}, block)
 	}
 }
 
