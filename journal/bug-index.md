@@ -774,6 +774,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [one-leg-leaves-by-forbidden-friend](bugs/one-leg-leaves-by-forbidden-friend.md) | fixed | exposure | 2 |
 | [other-holders-gate-moves-a-guard](bugs/other-holders-gate-moves-a-guard.md) | fixed | exposure | 2 |
 | [own-new-site-is-too-fast](bugs/own-new-site-is-too-fast.md) | fixed | exposure | 2 |
+| [part-of-a-link-reads-pages](bugs/part-of-a-link-reads-pages.md) | fixed | exposure | 2 |
 | [reader-floods-past-the-guards-window](bugs/reader-floods-past-the-guards-window.md) | fixed | exposure | 2 |
 | [refused-own-visit-leaves-home](bugs/refused-own-visit-leaves-home.md) | fixed | exposure | 2 |
 | [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | fixed | exposure | 2 |

@@ -35,6 +35,22 @@ changes to the real link before the second request. Changing the head back at th
 **Only the plain spelling was replaced.** Rather than seek the link in each spelling, the reader holds back any request that has 60 letters or digits in a row once percent signs are undone.
 That also covers other sites' links. Base 64 of a link's letters never has a plus or a slash.
 
+## A part of a link
+
+We missed a fourth hole. While no link is stopped, the secret alone gives the common pass, and [the start of a link had the secret](bugs/part-of-a-link-reads-pages.md).
+
+| Option | Result |
+| --- | --- |
+| State it, and have the audit send a cookie with a wrong pass | Written and not taken, since it narrows a promise |
+| Turn slot keys off | Prepared and not taken. The front page would still have the hole |
+| An inner gate for every block | Not built. A first page would go to a herald and back once more |
+| Part of the pass is common to all links | Not built. A pass has 64 bits, and a revoked reader could guess the rest |
+| **The long form veils the secret with a hash of the pass** | Chosen. That form is new in this release, so no link that a release has printed changes |
+
+So only somebody who has had a whole link knows the secret. If that link is stopped, the common pass changes. If the holder has merely forgotten it, as on an old disk, it still reads what a first hello can ask for.
+
+The audit's wrong pass still changes one bit of the printed link, for any request. It now also tries the true secret with a wrong pass, which it does with a cookie, so that the holder must ask for the pass.
+
 ## Other decisions
 
 - **Any change to a block makes its unnamed visitors wait,** whether or not the common pass has changed. A notice that is heard but not yet heeded stops a link without changing that pass.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/base32"
 	"errors"
 	"fmt"
@@ -37,17 +38,31 @@ func encodeHost(label string, fields []byte) string {
 	return strings.ToLower(hostEncoding.EncodeToString(slices.Concat(fields, check[:checksumSize]))) + ".wick"
 }
 
-// shortForm drops the last letters of a secret link, which only add to its checksum. Earlier releases print it so.
+// shortForm returns a secret link as earlier releases print it.
 func shortForm(host string) string {
-	if label, ok := strings.CutSuffix(host, ".wick"); ok && len(label) == shortLetters+3 {
-		return label[:shortLetters] + ".wick"
+	if !isLong(host) {
+		return host
 	}
-	return host
+	return encodeHost("wick link 1", decodeHost(host))
+}
+
+func isLong(host string) bool { return len(host) == shortLetters+3+len(".wick") }
+
+// spelt returns a host's fields as they stand there.
+func spelt(host string) []byte {
+	label := strings.TrimSuffix(host, ".wick")
+	raw, _ := hostEncoding.DecodeString(strings.ToUpper(label[:min(len(label), shortLetters)]))
+	return raw[:max(len(raw)-checksumSize, 0)]
 }
 
 func decodeHost(host string) []byte {
-	raw, _ := hostEncoding.DecodeString(strings.ToUpper(strings.TrimSuffix(shortForm(host), ".wick")))
-	return raw[:max(len(raw)-checksumSize, 0)]
+	fields := spelt(host)
+	if isLong(host) && len(fields) > addressSize+secretSize {
+		secret := fields[addressSize:][:secretSize]
+		veil := sha256.Sum256(slices.Concat([]byte("wick link veil 1\x00"), fields[:addressSize], fields[addressSize+secretSize:]))
+		subtle.XORBytes(secret, secret, veil[:])
+	}
+	return fields
 }
 
 func hostOf(address []byte) string { return encodeHost("wick host 1", address) }
@@ -60,6 +75,18 @@ func forge(host string, at int) string {
 	fields := decodeHost(host)
 	fields[at] ^= 1
 	return encodeHost("wick link 1", fields)
+}
+
+// guessPass changes one bit of the pass in a link as it was printed, and mends the checksum. Whoever has seen only its first letters can do no better.
+func guessPass(host string) string {
+	if !isLong(host) {
+		return forge(host, addressSize+secretSize)
+	}
+	fields := spelt(host)
+	fields[addressSize+secretSize] ^= 1
+	check := sha256.Sum256(append([]byte("wick link 2\x00"), fields...))
+	more := strings.ToLower(hostEncoding.EncodeToString(check[checksumSize:]))[:3]
+	return encodeHost("wick link 2", fields)[:shortLetters] + more + ".wick"
 }
 
 // knowLinks tells the programs that have secret links from those of 0.1.
@@ -78,7 +105,8 @@ func (r *router) makeLinks(ctx context.Context, name, main string) (all links, e
 	}
 	all = links{
 		record.Main: main, record.Bare: bare(main),
-		record.WrongSecret: forge(main, addressSize), record.WrongPass: forge(main, addressSize+secretSize),
+		record.WrongSecret: forge(main, addressSize), record.WrongPass: guessPass(main),
+		record.SecretAlone: forge(main, addressSize+secretSize),
 	}
 	for _, reader := range []record.Link{record.Kept, record.Revoked} {
 		if all[reader], err = r.wick(ctx, "link", "add", name, string(reader)); err != nil {
@@ -104,11 +132,11 @@ func (r *router) drawLink(block int) record.Link {
 // that takes long to fail, none is made near the plan's end.
 func (r *router) intrude(ctx context.Context) {
 	block, m := rand.N(r.plan.Routers), mix[rand.N(len(mix))]
-	link := []record.Link{record.Bare, record.WrongSecret, record.WrongPass, record.Revoked, record.Revoked}[rand.N(5)]
+	link := []record.Link{record.Bare, record.WrongSecret, record.WrongPass, record.SecretAlone, record.Revoked, record.Revoked}[rand.N(6)]
 	if r.links[block][link] != "" && !slices.Contains(r.plan.Holds(r.id), block) && r.clock.now() < r.zero+r.plan.Length*9/10 &&
 		(link.Strangers() || r.hasReaders(block)) {
-		// A GET without a credential shows only the common pass, which the secret alone gives while no link is stopped.
-		r.request(ctx, record.Order{Kind: m.kind, Link: link, Size: m.least, Cookie: link == record.WrongPass}, block)
+		// A GET without a credential shows only the common pass, which whoever has had a whole link can work out while none is stopped.
+		r.request(ctx, record.Order{Kind: m.kind, Link: link, Size: m.least, Cookie: link == record.SecretAlone}, block)
 	}
 }
 

@@ -146,10 +146,14 @@ const (
 	Bare        Link = "bare"
 	WrongSecret Link = "wrong secret"
 	WrongPass   Link = "wrong pass"
+	// SecretAlone has the true secret, which takes a whole link to find, and a wrong pass.
+	SecretAlone Link = "secret alone"
 )
 
 // Strangers reports whether the owner never gave this link out.
-func (l Link) Strangers() bool { return l == Bare || l == WrongSecret || l == WrongPass }
+func (l Link) Strangers() bool {
+	return l == Bare || l == WrongSecret || l == WrongPass || l == SecretAlone
+}
 
 // Revocation is a command that takes back a block's Revoked link, or its port. It is
 // recorded as it begins, and again with its End if it succeeds.

@@ -8,7 +8,7 @@ A program that looked a link up by itself sent it to your provider's name server
 
 **Cause.** A link is a host name, and resolvers do not know `.wick` as they know `.onion`. No part of wick is on the question's way.
 
-**Fix.** A secret link has 66 letters, and no question to a name server can hold a label of over 63. The three further letters are more of its checksum. The first 63 are the link as earlier releases printed it, which stays valid, is what files store, and [still leaks](old-link-reaches-a-name-server.md). To a browser the two forms are different sites, so a holder puts back into redirects and cookies the form that it was asked by, and commands keep the form that was pasted.
+**Fix.** A secret link has 66 letters, and no question to a name server can hold a label of over 63. The three further letters are more of its checksum. The link of 63 letters, as earlier releases printed it, stays valid, is what files store, and [still leaks](old-link-reaches-a-name-server.md). To a browser the two forms are different sites, so a holder puts back into redirects and cookies the form that it was asked by, and commands keep the form that was pasted.
 
 **Tried and failed.** Links of 64 letters were built once, and taken out because they are useless through `wick tun`. They had been tried on two real routers, beside a name server that noted its questions.
 

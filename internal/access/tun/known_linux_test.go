@@ -29,7 +29,7 @@ func lookUpAtProvider(t *testing.T, host string) error {
 		go func() {
 			defer provider.Close()
 			question := make([]byte, 512)
-			if _, err := provider.Read(question); err == nil && bytes.Contains(question, []byte(unlisted.Host()[:63])) {
+			if _, err := provider.Read(question); err == nil && bytes.Contains(question, []byte(host[:63])) {
 				heard.Store(true)
 			}
 		}()

@@ -3,6 +3,7 @@ package claim
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"strings"
 )
@@ -38,7 +39,7 @@ const (
 	secretLinkSize = AddressSize + len(Secret{}) + len(Pass{}) + checksumSize
 	// ShortLinkLetters is the length of a secret link's label in its short form, which earlier releases gave out. It is all that DNS allows.
 	ShortLinkLetters = 63
-	// LinkLetters is the length of the same label with more of its checksum. No question to a name server can hold that.
+	// LinkLetters is the length of the long form, which has more of a checksum, and a veiled secret. No question to a name server can hold that.
 	// Like the two other lengths it is a multiple of three, so that one name can replace another in base 64.
 	LinkLetters = ShortLinkLetters + 3
 )
@@ -98,10 +99,22 @@ func (l Link) host(letters int) string {
 	if l.Bare() {
 		return l.Block.Host()
 	}
+	form := "wick link 1"
+	if letters == LinkLetters {
+		form, l = "wick link 2", l.veiled()
+	}
 	raw := append(append(l.Block[:], l.Secret[:]...), l.Pass[:]...)
-	sum := sha256.Sum256(join("wick link 1", raw))
+	sum := sha256.Sum256(join(form, raw))
 	label := hostEncoding.EncodeToString(append(raw, sum[:checksumSize]...)) + hostEncoding.EncodeToString(sum[checksumSize:])
 	return label[:letters] + Suffix
+}
+
+// veiled returns l with a secret that only its whole pass brings back, and undoes that too.
+// The secret alone gives a block's common pass, so no part of a link may have it. See journal/common-pass.md.
+func (l Link) veiled() Link {
+	veil := sha256.Sum256(join("wick link veil 1", l.Block[:], l.Pass[:]))
+	subtle.XORBytes(l.Secret[:], l.Secret[:], veil[:])
+	return l
 }
 
 // String leaves the secret out, so that a link cannot reach a log by accident.
@@ -123,6 +136,9 @@ func ParseLink(host string) (Link, error) {
 	l := Link{Block: Address(raw)}
 	if len(raw) == secretLinkSize {
 		l.Secret, l.Pass = Secret(raw[AddressSize:]), Pass(raw[AddressSize+len(l.Secret):])
+	}
+	if len(label) == LinkLetters {
+		l = l.veiled()
 	}
 	if l.host(len(label)) != label+Suffix {
 		return Link{}, ErrHostTypo

@@ -1,7 +1,10 @@
 package claim
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -27,5 +30,23 @@ func TestASecretLinkIsOneLabelAndCatchesTypos(t *testing.T) {
 	}
 	if logged := fmt.Sprintf("%v %+v", link, &link); strings.Contains(logged, host[24:40]) {
 		t.Errorf("a log would show the secret: %s", logged)
+	}
+}
+
+func TestALinkWhosePassIsGuessedHasAnotherSecret(t *testing.T) {
+	link := BlockKey{1}.MainLink(Network{})
+	raw, _ := hostEncoding.DecodeString(link.Host()[:ShortLinkLetters])
+	fields := raw[:len(raw)-checksumSize]
+	for bit := range 8 * len(Pass{}) {
+		guess := slices.Clone(fields)
+		guess[len(guess)-1-bit/8] ^= 1 << (bit % 8)
+		sum := sha256.Sum256(join("wick link 2", guess))
+		label := hostEncoding.EncodeToString(append(guess, sum[:checksumSize]...)) + hostEncoding.EncodeToString(sum[checksumSize:])
+		if got, err := ParseLink(label[:LinkLetters] + Suffix); err != nil || got.Block != link.Block || got.Secret == link.Secret {
+			t.Errorf("with bit %d wrong, it has the secret: %v, %v", bit, got.Secret == link.Secret, err)
+		}
+	}
+	if bytes.Contains(fields, link.Secret[:4]) {
+		t.Error("the secret stands in the link")
 	}
 }

@@ -62,7 +62,8 @@ func (s *Site) maskFor(v Visitor) mask {
 		return mask{hides: !s.ShowLink}
 	}
 	m, bareHost := mask{hides: true, link: v.Link}, v.Link.Block.Host()
-	hosts, bare := []string{v.Link.Host(), v.Link.ShortHost()}, labelOf(bareHost)
+	cut := v.Link.Host()[:claim.ShortLinkLetters] + claim.Suffix // which lacks only some of its checksum
+	hosts, bare := []string{v.Link.Host(), cut, v.Link.ShortHost()}, labelOf(bareHost)
 	for _, host := range hosts {
 		m.spellings = append(m.spellings, spell(labelOf(host)[2:], bare[2:])) // a stray percent sign may take two letters
 	}
@@ -122,7 +123,7 @@ func (m mask) secretsIn(plain []byte) (found []find) {
 			}
 		}
 	}
-	// A link begins with its short form, so of the finds that begin alike only the longest counts.
+	// A link begins with its cut form, so of the finds that begin alike only the longest counts.
 	slices.SortFunc(found, func(a, b find) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(b.to, a.to)) })
 	return slices.CompactFunc(found, func(a, b find) bool { return a.from == b.from })
 }
@@ -133,7 +134,7 @@ func (m mask) hide(text []byte) (hidden []byte) {
 		return text
 	}
 	if holdsTokens.Match(text) {
-		m.spellings = m.spellings[:min(len(m.spellings), 2)]
+		m.spellings = m.spellings[:min(len(m.spellings), 3)]
 	}
 	plain, starts := unescape(text)
 	done := 0
