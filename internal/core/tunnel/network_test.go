@@ -156,7 +156,7 @@ func (n *network) check(err error) {
 	}
 }
 
-func (r *router) Fill(_ time.Duration, p PeerID, buf []byte) int {
+func (r *router) Fill(now time.Duration, p PeerID, buf []byte) int {
 	f := &r.friends[p]
 	if !f.up || len(buf) < MinPayload {
 		r.net.check(fmt.Errorf("asked to fill %d bytes, up: %v", len(buf), f.up))
@@ -173,6 +173,7 @@ func (r *router) Fill(_ time.Duration, p PeerID, buf []byte) int {
 	if f.backlog > 0 {
 		r.Patient(f.leeway)
 	}
+	r.Share(now, p, func(q PeerID) int { return r.friends[q].urgent })
 	return size
 }
 

@@ -98,6 +98,7 @@ type Controller struct {
 	ceiling    ceiling
 	rounds     rounds
 	tolerance  tolerance
+	sharing    sharing
 	holdups    holdups
 	unread     unread
 	othersRate func(now time.Duration, asker *Controller) float64
@@ -202,6 +203,7 @@ func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duratio
 	base := c.delay.base.Least()
 	s.queue, s.outward = c.delay.queueing(now, s)
 	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.Least()-base) - s.Excused
+	c.sharing.queue = s.queue + c.tolerance.delay
 	c.guessRate(s, roundTrip)
 	s.heldUp = c.holdups.explains(now, s)
 	if s.heldUp && c.holdups.habitual(now) {
