@@ -93,7 +93,7 @@ This is the lab's doing, since members' routers do not stall by the hundred. It 
 On punctual machines the page near 99% simply has far to go. Failures decide the slowest 0.1%: a page that meets one mostly loses 1 to 2 s, [as before](what-the-tail-is.md#under-churn).
 
 **With shared uplinks the last pages wait for other people's downloads.** Only 68% of the bytes arrived, and 53% of the downloads of 5 MiB failed. Ten holders have 3,406 of the 4,849 failed pages of all loads.
-The report puts 3,014 behind five routers of 25 Mbit/s that carry others' legs. [Ideal links](members-homes.md) had lost 0.16% of the pages where real routers lose 3%.
+The report puts 3,014 behind five routers of 25 Mbit/s that carry others' legs. [Ideal links](members-homes.md) had lost 0.16% of the pages where real routers lose 3%. [One cause](shared-uplinks.md) is that a router's tunnels did not yield to each other's pages.
 
 ## What stands in the way
 
