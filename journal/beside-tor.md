@@ -2,7 +2,7 @@
 
 ## With shortcuts
 
-Tor was ahead on later pages, and shortcuts were to close that gap. [They close little of it](../docs/performance.md). Among 100 routers a second page took 0.47 s for a first one's 0.49 on near links, and 0.93 for 1.03 on far ones.
+Tor was ahead on later pages, and shortcuts were to close that gap. [They close little of it](figures/0.5-and-0.6.md). Among 100 routers a second page took 0.47 s for a first one's 0.49 on near links, and 0.93 for 1.03 on far ones.
 
 For one pair of routers on near links, 100 bytes took 0.48 s and 50 KiB 0.55 s. So nearly all of the time is the path. By those links' mean delay it has about 13 of them, where Tor's circuit has 7.
 What is left to cut is the two legs, which hide the reader and the owner, or the rule that only friends see a router's address. Neither was tried.

@@ -73,7 +73,7 @@ It used the copies above, and for the second upgrade the one that starts from 0.
 
 ## Hostile trials
 
-At fbba670c, [the manual's trial](../docs/performance.md) was played with 15 misdeeds and a control, on three seeds. Nothing was stolen, and no loop was seen.
+At fbba670c, [the manual's trial](figures/0.5-and-0.6.md) was played with 15 misdeeds and a control, on three seeds. Nothing was stolen, and no loop was seen.
 Pages failed only beside `black-hole` (9, on seed 2) and `deaf` (5, on seed 1), as before. [The report](figures/reports/hostile-0.5.txt) has every row.
 
 The seven floods and `flap` ran at b281dad6, on 40 real routers that saturated their two cores. Nothing was stolen, and only `flood-doors` cost pages: 55 of 130.
