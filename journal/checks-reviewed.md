@@ -12,3 +12,25 @@ A model that had written none of them read each change, and ran 142 fault script
 134 scripts passed. Of the other eight, one found [a regression](bugs/fast-start-fills-a-slow-line.md), and one shows [an open bug](bugs/full-follower-waits-for-consent.md), as it does with 0.6.0.
 Five had a set-up that was out of date or wrong, and their mended copies passed. The one that overloads a core failed while other scripts shared that core.
 It then ran once more beside 0.6.0, each on a core apart, and both passed.
+
+## The changes after 09fd872a
+
+Another model that had written none of them read these, up to b4d36285. It ran single tests in virtual time, and no plan.
+
+| Change | Verdict |
+| --- | --- |
+| The audit's forged links | Weaker in one case. No plan tries a plain `GET` with the true secret and a wrong pass, which does reach the program. The [veil](common-pass.md#a-part-of-a-link) leaves that secret only to somebody who has had a whole link |
+| Tests that seek a link's letters in logs, hellos and a browser's files | Weaker, though their text had not changed. They saw only one link's long form, which no longer shares those letters with its short form or with other readers' links |
+| The excuse for a deletion after the first holder's loss | Slightly wider, and right: an empty copy cannot have a deletion that came later |
+| The excuse for a 502 at a restarted follower | Wider. It needs a sole holder that lacks that very file, but sets no limit to the wait, which was 34 and 36 s |
+| `lab/explain`, for lost packets | Weaker. A silent tunnel passes if any share, however small, is blamed on loss there. Why the tunnel now falls silent was not shown |
+| The front page in real clients, and the tests of locks and vaults | As strict. Stored files of keys are still counted exactly, and every file is still searched for a key |
+| The model's digest check and `answer` | As strict. An ended meeting merges nothing, and `answer` now judges every moment at which a follower could relay |
+| The model's `timely` | Weaker by [one open bug](bugs/unstored-change-outlasts-its-undo.md), at one deleted path after a lost write |
+| The model's planted stories | As strict. Each of the five changed plantings, and a new one, still breaks its invariant |
+| The tests that went with shelves | Each test of a crowd has a successor for depots. The rest tested code that is gone. All four values of `shelves` open |
+| Parities in place of copies, and the test of a revoked reader | As strict, or stricter |
+
+Reading the new code found no wrong answer, but two faults, which single tests then showed at b4d36285.
+A follower asked 16 times for an earlier version that another could not send, so its reader got a 503 after 219 and 262 s.
+And an old disk that unlisted a site without news kept the common pass, although a later disk of 0.6.0 may have given that secret out.

@@ -49,6 +49,9 @@ We missed a fourth hole. While no link is stopped, the secret alone gives the co
 
 So only somebody who has had a whole link knows the secret. If that link is stopped, the common pass changes. If the holder has merely forgotten it, as on an old disk, it still reads what a first hello can ask for.
 
+The veil has a price. A revoked reader knows the secret, and so can test guesses at another reader's pass against the first 34 letters of that link, with one SHA-256 each. A key list makes each guess take a millisecond or two.
+Up to 46 letters, that leaves all 64 bits to guess, and each further letter gives five away. So the first 60 letters are as good as the link.
+
 The audit's wrong pass still changes one bit of the printed link, for any request. It now also tries the true secret with a wrong pass, which it does with a cookie, so that the holder must ask for the pass.
 
 ## Other decisions

@@ -17,6 +17,9 @@ That is also what a snapshot of the whole disk looks like, and then the later fi
 | Refuse each path of which a follower has a later version | Every file that has changed since a snapshot is then down. `holders.TestAnOldDiskIsNoticedThoughTheLostOneWasFull` plays this very story as an old disk, and wants the later file served |
 | Go by the dates of the file and its directory | A folder that is copied back has [new dates too](undated-restore-passes-for-an-undo.md) |
 
-None was built. Nobody else has yet tried to refute this, so it does not count as a limit.
+None was built.
+
+**It is no limit.** A review agreed that the two histories look alike, but found a design that gives no wrong answer in either. The first holder knows which of its entries it has stored, and could tell its followers.
+After a return, only paths whose later entry was never called stored would be refused until `wick confirm`. An ordinary snapshot would keep its files up, except one that follows a full disk. That was not built either.
 
 **Test.** `holders.TestAFileThatIsDeletedAfterItsEntryWasLostStaysDeleted`, which is expected to fail. It also checks that the status tells, and that confirming ends it.
