@@ -113,6 +113,10 @@ func (v *view) openPage(t target) (*content, error) {
 		} else if file, err := v.relay(other, v.site().RelayEarlier); err == nil {
 			return file, nil
 		}
+		var still filelist.Entry
+		if v.errand.aside(elsewhere, func() { still, _ = v.site().EarlierElsewhere(v.ctx, t.name) }); still == other {
+			return nil, errLacks // to ask anew would only repeat the wait
+		}
 	}
 	return nil, err
 }

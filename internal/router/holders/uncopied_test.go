@@ -181,3 +181,29 @@ func TestAReaderWhoIsSentToAnEarlierStateMayAskAnew(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderHearsInTimeThatAnotherFollowerCannotGiveItsEarlierVersion(t *testing.T) {
+	for _, after := range []time.Duration{3 * time.Second, longestLag} {
+		play(t, func(t *testing.T) {
+			first := newFirst(t)
+			second, third := first.invite(), first.invite()
+			third.serves("one")
+			second.serves("one")
+			second.copiesNothing()
+			first.put("copied")
+			first.stamp()
+			first.stuck.Store(new("a.txt"))
+			first.put("never copied")
+			first.stamp()
+			first.stop()
+			if time.Sleep(after); third.shows("a.txt") != "copied" { // from then on, the second may not show its own copy
+				t.Fatal("the third does not show what it has copied")
+			}
+			third.stuck.Store(new("a.txt"))
+			asked := time.Now()
+			if code := second.get("/a.txt").Code; code != http.StatusServiceUnavailable || time.Since(asked) > 30*time.Second {
+				t.Errorf("a reader gets %d after %v", code, time.Since(asked))
+			}
+		})
+	}
+}
