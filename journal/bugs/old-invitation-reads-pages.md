@@ -13,3 +13,6 @@ The invitation then got the answer to any request that travels with a first hell
 An inner gate for each such block would keep an unknown invitation from the pass, but a reader's first visit would spend the saved trip on its key list. That was not built.
 
 **Test.** `home.TestADiskFromBeforeAnInvitationIsUpgradedWithoutTheCommonPass`.
+
+**A second way, found by review.** An old disk on which the site was still public could unlist it without news, and so take the secret for unused. It kept the common pass even after it had heard of the later claim.
+It now gives that pass up then. The test is `home.TestAnOldDiskThatUnlistsABlockAgainHasNoCommonPassOnceItHearsOfTheLaterClaim`.

@@ -50,3 +50,22 @@ func TestADiskFromBeforeAnInvitationIsUpgradedWithoutTheCommonPass(t *testing.T)
 		}
 	}
 }
+
+// The later disk may have run release 0.6, whose invitations had the secret.
+func TestAnOldDiskThatUnlistsABlockAgainHasNoCommonPassOnceItHearsOfTheLaterClaim(t *testing.T) {
+	d := newDir(t)
+	check(t, d.UpdateOwner("lanternwick", func(o Owner) error { return o.Mint("essays", Public) }))
+	path := d.Path(store.StateFile)
+	backup := must(os.ReadFile(path))
+	check(t, d.UpdateOwner("lanternwick", func(o Owner) error { return o.Reclaim("essays", new(o.State.Block("essays").Claim), Unlisted) }))
+	later := must(d.State()).Block("essays")
+	check(t, os.WriteFile(path, backup, 0o600))
+	check(t, d.UpdateOwner("lanternwick", func(o Owner) error {
+		check(t, o.Shut(o.State.Block("essays")))
+		o.State.Release(later.Address, &later.Claim)
+		return o.Reclaim("essays", &later.Claim, AsBefore)
+	}))
+	if b := must(d.State()).Block("essays"); b.Links.Common && b.Secret() == later.Secret() {
+		t.Error("the later disk's secret makes the common pass")
+	}
+}

@@ -49,6 +49,7 @@ func (s *State) Release(block claim.Address, newest *claim.Claim) {
 		b.Standing = Superseded
 		b.PausePorts() // as a rekey would do, which takes this claim for the newest
 		b.Links.pause()
+		b.Links.Common = false // the later disk may have given the secret out
 	}
 	s.Undated = remove(s.Undated, *u)
 }
