@@ -78,8 +78,10 @@ func TestRevokingALinkShutsOutThatReaderAlone(t *testing.T) {
 		w.shutOut(reader, s, ada, bare)
 
 		for _, r := range w.mesh {
-			if strings.Contains(r.Log(), main[24:40]) { // letters of the secret that all three share
-				t.Errorf("%s has logged a link", r.Name)
+			for _, host := range []string{main, ada, ben, link.ShortHost()} { // the short forms of all three share these letters
+				if strings.Contains(r.Log(), host[24:40]) {
+					t.Errorf("%s has logged a link", r.Name)
+				}
 			}
 		}
 	})

@@ -25,7 +25,7 @@ func (s Secret) Gate() Secret {
 }
 
 // Pass is the part of a secret link that only the holder checks. Each link has
-// its own, so that one can be revoked. Only a key list lets it be guessed offline, and slowly.
+// its own, so that one can be revoked. A key list lets it be guessed offline, slowly, and a part of its link quickly.
 type Pass [8]byte
 
 // Link is what a reader knows of a block. A bare link has only the address.

@@ -28,7 +28,7 @@ func TestASecretLinkIsOneLabelAndCatchesTypos(t *testing.T) {
 	if err != nil || old != (BlockKey{1}).MainLink(Network{}) || old.HostAs("WWW."+strings.ToUpper(short)+":81") != short || old.HostAs(old.Host()) == short {
 		t.Errorf("the short form reads as %s, %v", old.Host(), err)
 	}
-	if logged := fmt.Sprintf("%v %+v", link, &link); strings.Contains(logged, host[24:40]) {
+	if logged := fmt.Sprintf("%v %+v", link, &link); strings.Contains(logged, host[24:40]) || strings.Contains(logged, link.ShortHost()[24:40]) {
 		t.Errorf("a log would show the secret: %s", logged)
 	}
 }

@@ -68,7 +68,7 @@ func TestNoHelloHasALinkInAnySpelling(t *testing.T) {
 		if bytes.Contains(found, []byte("GET /")) != wantEarly || len(r.accepted) != 1 {
 			t.Errorf("%q went the other way, and arrived %d times", text, len(r.accepted))
 		}
-		for _, secret := range [][]byte{link.Pass[:], link.Secret[:], []byte(host[22:45]), []byte(host[48:59])} {
+		for _, secret := range [][]byte{link.Pass[:], link.Secret[:], []byte(host[22:45]), []byte(host[48:59]), []byte(link.ShortHost()[22:45])} {
 			if bytes.Contains(found, secret) {
 				t.Errorf("with %q, the hello shows %q", text, secret)
 			}
