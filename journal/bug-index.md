@@ -205,6 +205,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | limit | wrong answer | 1 |
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | not shown | availability | 2 |
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | not shown | availability | 3 |
+| [returned-follower-refuses-what-another-relays](bugs/returned-follower-refuses-what-another-relays.md) | not shown | availability | 3 |
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | fixed | lost data | 1 |
 | [leap-lets-follower-set-mirror-back](bugs/leap-lets-follower-set-mirror-back.md) | fixed | lost data | 1 |
 | [mending-by-another-path-wipes-follower](bugs/mending-by-another-path-wipes-follower.md) | fixed | lost data | 1 |
@@ -346,6 +347,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [stopped-holder-is-not-taken-over](bugs/stopped-holder-is-not-taken-over.md) | fixed | availability | 3 |
 | [stopped-original-ignores-hand-holder](bugs/stopped-original-ignores-hand-holder.md) | fixed | availability | 3 |
 | [upgraded-holder-leaves-readers-waiting](bugs/upgraded-holder-leaves-readers-waiting.md) | fixed | availability | 3 |
+| [vouched-follower-stops-for-good](bugs/vouched-follower-stops-for-good.md) | fixed | availability | 3 |
 | [waits-for-a-lost-edit-add-up](bugs/waits-for-a-lost-edit-add-up.md) | fixed | availability | 3 |
 | [test-judges-the-moment-of-vouching](bugs/test-judges-the-moment-of-vouching.md) | fixed | checks | 3 |
 | [follower-43s-stale](bugs/follower-43s-stale.md) | closed | wrong answer | 2 |

@@ -95,6 +95,7 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 	if got.Digest != (home.Key{}) && slices.Equal(s.Vector(), theirs.Seen) {
 		m.diverged = s.Edition().Digest() != got.Digest
 	}
+	m.hearsFirst = theirs.HearsFirst
 	s.show(before.showing().With(theirs.Published...))
 	s.elsewhere = s.elsewhere.With(theirs.Shown...)
 	if m.WithFirst {

@@ -28,6 +28,8 @@ type Meeting struct {
 
 	foreign  bool // what the follower has may be another router's, or of a folder that is no longer published
 	diverged bool // a follower owes its whole edition
+	// hearsFirst is the other follower's HearsFirst, from the last message that was heard. Told has that only once the message is taken.
+	hearsFirst bool
 
 	// A message may have been long on its way, and the way back may be stalled. Only the answer to a ping shows that the other holder
 	// has heard this one, and so when it may at the earliest take it to be away.
