@@ -51,7 +51,7 @@ func TestTwoRouters(t *testing.T) {
 		}
 	}
 	for _, r := range w.mesh {
-		if log := r.Log(); strings.Contains(log, strings.TrimSuffix(s.host, ".wick")) || strings.Contains(log, "library") {
+		if log := r.Log(); strings.Contains(log, s.host[:20]) || strings.Contains(log, "library") {
 			t.Errorf("the log of %s names the block:\n%s", r.Name, log)
 		}
 	}

@@ -744,7 +744,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | open | exposure | 3 |
 | [trips-show-which-routers-keep-keys](bugs/trips-show-which-routers-keep-keys.md) | open | exposure | 3 |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | open | exposure | 3 |
-| [vanished-readers-count-as-a-crowd](bugs/vanished-readers-count-as-a-crowd.md) | open | wrong answer | 3 |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | open | availability | 2 |
 | [crowds-plan-fails](bugs/crowds-plan-fails.md) | open | availability | 2 |
 | [one-steady-router-cannot-serve-alone](bugs/one-steady-router-cannot-serve-alone.md) | open | availability | 2 |
@@ -810,6 +809,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | fixed | wrong answer | 3 |
 | [rekey-repeats-a-get](bugs/rekey-repeats-a-get.md) | fixed | wrong answer | 3 |
 | [takeover-repeats-a-stray-request](bugs/takeover-repeats-a-stray-request.md) | fixed | wrong answer | 3 |
+| [vanished-readers-count-as-a-crowd](bugs/vanished-readers-count-as-a-crowd.md) | fixed | wrong answer | 3 |
 | [wrong-time-sticks](bugs/wrong-time-sticks.md) | fixed | wrong answer | 3 |
 | [wrong-witnesses-allow-a-replay](bugs/wrong-witnesses-allow-a-replay.md) | fixed | wrong answer | 3 |
 | [gigabyte-connection-jams-a-site](bugs/gigabyte-connection-jams-a-site.md) | fixed | crash or hang | 1 |

@@ -34,3 +34,5 @@ Another model that had written none of them read these, up to b4d36285. It ran s
 Reading the new code found no wrong answer, but two faults, which single tests then showed at b4d36285.
 A follower asked 16 times for an earlier version that another could not send, so its reader got a 503 after 219 and 262 s.
 And an old disk that unlisted a site without news kept the common pass, although a later disk of 0.6.0 may have given that secret out.
+
+Both are fixed. The tests that seek a link now seek both forms, and the excuse for a 502 ends after 45 s. The check in `lab/explain` is still the weaker one.

@@ -159,7 +159,7 @@ func (h *history) refusedBy(g record.Reading) string {
 // that it must stop. It seeks the first holder for 25 s before it refuses, so a stop in that time leaves the reader with a 502 instead.
 func (h *history) stoppedBeforeRefusing(g record.Reading) bool {
 	holders := h.mayHaveAnswered(g)
-	return strings.HasPrefix(g.Error, "502") && len(holders) == 1 && h.stoppedWhileCopying(holders[0], g, h.versions[[2]string{g.Host, g.File}]) &&
+	return strings.HasPrefix(g.Error, "502") && g.End < g.Begin+giveUpLimit && len(holders) == 1 && h.stoppedWhileCopying(holders[0], g, h.versions[[2]string{g.Host, g.File}]) &&
 		h.missedAnEdit(holders[0], g.Host, "", min(g.End, g.Begin+repairLimit))
 }
 

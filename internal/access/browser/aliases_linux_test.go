@@ -70,7 +70,7 @@ func TestAScriptCannotTellAProgramTheLink(t *testing.T) {
 	}, func(t *testing.T, f *findings) {
 		f.await(t, nil, "probed")
 		got := f.snapshot()
-		if body := got["body"]; !strings.Contains(body, diarysAlias) || strings.Contains(body, diary[24:60]) || strings.Contains(body, passName) {
+		if body := got["body"]; !strings.Contains(body, diarysAlias) || strings.Contains(body, diary[24:60]) || strings.Contains(body, shortOf(diary)[24:60]) || strings.Contains(body, passName) {
 			t.Errorf("the program was sent %s", body)
 		}
 		for name, want := range map[string]string{"works": "plain,socket,plain,/page?ab", "form": "http://" + diary, "cookies": "login=1", "recognised": ""} {
@@ -114,6 +114,7 @@ func TestABookmarkUnderAnAliasOutlastsTheBrowser(t *testing.T) {
 					}
 				}, "stored")
 			})
+			f.noteFilesWith(t, shortOf(typed)[:63])
 			if f.noteFilesWith(t, typed[:63]); f.snapshot()["left on the disk"] != "" {
 				t.Errorf("a link without a bookmark is in %s", f.snapshot()["left on the disk"])
 			}

@@ -61,7 +61,7 @@ func TestAnAliasIsTheSameForAllAndShowsOthersNoVisit(t *testing.T) {
 	withPass := func(g *gate) string {
 		return "GET http://" + host + "/a?" + opens + "\r\nCookie: a=1; " + passName + "=" + g.pass
 	}
-	if _, header, heard := ask(t, visited.address, withPass(visited)); heard != "7."+diary+":81/a?[a=1] []" || strings.Contains(fmt.Sprint(header), diary[24:60]) {
+	if _, header, heard := ask(t, visited.address, withPass(visited)); heard != "7."+diary+":81/a?[a=1] []" || strings.Contains(fmt.Sprint(header), diary[24:60]) || strings.Contains(fmt.Sprint(header), shortOf(diary)[24:60]) {
 		t.Errorf("the holder heard %s, and the browser %v", heard, header)
 	}
 	if status, _, _ := ask(t, fresh.address, withPass(fresh)); status != http.StatusForbidden {

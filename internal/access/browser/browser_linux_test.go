@@ -260,7 +260,7 @@ func browse(t *testing.T, b Browser, guarded bool, runBrowser func(context.Conte
 	f.await(t, func() { typeAddress(t, typed) }, "typed", "search engine")
 	time.Sleep(time.Second)
 	stop()
-	for _, text := range []string{"unmistakable-essay-text", diary[:63], typed[:63]} {
+	for _, text := range []string{"unmistakable-essay-text", diary[:63], typed[:63], shortOf(diary)[:63], shortOf(typed)[:63]} {
 		f.noteFilesWith(t, text)
 	}
 	if guarded {

@@ -31,6 +31,12 @@ var (
 	expand = strings.NewReplacer("diary.wick", diary).Replace
 )
 
+// shortOf returns the form in which files store a link. It shares no secret letter with the long form.
+func shortOf(host string) string {
+	link, _ := claim.ParseLink(host)
+	return link.ShortHost()
+}
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

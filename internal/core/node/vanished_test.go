@@ -1,11 +1,9 @@
 package node_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -25,9 +23,7 @@ func TestReadersWhoHaveVanishedAreNoCrowd(t *testing.T) {
 		m.Run(4 * time.Second)
 	}
 	m.Routers[5].Fetch(block, 50).From(owner, 2*time.Second)
-	var breach error
 	if owner.Node.Block(block).Crowded {
-		breach = errors.New("a site that had one reader at a time is called crowded")
+		t.Error("a site that had one reader at a time is called crowded")
 	}
-	knownbug.Expect(t, "vanished-readers-count-as-a-crowd", breach)
 }
