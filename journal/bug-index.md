@@ -205,6 +205,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | limit | wrong answer | 1 |
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | not shown | availability | 2 |
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | not shown | availability | 3 |
+| [one-reader-stalls-as-a-follower-pauses](bugs/one-reader-stalls-as-a-follower-pauses.md) | not shown | availability | 3 |
 | [returned-follower-refuses-what-another-relays](bugs/returned-follower-refuses-what-another-relays.md) | not shown | availability | 3 |
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | fixed | lost data | 1 |
 | [leap-lets-follower-set-mirror-back](bugs/leap-lets-follower-set-mirror-back.md) | fixed | lost data | 1 |

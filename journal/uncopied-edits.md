@@ -33,6 +33,22 @@ The model's stored stories and planted bugs pass unchanged, but for one step tha
 
 In virtual time, a reader whose follower leaves 8.9 s after the edit was refused at 20 s. With the first signpost counted it waits 18.6 to 19.0 s. On loaded routers the second signpost can overtake the first, hence the 28 s.
 
+## Runs of the plan
+
+These are all runs with seed 9, but for 17 whose cores were also crowded by builds or further runs. A run is *starved* by how many times as long its routers waited for a processor as they ran.
+
+| Build | Starved | Passed **served** |
+| --- | --- | --- |
+| Before | 6 times | 0 of 3 |
+| With the first four changes | 5 to 7 times | 9 of 10 |
+| With one wait of 13 s for all | 7 times | 2 of 6 |
+| With a wait for each request | 7 times | 4 of 6 |
+| With the mend for runs of edits, and slot keys on | 7 times | 6 of 8 |
+| With all changes | 1.7 times | 4 of 5 |
+| In a whole run of the checks | 0.15 times | 1 of 1 |
+
+So the plan is steadier, and not steady. The last three failures were [a returned follower's refusal](bugs/returned-follower-refuses-what-another-relays.md), a 502 at a follower that was being retired, and [one reader's stall](bugs/one-reader-stalls-as-a-follower-pauses.md).
+
 ## Wrong turns
 
 - The first wait for a change to become firm had no end. A change to a folder whose disk has gone never does, and an existing test hung.

@@ -1,0 +1,13 @@
+# one-reader-stalls-as-a-follower-pauses
+
+State: not shown. Rank 3. Harm: availability.
+
+In one run of the audit's plan `followers`, one reader's requests to a site took up to 25 s while one of its three routers was paused, and six that had already been waiting for an edit took 30 to 35 s.
+
+**Found by.** The check **served**, with seed 9, on routers that waited 1.7 times as long as they ran. The other 50 sites of 17 runs answered an unchanged file within 7 s in that part of the plan.
+
+**How it showed.** Three followers of different sites left at 8.4 s, and returned at 30.5 s. That reader got no answer from 8 to 23 s, a few until 30 s, and most just after the return. The site's other follower took 8 s to copy a small edit in that time.
+
+**Cause.** It is not traced. Slot keys were on. The lost routers may have been that reader's entry, or the site's guards or heralds.
+
+**The try.** The run had no log of legs. The check is unchanged.
