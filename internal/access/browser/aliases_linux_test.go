@@ -83,7 +83,7 @@ func TestAScriptCannotTellAProgramTheLink(t *testing.T) {
 
 func TestABookmarkUnderAnAliasOutlastsTheBrowser(t *testing.T) {
 	long.Test(t)
-	for _, k := range kinds {
+	for _, k := range kindsOnLinux {
 		t.Run(k.name, func(t *testing.T) {
 			b, err := Find(k.name)
 			if err != nil || long.SkipHeavy() {

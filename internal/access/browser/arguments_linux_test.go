@@ -37,7 +37,7 @@ func checkArguments(t *testing.T, f *findings) {
 
 func TestOtherUsersSeeNoLinkAmongABrowsersArguments(t *testing.T) {
 	long.Test(t)
-	for _, k := range kinds {
+	for _, k := range kindsOnLinux {
 		for mode, args := range map[string][]string{"window": nil, "screenshot": {"--screenshot=/mnt/page.png"}} {
 			t.Run(k.name+"-"+mode, func(t *testing.T) {
 				b, err := Find(k.name)

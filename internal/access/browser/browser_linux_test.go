@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -316,7 +317,7 @@ func TestRealBrowsersKeepToTheMesh(t *testing.T) {
 		"nickname": "", "link to a frame": "", "link to a script": "", "socket origin": "http://" + claim.Address{1}.Host(),
 		"whole album": "asked", "left on the disk": "",
 	}
-	for _, k := range kinds {
+	for _, k := range kindsOnLinux {
 		for _, mode := range []string{"guarded", "control"} {
 			t.Run(k.name+"-"+mode, func(t *testing.T) {
 				b, err := Find(k.name)
@@ -370,3 +371,6 @@ func TestOnlyKnownBrowsersAreStarted(t *testing.T) {
 		}
 	}
 }
+
+// kindsOnLinux leaves out Edge, which wick looks for only where Windows installs it.
+var kindsOnLinux = slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return k.name == "edge" })

@@ -14,7 +14,7 @@ import (
 
 // inEachBrowser opens a link whose pages come from serve, and lets watch follow what happens.
 func inEachBrowser(t *testing.T, link string, serve func(*findings, http.ResponseWriter, *http.Request), watch func(*testing.T, *findings)) {
-	for _, k := range kinds {
+	for _, k := range kindsOnLinux {
 		t.Run(k.name, func(t *testing.T) {
 			b, err := Find(k.name)
 			if err != nil || long.SkipHeavy() {
