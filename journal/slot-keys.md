@@ -67,6 +67,25 @@ Slot keys save a round trip, and not that wait. So the ratio depends on whom the
 An idle router cost 1.5 times as much as in 0.6.0. The bench runs within the first three minutes of all routers, when those pages leave about three times as often as later. Without that fast start, the ratios were 1.24 and 1.05, although the host took less from those runs than from the default's.
 We did not shorten it, since commands wait for those pages. The rest of the profile is flat: the kernel has 37%, and Go's scheduler and collector 18%.
 
+## Once tolls and the sharing of an uplink were the default
+
+0.6.0 and 5e343c51 ran the same command in turn on 32 EPYC cores, on three fresh seeds and with no run to warm up. These are all six runs. No page failed.
+
+| Seed | Build | Median; 99%, in ms | Cores | Taken by the host | Ratios to 0.6.0: median; 99%; cores |
+| --- | --- | --- | --- | --- | --- |
+| 770101 | 0.6.0 | 1,453; 3,183 | 4.93 | 1.5% | |
+| | Default | 796; 1,553 | 7.00 | 1.8% | 0.55; 0.49; **1.42** |
+| 770102 | 0.6.0 | 1,373; 2,479 | 4.67 | 0.01% | |
+| | Default | 771; 2,030 | 6.55 | 0.03% | 0.56; **0.82**; **1.40** |
+| 770103 | 0.6.0 | 1,441; 2,369 | 5.23 | 0.11% | |
+| | Default | 827; 1,673 | 6.76 | 0.08% | 0.57; **0.71**; **1.29** |
+
+The median meets its 0.6 in every pair. **The slowest 1% misses its 0.65 in two pairs, and processor time misses its 1.2 in all three.** Whole runs, with their start and the lab, took 1.64 to 1.68 times the processor time.
+The one pair that meets 0.65 is also the one that the host disturbed: it took 20% and 25% of the first five seconds. The slowest pages were not traced. Second trips are missing, because our filter of the output dropped their line.
+
+**These meshes had no tolls.** We did not read the routers' tolls, but a new router sets its first after 7.5 minutes at the earliest, and each run was over in under three. So the figures leave out the 10 to 13% that [tolls](tolls.md) cost a calm page in the simulator.
+Nor do they show what [sharing an uplink](shared-uplinks.md) gains, since the bench gives each link its own.
+
 ## What failed
 
 - **The first pace derived four keys a second for 18 minutes.** The lab's 1,700 blocks are all new, so that doubled its processor time. The first term is now derived within 23 s, which also shortens the time in which a crash loses it, and the second ten minutes later.
