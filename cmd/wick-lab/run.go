@@ -42,6 +42,7 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	flags.IntVar(&f.legs, "legs", 0, "legs between each owner and its heralds, 0 to 2 (default: the router's)")
 	flags.BoolVar(&f.Public, "public", false, "make the blocks public, and not unlisted")
 	flags.BoolVar(&f.Cold, "cold", false, "start a large mesh with empty directories too, which takes minutes")
+	flags.BoolVar(&f.Tolled, "tolled", false, "start with the tolls that a large mesh has after hours, as the simulator's --age joined does")
 	flags.BoolVar(&f.Restart, "restart", false, "after the end, restart all routers at once and time a ping to every block")
 	flags.Uint64Var(&f.Seed, "seed", 1, "of the keys, and of the links' loss and jitter")
 	flags.StringVar(&f.Disks, "disks", "", "make the routers' folders and logs here, and leave them (default: a temporary folder)")

@@ -147,7 +147,7 @@ func New(run *record.Run, history *workload.History, pages []Fetch) *Explainer {
 		history = workload.NewHistory(&well)
 	}
 	legs := run.Journals[0].Header.Legs
-	x := &Explainer{evidence: newEvidence(run), w: run.Workload, history: history, routes: newRoutes(run.Workload), guarded: legs == nil || *legs == 2}
+	x := &Explainer{evidence: newEvidence(run), w: run.Workload, history: history, routes: newRoutes(run.Workload, run.Journals[0].Header.Tolls), guarded: legs == nil || *legs == 2}
 	x.shakes = x.waitForHandshake(pages)
 	var beyond [2][]Millis
 	for _, f := range pages {

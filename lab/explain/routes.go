@@ -28,8 +28,9 @@ type routes struct {
 	metrics []func() []int32
 }
 
-func newRoutes(w *workload.Workload) *routes {
+func newRoutes(w *workload.Workload, tolls []int) *routes {
 	r := &routes{w: w, ends: w.Ends(), mesh: friendmap.New(w, node.LinkCost), outages: make([][]outage, len(w.Links))}
+	r.mesh.Levy(tolls)
 	for root := range w.Routers {
 		r.metrics = append(r.metrics, sync.OnceValue(func() []int32 { return r.mesh.Tree(root).Metric }))
 	}

@@ -42,6 +42,8 @@ type Header struct {
 	// Blocks, if set, is the sample of blocks that was followed, in ascending order. Fetches of the
 	// others are neither expected nor scored.
 	Blocks []int `json:"blocks,omitempty"`
+	// Tolls has each router's toll at the start, if the lab gave them any. Only machine 0 lists them.
+	Tolls []int `json:"tolls,omitempty"`
 	// Sizes, if set, lists the only document sizes that were fetched.
 	Sizes   []int  `json:"sizes,omitempty"`
 	Routers int    `json:"routers"` // how many this machine played

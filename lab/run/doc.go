@@ -29,6 +29,8 @@ type Options struct {
 	Public    bool // blocks are public, and not unlisted
 	// Cold starts a large mesh with empty directories, as a small one always does.
 	Cold bool
+	// Tolled starts from disks with the tolls and measured uplinks of a mesh that has run for hours.
+	Tolled bool
 	// Restart kills all routers after the end, starts them at once, and times a ping to every block.
 	Restart bool
 	// Census limits how many of the blocks that never change hands each router is asked about at the end; 0 is all.

@@ -40,6 +40,7 @@ type machine struct {
 	loneFailures []workload.Event
 	placed       []int
 	linkMbit     []float64
+	tolls        []int    // by router; nil unless Tolled
 	notes        []string // about the whole run, from before the journal was opened
 	routers      map[int]*router
 	port         uint16           // of every router's tunnels and proxy, each on its own address
@@ -97,9 +98,15 @@ func (m *machine) run(ctx context.Context) (err error) {
 		return err
 	}
 	m.plan()
+	if err := m.settleTolls(); err != nil {
+		return err
+	}
 	header := record.Header{
 		Source: record.SourceRun, Machine: m.Index, Machines: len(m.Hosts), Seed: m.Seed, Legs: m.Legs,
 		Routers: len(m.routers), Host: describeHost(), Settings: m.Settings,
+	}
+	if m.Index == 0 {
+		header.Tolls = m.tolls
 	}
 	if m.inquiry != nil {
 		header.Sizes = []int{m.inquiry.Size}
@@ -172,6 +179,9 @@ func (m *machine) play(ctx context.Context) (err error) {
 		return err
 	}
 	if err := m.fillDirectories(); err != nil {
+		return err
+	}
+	if err := m.storeTolls(); err != nil {
 		return err
 	}
 	if err := m.recallHours(ctx); err != nil {

@@ -28,13 +28,7 @@ const (
 // fillDirectories gives every router of a large mesh the records that the owners
 // would have spread, which spares it minutes of checking signatures. Any mesh gets the notices.
 func (m *machine) fillDirectories() error {
-	var doors []int
-	for id := range m.w.Routers {
-		if door.OpensAnyway(m.keys.routerSecret(id), m.w.KnownKbit(m.ends[id]), len(m.ends[id])) {
-			doors = append(doors, id)
-		}
-	}
-	blocks := 0
+	doors, blocks := m.sureDoors(), 0
 	if !m.Cold && len(doors) >= warmFrom {
 		blocks = len(m.w.Blocks)
 		m.journal.Add(record.Note{At: record.Never, Text: "routers started from disks that held every block, with heralds and slot keys that the lab drew"})
@@ -57,6 +51,16 @@ func (m *machine) fillDirectories() error {
 		}
 		return err
 	})
+}
+
+// sureDoors lists the routers that open their doors however many others there are.
+func (m *machine) sureDoors() (doors []int) {
+	for id := range m.w.Routers {
+		if door.OpensAnyway(m.keys.routerSecret(id), m.w.KnownKbit(m.ends[id]), len(m.ends[id])) {
+			doors = append(doors, id)
+		}
+	}
+	return doors
 }
 
 func (m *machine) warmKeys(block int) warm.Keys {

@@ -25,10 +25,10 @@ func (t *Table) Crossing(doors []Door, toll int) (present, cheaper float64) {
 		for _, d := range doors {
 			rise, ok := t.rise(l, d)
 			if ok && rise >= cost {
-				through[d.Via][l.friend] += d.weight()
+				through[d.Via][l.friend] += d.Weight()
 			}
 			if ok && rise >= cost-1 {
-				nearly[d.Via][l.friend] += d.weight() * math.Exp(1.0/falloff)
+				nearly[d.Via][l.friend] += d.Weight() * math.Exp(1.0/falloff)
 			}
 		}
 	}
@@ -40,12 +40,13 @@ func (t *Table) Crossing(doors []Door, toll int) (present, cheaper float64) {
 	}
 	all := math.SmallestNonzeroFloat64
 	for _, d := range doors {
-		all += when(d.Via != nobody, d.weight())
+		all += when(d.Via != nobody, d.Weight())
 	}
 	return present / all, cheaper / all / math.Exp(1.0/falloff)
 }
 
-func (d Door) weight() float64 { return math.Exp(-float64(d.Distance) / falloff) }
+// Weight is how much a door counts in Table.Crossing.
+func (d Door) Weight() float64 { return math.Exp(-float64(d.Distance) / falloff) }
 
 // rise returns how much more than we do a friend advertises for a door that lies behind another.
 func (t *Table) rise(l *link, d Door) (by int, ok bool) {
@@ -63,7 +64,7 @@ func (t *Table) costToUs(l *link, doors []Door, toll int) int {
 	least, most := max(int(l.cost)-toll-1, 1), 0.0 // the two ends may round the link's cost differently
 	for _, d := range doors {
 		if rise, ok := t.rise(l, d); ok && rise >= least && rise-least < len(weights) {
-			weights[rise-least] += d.weight()
+			weights[rise-least] += d.Weight()
 			most = max(most, weights[rise-least])
 		}
 	}

@@ -81,7 +81,7 @@ func (k *Keeper) run() {
 		doors := k.Census.Pool() // in which one member's mint of doors counts for little
 		present, cheaper := k.Table.Crossing(doors, int(k.Toll))
 		next := State{
-			Toll: uint8(step(int(k.Toll), wanted(present, len(doors)), wanted(cheaper, len(doors)), float64(k.UplinkKbit()))),
+			Toll: uint8(Next(int(k.Toll), present, cheaper, len(doors), k.UplinkKbit())),
 			Amid: k.Table.FriendsToll(doors, int(k.Toll)) >= Noticeable,
 		}
 		if next != k.State {
@@ -90,6 +90,11 @@ func (k *Keeper) run() {
 		}
 	}
 	k.Table.Refresh(k.Loop.Now())
+}
+
+// Next returns the toll after one step, given what route.Table.Crossing says of so many doors.
+func Next(toll int, present, cheaper float64, doors, uplinkKbit int) int {
+	return step(toll, wanted(present, doors), wanted(cheaper, doors), float64(uplinkKbit))
 }
 
 // wanted returns the uplink in kbit/s that a crossing calls for, in a mesh with so many doors.
