@@ -268,6 +268,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [What the slowest pages wait for](what-the-tail-is.md) | In use |
 | [The release at full size](full-size-0.5.md) | In use |
 | [Where the time goes](where-the-time-goes.md) | In use |
+| [Release 0.7.0 at full size](full-size-0.7.md) | In use |
 | [Pages that wait for another friend's downloads](shared-uplinks.md) | In use |
 | [Upgrading to 0.5](upgrading-to-0.5.md) | In use |
 | [Fault scripts, hostile trials and fuzzing before 0.5](fault-runs-0.5.md) | In use |
