@@ -111,3 +111,21 @@ func TestAReleaseGoesBesideATunnelAndKeepsToTheFriendsLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestAFetchThatIsKilledWouldLeaveNoFolder(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, friend, asker := newPair(t)
+		_, checksum := w.offerRelease(friend, "99.0.0")
+		w.run(friend, "set", "limit_mbit", "0.2") // so that the fetch takes over ten seconds
+		folder, ended := filepath.Join(t.TempDir(), "new"), make(chan error)
+		go func() {
+			_, err := asker.Wick(w.ctx, "release", "fetch", friend.Name, folder, "--sha256", checksum)
+			ended <- err
+		}()
+		time.Sleep(5 * time.Second)
+		if _, err := os.Stat(folder); err == nil {
+			t.Error("if the command were killed now, its folder would stop the next")
+		}
+		w.check(<-ended)
+	})
+}

@@ -1035,6 +1035,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | fixed | availability | 3 |
 | [stop-leaves-busy-feed-hanging](bugs/stop-leaves-busy-feed-hanging.md) | fixed | availability | 3 |
 | [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | fixed | availability | 3 |
+| [stopped-fetch-blocks-the-next](bugs/stopped-fetch-blocks-the-next.md) | fixed | availability | 3 |
 | [udp-forward-answers-from-another-address](bugs/udp-forward-answers-from-another-address.md) | fixed | availability | 3 |
 | [no-recovery-after-overload](bugs/no-recovery-after-overload.md) | closed | availability | 2 |
 

@@ -93,10 +93,12 @@ func (a *app) fetchRelease(ctx context.Context, name, into string, vouch release
 	if err != nil {
 		return err
 	}
+	// The folder is only tried here, so that a command which is killed leaves none in the way of the next.
 	if err := os.Mkdir(into, 0o755); err != nil {
 		return fmt.Errorf("the release needs a new folder: %w", err)
+	} else if err := os.Remove(into); err != nil {
+		return err
 	}
-	defer os.Remove(into) //nolint:errcheck // it goes only while it is empty
 	list, err := source.List(vouch)
 	if err != nil {
 		return err
@@ -115,6 +117,10 @@ func (a *app) fetchRelease(ctx context.Context, name, into string, vouch release
 	if deb {
 		mode, step = 0o644, "run \"sudo dpkg -i "+naming.Quote(path)+"\""
 	}
+	if err := os.Mkdir(into, 0o755); err != nil {
+		return fmt.Errorf("the release needs a new folder: %w", err)
+	}
+	defer os.Remove(into) //nolint:errcheck // it goes only while it is empty
 	listPath := filepath.Join(into, list.Name())
 	if err := errors.Join(os.WriteFile(path, content, mode), os.WriteFile(listPath, list, 0o644)); err != nil {
 		_, _ = os.Remove(path), os.Remove(listPath) // half a program must not pass for a checked one

@@ -36,10 +36,14 @@ func (s Source) Content(file File) ([]byte, error) {
 		return nil, err
 	case len(content) == 0:
 		return nil, fmt.Errorf("that friend does not have %s", file.Name)
-	case sha256.Sum256(content) != file.Hash:
-		return nil, fmt.Errorf("the %s that came has been altered or damaged, so it was not kept", file.Name)
+	case sha256.Sum256(content) == file.Hash:
+		return content, nil
 	}
-	return content, nil
+	// A file that is withdrawn just ends, as a damaged one may.
+	if start, err := s(file.Hash, 0); err == nil && len(start) == 0 {
+		return nil, fmt.Errorf("that friend has just stopped offering %s", file.Name)
+	}
+	return nil, fmt.Errorf("the %s that came has been altered or damaged, so it was not kept", file.Name)
 }
 
 func (s Source) whole(file Hash, limit int) (content []byte, _ error) {

@@ -75,6 +75,17 @@ func TestAFailedOfferLeavesTheLastOne(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsWithdrawnHalfwayIsNotCalledAltered(t *testing.T) {
+	left := []byte("ne")
+	source := Source(func(Hash, uint32) (more []byte, _ error) {
+		more, left = left, nil
+		return more, nil
+	})
+	if _, err := source.Content(List(sums).Files()[0]); err == nil || !strings.Contains(err.Error(), "stopped offering") {
+		t.Errorf("it gives %v", err)
+	}
+}
+
 func TestAnEndlessListIsRefused(t *testing.T) {
 	endless := Source(func(Hash, uint32) ([]byte, error) { return make([]byte, 400), nil })
 	if _, err := endless.List(func(List) error { return nil }); err == nil {
