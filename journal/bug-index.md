@@ -924,7 +924,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [old-disk-keeps-slot-keys-again](bugs/old-disk-keeps-slot-keys-again.md) | open | exposure | 3 |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | open | availability | 2 |
 | [link-shows-as-a-command-starts](bugs/link-shows-as-a-command-starts.md) | limit | exposure | 2 |
 | [lost-pages-allow-an-early-replay](bugs/lost-pages-allow-an-early-replay.md) | limit | wrong answer | 3 |
@@ -978,6 +977,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [first-own-site-stores-its-key](bugs/first-own-site-stores-its-key.md) | fixed | exposure | 3 |
 | [link-in-an-address-stays-in-arguments](bugs/link-in-an-address-stays-in-arguments.md) | fixed | exposure | 3 |
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | fixed | exposure | 3 |
+| [old-disk-keeps-slot-keys-again](bugs/old-disk-keeps-slot-keys-again.md) | fixed | exposure | 3 |
 | [usage-error-repeats-link](bugs/usage-error-repeats-link.md) | fixed | exposure | 3 |
 | [answers-while-alone](bugs/answers-while-alone.md) | fixed | wrong answer | 1 |
 | [join-before-publish-swaps-histories](bugs/join-before-publish-swaps-histories.md) | fixed | wrong answer | 1 |

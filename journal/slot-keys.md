@@ -99,7 +99,7 @@ Nor do they show what [sharing an uplink](shared-uplinks.md) gains, since the be
 
 The design's own test of lost locks failed at first, so slot keys stayed off until [friends stored their locks](lost-locks.md).
 
-[A hostile friend](bugs/hostile-friend-and-seizure-show-addresses.md) helps a seizure, [an answer's time](bugs/first-answer-shows-a-slow-processor.md) shows a slow board, and [an old disk](bugs/old-disk-keeps-slot-keys-again.md) forgets that a site opted out.
+[A hostile friend](bugs/hostile-friend-and-seizure-show-addresses.md) helps a seizure, [an answer's time](bugs/first-answer-shows-a-slow-processor.md) shows a slow board, and [an old disk](bugs/old-disk-keeps-slot-keys-again.md) forgot that a site had opted out, which is fixed.
 
 **Sites on macOS and Windows always take two trips,** because a machine that sleeps with a lock in its memory could open all that is sent meanwhile, and the router hears no warning there. Two ways would end that, and neither was built.
 

@@ -1,11 +1,16 @@
 # old-disk-keeps-slot-keys-again
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 3. Harm: exposure.
 
-A disk from before `wick claim NAME --after-handshake` has lost that choice, so the site keeps slot keys again. Run the command again.
+A disk from before `wick claim NAME --after-handshake` had lost that choice, so the site kept slot keys again.
 
 **Found by.** Reading the code.
 
-**Cause.** The choice is a field of the block. Unlike `--stay-dark`, it ends no grant, so neither the mesh nor friends' sealed pages tell an old disk of it.
+**Cause.** The choice was only a field of the block. Unlike `--stay-dark`, it ended no grant, so neither the mesh nor friends' sealed pages told an old disk of it.
 
-**Test.** `daemon.TestAnOldDiskDoesNotUndoOptingOut`, which is expected to fail.
+**Fix.** Keeping slot keys is a grant, whose notice an old disk heeds before it serves. The block's sealed item has the choice too, for a site that was made after the disk was copied. Every other choice of `wick claim` was a grant already.
+An item that 0.6.0 sealed says nothing of slot keys, so a site that is recovered from one keeps none.
+
+**Tried and failed.** A flag in that item. An old disk takes only the first item that it gets for a block, so the item must name the grant's ending.
+
+**Test.** `daemon.TestAnOldDiskDoesNotUndoOptingOut` and `home.TestARecoveredSiteKeepsNoSlotKeysIfItKeptNone`.

@@ -131,7 +131,7 @@ func (c *Claim) choose(s *home.State, b *home.Block) error {
 		b.StayDark, exposures = *c.StayDark, append(exposures, home.CutOff)
 	}
 	if c.NoSlotKeys != nil {
-		b.NoSlotKeys = *c.NoSlotKeys
+		b.NoSlotKeys, exposures = *c.NoSlotKeys, append(exposures, home.SlotKeys)
 	}
 	if c.Listing == home.Public && !b.Public() {
 		if err := s.CheckFirst(b); err != nil {

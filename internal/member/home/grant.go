@@ -119,7 +119,7 @@ const (
 	idle        = "idle" // starts the ids of a given-up block's grants
 )
 
-// An Exposure is a choice that makes a block's owner easier to find, or tells its guard more. Each is a grant within the block's.
+// An Exposure is a choice that makes a block's owner easier to find, or tells its guard or a seizer more. Each is a grant within the block's.
 type Exposure string
 
 // The exposures, by the flags that choose them.
@@ -127,7 +127,8 @@ const (
 	FewerLegs Exposure = "legs"
 	WideLeg   Exposure = "all-guards" // which it has replaced, and whose notices still hold
 	Depot     Exposure = "depot"
-	CutOff    Exposure = "stay-dark" // which is off
+	CutOff    Exposure = "stay-dark"       // which is off
+	SlotKeys  Exposure = "after-handshake" // which is off
 )
 
 func (b *Block) exposureID(e Exposure) string {
@@ -230,6 +231,9 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 	}
 	if !b.StayDark {
 		add(Grant{id: b.exposureID(CutOff), within: block, what: "serving while cut off, so it has --stay-dark", stays: true, stayDark: true}, func(b *Block) { b.StayDark = true })
+	}
+	if !b.NoSlotKeys {
+		add(Grant{id: b.exposureID(SlotKeys), within: block, what: "keeping slot keys, so it has --after-handshake", stays: true}, func(b *Block) { b.NoSlotKeys = true })
 	}
 	for _, service := range b.AllServices() {
 		if f != nil && slices.Contains(f.Copies(), service) {

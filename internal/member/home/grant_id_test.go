@@ -28,6 +28,7 @@ func TestGrantIDsKeepTheirForm(t *testing.T) {
 		`"all-guards", "HOST"`:                                 b.exposureID(WideLeg),
 		`"depot", "HOST"`:                                      b.exposureID(Depot),
 		`"stay-dark", "HOST"`:                                  b.exposureID(CutOff),
+		`"after-handshake", "HOST"`:                            b.exposureID(SlotKeys),
 		`"list", "ID"`:                                         grantID(listOpening, "ID"),
 		`"idle", "ID"`:                                         grantID(idle, "ID"),
 		`"batch", "ID", "b"`:                                   grantID("batch", "ID", Batch{ID: "b"}.ID),

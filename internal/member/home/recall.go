@@ -209,11 +209,12 @@ func (s *State) awaitedName(block claim.Address) string {
 	return ""
 }
 
-// awaitsDark reports whether a block was on a later disk, and is not known to have served there while cut off.
-func (s *State) awaitsDark(block claim.Address, mesh Mesh) bool {
+// awaitsWithout reports whether a block was on a later disk, and is not known to have kept one of the defaultExposures there.
+func (s *State) awaitsWithout(e Exposure, block claim.Address, mesh Mesh) bool {
 	return slices.ContainsFunc(s.Recalled.Waiting, func(i sealed.Item) bool {
-		var exposed claim.Address
-		return i.Kind == sealed.Block && i.Block == block && (copy(exposed[:], i.Data) < len(exposed) || mesh.Has == nil || mesh.Has(exposed))
+		var at claim.Address
+		data := i.Data[min(slices.Index(defaultExposures, e)*len(at), len(i.Data)):]
+		return i.Kind == sealed.Block && i.Block == block && (copy(at[:], data) < len(at) || at == claim.Address{} || mesh.Has == nil || mesh.Has(at))
 	})
 }
 

@@ -40,6 +40,17 @@ func TestARecoveredSiteStaysDarkIfItDid(t *testing.T) {
 	}
 }
 
+func TestARecoveredSiteKeepsNoSlotKeysIfItKeptNone(t *testing.T) {
+	for _, dark := range []bool{false, true} {
+		for _, keyless := range []bool{false, true} {
+			b := recoveredAfter(t, func(_ Owner, b *Block) { b.StayDark, b.NoSlotKeys = dark, keyless })
+			if b.StayDark != dark || b.NoSlotKeys != keyless {
+				t.Errorf("dark and keyless were %v and %v, and are %v and %v", dark, keyless, b.StayDark, b.NoSlotKeys)
+			}
+		}
+	}
+}
+
 func TestARecoveredSiteListsNoReaderWhoWasRevokedAfterNewLinks(t *testing.T) {
 	for _, staying := range [][]string{nil, {"bob"}} {
 		b := recoveredAfter(t, func(o Owner, b *Block) {

@@ -49,9 +49,13 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 			add(sealed.Block, within, b.Name, followedBlock)
 			continue
 		}
-		var exposed []byte // the ending of its serving while cut off
-		if !b.StayDark {
-			exposed = new(ending(b.exposureID(CutOff)))[:]
+		var exposed []byte
+		for _, e := range defaultExposures {
+			var at claim.Address
+			if id := b.exposureID(e); s.Granted[id] != (Notice{}) {
+				at = ending(id)
+			}
+			exposed = append(exposed, at[:]...)
 		}
 		add(sealed.Block, within, b.Name, string(exposed))
 		if b.Links.Public {
@@ -92,6 +96,9 @@ type sealedFriend struct {
 	Addresses   []string `json:"a,omitempty"`
 	Unconfirmed bool     `json:"u,omitempty"`
 }
+
+// defaultExposures are those that a new block has. The data of its item has their endings in this order, with zeros for one that it lacks.
+var defaultExposures = []Exposure{CutOff, SlotKeys}
 
 // followedBlock is the data of a block that the router serves by invitation.
 const followedBlock = "\x01"

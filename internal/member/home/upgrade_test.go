@@ -22,7 +22,8 @@ func TestAStateOfVersion7IsRewrittenWithAllItsDecisionsAndNotices(t *testing.T) 
 		b.ReaderOf(must(s.Resolve("verse.wick"))) != "ben" || len(s.Choices["limit_mbit"]) != 1 {
 		t.Errorf("it has %+v", s)
 	}
-	if !maps.Equal(s.Granted, stored.Granted) || len(s.Withdrawn) != len(stored.Withdrawn) {
+	keys := b.exposureID(SlotKeys) // the one grant that is new
+	if stored.Granted[keys] = s.Granted[keys]; s.Granted[keys] == (Notice{}) || !maps.Equal(s.Granted, stored.Granted) || len(s.Withdrawn) != len(stored.Withdrawn) {
 		t.Errorf("its notices were %v, and are %v", stored.Granted, s.Granted)
 	}
 }

@@ -17,7 +17,6 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/slotkey"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/suspend"
@@ -148,9 +147,8 @@ func TestAnOldDiskDoesNotUndoOptingOut(t *testing.T) {
 		time.Sleep(time.Minute)
 		state, err := owner.dir.State()
 		if check(t, err); !state.Blocks[0].NoSlotKeys {
-			err = errors.New("the site keeps slot keys again")
+			t.Error("the site keeps slot keys again")
 		}
-		knownbug.Expect(t, "old-disk-keeps-slot-keys-again", err)
 	})
 }
 
