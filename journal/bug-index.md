@@ -755,6 +755,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | open | availability | 3 |
 | [minter-outspends-members](bugs/minter-outspends-members.md) | open | availability | 3 |
 | [patient-minter-becomes-the-arbiters](bugs/patient-minter-becomes-the-arbiters.md) | open | availability | 3 |
+| [sleeping-site-fills-its-guards](bugs/sleeping-site-fills-its-guards.md) | open | availability | 3 |
 | [slow-program-takes-in-a-crowd](bugs/slow-program-takes-in-a-crowd.md) | open | availability | 3 |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | open | checks | 3 |
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | limit | exposure | 3 |

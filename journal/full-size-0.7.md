@@ -5,3 +5,62 @@
 1. Among 30,000 real routers, of which 30% sleep by turns, do 99% of pages arrive in 2.2 s, with under 0.01% failed, 220 cores and no router over 128 MiB? One machine holds 600 routers, and the simulator has no processor, disk or memory.
 2. What do pages wait for among 9,000 real routers with this release's true defaults, which include measured uplinks and tolls, beside 0.6.0 on the same machines, and on shared uplinks?
 3. First, on seven machines: does one machine's share of the 30,000 fit its disk and memory with today's records, and do routers that all start at once measure their uplinks rightly? One machine cannot run the 1,000 routers that tolls need without starving them.
+
+## Playing the true defaults
+
+Earlier runs told each router its uplink, and ended long before its first [toll](tolls.md). A member's router measures its uplink, and in a mesh that is some hours old about half of all routers have tolls, which lengthen paths and padding.
+
+| Way to have tolls in a real run | Verdict |
+| --- | --- |
+| Wait for them | It takes five hours |
+| A first start with the keepers at 200 times their pace, as in the simulator | Not built. It adds over two minutes and about 250 million updates to each run, and needs a changed router |
+| Take them from the simulator | Not tried. Its 30,000 routers took 77 minutes without tolls |
+| **Compute them from the map, and put them on the routers' disks** | `--tolled`. It takes about a minute on eight cores for 30,000 routers |
+
+The lab uses the keepers' own rule for a step, but its own sums, so a test compares it with simulated routers. Among 100 of those, their tolls added up to 425 and the lab's to 463, and the differences to 46. Among 500 those figures were 1,637, 1,763 and 206.
+So the lab's tolls are 8% higher than routers would set, at those sizes. Routers draw their guards after the tolls, as members do who join such a mesh. Those who upgrade keep older guards, and [gain less](tolls.md#what-settled-loses).
+
+Each disk also has the uplink that its router would have measured earlier. The router measures again as it starts, and takes the new result if that is two grades off.
+In [the trial](reports/0.7-trial.txt), all of 1,120 routers ended with their true grade. Among 30,000, which started on saturated machines, 92 ended too high and 32 too low.
+
+## 30,000 routers
+
+    wick-lab run workloads/lanternwick-30000.json.gz --out out --disks XFS --hosts HOSTS --index N --seed 70301 --unknown-uplinks --tolled --spares 8 --warmup 240s --settle 10s --census 2000
+
+The whole workload was [played once](reports/0.7-30000.txt), at commit 3a556386, on the best 188 of 196 shared virtual machines of 8 AMD EPYC cores. That is 20 routers to a core. It cost 380 core-hours, and the trial 5.
+Each link had the whole of its router's uplink. Hosts stole 12% of the machines' time, and 54% of the worst one's. 153 machines were saturated at some moment.
+
+| Figure | Target | This run | [Before](growth.md#the-real-run), with 31 routers to a core and no tolls |
+| --- | --- | --- | --- |
+| Pages failed | Under 0.01% | 0 of 87,303 | 306 of 87,116 |
+| Median; 99%; 99.9% | 2.2 s for 99% | 1.55; **3.82**; 17.0 s | 1.68; 5.56 s |
+| The same on [punctual machines](where-the-time-goes.md#the-runs), which 48% of pages met | | 1.49; **2.77**; 8.7 s | |
+| Downloads failed: 1 MiB; 5 MiB | | 0.7; 6.0% | 4.3; 11% |
+| Routers' cores | 220 | **395** | 356 |
+| Memory: mean; largest | 128 MiB for the largest | 51; **155 MiB** | 60; 133 MiB |
+| Hellos that were retries | | 0.22 million | 2.4 million |
+| A sleeper's first page: median; longest of 52 | | 14.4; 38.4 s | 9.5; 15.5 s |
+
+No request was misdelivered, no byte wrong and no claim lost. **One target of four was met.** The row of punctual machines is from every third page.
+
+**The waits.** Distance is 1.15 s of the median page, and 1.65 s at 99%. With padding, that leaves 0.3 s of the target for all else. Pages near 99% lost 1.8 s to late and stalled machines.
+On punctual machines they still lost 0.9 s to those, since the choice looks only at a page's first 1.5 s, and 0.3 s to failures and retries. So better machines would come near the target, but this run does not show that they would meet it.
+Some pages of the slowest 0.1% waited about 20 s, just after their holder or a router near it had come back. We did not trace those, nor why sleepers' first pages took longer than before.
+
+### Processor time
+
+Routers used 735 cores in the 10 s after 4,500 sleepers left at once, about 400 under load, and 217 in the last 10 s, when few fetches remained. Under load, routing sent 1.2 million updates a second.
+In profiles of seven machines, routers spent 33% in the kernel, 17% in Go's runtime, 11% in routes, 7% in tunnels and 2% in pairings.
+
+**Nearly all of that 11% was a mistake of 70ca7987.** To notice that it has rejoined the mesh, a router asked after every change of a route whether a third of all doors were out of reach. That looked up each of 2,400 doors.
+At 9,000 routers and before that commit, routes had been 0.8%. No test or bench is large enough to show it.
+The census now counts again only when the routes lost since its last count could add up to a third. A review among 2,400 doors then takes 20 ns in place of 159 µs. With the map's share, that is about 13% of the 395 cores, by the profile. The run was not repeated.
+
+The rest is flat, and a packet cost 75 µs. So the target is missed even without that mistake.
+
+### Memory
+
+Two routers took 151 and 155 MiB, and the largest on any other machine 105. They grew alike, from 73 MiB, during the load's first 70 s.
+We first suspected fallback heralds, and then a hub of the routes. Neither lay on those two machines. But the two guards of the busiest owner did, and it sleeps throughout while readers ask for it about 80 times a second.
+
+Among 200 simulated routers, 30 such fetches a second left 5,182 hellos waiting at the guard, on 20,764 flows. Scaled to 80, each hello takes about 6 kB. This is [an open bug](bugs/sleeping-site-fills-its-guards.md).
