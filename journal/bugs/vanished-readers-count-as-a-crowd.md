@@ -10,6 +10,6 @@ After a split, or when many readers' routers have failed amid their pages, `wick
 
 **Cause.** `pool.count` in `core/session` took 16 stalled visitors for a crowd. A session whose reader has gone stays stalled for 226 s, so such sessions add up.
 
-**Fix.** The status counts only visitors that still have a flow. The count by which a holder refuses visitors is as before, since no crowd was measured with another.
+**Fix.** Only visitors that still have a flow count. At first that held for the status alone, and such sessions could still make a holder refuse one reader's page of pictures. One count now serves both.
 
-**Test.** `node.TestReadersWhoHaveVanishedAreNoCrowd`.
+**Test.** `node.TestReadersWhoHaveVanishedAreNoCrowd` and `session.TestOneReadersPicturesAreNotRefusedForReadersWhoHaveVanished`.

@@ -1,8 +1,11 @@
 package session
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -22,5 +25,26 @@ func TestABurstIsServedInTimeOnALegThatFreshPagesJustFill(t *testing.T) {
 	w.step(30 * second)
 	for _, v := range pages {
 		v.expect(t, "a page", 50, promised)
+	}
+}
+
+// The pictures take the leg over a minute.
+func TestOneReadersPicturesAreNotRefusedForReadersWhoHaveVanished(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	for entry := range byte(crowd + 2) {
+		reader := w.knock(hello{Attempt: 1, Stamp: w.clock, Note: NoteOf(claim.Address{entry + 1})}, page)
+		w.step(second)
+		reader.End.Close()
+	}
+	w.step(10 * second)
+	w.leg.mbit = 1
+	w.flood(200, 0, page)
+	visitors := slices.Clone(w.server.pool.visitors)
+	w.step(60 * second)
+	for i, v := range visitors {
+		if errors.Is(v.pipe.err, ErrOverloaded) {
+			t.Fatalf("visitor %d of %d was refused", i, len(visitors))
+		}
 	}
 }

@@ -92,6 +92,11 @@ func (v *visitor) lag() time.Duration { return v.m.Loop.Now() - v.paidTo }
 
 func (v *visitor) stalled() bool { return v.lag() >= freshFor }
 
+// leftWaiting reports whether a visitor is owed its turn or some bytes, and its reader is still there to take them.
+func (v *visitor) leftWaiting() bool {
+	return v.stalled() && v.pipe.attached() && (v.queued() || v.pipe.written() > v.pipe.acked)
+}
+
 // moved credits a visitor with bytes that its reader or its program has taken.
 // They are counted, so that a trickle does not pass for progress.
 func (v *visitor) moved(n int) {

@@ -65,8 +65,7 @@ type pool struct {
 	turns      []time.Duration         // when the latest visitors' answers began
 
 	refusingUntil time.Duration // see refuse
-	// A block was last crowded by stalled visitors then, and last thronged by those of them whose readers were still there.
-	crowdedAt, throngedAt map[claim.Address]time.Duration
+	crowdedAt     map[claim.Address]time.Duration
 
 	reviewed time.Duration
 	task     sched.Task
@@ -102,7 +101,7 @@ func (t *tally) allows(from origin, resource, limit int) bool {
 
 func (p *pool) init(loop *sched.Loop) {
 	p.loop, p.task.Run, p.crowdedAt = loop, p.review, map[claim.Address]time.Duration{}
-	p.throngedAt, p.pacers = map[claim.Address]time.Duration{}, map[*flow.Bundle]*pacer{}
+	p.pacers = map[*flow.Bundle]*pacer{}
 }
 
 func (p *pool) reviewSoon() { p.loop.By(&p.task, p.reviewed+reviewGap) }
@@ -129,7 +128,7 @@ func (p *pool) floods(from origin) bool { return 2*p.used.own(from, backlog) > m
 
 // Crowded reports whether a block has lately had more visitors than its path could carry.
 func (m *Manager) Crowded(block claim.Address) bool {
-	at, ever := m.pool.throngedAt[block]
+	at, ever := m.pool.crowdedAt[block]
 	return ever && m.Loop.Now() < at+crowdedFor
 }
 
@@ -213,15 +212,10 @@ func (p *pool) count() {
 	p.visitors = slices.DeleteFunc(p.visitors, (*visitor).gone)
 	p.used, p.stalled, p.overshoot = tally{}, 0, overshoot{owed: p.overshoot.owed}
 	const share = maxBacklog*shareGain/(shareGain+1) + 1
-	var behind, present crowdCount
+	var behind crowdCount
 	for _, v := range p.visitors {
-		if v.stalled() && (v.queued() || v.pipe.written() > v.pipe.acked) {
-			if behind.add(v) == crowd {
-				p.crowdedAt[v.link.Block] = p.loop.Now()
-			}
-			if v.pipe.attached() && present.add(v) == crowd {
-				p.throngedAt[v.link.Block] = p.loop.Now()
-			}
+		if v.leftWaiting() && behind.add(v) == crowd {
+			p.crowdedAt[v.link.Block] = p.loop.Now()
 		}
 		v.reserved = v.reserved && v.pipe.received > 0 && p.loop.Now() < v.since+v.roomKeptFor()
 		l, from := v.load(), v.from
