@@ -14,6 +14,9 @@ const (
 	crowdLoad = 16
 	// The straight way is the shortest, and the next is by the herald that the hello came through. Each may have this much more load than the others.
 	shortLead = 3
+	// That herald is near the reader, so its answers cross the fewest lines. It may also have so many times the others' load,
+	// or a mesh that is full in its middle would be sent each answer from a far herald, and grow fuller.
+	nearGain = 4
 	// An answer that has not moved for goneAge has probably lost its reader.
 	goneAge = 2 * longestWait
 )
@@ -58,7 +61,7 @@ func (p *pool) chooseWay(holder *Holder, came, entry claim.Address) (by claim.Ad
 	for i, herald := range holder.Heralds {
 		load := loads[1+i]
 		if herald == came {
-			load -= shortLead
+			load = load/nearGain - shortLead
 		}
 		if load < least && herald != entry {
 			by, least = herald, load
