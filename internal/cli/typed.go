@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -37,7 +38,7 @@ func expandHome(root *cobra.Command, args []string) []string {
 	}
 	args = slices.Clone(args)
 	for i, arg := range args {
-		if !strings.HasPrefix(arg, "~/") {
+		if !strings.HasPrefix(filepath.ToSlash(arg), "~/") {
 			continue
 		}
 		if _, err := os.Lstat("~"); err != nil {

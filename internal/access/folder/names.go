@@ -3,6 +3,7 @@ package folder
 import (
 	"io/fs"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -33,11 +34,32 @@ func judgeName(name string) error {
 	return nil
 }
 
+// judge is judgeName for what is on the disk, which its owner may also have marked as hidden.
+func (t *tree) judge(place string) error {
+	err := judgeName(filepath.Base(place))
+	if err == nil && disk.Hidden(t.top, place) {
+		return ErrHidden
+	}
+	return err
+}
+
 func leftOut(name string) bool { return judgeName(name) != nil }
 
 // frontPages are shown in place of a folder's list, in any letter case. The first is the best.
 var frontPages = []string{
 	"index.html", "index.htm", "index.xhtml", "index.shtml", "default.html", "default.htm", "index.md", "index.markdown",
+}
+
+// FrontPageAmong returns the best front page among a folder's names, or "".
+func FrontPageAmong(names []string) string {
+	for _, wanted := range frontPages {
+		for _, name := range slices.Backward(names) { // lower case first, if they are sorted
+			if strings.EqualFold(name, wanted) {
+				return name
+			}
+		}
+	}
+	return ""
 }
 
 // otherFrontPages cannot be shown, but tell that the writer wanted no list. They include what an editor leaves

@@ -235,7 +235,7 @@ func (t *tree) step(directory, name string) (place, listed string, _ error) {
 	}
 	if errors.Is(err, spelling.ErrAlias) {
 		return "", "", ErrHidden
-	} else if err = cmp.Or(err, judgeName(name)); err != nil {
+	} else if err = cmp.Or(err, t.judge(filepath.Join(directory, name))); err != nil {
 		return "", "", err
 	}
 	// On Windows a link need not have the type of one.
@@ -271,7 +271,7 @@ func (t *tree) placeOf(target string) (place string, _ error) {
 	place = "."
 	for name := range strings.SplitSeq(inner, string(filepath.Separator)) {
 		name, err := t.host.memory.spellings.Listed(t.Root, place, name)
-		if err != nil || leftOut(name) {
+		if err != nil || t.judge(filepath.Join(place, name)) != nil {
 			return "", cmp.Or[error](err, ErrBadLink)
 		}
 		place = filepath.Join(place, name)

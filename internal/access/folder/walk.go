@@ -47,7 +47,7 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 			continue
 		}
 		e.Stamp, e.linked = stamp, stamp.Type == fs.ModeSymlink
-		e.err = judgeName(name)
+		e.err = t.judge(e.place)
 		if e.err != nil && err == nil && stamp.Type.IsRegular() {
 			h.memory.noteLeftOut(e.place, stamp)
 		} else if e.err == nil {

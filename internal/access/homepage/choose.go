@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/naming"
 )
 
@@ -105,7 +106,7 @@ func listFolder(path string) (folders []subfolder, files []string, _ error) {
 			sub.Target = linkedFolder(sub.Path)
 		}
 		switch {
-		case strings.HasPrefix(sub.Name, "."):
+		case strings.HasPrefix(sub.Name, "."), disk.Hidden(path, sub.Name):
 		case entry.IsDir(), sub.Target != "":
 			folders = append(folders, sub)
 		default:
