@@ -26,6 +26,7 @@ var properties = patterns{
 		`w:author="[^"]`, `w15:author="[^"]`, `<p(188)?:(cmAuthor|author)\s[^>]*\bname="[^"]`, // their comments and tracked changes
 		`person\s[^>]*\bdisplayName="[^"]`, `<header guid=[^>]*\buserName="[^"]`,
 		`<author>(\s*<([\w-]+\s*/?|/\w+-name)>)*\s*[^<\s][^<]*</`,                 // spreadsheets' comments, FictionBook and feeds
+		`<managingEditor>\s*[^<\s]`, `<webMaster>\s*[^<\s]`, `<itunes:(author|name|email)>\s*[^<\s]`, // feeds
 		`\{\\(author|operator|\*\\atnauthor)( [^}]|\\['u])`, `\\revtbl\s*\{[^;}]`, // RTF
 	),
 	places: anyOf(
@@ -47,6 +48,9 @@ var (
 	// sealed is what cannot be read: an encrypted PDF or OpenDocument, a photograph that is packed twice, and a document inside a PDF.
 	sealed = anyOf(`/Encrypt\s*(\d+ 0 R|<<)`, `<manifest:encryption-data`, `Decode\s*/DCTDecode`, `stream\r?\nPK\x03\x04`)
 
+	// literal is a short text that XML need not escape, as WordPress writes every name.
+	literal = lazily(`<!\[CDATA\[([^<>\]]{0,200})\]\]>`)
+
 	djvuAuthor = lazily(`\([Aa]uthor\s+"[^"]`)
 	rtfPicture = lazily(`blip\b[^}]*?(?:\}\s*)?((?i:ffd8ff|89504e47)[0-9A-Fa-f\s]*)`)
 )
@@ -56,6 +60,9 @@ func (s *search) properties(data []byte) {
 		if blank().Match(data) {
 			data = blank().ReplaceAll(data, nil)
 		}
+	}
+	if bytes.Contains(data, []byte("<![CDATA[")) {
+		data = literal().ReplaceAll(data, []byte("$1"))
 	}
 	s.match(properties, data, propertyNames)
 	s.sortNames(data)

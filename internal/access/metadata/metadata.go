@@ -19,7 +19,7 @@ import (
 )
 
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 8
+const Edition = 9
 
 const (
 	// reach bounds what is read of a file's start and of its end, in the kinds whose metadata lies at one end.
@@ -142,7 +142,7 @@ func (s *search) file(name string, content *io.SectionReader) {
 		s.zipAtEnd(content)
 	}
 	if isText(extension, head) {
-		s.text(extension, head, content)
+		s.text(name, extension, head, content)
 	}
 }
 

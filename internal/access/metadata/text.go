@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -62,6 +64,8 @@ var (
 
 	markdownEndings = strings.Fields(".md .markdown .mdown .mkd .mdx .rmd .qmd")
 	pageEndings     = strings.Fields(".html .htm .xhtml .shtml .svg .fodt .gpx")
+	// siteSettings are the files of sites' generators that are all fields. A member who publishes the generator's own folder publishes them too.
+	siteSettings = strings.Fields("config.toml config.yaml config.yml hugo.toml hugo.yaml _config.yml mkdocs.yml book.toml _quarto.yml pelicanconf.py feed.json")
 )
 
 // isText bears with a stray control character, as exports leave them.
@@ -86,7 +90,7 @@ func decode(data []byte) []byte {
 	return text
 }
 
-func (s *search) text(extension string, head []byte, content *io.SectionReader) {
+func (s *search) text(name, extension string, head []byte, content *io.SectionReader) {
 	markdown := slices.Contains(markdownEndings, extension)
 	page := slices.Contains(pageEndings, extension) || has(bytes.TrimSpace(decode(head)), 0, "<")
 	limit := int64(reach)
@@ -100,6 +104,9 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 	}
 	matter, rest := FrontMatter(text)
 	s.fields(matter)
+	if slices.Contains(siteSettings, strings.ToLower(path.Base(filepath.ToSlash(name)))) {
+		s.fields(rest)
+	}
 	start := bytes.TrimSpace(text[:min(len(text), 4*headSize)])
 	if has(start, 0, ":") || bytes.Contains(start, []byte("\n:")) || bytes.Contains(start, []byte("#+")) { // the pattern alone took half of a large folder's first scan
 		s.fields(bytes.Join(keyword().FindAll(start, -1), []byte("\n")))
@@ -139,6 +146,7 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 	}
 	if markdown || page {
 		s.metaTags(rest)
+		s.accounts(rest, markdown)
 		s.properties(rest)
 		s.encodedFiles(rest)
 	}
