@@ -58,10 +58,14 @@ func tracesOf(path string) (traces metadata.Traces, err error) {
 	return traces, err
 }
 
-// convert makes a page of the document at the field "path", which may name the pen names in "pen".
+// convert makes a page of the document at the field "path", which may name the pen names in "pen". Readers will see its path from the folder "in".
 func convert(form url.Values) (page manuscript.Page, err error) {
+	seen, err := filepath.Rel(form.Get("in"), form.Get("path"))
+	if err != nil {
+		seen = filepath.Base(form.Get("path"))
+	}
 	err = withFile(form.Get("path"), func(file *io.SectionReader) (err error) {
-		page, err = manuscript.Convert(filepath.Base(form.Get("path")), file, form["pen"])
+		page, err = manuscript.Convert(seen, file, form["pen"])
 		return err
 	})
 	return page, err

@@ -137,7 +137,7 @@ func (m Member) heldFiles(site string, service home.Service, penNames []string) 
 			held.Path = filepath.Join(held.Path, file.Name)
 		}
 		if manuscript.Takes(file.Name) && !service.OneFile {
-			held.Draft = template.URL("draft?" + url.Values{"site": {site}, "path": {held.Path}, "pen": penNames}.Encode())
+			held.Draft = template.URL("draft?" + url.Values{"site": {site}, "in": {service.Folder}, "path": {held.Path}, "pen": penNames}.Encode())
 		}
 		if file.Traces.OnlyNames() {
 			held.Unallowed = slices.DeleteFunc(file.Traces.Authors(), func(name string) bool { return naming.Among(penNames, name) })

@@ -1,8 +1,10 @@
 package manuscript
 
 import (
+	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // The kinds of thing that are left out, in the member's words.
@@ -16,6 +18,8 @@ const (
 	byline   = "the author's line"
 	margins  = "headers and footers"
 	targets  = "the addresses behind links"
+	raising  = "the raising or lowering of letters"
+	counting = "the numbers before headings, and those of lists that count in letters"
 	unknown  = "text in parts that wick does not know"
 )
 
@@ -32,6 +36,7 @@ type document struct {
 type block struct {
 	heading int
 	quote   bool
+	blank   bool // the writer has left it empty
 	// depth is 1 or more in a list. An item's first paragraph has a marker.
 	depth  int
 	marker string
@@ -46,7 +51,22 @@ type span struct {
 	note int
 }
 
-type look struct{ bold, italic, struck, hidden bool }
+type look struct{ bold, italic, struck, hidden, raised, lowered bool }
+
+// Markdown cannot raise or lower text, so figures take the signs that Unicode has for that. Otherwise 10⁶ would become 106.
+const levelSigns, raisedSigns, loweredSigns = "0123456789+-−=()", "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁼⁽⁾", "₀₁₂₃₄₅₆₇₈₉₊₋₋₌₍₎"
+
+func (d *document) shift(text, signs string) string {
+	level, shifted := []rune(levelSigns), []rune(signs)
+	return strings.Map(func(r rune) rune {
+		if i := slices.Index(level, r); i >= 0 {
+			return shifted[i]
+		} else if unicode.IsLetter(r) {
+			d.leftOut[raising] = true
+		}
+		return r
+	}, text)
+}
 
 const mostLevels = 9
 
@@ -55,6 +75,12 @@ func (d *document) add(b *block, text string, l look) {
 	if l.hidden {
 		d.leftOut[hidden] = true
 	} else if d.room -= len(text); d.room >= 0 && text != "" {
+		if l.raised {
+			text = d.shift(text, raisedSigns)
+		} else if l.lowered {
+			text = d.shift(text, loweredSigns)
+		}
+		l.raised, l.lowered = false, false
 		b.spans = append(b.spans, span{text: text, look: l})
 	}
 }
@@ -105,5 +131,11 @@ func ancestry(styles map[string]*element, name string, parent func(*element) str
 }
 
 func numbered(n int) string { return strconv.Itoa(n) + ". " }
+
+// follows reports whether Markdown, which counts on from a list's first number, would show an item with its own marker after another.
+func follows(marker, before string) bool {
+	n, err := strconv.Atoi(strings.TrimSuffix(before, ". "))
+	return err != nil || marker == bullet || marker == numbered(n+1)
+}
 
 const bullet = "- "

@@ -44,6 +44,8 @@ type Page struct {
 	Struck []string
 	// Echoes are single words of such names that are still there, since they may be ordinary words.
 	Echoes []string
+	// Folders are those on the way to the page that have such a word in their names.
+	Folders []string
 }
 
 // Takes reports whether a file's name is that of a document which could become a page.
@@ -51,15 +53,16 @@ func Takes(name string) bool {
 	return slices.Contains([]string{".docx", ".odt"}, strings.ToLower(filepath.Ext(name)))
 }
 
-// Convert only reads the file. Of the authors whom that names, only those among penNames may be named by the page.
-func Convert(name string, file *io.SectionReader, penNames []string) (Page, error) {
+// Convert only reads the file, whose path is given as far as readers will see it. Of the authors whom that names, only those among penNames may be named by the page.
+func Convert(path string, file *io.SectionReader, penNames []string) (Page, error) {
+	folders, name := filepath.Split(path)
 	d, err := read(file)
 	if err != nil {
 		return Page{}, err
 	}
 	names := newStriker(append(d.authors, metadata.Find(name, file).Authors()...), penNames)
 	page := Page{Name: names.fromFileName(strings.TrimSuffix(name, filepath.Ext(name))) + ".md", LeftOut: slices.Sorted(maps.Keys(d.leftOut))}
-	page.Text = d.markdown(names)
+	page.Text, page.Folders = d.markdown(names), slices.DeleteFunc(strings.Split(filepath.ToSlash(folders), "/"), names.lacks)
 	page.Struck, page.Echoes = slices.Sorted(maps.Keys(names.struck)), slices.Sorted(maps.Keys(names.echoes))
 	switch {
 	case len(page.Text) == 0:

@@ -116,6 +116,50 @@ func TestOnlyWhatIsOnTheListIsTaken(t *testing.T) {
 	}
 }
 
+func TestAPageSaysWhatItsDocumentSays(t *testing.T) {
+	const indent = "\u00a0\u00a0\u00a0\u00a0"
+	p := func(properties, text string) string {
+		return "<p><pPr>" + properties + "</pPr><r><t>" + text + "</t></r></p>"
+	}
+	shifted := func(how, text string) string {
+		return `<r><rPr><vertAlign val="` + how + `"/></rPr><t>` + text + "</t></r>"
+	}
+	item := func(list, text string) string { return p(`<numPr><numId val="`+list+`"/></numPr>`, text) }
+	lists := func(format string) []string {
+		return []string{"word/numbering.xml", `<n><abstractNum abstractNumId="0"><lvl><numFmt val="` + format + `"/></lvl></abstractNum>` +
+			`<num numId="1"><abstractNumId val="0"/></num><num numId="2"><abstractNumId val="0"/></num></n>`}
+	}
+	for _, c := range []struct {
+		file          []byte
+		want, leftOut string
+	}{
+		{word("<p><r><t>10</t></r>" + shifted("superscript", "-6") + "<r><t> H</t></r>" + shifted("subscript", "2") + "</p>"), "<p>10⁻⁶ H₂</p>", ""},
+		{word("<p><r><t>2</t></r>" + shifted("superscript", "n") + "</p>"), "<p>2n</p>", raising},
+		{open(`<p>10<span style-name="a">6</span> H<span style-name="b">2</span><span style-name="c">3</span></p>`, "styles.xml",
+			`<s><style name="a"><text-properties text-position="super 58%"/></style><style name="b"><text-properties text-position="-33% 58%"/></style>`+
+				`<style name="c"><text-properties text-position="0% 100%"/></style></s>`), "<p>10⁶ H₂3</p>", ""},
+		{word(item("1", "a")+item("1", "b")+item("2", "c"), lists("decimal")...), "<ol><li><p>a</p></li><li><p>b</p></li></ol><!-- raw HTML omitted --><ol><li>c</li></ol>", ""},
+		{word(item("1", "a"), lists("lowerLetter")...), "<ol><li>a</li></ol>", counting},
+		{open("<h>Fog</h>", "styles.xml", `<s><styles><outline-style><l level="1" num-format="I"/></outline-style></styles></s>`), `<h1 id="fog">Fog</h1>`, counting},
+		{word(p("", "a") + p("", "b") + "<p/>" + p("", "c") + "<p><r><tab/><t>d</t></r></p>"), "<p>a</p><p>b</p><p>\u00a0</p><p>c</p><p>" + indent + "d</p>", ""},
+		{open("<p/><p>a</p><p/><p>b</p><p/><p>c</p><p/><p/><p>\n  d<line-break/><s c=\"4\"/>e</p>"), "<p>a</p><p>b</p><p>c</p><p>\u00a0</p><p>d<br>" + indent + "e</p>", ""},
+		{word(p("", "a") + p("", "b") + "<p><del><r><delText>x</delText></r></del></p>" + p("", "c")), "<p>a</p><p>b</p><p>c</p>", deleted},
+		{word(p(`<framePr dropCap="drop"/>`, "T") + p("", "he sea")), "<p>The sea</p>", ""},
+	} {
+		page, err := Convert("a.docx", sectionOf(c.file), nil)
+		if got := strings.ReplaceAll(rendered(t, page.Text), "\n", ""); err != nil || got != c.want || strings.Join(page.LeftOut, "") != c.leftOut {
+			t.Errorf("%q, and not %q, without %q: %v", got, c.want, page.LeftOut, err)
+		}
+	}
+}
+
+func TestAFolderThatIsNamedAfterTheAuthorIsPointedOut(t *testing.T) {
+	file := word("<p><r><t>Text</t></r></p>", "docProps/core.xml", "<p><creator>Jo Real</creator></p>")
+	if page, err := Convert("essays/RealDrafts/salt.docx", sectionOf(file), nil); err != nil || page.Name != "salt.md" || !slices.Equal(page.Folders, []string{"RealDrafts"}) {
+		t.Errorf("%s, in %q: %v", page.Name, page.Folders, err)
+	}
+}
+
 func TestAPenNameStaysAndAPartOfANameIsPointedOut(t *testing.T) {
 	file := word("<p><r><t>By Ada Quill and JO REAL, says Mrs Real. Really.</t></r></p>", "docProps/core.xml", "<p><creator>Ada Quill; Jo Real</creator></p>")
 	page, err := Convert("jo_real.docx", sectionOf(file), []string{"ada quill"})
@@ -175,13 +219,13 @@ func TestWhatCannotBecomeAWholePageIsRefused(t *testing.T) {
 
 func TestAWritersTextStaysText(t *testing.T) {
 	pieces := strings.Fields(`a b é 字 1 1. 2) - + = --- * ** _ __ ~ ~~ # > < <b> &amp; [ ] ( ) [x](y) ! | \ : , . " {#a} <!-- --> ` + "` ```")
-	pieces = append(pieces, " ", " ", "    ", "\n")
+	pieces = append(pieces, " ", " ", "    ", "\n", "\t")
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 3000 {
 		var b block
 		var want, got string
 		for range 1 + random.IntN(8) {
-			b.spans = append(b.spans, span{text: pieces[random.IntN(len(pieces))], look: look{random.IntN(3) == 0, random.IntN(3) == 0, random.IntN(6) == 0, false}})
+			b.spans = append(b.spans, span{text: pieces[random.IntN(len(pieces))], look: look{bold: random.IntN(3) == 0, italic: random.IntN(3) == 0, struck: random.IntN(6) == 0}})
 			want += b.spans[len(b.spans)-1].text
 		}
 		text := (&document{blocks: []block{b}}).markdown(newStriker(nil, nil))

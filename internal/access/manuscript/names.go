@@ -144,3 +144,9 @@ func (s *striker) fromFileName(stem string) string {
 	rest = letters.ReplaceAllStringFunc(capitalised.ReplaceAllStringFunc(rest, drop), drop)
 	return cmp.Or(strings.Trim(strings.TrimSuffix(rest, " by "), " -–—_.,"), "page")
 }
+
+// lacks reports whether a folder's name has no part of an author's.
+func (s *striker) lacks(folder string) bool {
+	words := slices.Concat(capitalised.FindAllString(folder, -1), letters.FindAllString(folder, -1))
+	return !slices.ContainsFunc(words, func(word string) bool { return s.parts.nameIn(word) != "" })
+}

@@ -2,7 +2,9 @@ package manuscript
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -14,10 +16,14 @@ var openSkipped = map[string]string{
 	"sender-firstname": filledIn, "sender-lastname": filledIn, "": "", "number": "",
 }
 
+// layout counts as one space. The spaces that a writer has typed beyond that are elements.
+var layout = regexp.MustCompile(`[ \t\r\n]{2,}|[\t\r\n]`)
+
 // An openReader reads an OpenDocument text.
 type openReader struct {
 	*document
 	styles, listStyles map[string]*element
+	outline            []*element     // how each level of heading is numbered
 	counts             map[string]int // the last number of the last list of each style
 	// deletions are the tracked changes whose text may lie between two marks, and deleting those that are open.
 	deletions, deleting map[string]bool
@@ -37,7 +43,7 @@ func readOpenDocument(a *archive, d *document) {
 	}
 	r := &openReader{
 		document: d, styles: both.index("style", "name"), listStyles: both.index("list-style", "name"),
-		counts: map[string]int{}, deletions: map[string]bool{}, deleting: map[string]bool{},
+		outline: common.at("styles", "outline-style").inside(), counts: map[string]int{}, deletions: map[string]bool{}, deleting: map[string]bool{},
 	}
 	for id, change := range text.index("changed-region", "id") {
 		r.deletions[id] = change.at("deletion") != nil
@@ -108,8 +114,12 @@ func (r *openReader) list(list *element, in place) (blocks []block) {
 		own := r.blocks(item, in)
 		if item.name == "list-item" && len(own) > 0 && own[0].depth == in.depth {
 			count, own[0].marker = item.number("start-value", count+1), bullet
-			if kind.get("num-format") != "" {
+			format := kind.get("num-format")
+			if format != "" {
 				own[0].marker = numbered(count)
+			}
+			if format != "" && (format != "1" || own[0].heading > 0) {
+				r.leftOut[counting] = true
 			}
 		}
 		blocks = append(blocks, own...)
@@ -148,7 +158,11 @@ func (r *openReader) ancestry(e *element) []*element {
 func (r *openReader) paragraph(p *element) (b block, belongs bool) {
 	if p.name == "h" {
 		b.heading = max(p.number("outline-level", 1), 1)
+		if slices.ContainsFunc(r.outline[:min(len(r.outline), 8*mostLevels)], func(e *element) bool { return e.number("level", 0) == b.heading && e.get("num-format") != "" }) {
+			r.leftOut[counting] = true
+		}
 	}
+	b.blank = len(r.deleting) == 0 && strings.TrimSpace(p.words()) == ""
 	belongs = r.takeStyle(&b, p.get("style-name"))
 	for _, style := range r.ancestry(p) {
 		belongs = r.takeStyle(&b, style.get("name")) && belongs
@@ -172,6 +186,10 @@ func (l look) withOpen(properties *element) look {
 	set(&l.italic, "font-style", "normal")
 	set(&l.struck, "text-line-through-style", "none")
 	set(&l.hidden, "display", "true")
+	if height, _, _ := strings.Cut(properties.get("text-position"), " "); height != "" {
+		percent, _ := strconv.ParseFloat(strings.TrimSuffix(height, "%"), 64) // or else it is a word
+		l.raised, l.lowered = height == "super" || percent > 0, height == "sub" || percent < 0
+	}
 	return l
 }
 
@@ -190,9 +208,13 @@ func (r *openReader) inline(b *block, parent *element, l look, wanted bool) {
 			r.inline(b, e, l, wanted)
 		case !wanted, len(r.deleting) > 0:
 		case e.name == "":
-			r.add(b, strings.ReplaceAll(e.text, "\n", " "), l)
-		case e.name == "s", e.name == "tab":
+			r.add(b, layout.ReplaceAllString(e.text, " "), l)
+		case e.name == "s" && (len(b.spans) == 0 || strings.TrimSpace(b.spans[len(b.spans)-1].text) == ""):
+			r.add(b, strings.Repeat(" ", min(e.number("c", 1), mostIndent)), l)
+		case e.name == "s":
 			r.add(b, " ", l)
+		case e.name == "tab":
+			r.add(b, "\t", l)
 		case e.name == "line-break":
 			r.add(b, "\n", l)
 		case e.name == "note" && !r.inNote:

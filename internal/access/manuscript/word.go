@@ -111,14 +111,20 @@ func (r *wordReader) isTyped(instruction string) bool {
 }
 
 func (r *wordReader) blocks(parent *element) (blocks []block) {
+	var initial []span // a large first letter, which Word keeps as a paragraph of its own
 	for _, e := range r.contents(parent) {
 		switch e.name {
 		case "p":
 			if b, belongs := r.paragraph(e); belongs {
-				blocks = append(blocks, b)
+				if initial != nil {
+					b.spans, blocks = append(initial, b.spans...), blocks[:len(blocks)-1]
+				}
+				if blocks, initial = append(blocks, b), nil; cmp.Or(e.at("pPr", "framePr").get("dropCap"), "none") != "none" {
+					initial = b.spans
+				}
 			}
 		case "tbl":
-			blocks = append(blocks, r.table(e))
+			blocks, initial = append(blocks, r.table(e)), nil
 		default:
 			r.skip(e, wordSkipped)
 		}
@@ -148,7 +154,7 @@ func (r *wordReader) ancestry(style *element) []*element {
 
 func (r *wordReader) paragraph(p *element) (b block, belongs bool) {
 	styles, numbering := r.ancestry(p.at("pPr", "pStyle")), p.at("pPr", "numPr")
-	belongs = true
+	b.blank, belongs = strings.TrimSpace(p.words()) == "", true
 	var base look
 	for _, style := range styles {
 		belongs = r.takeStyle(&b, style.at("name").get("val")) && belongs
@@ -166,6 +172,8 @@ func (r *wordReader) paragraph(p *element) (b block, belongs bool) {
 	}
 	if b.heading == 0 && len(b.spans) > 0 {
 		r.number(&b, numbering)
+	} else if b.heading > 0 && r.lists[numbering.at("numId").get("val")] != nil {
+		r.leftOut[counting] = true
 	}
 	return b, belongs
 }
@@ -194,6 +202,8 @@ func (r *wordReader) number(b *block, numbering *element) {
 		b.marker = ""
 	} else if format == "bullet" || format == "" {
 		b.marker = bullet
+	} else if format != "decimal" {
+		r.leftOut[counting] = true
 	}
 	counts[level]++
 	clear(counts[level+1:])
@@ -210,6 +220,8 @@ func (l look) withWord(properties *element) look {
 			l.struck = on
 		case "vanish":
 			l.hidden = on
+		case "vertAlign":
+			l.raised, l.lowered = p.get("val") == "superscript", p.get("val") == "subscript"
 		}
 	}
 	return l
@@ -229,7 +241,7 @@ func (r *wordReader) run(b *block, run *element, l look, wanted bool) {
 		case "t":
 			r.add(b, strings.ReplaceAll(e.words(), "\n", " "), l)
 		case "tab":
-			r.add(b, " ", l)
+			r.add(b, "\t", l)
 		case "br", "cr":
 			r.add(b, "\n", l)
 		case "noBreakHyphen":

@@ -3,12 +3,18 @@ package manuscript
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
-// mostColumns bounds the empty cells with which a table is made square.
-const mostColumns = 64
+const (
+	// mostColumns bounds the empty cells with which a table is made square.
+	mostColumns = 64
+	// A line of verse keeps an indent of two to mostIndent spaces, with a tab for tabWidth.
+	mostIndent, tabWidth = 40, 4
+)
 
 // A writer turns blocks into Markdown in which the document's text stays text.
 type writer struct{ names *striker }
@@ -29,26 +35,33 @@ func (d *document) markdown(names *striker) []byte {
 func indent(text, by string) string { return strings.ReplaceAll(text, "\n", "\n"+by) }
 
 func (w writer) blocks(blocks []block) (texts []string) {
-	var open []string // the indentation within each list item that is open
-	for _, b := range blocks {
+	var open []string // the marker of each list item that is open
+	within := func() string { return strings.Repeat(" ", len(strings.Join(open, ""))) }
+	pauses := pausesIn(blocks)
+	for i, b := range blocks {
 		text := w.inline(b)
 		if b.rows != nil {
 			text = w.table(b.rows)
 		}
 		if text == "" {
 			continue
+		} else if pauses[i] {
+			texts = append(texts, "&nbsp;")
 		}
 		switch {
 		case b.heading > 0:
 			text, open = strings.Repeat("#", min(b.heading, 6))+" "+oneLine(text), nil
 		case b.marker != "":
+			anew := b.depth <= len(open) && !follows(b.marker, open[b.depth-1])
 			open = open[:min(b.depth-1, len(open))]
-			outer := strings.Join(open, "")
-			open = append(open, strings.Repeat(" ", len(b.marker)))
-			text = outer + b.marker + indent(text, strings.Join(open, ""))
+			outer := within()
+			if open = append(open, b.marker); anew {
+				texts = append(texts, outer+apart)
+			}
+			text = outer + b.marker + indent(text, within())
 		case b.depth > 0:
 			open = open[:min(b.depth, len(open))]
-			text = strings.Join(open, "") + indent(text, strings.Join(open, ""))
+			text = within() + indent(text, within())
 		case b.quote:
 			text, open = "> "+indent(text, "> "), nil
 		default:
@@ -57,6 +70,30 @@ func (w writer) blocks(blocks []block) (texts []string) {
 		texts = append(texts, text)
 	}
 	return texts
+}
+
+// pausesIn marks the paragraphs that begin a stanza or a scene: more blank ones stand before them than usually do in this text.
+func pausesIn(blocks []block) map[int]bool {
+	gaps, counts, gap, inText := map[int]int{}, []int{0, 0, 0}, 0, false
+	for i, b := range blocks {
+		switch {
+		case b.heading > 0, b.depth > 0, b.rows != nil:
+			gap, inText = 0, false
+		case b.blank:
+			gap++
+		case len(b.spans) > 0:
+			if inText {
+				gaps[i] = gap
+				counts[min(gap, len(counts)-1)]++
+			}
+			gap, inText = 0, true
+		}
+	}
+	usual, pauses := slices.Index(counts, slices.Max(counts)), map[int]bool{}
+	for i, gap := range gaps {
+		pauses[i] = gap > usual
+	}
+	return pauses
 }
 
 func oneLine(text string) string { return strings.ReplaceAll(text, lineBreak, " ") }
@@ -106,7 +143,7 @@ const (
 var (
 	escaper = strings.NewReplacer(
 		`\`, `\\`, "*", `\*`, "_", `\_`, "`", "\\`", "[", `\[`, "]", `\]`, "<", `\<`, ">", `\>`, "&", `\&`, "~", "&#126;", "|", `\|`, "#", `\#`,
-		"\t", " ", "\r", " ",
+		"\r", " ",
 	)
 	// blockStart matches what would make a line something else than a paragraph's.
 	blockStart = regexp.MustCompile(`^(\d*)([-+=.):;])`)
@@ -147,12 +184,26 @@ func (w writer) inline(b block) string {
 			text.WriteString(apart)
 		}
 	}
+	return joinLines(text.String(), b.heading == 0 && b.depth == 0)
+}
+
+// joinLines drops the blank lines at a paragraph's ends.
+func joinLines(text string, keepIndents bool) string {
 	var lines []string
-	for line := range strings.SplitSeq(strings.TrimFunc(text.String(), unicode.IsSpace), "\n") {
-		if line = strings.Trim(line, " "); strings.HasSuffix(line, `\`) { // or the renderer takes it for part of the break
+	for line := range strings.SplitSeq(strings.TrimRightFunc(text, unicode.IsSpace), "\n") {
+		rest := strings.TrimLeftFunc(line, unicode.IsSpace)
+		if rest == "" && lines == nil {
+			continue
+		}
+		margin := line[:len(line)-len(rest)]
+		width := min(utf8.RuneCountInString(margin)+(tabWidth-1)*strings.Count(margin, "\t"), mostIndent)
+		if width < 2 || rest == "" || !keepIndents {
+			width = 0
+		}
+		if line = strings.TrimRight(strings.ReplaceAll(rest, "\t", " "), " "); strings.HasSuffix(line, `\`) { // or the renderer takes it for part of the break
 			line += " "
 		}
-		lines = append(lines, blockStart.ReplaceAllString(line, `$1\$2`))
+		lines = append(lines, strings.Repeat("\u00a0", width)+blockStart.ReplaceAllString(line, `$1\$2`))
 	}
 	return strings.Join(lines, lineBreak)
 }
