@@ -5,18 +5,16 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"net/url"
-	"os"
+	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/net/html"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 	"lanternwick.org/wick/internal/network"
@@ -28,7 +26,7 @@ import (
 const (
 	webPort   = 80
 	mostFront = 1 << 20
-	mostHosts = 5
+	mostNamed = 5
 )
 
 // Visit returns what would fail on the front page of a block. It finds nothing if that does not come soon.
@@ -42,7 +40,7 @@ func Visit(ctx context.Context, sockets network.Network, b home.Block) []Finding
 	found := make(chan []Finding, 1)
 	go func() { // a disk may hang
 		if s := b.Services[at]; s.Target == "" {
-			found <- leadsOut(b.Name, frontOfFolder(s))
+			found <- visitFolder(b.Name, s.Folder)
 		} else {
 			found <- visitProgram(ctx, sockets, b, s)
 		}
@@ -53,21 +51,6 @@ func Visit(ctx context.Context, sockets network.Network, b home.Block) []Finding
 	case <-ctx.Done():
 		return nil
 	}
-}
-
-func frontOfFolder(s home.Service) []byte {
-	root, err := os.OpenRoot(s.Folder) // which an inbox and a single file lack
-	if err != nil {
-		return nil
-	}
-	defer root.Close()
-	for _, name := range []string{"index.html", "index.htm"} {
-		if info, err := root.Stat(name); err == nil && disk.IsFile(info) && info.Size() <= mostFront {
-			page, _ := root.ReadFile(name) // the router tells of a file that cannot be read
-			return page
-		}
-	}
-	return nil
 }
 
 func visitProgram(ctx context.Context, sockets network.Network, b home.Block, s home.Service) []Finding {
@@ -81,21 +64,25 @@ func visitProgram(ctx context.Context, sockets network.Network, b home.Block, s 
 	client := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
 		return sockets.Dial(ctx, net.Dialer{}, kind, address)
 	}}
-	get := func(host string) (status int, page []byte) {
+	get := func(host string) (status int, f front) {
 		request := &http.Request{Method: http.MethodGet, URL: &url.URL{Scheme: "http", Host: host, Path: "/"}, Header: http.Header{"Accept": {"text/html"}}}
 		answer, err := client.RoundTrip(request.WithContext(ctx))
 		if err != nil {
-			return 0, nil // the router tells of a program that is off
+			return 0, f // the router tells of a program that is off
 		}
 		defer answer.Body.Close()
 		if strings.HasPrefix(answer.Header.Get("Content-Type"), "text/html") {
-			page, _ = io.ReadAll(io.LimitReader(answer.Body, mostFront)) // a part will do
+			page, _ := io.ReadAll(io.LimitReader(answer.Body, mostFront)) // a part will do
+			f = readFront(page)
 		}
-		return answer.StatusCode, page
+		if moved := answer.Header.Get("Location"); moved != "" { // readers never see such an answer's page
+			f = front{parts: []string{moved}}
+		}
+		return answer.StatusCode, f
 	}
-	status, page := get(b.Address.Host())
+	status, f := get(b.Address.Host())
 	if status < http.StatusBadRequest {
-		return leadsOut(b.Name, page)
+		return leadsOut(b.Name, f.outside())
 	} else if own, _ := get(ownName); own == 0 || own >= http.StatusBadRequest {
 		return nil
 	}
@@ -105,35 +92,65 @@ func visitProgram(ctx context.Context, sockets network.Network, b home.Block, s 
 	}}
 }
 
-// leadsOut names the hosts outside the mesh from which a page takes its parts or its own address. It names those of links only if no link stays inside.
-func leadsOut(site string, page []byte) []Finding {
-	parts, links := map[string]bool{}, map[string]bool{}
+// A front is the addresses on a front page: of its links, and of the parts and the own address that it takes from elsewhere.
+type front struct {
+	links, parts []string
+	based        bool // its addresses start from another than its own
+}
+
+var refreshTo = regexp.MustCompile(`(?i)url\s*=\s*['"]?([^'"]*)`)
+
+func readFront(page []byte) (f front) {
 	for z := html.NewTokenizer(bytes.NewReader(page)); z.Next() != html.ErrorToken; {
 		tag, has := z.Token(), map[string]string{}
 		for _, a := range tag.Attr {
 			has[a.Key] = strings.TrimSpace(a.Val)
 		}
-		switch rel := strings.ToLower(has["rel"]); {
+		switch rel, refresh := strings.ToLower(has["rel"]), refreshTo.FindStringSubmatch(has["content"]); {
 		case tag.Data == "a" && has["href"] != "" && has["href"][0] != '#':
-			links[outsideHost(has["href"])] = true
+			f.links = append(f.links, has["href"])
 		case tag.Data == "base", tag.Data == "link" && (rel == "stylesheet" || rel == "canonical"):
-			parts[outsideHost(has["href"])] = true
-		default:
-			parts[outsideHost(has["src"])] = true
+			f.parts, f.based = append(f.parts, has["href"]), f.based || tag.Data == "base" && strings.Trim(has["href"], "./") != ""
+		case strings.EqualFold(has["http-equiv"], "refresh") && refresh != nil:
+			f.parts = append(f.parts, refresh[1])
+		case has["src"] != "":
+			f.parts = append(f.parts, has["src"])
 		}
 	}
-	if !links[""] {
-		maps.Copy(parts, links)
+	return f
+}
+
+// outside returns the hosts beyond the mesh to which the page leads. Those of links count only if no link stays inside.
+func (f front) outside() (hosts []string) {
+	addresses := f.parts
+	if !slices.ContainsFunc(f.links, func(link string) bool { return outsideHost(link) == "" }) {
+		addresses = slices.Concat(f.parts, f.links)
 	}
-	if delete(parts, ""); len(parts) == 0 {
+	for _, address := range addresses {
+		if host := outsideHost(address); host != "" {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func leadsOut(site string, hosts []string) []Finding {
+	if len(hosts) == 0 {
 		return nil
 	}
-	hosts := slices.Sorted(maps.Keys(parts))
 	return []Finding{{
 		Blocks, false,
-		fmt.Sprintf("The front page of %s leads out of the mesh, where its readers cannot follow: to %s.", site, strings.Join(hosts[:min(len(hosts), mostHosts)], ", ")),
+		fmt.Sprintf("The front page of %s leads out of the mesh, where its readers cannot follow: to %s.", site, someOf(hosts)),
 		`If that is where the site used to be, the address may also tell who you are. Build the site again with "/" as its address, and put its styles and pictures into it.`,
 	}}
+}
+
+func someOf(names []string) string {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	if len(names) > mostNamed {
+		names = append(names[:mostNamed], "and more")
+	}
+	return strings.Join(names, ", ")
 }
 
 // outsideHost returns "" for an address in the mesh, and for one with no host.

@@ -1,12 +1,14 @@
 package doctor
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,12 +30,55 @@ func TestAFrontPageThatLeadsOutOfTheMeshIsNamed(t *testing.T) {
 		`<a href=fog.html>Fog</a>, after <a href="https://poet.example/">a poet</a>`:     "[]",
 		`<img src="http://friend.wick/y.png"><img src="data:,"><!-- <img src=//c.x> -->`: "[]",
 	} {
-		folder := t.TempDir()
-		if err := os.WriteFile(filepath.Join(folder, "index.html"), []byte(page), 0o600); err != nil {
+		if got := visitFiles(t, "index.html", page, "fog.html", ""); !strings.Contains(got, want) {
+			t.Errorf("%s gives %s", page, got)
+		}
+	}
+}
+
+// visitFiles takes pairs of a name and a text.
+func visitFiles(t *testing.T, files ...string) string {
+	folder := t.TempDir()
+	for pair := range slices.Chunk(files, 2) {
+		name := filepath.Join(folder, pair[0])
+		if err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name, []byte(pair[1]), 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if got := visit(t, home.Service{Folder: folder}); !strings.Contains(got, want) {
-			t.Errorf("%s gives %s", page, got)
+	}
+	return visit(t, home.Service{Folder: folder})
+}
+
+func TestAFolderThatWasMadeForAnotherPlaceIsToldThat(t *testing.T) {
+	const sound = `<a href=/>Top</a><a href="../fog?a#b">Fog</a><a href="sub\caf%C3%A9.html">Café</a><a href=sub/>All</a><a href=?p=2>More</a>` +
+		`<a href=/.wick/feed>Feed</a><a href=mailto:a@b>Mail</a><img src="{{picture}}">`
+	for _, c := range []struct {
+		want  string
+		files []string
+	}{
+		{"lacks: /blog/a.css, /blog/fog/.", []string{"index.html", `<link rel=stylesheet href=/blog/a.css><a href=/blog/fog/>Fog</a>`, "a.css", "", "fog/index.html", ""}},
+		{"to old.example.", []string{"Default.HTM", `<meta http-equiv=Refresh content="0; URL='https://old.example/en/'">`}},
+		{"in sitemap.xml that it was made for jo.example.", []string{"index.html", "", "sitemap.xml", "<url><loc>https://jo.example/blog/</loc></url>"}},
+		{"in CNAME that it was made for jo.example.", []string{"index.md", "", "CNAME", "jo.example\n"}},
+		{"is a program, index.php", []string{"index.php", "<?php"}},
+		{`its folder "public" has one`, []string{"config.toml", "", "public/index.html", "<p>"}},
+		{"[]", []string{"index.html", sound, "fog.html", "", "sub/cafe\u0301.html", "", "sitemap.xml", "<loc>/fog</loc>", "index.php", "", "public/index.html", "<p>"}},
+		{"[]", []string{"index.html", `<base href=/sub/><a href=a.html>A</a>`, "sub/a.html", ""}},
+	} {
+		if got := visitFiles(t, c.files...); !strings.Contains(got, c.want) {
+			t.Errorf("%q gives %s", c.files, got)
+		}
+	}
+}
+
+func TestAProgramThatSendsItsReadersToItsFormerAddressIsToldThat(t *testing.T) {
+	for to, want := range map[string]string{"https://old.example/": "to old.example.", "/login": "[]"} {
+		program := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Location", to)
+			w.WriteHeader(http.StatusMovedPermanently)
+		}))
+		defer program.Close()
+		if got := visit(t, home.Service{Target: program.Listener.Addr().String()}); !strings.Contains(got, want) {
+			t.Errorf("%s gives %s", to, got)
 		}
 	}
 }
