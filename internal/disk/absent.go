@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"runtime"
 	"syscall"
 )
@@ -16,4 +17,19 @@ func Absent(err error) bool {
 		return true
 	}
 	return errors.Is(err, fs.ErrNotExist) || runtime.GOOS == "windows" && (code == invalidName || code == tooLong || code == noDirectory)
+}
+
+// Exists reports whether something has a name, if only a link that leads nowhere. With an error it is false, and that is left open.
+func Exists(path string) (bool, error) {
+	_, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Seen is Exists for a caller that treats what it cannot look at as missing.
+func Seen(path string) bool {
+	there, _ := Exists(path)
+	return there
 }

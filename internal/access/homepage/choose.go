@@ -36,7 +36,7 @@ type putBack struct {
 // typedPath starts from the member's home folder, since no shell has read it. Spaces and quotes
 // around it are dropped, unless a file has them in its name.
 func typedPath(typed string) string {
-	if exact := fromHome(typed); exists(exact) {
+	if exact := fromHome(typed); disk.Seen(exact) {
 		return exact
 	}
 	bare := strings.TrimSpace(typed)
@@ -57,11 +57,6 @@ func fromHome(path string) string {
 		path = path[1:]
 	}
 	return filepath.Join(own, path)
-}
-
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
 }
 
 // completePath leaves alone a path that the page has filled in.
@@ -130,7 +125,7 @@ func (*view) NewInbox() string { return fromHome("wick-inbox") }
 
 // NewCopy returns the folder that is suggested for a second router's copy.
 func (*view) NewCopy() string {
-	return fromHome(naming.Unused("wick-copy", func(name string) bool { return exists(fromHome(name)) }))
+	return fromHome(naming.Unused("wick-copy", func(name string) bool { return disk.Seen(fromHome(name)) }))
 }
 
 // KeysOnDisk reports whether the router has the phrase of the member's sites.

@@ -119,7 +119,7 @@ func savePage(_ context.Context, _ Member, _ Command, form url.Values) Result {
 	wanted := pathOf(strings.TrimSuffix(page.Name, ".md"))
 	path := pathOf(naming.Unused(strings.TrimSuffix(page.Name, ".md"), func(stem string) bool {
 		there, _ := os.ReadFile(pathOf(stem)) // what cannot be read is not the same
-		return exists(pathOf(stem)) && !bytes.Equal(there, page.Text)
+		return disk.Seen(pathOf(stem)) && !bytes.Equal(there, page.Text)
 	}))
 	if err := writeNew(path, page.Text); err != nil && !errors.Is(err, fs.ErrExist) {
 		return Result{Err: err}

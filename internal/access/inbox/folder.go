@@ -104,15 +104,7 @@ func (f *Folder) settledHas(id ID) (bool, error) {
 	if err := f.settle(); err != nil {
 		return false, err
 	}
-	return exists(filepath.Join(f.receipts(), id.String()))
-}
-
-func exists(path string) (bool, error) {
-	_, err := os.Lstat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
+	return disk.Exists(filepath.Join(f.receipts(), id.String()))
 }
 
 func (f *Folder) askedMark(id ID) string { return filepath.Join(f.receipts(), id.String()+askedSuffix) }
@@ -134,9 +126,9 @@ func (f *Folder) keep(d Delivery, most int64, terms Terms) error {
 			return err
 		}
 		staged, remembered := id().String()+"-"+SafeName(d.Name), f.memoryOf(id(), terms)
-		if earlier, _ := exists(remembered); earlier || terms.past == seen {
+		if earlier, _ := disk.Exists(remembered); earlier || terms.past == seen {
 			staged = earlierMark + staged
-		} else if asked, _ := exists(f.askedMark(id())); terms.past == perhapsSeen && !asked {
+		} else if asked, _ := disk.Exists(f.askedMark(id())); terms.past == perhapsSeen && !asked {
 			staged = id().String() + "-" + SafeName(PerhapsEarlier+SafeName(d.Name))
 		}
 		if err := draft.Install(staged); err != nil {
@@ -221,7 +213,7 @@ func (f *Folder) finish(staged string, id ID, into, name string) error {
 func (f *Folder) moveIn(staged, into, name string) error {
 	for n := 1; ; n++ {
 		path := filepath.Join(into, numbered(name, n))
-		if taken, err := exists(path); err != nil {
+		if taken, err := disk.Exists(path); err != nil {
 			return err
 		} else if !taken && !strings.EqualFold(filepath.Base(path), EarlierPlace) {
 			return f.disk.Rename(staged, path)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -78,7 +79,7 @@ func TestWhatWasCollectedBeforeNeverPassesForNewOnAnotherComputer(t *testing.T) 
 	_, err = new(Collector).Collect(t.Context(), dialTo(spool.ForCollector()), recovered, terms, false)
 	check(t, err)
 	for _, name := range []string{"new", filepath.Join(EarlierPlace, "old")} {
-		if there, _ := exists(filepath.Join(recovered.counted, name)); !there {
+		if there, _ := disk.Exists(filepath.Join(recovered.counted, name)); !there {
 			t.Errorf("%s is not there", name)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +24,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	files "lanternwick.org/wick/internal/member/store"
@@ -164,7 +164,7 @@ func Run(ctx context.Context, path string, options Options) error {
 	if err != nil {
 		return err
 	}
-	hadRun := exists(dir.Path(networkFile))
+	hadRun := disk.Seen(dir.Path(networkFile))
 	if err := leaveOtherNetwork(dir, config.Network); err != nil {
 		return err
 	}
@@ -173,7 +173,7 @@ func Run(ctx context.Context, path string, options Options) error {
 	started := context.AfterFunc(ctx, stop)
 	defer started()
 	d := newDaemon(running, dir, options)
-	if hadRun && !exists(dir.Path(archiveFile)) {
+	if hadRun && !disk.Seen(dir.Path(archiveFile)) {
 		d.diskState.Store(diskLostRecords)
 	}
 	if d.archive, err = store.Open(dir.Path(archiveFile), d.archived); err != nil {
@@ -324,11 +324,6 @@ func (d *Daemon) noteLoss() {
 	d.node.NoteLoss()
 	d.engine.Unlock()
 	d.With(func(time.Duration, *node.Node) {}) // the flush tells friends
-}
-
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
 }
 
 // archived is called when the store has finished a read or a write.
