@@ -104,15 +104,20 @@ func (v *view) Nicknames() []home.Nickname {
 }
 
 // wrappedLink matches a host, which mail may have folded, and a path, amid quotes and stops.
-var wrappedLink = regexp.MustCompile(`(?i)^[^\pL\pN]*(?:http://)?([a-z0-9.\s>-]+\.wick(?::\d+)?)(/(?:\([^\s()]*\)|[^\s(])*?)?[\s>"'”’»)\].,;!]*$`)
+var wrappedLink = regexp.MustCompile(`(?i)^[^\pL\pN]*(?:https?://)?([a-z0-9.\s>-]+\.wick(?::\d+)?)(/(?:\([^\s()]*\)|[^\s(])*?)?[\s>"'”’»)\].,;!]*$`)
+
+// linkInText matches a host and a path among other words.
+var linkInText = regexp.MustCompile(`(?i)[a-z0-9][a-z0-9.-]*\.wick\b\S*`)
 
 // typedLink tells an address from words to search for. Chromium cannot, since it does not know that ending.
 func typedLink(typed string) (link string, ok bool) {
 	link = strings.TrimSpace(typed)
-	if wrapped := wrappedLink.FindStringSubmatch(link); wrapped != nil {
-		host := strings.Join(strings.FieldsFunc(wrapped[1], func(r rune) bool { return r == '>' || unicode.IsSpace(r) }), "")
-		if _, err := claim.ParseLink(host); err == nil {
-			return "http://" + strings.ToLower(host) + wrapped[2], true
+	for _, text := range append([]string{link}, linkInText.FindAllString(link, -1)...) {
+		if wrapped := wrappedLink.FindStringSubmatch(text); wrapped != nil {
+			host := strings.Join(strings.FieldsFunc(wrapped[1], func(r rune) bool { return r == '>' || unicode.IsSpace(r) }), "")
+			if _, err := claim.ParseLink(host); err == nil {
+				return "http://" + strings.ToLower(host) + wrapped[2], true
+			}
 		}
 	}
 	if !strings.HasPrefix(strings.ToLower(link), "http://") {

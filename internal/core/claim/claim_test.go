@@ -149,3 +149,10 @@ func FuzzParseHost(f *testing.F) {
 		}
 	})
 }
+
+func TestASecretLinkWithASignThatNoLinkHasIsCalledMistyped(t *testing.T) {
+	host := claim.BlockKey{1}.MainLink(claim.Network{}).Host()
+	if _, err := claim.ParseLink("0" + host[1:]); !errors.Is(err, claim.ErrHostTypo) {
+		t.Error(err)
+	}
+}

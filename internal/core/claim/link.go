@@ -130,7 +130,9 @@ func ParseLink(host string) (Link, error) {
 	label := name[strings.LastIndexByte(name, '.')+1:]
 	secret := len(label) == LinkLetters || len(label) == ShortLinkLetters
 	raw, err := hostEncoding.DecodeString(label[:min(len(label), ShortLinkLetters)])
-	if err != nil || len(raw) != AddressSize+checksumSize && (!secret || len(raw) != secretLinkSize) {
+	if err != nil && len(label) == LinkLetters { // such as 0 for o
+		return Link{}, ErrHostTypo
+	} else if err != nil || len(raw) != AddressSize+checksumSize && (!secret || len(raw) != secretLinkSize) {
 		return Link{}, ErrHostForm
 	}
 	l := Link{Block: Address(raw)}
