@@ -1,10 +1,7 @@
 package homepage
 
 import (
-	"cmp"
-	"errors"
 	"html/template"
-	"io/fs"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -12,11 +9,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
-	"lanternwick.org/wick/internal/access/inbox"
 	"lanternwick.org/wick/internal/access/manuscript"
 	"lanternwick.org/wick/internal/access/metadata"
-	"lanternwick.org/wick/internal/access/outbox"
-	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
 )
@@ -163,43 +157,3 @@ func heldBackIn(blocks ...control.Block) (count int) {
 
 // HeldBack counts the files of all sites.
 func (v *view) HeldBack() int { return heldBackIn(v.Report.Blocks...) }
-
-type tray struct {
-	act.Inbox
-	Received     []fs.FileInfo
-	Beyond       int
-	Err          error
-	Broken, Full bool
-}
-
-// Inboxes opens none of their files.
-func (v *view) Inboxes() (trays []tray) {
-	sites := v.sites()
-	for _, in := range act.Inboxes(v.Report.State) {
-		files, err := in.Files()
-		t := tray{Inbox: in, Err: cmp.Or(errors.Unwrap(err), err), Broken: err != nil}
-		t.Received, t.Beyond = firstFiles(files)
-		if s := first(sites, func(s site) bool { return s.Name == in.Site }); s != nil {
-			status := s.statusOf(in.Folder)
-			t.Broken, t.Full = t.Broken || status.OutOfReach(), status.Trouble == control.Full
-		}
-		trays = append(trays, t)
-	}
-	return trays
-}
-
-// ClosedInboxes returns those that have been taken off.
-func (v *view) ClosedInboxes() []site {
-	return slices.DeleteFunc(v.sites(), func(s site) bool { return !s.TakenOff || !s.WasInbox() })
-}
-
-type sent struct {
-	Entries []outbox.Entry
-	Err     error
-}
-
-// Outbox returns what the member has sent lately.
-func (v *view) Outbox() sent {
-	entries, err := outbox.In(inbox.Machine, v.member.Dir.Path("")).List()
-	return sent{entries, err}
-}

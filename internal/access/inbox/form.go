@@ -64,7 +64,7 @@ func (h *Handler) takeForm(w http.ResponseWriter, r *http.Request) {
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		err = ErrDamaged
 	}
-	h.servePage(w, delivered, err)
+	h.serveResult(w, delivered, err)
 	if control.Flush() == nil && r.Header.Get("Expect") == "" {
 		_, _ = io.Copy(io.Discard, body) // a browser shows no answer until it has sent everything
 	}
@@ -96,18 +96,33 @@ func (h *Handler) takeParts(parts *multipart.Reader) (delivered []string, _ erro
 	}
 }
 
-// servePage shows the form, after what came of the last one.
-func (h *Handler) servePage(w http.ResponseWriter, delivered []string, failure error) {
+// warning spares a sender an upload that would be refused. Any sender can ask for the same in a description.
+func warning(trouble error) []byte {
+	switch {
+	case trouble == nil:
+		return nil
+	case errors.Is(trouble, ErrFull):
+		return []byte("<p role=\"alert\">This inbox is full, so it takes no file until its owner has made room.</p>\n")
+	}
+	return []byte("<p role=\"alert\">This inbox cannot store a file just now. Try again later.</p>\n")
+}
+
+// serveResult shows the form, after what came of the last one.
+func (h *Handler) serveResult(w http.ResponseWriter, delivered []string, failure error) {
 	var news []byte
 	for _, name := range delivered {
 		news = fmt.Appendf(news, "<p role=\"status\">Delivered: <bdi>%s</bdi></p>\n", html.EscapeString(name))
 	}
-	status, largest := http.StatusOK, folder.Size(h.Terms.Largest)
+	status := http.StatusOK
 	if failure != nil {
 		status = statusOf(failure)
-		news = fmt.Appendf(news, "<p role=\"alert\">%s</p>\n", explain(status, largest))
+		news = fmt.Appendf(news, "<p role=\"alert\">%s</p>\n", explain(status, folder.Size(h.Terms.Largest)))
 	}
-	text := fmt.Appendf(nil, page, news, home.RandomKey(), largest)
+	h.servePage(w, status, news)
+}
+
+func (h *Handler) servePage(w http.ResponseWriter, status int, news []byte) {
+	text := fmt.Appendf(nil, page, news, home.RandomKey(), folder.Size(h.Terms.Largest))
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'")

@@ -85,7 +85,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
 	switch {
 	case r.URL.Path == "/" && reads:
-		h.servePage(w, nil, nil)
+		h.servePage(w, http.StatusOK, warning(h.Check()))
 	case r.URL.Path == "/" && r.Method == http.MethodPost:
 		h.takeForm(w, r)
 	case named && ok && reads:

@@ -261,10 +261,16 @@ func TestLimits(t *testing.T) {
 		if status := put(h, tiny.id(), tiny.sealed()); status != 507 {
 			t.Errorf("unasked, it gets %d", status)
 		}
+		if status, form := ask(h, httptest.NewRequest(http.MethodGet, "/", nil)); status != 200 || !strings.Contains(form, "This inbox is full") {
+			t.Errorf("the form does not warn: %d %s", status, form)
+		}
 		expect(t, "a repeat at a full inbox", largest.send(h), nil)
 	}
 	check(t, os.Remove(filepath.Join(f.counted, "0")))
 	expect(t, "after room was made", parcel{"tiny", "x"}.send(first), nil)
+	if _, form := ask(first, httptest.NewRequest(http.MethodGet, "/", nil)); strings.Contains(form, `<p role="alert">`) {
+		t.Errorf("the form still warns: %s", form)
+	}
 }
 
 func TestUploadsAtOnceShareTheRoom(t *testing.T) {

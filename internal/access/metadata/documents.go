@@ -25,7 +25,7 @@ var properties = patterns{
 		`<cp:lastModifiedBy>[^<]`, `<meta:(initial-creator|printed-by)>[^<]`, `<o:(Last)?Author>[^<]`, // office documents
 		`w:author="[^"]`, `w15:author="[^"]`, `<p(188)?:(cmAuthor|author)\s[^>]*\bname="[^"]`, // their comments and tracked changes
 		`person\s[^>]*\bdisplayName="[^"]`, `<header guid=[^>]*\buserName="[^"]`,
-		`<author>(\s*<([\w-]+\s*/?|/\w+-name)>)*\s*[^<\s][^<]*</`,                 // spreadsheets' comments, FictionBook and feeds
+		`<author>(\s*<([\w-]+\s*/?|/\w+-name)>)*\s*[^<\s][^<]*</`,                                    // spreadsheets' comments, FictionBook and feeds
 		`<managingEditor>\s*[^<\s]`, `<webMaster>\s*[^<\s]`, `<itunes:(author|name|email)>\s*[^<\s]`, // feeds
 		`\{\\(author|operator|\*\\atnauthor)( [^}]|\\['u])`, `\\revtbl\s*\{[^;}]`, // RTF
 	),

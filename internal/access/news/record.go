@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,10 +73,7 @@ func (r *Reader) Title(host string) string { return r.load(host).Title }
 
 // noteLook runs under the lock.
 func (r *Reader) noteLook(host string, entries []Entry) (id string) {
-	var seen []byte
-	for _, e := range entries {
-		seen = append(seen, shortHash(e.id)+shortHash(e.version)...)
-	}
+	seen := hashesOf(entries)
 	id = fmt.Sprintf("%.16x", sha256.Sum256(seen))
 	r.looks[look{host, id}] = seen
 	return id
@@ -94,3 +92,34 @@ func (r *Reader) MarkRead(host, id string) error {
 
 // Forget removes what is stored of a site.
 func (r *Reader) Forget(host string) error { return os.RemoveAll(r.pathOf(host)) }
+
+// An inbox has a record too, of the files that the member has been shown.
+
+// Unseen reports of each of an inbox's files whether it has come since MarkSeen.
+func (r *Reader) Unseen(inbox string, files []fs.FileInfo) (unseen []bool) {
+	for _, e := range r.load(inbox).marked(filesAsEntries(files)) {
+		unseen = append(unseen, e.Mark != "")
+	}
+	return unseen
+}
+
+// MarkSeen stores that the member has been shown these files of an inbox.
+func (r *Reader) MarkSeen(inbox string, files []fs.FileInfo) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.store(inbox, record{Seen: hashesOf(filesAsEntries(files))})
+}
+
+func filesAsEntries(files []fs.FileInfo) (entries []Entry) {
+	for _, file := range files {
+		entries = append(entries, Entry{id: file.Name(), version: fmt.Sprint(file.ModTime().UnixNano())})
+	}
+	return entries
+}
+
+func hashesOf(entries []Entry) (seen []byte) {
+	for _, e := range entries {
+		seen = append(seen, shortHash(e.id)+shortHash(e.version)...)
+	}
+	return seen
+}
