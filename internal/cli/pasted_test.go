@@ -37,6 +37,7 @@ func TestLinksAreFoundInTheirWrappings(t *testing.T) {
 			"ssh://writer@" + host:                                           "22",
 			"请看" + host + "。":                                                "",
 			"See\n> " + head + "\r\n> " + tail + " !":                        "",
+			"> <http://" + head + " > " + tail + "/>":                        "80",
 			"http://" + head + "=\n" + tail + "/":                            "80",
 			"https://check.example/?url=http%3A%2F%2F" + host + "%2F&data=1": "80",
 		} {

@@ -27,8 +27,8 @@ type destination struct {
 var (
 	// meshHost matches a scheme, subdomains, the label before .wick, and a port.
 	meshHost = regexp.MustCompile(`(?:([a-z]+)://(?:[^\s/@]+@)?)?((?:[a-z0-9-]+\.)*)([\pL\pN\pM-]+)\.wick(?:\.?:(\d+)|\b)`)
-	// lineBreak matches what mail puts in where it folds a line.
-	lineBreak = regexp.MustCompile(`(?:=20)?=?[ \t]*[\r\n][\s>|]*|\s+`)
+	// lineBreak matches what mail puts in where it folds a line, and what is left of that in a form's field of one line.
+	lineBreak = regexp.MustCompile(`(?:=20)?=?[ \t]*[\r\n][\s>|]*|[\s>|]+`)
 	// unescaped undoes what link checkers do when they wrap a link in one of their own.
 	unescaped   = strings.NewReplacer("%3a", ":", "%2f", "/", "%2e", ".")
 	schemePorts = map[string]string{"http": "80", "https": "443", "ssh": "22", "git": "9418", "rsync": "873", "gemini": "1965"}

@@ -18,7 +18,10 @@ import (
 )
 
 // fittings are the files of a site that nobody reads.
-var fittings = []string{"*.css", "*.js", "*.mjs", "*.map", "*.ico", "*.woff", "*.woff2", "*.ttf", "*.otf"}
+var fittings = []string{
+	"*.css", "*.js", "*.mjs", "*.map", "*.ico", "*.woff", "*.woff2", "*.ttf", "*.otf", "*.eot", "*-webfont.svg", "*.webmanifest",
+	"404.html", "robots.txt", "cname", "sitemap.xml", "sitemap.xml.gz", "index.xml", "search_index.json", // generators add these
+}
 
 type atomFeed struct {
 	XMLName xml.Name `xml:"http://www.w3.org/2005/Atom feed"`

@@ -39,6 +39,7 @@ func TestAFeedShowsNeitherTimesNorOrder(t *testing.T) {
 func TestAFeedHasOnlyWhatReadersMayList(t *testing.T) {
 	h := folderOf(t, map[string]string{
 		"on-<lamps>.md": "1", "v1.2/index.html": "2", "look.css": "3", ".draft": "4", "signed.md": "---\nauthor: Ada\n---\n",
+		"404.html": "5", "sitemap.xml": "6", "fonts/a.eot": "7",
 	})
 	h.Listed = true
 	var got []string
