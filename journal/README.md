@@ -224,6 +224,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [A button acts on what was on screen, or refuses](buttons.md) | In use |
 | [A writer who never sees a terminal](no-terminal.md) | In use |
 | [Windows](windows.md) | In use |
+| [A new member's trial, and what was not built](a-new-members-trial.md) | In use |
 | [A site that exists already](a-site-that-exists.md) | In use |
 | [Pages from Word and OpenDocument files](pages-from-documents.md) | In use |
 | [Heads as they come](heads-as-they-come.md) | In use |

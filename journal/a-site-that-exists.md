@@ -14,7 +14,7 @@ the site's former address into every link. A program answered only to `localhost
 | Read the front page on this machine, under the name that readers use | Chosen |
 
 A program is blamed only if it refuses that name and answers to its own, so a page behind a login raises nothing. Links to the Internet are common, so they count only
-if no link stays inside. Styles, scripts, pictures and a canonical address always count. A link that is simply broken is not found.
+if no link stays inside. Styles, scripts, pictures and a canonical address always count. A folder's front page is [also searched for broken links](bugs/folder-built-for-another-path-passes.md), and a program's is not.
 
 ## NAT64
 

@@ -177,9 +177,11 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [old-disk-sends-cancelled-file](bugs/old-disk-sends-cancelled-file.md) | fixed | exposure | 2 |
 | [closed-inbox-is-retried-at-full-pace](bugs/closed-inbox-is-retried-at-full-pace.md) | fixed | exposure | 3 |
 | [inbox-shows-which-router-answers](bugs/inbox-shows-which-router-answers.md) | fixed | exposure | 3 |
+| [manuscript-folder-names-its-author](bugs/manuscript-folder-names-its-author.md) | fixed | exposure | 3 |
 | [forwarded-delivery-passes-for-received](bugs/forwarded-delivery-passes-for-received.md) | fixed | wrong answer | 1 |
 | [moved-inbox-gets-files-twice](bugs/moved-inbox-gets-files-twice.md) | fixed | wrong answer | 1 |
 | [recovered-inbox-gets-old-files-as-new](bugs/recovered-inbox-gets-old-files-as-new.md) | fixed | wrong answer | 1 |
+| [manuscript-page-changes-figures](bugs/manuscript-page-changes-figures.md) | fixed | wrong answer | 2 |
 | [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | fixed | wrong answer | 3 |
 | [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | fixed | wrong answer | 3 |
 | [retirement-collects-nothing](bugs/retirement-collects-nothing.md) | fixed | availability | 1 |
@@ -513,6 +515,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | fixed | exposure | 2 |
 | [comment-authors-served](bugs/comment-authors-served.md) | fixed | exposure | 2 |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | fixed | exposure | 2 |
+| [folder-serves-what-windows-hides](bugs/folder-serves-what-windows-hides.md) | fixed | exposure | 2 |
+| [generated-site-names-its-author](bugs/generated-site-names-its-author.md) | fixed | exposure | 2 |
 | [half-written-file-served](bugs/half-written-file-served.md) | fixed | exposure | 2 |
 | [pdf-attachment-is-not-read](bugs/pdf-attachment-is-not-read.md) | fixed | exposure | 2 |
 | [pen-name-covers-a-second-name](bugs/pen-name-covers-a-second-name.md) | fixed | exposure | 2 |
@@ -1029,7 +1033,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [closed-listener-resets-next-visitor](bugs/closed-listener-resets-next-visitor.md) | fixed | availability | 3 |
 | [ctrl-c-leaves-the-terminal-silent](bugs/ctrl-c-leaves-the-terminal-silent.md) | fixed | availability | 3 |
 | [dark-command-waits-unexplained](bugs/dark-command-waits-unexplained.md) | fixed | availability | 3 |
+| [folder-built-for-another-path-passes](bugs/folder-built-for-another-path-passes.md) | fixed | availability | 3 |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | fixed | availability | 3 |
+| [pasted-link-is-refused-by-the-page](bugs/pasted-link-is-refused-by-the-page.md) | fixed | availability | 3 |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | fixed | availability | 3 |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | fixed | availability | 3 |
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | fixed | availability | 3 |

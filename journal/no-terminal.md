@@ -46,6 +46,5 @@ hash, so a large archive gets its titles over several looks. A site's top list i
 
 ## Rough edges that are left
 
-- The Inbox tab has no badge for new files, which would need a stored note of what she has seen. A full inbox's form warns only after the upload.
-- A folder with no front page is still called "The site dy7mih…" until she names it, and no command renames a friend.
+- A folder with no front page is still called "The site dy7mih…" until she names it, and [no command renames a friend](a-new-members-trial.md#left-as-it-is).
 - A revoked reader waits 35 to 45 s for an error, which is the price of not answering a bad link.
