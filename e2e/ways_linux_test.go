@@ -2,21 +2,25 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
+	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/tun"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/mesh"
 )
@@ -27,7 +31,11 @@ type chore struct {
 	down, up int
 }
 
-var chores = []chore{{"first page", 50 << 10, 0}, {"later page", 50 << 10, 0}, {"form", 0, 200}, {"file", 5 << 20, 0}, {"upload", 0, 5 << 20}}
+// drawChores gives each run its own sizes: pages of 10 to 120 KiB, and a form of up to 1 KiB.
+func drawChores() []chore {
+	page := 10<<10 + mathrand.N(110<<10)
+	return []chore{{"first page", page, 0}, {"later page", page, 0}, {"form", 0, 1 + mathrand.N(1<<10)}, {"file", 5 << 20, 0}, {"upload", 0, 5 << 20}}
+}
 
 // choresPage does them in a browser, whose first page it is. Each waits until the benchmark lets it begin.
 const choresPage = `<!doctype html><link rel=icon href="data:,"><script type=module>
@@ -38,9 +46,10 @@ const choresPage = `<!doctype html><link rel=icon href="data:,"><script type=mod
 	}</script>`
 
 // BenchmarkWaysIn does the same chores by each way into the mesh, each on a new connection. It gives their times in round trips, and the
-// bytes on the reader's links for each byte of the body. A direct visit over TCP takes two round trips, and about 1.05 bytes.
+// bytes on the reader's links for each byte of the body. Each way has a secret link of its own, so that it begins its own visit.
 func BenchmarkWaysIn(b *testing.B) {
 	w, owner, reader := newShapedRing(b)
+	chores := drawChores()
 	content, took, next := make([]byte, 5<<20), make(chan time.Duration), make(chan chore)
 	_, _ = rand.Read(content)
 	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
@@ -60,11 +69,17 @@ func BenchmarkWaysIn(b *testing.B) {
 		}
 	}))
 	defer server.Close()
-	host, err := owner.Host(w.ctx, "shop", server.Listener.Addr(), "--public")
+	host, err := owner.Host(w.ctx, "shop", server.Listener.Addr())
 	w.check(err)
+	links := map[string]string{}
+	for i, name := range []string{"HTTP proxy", "SOCKS5", "forward", "mesh.Open", "mesh.Dial", "tun", "chromium", "firefox", "a first form"} {
+		link, err := url.Parse(launch.LastLine(w.run(owner, "link", "add", "shop", fmt.Sprint("reader", i))))
+		w.check(err)
+		links[name] = cmp.Or(link.Host, link.Path)
+	}
 	time.Sleep(40 * time.Second) // until the holder takes early data
 	trip := w.openTrip(reader, "http://"+host+"/0")
-	fmt.Printf("a round trip: %.2f s\n", trip.Seconds())
+	fmt.Printf("a round trip: %.2f s; a page: %d bytes\n", trip.Seconds(), chores[0].down)
 	report := func(c chore, do func() time.Duration) {
 		before := w.bytesOf(reader)
 		trips := do().Seconds() / trip.Seconds()
@@ -74,16 +89,21 @@ func BenchmarkWaysIn(b *testing.B) {
 		}
 	}
 
-	for _, way := range w.waysIn(reader, host) {
+	for _, way := range w.waysIn(reader, links) {
 		fmt.Print(way.name)
 		for _, c := range chores {
-			report(c, func() time.Duration { return w.do(way.client, host, c, content) })
+			report(c, func() time.Duration { return w.do(way.client, links[way.name], c, content) })
 		}
 		fmt.Println()
 	}
+	fmt.Print("SOCKS5, with no page before it")
+	report(chores[2], func() time.Duration {
+		return w.do(reader.Browser("socks5h"), links["a first form"], chores[2], content)
+	})
+	fmt.Println()
 	for _, name := range []string{"chromium", "firefox"} {
 		fmt.Print(name)
-		stop := w.browse(reader, name, host)
+		stop := w.browse(reader, name, links[name])
 		report(chore{name: chores[0].name}, func() time.Duration { return <-took })
 		for _, c := range chores[1:] {
 			report(c, func() time.Duration { next <- c; return <-took })
@@ -115,7 +135,7 @@ type wayIn struct {
 }
 
 // waysIn has the network interface only for root.
-func (w *world) waysIn(reader *localmesh.Router, host string) []wayIn {
+func (w *world) waysIn(reader *localmesh.Router, links map[string]string) []wayIn {
 	by := func(dial func(context.Context, string, string) (net.Conn, error)) *http.Client {
 		return &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
 	}
@@ -126,19 +146,23 @@ func (w *world) waysIn(reader *localmesh.Router, host string) []wayIn {
 	}
 	router := mesh.Router{Dir: reader.Dir}
 	ways := []wayIn{
-		{"HTTP proxy", reader.Browser("http")}, {"SOCKS5", reader.Browser("socks5h")}, {"forward", to(w.forward(reader, host, "80"))},
+		{"HTTP proxy", reader.Browser("http")}, {"SOCKS5", reader.Browser("socks5h")}, {"forward", to(w.forward(reader, links["forward"], "80"))},
 		{"mesh.Open", by(router.Open)}, {"mesh.Dial", by(router.Dial)},
 	}
 	if os.Geteuid() != 0 {
 		return ways
 	}
-	link, err := claim.ParseLink(host)
+	link, err := claim.ParseLink(links["tun"])
 	w.check(err)
-	tun := reader.Command(w.ctx, "tun")
-	w.check(tun.Start())
-	w.Cleanup(func() { _ = tun.Wait() }) // the benchmark's end has stopped it
+	links["tun"] = link.ShortHost() // which fits in DNS
+	device := reader.Command(w.ctx, "tun")
+	w.check(device.Start())
+	w.Cleanup(func() { _ = device.Wait() }) // the benchmark's end has stopped it
 	time.Sleep(2 * time.Second)
-	return slices.Concat(ways, []wayIn{{"tun", to(net.JoinHostPort(link.Block.IP().String(), "80"))}})
+	dialer := net.Dialer{Resolver: &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return reader.DialLocal(ctx, network, net.JoinHostPort(tun.Resolver.String(), "53"))
+	}}}
+	return append(ways, wayIn{"tun", by(dialer.DialContext)})
 }
 
 func (w *world) do(client *http.Client, host string, c chore, content []byte) time.Duration {
