@@ -12,7 +12,7 @@ Each row is one script on a few real routers with no added delay, run once befor
 | A download through its owner's reboot of a minute | Reset after 26 s | Whole |
 | A page on a kept connection, after a restart beside an absent friend | Reset after 46.7 s | Served after 22.1 s, with the first new connection |
 | The page behind a form, whose router has died | Nothing after 60 s | 1.5 s |
-| Chromium's pause after a change of address | 2.1 to 2.3 s | The same |
+| Chromium's pause after a change of address | 2.1 to 2.3 s | 0.1 s, on Linux |
 
 ## Asking a restarted holder
 
@@ -55,5 +55,7 @@ Chromium waits 2 s before it reads a proxy script again after a change of addres
 | A fixed proxy | Six requests at a time: [10.1 s in place of 2.1](pictures.md) for 50 pictures |
 | A fixed proxy with HTTP/2 | The same limit, and a change of address then breaks downloads |
 | Keep the browser from seeing addresses, by a namespace or a filter on system calls | Not built. By our reading either stops the sandbox of some packaged browsers |
+| **Take a copy of the browser's routing socket, and end its subscriptions** | Chosen. Linux lets a parent do that by `pidfd_getfd`. It confines nothing, and where it is forbidden only the pause stays |
 
-A pause at each change of address costs less than eight round trips at each album, so [the bug stays open](bugs/new-address-stalls-chromium.md).
+Chromium then keeps its last view of the network, which is all that it needs for a proxy on the same machine. One that had last seen no address would tell pages for good that it is offline, so wick waits until the machine has one.
+The first address therefore still pauses it: in the script, whose machine starts with none, three changes cost 2.1, 0.1 and 0.1 s. On other systems [the bug stays open](bugs/new-address-stalls-chromium.md).

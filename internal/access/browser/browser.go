@@ -46,6 +46,8 @@ type kind struct {
 	code    []keptFiles // see profile.saveCode
 	// unnamedForms says that it needs the gate's forms.
 	unnamedForms bool
+	// pauses says that it holds all requests for 2 s after one of the machine's addresses has come or gone.
+	pauses bool
 	// showsSecureHost says that it puts that among the arguments of its processes, however it is told.
 	showsSecureHost bool
 	// fixedName is that of the live profile's folder, for a browser that forgets the member's search engine if it changes.
@@ -60,14 +62,14 @@ var kinds = []kind{
 		"chromium", "chromium-browser", "google-chrome", "/Applications/Chromium.app/Contents/MacOS/Chromium",
 		"/Applications/Google Chrome.app/Contents/MacOS/Google Chrome",
 		`${ProgramFiles}\Google\Chrome\Application\chrome.exe`, `${LocalAppData}\Google\Chrome\Application\chrome.exe`, `${LocalAppData}\Chromium\Application\chrome.exe`,
-	}, prepareChromium, chromiumKept, nil, true, true, "", false},
+	}, prepareChromium, chromiumKept, nil, true, true, true, "", false},
 	{"firefox", []string{
 		"firefox", "firefox-esr", "/Applications/Firefox.app/Contents/MacOS/firefox",
 		`${ProgramFiles}\Mozilla Firefox\firefox.exe`, `${LocalAppData}\Mozilla Firefox\firefox.exe`,
-	}, prepareFirefox, firefoxKept, firefoxCode, false, false, "profile", false},
+	}, prepareFirefox, firefoxKept, firefoxCode, false, false, false, "profile", false},
 	{"edge", []string{
 		`${ProgramFiles(x86)}\Microsoft\Edge\Application\msedge.exe`, `${ProgramFiles}\Microsoft\Edge\Application\msedge.exe`,
-	}, prepareChromium, chromiumKept, nil, true, true, "", true},
+	}, prepareChromium, chromiumKept, nil, true, true, true, "", true},
 }
 
 // A Browser is an installed program of a known kind.
@@ -151,6 +153,10 @@ func (b Browser) Run(ctx context.Context, s Session) (err error) {
 	cmd.WaitDelay = time.Second // a program that the browser has started may keep its output open
 	if err := cmd.Start(); err != nil {
 		return err
+	}
+	if b.kind.pauses {
+		g.pausing.Store(int64(cmd.Process.Pid))
+		defer g.pausing.Store(0)
 	}
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(os.Interrupt) })()
 	if err := p.keepSaving(func() error { return ended(cmd) }); err != nil && ctx.Err() == nil {

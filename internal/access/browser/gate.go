@@ -41,6 +41,7 @@ type gate struct {
 	start   atomic.Pointer[detour]
 	pages   atomic.Int64 // that have been opened
 	owns    atomic.Bool  // some request has been its site's own
+	pausing atomic.Int64 // the process of a browser that would still pause at a change of address, or 0
 
 	router   netip.AddrPort
 	toRouter *http.Transport
@@ -59,8 +60,18 @@ func openGate(router netip.AddrPort, unnamedForms bool) (*gate, error) {
 	g.toRouter = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: router.String()}), DisableKeepAlives: true, DisableCompression: true}
 	var open context.Context
 	open, g.close = context.WithCancel(context.Background())
-	go relay.Accept(open, listener, func(ctx context.Context, conn net.Conn) { server.ServeProxy(ctx, conn, g) })
+	go relay.Accept(open, listener, func(ctx context.Context, conn net.Conn) {
+		g.endPauses()
+		server.ServeProxy(ctx, conn, g)
+	})
 	return g, nil
+}
+
+// endPauses follows each connection, since the browser has begun to watch the machine's addresses by then.
+func (g *gate) endPauses() {
+	if pid := g.pausing.Swap(0); pid != 0 && !hideAddressChanges(int(pid)) {
+		g.pausing.Store(pid)
+	}
 }
 
 func listen() (net.Listener, netip.AddrPort, error) {
