@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/tun"
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/mesh"
@@ -118,7 +117,7 @@ func BenchmarkWaysIn(b *testing.B) {
 			folder := b.TempDir()
 			w.check(os.WriteFile(folder+"/file.bin", content[:c.down], 0o600))
 			link := w.run(owner, "publish", folder, "--as", "copy"+strings.Fields(c.name)[0])
-			time.Sleep(10 * time.Second)
+			time.Sleep(30 * time.Second) // until it has slot keys
 			report(c, func() time.Duration {
 				began := time.Now()
 				w.run(reader, "mirror", link, b.TempDir())
@@ -152,9 +151,8 @@ func (w *world) waysIn(reader *localmesh.Router, links map[string]string) []wayI
 	if os.Geteuid() != 0 {
 		return ways
 	}
-	link, err := claim.ParseLink(links["tun"])
-	w.check(err)
-	links["tun"] = link.ShortHost() // which fits in DNS
+	w.run(reader, "nickname", "add", "the-shop", links["tun"])
+	links["tun"] = "the-shop.wick" // a link is too long to be looked up
 	device := reader.Command(w.ctx, "tun")
 	w.check(device.Start())
 	w.Cleanup(func() { _ = device.Wait() }) // the benchmark's end has stopped it
