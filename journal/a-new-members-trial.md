@@ -26,7 +26,8 @@ No person took part. The documents came from Pandoc 2.17 and LibreOffice 7.4, an
 | Following a generated site | Its fonts, sitemap and error page were listed as things to read |
 | Under Wine: joining, publishing, mirroring, sending, and the home page's text | [A hidden file was published](bugs/folder-serves-what-windows-hides.md), and `~\` was not understood. A held-back file stayed so under four other spellings of its name |
 
-All of these are mended. The model that found them also mended them, so nobody new has used the result.
+All of these are mended. The model that found them also mended them, so nobody new has used the result. Afterwards it opened links through `wick browse` in both browsers,
+saw a full inbox's warning, and sent a page to a folded link. It uploaded nothing by an inbox's own form, and no browser ran under Wine.
 
 ## Options
 
