@@ -144,8 +144,7 @@ func (s *Site) give(ctx context.Context, a *ask) (g *gift) {
 	defer cancel()
 	g = &gift{ID: a.ID, Status: http.StatusServiceUnavailable}
 	if a.Earlier != "" {
-		f := s.view().AsFollower()
-		if earlier, shown := f.Earlier(pathAt(a.Port, string(a.Earlier))); shown && f.Standing() == replica.Serving {
+		if earlier, shown := s.showsEarlier(ctx, a.Port, string(a.Earlier)); shown {
 			g.Status, g.Earlier = http.StatusOK, &earlier
 		}
 		return g

@@ -23,10 +23,22 @@ func pathAt(port home.Port, name string) edition.Path {
 
 // EarlierElsewhere implements folder.Site.
 func (p *Part) EarlierElsewhere(ctx context.Context, name string) (filelist.Entry, bool) {
-	if had, found := p.earlierHad(ctx, name); found {
+	if had, found := p.view().earlierHad(ctx, p.id.Port, name); found {
 		return had, true
 	}
 	return p.earlierShown(ctx, name)
+}
+
+// showsEarlier answers another follower's earlierShown, with what a reader would get here: from the copy, or else by a relay.
+func (s *Site) showsEarlier(ctx context.Context, port home.Port, name string) (_ edition.Content, shown bool) {
+	v := s.view()
+	if v.AsFollower().Standing() != replica.Serving {
+		return edition.Content{}, false
+	} else if own, shown := v.AsFollower().Earlier(pathAt(port, name)); shown {
+		return own, true
+	}
+	had, found := v.earlierHad(ctx, port, name)
+	return edition.Content{Kind: edition.File, Size: had.Size, Sum: had.Sum}, found
 }
 
 // earlierShown returns what another follower would show the reader just now. One that has only just returned cannot tell that itself.
@@ -55,21 +67,20 @@ func (p *Part) earlierShown(ctx context.Context, name string) (_ filelist.Entry,
 }
 
 // earlierHad returns the latest version of a file that this follower may still show, and that another has.
-func (p *Part) earlierHad(ctx context.Context, name string) (latest filelist.Entry, found bool) {
-	v := p.view()
+func (v *view) earlierHad(ctx context.Context, port home.Port, name string) (latest filelist.Entry, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*askEvery)
 	defer cancel()
 	var asks sync.WaitGroup
 	var mu sync.Mutex
 	var until edition.Vector
 	for _, m := range v.otherFollowers() {
-		for old, stood := range v.AsFollower().Replaced(pathAt(p.id.Port, name)) {
+		for old, stood := range v.AsFollower().Replaced(pathAt(port, name)) {
 			if old.Size == 0 {
 				continue
 			}
 			asks.Go(func() {
 				file := filelist.Entry{Name: name, Size: old.Size, Sum: old.Sum}
-				has := lineOf(m).ask(ctx, p.id.Port, filelist.ContentURL(file, 0, 1), 1).Status == http.StatusOK
+				has := lineOf(m).ask(ctx, port, filelist.ContentURL(file, 0, 1), 1).Status == http.StatusOK
 				mu.Lock()
 				defer mu.Unlock()
 				if has && stood.Covers(until...) {

@@ -207,3 +207,25 @@ func TestAReaderHearsInTimeThatAnotherFollowerCannotGiveItsEarlierVersion(t *tes
 		})
 	}
 }
+
+func TestAReturnedFollowerShowsWhatAnotherRelaysFromIt(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		second.serves("one")
+		third.serves("one")
+		second.copiesNothing()
+		first.put("copied")
+		first.stamp()
+		first.stuck.Store(new("a.txt"))
+		first.put("never copied")
+		first.stamp()
+		first.stop()
+		time.Sleep(longestLag)
+		third.stop()
+		third.start().until(third.takesVisitors)
+		if a, b := second.shows("a.txt"), third.shows("a.txt"); a != "copied" || b != "copied" {
+			t.Errorf("the follower that has stayed shows %q, and the one that has returned %q", a, b)
+		}
+	})
+}
