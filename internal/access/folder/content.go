@@ -92,33 +92,41 @@ func (v *view) openPage(t target) (*content, error) {
 		v.pageAt = time.Now()
 	}
 	file, err := v.openLasting(t)
-	if !errors.Is(err, errLacks) || errors.Is(err, ErrReplaced) && !errors.Is(err, ErrEarlier) && time.Since(v.pageAt) < worthAskingAnew {
+	found, _ := errors.AsType[*EarlierState](err)
+	if !errors.Is(err, errLacks) || errors.Is(err, ErrReplaced) && found == nil && time.Since(v.pageAt) < worthAskingAnew {
 		return file, err
 	} else if own := v.heldEarlier(t.name); own != nil {
 		return own, nil
-	}
-	earlier, shown := v.site().Earlier(t.name)
-	if shown && !earlier.IsFile() {
+	} else if earlier, shown := v.site().Earlier(t.name); shown && !earlier.IsFile() {
 		return nil, fs.ErrNotExist
 	} else if v.peer {
 		return nil, err
 	}
-	var other filelist.Entry
-	v.errand.aside(elsewhere, func() { other, shown = v.site().EarlierElsewhere(v.ctx, t.name) })
-	if shown && other == (filelist.Entry{}) {
-		return nil, fs.ErrNotExist
-	} else if shown {
-		if own, err := v.held(other); err == nil {
-			return own, nil
-		} else if file, err := v.relay(other, v.site().RelayEarlier); err == nil {
-			return file, nil
-		}
-		var still filelist.Entry
-		if v.errand.aside(elsewhere, func() { still, _ = v.site().EarlierElsewhere(v.ctx, t.name) }); still == other {
-			return nil, errLacks // to ask anew would only repeat the wait
-		}
+	if found != nil && !found.Sought.Before(v.pageAt) { // readers share a relay, and so its failure
+		return v.openEarlier(found.File, err)
+	} else if other, shown := v.earlierElsewhere(t.name); shown {
+		return v.openEarlier(other, err)
 	}
 	return nil, err
+}
+
+func (v *view) earlierElsewhere(name string) (e filelist.Entry, shown bool) {
+	v.errand.aside(elsewhere, func() { e, shown = v.site().EarlierElsewhere(v.ctx, name) })
+	return e, shown
+}
+
+// openEarlier returns what EarlierElsewhere has named. If that has since ceased to be shown, it fails as the edition's file did.
+func (v *view) openEarlier(e filelist.Entry, failure error) (*content, error) {
+	if e == (filelist.Entry{}) {
+		return nil, fs.ErrNotExist
+	} else if own, err := v.held(e); err == nil {
+		return own, nil
+	} else if file, err := v.relay(e, v.site().RelayEarlier); err == nil {
+		return file, nil
+	} else if still, _ := v.earlierElsewhere(e.Name); still == e {
+		return nil, errLacks // to ask anew would only repeat the wait
+	}
+	return nil, failure
 }
 
 // held returns a content that lies in a follower's copy, or in a snapshot.

@@ -89,6 +89,27 @@ func (s wrongRelay) RelayPage(ctx context.Context, e filelist.Entry, from, size 
 	return s.Relay(ctx, e, from, size)
 }
 
+// An earlierRelay finds that there was no file, by a search that has begun some time ago. Asked again, it finds no earlier state.
+type earlierRelay struct {
+	*testSite
+	ago time.Duration
+}
+
+func (s earlierRelay) RelayPage(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
+	return nil, &EarlierState{Sought: time.Now().Add(-s.ago)}
+}
+
+func TestAReaderGetsTheEarlierStateThatARelayHasFoundSinceItCame(t *testing.T) {
+	for ago, want := range map[time.Duration]int{0: http.StatusNotFound, time.Hour: http.StatusServiceUnavailable} {
+		first := published(t, t.TempDir())
+		follower := followerOf(t, first)
+		put(t, first, "new.txt", "new")
+		follow(t, follower)
+		follower.Site = earlierRelay{siteOf(follower), ago}
+		expectStatus(t, follower, map[string]int{"/new.txt": want})
+	}
+}
+
 func TestAFollowerShowsAnEarlierPageButListsTheEditions(t *testing.T) {
 	first := published(t, t.TempDir())
 	follower := followerOf(t, first)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -45,7 +44,7 @@ type Site interface {
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile,
 	// and with ErrNobodyHas once every other holder has said that it lacks the content.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
-	// RelayPage also fails with ErrEarlier.
+	// RelayPage also fails with an *EarlierState.
 	RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Token names an edition to a mirror, which has had the token after and the list with a ListSum. Either may be empty.
 	// It fails with ErrOlder, or with any other error if it cannot tell just now. ErrUnordered comes with a token.
@@ -55,8 +54,15 @@ type Site interface {
 // ErrReplaced says that a file could not be relayed, and that asking anew would give something else.
 var ErrReplaced = errors.New("the file has been replaced")
 
-// ErrEarlier says that an earlier state could just be shown. If it no longer can, the site has moved on.
-var ErrEarlier = fmt.Errorf("%w by an earlier state", ErrReplaced)
+// An EarlierState is what a relay has found to show in place of its file. It is an ErrReplaced, since the site has moved on if that cannot be had.
+type EarlierState struct {
+	File filelist.Entry // as EarlierElsewhere returns it
+	// Sought is when the search for it began. A reader who came after that may already have seen something later.
+	Sought time.Time
+}
+
+func (*EarlierState) Error() string { return "an earlier state stands in for the file" }
+func (*EarlierState) Unwrap() error { return ErrReplaced }
 
 // ErrNobodyHas says that a content could not be relayed, and that no holder which has it is merely out of reach.
 var ErrNobodyHas = errors.New("no router of the site has that version")

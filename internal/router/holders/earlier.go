@@ -36,9 +36,24 @@ func (s *Site) showsEarlier(ctx context.Context, port home.Port, name string) (_
 		return edition.Content{}, false
 	} else if own, shown := v.AsFollower().Earlier(pathAt(port, name)); shown {
 		return own, true
+	} else if now, _ := v.Answer(pathAt(port, name)); s.hasBytes(port, name, now.Sum) { // a reader gets those
+		return edition.Content{}, false
 	}
 	had, found := v.earlierHad(ctx, port, name)
 	return edition.Content{Kind: edition.File, Size: had.Size, Sum: had.Sum}, found
+}
+
+// hasBytes reports whether a follower's copy has a content, under whichever name.
+func (s *Site) hasBytes(port home.Port, name string, sum filelist.Sum) bool {
+	c := s.Copy(port)
+	if c == nil {
+		return false
+	}
+	file, err := c.Open(name, sum)
+	if err == nil {
+		file.Close()
+	}
+	return err == nil
 }
 
 // earlierShown returns what another follower would show the reader just now. One that has only just returned cannot tell that itself.

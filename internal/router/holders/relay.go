@@ -27,13 +27,14 @@ const (
 	relayWait    = 5 * time.Second
 	longestRelay = replica.Regroup
 	// restartWait is how long a request waits for a first holder that alone has its file, and has just fallen silent.
+	// It covers a restart of 10 s, and up to 2 s each for the age of that holder's last word and for finding it again.
 	// A reader who has already waited there for an edit to become firm is then still answered within the promised 30 s.
-	restartWait = 13 * time.Second
+	restartWait = 15 * time.Second
 )
 
 // Relay returns bytes that this holder lacks, from whichever other holder has them.
 func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
-	return p.relay(ctx, file, from, size, func() bool { return from == 0 && p.hasMovedOn(file) })
+	return p.relay(ctx, file, from, size, nil, func() error { return p.replacedIf(from == 0, file) })
 }
 
 // RelayPage is Relay for a reader, who gets an earlier state once every other follower has had its time to give the file.
@@ -48,44 +49,60 @@ func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size in
 		wait = askEvery
 	}
 	due := time.Now().Add(wait)
-	hasEarlier := func() bool {
+	return p.relay(ctx, file, from, size, nil, func() error {
 		if !p.meetsAllFollowers() {
 			due = time.Now().Add(wait)
 		}
-		if time.Now().Before(due) {
-			return false
+		if p.hasMovedOn(file) {
+			return folder.ErrReplaced
+		} else if time.Now().Before(due) {
+			return nil
 		}
-		found := p.findsEarlier(ctx, file.Name)
-		due = time.Now().Add(2 * askEvery)
-		return found
-	}
-	return p.relay(ctx, file, from, size, func() bool { return p.hasMovedOn(file) || hasEarlier() })
+		defer func() { due = time.Now().Add(2 * askEvery) }()
+		return p.giveWayToEarlier(ctx, file.Name)
+	})
 }
 
 // outlastEarlier waits while this follower may still show an earlier state in place of a file. That ends when the change becomes firm,
 // or some follower has copied it. While neither can happen, it fails as soon as the reader can have that state.
 func (p *Part) outlastEarlier(ctx context.Context, file filelist.Entry) error {
 	path, began := pathAt(p.id.Port, file.Name), time.Now()
-	for ; ctx.Err() == nil; pause(ctx, askEvery, p.news.rung()) {
-		switch v := p.view(); {
+	for ctx.Err() == nil {
+		news, v := p.news.rung(), p.view()
+		switch {
 		case p.hasMovedOn(file):
 			return folder.ErrReplaced
 		case !v.AsFollower().HasEarlier(path):
 			return nil
-		case v.InTouch() && v.Fresh(v.WithFirst()) && v.Since(began) < replica.FirmAfter+askEvery: // a change to a folder that has gone never does
-		case v.InTouch() && p.meetsAllFollowers() && p.findsEarlier(ctx, file.Name):
-			return folder.ErrEarlier
-		case !v.InTouch(), !p.mayMeetMore(v, began):
+		case !v.InTouch():
 			return errOutOfReach
 		}
+		if !v.Fresh(v.WithFirst()) || v.Since(began) >= replica.FirmAfter+askEvery { // a change to a folder that has gone never becomes firm
+			if err := p.giveWayToEarlier(ctx, file.Name); err != nil {
+				return err
+			} else if !p.mayMeetMore(v, began) {
+				return errOutOfReach
+			}
+		}
+		pause(ctx, askEvery, news)
 	}
 	return errOutOfReach
 }
 
-func (p *Part) findsEarlier(ctx context.Context, name string) bool {
-	_, found := p.Earlier(name)
-	if !found {
-		_, found = p.EarlierElsewhere(ctx, name)
+// giveWayToEarlier fails with a folder.EarlierState if it finds one, once every other follower can be asked.
+func (p *Part) giveWayToEarlier(ctx context.Context, name string) error {
+	found := &folder.EarlierState{Sought: time.Now()}
+	if !p.meetsAllFollowers() {
+		return nil
+	}
+	own, shown := p.Earlier(name)
+	if !shown {
+		found.File, shown = p.EarlierElsewhere(ctx, name)
+	} else if own.IsFile() {
+		found.File = filelist.Entry{Name: name, Size: own.Size, Sum: own.Sum}
+	}
+	if !shown {
+		return nil
 	}
 	return found
 }
@@ -100,22 +117,33 @@ func (p *Part) hasMovedOn(file filelist.Entry) bool {
 	return !now.IsFile() || now.Sum != file.Sum || p.hasCopied(file)
 }
 
-// RelayEarlier is Relay for what EarlierElsewhere has named.
-func (p *Part) RelayEarlier(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
-	return p.relay(ctx, file, from, size, func() bool { return false })
+func (p *Part) replacedIf(matters bool, file filelist.Entry) error {
+	if matters && p.hasMovedOn(file) {
+		return folder.ErrReplaced
+	}
+	return nil
 }
 
-func (p *Part) relay(ctx context.Context, file filelist.Entry, from, size int64, replaced func() bool) (io.ReadCloser, error) {
+// RelayEarlier is Relay for what EarlierElsewhere has named. The first holder has replaced that, and is probably silent, so a follower is asked before it.
+func (p *Part) RelayEarlier(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
+	var likeliest *meeting
+	if others := p.view().otherFollowers(); len(others) > 0 {
+		likeliest = lineOf(others[0])
+	}
+	return p.relay(ctx, file, from, size, likeliest, func() error { return nil })
+}
+
+func (p *Part) relay(ctx context.Context, file filelist.Entry, from, size int64, likeliest *meeting, outdated func() error) (io.ReadCloser, error) {
 	long, first := size > 2*maxGift && !file.Pending(), min(size, maxGift)
 	if long {
 		first = longHead
 	}
-	head, giver, err := p.seek(ctx, file, from, first, nil, func(bool) bool { return replaced() })
+	head, giver, err := p.seek(ctx, file, from, first, likeliest, func(bool) error { return outdated() })
 	if err != nil {
 		return nil, err
 	}
 	get := func(ctx context.Context, from, size int64) *gift {
-		g, _, err := p.seek(ctx, file, from, size, giver, func(refused bool) bool { return refused && p.hasMovedOn(file) })
+		g, _, err := p.seek(ctx, file, from, size, giver, func(refused bool) error { return p.replacedIf(refused, file) })
 		g.failure = err
 		return g
 	}
@@ -140,8 +168,8 @@ func (p *Part) hasCopied(file filelist.Entry) bool {
 }
 
 // seek asks one holder after another for a part of a file, the likeliest first, and any that is met meanwhile.
-// replaced is told whether all that are there have refused.
-func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, likeliest *meeting, replaced func(refused bool) bool) (*gift, *meeting, error) {
+// It ends with any error of outdated, which is told whether all that are there have refused.
+func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, likeliest *meeting, outdated func(refused bool) error) (*gift, *meeting, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestRelay)
 	defer cancel()
 	type answer struct {
@@ -166,8 +194,8 @@ func (p *Part) seek(ctx context.Context, file filelist.Entry, from, size int64, 
 			found = time.Now()
 		}
 		sought := len(there) > 0 && time.Since(found) < relayWait || p.mayMeetMore(now, began)
-		if replaced(len(there) > 0 && !slices.ContainsFunc(there, func(m *meeting) bool { return open[m] || asked[m].IsZero() })) {
-			return &gift{}, nil, folder.ErrReplaced
+		if err := outdated(len(there) > 0 && !slices.ContainsFunc(there, func(m *meeting) bool { return open[m] || asked[m].IsZero() })); err != nil {
+			return &gift{}, nil, err
 		} else if len(open) == 0 && !sought {
 			break
 		}

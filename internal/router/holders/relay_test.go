@@ -47,10 +47,14 @@ func (h *holder) copiesNothing() (resume func()) {
 }
 
 // mislead has all further visits of a holder lead back to itself.
-func (h *holder) mislead() {
-	h.m.mu.Lock()
-	defer h.m.mu.Unlock()
-	h.misled = math.MaxInt
+func (h *holder) mislead() (end func()) {
+	set := func(visits int) {
+		h.m.mu.Lock()
+		defer h.m.mu.Unlock()
+		h.misled = visits
+	}
+	set(math.MaxInt)
+	return func() { set(0) }
 }
 
 func TestAFollowerRelaysAndCopiesThoughEveryPickLeadsBackToItself(t *testing.T) {

@@ -215,12 +215,16 @@ func TestAReturnedFollowerShowsWhatAnotherRelaysFromIt(t *testing.T) {
 		second.serves("one")
 		third.serves("one")
 		second.copiesNothing()
+		apart := []func(){second.mislead(), third.mislead()} // or the second might give up its copy while the first holder is there
 		first.put("copied")
 		first.stamp()
 		first.stuck.Store(new("a.txt"))
 		first.put("never copied")
 		first.stamp()
 		first.stop()
+		for _, end := range apart {
+			end()
+		}
 		time.Sleep(longestLag)
 		third.stop()
 		third.start().until(third.takesVisitors)
