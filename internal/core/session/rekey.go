@@ -96,7 +96,7 @@ func (m *Manager) Void(block claim.Address) {
 
 func (d *dialer) void() {
 	switch p := d.pipe; {
-	case !p.established:
+	case !p.established && (d.mayCarry() || d.service.Kind == Ping): // a holder's greeting and pass are of the old claim, and would get no reply
 		p.detachAll()
 		d.opening.overtake()
 	case d.mayCarry():

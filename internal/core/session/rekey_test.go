@@ -111,6 +111,20 @@ func TestAHolderDoesNotKeepAStreamForLongThatDoesNotFollowItsNewClaim(t *testing
 	}
 }
 
+func TestAVisitToAnotherHolderEndsWithItsClaimThoughItHasHadNoAnswer(t *testing.T) {
+	for service, want := range map[Service]error{{Kind: TCP}: ErrReplaced, {Kind: TCP, Port: 22}: nil, {Kind: Ping}: nil} {
+		r := newRig()
+		r.blocked = func(*path) bool { return true }
+		visit := r.reader.Dial(claim.Link{}, service, nil)
+		r.step(second)
+		_, tell := r.rekey(2)
+		tell()
+		if r.step(second); !errors.Is(visit.Err(), want) {
+			t.Errorf("a stream to %v has ended with %v", service, visit.Err())
+		}
+	}
+}
+
 func TestAHolderThatIsNotGivenTheNewClaimSoonEndsItsStreams(t *testing.T) {
 	r := newRig()
 	_, holder := r.converse(22)

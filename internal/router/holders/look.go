@@ -156,7 +156,7 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 	ctx, found := context.WithCancel(p)
 	defer found()
 	picks := s.picks()
-	outcomes := make(chan error, picks)
+	outcomes, version := make(chan error, picks), s.Version(s.Block)
 	for next := range picks {
 		meetings.Go(func() {
 			to, err := s.visit(ctx, p, link, from+next, greeting{})
@@ -188,6 +188,9 @@ func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.L
 			raise(s.called)
 			return stranger
 		}
+	}
+	if s.Version(s.Block) != version { // which has ended its visits, and shuts this holder off until it has met the first
+		raise(s.called)
 	}
 	p.note(func() { p.refusal = refusal })
 	return stranger

@@ -3,6 +3,8 @@ package holders
 import (
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // forgetfulFirst returns a first holder that is stopped, with its disk from before it invited a follower which runs.
@@ -29,6 +31,26 @@ func TestARunningFollowerSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
 			second.serves("later")
 		})
 	}
+}
+
+func TestAFollowerLooksAgainAtOnceIfANewClaimOvertakesItsLook(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		first.stop()
+		second.mislead()
+		time.Sleep(time.Minute)
+		before := second.tries.Load()
+		second.until(func() bool { return second.tries.Load() > before })
+		before = second.tries.Load()
+		must(0, first.Update(func(s *home.State) error {
+			err := home.Owner{Network: network, State: s, Ring: first.m.ring}.Reclaim("essays", &first.m.claim, home.AsBefore)
+			first.m.claim = s.Block("essays").Claim
+			return err
+		}))
+		if time.Sleep(lookEvery / 2); second.tries.Load() == before {
+			t.Error("it has not")
+		}
+	})
 }
 
 func TestANewClaimKeepsNoMirrorFromAFollowerThatIsAhead(t *testing.T) {

@@ -87,6 +87,7 @@ type holder struct {
 	stalled   atomic.Bool            // what is on its way to it waits, though the mesh's records reach it
 	stuck     atomic.Pointer[string] // the name of a file that it does not send
 	visits    atomic.Int64
+	tries     atomic.Int64 // at a visit, also those that no holder answers
 	slowWalk  atomic.Int64 // how long a scan that the site asks for takes
 	unwatched atomic.Bool  // from its next start, no walk comes by itself
 	applying  sync.Mutex
@@ -358,6 +359,7 @@ func (h *holder) Save(saved edition.Holder) error {
 func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error) {
 	h.m.mu.Lock()
 	defer h.m.mu.Unlock()
+	h.tries.Add(1)
 	// As at a herald, a hello goes on to the next holder if one does not know its pass.
 	at := int(pick) % max(len(h.m.up), 1)
 	ring := slices.Concat(h.m.up[at:], h.m.up[:at])
