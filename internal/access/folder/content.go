@@ -99,7 +99,7 @@ func (v *view) openPage(t target) (*content, error) {
 		return own, nil
 	} else if earlier, shown := v.site().Earlier(t.name); shown && !earlier.IsFile() {
 		return nil, fs.ErrNotExist
-	} else if v.peer {
+	} else if v.peer || errors.Is(err, ErrNothingEarlier) {
 		return nil, err
 	}
 	if found != nil && !found.Sought.Before(v.pageAt) { // readers share a relay, and so its failure
@@ -255,7 +255,7 @@ func (v *view) relay(e filelist.Entry, get relayer) (*content, error) {
 }
 
 func relayFailure(err error) error {
-	if errors.Is(err, ErrReplaced) {
+	if errors.Is(err, ErrReplaced) || errors.Is(err, ErrNothingEarlier) {
 		return errors.Join(errLacks, err)
 	}
 	return errLacks

@@ -89,24 +89,42 @@ func (s wrongRelay) RelayPage(ctx context.Context, e filelist.Entry, from, size 
 	return s.Relay(ctx, e, from, size)
 }
 
-// An earlierRelay finds that there was no file, by a search that has begun some time ago. Asked again, it finds no earlier state.
-type earlierRelay struct {
+// A failedRelay finds no earlier state by itself, and counts how often it is asked for one.
+type failedRelay struct {
 	*testSite
-	ago time.Duration
+	failure func() error
+	asked   int
 }
 
-func (s earlierRelay) RelayPage(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
-	return nil, &EarlierState{Sought: time.Now().Add(-s.ago)}
+func (s *failedRelay) RelayPage(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
+	return nil, s.failure()
 }
 
-func TestAReaderGetsTheEarlierStateThatARelayHasFoundSinceItCame(t *testing.T) {
-	for ago, want := range map[time.Duration]int{0: http.StatusNotFound, time.Hour: http.StatusServiceUnavailable} {
+func (s *failedRelay) EarlierElsewhere(context.Context, string) (filelist.Entry, bool) {
+	s.asked++
+	return filelist.Entry{}, false
+}
+
+func TestAReaderGetsWhatARelayHasFoundOfEarlierStatesSinceItCame(t *testing.T) {
+	for name, c := range map[string]struct {
+		failure   func() error
+		status    int
+		asksAgain bool
+	}{
+		"no file":          {func() error { return &EarlierState{Sought: time.Now()} }, http.StatusNotFound, false},
+		"no file, earlier": {func() error { return &EarlierState{Sought: time.Now().Add(-time.Hour)} }, http.StatusServiceUnavailable, true},
+		"nothing":          {func() error { return ErrNothingEarlier }, http.StatusServiceUnavailable, false},
+		"not sought":       {func() error { return errAlone }, http.StatusServiceUnavailable, true},
+	} {
 		first := published(t, t.TempDir())
 		follower := followerOf(t, first)
 		put(t, first, "new.txt", "new")
 		follow(t, follower)
-		follower.Site = earlierRelay{siteOf(follower), ago}
-		expectStatus(t, follower, map[string]int{"/new.txt": want})
+		site := &failedRelay{testSite: siteOf(follower), failure: c.failure}
+		follower.Site = site
+		if got := get(follower, "/new.txt").Code; got != c.status || (site.asked > 0) != c.asksAgain {
+			t.Errorf("%s: the reader gets %d, after %d further searches", name, got, site.asked)
+		}
 	}
 }
 

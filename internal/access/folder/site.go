@@ -44,7 +44,7 @@ type Site interface {
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile,
 	// and with ErrNobodyHas once every other holder has said that it lacks the content.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
-	// RelayPage also fails with an *EarlierState.
+	// RelayPage also fails with an *EarlierState, or with ErrNothingEarlier.
 	RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Token names an edition to a mirror, which has had the token after and the list with a ListSum. Either may be empty.
 	// It fails with ErrOlder, or with any other error if it cannot tell just now. ErrUnordered comes with a token.
@@ -63,6 +63,9 @@ type EarlierState struct {
 
 func (*EarlierState) Error() string { return "an earlier state stands in for the file" }
 func (*EarlierState) Unwrap() error { return ErrReplaced }
+
+// ErrNothingEarlier says that a page could not be relayed, and that EarlierElsewhere has just found nothing in its place.
+var ErrNothingEarlier = errors.New("no router within reach has the file, or an earlier state of it")
 
 // ErrNobodyHas says that a content could not be relayed, and that no holder which has it is merely out of reach.
 var ErrNobodyHas = errors.New("no router of the site has that version")

@@ -82,11 +82,11 @@ func TestNewStreamsKnowOfUnansweredHellosUntilTheClaimIsReplaced(t *testing.T) {
 	const streams = 10
 	r := newRig()
 	r.blocked = func(*path) bool { return true }
-	r.reader.Dial(claim.Link{}, Service{}, nil)
+	r.reader.Dial(claim.Link{}, Service{Port: 80}, nil)
 	r.step(6 * second)
 	r.paths = nil
 	for range streams {
-		r.reader.Dial(claim.Link{}, Service{}, nil)
+		r.reader.Dial(claim.Link{}, Service{Port: 80}, nil)
 	}
 	if r.loop.Run(); len(r.paths) == 0 || len(r.paths) > fewestInTurn || r.paths[0].try.Unanswered < 2 {
 		t.Fatalf("%d hellos went, or they know of no others", len(r.paths))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -29,7 +30,7 @@ const (
 	// restartWait is how long a request waits for a first holder that alone has its file, and has just fallen silent.
 	// It covers a restart of 10 s, and up to 2 s each for the age of that holder's last word and for finding it again.
 	// A reader who has already waited there for an edit to become firm is then still answered within the promised 30 s.
-	restartWait = 15 * time.Second
+	restartWait = 14 * time.Second
 )
 
 // Relay returns bytes that this holder lacks, from whichever other holder has them.
@@ -48,19 +49,24 @@ func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size in
 	if v := p.view(); !v.Fresh(v.WithFirst()) { // so no news of a later edit is on its way
 		wait = askEvery
 	}
-	due := time.Now().Add(wait)
-	return p.relay(ctx, file, from, size, nil, func() error {
+	due, sought := time.Now().Add(wait), false
+	content, err := p.relay(ctx, file, from, size, nil, func() error {
 		if !p.meetsAllFollowers() {
-			due = time.Now().Add(wait)
+			due, sought = time.Now().Add(wait), false
 		}
 		if p.hasMovedOn(file) {
 			return folder.ErrReplaced
 		} else if time.Now().Before(due) {
 			return nil
 		}
-		defer func() { due = time.Now().Add(2 * askEvery) }()
-		return p.giveWayToEarlier(ctx, file.Name)
+		err := p.giveWayToEarlier(ctx, file.Name)
+		due, sought = time.Now().Add(2*askEvery), true
+		return err
 	})
+	if sought && errors.Is(err, errOutOfReach) {
+		return nil, folder.ErrNothingEarlier
+	}
+	return content, err
 }
 
 // outlastEarlier waits while this follower may still show an earlier state in place of a file. That ends when the change becomes firm,
