@@ -208,7 +208,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | not shown | availability | 2 |
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | not shown | availability | 3 |
 | [one-reader-stalls-as-a-follower-pauses](bugs/one-reader-stalls-as-a-follower-pauses.md) | not shown | availability | 3 |
-| [returned-follower-refuses-what-another-relays](bugs/returned-follower-refuses-what-another-relays.md) | not shown | availability | 3 |
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | fixed | lost data | 1 |
 | [leap-lets-follower-set-mirror-back](bugs/leap-lets-follower-set-mirror-back.md) | fixed | lost data | 1 |
 | [mending-by-another-path-wipes-follower](bugs/mending-by-another-path-wipes-follower.md) | fixed | lost data | 1 |
@@ -343,6 +342,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [reader-is-refused-before-the-signpost](bugs/reader-is-refused-before-the-signpost.md) | fixed | availability | 3 |
 | [relay-outlasts-its-file](bugs/relay-outlasts-its-file.md) | fixed | availability | 3 |
 | [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | fixed | availability | 3 |
+| [returned-follower-refuses-what-another-relays](bugs/returned-follower-refuses-what-another-relays.md) | fixed | availability | 3 |
 | [returned-follower-refuses-what-another-shows](bugs/returned-follower-refuses-what-another-shows.md) | fixed | availability | 3 |
 | [second-edit-refuses-a-relayed-page](bugs/second-edit-refuses-a-relayed-page.md) | fixed | availability | 3 |
 | [slow-copy-starves-a-download](bugs/slow-copy-starves-a-download.md) | fixed | availability | 3 |
@@ -885,6 +885,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [reflected-probe-passes](bugs/reflected-probe-passes.md) | fixed | availability | 3 |
 | [reinstalled-routers-darken-a-small-mesh](bugs/reinstalled-routers-darken-a-small-mesh.md) | fixed | availability | 3 |
 | [retirement-ends-a-takeover-under-way](bugs/retirement-ends-a-takeover-under-way.md) | fixed | availability | 3 |
+| [retirement-hangs-a-followers-look](bugs/retirement-hangs-a-followers-look.md) | fixed | availability | 3 |
 | [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | fixed | availability | 3 |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | fixed | availability | 3 |
 | [revoked-reader-misses-its-reset](bugs/revoked-reader-misses-its-reset.md) | fixed | availability | 3 |

@@ -18,7 +18,7 @@ If the first router fails when an edit is over 9 s old and no second router has 
 A follower that restarts cannot tell how old an edit is, or whether a reader has seen it, so it refuses a younger one too. That failed one run of the plan `upgrade-followers`, with 16 refusals.
 The audit names this bug only for an edit that was 9 to 15 s old when the first holder left, and only during that absence.
 A starved run of `upgrade-followers` on seed 828732300 had four refusals beyond that, all of one file of 3 MiB that was edited faster than it was copied. Two readings had begun 9 and 10 s before the first holder failed, and were refused after 35 s. The others came just as it restarted, while the follower still lacked the file.
-In `followers` on seed 140031608, three readings of such a file were answered after 35 to 42 s, once the first holder was back. A reader's waits at two holders added up, since the follower does not know of the first. One that has met all other followers [now waits for the first holder for 13 s](../uncopied-edits.md), and not 25.
+In `followers` on seed 140031608, three readings of such a file were answered after 35 to 42 s, once the first holder was back. A reader's waits at two holders added up, since the follower does not know of the first. One that has met all other followers [now waits for the first holder for 14 s](../uncopied-edits.md), and not 25.
 
 **A second attempt.** A change was made to become firm only once the follower had its bytes. That mended the test below, and failed five others: a replaced file was served for over 15 s, and lists were refused meanwhile. It was undone.
 If an edit takes over 15 s to copy and its only holder fails in between, those who are up have only a version that may no longer be shown. So one of the two promises must give way, and a refusal is the lesser harm.
