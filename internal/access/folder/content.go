@@ -92,7 +92,7 @@ func (v *view) openPage(t target) (*content, error) {
 		v.pageAt = time.Now()
 	}
 	file, err := v.openLasting(t)
-	found, _ := errors.AsType[*EarlierState](err)
+	found, _ := errors.AsType[*EarlierError](err)
 	if !errors.Is(err, errLacks) || errors.Is(err, ErrReplaced) && found == nil && time.Since(v.pageAt) < worthAskingAnew {
 		return file, err
 	} else if own := v.heldEarlier(t.name); own != nil {

@@ -111,8 +111,8 @@ func TestAReaderGetsWhatARelayHasFoundOfEarlierStatesSinceItCame(t *testing.T) {
 		status    int
 		asksAgain bool
 	}{
-		"no file":          {func() error { return &EarlierState{Sought: time.Now()} }, http.StatusNotFound, false},
-		"no file, earlier": {func() error { return &EarlierState{Sought: time.Now().Add(-time.Hour)} }, http.StatusServiceUnavailable, true},
+		"no file":          {func() error { return &EarlierError{Sought: time.Now()} }, http.StatusNotFound, false},
+		"no file, earlier": {func() error { return &EarlierError{Sought: time.Now().Add(-time.Hour)} }, http.StatusServiceUnavailable, true},
 		"nothing":          {func() error { return ErrNothingEarlier }, http.StatusServiceUnavailable, false},
 		"not sought":       {func() error { return errAlone }, http.StatusServiceUnavailable, true},
 	} {

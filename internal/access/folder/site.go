@@ -44,7 +44,7 @@ type Site interface {
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile,
 	// and with ErrNobodyHas once every other holder has said that it lacks the content.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
-	// RelayPage also fails with an *EarlierState, or with ErrNothingEarlier.
+	// RelayPage also fails with an *EarlierError, or with ErrNothingEarlier.
 	RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Token names an edition to a mirror, which has had the token after and the list with a ListSum. Either may be empty.
 	// It fails with ErrOlder, or with any other error if it cannot tell just now. ErrUnordered comes with a token.
@@ -54,15 +54,15 @@ type Site interface {
 // ErrReplaced says that a file could not be relayed, and that asking anew would give something else.
 var ErrReplaced = errors.New("the file has been replaced")
 
-// An EarlierState is what a relay has found to show in place of its file. It is an ErrReplaced, since the site has moved on if that cannot be had.
-type EarlierState struct {
+// An EarlierError has the state that a relay has found to show in place of its file. It is an ErrReplaced, since the site has moved on if that cannot be had.
+type EarlierError struct {
 	File filelist.Entry // as EarlierElsewhere returns it
 	// Sought is when the search for it began. A reader who came after that may already have seen something later.
 	Sought time.Time
 }
 
-func (*EarlierState) Error() string { return "an earlier state stands in for the file" }
-func (*EarlierState) Unwrap() error { return ErrReplaced }
+func (*EarlierError) Error() string { return "an earlier state stands in for the file" }
+func (*EarlierError) Unwrap() error { return ErrReplaced }
 
 // ErrNothingEarlier says that a page could not be relayed, and that EarlierElsewhere has just found nothing in its place.
 var ErrNothingEarlier = errors.New("no router within reach has the file, or an earlier state of it")

@@ -95,9 +95,9 @@ func (p *Part) outlastEarlier(ctx context.Context, file filelist.Entry) error {
 	return errOutOfReach
 }
 
-// giveWayToEarlier fails with a folder.EarlierState if it finds one, once every other follower can be asked.
+// giveWayToEarlier fails with a folder.EarlierError if it finds one, once every other follower can be asked.
 func (p *Part) giveWayToEarlier(ctx context.Context, name string) error {
-	found := &folder.EarlierState{Sought: time.Now()}
+	found := &folder.EarlierError{Sought: time.Now()}
 	if !p.meetsAllFollowers() {
 		return nil
 	}
