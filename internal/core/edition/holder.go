@@ -75,7 +75,13 @@ func (h *Holder) SetTime(now time.Time) { h.now = now.UnixMilli() }
 func (h *Holder) First() bool { return h.first }
 
 // Merge takes in what another holder has. A first holder should then scan the paths that are Unmatched.
-func (h *Holder) Merge(d Difference) error {
+func (h *Holder) Merge(d Difference) error { return h.merge(d, h.wary()) }
+
+// MergeUnstored is Merge for a first holder's own changes that it may never have stored. Its member may have undone them
+// while it was off, or else its disk is an old one, so each path that differs from the folder is judged as in a replaced place.
+func (h *Holder) MergeUnstored(d Difference) error { return h.merge(d, true) }
+
+func (h *Holder) merge(d Difference, suspect bool) error {
 	before := h.edition
 	after, err := before.Merge(d)
 	if err != nil || before.Covers(d.Seen...) {
@@ -83,7 +89,7 @@ func (h *Holder) Merge(d Difference) error {
 	}
 	h.edition = after
 	if h.first {
-		h.unmatch(before, h.wary())
+		h.unmatch(before, suspect)
 	}
 	h.review()
 	return nil

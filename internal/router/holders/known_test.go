@@ -307,30 +307,3 @@ func TestAFileStaysUpThoughItsFollowerRestartedBeforeItWasCopied(t *testing.T) {
 	})
 	knownbug.Expect(t, "restarted-follower-refuses-an-edit", breach)
 }
-
-func TestAFileThatIsDeletedAfterItsEntryWasLostStaysDeleted(t *testing.T) {
-	var breach error
-	play(t, func(t *testing.T) {
-		first, second := inStepPair(t)
-		first.forgetful.Store(true)
-		first.write("b.txt", "by mistake")
-		if time.Sleep(time.Minute); second.shows("b.txt") != "by mistake" {
-			t.Fatal("the follower lacks the file")
-		}
-		first.stop()
-		first.remove("b.txt")
-		first.forgetful.Store(false)
-		first.start()
-		if time.Sleep(time.Minute); first.shows("b.txt") == "by mistake" {
-			breach = errors.New("it is served again")
-		}
-		if breach != nil && !first.isSetBack() {
-			t.Error("the status does not tell of it")
-		}
-		first.confirm()
-		if time.Sleep(time.Minute); first.shows("b.txt") != denied || second.shows("b.txt") != denied {
-			t.Error("it is served after the member has confirmed")
-		}
-	})
-	knownbug.Expect(t, "unstored-change-outlasts-its-undo", breach)
-}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -177,10 +178,72 @@ func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
 		first.forgetful.Store(false)
 		first.put("one")
 		first.start()
-		second.serves("later")
-		if !first.isSetBack() {
-			t.Error("it has not noticed")
+		time.Sleep(longestLag)
+		first.servesOnly() // an undo leaves the same disks, so either text could be the wrong one
+		second.servesOnly()
+		if !first.isSetBack() || second.read("a.txt") != "later" {
+			t.Errorf("it has not noticed, or the follower's copy has %q", second.read("a.txt"))
 		}
+		first.put("later")
+		second.serves("later")
+	})
+}
+
+func TestAFileThatIsDeletedAfterItsEntryWasLostStaysDeleted(t *testing.T) {
+	for _, apart := range []bool{false, true} {
+		play(t, func(t *testing.T) {
+			first, second := inStepPair(t)
+			first.forgetful.Store(true)
+			first.write("b.txt", "by mistake")
+			if time.Sleep(time.Minute); second.shows("b.txt") != "by mistake" {
+				t.Fatal("the follower lacks the file")
+			}
+			first.stop()
+			first.remove("b.txt")
+			first.forgetful.Store(false)
+			staysDeleted := func(by ...*holder) {
+				t.Helper()
+				for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
+					if slices.ContainsFunc(by, func(h *holder) bool { return h.shows("b.txt") == "by mistake" }) {
+						t.Fatalf("it is served again after %v", time.Since(began))
+					}
+				}
+			}
+			if apart { // the two are never up together, until the follower has been alone
+				second.stop()
+				staysDeleted(first.start())
+				first.stop()
+				staysDeleted(second.start())
+				staysDeleted(first.start(), second)
+			} else {
+				staysDeleted(first.start())
+			}
+			if staysDeleted(first, second); !first.isSetBack() || second.shows("a.txt") != "one" {
+				t.Error("the status does not tell of it, or the other file is down")
+			}
+			first.confirm()
+			if time.Sleep(time.Minute); first.shows("b.txt") != denied || second.shows("b.txt") != denied {
+				t.Error("it is served after the member has confirmed")
+			}
+		})
+	}
+}
+
+// The follower has told the mesh of an edit that was not stored, and the first holder has stored that since.
+func TestADiskThatWasFullForAWhileKeepsNoFollowerFromServingAlone(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		first.forgetful.Store(true)
+		first.put("later")
+		second.serves("later")
+		first.forgetful.Store(false)
+		time.Sleep(longestLag)
+		second.stop()
+		first.stop()
+		first.start()
+		time.Sleep(time.Minute)
+		first.stop()
+		second.start().serves("later")
 	})
 }
 

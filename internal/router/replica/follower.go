@@ -36,6 +36,7 @@ func (s Follower) step() {
 			s.give(giving, owed)
 		}
 		s.publishAlone()
+		s.keepUnstoredTold()
 	}
 	s.keepOutrunning()
 	s.keepPublished()

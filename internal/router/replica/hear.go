@@ -16,7 +16,7 @@ var errEnded = errors.New("the meeting has ended")
 type Intake struct {
 	// Merged says that the holder now has all that the other has told of.
 	Merged bool
-	// Unjudged says that a joining follower has brought entries. A scan must judge those first, since its copies wait until then.
+	// Unjudged says that a follower has brought entries which may be another router's, or undone. A scan must judge those before the message is Taken.
 	Unjudged bool
 	position *Position
 }
@@ -35,6 +35,9 @@ func (s *State) Hear(line any, got *News) (Intake, error) {
 	} else if cmp.Or(got.Position, m.Theirs()).Trust {
 		s.heardKnown = s.Now
 	}
+	if !s.Leads() {
+		s.firstStored = s.firstStored.With(got.Lasting...)
+	}
 	if got.Position == nil {
 		return Intake{}, nil
 	}
@@ -49,7 +52,7 @@ func (s *State) Taken(line any, in Intake) {
 	if m == nil || theirs == nil {
 		return
 	}
-	m.Told, m.Merged = theirs, m.Merged || in.Merged
+	m.Told, m.Merged, m.unjudged = theirs, m.Merged || in.Merged, false
 	if s.Leads() {
 		s.AsFirst().recallPanels(theirs.Panels)
 	}
@@ -64,6 +67,7 @@ func (s *State) Taken(line any, in Intake) {
 func (s First) hear(m *Meeting, got *News) (_ Intake, err error) {
 	theirs, d := got.Position, got.Difference
 	m.foreign = m.foreign && !m.Merged || theirs.Foreign || slices.ContainsFunc(theirs.Scanned, s.HasReplaced)
+	m.unjudged = got.Differs && m.foreign
 	switch {
 	case got.Repair:
 		err = s.Repair(d)
@@ -74,6 +78,9 @@ func (s First) hear(m *Meeting, got *News) (_ Intake, err error) {
 		for _, id := range theirs.Scanned { // whose history begins after the folder's time, so it cannot show which contents are old
 			s.Outdate(FolderAt(id.Port), d)
 		}
+	case !s.Unconfirmed() && s.Edition().Covers(got.Lasting...): // nothing shows that its disk has lost what it had stored
+		m.unjudged = m.unjudged || !s.Edition().Covers(d.Seen...)
+		err = s.MergeUnstored(d)
 	default:
 		err = s.Merge(d)
 	}
@@ -84,7 +91,7 @@ func (s First) hear(m *Meeting, got *News) (_ Intake, err error) {
 	if got.Differs {
 		s.Rescans++
 	}
-	return Intake{Merged: s.Edition().Covers(theirs.Seen...), Unjudged: got.Differs && m.foreign}, err
+	return Intake{Merged: s.Edition().Covers(theirs.Seen...), Unjudged: m.unjudged}, err
 }
 
 func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
@@ -129,6 +136,7 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		s.Vouch()
 	}
 	if m.WithFirst && theirs.Trust {
+		s.firstStored = s.firstStored.With(theirs.Stored...)
 		if !theirs.Unmarked {
 			s.Trust(theirs.Stored)
 		}

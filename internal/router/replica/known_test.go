@@ -85,3 +85,12 @@ func TestANoticeStopsEachOfManyFollowersUntilItHasTheChanges(t *testing.T) {
 		"4; edit a, 10s; stall at 2, a reading; crash 4, 500ms; edit a, 1 events; no stall at 2, 0s; crash 0, 0s; stall at 3, 2 events",
 		"4; stall at 1, 0s; stall at 2, 0s; edit b, 5 events; stall at 3, 0s; stall at 4, 0s; edit a, 2s; crash 0, 30s")
 }
+
+// The follower meets the first holder when that returns, or else is stalled or off by then.
+func TestAChangeThatWasNeverStoredDoesNotOutlastItsUndo(t *testing.T) {
+	const lost, undone = "1; delete b, 5s; hung disk at 0, 0s; edit b, ", "crash 0, 0s; delete b, 0s; no hung disk at 0, 0s; "
+	for _, then := range []string{"2s", "16s"} {
+		isSound(t, lost+then+"; "+undone+"restart 0, 30s", lost+then+"; "+undone+"stall at 1, 0s; restart 0, 30s")
+	}
+	isSound(t, lost+"16s; crash 1, 0s; "+undone+"restart 0, 30s; stall at 1, 0s; restart 1, 30s")
+}

@@ -29,8 +29,7 @@ type ghosts struct {
 	soundAt    time.Time // since when the first holder could tell of each change
 	lasting    edition.Vector
 	restored   *router
-	lostWrites bool        // the first holder has crashed with changes that it had not stored
-	undone     [paths]bool // and the member has taken one back before the next scan
+	lostWrites bool // the first holder has crashed with changes that it had not stored
 	lastLine   string
 }
 
@@ -152,7 +151,7 @@ func (w *world) checkAnswer(r *router, p int, got file) {
 		w.fail("forward", "holder %d gives %v for %s after %d", r.number, got, pathOf(p).Name, w.seen[p])
 	}
 	for _, s := range w.scans {
-		if later := s.files[p]; later.word > got.word && got.exists && w.restored == nil && !w.undone[p] && min(w.now.Sub(s.at), w.now.Sub(w.soundAt)) > longest {
+		if later := s.files[p]; later.word > got.word && got.exists && w.restored == nil && min(w.now.Sub(s.at), w.now.Sub(w.soundAt)) > longest {
 			w.fail("timely", "holder %d gives %v for %s, %v after %v", r.number, got, pathOf(p).Name, w.now.Sub(s.at), later)
 		}
 	}
@@ -191,16 +190,6 @@ func (w *world) noteCrash(r *router) {
 	w.lostWrites = w.lostWrites || r.number == 0 && !r.s.Saved.Vector().Covers(r.s.Vector()...)
 	if r.number == 0 && w.restored == nil && !r.s.Unsaved() {
 		w.lasting = r.s.Showable()
-	}
-}
-
-// noteUndone excuses the case of journal/bugs/unstored-change-outlasts-its-undo.md. It comes before a scan.
-func (w *world) noteUndone() {
-	first := w.routers[0]
-	for p, f := range first.files {
-		if stored, _ := w.fileAt(&first.s, p); w.lostWrites && !first.watched && f.word > stored.word && f.content() == stored.content() {
-			w.undone[p] = true
-		}
 	}
 }
 

@@ -362,7 +362,6 @@ func (r *router) wantScan() {
 }
 
 func (r *router) scan() {
-	r.w.noteUndone()
 	r.s.Scan(r.found())
 	r.watched, r.rescans, r.s.Scanned = true, r.s.Rescans, []FolderID{folderID}
 	r.s.AsFirst().GoOnIfRecognised()

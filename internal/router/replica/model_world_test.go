@@ -231,7 +231,6 @@ func (w *world) call() {
 // say is an act of the member.
 func (w *world) say(p int, exists bool) {
 	w.words++
-	w.undone[p] = w.undone[p] && !exists
 	w.routers[0].files[p] = file{w.words, exists}
 	w.routers[0].wantScan()
 }

@@ -14,6 +14,9 @@ type News struct {
 	// Differs says that the Difference follows, in a frame of its own.
 	Differs    bool               `json:"differs,omitempty"`
 	Difference edition.Difference `json:"-"`
+	// Lasting are changes that the first holder is known to have stored. A follower sends them with a Difference.
+	// The first holder adds them to any message while its Position's Stored says less, so they take no message of their own.
+	Lasting edition.Vector `json:"lasting,omitempty"`
 	// Orders are all of a first holder's erasures, as in its OrdersMemo, once in each meeting and after each change.
 	Orders string `json:"orders,omitempty"`
 	// Digest is that of the first holder's edition, once in each meeting. A follower that has the same

@@ -128,6 +128,7 @@ type following struct {
 	outranSince   time.Time          // when it found that
 	watching      bool               // it has merged with the first holder in this period
 	away          []Place            // what that has last said is away
+	firstStored   edition.Vector     // the changes that it is known to have stored
 }
 
 // A period is a time for which the router is in touch with the mesh. All that a holder knows of the others ends with it.
@@ -153,6 +154,9 @@ type period struct {
 	HeardFirst   time.Time
 	reachedFirst time.Time // the last time after which the first holder has surely heard it
 	heardKnown   time.Time // when it last heard a follower for which the first holder will post
+	storingAt    time.Time // from when it has had changes beyond storingFrom, which is all that the first holder has stored
+	storingFrom  edition.Vector
+	announced    map[home.Key]time.Time // when the mesh saved each notice that is no record; zero until then
 }
 
 // Work is what a step leaves to its caller.

@@ -23,10 +23,13 @@ func (t *Teller) Next(s *State, m *Meeting, ours *Position) (next News) {
 	s.role().position(m, ours)
 	if theirs := m.Told; theirs != nil {
 		t.sent = t.sent.With(theirs.Seen...)
-		unjudged := s.Leads() && theirs.Foreign && !ours.Seen.Covers(theirs.Seen...) // its copy must not follow what the join will put in doubt
-		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && !unjudged && (!s.Leads() || s.AsFirst().mayHand(m.Key)) {
+		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && (!s.Leads() || s.AsFirst().hasJudged(m) && s.AsFirst().mayHand(m.Key)) {
 			next.Differs, next.Difference, t.sent = true, s.Edition().Since(t.sent), t.sent.With(ours.Seen...)
+			next.Lasting = s.lasting()
 		}
+	}
+	if s.Leads() && !ours.Stored.Covers(s.Saved.Vector()...) {
+		next.Lasting = s.Saved.Vector()
 	}
 	inSync := s.Leads() && m.Merged && t.sent.Covers(ours.Seen...) // a follower judges orders and the digest by the edition
 	if orders := s.Memo(OrdersMemo); inSync && orders != t.orders && s.Claim == idOf(&m.Under) {
@@ -47,8 +50,13 @@ func (t *Teller) Next(s *State, m *Meeting, ours *Position) (next News) {
 	return next
 }
 
+// hasJudged reports whether a follower has nothing that a scan may yet put in doubt. Until then it must not follow or serve on this holder's word.
+func (s First) hasJudged(m *Meeting) bool {
+	return !m.unjudged && s.Edition().Covers(m.Theirs().Seen...)
+}
+
 func (s First) position(m *Meeting, ours *Position) {
-	ours.Serving, ours.Firm, ours.Published, ours.Panels = s.Serving(), s.dates.firm, s.publishedBut(m.Key), s.Saved.Panels
+	ours.Serving, ours.Firm, ours.Published, ours.Panels = s.Serving() && s.hasJudged(m), s.dates.firm, s.publishedBut(m.Key), s.Saved.Panels
 	ours.Stored, ours.Trust = s.Saved.acks[m.Key]
 	ours.Trust = ours.Trust && !s.Unconfirmed() // or a follower that was shut out would serve the old disk's files
 	ours.Unmarked, ours.OthersLackPanel = s.unmarked(m.Key, ours.Stored), s.othersLackPanel(m.Key)
