@@ -23,7 +23,7 @@ In that model, arbiters held a follower back for up to 18% of the first two days
 - **The list is every door that has lasted half as long as the second most lasting,** where the model took the best quarter. With no history, that is up to 15 doors, so a young mesh of five survives any two failures. With history, two routers that stay on are enough, whatever their share.
 - **It is named whenever it has changed,** and not daily. Equals keep their seats, so that is seldom, and a mesh that empties in the evening is followed while the two still meet.
 - **A router's own door starts anew after each absence.** A laptop never misses its own door, which would have been the only laptop's on its list. To leave it out always would show a router that stays on. Both were argued, and neither was measured.
-- **A change waits for [a sealed page](bugs/unnoticed-snapshot-counts-old-arbiters.md),** which takes 10 s, unless most of the present list is out of reach.
+- **A change takes [a notice](bugs/unnoticed-snapshot-counts-old-arbiters.md),** so that no snapshot counts the old list. A list that is steady therefore stays.
 - **Routes must last for 3 s.** A route outlives its path for a moment, and a signpost takes one to spread.
 - **Followers get each other's lists,** since one can publish a change by a notice that must stop the others.
 - **Before a list is agreed, the whole remembered mesh is the list.** That covers an upgrade, and a follower that has joined through another. The first list then needs no case of its own.
@@ -39,7 +39,7 @@ Each cell is the share of the last three nights for which a lone follower may se
 | 36 | 14.7% | 60.3% | 100% |
 | 150 | 17.0% | 81.7% | 100% |
 | 36, and 100 doors that are minted by day | 25.0% | 25.0% | 100% |
-| 36, and [100 that are minted for six days](bugs/patient-minter-becomes-the-arbiters.md) | 8.9% | Not run | 75.0% |
+| 36, and [100 that are minted for six days](bugs/patient-minter-becomes-the-arbiters.md) | 8.9% | Not run | 75.0%, and 93.8% since steady lists stay |
 
 When the follower is the laptop, its first holder reaches the arbiters for 100% of those nights, among 36 routers.
 

@@ -198,8 +198,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [readers-see-a-holder-go-off](bugs/readers-see-a-holder-go-off.md) | open | exposure | 2 |
-| [unnoticed-snapshot-counts-old-arbiters](bugs/unnoticed-snapshot-counts-old-arbiters.md) | open | wrong answer | 2 |
-| [unstored-change-outlasts-its-undo](bugs/unstored-change-outlasts-its-undo.md) | open | wrong answer | 3 |
+| [old-disk-in-a-split-passes-for-a-restart](bugs/old-disk-in-a-split-passes-for-a-restart.md) | open | wrong answer | 2 |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | open | availability | 2 |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | open | availability | 3 |
 | [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | open | availability | 3 |
@@ -292,6 +291,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [stopped-follower-shows-earlier-version](bugs/stopped-follower-shows-earlier-version.md) | fixed | wrong answer | 2 |
 | [third-follower-lags-behind-a-relay](bugs/third-follower-lags-behind-a-relay.md) | fixed | wrong answer | 2 |
 | [two-retirements-hide-the-floor](bugs/two-retirements-hide-the-floor.md) | fixed | wrong answer | 2 |
+| [unnoticed-snapshot-counts-old-arbiters](bugs/unnoticed-snapshot-counts-old-arbiters.md) | fixed | wrong answer | 2 |
 | [unpublished-version-is-shown-as-earlier](bugs/unpublished-version-is-shown-as-earlier.md) | fixed | wrong answer | 2 |
 | [unsaved-signpost-publishes-an-edit](bugs/unsaved-signpost-publishes-an-edit.md) | fixed | wrong answer | 2 |
 | [vouched-follower-lags-unknown-to-the-first](bugs/vouched-follower-lags-unknown-to-the-first.md) | fixed | wrong answer | 2 |
@@ -310,6 +310,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [slow-walk-delays-untold-edit](bugs/slow-walk-delays-untold-edit.md) | fixed | wrong answer | 3 |
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | fixed | wrong answer | 3 |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | fixed | wrong answer | 3 |
+| [unstored-change-outlasts-its-undo](bugs/unstored-change-outlasts-its-undo.md) | fixed | wrong answer | 3 |
 | [upgrade-reports-a-large-loss](bugs/upgrade-reports-a-large-loss.md) | fixed | wrong answer | 3 |
 | [retirement-stops-the-other-follower](bugs/retirement-stops-the-other-follower.md) | fixed | crash or hang | 2 |
 | [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | fixed | availability | 2 |

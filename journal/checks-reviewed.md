@@ -26,7 +26,7 @@ Another model that had written none of them read these, up to b4d36285. It ran s
 | `lab/explain`, for lost packets | Weaker. A silent tunnel passes if any share, however small, is blamed on loss there. Why the tunnel now falls silent was not shown |
 | The front page in real clients, and the tests of locks and vaults | As strict. Stored files of keys are still counted exactly, and every file is still searched for a key |
 | The model's digest check and `answer` | As strict. An ended meeting merges nothing, and `answer` now judges every moment at which a follower could relay |
-| The model's `timely` | Weaker by [one open bug](bugs/unstored-change-outlasts-its-undo.md), at one deleted path after a lost write |
+| The model's `timely` | Weaker by [one open bug](bugs/unstored-change-outlasts-its-undo.md), at one deleted path after a lost write. The excuse went with the bug's fix |
 | The model's planted stories | As strict. Each of the five changed plantings, and a new one, still breaks its invariant |
 | The tests that went with shelves | Each test of a crowd has a successor for depots. The rest tested code that is gone. All four values of `shelves` open |
 | Parities in place of copies, and the test of a revoked reader | As strict, or stricter |

@@ -61,9 +61,9 @@ All eight let a reader get an earlier page after a later one. The seed is that o
 | [A confirmed old disk's arbiters](bugs/confirmed-old-disk-counts-old-arbiters.md) | 4,095 | Not run |
 
 All are fixed. With an earlier fix for the last, 2,500 stories of fresh seeds broke nothing. About one story in 5,000 showed the last three, so that is too few to say that none is left.
-With the present fix, 5 of 6,000 further stories broke **forward**. Two were [an unnoticed snapshot](bugs/unnoticed-snapshot-counts-old-arbiters.md), and three [a follower that goes back](bugs/one-of-two-followers-goes-back.md). Their stories fail without that fix too. The first is open, and the second had five causes, which are fixed.
+With the present fix, 5 of 6,000 further stories broke **forward**. Two were [an unnoticed snapshot](bugs/unnoticed-snapshot-counts-old-arbiters.md), and three [a follower that goes back](bugs/one-of-two-followers-goes-back.md). Their stories fail without that fix too. Both are fixed, and the second had five causes.
 Of 3,000 more, seed 7,100,960 showed the unnoticed snapshot. In seed 7,100,549 a follower seemed to get the digest before the changes. That was the model's fault: one message had both, and came after the follower had ended that meeting, so it was dropped whole. The next meeting sends both again.
-Of 6,000 more, from seed 9,200,000, one showed that again, and one [an undo that passes for an old disk](bugs/unstored-change-outlasts-its-undo.md), which the model now excuses.
+Of 6,000 more, from seed 9,200,000, one showed that again, and one [an undo that passes for an old disk](bugs/unstored-change-outlasts-its-undo.md), which is fixed.
 
 Stories that always draw on some kinds of fault find more. With splits, snapshots and many changes of arbiters, 6 of 4,000 broke an invariant without [the wait for a sealed page](bugs/unnoticed-snapshot-counts-old-arbiters.md), and none with it.
 With stalls, slow copies and crashes, 2 of 4,000 showed [a repeated signpost](bugs/repeated-signpost-stops-nobody.md) and [an old disk that frees a follower](bugs/old-disk-frees-an-outrun-follower.md), which 15,000 ordinary ones had missed.

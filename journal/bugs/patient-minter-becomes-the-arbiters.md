@@ -6,7 +6,7 @@ A member who keeps many doors open for days and then closes them can stop second
 
 **Found by.** The tests of [arbiters](../arbiters.md), by a model.
 
-**How it showed.** Beside 36 routers, 100 doors were open for six days. A lone follower then served for 75.0% of three nights. Under the rule of 0.6.0 it would have served for 8.9%.
+**How it showed.** Beside 36 routers, 100 doors were open for six days. A lone follower then served for 75.0% of three nights, and for 93.8% since [a steady list stays](unnoticed-snapshot-counts-old-arbiters.md). Under the rule of 0.6.0 it would have served for 8.9%.
 
 **Cause.** Doors cost nothing, and the steadiest become arbiters. A memory takes in only about eight a day, so doors that come and go daily gain nothing.
 

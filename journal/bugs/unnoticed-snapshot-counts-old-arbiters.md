@@ -1,37 +1,39 @@
 # unnoticed-snapshot-counts-old-arbiters
 
-State: open. Rank 2. Harm: wrong answer.
+State: fixed. Rank 2. Harm: wrong answer.
 
-A first router on a snapshot can publish an edit in a split while a second router serves the version before, if that one has named other arbiters since, and no friend within reach has heard from the first router since.
+A first router on a snapshot could publish an edit in a split while a second router served the version before, if that one had named other arbiters since, and no friend within reach had heard from the first router since.
 
-**Found by.** Stories of [the model of second routers](../replica-model.md) that were aimed at [a neighbouring bug](confirmed-old-disk-counts-old-arbiters.md). The protocol's limits had the case, and the promises did not. It was not run with real routers.
+**Found by.** Stories of [the model of second routers](../replica-model.md) that were aimed at [a neighbouring bug](confirmed-old-disk-counts-old-arbiters.md). It was not run with real routers.
 
-**Cause.** The first holder [doubts its lists](old-disk-counts-old-arbiters.md) only if it knows that its disk was put back. Only a friend's sealed page shows that, and a new list used to wait for none.
+**Cause.** The first holder [doubted its lists](old-disk-counts-old-arbiters.md) only if it knew that its disk was put back, and only a friend's sealed page showed that.
 
-**Tried.** The commit "replica: try counting former arbiters until a sealed page exposes a snapshot" had a follower count its former list until a friend of the first holder's has such a page, as it does [for an acknowledgement](old-disk-thinks-follower-is-shut-out.md).
-That mended the test's story and that of seed 7,100,960. But a page takes at least 10 s, and without a friend that stores one it never comes. All that time, a split between the two lists leaves neither side serving.
-`holders.TestNoSplitDuringAChangeOfArbitersYieldsTwoVersions` allows a second for that, and failed, as did `TestAnOldDisksArbitersYieldNoSecondVersion`. So it was removed.
+**Fix.** A follower that leaves a list gives a notice for it, and goes on counting that list until it has had routes to most of it for 3 s since the notice was saved.
+Whoever has routes to most of the old list then has the notice too, and doubts its list as an old disk does. That needs no friend, and has replaced the wait for a sealed page.
 
-The commit "replica: try waiting for a sealed page before every change of arbiters" put the wait before the change. The same two tests failed, and no other of that package's.
-Both have a follower lose its whole list, and want one side to serve 1 s and 5 s later.
+**Cost.** For about 4 s of each change, a split between the two lists leaves neither side serving. Every directory keeps each notice for good, so a list now stays while most of it has lasted for 12 hours, with one door to spare.
+The table has the product's census over five weeks of [the scene of nights](../arbiters.md#figures), and five seeds that the rule was not chosen on. Each range is over three cases: either holder is a laptop, or neither. The first week is left out.
 
-**Mended part.** That wait is kept for each change but those: a follower that has no list, or has lost most of it, names another at once.
-Otherwise it says which list it wants, the first holder stores that as the next one, and the follower names it once a friend has a later page. So each disk has the new list, or is given away.
-A first holder that has not met the follower since its start needs most of both lists. The follower counts only the old one meanwhile, so no split leaves both sides waiting for the page, unless the first holder restarts.
+| Routers | Changes in a week, before | Now | Nights that the arbiters are within reach, before | Now | If a lost list were never left |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 2.7–18.6 | 2.6–18.6 | 83.9–96.6% | The same | The same |
+| 9 | 2.3–10.1 | 2.0–10.1 | 97.4–100% | The same | 97.4–99.4% |
+| 18 | 2.0–6.5 | 1.1–4.7 | 98.7–100% | 99.0–100% | The same |
+| 36 | 5.0–11.4 | 0.1–0.8 | 99.7–100% | The same | The same |
+| 150 | 10.2–24.0 | 0.1–0.2 | 100% | The same | The same |
 
-**Cost.** A list follows the mesh 10 s later, or 320 s on a costly line. If no friend stores pages, it changes only when most of it is gone.
+The first week has up to 21 changes. Its nights differ by at most 0.2 points, but for a laptop among 9 routers, whose share fell from 87.9 to 84.5%.
 
-**What is left, and what it would cost.** Neither price was thought worth paying, so this is no limit.
+| Tried and failed | Why |
+| --- | --- |
+| Count the former list until a friend has a later page. The commit "replica: try counting former arbiters until a sealed page exposes a snapshot" has it | A page takes at least 10 s, and without a friend that stores one it never comes. `holders.TestNoSplitDuringAChangeOfArbitersYieldsTwoVersions` and `TestAnOldDisksArbitersYieldNoSecondVersion` failed |
+| Change a list only once a friend has such a page. The commit "replica: try waiting for a sealed page before every change of arbiters" has it | The same two tests failed. It was kept for a while for lists that are within reach, and left the case in which that one friend is off |
+| Wait for every friend's page | Not built. One friend who has left for good would freeze the list, and keep a new follower from ever having one |
+| After each restart, let edits wait for the follower, every friend or nearly every door | Not built. A laptop restarts daily, and its edited pages would be down until the follower is back |
+| One record with rising versions in place of the notices | Not built. It would not grow, but would list times at which both holders are up |
+| Change a list only when a third of it would be replaced | It still changed 1.3 to 5.7 times a week among 36 and 150 routers |
 
-| Case | Why the first holder cannot tell | The price of removing it |
-| --- | --- | --- |
-| Each friend with a later page is off or beyond the split, and some other is up | A restart at night leaves the same disk and the same packets | After each restart, edits wait until the follower, every friend or nearly every door is back. Or else lists change only while every friend is up |
-| The follower had no list or had lost most of it, and the first holder stops or is cut off before its next page leaves, 2 to 4 s later | No other disk on its side has anything of the change | A time in which a split leaves neither side serving, which the two tests forbid |
+**Elsewhere.** Arbiters that are out of reach get no notice. A follower leaves them all the same, and gives none for its first list. Those cases belong to [an old disk that passes for a restart](old-disk-in-a-split-passes-for-a-restart.md).
 
-That time cannot be avoided. Until a page has left, an earlier disk passes for the present one and counts the old list, so the follower must count it too.
-And the disk at the moment when the follower drops that list has no later page to give it away, so it must count the new one. Between the two, a first holder that restarts with only the old list in reach may not serve, nor may a follower with only the new.
-
-A record in the mesh for each change would need no friend. It was not built: a notice stays in every directory for good, and one record with rising versions would show when both holders are up.
-
-**Test.** `replica.TestAnUnnoticedSnapshotCountsAFollowersPresentArbiters` fails without the wait, and `replica.TestTheModelFindsEachPlantedBug` shows that the next list must be counted.
-`replica.TestASnapshotThatNoFriendGivesAwayCountsAFollowersPresentArbiters` has the first case that is left, and is expected to fail.
+**Test.** `holders.TestASnapshotsArbitersYieldNoSecondVersion` and `replica.TestASnapshotThatNoFriendGivesAwayCountsAFollowersPresentArbiters` fail without the notice.
+`replica.TestAFollowerKeepsArbitersThatASplitHasTakenUntilTheyHaveItsNotice` fails without the 3 s, and `census.TestArbitersSeldomChangeInAMeshWithSteadyRouters` without the rule for steady lists.

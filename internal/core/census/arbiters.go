@@ -22,10 +22,10 @@ const (
 
 // Arbiters returns an odd number of reachable doors, by address: those that have lasted at least half as long as the second
 // most lasting. Among equals it keeps the present ones, and then chance decides, so a list shows nothing of nearness.
-// It returns the present ones while the table is still filling.
+// It returns the present ones while the table is still filling, or they are steady. Each change adds a notice to every directory.
 func (c *Census) Arbiters(present []claim.Address) []claim.Address {
 	doors := slices.DeleteFunc(slices.Clone(c.Known), func(k Known) bool { return !c.routed(k.Door) })
-	if !c.Settled() || len(doors) < leastArbiters {
+	if !c.Settled() || len(doors) < leastArbiters || areSteady(present, doors) {
 		return present
 	}
 	rank := func(k Known) int {
@@ -46,6 +46,17 @@ func (c *Census) Arbiters(present []claim.Address) []claim.Address {
 	}
 	slices.SortFunc(chosen, claim.Address.Compare)
 	return chosen
+}
+
+// areSteady reports whether most of some arbiters have lasted a night, with one to spare.
+func areSteady(arbiters []claim.Address, routed []Known) bool {
+	steady := 0
+	for _, k := range routed {
+		if int(k.Lasted) >= roundsADay/2 && slices.Contains(arbiters, k.Door) {
+			steady++
+		}
+	}
+	return 2*(steady-1) > len(arbiters)
 }
 
 // ReachesMost reports whether over half of some arbiters have a route now. If none are named, every remembered door is one.

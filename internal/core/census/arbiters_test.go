@@ -153,6 +153,25 @@ func TestALaptopNamesArbitersThatItsFirstHolderReachesAtNight(t *testing.T) {
 	}
 }
 
+// Each change costs a notice, which every router keeps for good.
+func TestArbitersSeldomChangeInAMeshWithSteadyRouters(t *testing.T) {
+	long.Test(t)
+	const routers, weeks = 60, 4
+	w, changes := newWatcher(routers, 1), 0
+	var arbiters []claim.Address
+	for r, open := range days(routers, 7*(1+weeks), rand.New(rand.NewPCG(1, 1))) {
+		w.pass(t, func(door int) bool { return open[door] })
+		next := w.Arbiters(arbiters)
+		if r >= 7*roundsADay && !slices.Equal(next, arbiters) {
+			changes++
+		}
+		arbiters = next
+	}
+	if t.Log(changes); changes > weeks {
+		t.Errorf("they change %d times in %d weeks", changes, weeks)
+	}
+}
+
 func TestDoorsThatWereMintedForDaysHoldNoFollowerBack(t *testing.T) {
 	long.Test(t)
 	forSixDays := func(r int) bool { return r > roundsADay && r < 7*roundsADay+roundsADay/2 }

@@ -99,6 +99,22 @@ func TestAnOldDisksArbitersYieldNoSecondVersion(t *testing.T) {
 	})
 }
 
+// No friend gives the snapshot away. The follower has moved one seat, and the mesh splits between the two lists.
+func TestASnapshotsArbitersYieldNoSecondVersion(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		disk := first.onDisk()
+		second.lostDoors.Store(0b0000_0001)
+		time.Sleep(time.Minute)
+		first.stop()
+		first.stored = disk
+		part(first, second, 0b0000_0011)
+		if got := versions(first.start(), second); !slices.Equal(got, []string{"one"}) {
+			t.Errorf("readers get %q", got)
+		}
+	})
+}
+
 func TestWhatWasPublishedByDayStaysSoAfterARestartAtNight(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second := inStepPair(t)

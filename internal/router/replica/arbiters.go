@@ -3,8 +3,8 @@ package replica
 import (
 	"cmp"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
-	"reflect"
 	"slices"
 	"time"
 
@@ -16,13 +16,15 @@ import (
 
 // A follower serves alone only with routes to most of its arbiters, and a record in the mesh stops it only if the holder
 // that posts it has such routes too. Some arbiter then joins the two, so the follower has the record. The list that the
-// first holder counts is always one that the follower counts. See journal/arbiters.md.
+// first holder counts is always one that the follower counts, or one that a notice says it has left. See journal/arbiters.md.
 
 const (
 	// spreadWithin is how long arbiters must stay within reach. By then a record has crossed the mesh, and a route that led nowhere has gone.
 	spreadWithin = 3 * time.Second
 	// countEvery is about how often they are counted.
 	countEvery = 250 * time.Millisecond
+	// leftLabel is that of the notice which says that a follower has left a list.
+	leftLabel = "wick arbiters left 1"
 )
 
 // arbiters are doors, by address. The empty list stands for the whole mesh.
@@ -53,10 +55,6 @@ type panel struct {
 	Serial uint64 `json:"serial,omitempty"`
 	// Waived says that the first holder's member has had it go on without them, until it next hears that follower.
 	Waived bool `json:"waived,omitempty"`
-	// Next is the list that the follower wants. It names that only once it is Ripe: a friend has a sealed page that gives away
-	// each disk without it. So a disk that passes for the present one has the follower's list, as Doors or as Next.
-	Next arbiters `json:"next,omitempty"`
-	Ripe bool     `json:"ripe,omitempty"`
 }
 
 func (n *Notes) panelOf(follower home.Key) panel { return panelIn(n.Panels, follower) }
@@ -110,77 +108,65 @@ func (s First) othersLackPanel(follower home.Key) bool {
 	})
 }
 
-// hearArbiters takes those that a follower has named or wants, if any, and drops retired followers'.
+// hearArbiters takes those that a follower has named, if any, and drops retired followers'.
 func (s First) hearArbiters(follower home.Key, theirs *Position) {
 	if had := s.panelOf(follower); len(theirs.Named) > 0 && !slices.Equal(theirs.Named, had.Doors) {
 		s.setPanel(panel{Of: follower, Doors: theirs.Named, Serial: max(had.Serial, had.Serial+1)})
 		followers := s.Followers()
 		s.Panels = slices.DeleteFunc(s.Panels, func(p panel) bool { return !slices.Contains(followers, p.Of) })
-	} else if !slices.Equal(theirs.Wanted, had.Next) {
-		s.setPanel(panel{Of: follower, Doors: had.Doors, Serial: had.Serial, Next: theirs.Wanted})
-		s.ripens = false
 	} else if had.Waived {
 		had.Waived = false
 		s.setPanel(had)
 	}
 }
 
-// keepRipening waits for a sealed page once the disk has each list that is wanted.
-func (s First) keepRipening() {
-	unripe := func(p panel) bool { return len(p.Next) > 0 && !p.Ripe }
-	if !s.ripening && slices.ContainsFunc(s.Panels, unripe) && reflect.DeepEqual(s.Panels, s.Saved.Panels) {
-		s.ripening, s.ripens = true, true
-		s.begin(Task{Done: (*State).ripen})
-	}
-}
-
-// ripen follows that wait.
-func (s *State) ripen() {
-	s.ripening, s.Panels = false, slices.Clone(s.Panels)
-	for i, p := range s.Panels {
-		s.Panels[i].Ripe = p.Ripe || s.ripens && len(p.Next) > 0
-	}
-}
-
-// nameArbiters proposes better ones to a first holder that is there, once all that could count the last have stored it.
+// nameArbiters proposes better ones to a first holder that is there, once nobody can count the list before the last.
 func (s Follower) nameArbiters() {
-	agreed, first := s.panelOf(s.Follower), s.WithFirst().Theirs()
-	idle := len(s.Named) == 0 && len(s.Former) == 0
-	if len(s.Named) > 0 && slices.Equal(s.Named, agreed.Doors) {
-		s.Named, s.wanted = nil, nil
-		s.changed()
+	if reached := s.reachesOtherLists(); reached != s.former.met {
+		s.former = sighting{s.Now, reached}
 	}
-	if len(s.Named) > 0 || !s.hearsFirst() {
+	if len(s.Named) > 0 || len(s.Former) > 0 || !s.hearsFirst() {
 		return
 	}
-	if len(s.Former) > 0 && !first.OthersLackPanel && panelIn(first.Panels, s.Follower).Serial >= agreed.Serial {
+	present := s.panelOf(s.Follower).Doors
+	if better := s.World.Arbiters(present); len(better) > 0 && !slices.Equal(better, present) {
+		s.Named, s.Former = better, []arbiters{present}
+		s.former = sighting{s.Now, s.reachesOtherLists()}
+		s.changed()
+	}
+}
+
+// keepChanging takes a change of arbiters to its end, once the first holder has stored the new list.
+func (s Follower) keepChanging() {
+	if present := s.panelOf(s.Follower); len(s.Named) > 0 && slices.Equal(s.Named, present.Doors) {
+		s.Named = nil
+		s.changed()
+	} else if len(s.Named) == 0 && len(s.Former) > 0 && s.mayDropFormer(present) {
 		s.Former = nil
 		s.changed()
-	} else if idle {
-		s.propose(agreed.Doors, panelIn(first.Panels, s.Follower))
 	}
 }
 
-// propose names a better list once the first holder has that as Ripe. It waits for nothing if it has none that it could serve by.
-// It wants another only after the first holder has repeated the last, so that no Ripe is from an earlier wish.
-func (s Follower) propose(present arbiters, firsts panel) {
-	favoured := present
-	if len(s.wanted) > 0 {
-		favoured = s.wanted
+// left returns the notice for a follower's list with a serial number.
+func (s *State) left(follower home.Key, serial uint64) home.Notice {
+	return claim.Derive(s.Leader.Seal, leftLabel, follower[:], binary.BigEndian.AppendUint64(nil, serial))
+}
+
+// mayDropFormer gives that notice, and reports whether most of its Former arbiters have it. Any disk that counts them then has it too.
+// They may also have gone for good. So once it has heard the first holder without them, it is enough that no present disk has their list.
+func (s Follower) mayDropFormer(present panel) bool {
+	first := s.WithFirst().Theirs()
+	replaced := s.hearsFirst() && !first.OthersLackPanel && panelIn(first.Panels, s.Follower).Serial >= present.Serial
+	if present.Serial <= 1 { // it had no list
+		return replaced
+	} else if s.Saved.panelOf(s.Follower).Serial != present.Serial { // or the notice would stop it after a crash
+		return false
 	}
-	better, repeated := s.World.Arbiters(favoured), slices.Equal(firsts.Next, s.wanted)
-	if slices.Equal(better, present) {
-		better = nil
+	saved := s.announce(s.left(s.Follower, present.Serial-1))
+	if s.former.met {
+		return !saved.IsZero() && min(s.Since(saved), s.Since(s.former.at)) >= spreadWithin
 	}
-	switch same := slices.Equal(better, s.wanted); {
-	case len(better) > 0 && (same && repeated && firsts.Ripe || len(present) == 0 || !s.World.ReachesMost(present)):
-		s.Named, s.Former = better, []arbiters{present}
-	case !same && repeated:
-		s.wanted = better
-	default:
-		return
-	}
-	s.changed()
+	return !saved.IsZero() && replaced && s.HeardFirst.After(s.former.at)
 }
 
 // reachesOtherLists reports whether most arbiters have a route in each list that it counts beside its panel's.
@@ -226,14 +212,11 @@ func (s *State) count(followers []home.Key) {
 	}
 }
 
-// reachesArbiters reports whether most of a follower's have a route now. It may have named others since the time of a disk that was put back,
-// and the Next ones since that of any disk.
+// reachesArbiters reports whether most of a follower's have a route now. If it may have named others since, they could be any doors.
 func (s *State) reachesArbiters(follower home.Key) bool {
 	p := s.panelOf(follower)
-	if _, met := s.acks[follower]; s.Leads() && !met && len(p.Next) > 0 && !s.World.ReachesMost(p.Next) {
-		return false
-	}
-	return s.World.ReachesMost(p.Doors) && (!s.Unconfirmed() || s.World.ReachesMostOfAny())
+	outdated := s.Unconfirmed() || p.Serial > 0 && s.World.Given(s.left(follower, p.Serial))
+	return s.World.ReachesMost(p.Doors) && (!outdated || s.World.ReachesMostOfAny())
 }
 
 // hearsRecords reports whether a follower has what this holder has posted, wherever it may serve alone.

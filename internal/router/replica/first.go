@@ -31,7 +31,6 @@ func (s First) step() {
 	s.hearFriends()
 	s.keepConfirmed(followers)
 	s.keepMarked()
-	s.keepRipening()
 	s.noteSaved()
 	if s.dating || s.hasFolder || len(s.Missing(followers)) == 0 || !s.before(s.RegroupsUntil()) {
 		s.keepDated()

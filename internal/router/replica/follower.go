@@ -38,6 +38,7 @@ func (s Follower) step() {
 		s.publishAlone()
 		s.keepUnstoredTold()
 	}
+	s.keepChanging()
 	s.keepOutrunning()
 	s.keepPublished()
 }

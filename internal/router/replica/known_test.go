@@ -10,11 +10,12 @@ import (
 
 func TestAFollowerCountsItsFormerArbitersWhileAnotherCouldGiveThemToAnOldDisk(t *testing.T) {
 	isSound(t,
+		"2; doors 00011 sleep, 8 events; crash 1, 5 events; edit a, 1 events; split 2 off with 11100, 2 events; restore 0, 30s; doors 00000 sleep, 2 events; restart 1, 2s",
 		"2; crash 1, 2s; other doors last longer, 500ms; split 2 off with 11100, 2s; restore 0 with its folder, 3 events; restart 1, a record; edit a, 1 events",
 		"2; crash 1, 2s; other doors last longer, 16s; split 2 off with 11100, 2s; restore 0 with its folder, 3 events; restart 1, a record; edit a, 1 events")
 }
 
-// The snapshot is from before the follower wants other arbiters, or from any second of their change.
+// The snapshot is from before the follower names other arbiters, or from any second of their change.
 func TestAnUnnoticedSnapshotCountsAFollowersPresentArbiters(t *testing.T) {
 	isSound(t,
 		"1; other doors last longer, 16s; split 1 off with 11100, 8 events; snapshot of 0, 500ms; edit a, 3 events",
@@ -27,11 +28,23 @@ func TestAnUnnoticedSnapshotCountsAFollowersPresentArbiters(t *testing.T) {
 }
 
 func TestASnapshotThatNoFriendGivesAwayCountsAFollowersPresentArbiters(t *testing.T) {
+	isSound(t, "1; other doors last longer, 16s; absent friend at 0, 0s; split 1 off with 11100, 8 events; snapshot of 0, 500ms; edit a, 3 events")
+}
+
+// The split comes at any moment of the change, so also while the notice for the old list has reached only the follower's side.
+func TestAFollowerKeepsArbitersThatASplitHasTakenUntilTheyHaveItsNotice(t *testing.T) {
+	for events := range 30 {
+		isSound(t, "1; other doors last longer, 0s"+strings.Repeat("; back up 1, 1 events", events)+"; split 1 off with 11100, 2s; snapshot of 0, 500ms; edit a, 30s")
+	}
+}
+
+// Nothing on the first holder's side has heard that the follower has left its arbiters.
+func TestASnapshotAmongArbitersThatWereLostYieldsNoSecondVersion(t *testing.T) {
 	var breach error
-	if w := parseStory(t, "1; other doors last longer, 16s; absent friend at 0, 0s; split 1 off with 11100, 8 events; snapshot of 0, 500ms; edit a, 3 events").play(); w.broken != "" {
+	if w := parseStory(t, "1; doors 00011 sleep, a record; back up 1, 500ms; split 0 off with 00011, 2s; snapshot of 0, 500ms; doors 00000 sleep, 0s; edit a, 30s").play(); w.broken != "" {
 		breach = errors.New(w.detail)
 	}
-	knownbug.Expect(t, "unnoticed-snapshot-counts-old-arbiters", breach)
+	knownbug.Expect(t, "old-disk-in-a-split-passes-for-a-restart", breach)
 }
 
 func TestNoFollowerShowsAnEarlierVersionThanAnotherHasShown(t *testing.T) {

@@ -73,8 +73,7 @@ type Position struct {
 	// A follower's.
 	// HearsFirst says that the first holder is there, and so may be counting on the signpost to stop another follower that it has not met.
 	HearsFirst bool              `json:"hears_first,omitempty"`
-	Named      arbiters          `json:"named,omitempty"`  // as in Notes, once that is stored
-	Wanted     arbiters          `json:"wanted,omitempty"` // which the first holder stores as Next
+	Named      arbiters          `json:"named,omitempty"` // as in Notes, once that is stored
 	Imported   []upgrade.Numbers `json:"imported,omitempty"`
 	Abreast    home.Key          `json:"abreast,omitzero"`  // as in Notes
 	Trusted    edition.Vector    `json:"trusted,omitempty"` // the last Stored that came with Trust, while a signpost stops it

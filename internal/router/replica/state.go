@@ -143,14 +143,13 @@ type period struct {
 
 	// A first holder's.
 	hasFolder, dating, marking bool
-	ripening, ripens           bool // it waits for a sealed page for the Next lists, and those are still the same
 	dates                      dates
 	lastMet                    map[home.Key]sighting
 	silent                     []home.Key // its followers that are away, and have given no notice
 
 	// A follower's.
 	Searched     bool     // it has looked for the others, or one has vouched for it
-	wanted       arbiters // that it would name
+	former       sighting // whether it reaches its Former arbiters, and since when that is so
 	HeardFirst   time.Time
 	reachedFirst time.Time // the last time after which the first holder has surely heard it
 	heardKnown   time.Time // when it last heard a follower for which the first holder will post

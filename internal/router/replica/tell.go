@@ -70,7 +70,7 @@ func (s Follower) position(m *Meeting, ours *Position) {
 	ours.Imported, ours.Abreast = s.Imported, s.Abreast
 	if m.WithFirst {
 		ours.Stored, ours.Firm, ours.Trust, ours.Published = s.Saved.Vector(), s.FirmHere(), s.Saved.AllAcknowledged(), s.Saved.showing()
-		ours.Named, ours.Wanted, ours.Panels = s.Saved.Named, s.wanted, s.Saved.Panels
+		ours.Named, ours.Panels = s.Saved.Named, s.Saved.Panels
 		if trusted, trusts := s.Trusted(); trusts && !ours.Serving && s.Searched && !s.Foreign {
 			ours.Trusted = trusted
 		}
