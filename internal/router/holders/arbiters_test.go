@@ -1,12 +1,14 @@
 package holders
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -66,6 +68,7 @@ func TestNoSplitDuringAChangeOfArbitersYieldsTwoVersions(t *testing.T) {
 			play(t, func(t *testing.T) {
 				first, second := inStepPair(t)
 				second.lostDoors.Store(old)
+				second.confirm()
 				time.Sleep(after)
 				part(first, second, firsts)
 				if crash := chance.IntN(4); crash < 2 {
@@ -89,6 +92,7 @@ func TestAnOldDisksArbitersYieldNoSecondVersion(t *testing.T) {
 		first, second := inStepPair(t)
 		disk := first.onDisk()
 		second.lostDoors.Store(old)
+		second.confirm()
 		time.Sleep(5 * time.Second)
 		first.stop()
 		first.stored = stored{edition: disk.edition, putBack: true}
@@ -113,6 +117,72 @@ func TestASnapshotsArbitersYieldNoSecondVersion(t *testing.T) {
 			t.Errorf("readers get %q", got)
 		}
 	})
+}
+
+func TestArbitersThatHaveGoneForGoodAreReplacedOnceEitherMemberConfirms(t *testing.T) {
+	long.Test(t)
+	const gone = 0b0000_0111
+	for name, overrule := range map[string]func(t *testing.T, first, second *holder){
+		"the follower, while it is in step": func(t *testing.T, _, second *holder) {
+			dayAfter := second.view()
+			if dayAfter.At(time.Now().Add(24 * time.Hour)); !dayAfter.AsFollower().HasLostArbiters() || second.describe().Problem != "" || !second.confirm() {
+				t.Error("its status would not ask after a day, or asks now, or it has nothing to confirm")
+			}
+		},
+		"the follower, while it is alone": func(_ *testing.T, first, second *holder) {
+			first.stop()
+			time.Sleep(time.Minute)
+			second.confirm()
+			second.stop()
+			second.start()
+			first.start()
+		},
+		"the first holder": func(_ *testing.T, first, second *holder) {
+			second.miss(first, "later")
+			first.confirm()
+			second.start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(t *testing.T) {
+				first, second := inStepPair(t)
+				first.lostDoors.Store(gone)
+				second.lostDoors.Store(gone)
+				time.Sleep(time.Minute)
+				first.stop()
+				time.Sleep(longestLag)
+				second.waits()
+				first.start()
+				time.Sleep(time.Minute)
+				overrule(t, first, second)
+				time.Sleep(time.Minute)
+				first.put("the last")
+				second.serves("the last")
+				first.stop()
+				second.serves("the last")
+			})
+		})
+	}
+}
+
+// The snapshot has the earlier folder, and is beyond a split before anything could give it away.
+func TestASnapshotInASplitYieldsNoSecondVersion(t *testing.T) {
+	var breach error
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		disk := first.onDisk()
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		first.put("one")
+		first.stored = disk
+		part(first, second, 0)
+		first.start()
+		if time.Sleep(time.Minute); first.shows("a.txt") == "one" {
+			breach = fmt.Errorf("it serves the earlier file, and the follower %q", second.shows("a.txt"))
+		}
+	})
+	knownbug.Expect(t, "old-disk-in-a-split-passes-for-a-restart", breach)
 }
 
 func TestWhatWasPublishedByDayStaysSoAfterARestartAtNight(t *testing.T) {

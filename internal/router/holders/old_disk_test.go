@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/replica"
 )
 
 var laterFiles = []string{"b.txt", "c.txt", "d.txt"}
@@ -201,6 +202,7 @@ func TestAFileThatIsDeletedAfterItsEntryWasLostStaysDeleted(t *testing.T) {
 			first.stop()
 			first.remove("b.txt")
 			first.forgetful.Store(false)
+			time.Sleep(replica.StartWait) // before which a first holder that returns would take no reader
 			staysDeleted := func(by ...*holder) {
 				t.Helper()
 				for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
@@ -214,11 +216,11 @@ func TestAFileThatIsDeletedAfterItsEntryWasLostStaysDeleted(t *testing.T) {
 				staysDeleted(first.start())
 				first.stop()
 				staysDeleted(second.start())
-				staysDeleted(first.start(), second)
-			} else {
-				staysDeleted(first.start())
+				if !strings.Contains(second.describe().Problem, "could not store") {
+					t.Errorf("the follower is %+v", second.describe())
+				}
 			}
-			if staysDeleted(first, second); !first.isSetBack() || second.shows("a.txt") != "one" {
+			if staysDeleted(first.start(), second); !first.isSetBack() || second.shows("a.txt") != "one" {
 				t.Error("the status does not tell of it, or the other file is down")
 			}
 			first.confirm()
@@ -229,7 +231,6 @@ func TestAFileThatIsDeletedAfterItsEntryWasLostStaysDeleted(t *testing.T) {
 	}
 }
 
-// The follower has told the mesh of an edit that was not stored, and the first holder has stored that since.
 func TestADiskThatWasFullForAWhileKeepsNoFollowerFromServingAlone(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second := inStepPair(t)

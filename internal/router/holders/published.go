@@ -13,7 +13,7 @@ import (
 func (s *Site) Published() edition.Vector {
 	if !s.Loaded() {
 		return nil
-	} else if v := s.last(); !v.Unpublished { // which then does not depend on the time
+	} else if v := s.last(); !v.Unpublished && !v.Unstored { // which then does not depend on the time
 		return v.Showable()
 	}
 	return s.view().Showable()

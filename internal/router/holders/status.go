@@ -172,8 +172,12 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 		f.OutOfDate, f.Problem = true, "the site has changed since it was copied, or may have, so readers wait for a router with the later files"
 	case f.Step == control.Away && v.AsFollower().WaitsForOthers():
 		f.Problem = `it has changes that another second router may lack, so those files wait until either other router is back, or you run "wick confirm" for this site`
+	case f.Step == control.Away && v.AsFollower().HidesUnstored():
+		f.Problem = `it has changes that the first router could not store, so those files wait until that router is back, or you run "wick confirm" for this site`
 	case problem != nil:
 		f.Problem = problem.Error()
+	case v.AsFollower().HasLostArbiters():
+		f.Problem = `most of what were the mesh's steadiest routers have been out of reach for a day, so it cannot serve alone. If they have gone for good, run "wick confirm" for this site`
 	case f.Step == control.Away && f.Lacking > 0:
 		f.Problem = "it lacks the latest version of some files, and tells readers that those are not available"
 	}

@@ -23,6 +23,8 @@ const (
 	spreadWithin = 3 * time.Second
 	// countEvery is about how often they are counted.
 	countEvery = 250 * time.Millisecond
+	// goneAfter is when a follower's status asks its member whether they have gone for good.
+	goneAfter = 24 * time.Hour
 	// leftLabel is that of the notice which says that a follower has left a list.
 	leftLabel = "wick arbiters left 1"
 )
@@ -121,19 +123,25 @@ func (s First) hearArbiters(follower home.Key, theirs *Position) {
 }
 
 // nameArbiters proposes better ones to a first holder that is there, once nobody can count the list before the last.
+// Arbiters that are out of reach would get no notice, and may be serving a snapshot beyond a split. Only a member can say that they have gone.
 func (s Follower) nameArbiters() {
-	if reached := s.reachesOtherLists(); reached != s.former.met {
-		s.former = sighting{s.Now, reached}
-	}
-	if len(s.Named) > 0 || len(s.Former) > 0 || !s.hearsFirst() {
+	s.former.note(s.Now, s.reachesOtherLists())
+	s.present.note(s.Now, s.reachesAllLists())
+	s.overruled = s.overruled && !(s.present.met && s.Since(s.present.at) >= spreadWithin)
+	present := s.panelOf(s.Follower).Doors
+	if len(s.Named) > 0 || len(s.Former) > 0 || !s.hearsFirst() || len(present) > 0 && !s.present.met && !s.overruled {
 		return
 	}
-	present := s.panelOf(s.Follower).Doors
 	if better := s.World.Arbiters(present); len(better) > 0 && !slices.Equal(better, present) {
 		s.Named, s.Former = better, []arbiters{present}
 		s.former = sighting{s.Now, s.reachesOtherLists()}
 		s.changed()
 	}
+}
+
+// HasLostArbiters reports whether they have been out of reach for so long that its member should have it name others.
+func (s Follower) HasLostArbiters() bool {
+	return !s.present.met && !s.present.at.IsZero() && s.Since(s.present.at) >= goneAfter && len(s.panelOf(s.Follower).Doors) > 0
 }
 
 // keepChanging takes a change of arbiters to its end, once the first holder has stored the new list.
@@ -153,20 +161,27 @@ func (s *State) left(follower home.Key, serial uint64) home.Notice {
 }
 
 // mayDropFormer gives that notice, and reports whether most of its Former arbiters have it. Any disk that counts them then has it too.
-// They may also have gone for good. So once it has heard the first holder without them, it is enough that no present disk has their list.
+// If it had none, or a member has overruled them, it is enough that no present disk has their list.
 func (s Follower) mayDropFormer(present panel) bool {
 	first := s.WithFirst().Theirs()
 	replaced := s.hearsFirst() && !first.OthersLackPanel && panelIn(first.Panels, s.Follower).Serial >= present.Serial
-	if present.Serial <= 1 { // it had no list
+	if present.Serial <= 1 {
 		return replaced
 	} else if s.Saved.panelOf(s.Follower).Serial != present.Serial { // or the notice would stop it after a crash
 		return false
 	}
-	saved := s.announce(s.left(s.Follower, present.Serial-1))
-	if s.former.met {
-		return !saved.IsZero() && min(s.Since(saved), s.Since(s.former.at)) >= spreadWithin
+	notice := s.left(s.Follower, present.Serial-1)
+	saved, begun := s.leftAt[home.Key(notice)]
+	if !begun {
+		s.leftAt = with(s.leftAt, home.Key(notice), saved)
+		s.begin(Task{Give: notice, Done: func(s *State) { s.leftAt = with(s.leftAt, home.Key(notice), s.Now) }})
 	}
-	return !saved.IsZero() && replaced && s.HeardFirst.After(s.former.at)
+	spread := s.former.met && min(s.Since(saved), s.Since(s.former.at)) >= spreadWithin
+	return !saved.IsZero() && (spread || !s.former.met && s.overruled && replaced)
+}
+
+func (s Follower) reachesAllLists() bool {
+	return s.World.ReachesMost(s.panelOf(s.Follower).Doors) && s.reachesOtherLists()
 }
 
 // reachesOtherLists reports whether most arbiters have a route in each list that it counts beside its panel's.

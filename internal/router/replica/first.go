@@ -31,6 +31,7 @@ func (s First) step() {
 	s.hearFriends()
 	s.keepConfirmed(followers)
 	s.keepMarked()
+	s.keepStoring()
 	s.noteSaved()
 	if s.dating || s.hasFolder || len(s.Missing(followers)) == 0 || !s.before(s.RegroupsUntil()) {
 		s.keepDated()

@@ -36,7 +36,6 @@ func (s Follower) step() {
 			s.give(giving, owed)
 		}
 		s.publishAlone()
-		s.keepUnstoredTold()
 	}
 	s.keepChanging()
 	s.keepOutrunning()
@@ -100,13 +99,17 @@ func historyOf(entries edition.Entries) (history []edition.Content) {
 	return history
 }
 
-// Confirm has it show all that it has, and serve if it was stopped. It reports whether that has changed anything.
+// Confirm has it show all that it has, serve if it was stopped, and leave arbiters that are out of reach. It reports whether that has changed anything.
 func (s Follower) Confirm(stopped bool) (wasHeld bool) {
 	if stopped {
 		s.Holder.Confirm()
 		s.Passed, s.Abreast = s.signpostID, s.outranAt
 	}
-	wasHeld = stopped || s.Unpublished
+	s.overruled = s.InTouch() && !s.reachesAllLists()
+	wasHeld = stopped || s.Unpublished || s.overruled || s.HidesUnstored()
+	if s.HidesUnstored() {
+		s.Unstored, s.Lasting = false, nil
+	}
 	s.show(s.Vector())
 	s.Confirms++
 	return wasHeld

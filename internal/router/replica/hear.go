@@ -35,9 +35,6 @@ func (s *State) Hear(line any, got *News) (Intake, error) {
 	} else if cmp.Or(got.Position, m.Theirs()).Trust {
 		s.heardKnown = s.Now
 	}
-	if !s.Leads() {
-		s.firstStored = s.firstStored.With(got.Lasting...)
-	}
 	if got.Position == nil {
 		return Intake{}, nil
 	}
@@ -59,6 +56,7 @@ func (s *State) Taken(line any, in Intake) {
 	if in.Merged && s.Leads() {
 		s.Acknowledge(nameOf(m.Key), theirs.Stored, theirs.Firm)
 		s.acks = with(s.acks, m.Key, theirs.Stored)
+		m.waived = m.waived || s.panelOf(m.Key).Waived
 		s.AsFirst().hearArbiters(m.Key, theirs)
 	}
 	s.Searched = s.Searched || in.Merged && theirs.Serving
@@ -78,7 +76,7 @@ func (s First) hear(m *Meeting, got *News) (_ Intake, err error) {
 		for _, id := range theirs.Scanned { // whose history begins after the folder's time, so it cannot show which contents are old
 			s.Outdate(FolderAt(id.Port), d)
 		}
-	case !s.Unconfirmed() && s.Edition().Covers(got.Lasting...): // nothing shows that its disk has lost what it had stored
+	case theirs.Unstored && !s.Unconfirmed() && s.Edition().Covers(theirs.Lasting...): // nothing shows that its disk has lost what it had stored
 		m.unjudged = m.unjudged || !s.Edition().Covers(d.Seen...)
 		err = s.MergeUnstored(d)
 	default:
@@ -103,10 +101,11 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		m.diverged = s.Edition().Digest() != got.Digest
 	}
 	m.hearsFirst = theirs.HearsFirst
+	s.hearLasting(before.lasting(), theirs)
 	s.show(before.showing().With(theirs.Published...))
 	s.elsewhere = s.elsewhere.With(theirs.Shown...)
 	if m.WithFirst {
-		s.away = theirs.Away
+		s.away, s.overruled = theirs.Away, s.overruled || s.Passed != home.Key{} || theirs.Waived && !m.Theirs().Waived
 	}
 	news := !before.Vector().Covers(got.Difference.Seen...)
 	// The first holder does not know that this one has any signpost among that, and may count on one that has stopped it.
@@ -136,7 +135,6 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		s.Vouch()
 	}
 	if m.WithFirst && theirs.Trust {
-		s.firstStored = s.firstStored.With(theirs.Stored...)
 		if !theirs.Unmarked {
 			s.Trust(theirs.Stored)
 		}

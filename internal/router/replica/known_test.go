@@ -1,16 +1,13 @@
 package replica
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAFollowerCountsItsFormerArbitersWhileAnotherCouldGiveThemToAnOldDisk(t *testing.T) {
 	isSound(t,
-		"2; doors 00011 sleep, 8 events; crash 1, 5 events; edit a, 1 events; split 2 off with 11100, 2 events; restore 0, 30s; doors 00000 sleep, 2 events; restart 1, 2s",
+		"2; doors 00011 sleep, 2s; crash 1, 0s; 2 overrules its arbiters, a record; back up 1, 500ms; edit a, 1 events; split 2 off with 11100, 2 events; restore 0, 30s; doors 00000 sleep, 2 events; restart 1, 2s",
 		"2; crash 1, 2s; other doors last longer, 500ms; split 2 off with 11100, 2s; restore 0 with its folder, 3 events; restart 1, a record; edit a, 1 events",
 		"2; crash 1, 2s; other doors last longer, 16s; split 2 off with 11100, 2s; restore 0 with its folder, 3 events; restart 1, a record; edit a, 1 events")
 }
@@ -38,13 +35,15 @@ func TestAFollowerKeepsArbitersThatASplitHasTakenUntilTheyHaveItsNotice(t *testi
 	}
 }
 
-// Nothing on the first holder's side has heard that the follower has left its arbiters.
-func TestASnapshotAmongArbitersThatWereLostYieldsNoSecondVersion(t *testing.T) {
-	var breach error
-	if w := parseStory(t, "1; doors 00011 sleep, a record; back up 1, 500ms; split 0 off with 00011, 2s; snapshot of 0, 500ms; doors 00000 sleep, 0s; edit a, 30s").play(); w.broken != "" {
-		breach = errors.New(w.detail)
-	}
-	knownbug.Expect(t, "old-disk-in-a-split-passes-for-a-restart", breach)
+func TestAFollowerLeavesNoArbitersThatAreOutOfReach(t *testing.T) {
+	isSound(t, "1; doors 00011 sleep, a record; back up 1, 500ms; split 0 off with 00011, 2s; snapshot of 0, 500ms; doors 00000 sleep, 0s; edit a, 30s")
+}
+
+func TestAnOldDiskCountsNoArbitersThatAFollowerHasLeft(t *testing.T) {
+	isSound(t,
+		"1; other doors last longer, 16s; split 0 off with 00011, 0s; restore 0, 2s; edit a, 30s",
+		"2; other doors last longer, 30s; edit b, 2s; split 2 off with 11001, 10s; edit a, 30s; restore 0 with its folder, 500ms",
+		"1; other doors last longer, 10s; back up 0, 2s; split 1 off with 11100, 2s; snapshot of 0, 500ms; edit a, 30s")
 }
 
 func TestNoFollowerShowsAnEarlierVersionThanAnotherHasShown(t *testing.T) {
@@ -102,8 +101,10 @@ func TestANoticeStopsEachOfManyFollowersUntilItHasTheChanges(t *testing.T) {
 // The follower meets the first holder when that returns, or else is stalled or off by then.
 func TestAChangeThatWasNeverStoredDoesNotOutlastItsUndo(t *testing.T) {
 	const lost, undone = "1; delete b, 5s; hung disk at 0, 0s; edit b, ", "crash 0, 0s; delete b, 0s; no hung disk at 0, 0s; "
-	for _, then := range []string{"2s", "16s"} {
-		isSound(t, lost+then+"; "+undone+"restart 0, 30s", lost+then+"; "+undone+"stall at 1, 0s; restart 0, 30s")
+	for _, then := range []string{"1 events", "3 events", "2s", "5s", "16s"} {
+		for _, apart := range []string{"", "stall at 1, 0s; ", "split 1 off with 11100, 0s; ", "split 1 off with 00011, 0s; "} {
+			isSound(t, lost+then+"; "+undone+apart+"restart 0, 30s")
+		}
+		isSound(t, lost+then+"; crash 1, 0s; "+undone+"restart 0, 30s; stall at 1, 0s; restart 1, 30s")
 	}
-	isSound(t, lost+"16s; crash 1, 0s; "+undone+"restart 0, 30s; stall at 1, 0s; restart 1, 30s")
 }

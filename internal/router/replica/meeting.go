@@ -28,6 +28,7 @@ type Meeting struct {
 
 	foreign  bool // what the follower has may be another router's, or of a folder that is no longer published
 	unjudged bool // as in the Intake that has yet to be Taken
+	waived   bool // as in the Position
 	diverged bool // a follower owes its whole edition
 	// hearsFirst is the other follower's HearsFirst, from the last message that was heard. Told has that only once the message is taken.
 	hearsFirst bool

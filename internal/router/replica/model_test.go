@@ -73,7 +73,7 @@ func drawStory(seed, followers int) story {
 	chosen := map[string]bool{"": true}
 	var urn []*action
 	for i, a := range actions {
-		if a.followers > max(followers, 2) {
+		if a.followers > max(followers, 2) || a.kind == byHand {
 			continue
 		} else if _, drawn := chosen[a.kind]; !drawn {
 			chosen[a.kind] = random.IntN(cmp.Or(odds[a.kind], 8)) == 0

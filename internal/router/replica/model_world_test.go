@@ -360,8 +360,14 @@ var actions = func() (all []action) {
 	for _, asleep := range []uint{0, 0b00011, 0b00111} {
 		add("night", func(w *world) bool { return w.reshape(w.apart, asleep) }, "doors %05b sleep", asleep)
 	}
+	for i := 1; i < 3; i++ {
+		add(byHand, func(w *world) bool { return w.routers[i].s.AsFollower().Confirm(false) }, "%d overrules its arbiters", i)
+	}
 	return all
 }()
+
+// byHand is the kind of action that no random story draws, since the member then answers for the result.
+const byHand = "by hand"
 
 // A wait follows each action. Some end at a step of the protocol, so that the next action falls between two.
 type wait struct {

@@ -62,6 +62,9 @@ type Notes struct {
 	Unpublished bool           `json:"unpublished,omitempty"`
 	Shown       edition.Vector `json:"shown,omitempty"`
 	Abreast     home.Key       `json:"abreast,omitzero"` // the signpost whose notice of outranLabel does not stop it
+	// Unstored says that the first holder has stored only the changes in Lasting.
+	Unstored bool           `json:"unstored,omitempty"`
+	Lasting  edition.Vector `json:"lasting,omitempty"`
 	// Imported is what an earlier release has left, until its first holder has that.
 	Imported []upgrade.Numbers `json:"imported,omitempty"`
 }

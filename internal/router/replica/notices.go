@@ -60,16 +60,6 @@ func (s Follower) give(as stage, label string) {
 	}})
 }
 
-// announce gives a notice once in a period, beside any record. It returns when the mesh saved that, or zero.
-func (s Follower) announce(n home.Notice) time.Time {
-	saved, begun := s.announced[home.Key(n)]
-	if !begun {
-		s.announced = with(s.announced, home.Key(n), saved)
-		s.begin(Task{Give: n, Done: func(s *State) { s.announced = with(s.announced, home.Key(n), s.Now) }})
-	}
-	return saved
-}
-
 // owedNotice returns the label of one that it has yet to give, if any.
 func (s Follower) owedNotice() string {
 	switch {

@@ -98,15 +98,13 @@ func (s First) await(followers []home.Key) {
 	}
 }
 
-// isUnmet reports whether it has yet to merge with a follower since its start.
-func (s First) isUnmet(follower home.Key) bool {
-	_, met := s.acks[follower]
-	return !met
-}
-
 // knowsWhatTheyHave reports whether it has merged with all of some followers since its start, or is meeting one of them that may serve.
 func (s First) knowsWhatTheyHave(followers []home.Key) bool {
-	return !slices.ContainsFunc(followers, s.isUnmet) || s.Meets(func(m *Meeting) bool {
+	unmet := func(key home.Key) bool {
+		_, met := s.acks[key]
+		return !met
+	}
+	return !slices.ContainsFunc(followers, unmet) || s.Meets(func(m *Meeting) bool {
 		theirs := m.Theirs()
 		return slices.Contains(followers, m.Key) && (theirs.Serving || s.keptUp(theirs)) && s.Edition().Covers(theirs.Seen...)
 	})

@@ -14,9 +14,6 @@ type News struct {
 	// Differs says that the Difference follows, in a frame of its own.
 	Differs    bool               `json:"differs,omitempty"`
 	Difference edition.Difference `json:"-"`
-	// Lasting are changes that the first holder is known to have stored. A follower sends them with a Difference.
-	// The first holder adds them to any message while its Position's Stored says less, so they take no message of their own.
-	Lasting edition.Vector `json:"lasting,omitempty"`
 	// Orders are all of a first holder's erasures, as in its OrdersMemo, once in each meeting and after each change.
 	Orders string `json:"orders,omitempty"`
 	// Digest is that of the first holder's edition, once in each meeting. A follower that has the same
@@ -48,6 +45,9 @@ type Position struct {
 	Trust  bool           `json:"trust,omitempty"`
 	// Unmarked says that the follower may not rely on a first holder's Stored yet, since a snapshot from before would pass unnoticed.
 	Unmarked bool `json:"unmarked,omitempty"`
+	// Unstored says that the first holder has not stored all that the sender has Seen, but only what is Lasting.
+	Unstored bool           `json:"unstored,omitempty"`
+	Lasting  edition.Vector `json:"lasting,omitempty"`
 	// Firm are the changes from before which no follower is to show anything. To the first holder, a follower names those from before which it does not.
 	Firm edition.Vector `json:"firm,omitempty"`
 	// Published are the changes that a follower may show once it has them. To the first holder, it names those that it would show after a restart.
@@ -69,6 +69,8 @@ type Position struct {
 	Panels []panel `json:"panels,omitempty"`
 	// OthersLackPanel is a first holder's, and says that the follower must still count its Former arbiters.
 	OthersLackPanel bool `json:"others_lack_panel,omitempty"`
+	// Waived says that the first holder's member had it go on without the follower's arbiters, until this meeting.
+	Waived bool `json:"waived,omitempty"`
 
 	// A follower's.
 	// HearsFirst says that the first holder is there, and so may be counting on the signpost to stop another follower that it has not met.

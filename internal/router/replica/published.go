@@ -15,7 +15,11 @@ func (s *State) Showable() edition.Vector {
 	if s.Leads() {
 		return s.shown
 	}
-	return s.showing().With(s.AsFollower().stillAgreed()...).Within(s.Saved.Vector().With(s.elsewhere...)) // or a crash would bring back what those changes have replaced
+	changes := s.showing().With(s.AsFollower().stillAgreed()...).Within(s.Saved.Vector().With(s.elsewhere...)) // or a crash would bring back what those changes have replaced
+	if s.AsFollower().HidesUnstored() {
+		return changes.Within(s.Lasting)
+	}
+	return changes
 }
 
 // showing returns the changes that a follower knows to be published.

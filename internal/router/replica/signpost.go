@@ -144,6 +144,13 @@ type sighting struct {
 	met bool
 }
 
+// note keeps the time from which something has been within reach, or out of it.
+func (s *sighting) note(now time.Time, met bool) {
+	if met != s.met || s.at.IsZero() {
+		*s = sighting{now, met}
+	}
+}
+
 // owesSignpost reports whether a follower would otherwise serve old files after an absence. One that is there has time to catch up.
 func (s First) owesSignpost(followers []home.Key) bool {
 	if s.inherited != nil && s.World.HeardAllFriends() {
@@ -164,8 +171,7 @@ func (s First) owesSignpost(followers []home.Key) bool {
 	s.noteSilent(away)
 	lagging := !s.AllHave(namesOf(followers), s.dates.late) && s.isGiven(mergedLabel)
 	passed := len(away) > 0 && !s.Posted.Latest.Covers(s.Edition().Latest()...) && s.isGiven(passedLabel)
-	outdated := lagging || passed || s.isOutran(s.signpostID) || s.mayHaveLostChanges(away)
-	return outdated || !s.told(followers, s.dates.late) || !s.told(append(away, left...), s.Vector())
+	return lagging || passed || s.isOutran(s.signpostID) || !s.told(followers, s.dates.late) || !s.told(append(away, left...), s.Vector())
 }
 
 // prepare puts a new signpost into the edition, if the holder may post one.
@@ -180,8 +186,6 @@ func (s First) prepare(followers []home.Key) {
 	}
 	// A follower that lacks only bytes need not stop serving the other files.
 	onlyBytes := !slices.ContainsFunc(followers, func(key home.Key) bool { return !s.acks[key].Covers(s.Edition().Latest()...) })
-	// Nor need one that turns out to have just what this disk has.
-	onlyBytes = onlyBytes || s.mayHaveLostChanges(followers) && s.AllHave(namesOf(followers), s.Edition().Latest()) && !s.isOutran(s.signpostID)
 	abreast, b := s.abreast(followers), home.Notice(s.SignpostKey).Block(s.Network)
 	_, prepared := s.Prepare(onlyBytes, s.drawVersion(&b.Claim), func(version uint64, list edition.Sum) edition.SignpostID {
 		if s.Unconfirmed() && s.isOutran(s.signpostID) { // a follower has published what this disk may lack, so none may pass with its files

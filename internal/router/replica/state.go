@@ -108,6 +108,8 @@ type leading struct {
 	savedPost   home.Key       // its last signpost that was Saved
 	savedAt     time.Time      // and when
 	handedBy    time.Time      // how long the latest of Posted.Handed waits for the disk
+	storeBy     time.Time      // and any change
+	unstoring   bool           // that time has passed
 	shown       edition.Vector // the changes that it has published
 	inherited   edition.Vector // those at its start, until it has posted or no friend can show that its disk was put back
 	hasCovered  bool           // its Covered is from since its start
@@ -128,7 +130,7 @@ type following struct {
 	outranSince   time.Time          // when it found that
 	watching      bool               // it has merged with the first holder in this period
 	away          []Place            // what that has last said is away
-	firstStored   edition.Vector     // the changes that it is known to have stored
+	overruled     bool               // a member has gone on without its arbiters, and they have not been back since
 }
 
 // A period is a time for which the router is in touch with the mesh. All that a holder knows of the others ends with it.
@@ -150,12 +152,11 @@ type period struct {
 	// A follower's.
 	Searched     bool     // it has looked for the others, or one has vouched for it
 	former       sighting // whether it reaches its Former arbiters, and since when that is so
+	present      sighting // the same for all that it counts
 	HeardFirst   time.Time
-	reachedFirst time.Time // the last time after which the first holder has surely heard it
-	heardKnown   time.Time // when it last heard a follower for which the first holder will post
-	storingAt    time.Time // from when it has had changes beyond storingFrom, which is all that the first holder has stored
-	storingFrom  edition.Vector
-	announced    map[home.Key]time.Time // when the mesh saved each notice that is no record; zero until then
+	reachedFirst time.Time              // the last time after which the first holder has surely heard it
+	heardKnown   time.Time              // when it last heard a follower for which the first holder will post
+	leftAt       map[home.Key]time.Time // when the mesh saved the notice for each list that it has left; zero until then
 }
 
 // Work is what a step leaves to its caller.

@@ -20,16 +20,14 @@ type Teller struct {
 func (t *Teller) Next(s *State, m *Meeting, ours *Position) (next News) {
 	next.Pong = m.pong
 	ours.Seen, ours.Scanned, ours.Mirrors = s.Vector(), s.Scanned, s.Mirrors
-	s.role().position(m, ours)
+	if s.role().position(m, ours); s.Leads() && ours.Unstored && !s.unstoring {
+		return next
+	}
 	if theirs := m.Told; theirs != nil {
 		t.sent = t.sent.With(theirs.Seen...)
 		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && (!s.Leads() || s.AsFirst().hasJudged(m) && s.AsFirst().mayHand(m.Key)) {
 			next.Differs, next.Difference, t.sent = true, s.Edition().Since(t.sent), t.sent.With(ours.Seen...)
-			next.Lasting = s.lasting()
 		}
-	}
-	if s.Leads() && !ours.Stored.Covers(s.Saved.Vector()...) {
-		next.Lasting = s.Saved.Vector()
 	}
 	inSync := s.Leads() && m.Merged && t.sent.Covers(ours.Seen...) // a follower judges orders and the digest by the edition
 	if orders := s.Memo(OrdersMemo); inSync && orders != t.orders && s.Claim == idOf(&m.Under) {
@@ -60,6 +58,9 @@ func (s First) position(m *Meeting, ours *Position) {
 	ours.Stored, ours.Trust = s.Saved.acks[m.Key]
 	ours.Trust = ours.Trust && !s.Unconfirmed() // or a follower that was shut out would serve the old disk's files
 	ours.Unmarked, ours.OthersLackPanel = s.unmarked(m.Key, ours.Stored), s.othersLackPanel(m.Key)
+	if ours.Waived, ours.Unstored = m.waived, !s.hasStored(); ours.Unstored {
+		ours.Lasting = s.Saved.Vector()
+	}
 	if !m.Theirs().Stored.Covers(s.shown...) {
 		ours.Shown = s.shown
 	}
@@ -67,7 +68,7 @@ func (s First) position(m *Meeting, ours *Position) {
 
 func (s Follower) position(m *Meeting, ours *Position) {
 	ours.Serving, ours.Foreign, ours.Lacking = s.Standing() == Serving && !s.Foreign, s.Foreign, s.Lacking()
-	ours.Imported, ours.Abreast = s.Imported, s.Abreast
+	ours.Imported, ours.Abreast, ours.Unstored, ours.Lasting = s.Imported, s.Abreast, s.Unstored, s.Lasting
 	if m.WithFirst {
 		ours.Stored, ours.Firm, ours.Trust, ours.Published = s.Saved.Vector(), s.FirmHere(), s.Saved.AllAcknowledged(), s.Saved.showing()
 		ours.Named, ours.Panels = s.Saved.Named, s.Saved.Panels

@@ -1,40 +1,55 @@
 package replica
 
 import (
-	"slices"
+	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
-	"lanternwick.org/wick/internal/member/home"
 )
 
-// A first holder tells of a change before it has stored that, and also if it cannot. If it stops meanwhile and its member undoes the change,
-// it returns to a folder that is just as its disk has recorded. Only a follower knows better. See journal/bugs/unstored-change-outlasts-its-undo.md.
+// A first holder tells of a change once it has stored that, or has waited for its disk in vain. If it then stops and its member undoes
+// the change, it returns to a folder that is just as its disk has recorded, and serves that. So a follower shows an unstored change only
+// while it hears the first holder. See journal/bugs/unstored-change-outlasts-its-undo.md.
 
-// unstoredLabel is that of a follower's notice, which says that it serves changes which the first holder may not have stored.
-const unstoredLabel = "wick signpost unstored 1"
-
-func (s *State) unstored(follower home.Key) home.Notice {
-	return claim.Derive(s.Leader.Seal, unstoredLabel, s.signpostID[:], follower[:])
-}
-
-// lasting returns the changes that a follower knows its first holder to have stored.
-func (s *State) lasting() edition.Vector {
-	trusted, _ := s.Trusted()
-	return trusted.With(s.firstStored...)
-}
-
-// keepUnstoredTold gives that notice once the first holder has stored nothing more for as long as it may be silent.
-func (s Follower) keepUnstoredTold() {
-	lasting := s.lasting()
-	if s.Behind() || !s.Serving() || lasting.Covers(s.Edition().Latest()...) || s.storingAt.IsZero() || !slices.Equal(lasting, s.storingFrom) {
-		s.storingAt, s.storingFrom = s.Now, lasting
-	} else if s.Since(s.storingAt) >= Overdue && !s.World.Given(s.unstored(s.Follower)) {
-		s.announce(s.unstored(s.Follower))
+// keepStoring finds out whether the disk has had its time for the changes that it lacks.
+func (s First) keepStoring() {
+	switch {
+	case s.hasStored():
+		s.storeBy, s.unstoring = time.Time{}, false
+	case s.storeBy.IsZero():
+		s.storeBy = s.Now.Add(DiskWait)
+		fallthrough
+	default:
+		if !s.before(s.storeBy) && !s.unstoring {
+			s.unstoring = true
+			s.changed()
+		}
 	}
 }
 
-// mayHaveLostChanges reports whether one of some followers may have changes that its disk never got. A signpost must then stop that.
-func (s First) mayHaveLostChanges(followers []home.Key) bool {
-	return slices.ContainsFunc(followers, func(key home.Key) bool { return s.isUnmet(key) && s.World.Given(s.unstored(key)) })
+func (s First) hasStored() bool { return s.Saved.Vector().Covers(s.Vector()...) }
+
+// lasting returns those of a follower's changes that the first holder has stored.
+func (k *Kept) lasting() edition.Vector {
+	if k.Unstored {
+		return k.Lasting
+	}
+	return k.Vector()
+}
+
+// hearLasting follows a merge, before which it had some changes that were lasting.
+func (s Follower) hearLasting(had edition.Vector, theirs *Position) {
+	if theirs.Unstored {
+		had = had.With(theirs.Lasting...)
+	} else {
+		had = had.With(theirs.Seen...)
+	}
+	if s.Unstored, s.Lasting = !had.Covers(s.Vector()...), nil; s.Unstored {
+		s.Lasting = had
+	}
+}
+
+// HidesUnstored reports whether it has changes that a first holder which has started since may be serving without.
+func (s Follower) HidesUnstored() bool {
+	latest := s.Edition().Latest()
+	return !s.lasting().Covers(latest...) && (s.Since(s.reachedFirst) >= StartWait || !s.WithFirst().Theirs().Seen.Covers(latest...))
 }
