@@ -198,12 +198,12 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [readers-see-a-holder-go-off](bugs/readers-see-a-holder-go-off.md) | open | exposure | 2 |
-| [old-disk-in-a-split-passes-for-a-restart](bugs/old-disk-in-a-split-passes-for-a-restart.md) | open | wrong answer | 2 |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | open | availability | 2 |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | open | availability | 3 |
 | [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | open | availability | 3 |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | open | availability | 3 |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | limit | wrong answer | 1 |
+| [old-disk-in-a-split-passes-for-a-restart](bugs/old-disk-in-a-split-passes-for-a-restart.md) | limit | wrong answer | 2 |
 | [starved-followers-refuse-and-hang](bugs/starved-followers-refuse-and-hang.md) | not shown | availability | 2 |
 | [follower-stays-apart-after-a-power-cut](bugs/follower-stays-apart-after-a-power-cut.md) | not shown | availability | 3 |
 | [one-reader-stalls-as-a-follower-pauses](bugs/one-reader-stalls-as-a-follower-pauses.md) | not shown | availability | 3 |

@@ -11,7 +11,7 @@ With two second routers, a first router whose disk had been put back could publi
 **Fix.** Each list has a serial number, and every holder keeps the later of two. So the first holder gets its lists back from the follower that confirms it.
 That follower may have been away when the other named new arbiters. The other therefore also counts its former list, until every other follower has stored the new one or is stopped by a signpost.
 
-**Cost.** [A notice](unnoticed-snapshot-counts-old-arbiters.md) has since ended that wait for a list that is within reach. Otherwise, while one follower is away and nothing is edited, another names at most one new list, and serves alone only with most of both lists.
+**Cost.** [A notice](unnoticed-snapshot-counts-old-arbiters.md) has since ended that wait, but for a first list and one that a member has overruled. For those, while one follower is away and nothing is edited, another names at most one new list, and serves alone only with most of both lists.
 
 **Tried and failed.** Each list was doubted until its own follower had been heard. That mends the story, but `e2e.TestASiteOnAnOldDiskIsUpOnceAFollowerThatKeptUpIsBack` then failed in its one run: routes to all doors but one are seldom there while a router is off.
 

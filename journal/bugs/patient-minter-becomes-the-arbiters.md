@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-A member who keeps many doors open for days and then closes them can stop second routers that are alone, and hold back edits while a second router is away. That lasts until the two routers meet, or a member runs `wick confirm`.
+A member who keeps many doors open for days and then closes them can stop second routers that are alone, and hold back edits while a second router is away. That lasts until a member runs `wick confirm`.
 
 **Found by.** The tests of [arbiters](../arbiters.md), by a model.
 

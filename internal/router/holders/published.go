@@ -3,6 +3,7 @@ package holders
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/edition"
@@ -19,9 +20,14 @@ func (s *Site) Published() edition.Vector {
 	return s.view().Showable()
 }
 
-// AwaitPublished reports whether some changes have become such before ctx ended.
+// AwaitPublished reports whether some changes have become such before ctx ended. One that the first holder had not stored must
+// also still stand, since readers may have seen it undone before the call.
 func (s *Site) AwaitPublished(ctx context.Context, changes []edition.Stamp) bool {
-	return s.await(ctx, math.MaxInt64, func() bool { return s.Published().Covers(changes...) })
+	before := s.last()
+	return s.await(ctx, math.MaxInt64, func() bool { return s.Published().Covers(changes...) }) && !slices.ContainsFunc(changes, func(c edition.Stamp) bool {
+		_, stands := s.last().Edition().PathOf(c)
+		return !stands && before.Unstored && !before.Lasting.Covers(c)
+	})
 }
 
 // Finish comes before a router stops. It returns once the changes that a first holder's folders have had so far are

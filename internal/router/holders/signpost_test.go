@@ -698,8 +698,11 @@ func TestAFollowerIsToldOfAChangeAfterALostTime(t *testing.T) {
 				}
 				first.confirm()
 				second.serves("corrected at last")
-				first.stop()
-				second.serves("corrected at last")
+				if first.stop(); c.full {
+					second.servesUnstored("corrected at last")
+				} else {
+					second.serves("corrected at last")
+				}
 			})
 		})
 	}

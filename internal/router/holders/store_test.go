@@ -44,8 +44,19 @@ func TestEditionsWaitForNoDiskThatHangs(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		first.stop()
-		second.serves("later")
+		second.servesUnstored("later")
 	})
+}
+
+// servesUnstored expects a lone follower to keep back a text that its first holder could not store, until its member confirms.
+// The first holder may have started again meanwhile, with the change undone.
+func (h *holder) servesUnstored(want string) {
+	h.m.Helper()
+	time.Sleep(replica.StartWait)
+	if h.servesOnly(); !h.takesVisitors() || h.read("a.txt") != want || h.describe().Problem == "" || !h.confirm() {
+		h.m.Fatalf("it has %q, and is %+v", h.read("a.txt"), h.describe())
+	}
+	h.serves(want)
 }
 
 func TestAFollowerKeepsItsCopyOfARenewedFolderAndOfNoOther(t *testing.T) {

@@ -20,12 +20,12 @@ type Teller struct {
 func (t *Teller) Next(s *State, m *Meeting, ours *Position) (next News) {
 	next.Pong = m.pong
 	ours.Seen, ours.Scanned, ours.Mirrors = s.Vector(), s.Scanned, s.Mirrors
-	if s.role().position(m, ours); s.Leads() && ours.Unstored && !s.unstoring {
+	if s.role().position(m, ours); s.Leads() && s.AsFirst().holdsNews() {
 		return next
 	}
 	if theirs := m.Told; theirs != nil {
 		t.sent = t.sent.With(theirs.Seen...)
-		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && (!s.Leads() || s.AsFirst().hasJudged(m) && s.AsFirst().mayHand(m.Key)) {
+		if !t.sent.Covers(ours.Seen...) && (!s.Foreign || m.WithFirst) && (!s.Leads() || s.AsFirst().hasMergedAll(m) && s.AsFirst().mayHand(m.Key)) {
 			next.Differs, next.Difference, t.sent = true, s.Edition().Since(t.sent), t.sent.With(ours.Seen...)
 		}
 	}
@@ -48,13 +48,16 @@ func (t *Teller) Next(s *State, m *Meeting, ours *Position) (next News) {
 	return next
 }
 
-// hasJudged reports whether a follower has nothing that a scan may yet put in doubt. Until then it must not follow or serve on this holder's word.
-func (s First) hasJudged(m *Meeting) bool {
-	return !m.unjudged && s.Edition().Covers(m.Theirs().Seen...)
+// holdsNews reports whether its edition is about to be stored, or to be judged by a scan.
+func (s First) holdsNews() bool {
+	return !s.hasStored() && !s.unstoring || s.Meets(func(m *Meeting) bool { return m.unjudged })
 }
 
+// hasMergedAll reports whether a follower has nothing that a scan may yet put in doubt. Until then it must not follow or serve on this holder's word.
+func (s First) hasMergedAll(m *Meeting) bool { return s.Edition().Covers(m.Theirs().Seen...) }
+
 func (s First) position(m *Meeting, ours *Position) {
-	ours.Serving, ours.Firm, ours.Published, ours.Panels = s.Serving() && s.hasJudged(m), s.dates.firm, s.publishedBut(m.Key), s.Saved.Panels
+	ours.Serving, ours.Firm, ours.Published, ours.Panels = s.Serving() && s.hasMergedAll(m), s.dates.firm, s.publishedBut(m.Key), s.Saved.Panels
 	ours.Stored, ours.Trust = s.Saved.acks[m.Key]
 	ours.Trust = ours.Trust && !s.Unconfirmed() // or a follower that was shut out would serve the old disk's files
 	ours.Unmarked, ours.OthersLackPanel = s.unmarked(m.Key, ours.Stored), s.othersLackPanel(m.Key)
