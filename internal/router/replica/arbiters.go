@@ -127,7 +127,7 @@ func (s First) hearArbiters(follower home.Key, theirs *Position) {
 func (s Follower) nameArbiters() {
 	s.former.note(s.Now, s.reachesOtherLists())
 	s.present.note(s.Now, s.reachesAllLists())
-	s.overruled = s.overruled && !(s.present.met && s.Since(s.present.at) >= spreadWithin)
+	s.overruled = s.overruled && (!s.present.met || s.Since(s.present.at) < spreadWithin)
 	present := s.panelOf(s.Follower).Doors
 	if len(s.Named) > 0 || len(s.Former) > 0 || !s.hearsFirst() || len(present) > 0 && !s.present.met && !s.overruled {
 		return
