@@ -45,6 +45,9 @@ type Census struct {
 
 	reachable, pool []route.Door // until the next Review
 	absent          *absences    // likewise
+	// So many remembered doors had a route when they were last counted, and the table had then had so many losses.
+	present int
+	losses  uint64
 }
 
 // New returns a census that calls changed whenever Memory should be stored.
@@ -107,7 +110,7 @@ func (c *Census) count(forgotten int) {
 	if !short(len(c.Known), c.Expected) {
 		c.Expected = 0
 	}
-	c.reachable, c.pool, c.absent = nil, nil, nil
+	c.reachable, c.pool, c.absent, c.present = nil, nil, nil, 0
 	c.changed()
 }
 
@@ -151,13 +154,22 @@ func (c *Census) Partial() bool { return short(len(c.Known), max(c.Expected, c.h
 
 // CutOff reports whether over a third of the mesh is out of reach.
 func (c *Census) CutOff() bool {
-	return c.Partial() || short(len(c.Known)-c.absences().lost, len(c.Known))
+	return c.Partial() || !c.surelyJoined() && short(len(c.Known)-c.absences().lost, len(c.Known))
 }
 
 // InIsland reports whether the memory is Partial, or most of its doors have no route, even if a repair may still bring one.
 func (c *Census) InIsland() bool {
+	if c.surelyJoined() {
+		return c.Partial()
+	}
 	a := c.absences()
 	return c.Partial() || a.lost+a.repairing > len(c.Known)/2
+}
+
+// surelyJoined reports that at most a third of the remembered doors lack a route, even if each loss since they were counted
+// took another. Routes change several times a second in a large mesh, and a count looks up every door; see journal/full-size-0.7.md.
+func (c *Census) surelyJoined() bool {
+	return !short(c.present-int(c.table.Stats().Losses-c.losses), len(c.Known))
 }
 
 // whole returns how many doors the mesh has, as far as the router knows.
@@ -184,6 +196,7 @@ func (c *Census) absences() absences {
 				c.absent.lost++
 			}
 		}
+		c.present, c.losses = len(c.Known)-c.absent.lost-c.absent.repairing, c.table.Stats().Losses
 	}
 	return *c.absent
 }

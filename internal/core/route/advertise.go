@@ -21,6 +21,7 @@ func (t *Table) report(s slot) {
 		return
 	}
 	t.stats.Doors += when(hasRoute, 1) - when(d.is(reportedRouted), 1)
+	t.stats.Losses += when(d.is(reportedRouted) && !hasRoute, uint64(1))
 	d.unset(reportedRouted | reportedRepairing)
 	d.set(state)
 	d.via = via

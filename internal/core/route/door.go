@@ -115,6 +115,7 @@ func (t *Table) evict(now time.Duration, s slot) {
 	delete(t.index, d.address)
 	t.repairing.remove(s)
 	t.stats.Doors -= when(d.is(reportedRouted), 1)
+	t.stats.Losses += when(d.is(reportedRouted), uint64(1))
 	for _, l := range t.links {
 		c := l.cells.at(s)
 		if c.is(holds) {

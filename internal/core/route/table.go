@@ -53,6 +53,7 @@ type Stats struct {
 	UpdatesSent, UpdatesReceived uint64
 	BytesSent, BytesReceived     uint64
 	Repairs                      uint64 // repairs begun
+	Losses                       uint64 // times that a door has lost its last route
 	Verified                     uint64 // records whose signatures were checked
 	Rejected                     uint64 // malformed messages, forgeries and bad tokens
 	Refused                      uint64 // records turned away for lack of room or budget
