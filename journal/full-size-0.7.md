@@ -45,7 +45,8 @@ No request was misdelivered, no byte wrong and no claim lost. **One target of fo
 
 **The waits.** Distance is 1.15 s of the median page, and 1.65 s at 99%. With padding, that leaves 0.3 s of the target for all else. Pages near 99% lost 1.8 s to late and stalled machines.
 On punctual machines they still lost 0.9 s to those, since the choice looks only at a page's first 1.5 s, and 0.3 s to failures and retries. So better machines would come near the target, but this run does not show that they would meet it.
-Some pages of the slowest 0.1% waited about 20 s, just after their holder or a router near it had come back. We did not trace those, nor why sleepers' first pages took longer than before.
+Of the 260 pages that took over 8 s, 114 had a reader or holder that had just come back. Nearly all of those ended 21 to 25 s after its return, since it [waits 20 s for a friend who is off](silence-outlasts-a-restart.md).
+That wait alone decides the slowest 0.1% in a mesh with sleepers. Most of the other 146 met stalled machines.
 
 ### Processor time
 
