@@ -35,7 +35,42 @@ func TestABrowsersLaterPageTakesOneTripOnlyInTheVisitThatItsGateNames(t *testing
 	})
 }
 
-// Under a secret link, a connection that waits for its handshake takes two round trips before its first byte.
+func TestADialUnderASecretLinkTakesOneTrip(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newRing(t, 8)
+		_, host := w.publishFolder(owner, map[string]string{"page.html": "a page"})
+		time.Sleep(time.Minute) // until the holder takes early data
+		dial, ping := time.Hour, time.Hour
+		for range 5 {
+			began := time.Now()
+			conn, err := reader.Dial(w.ctx, "tcp", host, 80)
+			w.check(err)
+			dial = min(dial, time.Since(began))
+			w.check(conn.Close())
+			twoTrips, err := reader.Ping(w.ctx, host) // whose pass is always asked for
+			w.check(err)
+			ping = min(ping, twoTrips)
+		}
+		if dial > ping*3/4 {
+			t.Errorf("a dial takes %v, and a ping %v", dial, ping)
+		}
+	})
+}
+
+func TestAMirrorsFirstListTakesOneTrip(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newRing(t, 8)
+		_, host := w.publishFolder(owner, map[string]string{"page.html": "a page"})
+		time.Sleep(time.Minute) // until the holder takes early data
+		before := w.status(reader).Efforts.SecondTrips
+		if w.run(reader, "mirror", host, t.TempDir()); w.status(reader).Efforts.SecondTrips != before {
+			t.Error("it has taken a second trip")
+		}
+	})
+}
+
 func TestAMirrorsAndAFollowersRequestsGoWithTheHandshake(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {

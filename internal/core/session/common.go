@@ -12,8 +12,8 @@ import (
 	"lanternwick.org/wick/internal/core/keylist"
 )
 
-// A hello that brings a request without a visit key has the common pass, which all good links can work out and which names
-// none of them. Its visitor is unnamed until the reader's first record brings the link, under the keys of the handshake.
+// A hello without a visit key has the common pass if it brings a request, or if a program waits for its reply. All good links can
+// work that out, and it names none of them. Its visitor is unnamed until the reader's first record brings the link, under the keys of the handshake.
 
 // CommonPass returns that of a block's links. The key is the inner gate's, or zeros while no link is stopped.
 func CommonPass(secret claim.Secret, key keylist.Key) claim.Pass {
@@ -74,7 +74,7 @@ func (d *dialer) tellName(a *attachment) {
 func (m *Manager) takesCommon(a *arrival) bool {
 	h := a.holder
 	return h.Common != claim.Pass{} && a.Name == name{Pass: h.Common} && h.mayAsk(&a.hello) &&
-		len(a.early) > 0 && a.Resume == ticket{} && a.Repeats == 0 && a.Service.Kind == TCP && !a.Service.AmongHolders() &&
+		a.Resume == ticket{} && a.Repeats == 0 && a.Service.Kind == TCP && !a.Service.AmongHolders() &&
 		!m.revoked.has(a.ID, m.Loop.Now()) && !m.mayBeRecording(a) && m.ServesUnnamed != nil && m.ServesUnnamed(h.Block, a.Service)
 }
 
@@ -104,6 +104,15 @@ func (v *visitor) mayHave(link claim.Link) bool {
 
 // takeLink is for one that has been admitted.
 func (v *visitor) takeLink(link claim.Link) { v.link, v.naming = link, naming{} }
+
+// turnAway ends a stream whose link is no good here, although another holder may know it. One that has brought no request can begin anew.
+func (v *visitor) turnAway() {
+	if v.earlyStamp == 0 {
+		v.sendOn()
+	} else {
+		v.leave(recordGone, ErrReset)
+	}
+}
 
 // hearName sees each record before the visitor does. It reports false for one that an unnamed visitor may not send.
 func (v *visitor) hearName(record []byte) bool {

@@ -181,3 +181,73 @@ func TestARecordingOfAFixedRequestTakesNoPlace(t *testing.T) {
 		}
 	}
 }
+
+func (r *rig) connect(link claim.Link) *Stream {
+	return r.reader.Open(link, Service{Port: 80}, nil, Opening{Awaited: true})
+}
+
+func TestAProgramThatWaitsIsConnectedAfterOneTrip(t *testing.T) {
+	r := newCommonRig()
+	near := r.connect(annasLink)
+	if r.step(3); !near.Established() || len(r.accepted) > 0 {
+		t.Fatalf("after one trip the reader is connected (%v), and the holder has taken %d streams with no link", near.Established(), len(r.accepted))
+	}
+	_, _ = near.Write([]byte("POST /"))
+	r.step(3)
+	got := make([]byte, 200)
+	if n, _ := r.accepted[0].Read(got); string(got[:n]) != "POST /" || r.accepted[0].Link() != annasLink {
+		t.Errorf("the holder has read %q, or has another link", got[:n])
+	}
+}
+
+func TestAWaitingProgramsHelloHasNoLink(t *testing.T) {
+	r, link := newRig(), claim.BlockKey{3}.MainLink(claim.Network{})
+	link.Block = claim.Address{}
+	r.holder.LinkSecret, r.holder.Common = link.Secret, CommonPass(link.Secret, keylist.Key{})
+	r.connect(link)
+	r.step(10)
+	if found := r.seize(r.hellos[0]); bytes.Contains(found, link.Secret[:]) || bytes.Contains(found, link.Pass[:]) || !bytes.Contains(found, r.holder.Common[:]) {
+		t.Error("the hello shows the link, or lacks the common pass")
+	}
+}
+
+func TestAWaitingProgramsBadLinkReachesNoProgram(t *testing.T) {
+	r, asked := newCommonRig(), newCommonRig()
+	asked.reader.Dial(borisLink, Service{Port: 80}, nil)
+	asked.step(20 * second)
+	near := r.connect(borisLink)
+	_, _ = near.Write([]byte("POST /"))
+	if r.step(20 * second); near.Established() || near.Err() != nil || r.server.Len()+len(r.accepted) > 0 || len(r.hellos) > len(asked.hellos)+1 {
+		t.Errorf("after %d hellos the holder has %d streams, and the error is %v", len(r.hellos), r.server.Len()+len(r.accepted), near.Err())
+	}
+}
+
+func TestAWaitingProgramGoesOnToAHolderThatKnowsItsLink(t *testing.T) {
+	r := newCommonRig()
+	r.picked = func(pick byte) { r.holder.Admits = func(claim.Link) bool { return pick%2 == 1 } }
+	near := r.connect(annasLink)
+	near.Prefer(0)
+	r.step(3)
+	_, _ = near.Write([]byte("POST /"))
+	if r.step(5 * second); len(r.accepted) != 1 {
+		t.Fatalf("%d streams were taken: %v", len(r.accepted), near.Err())
+	}
+	got := make([]byte, 200)
+	if n, _ := r.accepted[0].Read(got); string(got[:n]) != "POST /" {
+		t.Errorf("the holder has read %q", got[:n])
+	}
+}
+
+func TestARecordingOfAWaitingProgramsHelloTakesNoPlace(t *testing.T) {
+	r := newCommonRig()
+	near := r.connect(annasLink)
+	r.step(5)
+	near.Abort()
+	r.step(5 * second)
+	r.accepted[0].Close()
+	r.step(second)
+	r.clock += 100
+	if r.serve(r.hellos[0]); r.server.Len() > 0 {
+		t.Error("the recording has started a stream")
+	}
+}

@@ -14,6 +14,7 @@ type opening struct {
 	early     int  // bytes at the start of the stream that a handshake may carry
 	fixed     bool // see Opening
 	nameless  bool // likewise
+	awaited   bool // likewise
 	owesName  bool // a hello has shown the common pass
 	showsPass bool // the pass comes from the serving key, and so tells whoever has that nothing
 
@@ -62,6 +63,10 @@ func (o *opening) choose(m *Manager, h *hello, link claim.Link, p *pipe) (shown 
 		h.Cover, h.Key, h.Withheld = coverVisit, key.ID, false
 		return nameOf(link), o.first(p)
 	}
+	if o.awaited && h.Withheld && h.Attempt == 1 { // later hellos are asked for the link, which some holder may not know
+		o.owesName = true
+		return name{Pass: m.commonLink(link).Pass}, nil
+	}
 	if !o.fixed && !o.hasCapsule() || o.early == 0 {
 		return shown, nil
 	}
@@ -87,7 +92,7 @@ func (o *opening) first(p *pipe) []byte {
 // pack returns the plain text of a hello, and how many bytes of the pipe it carries.
 func (o *opening) pack(m *Manager, h *hello, link claim.Link, p *pipe) (message []byte, carried int) {
 	shown, early := o.choose(m, h, link, p)
-	if len(early) > 0 || h.Cover != coverNone {
+	if len(early) > 0 || h.Cover != coverNone || h.Withheld && shown != (name{}) {
 		h.Stamp = m.Clock.Unix() / stampStep * stampStep
 	}
 	message = fixed.Append(m.buffer(), h)
@@ -120,7 +125,7 @@ func (o *opening) dropKey() { o.visit.key, o.capsule = nil, nil }
 
 // join makes the stream part of its user's visit. If that has begun earlier, it returns the pick that led to its holder.
 func (o *opening) join(m *Manager, link claim.Link, wish Opening) (pick byte, continued bool) {
-	o.fixed, o.nameless, o.user = wish.Fixed, wish.Nameless, wish.User
+	o.fixed, o.nameless, o.awaited, o.user = wish.Fixed, wish.Nameless, wish.Awaited, wish.User
 	if wish.Apart {
 		o.user = ""
 	}

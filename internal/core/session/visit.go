@@ -29,6 +29,8 @@ type Opening struct {
 	Fixed bool
 	// Nameless says that they hold no credential, although they may tell which page is read. They may then travel under a slot's key.
 	Nameless bool
+	// Awaited says that its program writes nothing before the handshake is over. The first hello then has the common pass, which saves a trip.
+	Awaited bool
 	// User keeps visits apart. Without one, the stream is part of no visit.
 	User string
 	// Continues lets the stream gain from the user's earlier ones. Whoever can time it then learns that there were some.

@@ -98,7 +98,7 @@ func (v *visitor) receive() {
 				break
 			}
 			if !v.hearName(record) {
-				v.leave(recordGone, ErrReset) // another holder may know the link
+				v.turnAway()
 			} else if v.handle(a, record) != nil {
 				v.leave(recordReset, ErrReset)
 			}

@@ -98,10 +98,18 @@ func (c *Conn) giveUpSoon() {
 }
 
 // Start dials now, if the connection has not started yet.
-func (c *Conn) Start() {
+func (c *Conn) Start() { c.startEmpty(session.Opening{}) }
+
+// Connect dials for a program that waits for the handshake, and returns once the holder has answered.
+func (c *Conn) Connect(ctx context.Context) error {
+	c.startEmpty(session.Opening{Awaited: c.service.Kind == session.TCP})
+	return c.AwaitHandshake(ctx)
+}
+
+func (c *Conn) startEmpty(opening session.Opening) {
 	c.e.With(func(time.Duration, *node.Node) {
 		if c.failure == nil {
-			c.start(nil, session.Opening{})
+			c.start(nil, opening)
 		}
 	})
 }

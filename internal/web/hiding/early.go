@@ -18,6 +18,9 @@ var harmless = regexp.MustCompile(`(?i)^(Host|User-Agent|Accept(-Charset|-Encodi
 	`Cache-Control|Pragma|Priority|Range|If-(Range|Match|None-Match|Modified-Since|Unmodified-Since)|Origin|DNT|` +
 	message.AliasField + `|` + along.AskField + `|Git-Protocol|Upgrade-Insecure-Requests|Sec-(Fetch-[a-z]+|CH-[a-z-]+|GPC|Purpose))$`)
 
+// firstList is what every new mirror asks a folder for, so its query is no credential.
+const firstList = "/.wick/list?first"
+
 // A TLS record starts with its type, a version of two bytes and a length of two.
 const tlsHandshake, tlsHeader, tlsClientHello = "\x16\x03", 5, 1
 
@@ -47,7 +50,7 @@ func Opening(first []byte) session.Opening {
 }
 
 func mayHoldCredential(head *message.Head) bool {
-	return hasUserOrQuery(head.Target) || slices.ContainsFunc(head.Fields, func(f message.Field) bool {
+	return head.Target != firstList && hasUserOrQuery(head.Target) || slices.ContainsFunc(head.Fields, func(f message.Field) bool {
 		return !harmless.MatchString(f.Name) && (f.Name != "Referer" || hasUserOrQuery(f.Value))
 	})
 }

@@ -19,6 +19,7 @@ func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
 	}
 	for _, request := range []string{
 		"GET /?token=1 HTTP/1.1\r\nHost: a\r\n\r\n",
+		"GET /.wick/list?first&token=1 HTTP/1.1\r\nHost: a\r\n\r\n",
 		"GET http://a.wick?token=1 HTTP/1.1\r\n\r\n",
 		start + "referer: http://a/?token=1\r\n\r\n",
 		start + "Cookie: s=1\r\n\r\n",
