@@ -754,6 +754,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [crowds-plan-fails](bugs/crowds-plan-fails.md) | open | availability | 2 |
 | [one-steady-router-cannot-serve-alone](bugs/one-steady-router-cannot-serve-alone.md) | open | availability | 2 |
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | open | availability | 2 |
+| [busy-reader-crawls-without-heralds](bugs/busy-reader-crawls-without-heralds.md) | open | availability | 3 |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | open | availability | 3 |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | open | availability | 3 |
 | [flood-pushes-a-new-owner-out](bugs/flood-pushes-a-new-owner-out.md) | open | availability | 3 |

@@ -36,3 +36,6 @@ A follower asked 16 times for an earlier version that another could not send, so
 And an old disk that unlisted a site without news kept the common pass, although a later disk of 0.6.0 may have given that secret out.
 
 Both are fixed. The tests that seek a link now seek both forms, and the excuse for a 502 ends after 45 s. The check in `lab/explain` is still the weaker one.
+
+The probe with a wrong pass was not put back. While no link is stopped, the design lets such a `GET` through, so no check could refuse it.
+Once one is stopped, its hello is the same as that of a plain `GET` by the revoked link, which the check **revoked** judges. Neither excuse could be narrowed, since no later fix touches its case.
