@@ -32,32 +32,36 @@ func (s Follower) FirmHere() edition.Vector {
 	return s.copied.With(s.firm...)
 }
 
-// noteReplaced follows a merge. A follower goes on showing only what it has shown up to then.
-func (s Follower) noteReplaced(before Follower, firm edition.Vector) {
-	stood := before.Vector()
-	s.firm, s.copied = s.firm.With(firm...), before.FirmHere()
+// noteReplaced follows a merge. A follower goes on showing only what it has shown up to then, and a deletion shows at once.
+// At the first holder's word it also gives up each path of which its copy has no such state. Readers would otherwise wait for each of a run of edits.
+func (s Follower) noteReplaced(before Follower, firm edition.Vector, fromFirst bool) {
+	s.firm, s.copied, s.replaced = s.firm.With(firm...), before.FirmHere(), nil
 	if !before.watching || before.Fitness() != Serving || before.Behind() {
-		s.replaced = nil
 		return
 	}
-	s.replaced = map[Version]past{}
-	defer maps.DeleteFunc(s.replaced, func(old Version, _ past) bool { // a deletion shows at once
-		return old.Sum != edition.Sum{} && s.Edition().At(old.Path).Is(edition.Content{})
-	})
+	all, stood := map[Version]past{}, before.Vector()
 	for old, was := range before.replaced {
 		if was.stood.Covers(s.firm...) || slices.ContainsFunc(s.away, func(p Place) bool { return FolderAt(p.Port) == old.Path.Folder && p.Name.Covers(old.Path.Name) }) {
-			s.replaced[old] = was
+			all[old] = was
 		}
 	}
-	if !stood.Covers(s.firm...) { // a path's entry does not tell whether that change was to it too
-		return
-	}
-	for path := range s.Edition().ChangedSince(stood) {
-		scanned := slices.ContainsFunc(s.Scanned, func(id FolderID) bool { return FolderAt(id.Port) == path.Folder })
-		if was, sure := before.Edition().At(path).Sure(); sure && scanned && (was.Kind == edition.File || was.Kind == edition.Absent) {
-			s.replaced[Version{path, was.Sum, was.Size}] = past{stood, before.Edition().At(path)}
+	if stood.Covers(s.firm...) { // a path's entry does not tell whether an earlier change was to it too
+		for path := range s.Edition().ChangedSince(stood) {
+			scanned := slices.ContainsFunc(s.Scanned, func(id FolderID) bool { return FolderAt(id.Port) == path.Folder })
+			if was, sure := before.Edition().At(path).Sure(); sure && scanned && (was.Kind == edition.File || was.Kind == edition.Absent) {
+				all[Version{path, was.Sum, was.Size}] = past{stood, before.Edition().At(path)}
+			}
 		}
 	}
+	maps.DeleteFunc(all, func(old Version, _ past) bool {
+		return old.Sum != edition.Sum{} && s.Edition().At(old.Path).Is(edition.Content{})
+	})
+	kept := map[edition.Path]bool{}
+	for old := range all {
+		kept[old.Path] = kept[old.Path] || !fromFirst || s.World.Copied(old.Path).Sum == old.Sum
+	}
+	maps.DeleteFunc(all, func(old Version, _ past) bool { return !kept[old.Path] })
+	s.replaced = all
 }
 
 // A lag names a path by one of its latest changes, and a point in that path's past.
@@ -109,12 +113,6 @@ func (s Follower) copiedOf(lags []lag) (copied []lag, unknown edition.Vector) {
 	return copied, unknown
 }
 
-// isAheadOf reports whether to publish its changes could have it show something later than another follower, which is copying those paths.
-func (s Follower) isAheadOf(lags []lag, published edition.Vector) bool {
-	copied, unknown := s.copiedOf(lags)
-	return !published.Covers(unknown...) || slices.ContainsFunc(copied, func(l lag) bool { return !published.Covers(l.Point...) })
-}
-
 // giveUpEarlier has it show nothing from before what another follower has copied. It relays that instead, so that both may show it.
 func (s Follower) giveUpEarlier(copied []lag) {
 	if len(copied) == 0 {
@@ -128,18 +126,6 @@ func (s Follower) giveUpEarlier(copied []lag) {
 	}
 	s.replaced = maps.Clone(s.replaced)
 	maps.DeleteFunc(s.replaced, func(old Version, was past) bool { return !was.stood.Covers(began[old.Path]...) })
-}
-
-// giveUpUncopied has it show nothing earlier at paths where its copy has no such state. Readers would otherwise wait for each of a run of edits.
-func (s Follower) giveUpUncopied() {
-	copied := map[edition.Path]bool{}
-	for old := range s.replaced {
-		if has := s.World.Copied(old.Path); has.Sum == old.Sum {
-			copied[old.Path] = true
-		}
-	}
-	s.replaced = maps.Clone(s.replaced)
-	maps.DeleteFunc(s.replaced, func(old Version, _ past) bool { return !copied[old.Path] })
 }
 
 // HasEarlier reports whether it may yet show an earlier state of a path. No reader gets the new one from another holder meanwhile,

@@ -113,14 +113,12 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		s.LoseTouch()
 	}
 	if m.WithFirst || news { // a follower that has just returned calls all changes firm
-		s.noteReplaced(before.AsFollower(), theirs.Firm)
+		s.noteReplaced(before.AsFollower(), theirs.Firm, m.WithFirst)
 		s.hearPanels(theirs.Panels)
 	}
 	if !m.WithFirst {
 		s.othersCopying = with(s.othersCopying, m.Key, theirs.Copying)
-	}
-	if s.giveUpEarlier(theirs.Copied); m.WithFirst {
-		s.giveUpUncopied()
+		s.giveUpEarlier(theirs.Copied)
 	}
 	if !s.Edition().Covers(theirs.Seen...) {
 		return Intake{Merged: theirs.Foreign}, nil // which gives other followers nothing

@@ -88,7 +88,7 @@ func (s Follower) keepPublished() {
 	if !s.Unpublished || s.Fresh(s.WithFirst()) || s.World.Block() == nil {
 		return
 	}
-	had := s.ready()
+	had, _ := s.ready()
 	for _, key := range s.Followers() {
 		if key != s.Follower {
 			had = had.Within(s.With(key).Theirs().Ready)
@@ -111,23 +111,24 @@ func (s Follower) stillAgreed() edition.Vector {
 		return nil
 	}
 	for _, lags := range s.othersCopying {
-		if s.isAheadOf(lags, s.Shown) {
+		if copied, unknown := s.copiedOf(lags); !s.Shown.Covers(unknown...) || slices.ContainsFunc(copied, func(l lag) bool { return !s.Shown.Covers(l.Point...) }) {
 			return nil
 		}
 	}
 	return s.agreed
 }
 
-// ready returns its position's Ready.
-func (s Follower) ready() edition.Vector {
-	changes := s.Saved.Vector().Within(s.Vector())
+// ready returns its position's Ready, and its Copied for each meeting. One look at its copies serves both, so that they agree.
+func (s Follower) ready() (changes edition.Vector, copied map[*Meeting][]lag) {
+	changes, copied = s.Saved.Vector().Within(s.Vector()), map[*Meeting][]lag{}
 	for _, m := range s.Meetings {
-		if m.WithFirst || m.Told == nil || !s.Fresh(m) {
+		var unknown edition.Vector
+		if copied[m], unknown = s.copiedOf(m.Theirs().Copying); m.WithFirst || m.Told == nil || !s.Fresh(m) {
 			continue
-		} else if s.isAheadOf(m.Told.Copying, nil) {
-			return nil
+		} else if len(copied[m])+len(unknown) > 0 {
+			changes = nil
 		}
 		changes = changes.Within(m.Told.Seen)
 	}
-	return changes
+	return changes, copied
 }

@@ -81,8 +81,8 @@ func (s Follower) position(m *Meeting, ours *Position) {
 		return
 	}
 	ours.Firm, ours.Trust, ours.Panels, ours.HearsFirst = s.firm, s.Acknowledged(), s.Panels, s.hearsFirst()
-	ours.Copying, ours.Ready = s.copying(), s.ready().Within(m.Theirs().Seen)
-	ours.Copied, _ = s.copiedOf(m.Theirs().Copying)
+	ready, copied := s.ready()
+	ours.Copying, ours.Copied, ours.Ready = s.copying(), copied[m], ready.Within(m.Theirs().Seen)
 	ours.Published = s.showing().Within(s.FirmHere()).Within(s.Saved.Vector()) // the first holder's word leaves out this follower itself
 	ours.Shown = ours.Published
 }
