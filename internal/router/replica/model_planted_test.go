@@ -76,7 +76,7 @@ func TestTheModelFindsEachPlantedBug(t *testing.T) {
 		t.Run(p.bug, func(t *testing.T) {
 			run, want := exec.Command(program, "-test.run", "TestRandomStories$", "-story", p.story, "-test.timeout", "1m"), p.breaks+" is broken"
 			if *blind > 0 {
-				run.Args, want = append(run.Args[:3], "-stories", fmt.Sprint(*blind), "-first-seed", fmt.Sprint(*firstSeed), "-failures", "1", "-kinds", fmt.Sprint(*kinds)), " breaks "
+				run.Args, want = append(run.Args[:3], "-stories", fmt.Sprint(*blind), "-first-seed", fmt.Sprint(*firstSeed), "-failures", "1"), " breaks "
 			}
 			run.Env = append(os.Environ(), "PLANTED="+p.bug)
 			out, _ := run.CombinedOutput()

@@ -21,7 +21,6 @@ var (
 	stories   = flag.Int("stories", 300, "the number of seeded random stories")
 	firstSeed = flag.Int("first-seed", 0, "that of the first")
 	many      = flag.Int("followers", 3, "how many count as many: 3 or 4")
-	kinds     = flag.Int("kinds", 0, "have each story draw on just so many kinds of action beside edits")
 	failures  = flag.Int("failures", 5, "stop after so many have broken an invariant")
 	told      = flag.String("story", "", "play only this story, as a failure prints it")
 )
@@ -73,16 +72,11 @@ func drawStory(seed, followers int) story {
 	random := rand.New(rand.NewPCG(uint64(seed), 1))
 	chosen := map[string]bool{"": true}
 	var urn []*action
-	for len(chosen) <= *kinds {
-		if a := actions[random.IntN(len(actions))]; a.followers <= max(followers, 2) && a.kind != byHand && (a.kind != "split" || random.IntN(4) == 0) && random.IntN(cmp.Or(odds[a.kind], 8)) < 2 {
-			chosen[a.kind] = true
-		}
-	}
 	for i, a := range actions {
 		if a.followers > max(followers, 2) || a.kind == byHand {
 			continue
 		} else if _, drawn := chosen[a.kind]; !drawn {
-			chosen[a.kind] = *kinds == 0 && random.IntN(cmp.Or(odds[a.kind], 8)) == 0
+			chosen[a.kind] = random.IntN(cmp.Or(odds[a.kind], 8)) == 0
 		}
 		if chosen[a.kind] && (!strings.HasPrefix(a.name, "split") || random.IntN(4) == 0) {
 			urn = append(urn, &actions[i])
