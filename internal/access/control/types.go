@@ -19,7 +19,7 @@ import (
 const Version = 1
 
 // Release is the program's version, which is that of the changelog's newest entry.
-const Release = "0.7.0~dev"
+const Release = "0.7.0"
 
 // Status is all that a router tells about itself. It names no router beyond
 // direct friends.
