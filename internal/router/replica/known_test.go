@@ -108,3 +108,13 @@ func TestAChangeThatWasNeverStoredDoesNotOutlastItsUndo(t *testing.T) {
 		isSound(t, lost+then+"; crash 1, 0s; "+undone+"restart 0, 30s; stall at 1, 0s; restart 1, 30s")
 	}
 }
+
+// The snapshot is from before the follower returns to its signpost, and is put back at any moment of their meeting.
+func TestASnapshotWaitsForTheNoticeOfAFollowerThatHasMergedItsSignpost(t *testing.T) {
+	isSound(t, "1; hung disk at 1, 2 events; crash 1, 16s; edit a, 10s; restart 1, 3 events; back up 0, 8 events; snapshot of 0, 8 events; edit a, 5s")
+	for events := range 24 {
+		for _, then := range []string{"0s", "5s"} {
+			isSound(t, "1; crash 1, 16s; edit a, 10s; back up 0, 0s; restart 1, 0s"+strings.Repeat("; back up 1, 1 events", events)+"; snapshot of 0, "+then+"; edit a, 30s")
+		}
+	}
+}

@@ -73,8 +73,10 @@ func (s First) Reached(key home.Key) edition.Vector {
 }
 
 // noteSilent is told which followers are away. One that gives a notice may be any of them, and serves in spite of the signpost.
+// A snapshot may lack the note that one from before the start was handed over, so that notice must first have had time to come.
 func (s First) noteSilent(away []home.Key) {
-	if len(away) > 0 && (s.isGiven(mergedLabel) || s.isGiven(passedLabel)) {
+	early := !s.hasPrepared && s.Since(s.Began) < LateAfter
+	if len(away) > 0 && (early || s.isGiven(mergedLabel) || s.isGiven(passedLabel)) {
 		away = nil
 	}
 	if !slices.Equal(s.silent, away) {

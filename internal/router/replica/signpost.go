@@ -202,7 +202,7 @@ func (s First) prepare(followers []home.Key) {
 	})
 	if prepared {
 		s.presume(abreast)
-		s.inherited, s.record = nil, record{handingOver, s.Now.Add(handOver), s.Vector(), &b}
+		s.inherited, s.hasPrepared, s.record = nil, true, record{handingOver, s.Now.Add(handOver), s.Vector(), &b}
 		s.changed()
 	}
 }

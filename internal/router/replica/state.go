@@ -112,6 +112,7 @@ type leading struct {
 	unstoring   bool           // that time has passed
 	shown       edition.Vector // the changes that it has published
 	inherited   edition.Vector // those at its start, until it has posted or no friend can show that its disk was put back
+	hasPrepared bool           // it has made a signpost since its start
 	hasCovered  bool           // its Covered is from since its start
 	asksFriends bool           // it has started on a copy of its directory, and has yet to hear them
 	vouches     bool           // it has heard them in this period
