@@ -18,7 +18,7 @@ rules for publishing. Those lay in `router/holders`, on a dozen goroutines with 
 
 The move changed no message or stored field. The tests of `holders` passed at the first run, with only names changed.
 
-**It did not get shorter.** `holders` had 4,788 lines, and now has 3,296 beside the 2,238 of `replica`. The move cost 610 of the difference, in named stages, exported names and their comments, and the fixes 136. Later fixes brought the two to 3,325 and 2,436.
+**It did not get shorter.** `holders` had 4,788 lines, and now has 3,296 beside the 2,238 of `replica`. The move cost 610 of the difference, in named stages, exported names and their comments, and the fixes 136. Later fixes brought the two to about 3,400 and 2,540.
 The plan had guessed at a saving, most of it from splitting `folder.Handler`. That was not done, so `folder` still composes a path's answer from `Answer`, `Showable` and `Earlier`, and the model repeats that in 20 lines.
 Both directions still share one `Position`. A later search of `holders`, `replica`, `folder` and `edition` found no function without a caller, and one rule that was written five times: how long holders regroup.
 
@@ -71,6 +71,9 @@ With stalls, slow copies and crashes, 2 of 4,000 showed [a repeated signpost](bu
 The model first had at most two followers, and a site may have seven. With three, it at once found [a relay past the third](bugs/third-follower-lags-behind-a-relay.md) and [a start that publishes too soon](bugs/restarted-first-holder-publishes-too-soon.md).
 With four, it found [notices that miss a follower](bugs/notice-misses-one-of-many-followers.md). After those fixes, 2,000 stories with four followers broke nothing. Before the last, 8,000 with three and 6,000 with up to two had broken nothing. Each widening has found more, so five or more followers should be expected to hide others.
 
+After the fixes for [unstored changes](bugs/unstored-change-outlasts-its-undo.md) and [former arbiters](bugs/unnoticed-snapshot-counts-old-arbiters.md), 6,000 fresh stories with up to two followers, 6,000 with three and 3,000 with four broke nothing.
+A search for planted bugs then met one that nobody had planted: [a snapshot that outruns a notice](bugs/snapshot-outruns-a-followers-notice.md), after 5,112 stories.
+
 ## Planted bugs
 
 `TestTheModelFindsEachPlantedBug` builds the package with twelve earlier bugs and the eight new ones, and each breaks an invariant in its stored story. With `-blind N`, random stories must find it instead.
@@ -80,15 +83,16 @@ With four, it found [notices that miss a follower](bugs/notice-misses-one-of-man
 | seen-edit-is-taken-back, stalled-meeting-serves-old-file, in-step-said-too-early | 0 |
 | second-routers-publish-to-each-other | 19 |
 | follower-alone-serves-old-files, in a split | 23, with the earlier drawing |
-| restart-at-night-takes-back-edits | 151 with the earlier drawing, and none of 1,000 with the present one |
+| restart-at-night-takes-back-edits | 151 with the earlier drawing. The present one took 1,395 stories, from seed 12,100,000 |
 | old-first-holder-serves-after-20s | 198 |
 | unsaved-signpost-publishes-an-edit | 220 |
-| old-disk-counts-old-arbiters | None of 1,000. Its story was written for it, and seed 4,095 found what its fix had left |
+| old-disk-counts-old-arbiters | None of 1,000. Its story was written for it, and seed 4,095 found what its fix had left. A notice now hides it, unless a member overrules the arbiters, which no random story does |
 | follower-on-old-disk-serves-old-files | 244 |
-| reader-goes-back-for-seconds, its first window | None of 1,000. Its story was written for it |
+| reader-goes-back-for-seconds, its first window | None of the first 1,000. It took 2,015 stories, from seed 12,200,000 |
 | old-disk-thinks-follower-is-shut-out | Not searched to an end. Its story of eight steps was written for it |
 
 The fourth window of reader-goes-back-for-seconds, a change that is shown before it is stored, was planted first. 3,250 stories missed it, and it was replaced by the first window. So the invariants see each bug, but a blind search of this size misses those that need four faults at once.
+Stories that draw on just three kinds of action found none of three such bugs, in 2,500 tries each. The commit "replica: note replaced versions in one place, and look at the copies once for a position" has them.
 
 ## Wrong turns
 

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAFollowerCountsItsFormerArbitersWhileAnotherCouldGiveThemToAnOldDisk(t *testing.T) {
@@ -117,4 +120,12 @@ func TestASnapshotWaitsForTheNoticeOfAFollowerThatHasMergedItsSignpost(t *testin
 			isSound(t, "1; crash 1, 16s; edit a, 10s; back up 0, 0s; restart 1, 0s"+strings.Repeat("; back up 1, 1 events", events)+"; snapshot of 0, "+then+"; edit a, 30s")
 		}
 	}
+}
+
+func TestASnapshotPublishesNothingPastAFollowerWhoseNoticeIsHeldUp(t *testing.T) {
+	var breach error
+	if w := parseStory(t, "1; crash 1, 16s; edit a, 10s; back up 0, 0s; restart 1, 5s; unsaved records at 1, 0s; stall at 1, 0s; snapshot of 0, 5s; edit a, 30s").play(); w.broken != "" {
+		breach = errors.New(w.detail)
+	}
+	knownbug.Expect(t, "snapshot-misses-a-held-up-notice", breach)
 }
