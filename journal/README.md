@@ -5,6 +5,7 @@ its day, and is not brought up to date. For how wick works now, read [the archit
 
 The last column says whether that code is still there. **Gone** means that it has been removed or replaced, and the entry stays for its reasons and figures.
 Such an entry says so under its title too.
+Where an entry speaks of a tester or a reviewer, that was a model which had not written the code. Its scripts are not in the repository.
 
 Each bug has an entry of its own, and [the index of bugs](bug-index.md) lists them by area. [Recurring causes](recurring-causes.md) has the mistakes
 that were made more than once. The folder [reports](reports) has the summaries of runs that these entries cite.
@@ -101,7 +102,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [One probe, one junction and one team in place of `hide`](legs-and-junctions.md) | Partly gone: [only the reader retries](only-the-reader-retries.md) now, and [polls](polls.md) replaced self-tests |
 | [Only the reader retries](only-the-reader-retries.md) | In use |
 | [Readers who wait for a dead owner](dead-owners.md) | In use |
-| [One guard for a busy site, and what that costs](crowded-sites.md) | In use |
+| [One guard for a busy site, and what that costs](crowded-sites.md) | Partly gone: `--all-guards`, which [a wide leg](wide-leg.md) replaced |
 | [Telling a slow leg from a spoiled one](slow-legs.md) | **Gone,** with [the package that had it](legs-and-junctions.md) |
 | [Finding a way past a friend that swallows flows](detours.md) | **Gone.** Today's detours are the reader's |
 | [Getting round routers that swallow flows](droppers.md) | Partly gone: all that is from 0.1 |
@@ -125,8 +126,8 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [What an island can learn](islands-and-beacons.md) | In use |
 | [An owner's first visit](first-visits.md) | In use |
 | [Stopping a revoked link at the herald](inner-gates.md) | In use |
-| [The leak studies of 0.5](leaks-0.5.md) | In use |
-| [The leak studies of 0.6](leaks-0.6.md) | In use |
+| [The leak studies of 0.5](leaks-0.5.md) | A record of 0.5 |
+| [The leak studies of 0.6](leaks-0.6.md) | A record of 0.6 |
 | [A mesh of laptops at night](nights.md) | In use |
 | [What wick cannot know](what-wick-cannot-know.md) | In use |
 
@@ -256,7 +257,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Timing 0.3 beside earlier releases](beside-earlier-releases.md) | A record of 0.3 |
 | [Limits that break no promise](limits.md) | In use |
 | [The runs before 0.4.0](release-0.4.md) | A record of 0.4 |
-| [What the fixes of 0.4 cost in speed](cost-of-0.4.md) | In use |
+| [What the fixes of 0.4 cost in speed](cost-of-0.4.md) | A record of 0.4 |
 | [Checks that share the cores](quick-checks.md) | In use |
 | [A lab that is true to members' homes](members-homes.md) | In use |
 | [A router measures its uplink](measured-uplinks.md) | In use |
@@ -264,14 +265,14 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [A review of the checks that changed after 0.6.0](checks-reviewed.md) | A record of 0.7 |
 | [An independent check of 0.7](check-of-0.7.md) | A record of 0.7 |
 | [Beside Tor](beside-tor.md) | In use |
-| [An independent test of the one round trip](round-trip-lesser-finds.md) | In use |
+| [An independent test of the one round trip](round-trip-lesser-finds.md) | Partly gone: the day keys that it tests |
 | [Lesser finds in the writer's features](writers-features-lesser-finds.md) | In use |
-| [The audit of the features of 0.5](audit-0.5.md) | In use |
+| [The audit of the features of 0.5](audit-0.5.md) | Partly gone: its checks of shelves |
 | [What the slowest pages wait for](what-the-tail-is.md) | In use |
-| [The release at full size](full-size-0.5.md) | In use |
+| [The release at full size](full-size-0.5.md) | A record of 0.5 |
 | [Where the time goes](where-the-time-goes.md) | In use |
 | [Release 0.7.0 at full size](full-size-0.7.md) | In use |
 | [Pages that wait for another friend's downloads](shared-uplinks.md) | In use |
 | [Upgrading to 0.5](upgrading-to-0.5.md) | In use |
-| [Fault scripts, hostile trials and fuzzing before 0.5](fault-runs-0.5.md) | In use |
+| [Fault scripts, hostile trials and fuzzing before 0.5](fault-runs-0.5.md) | A record of 0.5 |
 | [Taking back weaker promises](stronger-promises.md) | In use |

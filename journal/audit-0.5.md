@@ -1,5 +1,7 @@
 # The audit of the features of 0.5
 
+**Partly gone:** its checks of shelves, which [the depot](depot.md) has replaced.
+
 The audit knew nothing of inboxes, invitations, restores, shelves or first holders with old folders, and its readers seldom asked one site twice in a row.
 It now has a plan for each, written by a model that wrote none of the product.
 Another such model then [checked the release](#the-check-of-the-release).
@@ -237,7 +239,7 @@ The case is back, at a site with no readers, and another site has the opposite o
 
 ### The promises
 
-The brief's four promises are the first four of the list. Visits, shelves, merges, invitations and inboxes each meet a rekey, a split, a wrong clock, and an old, an empty and a full disk. Shelves had lacked the last two.
+The four main promises are the first four of the list. Visits, shelves, merges, invitations and inboxes each meet a rekey, a split, a wrong clock, and an old, an empty and a full disk. Shelves had lacked the last two.
 The manual's pages for members also promise these things, which neither the list nor the audit has:
 
 | Promise | Test |

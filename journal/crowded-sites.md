@@ -1,5 +1,7 @@
 # One guard for a busy site, and what that costs
 
+**Partly gone:** `--all-guards`, which [a wide leg](wide-leg.md) has replaced.
+
 **Problem.** 0.2 gave a busy owner up to four guards, and four legs to each. Few routers could have drawn the same four. At 9,000 routers, observers named 15.6% of busy owners, against 4.4% of the others, and any reader could make an owner busy.
 But one leg is only as wide as its narrowest router, and 43% of routers have 10 Mbit/s or less. The pages of Lanternwick's most read site alone are 9 Mbit/s.
 
@@ -15,7 +17,7 @@ A static model gave the chance that a busy owner's leg is wider than 10 Mbit/s, 
 | The holder that is left in `crowd-300` | 40% | 56% | 60% |
 
 - **More legs to one guard.** We expected the feasible paths to fan out. They have only about one router more than the best path, so this gains no more than choosing, and load would decide who sees the owner's traffic. Removed.
-- **Draw among wide routes only.** The model that planned this round names 7.6% of owners then, which is over the limit of 6%. Choosing between the two first hops is the same thing. Not built.
+- **Draw among wide routes only.** A model of that draw names 7.6% of owners then, which is over the limit of 6%. Choosing between the two first hops is the same thing. Not built.
 - **The wider of two, once, at every router (chosen).** Busy owners are then named 5.3% of the time. Timing a page through each leg would have been noisy, since new tunnels start slowly. A width in the Open would tell a friend whether its sender began the flow.
   So the door sends a width back, and each router lowers it to its own uplink. That says only what lies ahead.
 - **Let answers go round queues.** A guard's flow to an entry takes the `clear` path, which avoids a friend for whom pages wait.

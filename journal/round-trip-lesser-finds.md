@@ -1,5 +1,7 @@
 # An independent test of the one round trip
 
+**Partly gone:** the day keys that it tests, which [the common pass](common-pass.md) has replaced.
+
 A model that wrote none of [that design](one-round-trip.md) tried to break it, with whole routers in virtual time. Days passed by moving all clocks at a restart.
 
 Four bugs were fixed: [witnesses who repeated a wrong time](bugs/witnesses-repeat-a-wrong-time.md), [hellos that outlived their day](bugs/hellos-outlive-their-day.md), [a first beacon's wrong date](bugs/first-beacon-shows-a-wrong-date.md) and [an unsafe `GET`](bugs/unsafe-get-travels-early.md).

@@ -6,7 +6,7 @@ When a crowd asks a site for more different answers than its one path into the m
 
 **Found by.** The project's own measurements of an earlier release.
 
-**How it showed.** With 300 real routers, 1,537 pages failed after one of two holders died. At the brief's load, 2.3% of downloads of 1 MiB and 12.5% of 5 MiB took over 60 s. Neither was measured again.
+**How it showed.** With 300 real routers, 1,537 pages failed after one of two holders died. At the main workload's rate, 2.3% of downloads of 1 MiB and 12.5% of 5 MiB took over 60 s. Neither was measured again.
 The audit's plan `rough` with the seed 726796811 had 11 such refusals among 7,625 requests, after 28 to 31 s. The eight that it printed were of two sites on one router, whose pages took a median of 12 to 47 s then.
 One of those sites had a second router, which answered far sooner. A refused visitor does not try that.
 
