@@ -23,6 +23,7 @@ func confirmCommand(a *app) *cobra.Command {
 			"After this they take the folder as it is now, and if one has asked for room, any with a full disk\n" +
 			"erases its oldest versions. A site's name or link stands for all its folders.\n" +
 			"On a second router whose copy is out of date, or may be, it has that copy served all the same.\n" +
+			"If most of the mesh's steady routers have left, it also has that router choose others.\n" +
 			"On a first router that is cut off from most steady routers, it has the latest edits shown.",
 		Example: "wick confirm ~/essays",
 		Args:    arguments(1, 1),

@@ -38,7 +38,7 @@ The router's directory, with its keys. Its settings are in config.toml.
 .I /usr/share/doc/wick/docs
 The manual, if wick came as a package. Begin with quick\-start.md.
 .SH EXIT STATUS
-0 on success. 3 if a change holds on this router, but no friend has stored it yet. 4 if a mirror is complete, but may be out of date. Otherwise 1, with the cause on standard error.
+0 on success. 3 if a change holds on this router, but no friend has stored it yet. 4 if a mirror is complete but may be out of date, or a rekey holds but doubts its clock. Otherwise 1, with the cause on standard error.
 `
 
 func manualCommand(a *app) *cobra.Command {

@@ -265,6 +265,16 @@ func TestAFolderThatHasLostMostFilesWhileItsRouterWasOffDeletesNone(t *testing.T
 	}
 }
 
+func TestFilesThatAreHeldBackAtAStartAreNoLoss(t *testing.T) {
+	h := published(t, t.TempDir())
+	for _, name := range archived[:2] {
+		must(t, os.WriteFile(filepath.Join(h.Path, name), []byte(signed), 0o600))
+	}
+	h = restarted(h)
+	expectStatus(t, h, map[string]int{"/a.txt": 404, "/b.txt": 404, "/scans/c.txt": 200})
+	expectEdition(t, h, "scans/", "scans/c.txt")
+}
+
 func TestWhatIsPublishedInAnotherFoldersPlaceIsBelieved(t *testing.T) {
 	for _, unpublished := range []bool{false, true} {
 		h := published(t, filepath.Join(t.TempDir(), "site"))

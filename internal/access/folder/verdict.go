@@ -118,6 +118,7 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 		if !s.records.chosen {
 			found = h.foundAs(e, name, content, stamp)
 		}
+		found.HeldBack = s.heldBack[name]
 		r.Found = append(r.Found, found)
 		if r.trust == watched {
 			return r

@@ -23,6 +23,8 @@ type Found struct {
 	Content Content
 	// Restored has the path judged as in a replaced place, if it has changed since its last scan.
 	Restored bool
+	// HeldBack says that an Absent file is still in the folder, and so is no sign of a loss.
+	HeldBack bool
 }
 
 // A sighting is what the folder last had at a path whose present stamps no scan has matched.
@@ -133,7 +135,7 @@ func (h *Holder) lostMost(s Scan) bool {
 		p := Path{s.Folder, f.Name}
 		if last, _ := h.lastSeen(p, h.edition.At(p)); last.content.IsFile() {
 			had++
-			if f.Content.Kind == Absent {
+			if f.Content.Kind == Absent && !f.HeldBack {
 				lost++
 			}
 		}
