@@ -54,7 +54,7 @@ type span struct {
 type look struct{ bold, italic, struck, hidden, raised, lowered bool }
 
 // Markdown cannot raise or lower text, so figures take the signs that Unicode has for that. Otherwise 10⁶ would become 106.
-const levelSigns, raisedSigns, loweredSigns = "0123456789+-−=()", "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁼⁽⁾", "₀₁₂₃₄₅₆₇₈₉₊₋₋₌₍₎"
+const levelSigns, raisedSigns, loweredSigns = "0123456789+-−–=()", "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁻⁼⁽⁾", "₀₁₂₃₄₅₆₇₈₉₊₋₋₋₌₍₎"
 
 func (d *document) shift(text, signs string) string {
 	level, shifted := []rune(levelSigns), []rune(signs)

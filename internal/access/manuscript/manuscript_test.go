@@ -124,6 +124,9 @@ func TestAPageSaysWhatItsDocumentSays(t *testing.T) {
 	shifted := func(how, text string) string {
 		return `<r><rPr><vertAlign val="` + how + `"/></rPr><t>` + text + "</t></r>"
 	}
+	moved := func(by, text string) string {
+		return `<r><rPr><position val="` + by + `"/></rPr><t>` + text + "</t></r>"
+	}
 	item := func(list, text string) string { return p(`<numPr><numId val="`+list+`"/></numPr>`, text) }
 	lists := func(format string) []string {
 		return []string{"word/numbering.xml", `<n><abstractNum abstractNumId="0"><lvl><numFmt val="` + format + `"/></lvl></abstractNum>` +
@@ -134,6 +137,7 @@ func TestAPageSaysWhatItsDocumentSays(t *testing.T) {
 		want, leftOut string
 	}{
 		{word("<p><r><t>10</t></r>" + shifted("superscript", "-6") + "<r><t> H</t></r>" + shifted("subscript", "2") + "</p>"), "<p>10⁻⁶ H₂</p>", ""},
+		{word("<p><r><t>10</t></r>" + moved("8", "–6") + moved("0", " 1") + moved("-1", "0") + moved("-2", "2") + "</p>"), "<p>10⁻⁶ 10₂</p>", ""},
 		{word("<p><r><t>2</t></r>" + shifted("superscript", "n") + "</p>"), "<p>2n</p>", raising},
 		{open(`<p>10<span style-name="a">6</span> H<span style-name="b">2</span><span style-name="c">3</span></p>`, "styles.xml",
 			`<s><style name="a"><text-properties text-position="super 58%"/></style><style name="b"><text-properties text-position="-33% 58%"/></style>`+

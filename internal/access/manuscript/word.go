@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -220,6 +221,10 @@ func (l look) withWord(properties *element) look {
 			l.struck = on
 		case "vanish":
 			l.hidden = on
+		case "position": // in half points, of which one is only a nudge
+			if height, _ := strconv.Atoi(p.get("val")); height < -1 || height > 1 {
+				l.raised, l.lowered = height > 0, height < 0
+			}
 		case "vertAlign":
 			l.raised, l.lowered = p.get("val") == "superscript", p.get("val") == "subscript"
 		}
