@@ -64,9 +64,18 @@ var (
 
 	markdownEndings = strings.Fields(".md .markdown .mdown .mkd .mdx .rmd .qmd")
 	pageEndings     = strings.Fields(".html .htm .xhtml .shtml .svg .fodt .gpx")
-	// siteSettings are the files of sites' generators that are all fields. A member who publishes the generator's own folder publishes them too.
-	siteSettings = strings.Fields("config.toml config.yaml config.yml hugo.toml hugo.yaml _config.yml mkdocs.yml book.toml _quarto.yml pelicanconf.py feed.json")
+	// siteSettings are the files of sites' generators, with any of settingsEndings. A member who publishes the generator's own folder publishes them too.
+	siteSettings    = strings.Fields("config _config hugo params mkdocs book _quarto")
+	settingsEndings = strings.Fields(".toml .yaml .yml")
+	otherSettings   = strings.Fields("hugo.json package.json conf.py pelicanconf.py feed.json")
 )
+
+// isAllFields reports whether a file is a site generator's settings, or a feed in JSON.
+func isAllFields(name, extension string, head []byte) bool {
+	name = strings.ToLower(path.Base(filepath.ToSlash(name)))
+	return slices.Contains(otherSettings, name) || extension == ".json" && bytes.Contains(head, []byte("jsonfeed.org")) ||
+		slices.Contains(settingsEndings, extension) && slices.Contains(siteSettings, strings.TrimSuffix(name, extension))
+}
 
 // isText bears with a stray control character, as exports leave them.
 func isText(extension string, head []byte) bool {
@@ -104,7 +113,7 @@ func (s *search) text(name, extension string, head []byte, content *io.SectionRe
 	}
 	matter, rest := FrontMatter(text)
 	s.fields(matter)
-	if slices.Contains(siteSettings, strings.ToLower(path.Base(filepath.ToSlash(name)))) {
+	if isAllFields(name, extension, head) {
 		s.fields(rest)
 	}
 	start := bytes.TrimSpace(text[:min(len(text), 4*headSize)])
