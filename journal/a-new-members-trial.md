@@ -26,15 +26,30 @@ No person took part. The documents came from Pandoc 2.17 and LibreOffice 7.4, an
 | Following a generated site | Its fonts, sitemap and error page were listed as things to read |
 | Under Wine: joining, publishing, mirroring, sending, and the home page's text | [A hidden file was published](bugs/folder-serves-what-windows-hides.md), and `~\` was not understood. A held-back file stayed so under four other spellings of its name |
 
-All of these are mended. The model that found them also mended them, so nobody new has used the result. Afterwards it opened links through `wick browse` in both browsers,
+All of these are mended. The model that found them also mended them. Afterwards it opened links through `wick browse` in both browsers,
 saw a full inbox's warning, and sent a page to a folded link. It uploaded nothing by an inbox's own form, and no browser ran under Wine.
+
+## A second trial
+
+Another model, new to the code, tried those fixes at 13d7e39d, on three real routers that it had upgraded from 0.6.0 by the changelog. It had read the fixes' code first.
+It used Chromium through `wick browse`, and read the previews of documents through `wick page`. No Firefox, Wine or document from Word itself was tried.
+
+| Tried | Result |
+| --- | --- |
+| The changelog's steps, with a second router, a history, an inbox, a program and a revoked link | Nothing was lost. One step had to come before the start, and stood after it. A site of which most was now held back [was taken for an old disk](bugs/held-back-files-pass-for-a-loss.md) |
+| A Hugo site, and 23 feeds, settings and pages with an author | Hugo's five were held back, and 13 of the 23. [Eight more are now](bugs/generated-site-names-its-author.md) |
+| Pages of five documents from Pandoc and LibreOffice | Lists, stanzas, tables and footnotes were right. One `.docx` [lost its exponents](bugs/manuscript-page-changes-figures.md) without a word |
+| Six pastes into the search box | Four opened their site, and one with a typo was called that. A link that is both folded and among other words is not found |
+| An upload of 3 MB by an inbox's form, its reload, and one over the limit | One whole copy arrived, and the large one was refused with the reason. The tab counted 1, and nothing once it was opened |
+
+That model mended the three bugs too, so nobody new has used those last fixes.
 
 ## Options
 
 | Question | Chosen | Not chosen |
 | --- | --- | --- |
 | Which empty paragraphs mean something? | Those beyond the text's usual gap | All: many writers put one after every paragraph |
-| Which settings files are read for an author? | Eleven names that generators use | All TOML and YAML: a site's data with an `address` would be held back |
+| Which settings files are read for an author? | The names that generators use | All TOML and YAML: a site's data with an `address` would be held back |
 | A former address in a sitemap, or PHP source | The owner is told as the link is printed, before any reader has it | Holding it back: it names no author, and may be meant |
 | What does the Inbox tab count? | Files whose name and time it has not shown, by short hashes beside those of followed sites | All files: the count would never clear. The newest time seen: a slow upload could arrive behind it |
 
@@ -43,5 +58,6 @@ saw a full inbox's warning, and sent a page to a folded link. It uploaded nothin
 - No command renames a friend. The router, `first_hop_friends` and the merging of an old disk's settings all go by the name, so a rename must be tested against old disks first.
 - A document stays held back after its page is made, so the badge of Your sites does not clear until the document is moved out.
 - On Windows, publishing a folder again with other capitals makes a second site. wick says so, and `unpublish` takes both off.
+- Unicode cannot raise a decimal point or a slash, so those stay on the line within an exponent.
 - A link with a hyphen at a line's end is refused. Firefox's address bar takes a link in quotes for a search, which fails at the proxy.
 - A site that was just followed is under "All read", and its pictures are listed among its pages.

@@ -555,6 +555,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unplugged-copy-passes-a-truncated-file](bugs/unplugged-copy-passes-a-truncated-file.md) | fixed | wrong answer | 2 |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | fixed | wrong answer | 2 |
 | [deleted-further-page-stalls-restore](bugs/deleted-further-page-stalls-restore.md) | fixed | wrong answer | 3 |
+| [held-back-files-pass-for-a-loss](bugs/held-back-files-pass-for-a-loss.md) | fixed | wrong answer | 3 |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | fixed | wrong answer | 3 |
 | [mirror-misses-mapped-edit](bugs/mirror-misses-mapped-edit.md) | fixed | wrong answer | 3 |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | fixed | wrong answer | 3 |

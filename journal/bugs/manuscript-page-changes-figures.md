@@ -12,4 +12,6 @@ A page that was made of a document showed 10⁶ as 106, numbered two lists as on
 
 **Fix.** Figures take Unicode's raised and lowered signs, a list that starts again is set apart, and stanzas and indents are kept. The preview says if raised letters, lettered lists or headings' numbers are lost.
 
+**A second trial** still got 1250 for 12⁵⁰ from a `.docx` that LibreOffice had written. That raises text by `position` where the height is not the standard one, as Word's "Raised" does. A shift of a point or more now counts.
+
 **Test.** `manuscript.TestAPageSaysWhatItsDocumentSays`.
