@@ -89,7 +89,7 @@ A search for planted bugs then met one that nobody had planted: [a snapshot that
 | old-disk-counts-old-arbiters | None of 1,000. Its story was written for it, and seed 4,095 found what its fix had left. A notice now hides it, unless a member overrules the arbiters, which no random story does |
 | follower-on-old-disk-serves-old-files | 244 |
 | reader-goes-back-for-seconds, its first window | None of the first 1,000. It took 2,015 stories, from seed 12,200,000 |
-| old-disk-thinks-follower-is-shut-out | Not searched to an end. Its story of eight steps was written for it |
+| old-disk-thinks-follower-is-shut-out | None of 14,000, from seed 12,300,000. Its story of eight steps was written for it |
 
 The fourth window of reader-goes-back-for-seconds, a change that is shown before it is stored, was planted first. 3,250 stories missed it, and it was replaced by the first window. So the invariants see each bug, but a blind search of this size misses those that need four faults at once.
 Stories that draw on just three kinds of action found none of three such bugs, in 2,500 tries each. The commit "replica: note replaced versions in one place, and look at the copies once for a position" has them.
