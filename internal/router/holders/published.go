@@ -20,14 +20,16 @@ func (s *Site) Published() edition.Vector {
 	return s.view().Showable()
 }
 
-// AwaitPublished reports whether some changes have become such before ctx ended. One that the first holder had not stored must
+// AwaitPublished reports whether some changes have become such before ctx ended. One that a follower was hiding as unstored must
 // also still stand, since readers may have seen it undone before the call.
 func (s *Site) AwaitPublished(ctx context.Context, changes []edition.Stamp) bool {
-	before := s.last()
-	return s.await(ctx, math.MaxInt64, func() bool { return s.Published().Covers(changes...) }) && !slices.ContainsFunc(changes, func(c edition.Stamp) bool {
+	before := s.view().AsFollower()
+	overtaken := func(c edition.Stamp) bool {
 		_, stands := s.last().Edition().PathOf(c)
-		return !stands && before.Unstored && !before.Lasting.Covers(c)
-	})
+		return !stands && !before.Lasting.Covers(c)
+	}
+	published := s.await(ctx, math.MaxInt64, func() bool { return s.Published().Covers(changes...) })
+	return published && (!before.HidesUnstored() || !slices.ContainsFunc(changes, overtaken))
 }
 
 // Finish comes before a router stops. It returns once the changes that a first holder's folders have had so far are

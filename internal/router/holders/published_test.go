@@ -115,6 +115,23 @@ func TestAReaderWhoWaitsGetsAFileThatIsRewrittenMeanwhile(t *testing.T) {
 	})
 }
 
+// The edits wait for a follower that has just left, and the first holder's disk takes neither.
+func TestAReaderWhoWaitsAtAFollowerGetsAnUnstoredFileThatIsRewrittenMeanwhile(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, _ := threeWithOneAway(t)
+		first.forgetful.Store(true)
+		first.put("a draft")
+		first.until(func() bool { return second.read("a.txt") == "a draft" && !second.view().AsFollower().HidesUnstored() })
+		got := make(chan string)
+		go func() { got <- second.get("/a.txt").Body.String() }()
+		time.Sleep(time.Second)
+		first.put("the next draft")
+		if text := <-got; text != "a draft" && text != "the next draft" {
+			t.Errorf("the reader gets %.60q", text)
+		}
+	})
+}
+
 func TestAFollowerListsNoVersionThatItDoesNotShowYet(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
