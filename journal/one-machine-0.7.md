@@ -29,7 +29,7 @@ With seed 864213, 173 of 1,328 requests took a second trip, against at most 11 i
 **The failures of seed 864201 recur in the simulator,** where three pages fail: `wick-lab sim w.json --observe=false --warmup 25s`. All three are one reader's, whose entry is on a narrowed router.
 We first guessed that one of that router's tunnels had escaped its verdict. But a trace showed all 24 gauges that saw slow pairs convict their lines within 17 s.
 A second trace found 56 guards and entries with a handicapped route, of which two were kept. Neither had a sibling that could serve: three of their four siblings had no route.
-So [the rule](ailing-routers.md#what-to-do-with-such-a-router) seems to keep an ailing entry while the reader's others are asleep. We did not match those two to that reader, and mended nothing.
+So [the rule](ailing-routers.md#what-to-do-with-such-a-router) seems to keep an ailing entry while the reader's others are asleep. We did not match those two to that reader, and mended nothing. It is [an open bug](bugs/last-entry-is-kept-while-it-ails.md).
 
 ## A cold site with a crowd
 

@@ -1,9 +1,12 @@
 package slowlines
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/nodemesh"
 	"lanternwick.org/wick/internal/harness/virtual"
@@ -61,4 +64,24 @@ func TestAGuardAndAnEntryAreTakenBackOnceTheyAreWell(t *testing.T) {
 	m.Must("both are left", 30*time.Second, func() bool { return r.Node.Guards()[0] != guard && r.Node.Entries()[0] != entry })
 	m.DoorOwner(guard).ByteTime, m.DoorOwner(entry).ByteTime = nodemesh.ByteTime, nodemesh.ByteTime
 	m.Must("both serve again", 30*time.Second, func() bool { return r.Node.Guards()[0] == guard && r.Node.Entries()[0] == entry })
+}
+
+func TestAnAilingEntryIsLeftThoughTheOthersAreOff(t *testing.T) {
+	long.Test(t)
+	m := nodemesh.New(t, 16, 7).Start()
+	reader := m.Routers[8]
+	entries := slices.Clone(reader.Node.Entries())
+	for _, spare := range entries[1:] {
+		m.DoorOwner(spare).Kill()
+	}
+	owner := m.Routers[slices.IndexFunc(m.Routers, func(r *nodemesh.Router) bool { return r.Node != nil && r != m.DoorOwner(entries[0]) })]
+	block := owner.Claim(2)
+	nodemesh.PagesArrive(reader, owner, block, 2)
+	narrow(m.DoorOwner(entries[0]))
+	m.Run(30 * time.Second)
+	var breach error
+	if took := reader.Fetch(block, 50).From(owner, nodemesh.Promised); took > 1300*time.Millisecond {
+		breach = fmt.Errorf("a page took %v, and its reader has kept its entry: %v", took, reader.Node.Entries()[0] == entries[0])
+	}
+	knownbug.Expect(t, "last-entry-is-kept-while-it-ails", breach)
 }
