@@ -908,6 +908,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | open | exposure | 3 |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | open | crash or hang | 2 |
 | [big-owner-backlog](bugs/big-owner-backlog.md) | open | availability | 3 |
+| [last-entry-is-kept-while-it-ails](bugs/last-entry-is-kept-while-it-ails.md) | open | availability | 3 |
 | [set-back-clock-delays-a-moved-friend](bugs/set-back-clock-delays-a-moved-friend.md) | open | availability | 3 |
 | [stalls-leave-a-standing-queue](bugs/stalls-leave-a-standing-queue.md) | open | availability | 3 |
 | [undated-hello-draws-an-answer](bugs/undated-hello-draws-an-answer.md) | limit | exposure | 3 |
