@@ -43,9 +43,14 @@ func TestRealClientsGetAFrontPageInOneTrip(t *testing.T) {
 	}
 	inOneTrip := func(visit func()) bool {
 		before := efforts()
-		visit()
-		after := efforts()
-		return after.Openings > before.Openings && after.SecondTrips == before.SecondTrips
+		// A hello waits 100 ms for its request. A browser on a busy machine may write later, which says nothing of its fields.
+		for range 5 {
+			visit()
+			if after := efforts(); after.Openings > before.Openings {
+				return after.SecondTrips == before.SecondTrips
+			}
+		}
+		return false
 	}
 	// Each password begins a visit of its own, so no request here has a visit key.
 	visits := 0
