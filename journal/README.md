@@ -206,7 +206,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [The bin](bin.md) | Partly gone: [history by evidence](history-by-evidence.md) replaced the 30 days and the thinning |
 | [What the fixes of 0.6 cost the main job](price-of-0.6.md) | Measured |
 | [What the defaults cost and gain since 0.6](defaults-after-0.6.md) | Measured |
-| [0.7.0's targets, with real routers on one machine](one-machine-0.7.md)
+| [0.7.0's targets, with real routers on one machine](one-machine-0.7.md) | Measured |
 | [The audit on fresh seeds](fresh-seeds.md) | Measured |
 | [Consent to erase](consent-to-erase.md) | Partly gone: only the rule for a full disk remains |
 | [Lapses and remains](lapses-and-remains.md) | Partly gone: [history by evidence](history-by-evidence.md) replaced its lapses |

@@ -81,3 +81,31 @@ The targets are 99% of pages in 1.4 s, no failed download of 1 MiB, and under 3%
 | | 863403 | 0 | 1,349; **5,053** | **86; 45** | 65% |
 
 The targets are missed, but a settled mesh does far better than a new one on every seed. `--tolled` also stores each router's measured uplink, so that gain is not the tolls' alone.
+
+## Beside 0.6.0 and the first working version
+
+5b4c9a6, 0.6.0 (51a7cbd3) and 0.7.0 (2ab8cec3) played each of three fresh seeds in that order, with the same meshes and fetches. The targets are 0.6 of 0.6.0's median, 0.65 of its slowest 1% and 1.2 times its processor time.
+
+    wick-lab generate w.json --routers 600 --seed SEED --churn 5 --observers 0 --duration 60s --deadline 30s
+    wick-lab run w.json --out out --seed SEED --settle 25s --unknown-uplinks
+
+That is the workload of `wick-lab bench --routers 600 --seed SEED --settle 25s`, which the older builds played. 0.6.0 had its own lab. 5b4c9a6 had that of 0.1.2 (70a1e4c), which makes public blocks and releases packets 0.5 ms later, with `--warmup 60s`.
+**No router had `uplink_mbit` set.** The older labs have no flag for that, so one line of their `lab/run/disk_linux.go` was changed to pass `--uplink 0`. A trial with 40 routers came first. The routers were unchanged.
+
+| Seed | Build | Pages failed | Median; 99%, in ms | Routers' cores | Downloads failed: 1 MiB; 5 MiB | Ratios to 0.6.0: median; 99%; cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 907101 | 5b4c9a6 | 380 of 2,802 | 1,551; over 30,000 | 8.00 | 85 of 464; 26 of 65 | |
+| | 0.6.0 | 0 | 1,545; 3,343 | 5.54 | 41; 22 | |
+| | 0.7.0 | 0 | 866; 1,930 | 6.22 | 38; 6 | 0.56; 0.58; 1.12 |
+| 907102 | 5b4c9a6 | 0 of 2,805 | 1,440; 3,325 | 7.43 | 0 of 450; 16 of 55 | |
+| | 0.6.0 | 0 | 1,549; 3,542 | 5.20 | 50; 22 | |
+| | 0.7.0 | 0 | 830; 1,886 | 6.05 | 0; 0 | 0.54; 0.53; 1.16 |
+| 907103 | 5b4c9a6 | 308 of 2,874 | 1,537; over 30,000 | 7.23 | 120 of 442; 28 of 66 | |
+| | 0.6.0 | 0 | 1,528; 2,799 | 5.19 | 40; 23 | |
+| | 0.7.0 | 0 | 854; 1,788 | 7.01 | 28; 19 | 0.56; 0.64; **1.35** |
+
+The waits meet both targets on every seed. **Processor time misses on one, and is 1.21 times over all three.** In that run the lab's own cost for a packet was a fifth higher too, so the machine may have been slower. No run was saturated, and the host took at most 0.2% from the two newer builds.
+In 0.7.0, **0.9**, **0.7** and 0.3% of requests took a second trip, against a target of 0.5%.
+
+[With `uplink_mbit` set](slot-keys.md#once-tolls-and-the-sharing-of-an-uplink-were-the-default), on other seeds, the slowest 1% and processor time compared worse. So part of the gain here may be that 0.7.0 measures an uplink which 0.6.0 does not know.
+These meshes were new, and had no tolls. Each link had its whole rate.
