@@ -93,6 +93,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Members and the simulator follow one rule for a takeover](one-rule-for-takeovers.md) | In use |
 | [Time that is lost outside the mesh](outside-the-mesh.md) | In use |
 | [A page's parts come along](parts-come-along.md) | In use |
+| [Each way in, beside a direct visit](ways-in.md) | In use |
 | [Doors say that a site is long away](long-away.md) | In use |
 
 ## Legs, and routers that drop

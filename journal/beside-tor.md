@@ -1,5 +1,43 @@
 # Beside Tor
 
+## With slot keys, in 0.7
+
+**With the defaults, a first page is 2.6 times as quick as Tor's on near links, and 4.1 times on far ones.** The aim was twice. Tor is still ahead on a later page, by 0.16 and 0.10 s at the median, unless its client waits for the SOCKS reply.
+
+Times are in seconds, as the median, the slowest 1% and the slowest of all. *Near* links take a median of 14 ms one way, and *far* ones 53 ms. A fetch *fails* if it is not done in 60 s.
+
+| Fetch | wick, near | Tor, near | wick, far | Tor, far |
+| --- | --- | --- | --- | --- |
+| 50 KiB, first page | 0.50; 0.66; 0.81 | 1.33; 3.30; 3.50 | 0.96; 1.55; 1.74 | 3.98; 5.88; 6.10 |
+| 50 KiB, later page, as Tor Browser asks | 0.47; 0.62; 0.75 | 0.31; 0.60; 0.79 | 0.91; 1.54; 1.68 | 0.81; 1.29; 1.53 |
+| The same, as curl asks | As above | 0.54; 0.91; 1.12 | As above | 1.51; 2.47; 2.81 |
+| 1 MiB, first | 1.5; 4.3; 4.5 | 3.0; 7.2; 13.4 | 2.1; 5.4; 5.6 | 8.1; 11.3; 11.3 |
+| 1 MiB, later | 1.4; 4.2; 4.2 | 1.4; 4.3; 4.3 | 2.0; 5.3; 5.5 | 2.7; 4.6; 5.0 |
+| **While routers fail:** 50 KiB, first page | 0.52; 1.46; 7.0 | 1.40; failed | 0.97; 2.41; 15.4 | 4.50; failed |
+| Of those, failed | 0 of 447 | 4 of 156 | 0 of 442 | 4 of 114 |
+| 50 KiB, later page | 0.47; 1.09; 15.3 | 0.31; failed | 0.92; 5.09; 9.7 | 0.84; 24.3; failed |
+| Of those, failed | 0 of 371 | 3 of 152 | 0 of 299 | 1 of 110 |
+| 1 MiB, first | 1.5; 6.8; 17.9 | 3.4; failed | 2.3; 5.4; 7.1 | 8.7; failed |
+| Of those, failed | 0 of 223 | 8 of 156 | 0 of 233 | 6 of 114 |
+
+Each column is one run. The rows without failures have 107 to 347 fetches a cell, and none failed, so the slowest 1% is only a few fetches. No byte was wrong.
+The two slowest pages of wick's near run were of a site whose router had restarted 6 and 14 s before. The far run's were not traced.
+
+A first page now takes hardly longer than a later one, since both take one round trip. What separates wick from Tor's later page is still the length of the path.
+
+### Method
+
+Tor's side is as [below](#method-1), with 0.4.9.11, 5 minutes without failures and 8 with them. Its two networks shared two cores. wick had 100 real routers under `wick-lab run`, each with an unlisted site, and readers drawn at random through SOCKS.
+A reader asked its site again with a chance of 40%, after about 5 s, or 10 s for 1 MiB. First fetches by a reader that had asked the same site in the last six minutes are left out.
+On both sides, routers were killed or frozen for 5 to 90 s, at five times the rate of `lanternwick-steady`.
+
+wick's figures without failures are from its ninth to eleventh minute. Its first two minutes gave medians of 0.49 and 0.96 s for a first page.
+The near run was of 515fed4b with [the changes to the ways in](ways-in.md), on two cores, which the lab called saturated. The far run was of 13d7e39d, on four.
+
+- In Tor's favour, its relays were idle and had 1 Gbit/s, and its readers and sites never failed. Its later pages followed only a first page that had arrived.
+- In wick's favour, the mesh was small, and too young for [tolls](tolls.md). [At 9,000 routers](../docs/performance.md) a page takes over twice as long as in the near column, which is about Tor's first page there. Fetches from or to a dead router are not counted.
+- The death of a site's first hop was not compared again, and what each system hides was not compared at all.
+
 ## With shortcuts
 
 Tor was ahead on later pages, and shortcuts were to close that gap. [They close little of it](figures/0.5-and-0.6.md). Among 100 routers a second page took 0.47 s for a first one's 0.49 on near links, and 0.93 for 1.03 on far ones.
