@@ -164,12 +164,7 @@ func (p *peer) endVolleys() {
 	if float64(max(kbit, s.before)) < math.Pow(10, 1.5/gradesPerDecade)*float64(min(kbit, s.before)) {
 		kbit = s.before
 	}
-	if kbit != e.config.MeasuredKbit {
-		e.config.MeasuredKbit = kbit
-		for _, q := range e.peers {
-			q.congestion.StartFrom(e.uplinkKbit(), q.rtt.recent.Least())
-		}
-	}
+	e.config.MeasuredKbit = kbit
 }
 
 func (e *Endpoint) sendsVolleys() bool {

@@ -94,17 +94,3 @@ func TestAVolleysReportMayBeAnything(t *testing.T) {
 		}
 	}
 }
-
-func TestTunnelsThatAreUpGoByTheFirstMeasure(t *testing.T) {
-	const pages = 256 << 10
-	for seed := range uint64(3) {
-		n, a, friends := surveyor(t, seed, line{mbit: 4, delay: 15 * ms, jitter: 2 * ms}, 3, 0, nil)
-		for id, friend := range friends {
-			a.line.overflows, a.friends[id].backlog = 0, pages
-			a.Wake(PeerID(id))
-			if n.run(time.Second); a.line.overflows > 0 || friend.friends[0].received < pages {
-				t.Errorf("seed %d: friend %d got %d bytes, and %d packets overflowed the line", seed, id, friend.friends[0].received, a.line.overflows)
-			}
-		}
-	}
-}

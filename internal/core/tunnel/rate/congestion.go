@@ -134,13 +134,6 @@ func (c *Controller) SetUplink(kbit int) {
 	c.resting, c.hintProved = c.hint, longAgo
 }
 
-// StartFrom takes an uplink that has just been measured. A tunnel that has never been cut goes on as if it had begun with that.
-func (c *Controller) StartFrom(kbit int, roundTrip time.Duration) {
-	if c.SetUplink(kbit); c.cutTo == 0 {
-		c.setRate(c.hint, roundTrip)
-	}
-}
-
 // SearchAfresh forgets what held the rate down, which may have been the carrier's doing.
 func (c *Controller) SearchAfresh() {
 	c.rounds = rounds{}
