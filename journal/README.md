@@ -274,6 +274,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Where the time goes](where-the-time-goes.md) | In use |
 | [Release 0.7.0 at full size](full-size-0.7.md) | In use |
 | [Pages that wait for another friend's downloads](shared-uplinks.md) | In use |
+| [Tolls, shared uplinks and depots, measured together](width-together.md) | In use |
 | [Upgrading to 0.5](upgrading-to-0.5.md) | In use |
 | [Fault scripts, hostile trials and fuzzing before 0.5](fault-runs-0.5.md) | A record of 0.5 |
 | [Taking back weaker promises](stronger-promises.md) | In use |

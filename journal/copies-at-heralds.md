@@ -72,6 +72,7 @@ It is played until 180 s with 1,000 documents, ideal links and `--advised`. A ce
 † Before the last row's mend. Seeds 81 and 82 then failed none either, and took 3.9 and 3.5 s.
 
 **With shared uplinks the promise of 30 s is broken, whatever serves the crowd.** The surviving holder's leg crosses a router that other traffic fills, and most failed pages never reached the holder.
+[With tolls, and more answers by the herald near each reader](width-together.md#answers-by-the-near-herald), it later held on three seeds.
 
 ## The audit
 

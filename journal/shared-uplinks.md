@@ -55,4 +55,4 @@ With an uplink for each link, all four pairs that we ran were the same in every 
 - Downloads gain nothing, since the line is as full as before. That is for [tolls](tolls.md).
 - It has not been played at full size, or with tolls that had settled.
 - The leak studies use ideal links, on which it does nothing, so they say nothing of it.
-- Routers that have just measured their uplinks overflowed queues 60,000 to 80,000 times in those runs, against about 10,000 when told their rates. We did not trace that.
+- Routers that have just measured their uplinks overflowed queues 60,000 to 80,000 times in those runs, against about 10,000 when told their rates. [Their tunnels start at 20 Mbit/s](width-together.md#a-first-measure-of-the-uplink).

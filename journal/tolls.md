@@ -1,6 +1,7 @@
 # Tolls: spreading routes without counting traffic
 
 **State.** In use. The first half of this entry has the constants that were built first. [The second](#turning-them-on) has today's, with the leak studies and what is still missed.
+[A later entry](width-together.md) has them with simulated tunnels and at full size. It traces the second trips, and puts the cost to a calm page at 15% or more.
 
 **Problem.** On [shared uplinks](members-homes.md), half of the downloads of 5 MiB in `even` miss their minute. Shortest paths pile onto a few routers of 10 Mbit/s that happen to have good links.
 The aim was under 3%, no failure of 1 MiB, and no more owners named. A router adds a *toll*, at first of 0 to 8, to the cost of its links. The question is how it knows that it should, since no metric may depend on traffic.

@@ -14,7 +14,8 @@ One of those sites had a second router, which answered far sooner. A refused vis
 
 **Fix.** In part: answers that repeat can come from [a depot](../depot.md), and those that a holder has no room for are [refused within 30 s](full-site-keeps-visitors-waiting.md).
 
-With shared uplinks, `crowd-300` [still overloads the mesh](../copies-at-heralds.md#crowd-300) and breaks the promise of 30 s, with a depot as with shelves.
+With shared uplinks, tolls and a depot, `crowd-300` [keeps the promise of 30 s](../width-together.md#answers-by-the-near-herald) on three seeds if a few of its 1,000 documents are popular. If all are read evenly, a fetch was silent for 46 s.
+In [`busy` among 9,000 simulated routers](../width-together.md#the-whole-load), the 30 busiest sites lose 34% of their downloads of 1 MiB with the defaults, and 99% of their pages take 20 s. With depots and wide legs they lose none, and take 1.8 s.
 
 **Tried and failed.** [Nine wider designs](../crowded-sites.md) named more owners, or slowed pages.
 A request that the site's program has already had cannot be refused, and took up to 124 s on a simulated leg of 1 Mbit/s that was asked for twice that. Putting all such requests first after 12 s made it 86 s.

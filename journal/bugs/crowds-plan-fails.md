@@ -24,6 +24,8 @@ A third run of the last row stopped after 42 s, when the audit found a router's 
 
 **Tried and failed.** The rule for routers with one friend was not kept: a mesh that grows by invitations has many, and fewer doors make each likelier to be a guard. The tunnel's own first probe gave no rate on real routers, since one answer often covers both its packets.
 
+[Tolls](../tolls.md) do not end it, since they never make a reader draw another entry.
+
 **Cost.** Up to five more large packets for each tunnel after a start. A small mesh whose lines are all that narrow has about eight doors.
 
 **Test.** `node.TestACrowdIsServedThoughAReaderHasDrawnANarrowEntry` is expected to fail. No page is late in it if the entry's line is wide. `node.TestNobodyDrawsADoorOnAThinLineWhileThereAreOthers` and `node.TestAReaderLeavesAnEntryThatHasFoundItsLineThin` show the part that is fixed.

@@ -21,5 +21,6 @@ With [tunnels that sent their oldest lost payload first](../shares.md), which wa
 With that change, 616 of 4,230 were, against 549 of 4,185 without. In a second pair, 536 of 4,035 were, against 515 of 4,561 at f66920cf. All four also failed **survives** and **invited**, which was not traced. A run that waited six times as long had 424 of 5,726.
 [Bounding the queues in TCP connections](starved-returns-by-tcp-are-late.md) did not end it either: 160 of 6,385 requests were late, in a run that waited 4.4 times as long as it ran.
 That run also had [revoked-download-trickles-on](revoked-download-trickles-on.md).
+[Tolls](../tolls.md) take hours to settle, so no plan of the audit has any. Depots carry no uploads.
 
 **Test.** `go test ./internal -run OverloadedLinks -rough` plays that plan, and is expected to fail. It takes five minutes, so CI leaves it out. Its one run, beside other load, had 80 late requests of 7,028.
