@@ -31,7 +31,7 @@ They all had the simulator's seed 301 and so the same doors, and their seeds dif
 | `islands-9000` | 301 | 1.78; 4.51 | 0 | 8 | 99.5% |
 
 No page failed. **`even` misses its 1.4 s and its 3%, and `busy` just misses its 97% and its 1.5 s.** `busy` had ideal links, which flatter pages.
-The slowest 1% of seed 302 had 0.3 s at full links, 0.3 s in the lines' own buffers and 0.1 s of lost packets. Tunnels that each start at the whole uplink cause the last two, so one pacer for all of them is the next thing to try.
+The slowest 1% of seed 302 had 0.3 s at full links, 0.3 s in the lines' own buffers and 0.1 s of lost packets. We take the last two for the work of tunnels that each start at the whole uplink, so one pacer for all of them is the next thing to try.
 Its failed downloads waited at about ten routers of 10 and 25 Mbit/s.
 
 In `islands-9000`, the cut at 55 s cost both builds 21 million updates. Today's also sent 15 MB of directory messages, where 0.6.0 sent none. We did not trace that.
@@ -86,7 +86,7 @@ On seed 301 at 739bab45, routers that were told their uplinks gave 0.97; 1.43; 9
 
 ## What tolls cost a calm page
 
-**It is more than the 10 to 13% that we had written.** Those runs had two round trips, and their meshes without tolls were not calm. `lottery` above shows 17% on the same seeds.
+**It is more than the 10 to 13% that we had written.** Those were two runs under load, which slows a mesh without tolls more. `lottery` above shows 17% on the same seeds.
 The other figures are from the fluid model, in the commit "lab: model tolls with a reserve, true loads and less padding". The next removes it. It fails more downloads than ideal links do.
 
 | Calm median, ms | No tolls | Tolls | And their padding | 5 MiB failed under load: without; with |
@@ -112,3 +112,7 @@ We sought a way to charge only where a line is really short, and found none. **T
 
 **Small meshes pay most, and need it least.** Every mesh from 300 to 2,000 routers has 128 to 150 doors, and a router takes each door to stand for as many routers. The density of doors around a router did not tell those sizes apart.
 A router could measure whether its links share one line, and take no toll if they do not. That would help only the lab's meshes, since a home has one line.
+
+## Not done
+
+`--age settled` was not played again. `busy` and `islands-9000` have one seed each, and ideal links. No leak study was run, since no route or guard changed.
