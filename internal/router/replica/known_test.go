@@ -1,11 +1,8 @@
 package replica
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAFollowerCountsItsFormerArbitersWhileAnotherCouldGiveThemToAnOldDisk(t *testing.T) {
@@ -123,9 +120,9 @@ func TestASnapshotWaitsForTheNoticeOfAFollowerThatHasMergedItsSignpost(t *testin
 }
 
 func TestASnapshotPublishesNothingPastAFollowerWhoseNoticeIsHeldUp(t *testing.T) {
-	var breach error
-	if w := parseStory(t, "1; crash 1, 16s; edit a, 10s; back up 0, 0s; restart 1, 5s; unsaved records at 1, 0s; stall at 1, 0s; snapshot of 0, 5s; edit a, 30s").play(); w.broken != "" {
-		breach = errors.New(w.detail)
+	for _, met := range []string{"2s", "5s", "10s"} {
+		for _, then := range []string{"0s", "5s", "16s"} {
+			isSound(t, "1; crash 1, 16s; edit a, 10s; back up 0, 0s; restart 1, "+met+"; unsaved records at 1, 0s; stall at 1, 0s; snapshot of 0, "+then+"; edit a, 30s")
+		}
 	}
-	knownbug.Expect(t, "snapshot-misses-a-held-up-notice", breach)
 }

@@ -20,6 +20,9 @@ const (
 	outranLabel = "wick signpost outran 1"
 )
 
+// savedWithin is how long a follower goes on serving while no friend has saved its notice of mergedLabel.
+const savedWithin = 2 * time.Second
+
 // OutrunAfter is how long a follower leaves it to a silent first holder to publish what that has told it.
 const OutrunAfter = Overdue + 2*time.Second
 
@@ -50,7 +53,7 @@ func (s *State) isOutran(signpost home.Key) bool {
 }
 
 func (s Follower) give(as stage, label string) {
-	s.record = record{stage: as, changes: s.Vector()}
+	s.record = record{stage: as, until: s.Now.Add(savedWithin), changes: s.Vector()}
 	s.begin(Task{Give: s.noticeAt(s.signpostID, label), Done: func(s *State) {
 		if as == outrunning {
 			s.record.stage, s.record.until = spreading, s.Now.Add(spreadWithin)
@@ -69,6 +72,11 @@ func (s Follower) owedNotice() string {
 		return mergedLabel
 	}
 	return ""
+}
+
+// isUnheard reports whether that notice is held up. A first holder on a snapshot may then count on the signpost to have stopped it.
+func (s Follower) isUnheard() bool {
+	return s.record.stage == giving && !s.Now.Before(s.record.until) && s.ServesUnacknowledged() && !s.reachesFirst() && s.Passed != s.signpostID
 }
 
 // OwesPassed reports whether the mesh has yet to hear that its member has had it serve.
