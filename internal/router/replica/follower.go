@@ -19,7 +19,7 @@ func (s Follower) step() {
 		s.replaced = nil
 		s.changed()
 	}
-	if s.ServesUnacknowledged() && !s.reachesFirst() && s.Meets(func(m *Meeting) bool { return m.hearsFirst }) {
+	if s.ServesUnacknowledged() && !s.reachesFirst() && (s.isUnheard() || s.Meets(func(m *Meeting) bool { return m.hearsFirst })) {
 		s.LoseTouch()
 		s.changed()
 	}

@@ -122,7 +122,10 @@ func TestASnapshotWaitsForTheNoticeOfAFollowerThatHasMergedItsSignpost(t *testin
 func TestASnapshotPublishesNothingPastAFollowerWhoseNoticeIsHeldUp(t *testing.T) {
 	for _, met := range []string{"2s", "5s", "10s"} {
 		for _, then := range []string{"0s", "5s", "16s"} {
-			isSound(t, "1; crash 1, 16s; edit a, 10s; back up 0, 0s; restart 1, "+met+"; unsaved records at 1, 0s; stall at 1, 0s; snapshot of 0, "+then+"; edit a, 30s")
+			returned, edited := "1; crash 1, 16s; edit a, 10s; back up 0, 0s; restart 1, "+met, "; snapshot of 0, "+then+"; edit a, 30s"
+			isSound(t,
+				returned+"; unsaved records at 1, 0s; stall at 1, 0s"+edited,
+				returned+"; split 1 off with 00000, 0s"+edited+"; crash 0, 0s; heal, 30s")
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (s Follower) give(as stage, label string) {
 		if as == outrunning {
 			s.record.stage, s.record.until = spreading, s.Now.Add(spreadWithin)
 		} else {
-			s.record, s.lookAt = record{}, s.Now
+			s.record, s.lookAt, s.spreadBy = record{}, s.Now, s.Now.Add(spreadWithin)
 		}
 	}})
 }
@@ -74,9 +74,11 @@ func (s Follower) owedNotice() string {
 	return ""
 }
 
-// isUnheard reports whether that notice is held up. A first holder on a snapshot may then count on the signpost to have stopped it.
+// isUnheard reports whether that notice is held up, or cannot spread to its arbiters. A first holder on a snapshot may then count on the
+// signpost to have stopped it, publish, and leave. So it must not go on serving when the notice gets through.
 func (s Follower) isUnheard() bool {
-	return s.record.stage == giving && !s.Now.Before(s.record.until) && s.ServesUnacknowledged() && !s.reachesFirst() && s.Passed != s.signpostID
+	late := s.record.stage == giving && !s.before(s.record.until)
+	return (late || s.tally.outvoted && s.Now.Before(s.spreadBy)) && s.Passed != s.signpostID
 }
 
 // OwesPassed reports whether the mesh has yet to hear that its member has had it serve.

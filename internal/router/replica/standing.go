@@ -12,7 +12,7 @@ type Standing uint8
 // The standings. All before Behind pass by themselves.
 const (
 	Serving    Standing = iota
-	OutOfTouch          // a follower's router may be missing news, or its own may not get out
+	OutOfTouch          // a follower's router may be missing news
 	Searching           // the other holders have yet to have their time to tell of later files
 	Recalling           // a first holder's friends may know of followers that its disk does not
 	Copying             // a follower lacks a whole scan of a folder, or has yet to read its copy
@@ -46,7 +46,7 @@ func (s First) hasWaited(followers []home.Key) bool {
 // Standing is that for some copies, or else for the edition alone. It asks the World nothing.
 func (s Follower) Standing(copies ...Copy) Standing {
 	switch {
-	case !s.InTouch() || s.isUnheard():
+	case !s.InTouch():
 		return OutOfTouch
 	case !s.Searched:
 		return Searching

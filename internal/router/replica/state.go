@@ -156,6 +156,7 @@ type period struct {
 	present      sighting // the same for all that it counts
 	HeardFirst   time.Time
 	reachedFirst time.Time              // the last time after which the first holder has surely heard it
+	spreadBy     time.Time              // when the last notice that says it serves has crossed the mesh
 	heardKnown   time.Time              // when it last heard a follower for which the first holder will post
 	leftAt       map[home.Key]time.Time // when the mesh saved the notice for each list that it has left; zero until then
 }
