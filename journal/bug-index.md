@@ -198,7 +198,6 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
 | [readers-see-a-holder-go-off](bugs/readers-see-a-holder-go-off.md) | open | exposure | 2 |
-| [snapshot-misses-a-held-up-notice](bugs/snapshot-misses-a-held-up-notice.md) | open | wrong answer | 3 |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | open | availability | 2 |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | open | availability | 3 |
 | [restarted-follower-refuses-an-edit](bugs/restarted-follower-refuses-an-edit.md) | open | availability | 3 |
@@ -309,6 +308,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [second-leap-falls-short-of-the-first](bugs/second-leap-falls-short-of-the-first.md) | fixed | wrong answer | 3 |
 | [shut-off-follower-says-it-serves](bugs/shut-off-follower-says-it-serves.md) | fixed | wrong answer | 3 |
 | [slow-walk-delays-untold-edit](bugs/slow-walk-delays-untold-edit.md) | fixed | wrong answer | 3 |
+| [snapshot-misses-a-held-up-notice](bugs/snapshot-misses-a-held-up-notice.md) | fixed | wrong answer | 3 |
 | [snapshot-outruns-a-followers-notice](bugs/snapshot-outruns-a-followers-notice.md) | fixed | wrong answer | 3 |
 | [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | fixed | wrong answer | 3 |
 | [stale-follower-passes-no-floor](bugs/stale-follower-passes-no-floor.md) | fixed | wrong answer | 3 |

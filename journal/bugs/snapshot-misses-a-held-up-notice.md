@@ -1,18 +1,18 @@
 # snapshot-misses-a-held-up-notice
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
-If a first router's snapshot is put back within about 10 seconds of a second router's return, and that one can then reach neither it nor a friend who stores its news, the two can serve different versions.
+If a first router's snapshot was put back within about 10 seconds of a second router's return, and that one's news was then held up or cut off, the two could serve different versions.
 
-**Found by.** A story of [the model of second routers](../replica-model.md) that was written after [a neighbouring bug](snapshot-outruns-a-followers-notice.md). No random story has shown it, and it was not run with real routers.
+**Found by.** Stories of [the model of second routers](../replica-model.md) that were written after [a neighbouring bug](snapshot-outruns-a-followers-notice.md). No random story has shown it, and it was not run with real routers.
 
-**Cause.** The snapshot counts on a signpost that the follower has since merged. Until a sealed page gives the snapshot away, only the follower's notice says so. The follower has routes to its arbiters, and goes on serving while that notice is held up.
+**Cause.** The snapshot counts on a signpost that the follower has since merged. Until a sealed page gives the snapshot away, only the follower's notice says so. The follower went on serving while no friend had stored that notice, and again after a split that had kept it from the first holder.
 
-**Why it is not fixed.** It is no limit, since either design below removes it.
+**Fix.** If that notice is not saved within 2 s, or the arbiters are out of reach in the 3 s after that, the follower serves only once it has met another holder.
 
-| Design | Its price |
-| --- | --- |
-| A follower takes no readers while that notice has been unsaved for 2 s | Not built. On a busy machine a notice can take that long, so a lone follower would refuse readers. It needs many runs of the audit's plan `followers` first |
-| A first holder posts a new signpost for the first change after each start | It [was built and undone](old-disk-thinks-follower-is-shut-out.md), since it ties records in the mesh to the owner's restarts |
+**Cost.** A second router that has just caught up, loses its first router and has such trouble within the next 14 s leaves the site down until another holder is back, or its member runs `wick confirm`.
 
-**Test.** `replica.TestASnapshotPublishesNothingPastAFollowerWhoseNoticeIsHeldUp`, which is expected to fail.
+**Tried and failed.** The follower first only paused while the notice was unsaved. It then served the old file as soon as the notice got through, in 6 of 9 stories.
+To post a new signpost for the first change after each start [was built and undone](old-disk-thinks-follower-is-shut-out.md), since it ties records in the mesh to the owner's restarts.
+
+**Test.** `replica.TestASnapshotPublishesNothingPastAFollowerWhoseNoticeIsHeldUp` fails without the fix.

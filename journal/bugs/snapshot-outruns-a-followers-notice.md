@@ -13,6 +13,6 @@ That leaves after 8 s of silence and must then spread, whereas the first holder 
 
 **Cost.** An edit in those seconds appears up to 5 s later, if a follower is away.
 
-**Elsewhere.** [A notice that takes longer](snapshot-misses-a-held-up-notice.md) still comes too late.
+**Elsewhere.** [A notice that takes longer](snapshot-misses-a-held-up-notice.md) needed a further rule.
 
 **Test.** `replica.TestASnapshotWaitsForTheNoticeOfAFollowerThatHasMergedItsSignpost` fails without the fix. Afterwards, 4,000 stories of returns and snapshots broke nothing.

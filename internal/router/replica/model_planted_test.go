@@ -41,6 +41,7 @@ var plantings = []planting{
 	{"one-way-stall-yields-two-versions", "hear.go", "= s.Now, m.sureAt\n", "= s.Now, m.sureAt; if BUG { s.reachedFirst = s.Now }\n", "forward", "1; stall at 0, 10s; edit a, a record; split 0 off with 00011, 8 events"},
 	{"vouched-follower-lags-unknown-to-the-first", "tell.go", "s.Panels, s.hearsFirst()", "s.Panels, s.hearsFirst() && !BUG", "forward", "2; edit a, 30s; restart 0, 5s; restart 0, 8 events; edit a, a reading; restart 0, 8 events; restart 0, 10s; edit a, 30s"},
 	{"handed-signpost-stops-nobody", "signpost.go", "|| !slices.ContainsFunc(followers, hasLeftWithIt)", "|| BUG || !slices.ContainsFunc(followers, hasLeftWithIt)", "forward", "1; hung disk at 1, 3 events; edit a, a reading; unsaved records at 1, 0s; stall at 1, 0s; restart 0, 5s; edit a, 0s"},
+	{"handed-signpost-stops-nobody", "follower.go", "(s.isUnheard() ||", "(!BUG && s.isUnheard() ||", "forward", "1; hung disk at 1, 3 events; edit a, a reading; unsaved records at 1, 0s; stall at 1, 0s; restart 0, 5s; edit a, 0s"}, // a later rule, which alone would hide it
 	{"stopped-follower-shows-earlier-version", "earlier.go", "before.Fitness() != Serving", "(!BUG && before.Fitness() != Serving || !before.Serving())", "forward", "1; split 1 off with 00000, 5s; edit a, a reading; slow copy at 1, 0s; heal, 5s"},
 }
 
