@@ -129,6 +129,7 @@ that were made more than once. The folder [reports](reports) has the summaries o
 | [Stopping a revoked link at the herald](inner-gates.md) | In use |
 | [The leak studies of 0.5](leaks-0.5.md) | A record of 0.5 |
 | [The leak studies of 0.6](leaks-0.6.md) | A record of 0.6 |
+| [The leak studies of 0.7](leaks-0.7.md) | In use |
 | [A mesh of laptops at night](nights.md) | In use |
 | [What wick cannot know](what-wick-cannot-know.md) | In use |
 

@@ -86,6 +86,14 @@ The one pair that meets 0.65 is also the one that the host disturbed: it took 20
 **These meshes had no tolls.** We did not read the routers' tolls, but a new router sets its first after 7.5 minutes at the earliest, and each run was over in under three. So the figures leave out the 10 to 13% that [tolls](tolls.md) cost a calm page in the simulator.
 Nor do they show what [sharing an uplink](shared-uplinks.md) gains, since the bench gives each link its own.
 
+## A new mesh derives all its second terms at once
+
+To leave the fast start out, we ran `wick-lab bench --routers 40 --settle 330s` on one core, with 0.6.0 and 739bab45 in turn. The routers used 0.24 and 0.49 cores with seed 881, where other work disturbed the second run, and 0.26 and 0.57 with seed 882.
+That was a wrong guess at a quiet time. Each block derives its second term, about 3,750 keys, between 5 and 15 minutes after it is signed, and all the bench's blocks are new. We infer that this is the cause, and did not profile those runs or wait longer.
+
+A profile of the usual bench on 40 routers, after the first terms, had 1.56 times the samples of 0.6.0. Of that 0.56, capsules were 0.12, sealed pages 0.08, the runtime's monitor 0.05, and the packet loop 0.20. That core was shared too.
+No single part is worth the 0.36 that the target needs, so nothing was changed.
+
 ## What failed
 
 - **The first pace derived four keys a second for 18 minutes.** The lab's 1,700 blocks are all new, so that doubled its processor time. The first term is now derived within 23 s, which also shortens the time in which a crash loses it, and the second ten minutes later.
