@@ -12,7 +12,7 @@ A figure is the percentage named by the best analysis of its kind, with its 95% 
 | A, 1, 9,000 routers | No | An owner: from routing; from flows | 0.02; 0.16 (0.08 to 0.30) | | 0.02; 0.18 |
 | | | By fetching | 4.1 (3.6 to 4.7) | 5.9 (5.3 to 6.5) | 4.1 |
 | | | The same, of observers' friends; a reader | 23; 3.5 (2.9 to 4.2) | | 23; 4.3 |
-| J, 1, 9,000 routers | No | A crowded owner | JROW | 5.3 |
+| J, 1, 9,000 routers | No | A crowded owner | 5.4 (4.0 to 7.5) | 5.3 | 5.3 |
 | B, 1, 1,000 routers | Yes | An owner by fetching; a reader | 5.1 (4.4 to 5.8); 3.9 | 6.3 | [5.1](slot-keys-gate.md#2-leak-studies) |
 | | | Two blocks as one owner's | 11.4 (10.1 to 12.8) | | 11.6 |
 | C, 1 | No | An owner in a day: by fetching; also by polling | 6.9 (5.7 to 8.4); 12.2 | 9.8 | 7.4; 11.7 |
@@ -36,7 +36,8 @@ A figure is the percentage named by the best analysis of its kind, with its 95% 
 | O, 1 | Yes | Either of two unlisted holders in a day | 3.3 (2.5 to 4.4) | 3.0 | 2.6 |
 | P, 1 | Yes | A follower, by its signpost | 8.9 (7.1 to 11.0) | | 10.4 |
 
-RTEXT
+Study R ran with tolls on the 21 meshes of seeds 1001 to 1021, and made 60,248 guesses, of which blind ones would get 0.105%. The best analysis of routing got 0.109%, give or take 0.043 by the variance between meshes, against 0.100 in 0.5.
+The best of flows got 0.23%, give or take 0.04, against 0.39. A twenty-second mesh was stopped for lack of time.
 
 ## What may have got worse
 
