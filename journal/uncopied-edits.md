@@ -58,8 +58,13 @@ These runs used a build that logs every hello, which itself fails the check **di
 | 739bab45 | 6 to 7 times | 6 of 8 | The returned follower's refusal. Two readings that were refused 4 s after the first holder's return |
 | With that refusal mended, and a wait of 15 s | 6 to 10 times | 4 of 5 | One reading that was refused 0.4 s after that return |
 | With all changes below | 5 to 14 times | 5 of 6 | At 14 times, neither follower copied a file of 3 MiB in 15 s |
+| 10d52fd4 | 1.4 to 3.3 times | 6 of 7 | With seed 9, a copy ended 0.8 s after the next edit, so the followers had given that version up |
+| f11f21e0, with no log | 1.7 to 4 times | 3 of 3 | |
+| The same with the mend for held-up notices | 5 times | 2 of 2 | |
+| f11f21e0, in the plan `upgrade-followers` | 4 to 5 times | 2 of 3 | With seed 9, the follower had not copied a file of 3 MiB in 20 s |
 
-No run had a wrong answer. The last three failures are [the open bug](bugs/follower-refuses-page-as-first-returns.md), in forms that the audit does not excuse. It names that bug only for a reading that begins or ends during the absence.
+No run had a wrong answer. All failures but the first are [the open bug](bugs/follower-refuses-page-as-first-returns.md), in forms that the audit does not excuse. It names that bug only for an edit of 9 to 15 s, and a reading that begins or ends during the absence.
+**So neither plan is steady.** A follower takes 8 to 22 s over 3 MiB even when it is hardly starved, while a reader beside it gets 2 MiB in 2 to 6 s. Why it is so much slower is only partly traced, and that is the thing to mend next.
 
 | Change | What it gains by itself |
 | --- | --- |

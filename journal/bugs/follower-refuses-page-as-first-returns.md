@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-If the first router fails when an edit is over 9 s old and no second router has managed to copy it, that file gets 503 until the first returns.
+If the first router fails when an edit is over 9 s old and no second router has managed to copy it, that file gets 503 until the first returns. So does a younger edit that has followed such a one.
 
 **Found by.** The audit, in two slow runs of its plan `followers`.
 
@@ -19,6 +19,8 @@ A follower that restarts cannot tell how old an edit is, or whether a reader has
 The audit names this bug only for an edit that was 9 to 15 s old when the first holder left, and only during that absence.
 A starved run of `upgrade-followers` on seed 828732300 had four refusals beyond that, all of one file of 3 MiB that was edited faster than it was copied. Two readings had begun 9 and 10 s before the first holder failed, and were refused after 35 s. The others came just as it restarted, while the follower still lacked the file.
 In `followers` on seed 140031608, three readings of such a file were answered after 35 to 42 s, once the first holder was back. A reader's waits at two holders added up, since the follower does not know of the first. One that has met all other followers [now waits for the first holder for 14 s](../uncopied-edits.md), and not 25.
+In another run of `followers` on seed 9, a copy of 3 MiB took 15 s, and ended 0.8 s after the next edit had come. The followers had then given that version up, so that readers need not wait for each of a run of edits.
+A reader got the new one, the first holder failed 2.7 s after the edit, and four readings were refused. The audit does not excuse that.
 
 **A second attempt.** A change was made to become firm only once the follower had its bytes. That mended the test below, and failed five others: a replaced file was served for over 15 s, and lists were refused meanwhile. It was undone.
 If an edit takes over 15 s to copy and its only holder fails in between, those who are up have only a version that may no longer be shown. So one of the two promises must give way, and a refusal is the lesser harm.
