@@ -65,3 +65,65 @@ Two routers took 151 and 155 MiB, and the largest on any other machine 105. They
 We first suspected fallback heralds, and then a hub of the routes. Neither lay on those two machines. But the two guards of the busiest owner did, and it sleeps throughout while readers ask for it about 80 times a second.
 
 Among 200 simulated routers, 30 such fetches a second left 5,182 hellos waiting at the guard, on 20,764 flows. Scaled to 80, each hello takes about 6 kB. This is [an open bug](bugs/sleeping-site-fills-its-guards.md).
+
+## 9,000 routers
+
+    wick-lab run workloads/lanternwick-steady.json.gz --out out --hosts HOSTS --index N --seed SEED --unknown-uplinks --tolled --spares 16 --warmup 100s --settle 15s --census 2000 --until 220s
+
+These are all the runs that we made, in their order. They cost 511 core-hours. Each had the best 96 of the same 112 machines, chosen anew but for run 2, which had run 1's. They leave out the workload's last 80 s of load, as 0.5.0's runs did.
+The build was 13d7e39d, which has the census's mend. 0.6.0 (51a7cbd3) ran under its own lab, which tells routers their uplinks, and it has no tolls.
+
+| Pages of the load `main` | Seed | Stolen | Failed, of 81,240 | Median; 99%; 99.9%, s | On punctual machines: median; 99% | Downloads failed: 1 MiB; 5 MiB | Routers' cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The target | | | 0 | 0.97; 1.30 | | | |
+| [1. The defaults](reports/final-steady-1.txt) | 70411 | 11% | 0 | **1.24; 5.48**; 12.4 | 1.12; 1.60, of 29% | 3.3; 11% | 153 |
+| [2. 0.6.0](reports/final-steady-by-51a7cbd3.txt) | 70411 | 13% | **698** | **1.86; 50.9**; over 60 | 1.79; 32.1, of 49% | 5.2; 11% | 123 |
+| [3. Shared uplinks](reports/final-steady-shared.txt) | 70411 | 8% | 0 | **1.35; 2.47**; 4.20 | 1.31; 2.34, of 70% | 5.6; 23% | 162 |
+| [4. The defaults](reports/final-steady-2.txt) | 70412 | 9% | 0 | **1.17; 1.80**; 3.70 | 1.13; 1.58, of 53% | 1.3; 5.9% | 152 |
+| [5. The defaults](reports/final-steady-3.txt) | 70413 | 11% | 0 | **1.15; 1.72**; 3.29 | 1.13; 1.61, of 62% | 3.8; 9.5% | 154 |
+
+**No run met either target for the wait, even on punctual machines.** That column is from every third page. Second trips met theirs, with 0.17 to 0.20% of requests against 0.5%.
+No run misdelivered a request, gave a wrong byte or lost a claim. After a lone failure, no fetch of this release was silent for over 13.0 s. Its largest router took 87 MiB.
+
+**Run 1's tail is the machines'.** Its first 110 s, which have only lone failures, gave 1.12 and 1.57 s, like those of runs 4 and 5. Then four machines stalled, and the report names them as the largest cause for at least 1,188 of the 1,634 slowest pages. Routers gave up 281 working links, against 2 and 8.
+
+**0.6.0's tail is one site's.** All its failed pages were of one holder, through one guard, and it broke promise 3 twice, with 35 and 36 s. We infer that the holder [drew a narrow leg](bugs/crowd-exceeds-one-leg.md), which is chance, so one run does not show that this release is spared.
+Without that holder, 0.6.0 took 1.86 and 3.65 s, and run 1 took 1.24 and 4.91. So the fair comparison is the median, which is 0.66 of 0.6.0's, and 0.63 on punctual machines. Routers used 1.24 times 0.6.0's processor time, where the aim was 1.2.
+
+**Shared uplinks no longer lose pages.** The [last such run](where-the-time-goes.md#the-runs) lost 2,083, delivered 68% of the bytes and broke promise 3. This one lost none and delivered 88%.
+It has tolls, measured uplinks, tunnels that yield to each other's pages, and better machines, and we cannot say what each gave. Downloads still wait at full links.
+
+### Where the time goes
+
+The causes are [inferred](explanations.md), now with the tolls in each estimated path. They are mean ms, of all loads but for the column of punctual machines.
+
+| What the page did | Run 5: median | Near 99% | Near 99%, on punctual machines | Run 1: near 99% | Run 3: median | Run 3: near 99% | 0.6.0: median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Travelled over about 48 links, of which 40 ms is sending | 755 | 919 | 856 | 726 | 761 | 837 | 707 |
+| Travelled a second time, for the handshake | 0 | 0 | 0 | 0 | 0 | 0 | 578 |
+| Waited in padding, which includes filler and computing | 267 | 288 | 298 | 282 | 350 | 367 | 365 |
+| Waited for late or stalled machines | 86 | 275 | 150 | 2,786 | 53 | 281 | 159 |
+| Waited in queues, or for a lost packet | 21 | 100 | 177 | 126 | 158 | 777 | 35 |
+| Waited for a failure's repair, or a retry | 0 | 9 | 119 | 206 | 0 | 58 | 0 |
+| Unexplained | 8 | 22 | 55 | 55 | 2 | 26 | 3 |
+| All | 1,139 | 1,618 | 1,654 | 4,190 | 1,328 | 2,350 | 1,851 |
+
+Padding is whatever slows the median page without other evidence, so in run 3 it includes short queues that the lab did not record.
+
+| Against the limits | Median; 99%, s | Run 5 is so many times that |
+| --- | --- | --- |
+| These lines, by the quickest path and with no hiding | 0.35; 0.55 | 3.3; 3.1 |
+| [Today's hiding](where-the-time-goes.md#the-runs), with no tolls, queues or failures | 0.86; 1.09 | 1.3; 1.6 |
+| The target | 0.97; 1.30 | 1.2; 1.3 |
+| Real routers without tolls at 09fd872a, with both runs on punctual machines | 1.02; 1.40 | 1.11; 1.15 |
+
+**With tolls, distance and padding alone are 1.02 s of the median page, so no machine could meet the target.** They were 0.92 s without. Tolls add about 45 ms of path and 55 of padding, by comparison with the earlier runs.
+Where each link has its own uplink they buy nothing that we could see. We keep them for homes, where uplinks are shared.
+
+In run 4's profiles, routers spent 37% in the kernel, 15% in Go's runtime, 9% in tunnels, 6% in pairings, 5% in AES and under 1% in routes. A packet cost 33 µs, against 29 with 0.6.0, and there were 7% more of them.
+
+## Not done
+
+- Nothing was played at full size after 13d7e39d, nor with guards that are older than the tolls.
+- The split and the big owner were not played again.
+- No run of this release had the same machines with and without tolls, so their cost is a comparison of different machines.
