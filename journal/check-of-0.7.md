@@ -13,7 +13,7 @@ Between 16 and 24 routers shared two cores, on links of 20 to 100 Mbit/s and 4 t
 
 A stutter is 50 ms of running in every 2 s, and a narrow line has 0.3 Mbit/s. Sleep is a pause of 45 to 90 s. The checkers noticed all 29 faults that were planted in records.
 
-Build A is 09fd872a and B is 4cc0e22a. C is 335793f5 with slot keys on. No later commit was checked.
+Build A is 09fd872a and B is 4cc0e22a. C is 335793f5 with slot keys on. [A second check](second-check-of-0.7.md) has the later commits.
 
 | Load, and its faults | Build | Seed | Requests | Faults | What the checker objected to |
 | --- | --- | --- | --- | --- | --- |
@@ -21,7 +21,7 @@ Build A is 09fd872a and B is 4cc0e22a. C is 335793f5 with slot keys on. No later
 | Programs | B | 318081 | 9,372 | 36 | One wait of 54 s [behind a large upload](bugs/feeds-are-not-taken-over.md). One `GET` broke 22 s after it began, at a rekey |
 | Programs, rekeys only | B | 770301 | 4,755 | 29 | One of 88 takeovers broke, after 11 s. The promise allows both breaks, and neither was traced |
 | Programs | C | 770302 | 6,484 | 43 | Nothing |
-| Programs, sleep and ailments together | A | 770201 | 6,119 | 35 | 139 waits over 30 s, and 136 failures. In 74 of those, both of the site's routers slept. Nearly all the rest began or ended beside a router that ailed, and were not traced one by one |
+| Programs, sleep and ailments together | A | 770201 | 6,119 | 35 | 139 waits over 30 s, and 136 failures. In 74 of those, both of the site's routers slept. Nearly all the rest began or ended beside a router that ailed, and [were traced later](second-check-of-0.7.md#ailments-together) |
 | Programs, one of those at a time | A | 770202 | 8,085 | 7 | 72 waits and 34 failures, all at a narrowed router's own site or readers |
 | Folders | A | 770101 | 3,129 | 37 | The client misread chunked errors, and judged no broken transfer. Nothing else |
 | Folders, splits and old disks | A | 770102 | 3,089 | 46 | A file that was deleted while its router was off and put back stayed in doubt, as the manual says. Both routers said "in step" meanwhile, and the first named the file |
@@ -57,7 +57,7 @@ With build A, 180 of 193 scripts passed. None of the 13 failures was a new fault
 | --- | --- |
 | 2 | The listed bugs [full-follower-waits-for-consent](bugs/full-follower-waits-for-consent.md) and [new-address-stalls-chromium](bugs/new-address-stalls-chromium.md) |
 | 4 | Features that were not built yet. They pass with build C |
-| 6 | A documented change broke the set-up: the reader's secret field in two, links of 66 letters, `--all-guards`, the stored formats, and visits that keep to one holder. Mended copies pass |
+| 6 | A documented change broke the set-up: the reader's secret field in two, links of 66 letters, `--all-guards`, the stored formats, and visits that keep to one holder. Mended copies pass, though [four were too weak](second-check-of-0.7.md#fault-scripts) |
 | 1 | curl drops an empty query. A mended copy passes |
 
 With build C, the two listed bugs failed again. So did a download beside delay spikes, which took 1.12 times as long as by TCP where 1.1 is allowed. Its cores were overloaded, and it was not repeated.
