@@ -39,3 +39,11 @@ Both are fixed. The tests that seek a link now seek both forms, and the excuse f
 
 The probe with a wrong pass was not put back. While no link is stopped, the design lets such a `GET` through, so no check could refuse it.
 Once one is stopped, its hello is the same as that of a plain `GET` by the revoked link, which the check **revoked** judges. Neither excuse could be narrowed, since no later fix touches its case.
+
+## Two later changes
+
+**`e2e.TestAFollowerServesNoIslandIfItsFirstHolderStaysDark` was wrong** once a follower [left no lost arbiters by itself](bugs/unnoticed-snapshot-counts-old-arbiters.md). It kills 12 of 17 routers for good, and wanted the follower to serve alone afterwards. It failed one run of the whole suite, and then 15 of 48.
+A reviewer rejected our first replacement, which only added `wick confirm`, since that command could hide a stopped follower. The test now has the reviewer's form: the follower must be in step and serving before the command, and must later serve an edit from after it.
+That passed 96 of 96, and failed twice of twice with a follower that stays dark. The four other tests of nights and splits with second routers each passed 14 of 14.
+
+**The unit test of a crowd's ways is not as strict** since 20409e90. Two of its cases got heavier loads to fit a rule that was changed on purpose. It guards no promise.
