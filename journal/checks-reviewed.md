@@ -47,3 +47,5 @@ A reviewer rejected our first replacement, which only added `wick confirm`, sinc
 That passed 96 of 96, and failed twice of twice with a follower that stays dark. The four other tests of nights and splits with second routers each passed 14 of 14.
 
 **The unit test of a crowd's ways is not as strict** since 20409e90. Two of its cases got heavier loads to fit a rule that was changed on purpose. It guards no promise.
+
+**The test of `ping` through the interface wanted exactly two answers.** With a deadline, `ping` goes on sending until it has two, and one run of the whole suite got a third in the same instant. The test now goes by its exit status, which is 0 only with two or more.

@@ -56,7 +56,7 @@ func TestUnmodifiedProgramsThroughTheInterface(t *testing.T) {
 		curl + " http://www.library.wick/":                                                     page,
 		curl + " http://library.wick/archive | sha256sum":                                      fmt.Sprintf("%x", sha256.Sum256(archive())),
 		curl + " -v http://library.wick:8080/ 2>&1 || true":                                    "Connection refused",
-		"ping -nc2 -i0.2 -w30 library.wick":                                                    " 2 received",
+		"ping -nc2 -i0.2 -w30 library.wick && echo two answers or more":                        "two answers or more",
 		"timeout 30 bash -c 'exec 3<>/dev/udp/library.wick/7; printf hello >&3; head -n1 <&3'": "hello from 203.0.113.193",
 	} {
 		if out := s.reader.sh("export LC_ALL=C; %s", script); !strings.Contains(out, want) {
