@@ -49,3 +49,6 @@ That passed 96 of 96, and failed twice of twice with a follower that stays dark.
 **The unit test of a crowd's ways is not as strict** since 20409e90. Two of its cases got heavier loads to fit a rule that was changed on purpose. It guards no promise.
 
 **The test of `ping` through the interface wanted exactly two answers.** With a deadline, `ping` goes on sending until it has two, and one run of the whole suite got a third in the same instant. The test now goes by its exit status, which is 0 only with two or more.
+
+**`program.TestAServerHearsNoLinkByHTTP2` counted a spare connection of Go's client against wick.** That client pools a connection only after it has handed it to the first request, so the next can dial again. It failed one run of the whole suite, and 6 of 900 on crowded cores.
+With one connection for each host, none of 904 failed. A connection that wick ends still makes the client dial, and so fails the test.

@@ -21,7 +21,8 @@ func TestAServerHearsNoLinkByHTTP2(t *testing.T) {
 	target, long := listener.Addr().String(), strings.Repeat("~", 20<<10) // which takes several frames
 	for _, service := range []home.Service{{Port: 80, Target: target}, {Port: 50051, Target: target}, {Port: 80, Target: target, Insist: true}, {Port: 80, Target: target, ShowLink: true}} {
 		p, dialled := local(service), 0
-		visitor := &http.Transport{Protocols: &second, DialContext: func(context.Context, string, string) (net.Conn, error) {
+		// Go pools a connection only after its first request has begun, so without a bound the next may dial a spare.
+		visitor := &http.Transport{Protocols: &second, MaxConnsPerHost: 1, DialContext: func(context.Context, string, string) (net.Conn, error) {
 			dialled++
 			return begin(t, p, Visitor{Link: link})
 		}}
