@@ -68,7 +68,7 @@ func TestScripts(t *testing.T) {
 			return holds, nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend, "samples": copySamples,
+			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend, "samples": copySamples, "made-by": madeBy,
 			"duplicate": duplicate, "vanishes": vanishes, "unsaved": unsaved,
 		},
 	})
@@ -127,11 +127,6 @@ func makeRouters(ts *testscript.TestScript, _ bool, dirs []string) {
 		ts.Check(ts.Exec("wick", "init", "--dir", dir, "--listen", localmesh.FreeAddress(), "--proxy", "127.0.0.1:0"))
 		capture(ts, false, []string{dir})
 	}
-}
-
-// samples RELEASE copies what that release wrote to the folder "old".
-func copySamples(ts *testscript.TestScript, _ bool, args []string) {
-	ts.Check(os.CopyFS(ts.MkAbs("old"), os.DirFS("testdata/"+args[0])))
 }
 
 // duplicate DIR COPY copies a router's files, as a member's own backup program would.
