@@ -79,6 +79,9 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		{"informed", "a reader that knew nothing returns beside a friend who knows", func(r *record.Record) { returnStale(r) }},
 		{"rekey", "it signs the same version with a higher hash", func(r *record.Record) { r.Holdings[1].Claim.Version = 1 }},
 		{"takeover", "the reader hangs after the other holder's answer", func(r *record.Record) { loseHolder(r, true, 13, "reset") }},
+		{"takeover", "the reader waits for a holder that returns after the reset was due", func(r *record.Record) { regainHolder(r, 13, 14, "") }},
+		{"takeover", "the reader hangs after its holder's return", func(r *record.Record) { regainHolder(r, 11, 22, "") }},
+		{"takeover", "the reset comes late after its holder's return", func(r *record.Record) { regainHolder(r, 11, 13, "reset") }},
 		{"takeover", "no other holder is asked", func(r *record.Record) {
 			loseHolder(r, true, 31, "reset")
 			r.Arrivals = r.Arrivals[:len(r.Arrivals)-1]

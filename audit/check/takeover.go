@@ -53,6 +53,21 @@ func resetsComeAfterAWait(h *history, v *Verdict) {
 	}
 }
 
+// returnedToFinish reports whether a request's own holder was joined to its reader again before a reset was due, and
+// then gave the whole answer. A reset would have destroyed that answer, so the reader's wait counts from the return.
+func (h *history) returnedToFinish(q *record.Request, due record.Time) (back record.Time, finished bool) {
+	answerers := h.answerers(q)
+	if q.Error != "" || len(answerers) != 1 || answerers[0] == record.Anyone {
+		return 0, false
+	}
+	for _, e := range h.epochs[h.epochAt(q.Silence.From+slack)+1:] {
+		if e.from < due && e.joins(q.Reader, answerers[0]) {
+			return e.from, true
+		}
+	}
+	return 0, false
+}
+
 // othersTakeOver judges answers whose longest silence began with the loss of a holder
 // that had the request, while another was joined to the reader all along.
 func othersTakeOver(h *history, v *Verdict) {
@@ -79,6 +94,9 @@ func othersTakeOver(h *history, v *Verdict) {
 			at, asked := arrived[q.ID][other]
 			if asked && at > q.Silence.From {
 				due = min(due, at) + resetLimit
+			}
+			if back, finished := h.returnedToFinish(&q, due); finished {
+				due = max(due, min(back+resetLimit, q.Silence.From+repairLimit))
 			}
 			v.judge(q.Silence.Until <= due, q.Silence.From, "%s was silent for %.1f s, though router %d was there", describe(&q), (q.Silence.Until - q.Silence.From).Seconds(), other)
 			if q.Unsigned && !q.Personal {

@@ -48,6 +48,15 @@ func loseHolder(r *record.Record, personal bool, seconds int, failure string) *r
 	return q
 }
 
+// regainHolder is loseHolder for answers that differ, where router 2 is back after some seconds and the bytes are its own.
+func regainHolder(r *record.Record, back, seconds int, failure string) {
+	q := loseHolder(r, true, seconds, failure)
+	addFaults(r, record.Fault{At: q.Silence.From + time.Duration(back)*time.Second, Kind: record.Resume, Router: 2})
+	if failure == "" {
+		q.Body = record.Consume(q.PayloadAt(2))
+	}
+}
+
 // revoke takes back the link that the GET and the upload use.
 func revoke(r *record.Record, seconds int) {
 	at := time.Duration(seconds) * time.Second
@@ -69,6 +78,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 			r.Revocations[0].Unsaved, r.Revocations[0].End = true, 28*time.Second
 		},
 		"a reset 10 s after other bytes":     func(r *record.Record) { loseHolder(r, true, 12, "reset") },
+		"its holder returns just in time":    func(r *record.Record) { regainHolder(r, 11, 13, "") },
 		"the same bytes are finished":        func(r *record.Record) { loseHolder(r, false, 5, "") },
 		"the other holder's version, whole":  func(r *record.Record) { loseHolder(r, true, 5, "") },
 		"a revoked link's download is reset": func(r *record.Record) { revoke(r, 42); r.Requests[get].Error = "reset" },
