@@ -152,7 +152,8 @@ func befriend(ts *testscript.TestScript, _ bool, dirs []string) {
 
 func TestTheVersionIsTheChangelogsNewest(t *testing.T) {
 	changelog, err := os.ReadFile("../../CHANGELOG.md")
-	if _, newest, _ := strings.Cut(string(changelog), "\n## "); err != nil || !strings.HasPrefix(newest, control.Release+" - ") {
+	released := strings.Replace(string(changelog), "\n## Unreleased\n", "", 1)
+	if _, newest, _ := strings.Cut(released, "\n## "); err != nil || !strings.HasPrefix(newest, control.Release+" - ") {
 		t.Errorf("the program is %s, and the changelog starts with %.20q, %v", control.Release, newest, err)
 	}
 }
