@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -138,6 +139,29 @@ func (e *element) at(path ...string) *element {
 	return nil
 }
 
+// mostSought bounds the children among which one is sought again and again, such as the levels of a list.
+const mostSought = 100
+
+// with returns the child of some name, or of any for "", that has a value for an attribute.
+func (e *element) with(name, attribute, value string) *element {
+	for _, child := range e.inside()[:min(len(e.inside()), mostSought)] {
+		if (child.name == name || name == "") && child.get(attribute) == value {
+			return child
+		}
+	}
+	return nil
+}
+
+// last returns the last child of some name.
+func (e *element) last(name string) *element {
+	for _, child := range slices.Backward(e.inside()[max(0, len(e.inside())-mostSought):]) {
+		if child.name == name {
+			return child
+		}
+	}
+	return nil
+}
+
 // all yields every element below e.
 func (e *element) all() iter.Seq[*element] {
 	return func(yield func(*element) bool) { e.walk(yield) }
@@ -169,4 +193,14 @@ func (e *element) index(name, attribute string) map[string]*element {
 		}
 	}
 	return found
+}
+
+// has reports whether an element of one of some names lies below e.
+func (e *element) has(names ...string) bool {
+	for inner := range e.all() {
+		if slices.Contains(names, inner.name) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,34 +1,17 @@
 package manuscript
 
 import (
-	"slices"
 	"strconv"
 	"strings"
-	"unicode"
-)
-
-// The kinds of thing that are left out, in the member's words.
-const (
-	pictures = "pictures, drawings and text boxes"
-	formulas = "formulas and special symbols"
-	comments = "comments"
-	deleted  = "deleted text"
-	hidden   = "hidden text"
-	filledIn = "what the word processor fills in, such as the author, the date or a table of contents"
-	byline   = "the author's line"
-	margins  = "headers and footers"
-	targets  = "the addresses behind links"
-	raising  = "the raising or lowering of letters"
-	counting = "the numbers before headings, and those of lists that count in letters"
-	unknown  = "text in parts that wick does not know"
 )
 
 // A document is all that a page can have. Nothing else of the file gets into it, but for authors, which are never written.
 type document struct {
+	omissions
 	blocks  []block
 	notes   [][]block
 	authors []string
-	leftOut map[string]bool
+	fonts   fonts
 	room    int // for text. Once it is negative no more is taken, since a note may be cited over and over.
 }
 
@@ -37,11 +20,12 @@ type block struct {
 	heading int
 	quote   bool
 	blank   bool // the writer has left it empty
-	// depth is 1 or more in a list. An item's first paragraph has a marker.
-	depth  int
-	marker string
-	spans  []span
-	rows   [][][]block
+	// depth is 1 or more in a list. An item's first paragraph has a marker, or else its text begins with a label.
+	depth    int
+	marker   string
+	labelled bool
+	spans    []span
+	rows     [][][]block
 }
 
 // A span is text of one look, or the mark of a note.
@@ -51,56 +35,83 @@ type span struct {
 	note int
 }
 
-type look struct{ bold, italic, struck, hidden, raised, lowered bool }
-
-// Markdown cannot raise or lower text, so figures take the signs that Unicode has for that. Otherwise 10⁶ would become 106.
-const levelSigns, raisedSigns, loweredSigns = "0123456789+-−–=()", "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁻⁼⁽⁾", "₀₁₂₃₄₅₆₇₈₉₊₋₋₋₌₍₎"
-
-func (d *document) shift(text, signs string) string {
-	level, shifted := []rune(levelSigns), []rune(signs)
-	return strings.Map(func(r rune) rune {
-		if i := slices.Index(level, r); i >= 0 {
-			return shifted[i]
-		} else if unicode.IsLetter(r) {
-			d.leftOut[raising] = true
+// add puts what a text shows at the end of a paragraph.
+func (d *document) add(b *block, text string, p pen) {
+	switch isSpace := strings.TrimSpace(text) == ""; {
+	case text == "", isSpace && p.hidden:
+		return
+	case isSpace:
+	case p.hidden:
+		d.tell(hidden)
+		return
+	case p.isUnreadable():
+		d.tell(unreadable)
+		if text, p = p.gap(), (pen{}); len(b.spans) > 0 && b.spans[len(b.spans)-1].text == text {
+			return
 		}
-		return r
-	}, text)
-}
-
-const mostLevels = 9
-
-// add puts text at the end of a paragraph, unless it is hidden.
-func (d *document) add(b *block, text string, l look) {
-	if l.hidden {
-		d.leftOut[hidden] = true
-	} else if d.room -= len(text); d.room >= 0 && text != "" {
-		if l.raised {
-			text = d.shift(text, raisedSigns)
-		} else if l.lowered {
-			text = d.shift(text, loweredSigns)
-		}
-		l.raised, l.lowered = false, false
-		b.spans = append(b.spans, span{text: text, look: l})
+	default:
+		text = d.shown(text, p)
+	}
+	if d.room -= len(text); d.room >= 0 {
+		p.struck = p.struck || p.struckTwice
+		b.spans = append(b.spans, span{text: text, look: p.look})
 	}
 }
 
-// addNote marks a note at the end of a paragraph.
-func (d *document) addNote(b *block, l look, read func() []block) {
-	if d.room -= len("[^1][^1]: "); !l.hidden && d.room >= 0 {
-		note := read()
-		d.notes = append(d.notes, note)
-		b.spans = append(b.spans, span{note: len(d.notes)})
+// shown returns the characters that a readable text shows.
+func (d *document) shown(text string, p pen) string {
+	if p.odd {
+		d.tell(formatting)
+	}
+	if p.isFaint() {
+		d.tell(faint)
+	}
+	switch text = d.signs(text, p); {
+	case p.raised:
+		return d.shift(text, raisedSigns)
+	case p.lowered:
+		return d.shift(text, loweredSigns)
+	}
+	return text
+}
+
+// addNote marks a note at the end of a paragraph. The document shows it with a mark, which may not be the page's.
+func (d *document) addNote(b *block, p pen, mark string, read func() []block) {
+	if p.hidden || p.isUnreadable() {
+		d.tell(hidden)
+		return
+	} else if d.room -= len("[^1][^1]: "); d.room < 0 {
+		return
+	}
+	outer := d.omissions
+	d.waiting, d.last = map[string]bool{}, ""
+	d.notes = append(d.notes, read())
+	if d.last != "" {
+		d.settle()
+	}
+	for kind := range d.waiting { // of a note with no words
+		outer.tell(kind)
+	}
+	d.omissions = outer
+	b.spans = append(b.spans, span{note: len(d.notes)})
+	if mark != strconv.Itoa(len(d.notes)) {
+		d.tell(noteMarks)
 	}
 }
 
-// skip notes what an element that is not taken would have shown.
-func (d *document) skip(e *element, kinds map[string]string) {
-	if kind, known := kinds[e.name]; known && kind != "" {
-		d.leftOut[kind] = true
-	} else if !known && strings.TrimSpace(e.words()) != "" {
-		d.leftOut[unknown] = true
+// mostColumns bounds the cells that one element may stand for.
+const mostColumns = 64
+
+// emptyCells returns the cells of some columns that have no element of their own.
+func (d *document) emptyCells(n int) [][]block {
+	if n > mostColumns {
+		d.tell(merging)
 	}
+	n = min(max(n, 0), mostColumns)
+	if d.room -= n; d.room < 0 {
+		return nil
+	}
+	return make([][]block, n)
 }
 
 // takeStyle gives a paragraph the role of a named style, and reports whether the paragraph belongs on the page.
@@ -113,7 +124,7 @@ func (d *document) takeStyle(b *block, name string) bool {
 	case name == "title":
 		b.heading = 1
 	case name == "author", name == "sender", name == "signature":
-		d.leftOut[byline] = true
+		d.tell(byline)
 		return false
 	case name == "quote", name == "intense quote", name == "block text", name == "quotations":
 		b.quote = true
@@ -123,19 +134,9 @@ func (d *document) takeStyle(b *block, name string) bool {
 
 // ancestry returns a style and those on which it is based, nearest first.
 func ancestry(styles map[string]*element, name string, parent func(*element) string) (chain []*element) {
-	const most = 12 // styles may be based on each other
+	const most = 32 // styles may be based on each other
 	for style := styles[name]; style != nil && name != "" && len(chain) < most; style = styles[name] {
 		chain, name = append(chain, style), parent(style)
 	}
 	return chain
 }
-
-func numbered(n int) string { return strconv.Itoa(n) + ". " }
-
-// follows reports whether Markdown, which counts on from a list's first number, would show an item with its own marker after another.
-func follows(marker, before string) bool {
-	n, err := strconv.Atoi(strings.TrimSuffix(before, ". "))
-	return err != nil || marker == bullet || marker == numbered(n+1)
-}
-
-const bullet = "- "

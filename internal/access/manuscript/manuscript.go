@@ -1,7 +1,8 @@
 // Package manuscript makes a Markdown page of a Word or OpenDocument text.
 //
-// It cleans nothing. It writes a new text from the few kinds of element that it knows, so that whatever it has
-// never heard of stays behind. See journal/pages-from-documents.md.
+// It cleans nothing. It writes a new text from the elements and properties that it knows, so that whatever it has never heard of
+// stays behind. A page has the words and numbers that the document shows, or an Omission quotes the place where it may not.
+// See journal/pages-from-documents.md.
 package manuscript
 
 import (
@@ -32,20 +33,22 @@ var (
 	ErrLocked   = errors.New("it has a password, or is in Word's old format. Save a copy as .docx or .odt, with no password")
 	ErrTooLarge = errors.New("it is too large for one page. Save each chapter as a document of its own")
 	ErrEmpty    = errors.New("it has no text that a page could take")
+	ErrAltered  = errors.New("the page would not show your words as they are")
 )
 
 // A Page is what is made of a document.
 type Page struct {
-	Name string // of its file
-	Text []byte
-	// LeftOut names the kinds of thing that the document shows and the page lacks.
-	LeftOut []string
+	Name    string // of its file
+	Text    []byte
+	LeftOut []Omission
 	// Struck are the names of the document's authors that stood in its text or its file's name, and do so no more.
 	Struck []string
 	// Echoes are single words of such names that are still there, since they may be ordinary words.
 	Echoes []string
 	// Folders are those on the way to the page that have such a word in their names.
 	Folders []string
+	// HeldBack is what the page itself would be held back for, such as a first line that begins with "Author:".
+	HeldBack string
 }
 
 // Takes reports whether a file's name is that of a document which could become a page.
@@ -61,14 +64,21 @@ func Convert(path string, file *io.SectionReader, penNames []string) (Page, erro
 		return Page{}, err
 	}
 	names := newStriker(append(d.authors, metadata.Find(name, file).Authors()...), penNames)
-	page := Page{Name: names.fromFileName(strings.TrimSuffix(name, filepath.Ext(name))) + ".md", LeftOut: slices.Sorted(maps.Keys(d.leftOut))}
-	page.Text, page.Folders = d.markdown(names), slices.DeleteFunc(strings.Split(filepath.ToSlash(folders), "/"), names.lacks)
-	page.Struck, page.Echoes = slices.Sorted(maps.Keys(names.struck)), slices.Sorted(maps.Keys(names.echoes))
+	page := Page{Name: names.fromFileName(strings.TrimSuffix(name, filepath.Ext(name))) + ".md", LeftOut: d.list()}
+	text, meant := d.markdown(names)
 	switch {
-	case len(page.Text) == 0:
+	case strings.TrimSpace(meant) == "":
 		return Page{}, ErrEmpty
-	case len(page.Text) > markdown.MaxSize:
+	case len(text) > markdown.MaxSize:
 		return Page{}, ErrTooLarge
+	}
+	if err := readBack(text, meant); err != nil {
+		return Page{}, err
+	}
+	page.Text, page.Folders = text, slices.DeleteFunc(strings.Split(filepath.ToSlash(folders), "/"), names.lacks)
+	page.Struck, page.Echoes = slices.Sorted(maps.Keys(names.struck)), slices.Sorted(maps.Keys(names.echoes))
+	if found := metadata.Find(page.Name, io.NewSectionReader(bytes.NewReader(text), 0, int64(len(text)))); !found.Within(penNames) {
+		page.HeldBack = found.String()
 	}
 	return page, nil
 }
@@ -87,7 +97,7 @@ func read(file *io.SectionReader) (*document, error) {
 	if err != nil {
 		return nil, ErrDamaged
 	}
-	a, d := &archive{Reader: packed, left: maxUnpacked}, &document{leftOut: map[string]bool{}, room: markdown.MaxSize}
+	a, d := &archive{Reader: packed, left: maxUnpacked}, &document{omissions: newOmissions(), fonts: fonts{}, room: markdown.MaxSize}
 	if a.find("content.xml") != nil {
 		readOpenDocument(a, d)
 	} else {

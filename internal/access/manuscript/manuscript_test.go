@@ -60,6 +60,13 @@ func rendered(t *testing.T, text []byte) string {
 	return page.String()
 }
 
+func kindsLeftOut(page Page) (kinds string) {
+	for _, omission := range page.LeftOut {
+		kinds += omission.What
+	}
+	return kinds
+}
+
 func TestWhatRealProgramsHaveSavedBecomesAPageThatNamesNobody(t *testing.T) {
 	for _, name := range samples {
 		t.Run(name, func(t *testing.T) {
@@ -129,8 +136,8 @@ func TestAPageSaysWhatItsDocumentSays(t *testing.T) {
 	}
 	item := func(list, text string) string { return p(`<numPr><numId val="`+list+`"/></numPr>`, text) }
 	lists := func(format string) []string {
-		return []string{"word/numbering.xml", `<n><abstractNum abstractNumId="0"><lvl><numFmt val="` + format + `"/></lvl></abstractNum>` +
-			`<num numId="1"><abstractNumId val="0"/></num><num numId="2"><abstractNumId val="0"/></num></n>`}
+		return []string{"word/numbering.xml", `<n><abstractNum abstractNumId="0"><lvl ilvl="0"><start val="1"/><lvlText val="%1."/><numFmt val="` + format + `"/></lvl></abstractNum>` +
+			`<num numId="1"><abstractNumId val="0"/></num><num numId="2"><abstractNumId val="0"/><lvlOverride ilvl="0"><startOverride val="1"/></lvlOverride></num></n>`}
 	}
 	for _, c := range []struct {
 		file          []byte
@@ -143,15 +150,16 @@ func TestAPageSaysWhatItsDocumentSays(t *testing.T) {
 			`<s><style name="a"><text-properties text-position="super 58%"/></style><style name="b"><text-properties text-position="-33% 58%"/></style>`+
 				`<style name="c"><text-properties text-position="0% 100%"/></style></s>`), "<p>10⁶ H₂3</p>", ""},
 		{word(item("1", "a")+item("1", "b")+item("2", "c"), lists("decimal")...), "<ol><li><p>a</p></li><li><p>b</p></li></ol><!-- raw HTML omitted --><ol><li>c</li></ol>", ""},
-		{word(item("1", "a"), lists("lowerLetter")...), "<ol><li>a</li></ol>", counting},
-		{open("<h>Fog</h>", "styles.xml", `<s><styles><outline-style><l level="1" num-format="I"/></outline-style></styles></s>`), `<h1 id="fog">Fog</h1>`, counting},
+		{word(item("1", "a"), lists("lowerLetter")...), "<p>a. a</p>", ""},
+		{word(item("1", "a"), lists("hebrew1")...), "<ol><li>a</li></ol>", counting},
+		{open("<h>Fog</h>", "styles.xml", `<s><styles><outline-style><l level="1" num-format="I"/></outline-style></styles></s>`), `<h1 id="i-fog">I Fog</h1>`, ""},
 		{word(p("", "a") + p("", "b") + "<p/>" + p("", "c") + "<p><r><tab/><t>d</t></r></p>"), "<p>a</p><p>b</p><p>\u00a0</p><p>c</p><p>" + indent + "d</p>", ""},
 		{open("<p/><p>a</p><p/><p>b</p><p/><p>c</p><p/><p/><p>\n  d<line-break/><s c=\"4\"/>e</p>"), "<p>a</p><p>b</p><p>c</p><p>\u00a0</p><p>d<br>" + indent + "e</p>", ""},
 		{word(p("", "a") + p("", "b") + "<p><del><r><delText>x</delText></r></del></p>" + p("", "c")), "<p>a</p><p>b</p><p>c</p>", deleted},
 		{word(p(`<framePr dropCap="drop"/>`, "T") + p("", "he sea")), "<p>The sea</p>", ""},
 	} {
 		page, err := Convert("a.docx", sectionOf(c.file), nil)
-		if got := strings.ReplaceAll(rendered(t, page.Text), "\n", ""); err != nil || got != c.want || strings.Join(page.LeftOut, "") != c.leftOut {
+		if got := strings.ReplaceAll(rendered(t, page.Text), "\n", ""); err != nil || got != c.want || kindsLeftOut(page) != c.leftOut {
 			t.Errorf("%q, and not %q, without %q: %v", got, c.want, page.LeftOut, err)
 		}
 	}
@@ -189,13 +197,14 @@ func TestNoPartOfANameLeavesUnsaidHoweverItIsSpelt(t *testing.T) {
 		}
 	}
 	for _, c := range []struct{ author, text, echoes string }{
-		{"José García", "By Jose Garcia", "Garcia Jose"},
+		{"José García", "By Jose Garcia", ""},
+		{"José García", "Jose wrote to Mr Garcia", "Garcia Jose"},
 		{"Joanna Realname", `jrealname@a.example, C:\Users\realname`, "jrealname realname"},
 		{"jrealname", "By Joanna Realname", "Realname"},
 		{"joanna.realname@a.example", "By Joanna Realname", "Joanna Realname"},
 		{"Lee Name", "Asleep, by Lee M. Name, or Lee Na\u2060me", ""},
 	} {
-		if page := by(c.author, "Asleep", c.text); strings.Join(page.Echoes, " ") != c.echoes || page.Name != "Asleep.md" || c.echoes == "" && bytes.Contains(page.Text, []byte("Lee")) {
+		if page := by(c.author, "Asleep", c.text); strings.Join(page.Echoes, " ") != c.echoes || page.Name != "Asleep.md" || c.echoes == "" && (bytes.Contains(page.Text, []byte("Lee")) || bytes.Contains(page.Text, []byte("Garcia"))) {
 			t.Errorf("%s by %s is %q, and points out %q", page.Name, c.author, page.Text, page.Echoes)
 		}
 	}
@@ -232,7 +241,7 @@ func TestAWritersTextStaysText(t *testing.T) {
 			b.spans = append(b.spans, span{text: pieces[random.IntN(len(pieces))], look: look{bold: random.IntN(3) == 0, italic: random.IntN(3) == 0, struck: random.IntN(6) == 0}})
 			want += b.spans[len(b.spans)-1].text
 		}
-		text := (&document{blocks: []block{b}}).markdown(newStriker(nil, nil))
+		text, _ := (&document{blocks: []block{b}}).markdown(newStriker(nil, nil))
 		page, _ := html.Parse(strings.NewReader(rendered(t, text)))
 		for node := range page.Descendants() {
 			if node.Type == html.TextNode {

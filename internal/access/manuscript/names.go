@@ -2,7 +2,6 @@ package manuscript
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -10,143 +9,191 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/member/naming"
 )
 
 const (
-	// inPlaceOfName shows readers that something has gone.
-	inPlaceOfName = "[name removed]"
-	// mostNames are looked for, each of at most mostNameWords words.
-	mostNames, mostNameWords = 32, 8
+	// mostNames are looked for, each of at most mostTokens.
+	mostNames, mostTokens = 64, 32
 	// mostEchoes are pointed out.
 	mostEchoes = 50
+	// tellingName is the length from which a name counts however it is divided into words. Al So must not be found in "also".
+	tellingName = 8
 )
 
 // A striker takes the names that a document's properties give out of its text, where a writer may also have typed hers.
+// A name is found as a run of whole tokens, by their keys.
 type striker struct {
-	names          []writtenName
+	names          keySet[writtenName]
 	parts          nameParts
+	keys           map[string]string // of the words that it has met
 	struck, echoes map[string]bool
 }
 
+// A writtenName is one order of a name's words.
 type writtenName struct {
-	name, word string // its last word, in lower case, without which the pattern need not be tried
-	pattern    *regexp.Regexp
+	name   string
+	tokens int
 }
 
-func wordsIn(text string) []string {
-	return strings.FieldsFunc(text, func(r rune) bool { return !inWord(r) })
+// A place is where a text has a name, or a part of one.
+type place struct {
+	from, to int
+	name     string
 }
-
-func inWord(r rune) bool { return unicode.In(r, unicode.L, unicode.M, unicode.N) }
 
 func newStriker(authors, penNames []string) *striker {
-	s := &striker{struck: map[string]bool{}, echoes: map[string]bool{}}
+	s := &striker{names: newKeySet[writtenName](), parts: nameParts{exact: newKeySet[string]()}, keys: map[string]string{}, struck: map[string]bool{}, echoes: map[string]bool{}}
+	var taken []string
 	for _, name := range authors {
-		name = strings.TrimSpace(norm.NFC.String(name))
-		words := wordsIn(name)
-		known := slices.ContainsFunc(s.names, func(n writtenName) bool { return n.name == name })
-		if known || utf8.RuneCountInString(name) < 2 || len(name) > 200 || len(words) == 0 || len(words) > mostNameWords || len(s.names) == mostNames || naming.Among(penNames, name) {
+		name = strings.TrimSpace(norm.NFC.String(shapeless.Replace(name)))
+		words := strings.FieldsFunc(name, func(r rune) bool { return !inWord(r) })
+		isName := len(words) > 0 && utf8.RuneCountInString(name) > 1 && len(name) <= 4*metadata.MaxName
+		if !isName || slices.Contains(taken, name) || len(taken) == mostNames || naming.Among(penNames, name) {
 			continue
 		}
-		const gap, initials = `[^\pL\pM\pN]{0,3}`, `(?:[ .]{1,3}\pL){1,2}[ .]{1,3}`
-		first, last := words[0], words[len(words)-1]
-		pattern := first // a name of one word may be an ordinary one, such as "user", so its case counts
-		if len(words) > 1 {
-			others := strings.Join(words[:len(words)-1], gap)
-			pattern = "(?i)" + strings.Join([]string{others + gap + last, last + gap + others, first + gap + last, first + initials + last}, "|")
+		taken = append(taken, name)
+		s.parts.add(name, s.keys)
+		last := len(words) - 1
+		orders := [][]string{words}
+		if last > 0 {
+			orders = append(orders, slices.Concat(words[last:], words[:last]), slices.Concat(words[1:], words[:1]), []string{words[0], words[last]}, []string{words[last], words[0]})
 		}
-		s.names = append(s.names, writtenName{name, strings.ToLower(last), regexp.MustCompile(pattern)})
-		s.parts.add(name)
+		for _, order := range orders {
+			written := keyed(strings.Join(order, " "), s.keys)
+			s.names.add(written.key(), writtenName{name, len(written.tokens)})
+		}
 	}
 	return s
 }
 
-// isApart reports whether a match is no part of a longer word, in a script that has spaces between words.
-func isApart(text string, from, to int) bool {
-	before, _ := utf8.DecodeLastRuneInString(text[:from])
-	after, _ := utf8.DecodeRuneInString(text[to:])
-	cased := func(r rune) bool { return unicode.In(r, unicode.Lu, unicode.Ll) }
-	return !cased(before) && !cased(after)
-}
-
-// find returns the places of the names in a text, in order.
-func (s *striker) find(text string) (places [][]int) {
-	lower := strings.ToLower(text)
-	for _, n := range s.names {
-		if !strings.Contains(lower, n.word) {
-			continue
-		}
-		for _, at := range n.pattern.FindAllStringIndex(text, -1) {
-			if len(wordsIn(n.name)) > 1 && strings.ContainsFunc(text[at[0]:at[1]], unicode.IsUpper) || isApart(text, at[0], at[1]) {
-				places, s.struck[n.name] = append(places, at), true
-			}
+// find returns the places of whole names in a text, in order.
+func (s *striker) find(t keyedText) (places []place) {
+	for i := 0; i < len(t.tokens); i++ {
+		if last, name := s.longest(t, i, i, 0, t.keys[i]); name != "" {
+			places, i = append(places, place{t.tokens[i].from, t.tokens[last].to, name}), last
 		}
 	}
-	slices.SortFunc(places, func(a, b []int) int { return cmp.Or(a[0]-b[0], b[1]-a[1]) })
 	return places
+}
+
+// longest returns the longest name that begins with the tokens from first to last, which have a key, and the token that ends it.
+// Up to two initials in the middle are passed over.
+func (s *striker) longest(t keyedText, first, last, passed int, key string) (end int, name string) {
+	if !s.names.beginnings[key] || last-first > mostTokens {
+		return 0, ""
+	}
+	for next := last + 1; next < len(t.tokens) && passed+next-last <= 3 && t.joins(next); next++ {
+		if end, name = s.longest(t, first, next, passed+next-last-1, key+t.keys[next]); name != "" {
+			return end, name
+		} else if !isInitial(t.word(next)) {
+			break
+		}
+	}
+	written, found := s.names.values[key]
+	switch typed := t.text[t.tokens[first].from:t.tokens[last].to]; {
+	case !found:
+	case written.tokens == 1: // it may be an ordinary word, such as "user", so only its own spelling counts
+		if typed == written.name {
+			return last, written.name
+		}
+	case len(key) >= tellingName, last-first-passed+1 == written.tokens:
+		return last, written.name
+	}
+	return 0, ""
+}
+
+func isInitial(word string) bool {
+	first, size := utf8.DecodeRuneInString(word)
+	return size == len(word) && unicode.IsUpper(first)
+}
+
+// joins reports whether a token may belong to the same name as the one before it: no figure and no sentence's end lie between them.
+func (t keyedText) joins(i int) bool {
+	const longestGap = 3
+	gap := t.gap(i)
+	endsSentence := strings.ContainsAny(gap, "!?。！？") || strings.Contains(gap, ". ") && !isInitial(t.word(i-1))
+	return !endsSentence && utf8.RuneCountInString(strings.TrimSpace(gap)) <= longestGap && !strings.ContainsFunc(gap, unicode.IsNumber)
 }
 
 // shapeless drops what could lie unseen within a name.
 var shapeless = strings.NewReplacer("\u00ad", "", "\u200b", "", "\u2060", "", "\ufeff", "")
 
-// strike reads a paragraph as one text, since a word processor may have cut a name into several spans. It also returns the text that is left.
-func (s *striker) strike(spans []span, instead string) ([]span, string) {
+// cut takes some places out of a paragraph, whose spans make up the text that they were found in.
+func (s *striker) cut(spans []span, places []place, instead string) (rest string) {
+	at := 0
+	var whole strings.Builder
+	for i := range spans {
+		var kept []byte
+		for _, c := range []byte(spans[i].text) {
+			if len(places) > 0 && at == places[0].to {
+				places = places[1:]
+			}
+			if len(places) == 0 || at < places[0].from {
+				kept = append(kept, c)
+				whole.WriteByte(c)
+			} else if at == places[0].from {
+				kept, s.struck[places[0].name] = append(kept, instead...), true
+				whole.WriteByte(' ')
+			}
+			at++
+		}
+		spans[i].text = string(kept)
+	}
+	return whole.String()
+}
+
+// fromText reads a paragraph as one text, since a word processor may have cut a name into several spans.
+// It notes the parts of names that it leaves, since those may be ordinary words.
+func (s *striker) fromText(spans []span) []span {
 	var whole strings.Builder
 	spans = slices.Clone(spans)
 	for i := range spans {
 		spans[i].text = norm.NFC.String(shapeless.Replace(spans[i].text))
 		whole.WriteString(spans[i].text)
 	}
-	places, at, struckTo := s.find(whole.String()), 0, 0
-	whole.Reset()
-	for i := range spans {
-		var kept []byte
-		for _, c := range []byte(spans[i].text) {
-			for ; len(places) > 0 && places[0][0] == at; places = places[1:] {
-				if at >= struckTo {
-					kept = append(kept, instead...)
-				}
-				struckTo = max(struckTo, places[0][1])
-			}
-			if at++; at > struckTo {
-				kept = append(kept, c)
-			}
-		}
-		spans[i].text = string(kept)
-		whole.Write(kept)
+	t := keyed(whole.String(), s.keys)
+	if places := s.find(t); places != nil {
+		t = keyed(s.cut(spans, places, metadata.NameRemoved), s.keys)
 	}
-	return spans, whole.String()
-}
-
-// fromText notes the parts of names that it leaves, since a word of the text may be an ordinary one.
-func (s *striker) fromText(spans []span) []span {
-	spans, rest := s.strike(spans, inPlaceOfName)
-	for _, word := range letters.FindAllString(strings.ReplaceAll(rest, inPlaceOfName, " "), -1) {
-		if len(s.echoes) < mostEchoes && s.parts.nameIn(word) != "" {
-			s.echoes[word] = true
-		}
+	for _, p := range s.parts.in(t) {
+		s.echo(t.text[p.from:p.to])
 	}
 	return spans
 }
 
+func (s *striker) echo(word string) {
+	if len(s.echoes) < mostEchoes {
+		s.echoes[word] = true
+	}
+}
+
 // fromFileName takes out the parts of names too, since manuscripts are often called Surname_Title. It never returns the name of a hidden file.
 func (s *striker) fromFileName(stem string) string {
-	drop := func(word string) string {
-		name := s.parts.nameIn(word)
-		if name == "" {
-			return word
+	name := []span{{text: norm.NFC.String(shapeless.Replace(stem))}}
+	s.cut(name, s.find(keyed(name[0].text, s.keys)), "")
+	text := name[0].text
+	s.cut(name, slices.DeleteFunc(s.parts.in(keyed(text, s.keys)), func(p place) bool {
+		mayBeOther := isSignAmongOthers(text, p)
+		if mayBeOther {
+			s.echo(text[p.from:p.to])
 		}
-		s.struck[name] = true
-		return ""
-	}
-	_, rest := s.strike([]span{{text: stem}}, "")
-	rest = letters.ReplaceAllStringFunc(capitalised.ReplaceAllStringFunc(rest, drop), drop)
-	return cmp.Or(strings.Trim(strings.TrimSuffix(rest, " by "), " -–—_.,"), "page")
+		return mayBeOther
+	}), "")
+	return cmp.Or(strings.Trim(strings.TrimSuffix(name[0].text, " by "), " \u3000-–—_.,"), "page")
+}
+
+// isSignAmongOthers reports whether a place is a single sign within a run of an unspaced script, as 王 is in 王国.
+func isSignAmongOthers(text string, p place) bool {
+	sign, size := utf8.DecodeRuneInString(text[p.from:])
+	before, _ := utf8.DecodeLastRuneInString(text[:p.from])
+	after, _ := utf8.DecodeRuneInString(text[p.to:])
+	return p.from+size == p.to && isUnspaced(sign) && (isUnspaced(before) || isUnspaced(after))
 }
 
 // lacks reports whether a folder's name has no part of an author's.
 func (s *striker) lacks(folder string) bool {
-	words := slices.Concat(capitalised.FindAllString(folder, -1), letters.FindAllString(folder, -1))
-	return !slices.ContainsFunc(words, func(word string) bool { return s.parts.nameIn(word) != "" })
+	t := keyed(norm.NFC.String(folder), s.keys)
+	return s.find(t) == nil && s.parts.in(t) == nil
 }

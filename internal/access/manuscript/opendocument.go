@@ -3,18 +3,26 @@ package manuscript
 import (
 	"cmp"
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 )
 
 // openSkipped is wordSkipped for OpenDocument, in which each field is an element of its own.
-var openSkipped = map[string]string{
-	"frame": pictures, "custom-shape": pictures, "g": pictures, "annotation": comments, "tracked-changes": deleted,
-	"hidden-text": hidden, "table-of-content": filledIn, "author-name": filledIn, "author-initials": filledIn, "initial-creator": filledIn,
-	"creator": filledIn, "file-name": filledIn, "date": filledIn, "time": filledIn, "user-defined": filledIn, "page-number": filledIn,
-	"sender-firstname": filledIn, "sender-lastname": filledIn, "": "", "number": "",
-}
+var openSkipped = kindsOf(map[string]string{
+	pictures: "frame custom-shape g line rect circle ellipse path polygon polyline connector caption measure scene",
+	comments: "annotation",
+	deleted:  "change",
+	hidden:   "hidden-text",
+	readings: "ruby-text",
+	filledIn: `table-of-content illustration-index table-index alphabetical-index user-index author-name author-initials initial-creator creator file-name
+		date time modification-date creation-date user-defined page-number page-count chapter title subject sender-firstname sender-lastname
+		control fieldmark placeholder text-input drop-down conditional-text variable-get variable-set variable-input user-field-get expression`,
+	"": `number tracked-changes forms sequence-decls variable-decls user-field-decls dde-connection-decls soft-page-break bookmark bookmark-start bookmark-end
+		reference-mark reference-mark-start reference-mark-end annotation-end fieldmark-start fieldmark-separator fieldmark-end toc-mark toc-mark-start toc-mark-end
+		alphabetical-index-mark alphabetical-index-mark-start alphabetical-index-mark-end user-index-mark user-index-mark-start user-index-mark-end`,
+})
+
+// openWrappers only wrap text that the writer has put there.
+var openWrappers = setOf("span ruby ruby-base meta sequence sequence-ref bookmark-ref reference-ref note-ref bibliography-mark")
 
 // layout counts as one space. The spaces that a writer has typed beyond that are elements.
 var layout = regexp.MustCompile(`[ \t\r\n]{2,}|[\t\r\n]`)
@@ -22,12 +30,14 @@ var layout = regexp.MustCompile(`[ \t\r\n]{2,}|[\t\r\n]`)
 // An openReader reads an OpenDocument text.
 type openReader struct {
 	*document
-	styles, listStyles map[string]*element
-	outline            []*element     // how each level of heading is numbered
-	counts             map[string]int // the last number of the last list of each style
+	openStyles
+	*openLists
+	page pen
 	// deletions are the tracked changes whose text may lie between two marks, and deleting those that are open.
 	deletions, deleting map[string]bool
-	inNote              bool
+	// begun is the text of a paragraph whose end is deleted.
+	begun  []span
+	inNote bool
 }
 
 func readOpenDocument(a *archive, d *document) {
@@ -37,57 +47,81 @@ func readOpenDocument(a *archive, d *document) {
 		}
 	}
 	content, common, properties := a.part("content.xml"), a.part("styles.xml"), a.part("meta.xml").at("meta")
-	text, both := content.at("body", "text"), &element{children: slices.Concat(common.inside(), content.at("automatic-styles").inside())}
+	text := content.at("body", "text")
 	if text == nil {
 		a.fail(ErrDamaged)
 	}
+	styles := &element{children: []*element{cmp.Or(common, &element{}), cmp.Or(content.at("font-face-decls"), &element{}), cmp.Or(content.at("automatic-styles"), &element{})}}
 	r := &openReader{
-		document: d, styles: both.index("style", "name"), listStyles: both.index("list-style", "name"),
-		outline: common.at("styles", "outline-style").inside(), counts: map[string]int{}, deletions: map[string]bool{}, deleting: map[string]bool{},
+		document: d, openStyles: newOpenStyles(styles, d.fonts), openLists: newOpenLists(styles),
+		page: pen{ground: pageColour(common)}, deletions: map[string]bool{}, deleting: map[string]bool{},
 	}
 	for id, change := range text.index("changed-region", "id") {
 		r.deletions[id] = change.at("deletion") != nil
 	}
 	if strings.TrimSpace(common.at("master-styles").words()) != "" {
-		d.leftOut[margins] = true
+		d.tellOfWhole(margins)
+	}
+	if common.at("styles", "linenumbering-configuration") != nil && common.at("styles", "linenumbering-configuration").get("number-lines") != "false" {
+		d.tellOfWhole(filledIn)
 	}
 	d.authors = append(strings.Split(properties.at("initial-creator").words(), ";"), strings.Split(properties.at("creator").words(), ";")...)
-	d.blocks = r.blocks(text, place{})
-}
-
-// A place is where in a list something lies.
-type place struct {
-	depth int
-	style string
+	d.blocks = r.text(text, r.page)
 }
 
 // followChange reports whether an element is a mark of a tracked change.
 func (r *openReader) followChange(e *element) bool {
 	if id := e.get("change-id"); e.name == "change-start" && r.deletions[id] {
 		r.deleting[id] = true
+		r.tell(deleted)
 	} else if e.name == "change-end" {
 		delete(r.deleting, id)
 	}
 	return e.name == "change-start" || e.name == "change-end"
 }
 
-func (r *openReader) blocks(parent *element, in place) (blocks []block) {
+// text reads the document, a note or a cell, beyond which no paragraph goes on.
+func (r *openReader) text(parent *element, around pen) []block {
+	blocks := r.blocks(parent, openPlace{pen: around})
+	return append(blocks, r.unended()...)
+}
+
+// unended returns the paragraph that has begun, if any.
+func (r *openReader) unended() []block {
+	b := block{spans: r.begun}
+	if r.begun = nil; b.spans == nil {
+		return nil
+	}
+	r.place(b)
+	return []block{b}
+}
+
+func (r *openReader) blocks(parent *element, in openPlace) (blocks []block) {
 	for _, e := range parent.inside() {
 		switch e.name {
 		case "p", "h":
-			if b, belongs := r.paragraph(e); belongs {
-				b.depth = min(in.depth, mostLevels)
+			if b, ends := r.paragraph(e, in); ends {
 				blocks = append(blocks, b)
 			}
+			in.item = nil
 		case "list":
-			blocks = append(blocks, r.list(e, place{in.depth + 1, cmp.Or(e.get("style-name"), in.style)})...)
+			blocks = append(blocks, r.list(e, in, in.depth > 0 && e != parent.at("list"))...)
+			in.item = nil
+		case "numbered-paragraph":
+			blocks = append(blocks, r.blocks(e, r.numberedPlace(e, in))...)
 		case "table":
-			blocks = append(blocks, block{rows: r.rows(e)})
-		case "section":
-			if cmp.Or(e.get("display"), "true") == "true" {
-				blocks = append(blocks, r.blocks(e, in)...)
+			blocks = append(blocks, r.unended()...)
+			if with := r.boxPen(in.pen, "table", e); with.hidden {
+				r.drop(e, hidden)
 			} else {
-				r.leftOut[hidden] = true
+				blocks = append(blocks, block{rows: r.rows(e, with)})
+			}
+		case "section":
+			if inner := in; cmp.Or(e.get("display"), "true") == "true" {
+				inner.pen = r.boxPen(in.pen, "section", e)
+				blocks = append(blocks, r.blocks(e, inner)...)
+			} else {
+				r.drop(e, hidden)
 			}
 		default:
 			if !r.followChange(e) {
@@ -98,129 +132,63 @@ func (r *openReader) blocks(parent *element, in place) (blocks []block) {
 	return blocks
 }
 
-func (r *openReader) list(list *element, in place) (blocks []block) {
-	var kind *element
-	for _, level := range r.listStyles[in.style].inside() {
-		if level.number("level", 0) == in.depth {
-			kind = level
-			break
-		}
-	}
-	count := kind.number("start-value", 1) - 1
-	if in.depth == 1 && (list.get("continue-numbering") == "true" || list.get("continue-list") != "") {
-		count = r.counts[in.style]
-	}
-	for _, item := range list.inside() {
-		own := r.blocks(item, in)
-		if item.name == "list-item" && len(own) > 0 && own[0].depth == in.depth {
-			count, own[0].marker = item.number("start-value", count+1), bullet
-			format := kind.get("num-format")
-			if format != "" {
-				own[0].marker = numbered(count)
-			}
-			if format != "" && (format != "1" || own[0].heading > 0) {
-				r.leftOut[counting] = true
-			}
-		}
-		blocks = append(blocks, own...)
-	}
-	if in.depth == 1 {
-		r.counts[in.style] = count
-	}
-	return blocks
-}
-
-func (r *openReader) rows(table *element) (rows [][][]block) {
-	for _, e := range table.inside() {
-		switch e.name {
-		case "table-header-rows", "table-rows", "table-row-group":
-			rows = append(rows, r.rows(e)...)
-		case "table-row":
-			var cells [][]block
-			for _, cell := range e.inside() {
-				switch cell.name {
-				case "table-cell":
-					cells = append(cells, r.blocks(cell, place{}))
-				case "covered-table-cell":
-					cells = append(cells, nil)
-				}
-			}
-			rows = append(rows, cells)
-		}
-	}
-	return rows
-}
-
-func (r *openReader) ancestry(e *element) []*element {
-	return ancestry(r.styles, e.get("style-name"), func(s *element) string { return s.get("parent-style-name") })
-}
-
-func (r *openReader) paragraph(p *element) (b block, belongs bool) {
+// paragraph reports whether one ends here that belongs on the page.
+func (r *openReader) paragraph(p *element, in openPlace) (b block, ends bool) {
+	b.spans, b.depth, r.begun = r.begun, min(in.depth, mostLevels), nil
 	if p.name == "h" {
 		b.heading = max(p.number("outline-level", 1), 1)
-		if slices.ContainsFunc(r.outline[:min(len(r.outline), 8*mostLevels)], func(e *element) bool { return e.number("level", 0) == b.heading && e.get("num-format") != "" }) {
-			r.leftOut[counting] = true
-		}
 	}
 	b.blank = len(r.deleting) == 0 && strings.TrimSpace(p.words()) == ""
-	belongs = r.takeStyle(&b, p.get("style-name"))
-	for _, style := range r.ancestry(p) {
+	belongs := r.takeStyle(&b, p.get("style-name"))
+	for _, style := range r.ancestry("paragraph", p.get("style-name")) {
 		belongs = r.takeStyle(&b, style.get("name")) && belongs
 	}
 	for e := range p.all() {
 		if e.name == "hidden-paragraph" {
-			r.leftOut[hidden], belongs = true, false
+			r.tell(hidden)
+			belongs = false
 		}
 	}
-	r.inline(&b, p, look{hidden: !belongs}, belongs)
+	with := r.paragraphPen(in.pen, p)
+	r.inline(&b, p, with, belongs)
+	if len(r.deleting) > 0 {
+		if r.begun = b.spans; len(b.spans) > 0 && (in.item != nil || p.name == "h") {
+			r.tell(counting) // programs differ on which paragraph's number stays
+		}
+		return b, false
+	}
+	r.number(&b, p, in, with)
+	if belongs {
+		r.place(b)
+	}
 	return b, belongs
 }
 
-func (l look) withOpen(properties *element) look {
-	set := func(to *bool, attribute string, off ...string) {
-		if value := properties.get(attribute); value != "" {
-			*to = !slices.Contains(off, value)
-		}
-	}
-	set(&l.bold, "font-weight", "normal", "100", "200", "300", "400", "500")
-	set(&l.italic, "font-style", "normal")
-	set(&l.struck, "text-line-through-style", "none")
-	set(&l.hidden, "display", "true")
-	if height, _, _ := strings.Cut(properties.get("text-position"), " "); height != "" {
-		percent, _ := strconv.ParseFloat(strings.TrimSuffix(height, "%"), 64) // or else it is a word
-		l.raised, l.lowered = height == "super" || percent > 0, height == "sub" || percent < 0
-	}
-	return l
-}
-
 // inline follows the changes even of a paragraph that is not wanted.
-func (r *openReader) inline(b *block, parent *element, l look, wanted bool) {
-	for _, style := range slices.Backward(r.ancestry(parent)) {
-		l = l.withOpen(style.at("text-properties"))
-	}
+func (r *openReader) inline(b *block, parent *element, with pen, wanted bool) {
 	for _, e := range parent.inside() {
 		switch {
 		case r.followChange(e):
 		case e.name == "a":
-			r.leftOut[targets] = true
+			r.tell(targets)
 			fallthrough
-		case slices.Contains([]string{"span", "ruby", "ruby-base", "meta", "sequence", "sequence-ref", "bookmark-ref", "reference-ref", "note-ref", "bibliography-mark"}, e.name):
-			r.inline(b, e, l, wanted)
+		case openWrappers[e.name]:
+			r.inline(b, e, r.spanPen(with, e), wanted)
 		case !wanted, len(r.deleting) > 0:
 		case e.name == "":
-			r.add(b, layout.ReplaceAllString(e.text, " "), l)
+			r.add(b, layout.ReplaceAllString(e.text, " "), with)
 		case e.name == "s" && (len(b.spans) == 0 || strings.TrimSpace(b.spans[len(b.spans)-1].text) == ""):
-			r.add(b, strings.Repeat(" ", min(e.number("c", 1), mostIndent)), l)
+			r.add(b, strings.Repeat(" ", min(e.number("c", 1), mostIndent)), with)
 		case e.name == "s":
-			r.add(b, " ", l)
+			r.add(b, " ", with)
 		case e.name == "tab":
-			r.add(b, "\t", l)
+			r.add(b, "\t", with)
 		case e.name == "line-break":
-			r.add(b, "\n", l)
+			r.add(b, "\n", with)
 		case e.name == "note" && !r.inNote:
 			inner := *r
 			inner.inNote = true
-			r.addNote(b, l, func() []block { return inner.blocks(e.at("note-body"), place{}) })
+			r.addNote(b, with, strings.TrimSpace(e.at("note-citation").words()), func() []block { return inner.text(e.at("note-body"), r.page) })
 		default:
 			r.skip(e, openSkipped)
 		}

@@ -8,27 +8,35 @@ import (
 	"strings"
 )
 
-// wordSkipped are elements that are known not to be taken. Those with no kind show nothing.
-var wordSkipped = map[string]string{
-	"drawing": pictures, "pict": pictures, "object": pictures, "oMath": formulas, "oMathPara": formulas, "sym": formulas,
-	"commentReference": comments, "del": deleted, "moveFrom": deleted, "altChunk": unknown, "": "", "pPr": "", "rPr": "",
-}
-
-// typedFields show what the writer has put there herself. Any other may show a property of the file or the computer.
-var typedFields = []string{"HYPERLINK", "REF", "NOTEREF", "SEQ", "CITATION", "BIBLIOGRAPHY", "ADDIN"}
+// wordSkipped are the elements that are known not to be taken, by what they show.
+var wordSkipped = kindsOf(map[string]string{
+	pictures: "drawing pict object contentPart",
+	formulas: "oMath oMathPara",
+	comments: "commentReference",
+	deleted:  "del moveFrom delText",
+	filledIn: "pgNum dayShort dayLong monthShort monthLong yearShort yearLong",
+	"": `pPr rPr sectPr tblPr tblPrEx tblGrid trPr tcPr smartTagPr customXmlPr bookmarkStart bookmarkEnd proofErr permStart permEnd
+		commentRangeStart commentRangeEnd moveFromRangeStart moveFromRangeEnd moveToRangeStart moveToRangeEnd customXmlInsRangeStart
+		customXmlInsRangeEnd customXmlDelRangeStart customXmlDelRangeEnd lastRenderedPageBreak softHyphen footnoteRef endnoteRef annotationRef`,
+})
 
 // A wordReader reads Office Open XML.
 type wordReader struct {
 	*document
-	styles, lists, listKinds map[string]*element
-	notes                    map[string]map[string]*element // by the element that cites them; nil within a note
-	counts                   map[string]*[mostLevels]int
-	fields                   []field // those that are open; one may span paragraphs
+	wordStyles
+	lists  *wordLists
+	notes  map[string]*wordNotes // by the element that cites them; nil within a note
+	page   pen
+	fields []field // those that are open; one may span paragraphs
 }
 
-type field struct {
-	instruction string
-	shown       bool
+// wordNotes are a document's footnotes, or its endnotes.
+type wordNotes struct {
+	byID  map[string]*element
+	cited int
+	// fromOne says that they are counted in figures from 1 throughout the document.
+	fromOne bool
+	lists   *wordLists
 }
 
 func readWord(a *archive, d *document) {
@@ -38,250 +46,256 @@ func readWord(a *archive, d *document) {
 			main = strings.TrimPrefix(relation.get("Target"), "/")
 		}
 	}
-	beside := func(name string) *element { return a.part(path.Join(path.Dir(main), name)) }
-	body, numbering := a.part(main).at("body"), beside("numbering.xml")
+	beside := partsBeside(a, main)
+	top := a.part(main)
+	body, numbering := top.at("body"), beside("numbering")
 	if body == nil {
 		a.fail(ErrDamaged)
 	}
-	r := &wordReader{
-		document: d, styles: beside("styles.xml").index("style", "styleId"), counts: map[string]*[mostLevels]int{},
-		lists: numbering.index("num", "numId"), listKinds: numbering.index("abstractNum", "abstractNumId"),
-		notes: map[string]map[string]*element{
-			"footnoteReference": beside("footnotes.xml").index("footnote", "id"), "endnoteReference": beside("endnotes.xml").index("endnote", "id"),
-		},
+	for name, declared := range beside("fontTable").index("font", "name") {
+		d.fonts.declare(name, name, slices.Contains([]string{"02", "2"}, declared.at("charset").get("val")))
+	}
+	r := &wordReader{document: d, wordStyles: newWordStyles(beside("styles"), d.fonts), notes: map[string]*wordNotes{}}
+	r.lists = newWordLists(numbering)
+	settings := beside("settings")
+	for kind, numerals := range map[string]string{"footnote": "decimal", "endnote": "lowerRoman"} {
+		r.notes[kind+"Reference"] = &wordNotes{
+			byID: beside(kind+"s").index(kind, "id"), lists: newWordLists(numbering), fromOne: countsFromOne(kind+"Pr", numerals, settings, body),
+		}
 	}
 	properties := a.part("docProps/core.xml")
 	d.authors = append(strings.Split(properties.at("creator").words(), ";"), properties.at("lastModifiedBy").words())
 	for e := range body.all() {
-		if e.name == "headerReference" || e.name == "footerReference" {
-			d.leftOut[margins] = true
+		switch e.name {
+		case "headerReference", "footerReference":
+			d.tellOfWhole(margins)
+		case "lnNumType":
+			d.tellOfWhole(filledIn)
 		}
 	}
-	d.blocks = r.blocks(body)
+	if top.last("body") != body {
+		d.tellOfWhole(unknown)
+	}
+	r.page = r.with(pen{ground: wordColour(top.at("background"), "color", "themeColor")}, r.defaults.at("rPrDefault", "rPr"))
+	d.blocks = r.blocks(body, r.page)
 	if len(r.fields) > 0 { // all after its start has been lost
 		a.fail(ErrDamaged)
 	}
 }
 
-// contents returns an element's children, with those that only wrap others opened.
-func (r *wordReader) contents(e *element) (all []*element) {
+// partsBeside finds a part by its kind, under the name that the main part gives it, or else the usual one.
+func partsBeside(a *archive, main string) func(kind string) *element {
+	folder, name := path.Split(main)
+	named := map[string]string{}
+	for _, relation := range a.part(folder + "_rels/" + name + ".rels").inside() {
+		named[path.Base(relation.get("Type"))] = relation.get("Target")
+	}
+	return func(kind string) *element {
+		if target, fromTop := strings.CutPrefix(named[kind], "/"); fromTop {
+			return a.part(target)
+		}
+		return a.part(path.Join(folder, cmp.Or(named[kind], kind+".xml")))
+	}
+}
+
+// countsFromOne reads all the settings for one kind of notes, which otherwise count in some numerals.
+func countsFromOne(settings, numerals string, parts ...*element) bool {
+	for _, part := range parts {
+		for e := range part.all() {
+			if e.name != settings {
+				continue
+			}
+			restarts, format := cmp.Or(e.at("numRestart").get("val"), "continuous") != "continuous", e.at("numFmt").get("val")
+			if restarts || e.at("numStart").number("val", 1) != 1 || format != "" && format != "decimal" {
+				return false
+			}
+			numerals = cmp.Or(format, numerals)
+		}
+	}
+	return numerals == "decimal"
+}
+
+// open calls each for an element's children in order, with those that only wrap others opened.
+func (r *wordReader) open(e *element, each func(*element)) {
 	for _, child := range e.inside() {
 		switch child.name {
 		case "hyperlink":
 			if child.get("id") != "" {
-				r.leftOut[targets] = true
+				r.tell(targets)
 			}
-			fallthrough
-		case "ins", "moveTo", "smartTag", "customXml", "dir", "bdo":
-			all = append(all, r.contents(child)...)
+			r.open(child, each)
+		case "bdo": // it may turn the letters round
+			r.tell(formatting)
+			r.open(child, each)
+		case "ins", "moveTo", "smartTag", "customXml", "dir":
+			r.open(child, each)
 		case "AlternateContent":
 			if child.at("Choice", "drawing") != nil {
-				r.leftOut[pictures] = true
+				r.tell(pictures)
+			} else if len(child.at("Fallback").inside()) == 0 {
+				r.tell(unknown)
 			}
-			all = append(all, r.contents(child.at("Fallback"))...)
-		case "ruby":
-			for _, run := range r.contents(child.at("rubyBase")) {
-				all = append(all, r.contents(run)...)
-			}
+			r.open(child.at("Fallback"), each)
 		case "fldSimple":
-			if r.isTyped(child.get("instr")) {
-				all = append(all, r.contents(child)...)
+			if r.isTyped(child.get("instr"), len(child.inside()) > 0) {
+				r.open(child, each)
 			}
 		case "sdt":
-			if binding := child.at("sdtPr", "dataBinding"); child.at("sdtPr", "showingPlcHdr") != nil || binding != nil && !strings.Contains(binding.get("xpath"), ":title") {
-				r.leftOut[filledIn] = true
+			if isFilledIn(child.at("sdtPr")) {
+				r.dropControl(child, each)
 			} else {
-				all = append(all, r.contents(child.at("sdtContent"))...)
+				r.open(child.at("sdtContent"), each)
 			}
 		default:
-			all = append(all, child)
+			each(child)
 		}
 	}
-	return all
 }
 
-func (r *wordReader) isTyped(instruction string) bool {
-	kind, _, _ := strings.Cut(strings.ToUpper(strings.TrimSpace(instruction)), " ")
-	if !slices.Contains(typedFields, kind) {
-		r.leftOut[filledIn] = true
-		return false
-	} else if kind == "HYPERLINK" {
-		r.leftOut[targets] = true
+// isFilledIn reports whether a content control shows a prompt, or a property other than the title.
+func isFilledIn(control *element) bool {
+	binding := control.at("dataBinding")
+	return control.at("showingPlcHdr") != nil || binding != nil && !strings.Contains(binding.get("xpath"), ":title")
+}
+
+// dropControl leaves out a content control. Cells in it keep their columns.
+func (r *wordReader) dropControl(control *element, each func(*element)) {
+	r.drop(control, filledIn)
+	for _, e := range control.at("sdtContent").inside() {
+		if e.name == "tc" {
+			each(&element{name: e.name, children: []*element{cmp.Or(e.at("tcPr"), &element{})}})
+		}
 	}
-	return true
 }
 
-func (r *wordReader) blocks(parent *element) (blocks []block) {
-	var initial []span // a large first letter, which Word keeps as a paragraph of its own
-	for _, e := range r.contents(parent) {
+func (r *wordReader) blocks(parent *element, around pen) (blocks []block) {
+	var begun *wordParagraph // its text goes on in the next paragraph
+	end := func() {
+		if begun != nil && len(begun.spans) > 0 {
+			blocks = append(blocks, r.end(*begun))
+		}
+		begun = nil
+	}
+	r.open(parent, func(e *element) {
 		switch e.name {
 		case "p":
-			if b, belongs := r.paragraph(e); belongs {
-				if initial != nil {
-					b.spans, blocks = append(initial, b.spans...), blocks[:len(blocks)-1]
-				}
-				if blocks, initial = append(blocks, b), nil; cmp.Or(e.at("pPr", "framePr").get("dropCap"), "none") != "none" {
-					initial = b.spans
-				}
+			p := r.paragraph(e, around, begun)
+			if begun = nil; p.goesOn {
+				begun = &p
+			} else if b := r.end(p); p.belongs {
+				blocks = append(blocks, b)
 			}
 		case "tbl":
-			blocks, initial = append(blocks, r.table(e)), nil
+			end()
+			blocks = append(blocks, r.table(e, around))
 		default:
 			r.skip(e, wordSkipped)
 		}
-	}
+	})
+	end()
 	return blocks
 }
 
-func (r *wordReader) table(e *element) (table block) {
-	for _, row := range r.contents(e) {
-		if row.name != "tr" || row.at("trPr", "del") != nil {
-			continue
-		}
-		var cells [][]block
-		for _, cell := range r.contents(row) {
-			if cell.name == "tc" {
-				cells = append(append(cells, r.blocks(cell)), make([][]block, min(max(cell.at("tcPr", "gridSpan").number("val", 1), 1), mostColumns)-1)...)
-			}
-		}
-		table.rows = append(table.rows, cells)
-	}
-	return table
+// A wordParagraph has been read, but not yet counted.
+type wordParagraph struct {
+	block
+	belongs bool
+	goesOn  bool // its mark is deleted, or it is only a large first letter
+	item    wordItem
+	mark    pen
 }
 
-func (r *wordReader) ancestry(style *element) []*element {
-	return ancestry(r.styles, style.get("val"), func(s *element) string { return s.at("basedOn").get("val") })
-}
-
-func (r *wordReader) paragraph(p *element) (b block, belongs bool) {
-	styles, numbering := r.ancestry(p.at("pPr", "pStyle")), p.at("pPr", "numPr")
-	b.blank, belongs = strings.TrimSpace(p.words()) == "", true
-	var base look
+// paragraph continues the text of one that has begun, if any.
+func (r *wordReader) paragraph(e *element, around pen, begun *wordParagraph) (p wordParagraph) {
+	own := e.at("pPr")
+	styles := r.ancestry(cmp.Or(own.at("pStyle").get("val"), r.usualStyle))
+	p.blank, p.belongs, p.item = begun == nil && strings.TrimSpace(e.words()) == "", true, r.itemOf(own, styles)
 	for _, style := range styles {
-		belongs = r.takeStyle(&b, style.at("name").get("val")) && belongs
-		numbering = cmp.Or(numbering, style.at("pPr", "numPr"))
+		p.belongs = r.takeStyle(&p.block, style.at("name").get("val")) && p.belongs
 	}
-	for _, style := range slices.Backward(styles) {
-		base = base.withWord(style.at("rPr"))
+	if begun != nil {
+		if p.spans = begun.spans; len(p.spans) > 0 && begun.item.list != nil && begun.item != p.item {
+			r.tell(counting) // programs differ on which paragraph's number stays
+		}
 	}
-	for _, e := range r.contents(p) {
+	base := r.paragraphPen(around, own, styles)
+	r.runs(&p, e, base)
+	p.mark = r.runPen(base, own.at("rPr"))
+	isGone := own.at("rPr", "del") != nil || own.at("rPr", "moveFrom") != nil || p.mark.hidden && len(p.spans) == 0
+	p.goesOn = isGone || cmp.Or(own.at("framePr").get("dropCap"), "none") != "none"
+	return p
+}
+
+func (r *wordReader) end(p wordParagraph) block {
+	r.number(&p.block, p.item, p.mark)
+	if p.belongs {
+		r.place(p.block)
+	}
+	return p.block
+}
+
+func (r *wordReader) runs(p *wordParagraph, parent *element, base pen) {
+	r.open(parent, func(e *element) {
 		if e.name == "r" {
-			r.run(&b, e, base, belongs)
+			r.run(p, e, r.runPen(base, e.at("rPr")))
 		} else {
 			r.skip(e, wordSkipped)
 		}
-	}
-	if b.heading == 0 && len(b.spans) > 0 {
-		r.number(&b, numbering)
-	} else if b.heading > 0 && r.lists[numbering.at("numId").get("val")] != nil {
-		r.leftOut[counting] = true
-	}
-	return b, belongs
+	})
 }
 
-func (r *wordReader) number(b *block, numbering *element) {
-	id, level := numbering.at("numId").get("val"), min(numbering.at("ilvl").number("val", 0), mostLevels-1)
-	list := r.lists[id]
-	if list == nil {
-		return
-	}
-	atLevel := func(parent *element, name string) *element {
-		for _, e := range parent.inside()[:min(len(parent.inside()), 8*mostLevels)] {
-			if e.name == name && e.number("ilvl", 0) == level {
-				return e
-			}
+// run follows the fields even of a paragraph that does not belong.
+func (r *wordReader) run(p *wordParagraph, run *element, with pen) {
+	r.open(run, func(e *element) {
+		if r.followField(e) || !p.belongs {
+			return
 		}
-		return nil
-	}
-	kind := atLevel(r.listKinds[list.at("abstractNumId").get("val")], "lvl")
-	if r.counts[id] == nil {
-		r.counts[id] = new([mostLevels]int)
-	}
-	counts := r.counts[id]
-	b.depth, b.marker = level+1, numbered(atLevel(list, "lvlOverride").at("startOverride").number("val", kind.at("start").number("val", 1))+counts[level])
-	if format := kind.at("numFmt").get("val"); format == "none" || kind != nil && kind.at("lvlText").get("val") == " " {
-		b.marker = ""
-	} else if format == "bullet" || format == "" {
-		b.marker = bullet
-	} else if format != "decimal" {
-		r.leftOut[counting] = true
-	}
-	counts[level]++
-	clear(counts[level+1:])
-}
-
-func (l look) withWord(properties *element) look {
-	for _, p := range properties.inside() {
-		switch on := !slices.Contains([]string{"0", "false", "off"}, p.get("val")); p.name {
-		case "b":
-			l.bold = on
-		case "i":
-			l.italic = on
-		case "strike", "dstrike":
-			l.struck = on
-		case "vanish":
-			l.hidden = on
-		case "position": // in half points, of which one is only a nudge
-			if height, _ := strconv.Atoi(p.get("val")); height < -1 || height > 1 {
-				l.raised, l.lowered = height > 0, height < 0
-			}
-		case "vertAlign":
-			l.raised, l.lowered = p.get("val") == "superscript", p.get("val") == "subscript"
-		}
-	}
-	return l
-}
-
-// run follows the fields even of a paragraph that is not wanted.
-func (r *wordReader) run(b *block, run *element, l look, wanted bool) {
-	for _, style := range slices.Backward(r.ancestry(run.at("rPr", "rStyle"))) {
-		l = l.withWord(style.at("rPr"))
-	}
-	l = l.withWord(run.at("rPr"))
-	for _, e := range r.contents(run) {
-		if r.followField(e) || !wanted {
-			continue
-		}
-		switch e.name {
+		switch b := &p.block; e.name {
 		case "t":
-			r.add(b, strings.ReplaceAll(e.words(), "\n", " "), l)
-		case "tab":
-			r.add(b, "\t", l)
+			r.add(b, strings.ReplaceAll(e.words(), "\n", " "), with)
+		case "tab", "ptab":
+			r.add(b, "\t", with)
 		case "br", "cr":
-			r.add(b, "\n", l)
+			r.add(b, "\n", with)
 		case "noBreakHyphen":
-			r.add(b, "\u2011", l)
+			r.add(b, "\u2011", with)
+		case "sym":
+			r.symbol(b, e, with)
+		case "ruby":
+			r.tell(readings)
+			r.runs(p, e.at("rubyBase"), with)
 		case "footnoteReference", "endnoteReference":
-			if note := r.notes[e.name][e.get("id")]; note != nil {
-				delete(r.notes[e.name], e.get("id")) // a note is read once, even if it cites itself
-				inner := *r
-				inner.notes, inner.fields = nil, nil
-				r.addNote(b, l, func() []block { return inner.blocks(note) })
-			}
+			r.note(b, e, with)
 		default:
 			r.skip(e, wordSkipped)
 		}
-	}
+	})
 }
 
-// followField reports whether an element is a field's own, or lies in one that is not shown.
-func (r *wordReader) followField(e *element) bool {
-	last := len(r.fields) - 1
-	switch kind := e.get("fldCharType"); {
-	case e.name == "fldChar" && kind == "begin":
-		r.fields = append(r.fields, field{})
-	case last < 0:
-		return e.name == "instrText"
-	case e.name == "fldChar" && kind == "separate":
-		r.fields[last].shown = r.isTyped(r.fields[last].instruction) && (last == 0 || r.fields[last-1].shown)
-	case e.name == "fldChar":
-		r.fields = r.fields[:last]
-	case e.name == "instrText":
-		if len(r.fields[last].instruction) < 100 { // only its first word counts
-			r.fields[last].instruction += e.words()
-		}
-	default:
-		return !r.fields[last].shown
+func (r *wordReader) symbol(b *block, e *element, with pen) {
+	in := r.fontNamed(e.get("font"))
+	with.asciiFont, with.otherFont = in, in
+	code, err := strconv.ParseUint(e.get("char"), 16, 16)
+	if err != nil || code < ' ' {
+		code = signsFrom // which no font has
 	}
-	return true
+	r.add(b, string(rune(code)), with)
+}
+
+func (r *wordReader) note(b *block, citation *element, with pen) {
+	notes, id := r.notes[citation.name], citation.get("id")
+	if notes == nil || notes.byID[id] == nil {
+		r.tell(noteMarks)
+		return
+	}
+	note, mark := notes.byID[id], ""
+	delete(notes.byID, id) // a note is read once, even if it is cited over and over
+	if custom := citation.get("customMarkFollows"); custom == "" || isOff(custom) {
+		if notes.cited++; notes.fromOne {
+			mark = strconv.Itoa(notes.cited)
+		}
+	}
+	inner := *r
+	inner.notes, inner.fields, inner.lists = nil, nil, notes.lists
+	r.addNote(b, with, mark, func() []block { return inner.blocks(note, r.page) })
 }

@@ -1,67 +1,105 @@
 package manuscript
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 )
 
-const (
-	// mostColumns bounds the empty cells with which a table is made square.
-	mostColumns = 64
-	// A line of verse keeps an indent of two to mostIndent spaces, with a tab for tabWidth.
-	mostIndent, tabWidth = 40, 4
-)
+// A line of verse keeps an indent of two to mostIndent spaces, with a tab for tabWidth.
+const mostIndent, tabWidth = 40, 4
 
 // A writer turns blocks into Markdown in which the document's text stays text.
-type writer struct{ names *striker }
-
-func (d *document) markdown(names *striker) []byte {
-	w := writer{names}
-	text := w.blocks(d.blocks)
-	for i, note := range d.notes {
-		text = append(text, fmt.Sprintf("[^%d]: %s", i+1, indent(strings.Join(w.blocks(note), "\n\n"), "    ")))
-	}
-	if len(text) == 0 {
-		return nil
-	}
-	return []byte(strings.Join(text, "\n\n") + "\n")
+type writer struct {
+	names *striker
+	// meant gathers the words and numbers that the page is to show.
+	meant *strings.Builder
 }
+
+func (d *document) markdown(names *striker) (text []byte, meant string) {
+	w := writer{names, &strings.Builder{}}
+	texts := w.blocks(d.blocks)
+	for i, note := range d.notes {
+		w.mean(numbered(i + 1))
+		// A note's text begins on a line of its own, where a list or a table is read as one.
+		texts = append(texts, fmt.Sprintf("[^%d]:%s", i+1, indent("\n"+cmp.Or(strings.Join(w.blocks(note), "\n\n"), nothing), "    ")))
+	}
+	if len(texts) == 0 {
+		return nil, ""
+	}
+	return []byte(strings.Join(texts, "\n\n") + "\n"), w.meant.String()
+}
+
+func (w writer) mean(words string) { w.meant.WriteString(" " + words + " ") }
 
 // indent leaves the first line as it is.
 func indent(text, by string) string { return strings.ReplaceAll(text, "\n", "\n"+by) }
 
+// openItems are those of Markdown's lists within which the next block is written, outermost first.
+type openItems []block
+
+// close ends the items of a depth or deeper, and returns the marker of the outermost of them.
+func (o *openItems) close(depth int) (marker string) {
+	for len(*o) > 0 && (*o)[len(*o)-1].depth >= depth {
+		marker, *o = (*o)[len(*o)-1].marker, (*o)[:len(*o)-1]
+	}
+	return marker
+}
+
+func (o openItems) margin() (spaces string) {
+	for _, item := range o {
+		spaces += strings.Repeat(" ", len(item.marker))
+	}
+	return spaces
+}
+
+// inset shows the depth of a labelled item, as far as no open item does.
+func (o openItems) inset(depth int) string {
+	if len(o) > 0 {
+		depth -= o[len(o)-1].depth
+	}
+	return strings.Repeat("\u00a0", tabWidth*max(depth-1, 0))
+}
+
+func (b block) isNumbered() bool { return b.marker != "" && b.marker != bullet && b.heading == 0 }
+
 func (w writer) blocks(blocks []block) (texts []string) {
-	var open []string // the marker of each list item that is open
-	within := func() string { return strings.Repeat(" ", len(strings.Join(open, ""))) }
+	var open openItems
 	pauses := pausesIn(blocks)
 	for i, b := range blocks {
+		if b.isNumbered() {
+			w.mean(b.marker)
+		}
 		text := w.inline(b)
 		if b.rows != nil {
 			text = w.table(b.rows)
 		}
-		if text == "" {
+		if text == "" && !b.isNumbered() {
 			continue
 		} else if pauses[i] {
-			texts = append(texts, "&nbsp;")
+			texts = append(texts, nothing)
 		}
 		switch {
 		case b.heading > 0:
 			text, open = strings.Repeat("#", min(b.heading, 6))+" "+oneLine(text), nil
 		case b.marker != "":
-			anew := b.depth <= len(open) && !follows(b.marker, open[b.depth-1])
-			open = open[:min(b.depth-1, len(open))]
-			outer := within()
-			if open = append(open, b.marker); anew {
+			before := open.close(b.depth)
+			outer := open.margin()
+			if open = append(open, b); !follows(b.marker, before) {
 				texts = append(texts, outer+apart)
 			}
-			text = outer + b.marker + indent(text, within())
+			text = outer + b.marker + indent(cmp.Or(text, nothing), open.margin())
+		case b.depth > 0 && b.labelled:
+			open.close(b.depth)
+			text = open.margin() + open.inset(b.depth) + indent(text, open.margin())
 		case b.depth > 0:
-			open = open[:min(b.depth, len(open))]
-			text = within() + indent(text, within())
+			open.close(b.depth + 1)
+			text = open.margin() + indent(text, open.margin())
 		case b.quote:
 			text, open = "> "+indent(text, "> "), nil
 		default:
@@ -124,7 +162,12 @@ func (w writer) table(rows [][][]block) string {
 // flat returns the paragraphs of a cell, and of any table in it.
 func (w writer) flat(blocks []block) (texts []string) {
 	for _, b := range blocks {
-		texts = append(texts, oneLine(w.inline(b)))
+		number := ""
+		if b.isNumbered() {
+			number = b.marker
+			w.mean(number)
+		}
+		texts = append(texts, number+oneLine(w.inline(b)))
 		for _, row := range b.rows {
 			for _, cell := range row {
 				texts = append(texts, w.flat(cell)...)
@@ -138,6 +181,8 @@ const (
 	lineBreak = "\\\n"
 	// apart keeps two marks from being read as one. It shows nothing.
 	apart = "<!-- -->"
+	// nothing is a paragraph that shows nothing.
+	nothing = "&nbsp;"
 )
 
 var (
@@ -145,6 +190,10 @@ var (
 		`\`, `\\`, "*", `\*`, "_", `\_`, "`", "\\`", "[", `\[`, "]", `\]`, "<", `\<`, ">", `\>`, "&", `\&`, "~", "&#126;", "|", `\|`, "#", `\#`,
 		"\r", " ",
 	)
+	// addressBreaker keeps the renderer from making a link of an address, within which no escape would count.
+	addressBreaker = strings.NewReplacer("://", `\://`, "@", `\@`, "www.", `www\.`)
+	// afterNote matches what would make a link or a definition of a note's mark.
+	afterNote = regexp.MustCompile(`(\[\^\d+\])([(:])`)
 	// blockStart matches what would make a line something else than a paragraph's.
 	blockStart = regexp.MustCompile(`^(\d*)([-+=.):;])`)
 )
@@ -153,6 +202,12 @@ func (w writer) inline(b block) string {
 	var text strings.Builder
 	marked := false // the text ends in a mark
 	spans := w.names.fromText(b.spans)
+	for _, s := range spans {
+		if w.meant.WriteString(s.text); s.note > 0 {
+			w.mean(strconv.Itoa(s.note))
+		}
+	}
+	w.mean("")
 	for i := 0; i < len(spans); {
 		s := spans[i]
 		if i++; s.note > 0 {
@@ -184,7 +239,7 @@ func (w writer) inline(b block) string {
 			text.WriteString(apart)
 		}
 	}
-	return joinLines(text.String(), b.heading == 0 && b.depth == 0)
+	return joinLines(afterNote.ReplaceAllString(addressBreaker.Replace(text.String()), `$1\$2`), b.heading == 0 && b.depth == 0)
 }
 
 // joinLines drops the blank lines at a paragraph's ends.

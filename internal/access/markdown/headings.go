@@ -74,17 +74,17 @@ func textOf(heading ast.Node, source []byte) string {
 // takeOwnID removes the {#name} that Pandoc and others let a heading end in.
 func takeOwnID(heading *ast.Heading, source []byte) string {
 	var words []*ast.Text
-	tail := ""
+	tail, typed := "", ""
 	for node := heading.LastChild(); !strings.Contains(tail, "{#") && len(tail) < 256; node = node.PreviousSibling() {
 		word, isText := node.(*ast.Text)
 		if !isText {
 			return ""
 		}
-		words, tail = append(words, word), word.Value.Value(source)+tail
+		words, tail, typed = append(words, word), word.Value.Value(source)+tail, word.Value.Str(source)+typed
 	}
 	before, after, _ := strings.Cut(tail, "{#")
 	id, closed := strings.CutSuffix(after, "}")
-	if !closed || id == "" || strings.ContainsAny(id, " {}") {
+	if isEscaped := !strings.Contains(typed, "{#"); isEscaped || !closed || id == "" || strings.ContainsAny(id, " {}") {
 		return ""
 	}
 	for _, word := range words {

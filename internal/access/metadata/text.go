@@ -15,6 +15,9 @@ import (
 	"golang.org/x/text/transform"
 )
 
+// NameRemoved stands where wick has taken a name out of a page.
+const NameRemoved = "[name removed]"
+
 // textReach bounds what is read of a page, in which a comment may stand anywhere.
 const textReach = 16 << 20
 
@@ -23,8 +26,8 @@ const (
 		`auto(?:r|rin|ra|re|res)|auteure?s?|verfasser(?:in)?|автор|作者|著者`
 	placeKeys = `locations?|places?|placename|city|town|address|venue|geo|geotag|geolocation|geo\.position|icbm|gps|coord(?:inate)?s|lat|latitude|latlng|lng|lon|longitude|` +
 		`ort|standort|lieu|lugar|luogo|место|地点|場所`
-	// blank is what stands for no value in YAML, TOML and JSON.
-	blank = `(?im)([:=])[ \t]*(?:""|''|\[[ \t]*\]|\{[ \t]*\}|~|(?:null|none|false|true|["']?(?:anonymous|unknown)["']?))[ \t]*([,}\r]|#.*|$)`
+	// blank is what stands for no value in YAML, TOML and JSON, or is NameRemoved as Markdown has it.
+	blank = `(?im)([:=])[ \t]*(?:""|''|\[[ \t]*\]|\{[ \t]*\}|~|\\?\[name removed\\?\]\\?|(?:null|none|false|true|["']?(?:anonymous|unknown)["']?))[ \t]*([,}\r]|#.*|$)`
 )
 
 // field matches a key, as in author, dc.creator or written_by, with a value beside it or below it.
