@@ -113,8 +113,7 @@ func (p *pass) fetch(ctx context.Context, files []want, round map[string]*lack) 
 		p.meter.bytes.Add(c.Size - c.missing.Load())
 		if near := p.nearby(c, round[c.name]); len(near.same)+len(near.similar) > 0 {
 			p.workers.add(c, func() {
-				p.reuse(ctx, c, near)
-				p.transfer.add(ctx, p, []*content{c}, nil)
+				p.transfer.add(ctx, p, []*content{c}, p.reuse(ctx, c, near))
 			})
 		} else {
 			plain = append(plain, c)

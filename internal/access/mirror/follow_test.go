@@ -385,3 +385,25 @@ func TestAFollowerReachesEveryGoalThroughBreaksAndRestarts(t *testing.T) {
 		})
 	}
 }
+
+// Links send short transfers first, and so these pass readers' downloads of the same file.
+func TestEachPieceOfAnEditHasAConnectionOfItsOwn(t *testing.T) {
+	long.Test(t)
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"a": noise(1, lanes*partSize)})
+		var dials atomic.Int64
+		counted := Source{Name: "counted", Dial: func(ctx context.Context) (net.Conn, error) {
+			dials.Add(1)
+			return s.first.Dial(ctx)
+		}}
+		f.Sources([]Source{counted})
+		s.first.answer("", func(http.ResponseWriter, *http.Request) bool { time.Sleep(time.Second); return false })
+		s.putNow(files{"a": noise(2, lanes*partSize)})
+		time.Sleep(2*time.Second + time.Second/2) // for the hashes of the pieces, and for those
+		f.expect(files{"a": noise(2, lanes*partSize)})
+		if dials.Load() != lanes {
+			s.Errorf("it has dialled %d times", dials.Load())
+		}
+	})
+}

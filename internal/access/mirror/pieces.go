@@ -50,20 +50,25 @@ func withoutEmpty(names []string) []string {
 }
 
 // reuse takes all that it can of a content from nearby files. Whatever fails is left to be fetched.
-func (p *pass) reuse(ctx context.Context, c *content, n nearby) {
+// It may return an idle connection to the content's source, on which to fetch that.
+func (p *pass) reuse(ctx context.Context, c *content, n nearby) *connection {
 	if n.begun != "" {
 		defer p.discard(n.begun)
 	}
 	for _, name := range n.same {
 		if p.takeWhole(ctx, c, name) {
 			p.meter.bytes.Add(c.missing.Swap(0))
-			return
+			return nil
 		}
 	}
 	if len(n.similar) == 0 {
-		return
+		return nil
 	}
-	sums := p.askForPieces(ctx, c)
+	sums, conn := p.askForPieces(ctx, c)
+	if conn != nil && (!p.lasting || c.Size > laneAhead) { // several lanes then gain more, and reading the pieces takes long
+		conn.Close()
+		conn = nil
+	}
 	wanted := map[filelist.Sum][]int64{}
 	for i := range int64(len(sums) / sha256.Size) {
 		if s := c.part(i); s.from < s.to {
@@ -80,6 +85,7 @@ func (p *pass) reuse(ctx context.Context, c *content, n nearby) {
 	}
 	c.got, _ = p.root.ReadFile(c.path() + gotSuffix)
 	c.count()
+	return conn
 }
 
 func (p *pass) takeWhole(ctx context.Context, c *content, name string) bool {
@@ -93,22 +99,24 @@ func (p *pass) takeWhole(ctx context.Context, c *content, name string) bool {
 	return same && err == nil
 }
 
-// askForPieces returns the hashes of a content's pieces, or nothing.
-func (p *pass) askForPieces(ctx context.Context, c *content) []byte {
+// askForPieces returns the hashes of a content's pieces, or nothing. It also returns its connection, if that can carry more.
+func (p *pass) askForPieces(ctx context.Context, c *content) (sums []byte, _ *connection) {
 	conn, err := p.connect(ctx, c.source)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
-	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.ask(request(filelist.PiecesURL(p.atSite(c)), ""))
 	_ = conn.requests.Flush() // a failure shows when the reply is read
 	status, _, body, err := conn.reply()
-	if err != nil || status != http.StatusOK {
-		return nil
+	if err == nil && status == http.StatusOK {
+		sums, err = io.ReadAll(io.LimitReader(body, c.parts()*sha256.Size))
 	}
-	sums, _ := io.ReadAll(io.LimitReader(body, c.parts()*sha256.Size))
-	return sums
+	if err != nil || drain(body) != nil {
+		conn.Close()
+		return sums, nil
+	}
+	return sums, conn
 }
 
 // takePieces copies the wanted pieces that a file has, at whichever multiple of their size after an offset.

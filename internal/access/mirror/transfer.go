@@ -130,11 +130,12 @@ func (t *transfer) add(ctx context.Context, p *pass, contents []*content, conn *
 		parts := (q.weight + partSize - 1) / partSize
 		count := min(lanes, parts)
 		q.ahead = min(((parts+count-1)/count+1)*partSize-1, laneAhead) // a lane wants room for one more part than it takes
-		if conn != nil {                                               // any other would cost a round trip
-			count, q.ahead = min(lanes, 1+q.weight/laneAhead), laneAhead
-		}
-		if p.lasting && q.round == 0 { // on a slow line, a follower's lanes would leave a reader's download little of it
+		switch {
+		case p.lasting && q.round == 0 && parts <= lanes: // readers wait for a follower's copy of an edit, so that goes first
+		case p.lasting && q.round == 0: // on a slow line, a follower's lanes would leave a reader's download little of it
 			count, q.wanted = 1, int(count)
+		case conn != nil: // any other would cost a round trip
+			count, q.ahead = min(lanes, 1+q.weight/laneAhead), laneAhead
 		}
 		for int64(q.lanes) < count {
 			q.startLane(p, conn, unasked)

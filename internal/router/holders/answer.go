@@ -140,10 +140,13 @@ const longTransfer = 3 << 20
 
 type expecter interface{ Expect(n uint64) }
 
+// firstPieces is how much of a file is sent without that. An edit's readers wait for its copy, which must not wait for theirs.
+const firstPieces = 4 * filelist.PieceSize
+
 // announcing has each later piece of a large file sent as part of a long transfer. A run of short ones would starve readers' downloads.
 func announcing(w http.ResponseWriter, r *http.Request, conn net.Conn) http.ResponseWriter {
 	part, _ := filelist.ParsePart(r.URL.RawQuery)
-	if stream, ok := conn.(expecter); ok && part.From > 0 && part.Size == filelist.PieceSize {
+	if stream, ok := conn.(expecter); ok && part.From >= firstPieces && part.Size == filelist.PieceSize {
 		return &pieceWriter{w, stream}
 	}
 	return w

@@ -152,7 +152,7 @@ func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
 			source.Near = func(context.Context) (net.Conn, error) { return m.dialWithin(port), nil }
 		}
 		source.Dial = func(ctx context.Context) (net.Conn, error) {
-			conn, err := s.dialFiles(ctx, m.Key, port)
+			conn, err := s.connect(ctx, m, port)
 			if v := s.view(); err != nil && ctx.Err() == nil && v.Fresh(v.On(m)) && !s.first() { // for a while, every pick may lead to another holder
 				return m.dialWithin(port), nil
 			}

@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -92,7 +93,8 @@ func (s *Site) dialFiles(ctx context.Context, key home.Key, port home.Port) (net
 	return s.dial(ctx, key, greeting{Files: port})
 }
 
-// dial greets one holder. The pick that leads there changes as others come and go.
+// dial greets one holder. The pick that last led there is tried first. Each herald has its own order of holders, and that
+// changes as others come and go, so the further picks are tried side by side, as many at once as there are holders.
 func (s *Site) dial(ctx context.Context, key home.Key, g greeting) (net.Conn, error) {
 	p := s.present()
 	if p == nil {
@@ -100,18 +102,49 @@ func (s *Site) dial(ctx context.Context, key home.Key, g greeting) (net.Conn, er
 	}
 	var pick byte
 	p.note(func() { pick = p.picks[key] })
-	for next := range 3 * s.picks() { // a holder that uses all its guards has three
-		to, err := s.visit(ctx, p, s.link(false), pick+next, g)
-		switch {
-		case err == nil && to.Key == key:
-			return abrupt{to.Conn}, nil
-		case err == nil:
-			to.Close()
-		case !errors.Is(err, errStranger):
-			return nil, err
+	picks := s.picks()
+	for _, count := range []byte{1, picks, picks, picks} { // a holder that uses all its guards has three
+		if conn, err := s.dialAny(ctx, p, key, g, pick, count); conn != nil || err != nil {
+			return conn, err
 		}
+		pick += count
 	}
 	return nil, errOutOfReach
+}
+
+// dialAny visits some picks at once, and returns the first connection to a holder. It returns nothing if all have led to others.
+func (s *Site) dialAny(ctx context.Context, p *period, key home.Key, g greeting, from, count byte) (_ net.Conn, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	found, missed := make(chan net.Conn), make(chan error, count)
+	for next := range count {
+		go func() {
+			to, err := s.visit(ctx, p, s.link(false), from+next, g)
+			if err == nil && to.Key == key {
+				select {
+				case found <- abrupt{to.Conn}:
+					return
+				case <-ctx.Done():
+					err = ctx.Err()
+				}
+			}
+			if to != nil {
+				to.Close()
+			}
+			missed <- err
+		}()
+	}
+	for range count {
+		select {
+		case conn := <-found:
+			return conn, nil
+		case err := <-missed:
+			if !errors.Is(err, errStranger) {
+				failure = cmp.Or(failure, err)
+			}
+		}
+	}
+	return nil, failure
 }
 
 var errOutOfReach = errors.New("no router that has the file is within reach")

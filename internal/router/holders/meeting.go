@@ -23,6 +23,7 @@ type meeting struct {
 	replica.Peer
 	conn net.Conn
 	asking
+	spares  sync.Map                         // by port
 	merged  atomic.Bool                      // as in the replica.Meeting, which it outlasts
 	pinged  atomic.Bool                      // it owes a message
 	scanned atomic.Pointer[replica.Position] // has the answer to a Check that a first holder owes
