@@ -67,7 +67,7 @@ func TestA502PassesForARefusalOnlyIfTheFollowerLackedTheFileAndThenHadToStop(t *
 			Glimpses:   []record.Glimpse{{From: s, Until: s, Router: 4, Host: host, File: "a.md"}, {From: s, Until: s, Router: 4, Host: host, File: "b.md"}},
 			Faults: []record.Fault{
 				{Kind: record.Up}, {Kind: record.Up, Router: 1}, {Kind: record.Up, Router: 2}, {Kind: record.Up, Router: 3}, {Kind: record.Up, Router: 4},
-				{At: 20 * s, Kind: record.Cut, Router: 2, Friend: 3}, {At: 20*s + 1, Kind: record.Stop, Router: 4}, {At: 21 * s, Kind: record.Up, Router: 4},
+				{At: 20 * s, Kind: record.Cut, Router: 2, Friend: 3}, {At: 20*s + 1, Kind: record.Stop, Router: 4, OldRelease: true}, {At: 21 * s, Kind: record.Up, Router: 4},
 				{At: c.comesOver, Kind: record.Cut, Router: 1, Friend: 2}, {At: c.comesOver + 1, Kind: record.Mend, Router: 2, Friend: 3},
 			},
 		})

@@ -163,15 +163,22 @@ func (h *history) stoppedBeforeRefusing(g record.Reading) bool {
 		h.missedAnEdit(holders[0], g.Host, "", min(g.End, g.Begin+repairLimit))
 }
 
-// stoppedWhileCopying reports whether a follower was stopped soon after an edit that it still lacks, and has not had its time with the first holder since.
+// stoppedWhileCopying reports whether a follower of an earlier release was stopped soon after an edit that it still lacks,
+// and has not had its time with the first holder since. Such a release stores nothing that shows whether a reader has had the edit.
 func (h *history) stoppedWhileCopying(follower int, g record.Reading, versions []version) bool {
 	first := h.holdings[g.Host][0].Router
 	return slices.Equal(h.mayHaveAnswered(g), []int{follower}) && slices.ContainsFunc(h.faults[follower], func(f record.Fault) bool {
-		return (f.Kind == record.Stop || f.Kind == record.Kill) && f.At < g.End && g.Begin < h.joinedFor(followLimit, follower, first, f.At) &&
-			slices.ContainsFunc(versions, func(v version) bool {
-				return v.Begin < f.At+slack && f.At < v.End+followLimit && h.lacks(copiedFile{follower, g.Host, g.File}, versions, v.End+1, g.Begin)
-			})
+		stopped := f.OldRelease && (f.Kind == record.Stop || f.Kind == record.Kill) && f.At < g.End
+		told := madeBefore(versions, f.At+slack)
+		return stopped && g.Begin < h.joinedFor(followLimit, follower, first, f.At) && slices.ContainsFunc(told, func(v version) bool {
+			return f.At < v.End+followLimit && h.lacks(copiedFile{follower, g.Host, g.File}, told, v.End+1, g.Begin)
+		})
 	})
+}
+
+// madeBefore leaves out the versions that a follower cannot have heard of. A copy without the file would pass for one with a later deletion.
+func madeBefore(versions []version, at record.Time) []version {
+	return slices.DeleteFunc(slices.Clone(versions), func(v version) bool { return v.Begin > at })
 }
 
 // leftUncopied reports whether a reading met an absence of the first holder that began soon after an edit,
@@ -181,7 +188,7 @@ func (h *history) leftUncopied(g record.Reading, versions []version) bool {
 	return slices.ContainsFunc([]record.Time{g.Begin, g.End}, func(at record.Time) bool {
 		lost := h.lastJoined(g.Reader, first, at)
 		fresh := func(v version) bool { return v.Begin < lost && lost < v.End+followLimit }
-		told := slices.DeleteFunc(slices.Clone(versions), func(v version) bool { return v.Begin > lost }) // an empty copy does not have a later deletion
+		told := madeBefore(versions, lost)
 		return lost < at && slices.ContainsFunc(versions, fresh) && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
 			return holder != first && !h.lacks(copiedFile{holder, g.Host, g.File}, told, lost-firmLimit, max(g.Begin, lost))
 		})

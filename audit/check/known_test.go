@@ -299,13 +299,37 @@ func TestTheBugsThatCanBeExpectedAreInTheJournal(t *testing.T) {
 
 func TestARestartedFollowerIsExpectedOnlyToRefuseWhatItWasCopying(t *testing.T) {
 	const s = time.Second
-	for copied, bug := range map[time.Duration]string{99 * s: restartedLacking, 50*s + s/2: ""} {
+	for what, c := range map[string]struct {
+		copied            time.Duration
+		old, deletedLater bool
+		bug               string
+	}{
+		"an earlier release was copying":     {99 * s, true, false, restartedLacking},
+		"and the file is deleted afterwards": {99 * s, true, true, restartedLacking},
+		"the present release was copying":    {99 * s, false, false, ""},
+		"it had copied the edit":             {50*s + s/2, true, false, ""},
+		"which is deleted afterwards":        {50*s + s/2, true, true, ""},
+	} {
 		r := sample(t)
 		g, _ := addFolder(r)
 		g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503"}, nil
-		glimpse(r, copied)
-		addFaults(r, record.Fault{At: 51 * s, Kind: record.Stop, Router: 2}, record.Fault{At: 51*s + s/2, Kind: record.Up, Router: 2})
+		if c.deletedLater {
+			r.Edits[2].Begin, r.Edits[2].End, r.Edits[2].Gone = 60*s, 60*s, true
+		}
+		glimpse(r, c.copied)
+		addFaults(r, record.Fault{At: 51 * s, Kind: record.Stop, Router: 2, OldRelease: c.old}, record.Fault{At: 51*s + s/2, Kind: record.Up, Router: 2})
 		pause(r, 0, 51*s, 100*s)
-		expectOnly(t, "a refusal", r, "open", bug, bug != "")
+		expectOnly(t, what, r, "open", c.bug, c.bug != "")
 	}
+}
+
+func TestARestartedFollowerIsNeverExpectedToAnswerWrongly(t *testing.T) {
+	const s = time.Second
+	r := sample(t)
+	g, _ := addFolder(r)
+	g.Body.Digest, r.Copies = "of no version", nil
+	glimpse(r, 99*s)
+	addFaults(r, record.Fault{At: 51 * s, Kind: record.Stop, Router: 2, OldRelease: true}, record.Fault{At: 51*s + s/2, Kind: record.Up, Router: 2})
+	pause(r, 0, 51*s, 100*s)
+	expectOnly(t, "a wrong answer", r, "open", restartedLacking, false)
 }

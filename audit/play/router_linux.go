@@ -88,11 +88,13 @@ func (r *router) current() *run {
 }
 
 func (r *router) note(kind record.FaultKind, friend int, detail string) {
-	r.record.Add(record.Entry{Fault: &record.Fault{At: r.clock.now(), Kind: kind, Router: r.id, Friend: friend, Detail: detail}})
+	r.record.Add(record.Entry{Fault: &record.Fault{At: r.clock.now(), Kind: kind, Router: r.id, Friend: friend, Detail: detail, OldRelease: r.isOld()}})
 }
 
+func (r *router) isOld() bool { return r.OldWick != "" && !r.restarted.Load() }
+
 func (r *router) program() string {
-	if r.OldWick != "" && !r.restarted.Load() {
+	if r.isOld() {
 		return r.OldWick
 	}
 	if r.LaterWick != "" && r.id%2 == 1 {

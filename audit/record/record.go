@@ -99,6 +99,8 @@ type Fault struct {
 	Unsynced time.Duration `json:",omitempty"`
 	// Strays counts what a Remount found in the empty mount point.
 	Strays int `json:",omitempty"`
+	// OldRelease says that the router had yet to be upgraded.
+	OldRelease bool `json:",omitempty"`
 }
 
 // Claim identifies a signed claim by the two things that order claims.
