@@ -327,7 +327,7 @@ func TestARestartedFollowerIsNeverExpectedToAnswerWrongly(t *testing.T) {
 	const s = time.Second
 	r := sample(t)
 	g, _ := addFolder(r)
-	g.Body.Digest, r.Copies = "of no version", nil
+	g.Digest, r.Copies = "of no version", nil
 	glimpse(r, 99*s)
 	addFaults(r, record.Fault{At: 51 * s, Kind: record.Stop, Router: 2, OldRelease: true}, record.Fault{At: 51*s + s/2, Kind: record.Up, Router: 2})
 	pause(r, 0, 51*s, 100*s)
