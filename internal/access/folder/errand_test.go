@@ -201,9 +201,9 @@ func TestARequestThatIsNotAdmittedOpensNothing(t *testing.T) {
 func TestAFolderThatCannotBeToldFromARoutersIsNotServed(t *testing.T) {
 	tree, err := site(t).openTree()
 	must(t, err)
-	must(t, tree.outsideRouters("essays"))
+	must(t, outsideRouters(tree.Root, "essays", true))
 	must(t, tree.Close()) // so that each look-up fails
-	if tree.outsideRouters("essays") == nil {
+	if outsideRouters(tree.Root, "essays", true) == nil {
 		t.Error("it counts as no router's")
 	}
 }

@@ -1,11 +1,11 @@
 package folder
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
-	"path"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -86,12 +86,13 @@ func (h *Handler) recorded(holder *edition.Holder) records {
 
 // placeOf returns the place that a path lies in.
 func (r records) placeOf(name string) string {
-	for name = strings.TrimSuffix(name, "/"); name != "." && name != ""; name = path.Dir(name) {
-		if _, found := r.places[name]; found {
-			return name
+	name, nearest := strings.TrimSuffix(name, "/"), ""
+	for place := range r.places {
+		if place != "." && len(place) > len(nearest) && covers(place, name) {
+			nearest = place
 		}
 	}
-	return "."
+	return cmp.Or(nearest, ".")
 }
 
 // watch is what a Handler has seen of its folder since it started.

@@ -294,7 +294,10 @@ func isASCII(text string) bool {
 	return !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf })
 }
 
-func (t *tree) open(place string) (*item, error) {
+func (t *tree) open(place string) (*item, error) { return t.openFrom(t.Root, place, place) }
+
+// openFrom opens a place by its name within a directory, which is the top or is known to be published.
+func (t *tree) openFrom(root *os.Root, name, place string) (*item, error) {
 	if err := t.turnTo(place); err != nil {
 		return nil, err
 	}
@@ -302,44 +305,72 @@ func (t *tree) open(place string) (*item, error) {
 	if t.isDisplaced(place) {
 		return nil, &LossError{slashed(place), Displaced}
 	}
-	if err := t.outsideRouters(place); err != nil {
+	if t.private != "" && inside(filepath.Join(t.top, place), t.private) {
+		return nil, ErrRoutersOwn
+	}
+	if err := outsideRouters(root, name, root == t.Root); err != nil {
 		return nil, err
 	}
 	// Opening a pipe or a device may already do something.
-	if info, err := t.Stat(place); err != nil {
+	if info, err := root.Stat(name); err != nil {
 		return nil, err
 	} else if !disk.IsFile(info) && !t.serves(info.Mode().Type()) {
 		return nil, ErrSpecial
 	}
-	return t.openIn(t.Root, place, place)
+	return t.openIn(root, name, place)
 }
 
 func (t *tree) isDisplaced(place string) bool {
 	return slices.ContainsFunc(t.displaced, func(point string) bool { return inside(filepath.Join(t.top, place), point) })
 }
 
-// directoryFiles opens the plain files of a published directory, and spares each the way there.
+// directoryFiles opens what is in a published directory, and spares each the way there. That way takes a call to the system for each parent.
 type directoryFiles struct {
 	tree  *tree
 	place string
 	root  *os.Root
 }
 
-func (d *directoryFiles) open(name string) (_ *item, err error) {
-	t, place := d.tree, filepath.Join(d.place, name)
+func (d *directoryFiles) reach() (err error) {
 	if d.root == nil {
-		d.root, err = t.OpenRoot(d.place)
+		d.root, err = d.tree.OpenRoot(d.place)
 	}
-	if err != nil || t.isDisplaced(place) {
+	return err
+}
+
+// open is for a plain file.
+func (d *directoryFiles) open(name string) (*item, error) {
+	t, place := d.tree, filepath.Join(d.place, name)
+	if d.reach() != nil || t.isDisplaced(place) {
 		return t.open(place)
 	}
 	defer t.errand.progress()
 	return t.openIn(d.root, name, place)
 }
 
+// openOther is for anything but a link.
+func (d *directoryFiles) openOther(name string) (*item, error) {
+	if d.reach() != nil {
+		return d.tree.open(filepath.Join(d.place, name))
+	}
+	return d.tree.openFrom(d.root, name, filepath.Join(d.place, name))
+}
+
+// enter opens a directory in this one, which is then closed until its next use. A walk thus holds few open, however deep it goes.
+func (d *directoryFiles) enter(name string) (*item, *directoryFiles, error) {
+	defer d.close()
+	directory, err := d.openOther(name)
+	inner := &directoryFiles{tree: d.tree, place: filepath.Join(d.place, name)}
+	if err == nil && directory.isDir() && d.root != nil {
+		inner.root, _ = d.root.OpenRoot(name) // or else it takes the long way
+	}
+	return directory, inner, err
+}
+
 func (d *directoryFiles) close() {
 	if d.root != nil {
 		d.root.Close()
+		d.root = nil
 	}
 }
 
@@ -355,29 +386,44 @@ func (t *tree) openIn(root *os.Root, name, place string) (*item, error) {
 	return &item{File: file, stamp: stamp, place: place, errand: t.errand}, nil
 }
 
-// outsideRouters returns ErrRoutersOwn for a place in a router's directory. It also knows a copy, as a member makes
-// before an upgrade, by the two files that every one has. It returns ErrReceived for a place in an inbox, open or closed.
-func (t *tree) outsideRouters(place string) error {
-	if t.private != "" && inside(filepath.Join(t.top, place), t.private) {
-		return ErrRoutersOwn
-	}
-	for ; ; place = filepath.Dir(place) {
-		if _, err := t.Lstat(filepath.Join(place, home.InboxPlace)); !disk.Absent(err) {
-			return cmp.Or[error](err, ErrReceived)
-		}
-		_, err := t.Lstat(filepath.Join(place, "identity.json"))
-		if err == nil {
-			_, err = t.Lstat(filepath.Join(place, "config.toml"))
-		}
-		switch {
-		case err == nil:
-			return ErrRoutersOwn
-		case !disk.Absent(err):
+// outsideRouters fails if the way from a directory to a name leads through what checkMarks refuses. That directory itself counts if it is the top.
+func outsideRouters(from *os.Root, name string, top bool) error {
+	if top {
+		if err := checkMarks(from, "."); err != nil || name == "." {
 			return err
-		case place == ".":
-			return nil
 		}
 	}
+	steps, at := strings.Split(name, string(filepath.Separator)), from
+	for i, step := range steps {
+		err, last := checkMarks(at, step), i == len(steps)-1
+		var next *os.Root
+		if err == nil && !last {
+			next, err = at.OpenRoot(step + string(filepath.Separator) + ".") // the dot keeps it from opening a pipe
+		}
+		if at != from {
+			at.Close()
+		}
+		if at = next; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkMarks returns ErrRoutersOwn for a router's directory. It also knows a copy, as a member makes before
+// an upgrade, by the two files that every one has. It returns ErrReceived for an inbox, open or closed.
+func checkMarks(in *os.Root, name string) error {
+	if _, err := in.Lstat(filepath.Join(name, home.InboxPlace)); !disk.Absent(err) {
+		return cmp.Or[error](err, ErrReceived)
+	}
+	_, err := in.Lstat(filepath.Join(name, "identity.json"))
+	if err == nil {
+		_, err = in.Lstat(filepath.Join(name, "config.toml"))
+	}
+	if disk.Absent(err) {
+		return nil
+	}
+	return cmp.Or[error](err, ErrRoutersOwn)
 }
 
 func (t *tree) serves(kind fs.FileMode) bool {

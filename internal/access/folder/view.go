@@ -305,7 +305,9 @@ func (v *view) children(t target) (children []edition.Found, fronted bool, _ err
 func (v *view) rescanNames(directory edition.Path, open *item, names []string) error {
 	var fault error // a page without the name would say that there is no such file
 	f := newFindings()
-	err := v.entries(v.tree, open, names, func(e entry) {
+	files := &directoryFiles{tree: v.tree, place: open.place}
+	defer files.close()
+	err := v.entries(files, open, names, func(e entry) {
 		e.name = directory.Name + e.name
 		if e.isDir() {
 			e.name += "/"

@@ -23,9 +23,8 @@ type entry struct {
 func (e entry) isDir() bool { return e.Stamp.Type == fs.ModeDir }
 
 // entries goes through names in a directory. It opens only the files that have changed since they were last judged.
-func (h *Handler) entries(t *tree, directory *item, names []string, yield func(entry)) error {
-	files := &directoryFiles{tree: t, place: directory.place}
-	defer files.close()
+func (h *Handler) entries(files *directoryFiles, directory *item, names []string, yield func(entry)) error {
+	t := files.tree
 	for i, name := range names {
 		if i%64 == 0 {
 			if err := t.errand.giveWay(); err != nil {
@@ -59,7 +58,7 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 			case err == nil && stamp.Type.IsRegular():
 				h.examine(&e, func() (*item, error) { return files.open(name) })
 			default:
-				h.examine(&e, func() (*item, error) { return t.open(e.place) })
+				h.examine(&e, func() (*item, error) { return files.openOther(name) })
 			}
 		}
 		if e.err == nil && e.isDir() {
@@ -148,15 +147,26 @@ func (w walk) run() error {
 		w.visit(e)
 		return nil
 	}
-	return w.into("", w.tree.start, 0)
+	return w.into(entry{place: w.tree.start}, nil)
 }
 
-func (w walk) into(path, place string, links int) error {
-	directory, err := w.tree.open(place)
+// reach opens a directory that was found in a parent, or else the top.
+func (w walk) reach(e entry, parent *directoryFiles) (*item, *directoryFiles, error) {
+	if parent != nil && !e.linked {
+		return parent.enter(filepath.Base(e.place))
+	}
+	directory, err := w.tree.open(e.place)
+	return directory, &directoryFiles{tree: w.tree, place: e.place}, err
+}
+
+func (w walk) into(found entry, parent *directoryFiles) error {
+	directory, files, err := w.reach(found, parent)
 	if err != nil {
 		return err
 	}
-	directory.links = links
+	defer files.close()
+	path := found.name
+	directory.links = found.links
 	if w.opened != nil {
 		w.opened(directory)
 	}
@@ -171,7 +181,7 @@ func (w walk) into(path, place string, links int) error {
 	}
 	if err == nil {
 		w.enter(path, directory, names)
-		err = w.entries(w.tree, directory, names, func(e entry) {
+		err = w.entries(files, directory, names, func(e entry) {
 			e.name = path + e.name
 			if e.isDir() {
 				e.name += "/"
@@ -188,7 +198,7 @@ func (w walk) into(path, place string, links int) error {
 		if err == nil {
 			w.visit(e)
 			// It may have gone since it was found, or its disk may have failed.
-			e.err = w.into(e.name, e.place, e.links)
+			e.err = w.into(e, files)
 			if errors.Is(e.err, errStopped) {
 				err = e.err
 			} else if e.err != nil && !disk.Absent(e.err) {

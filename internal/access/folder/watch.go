@@ -58,8 +58,8 @@ func (s scope) add(name string) {
 
 func (s scope) reaches(name string) bool {
 	_, reaches := s[name]
-	for ; !reaches && !s["."] && name != "."; name = path.Dir(name) {
-		reaches = s[name]
+	for end := len(name); !reaches && !s["."] && end > 0; end = strings.LastIndexByte(name[:end], '/') {
+		reaches = s[name[:end]]
 	}
 	return reaches || s["."]
 }
