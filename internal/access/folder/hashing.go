@@ -20,6 +20,8 @@ type hashing struct {
 	sync.Mutex
 	jobs  map[string]*hashJob // by place, until they are done
 	queue []string
+	// distrusted has the names of files without a hash that followers must not take for unchanged: each has been written to, or a reader is to get it.
+	distrusted sync.Map
 }
 
 type hashJob struct {

@@ -64,7 +64,7 @@ func (v *view) awaitStamped(ctx context.Context, name string) (_ edition.Entries
 	seen, before := v.holder.Edition().At(p).Kept(), v.stamped.At(p)
 	has := func(entries edition.Entries) bool {
 		content, sure := entries.Sure()
-		return sure && mayBe(seen, content)
+		return sure && mayBe(seen, content) && (seen.Kind != edition.Unhashed || content.Kind == edition.Unhashed) // a size vouches for no hash
 	}
 	if _, sure := v.holder.Edition().At(p).Sure(); !sure || has(before) {
 		return before, true
@@ -73,6 +73,9 @@ func (v *view) awaitStamped(ctx context.Context, name string) (_ edition.Entries
 	for now := v.site().Holder().Edition().At(p); ; v.errand.sleep(hintCalm) {
 		if has(now) {
 			return now, true
+		}
+		if seen.Kind == edition.Unhashed {
+			v.hashing.distrusted.Store(name, true)
 		}
 		v.hints.add(name)
 		next := v.joinScan(withHashes)
@@ -85,7 +88,7 @@ func (v *view) awaitStamped(ctx context.Context, name string) (_ edition.Entries
 			if takenAt.After(asked) && now.Kept().Sum == kept.Sum {
 				return now, true
 			}
-		} else if o := next.value.outcome; moved || !o.lagging && !o.filling || v.snapshots.isRestless(name) {
+		} else if o := next.value.outcome; (moved || !o.lagging && !o.filling) && !o.passesOver(name, now) || v.snapshots.isRestless(name) {
 			return now, true
 		}
 	}

@@ -45,11 +45,18 @@ type outcome struct {
 // leavesOut reports whether the edition alone would give a list that passes over something.
 func (o outcome) leavesOut(h *Handler) bool {
 	for name := range o.pending {
-		if content, sure := h.site().Holder().Edition().At(h.pathOf(name)).Sure(); sure && content.Kind != edition.Unhashed {
+		if o.passesOver(name, h.site().Holder().Edition().At(h.pathOf(name))) {
 			return true
 		}
 	}
 	return o.err != nil || o.faulty || o.filling
+}
+
+// passesOver reports whether the scan has found a file without a hash at a name whose entries say something else.
+func (o outcome) passesOver(name string, entries edition.Entries) bool {
+	_, pending := o.pending[name]
+	content, sure := entries.Sure()
+	return pending && sure && content.Kind != edition.Unhashed
 }
 
 // Incomplete reports whether the last Scan has seen a change of which the edition shows nothing yet.

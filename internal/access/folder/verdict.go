@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
@@ -135,6 +136,7 @@ func (h *Handler) reportsOf(s *sight, o *outcome) map[string]*report {
 	for _, name := range sortedKeys(s.found) {
 		f := s.found[name]
 		r := add(name, f.content(), f.Stamp)
+		h.reviewTrust(e, name, f)
 		if f.content().Kind == edition.Unhashed && r.trust != away {
 			o.pending[name], moving[keptByRename(f.Stamp)] = f.Stamp.Size, true
 		}
@@ -162,15 +164,29 @@ func mayBe(a, b edition.Content) bool {
 	return a == b || a.IsFile() && b.IsFile() && a.Size == b.Size && (a.Kind == edition.Unhashed || b.Kind == edition.Unhashed)
 }
 
-// asKnown takes a file without a hash for unchanged until its size or its hash shows otherwise.
+// asKnown takes a file without a hash for unchanged until its size or its hash shows otherwise, unless it is distrusted.
+// A disk that gives all files new stamps, as some do at each mount, thus takes none from followers.
 func (h *Handler) asKnown(holder *edition.Holder, f edition.Found) edition.Found {
 	p := h.pathOf(f.Name)
-	if f.Content.Kind != edition.Unhashed {
+	if _, distrusted := h.hashing.distrusted.Load(f.Name); f.Content.Kind != edition.Unhashed || distrusted {
 		return f
 	} else if now, sure := holder.Edition().At(p).Sure(); sure && mayBe(f.Content, now) && holder.Matched(p) {
 		f.Content = now
 	}
 	return f
+}
+
+// reviewTrust distrusts a followed file without a hash that has been written since its entry was made, until it has its hash.
+func (h *Handler) reviewTrust(e edition.Edition, name string, f *finding) {
+	if f.content().Kind != edition.Unhashed {
+		h.hashing.distrusted.Delete(name)
+		return
+	}
+	entries := e.At(h.pathOf(name))
+	written := time.Unix(0, f.Stamp.Modified).Add(h.site().ClockOffset())
+	if len(entries) > 0 && entries[0].At != 0 && written.UnixMilli() > entries[0].At && h.site().Followed() {
+		h.hashing.distrusted.Store(name, true)
+	}
 }
 
 func (h *Handler) isNews(holder *edition.Holder, f edition.Found) bool {
