@@ -18,9 +18,13 @@ var (
 	spanUnits   = map[byte]time.Duration{'s': time.Second, 'm': time.Minute, 'h': time.Hour, 'd': 24 * time.Hour, 'w': 7 * 24 * time.Hour}
 	numericDate = regexp.MustCompile(`^\d{1,2}[/.-]\d{1,2}[/.-]\d{2,4}\b`)
 
-	dayLayouts   = []string{"2006-1-2", "2006/1/2", "2 January 2006", "2 Jan 2006", "January 2 2006", "Jan 2 2006", "Mon 2 Jan 2006"}
+	dayLayouts   = []string{"2006-1-2", "2006/1/2", "2 January 2006", "2 Jan 2006", "January 2 2006", "Jan 2 2006", "Mon 2 Jan 2006", "Mon Jan 2 2006"}
 	clockLayouts = []string{"15:04:05", "15:04", "3:04:05PM", "3:04PM", "3PM", "3:04:05 PM", "3:04 PM", "3 PM"}
-	zoneLayouts  = []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", "Z07", " MST"}
+
+	// A zone follows the clock, or a year after that, or else a day. Package time reads only the short names of the machine's own zone.
+	zoneAfterClock = regexp.MustCompile(`(?i)^((?:.*?[ T])??\d{1,2}(?::\d\d(?::\d\d(?:[.,]\d+)?)?(?: ?[AP]M\b)?| ?[AP]M\b)(?: \d{4}\b)?),? ?(.*?)( \d{4})?$`)
+	zoneAfterDay   = regexp.MustCompile(`(?i)^(.*?),? ([(\[]?(?:[+-]\d|UTC|GMT|[A-Z]+/[A-Z]).*)()$`)
+	zoneOffset     = regexp.MustCompile(`(?i)^(?:UTC?|GMT|Z|ZULU)? ?(?:([+-]) ?(\d{1,2})(?::?([0-5]\d))?H?(?: ?[(\[][^)]*| [A-Z]{3,5})?)?$`)
 )
 
 // parseMoment reads a time in the past as people type it, in now's zone unless it names another.
@@ -28,7 +32,11 @@ var (
 func parseMoment(typed string, now time.Time) (time.Time, error) {
 	text := strings.Trim(naming.Visible(typed), " \t\r\n\"'“”‘’.")
 	text = strings.Join(strings.Fields(strings.NewReplacer("–", "-", "‑", "-", "−", "-").Replace(text)), " ")
-	start, end, err := readMoment(strings.ToLower(text), now)
+	var start, end time.Time
+	text, zone, err := cutZone(text, now.Location())
+	if err == nil {
+		start, end, err = readMoment(strings.ToLower(text), now.In(zone))
+	}
 	switch {
 	case err != nil:
 		return end, fmt.Errorf("%.60q is no time that wick can read: %w", typed, err)
@@ -38,6 +46,37 @@ func parseMoment(typed string, now time.Time) (time.Time, error) {
 		return now, nil
 	}
 	return end, nil
+}
+
+// cutZone takes an offset or a region out of a time. It leaves a short name such as CET, and refuses what has a number that it cannot read.
+func cutZone(text string, own *time.Location) (rest string, _ *time.Location, _ error) {
+	parts := zoneAfterClock.FindStringSubmatch(text)
+	if parts == nil {
+		parts = zoneAfterDay.FindStringSubmatch(text)
+	}
+	if parts == nil || parts[2] == "" {
+		return text, own, nil
+	}
+	rest, name := parts[1]+parts[3], strings.Trim(parts[2], "()[] ")
+	if offset := zoneOffset.FindStringSubmatch(name); offset != nil {
+		hours, _ := strconv.Atoi(offset[2]) // each is a number, or empty
+		minutes, _ := strconv.Atoi(offset[3])
+		if hours > 14 {
+			return text, nil, errors.New("no zone has that offset")
+		}
+		east := 3600*hours + 60*minutes
+		if offset[1] == "-" {
+			east = -east
+		}
+		return rest, time.FixedZone("", east), nil
+	} else if !strings.ContainsAny(name, "/+-0123456789") {
+		return text, own, nil
+	}
+	zone, err := time.LoadLocation(name)
+	if err != nil || strings.ContainsAny(name, "+-0123456789") { // Etc/GMT+2 lies two hours to the west
+		return text, nil, fmt.Errorf("%.40q is no zone that it knows: put the day first, and give the offset last, as in 2027-01-08 14:30 +01:00", name)
+	}
+	return rest, zone, nil
 }
 
 func readMoment(text string, now time.Time) (start, end time.Time, _ error) {
@@ -73,7 +112,7 @@ func readDate(text string, now time.Time) (start, end time.Time, _ error) {
 			return start, start.AddDate(0, 0, 1).Add(-time.Millisecond), nil
 		}
 		for _, clock := range clockLayouts {
-			for _, zone := range zoneLayouts {
+			for _, zone := range []string{"", " MST"} {
 				layouts = append(layouts, day+" "+clock+zone, day+"T"+clock+zone)
 			}
 		}
@@ -88,7 +127,7 @@ func readDate(text string, now time.Time) (start, end time.Time, _ error) {
 			if err != nil {
 				continue
 			}
-			if zone, offset := start.Zone(); offset == 0 && start.Location() != now.Location() && zone != "" && zone != "UTC" && zone != "GMT" {
+			if zone, _ := start.Zone(); start.Location() != now.Location() {
 				return start, start, fmt.Errorf("%s may stand for several zones: give the offset, as in +01:00", zone)
 			} else if start.Nanosecond() > 0 {
 				return start, start, nil

@@ -29,6 +29,37 @@ func TestTimesAreReadAsPeopleTypeThem(t *testing.T) {
 	}
 }
 
+func TestAZoneIsReadHoweverItIsWritten(t *testing.T) {
+	want := time.Date(2027, 1, 7, 12, 30, 0, 999e6, time.UTC)
+	typed := []string{
+		"Thu Jan 07 2027 14:30:00 GMT+0200 (Eastern European Standard Time)", "Thu Jan 7 14:30:00 2027 +0200", "Thu Jan  7 14:30:00 +02 2027", "Thu Jan 7 14:30:00 GMT+2 2027",
+		"Thu, 07 Jan 2027 14:30:00 +0200", "7 January 2027 at 2:30 pm GMT+2", "yesterday 14:30 UTC+2", "2027-01-07 18:00 UTC+5:30", "2027-01-07 18:00 GMT+0530", "2027-01-07 18:00 +530",
+		"2027-01-07 7:30am GMT-5", "2027-01-07 07:30 UTC−05:00", "2027-01-07 07:30-05", "2027-01-07 12:30 (UTC)", "2027-01-07 12:30 z", "2027-01-07 12:30 GMT+0", "2027-01-07 13:30 cet",
+		"2027-01-07T14:30:00+02:00[Europe/Athens]",
+	}
+	for _, zone := range []string{" GMT+2", "GMT+2", " gmt+02", " GMT +2", " GMT + 2", " GMT+02:00", " GMT+2:00", " UTC+2", " utc+0200", " UT+2", " UTC+2h", " (UTC+2)", ", GMT+2", " +2", "+02", " +0200 EET"} {
+		typed = append(typed, "2027-01-07 14:30:00"+zone, "2027-01-07 14:30"+zone)
+	}
+	if _, err := time.LoadLocation("Europe/Athens"); err == nil {
+		typed = append(typed, "2027-01-07 14:30 Europe/Athens", "2027-01-07 7:30 (America/New_York)")
+	}
+	for _, text := range typed {
+		if got, err := parseMoment(text, momentNow); err != nil || !got.Equal(want) {
+			t.Errorf("%q is read as %v, %v", text, got, err)
+		}
+	}
+	for _, text := range []string{"2027-01-07 GMT+2", "2027-01-07 +02:00", "yesterday (UTC+2)"} {
+		if got, err := parseMoment(text, momentNow); err != nil || !got.Equal(time.Date(2027, 1, 7, 21, 59, 59, 999e6, time.UTC)) {
+			t.Errorf("%q is read as %v, %v", text, got, err)
+		}
+	}
+	for _, zone := range []string{"GMT+25", "UTC+5.5", "CET+1", "EST", "CEST", "Etc/GMT+2", "Mars/Olympus", "GMT2", "UTC+", "GMT+2 +3", "Pacific Time", "GMT+2 pm"} {
+		if got, err := parseMoment("2027-01-07 11:30 "+zone, momentNow); err == nil {
+			t.Errorf("%q is read as %v", zone, got)
+		}
+	}
+}
+
 func TestATimeThatCannotBeReadIsRefusedWithItsCause(t *testing.T) {
 	for text, want := range map[string]string{
 		"": "write it as", "last week": "write it as", "01/02/2027": "either way round", "2h": `"2h ago"`, "-2h": `"2h ago"`, "2 months ago": "days or weeks",
