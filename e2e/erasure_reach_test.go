@@ -133,21 +133,23 @@ func TestACancellationTakesAPathInAnyOfTheSitesFolders(t *testing.T) {
 	})
 }
 
-func TestAnErasureNamesItsTextInAFoldersFormerCopy(t *testing.T) {
+func TestAnErasureTakesItsTextFromAFoldersFormerCopy(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 4)
 		second, e, drafts := w.mesh[1], w.publishEssays(first), t.TempDir()
 		w.write(filepath.Join(drafts, "diary.txt"), "Too candid")
 		w.run(first, "serve", "essays", "8000", drafts)
-		e.invite(first, second)
-		w.settled(first, second)
+		copied := e.invite(first, second)
+		w.calm(first, second) // a copy that was never in step does not know its folder
 		w.run(first, "unpublish", drafts)
 		w.run(first, "serve", "essays", "8080", drafts)
 		time.Sleep(5 * time.Second)
 		w.settled(first, second)
 		w.write(filepath.Join(drafts, "diary.txt"), "Less so")
 		w.settled(first, second)
-		w.fails(first, "diary.txt in another or an --unpublished folder", "history", "erase", drafts, "diary.txt")
+		w.run(first, "history", "erase", drafts, "diary.txt")
+		w.passDays(history.ErasureDays+1, w.mesh...)
+		w.expectNoTrace(copied, "Too candid")
 	})
 }
 
@@ -340,13 +342,13 @@ func TestAnErasureNamesWhatAMovedFolderHadBefore(t *testing.T) {
 	})
 }
 
-func TestAnErasureOfAllSaysThatItLeavesSealedVersionsAmongAnotherFolders(t *testing.T) {
+func TestAnErasureOfAllSaysThatItLeavesSealedVersionsOfEarlierReleases(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
 		w, first, _ := newRing(t, 4)
 		w.ctx = t.Context() // the world's own would run out
 		e, keys := w.publishEssays(first), filepath.Join(t.TempDir(), "keys.age")
-		e.invite(first, w.mesh[1])
+		copied := e.invite(first, w.mesh[1])
 		w.calm(first, w.mesh[1])
 		w.check(os.Rename(e.folder, e.folder+" moved"))
 		e.folder += " moved"
@@ -357,6 +359,7 @@ func TestAnErasureOfAllSaysThatItLeavesSealedVersionsAmongAnotherFolders(t *test
 		}
 		w.run(first, "keys", "remove", keys, "--key-file", keys+".key")
 		w.passDays(history.SealDays+2, w.mesh...)
+		w.removeLabels(copied)
 		w.fails(first, "any sealed version of that path stays", "history", "erase", e.folder, "/")
 		w.run(first, "history", "erase", "essays", "/")
 	})
@@ -411,5 +414,78 @@ func TestARetirementSaysThatAnOldOrderMayNotHaveBeenTaken(t *testing.T) {
 	inVirtualTime(t, func(t testing.TB) {
 		o, first, second := orderedLongAgo(t)
 		o.says(first, 3, "was not told that your erasures stand", "second-router", "remove", "essays", second.Name)
+	})
+}
+
+func TestASecondRoutersMemberCancelsForThatRouterAlone(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		attic, cellar, e := w.mesh[1], w.mesh[2], w.publishEssays(first)
+		kept, erased := e.invite(first, attic), e.invite(first, cellar)
+		w.settled(first, cellar)
+		e.put("lamps.txt", "Less candid")
+		w.run(first, "history", "erase", "essays", "lamps.txt")
+		w.run(attic, "history", "erase", kept, "lamps.txt", "--cancel")
+		w.passDays(history.ErasureDays+1, w.mesh...)
+		w.expectNoTrace(erased, "On lamps")
+		w.tells(attic, "replaced 8 B this router", "history", "essays")
+	})
+}
+
+func TestACancellationReachesAnOrderFromBeforeAMove(t *testing.T) {
+	long.Test(t)
+	for _, off := range []bool{false, true} {
+		inVirtualTimeAs(t, fmt.Sprint("off=", off), func(t testing.TB) {
+			w, first, _ := newRing(t, 4)
+			w.ctx = t.Context() // the world's own would run out
+			o, second, e, codes := &office{world: w}, w.mesh[1], w.publishEssays(first), [2]int{0, 0}
+			e.invite(first, second)
+			e.put("lamps.txt", "Spoilt")
+			if w.calm(first, second); off {
+				second.Kill()
+				time.Sleep(time.Minute)
+				codes = [2]int{3, 1}
+			}
+			o.says(first, codes[0], "", "history", "erase", e.folder, "lamps.txt")
+			w.check(os.Rename(e.folder, e.folder+" moved"))
+			w.run(first, "publish", e.folder+" moved", "--as", "essays")
+			time.Sleep(time.Minute)
+			o.says(first, codes[1], "", "history", "erase", e.folder+" moved", "lamps.txt", "--cancel")
+			w.passDays(0, w.mesh...)
+			w.passDays(history.ErasureDays+1, w.mesh...)
+			w.tells(second, "replaced 8 B this router", "history", "essays")
+		})
+	}
+}
+
+func TestAnErasureByPathReachesEverySiteThatPublishesItsFiles(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 4)
+		w.ctx = t.Context() // the world's own would run out
+		e, copies := w.publishEssays(first), map[string]string{}
+		e.put("diary/may.txt", "Too candid")
+		e.put("diary/june.txt", "June")
+		w.run(first, "publish", e.folder, "--as", "friends")
+		w.run(first, "publish", filepath.Join(e.folder, "diary"))
+		for i, site := range []string{"friends", "diary"} {
+			copies[site] = filepath.Join(t.TempDir(), "copy")
+			w.run(w.mesh[1+i], "holder", "join", w.run(first, "holder", "invite", site, w.mesh[1+i].Name), copies[site])
+		}
+		e.put("diary/may.txt", "Less so")
+		time.Sleep(20 * time.Second)
+		w.fails(first, "diary publishes these files too", "history", "erase", "friends", "diary")
+		w.run(first, "history", "erase", e.folder, "/")
+		w.run(first, "history", "erase", e.folder, "/", "--cancel")
+		w.passDays(history.ErasureDays+1, w.mesh...)
+		for site := range copies {
+			w.tells(first, "replaced 10 B", "history", site)
+		}
+		w.run(first, "history", "erase", filepath.Join(e.folder, "diary"), "may.txt")
+		w.passDays(history.ErasureDays+1, w.mesh...)
+		for _, copied := range copies {
+			w.expectNoTrace(copied, "Too candid")
+		}
 	})
 }

@@ -44,6 +44,17 @@ func (w *world) expectNoTrace(folder string, words ...string) {
 	}))
 }
 
+// removeLabels leaves a copy's sealed versions as release 0.7.0 has written them.
+func (w *world) removeLabels(copied string) {
+	sealed, _ := filepath.Glob(filepath.Join(copied, mirror.SealedFolder, "*", "*", "*"))
+	for _, path := range sealed {
+		text, err := os.ReadFile(path)
+		w.check(err)
+		line, content, _ := strings.Cut(string(text), "\n")
+		w.write(path, strings.Fields(line)[0]+"\n"+content)
+	}
+}
+
 func TestAnOldVersionIsSealedAndComesBackWithTheSitesKey(t *testing.T) {
 	long.Test(t)
 	inVirtualTime(t, func(t testing.TB) {
@@ -71,6 +82,9 @@ func TestAnOldVersionIsSealedAndComesBackWithTheSitesKey(t *testing.T) {
 		w.tells(first, "16 B "+second.Name+" (sealed)", append([]string{"history", "essays"}, withKeys...)...)
 
 		erase := []string{"history", "erase", "essays", "novel.txt"}
+		w.fails(first, "cannot tell whether the same text stays under another path", erase...)
+		w.run(first, append(erase, "--cancel")...)
+		w.removeLabels(copied)
 		w.fails(first, "any sealed version of that path stays", erase...)
 		w.run(first, append(erase, withKeys...)...)
 		w.hastenErasures(copied)

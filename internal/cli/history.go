@@ -195,5 +195,5 @@ func (a *app) printRows(rows []*historyRow) error {
 }
 
 func errNoHistory(k *keepers, path string) error {
-	return fmt.Errorf("nothing is kept of %q: \"wick history %s\" lists the paths that have earlier versions", "/"+path, k.block.Name)
+	return nothingKeptError{fmt.Errorf("nothing is kept of %q: \"wick history %s\" lists the paths that have earlier versions", "/"+path, k.block.Name)}
 }

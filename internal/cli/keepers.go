@@ -88,16 +88,22 @@ func historyMeant(state *home.State, typed string) (keepers, error) {
 
 // findKeepers resolves a name to all who have bins of its site. It fails if none is within reach, and then still names the absent ones.
 func (a *app) findKeepers(ctx context.Context, typed string) (k keepers, _ error) {
-	dir, err := a.open()
-	if err != nil {
-		return k, err
-	}
 	state, err := a.state()
 	if err != nil {
 		return k, err
 	} else if k, err = historyMeant(state, typed); err != nil {
 		return k, err
 	}
+	return a.reachKeepers(ctx, k)
+}
+
+// reachKeepers completes a result of historyMeant.
+func (a *app) reachKeepers(ctx context.Context, k keepers) (keepers, error) {
+	dir, err := a.open()
+	if err != nil {
+		return k, err
+	}
+	state := k.state
 	host, following := k.block.Address.Host(), state.Following(k.block.Address)
 	here := &history.Keeper{Site: host, Folders: k.block.FormerCopies}
 	if k.own = following != nil; k.own {
@@ -119,12 +125,15 @@ func (a *app) findKeepers(ctx context.Context, typed string) (k keepers, _ error
 	return k, k.checkReach(len(k.sources))
 }
 
+// nothingKeptError is the error of a site that keeps nothing of what the member means.
+type nothingKeptError struct{ error }
+
 func (k *keepers) checkReach(reached int) error {
 	switch {
 	case reached > 0:
 		return nil
 	case len(k.Absent) == 0:
-		return fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", k.block.Name)
+		return nothingKeptError{fmt.Errorf("%s has no second router, and only second routers keep a site's files: \"wick second-router invite\" adds one", k.block.Name)}
 	}
 	return fmt.Errorf("no second router of %s is within reach (%s): start one, and run the same command again", k.block.Name, strings.Join(k.Absent, ", "))
 }
@@ -265,6 +274,45 @@ func (k *keepers) placeOf(path string) (inner string, inside bool) {
 func (k *keepers) mistakes(typed string) bool {
 	above := filepath.Dir(filepath.Clean(typed))
 	return filepath.IsAbs(typed) && above != filepath.Dir(above) && (k.meant.Top() == "" || !within(typed, k.meant.Top())) && locateWithin(above, awakeTime).err == nil
+}
+
+// An overlap is a path in some published folder.
+type overlap struct {
+	keepers
+	path string
+}
+
+// overlaps returns the other places at which this router's sites publish the files of a path in the folder that is meant.
+func (k *keepers) overlaps(path string) (all []overlap) {
+	if k.meant.Folder == "" || k.state.Following(k.block.Address) != nil {
+		return nil
+	}
+	top := locate(k.meant.Top()).resolved
+	if k.meant.OneFile && path == "" {
+		path = filepath.Base(k.meant.Folder)
+	}
+	files := filepath.Join(top, path)
+	covers := func(folder, name string) bool {
+		return history.IsUnder(filepath.ToSlash(name), filepath.ToSlash(folder))
+	}
+	for i := range k.state.Blocks {
+		b := &k.state.Blocks[i]
+		folders := foldersOf(k.state, b)
+		for _, s := range folders {
+			if k.state.Following(b.Address) != nil || b == k.block && s.Folder == k.meant.Folder || len(secondRoutersOf(b)) == 0 {
+				continue
+			}
+			theirTop := either(sameFolder(s.Top(), k.meant.Top()), top, locate(s.Top()).resolved)
+			theirs := either(s.OneFile, filepath.Join(theirTop, filepath.Base(s.Folder)), theirTop)
+			other := keepers{state: k.state, block: b, folders: folders, meant: s, byPath: true}
+			if covers(files, theirs) {
+				all = append(all, overlap{other, ""})
+			} else if inner, err := filepath.Rel(theirTop, files); err == nil && covers(theirs, files) {
+				all = append(all, overlap{other, filepath.ToSlash(inner)})
+			}
+		}
+	}
+	return all
 }
 
 func keeperName(s mirror.Source) string { return cmp.Or(s.Name, "this router") }

@@ -14,4 +14,4 @@ After a folder had moved, an erasure that named it by its path exited with 0 and
 
 **Tried and failed.** Nothing was built. To let `--unpublished` mean such folders would have erased a published site's history from before its move.
 
-**Test.** `e2e.TestAnErasureNamesWhatAMovedFolderHadBefore` and `TestAnErasureOfAllSaysThatItLeavesSealedVersionsAmongAnotherFolders`.
+**Test.** `e2e.TestAnErasureNamesWhatAMovedFolderHadBefore` and `TestAnErasureOfAllSaysThatItLeavesSealedVersionsOfEarlierReleases`.

@@ -14,4 +14,6 @@ After a folder had moved to another port, `history erase` reported success, alth
 
 **Tried and failed.** Carrying a history along with its folder was weighed and not built. Second routers are not told a folder's path, so they cannot tell a moved one from a new one.
 
-**Test.** `e2e.TestAnErasureNamesItsTextInAFoldersFormerCopy`.
+**Test.** `e2e.TestAnErasureTakesItsTextFromAFoldersFormerCopy`.
+
+**Since then.** [Erasures by receipt](../erasures-by-receipt.md) take such a version, where the command used to name it and fail.

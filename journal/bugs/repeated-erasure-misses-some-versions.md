@@ -1,13 +1,17 @@
 # repeated-erasure-misses-some-versions
 
-State: open. Rank 3. Harm: exposure.
+State: fixed. Rank 1. Harm: exposure.
 
-A second router that was off during `wick history erase`, or whose disk is put back, keeps the sealed versions of that path, unless that is `/`. After a rekey, or by a first router on an older disk, no order is repeated at all. Run the command again when it is up.
+A second router that was off during `wick history erase`, or whose disk was put back, kept the sealed versions of that path. Of a folder with over 200 files, it also kept a version if the file had changed again since.
 
-**Found by.** The fix of [old-disk-forgets-an-erasure](old-disk-forgets-an-erasure.md), of which it is the rest.
+**Found by.** The fix of [old-disk-forgets-an-erasure](old-disk-forgets-an-erasure.md), of which it was the rest.
 
-**Cause.** Only the site's key shows a sealed version's path, and the first router may not have it when it repeats the order. Of a folder with over 200 files, the order also lacks the marks of those that were present. That router then keeps a version if the file has changed again since the order. A rekey drops all orders, since a thief may have given them.
+**Cause.** Only the site's key showed a sealed version's path, and the first router may not have it when it repeats the order. An order had the marks of at most 200 present files.
 
-**Tried and failed.** Nothing was built. A tag by which a follower could find a sealed path would let its thief test guesses.
+**Fix.** A sealed file has a label with a hash of each step of its path, and the order has the same of its own. It also has a mark for each present file. One function binds a command's order and a repeated one. [Erasures by receipt](../erasures-by-receipt.md) has the reasons.
 
-**Test.** `history.TestARepeatedOrderTakesASealedVersion`, which is expected to fail.
+**Cost.** A thief of the copy's disk can test guesses of a sealed version's path. The router's own directory has those names in the clear. An order takes 11 bytes for each present file, at each meeting. What 0.7.0 has sealed has no label, so only `/` or a command with the site's key finds it, and the manual says so.
+
+**Tried and failed.** This entry once held that a tag would give a thief too much. That overlooked the names in the follower's edition.
+
+**Test.** `history.TestARepeatedOrderTakesASealedVersion` and `history.TestARepeatedOrderJudgesEachOfManyFiles`.

@@ -22,10 +22,6 @@ type Historian interface {
 type Keepers struct {
 	Present []string `json:"present,omitempty"`
 	Absent  []string `json:"absent,omitempty"`
-	// Seen is a first holder's edition.Vector, as text.
-	Seen string `json:"seen,omitempty"`
-	// Doubted has, by a folder's ID, the files that they take for present, though the folder lacks them or has others. Each is percent-encoded.
-	Doubted map[string][]string `json:"doubted,omitempty"`
 }
 
 // A Mending has lines as in a folder's list, since names may not be UTF-8.

@@ -43,6 +43,7 @@ type Recalled struct {
 	mirror.Version
 	Kept   bool   // its keeper has the bytes
 	Sealed string // its name, if it is sealed
+	Hollow bool   // it is sealed without its bytes, as after a rename
 }
 
 // A client asks one source.
@@ -167,8 +168,9 @@ func (r *Recollection) open(line, path string, key *Key) {
 	} else if r.Unopened--; v.Place != "" {
 		r.opened[v.Sum] = name
 	}
+	hollow := v.Place == ""
 	if v.Place = ""; concerns(v, path) {
-		r.Versions = append(r.Versions, Recalled{Version: v, Sealed: name})
+		r.Versions = append(r.Versions, Recalled{Version: v, Sealed: name, Hollow: hollow})
 	}
 }
 
@@ -182,10 +184,18 @@ func Amend(ctx context.Context, source mirror.Source, a Amendment) error {
 	})
 }
 
-// Orders returns those in a first holder's OrderBook.
-func Orders(ctx context.Context, source mirror.Source) (orders []Order, _ error) {
+// ErrNoReceipt is the error of Give for a keeper of release 0.7.0, which has taken the order.
+var ErrNoReceipt = errors.New("its wick is too old to say what it will erase")
+
+// Give is Amend for an order. It returns the receipt of each copy that this concerns.
+func Give(ctx context.Context, source mirror.Source, a Amendment) (receipts []Receipt, _ error) {
 	c := clientOf(source)
 	defer c.CloseIdleConnections()
-	err := c.ask(ctx, erasuresPath, Amendment{}, func(body io.Reader) error { return json.NewDecoder(body).Decode(&orders) })
-	return orders, err
+	err := c.ask(ctx, erasuresPath, a, func(body io.Reader) error {
+		if err := json.NewDecoder(io.LimitReader(body, longestBody)).Decode(&receipts); !errors.Is(err, io.EOF) {
+			return err
+		}
+		return ErrNoReceipt
+	})
+	return receipts, err
 }

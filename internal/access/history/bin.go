@@ -88,6 +88,13 @@ func (b *bin) runs() bool {
 	return b.running != nil
 }
 
+// inContact reports whether the copy is in step with its first holder just now.
+func (b *bin) inContact() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.running != nil && b.contact != 0
+}
+
 // read returns the book as it is in memory.
 func (b *bin) read() book {
 	b.mu.Lock()
@@ -206,7 +213,7 @@ func (b *bin) note(c *mirror.Copy, s *Sighting) {
 	}
 	now := clock.Add(min(s.Holds, 0)).UnixMilli()
 	if n := len(b.book.Spans); n > 0 && b.book.Spans[n-1].Until > clock.Add(clockSlack).UnixMilli() { // one of two agreed times was wrong
-		b.book.Spans = slices.DeleteFunc(b.book.Spans, func(span Span) bool { return span.Until > now })
+		b.book.Spans = b.book.Spans.until(now)
 		b.book.State, b.contact = "", 0
 	}
 	if n := len(b.book.Spans); b.contact != s.Contact || b.book.Spans[n-1].Folder != s.Folder {
@@ -230,11 +237,6 @@ func (b *bin) endContact() {
 // resume goes on with the last span if nothing can have changed since its end. Otherwise it names what has, and begins another.
 func (b *bin) resume(s *Sighting, now int64) {
 	b.contact, b.unstored = s.Contact, true
-	for i, e := range b.book.Erasures {
-		if e.Last { // the folder is published again, so the order takes what it has come back without
-			b.book.Erasures[i].Last, b.book.Erasures[i].Ended, b.book.Erasures[i].Given = false, now, time.UnixMilli(now).UTC().Truncate(time.Second)
-		}
-	}
 	if n := len(b.book.Spans); n > 0 {
 		last := &b.book.Spans[n-1]
 		if b.book.Unnamed {
@@ -293,6 +295,9 @@ func (b *bin) versions(ctx context.Context, c *mirror.Copy) (book, iter.Seq[mirr
 		}
 	}
 	all, err := c.Versions(ctx)
+	if errors.Is(err, mirror.ErrUnread) { // so any file may have had other versions
+		lines, err = append(lines, unseen(mirror.AnyFile, Stretch{1, clock.UnixMilli()})), nil
+	}
 	return now, func(yield func(mirror.Version) bool) {
 		for _, v := range lines {
 			if !yield(v) {

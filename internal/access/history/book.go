@@ -7,7 +7,6 @@ package history
 
 import (
 	"cmp"
-	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -52,6 +51,16 @@ func (s Spans) index(at int64) int {
 	return i - 1
 }
 
+// until ends all spans by a time to which the clock has gone back. Two times that are each within the margin may differ by twice that.
+// A span that ends even later may have misdated any of its changes, and goes.
+func (s Spans) until(now int64) Spans {
+	s = slices.DeleteFunc(s, func(span Span) bool { return span.From > now || span.Until > now+2*margin })
+	for i := range s {
+		s[i].Until = min(s[i].Until, now)
+	}
+	return s
+}
+
 // Folders returns those that the copy has had.
 func (s Spans) Folders() (ids []FolderID) {
 	for _, span := range s {
@@ -73,24 +82,33 @@ func (s Spans) HasOnly(ids []FolderID) bool {
 }
 
 // Gives reports whether a version is of any of some folders: if it stood in one of their spans, or else next to one.
-func (s Spans) Gives(ids []FolderID, v mirror.Version) bool {
+func (s Spans) Gives(ids []FolderID, v mirror.Version) bool { return s.around(v).Has(ids) }
+
+func (s Spans) folderOf(v mirror.Version) (id FolderID) {
+	if around := s.around(v); len(around) > 0 {
+		id = around[0].Folder
+	}
+	return id
+}
+
+func (s Spans) around(v mirror.Version) Spans {
 	first, last := max(s.index(v.From.Time), 0), len(s)-1
 	if v.End != mirror.Current {
 		last = max(s.index(v.Until.Time-1), first)
 	}
 	switch {
 	case len(s) == 0:
-		return true
+		return nil
 	case s[first].Until >= v.From.Time:
 	case first < last: // it came after that span
 		first++
 	default:
 		last = min(first+1, len(s)-1)
 	}
-	return s[first : last+1].Has(ids)
+	return s[first : last+1]
 }
 
-const bookVersion = 3
+const bookVersion = 4
 
 // A book is what a copy stores as its mirror.OrdersFile.
 type book struct {
@@ -168,6 +186,11 @@ func parseBook(text []byte, expired time.Time) (b book, _ error) {
 	case b.Version == bookVersion:
 		return b, nil
 	}
+	if err := b.readEarlierRules(text); err != nil {
+		return book{}, err
+	} else if b.Version == 3 {
+		return b, nil
+	}
 	var old earlierBook
 	if err := json.Unmarshal(text, &old); err != nil {
 		return book{}, err
@@ -175,12 +198,6 @@ func parseBook(text []byte, expired time.Time) (b book, _ error) {
 	b.Spans, b.Unnamed = old.spans(expired.UnixMilli()), true
 	for _, last := range old.Covered.Seen {
 		b.Seen = b.Seen.With(last.Stamp)
-	}
-	for i, e := range b.Erasures {
-		b.Erasures[i].Token = cmp.Or(e.Token, rand.Text()) // one of 0.5.0 has none
-		if !e.Given.IsZero() {
-			b.Erasures[i].Ended = min(e.Ended, e.Given.Add(day).UnixMilli()) // a thief may have named a later time
-		}
 	}
 	return b, nil
 }

@@ -3,92 +3,26 @@ package history
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
-	"maps"
-	"math"
-	"path"
+	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/edition"
 )
 
 const (
 	// ErasureDays is how long an erasure waits. Whoever has seized the first holder can so not empty the bins before the member has rekeyed.
 	ErasureDays = 7
-	// MostOrders bounds those that a first holder repeats, and that wait in one copy.
-	MostOrders = 1000
 
-	mostSpared    = 200
 	day           = 24 * time.Hour
 	standingLabel = "wick erasure stands 1"
+	// unknownPath is that of a repeated order of whose path the copy has only sealed versions. No percent-encoded name has a space.
+	unknownPath = "(a sealed path)"
 )
-
-// An Order has followers erase the versions of a path, and of all under it, that have ended. It does not name the path,
-// since the first holder keeps it and repeats it at each meeting.
-type Order struct {
-	// Token is random. Whoever cancels the order gives the mesh its notice, so that no old disk revives it.
-	Token string `json:"token"`
-	// Hash is that of the path, with the Token as its key.
-	Hash []byte `json:"hash,omitempty"`
-	// Folders are those that it is for. An order of release 0.6.0 has none, and is for all of its copy.
-	Folders []FolderID `json:"folders,omitempty"`
-	// Seen are the changes that had been made when it was given.
-	Seen edition.Vector `json:"seen,omitempty"`
-	// Spares has a mark for each file that the path had then, unless those were too many. A follower that was away
-	// can so tell that its version had ended, although it hears only of a later change.
-	Spares *[]uint64 `json:"spares,omitempty"`
-	// Last says that the last versions go too, unless the folder has been published again.
-	Last bool `json:"last,omitempty"`
-	// Day is when it was given.
-	Day string `json:"day,omitempty"`
-}
-
-// NewOrder returns one for a path, which has no final slash and is empty for all.
-func NewOrder(path string, folders []FolderID, seen edition.Vector, last bool, now time.Time) Order {
-	o := Order{Token: rand.Text(), Folders: folders, Seen: seen, Last: last, Day: now.UTC().Format(time.DateOnly)}
-	o.Hash = o.hash(path)
-	return o
-}
-
-func (o Order) hash(path string) []byte {
-	mac := hmac.New(sha256.New, []byte(o.Token))
-	mac.Write([]byte(path))
-	return mac.Sum(nil)
-}
-
-func (o Order) mark(e filelist.Entry) uint64 { return binary.BigEndian.Uint64(o.hash(e.String())) }
-
-// spare is told the files that the site has now.
-func (o *Order) spare(path string, present iter.Seq[filelist.Entry]) {
-	marks := []uint64{}
-	for e := range present {
-		if !IsUnder(filelist.Escape(e.Name), path) {
-			continue
-		} else if marks = append(marks, o.mark(e)); e.Pending() || len(marks) > mostSpared {
-			return
-		}
-	}
-	o.Spares = &marks
-}
-
-// IsFor reports whether the order was given for just this path.
-func (o Order) IsFor(path string) bool { return hmac.Equal(o.Hash, o.hash(path)) }
-
-// Lacks reports whether an order is for the copy, which has yet to take it. It needs a result of Summaries.
-func (s Summary) Lacks(o Order) bool {
-	return s.Spans.Has(o.Folders) && !slices.Contains(s.Settled, o.Token) && !slices.ContainsFunc(s.Erasures, func(e Erasure) bool { return e.Token == o.Token })
-}
 
 // Uphold returns the signature with which an order outlasts the retirement of its follower. A thief of the first holder's disk lacks that key.
 func Uphold(blockKey [32]byte, token string) []byte {
@@ -100,21 +34,46 @@ func Uphold(blockKey [32]byte, token string) []byte {
 type Erasure struct {
 	Order
 	Path string `json:"path"` // percent-encoded
-	// Ended is a time by which versions go even if they ended by a change that Seen lacks.
-	Ended int64 `json:"ended,omitempty"`
-	// Heard are the changes that the copy had when it took the order.
-	Heard edition.Vector `json:"heard,omitempty"`
-	Given time.Time      `json:"given"` // when the copy took it
-	Due   time.Time      `json:"due"`
-	// Sealed names the sealed versions that go too. The follower cannot tell their paths.
-	Sealed []string `json:"sealed,omitempty"`
-	Claim  uint64   `json:"claim"` // the version of the block's claim then
+	// Takes lists the versions that go. Open says that it is yet to be completed: after an upgrade, or once a disk is back.
+	Takes   Set          `json:"takes,omitempty"`
+	Open    bool         `json:"open,omitempty"`
+	Earlier *earlierRule `json:"earlier,omitempty"`
+
+	Given time.Time `json:"given"` // when the copy took it
+	Due   time.Time `json:"due"`
+	Claim uint64    `json:"claim"` // the version of the block's claim then
 	// Beaten is the lowest rank with which another claim of that version wins. It is zero in an order of 0.5.0.
 	Beaten int `json:"beaten,omitempty"`
 	// Invitation is that of the Standing then.
 	Invitation string `json:"invitation,omitempty"`
 	// Upheld says that the block's key has signed it.
 	Upheld bool `json:"upheld,omitempty"`
+}
+
+// OwnToken returns the one whose notice cancels the erasure at its own router, and at no other.
+func (e Erasure) OwnToken() string { return ownToken(e.Token, e.Invitation) }
+
+func ownToken(token, invitation string) string { return token + " at " + invitation }
+
+// covers reports whether a version that is not sealed lies under the path.
+func (e Erasure) covers(v mirror.Version) bool {
+	return IsUnder(filelist.Escape(v.Name), e.Path) && (v.End != mirror.Unseen || v.Name != mirror.AnyFile)
+}
+
+// complete fills in what an order of an earlier release lacks. It takes nobody's word for a time that is yet to come.
+func (e *Erasure) complete(site string, given time.Time) {
+	if path, err := url.PathUnescape(e.Path); err == nil && e.Path != unknownPath {
+		e.Blind = blind(site, path)
+	}
+	e.At = min(cmp.Or(e.At, given.UnixMilli()), given.UnixMilli()+margin)
+}
+
+// take adds a receipt's versions to the list. A list that is whole needs no rule any more.
+func (e *Erasure) take(r Receipt) {
+	e.Takes, e.Open = setOf(e.Takes, r.Takes), slices.ContainsFunc(r.Stays, func(s Stay) bool { return s.Why == Away })
+	if !e.Open {
+		e.Marks, e.Spares, e.Earlier = nil, nil, nil
+	}
 }
 
 // A Standing is what the mesh tells a follower about its erasures. It is zero while the router is out of touch.
@@ -144,64 +103,22 @@ func (s Standing) inForce(all []Erasure) []Erasure {
 	return slices.DeleteFunc(slices.Clone(all), func(e Erasure) bool { return s.voids(e) || s.isShutOff(e) && !e.Upheld })
 }
 
-// IsUnder reports whether a name is a path's, or lies in that folder.
-func IsUnder(name, top string) bool {
-	rest, found := strings.CutPrefix(name, top)
-	return found && (top == "" || rest == "" || rest[0] == '/')
+func (s Standing) cancels(token, invitation string) bool {
+	return s.Cancelled(token) || s.Cancelled(ownToken(token, invitation))
 }
 
-func (e Erasure) precedes(m mirror.Moment) bool {
-	return m.Time <= e.Ended || m.Stamp.Count > 0 && e.Seen.Covers(m.Stamp)
-}
-
-// takes reports whether a version goes.
-func (e Erasure) takes(spans Spans, v mirror.Version) bool {
-	switch {
-	case !IsUnder(filelist.Escape(v.Name), e.Path) || len(e.Folders) > 0 && !spans.Gives(e.Folders, v):
-		return false
-	case e.Last && v.End != mirror.Unseen:
-		return e.precedes(v.From)
-	case v.End == mirror.Unseen:
-		return v.From.Time <= e.Given.UnixMilli() || e.precedes(v.From)
-	}
-	missed := e.Spares != nil && v.Until.Stamp.Count > 0 && e.Heard.Covers(v.Until.Stamp) && e.precedes(v.From) && !slices.Contains(*e.Spares, e.mark(v.Entry))
-	return v.End != mirror.Current && (e.precedes(v.Until) || missed)
-}
-
-// sealedFor names the versions that are sealed now, if an order is for every path and folder that they can be of.
-// An erasure takes only those that it names, since one that is sealed later may also have ended later.
-func (b *bin) sealedFor(o Order) []string {
-	if !o.IsFor("") || len(o.Folders) > 0 && !b.read().Spans.HasOnly(o.Folders) {
-		return nil
-	}
-	return slices.Collect(maps.Keys(b.sealed(b.copy())))
-}
-
-// accept stores an erasure, and counts its wait from the later of the machine's clock and the agreed time.
-// It names no change that the copy lacks, or a thief's would erase files as soon as they had gone.
-func (b *bin) accept(e Erasure, s Standing) error {
+// accept stores an erasure with the versions on a receipt, and counts its wait from the later of the machine's clock and the agreed time.
+func (b *bin) accept(e Erasure, r Receipt, s Standing) error {
 	agreed, _ := b.keeper.now()
-	switch {
-	case !b.keeper.canCount(s):
-		return errors.New("it has not yet caught up with the mesh")
-	case !b.hasSeen(e.Order):
-		return errors.New("it has yet to hear of the site's latest changes")
-	case time.Since(agreed).Abs() >= day:
-		return errors.New("its date is not the mesh's: set its clock")
-	}
 	e.Given, e.Claim, e.Beaten, e.Invitation = agreed.UTC().Truncate(time.Second), s.Version, int(s.Rank)+1, s.Invitation
 	e.Due = e.Given.Add(max(time.Since(agreed), 0).Truncate(time.Minute) + ErasureDays*day)
+	e.take(r)
 	var refusal error
 	err := b.change(func(now *book) bool {
-		if b.running == nil {
-			e.Seen = e.Seen.Within(now.Seen)
-		} else if b.contact != 0 && now.Spans[len(now.Spans)-1:].Has(e.Folders) { // it is published again
-			e.Last = false
-		}
-		if len(now.Erasures) >= MostOrders {
+		if at := now.find(e.Token); at >= 0 { // the first holder's repetition has overtaken the command
+			now.Erasures[at].Path, now.Erasures[at].Takes = e.Path, setOf(now.Erasures[at].Takes, e.Takes)
+		} else if len(now.Erasures) >= MostOrders {
 			refusal = fmt.Errorf("%d erasures are waiting already", MostOrders)
-		} else if at := now.find(e.Token); at >= 0 { // the first holder's repetition has overtaken the command
-			now.Erasures[at].Sealed, now.Erasures[at].Ended = append(now.Erasures[at].Sealed, e.Sealed...), max(now.Erasures[at].Ended, e.Ended)
 		} else {
 			now.Erasures = append(now.Erasures, e)
 		}
@@ -210,13 +127,21 @@ func (b *bin) accept(e Erasure, s Standing) error {
 	return cmp.Or(err, refusal)
 }
 
+// checkCount fails unless the wait of an erasure could begin now.
+func (k *Keeper) checkCount(s Standing) error {
+	if agreed, _ := k.now(); !k.canCount(s) {
+		return errors.New("it has not yet caught up with the mesh")
+	} else if time.Since(agreed).Abs() >= day {
+		return errors.New("its date is not the mesh's: set its clock")
+	}
+	return nil
+}
+
 // canCount reports whether the keeper knows the claim and the time from which an erasure would wait.
 func (k *Keeper) canCount(s Standing) bool {
 	_, vouched := k.now()
 	return vouched && s.Invitation != ""
 }
-
-func (b *bin) hasSeen(o Order) bool { return !b.runs() || b.copy().Seen().Covers(o.Seen...) }
 
 func (b *book) find(token string) int {
 	return slices.IndexFunc(b.Erasures, func(e Erasure) bool { return e.Token == token })
@@ -230,66 +155,121 @@ func (b *book) settle(tokens ...string) bool {
 	return len(tokens) > 0
 }
 
-// consider takes those of the first holder's orders that the copy has never had, as on an old disk.
-// A running copy does so only while it is in step, since it may otherwise have yet to end the versions that are meant.
-func (b *bin) consider(ctx context.Context, s Standing) error {
-	b.mu.Lock()
-	orders := b.offered
-	if b.running != nil && b.contact == 0 || s.Invitation == "" {
-		orders = nil
+// receive binds an order of the first holder, and stores it. A repeated one comes without its path, and is over at once if it finds nothing.
+func (b *bin) receive(ctx context.Context, e Erasure, named []string, s Standing) (r Receipt, err error) {
+	b.keeper.erasing.Lock()
+	defer b.keeper.erasing.Unlock()
+	if err := cmp.Or(b.keeper.checkCount(s), b.checkReady(e, false)); err != nil {
+		return r, err
 	}
-	b.mu.Unlock()
-	known := b.read()
-	var idle []string
-	for _, o := range orders {
-		switch {
-		case known.find(o.Token) >= 0 || slices.Contains(known.Settled, o.Token) || !known.Spans.Has(o.Folders):
-			continue
-		case s.Cancelled(o.Token):
-			idle = append(idle, o.Token)
-			continue
-		case b.runs() && !known.Seen.Covers(o.Seen...):
-			return nil
+	inv, err := b.inventory(ctx)
+	if err != nil {
+		return r, err
+	}
+	given, _ := b.keeper.now()
+	repeated := e.Path == unknownPath
+	if repeated {
+		if inv.hasHad(e.Token) { // the command has brought it during the wait for the lock
+			return r, nil
+		} else if path, found := e.resolve(inv.names); found {
+			e.Path = path
+		} else if e.Blind == "" {
+			e.Blind = unknownPath
 		}
-		now, all, err := b.versions(ctx, b.copy())
+		if day, err := time.Parse(time.DateOnly, e.Day); e.At == 0 && err == nil && day.Before(given) {
+			given = day
+		}
+	}
+	e.complete(b.keeper.Site, given)
+	e.Last = e.Last && !b.inContact() // it is published again
+	if r, err = b.bind(ctx, inv, e, named, false); err != nil {
+		return r, err
+	} else if repeated && len(r.Takes) == 0 && len(e.awayOf(b.keeper.Site, inv.away)) == 0 {
+		return r, b.change(func(now *book) bool { return now.settle(e.Token) })
+	}
+	return r, b.accept(e, r, s)
+}
+
+func (b *book) hasHad(token string) bool {
+	return b.find(token) >= 0 || slices.Contains(b.Settled, token)
+}
+
+// consider takes those of the first holder's orders that the copy has never had, as on an old disk. Those that it cannot take yet stay on offer.
+func (b *bin) consider(ctx context.Context, s Standing) {
+	b.mu.Lock()
+	orders, mayChange := b.offered, b.running != nil && b.contact == 0
+	b.mu.Unlock()
+	if len(orders) == 0 || s.Invitation == "" {
+		return
+	}
+	known := b.read()
+	left := slices.DeleteFunc(slices.Clone(orders), func(o Order) (done bool) {
+		switch {
+		case known.hasHad(o.Token):
+			return true
+		case !o.Concerns(known.Spans):
+			return !mayChange // its next span may be of that folder
+		case s.cancels(o.Token, s.Invitation):
+			return b.change(func(now *book) bool { return now.settle(o.Token) }) == nil
+		}
+		_, err := b.receive(ctx, Erasure{Order: o, Path: unknownPath}, nil, s)
+		return err == nil
+	})
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.offered) > 0 && &orders[0] == &b.offered[0] {
+		b.offered = left
+	}
+}
+
+// review completes the list of an Open erasure once it can. If a folder is published again, it spares the last versions that have come back.
+func (b *bin) review(ctx context.Context, e Erasure) error {
+	completes := e.Open && (e.At == 0 || len(e.awayOf(b.keeper.Site, b.copy().Away())) == 0)
+	spares := e.Last && b.inContact()
+	if !completes && !spares {
+		return nil
+	}
+	b.keeper.erasing.Lock()
+	defer b.keeper.erasing.Unlock()
+	if err := b.checkReady(e, false); err != nil {
+		return err
+	}
+	inv, err := b.inventory(ctx)
+	if err != nil {
+		return err
+	}
+	if completes {
+		e.complete(b.keeper.Site, e.Given)
+		r, err := b.bind(ctx, inv, e, nil, false)
 		if err != nil {
 			return err
 		}
-		sealed := slices.DeleteFunc(b.sealedFor(o), func(name string) bool { return path.Dir(name) >= o.Day })
-		if e, found := resolve(Erasure{Order: o, Heard: known.Seen, Sealed: sealed}, now.Spans, all); !found && len(sealed) == 0 {
-			idle = append(idle, o.Token)
-		} else if err := b.accept(e, s); err != nil {
-			return err
-		}
+		e.take(r)
 	}
-	err := b.change(func(now *book) bool { return now.settle(idle...) })
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(orders) > 0 && len(b.offered) > 0 && &orders[0] == &b.offered[0] {
-		b.offered = nil
-	}
-	return err
-}
-
-// resolve finds an order's path among the names of the versions that it would take, and those that may be out of step.
-func resolve(e Erasure, spans Spans, all iter.Seq[mirror.Version]) (_ Erasure, found bool) {
-	tried := map[string]bool{}
-	for v := range all {
-		if v.End != mirror.Unseen && !e.takes(spans, v) {
-			continue
-		}
-		for name := path.Clean("/" + v.Name); !tried[name]; name = path.Dir(name) {
-			if tried[name] = true; e.IsFor(name[1:]) {
-				e.Path = filelist.Escape(name[1:])
-				return e, true
+	if spares {
+		var back []uint64
+		for v := range inv.plain {
+			if _, _, stranded := inv.copy.Stranded(v.Entry); v.End == mirror.Current && !stranded {
+				back = append(back, idOf(v))
 			}
 		}
+		e.Takes, e.Last = slices.DeleteFunc(slices.Clone(e.Takes), setOf(back).Has), false
 	}
-	return e, false
+	return b.change(func(now *book) bool {
+		at := now.find(e.Token)
+		if at >= 0 {
+			e.Upheld, e.Invitation = now.Erasures[at].Upheld, now.Erasures[at].Invitation
+			now.Erasures[at] = e
+		}
+		return at >= 0
+	})
 }
 
 // settleErasures carries out those that are due by both clocks, and forgets those that are cancelled or void.
 func (b *bin) settleErasures(ctx context.Context, s Standing) {
+	for _, e := range b.read().Erasures {
+		_ = b.review(ctx, e) // it is not over while it is Open
+	}
 	if s.Version == 0 {
 		return
 	}
@@ -297,7 +277,7 @@ func (b *bin) settleErasures(ctx context.Context, s Standing) {
 	tries, failed := time.Since(b.failedAt) >= b.rest, false
 	for _, e := range b.read().Erasures {
 		due := tries && vouched && !agreed.Before(e.Due) && !time.Now().Before(e.Due) && len(s.inForce([]Erasure{e})) > 0
-		ends := s.Cancelled(e.Token) || due && cmp.Or(b.checkBinned(e, true), b.carryOut(ctx, e)) == nil
+		ends := s.cancels(e.Token, e.Invitation) || due && b.carryOut(ctx, e) == nil
 		failed = failed || due && !ends
 		_ = b.change(func(now *book) bool { // or else the next call does it
 			switch at := now.find(e.Token); {
@@ -322,70 +302,98 @@ func (b *bin) settleErasures(ctx context.Context, s Standing) {
 	}
 }
 
-// checkBinned fails if a version that has ended still lies at its name, where no erasure would find it. Unless it is strict, one may be on its way.
-func (b *bin) checkBinned(e Erasure, strict bool) error {
-	stranded, known := b.copy().Stranded()
-	for name, failed := range stranded {
-		if IsUnder(filelist.Escape(name), e.Path) && (failed || strict) {
-			return fmt.Errorf("an earlier version of %s has yet to reach its bin, as when its disk is full", name)
+// eraseNow is for the copy's own member, who may also erase what other copies have left in the bin.
+func (b *bin) eraseNow(ctx context.Context, e Erasure, named []string) (r Receipt, _ error) {
+	b.keeper.erasing.Lock()
+	defer b.keeper.erasing.Unlock()
+	unready := b.checkReady(e, true)
+	inv, err := b.inventory(ctx)
+	if err != nil {
+		return r, err
+	}
+	e.Last, e.Given = false, time.Now()
+	e.complete(b.keeper.Site, e.Given)
+	if r, err = b.bind(ctx, inv, e, named, true); err != nil {
+		return r, err
+	}
+	e.Takes = r.Takes
+	failed := b.remove(inv, e)
+	if inv, err = b.inventory(ctx); err != nil {
+		return r, err
+	}
+	var done []string
+	for _, other := range inv.Erasures {
+		if IsUnder(other.Path, e.Path) && !other.Last && inv.checkGone(b.keeper.Site, other) == nil {
+			done = append(done, other.Token)
 		}
 	}
-	if strict && !known && b.runs() {
-		return errors.New("it has yet to compare its copy with the site")
+	if len(e.awayOf(b.keeper.Site, inv.away)) > 0 { // which the receipt tells
+		failed = nil
+	}
+	return r, cmp.Or(failed, b.change(func(now *book) bool { return now.settle(done...) }), unready)
+}
+
+// carryOut removes what it can, and fails unless it then finds all of an erasure's versions gone.
+func (b *bin) carryOut(ctx context.Context, e Erasure) error {
+	b.keeper.erasing.Lock()
+	defer b.keeper.erasing.Unlock()
+	inv, err := b.inventory(ctx)
+	if err != nil {
+		return err
+	}
+	if err := b.remove(inv, e); err != nil {
+		return err
+	} else if inv, err = b.inventory(ctx); err != nil {
+		return err
+	}
+	return inv.checkGone(b.keeper.Site, e)
+}
+
+// checkGone fails if any of an erasure's versions is left, or may be. A file that the site has again is no longer its affair.
+func (inv inventory) checkGone(site string, e Erasure) error {
+	_, compared := inv.copy.Arriving(nil)
+	if e.Open || len(e.awayOf(site, inv.away)) > 0 || slices.ContainsFunc(inv.sealed, func(l label) bool { return e.Takes.Has(l.id) }) {
+		return errLeft
+	}
+	for v := range inv.plain {
+		if !e.covers(v) || !e.Takes.Has(idOf(v)) {
+			continue
+		} else if _, _, stranded := inv.copy.Stranded(v.Entry); v.End != mirror.Current || !compared || stranded {
+			return errLeft
+		}
 	}
 	return nil
 }
 
-// eraseNow is for the copy's own member, who may also erase what other copies have left in the bin.
-func (b *bin) eraseNow(ctx context.Context, e Erasure) error {
-	e.Ended, e.Last = math.MaxInt64, false
-	if err := cmp.Or(b.checkBinned(e, true), b.carryOut(ctx, e)); err != nil {
-		return err
-	}
-	there := b.sealed(b.copy())
-	return b.change(func(now *book) bool {
-		var done []string
-		for _, other := range now.Erasures {
-			leaves := slices.ContainsFunc(other.Sealed, func(name string) bool { return there[name] != "" })
-			if IsUnder(other.Path, e.Path) && !other.Last && !leaves && len(now.Spans.Folders()) <= 1 {
-				done = append(done, other.Token)
-			}
-		}
-		return now.settle(done...)
-	})
-}
+var errLeft = errors.New("some of its versions are left")
 
-// carryOut notes which times it touches before it erases anything. But a full disk must not stop it.
-func (b *bin) carryOut(ctx context.Context, e Erasure) error {
-	b.keeper.erasing.Lock()
-	defer b.keeper.erasing.Unlock()
-	c, last := b.copy(), e.Last && !b.runs()
-	now, all, err := b.versions(ctx, c)
-	if err != nil {
-		return err
+// remove notes which times it touches before it erases anything. But a full disk must not stop it.
+func (b *bin) remove(inv inventory, e Erasure) error {
+	goes := func(v mirror.Version) bool {
+		onlyAName := v.End == mirror.Unseen && v.From.Time <= e.Given.UnixMilli() && (e.hasAll(inv.Spans) || inv.Spans.Gives(e.Folders, v))
+		return e.covers(v) && (onlyAName || e.Takes.Has(idOf(v)))
 	}
-	if e.Due.IsZero() {
-		e.Sealed = append(e.Sealed, b.sealedFor(e.Order)...)
-	} else if at := now.find(e.Token); at >= 0 { // more may have been sealed during the wait for the lock
-		e.Sealed = now.Erasures[at].Sealed
+	touched, last := inv.Erased, false
+	touch := func(from, until int64) {
+		touched = Stretch{max(min(cmp.Or(touched.From, from), from), 1), max(touched.Until, cmp.Or(until, time.Now().UnixMilli()))}
 	}
-	touched := now.Erased
-	for v := range all {
-		if (last || v.End != mirror.Current) && e.takes(now.Spans, v) {
-			touched = Stretch{min(cmp.Or(touched.From, v.From.Time), v.From.Time), max(touched.Until, cmp.Or(v.Until.Time, time.Now().UnixMilli()))}
+	for v := range inv.plain {
+		if goes(v) && (v.End != mirror.Current || !inv.runs) {
+			touch(v.From.Time, v.Until.Time)
+			last = last || v.End == mirror.Current
 		}
 	}
-	if len(e.Sealed) > 0 {
-		touched = Stretch{1, max(touched.Until, time.Now().Add(-SealDays*day).UnixMilli())}
+	sealed := slices.DeleteFunc(slices.Clone(inv.sealed), func(l label) bool { return !e.Takes.Has(l.id) })
+	for _, l := range sealed {
+		touch(l.From.Time, cmp.Or(l.Until.Time, time.Now().Add(-SealDays*day).UnixMilli()))
 	}
-	takes := func(v mirror.Version) bool { return e.takes(now.Spans, v) && (e.Given.IsZero() || !now.isOthers(v)) }
 	_ = b.change(func(now *book) bool {
-		now.Erased, b.lines = touched, slices.DeleteFunc(slices.Clone(b.lines), takes)
+		now.Erased, b.lines = touched, slices.DeleteFunc(slices.Clone(b.lines), goes)
 		return true
 	})
-	err = cmp.Or(c.Erase(takes), b.eraseSealed(c, e.Sealed))
-	if last {
-		err = cmp.Or(err, c.EraseCurrent(takes))
+	err := cmp.Or(inv.copy.Erase(goes), b.eraseSealed(sealed))
+	if (last || e.Last) && !inv.runs && !b.runs() {
+		err = cmp.Or(err, inv.copy.EraseCurrent(goes))
 	}
 	return err
 }

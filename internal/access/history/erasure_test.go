@@ -5,12 +5,12 @@ package history
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -18,7 +18,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/edition"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
 
@@ -170,7 +169,8 @@ func TestAnOrderForChangesToComeTakesNone(t *testing.T) {
 	onStage(t, func(s *stage) {
 		f := s.follower(s.TempDir())
 		s.put(files{"a": "1"})
-		thiefs := NewOrder("", []FolderID{s.folder}, edition.Vector{{Run: edition.Run{1}, Count: 1 << 40}}, false, time.Now())
+		thiefs := NewOrder("site", "", Scope{Folders: []FolderID{s.folder}}, time.Now().Add(100*day))
+		thiefs.Seen = edition.Vector{{Run: edition.Run{1}, Count: 1 << 40}}
 		if Amend(s.Context(), f.remote(), Amendment{Order: &thiefs}) == nil {
 			s.Error("a running copy takes it")
 		}
@@ -250,8 +250,8 @@ func TestNoErasureSucceedsWhileItsTextIsStillAtItsName(t *testing.T) {
 		s.put(files{"diary": "harmless"})
 		o := s.order("diary", false)
 		for _, source := range []mirror.Source{f.remote(), f.Own()} {
-			if Amend(s.Context(), source, Amendment{Order: &o, Path: "diary"}) == nil {
-				s.Errorf("%q reports success", source.Name)
+			if got, err := Give(s.Context(), source, Amendment{Order: &o, Path: "diary"}); err != nil || !slices.Equal(got[0].Stays, []Stay{{Why: Stranded, Count: 1, Name: "diary"}}) {
+				s.Errorf("%q answers %+v, %v", source.Name, got, err)
 			}
 		}
 		f.skip(0, true)
@@ -304,19 +304,17 @@ func TestARestoreNoticesSealedVersionsThatWereDeletedByHand(t *testing.T) {
 }
 
 func TestARepeatedOrderTakesASealedVersion(t *testing.T) {
-	var breach error
 	onStage(t, func(s *stage) {
 		f := s.follower(s.TempDir())
-		s.put(files{"diary": "1"})
-		s.put(nil, "diary")
+		then := s.put(files{"secret/diary": "1", "secret/diary2": "2"})
+		s.put(nil, "secret/diary", "secret/diary2")
 		f.skip(SealDays+2, true)
-		s.order("diary", false)
+		s.order("secret/diary", false)
 		f.skip(0, true)
-		if f.skip(ErasureDays+1, true); (&mirror.Copy{Folder: f.folder}).Bin().Sealed > 0 {
-			breach = errors.New("it stays, sealed")
-		}
+		f.skip(ErasureDays+1, true)
+		f.expectNoTrace("secret")
+		s.expectPast(then, files{"secret/diary2": "2"})
 	})
-	knownbug.Expect(t, "repeated-erasure-misses-some-versions", breach)
 }
 
 func TestAnOrderWaitsForAFollowerThatHasJustStarted(t *testing.T) {

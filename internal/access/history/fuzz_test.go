@@ -46,7 +46,7 @@ func FuzzBook(f *testing.F) {
 			}
 		}
 		for _, e := range b.Erasures {
-			e.takes(b.Spans, mirror.Version{End: mirror.Deleted})
+			(&binding{inventory: inventory{book: b}, e: e}).judge(mirror.Version{End: mirror.Deleted}, 0, false)
 		}
 	})
 }

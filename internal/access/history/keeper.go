@@ -212,7 +212,7 @@ func (k *Keeper) look(ctx context.Context, b *bin) {
 	})
 	if orders {
 		s := k.ask(ctx)
-		_ = b.consider(ctx, s)
+		b.consider(ctx, s)
 		b.settleErasures(ctx, s)
 	}
 }

@@ -301,7 +301,7 @@ func TestARestoreWritesAVersionThatOnlyOneFollowerHasErased(t *testing.T) {
 			both, site := []*follower{s.follower(s.TempDir()), s.follower(s.TempDir())}, files{"novel": "1", "still": "2"}
 			then := s.put(site)
 			s.put(nil, "novel")
-			o := NewOrder("novel", []FolderID{s.folder}, nil, false, time.Now())
+			o := NewOrder("site", "novel", Scope{Folders: []FolderID{s.folder}}, time.Now())
 			must(s, Amend(s.Context(), both[erasing].Own(), Amendment{Order: &o, Path: "novel"}))
 			if past, got := s.restore(then, nil); !maps.Equal(got, site) {
 				s.Errorf("it gives %q, %+v", got, past)

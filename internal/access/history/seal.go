@@ -13,12 +13,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"regexp"
-	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -27,19 +28,24 @@ import (
 	"filippo.io/age/agessh"
 	"golang.org/x/crypto/ssh"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/disk"
 )
 
 // A sealed version is a file DAY/RANDOM, which only the block's own key opens. Its first line has the ledger's line as an age file
-// in base64, and the content follows as another. The claim has that key's public half, so no thief of a router can name another.
+// in base64, and then its label. The content follows as another. The claim has that key's public half, so no thief of a router can name another.
 
 const (
 	// SealDays is how many whole days a version stays readable in a follower's bin.
 	SealDays = 30
 	// sealedAtOnce is how many versions leave the bin together.
-	sealedAtOnce   = 10_000
+	sealedAtOnce = 10_000
+	// largestTwin bounds a renamed file that is sealed with bytes of its own. A larger one goes on sharing those of its new name, to save room.
+	largestTwin = 1 << 20
+	// twinBatch stands for the folder in the bin that such a file has never had.
+	twinBatch      = mirror.BinFolder + "/renamed/renamed/"
 	unfinishedFile = "unfinished"
 	longestHead    = 64 << 10
 )
@@ -50,33 +56,70 @@ func (b *bin) sealedFolder(place string) string {
 	return fmt.Sprintf("%s%s/%.8x", place, mirror.SealedFolder, sha256.Sum256([]byte(b.keeper.Site)))
 }
 
-// sealed returns where each sealed version lies, by its name.
-func (b *bin) sealed(c *mirror.Copy) map[string]string {
-	found := map[string]string{}
+// sealed returns where each sealed version lies, by its name. With an error it still gives those that it has found.
+func (b *bin) sealed(c *mirror.Copy) (found map[string]string, err error) {
+	found = map[string]string{}
 	for _, place := range c.Places() {
 		top := filepath.Join(b.folder, b.sealedFolder(place))
-		names, _ := fs.Glob(os.DirFS(top), "*/*") // the pattern is valid
-		for _, name := range names {
-			if sealedName.MatchString(name) {
+		_ = fs.WalkDir(os.DirFS(top), ".", func(name string, _ fs.DirEntry, failed error) error { // this returns no error
+			if failed != nil && !disk.Absent(failed) {
+				err = fmt.Errorf("its sealed versions cannot be listed: %w", failed)
+			} else if failed == nil && sealedName.MatchString(name) {
 				found[name] = filepath.Join(top, name)
 			}
-		}
+			return nil
+		})
 	}
-	return found
+	return found, err
 }
 
-func (b *bin) eraseSealed(c *mirror.Copy, names []string) (err error) {
-	there, erased := b.sealed(c), map[string]int{}
-	for _, name := range names {
-		if path := there[name]; path == "" {
-			continue
-		} else if failed := os.Remove(path); failed != nil {
+// A label is what a follower can read of a sealed version, so that an order finds it without the site's key.
+// It has the version's line with a blind name, and without the hash.
+type label struct {
+	mirror.Version
+	id    uint64
+	known bool   // is false for a version that release 0.7.0 has sealed
+	name  string // of the sealed file
+	path  string // where that lies
+}
+
+func labelText(site string, v mirror.Version) string {
+	id := idOf(v)
+	v.Name, v.Sum, v.Place = blind(site, v.Name), filelist.Sum{}, ""
+	return fmt.Sprintf("%x %s", id, v)
+}
+
+func (b *bin) labels(c *mirror.Copy) (all []label, _ error) {
+	sealed, err := b.sealed(c)
+	for name, path := range sealed {
+		_, text, unread := readHead(path)
+		if failure, ok := errors.AsType[*fs.PathError](unread); ok {
+			err = fmt.Errorf("the sealed version %s cannot be read: %w", name, failure.Err)
+		}
+		number, line, _ := strings.Cut(text, " ")
+		id, unnumbered := strconv.ParseUint(number, 16, 64)
+		if v, damaged := mirror.ParseVersion(line); damaged == nil && unnumbered == nil {
+			all = append(all, label{v, id, true, name, path})
+		} else {
+			all = append(all, label{id: sealedID(name), name: name, path: path})
+		}
+	}
+	return all, err
+}
+
+func (b *bin) eraseSealed(all []label) (err error) {
+	erased, days := map[string]int{}, map[string]bool{}
+	for _, l := range all {
+		if failed := os.Remove(l.path); failed != nil {
 			err = failed
 			continue
 		}
-		_ = os.Remove(filepath.Dir(there[name])) // if it is empty
-		delete(there, name)
-		erased[path.Dir(name)]--
+		erased[path.Dir(l.name)]--
+		days[filepath.Dir(l.path)] = true
+	}
+	for day := range days {
+		err = cmp.Or(err, disk.SyncDir(day))
+		_ = os.Remove(day) // if it is empty
 	}
 	_ = b.change(func(now *book) bool { return now.countSealed(erased) }) // or else the next change stores it
 	return err
@@ -110,7 +153,7 @@ func (b *book) countGone(since string, there map[string]string) (gone int) {
 	return gone
 }
 
-// seal replaces each version that has had its days with a sealed one. It leaves those that an erasure is sure to take.
+// seal replaces each version that has had its days with a sealed one.
 func (b *bin) seal(ctx context.Context, owner claim.PublicKey) error {
 	c := b.copy()
 	agreed, _ := b.keeper.now()
@@ -144,28 +187,23 @@ func (b *bin) seal(ctx context.Context, owner claim.PublicKey) error {
 
 // sealSome removes a version only once its sealed one is durable. One that cannot be sealed, as on a full disk, stays as it is.
 func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to age.Recipient, before int64) (more bool, _ error) {
-	standing := b.keeper.ask(ctx)
 	b.keeper.erasing.Lock()
 	defer b.keeper.erasing.Unlock()
-	now, all, err := b.versions(ctx, c)
+	_, all, err := b.versions(ctx, c)
 	if err != nil {
 		return false, err
 	}
-	var coming []Erasure
-	if standing.Version != 0 {
-		coming = standing.inForce(now.Erasures)
-	}
+	twins := twinsOf(c, all, before)
 	done, folders, days := map[mirror.Version]string{}, map[string]bool{}, map[string]int{}
 	for v := range all {
 		if more = len(done) == sealedAtOnce; more || ctx.Err() != nil {
 			break
-		} else if v.End == mirror.Current || v.Until.Time >= before || done[v] != "" || slices.ContainsFunc(coming, func(e Erasure) bool { return e.takes(now.Spans, v) }) {
+		} else if v.End == mirror.Current || v.Until.Time >= before || done[v] != "" {
 			continue
 		}
-		place, _, _ := strings.Cut(v.Place, mirror.BinFolder+"/")
-		folder := b.sealedFolder(place) + "/" + time.UnixMilli(max(v.Until.Time, 0)).UTC().Format(time.DateOnly)
+		folder := b.sealedFolder(v.Disk()) + "/" + time.UnixMilli(max(v.Until.Time, 0)).UTC().Format(time.DateOnly)
 		name := rand.Text()[:26]
-		if failed := sealOne(root, folder, name, v, to); failed != nil {
+		if failed := sealOne(root, folder+"/"+name, v, twins[v.Sum], labelText(b.keeper.Site, v), to); failed != nil {
 			err = failed
 			continue
 		}
@@ -182,42 +220,54 @@ func (b *bin) sealSome(ctx context.Context, c *mirror.Copy, root *os.Root, to ag
 	if len(done) == 0 {
 		return false, err
 	}
-	_ = b.change(func(now *book) bool { // or else the next change stores it
-		now.keepInReach(done)
-		return now.countSealed(days)
-	})
+	_ = b.change(func(now *book) bool { return now.countSealed(days) }) // or else the next change stores it
 	failed := c.Erase(func(v mirror.Version) bool { return done[v] != "" })
 	return more && failed == nil, cmp.Or(failed, err)
 }
 
-// keepInReach gives each erasure the names under which its versions have been sealed, since it could not find them again.
-func (b *book) keepInReach(sealed map[mirror.Version]string) {
-	for i := range b.Erasures {
-		e := &b.Erasures[i]
-		e.Sealed = slices.Clip(e.Sealed)
-		for v, name := range sealed {
-			if e.takes(b.Spans, v) {
-				e.Sealed = append(e.Sealed, name)
-			}
+// twinsOf says where the texts lie of the small versions from before a time that have no file of their own, as after a rename.
+// Once those are sealed, an erasure of the other name could not tell that they need its file.
+func twinsOf(c *mirror.Copy, all iter.Seq[mirror.Version], before int64) map[filelist.Sum]string {
+	twins := map[filelist.Sum]string{}
+	for v := range all {
+		if v.End != mirror.Current && v.Until.Time < before && v.Size > 0 && v.Size <= largestTwin && !c.HasFile(v) {
+			twins[v.Sum] = ""
 		}
 	}
+	for v := range all {
+		if at, wanted := twins[v.Sum]; wanted && at == "" && c.HasFile(v) {
+			twins[v.Sum] = v.Place
+		}
+	}
+	return twins
 }
 
-func sealOne(root *os.Root, folder, name string, v mirror.Version, to age.Recipient) error {
-	var content io.Reader
-	if v.Place != "" {
-		file, err := disk.OpenIn(root, v.Place, os.O_RDONLY|syscall.O_NONBLOCK)
-		if place, _, _ := strings.Cut(v.Place, mirror.BinFolder+"/"); errors.Is(err, fs.ErrNotExist) {
-			if _, err := root.Stat(path.Dir(place + mirror.BinFolder)); err != nil { // its disk is away
-				return err
-			}
-			v.Place = ""
-		} else if err != nil {
-			return err
-		} else {
-			defer file.Close()
-			content = file
+// openText returns a version's own file, or else its twin, or nil if it has neither.
+func openText(root *os.Root, v mirror.Version, twin string) (*os.File, error) {
+	if _, err := root.Stat(path.Dir(v.Disk() + mirror.BinFolder)); err != nil { // its disk is away
+		return nil, err
+	}
+	for _, place := range []string{v.Place, twin} {
+		if place == "" {
+			continue
+		} else if file, err := disk.OpenIn(root, place, os.O_RDONLY|syscall.O_NONBLOCK); !errors.Is(err, fs.ErrNotExist) || place == twin {
+			return file, err
 		}
+	}
+	return nil, nil
+}
+
+func sealOne(root *os.Root, name string, v mirror.Version, twin, label string, to age.Recipient) error {
+	folder := path.Dir(name)
+	content, err := openText(root, v, twin)
+	if err != nil {
+		return err
+	}
+	if content == nil {
+		v.Place = ""
+	} else {
+		defer content.Close()
+		v.Place = cmp.Or(v.Place, twinBatch+v.Name)
 	}
 	var head bytes.Buffer
 	if err := cmp.Or(encrypt(&head, strings.NewReader(v.String()), to), root.MkdirAll(folder, 0o777)); err != nil {
@@ -228,14 +278,14 @@ func sealOne(root *os.Root, folder, name string, v mirror.Version, to age.Recipi
 	if err != nil {
 		return err
 	}
-	if _, err = fmt.Fprintln(file, base64.StdEncoding.EncodeToString(head.Bytes())); err == nil && content != nil {
+	if _, err = fmt.Fprintln(file, base64.StdEncoding.EncodeToString(head.Bytes()), label); err == nil && content != nil {
 		err = encrypt(file, content, to)
 	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		_ = root.Remove(unfinished) // it may have taken the disk's last room
 		return err
 	}
-	return root.Rename(unfinished, folder+"/"+name)
+	return root.Rename(unfinished, name)
 }
 
 func encrypt(w io.Writer, plain io.Reader, to age.Recipient) error {
@@ -247,14 +297,15 @@ func encrypt(w io.Writer, plain io.Reader, to age.Recipient) error {
 	return cmp.Or(err, sealing.Close())
 }
 
-func readHead(path string) (string, error) {
+func readHead(path string) (head, label string, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	defer file.Close()
-	head, err := bufio.NewReader(io.LimitReader(file, longestHead)).ReadString('\n')
-	return strings.TrimSuffix(head, "\n"), err
+	line, err := bufio.NewReader(io.LimitReader(file, longestHead)).ReadString('\n')
+	head, label, _ = strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+	return head, label, err
 }
 
 // A Key opens a site's sealed versions.

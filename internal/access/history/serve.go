@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"maps"
 	"net"
 	"net/http"
@@ -33,7 +32,7 @@ import (
 //	POST /kept                           takes hashes, and gives those whose bytes are kept
 //	GET  /.wick/part/NAME?FROM+SIZE+HASH gives some of those bytes
 //	GET  /sealed/DAY/RANDOM              gives a sealed version
-//	POST /erasures                       takes an Amendment
+//	POST /erasures                       takes an Amendment. For its order it gives a Receipt of each copy that this concerns
 const (
 	versionsPath = "/versions"
 	keptPath     = "/kept"
@@ -80,7 +79,7 @@ type Summary struct {
 
 // An Amendment changes what is to be erased.
 type Amendment struct {
-	// Order is for the percent-encoded Path. Sealed names the sealed versions of that.
+	// Order is for the percent-encoded Path. Sealed names the sealed versions of that, for those that have no label.
 	Order  *Order   `json:"order,omitempty"`
 	Path   string   `json:"path,omitempty"`
 	Sealed []string `json:"sealed,omitempty"`
@@ -118,7 +117,7 @@ func (k *Keeper) serve(w http.ResponseWriter, r *http.Request, own bool) {
 	case r.URL.Path == keptPath:
 		err = answer(r, func(sums []filelist.Sum) error { return k.writeKept(r.Context(), w, sums) })
 	case r.URL.Path == erasuresPath:
-		err = answer(r, func(a Amendment) error { return k.amend(r.Context(), a, own) })
+		err = answer(r, func(a Amendment) error { return k.amend(r.Context(), w, a, own) })
 	default:
 		http.NotFound(w, r)
 	}
@@ -232,11 +231,14 @@ func (b *bin) write(ctx context.Context, w io.Writer, q question, standing Stand
 		return err
 	}
 	near := Stretch{q.At - blurredMargin, q.At + blurredMargin}
-	sealed, since := b.sealed(c), time.UnixMilli(near.From).UTC().Format(time.DateOnly)
+	sealed, _ := b.sealed(c) // the count tells of any that are missing
+	since := time.UnixMilli(near.From).UTC().Format(time.DateOnly)
 	maps.DeleteFunc(sealed, func(name, _ string) bool { return q.At != 0 && name < since })
 	summary := Summary{Published: b.runs(), Spans: now.Spans, Erased: now.Erased, Erasures: standing.inForce(now.Erasures), Sealed: len(sealed), Gone: now.countGone(since, sealed)}
 	for i := range summary.Erasures {
-		summary.Erasures[i].Sealed = nil
+		if summary.Erasures[i].Marks = nil; q.None || q.At != 0 {
+			summary.Erasures[i].Takes = nil
+		}
 	}
 	if q.None {
 		summary.Settled = now.Settled
@@ -258,24 +260,22 @@ func (b *bin) write(ctx context.Context, w io.Writer, q question, standing Stand
 		if !q.Sealed {
 			break
 		}
-		head, _ := readHead(path) // the asker finds it damaged
+		head, _, _ := readHead(path) // the asker finds it damaged
 		fmt.Fprintln(w, sealedMark+name, head)
 	}
 	return nil
 }
 
-func (k *Keeper) amend(ctx context.Context, a Amendment, own bool) (err error) {
-	standing := k.ask(ctx)
-	for began := time.Now(); a.Order != nil && !own && !k.canCount(standing) && time.Since(began) < catchUpWait && ctx.Err() == nil; standing = k.ask(ctx) {
-		time.Sleep(briefDoubt)
-	}
+func (k *Keeper) amend(ctx context.Context, w io.Writer, a Amendment, own bool) (err error) {
+	receipts, deadline := []Receipt{}, time.Now().Add(catchUpWait)
 	for _, b := range k.all() {
 		if failed := b.open(); failed != nil {
 			err = failed
 			continue
 		}
-		if a.Order != nil && b.read().Spans.Has(a.Order.Folders) {
-			err = cmp.Or(err, b.order(ctx, Erasure{Order: *a.Order, Path: a.Path, Sealed: a.Sealed}, standing, own))
+		if a.Order != nil && a.Order.Concerns(b.read().Spans) {
+			receipt, failed := b.order(ctx, a, own, deadline)
+			receipts, err = append(receipts, receipt), cmp.Or(err, failed)
 		}
 		if len(a.Cancel)+len(a.Uphold) > 0 {
 			upheld := k.upheld(a.Uphold)
@@ -287,25 +287,31 @@ func (k *Keeper) amend(ctx context.Context, a Amendment, own bool) (err error) {
 			}))
 		}
 	}
-	return err
-}
-
-func (b *bin) order(ctx context.Context, e Erasure, standing Standing, own bool) error {
-	if own {
-		return b.eraseNow(ctx, e)
-	} else if e.Token == "" {
-		return errors.New("the order has no token")
-	}
-	for began := time.Now(); !b.hasSeen(e.Order) && time.Since(began) < clockSlack; { // they may be on their way
-		time.Sleep(briefDoubt / 5)
-	}
-	now, _ := b.keeper.now()
-	e.Ended = now.UnixMilli()
-	if err := b.checkBinned(e, false); err != nil {
+	if err != nil {
 		return err
 	}
-	e.Sealed = slices.Compact(slices.Sorted(slices.Values(append(e.Sealed, b.sealedFor(e.Order)...))))
-	return b.accept(e, standing)
+	return json.NewEncoder(w).Encode(receipts)
+}
+
+// order gives the copy until a deadline to get ready for it.
+func (b *bin) order(ctx context.Context, a Amendment, own bool, deadline time.Time) (Receipt, error) {
+	e, k := Erasure{Order: *a.Order, Path: a.Path}, b.keeper
+	if e.Token == "" || e.Path == unknownPath {
+		return Receipt{}, errors.New("the order has no token or no path")
+	}
+	standing := k.ask(ctx)
+	for ; (b.checkReady(e, own) != nil || !own && !k.canCount(standing)) && time.Now().Before(deadline) && ctx.Err() == nil; standing = k.ask(ctx) {
+		time.Sleep(briefDoubt / 5)
+	}
+	if own {
+		return b.eraseNow(ctx, e, a.Sealed)
+	}
+	r, err := b.receive(ctx, e, a.Sealed, standing)
+	failing := slices.IndexFunc(r.Stays, func(s Stay) bool { return s.Why != Former && s.Why != Unlabelled })
+	if readsNoReceipt := a.Order.At == 0; err == nil && readsNoReceipt && failing >= 0 { // a first holder of release 0.7.0
+		err = fmt.Errorf("it has taken the order, but some files stay (%s): upgrade this router to learn more", r.Stays[failing].Why)
+	}
+	return r, err
 }
 
 // upheld returns the tokens whose signatures are the block key's.
@@ -319,32 +325,4 @@ func (k *Keeper) upheld(signatures map[string][]byte) map[string]bool {
 		}
 	}
 	return valid
-}
-
-// An OrderBook is where a first holder keeps the orders that it repeats. It answers Amend and Orders.
-type OrderBook struct {
-	// Change stores what change returns, and returns that.
-	Change func(ctx context.Context, change func([]Order) []Order) ([]Order, error)
-	// Present goes through the files that some folders have now.
-	Present func([]FolderID) iter.Seq[filelist.Entry]
-}
-
-func (book OrderBook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if err := answer(r, func(a Amendment) error {
-		if a.Order != nil && !a.Order.Last {
-			a.Order.spare(a.Path, book.Present(a.Order.Folders))
-		}
-		orders, err := book.Change(r.Context(), func(orders []Order) []Order {
-			if a.Order != nil {
-				orders = append(orders[max(0, len(orders)+1-MostOrders):], *a.Order)
-			}
-			return slices.DeleteFunc(orders, func(o Order) bool { return slices.Contains(a.Cancel, o.Token) })
-		})
-		if err != nil {
-			return err
-		}
-		return json.NewEncoder(w).Encode(orders)
-	}); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	}
 }

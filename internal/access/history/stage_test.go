@@ -171,7 +171,7 @@ func (f *follower) follow(ctx context.Context, k *Keeper, c *mirror.Copy) {
 		e, folder := f.stage.holder.Edition(), f.stage.folder
 		f.stage.mu.Unlock()
 		c.Follow(e, 0)
-		k.Note(c, &Sighting{Folder: folder, Contact: contact, Holds: time.Second, State: fmt.Sprint(e.Vector()), Edition: e})
+		k.Note(c, &Sighting{Folder: folder, Port: 80, Contact: contact, Holds: time.Second, State: fmt.Sprint(e.Vector()), Edition: e})
 	}
 }
 
@@ -249,8 +249,15 @@ func (s *stage) expectDoubt(at time.Time, sure bool, unsure ...string) Past {
 func (s *stage) order(path string, last bool, to ...*follower) Order {
 	s.Helper()
 	s.mu.Lock()
-	o := NewOrder(path, []FolderID{s.folder}, s.holder.Edition().Vector(), last, time.Now())
+	e, o := s.holder.Edition(), NewOrder("site", path, Scope{Folders: []FolderID{s.folder}, Last: last}, time.Now())
 	s.mu.Unlock()
+	if o.Seen = e.Vector(); !last {
+		o.Mark([]FolderID{s.folder}, func(yield func(filelist.Entry) bool) {
+			for name, content := range e.Present(edition.Path{Name: path}) {
+				yield(filelist.Entry{Name: name, Size: content.Size, Sum: content.Sum})
+			}
+		})
+	}
 	s.orders = append(slices.Clip(s.orders), o)
 	for _, f := range to {
 		must(s, Amend(s.Context(), f.remote(), Amendment{Order: &o, Path: filelist.Escape(path)}))

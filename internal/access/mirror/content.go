@@ -88,6 +88,11 @@ func (p *pass) fetch(ctx context.Context, files []want, round map[string]*lack) 
 			return err
 		}
 	}
+	p.lock()
+	for _, w := range files {
+		round[w.Name].current = true
+	}
+	p.mu.Unlock()
 	var begun []*content
 	for _, w := range files {
 		place, err := p.usePlace(path.Dir(w.Name))

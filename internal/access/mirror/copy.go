@@ -137,6 +137,7 @@ type lack struct {
 	begun   string            // an unfinished earlier version, which may have some of its pieces
 	refused map[string]string // the sources that have failed since its last rest, with their epochs
 	suspect bool              // what came did not match
+	current bool              // nothing but what is wanted now is on its way to it
 	err     error             // why it rests
 	tries   int
 	rest    time.Duration

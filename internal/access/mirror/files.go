@@ -76,6 +76,9 @@ func (p *pass) openOwnFiles() error {
 		p.whole, p.owners = true, nil
 		p.mu.Unlock()
 	}
+	if err == nil {
+		err = p.recordAnnounced()
+	}
 	if lost { // nothing says since when the files that are there have stood
 		p.history.add(Version{Entry: filelist.Entry{Name: AnyFile}, Until: p.dated(Moment{}), End: Unseen})
 	}

@@ -6,8 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
-	"io/fs"
 	"iter"
 	"maps"
 	"os"
@@ -17,12 +15,11 @@ import (
 	"strings"
 	"time"
 
-	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 )
 
-// This file has all that package history may read and change of a copy.
+// This file and erasing.go have all that package history may read and change of a copy.
 
 // HasRecord reports whether the folder has been a copy of this Site.
 func (c *Copy) HasRecord() bool { return c.has(c.own(recordFile)) }
@@ -36,9 +33,14 @@ func (c *Copy) has(name string) bool {
 func (c *Copy) Places() []string { return c.allPlaces() }
 
 // Versions goes through what the copy has and has had. A current version's Place is its name.
-// The present comes first, so a version that ends meanwhile is given twice, and not left out.
+// The present comes first, so a version that ends meanwhile is given twice, and not left out. With ErrUnread it still gives the rest.
 func (c *Copy) Versions(ctx context.Context) (iter.Seq[Version], error) {
-	err := c.inRoot(func(root *os.Root) error { return c.adoptBin(ctx, root) })
+	err := c.inRoot(func(root *os.Root) error {
+		if err := c.checkLedger(); err != nil {
+			return err
+		}
+		return c.adoptBin(ctx, root)
+	})
 	return func(yield func(Version) bool) {
 		for had := range c.record.from("") {
 			if !yield(Version{Entry: had.Entry, From: had.since, End: Current, Place: had.Name}) {
@@ -89,20 +91,6 @@ func (c *Copy) Seen() edition.Vector {
 	return goal.edition.Vector()
 }
 
-// Stranded returns the names that still have a version which has ended, each with whether its copying has failed, as on a full disk.
-// It reports false if the copy has yet to compare its names.
-func (c *Copy) Stranded() (failed map[string]bool, known bool) {
-	c.lock()
-	defer c.mu.Unlock()
-	failed = map[string]bool{}
-	for name, l := range c.lacks {
-		if had, w := c.record.get(name), c.goal.at(name); had.Name != "" && !had.IsFolder() && !w.leave && (w.gone || w.Entry != had.Entry) {
-			failed[name] = l.err != nil
-		}
-	}
-	return failed, c.known && !c.whole
-}
-
 // Latest returns a time that no version began or ended after. It never waits for the disk.
 func (c *Copy) Latest() time.Time {
 	c.history.mu.Lock()
@@ -136,82 +124,6 @@ func (c *Copy) Store(lines []Version, orders []byte) error {
 		}
 		return cmp.Or(replace(root, OrdersFile, bytes.NewBuffer(orders)), disk.SyncDir(filepath.Join(c.Folder, historyFolder)))
 	})
-}
-
-// Erase removes the picked versions that have ended, with their lines. The line of a file that cannot be removed stays.
-func (c *Copy) Erase(pick func(Version) bool) error {
-	return c.inRoot(func(root *os.Root) (err error) {
-		gone := func(v Version) bool {
-			if !pick(v) {
-				return false
-			} else if v.Place == "" {
-				return true
-			} else if failed := eraseBinned(root, v.Place); failed != nil && !errors.Is(failed, fs.ErrNotExist) {
-				err = failed
-				return false
-			}
-			return true
-		}
-		h := &c.history
-		h.writing.Lock()
-		h.mu.Lock()
-		waiting := h.unwritten
-		h.mu.Unlock()
-		left := slices.DeleteFunc(slices.Clone(waiting), gone)
-		h.mu.Lock()
-		h.unwritten = append(left, h.unwritten[len(waiting):]...)
-		h.mu.Unlock()
-		h.writing.Unlock()
-		failed := c.rewriteLedger(root, func(v *Version) bool { return !gone(*v) })
-		return cmp.Or(err, failed, c.compact(root))
-	})
-}
-
-// compact rids the record of the names that the copy no longer has. One that runs leaves that to its next pass.
-func (c *Copy) compact(root *os.Root) error {
-	c.lock()
-	runs := c.goal != nil || c.Clock != nil
-	c.compacting = runs
-	raise(c.woken)
-	c.mu.Unlock()
-	if runs {
-		return nil
-	}
-	c.record.unfit = true
-	return c.rewrite(root)
-}
-
-// EraseCurrent removes the picked files and folders of a copy that does not run. It leaves any that the copy's own member has changed.
-func (c *Copy) EraseCurrent(pick func(Version) bool) error {
-	return c.inRoot(func(root *os.Root) (err error) {
-		for _, name := range slices.Backward(c.record.names()) { // so that a folder follows its files
-			had := c.record.get(name)
-			if !pick(Version{Entry: had.Entry, From: had.since, End: Current}) {
-				continue
-			} else if failed := removeUnchanged(root, had.Entry); failed != nil && !errors.Is(failed, fs.ErrNotExist) {
-				err = failed
-				continue
-			}
-			c.record.set(name, copied{})
-		}
-		for _, place := range c.allPlaces() { // nothing says which path an unfinished download was for
-			err = errors.Join(err, root.RemoveAll(place+partsFolder))
-		}
-		return errors.Join(err, c.compact(root))
-	})
-}
-
-func removeUnchanged(root *os.Root, e filelist.Entry) error {
-	if e.IsFolder() {
-		_ = root.Remove(e.Name) // unless something is left in it
-		return nil
-	}
-	if info, err := root.Lstat(e.Name); err != nil || !disk.IsFile(info) || info.Size() != e.Size {
-		return err
-	} else if found, err := hashOf(root, e.Name, e.Size); err != nil || found.Sum != e.Sum {
-		return err
-	}
-	return root.Remove(e.Name)
 }
 
 // OtherRecords returns when a mirror or another site's copy last wrote its record here, which it does after each change, and a hash of those records.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"net/url"
@@ -182,7 +183,7 @@ func (c *Copy) rewriteLedger(root *os.Root, keep func(*Version) bool) (err error
 	for _, day := range c.historyDays() {
 		var kept bytes.Buffer
 		var changed bool
-		for v := range c.endedOn(day) {
+		_, unread := c.readDay(day, func(v Version) bool {
 			if now := v; keep(&now) {
 				kept.WriteString(now.String() + "\n")
 				changed = changed || now != v
@@ -190,10 +191,14 @@ func (c *Copy) rewriteLedger(root *os.Root, keep func(*Version) bool) (err error
 				c.history.forget(v)
 				changed = true
 			}
-		}
-		if changed && kept.Len() == 0 {
+			return true
+		})
+		switch {
+		case unread != nil:
+			err = cmp.Or(err, unread)
+		case changed && kept.Len() == 0:
 			err = cmp.Or(err, root.Remove(dayFile(day)))
-		} else if changed {
+		case changed:
 			err = cmp.Or(err, replace(root, dayFile(day), &kept))
 		}
 	}
@@ -278,7 +283,7 @@ func (c *Copy) daysIn(folder string) (days []time.Time) {
 func (c *Copy) endedOn(days ...time.Time) iter.Seq[Version] {
 	return func(yield func(Version) bool) {
 		for _, day := range days {
-			if !c.readDay(day, yield) {
+			if more, _ := c.readDay(day, yield); !more {
 				return
 			}
 		}
@@ -300,18 +305,45 @@ func (c *Copy) allEnded() iter.Seq[Version] {
 	}
 }
 
-func (c *Copy) readDay(day time.Time, yield func(Version) bool) bool {
+// readDay passes over damaged lines, which a crash may leave. It reports whether yield wants more.
+func (c *Copy) readDay(day time.Time, yield func(Version) bool) (more bool, _ error) {
 	file, err := os.Open(filepath.Join(c.Folder, dayFile(day)))
-	if err != nil {
-		return true
+	if errors.Is(err, fs.ErrNotExist) { // its last line has just been erased
+		return true, nil
+	} else if err != nil {
+		return true, err
 	}
 	defer file.Close()
-	for lines := bufio.NewScanner(file); lines.Scan(); {
-		if v, err := ParseVersion(lines.Text()); err == nil && !yield(v) {
-			return false
+	for lines := bufio.NewReader(file); err == nil; {
+		var line string
+		line, err = lines.ReadString('\n')
+		if v, damaged := ParseVersion(strings.TrimSuffix(line, "\n")); damaged == nil && !yield(v) {
+			return false, nil
 		}
 	}
-	return true
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return true, err
+}
+
+// ErrUnread says that versions may be left out, since a file of the ledger cannot be read.
+var ErrUnread = errors.New("a part of its history cannot be read")
+
+// checkLedger fails with ErrUnread unless all of the ledger can be read.
+func (c *Copy) checkLedger() error {
+	_, err := os.ReadDir(filepath.Join(c.Folder, historyFolder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, day := range c.historyDays() {
+		_, unread := c.readDay(day, func(Version) bool { return true })
+		err = cmp.Or(err, unread)
+	}
+	if failure, ok := errors.AsType[*fs.PathError](err); ok { // another router is not to learn where the copy lies
+		return fmt.Errorf("%w: %s: %w", ErrUnread, filepath.Base(failure.Path), failure.Err)
+	}
+	return err
 }
 
 // readHistory goes with reading a record.

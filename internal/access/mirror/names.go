@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -224,6 +225,7 @@ func (p *pass) move(ctx context.Context, folders, files, gone []want, round map[
 			_ = p.makeFolder(ctx, w) // it is tried again once the way is clear
 		}
 	}
+	announce := sync.OnceFunc(func() { p.announce(files) }) // before any has left the list
 	return slices.DeleteFunc(files, func(w want) bool {
 		key, binned := contentKey(w.Entry), p.history.find(w.Sum)
 		var old want
@@ -234,7 +236,9 @@ func (p *pass) move(ctx context.Context, folders, files, gone []want, round map[
 		} else if from == "" && p.Delete && binned.End == Deleted && binned.Name != w.Name {
 			from = binned.Place
 		}
-		if from == "" || !p.moveTo(ctx, from, w) {
+		if from == "" {
+			return false
+		} else if announce(); !p.moveTo(ctx, from, w) {
 			return false
 		}
 		if old.Name != "" {

@@ -67,6 +67,7 @@ type pass struct {
 	aside       map[string]string // for each place, where files are set aside
 	batch       map[string]string // and where they are put in the bin
 	batchTime   time.Time
+	announced   bool // it has a file of announcements
 	rounds      int
 	fromBacklog bool      // this round is
 	smallComing int       // contents
@@ -149,7 +150,7 @@ func (p *pass) work(ctx context.Context) error {
 		if err := cmp.Or(p.redate(), p.compare(ctx, p.takeDirty())); err != nil {
 			return err
 		}
-		for _, c := range p.finished.take() {
+		for _, c := range p.announceWhole(p.finished.take()) {
 			if err := cmp.Or(ctx.Err(), p.conclude(ctx, c)); err != nil {
 				return err
 			}
@@ -287,7 +288,7 @@ func (p *pass) outcome(name string, l *lack, err error) {
 func (p *pass) wait(l *lack) {
 	p.lock()
 	defer p.mu.Unlock()
-	l.err = nil
+	l.err, l.current = nil, true
 }
 
 // flush makes the changes of names durable, and only then counts them as done.
@@ -300,8 +301,10 @@ func (p *pass) flush() error {
 	if err == nil {
 		err = p.record.release()
 	}
-	if err := cmp.Or(err, p.record.sync()); err != nil || len(p.settled) == 0 {
+	if err := cmp.Or(err, p.record.sync()); err != nil {
 		return err
+	} else if p.endAnnouncements(); len(p.settled) == 0 {
+		return nil
 	}
 	p.lock()
 	for name, l := range p.settled {

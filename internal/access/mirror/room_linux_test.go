@@ -231,9 +231,10 @@ func TestAFullDiskStrandsAVersionAtItsName(t *testing.T) {
 		f := s.follower(filepath.Join(mountDisk(s.T, s.TempDir(), "size=6m"), "copy"))
 		s.put(files{"diary": bulk("old", 4), "page": "1"})
 		s.put(files{"diary": bulk("new", 4)})
-		stranded, _ := f.Stranded()
-		if lacking, known := f.OutOfStep(9); !known || fmt.Sprint(lacking, stranded) != "[diary] map[diary:true]" {
-			s.Errorf("%q are out of step, and %v stranded", lacking, stranded)
+		diary, _ := f.Has("diary")
+		_, failed, stranded := f.Stranded(diary)
+		if lacking, known := f.OutOfStep(9); !known || fmt.Sprint(lacking) != "[diary]" || !failed || !stranded {
+			s.Errorf("%q are out of step, and the diary is stranded: %v, %v", lacking, stranded, failed)
 		}
 	})
 }

@@ -99,13 +99,20 @@ func (d *Daemon) Keepers(ctx context.Context, host string) (found control.Keeper
 		found.Present = append(found.Present, source.Name)
 	}
 	found.Absent = slices.DeleteFunc(found.Absent, func(name string) bool { return slices.Contains(found.Present, name) })
-	found.Doubted = map[string][]string{}
-	for _, f := range folders {
-		found.Doubted[string(s.HistoryOf(f.Folder))] = f.doubted()
+	return found, nil
+}
+
+// orderBook returns that of a first holder.
+func (d *Daemon) orderBook(s *holders.Site) history.OrderBook {
+	book := s.OrderBook()
+	book.Doubted = func() map[history.FolderID][]string {
+		doubted := map[history.FolderID][]string{}
+		for _, f := range d.foldersThat(func(f *service) bool { return f.site == s }) {
+			doubted[s.HistoryOf(f.Folder)] = f.doubted()
+		}
+		return doubted
 	}
-	seen, err := s.Holder().Edition().Vector().MarshalText()
-	found.Seen = string(seen)
-	return found, err
+	return book
 }
 
 // DialKeeper implements control.Historian.
@@ -123,7 +130,7 @@ func (d *Daemon) DialKeeper(ctx context.Context, hostOrPath, name string) (net.C
 	case s.History() != nil:
 		return s.History().Own().Dial(ctx)
 	case name == "":
-		return history.SourceFor(s.OrderBook()).Dial(ctx)
+		return history.SourceFor(d.orderBook(s)).Dial(ctx)
 	default:
 		keepers = s.Keepers
 	}

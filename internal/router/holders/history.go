@@ -26,6 +26,9 @@ import (
 // vouchedFor is how long a first holder's message speaks for its folders. No change is published so soon without the follower.
 const vouchedFor = 4 * time.Second
 
+// orderScanWait is how long an order waits for a finished scan.
+const orderScanWait = 2 * time.Minute
+
 // HistoryOf returns the ID of the history of a first holder's folder.
 func (s *Site) HistoryOf(path string) history.FolderID { return history.IDOf(s.Secret, path) }
 
@@ -159,20 +162,32 @@ func parseOrders(text string) (orders []history.Order) {
 	return orders
 }
 
-// OrderBook returns a first holder's.
+// OrderBook returns a first holder's, without Doubted.
 func (s *Site) OrderBook() history.OrderBook {
-	return history.OrderBook{Change: s.changeOrders, Present: s.presentIn}
+	return history.OrderBook{Change: s.changeOrders, Scan: s.scanForOrder, Present: s.presentUnder}
 }
 
-// presentIn gives a file whose content is in doubt without a hash.
-func (s *Site) presentIn(ids []history.FolderID) iter.Seq[filelist.Entry] {
-	return func(yield func(filelist.Entry) bool) {
-		for _, service := range cmp.Or(s.block(), &home.Block{}).AllServices() {
-			if service.Folder == "" || !slices.Contains(ids, s.HistoryOf(service.Folder)) {
-				continue
-			}
-			for name, content := range s.view().Edition().Present(edition.Path{Folder: replica.FolderAt(service.At())}) {
-				if content.Kind != edition.Directory && !yield(filelist.Entry{Name: name, Size: content.Size, Sum: content.Sum}) {
+// scanForOrder waits for the hashes of large files. A file that never rests makes it give up.
+func (s *Site) scanForOrder(ctx context.Context) bool {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < orderScanWait; pause(ctx, time.Second, nil) {
+		if finished, _ := s.scanAll(ctx); finished {
+			return true
+		}
+	}
+	return false
+}
+
+// presentUnder gives a file whose content is in doubt without a hash.
+func (s *Site) presentUnder(path string) (edition.Vector, []history.FolderID, iter.Seq[filelist.Entry]) {
+	now, folders := s.view().Edition(), slices.DeleteFunc(cmp.Or(s.block(), &home.Block{}).AllServices(), func(f home.Service) bool { return f.Folder == "" })
+	var ids []history.FolderID
+	for _, f := range folders {
+		ids = append(ids, s.HistoryOf(f.Folder))
+	}
+	return now.Vector(), ids, func(yield func(filelist.Entry) bool) {
+		for _, f := range folders {
+			for name, content := range now.Present(edition.Path{Folder: replica.FolderAt(f.At()), Name: path}) {
+				if history.IsUnder(name, path) && !yield(filelist.Entry{Name: name, Size: content.Size, Sum: content.Sum}) {
 					return
 				}
 			}

@@ -64,3 +64,19 @@ func TestAFirstHolderVouchesForNothingBeforeItHasHeardItsFriends(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrderWaitsForAFinishedScan(t *testing.T) {
+	long.Test(t)
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		first.slowWalk.Store(int64(time.Minute))
+		first.write("b.txt", "new")
+		book, began := first.OrderBook(), time.Now()
+		book.Doubted = func() map[history.FolderID][]string { return nil }
+		order := history.NewOrder("", "b.txt", history.Scope{}, began)
+		placing := must(history.Place(first.alive, history.SourceFor(book), &order, "b.txt"))
+		if placing.Unfinished || time.Since(began) < time.Minute || len(order.Marks) != 2 { // of the folder, and of the file
+			t.Errorf("after %v it answers %+v", time.Since(began), placing)
+		}
+	})
+}
