@@ -50,4 +50,4 @@ also within other words. That points out "blacksmith" to a Smith, which costs he
 
 ## Not done
 
-The raising of letters, underlining and text boxes are lost. A list with letters gets numbers. [Raised figures were lost too](bugs/manuscript-page-changes-figures.md), at first. The page does not follow later edits to the document.
+The raising of letters, underlining and text boxes are lost. [Raised figures were lost too](bugs/manuscript-page-changes-figures.md), at first, and [much else was changed](pages-that-keep-their-words.md). The page does not follow later edits to the document.

@@ -1,23 +1,19 @@
 # names-that-no-pattern-finds
 
-State: limit. Rank 3. Harm: exposure.
+State: open. Rank 2. Harm: exposure.
 
-A file can be served although it names somebody: by one word in the middle of a comment, in a style sheet or a script, in a format or tag that wick does not know, or far inside a long picture, sound or film. Files that a release before 0.3 served stay served.
+A file can be served with a name that is not that of the member's account: in a tag of a sound, film or photograph that wick does not know, as one word in the middle of a comment, in a script that has a licence, or packed in an unknown format. Files that a release before 0.3 served stay served.
 
-**Found by.** The project's own notes on an earlier release.
+**Found by.** The project's own notes on an earlier release. A model that tried 0.7.0 as a new member then had Pandoc's `.tex`, `.adoc`, `.opml`, `.texi`, `.ms` and `.rtf` served with the author's name.
 
-**How it showed.** An independent test, by a model, had these served: an author in a comment of CSS or TeX, and a Markdown comment in a file named `.txt`.
+**Cause.** The search is by patterns, in known places. It served whatever it did not understand, and knew no names.
 
-**Cause.** The search is by patterns, in known places, and knows no names.
+**Fix.** In part; [the design](../names-in-files.md) has the options and figures. The full name of the member's account is sought in every text, and among the bytes of other files.
+A file in a format that wick does not parse is held back if it has words, and so is a picture with an unknown chunk or segment. The authors of markup and data, and the comments of style sheets, scripts and TeX, are read.
+`metadata.TestAnAuthorIsFoundInMarkupCodeAndData`, `metadata.TestWordsThatWickCannotParseHoldAFileBack` and `metadata.TestTheMembersOwnNameIsFoundInAnyText` fail without that.
 
-**Fix.** In part. A full name inside a sentence now counts in any comment that wick reads. `metadata.TestANameInTheMiddleOfACommentIsFound` fails without that.
+**Tried and failed.** Giving TeX's comments to the rules for web pages [held back plain headings](upgrade-holds-back-plain-tex.md), so code has narrower rules. Any two capitalised words in an HTML comment would hold back most templates; see [the options](../held-back.md#old-office-documents-and-bare-names).
 
-**Cost.** Of 1,508 HTML, SVG and XML files with comments, from Go's modules and Debian, the rule for sentences held back one more, wrongly.
+**What to try.** Parse ID3, MP4, Matroska, RIFF and Exif to their ends, with a list of harmless tags for each. Seek the authors that one file of a folder names in all its others.
 
-**Tried and failed.** Encrypted documents, long documents and archives [are now held back or read whole](archive-hides-a-photo.md). So are a GIF's comments, a tar in its oldest form and a ZIP behind other bytes. Reading TeX's comments, and Markdown's in a `.txt` file, [held back plain headings](upgrade-holds-back-plain-tex.md). Reading the comments of style sheets and scripts would hold back nearly every library, for its licence. Any two capitalised words in an HTML comment would hold back most templates; see [the options](../held-back.md#old-office-documents-and-bare-names).
-
-**What to try.** A list of names that the member gives, searched for in every unpacked byte.
-
-**A limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md), and wick now claims only what it can know.
-
-**Test.** `metadata.TestANameInAStyleSheetIsFound`, which is expected to fail.
+**Test.** `metadata.TestANameInAnUnknownTagOfASoundIsFound`, which is expected to fail.

@@ -32,13 +32,17 @@ type element struct {
 	children   []*element
 }
 
-func (a *archive) find(name string) *zip.File {
+// find fails for a part that is there twice, since programs differ on which they show.
+func (a *archive) find(name string) (found *zip.File) {
 	for _, file := range a.File {
 		if strings.EqualFold(file.Name, name) {
-			return file
+			if found != nil {
+				a.fail(ErrDamaged)
+			}
+			found = file
 		}
 	}
-	return nil
+	return found
 }
 
 func (a *archive) fail(err error) { a.err = cmp.Or(a.err, err) }

@@ -45,7 +45,7 @@ func TestEachFormatIsReadByItsOwnRules(t *testing.T) {
 		"an item that is deleted":               {word(p(`<numPr><numId val="1"/></numPr><rPr><del/></rPr>`, "<del/>")+item(1, 0, "a"), numbering...), "Part I a", deleted},
 		"white in a style's dark row": {word(`<tbl><tblPr><tblStyle val="t"/></tblPr><tr>`+cell("", wordRun(whiteInk, "a"))+"</tr><tr>"+cell("", wordRun(whiteInk, secret))+"</tr></tbl>", numbering...),
 			"¦ a ¦", unreadable},
-		"a dark paragraph": {word(p(`<shd val="clear" fill="000000"/>`, wordRun("", "a ")+wordRun(`<color val="000000"/>`, "x")+wordRun(`<color val="000000"/>`, "y"))), "a " + bar, unreadable},
+		"a dark paragraph": {word(p(`<shd val="clear" fill="000000"/>`, wordRun("", "a ")+wordRun(`<color val="000000"/>`, "x")+wordRun(`<color val="000000"/>`, "y"))), "a " + bar, unreadable + faint},
 		"yellow on white":  {word(p("", wordRun(`<color val="FFFF00"/>`, "a"))), "a", faint},
 		"merged cells": {word("<tbl><tr>" + cell(`<gridSpan val="2"/>`, wordRun("", "a")) + cell(`<vMerge/>`, wordRun("", secret)) + cell("", wordRun("", "b")) + "</tr></tbl>"),
 			"¦ a ¦ ¦ ¦ b", hidden + merging},
@@ -58,7 +58,7 @@ func TestEachFormatIsReadByItsOwnRules(t *testing.T) {
 		"numbered headings": {open(`<h>a</h><h outline-level="2">b</h><h is-list-header="true">c</h><h restart-numbering="true" start-value="5">d</h>`, openStyles...), "1 a 1.a b c 5 d", ""},
 		"a list that is continued by its ID": {open(`<list id="x" style-name="L">`+li("a")+li("b")+`</list><list style-name="L">`+li("c")+`</list><list continue-list="x" style-name="L">`+
 			"<list-header><p>d</p></list-header><list-item><p>e</p><list>"+li("f")+"</list><list>"+li("g")+"</list></list-item></list>", openStyles...), "1. a 2. b 1. c d 3. e 3-1 f 3-1 g", ""},
-		"styles of one name":   {open(`<p style-name="a">a <span style-name="a">`+secret+"</span></p>", openStyles...), "a " + bar, unreadable},
+		"styles of one name":   {open(`<p style-name="a">a <span style-name="a">`+secret+"</span></p>", openStyles...), "a " + bar, unreadable + faint},
 		"a declared open font": {open(`<p><span style-name="f">a</span></p>`, openStyles...), "\ufffd", formulas},
 		"a span with no covered cell": {open(`<table><table-row><table-cell number-columns-spanned="2"><p>a</p></table-cell><table-cell number-columns-repeated="2"><p>b</p></table-cell>`+
 			`<table-cell style-name="c"><p><span style-name="a">`+secret+`</span></p></table-cell></table-row></table>`, openStyles...), "¦ a ¦ ¦ b ¦ b ¦ " + bar, unreadable + merging},

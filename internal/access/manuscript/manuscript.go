@@ -2,7 +2,7 @@
 //
 // It cleans nothing. It writes a new text from the elements and properties that it knows, so that whatever it has never heard of
 // stays behind. A page has the words and numbers that the document shows, or an Omission quotes the place where it may not.
-// See journal/pages-from-documents.md.
+// See journal/pages-from-documents.md and journal/pages-that-keep-their-words.md.
 package manuscript
 
 import (
@@ -63,7 +63,7 @@ func Convert(path string, file *io.SectionReader, penNames []string) (Page, erro
 	if err != nil {
 		return Page{}, err
 	}
-	names := newStriker(append(d.authors, metadata.Find(name, file).Authors()...), penNames)
+	names := newStriker(slices.Concat(d.authors, metadata.Find(name, file).Authors(), metadata.MemberNames()), penNames)
 	page := Page{Name: names.fromFileName(strings.TrimSuffix(name, filepath.Ext(name))) + ".md", LeftOut: d.list()}
 	text, meant := d.markdown(names)
 	switch {

@@ -219,7 +219,8 @@ func TestWhatCannotBecomeAWholePageIsRefused(t *testing.T) {
 		want error
 	}{
 		"empty": {nil, ErrDamaged}, "cut": {good[:len(good)/2], ErrDamaged}, "flipped": {flipped, ErrDamaged}, "another archive": {packed("a", "b"), ErrDamaged},
-		"unclosed": {word("<p>"), ErrDamaged}, "deep": {word(strings.Repeat("<ins>", 1000) + strings.Repeat("</ins>", 1000)), ErrDamaged},
+		"a part twice": {open("<p>a</p>", "content.xml", "<a/>"), ErrDamaged},
+		"unclosed":     {word("<p>"), ErrDamaged}, "deep": {word(strings.Repeat("<ins>", 1000) + strings.Repeat("</ins>", 1000)), ErrDamaged},
 		"old": {compoundFile, ErrLocked}, "locked": {open("", "META-INF/manifest.xml", "<m><encryption-data/></m>"), ErrLocked},
 		"blank": {word("<p/>"), ErrEmpty}, "long": {open("<p>" + strings.Repeat("word ", 250e3) + "</p>"), ErrTooLarge},
 		"a bomb": {word(strings.Repeat(" ", maxUnpacked)), ErrTooLarge},
@@ -264,4 +265,14 @@ func FuzzPart(f *testing.F) {
 			}
 		}
 	})
+}
+
+func BenchmarkANovel(b *testing.B) {
+	paragraph := "<p>" + strings.Repeat(`<r><rPr><rFonts ascii="Times"/><sz val="24"/></rPr><t>The keeper did not go up that night, and the lamp burned. </t></r>`, 3) + "</p>"
+	file := word(strings.Repeat(paragraph, 5000), "docProps/core.xml", "<p><creator>Jo Real</creator></p>")
+	for b.Loop() {
+		if _, err := Convert("a.docx", sectionOf(file), nil); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

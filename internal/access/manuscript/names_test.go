@@ -42,7 +42,7 @@ func TestAWholeNameIsStruckInEachUsualSpelling(t *testing.T) {
 func TestAPartOfANameLeavesTheFilesNameAndIsPointedOutInTheText(t *testing.T) {
 	for author, parts := range map[string]string{
 		"Jürgen Müller": "Mueller Muller MÜLLERS", "Michał Kołodziej": "Kolodziej Kołodzieja", "Анна Петрова": "Анны Петровой Petrova", "Виктор Ким": "Кима",
-		"Νίκος Παπαδόπουλος": "Παπαδοπούλου", "Na Li": "Li li", "Bo Ng": "NG", "山田太郎": "山田 太郎", "佐藤 花子": "佐藤", "佐々木花子": "佐々木", "李娜": "李 Li", "김민수": "김 민수 Minsu",
+		"Νίκος Παπαδόπουλος": "Παπαδοπούλου", "Na Li": "Li li", "Bo Ng": "NG", "Anna Wolf": "Anny Wolfs", "张伟": "張偉", "Wei Zhang": "张伟", "山田太郎": "山田 太郎", "佐藤 花子": "佐藤", "佐々木花子": "佐々木", "李娜": "李 Li", "김민수": "김 민수 Minsu",
 	} {
 		for part := range strings.FieldsSeq(parts) {
 			for _, page := range pagesBy(t, author, part+"_Salt", "Ask "+part+".") {

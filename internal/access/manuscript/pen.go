@@ -89,7 +89,8 @@ func (p pen) isFaint() bool {
 	const leastContrast = 1.5
 	ink, behind := p.colours()
 	a, b := ink.light(), behind.light()
-	return max(a, b) < leastContrast*min(a, b)
+	mayBeBarred := !p.ink.set && behind.isNear(black) // a program that keeps automatic ink black shows a bar
+	return mayBeBarred || max(a, b) < leastContrast*min(a, b)
 }
 
 // bar stands for words that are blacked out. Its length tells nothing of them.

@@ -198,6 +198,8 @@ var (
 	blockStart = regexp.MustCompile(`^(\d*)([-+=.):;])`)
 )
 
+func inWord(r rune) bool { return unicode.In(r, unicode.L, unicode.M, unicode.N) }
+
 func (w writer) inline(b block) string {
 	var text strings.Builder
 	marked := false // the text ends in a mark

@@ -27,7 +27,8 @@ var properties = patterns{
 		`person\s[^>]*\bdisplayName="[^"]`, `<header guid=[^>]*\buserName="[^"]`,
 		`<author>(\s*<([\w-]+\s*/?|/\w+-name)>)*\s*[^<\s][^<]*</`,                                    // spreadsheets' comments, FictionBook and feeds
 		`<managingEditor>\s*[^<\s]`, `<webMaster>\s*[^<\s]`, `<itunes:(author|name|email)>\s*[^<\s]`, // feeds
-		`\{\\(author|operator|\*\\atnauthor)( [^}]|\\['u])`, `\\revtbl\s*\{[^;}]`, // RTF
+		`<owner(Name|Email)>\s*[^<\s]`, `<contrib[\s>]`, `<docAuthor>\s*[^<\s]`, // OPML, JATS and TEI
+		`\{\\(author|manager|operator|\*\\atnauthor)( [^}]|\\['u])`, `\\revtbl\s*\{[^;}]`, // RTF
 	),
 	places: anyOf(
 		`exif:GPSLatitude[=>]`, `photoshop:City`+xmpValue, `<trkpt `, `<wpt\s+l`,
@@ -52,6 +53,8 @@ var (
 	literal = lazily(`<!\[CDATA\[([^<>\]]{0,200})\]\]>`)
 
 	djvuAuthor = lazily(`\([Aa]uthor\s+"[^"]`)
+	// rtfByline is the centred line in which Pandoc writes the author, or else the date.
+	rtfByline  = lazily(`\{\\pard \\qc \\f0 \\sa180 \\li0 \\fi0  ([^\d\s][^{}]*?)\\par\}`)
 	rtfPicture = lazily(`blip\b[^}]*?(?:\}\s*)?((?i:ffd8ff|89504e47)[0-9A-Fa-f\s]*)`)
 )
 
@@ -76,7 +79,10 @@ func (s *search) properties(data []byte) {
 func (s *search) rtf(content *io.SectionReader) {
 	data := s.unpack(fromStart(content))
 	s.properties(data)
-	s.Unread = s.Unread || bytes.Contains(data, []byte(`\objdata`)) // an old office document
+	s.Unread = s.Unread || bytes.Contains(data, []byte(`\objdata`)) || bytes.Contains(data, []byte(`{\propname`)) // an old office document, or custom properties
+	if line := rtfByline().FindSubmatch(data); line != nil {
+		s.perhaps(textOf(line[1]))
+	}
 	for _, found := range rtfPicture().FindAllSubmatch(data, -1) {
 		picture, _ := hex.AppendDecode(nil, bytes.Join(bytes.Fields(found[1]), nil)) // an odd digit is left over
 		s.inner("", bytes.NewReader(picture))

@@ -7,10 +7,10 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
-func TestANameInAStyleSheetIsFound(t *testing.T) {
+func TestANameInAnUnknownTagOfASoundIsFound(t *testing.T) {
 	var breach error
-	if find("a.css", "p { color: teal } /* as Ada Example likes it */") == (Traces{}) {
-		breach = errors.New("a style sheet whose comment names somebody is served")
+	if find("a.mp3", "ID3\x03\x00\x00\x00\x00\x00\x15PRIV\x00\x00\x00\x0b\x00\x00Ada Example") == (Traces{}) {
+		breach = errors.New("a sound whose private tag names somebody is served")
 	}
 	knownbug.Expect(t, "names-that-no-pattern-finds", breach)
 }

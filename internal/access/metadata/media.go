@@ -68,6 +68,7 @@ func (s *search) whole(content *io.SectionReader) {
 func (s *search) scan(data []byte) {
 	s.properties(data)
 	s.embeddedTags(data)
+	s.memberAmong(data)
 	place := func(...string) { s.Place = true }
 	findMarks(data, authorMarks, s.author)
 	findMarks(data, placeMarks, place)

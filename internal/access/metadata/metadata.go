@@ -19,7 +19,7 @@ import (
 )
 
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 9
+const Edition = 10
 
 const (
 	// reach bounds what is read of a file's start and of its end, in the kinds whose metadata lies at one end.
@@ -132,8 +132,11 @@ func (s *search) file(name string, content *io.SectionReader) {
 		s.rtf(content)
 	case bytes.Contains(head, []byte("%PDF-")) || extension == ".pdf":
 		s.pdf(content)
-	case !isText(extension, head) || has(head, 0, scannedStarts...) || slices.Contains(scannedEndings, extension):
+	case has(head, 0, scannedStarts...) || slices.Contains(scannedEndings, extension):
 		s.ends(content)
+	case !isText(extension, head):
+		s.ends(content)
+		s.unknown(head, content)
 	}
 	if has(head, 0, "GIF8") {
 		s.gifComments(content)

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	_ "embed"
+	"regexp"
 	"strings"
 	"sync"
 	"unicode"
@@ -22,6 +23,9 @@ const (
 	lastNames = `(?: +(?:\p{Lu}\.|` + particle + `))*(?: +` + nameWord + `)`
 	// filling is what may stand around a name on its line: a date, and signs.
 	filling = `[^\pL\n]*`
+
+	taskOwner      = `(?:TODO|FIXME|NOTE|XXX) ?\(@?(\pL+)\)`
+	nameInSentence = `(?:^|\PL)\p{Ll}+,? ` + firstName + lastNames + `,? \p{Ll}`
 )
 
 // Each of these has the first word of a likely name as its first group.
@@ -30,10 +34,11 @@ var (
 		`(?m)^`+filling+`(?:\p{Lu}\. *(?:`+particle+` )*)*`+firstName+`(?:,?`+lastNames+`){0,3}(?: \p{Lu}\.)?`+filling+`$`,
 		`(?m)(?:\s--?|[–—~]) ?`+firstName+`(?:`+lastNames+`){0,3}`+filling+`$`, // a signature
 		`(?m)^[ \t*-]*`+firstName+`(?:`+lastNames+`)?[:,] `,                    // who speaks, or is spoken to
-		`(?:TODO|FIXME|NOTE|XXX) ?\(@?(\pL+)\)`,
 		`\b(?i:ask|asked|tell|thanks?(?: to)?|cc|ping|check with|according to|signed),? `+firstName+`(?:\PL|$)`,
-		`(?:^|\PL)\p{Ll}+,? `+firstName+lastNames+`,? \p{Ll}`, // a full name inside a sentence
+		taskOwner, nameInSentence,
 	)
+	// In code, a comment of a word or two labels what follows.
+	nameInCode = anyOf(taskOwner, nameInSentence)
 	// In prose, comments label nothing, so a full name counts wherever it stands.
 	nameInProse = append(anyOf(`(?:^|\PL)`+firstName+lastNames+`(?:\PL|$)`), nameAlone...)
 )
@@ -48,11 +53,7 @@ type namer struct {
 }
 
 // in gives found each likely name, with the capitalised words that follow it.
-func (n *namer) in(comment []byte, prose bool, found func(...string)) {
-	patterns := nameAlone
-	if prose {
-		patterns = nameInProse
-	}
+func (n *namer) in(comment []byte, patterns []func() *regexp.Regexp, found func(...string)) {
 	for _, pattern := range patterns {
 		for _, at := range pattern().FindAllSubmatchIndex(comment, -1) {
 			first := string(comment[at[2]:at[3]])

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -77,6 +78,9 @@ func (s *search) gifComments(content *io.SectionReader) {
 
 const shortestComment = len("by: Ada")
 
+// jpegTags start the segments that are read, or hold only colours and measures.
+var jpegTags = []string{"JFIF", "JFXX", "Exif", "http://ns.adobe.com/", "ICC_PROFILE", "MPF", "Photoshop 3.0", "Adobe"}
+
 // jpegSegments reads the comments, and notices tags that are cut off.
 func (s *search) jpegSegments(content *io.SectionReader) {
 	const tags, comment, pixels = 0xe1, 0xfe, 0xda
@@ -90,6 +94,8 @@ func (s *search) jpegSegments(content *io.SectionReader) {
 			if text := readAt(content, at+4, size); !has(text, 0, "CREATOR: gd-jpeg") { // which is a program
 				s.comment(text)
 			}
+		} else if header[1]&0xf0 == 0xe0 && !has(readAt(content, at+4, 32), 0, jpegTags...) { // a program's own
+			s.Unread = s.Unread || hasWords(readAt(content, at+4, size))
 		}
 		at += 4 + size
 		s.Unread = s.Unread || header[1] == tags && at > content.Size()
@@ -153,11 +159,15 @@ func (s *search) embeddedTags(data []byte) {
 	}
 }
 
+// pngChunks are those that are read, or hold only pixels, colours and measures.
+var pngChunks = strings.Fields(`tEXt zTXt iTXt eXIf IHDR PLTE IDAT tRNS cHRM gAMA iCCP sBIT sRGB cICP mDCV cLLI bKGD hIST pHYs sPLT tIME acTL fcTL fdAT
+	oFFs sCAL sTER vpAg caNv orNT iDOT CgBI npTc`)
+
 // pngTexts reads the chunks of text, which may be packed, and may follow the pixels.
 func (s *search) pngTexts(content *io.SectionReader) {
 	for at := int64(8); !s.spent(); s.left -= headSize {
 		header := readAt(content, at, 8)
-		if len(header) < 8 {
+		if len(header) < 8 || has(header, 4, "IEND") {
 			return
 		}
 		size, kind := int64(binary.BigEndian.Uint32(header)), string(header[4:])
@@ -177,6 +187,7 @@ func (s *search) pngTexts(content *io.SectionReader) {
 			s.fields(fmt.Appendf(nil, "%s: %.*s", keyword, 2*MaxName, bytes.ReplaceAll(text[:min(len(text), headSize)], []byte("\n"), []byte("\n "))))
 			s.scan(text)
 		}
+		s.Unread = s.Unread || !slices.Contains(pngChunks, kind)
 		at += size + 12
 	}
 }

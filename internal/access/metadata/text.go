@@ -26,6 +26,10 @@ const (
 		`auto(?:r|rin|ra|re|res)|auteure?s?|verfasser(?:in)?|автор|作者|著者`
 	placeKeys = `locations?|places?|placename|city|town|address|venue|geo|geotag|geolocation|geo\.position|icbm|gps|coord(?:inate)?s|lat|latitude|latlng|lng|lon|longitude|` +
 		`ort|standort|lieu|lugar|luogo|место|地点|場所`
+	// These are the ways to name an author in a comment.
+	madeBy          = `(?:(?i:written|drafted|created|edited|reviewed|translated|made|taken|posted|draft|text|essay|notes?|photo\w*) |(?m:^)\W*)(?i:by):?\s+\p{Lu}`
+	copyrightHolder = `(?:©|(?i:copyright))(?:\s|\(c\)|©|[\d,–-])+\p{Lu}`
+	mailInRemark    = `[\pL\d._-]@[\pL\d-]+\.\pL{2}`
 	// blank is what stands for no value in YAML, TOML and JSON, or is NameRemoved as Markdown has it.
 	blank = `(?im)([:=])[ \t]*(?:""|''|\[[ \t]*\]|\{[ \t]*\}|~|\\?\[name removed\\?\]\\?|(?:null|none|false|true|["']?(?:anonymous|unknown)["']?))[ \t]*([,}\r]|#.*|$)`
 )
@@ -43,11 +47,8 @@ var (
 	fields = patterns{anyOf(field(authorKeys)...), anyOf(field(placeKeys)...)}
 	// remarks are how people put it in a comment.
 	remarks = patterns{
-		authors: anyOf(
-			`(?:(?i:written|drafted|created|edited|reviewed|translated|made|taken|posted|draft|text|essay|notes?|photo\w*) |(?m:^)\W*)(?i:by):?\s+\p{Lu}`,
-			`(?i:@?\bauthor)(?: is)?\s+\p{Lu}`, `(?:©|(?i:copyright))(?:\s|\(c\)|©|[\d,–-])+\p{Lu}`, `[\pL\d._-]@[\pL\d-]+\.\pL{2}`,
-		),
-		places: anyOf(`(?i:written|drafted|taken|photographed|recorded|shot|lives?|living)(?: by(?: \pL+){1,3},?)? (?:in|at|near) \p{Lu}`, `\d\.\d{3,}°? ?[NS]?,? +[+-]?\d{1,3}\.\d{3}`),
+		authors: anyOf(madeBy, `(?i:@?\bauthor)(?: is)?\s+\p{Lu}`, copyrightHolder, mailInRemark),
+		places:  anyOf(`(?i:written|drafted|taken|photographed|recorded|shot|lives?|living)(?: by(?: \pL+){1,3},?)? (?:in|at|near) \p{Lu}`, `\d\.\d{3,}°? ?[NS]?,? +[+-]?\d{1,3}\.\d{3}`),
 	}
 	blanks = lazily(blank)
 
@@ -103,13 +104,14 @@ func decode(data []byte) []byte {
 }
 
 func (s *search) text(name, extension string, head []byte, content *io.SectionReader) {
+	s.memberIn(content)
 	markdown := slices.Contains(markdownEndings, extension)
 	page := slices.Contains(pageEndings, extension) || has(bytes.TrimSpace(decode(head)), 0, "<")
-	limit := int64(reach)
-	if markdown || page {
+	limit, hides := int64(reach), markdown || page || commentsBy[extension] != nil || slices.Contains(dataEndings, extension)
+	if hides {
 		limit = textReach
 	}
-	s.Unread = s.Unread || (markdown || page) && content.Size() > limit
+	s.Unread = s.Unread || hides && content.Size() > limit
 	text := decode(readAt(content, 0, limit))
 	if !bytes.Contains(text, []byte("\n")) {
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
@@ -145,13 +147,16 @@ func (s *search) text(name, extension string, head []byte, content *io.SectionRe
 			rest = append(rest, "-->"...)
 		}
 	}
-	names := namer{text: rest}
+	names, likely := namer{text: rest}, nameAlone
+	if markdown {
+		likely = nameInProse
+	}
 	for _, kind := range kinds {
 		for _, comment := range kind().FindAllSubmatch(rest, -1) {
 			if markdown || page || len(comment[1]) < headSize { // in other text, marks that are far apart are no pair
 				s.comment(comment[1])
 				if !s.Perhaps || !s.Unnamed {
-					names.in(comment[1], markdown, s.perhaps)
+					names.in(comment[1], likely, s.perhaps)
 				}
 			}
 		}
@@ -161,6 +166,10 @@ func (s *search) text(name, extension string, head []byte, content *io.SectionRe
 		s.accounts(rest, markdown)
 		s.properties(rest)
 		s.encodedFiles(rest)
+		s.officeProperties(rest)
+		s.xmlAuthors(rest)
+	} else {
+		s.source(extension, rest)
 	}
 }
 

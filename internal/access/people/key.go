@@ -1,4 +1,4 @@
-package manuscript
+package people
 
 import (
 	"strings"
@@ -21,8 +21,6 @@ var unspacedScripts = []*unicode.RangeTable{unicode.Han, unicode.Hiragana, unico
 func isUnspaced(r rune) bool {
 	return r >= 0xe00 && (unicode.In(r, unspacedScripts...) || r == 'ー')
 }
-
-func inWord(r rune) bool { return unicode.In(r, unicode.L, unicode.M, unicode.N) }
 
 func tokensOf(text string) (tokens []token) {
 	var before rune
@@ -117,7 +115,7 @@ func keyed(text string, known map[string]string) keyedText {
 		key, ok := known[t.word(i)]
 		if !ok {
 			key = keyOf(t.word(i))
-			known[t.word(i)] = key
+			known[strings.Clone(t.word(i))] = key
 		}
 		t.keys = append(t.keys, key)
 	}

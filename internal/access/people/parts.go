@@ -1,4 +1,4 @@
-package manuscript
+package people
 
 import (
 	"strings"
@@ -11,12 +11,16 @@ const tellingPart = 5
 
 // nameParts are the single words of authors' names.
 type nameParts struct {
-	exact  keySet[string]
+	exact keySet[string]
+	// sounds are the Latin forms of names, by which one is known in the other forms of its Chinese characters, such as 張 for 张.
+	sounds keySet[string]
 	spaced []namePart
 }
 
 // A namePart has a stem, which is its key without the ending that a language may change.
 type namePart struct{ name, key, stem string }
+
+func stemOf(key string) string { return strings.TrimRight(strings.TrimSuffix(key, "s"), "aeiou") }
 
 func (ps *nameParts) add(name string, known map[string]string) {
 	words := strings.FieldsFunc(name, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M) })
@@ -29,10 +33,11 @@ func (ps *nameParts) add(name string, known map[string]string) {
 			for _, part := range append(unspacedParts(signs, len(words) == 1), word) {
 				ps.exact.add(keyed(part, known).key(), name)
 				ps.exact.add(latin(part), name)
+				ps.sounds.add(loosen(latin(part)), name)
 			}
 		case len(signs) > 1 && !isParticle:
 			ps.exact.add(key, name)
-			ps.spaced = append(ps.spaced, namePart{name, key, strings.TrimRight(strings.TrimSuffix(key, "s"), "aeiou")})
+			ps.spaced = append(ps.spaced, namePart{name, key, stemOf(key)})
 		}
 	}
 }
@@ -54,7 +59,7 @@ func unspacedParts(signs []rune, isWhole bool) (parts []string) {
 }
 
 // in returns the places of the parts in a text, in order.
-func (ps *nameParts) in(t keyedText) (places []place) {
+func (ps *nameParts) in(t keyedText) (places []Place) {
 	for i := 0; i < len(t.tokens); i++ {
 		name, last := ps.within(t.word(i), t.keys[i]), i
 		for key, j := t.keys[i], i; ps.exact.beginnings[key]; key += t.keys[j] {
@@ -65,11 +70,28 @@ func (ps *nameParts) in(t keyedText) (places []place) {
 				break
 			}
 		}
+		if sounded, end := ps.sounded(t, i); sounded != "" && end > last {
+			name, last = sounded, end
+		}
 		if name != "" {
-			places, i = append(places, place{t.tokens[i].from, t.tokens[last].to, name}), last
+			places, i = append(places, Place{t.tokens[i].from, t.tokens[last].to, name}), last
 		}
 	}
 	return places
+}
+
+// sounded returns the name that two or more Chinese characters from some token on sound like, and the last of them.
+func (ps *nameParts) sounded(t keyedText, first int) (name string, last int) {
+	spelt := ""
+	for i := first; i < len(t.tokens) && t.tokens[i].unspaced && (i == first || strings.TrimSpace(t.gap(i)) == ""); i++ {
+		sign, _ := utf8.DecodeRuneInString(t.word(i))
+		if spelt += latin(t.word(i)); !unicode.Is(unicode.Han, sign) || !ps.sounds.beginnings[loosen(spelt)] || i > first+mostTokens {
+			break
+		} else if found := ps.sounds.values[loosen(spelt)]; found != "" && i > first {
+			name, last = found, i
+		}
+	}
+	return name, last
 }
 
 // within returns the name of which a word has a part among other letters, or "".
@@ -88,6 +110,7 @@ func (ps *nameParts) within(word, key string) string {
 		case len(p.stem) >= tellingPart && strings.Contains(key, p.stem),
 			len(p.key) >= tellingPart && strings.Contains(key, p.key),
 			len(key) >= tellingPart && strings.HasSuffix(p.key, key),
+			len(p.stem) >= shortestStem && unicode.IsUpper(first) && stemOf(key) == p.stem,
 			isClose && (strings.HasPrefix(key, p.stem) || isCaseless && strings.Contains(key, p.stem)):
 			return p.name
 		}

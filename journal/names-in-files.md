@@ -1,0 +1,39 @@
+# Names in files that no pattern knew
+
+## The problem
+
+0.7.0 served any file in which no pattern matched. A model that tried it as a new member converted one essay with Pandoc, and six of the ten formats went out with her name.
+The entry called that a limit. A review said that it is none: serve only what is parsed to the end, and seek the names that wick knows.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Hold back every format that is not parsed to the end, and every comment | Judged, and not built. It takes the style sheets, scripts and fonts of every generated site, so members would learn to allow everything unread |
+| **Hold back an unparsed format if it has words** | Built. A phrase of 20 letters and spaces, in ASCII or UTF-16, is too long for noise. Fonts and icons are excused, since their words are their makers' |
+| **List the harmless tags** | Built for the properties of office documents, the chunks of PNG and the segments of JPEG. Not for sound, film or Exif, for lack of time |
+| **Seek the member's name** | Built. wick stores none, so this is the full name of her account on the computer. A login such as `pi` or `jo` is too common a word |
+| Seek the authors of one file in all others of its folder | Not built. A file's verdict would depend on the others, and be out of date whenever one changes |
+| **Read the authors of markup and data, and comments in code** | Built, since many accounts have no full name. A file with a licence at its top counts as a library, whose comments name strangers |
+
+[An earlier entry](held-back.md#old-office-documents-and-bare-names) refused the account's name, since a verdict would depend on the machine. That does no harm: only a site's first router judges, and what it remembers is dropped when the name changes.
+
+## Measured
+
+The sites are the example sites of 14 Hugo themes as of March 2023, built by Hugo 0.111 without a network. Five reported errors in building, and the files that they wrote are counted.
+The rules were tuned on the first eight. Whether a file is held back needlessly is model-labelled. The account had no full name.
+
+| Files | Held back by 0.7.0 | Now | Of the added ones, needlessly |
+| --- | --- | --- | --- |
+| 792 of the first eight sites | 110 | 114 | None. Four feeds have the owner's copyright line |
+| 573 of six more | 178 | 204 | Two, in one site: a style sheet and a script that name their makers and have no licence. The other 24 are such feeds |
+| 5,802 of Debian's documentation | 57 | 99 | Not judged. Most are example scripts with their author's mail address |
+| 1,032 test documents | 412 | 417 | Not judged |
+| 18 that Pandoc wrote with an author, in other formats than those of 0.7.0's tests | Not counted | 16 | The other two show the name as plain text. None of the 18 without an author is held back |
+
+Searching Debian's documentation took 11.0 s before and 12.8 s now, in one run each on a busy machine.
+
+## Wrong guesses
+
+The first patterns for markup ran over every text that had "= " in it, which doubled that time. They now run only on the line of a mark.
+"Author" before a capital names somebody in a page's comment, but in a style sheet it labels the box about the author. The line below an AsciiDoc title may be its date.
