@@ -21,16 +21,20 @@ const (
 	mostShared = 4 << 20
 	// packedRoom bounds the compressed texts of all folders, also those that slow readers hold.
 	packedRoom = 16 << 20
+	// mostStreams bounds the texts that are compressed while they are sent. Each has a compressor.
+	mostStreams = 16
 	// packedWeight is what an entry counts beside its bytes.
 	packedWeight = 256
 )
 
 var (
-	acceptsGzip = regexp.MustCompile(`(?i)(^|,)\s*gzip\s*(;\s*q=(1|0\.0*[1-9])[\d.]*\s*)?(,|$)`)
-	packing     = make(chan struct{}, 1) // a compressor takes a megabyte
-	compressors = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
-	gzipped     packedTexts
-	longTexts   = semaphore.NewWeighted(2 * mostPacked) // bounds those that are being sent, by their plain size
+	acceptsGzip  = regexp.MustCompile(`(?i)(^|,)\s*gzip\s*(;\s*q=(1|0\.0*[1-9])[\d.]*\s*)?(,|$)`)
+	refusesPlain = regexp.MustCompile(`(?i)(^|,)\s*identity\s*;\s*q=0(\.0*)?\s*(,|$)`)
+	streams      = semaphore.NewWeighted(mostStreams)
+	packing      = make(chan struct{}, 1) // a compressor takes a megabyte
+	compressors  = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+	gzipped      packedTexts
+	longTexts    = semaphore.NewWeighted(2 * mostPacked) // bounds those that are being sent, by their plain size
 )
 
 // sendFile is send, in gzip if that suits the content and its reader. The compressed text is a content of its own, with its
@@ -63,7 +67,10 @@ func (v *view) sendPacked(w http.ResponseWriter, r *http.Request, file *content)
 		defer longTexts.Release(file.size)
 		text = v.pack(file)
 	}
-	if text == nil || text.bytes == nil {
+	if text == nil && refusesPlain.MatchString(strings.Join(r.Header["Accept-Encoding"], ",")) {
+		v.streamPacked(w, r, file)
+		return true
+	} else if text == nil || text.bytes == nil {
 		return false
 	}
 	v.send(inGzip{w}, r, text.sum, bytes.NewReader(text.bytes))
@@ -90,21 +97,64 @@ func (v *view) packShared(file *content) *packedText {
 // pack returns nil if the file cannot be read.
 func (v *view) pack(file *content) *packedText {
 	var out bytes.Buffer
-	compressor := compressors.Get().(*gzip.Writer)
-	defer compressors.Put(compressor)
-	defer func() { out = bytes.Buffer{} }() // the compressor still points to it
-	compressor.Reset(&out)
-	var err error
-	for at := int64(0); at < file.size && err == nil; at += pieceSize {
-		_, err = io.CopyN(compressor, io.NewSectionReader(file, at, pieceSize), min(pieceSize, file.size-at))
-		err = cmp.Or(err, v.errand.giveWay())
-	}
-	if err != nil || compressor.Close() != nil {
+	if v.compress(&out, file) != nil {
 		return nil
 	} else if int64(out.Len()) >= file.size*9/10 {
 		return &packedText{}
 	}
 	return &packedText{body: body{bytes.Clone(out.Bytes()), sha256.Sum256(out.Bytes())}}
+}
+
+// compress gives the same bytes for the same text, at every holder of one release.
+func (v *view) compress(to io.Writer, file *content) (err error) {
+	compressor, out := compressors.Get().(*gzip.Writer), &struct{ io.Writer }{to}
+	defer compressors.Put(compressor)
+	defer func() { out.Writer = nil }() // the compressor still points to it
+	compressor.Reset(out)
+	for at := int64(0); at < file.size && err == nil; at += pieceSize {
+		_, err = io.CopyN(compressor, io.NewSectionReader(file, at, pieceSize), min(pieceSize, file.size-at))
+		err = cmp.Or(err, v.errand.giveWay())
+	}
+	return cmp.Or(err, compressor.Close())
+}
+
+// streamPacked is for a reader who can use only the compressed text, as to finish a download, while there is no room to keep that.
+// It compresses the text once for its length and digest, and again as it is sent.
+func (v *view) streamPacked(w http.ResponseWriter, r *http.Request, file *content) {
+	if !streams.TryAcquire(1) {
+		unavailable(w)
+		return
+	}
+	defer streams.Release(1)
+	hash, length := sha256.New(), new(counter)
+	if v.compress(io.MultiWriter(hash, length), file) != nil {
+		unavailable(w)
+		return
+	}
+	head := r.Clone(r.Context())
+	head.Method = http.MethodHead
+	reply := &statusWriter{ResponseWriter: inGzip{w}}
+	v.send(reply, head, [sha256.Size]byte(hash.Sum(nil)), io.NewSectionReader(file, 0, int64(*length))) // which reads nothing
+	if reply.status == http.StatusOK && r.Method == http.MethodGet {
+		_ = v.compress(w, file) // a short reply ends the connection
+	}
+}
+
+type counter int64
+
+func (c *counter) Write(p []byte) (int, error) {
+	*c += counter(len(p))
+	return len(p), nil
+}
+
+type statusWriter struct {
+	http.ResponseWriter
+	status int
+}
+
+func (w *statusWriter) WriteHeader(status int) {
+	w.status = status
+	w.ResponseWriter.WriteHeader(status)
 }
 
 // inGzip names the coding only once the head is complete. Otherwise net/http states no length, by which an answer is queued and its size hidden.

@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -139,5 +140,21 @@ func TestLongTextsAndOldEncodingsAreCompressed(t *testing.T) {
 		} else if kept != nil {
 			gzipped.release(kept)
 		}
+	}
+}
+
+func TestAReaderWhoCanUseNothingElseGetsTheSameCompressedTextFromABusyRouter(t *testing.T) {
+	long.Test(t)
+	h := site(t)
+	text := withEssay(t, h, "corpus.txt", strings.Repeat("a long line, ", mostShared/5000/10))
+	calm := get(h, "/corpus.txt", "Accept-Encoding", "gzip")
+	must(t, longTexts.Acquire(t.Context(), 2*mostPacked))
+	defer longTexts.Release(2 * mostPacked)
+	if coding := get(h, "/corpus.txt", "Accept-Encoding", "gzip").Header().Get("Content-Encoding"); coding != "" {
+		t.Fatalf("the router is not busy, since a new reader gets %s", coding)
+	}
+	busy := get(h, "/corpus.txt", "Accept-Encoding", "gzip, identity;q=0")
+	if unpacked(t, busy) != text || !reflect.DeepEqual(busy.Header(), calm.Header()) {
+		t.Errorf("the head is %v, and was %v", busy.Header(), calm.Header())
 	}
 }

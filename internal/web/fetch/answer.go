@@ -89,6 +89,9 @@ func (a *answer) again(request *message.Head) []byte {
 		request = request.Clone()
 		request.Del("If-Range", "If-None-Match", "If-Modified-Since")
 		request.Set("Range", fmt.Sprintf("bytes=%d-%d", rest.first, rest.last))
+	} else if ofFolder(a.head) && a.head.Get("Content-Encoding") == "gzip" { // a busy folder would otherwise send the plain text
+		request = request.Clone()
+		request.Set("Accept-Encoding", "gzip, identity;q=0")
 	}
 	return request.Bytes()
 }
@@ -120,7 +123,7 @@ var (
 func (a *answer) judgeHead(other *message.Head) error {
 	ignored := momentFields
 	if ofFolder(a.head) != ofFolder(other) { // a large file has these only once it has been hashed
-		ignored = slices.Concat(ignored, []string{resumable, digest, "Etag"})
+		ignored = slices.Concat(ignored, versionFields, []string{resumable})
 	}
 	equalBut := func(names []string) bool {
 		x, y := a.head.Clone(), other.Clone()
