@@ -233,7 +233,7 @@ func holdersAreInStep(h *history, v *Verdict) {
 			return
 		}
 		first := h.holdings[g.Host][0].Router
-		v.judgeLike(h.staleBy(got, g, mirrored), got.replaced > g.Begin-slack || slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+		v.judge(got.replaced > g.Begin-slack || slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
 			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g) && (h.couldHaveGiven(holder, got, g, mirrored) || !mirrored && h.couldHaveRelayed(holder, first, got, g))
 		}), g.Begin, "%s got version %d, which was replaced %.1f s earlier", describeReading(g), got.Number, (g.Begin - got.replaced).Seconds())
 	}

@@ -113,20 +113,6 @@ func (h *history) crawled(q *record.Request) bool {
 	return q.Kind == record.Upload && h.Thin && q.End > due && slices.ContainsFunc(h.Arrivals, func(a record.Arrival) bool { return a.ID == q.ID && a.At <= due })
 }
 
-// staleBy names the cause of an old version, if a follower had it and gave it.
-func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
-	first := h.holdings[g.Host][0].Router
-	for _, holder := range h.mayHaveAnswered(g) {
-		if holder == first || !h.couldHaveGiven(holder, got, g, mirrored) {
-			continue
-		}
-		if g.Begin < got.replaced+followLimit+copyLimit && h.searchedInVain(holder, g) {
-			return followerAlone
-		}
-	}
-	return ""
-}
-
 // refusedBy names the bug that a refused file looks like, if any.
 func (h *history) refusedBy(g record.Reading) string {
 	if !strings.HasPrefix(g.Error, "503") && !h.stoppedBeforeRefusing(g) {

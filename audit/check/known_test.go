@@ -117,7 +117,7 @@ func TestAVersionThatWasReplacedLongAgoIsNeverExpected(t *testing.T) {
 	}
 }
 
-func TestAReturningFollowerIsExpectedToStandInOnlyAfterItsSearchMetAFault(t *testing.T) {
+func TestAReturningFollowerIsExpectedOnlyToRefuseAndOnlyAfterItsSearchMetAFault(t *testing.T) {
 	const s = time.Second
 	for _, c := range []struct {
 		what              string
@@ -141,7 +141,7 @@ func TestAReturningFollowerIsExpectedToStandInOnlyAfterItsSearchMetAFault(t *tes
 				g.Answered, g.Body = 0, record.Body{Error: "503 Service Unavailable"}
 			}
 			for _, state := range []string{"open", "fixed"} {
-				expectOnly(t, c.what, r, state, followerAlone, c.expected && state == "open")
+				expectOnly(t, c.what, r, state, followerAlone, c.expected && refused && state == "open")
 			}
 		}
 	}
