@@ -130,3 +130,29 @@ func TestAHolderThatIsFoundLateStillHasTimeToAnswer(t *testing.T) {
 		}
 	})
 }
+
+// A retired stream has taken its request, is silent for a time, and is then missing until a newer claim has had its half minute.
+type retired struct{ *missed }
+
+func (retired) AwaitHolder(ctx context.Context, _ takeover.Patience) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(30 * time.Second):
+		return session.ErrReplaced
+	}
+}
+
+func TestARequestOutlastsTheLossOfTheHolderThatTookItOver(t *testing.T) {
+	for _, silence := range []time.Duration{time.Second, session.LongSilence} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &script{replies: []reply{gone(""), {"", takeover.ErrMissing}, whole(anEmptyAnswer)}, piece: 7, repetition: session.AtAnyHolder}
+			own := &searchedTwice{missed: missed{scripted: s.dial(0), other: retired{&missed{scripted: s.dial(1), silence: silence}}}, next: s.dial(1)}
+			conn, began := Follow(own), time.Now()
+			_, _ = io.WriteString(conn, aGet)
+			if got, err := io.ReadAll(conn); string(got) != anEmptyAnswer || time.Since(began) > silence+10*time.Second {
+				t.Errorf("after a silence of %v and %v in all, the program has %q and %v", silence, time.Since(began), got, err)
+			}
+		})
+	}
+}

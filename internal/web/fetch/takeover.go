@@ -19,6 +19,8 @@ import (
 const (
 	// refusalWait is how long a holder that has taken a stream may need to find that its program is down.
 	refusalWait = 3 * time.Second
+	// unbegunWait is how long a request that has been repeated at a folder waits for that holder, if it goes missing before it answers.
+	unbegunWait = 3 * time.Second
 	bufferSize  = 16 << 10
 )
 
@@ -259,7 +261,7 @@ func (t *retry) fill() error {
 	_ = t.stream.SetReadDeadline(t.Deadline())
 	buffer := make([]byte, bufferSize)
 	n, err := t.stream.ReadOrMiss(buffer)
-	for errors.Is(err, takeover.ErrMissing) && t.stream.AwaitHolder(context.Background(), takeover.Patience{Found: time.Now()}) == nil { // an abort ends the wait
+	for errors.Is(err, takeover.ErrMissing) && t.awaitHolder() == nil {
 		n, err = t.stream.ReadOrMiss(buffer)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -271,6 +273,16 @@ func (t *retry) fill() error {
 		t.Heard(time.Now())
 	}
 	return err
+}
+
+// awaitHolder waits for the missing holder of the second stream. An abort ends that too.
+func (t *retry) awaitHolder() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	if t.own.head == nil && isFolder(t.stream) { // any holder may be asked again, and a retired one would be awaited for half a minute
+		defer time.AfterFunc(unbegunWait, cancel).Stop()
+	}
+	return t.stream.AwaitHolder(ctx, takeover.Patience{Found: time.Now()})
 }
 
 func (t *retry) hasHolder() bool {

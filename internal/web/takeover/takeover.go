@@ -161,6 +161,9 @@ func (o Outage) afterTry(f Facts, now time.Time) (Step, Outage) {
 	if mayBeRebooting(f) && now.Sub(o.began) < session.LongestOutage {
 		o.sought, o.deadline = now, later(o.deadline, now.Add(session.LongSilence))
 	}
+	if errors.Is(t.Err, ErrMissing) && !f.Begun { // that holder has gone too, and the time was spent in waiting for its answer
+		o.sought, o.deadline = now, later(o.deadline, now.Add(leastTry))
+	}
 	o.settle(f, now)
 	pause := o.pause
 	if o.lost && foundNobody(t.Err) {
