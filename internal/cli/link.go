@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -131,6 +132,8 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			switch {
 			case block.Public():
 				a.sayf("Revoked, but %s is public, so anyone can still visit it. To change that, run \"wick claim %s --unlisted\".", block.Name, naming.Quote(block.Name))
+			case errors.Is(a.unsaved, errUnwarned):
+				a.sayf("Revoked here, but a second router of %s may still accept the link.", block.Name)
 			case a.unsaved != nil:
 				a.sayf("Revoked here, but the mesh has not been told yet, so any other router that serves %s accepts the link.", block.Name)
 			default:

@@ -2,7 +2,7 @@
 
 State: limit. Rank 1. Harm: wrong answer.
 
-A second router that serves alone has the last *published* files, and cannot know of an edit that no reader has seen, as one made while the first router was off. Nor can it know of news that hostile routers keep from it while they pass routes on.
+A second router that serves alone has the last *published* files, and cannot know of an edit that no reader has seen, as one made while the first router was off. Nor can it know of news that one of its arbiters denies.
 One that has just started also serves those files if it cannot reach the others for 5 seconds.
 
 **Found by.** The audit, in its plan `followers`.
@@ -31,6 +31,8 @@ Neither holder need ask for a record. Each could reconcile its whole directory w
 So withholding on the way has a price and is no impossibility: up to 15 flows from each holder just when the other goes away, which would mark both to those doors. That was argued, and not built.
 What stands is a hostile arbiter. Two majorities may share only that one, and doors cost nothing, so no larger quorum bounds their share. An honest arbiter [on an old disk](arbiter-on-an-old-disk-votes.md) does the same, if nothing shows that the disk is old.
 
+**Withheld news is no longer part of this.** [Arbiters now answer](../arbiters-that-answer.md), so a router in between can only stop a follower. What stands is an edit that no reader has seen, and an arbiter that lies.
+
 **Parts that a price has removed.** [A stop](stop-loses-the-last-edit.md), [a signpost that no friend had](unsaved-signpost-publishes-an-edit.md) and [a first holder that is dark](follower-serves-where-its-first-is-dark.md).
 
 **Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder.
@@ -44,5 +46,5 @@ A mirror [is now told](mirror-is-up-to-date-on-a-followers-word.md) when the fir
 
 **Cost.** A site is down while its only holder that is up is out of date, until that one's member runs `wick confirm`.
 
-**Test.** `holders.TestAFollowerKnowsOfAnEditOnAStoppedRouter` and `holders.TestAFollowerThatNoSignpostReachesServesNoOldFile`, which are expected to fail. `e2e.TestNoSplitYieldsTwoVersions` covers splits. `holders.TestAFollowerThatReturnsAloneServesNoOldFile` failed before the fix. The other tests in its file,
+**Test.** `holders.TestAFollowerKnowsOfAnEditOnAStoppedRouter`, which is expected to fail. `holders.TestAFollowerThatNoSignpostReachesServesNoOldFile` covers withheld news. `e2e.TestNoSplitYieldsTwoVersions` covers splits. `holders.TestAFollowerThatReturnsAloneServesNoOldFile` failed before the fix. The other tests in its file,
 `e2e.TestAFollowerOnASnapshotDoesNotServeAlone` and `e2e.TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo` cover the rest of the mended part. The audit's check **in-step** no longer excuses such a follower.

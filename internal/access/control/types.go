@@ -169,6 +169,10 @@ type Holder struct {
 	Bins       []BinReport `json:"bins,omitempty"`
 	// HoldsBack says that changes wait for it, since it may be serving in a part of the mesh that this router cannot reach.
 	HoldsBack bool `json:"holds_back,omitempty"`
+	// Unwarned says that it may yet honour a link that has been revoked.
+	Unwarned bool `json:"unwarned,omitempty"`
+	// Obstacle says why either lasts, if that is known.
+	Obstacle Obstacle `json:"obstacle,omitempty"`
 }
 
 // A BinReport is what waits in a follower's bin, for one folder.

@@ -107,10 +107,16 @@ func holderWarnings(status control.Status) (findings []Finding) {
 	for _, b := range status.Blocks {
 		findings = append(findings, binWarnings(b)...)
 		for _, h := range b.Holders {
+			if h.Unwarned && h.Obstacle != "" {
+				findings = append(findings, Finding{
+					Blocks, true, fmt.Sprintf("%s may still honour a link to %s that you have revoked. %s.", h.Name, b.Name, h.Obstacle.Explain(h.Name)),
+					fmt.Sprintf("Keep this router running. That ends once %s is back, or the mesh has confirmed the news.", h.Name),
+				})
+			}
 			if h.HoldsBack {
 				findings = append(findings, Finding{
-					Blocks, true, fmt.Sprintf("Readers cannot get your latest changes to %s. Most of the mesh's steadiest routers are out of reach, and %s may be serving the earlier files among them.", b.Name, h.Name),
-					fmt.Sprintf("The changes appear once those routers or %s are back. To show them now, whatever %[1]s shows, run \"wick confirm %s\".", h.Name, naming.Quote(b.Name)),
+					Blocks, true, fmt.Sprintf("Readers cannot get your latest changes to %s. %s, and %s may be serving the earlier files.", b.Name, h.Obstacle.Explain(h.Name), h.Name),
+					fmt.Sprintf("The changes appear once that is over, or %s is back. To show them now, whatever %[1]s shows, run \"wick confirm %s\".", h.Name, naming.Quote(b.Name)),
 				})
 			}
 		}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -341,5 +342,27 @@ func TestAStaleRouterSendsLittleButItsOwnNewsAtOnce(t *testing.T) {
 	}
 	if s := r.Stats(); s.SentBytes > s.ReceivedBytes/10 {
 		t.Errorf("it received %d bytes, and sent %d", s.ReceivedBytes, s.SentBytes)
+	}
+}
+
+// The friend waits for one of its own that is off, and gets more news at once than it passes on.
+func TestNewsComesFromAFriendThatIsCatchingUp(t *testing.T) {
+	for name, version := range map[string]uint64{"new blocks": 1, "new claims": 2} {
+		m := newMesh(t, 1)
+		stale, informed, _ := staleAndInformed(m)
+		var news []*claim.Record
+		for i := range 300 {
+			news = append(news, record(int(2-version)*1000+100+i, version, 1, 0))
+			informed.Offer(news[i])
+			m.run(step)
+		}
+		bridge := m.add(filled(500))
+		m.befriend(bridge, nil, step)
+		m.join(bridge, stale, step)
+		m.run(time.Second)
+		m.join(bridge, informed, step)
+		if m.run(3 * time.Second); bridge.CaughtUp() || slices.ContainsFunc(news, func(r *claim.Record) bool { return !stale.holds(r) }) {
+			t.Errorf("%s: the router behind the friend lacks some", name)
+		}
 	}
 }

@@ -102,6 +102,9 @@ func (d *Directory) handle(f *friend, m *Message) error {
 	if m.Record != nil {
 		m.Record.Masters, f.masters = claim.MastersIn([]byte(f.masters)), ""
 	}
+	if m.Kind == KindMissed || m.Kind == KindExpand || m.Kind == KindPull {
+		f.walk.busyAt = d.loop.Now()
+	}
 	switch m.Kind {
 	case KindKeys:
 		f.masters += m.Keys[:min(len(m.Keys), claim.MaxMastersSize-len(f.masters))]
@@ -110,9 +113,10 @@ func (d *Directory) handle(f *friend, m *Message) error {
 	case KindPush:
 		d.hearNews(f, d.received(m), m.Record)
 	case KindMissed:
-		f.walk.missed = true
+		f.walk.missed, f.walk.ahead = true, f.walk.ahead || f.standing.blocks >= d.Len()
 	case KindLevel:
 		f.standing.hear(m.Level, int(m.Blocks))
+		f.walk.ahead = f.walk.ahead || f.standing.blocks > d.Len()
 		d.countCommon()
 	case KindListed, KindDigest, KindEnd:
 		return d.hearExpansion(f, m)

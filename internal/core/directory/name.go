@@ -61,6 +61,9 @@ func (n *Name) Block() claim.Address { return claim.Address(n[:]) }
 // Version returns the version of the record's claim.
 func (n *Name) Version() uint64 { return binary.BigEndian.Uint64(n[nameVersion:]) }
 
+// Claim returns the part of the name that stands for the block and its claim.
+func (n *Name) Claim() []byte { return n[:nameSequence] }
+
 // Sequence returns the sequence number of the record's beacon.
 func (n *Name) Sequence() uint32 { return binary.BigEndian.Uint32(n[nameSequence:]) }
 

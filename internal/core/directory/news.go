@@ -92,6 +92,7 @@ func (d *Directory) sendNews(f *friend) {
 	f.nextNews++
 	switch {
 	case news.missed:
+		f.send(Message{Kind: KindLevel, Level: f.levelSent, Blocks: int32(d.Len())})
 		f.send(Message{Kind: KindMissed})
 	case news.holders&f.bit() != 0:
 	case news.record != nil && d.current(news.record):

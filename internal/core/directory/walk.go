@@ -18,6 +18,8 @@ type walk struct {
 
 	state     walkState
 	missed    bool          // some of the friend's news was lost, so another walk is due
+	ahead     bool          // the friend has had more blocks than we, or as many and news that it left out, since the last walk
+	busyAt    time.Duration // when it last showed that it is fetching records
 	revisitAt time.Duration // likewise, for what a ration turned away; zero if nothing
 }
 
@@ -43,7 +45,8 @@ func (w *walk) behind() bool { return w.state == walking || w.missed }
 func (d *Directory) advanceWalk(f *friend) {
 	w := &f.walk
 	// A friend that is catching up may differ nearly everywhere, by what it lacks, and soon will not.
-	if !f.up || d.catchUp.done() && !f.caughtUp() {
+	// But it may take minutes to finish, and carries routes meanwhile, so we do not wait once it has news for us and has stopped fetching.
+	if !f.up || d.catchUp.done() && !f.caughtUp() && (!w.ahead || !d.due(w.busyAt+quietAfter)) {
 		return
 	}
 	for len(w.todo) > 0 && len(w.expanded) < expandWindow && f.open < maxOffers/2 {
@@ -62,7 +65,7 @@ func (d *Directory) advanceWalk(f *friend) {
 	if w.state == walking {
 		d.finishVetting()
 	}
-	w.state, w.todo = resting, nil
+	w.state, w.todo, w.ahead = resting, nil, w.ahead && w.missed
 	switch {
 	case w.missed && f.open < pullWindow:
 		w.state, w.missed, w.revisitAt = walking, false, 0

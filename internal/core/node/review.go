@@ -36,6 +36,7 @@ func (n *Node) saveSoon() { n.loop.By(&n.saving, n.loop.Now()+reviewEvery) }
 func (n *Node) review() {
 	n.census.NoteTime(n.clock.Own(), n.dialer.Self)
 	next := n.census.Review(n.caughtUp)
+	n.noteIsland()
 	n.door.Need(n.owner.NamesOwnDoor())
 	doorAt := n.door.Review()
 	n.sets.Review()

@@ -52,5 +52,6 @@ func (n *Node) hearTime(p tunnel.PeerID, section []byte) {
 	var word witness.Word
 	if _, ok := fixed.Cut(section, &word); ok {
 		n.friends[p].time.heard = witness.Told(&n.loop, word)
+		n.checkLeap(&n.friends[p].lead, n.friends[p].time.heard)
 	}
 }

@@ -88,6 +88,13 @@ func (c *Clock) News(last Telling) (_ Word, ok bool) {
 // Told notes that a Word has just been sent or received.
 func Told(loop *sched.Loop, w Word) Telling { return Telling{w, loop.Now(), true} }
 
+// AheadOf returns how much further the time has gone from an earlier Telling than this router's running clock, and how far that has gone.
+func (t Telling) AheadOf(earlier Telling) (leap, age time.Duration, known bool) {
+	const longest = 1 << 30 // seconds, which keeps any word from overflowing
+	age = t.at - earlier.at
+	return time.Duration(min(max(t.word.Agreed-earlier.word.Agreed, -longest), longest))*time.Second - age, age, t.told && earlier.told
+}
+
 // borneOut reports whether each friend who is up has this time, by its own clock or by its witnesses.
 func (c *Clock) borneOut(own int64) bool {
 	friends := 0

@@ -58,7 +58,7 @@ func (s *Site) Answer(conn net.Conn, link claim.Link) {
 			raise(s.called)
 		}
 	default:
-		s.meet(p, newMeeting(conn, replica.Peer{Key: g.Key, Period: g.Period, Under: under}))
+		s.meet(p, newMeeting(conn, replica.Peer{Key: g.Key, Period: g.Period, Under: under, Older: g.Features&asksArbiters == 0}))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/long"
 )
@@ -212,6 +213,7 @@ func TestASignpostThatWentOutJustAfterASplitStopsNobody(t *testing.T) {
 		time.Sleep(time.Minute)
 		part(first, second, 0)
 		first.lostDoors.Store(0) // it has yet to notice
+		first.unanswered.Store(true)
 		time.AfterFunc(2*time.Second, func() { first.lostDoors.Store(allDoors) })
 		if got := versions(first, second.start()); !slices.Equal(got, []string{"one"}) {
 			t.Errorf("readers get %q", got)
@@ -263,4 +265,42 @@ func TestAMemberCanOverruleTheArbitersOnEitherSide(t *testing.T) {
 			t.Error("a holder still goes on without the arbiters")
 		}
 	})
+}
+
+// The routes to its arbiters stay, as where the routers in between keep only the signpost back.
+func TestAFollowerThatNoSignpostReachesServesNoOldFile(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		third.withheld.Store(true)
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		second.stop()
+		third.start().servesOnly("later")
+	})
+}
+
+func TestBothMembersAreToldWhenArbitersCannotAnswer(t *testing.T) {
+	for want, hamper := range map[control.Obstacle]func(h *holder){
+		control.ArbitersTooOld:   func(h *holder) { h.m.oldDoors.Store(true) },
+		control.ArbitersDisagree: func(h *holder) { h.unanswered.Store(true) },
+	} {
+		play(t, func(t *testing.T) {
+			first, second := inStepPair(t)
+			hamper(first)
+			hamper(second)
+			first.stop()
+			time.Sleep(time.Minute)
+			if f := second.describe(); f.Serving || !strings.Contains(f.Problem, "steadiest") || strings.Contains(f.Problem, "release") != (want == control.ArbitersTooOld) {
+				t.Errorf("with %s, the follower says %+v", want, f)
+			}
+			second.stop()
+			first.start().put("later")
+			time.Sleep(time.Minute)
+			if f := first.Followers(first.alive)[0]; first.shows("a.txt") != "" || !f.HoldsBack || f.Obstacle != want || !first.confirm() {
+				t.Errorf("with %s, the first holder says %+v, or has nothing to confirm", want, f)
+			}
+			first.serves("later")
+		})
+	}
 }

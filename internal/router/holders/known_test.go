@@ -29,25 +29,6 @@ func TestAFollowerKnowsOfAnEditOnAStoppedRouter(t *testing.T) {
 	knownbug.Expect(t, "follower-alone-serves-old-files", breach)
 }
 
-// The routes to its arbiters stay, as where the routers in between keep only the signpost back.
-func TestAFollowerThatNoSignpostReachesServesNoOldFile(t *testing.T) {
-	var breach error
-	play(t, func(t *testing.T) {
-		first, second, third := threeWithOneAway(t)
-		first.m.setSplit(true)
-		first.put("later")
-		second.serves("later")
-		first.stop()
-		second.stop()
-		third.start()
-		time.Sleep(time.Minute)
-		if third.takesVisitors() && third.read("a.txt") != "later" {
-			breach = fmt.Errorf("it serves %q", third.read("a.txt"))
-		}
-	})
-	knownbug.Expect(t, "follower-alone-serves-old-files", breach)
-}
-
 func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)

@@ -114,6 +114,13 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 		f := control.Holder{Name: h.Name, Step: control.Behind, NothingOld: finished && nothingOld(h)}
 		f.HoldsBack = h.Joined() && v.AsFirst().HeldBackBy(h.Key)
 		m := v.With(h.Key)
+		if h.Joined() {
+			warned, obstacle := s.isWarned(h.Key, func() bool { return m != nil && hasLinks(m) })
+			if f.HoldsBack {
+				obstacle = v.AsFirst().ObstacleTo(h.Key)
+			}
+			f.Unwarned, f.Obstacle = !warned, obstacles[obstacle]
+		}
 		switch {
 		case !h.Joined():
 			f.Step = control.Invited
@@ -166,8 +173,10 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	switch {
 	case f.Step == control.Away && v.Upgraded:
 		f.OutOfDate, f.Problem = !v.Serving(), "it has met no other router since its upgrade, and they must be upgraded too"
+	case withholds && standing == replica.Outvoted && v.AsFollower().ArbitersAreTooOld():
+		f.OutOfDate, f.Problem = true, "the first router is out of reach, and too many of the mesh's steadiest routers run a release that cannot say whether the site has changed, so the copy is not served"
 	case withholds && standing == replica.Outvoted:
-		f.OutOfDate, f.Problem = true, "neither the first router nor most of the mesh's steadiest routers are within reach, so it could not hear of a change, and the copy is not served"
+		f.OutOfDate, f.Problem = true, "neither the first router nor most of the mesh's steadiest routers have said that it has the latest news, so the copy is not served"
 	case withholds:
 		f.OutOfDate, f.Problem = true, "the site has changed since it was copied, or may have, so readers wait for a router with the later files"
 	case f.Step == control.Away && v.AsFollower().WaitsForOthers():

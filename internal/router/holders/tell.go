@@ -51,7 +51,7 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 		case <-news:
 		case <-time.After(time.Until(pinged.Add(wait))):
 		}
-		ping = time.Since(pinged) >= wait
+		ping = time.Since(pinged) >= wait || m.Visiting && pinged.Before(s.NewestWay()) // the last has left it no lease
 	}
 }
 

@@ -32,8 +32,13 @@ const (
 // features has a bit for each addition to meetings that a holder understands. Two holders use only those that both have.
 type features uint32
 
-// knownFeatures are this release's. No bit has a meaning yet.
-const knownFeatures features = 0
+const (
+	// asksArbiters says that the holder serves alone only while its arbiters agree.
+	asksArbiters features = 1 << iota
+
+	// knownFeatures are this release's.
+	knownFeatures = asksArbiters
+)
 
 // A greeting starts each visit.
 type greeting struct {

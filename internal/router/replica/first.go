@@ -37,7 +37,7 @@ func (s First) step() {
 		s.keepDated()
 	}
 	if len(followers) > 0 && s.due(&s.countAt, countEvery) {
-		s.count(followers)
+		s.keepReceipts(followers)
 	}
 	s.waited = s.waited || s.vouches && s.hasWaited(followers)
 	if len(followers) > 0 && s.dating && s.record.stage == idle && s.due(&s.lookAt, SignpostEvery) && s.owesSignpost(followers) {

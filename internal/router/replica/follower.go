@@ -19,26 +19,25 @@ func (s Follower) step() {
 		s.replaced = nil
 		s.changed()
 	}
+	if s.due(&s.countAt, countEvery) {
+		s.keepLeased()
+		s.keepOutrunning() // in the same step, since the lease may have come with a notice
+		s.heedOutrun()
+		s.keepNoticed()
+		s.nameArbiters()
+	}
 	if s.ServesUnacknowledged() && !s.reachesFirst() && (s.isUnheard() || s.Meets(func(m *Meeting) bool { return m.hearsFirst })) {
 		s.LoseTouch()
 		s.changed()
 	}
-	if s.due(&s.countAt, countEvery) {
-		followers := s.Followers()
-		if !slices.Contains(followers, s.Follower) {
-			followers = append(followers, s.Follower)
-		}
-		s.count(followers)
-		s.nameArbiters()
-	}
 	if s.due(&s.lookAt, SignpostEvery) {
 		if owed := s.owedNotice(); owed != "" && s.record.stage == idle {
-			s.give(giving, owed)
+			s.give(owed)
+		} else if s.mayOutrun() {
+			s.outrun()
 		}
-		s.publishAlone()
 	}
 	s.keepChanging()
-	s.keepOutrunning()
 	s.keepPublished()
 }
 

@@ -28,14 +28,18 @@ func (s *State) Hear(line any, got *News) (Intake, error) {
 		return Intake{}, errEnded
 	}
 	if m.HeardAt, m.pong = s.Now, max(m.pong, got.Ping); got.Pong == m.ping && !m.pingedAt.IsZero() {
-		m.sureAt, m.pingedAt = m.pingedAt, time.Time{}
+		m.sureAt, m.trip, m.pingedAt = m.pingedAt, s.Since(m.pingedAt), time.Time{}
 	}
 	if m.WithFirst {
 		s.HeardFirst, s.reachedFirst = s.Now, m.sureAt
 	} else if cmp.Or(got.Position, m.Theirs()).Trust {
 		s.heardKnown = s.Now
 	}
+	if s.Leads() {
+		s.heardAt = with(s.heardAt, m.Key, s.Now)
+	}
 	if got.Position == nil {
+		s.noteLed(m)
 		return Intake{}, nil
 	}
 	in, err := s.role().hear(m, got)
@@ -50,14 +54,14 @@ func (s *State) Taken(line any, in Intake) {
 		return
 	}
 	m.Told, m.Merged, m.unjudged = theirs, m.Merged || in.Merged, false
-	if s.Leads() {
+	if s.noteLed(m); s.Leads() {
 		s.AsFirst().recallPanels(theirs.Panels)
 	}
 	if in.Merged && s.Leads() {
 		s.Acknowledge(nameOf(m.Key), theirs.Stored, theirs.Firm)
 		s.acks = with(s.acks, m.Key, theirs.Stored)
 		m.waived = m.waived || s.panelOf(m.Key).Waived
-		s.AsFirst().hearArbiters(m.Key, theirs)
+		s.AsFirst().hearArbiters(m)
 	}
 	s.Searched = s.Searched || in.Merged && theirs.Serving
 }
@@ -108,6 +112,9 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		s.away, s.overruled = theirs.Away, s.overruled || s.Passed != home.Key{} || theirs.Waived && !m.Theirs().Waived
 	}
 	news := !before.Vector().Covers(got.Difference.Seen...)
+	if news {
+		s.mergedAt = s.Now
+	}
 	// The first holder does not know that this one has any signpost among that, and may count on one that has stopped it.
 	if news && (theirs.HearsFirst || !m.WithFirst && before.Behind()) {
 		s.LoseTouch()
@@ -125,7 +132,6 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 	}
 	if m.WithFirst {
 		s.Scanned, s.Mirrors, s.watching = theirs.Scanned, theirs.Mirrors, true
-		s.tally.outvoted = s.tally.outvoted && (!s.reachesFirst() || !theirs.Serving)
 	} else {
 		s.Scanned = slices.Concat(s.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), s.HasScanned))
 	}

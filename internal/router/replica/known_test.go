@@ -3,6 +3,8 @@ package replica
 import (
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func TestAFollowerCountsItsFormerArbitersWhileAnotherCouldGiveThemToAnOldDisk(t *testing.T) {
@@ -128,4 +130,9 @@ func TestASnapshotPublishesNothingPastAFollowerWhoseNoticeIsHeldUp(t *testing.T)
 				returned+"; split 1 off with 00000, 0s"+edited+"; crash 0, 0s; heal, 30s")
 		}
 	}
+}
+
+func TestSevenFollowersAreSoonInStepAfterASignpost(t *testing.T) {
+	long.Test(t)
+	isSound(t, "7; crash 3, 5 events; delete b, a record; crash 0, 500ms")
 }

@@ -15,6 +15,7 @@ type Peer struct {
 	Under     claim.Claim // the block's, when it was recognised
 	Visiting  bool        // this holder has begun the meeting
 	WithFirst bool
+	Older     bool // it is a follower of a release that does not ask its arbiters
 }
 
 // A Meeting is a connection on which two holders tell each other of every change, for as long as it lasts.
@@ -35,9 +36,15 @@ type Meeting struct {
 
 	// A message may have been long on its way, and the way back may be stalled. Only the answer to a ping shows that the other holder
 	// has heard this one, and so when it may at the earliest take it to be away.
-	ping, pong uint64    // the last that this holder has sent, and heard
-	pingedAt   time.Time // when it first sent that, until the answer has come
-	sureAt     time.Time // when it sent the last that was answered, or else began the meeting
+	ping, pong uint64        // the last that this holder has sent, and heard
+	pingedAt   time.Time     // when it first sent that, until the answer has come
+	sureAt     time.Time     // when it sent the last that was answered, or else began the meeting
+	trip       time.Duration // that the answer took
+}
+
+// isLate reports whether the answer to a ping is.
+func (s *State) isLate(m *Meeting) bool {
+	return !m.pingedAt.IsZero() && s.Since(m.pingedAt) > m.trip*3/2+500*time.Millisecond
 }
 
 // Ping returns the number for a visitor's message.

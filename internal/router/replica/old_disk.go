@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -149,15 +148,22 @@ func (s First) mark(follower home.Key, stored edition.Vector) {
 	s.Marked = with(s.Marked, follower, s.Marked[follower].With(stored...))
 }
 
+// keepMarked waits for one sealed page at a time, for all the followers that need it.
 func (s First) keepMarked() {
-	for _, key := range slices.SortedFunc(maps.Keys(s.Saved.acks), func(a, b home.Key) int { return bytes.Compare(a[:], b[:]) }) {
-		if stored := s.Saved.acks[key]; !s.marking && !s.Marked[key].Covers(stored...) && s.unmarked(key, stored) {
-			s.marking = true
-			s.begin(Task{Friends: s.Posted.Friends, Done: func(s *State) {
-				s.marking = false
+	if s.marking {
+		return
+	}
+	due := maps.Clone(s.Saved.acks)
+	maps.DeleteFunc(due, func(key home.Key, stored edition.Vector) bool {
+		return s.Marked[key].Covers(stored...) || !s.unmarked(key, stored)
+	})
+	if s.marking = len(due) > 0; s.marking {
+		s.begin(Task{Friends: s.Posted.Friends, Done: func(s *State) {
+			s.marking = false
+			for key, stored := range due {
 				s.AsFirst().mark(key, stored)
-			}})
-		}
+			}
+		}})
 	}
 }
 

@@ -73,14 +73,19 @@ func (s First) Reached(key home.Key) edition.Vector {
 }
 
 // noteSilent is told which followers are away. One that gives a notice may be any of them, and serves in spite of the signpost.
-// A snapshot may lack the note that one from before the start was handed over, so that notice must first have had time to come.
 func (s First) noteSilent(away []home.Key) {
-	early := !s.hasPrepared && s.Since(s.Began) < LateAfter
-	if len(away) > 0 && (early || s.isGiven(mergedLabel) || s.isGiven(passedLabel)) {
+	if len(away) > 0 && (s.isGiven(mergedLabel) || s.isGiven(passedLabel)) {
 		away = nil
 	}
+	away = slices.DeleteFunc(slices.Clone(away), func(key home.Key) bool {
+		asOf := s.receipts[key].asOf
+		if s.panelOf(key).Waived {
+			asOf = s.Now
+		}
+		return !s.outlastsPings(key) || !s.outlastsNotices(asOf)
+	})
 	if !slices.Equal(s.silent, away) {
-		s.silent = slices.Clone(away)
+		s.silent = away
 		s.changed()
 	}
 }

@@ -1,0 +1,25 @@
+package control
+
+// An Obstacle keeps a first router from knowing that a second router, which is away, will hear of a change before it serves.
+type Obstacle string
+
+// The obstacles.
+const (
+	ArbitersAway     Obstacle = "arbiters-away"
+	ArbitersDisagree Obstacle = "arbiters-disagree"
+	ArbitersTooOld   Obstacle = "arbiters-too-old"
+	FollowerTooOld   Obstacle = "second-router-too-old"
+)
+
+// Explain returns a sentence about a second router with this name.
+func (o Obstacle) Explain(name string) string {
+	switch o {
+	case ArbitersAway:
+		return "Most of the mesh's steadiest routers are out of reach"
+	case ArbitersTooOld:
+		return "Too many of the mesh's steadiest routers run a release that cannot confirm the news"
+	case FollowerTooOld:
+		return name + " runs a release that does not make sure of the news before it serves"
+	}
+	return "Most of the mesh's steadiest routers have yet to confirm the news"
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// warningWait is how long a revocation waits for a site's second routers. That outlasts every lease under which one may be serving.
+const warningWait = 30 * time.Second
+
+var errUnwarned = errors.New("it is not sure that every second router will refuse the link")
+
+// awaitWarned waits until no second router of a site can honour a revoked link to its folders, or else sets a.unsaved.
+func (a *app) awaitWarned(ctx context.Context, site *home.Block) {
+	var block control.Block
+	var unwarned []control.Holder
+	for began, told := time.Now(), false; ; time.Sleep(checkInterval / 4) {
+		status, err := a.status(ctx)
+		if err != nil {
+			a.unsaved = unsavedError{fmt.Errorf("%w, since they could not be asked: %w", errUnwarned, err)}
+			return
+		}
+		at := slices.IndexFunc(status.Blocks, func(b control.Block) bool { return b.Name == site.Name })
+		if at < 0 {
+			return
+		}
+		block = status.Blocks[at]
+		unwarned = slices.DeleteFunc(slices.Clone(block.Holders), func(h control.Holder) bool { return !h.Unwarned })
+		hopeful := slices.ContainsFunc(unwarned, func(h control.Holder) bool { return h.Obstacle != control.FollowerTooOld || h.IsUp() })
+		if !hopeful || time.Since(began) > warningWait {
+			break
+		} else if !told && time.Since(began) > time.Second {
+			told = true
+			a.sayf("Waiting until no second router can honour the link...")
+		}
+	}
+	if len(unwarned) > 0 {
+		a.unsaved = unsavedError{fmt.Errorf("%w.\n%s\n"+
+			"The mesh passes the news on by itself. You need not repeat the command, and \"wick doctor\" warns of this for as long as it lasts", errUnwarned, describeUnwarned(unwarned))}
+		return
+	}
+	hasProgram := slices.ContainsFunc(site.Services, func(s home.Service) bool { return s.Folder == "" })
+	for _, h := range block.Holders {
+		if hasProgram && h.Step != control.Invited && !h.HasLinks {
+			a.sayf("Note: the second router %q is away. If it runs a program or takes deliveries for %s, it honours the link there until the news reaches it.", h.Name, site.Name)
+		}
+	}
+}
+
+func describeUnwarned(holders []control.Holder) string {
+	return strings.Join(collect(holders, func(h control.Holder) string {
+		if h.IsUp() {
+			return fmt.Sprintf("%s has not stored the change.", h.Name)
+		}
+		return fmt.Sprintf("%s is away. %s.", h.Name, h.Obstacle.Explain(h.Name))
+	}), "\n")
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/witness"
+)
+
+// The directory catches up by itself when all tunnels are down, or the router's clock shows a pause. This file notices the other two ways
+// in which a router misses news. That keeps a replaced holder or a stale reader from going on for longer than the line needs.
+
+const (
+	// islandAfter is how long a router must have been in an island to catch up afterwards. A repair takes less.
+	islandAfter = 5 * time.Second
+	// leastLeap is how far a friend's time must leap to show that our clocks have stood still, apart from a drift of one part in driftParts.
+	leastLeap, driftParts = 5 * time.Second, 1000
+	// leapsEvery bounds how often one friend's word makes the router catch up.
+	leapsEvery = 10 * time.Minute
+)
+
+// noteIsland follows each review of the census.
+func (n *Node) noteIsland() {
+	if n.checkRejoined(); !n.caughtUp || !n.census.InIsland() || n.census.Partial() {
+		n.islandSince = 0
+	} else if n.islandSince == 0 {
+		n.islandSince = n.loop.Now()
+	}
+}
+
+// checkRejoined begins a catch-up as soon as the routes are back, since the records come after them.
+func (n *Node) checkRejoined() {
+	if n.islandSince != 0 && n.loop.Now()-n.islandSince >= islandAfter && n.census.HasLeftIsland() {
+		n.islandSince = 0
+		n.directory.Rejoin()
+		n.reviewAnswering()
+	}
+}
+
+// A lead has a friend's last word on the time, by which the next is judged.
+type lead struct {
+	last    witness.Telling
+	leaptAt time.Duration // when it last made the router catch up
+}
+
+// checkLeap takes a friend's word on the time. A friend sends one first whenever its tunnel comes up.
+func (n *Node) checkLeap(l *lead, heard witness.Telling) {
+	now := n.loop.Now()
+	leap, age, known := heard.AheadOf(l.last)
+	if known && leap > leastLeap+age/driftParts && n.directory.CaughtUp() && (l.leaptAt == 0 || now-l.leaptAt >= leapsEvery) {
+		l.leaptAt = now
+		n.directory.Resync()
+		n.reviewAnswering()
+	}
+	if !known || leap > -leastLeap { // a friend that has been paused itself will leap back
+		l.last = heard
+	}
+}
+
+// forgetLeads follows a catch-up, which has made up for any pause that a friend who is down would yet show.
+func (n *Node) forgetLeads() {
+	for i := range n.friends {
+		if f := &n.friends[i]; !f.up {
+			f.lead.last = witness.Telling{}
+		}
+	}
+}
