@@ -215,6 +215,15 @@ func handlerOf(dir *home.Dir, s home.Service) (*folder.Handler, *home.Agreement,
 	agreement := allowed.In(s.Folder)
 	files := &folder.Handler{Path: s.Folder, OneFile: s.OneFile, Private: dir.Path(""), Allowed: folder.Agreed(func() *home.Agreement { return agreement })}
 	files.PenNames = func() []string { return agreement.Names }
+	state, err := dir.State()
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, b := range state.Blocks {
+		if slices.ContainsFunc(b.AllServices(), func(other home.Service) bool { return other.Folder == s.Folder }) {
+			files.Addresses = append(files.Addresses, b.Address)
+		}
+	}
 	return files, agreement, nil
 }
 

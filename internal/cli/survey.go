@@ -66,6 +66,8 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 		service.Listed = a.agrees("Readers get its front page. May they also list and mirror all files, even those that no page links to?")
 	} else if found.Fronted && service.Listed {
 		a.sayf("Readers can list and copy all of them, also those that no page links to. To prevent that, use \"wick publish --no-list\".")
+	} else if !found.Fronted && !service.OneFile && (found.FrontedBelow || !service.Listed) {
+		a.sayf("It has no front page at its top, so readers get a list of its files, also those that no page links to.")
 	}
 	for _, reason := range slices.Sorted(maps.Keys(found.LeftOut)) {
 		a.sayf("Left out (%s): %s", reason, someNames(found.LeftOut[reason]))

@@ -267,6 +267,8 @@ func (s Service) OutOfReach() bool { return s.Trouble == Missing || s.Trouble ==
 type Telling struct {
 	HeldBack  TellingFiles `json:"held_back,omitzero"`
 	Inherited TellingFiles `json:"served_as_before,omitzero"` // an older release served them, so this one does
+	// OwnLink has the files that are not served since they have a secret link to the site itself.
+	OwnLink TellingFiles `json:"own_link,omitzero"`
 }
 
 // TellingFiles are counted, and the first thousand are named.

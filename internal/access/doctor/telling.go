@@ -15,6 +15,9 @@ func tellingWarnings(blocks []control.Block) (findings []Finding) {
 	var told []string
 	for _, b := range blocks {
 		for _, s := range b.Services {
+			if s.OwnLink.Count > 0 {
+				findings = append(findings, ownLinkWarning(b.Name, s.OwnLink))
+			}
 			if slices.Contains(told, s.Source) {
 				continue
 			}
@@ -34,6 +37,18 @@ func tellingWarnings(blocks []control.Block) (findings []Finding) {
 		}
 	}
 	return findings
+}
+
+func ownLinkWarning(site string, files control.TellingFiles) Finding {
+	names := quoted(files.Names)
+	if more := files.Count - mostQuoted; more > 0 {
+		names += fmt.Sprintf(", and %d more", more)
+	}
+	return Finding{
+		Blocks, false,
+		fmt.Sprintf("Readers of %s do not get these files, which have its secret link, since a revoked reader could keep that: %s.", site, names),
+		`Let addresses within the site begin with "/". In a site generator, make "/" the base address.`,
+	}
 }
 
 const mostQuoted = 20

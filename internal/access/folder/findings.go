@@ -49,6 +49,7 @@ func (f *findings) walk(t *tree) error {
 	if len(f.scope) == 0 {
 		return nil
 	}
+	t.loads = nil
 	fronted := map[string]string{} // the place of each directory that has a front page, until one is found that can be shown
 	var failed error
 	err := walk{
@@ -57,7 +58,7 @@ func (f *findings) walk(t *tree) error {
 			return f.scope["."] || f.scope.reaches(directory+name) || IsFrontPage(name)
 		},
 		enter: func(name string, directory *item, names []string) {
-			if hasFrontPage(directory, names) {
+			if hasFrontPage(directory, names) && !f.heldBack[name] {
 				fronted[name] = slashed(directory.place)
 			}
 			own, err := disk.FootingOf(directory.File)
@@ -87,6 +88,9 @@ func (f *findings) add(t *tree, e entry) bool {
 	bare := strings.TrimSuffix(e.name, "/")
 	if !edition.ValidName(e.name) {
 		return false
+	}
+	if e.err == nil && e.isDir() && t.isVeiled(e.place) {
+		e.err = ErrHeldBack
 	}
 	if e.linked && e.err == nil {
 		f.links[bare] = slashed(e.place)

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -32,7 +33,7 @@ func (h *Handler) published(file *item) (facts, error) {
 func (h *Handler) judge(file *item) (known facts, err error) {
 	began, settled := time.Now(), file.stamp.Unsettled() == 0
 	known.Stamp = file.stamp
-	if known.Traces, err = findTraces(file, file, file.stamp.Size); err != nil {
+	if known.Traces, known.Linked, err = findTraces(file, file, file.stamp.Size); err != nil {
 		return known, err
 	}
 	h.memory.spent(began)
@@ -48,20 +49,20 @@ func (h *Handler) judge(file *item) (known facts, err error) {
 // A search can take tens of megabytes, so the whole router makes one at a time in large files, and two in small ones.
 var searchingLarge, searchingSmall = make(chan struct{}, 1), make(chan struct{}, 2)
 
-// findTraces searches a file's content for an author or a place.
-func findTraces(file *item, content io.ReaderAt, size int64) (metadata.Traces, error) {
+// findTraces searches a file's content for an author, a place and secret links.
+func findTraces(file *item, content io.ReaderAt, size int64) (metadata.Traces, metadata.Sites, error) {
 	places := searchingSmall
 	if size > alwaysRead {
 		places = searchingLarge
 	}
 	giveBack, err := file.errand.borrow(places)
 	if err != nil {
-		return metadata.Traces{}, err
+		return metadata.Traces{}, "", err
 	}
 	defer giveBack()
 	watched := &watchedReader{ReaderAt: content}
-	traces := metadata.Find(withoutQuery(file.place), io.NewSectionReader(watched, 0, size))
-	return traces, watched.err
+	traces, linked := metadata.Examine(withoutQuery(file.place), io.NewSectionReader(watched, 0, size))
+	return traces, linked, watched.err
 }
 
 // A watchedReader keeps its error, since a file in which nothing was found may just not have been read.
@@ -79,7 +80,11 @@ func (r *watchedReader) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // release returns ErrHeldBack for a file that names an author or a place, unless the member has agreed.
+// It returns ErrOwnLink for one that has a secret link to this site, which no agreement covers.
 func (h *Handler) release(file *item, known *facts) error {
+	if h.hasOwnLink(*known) {
+		return ErrOwnLink
+	}
 	var err error
 	if h.allows(file.place, *known, func(sum filelist.Sum) bool {
 		if !known.hashed() && err == nil {
@@ -95,7 +100,15 @@ func (h *Handler) release(file *item, known *facts) error {
 }
 
 func (h *Handler) allows(place string, known facts, is func(filelist.Sum) bool) bool {
+	if h.hasOwnLink(known) {
+		return false
+	}
 	return h.isClean(known.Traces) || h.Allowed != nil && h.Allowed(slashed(place), known.Stamp.Size, is)
+}
+
+// hasOwnLink reports whether a file would give its readers a link that outlasts the revocation of their own.
+func (h *Handler) hasOwnLink(known facts) bool {
+	return slices.ContainsFunc(h.Addresses, known.Linked.Has)
 }
 
 // isClean reports whether a file needs no agreement of its own.

@@ -37,6 +37,7 @@ const (
 type facts struct {
 	Stamp  disk.Stamp
 	Traces metadata.Traces
+	Linked metadata.Sites
 	Sum    filelist.Sum // zero until it is hashed
 	// Again is the Unix nanosecond after which a file that was changed in place is to be hashed once more, or zero.
 	Again int64
@@ -47,7 +48,8 @@ func (f facts) hashed() bool { return f.Sum != filelist.Sum{} }
 func (f facts) pack(b []byte) []byte {
 	s := f.Stamp
 	b = binary.BigEndian.AppendUint64(b, uint64(s.Changed)) // whose first bytes neighbours share
-	b = packed.AppendNumbers(append(b, f.Sum[:]...), int64(s.Type), int64(s.Links), int64(s.File), s.Size, s.Modified-s.Changed, f.Again)
+	b = packed.AppendNumbers(append(b, f.Sum[:]...), int64(s.Type), int64(s.Links), int64(s.File), s.Size, s.Modified-s.Changed, f.Again, int64(len(f.Linked)))
+	b = append(b, f.Linked...)
 	if f.Traces != (metadata.Traces{}) {
 		text, _ := json.Marshal(f.Traces) // all its fields can be
 		b = append(b, text...)
@@ -59,10 +61,12 @@ func unpackFacts(value []byte) (f facts) {
 	if len(value) < 8+len(f.Sum) {
 		return f
 	}
-	var kind, links, file int64
+	var kind, links, file, linked int64
 	s := &f.Stamp
 	s.Changed, f.Sum = int64(binary.BigEndian.Uint64(value)), filelist.Sum(value[8:])
-	text := packed.CutNumbers(value[8+len(f.Sum):], &kind, &links, &file, &s.Size, &s.Modified, &f.Again)
+	text := packed.CutNumbers(value[8+len(f.Sum):], &kind, &links, &file, &s.Size, &s.Modified, &f.Again, &linked)
+	linked = min(max(linked, 0), int64(len(text)))
+	f.Linked, text = metadata.Sites(text[:linked]), text[linked:]
 	s.Type, s.Links, s.File, s.Modified = fs.FileMode(kind), uint32(links), uint64(file), s.Modified+s.Changed
 	if len(text) > 0 {
 		var traces metadata.Traces
@@ -88,7 +92,7 @@ type memory struct {
 }
 
 // memoryHeading begins the saved file.
-var memoryHeading = fmt.Sprintf("wick folder cache 2 %d\n", metadata.Edition)
+var memoryHeading = fmt.Sprintf("wick folder cache 3 %d\n", metadata.Edition)
 
 func (m *memory) get(place string) facts {
 	m.Lock()

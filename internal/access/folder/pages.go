@@ -33,6 +33,7 @@ func (v *view) servePath(w http.ResponseWriter, r *http.Request, name string) {
 		v.serveFile(w, r, t, wantsPage(r))
 	case name != "" && !strings.HasSuffix(r.URL.Path, "/"):
 		w.Header().Set("Location", (&url.URL{Path: "/" + name + "/", RawQuery: r.URL.RawQuery}).String())
+		w.Header().Set("Cache-Control", "no-cache") // a page may take the directory's place
 		w.WriteHeader(http.StatusMovedPermanently)
 	default:
 		v.serveDirectory(w, r, t)
@@ -85,6 +86,8 @@ func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory 
 			return nil, errFronted
 		} else if !v.holder.Serving() {
 			return nil, errUnsure
+		} else if err := v.checkListed(directory.name); err != nil {
+			return nil, err
 		}
 		return listing(path.Join("/", directory.name), children, v.titlesOf(entriesOf(children))), nil
 	})
@@ -104,6 +107,25 @@ func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory 
 		}
 	}
 	notFound(w)
+}
+
+// checkListed fails for a directory that lies below a front page, unless the member lets readers list all files.
+func (v *view) checkListed(name string) error {
+	for !v.Listed && name != "" {
+		name = path.Dir("/" + name)[1:]
+		above, err := v.resolve(name, 0)
+		if err != nil {
+			return err
+		}
+		_, fronted, err := v.children(above)
+		above.close()
+		if err != nil {
+			return err
+		} else if fronted {
+			return fs.ErrNotExist
+		}
+	}
+	return nil
 }
 
 // serveFront reports whether it has answered, which it does unless there surely is no such page.

@@ -159,7 +159,7 @@ func TestSurveyAgreesWithTheServer(t *testing.T) {
 			t.Errorf("%s is listed, and gets %d", e.Name, code)
 		}
 	}
-	want := Survey{Files: 4, Bytes: 32, Fronted: true, LeftOut: map[LeftOutError][]string{
+	want := Survey{Files: 4, Bytes: 32, FrontedBelow: true, LeftOut: map[LeftOutError][]string{
 		ErrHidden: {".env", ".git/", "essays/.draft"}, ErrLeftover: {"poem.txt~"}, ErrSpecial: {"bad-pipe"}, ErrNoFrontPage: {"plain/"},
 		ErrBadLink: {"bad-absolute", "bad-env", "bad-git", "bad-loop", "bad-out", "bad-up", "plain/index.html"},
 	}}

@@ -138,7 +138,8 @@ func (h *Handler) takeSnapshot(t *tree, place string) {
 		delete(s.restless, slashed(place)) // followers may still catch a version
 		return
 	}
-	r.latest, r.takenAt = facts{Stamp: v.stamp, Sum: v.sum, Traces: h.memory.get(place).Traces}, began
+	judged := h.memory.get(place)
+	r.latest, r.takenAt = facts{Stamp: v.stamp, Sum: v.sum, Traces: judged.Traces, Linked: judged.Linked}, began
 	r.latest.Stamp.Size = v.size
 	if s.kept[v.sum] != nil {
 		taken.release()

@@ -208,6 +208,10 @@ func (t *tree) look(asked scan) (*sight, error) {
 		if err := s.walk(t); err != nil {
 			return nil, err
 		}
+		if s.unveilsOrVeils(h.Folder) {
+			asked.whole = true
+			return t.look(asked)
+		}
 		if asked.confirm {
 			maps.DeleteFunc(s.unread, func(_ string, err error) bool { return errors.Is(err, fs.ErrPermission) })
 		}
@@ -223,6 +227,7 @@ func (t *tree) look(asked scan) (*sight, error) {
 		}
 	}
 	h.addSums(t, s, asked.hashes)
+	t.flush(s)
 	for place, before := range s.standings { // a disk may have come or gone during the walk
 		if after := t.standingOf(s.holder, s.records, place); after.trust == away || after.now != before.now {
 			s.standings[place], s.lagging = standing{trust: away}, s.lagging || after.trust != away

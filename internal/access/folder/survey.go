@@ -16,7 +16,9 @@ type Survey struct {
 	Bytes   int64
 	LeftOut map[LeftOutError][]string // paths from the top, of which folders' end in a slash
 	Telling []Telling
-	Fronted bool // some folder shows a front page in place of its list
+	Fronted bool // the top shows a front page in place of its list
+	// FrontedBelow says that a folder below the top does.
+	FrontedBelow bool
 }
 
 // A Telling file names an author or a place.
@@ -77,7 +79,7 @@ func (h *Handler) surveyTree(t *tree, place string, wanted func(entry) bool) (Su
 			if !hasFrontPage(directory, names) {
 				return
 			}
-			s.Fronted = true
+			s.Fronted, s.FrontedBelow = s.Fronted || path == "", s.FrontedBelow || path != ""
 			if page, err := t.frontPage(directory.place, names); err != nil {
 				s.leaveOut(orTop(path), err)
 			} else {
@@ -107,7 +109,7 @@ func (h *Handler) addSum(t *tree, e *entry) {
 }
 
 func (s *Survey) count(e entry) {
-	heldBack := errors.Is(e.err, ErrHeldBack)
+	heldBack := errors.Is(e.err, ErrHeldBack) && !errors.Is(e.err, ErrOwnLink)
 	switch {
 	case e.err != nil && !heldBack:
 		s.leaveOut(e.name, e.err)

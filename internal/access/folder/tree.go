@@ -33,11 +33,15 @@ const (
 	ErrRoutersOwn  LeftOutError = "a router's directory, or a copy of one"
 	ErrReceived    LeftOutError = "an inbox's folder, whose files are only for you"
 	ErrHeldBack    LeftOutError = "held back, since it names an author or a place"
+	ErrOwnLink     LeftOutError = "it has a secret link to this site, which a revoked reader could keep; use addresses that begin with /"
 	ErrNotCopied   LeftOutError = "not as it came from the site's other router"
 	ErrNoFrontPage LeftOutError = "a folder whose front page cannot be shown, and which therefore shows no list either"
 )
 
 func (r LeftOutError) Error() string { return string(r) }
+
+// Is makes ErrOwnLink a kind of ErrHeldBack: the file is there, and readers and followers are to have it no longer.
+func (r LeftOutError) Is(target error) bool { return r == ErrOwnLink && target == ErrHeldBack } //nolint:errorlint // as Is must
 
 // tree is a published folder, for the length of one request. It alone decides what is published.
 type tree struct {
@@ -47,6 +51,8 @@ type tree struct {
 	private  string
 	host     *Handler
 	errand   *errand
+	// loads has what each directory that was looked into has for readers, by its place.
+	loads map[string]load
 	// displaced are the mount points that show what the member no longer has there.
 	displaced []string
 	shunned   losses  // the places that it keeps away from, since they do not answer

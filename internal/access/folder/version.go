@@ -89,7 +89,7 @@ func (v *version) judge() (known facts, err error) {
 			return nil
 		}
 		known = facts{Stamp: disk.Stamp{File: known.Stamp.File}, Sum: v.sum}
-		if known.Traces, err = findTraces(file, v, v.size); err == nil {
+		if known.Traces, known.Linked, err = findTraces(file, v, v.size); err == nil {
 			h.memory.put(file.place, known)
 		}
 		return err

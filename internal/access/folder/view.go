@@ -251,6 +251,10 @@ func (v *view) rescan(t *target, patience time.Duration) error {
 		return errAway
 	}
 	file, listed, err := v.tree.find(t.name)
+	if err == nil && file.isDir() && v.tree.isVeiled(file.place) {
+		file.Close()
+		err = ErrHeldBack
+	}
 	place := t.name
 	if err == nil {
 		t.item, t.name, place = file, listed, slashed(file.place)

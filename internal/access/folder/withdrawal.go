@@ -182,5 +182,6 @@ func (h *Handler) searchRelayed(e filelist.Entry) (metadata.Traces, error) {
 		return metadata.Traces{}, err
 	}
 	defer file.close()
-	return findTraces(&item{place: e.Name, errand: v.errand}, file, e.Size)
+	traces, _, err := findTraces(&item{place: e.Name, errand: v.errand}, file, e.Size)
+	return traces, err
 }

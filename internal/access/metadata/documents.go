@@ -59,6 +59,7 @@ var (
 )
 
 func (s *search) properties(data []byte) {
+	s.links(data)
 	for _, blank := range nobody {
 		if blank().Match(data) {
 			data = blank().ReplaceAll(data, nil)

@@ -85,17 +85,24 @@ func (t Traces) String() string {
 
 // Find examines a file by its content. A name can only add to what is looked for.
 func Find(name string, content *io.SectionReader) Traces {
+	traces, _ := Examine(name, content)
+	return traces
+}
+
+// Examine is Find, and also tells which sites the file has a secret link to.
+func Examine(name string, content *io.SectionReader) (Traces, Sites) {
 	s := search{left: budget}
 	s.file(name, content)
 	s.Names, s.Unnamed = strings.Join(s.names, "\n"), len(s.names) > 0 && (s.Unnamed || s.Unread)
 	s.Perhaps = s.Perhaps && !s.Author
 	s.Unread = s.Unread && !s.Author && !s.Place && !s.Perhaps
-	return s.Traces
+	return s.Traces, Sites(strings.Join(s.sites, ""))
 }
 
 type search struct {
 	Traces
 	names       []string
+	sites       []string // sorted addresses
 	left, depth int
 }
 
@@ -146,6 +153,7 @@ func (s *search) file(name string, content *io.SectionReader) {
 	}
 	if isText(extension, head) {
 		s.text(name, extension, head, content)
+		s.linksInText(content)
 	}
 }
 

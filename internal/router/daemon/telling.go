@@ -65,7 +65,11 @@ func (d *Daemon) survey(s *service) func(context.Context) control.Telling {
 			heldBack, inherited := survey.Unagreed(allowed.In(s.Folder))
 			v.Lock()
 			defer v.Unlock()
-			v.found = control.Telling{HeldBack: tellingFiles(heldBack), Inherited: tellingFiles(inherited)}
+			linking := survey.LeftOut[folder.ErrOwnLink]
+			v.found = control.Telling{
+				HeldBack: tellingFiles(heldBack), Inherited: tellingFiles(inherited),
+				OwnLink: control.TellingFiles{Count: len(linking), Names: linking[:min(len(linking), mostTelling)]},
+			}
 			if took := time.Since(began); took > quickSurvey {
 				v.rested = time.Now().Add(min(surveyRest*took, time.Minute))
 			}

@@ -1,0 +1,92 @@
+package folder
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+
+	"lanternwick.org/wick/internal/core/edition"
+)
+
+// A directory that has files, all of which are held back, is held back too: its name may be that of their author.
+// An empty directory is published, since a copy of an archive must have it.
+
+// A load is the most that a directory has for readers, at any depth.
+type load byte
+
+const (
+	nothing load = iota
+	onlyHeldBack
+	something // also if a disk's fault leaves that open
+)
+
+// loadOf stops at the first published file, and looks into each directory once.
+func (t *tree) loadOf(place string) load {
+	most, known := t.loads[place]
+	if known {
+		return most
+	}
+	most, inner := t.loadOfFiles(place)
+	for i := 0; i < len(inner) && most != something; i++ {
+		most = max(most, t.loadOf(inner[i]))
+	}
+	if t.loads == nil {
+		t.loads = map[string]load{}
+	}
+	t.loads[place] = most
+	return most
+}
+
+// loadOfFiles also returns the places of the directories that it has passed.
+func (t *tree) loadOfFiles(place string) (most load, inner []string) {
+	directory, err := t.open(place)
+	if err != nil {
+		return something, nil
+	}
+	defer directory.Close()
+	for err == nil && most != something {
+		var names []string
+		if names, err = directory.Readdirnames(1); err != nil {
+			break
+		}
+		err = t.host.entries(t, directory, names, func(e entry) {
+			_, lost := errors.AsType[*LossError](e.err)
+			switch {
+			case e.err == nil && e.isDir() && !e.linked:
+				inner = append(inner, e.place)
+			case e.err == nil, lost, isFault(e.err):
+				most = something
+			case errors.Is(e.err, ErrHeldBack):
+				most = onlyHeldBack
+			}
+		})
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		most = something
+	}
+	return most, inner
+}
+
+// isVeiled reports whether a directory has only files that are held back, or is empty and lies in such a one.
+func (t *tree) isVeiled(place string) bool {
+	for ; place != t.start && inside(place, t.start); place = filepath.Dir(place) {
+		if load := t.loadOf(place); load != nothing {
+			return load == onlyHeldBack
+		}
+	}
+	return false
+}
+
+// unveilsOrVeils reports whether a scan of some names has passed through a directory that readers are now to get, or no longer.
+// That also concerns its empty directories and the links to it, which no hint names.
+func (s *sight) unveilsOrVeils(folder edition.Folder) bool {
+	for name, hinted := range s.scope {
+		directory := edition.Path{Folder: folder, Name: name + "/"}
+		had := s.holder.Edition().HasDirectory(directory)
+		veils, unveils := had && s.heldBack[directory.Name], !had && s.found[directory.Name] != nil
+		if !s.scope["."] && !hinted && (veils || unveils) {
+			return true
+		}
+	}
+	return false
+}
