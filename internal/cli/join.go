@@ -119,10 +119,8 @@ func (a *app) prepareCopy(state *home.State, name, folder string) error {
 			return fmt.Errorf("%s overlaps the copy of %s: choose another folder", folder, f.Name)
 		}
 	}
-	for _, b := range state.Blocks {
-		if b.Name != name && slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return overlaps(s.Folder) }) {
-			return fmt.Errorf("%s overlaps what %s publishes: choose another folder", folder, b.Name)
-		}
+	if b := publisherOf(state, folder, name); b != nil {
+		return fmt.Errorf("%s overlaps what %s publishes: choose another folder", folder, b.Name)
 	}
 	if dir, err := os.UserHomeDir(); err == nil && within(dir, folder) {
 		return fmt.Errorf("%s holds all your files, and the site's owner could replace any of them: name a new folder", folder)

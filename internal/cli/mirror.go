@@ -47,8 +47,9 @@ func mirrorCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolVar(&m.Delete, "delete", false, "remove files that the site has dropped, and let the bin make room")
 	cmd.Flags().BoolVar(&m.Verify, "verify", false, "have the site and the copy read all files again, to find damage and unnoticed edits")
 	cmd.Flags().BoolVar(&m.Older, "older", false, "take the site's files even if they are older than the copy's")
+	republish := cmd.Flags().Bool("republish", false, "write into a folder that you publish, so that your readers get the files")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		b, published, err := a.aim(m, args[0], args[1])
+		b, published, err := a.aim(m, args[0], args[1], *republish)
 		if err != nil {
 			return err
 		}
@@ -102,7 +103,7 @@ func (a *app) placeForCopy(state *home.State, typed string) (string, error) {
 }
 
 // aim points a mirror at a site and a folder, as the member typed them. If that folder publishes the site, it returns its block and service.
-func (a *app) aim(m *mirror.Mirror, link, typed string) (b *home.Block, published *home.Service, _ error) {
+func (a *app) aim(m *mirror.Mirror, link, typed string, republish bool) (b *home.Block, published *home.Service, _ error) {
 	state, err := a.state()
 	if err != nil {
 		return nil, nil, err
@@ -132,7 +133,21 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) (b *home.Block, publishe
 	if b != nil {
 		published, err = mendedBy(b, home.Port{Port: port, Host: claim.HostOf(found.host)}, m.Folder)
 	}
+	if other := publisherOf(state, m.Folder); other != nil && err == nil && published == nil && !republish {
+		err = fmt.Errorf("%s overlaps what %s publishes, whose readers would get the copy: choose another folder, or add --republish if they should", m.Folder, other.Name)
+	}
 	return b, published, err
+}
+
+// publisherOf returns a block that publishes a folder, a part of it or one that holds it, even if that is paused.
+func publisherOf(state *home.State, path string, but ...string) *home.Block {
+	overlaps := func(s home.Service) bool { return s.Folder != "" && (within(path, s.Folder) || within(s.Folder, path)) }
+	for i, b := range state.Blocks {
+		if !slices.Contains(but, b.Name) && slices.ContainsFunc(b.AllServices(), overlaps) {
+			return &state.Blocks[i]
+		}
+	}
+	return nil
 }
 
 // findPlace returns a pasted link's site, and the path in it. A folder may be named like a site, so a host at the very start decides.
