@@ -34,11 +34,15 @@ type awayPage struct {
 	header http.Header // of the request that first led to it
 }
 
-// headerFor returns the first request's header, without what the browser has lost since. The page that says "away" has
-// taken the place of its copy, so a 304 or a range would leave the window blank. And its member may have logged out.
+// headerFor returns what the first request and a reload have in common. The reload may come from a private window, or after a
+// logout, so it is lent nothing but the first request's word on where it came from. The page that says "away" has taken
+// the place of the browser's copy, so a 304 or a range would leave the window blank.
 func (p awayPage) headerFor(reload *http.Request) http.Header {
 	header := p.header.Clone()
-	for _, name := range []string{"If-None-Match", "If-Modified-Since", "If-Range", "Range", "Cookie"} {
+	maps.DeleteFunc(header, func(name string, values []string) bool {
+		return !strings.HasPrefix(name, "Sec-Fetch-") && !slices.Equal(values, reload.Header[name])
+	})
+	for _, name := range []string{"If-None-Match", "If-Modified-Since", "If-Range", "Range"} {
 		header.Del(name)
 	}
 	first, now := strings.Split(p.header.Get("Cookie"), "; "), strings.Split(reload.Header.Get("Cookie"), "; ")
@@ -48,7 +52,7 @@ func (p awayPage) headerFor(reload *http.Request) http.Header {
 	return header
 }
 
-// ask prepares a request, and returns what edits its answer. A reload gets the header of the first request:
+// ask prepares a request, and returns what edits its answer. A reload gets no more than the first request had:
 // the browser takes it for the site's own, and adds cookies which it keeps from the requests that other sites cause.
 func (a *awayPages) ask(r *http.Request, anotherUsers func(*http.Request) bool) (edit func(*fetch.Answer)) {
 	r.Header.Del(control.AwayField)
@@ -60,12 +64,14 @@ func (a *awayPages) ask(r *http.Request, anotherUsers func(*http.Request) bool) 
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.shown, func(_ string, page awayPage) bool { return time.Since(page.at) > reloadWithin })
 	page, reloads := a.shown[target]
+	first, when := r.Header.Clone(), stream.AwayAtOnce
 	if reloads && anotherUsers(r) { // who must not be lent the member's cookies
 		return func(*fetch.Answer) {}
 	} else if reloads {
-		r.Header = page.headerFor(r)
+		first, r.Header = page.header, page.headerFor(r)
 	}
-	first, when := r.Header.Clone(), stream.AwayAtOnce
+	// Without an address, Chromium would only jump to the window's fragment. The dot keeps a path from passing for a host.
+	refresh := "1; url=/." + r.URL.RequestURI()
 	if reloads && time.Since(page.at) < promptReload {
 		when = stream.AwayAtLast
 	}
@@ -84,7 +90,7 @@ func (a *awayPages) ask(r *http.Request, anotherUsers func(*http.Request) bool) 
 		}
 		if len(a.shown) < mostVisits && !anotherUsers(r) {
 			a.shown[target] = awayPage{time.Now(), first}
-			answer.Header.Set("Refresh", "1")
+			answer.Header.Set("Refresh", refresh)
 		}
 	}
 }

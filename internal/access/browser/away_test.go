@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,8 @@ import (
 	"lanternwick.org/wick/internal/access/proxy"
 	"lanternwick.org/wick/internal/stream"
 	"lanternwick.org/wick/internal/stream/relay"
+	"lanternwick.org/wick/internal/web/fetch"
+	"lanternwick.org/wick/internal/web/message"
 )
 
 // gateToAwaySite returns a gate whose site is away for each request that does not wait, and otherwise quotes its header.
@@ -48,7 +51,7 @@ func TestAWindowIsToldThatASiteIsAwayAndAsksAgainAsItFirstDid(t *testing.T) {
 		}
 	}
 	status, header, page := ask(t, g.address, "GET http://"+other+rest+window+"\r\nCookie: lax=1")
-	if <-asked != stream.AwayAtOnce || status != http.StatusServiceUnavailable || header.Get("Refresh") != "1" || !strings.Contains(page, "away") {
+	if <-asked != stream.AwayAtOnce || status != http.StatusServiceUnavailable || header.Get("Refresh") != "1; url=/./a" || !strings.Contains(page, "away") {
 		t.Fatalf("the window got %d %v %q", status, header, page)
 	}
 	status, header, page = ask(t, g.address, "GET http://"+other+rest+window+"\r\nCookie: lax=1; strict=1")
@@ -69,5 +72,32 @@ func TestAReloadTellsOfNoCopyOrCookieThatTheBrowserHasLostSince(t *testing.T) {
 	}
 	if _, _, page := ask(t, g.address, window+"\r\nCookie: a=kept; b=kept"); strings.Contains(page, "lost") || !strings.Contains(page, "[a=kept; b=kept]") {
 		t.Errorf("the site got %s", page)
+	}
+}
+
+func TestAnotherWindowIsLentNothingOfTheFirstRequest(t *testing.T) {
+	g, asked := gateToAwaySite(t)
+	window := "GET http://" + other + "/a HTTP/1.1\r\nHost: x\r\nUpgrade-Insecure-Requests: 1"
+	const login = "\r\nAuthorization: Basic private\r\nCookie: session=private\r\nReferer: http://x/private\r\nX-Other: private"
+	if status, _, _ := ask(t, g.address, window+login+"\r\nSec-Fetch-Site: cross-site"); <-asked != stream.AwayAtOnce || status != http.StatusServiceUnavailable {
+		t.Fatalf("the window got %d", status)
+	}
+	if _, _, page := ask(t, g.address, window+"\r\nSec-Fetch-Site: same-origin"); strings.Contains(page, "private") || !strings.Contains(page, "cross-site") {
+		t.Errorf("the site got %s", page)
+	}
+}
+
+func TestAnotherWindowsTryTakesNoLoginFromTheFirst(t *testing.T) {
+	var pages awayPages
+	try := func(cookie string) string {
+		r := httptest.NewRequest(http.MethodGet, "http://"+other+"/a", nil)
+		r.Header = http.Header{"Upgrade-Insecure-Requests": {"1"}, "Cookie": {cookie}}
+		edit, answer := pages.ask(r, func(*http.Request) bool { return false }), httptest.NewRecorder()
+		message.Excuse(answer, "away", control.StatusAway)
+		edit(&fetch.Answer{Status: answer.Code, Header: answer.Header()})
+		return r.Header.Get("Cookie")
+	}
+	if sent := []string{try("session=1"), try(""), try("session=1")}; !slices.Equal(sent, []string{"session=1", "", "session=1"}) {
+		t.Errorf("the site got the cookies %q", sent)
 	}
 }
