@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -30,6 +31,8 @@ type app struct {
 	typed         <-chan string // the terminal's lines, once one has been asked for
 	// premise, if set, must accept the state under the lock of the command's first change.
 	premise func(*home.State) error
+	// named, if set, is told each text that the command puts into a line of its own wording, such as a file's name.
+	named func(string)
 	// takesBack says that the command must be saved although the state shows no new withdrawal, as when it is repeated.
 	takesBack bool
 	revokesAt string // the block, if it takes back only links of that
@@ -107,10 +110,20 @@ func (a *app) claimed(ctx context.Context) (func(claim.Address) bool, error) {
 }
 
 // printf writes a line of the result.
-func (a *app) printf(format string, args ...any) { fmt.Fprintf(a.out, format+"\n", args...) }
+func (a *app) printf(format string, args ...any) { a.write(a.out, format, args) }
 
 // sayf writes a line that is no part of the result.
-func (a *app) sayf(format string, args ...any) { fmt.Fprintf(a.progress, format+"\n", args...) }
+func (a *app) sayf(format string, args ...any) { a.write(a.progress, format, args) }
+
+func (a *app) write(to io.Writer, format string, args []any) {
+	fmt.Fprintf(to, format+"\n", args...)
+	passesOn := strings.Trim(format, "%s\n") == "" // whole messages
+	for _, arg := range args {
+		if text, isText := arg.(string); isText && a.named != nil && !passesOn {
+			a.named(text)
+		}
+	}
+}
 
 func (a *app) reload(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, control.AnswerWait, control.ErrSilent)

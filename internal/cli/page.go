@@ -87,10 +87,12 @@ func (a *app) runAnother(ctx context.Context, c homepage.Command) homepage.Resul
 		feed.Close()
 	}()
 	another := &app{in: in, out: &out, progress: &said, sockets: a.sockets, premise: c.Premise}
+	var names []string
+	another.named = func(name string) { names = append(names, name) }
 	root := rootCommand(another)
 	root.SetArgs(append([]string{"--dir", a.path}, c.Args...))
 	err = root.ExecuteContext(ctx)
-	result := homepage.Result{Out: out.String(), Said: said.String(), Err: another.outcome(err)}
+	result := homepage.Result{Out: out.String(), Said: said.String(), Names: names, Err: another.outcome(err)}
 	result.Later = errors.As(err, new(laterError))
 	result.Unsaved = another.exit(err) == exitUnsaved
 	return result

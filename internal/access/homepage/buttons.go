@@ -88,7 +88,7 @@ var buttons = map[string]button{
 		back: "sites", done: "The invitation for a second router is ready", prints: "The invitation",
 	},
 	"second-join": {
-		command: "second-router join", arguments: "- path", input: "invitation", prepare: completePath,
+		command: "second-router join", arguments: "- path", input: "invitation", prepare: completePath, unused: newFolder,
 		back: "sites", busy: "Copying the site", done: "This computer is a second router of that site", waits: "The site is not served here yet", prints: "Its link",
 	},
 	"second-remove": {command: "second-router remove", arguments: "site router", subjects: []subject{theSite, theHolder}, back: "sites", done: "That router no longer serves the site"},
@@ -119,20 +119,11 @@ func (p *Page) act(w http.ResponseWriter, r *http.Request, name string) {
 	switch b, known := buttons[name]; {
 	case known:
 		// Leaving the page must not break a command off halfway.
-		ctx, form := context.WithoutCancel(r.Context()), r.Form
-		run := func() outcome {
-			o := p.press(ctx, b, form)
-			if o.Failed {
-				o.Typed = typedIn(form)
-			}
-			return o
-		}
-		if b.busy != "" {
-			back = b.back + p.await(b.busy, run)
-		} else if o := run(); o.Failed && name == "publish" { // the folder need not be chosen again for a mistyped word
-			back = "choose" + p.remember(o) + "&" + url.Values{"in": form["path"]}.Encode()
+		start := func() string { return p.start(context.WithoutCancel(r.Context()), name, r.Form) }
+		if b.secret { // it changes nothing, and its outcome is not kept
+			back = start()
 		} else {
-			back = b.back + p.remember(o)
+			back = p.once(name, r.Form, start)
 		}
 	case name == "refresh":
 		p.member.News.Refresh()
@@ -150,6 +141,26 @@ func (p *Page) act(w http.ResponseWriter, r *http.Request, name string) {
 	http.Redirect(w, r, p.top+back, http.StatusSeeOther)
 }
 
+// start presses a button, and returns the address of the page that shows the outcome.
+func (p *Page) start(ctx context.Context, name string, form url.Values) string {
+	b := buttons[name]
+	run := func() outcome {
+		o := p.press(ctx, b, form)
+		if o.Failed {
+			o.Typed = typedIn(form)
+		}
+		return o
+	}
+	if b.busy != "" {
+		return b.back + p.await(b.busy, run)
+	}
+	o := run()
+	if o.Failed && name == "publish" { // the folder need not be chosen again for a mistyped word
+		return "choose" + p.remember(o) + "&" + url.Values{"in": form["path"]}.Encode()
+	}
+	return b.back + p.remember(o)
+}
+
 func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
 	if b.prepare != nil {
 		b.prepare(form)
@@ -159,8 +170,9 @@ func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
 	if err == nil {
 		err = premise(state)
 	}
+	names := append(namesTyped(form), namesOf(state)...)
 	if err != nil {
-		return failure("", err)
+		return failure("", err, names...)
 	}
 	var result Result
 	if command := (Command{Args: b.args(form), Input: form.Get(cmp.Or(b.input, "phrase")), Premise: premise}); b.run != nil {
@@ -168,8 +180,9 @@ func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
 	} else {
 		result = p.member.Run(ctx, command)
 	}
+	names = append(names, result.Names...)
 	if result.Err != nil && !result.Unsaved && !result.Later {
-		return failure(result.Said, result.Err)
+		return failure(result.Said, result.Err, names...)
 	}
 	o, out := outcome{Heading: b.done, Label: b.prints}, strings.TrimSpace(result.Out)
 	if b.secret {
@@ -182,7 +195,7 @@ func (p *Page) press(ctx context.Context, b button, form url.Values) outcome {
 	if result.Err != nil {
 		notes = append(notes, result.Err.Error())
 	}
-	o.Notes = plain(strings.Join(notes, "\n"))
+	o.Notes = plain(strings.Join(notes, "\n"), names...)
 	report := p.member.Examine(ctx)
 	o.stands = standing(report.State, o.Line, form.Get("name"))
 	if o.Waits = result.Unsaved || result.Later || b.waits != "" && b.busy == "" && !isSaved(report, o.Line); o.Waits {

@@ -23,7 +23,7 @@ func (v *view) doubtIn(f doctor.Finding) *doubt {
 	}
 	for i := range v.Report.State.Blocks {
 		b := &v.Report.State.Blocks[i]
-		d := &doubt{Site: b.Name, Problem: plain(f.Problem), Erases: advises("history", b.Name)}
+		d := &doubt{Site: b.Name, Problem: plain(f.Problem, namesOf(v.Report.State)...), Erases: advises("history", b.Name)}
 		if advises("confirm", b.Name) {
 			d.Confirm = v.Action("go-on", "site", b.Name, "path", b.Host())
 			return d

@@ -48,6 +48,7 @@ type Command struct {
 // A Result is how a Command has ended.
 type Result struct {
 	Out, Said string
+	Names     []string // of files and people, as Out and Said have them
 	Err       error
 	Unsaved   bool // the change holds, but no friend has stored it, and any Err says just that
 	Later     bool // the router goes on trying, and Err says why it has not yet succeeded
@@ -62,11 +63,12 @@ type Page struct {
 
 	mu       sync.Mutex
 	outcomes []*outcome
+	presses  map[string]*press // by their forms
 }
 
 // New returns the page whose path is /secret/.
 func New(member Member, secret string) *Page {
-	p := &Page{member: member, top: "/" + secret + "/", token: rand.Text()}
+	p := &Page{member: member, top: "/" + secret + "/", token: rand.Text(), presses: map[string]*press{}}
 	p.templates = template.Must(template.New("").Funcs(p.functions()).ParseFS(files, "*.html"))
 	return p
 }
@@ -98,7 +100,7 @@ func (p *Page) admit(w http.ResponseWriter, r *http.Request) (name string, handl
 	switch top, name := r.URL.Path[:cut], r.URL.Path[cut:]; {
 	case !same(top, p.top):
 		http.Error(w, "Your home page has a new address each time that it starts. Press the browser's Home button or Alt+Home, or open wick again.", http.StatusNotFound)
-	case r.Method == http.MethodPost && !same(r.PostFormValue("token"), p.token):
+	case r.Method == http.MethodPost && !same(pagesPart(r.PostFormValue("token")), p.token):
 		http.Error(w, "That form is out of date. Go back, and load the page again.", http.StatusForbidden)
 	case name == "style.css", name == "flame.svg":
 		http.ServeFileFS(w, r, files, name)

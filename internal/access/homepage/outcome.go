@@ -29,8 +29,8 @@ type outcome struct {
 	seen   bool
 }
 
-func failure(said string, err error) outcome {
-	return outcome{Heading: "That did not work", Notes: strings.TrimSpace(plain(said) + "\n" + sentence(err.Error())), Failed: true}
+func failure(said string, err error, names ...string) outcome {
+	return outcome{Heading: "That did not work", Notes: strings.TrimSpace(plain(said, names...) + "\n" + sentence(err.Error(), names...)), Failed: true}
 }
 
 // standing returns the test of a line that has just been printed: a link to a site, or else the invitation for a guest.

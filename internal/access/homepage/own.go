@@ -27,6 +27,8 @@ type site struct {
 	Beyond    int
 	PenNames  []penName
 	Copy      bool // this is one of its second routers
+	// KeepsInbox says that it takes deliveries as such, although it publishes nothing.
+	KeepsInbox bool
 
 	status control.Block
 }
@@ -68,9 +70,14 @@ func (v *view) sites() (sites []site) {
 			continue
 		}
 		s := site{Block: b, Condition: conditions.Replace(doctor.Condition(status, v.Report.Running)), Copy: v.Report.State.Following(b.Address) != nil, Healthy: doctor.Healthy(status), status: status}
-		if b.Standing == home.Held && len(b.Services) == 0 {
+		if following := v.Report.State.Following(b.Address); following != nil {
+			s.KeepsInbox = following.Offer.Inbox != home.InboxOffer{}
+		}
+		if b.Standing == home.Held && len(b.Services) == 0 && !s.KeepsInbox {
 			s.Condition, s.Healthy = "not published", false
-			s.TakenOff = len(b.Paused) == 0 && v.Report.State.Following(b.Address) == nil
+			s.TakenOff = len(b.Paused) == 0 && !s.Copy
+		} else if !s.Healthy && s.StillServedBy() != nil {
+			s.Condition += " on this computer"
 		}
 		sites = append(sites, s)
 	}
@@ -98,6 +105,21 @@ func (v *view) Sites() []site {
 		s.HeldBack, s.Beyond = firstFiles(s.HeldBack)
 	}
 	return sites
+}
+
+// StillServedBy names the second routers that serve the site whatever becomes of this one's folder or line.
+func (s site) StillServedBy() (names []string) {
+	for _, h := range s.Holders {
+		if h.Joined() && !s.Copy && s.Standing == home.Held && len(s.Services) > 0 {
+			names = append(names, h.Name)
+		}
+	}
+	for _, h := range s.status.Holders { // an old disk knows these only from the mesh
+		if !slices.ContainsFunc(s.Holders, func(known home.Holder) bool { return known.Name == h.Name }) && len(s.Services) > 0 {
+			names = append(names, h.Name)
+		}
+	}
+	return names
 }
 
 // WasInbox reports whether the site's links have been given to senders, who must not get a folder to read.

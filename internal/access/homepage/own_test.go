@@ -3,6 +3,9 @@ package homepage
 import (
 	"context"
 	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -48,6 +51,48 @@ func TestOnlyACrowdedSiteIsOfferedWhatWouldHelpItAndThatHasNotBeenChosen(t *test
 		}
 		if got := strings.Join(offered, " "); got != c.want || strings.HasPrefix(got, "depot") != strings.Contains(page, "which pages are read") {
 			t.Errorf("%+v is offered %q, or is not told the price", c, got)
+		}
+	}
+}
+
+func TestACardSaysWhoStillServesASite(t *testing.T) {
+	for holder, served := range map[home.Holder]bool{{Name: "attic", Key: home.Key{1}}: true, {Name: "invited"}: false} {
+		s, b := newScene(t), home.Block{Name: "diary", Standing: home.Held, Services: []home.Service{{Folder: "/diary"}}, Holders: []home.Holder{holder}}
+		s.member.Examine = func(context.Context) (r doctor.Report) {
+			r.State, r.Running = &home.State{Blocks: []home.Block{b}}, true
+			r.Blocks = []control.Block{{Name: b.Name, Saved: true, Services: []control.Service{{Source: "/diary", Trouble: control.Missing}}}}
+			return r
+		}
+		page := s.ask(http.MethodGet, "/SECRET/sites", "").Body.String()
+		saysGone := strings.Contains(page, "gives readers nothing") || strings.Contains(page, ">offline<")
+		if saysGone == served || strings.Contains(page, "still work at <bdi>attic") != served {
+			t.Errorf("with %s:\n%s", holder.Name, page)
+		}
+	}
+}
+
+func TestAnInboxsSecondRouterIsNotShownAsDead(t *testing.T) {
+	s, b := newScene(t), home.Block{Name: "letters", Address: claim.Address{7}}
+	following := home.Following{Name: b.Name}
+	following.Link.Block, following.Offer.Inbox.Room = b.Address, 1
+	s.member.Examine = func(context.Context) (r doctor.Report) {
+		r.State, r.Blocks = &home.State{Blocks: []home.Block{b}, Follows: []home.Following{following}}, []control.Block{{Name: b.Name}}
+		return r
+	}
+	page := s.ask(http.MethodGet, "/SECRET/sites", "").Body.String()
+	if strings.Contains(page, "open nothing") || strings.Contains(page, "not published") || !strings.Contains(page, "are then not collected") {
+		t.Error(page)
+	}
+}
+
+func TestNoSiteIsCopiedOverAMembersFiles(t *testing.T) {
+	for has, runs := range map[string]bool{"": true, "Tax": false, ".wick-mirror": true} {
+		s, folder := newScene(t), t.TempDir()
+		if err := os.MkdirAll(filepath.Join(folder, has), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if s.ask(http.MethodPost, "/SECRET/second-join", url.Values{"token": {s.token}, "path": {folder}}.Encode()); (s.ran != nil) != runs {
+			t.Errorf("in a folder with %q, it ran %q", has, s.ran)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // rewordings are pairs of a pattern and what takes its place.
 var rewordings = []string{
 	`("wick [^"]* )"[^"]*"`, "${1}X", `("wick [^"]* )"[^"]*"`, "${1}X", // on Windows, up to two arguments of a command have quotes of their own
-	`Port \d+ of (.+?) leads nowhere`, "Readers get nothing from $1",
+	`Port \d+ of (.+?) leads nowhere`, "This router cannot serve $1",
 	`Read them to your friend, who must see the same.\n`, "", `(Your check words are: .*)`, "$1\nRead them to your friend, who must see the same.",
 	`(?s)What you add is only on this disk[^\n]*no friend is up[^\n]*\n(.*You have joined)`, "$1", // which was so only until then
 	`(?m)^(?:Sending|Waiting) .*\.\.\.\n`, "",
@@ -59,8 +59,13 @@ var (
 	piece = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?s)(?:"[^"\n]*"|.)*?(?:[.:;] +|\n|\z)`) })
 )
 
-// plain keeps of each sentence the clauses before the first that is technical.
-func plain(text string) string {
+// plain keeps of each sentence the clauses before the first that is technical. The member's own names in it stay as they are.
+func plain(text string, names ...string) string {
+	hide, show := shields(text, names)
+	return show.Replace(withoutTechnical(hide.Replace(text)))
+}
+
+func withoutTechnical(text string) string {
 	for i, pattern := range reword() {
 		text = pattern.ReplaceAllString(text, rewordings[2*i+1])
 	}
@@ -85,8 +90,8 @@ func plain(text string) string {
 }
 
 // sentence is plain for a message that must not come out empty, and that may start as an error does.
-func sentence(text string) string {
-	if text = plain(text); text == "" {
+func sentence(text string, names ...string) string {
+	if text = plain(text, names...); text == "" {
 		return "This page has no button for that. The manual tells what to do, or ask a friend who knows wick."
 	}
 	return text

@@ -2,6 +2,8 @@ package homepage
 
 import (
 	"context"
+	"fmt"
+	"html"
 	"net/http"
 	"strings"
 	"testing"
@@ -19,7 +21,7 @@ func TestPlainWordsKeepTheWarningAndDropTheCommand(t *testing.T) {
 		"What you add is only on this disk, and no friend is up.\nYou have joined.":                  "You have joined.",
 		"Ben still has a link to essays. To revoke one, run \"wick link remove essays ben\".\nDone.": "Ben still has a link to essays. \nDone.",
 		`that is a card: give it to "wick friend add NAME". Ask again.`:                              "that is a card. Ask again.",
-		"Port 80 of essays leads nowhere: the router does not find /a.b/c.":                          "Readers get nothing from essays: the router does not find /a.b/c.",
+		"Port 80 of essays leads nowhere: the router does not find /a.b/c.":                          "This router cannot serve essays: the router does not find /a.b/c.",
 		"Left out (hidden): port 80.txt, claim.md, \"a. b\"":                                         "Left out (hidden): port 80.txt, claim.md, \"a. b\"",
 		`you have a friend "jo" already: choose another name, or first run: wick friend remove jo`:   `you have a friend "jo" already: choose another name, or first remove that friend`,
 		"it was not made by wick: ask for the output of: wick invite NAME":                           "it was not made by wick: ask for a new one",
@@ -73,4 +75,26 @@ func TestASlowButtonHoldsUpNothingAndItsEndIsShownOnAnyPage(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAMembersNamesAreNeverReworded(t *testing.T) {
+	for _, name := range []string{"Notes on the claim.docx", "A walk to the port.docx", "Letters from the port", "Mr. Tide; this command", "a --b", `say "when"`, "port 80"} {
+		s, b := newScene(t), home.Block{Name: "essays", Services: []home.Service{{Folder: "/" + name, Port: 80}}}
+		s.member.Examine = func(context.Context) doctor.Report {
+			return doctor.Report{State: &home.State{Blocks: []home.Block{b}}, Warnings: []doctor.Finding{
+				{Severe: true, Problem: "Port 80 of essays leads nowhere: the router does not find /" + name + "."},
+				{Problem: fmt.Sprintf("Readers do not get %q.", "x"+name), Remedy: `Clean them, or run "wick allow x".`},
+			}}
+		}
+		s.member.Run = func(context.Context, Command) Result {
+			return Result{Said: "Held back:\n  y" + name + ": an author\nRun \"wick allow\".\n", Names: []string{"y" + name}}
+		}
+		back := s.ask(http.MethodPost, "/SECRET/follow", "token="+s.token).Header().Get("Location")
+		pages := html.UnescapeString(s.ask(http.MethodGet, back, "").Body.String() + s.ask(http.MethodGet, "/SECRET/router", "").Body.String())
+		for _, want := range []string{"does not find /" + name + ".", fmt.Sprintf("get %q.", "x"+name), "y" + name + ": an author"} {
+			if !strings.Contains(pages, want) || strings.Contains(pages, "wick allow") {
+				t.Errorf("the pages lack %q, or name a command:\n%s", want, pages)
+			}
+		}
+	}
 }

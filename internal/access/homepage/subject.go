@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"html/template"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 
+	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/member/act"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/naming"
@@ -137,6 +139,17 @@ func newGuest(s *home.State, form url.Values) error {
 	name, _ := naming.Clean("friend", form.Get("name")) // the command reports that
 	if s.Friend(name) == nil && s.Invitation(name) != nil {
 		return fmt.Errorf("%q is invited already. For another person, choose another name. For the same, first withdraw that invitation", name)
+	}
+	return nil
+}
+
+// newFolder keeps a site's files from replacing the member's own. A folder that has held a copy may be used again.
+func newFolder(_ *home.State, form url.Values) error {
+	path := form.Get("path")
+	entries, _ := os.ReadDir(path) // the command reports a folder that it cannot use
+	isRecord := func(entry os.DirEntry) bool { return entry.Name() == filepath.Dir(mirror.BinFolder) }
+	if len(entries) > 0 && !slices.ContainsFunc(entries, isRecord) {
+		return fmt.Errorf("%s has files, which the site's could replace. Name a new folder", path)
 	}
 	return nil
 }

@@ -73,12 +73,11 @@ func (p *Page) render(w http.ResponseWriter, file string, data any) {
 
 func (p *Page) functions() template.FuncMap {
 	return template.FuncMap{
-		"token":     func() string { return p.token },
+		"token":     func() string { return p.token + formMark + rand.Text() },
 		"clickable": func() bool { return !p.member.OrdinaryBrowser },
 		"list":      func(items ...any) []any { return items },
 		"size":      folder.Size,
 		"volume":    func(bytes uint64) string { return folder.Size(int64(bytes)) },
-		"plain":     sentence,
 		"document":  manuscript.Takes,
 		"join":      filepath.Join,
 		"tunnel":    doctor.Tunnel,
