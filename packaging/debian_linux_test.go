@@ -35,7 +35,7 @@ func TestScriptsStartAndStopOnlyThroughPolicyAndAPurgeLeavesNothing(t *testing.T
 	}
 	const enabled = "other.service wick@ada.service"
 	for call, want := range map[string]string{
-		"postinst configure 0.1.2": "enable wick-visitors.service daemon-reload policy start wick-visitors.service policy restart wick@ada.service " + enabled,
+		"postinst configure 0.1.2": "enable wick-visitors.service daemon-reload policy restart wick-visitors.service policy restart wick@ada.service " + enabled,
 		"prerm upgrade":            enabled,
 		"prerm remove":             "policy stop wick@ada.service policy stop wick-visitors.service visitors --undo " + enabled,
 		"postrm remove":            "daemon-reload " + enabled,

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/visitors"
+	"lanternwick.org/wick/internal/harness/isolate"
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -47,7 +48,23 @@ func TestLookingAVisitorUpAsksNoNameServer(t *testing.T) {
 
 func TestARouterThatHasAddedTheRoutesItselfLetsNoNameServerBeAsked(t *testing.T) {
 	if onFreshMachine(t) {
-		knownbug.Expect(t, "roots-router-leaves-visitors-nameless", lookUpVisitor(t, 7000, "127.0.0.1:0"))
+		check(t, os.WriteFile("/etc/nsswitch.conf", []byte("hosts: files dns\n"), 0o644))
+		check(t, lookUpVisitor(t, 7000, "127.0.0.1:0"))
+	}
+}
+
+// leaveMachinesNetwork makes it look as if the first process had another network namespace.
+func leaveMachinesNetwork(t *testing.T) {
+	isolate.Empty(t, "/proc")
+	for _, process := range []string{"1", "self"} {
+		check(t, errors.Join(os.MkdirAll("/proc/"+process+"/ns", 0o755), os.Symlink("net:"+process, "/proc/"+process+"/ns/net")))
+	}
+}
+
+func TestARouterInANetworkNamespaceLetsNoNameServerBeAsked(t *testing.T) {
+	if onFreshMachine(t) {
+		leaveMachinesNetwork(t)
+		knownbug.Expect(t, "namespaced-router-leaves-visitors-nameless", lookUpVisitor(t, 7000, "127.0.0.1:0"))
 	}
 }
 
@@ -55,6 +72,7 @@ func TestARouterKnowsThatItsVisitorsLackNames(t *testing.T) {
 	if !onFreshMachine(t) {
 		return
 	}
+	leaveMachinesNetwork(t)
 	p := New(home.Service{Port: 80, Target: listen(t, "tcp", "127.0.0.1:0").Addr().String()})
 	before := p.HasNamelessVisitors()
 	if check(t, visitors.Prepare()); !before || p.HasNamelessVisitors() {

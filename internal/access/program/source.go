@@ -30,8 +30,8 @@ func (p *Program) sources(to netip.Addr) (netip.Prefix, error) {
 		return netip.Prefix{}, nil
 	}
 	routed, err := visitors.Routed(outside.Addr())
-	if err == nil && !routed && p.wantsRoutes() {
-		routed = visitors.Route(outside.Addr()) == nil // only root may
+	if err == nil && p.wantsRoutes() && (!routed || !visitors.Named(outside.Addr())) {
+		routed = visitors.PrepareUnasked(outside.Addr()) == nil || routed
 	}
 	switch {
 	case routed || err != nil:

@@ -5,6 +5,7 @@ package visitors
 import (
 	"errors"
 	"net/netip"
+	"os"
 )
 
 // The addresses are kept for documentation, so no program takes them for its own machine or network. They are the same for all
@@ -29,6 +30,23 @@ func Prepare() error {
 	}
 	_ = Route(from6.Addr()) // IPv6 may be switched off
 	return name()
+}
+
+// PrepareUnasked is Prepare for a router that finds no route, and fails unless that runs as root. It adds none that would
+// leave visitors nameless. But a network namespace only borrows the machine's names, so a router in one edits none.
+func PrepareUnasked(ip netip.Addr) error {
+	if !Named(ip) && inMachinesNetwork() {
+		if err := name(); err != nil {
+			return err
+		}
+	}
+	return Route(ip)
+}
+
+func inMachinesNetwork() bool {
+	own, _ := os.Readlink("/proc/self/ns/net")
+	first, err := os.Readlink("/proc/1/ns/net") // only root may
+	return err == nil && own == first
 }
 
 // Undo takes back all that Prepare has done.
