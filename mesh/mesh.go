@@ -140,7 +140,7 @@ func (a Addr) String() string { return a.address }
 // redacted leaves out a link's secret, since programs log addresses and errors.
 func (a Addr) redacted() Addr {
 	host, port, err := net.SplitHostPort(a.address)
-	if err != nil {
+	if _, notNumber := strconv.ParseUint(port, 10, 16); err != nil || notNumber != nil { // what passes for the port may be a link
 		return Addr{a.network, home.Redact(a.address)}
 	}
 	return Addr{a.network, net.JoinHostPort(home.Redact(host), port)}

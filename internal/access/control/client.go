@@ -152,6 +152,10 @@ func (c Client) send(ctx context.Context, req request) (*Conn, reply, error) {
 	}
 	conn := newConn(socket, bufio.NewReader(socket))
 	conn.unreported = req.Op == opOpen
+	if req.Op == opAccept {
+		conn.ration = &ration{socket, 1} // nothing tells the reply's length
+		conn.in.Reset(conn.ration)
+	}
 	stop := context.AfterFunc(ctx, conn.Abort)
 	r, err := exchange(conn, req)
 	if !stop() {

@@ -27,7 +27,8 @@ type Conn struct {
 
 	reading sync.Mutex
 	in      *bufio.Reader
-	unread  int // bytes left in the chunk being read
+	ration  *ration // under in, if that must not read ahead
+	unread  int     // bytes left in the chunk being read
 	ended   bool
 	read    atomic.Uint64
 
@@ -43,6 +44,20 @@ type Conn struct {
 }
 
 func newConn(socket net.Conn, in *bufio.Reader) *Conn { return &Conn{Conn: socket, in: in} }
+
+// A ration bounds each reading of a visitor's socket. The router gives a receipt once that is empty, so no byte may leave it before the program asks.
+type ration struct {
+	socket io.Reader
+	most   int
+}
+
+func (r *ration) Read(p []byte) (int, error) { return r.socket.Read(p[:min(len(p), r.most)]) }
+
+func (r *ration) allow(bytes int) {
+	if r != nil {
+		r.most = bytes
+	}
+}
 
 // Speech is for relay.SpeechOf, and knows only of a connection from Dial.
 func (c *Conn) Speech() claim.Speech { return c.speech }
@@ -68,6 +83,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	if c.unread == 0 && !c.ended {
+		c.ration.allow(2 - c.in.Buffered())
 		header, err := c.in.Peek(2)
 		if err != nil {
 			return 0, asReset(err)
@@ -78,6 +94,11 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	if c.ended {
 		return 0, io.EOF
+	}
+	if len(p) < c.unread {
+		c.ration.allow(len(p))
+	} else {
+		c.ration.allow(c.unread + 2) // with the next length, which may be the end
 	}
 	n, err := c.in.Read(p[:min(len(p), c.unread)])
 	c.unread -= n
