@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,6 +56,9 @@ func forwardAddCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := a.checkNotSSH(f, args[1:]); err != nil {
+			return err
+		}
 		mesh := a.news(cmd.Context())
 		return a.change(cmd.Context(), func(s *home.State) error {
 			if f.Host, f.Port, err = resolveService(s, args[1:]); err != nil {
@@ -74,6 +78,26 @@ func forwardAddCommand(a *app) *cobra.Command {
 		})
 	}
 	return cmd
+}
+
+// checkNotSSH stops a member at a terminal from forwarding to ssh's port unawares, and tells a script.
+func (a *app) checkNotSSH(f home.Forward, service []string) error {
+	const (
+		sshPort = 22
+		harm    = "Through a forward, ssh's usual settings tell the site your login name and public keys."
+	)
+	state, err := a.state()
+	if err != nil {
+		return err
+	}
+	if _, port, err := resolveService(state, service); err != nil || port != sshPort || f.UDP {
+		return err
+	} else if !a.attended() {
+		a.sayf("%s", harm)
+	} else if !a.agrees(harm + " Add it all the same?") {
+		return errors.New(`nothing was added: for ssh, see "wick connect --help"`)
+	}
+	return nil
 }
 
 // removeForward removes the forward with the same local end as f.
