@@ -41,7 +41,7 @@ const (
 func (r LeftOutError) Error() string { return string(r) }
 
 // Is makes ErrOwnLink a kind of ErrHeldBack: the file is there, and readers and followers are to have it no longer.
-func (r LeftOutError) Is(target error) bool { return r == ErrOwnLink && target == ErrHeldBack } //nolint:errorlint // as Is must
+func (r LeftOutError) Is(target error) bool { return r == ErrOwnLink && target == ErrHeldBack }
 
 // tree is a published folder, for the length of one request. It alone decides what is published.
 type tree struct {
