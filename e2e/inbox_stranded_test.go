@@ -227,3 +227,23 @@ func TestAFullSecondRouterLeavesSendersToAnother(t *testing.T) {
 		send(1, "is full")
 	})
 }
+
+func TestACancelledFileGoesNoFurtherOnASlowLine(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		o.run(o.writer, "set", "limit_mbit", "0.2")
+		wrong, sent := o.write("wrong.txt", string(film(1, 250_000))), make(chan error)
+		go func() {
+			_, err := o.writer.Wick(o.ctx, "send", "--allow", wrong, o.link)
+			sent <- err
+		}()
+		time.Sleep(3 * time.Second)
+		o.run(o.writer, "outbox", "--cancel", strings.Fields(o.run(o.writer, "outbox"))[0])
+		if err := <-sent; err == nil {
+			t.Error("the command that waited says that it was delivered")
+		}
+		time.Sleep(2 * time.Minute)
+		o.expectFiles(0)
+	})
+}

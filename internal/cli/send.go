@@ -199,9 +199,12 @@ func (a *app) cancelDelivery(ctx context.Context, box outbox.Outbox, e outbox.En
 	if err := box.Remove(e.ID); err != nil {
 		return err
 	}
+	if err := a.apply(ctx); err != nil {
+		return err
+	}
 	a.sayf("No more of it is sent. The inbox has it only if an earlier try has got all of it through.")
 	if untold != nil {
 		return fmt.Errorf("an older copy of this directory would still send it: %w", untold)
 	}
-	return a.end(ctx, taken)
+	return a.settle(ctx, taken)
 }

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"lanternwick.org/wick/internal/stream/relay"
 )
 
 // A Dial opens a connection to an inbox, or to a follower's spool.
@@ -23,10 +25,17 @@ type client struct {
 
 // newClient calls moved whenever bytes do.
 func newClient(ctx context.Context, dial Dial, moved func()) (_ client, done func()) {
+	asked := ctx
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
 	transport := &http.Transport{
-		DialContext:        func(context.Context, string, string) (net.Conn, error) { return dial(ctx) },
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			conn, err := dial(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return abandonable{conn, asked}, nil
+		},
 		DisableCompression: true, MaxResponseHeaderBytes: maxAnswer, MaxIdleConnsPerHost: atOnce,
 	}
 	return client{ctx, transport, func() { watchdog.Reset(silenceLimit); moved() }}, func() {
@@ -66,4 +75,18 @@ type watched struct {
 func (w watched) Read(p []byte) (int, error) {
 	defer w.moved()
 	return w.from.Read(p)
+}
+
+// An abandonable connection is reset once its caller has given up. After an orderly close, all that was written would still be sent.
+type abandonable struct {
+	net.Conn
+	asked context.Context
+}
+
+func (c abandonable) Close() error {
+	if c.asked.Err() != nil {
+		relay.Abort(c.Conn)
+		return nil
+	}
+	return c.Conn.Close()
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,10 +72,8 @@ func (c *Courier) Run(random *rand.Rand, report func(error)) {
 	defer c.awaitAttempts()
 	for pause(c.running, nextChance(random)) {
 		c.outbox.sweep()
-		c.mu.Lock() // so that no attempt is newer than the list
+		c.EndCancelled()
 		entries, trouble := c.outbox.List()
-		c.cancelUnlisted(entries)
-		c.mu.Unlock()
 		for _, e := range entries {
 			switch {
 			case !e.Delivered.IsZero() && time.Since(e.Delivered) > remembered:
@@ -99,11 +98,15 @@ func (c *Courier) awaitAttempts() {
 	}
 }
 
-// cancelUnlisted ends the attempts at what the member has taken out. It runs under the lock.
-func (c *Courier) cancelUnlisted(entries []Entry) {
-	for id, a := range c.attempts {
-		if !slices.ContainsFunc(entries, func(e Entry) bool { return e.ID == id }) {
+// EndCancelled ends the attempts at what the member has taken out, and returns once they send no more.
+func (c *Courier) EndCancelled() {
+	c.mu.Lock()
+	attempts := maps.Clone(c.attempts)
+	c.mu.Unlock()
+	for id, a := range attempts {
+		if _, err := os.Lstat(c.outbox.pathOf(id)); errors.Is(err, fs.ErrNotExist) {
 			a.cancel()
+			<-a.done
 		}
 	}
 }
