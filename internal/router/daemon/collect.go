@@ -48,6 +48,8 @@ func (d *Daemon) succeed(s, old *service) {
 		if old != nil {
 			old.collectors.Wait()
 		}
+		for old != nil && old.uploads.Load() > 0 && sleep(copying, collectSoon/100) {
+		}
 		_ = inbox.FinishMove(string(s.Inbox.Folder)) // most have not moved, and else the files come as received before
 	}()
 	<-copying.Done()

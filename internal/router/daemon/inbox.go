@@ -63,10 +63,12 @@ func (d *Daemon) inboxService(b *home.Block, wanted home.Service, old *service) 
 	s := &service{Service: wanted, receiver: r}
 	s.published, s.withdraw = context.WithCancel(d.running)
 	if r.followed == nil {
+		s.succeeded = make(chan struct{})
 		s.collectors.Add(1)
 		d.workers.Go(func() {
 			defer s.collectors.Done()
 			d.succeed(s, old)
+			close(s.succeeded)
 			d.keepCollecting(s, b.Address)
 		})
 	} else {
@@ -117,6 +119,19 @@ func (s *service) serveInbox(v visit, current func() *service) error {
 	} else if r.followed == nil {
 		current = func() *service { return s } // nobody is better
 	}
-	s.serveWhileBest(v, current, func(_ *service, w http.ResponseWriter, request *http.Request) { r.ServeHTTP(w, request) })
+	s.serveWhileBest(v, current, func(_ *service, w http.ResponseWriter, request *http.Request) { s.receive(w, request) })
 	return nil
+}
+
+// receive stores nothing before the former folder's receipts have come, or after the next folder may have taken this one's.
+func (s *service) receive(w http.ResponseWriter, request *http.Request) {
+	if s.succeeded != nil {
+		<-s.succeeded
+	}
+	s.uploads.Add(1)
+	defer s.uploads.Add(-1)
+	if s.published.Err() != nil {
+		panic(http.ErrAbortHandler)
+	}
+	s.receiver.ServeHTTP(w, request)
 }
