@@ -21,7 +21,7 @@ func sandbox(t *testing.T, bound string) (members, routers string) {
 	}
 	must(t, syscall.Mount(filepath.Join(members, bound), filepath.Join(routers, bound), "", syscall.MS_BIND, ""))
 	t.Cleanup(func() { _ = syscall.Unmount(filepath.Join(routers, bound), syscall.MNT_DETACH) })
-	binds = disk.NoteBinds()
+	disk.ProcessBinds = disk.NoteBinds()
 	return members, routers
 }
 

@@ -60,9 +60,6 @@ type tree struct {
 	alone     bool    // the errand ends with the tree
 }
 
-// binds are noted as the program starts, since a folder may be renamed before another is published in its place.
-var binds = disk.NoteBinds()
-
 // An item is an open file or directory.
 type item struct {
 	*os.File
@@ -106,7 +103,7 @@ func (h *Handler) openTreeFor(e *errand) (*tree, error) {
 			return nil, err
 		}
 	}
-	if t.displaced, err = binds.Displaced(top); err != nil {
+	if t.displaced, err = disk.ProcessBinds.Displaced(top); err != nil {
 		return nil, err
 	}
 	h.recall()

@@ -89,7 +89,7 @@ func (f *Folder) Check() error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EROFS) { // memory sticks refuse it, and still work
 		return err
 	}
-	return nil
+	return disk.CheckInPlace(f.counted)
 }
 
 func (f *Folder) receipts() string { return filepath.Join(f.arriving, receiptPlace) }

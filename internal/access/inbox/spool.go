@@ -54,10 +54,10 @@ func NewSpool(on Disk, folder string) *Spool {
 
 // Check makes the spool if need be, but never the folder that it lies in.
 func (s *Spool) Check() error {
-	if err := os.Mkdir(s.counted, 0o700); !errors.Is(err, fs.ErrExist) {
+	if err := os.Mkdir(s.counted, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return nil
+	return disk.CheckInPlace(s.counted)
 }
 
 // A Spooled is one delivery in a Spool.
