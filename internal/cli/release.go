@@ -14,8 +14,10 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/naming"
 	"lanternwick.org/wick/internal/member/release"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 func releaseCommand(a *app) *cobra.Command {
@@ -28,6 +30,9 @@ func releaseCommand(a *app) *cobra.Command {
 		Args:    arguments(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			dir, err := a.open()
+			if err == nil {
+				err = dir.CheckOwner()
+			}
 			if err != nil {
 				return err
 			}
@@ -122,12 +127,21 @@ func (a *app) fetchRelease(ctx context.Context, name, into string, vouch release
 	}
 	defer os.Remove(into) //nolint:errcheck // it goes only while it is empty
 	listPath := filepath.Join(into, list.Name())
-	if err := errors.Join(os.WriteFile(path, content, mode), os.WriteFile(listPath, list, 0o644)); err != nil {
+	if err := errors.Join(writeDurably(path, content, mode), writeDurably(listPath, list, 0o644), disk.SyncDir(filepath.Dir(into))); err != nil {
 		_, _ = os.Remove(path), os.Remove(listPath) // half a program must not pass for a checked one
 		return err
 	}
 	a.sayf("It has passed the check, and is not installed. To upgrade, %s, and restart the router.", step)
 	a.printf("%s", path)
+	return nil
+}
+
+// writeDurably leaves no empty program behind a power cut.
+func writeDurably(path string, content []byte, mode os.FileMode) error {
+	if err := store.WriteFile(path, content); err != nil {
+		return err
+	}
+	_ = os.Chmod(path, mode) // a memory stick has no modes
 	return nil
 }
 

@@ -9,6 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/store"
 )
 
 // Offered is the folder, in a router's directory, that has copies of the files which friends may fetch. Each is named by its Hash.
@@ -28,7 +31,7 @@ func Offer(offered, folder string) (list List, files []File, err error) {
 	}
 	next := offered + ".new"
 	defer os.RemoveAll(next) //nolint:errcheck // or else the next offer does
-	if err := errors.Join(os.RemoveAll(next), os.Mkdir(next, 0o700), os.WriteFile(pathOf(next, Hash{}), list, 0o600)); err != nil {
+	if err := errors.Join(os.RemoveAll(next), os.Mkdir(next, 0o700), store.WriteFile(pathOf(next, Hash{}), list)); err != nil {
 		return nil, nil, err
 	}
 	for _, file := range list.Files() {
@@ -39,7 +42,7 @@ func Offer(offered, folder string) (list List, files []File, err error) {
 			return nil, nil, err
 		} else if sha256.Sum256(content) != file.Hash {
 			return nil, nil, fmt.Errorf("%s does not have its checksum in %s", file.Name, list.Name())
-		} else if err := os.WriteFile(pathOf(next, file.Hash), content, 0o600); err != nil {
+		} else if err := store.WriteFile(pathOf(next, file.Hash), content); err != nil {
 			return nil, nil, err
 		}
 		files = append(files, file)
@@ -47,7 +50,7 @@ func Offer(offered, folder string) (list List, files []File, err error) {
 	if len(files) == 0 {
 		return nil, nil, fmt.Errorf("that folder has no program of wick that %s names", list.Name())
 	}
-	return list, files, errors.Join(os.RemoveAll(offered), os.Rename(next, offered))
+	return list, files, errors.Join(os.RemoveAll(offered), os.Rename(next, offered), disk.SyncDir(filepath.Dir(offered)))
 }
 
 // ReadOffered returns up to size bytes of a file, and none of one that is not offered.
