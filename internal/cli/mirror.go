@@ -45,9 +45,9 @@ func mirrorCommand(a *app) *cobra.Command {
 		Args:    arguments(2, 2),
 	}
 	cmd.Flags().BoolVar(&m.Delete, "delete", false, "remove files that the site has dropped, and let the bin make room")
-	cmd.Flags().BoolVar(&m.Verify, "verify", false, "have the site and the copy read all files again, to find damage and unnoticed edits")
+	cmd.Flags().BoolVar(&m.Verify, "verify", false, "have both sides read all files again, to find damage and unnoticed edits")
 	cmd.Flags().BoolVar(&m.Older, "older", false, "take the site's files even if they are older than the copy's")
-	republish := cmd.Flags().Bool("republish", false, "write into a folder that you publish, so that your readers get the files")
+	republish := cmd.Flags().Bool("republish", false, "write into a folder that you publish, for your readers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		b, published, err := a.aim(m, args[0], args[1], *republish)
 		if err != nil {

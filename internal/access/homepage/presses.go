@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,6 +24,7 @@ const (
 type press struct {
 	done    chan struct{}
 	back    string
+	left    []string // what its subjects were afterwards
 	endedAt time.Time
 }
 
@@ -39,16 +41,28 @@ func (p *Page) once(name string, form url.Values, start func() string) string {
 	sum := sha256.Sum256([]byte(name + "?" + form.Encode())) // a form may have the recovery phrase
 	pressed, isFirst := p.notePress(string(sum[:]))
 	if !isFirst {
-		<-pressed.done
+		if <-pressed.done; !slices.Equal(pressed.left, p.subjectsNow(name, form)) { // something else has happened since
+			return start()
+		}
 		p.showAgain(pressed.back)
 		return pressed.back
 	}
 	defer close(pressed.done)
 	back := start()
+	left := p.subjectsNow(name, form)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	pressed.back, pressed.endedAt = back, time.Now()
+	pressed.back, pressed.left, pressed.endedAt = back, left, time.Now()
 	return back
+}
+
+func (p *Page) subjectsNow(name string, form url.Values) (digests []string) {
+	if state, err := p.member.Dir.State(); err == nil { // the button reports that
+		for _, sub := range buttons[name].subjects {
+			digests = append(digests, sub.digest(state, form))
+		}
+	}
+	return digests
 }
 
 func (p *Page) notePress(key string) (_ *press, isFirst bool) {
