@@ -253,7 +253,7 @@ func (a *app) mirrorFailure(ctx context.Context, err error, result mirror.Result
 	case errors.Is(err, mirror.ErrOlder):
 		return fmt.Errorf("%w, which lacks some: run the same command again later, or add --older to take what the site has now", err)
 	case errors.Is(err, mirror.ErrUnordered):
-		return fmt.Errorf("%w. Run the same command again later, or add --older to take its files; what they replace is kept in the bin", err)
+		return fmt.Errorf("%w. If the site has moved to a new router, waiting will not help: add --older to take its files. What they replace is kept in the bin", err)
 	case result.Received > 0:
 		return fmt.Errorf("%w; run the same command again to go on", err)
 	}
