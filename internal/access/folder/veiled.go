@@ -20,61 +20,65 @@ const (
 	something // also if a disk's fault leaves that open
 )
 
+// isVeiled reports whether a directory has only files that are held back, or is empty and lies in such a one.
+func (t *tree) isVeiled(place string) bool {
+	for ; place != "."; place = filepath.Dir(place) {
+		above := &directoryFiles{tree: t, place: filepath.Dir(place)}
+		if load := t.loadOf(above, filepath.Base(place)); load != nothing {
+			return load == onlyHeldBack
+		}
+	}
+	return false
+}
+
 // loadOf stops at the first published file, and looks into each directory once.
-func (t *tree) loadOf(place string) load {
-	most, known := t.loads[place]
+func (t *tree) loadOf(above *directoryFiles, name string) load {
+	most, known := t.loads[filepath.Join(above.place, name)]
 	if known {
 		return most
 	}
-	most, inner := t.loadOfFiles(place)
+	directory, files, err := above.enter(name)
+	defer files.close()
+	if err != nil {
+		return something
+	}
+	most, inner := t.loadOfFiles(files, directory)
+	directory.Close()
 	for i := 0; i < len(inner) && most != something; i++ {
-		most = max(most, t.loadOf(inner[i]))
+		most = max(most, t.loadOf(files, inner[i]))
 	}
 	if t.loads == nil {
 		t.loads = map[string]load{}
 	}
-	t.loads[place] = most
+	t.loads[files.place] = most
 	return most
 }
 
-// loadOfFiles also returns the places of the directories that it has passed.
-func (t *tree) loadOfFiles(place string) (most load, inner []string) {
-	directory, err := t.open(place)
-	if err != nil {
-		return something, nil
-	}
-	defer directory.Close()
-	for err == nil && most != something {
-		var names []string
-		if names, err = directory.Readdirnames(1); err != nil {
+// loadOfFiles also returns the names of the directories that it has passed.
+func (t *tree) loadOfFiles(files *directoryFiles, directory *item) (most load, inner []string) {
+	for most != something {
+		names, err := directory.Readdirnames(1)
+		if errors.Is(err, io.EOF) {
 			break
+		} else if err != nil {
+			return something, nil
 		}
-		err = t.host.entries(t, directory, names, func(e entry) {
+		err = t.host.entries(files, directory, names, func(e entry) {
 			_, lost := errors.AsType[*LossError](e.err)
 			switch {
 			case e.err == nil && e.isDir() && !e.linked:
-				inner = append(inner, e.place)
+				inner = append(inner, e.name)
 			case e.err == nil, lost, isFault(e.err):
 				most = something
 			case errors.Is(e.err, ErrHeldBack):
 				most = onlyHeldBack
 			}
 		})
-	}
-	if err != nil && !errors.Is(err, io.EOF) {
-		most = something
-	}
-	return most, inner
-}
-
-// isVeiled reports whether a directory has only files that are held back, or is empty and lies in such a one.
-func (t *tree) isVeiled(place string) bool {
-	for ; place != t.start && inside(place, t.start); place = filepath.Dir(place) {
-		if load := t.loadOf(place); load != nothing {
-			return load == onlyHeldBack
+		if err != nil {
+			return something, nil
 		}
 	}
-	return false
+	return most, inner
 }
 
 // unveilsOrVeils reports whether a scan of some names has passed through a directory that readers are now to get, or no longer.
