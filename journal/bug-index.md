@@ -33,8 +33,10 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | not shown | checks | 3 |
 | [monthly-cap-test-is-unsteady](bugs/monthly-cap-test-is-unsteady.md) | not shown | checks | 3 |
 | [one-seed-gives-two-results](bugs/one-seed-gives-two-results.md) | not shown | checks | 3 |
+| [audit-wants-a-reset-after-the-return](bugs/audit-wants-a-reset-after-the-return.md) | fixed | checks | 1 |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | fixed | checks | 2 |
 | [audit-excuses-early-resets](bugs/audit-excuses-early-resets.md) | fixed | checks | 2 |
+| [audit-takes-a-later-deletion-for-a-copy](bugs/audit-takes-a-later-deletion-for-a-copy.md) | fixed | checks | 2 |
 | [ci-leaves-out-failing-plans](bugs/ci-leaves-out-failing-plans.md) | fixed | checks | 2 |
 | [dropper-test-allows-failures](bugs/dropper-test-allows-failures.md) | fixed | checks | 2 |
 | [promises-were-narrowed](bugs/promises-were-narrowed.md) | fixed | checks | 2 |
@@ -55,11 +57,11 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
-| [repeated-erasure-misses-some-versions](bugs/repeated-erasure-misses-some-versions.md) | open | exposure | 3 |
 | [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | open | availability | 3 |
 | [full-follower-waits-for-consent](bugs/full-follower-waits-for-consent.md) | open | availability | 3 |
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | fixed | lost data | 1 |
 | [erasure-takes-a-later-accident](bugs/erasure-takes-a-later-accident.md) | fixed | lost data | 1 |
+| [erasure-takes-a-text-that-it-says-stays](bugs/erasure-takes-a-text-that-it-says-stays.md) | fixed | lost data | 1 |
 | [erasure-takes-another-file](bugs/erasure-takes-another-file.md) | fixed | lost data | 1 |
 | [fast-clock-hastens-an-erasure](bugs/fast-clock-hastens-an-erasure.md) | fixed | lost data | 1 |
 | [mending-ends-before-older-files-are-replaced](bugs/mending-ends-before-older-files-are-replaced.md) | fixed | lost data | 1 |
@@ -82,7 +84,11 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [busy-file-loses-versions](bugs/busy-file-loses-versions.md) | fixed | lost data | 3 |
 | [overwritten-file-passes-for-an-edit](bugs/overwritten-file-passes-for-an-edit.md) | fixed | lost data | 3 |
 | [slow-clock-hastens-an-erasure](bugs/slow-clock-hastens-an-erasure.md) | fixed | lost data | 3 |
+| [erasure-by-path-reaches-one-site](bugs/erasure-by-path-reaches-one-site.md) | fixed | exposure | 1 |
 | [erasure-leaves-the-text-under-a-links-name](bugs/erasure-leaves-the-text-under-a-links-name.md) | fixed | exposure | 1 |
+| [erasure-misses-a-file-that-is-saved-twice](bugs/erasure-misses-a-file-that-is-saved-twice.md) | fixed | exposure | 1 |
+| [erasure-skips-an-unplugged-disk](bugs/erasure-skips-an-unplugged-disk.md) | fixed | exposure | 1 |
+| [repeated-erasure-misses-some-versions](bugs/repeated-erasure-misses-some-versions.md) | fixed | exposure | 1 |
 | [reused-copy-gives-away-another-history](bugs/reused-copy-gives-away-another-history.md) | fixed | exposure | 1 |
 | [cancel-hits-another-folders-erasure](bugs/cancel-hits-another-folders-erasure.md) | fixed | exposure | 2 |
 | [erasure-misses-a-folders-former-copy](bugs/erasure-misses-a-folders-former-copy.md) | fixed | exposure | 2 |
@@ -92,7 +98,10 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [fast-clock-hides-from-an-erasure](bugs/fast-clock-hides-from-an-erasure.md) | fixed | exposure | 2 |
 | [former-bin-outlasts-erasures](bugs/former-bin-outlasts-erasures.md) | fixed | exposure | 2 |
 | [full-disk-erasure-leaves-the-text](bugs/full-disk-erasure-leaves-the-text.md) | fixed | exposure | 2 |
+| [killed-follower-disowns-withdrawn-files](bugs/killed-follower-disowns-withdrawn-files.md) | fixed | exposure | 2 |
 | [moved-copy-drops-an-erasure](bugs/moved-copy-drops-an-erasure.md) | fixed | exposure | 2 |
+| [one-members-cancel-stops-all-erasures](bugs/one-members-cancel-stops-all-erasures.md) | fixed | exposure | 2 |
+| [repeated-erasure-misses-a-moved-folder](bugs/repeated-erasure-misses-a-moved-folder.md) | fixed | exposure | 2 |
 | [republishing-spares-an-erased-text](bugs/republishing-spares-an-erased-text.md) | fixed | exposure | 2 |
 | [retirement-cancels-an-erasure](bugs/retirement-cancels-an-erasure.md) | fixed | exposure | 2 |
 | [taken-over-bin-never-expires](bugs/taken-over-bin-never-expires.md) | fixed | exposure | 2 |
@@ -103,6 +112,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | fixed | exposure | 3 |
 | [erasure-passes-over-the-folders-own-bin](bugs/erasure-passes-over-the-folders-own-bin.md) | fixed | exposure | 3 |
 | [old-disk-forgets-an-erasure](bugs/old-disk-forgets-an-erasure.md) | fixed | exposure | 3 |
+| [power-cut-mirror-keeps-withdrawn-files](bugs/power-cut-mirror-keeps-withdrawn-files.md) | fixed | exposure | 3 |
 | [record-keeps-erased-names](bugs/record-keeps-erased-names.md) | fixed | exposure | 3 |
 | [retired-follower-erases-nothing](bugs/retired-follower-erases-nothing.md) | fixed | exposure | 3 |
 | [stopped-erasure-keeps-its-text-unsealed](bugs/stopped-erasure-keeps-its-text-unsealed.md) | fixed | exposure | 3 |
@@ -146,6 +156,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | fixed | wrong answer | 3 |
 | [mirror-leaves-old-disk-with-deleted-page](bugs/mirror-leaves-old-disk-with-deleted-page.md) | fixed | wrong answer | 3 |
 | [mirroring-a-part-wipes-the-record](bugs/mirroring-a-part-wipes-the-record.md) | fixed | wrong answer | 3 |
+| [clock-off-by-seconds-wipes-the-evidence](bugs/clock-off-by-seconds-wipes-the-evidence.md) | fixed | availability | 2 |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | fixed | availability | 2 |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | fixed | availability | 2 |
 | [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | fixed | availability | 3 |
@@ -164,6 +175,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [full-inbox-shows-which-router-answers](bugs/full-inbox-shows-which-router-answers.md) | open | exposure | 3 |
 | [one-sender-shuts-inbox](bugs/one-sender-shuts-inbox.md) | open | availability | 3 |
 | [cancel-misreads-a-local-path](bugs/cancel-misreads-a-local-path.md) | fixed | lost data | 1 |
+| [cancel-misses-an-order-from-before-a-move](bugs/cancel-misses-an-order-from-before-a-move.md) | fixed | lost data | 1 |
 | [cancel-misses-an-unpublished-folder](bugs/cancel-misses-an-unpublished-folder.md) | fixed | lost data | 1 |
 | [forgotten-inbox-swallows-deliveries](bugs/forgotten-inbox-swallows-deliveries.md) | fixed | lost data | 1 |
 | [lower-limit-strands-retired-deliveries](bugs/lower-limit-strands-retired-deliveries.md) | fixed | lost data | 1 |
@@ -173,6 +185,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [cancel-misses-an-order-that-is-yet-to-be-taken](bugs/cancel-misses-an-order-that-is-yet-to-be-taken.md) | fixed | lost data | 2 |
 | [deliveries-are-left-without-a-word](bugs/deliveries-are-left-without-a-word.md) | fixed | lost data | 2 |
 | [closed-inbox-is-published](bugs/closed-inbox-is-published.md) | fixed | exposure | 1 |
+| [page-keeps-a-name-in-another-spelling](bugs/page-keeps-a-name-in-another-spelling.md) | fixed | exposure | 1 |
+| [page-keeps-a-short-name](bugs/page-keeps-a-short-name.md) | fixed | exposure | 1 |
+| [page-shows-blacked-out-words](bugs/page-shows-blacked-out-words.md) | fixed | exposure | 1 |
 | [cancelled-file-is-delivered](bugs/cancelled-file-is-delivered.md) | fixed | exposure | 2 |
 | [old-disk-sends-cancelled-file](bugs/old-disk-sends-cancelled-file.md) | fixed | exposure | 2 |
 | [closed-inbox-is-retried-at-full-pace](bugs/closed-inbox-is-retried-at-full-pace.md) | fixed | exposure | 3 |
@@ -180,8 +195,15 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [manuscript-folder-names-its-author](bugs/manuscript-folder-names-its-author.md) | fixed | exposure | 3 |
 | [forwarded-delivery-passes-for-received](bugs/forwarded-delivery-passes-for-received.md) | fixed | wrong answer | 1 |
 | [moved-inbox-gets-files-twice](bugs/moved-inbox-gets-files-twice.md) | fixed | wrong answer | 1 |
+| [page-breaks-typed-addresses](bugs/page-breaks-typed-addresses.md) | fixed | wrong answer | 1 |
+| [page-drops-fields-without-a-word](bugs/page-drops-fields-without-a-word.md) | fixed | wrong answer | 1 |
+| [page-moves-table-cells](bugs/page-moves-table-cells.md) | fixed | wrong answer | 1 |
+| [page-renumbers-lists](bugs/page-renumbers-lists.md) | fixed | wrong answer | 1 |
+| [page-turns-symbols-into-letters](bugs/page-turns-symbols-into-letters.md) | fixed | wrong answer | 1 |
 | [recovered-inbox-gets-old-files-as-new](bugs/recovered-inbox-gets-old-files-as-new.md) | fixed | wrong answer | 1 |
 | [manuscript-page-changes-figures](bugs/manuscript-page-changes-figures.md) | fixed | wrong answer | 2 |
+| [page-cuts-words-for-a-name](bugs/page-cuts-words-for-a-name.md) | fixed | wrong answer | 2 |
+| [page-splits-joined-paragraphs](bugs/page-splits-joined-paragraphs.md) | fixed | wrong answer | 2 |
 | [a-file-is-delivered-twice](bugs/a-file-is-delivered-twice.md) | fixed | wrong answer | 3 |
 | [last-collected-file-passes-for-new](bugs/last-collected-file-passes-for-new.md) | fixed | wrong answer | 3 |
 | [retirement-collects-nothing](bugs/retirement-collects-nothing.md) | fixed | availability | 1 |
@@ -191,6 +213,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [reopened-inbox-shuts-second-router](bugs/reopened-inbox-shuts-second-router.md) | fixed | availability | 2 |
 | [collection-is-slow](bugs/collection-is-slow.md) | fixed | availability | 3 |
 | [full-disk-refuses-without-a-word](bugs/full-disk-refuses-without-a-word.md) | fixed | availability | 3 |
+| [page-is-held-back-for-its-own-gap](bugs/page-is-held-back-for-its-own-gap.md) | fixed | availability | 3 |
 | [retired-router-keeps-deliveries](bugs/retired-router-keeps-deliveries.md) | fixed | availability | 3 |
 
 ## Second routers
@@ -216,6 +239,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | fixed | lost data | 2 |
 | [new-router-sets-follower-back](bugs/new-router-sets-follower-back.md) | fixed | lost data | 2 |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | fixed | lost data | 2 |
+| [erasure-misses-a-file-that-is-being-hashed](bugs/erasure-misses-a-file-that-is-being-hashed.md) | fixed | exposure | 1 |
+| [erasure-outruns-a-slow-scan](bugs/erasure-outruns-a-slow-scan.md) | fixed | exposure | 1 |
 | [takeover-publishes-followers-own-files](bugs/takeover-publishes-followers-own-files.md) | fixed | exposure | 1 |
 | [first-follower-learns-deleted-names](bugs/first-follower-learns-deleted-names.md) | fixed | exposure | 2 |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | fixed | exposure | 2 |
@@ -318,6 +343,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | fixed | availability | 2 |
 | [floor-takes-newest-folder-for-old](bugs/floor-takes-newest-folder-for-old.md) | fixed | availability | 2 |
 | [follower-with-only-a-list-takes-the-readers](bugs/follower-with-only-a-list-takes-the-readers.md) | fixed | availability | 2 |
+| [followers-copy-slowly](bugs/followers-copy-slowly.md) | fixed | availability | 2 |
 | [holder-without-disk-refuses-readers](bugs/holder-without-disk-refuses-readers.md) | fixed | availability | 2 |
 | [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | fixed | availability | 2 |
 | [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | fixed | availability | 2 |
@@ -486,8 +512,8 @@ A bug's area is that of the package that tests it. If only whole routers test it
 
 | Bug | State | Harm | Rank |
 | --- | --- | --- | --- |
+| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | open | exposure | 2 |
 | [lone-page-of-a-round-size-is-doubted](bugs/lone-page-of-a-round-size-is-doubted.md) | open | availability | 3 |
-| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | limit | exposure | 3 |
 | [traceless-edit-waits-for-hashing](bugs/traceless-edit-waits-for-hashing.md) | limit | wrong answer | 2 |
 | [undated-restore-passes-for-an-undo](bugs/undated-restore-passes-for-an-undo.md) | limit | wrong answer | 2 |
 | [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | fixed | lost data | 1 |
@@ -512,9 +538,11 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [lost-disk-keeps-withdrawn-text-served](bugs/lost-disk-keeps-withdrawn-text-served.md) | fixed | exposure | 1 |
 | [packaged-service-serves-replaced-folder](bugs/packaged-service-serves-replaced-folder.md) | fixed | exposure | 1 |
 | [page-guesses-nicknames](bugs/page-guesses-nicknames.md) | fixed | exposure | 1 |
+| [settings-name-the-author](bugs/settings-name-the-author.md) | fixed | exposure | 1 |
 | [short-names-open-hidden-files](bugs/short-names-open-hidden-files.md) | fixed | exposure | 1 |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | fixed | exposure | 1 |
 | [withdrawn-file-still-served](bugs/withdrawn-file-still-served.md) | fixed | exposure | 1 |
+| [word-file-is-served-with-a-name](bugs/word-file-is-served-with-a-name.md) | fixed | exposure | 1 |
 | [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | fixed | exposure | 2 |
 | [comment-authors-served](bugs/comment-authors-served.md) | fixed | exposure | 2 |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | fixed | exposure | 2 |
@@ -531,12 +559,14 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | fixed | exposure | 3 |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | fixed | exposure | 3 |
 | [whole-address-tells-nickname](bugs/whole-address-tells-nickname.md) | fixed | exposure | 3 |
+| [deep-folder-stops-a-site](bugs/deep-folder-stops-a-site.md) | fixed | wrong answer | 1 |
 | [deleted-page-stays-while-its-inode-is-hashed](bugs/deleted-page-stays-while-its-inode-is-hashed.md) | fixed | wrong answer | 1 |
 | [follower-lacks-pages-behind-two-links](bugs/follower-lacks-pages-behind-two-links.md) | fixed | wrong answer | 1 |
 | [rebuild-while-off-keeps-old-site](bugs/rebuild-while-off-keeps-old-site.md) | fixed | wrong answer | 1 |
 | [rekey-makes-everything-new](bugs/rekey-makes-everything-new.md) | fixed | wrong answer | 1 |
 | [restore-in-place-passes-for-edits](bugs/restore-in-place-passes-for-edits.md) | fixed | wrong answer | 1 |
 | [restore-passes-for-a-move](bugs/restore-passes-for-a-move.md) | fixed | wrong answer | 1 |
+| [same-size-edit-shows-before-it-is-copied](bugs/same-size-edit-shows-before-it-is-copied.md) | fixed | wrong answer | 1 |
 | [same-time-edit-waits-hours](bugs/same-time-edit-waits-hours.md) | fixed | wrong answer | 1 |
 | [untold-edit-waits-for-whole-scan](bugs/untold-edit-waits-for-whole-scan.md) | fixed | wrong answer | 1 |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | fixed | wrong answer | 1 |
@@ -555,6 +585,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [unplugged-copy-passes-a-truncated-file](bugs/unplugged-copy-passes-a-truncated-file.md) | fixed | wrong answer | 2 |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | fixed | wrong answer | 2 |
 | [deleted-further-page-stalls-restore](bugs/deleted-further-page-stalls-restore.md) | fixed | wrong answer | 3 |
+| [front-matter-title-is-misread](bugs/front-matter-title-is-misread.md) | fixed | wrong answer | 3 |
 | [held-back-files-pass-for-a-loss](bugs/held-back-files-pass-for-a-loss.md) | fixed | wrong answer | 3 |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | fixed | wrong answer | 3 |
 | [mirror-misses-mapped-edit](bugs/mirror-misses-mapped-edit.md) | fixed | wrong answer | 3 |
@@ -570,6 +601,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | fixed | availability | 2 |
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | fixed | availability | 2 |
 | [nickname-resets-upload](bugs/nickname-resets-upload.md) | fixed | availability | 2 |
+| [reboot-resets-a-compressed-download](bugs/reboot-resets-a-compressed-download.md) | fixed | availability | 2 |
 | [rebuild-doubts-pages-of-a-round-size](bugs/rebuild-doubts-pages-of-a-round-size.md) | fixed | availability | 2 |
 | [undo-from-a-kept-file-is-refused](bugs/undo-from-a-kept-file-is-refused.md) | fixed | availability | 2 |
 | [upgrade-holds-back-plain-tex](bugs/upgrade-holds-back-plain-tex.md) | fixed | availability | 2 |
@@ -708,7 +740,9 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [prose-is-refused-as-a-request](bugs/prose-is-refused-as-a-request.md) | fixed | availability | 2 |
 | [question-breaks-web-servers](bugs/question-breaks-web-servers.md) | fixed | availability | 2 |
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | fixed | availability | 2 |
+| [reboot-resets-a-new-films-download](bugs/reboot-resets-a-new-films-download.md) | fixed | availability | 2 |
 | [redirect-names-the-inner-port](bugs/redirect-names-the-inner-port.md) | fixed | availability | 2 |
+| [request-is-taken-over-by-a-retired-holder](bugs/request-is-taken-over-by-a-retired-holder.md) | fixed | availability | 2 |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | fixed | availability | 2 |
 | [takeover-resets-slow-reader](bugs/takeover-resets-slow-reader.md) | fixed | availability | 2 |
 | [tls-program-is-refused-for-good](bugs/tls-program-is-refused-for-good.md) | fixed | availability | 2 |
@@ -1000,6 +1034,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [reader-header-cancels-on-half-close](bugs/reader-header-cancels-on-half-close.md) | fixed | wrong answer | 1 |
 | [refusal-of-upload-is-lost](bugs/refusal-of-upload-is-lost.md) | fixed | wrong answer | 1 |
 | [request-served-while-alone](bugs/request-served-while-alone.md) | fixed | wrong answer | 1 |
+| [restore-ignores-the-offset-after-gmt](bugs/restore-ignores-the-offset-after-gmt.md) | fixed | wrong answer | 1 |
 | [stop-loses-the-last-edit](bugs/stop-loses-the-last-edit.md) | fixed | wrong answer | 1 |
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | fixed | wrong answer | 2 |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | fixed | wrong answer | 2 |
@@ -1051,6 +1086,7 @@ A bug's area is that of the package that tests it. If only whole routers test it
 | [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | fixed | availability | 3 |
 | [stopped-fetch-blocks-the-next](bugs/stopped-fetch-blocks-the-next.md) | fixed | availability | 3 |
 | [udp-forward-answers-from-another-address](bugs/udp-forward-answers-from-another-address.md) | fixed | availability | 3 |
+| [upgrade-tests-read-another-folder](bugs/upgrade-tests-read-another-folder.md) | fixed | checks | 1 |
 | [no-recovery-after-overload](bugs/no-recovery-after-overload.md) | closed | availability | 2 |
 
 ## Others

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, while the bug that it shows is open.
-// Each such bug has a file of its name in journal/bugs, and a line in docs/known-issues.md.
+// Each such bug has a file of its name in journal/bugs, and a line in the README's known issues.
 package knownbug
 
 import "testing"

@@ -16,16 +16,10 @@ import (
 	"testing/fstest"
 )
 
-var update = flag.Bool("update", false, "write the lists of bugs in README.md, docs/known-issues.md and journal/bug-index.md from the files in journal/bugs")
+var update = flag.Bool("update", false, "write the lists of bugs in README.md and journal/bug-index.md from the files in journal/bugs")
 
 // harms are in the order of the lists.
 var harms = []string{"lost data", "exposure", "wrong answer", "crash or hang", "availability", "checks"}
-
-// These are places in harms.
-const (
-	exposure    = 1
-	wrongAnswer = 2
-)
 
 type bug struct {
 	name, state, rank, sees string
@@ -96,82 +90,23 @@ func (b bug) brief() string {
 // kind is the text of a link to the entry.
 func (b bug) kind() string { return strings.Replace(b.state, "open", "bug", 1) }
 
-// A cause is one section of the manual's list. Its title, its description and which bugs it has are written by hand.
-type cause struct {
-	title, about string
-	bugs         []bug
-}
-
-const otherCauses = "Other causes"
-
-// watching are the causes by which somebody learns who does what, and gets in nowhere.
-var watching = []string{"Traffic can be watched", "Traffic keeps to a few relays", "Identities cost nothing", "A seizure opens recordings"}
-
-var entryLink = regexp.MustCompile(`\(\.\./journal/bugs/([^)]+)\.md\)`)
-
-// causesIn sorts all that is open as the manual's list does. What that has not described goes to the end.
-func causesIn(list string, bugs []bug) (causes []cause) {
-	unsorted := inState(bugs, "open", "limit")
-	for section := range strings.SplitSeq(list, "\n## ") {
-		head, lines, _ := strings.Cut(section, "\n- ")
-		title, about, _ := strings.Cut(head, "\n")
-		c := cause{title: title, about: strings.Join(strings.Fields(about), " ")}
-		for _, m := range entryLink.FindAllStringSubmatch(lines, -1) {
-			if i := slices.IndexFunc(unsorted, func(b bug) bool { return b.name == m[1] }); i >= 0 && c.about != "" {
-				c.bugs = append(c.bugs, unsorted[i])
-				unsorted = slices.Delete(unsorted, i, i+1)
-			}
+// knownIssues has a line for each open bug and limit, by rank and then by harm, and after those for each report that nobody has repeated.
+func knownIssues(bugs []bug, tests map[string]string) string {
+	open := inState(bugs, "open", "limit")
+	slices.SortStableFunc(open, func(a, b bug) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.harm, b.harm)) })
+	list := fmt.Sprintf("\nThere are %d open bugs, and %d *limits*, which no known design removes. The worst come first. "+
+		"Each links to its entry in the journal, and to a test that shows it.\n", len(inState(bugs, "open")), len(inState(bugs, "limit")))
+	for i, b := range open {
+		if i == 0 || b.rank != open[i-1].rank || b.harm != open[i-1].harm {
+			list += fmt.Sprintf("\n### Rank %s: %s\n\n", b.rank, harms[b.harm])
 		}
-		causes = append(causes, c)
+		list += fmt.Sprintf("- %s ([%s](journal/bugs/%s.md), [test](%s))\n", b.brief(), b.kind(), b.name, tests[b.name])
 	}
-	return slices.DeleteFunc(append(causes, cause{title: otherCauses, bugs: unsorted}), func(c cause) bool { return len(c.bugs) == 0 })
-}
-
-func knownIssues(causes []cause, tests map[string]string) (list string) {
-	for _, c := range causes {
-		list += "\n## " + strings.TrimSpace(c.title+"\n\n"+c.about) + "\n\n"
-		for _, b := range c.bugs {
-			list += fmt.Sprintf("- %s ([%s](../journal/bugs/%s.md), [test](../%s))\n", b.brief(), b.kind(), b.name, tests[b.name])
+	for i, b := range inState(bugs, "not shown") {
+		if i == 0 {
+			list += "\n### Reported, and shown by no test\n\n"
 		}
-	}
-	return list
-}
-
-// isGrave tells whether a bug of the given cause loses data, gives a wrong answer or lets somebody in.
-func (b bug) isGrave(c cause) bool {
-	return b.harm <= wrongAnswer && (b.harm != exposure || !slices.Contains(watching, c.title))
-}
-
-// summary has a sentence for each open bug that is grave, and counts the rest.
-func summary(bugs []bug, causes []cause) string {
-	var lists [wrongAnswer + 1]string
-	graveLimits := 0
-	for _, c := range causes {
-		for _, b := range c.bugs {
-			switch {
-			case !b.isGrave(c):
-			case b.state == "limit":
-				graveLimits++
-			default:
-				lists[b.harm] += fmt.Sprintf("- %s ([bug](journal/bugs/%s.md))\n", b.brief(), b.name)
-			}
-		}
-	}
-	text := fmt.Sprintf("\nThe [full list](docs/known-issues.md) has %d open bugs and %d *limits*, which no known design removes. "+
-		"Of the limits, %d can lose data, give away access or a secret, or give a wrong answer. The open bugs that can do so are listed here.\n",
-		len(inState(bugs, "open")), len(inState(bugs, "limit")), graveLimits)
-	for harm, title := range []string{"Lost data", exposure: "Access and secrets", wrongAnswer: "Wrong answers"} {
-		if lists[harm] != "" {
-			text += "\n### " + title + "\n\n" + lists[harm]
-		}
-	}
-	return text
-}
-
-// suspicions lists what was reported, and has been neither repeated nor explained.
-func suspicions(bugs []bug) (list string) {
-	for _, b := range inState(bugs, "not shown") {
-		list = cmp.Or(list, "\n## Reported, and not reproduced\n\n") + fmt.Sprintf("- %s ([report](../journal/bugs/%s.md))\n", b.brief(), b.name)
+		list += fmt.Sprintf("- %s ([report](journal/bugs/%s.md))\n", b.brief(), b.name)
 	}
 	return list
 }
@@ -186,11 +121,8 @@ func TestEveryBugIsListedAndEveryOpenOneHasATest(t *testing.T) {
 	if err := errors.Join(unread, unmarked); err != nil || len(bugs) == 0 {
 		t.Errorf("of %d bugs: %v", len(bugs), err)
 	}
-	manual, _ := os.ReadFile(root + "docs/known-issues.md") // a failure shows below
-	causes := causesIn(string(manual), bugs)
 	for file, list := range map[string]string{
-		"README.md":            summary(bugs, causes),
-		"docs/known-issues.md": knownIssues(causes, tests) + suspicions(bugs),
+		"README.md":            knownIssues(bugs, tests),
 		"journal/bug-index.md": index(bugs, tests),
 	} {
 		text, err := os.ReadFile(root + file)
@@ -224,44 +156,23 @@ func TestEveryLimitIsStatedInTheManual(t *testing.T) {
 	}
 }
 
-func TestTheListsFollowTheBugs(t *testing.T) {
-	bugs := []bug{
-		{name: "kept", state: "open", sees: "Sizes show."},
-		{name: "new", state: "limit", sees: "It loses a file. That is rare."},
-		{name: "gone", state: "fixed"},
+func TestTheREADMEHasOneLineForAllThatIsOpenWithTheWorstFirst(t *testing.T) {
+	list := knownIssues([]bug{
+		{name: "report", state: "not shown", rank: "1", sees: "It was late."},
+		{name: "rare-loss", state: "limit", rank: "3", sees: "It loses a file. That is rare."},
+		{name: "gone", state: "fixed", rank: "1"},
+		{name: "hang", state: "open", rank: "1", harm: 3, sees: "It hangs."},
+		{name: "loss", state: "open", rank: "1", sees: "It loses all."},
+	}, map[string]string{"rare-loss": "a", "hang": "b", "loss": "c"})
+	got := slices.DeleteFunc(strings.Split(list, "\n"), func(line string) bool { return !strings.HasPrefix(line, "- ") })
+	want := []string{
+		"- It loses all. ([bug](journal/bugs/loss.md), [test](c))",
+		"- It hangs. ([bug](journal/bugs/hang.md), [test](b))",
+		"- It loses a file. ([limit](journal/bugs/rare-loss.md), [test](a))",
+		"- It was late. ([report](journal/bugs/report.md))",
 	}
-	line := func(text, kind, name, test string) string {
-		return "- " + text + " ([" + kind + "](../journal/bugs/" + name + ".md), [test](../" + test + "))\n"
-	}
-	const sizes = "\n## Sizes\n\nThey differ.\n\n"
-	old := "\n## Clocks\n\nThey drift.\n\n" + line("It was late.", "bug", "gone", "a") + sizes + line("It once did more.", "limit", "kept", "a")
-	want := sizes + line("Sizes show.", "bug", "kept", "b") + "\n## Other causes\n\n" + line("It loses a file.", "limit", "new", "c")
-	for _, from := range []string{old, want} {
-		if got := knownIssues(causesIn(from, bugs), map[string]string{"kept": "b", "new": "c"}); got != want {
-			t.Errorf("got %q, want %q", got, want)
-		}
-	}
-}
-
-func TestTheREADMEHasEachGraveOpenBugAndTheManualHasAll(t *testing.T) {
-	for section, grave := range map[string][]string{
-		"Clocks":                       {"lost data", "exposure", "wrong answer"},
-		"Clocks\n\nThe cause.":         {"lost data", "exposure", "wrong answer"},
-		watching[0] + "\n\nThe cause.": {"lost data", "wrong answer"},
-	} {
-		for harm, name := range harms {
-			for _, state := range []string{"open", "limit", "not shown"} {
-				bugs := []bug{{name: "one", state: state, sees: "The sentence.", harm: harm}}
-				causes := causesIn("\n## "+section+"\n\n- ([bug](../journal/bugs/one.md))\n", bugs)
-				readme, manual := summary(bugs, causes), knownIssues(causes, nil)+suspicions(bugs)
-				isGrave := slices.Contains(grave, name)
-				if strings.Contains(readme, "The sentence.") != (isGrave && state == "open") ||
-					strings.Contains(readme, "Of the limits, 1 can") != (isGrave && state == "limit") ||
-					strings.Count(manual, "The sentence.") != 1 {
-					t.Errorf("%s, %s, under %q: the README has %q and the manual %q", state, name, section, readme, manual)
-				}
-			}
-		}
+	if !slices.Equal(got, want) || !strings.Contains(list, "2 open bugs, and 1 *limits*") {
+		t.Errorf("the list is %q", list)
 	}
 }
 
