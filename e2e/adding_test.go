@@ -1,17 +1,20 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/cli"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memhost"
+	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/sealed"
 )
 
@@ -118,4 +121,58 @@ func TestAFriendWhoAnswersNoPageHoldsUpNoCommand(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPageCountsOnlyAtAFriendWhomAnOldDiskWouldAsk(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
+		owner, old, later := w.mesh[0], w.mesh[1], w.mesh[2]
+		w.publishEssays(owner)
+		old.Kill()
+		w.check(localmesh.Befriend(w.ctx, owner, later))
+		w.shows(owner, "friend list", later.Name+" +up", old.Name+" +down")
+		if said := w.said(owner, "link", "add", "essays", "dora"); !strings.Contains(said, onlyOnThisDisk) {
+			t.Errorf("it says %q", said)
+		}
+		w.check(old.Start(w.ctx))
+		time.Sleep(time.Minute)
+		old.Kill()
+		owner.Kill()
+		w.check(owner.Start(w.ctx))
+		w.shows(owner, "friend list", later.Name+" +up")
+		if said := w.said(owner, "set", "limit_mbit", "50"); strings.Contains(said, onlyOnThisDisk) {
+			t.Errorf("once the old friend has known of the new one, it says %q", said)
+		}
+	})
+}
+
+func TestFriendsKeepAllThatAnOwnerOf300SitesAdds(t *testing.T) {
+	long.Heavy(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}, {0, 2}, {1, 2}})
+		owner, folder := w.mesh[0], t.TempDir()
+		putBack := w.copyDisk(owner)
+		owner.Kill()
+		dir, err := home.Open(owner.Dir)
+		w.check(err)
+		w.check(dir.UpdateOwner("local", func(o home.Owner) error {
+			for n := range 300 {
+				w.check(o.Mint(fmt.Sprint("site-", n), home.AsBefore))
+				o.State.Blocks[n].Publish(home.Service{Port: 80, Folder: filepath.Join(folder[:min(len(folder), 24)], fmt.Sprint(n)), Listed: true})
+			}
+			return nil
+		}))
+		w.check(owner.Start(w.ctx))
+		w.check(owner.Await(w.ctx, func(s control.Status) bool { return s.CaughtUp }))
+		if said := w.said(owner, "link", "add", "site-7", "dora"); strings.Contains(said, onlyOnThisDisk) {
+			t.Fatalf("it says %q", said)
+		}
+		putBack()
+		time.Sleep(30 * time.Second)
+		state, err := dir.State()
+		if w.check(err); len(state.Recalled.Waiting) != 2*300+1 {
+			t.Errorf("%d sites, ports and readers have returned", len(state.Recalled.Waiting))
+		}
+	})
 }

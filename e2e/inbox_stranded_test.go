@@ -247,3 +247,24 @@ func TestACancelledFileGoesNoFurtherOnASlowLine(t *testing.T) {
 		o.expectFiles(0)
 	})
 }
+
+func TestARestoredInboxOpensOnlyOnceItWouldGetEveryDelivery(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		o := newOffice(t)
+		laptop := o.mesh[4]
+		backup, key := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "key")
+		o.run(o.editor, "backup", backup, "--key-file", key)
+		o.addSecond() // of which the backup knows nothing
+		o.editor.Kill()
+		o.check(os.RemoveAll(o.folder))
+		o.says(laptop, 0, "wick rekey submissions", "restore", backup, "--key-file", key, "--resume")
+		o.run(o.writer, "send", o.write("a.txt", "one"), o.link)
+		o.says(laptop, 1, "wick rekey submissions", "inbox", o.folder, "--as", "submissions")
+		o.says(laptop, 1, "wick rekey submissions", "site", "resume", "submissions")
+		o.shows(laptop, "status", `wick\s+rekey\s+submissions`, `inbox\), paused`)
+		o.run(laptop, "rekey", "submissions")
+		o.run(laptop, "inbox", o.folder, "--as", "submissions")
+		o.expectFiles(6*time.Hour, "a.txt=one")
+	})
+}

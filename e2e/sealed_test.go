@@ -14,7 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/harness/memhost"
@@ -60,6 +63,13 @@ func (w *world) loseDisk(r *localmesh.Router) {
 		<-r.Exited()
 	}
 	r.Kill()
+}
+
+// lastFor gives a test in virtual time longer than most have.
+func (w *world) lastFor(limit time.Duration) {
+	ctx, cancel := context.WithTimeout(w.Context(), limit)
+	w.Cleanup(cancel)
+	w.ctx = ctx
 }
 
 func bothWays(t *testing.T, test func(testing.TB)) {
@@ -391,5 +401,169 @@ func TestAnOldDiskGetsBackItsOnlyFriendWhoWasAddedAgain(t *testing.T) {
 		w.run(owner, "friend", "resume", friend.Name)
 		w.check(owner.AwaitReachable(w.ctx, host))
 		w.reads(friend, host, "a.txt", "text")
+	})
+}
+
+func TestAnOldDiskNeverTakesAProxyPasswordThatWasChanged(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, _ := newPair(t)
+		w.run(owner, "set", "proxy_password", "the lodger knows this")
+		putBack := w.copyDisk(owner)
+		w.run(owner, "set", "proxy_password", "only ada knows this")
+		putBack()
+		w.shows(owner, "status", `wick\s+set\s+proxy_password`)
+		if now := w.shows(owner, "set proxy_password", `= "[A-Z0-9]{20,}"`); strings.Contains(now, "lodger") {
+			t.Errorf("it has %s", now)
+		}
+	})
+}
+
+func TestARouterStartsAgainWhenItsDirectoryIsPutBackUnderIt(t *testing.T) {
+	long.Test(t)
+	for name, restore := range map[string]func(w *world, from, to string){
+		"in place":  func(w *world, from, to string) { w.tool("cp", "-a", from+"/.", to) },
+		"new files": func(w *world, from, to string) { w.check(os.RemoveAll(to)); w.tool("cp", "-a", from, to) },
+		"state and settings": func(w *world, from, to string) {
+			w.tool("cp", filepath.Join(from, "state.json"), filepath.Join(from, "config.toml"), to)
+		},
+	} {
+		inVirtualTimeAs(t, name, func(t testing.TB) {
+			w, owner, reader := newPair(t)
+			w.lastFor(time.Hour)
+			e, old := w.publishEssays(owner), t.TempDir()
+			owner.Kill()
+			w.tool("cp", "-a", owner.Dir+"/.", old)
+			w.check(owner.Start(w.ctx))
+			w.run(owner, "link", "add", "essays", "dora")
+			w.run(owner, "set", "monthly_gb", "500")
+			restore(w, old, owner.Dir)
+			time.Sleep(7 * time.Minute) // in which its pages would displace all that its friend has
+			w.shows(owner, "link list", `dora \(paused\)`)
+			w.shows(owner, "set monthly_gb", "= 500")
+			w.reads(reader, e.main, "lamps.txt", "On lamps")
+		})
+	}
+}
+
+func TestARouterDoesNotStartAgainForANewModeOfItsFiles(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, _ := newPair(t)
+		w.publishEssays(owner)
+		w.tool("chmod", "-R", "u+w", owner.Dir)
+		w.run(owner, "link", "add", "essays", "dora")
+		w.tool("touch", filepath.Join(owner.Dir, "state.json"), filepath.Join(owner.Dir, "claims.db"))
+		if time.Sleep(time.Minute); strings.Contains(owner.Log(), "starts again") {
+			t.Error(owner.Log())
+		}
+	})
+}
+
+func TestAClaimIsSavedOnlyInTheFileThatARestartFinds(t *testing.T) {
+	long.Test(t)
+	for name, mishap := range map[string]func(path string) error{
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+		"deleted": os.Remove,
+	} {
+		inVirtualTimeAs(t, name, func(t testing.TB) {
+			w, owner, friend := newPair(t)
+			first := w.run(owner, "claim", "essays")
+			w.check(mishap(filepath.Join(friend.Dir, "claims.db")))
+			second := w.run(owner, "claim", "poems", "--wait", "1m")
+			time.Sleep(10 * time.Second)
+			owner.Kill()
+			friend.Kill()
+			w.check(friend.Start(w.ctx))
+			if w.knownClaim(friend, first) == (claim.Claim{}) || w.knownClaim(friend, second) == (claim.Claim{}) {
+				t.Error("the friend has lost a claim")
+			}
+		})
+	}
+}
+
+func TestAnOldDiskTellsOfEachChangeThatGivesNoNotice(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, _ := newPair(t)
+		e := w.publishEssays(owner, "--no-list")
+		if disk.Volatile(t.TempDir()) {
+			t.Skip("keys cannot be moved to a folder in memory")
+		}
+		removeKeys := func() {
+			stick := t.TempDir()
+			w.run(owner, "keys", "remove", filepath.Join(stick, "keys.age"), "--key-file", filepath.Join(stick, "key"))
+		}
+		putBack := w.copyDisk(owner)
+		w.run(owner, "claim", "essays", "--depot")
+		w.run(owner, "publish", e.folder, "--list")
+		removeKeys()
+		putBack()
+		w.shows(owner, "status", `essays\s+--depot`, `essays\s+--list`, `wick\s+keys\s+remove`)
+		w.run(owner, "claim", "essays", "--depot")
+		w.run(owner, "publish", e.folder, "--list")
+		removeKeys()
+		if status := w.shows(owner, "status"); strings.Contains(status, "From a later copy") {
+			t.Errorf("what is done is still shown:\n%s", status)
+		}
+	})
+}
+
+// The removed friend is cut off, and so lacks the notice, as one would who keeps it back.
+func TestAnOldDiskNeitherServesNorReadsBesideOneFriendWhoMayHaveBeenRemoved(t *testing.T) {
+	long.Test(t)
+	for _, removes := range []bool{true, false} {
+		inVirtualTimeAs(t, fmt.Sprint("removed ", removes), func(t testing.TB) {
+			w := newWorld(t, 3, [][2]int{{0, 1}, {0, 2}})
+			owner, eve, ben := w.mesh[0], w.mesh[1], w.mesh[2]
+			w.lastFor(time.Hour)
+			ours, theirs := w.publishEssays(owner), w.publishEssays(eve)
+			putBack := w.copyDisk(owner)
+			if eve.Kill(); removes {
+				w.run(owner, "friend", "remove", eve.Name)
+			}
+			w.run(owner, "set", "limit_mbit", "50")
+			ben.Kill()
+			putBack()
+			w.check(eve.Start(w.ctx))
+			for range 2 { // a restart changes nothing
+				w.check(owner.Await(w.ctx, func(s control.Status) bool { return s.CaughtUp }))
+				w.shows(owner, "status", `wick\s+friend\s+confirm\s+`+eve.Name)
+				for reader, host := range map[*localmesh.Router]string{eve: ours.main, owner: theirs.main} {
+					if _, err := reader.Forgetful().Get(w.ctx, "socks5h", "http://"+host+"/lamps.txt"); err == nil {
+						t.Fatalf("%s has read a page", reader.Name)
+					}
+				}
+				owner.Kill()
+				w.check(owner.Start(w.ctx))
+			}
+			if removes {
+				w.check(ben.Start(w.ctx))
+				w.shows(owner, "status", "the friend "+eve.Name)
+				w.reads(ben, ours.main, "lamps.txt", "On lamps")
+				return
+			}
+			w.run(owner, "friend", "confirm", eve.Name)
+			w.reads(eve, ours.main, "lamps.txt", "On lamps")
+			w.reads(owner, theirs.main, "lamps.txt", "On lamps")
+		})
+	}
+}
+
+func TestARenewedOldDiskUnlocksItsLinksByTheWordsForItsFormerCard(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, friend := newPair(t)
+		link, putBack := w.run(friend, "claim", "letters"), w.snapshot(owner)
+		w.run(owner, "nickname", "add", "letters", link)
+		words := w.run(friend, "friend", "unlock", owner.Name)
+		w.loseDisk(owner)
+		putBack()
+		card := w.run(owner, "renew")
+		w.fails(friend, "exit status 3", "friend", "remove", owner.Name) // its only one
+		w.run(friend, "friend", "add", owner.Name, card)
+		w.check(owner.Start(w.ctx))
+		w.shows(owner, "status", `friend\s+unlock`)
+		w.shows(friend, "friend unlock "+owner.Name, words)
 	})
 }

@@ -64,8 +64,9 @@ func (c *claiming) borrowKeys(dir *home.Dir, network string, owner home.Owner, n
 }
 
 // askAboutRekey comes before anything is signed, since neither a thief's links nor what other members have seen can be mended afterwards.
-func (c *claiming) askAboutRekey(state *home.State, names []string) error {
-	if !c.Rekey || c.Retiring != "" || c.cmd.Flags().Changed("new-links") || !c.attended() {
+func (c *claiming) askAboutRekey(owner home.Owner, names []string) error {
+	state := owner.State
+	if !c.Rekey && slices.ContainsFunc(names, func(name string) bool { return !isKeyOnly(owner, name) }) || c.Retiring != "" || c.cmd.Flags().Changed("new-links") || !c.attended() {
 		return nil
 	}
 	if slices.ContainsFunc(names, func(name string) bool {

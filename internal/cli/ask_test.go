@@ -136,7 +136,7 @@ func TestARekeyAsksBeforeItSigns(t *testing.T) {
 			m, a := atTerminal(strings.Fields(c.answers))
 			rekey := &claiming{app: a, cmd: rekeyCommand(a)}
 			rekey.Rekey = true
-			if err := rekey.askAboutRekey(state, strings.Fields(c.names)); (err == nil) != c.signs || rekey.NewLinks != c.newLinks || len(m.answers) > 0 {
+			if err := rekey.askAboutRekey(home.Owner{State: state, Ring: &home.Keyring{}}, strings.Fields(c.names)); (err == nil) != c.signs || rekey.NewLinks != c.newLinks || len(m.answers) > 0 {
 				t.Errorf("%+v: %v\n%s", c, err, &m.screen)
 			}
 		})

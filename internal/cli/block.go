@@ -51,7 +51,7 @@ func printBlocks(w io.Writer, indent string, owner home.Owner, status control.St
 		fmt.Fprintf(rows, "%s%s\t%s\t", indent, name, owner.Link(name).Host())
 		b := owner.State.Block(name)
 		if b == nil {
-			fmt.Fprintf(rows, "key only: \"wick claim %s\" serves it\n", naming.Quote(name))
+			fmt.Fprintf(rows, "key only: \"wick rekey %s\" serves it\n", naming.Quote(name))
 			continue
 		}
 		fmt.Fprintln(rows, condition(b, running))
@@ -127,7 +127,7 @@ func blockResumeCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.soundOut(a.path)
-			err := a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return act.Resume(s, b, b, a.checkFolderOf) })
+			err := a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return act.Resume(s, b, a.checkFolderOf) })
 			return a.sayDone(err, "Resumed. \"wick doctor\" tells if a folder or a program is missing.")
 		},
 	}

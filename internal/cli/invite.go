@@ -134,7 +134,7 @@ func friendConfirmCommand(a *app) *cobra.Command {
 			if f := s.Friend(name); f != nil && cmd.Flags().Changed("words") && !slices.Equal(wordsIn(*compared), wordsIn(act.CheckWords(dir, f.Key))) {
 				return fmt.Errorf("nobody was confirmed, since the router that has joined as %s has other check words: compare those that \"wick friend list\" shows now", name)
 			}
-			return changeFriends(s, args, func(f *home.Friend) { f.Unconfirmed = false })
+			return changeFriends(s, args, func(f *home.Friend) { f.Unconfirmed, f.Doubted = false, false })
 		})
 		return a.sayDone(err, "Confirmed. Your own traffic may now pass through their router.")
 	}

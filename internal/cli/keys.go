@@ -46,26 +46,30 @@ func keysRemoveCommand(a *app) *cobra.Command {
 			return err
 		}
 		ring, unowned := owner.Ring, owner.Ring.Unowned(owner.Network, owner.State.Blocks)
+		hadKeys := len(ring.Seeds)+len(ring.Keys) > 0
 		if *fresh && len(ring.Seeds) == 0 {
 			ring.Removed = false
 		}
 		switch {
-		case ring.Removed && len(ring.Seeds)+len(ring.Keys) == 0:
+		case ring.Removed && !hadKeys:
 			return errors.New("the keys are already off this router; \"wick restore FILE\" would bring them back")
 		case len(unowned) > 0 && len(unowned) == len(owner.Names()) && !*fresh:
 			return fmt.Errorf("the keys of %s are not on this router, so keep the paper or backup that has them. "+
 				"For a further phrase, which owns only sites that you claim here later, add --new", orElse(unowned, ""))
 		case len(args) == 0:
-			_, err := a.moveKeysToPaper(cmd, dir, config.Network, owner)
-			return err
+			_, err = a.moveKeysToPaper(cmd, dir, config.Network, owner)
+		default:
+			if err = a.moveKeysToFile(dir, config.Network, args[0], key, *fresh); err == nil && len(unowned) > 0 {
+				a.sayf("It lacks the keys of %s, which were not on this router: keep the paper or backup that has them.", orElse(unowned, ""))
+			}
 		}
-		if err := a.moveKeysToFile(dir, config.Network, args[0], key, *fresh); err != nil {
-			return err
+		if err == nil && hadKeys {
+			a.sayf("Any earlier copy of this directory still has them.")
+			if a.apply(cmd.Context()) == nil { // the keys are off either way
+				a.awaitKept(cmd.Context())
+			}
 		}
-		if len(unowned) > 0 {
-			a.sayf("It lacks the keys of %s, which were not on this router: keep the paper or backup that has them.", orElse(unowned, ""))
-		}
-		return nil
+		return err
 	}
 	return cmd
 }
@@ -243,4 +247,10 @@ func checkSafeKeeping(dir *home.Dir, path string) error {
 		return fmt.Errorf("%s is kept in memory, so it is lost when the machine stops: %s", path, remedy)
 	}
 	return nil
+}
+
+// hasKeys reports whether the router may have a phrase or a site's key on its disk.
+func (a *app) hasKeys() bool {
+	_, _, owner, err := a.owner()
+	return err != nil || len(owner.Ring.Seeds)+len(owner.Ring.Keys) > 0
 }

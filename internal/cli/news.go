@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -65,7 +66,7 @@ func (a *app) printWayBack(f *home.Friend) {
 // printRemarks shows what friends have given back, other than what is paused.
 func (a *app) printRemarks(state *home.State) {
 	_, config, _ := a.settings() // a warning tells of those that cannot be read
-	remarks := state.Remarks(config)
+	remarks := slices.DeleteFunc(state.Remarks(config), func(remark string) bool { return remark == home.KeysAgain && !a.hasKeys() })
 	if len(remarks) > 0 {
 		a.printf("\nFrom a later copy of this disk, as your friends have kept it")
 	}

@@ -96,7 +96,7 @@ func recoverCommand(a *app) *cobra.Command {
 		Short: "Bring back every site from the recovery phrase",
 		Long: "Read the recovery phrase from standard input, and find its sites in the mesh. The router\n" +
 			"must be running, with a friend up. Their keys are stored here, but nothing changes in\nthe mesh until you rekey. With --links, the words may also be from \"wick friend unlock\".",
-		Example: "wick keys recover\nwick rekey --all",
+		Example: "wick keys recover\nwick site rename block-jc7te essays\nwick rekey essays",
 		Args:    arguments(0, 0),
 	}
 	wait := newPatience(a, cmd)
@@ -196,7 +196,7 @@ func (a *app) keepRecovered(ctx context.Context, mesh home.Mesh, seed phrase.See
 	if err := rows.Flush(); err != nil || idle == 0 {
 		return err
 	}
-	a.sayf("Next: \"wick rekey --all\" moves them to this router; after a seizure, add --new-links.\n" +
+	a.sayf("Next: " + rekeyNext + "\n" +
 		"Paper holds no names or services, so tell the sites by their links, and use\n" +
 		"\"wick site rename\" and \"wick publish FOLDER --as NAME\".\n" +
 		"It lists no readers either, so wick cannot know who they were, or who was revoked.\n" +

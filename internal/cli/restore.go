@@ -20,7 +20,7 @@ func restoreCommand(a *app) *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Bring the sites in a backup to this router",
 		Long: "Bring the sites in a backup to this router, new or old; nothing here is lost. If the\n" +
-			"first router still runs, both now serve them, and either covers for the other.\nTo shut the first out, follow with \"wick rekey --all\".\n" +
+			"first router still runs, both now serve them, and either covers for the other.\nTo shut the first out, follow with \"wick rekey NAME\".\n" +
 			"Ports and readers' links stay paused until \"wick site resume\", unless the first router\nis on this machine and still publishes them.",
 		Example: "wick restore /media/stick/sites.age",
 		Args:    arguments(1, 1),
@@ -61,7 +61,11 @@ func restoreCommand(a *app) *cobra.Command {
 		a.sayOtherHolders(contents)
 		a.sayTakenNicknames(contents)
 		a.sayHidden(chosen, restored)
-		return a.printRestored(restored, a.news(cmd.Context()))
+		err = a.printRestored(restored, a.news(cmd.Context()))
+		if slices.ContainsFunc(restored, func(r backup.Restored) bool { return r.Block == nil || r.Block.Copied }) {
+			a.sayf("If the router that made the backup is lost: %s", rekeyNext)
+		}
+		return err
 	}
 	return cmd
 }
@@ -107,6 +111,9 @@ func (a *app) printRestored(restored []backup.Restored, mesh home.Mesh) error {
 		if r.Block != nil {
 			a.sayListing(r.Block)
 			a.sayPaused(r.Block)
+		}
+		if r.Block != nil && new(home.State).SplitsDeliveries(r.Block) {
+			a.sayf("The inbox %s opens here only after \"wick rekey %s\", which has any second router send on its deliveries.", r.Name, naming.Quote(r.Name))
 		}
 		if r.Block == nil || r.Block.Standing != home.Held {
 			a.sayf("This router does not serve %s until you run \"wick rekey %s\".", r.Name, naming.Quote(r.Name))

@@ -12,12 +12,17 @@ import (
 
 const erasuresStopped = `Any erasure that waited there is cancelled. Only a second router's own member can now erase, with "wick history erase --now".`
 
+// rekeyNext is the step after "wick restore" or "wick keys recover", as docs/keys.md and the status name it.
+const rekeyNext = `"wick rekey NAME" moves a site to this router. After a seizure, run "wick rekey --all --new-links".`
+
 // reachOfAClaim is all that a router can know of its new claim. The threat model has the reasons.
 const reachOfAClaim = "The new claim beats every one that this router has heard of. A router that is cut off from here can still reach the old holders, until it hears of it."
 
 // sayShutOff tells which routers the new claims have shut off.
-func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
-	if c.Rekey {
+func (c *claiming) sayShutOff(owner home.Owner, blocks []home.Block) {
+	before := owner.State
+	rekeyed := c.Rekey || slices.ContainsFunc(blocks, func(b home.Block) bool { return isKeyOnly(owner, b.Name) })
+	if rekeyed {
 		c.sayf(reachOfAClaim)
 	}
 	if c.Retiring != "" {
@@ -37,7 +42,7 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 	if relinked && !c.NewLinks {
 		c.sayf("The links are not those that this router had, since an earlier \"wick rekey --new-links\" has replaced them. \"wick link list\" shows the new ones.")
 	}
-	if !c.Rekey {
+	if !rekeyed {
 		return
 	}
 	name := "NAME"
@@ -45,21 +50,38 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 		name = naming.Quote(blocks[0].Name)
 	}
 	c.sayf("Any second router is now shut off. To bring it back, run \"wick second-router invite %s\".", name)
-	unlisted := false
+	unlisted, unknown := false, false
 	for i := range blocks {
-		if b, was := &blocks[i], before.BlockAt(blocks[i].Address); c.Listing == home.AsBefore && !b.Public() && (was == nil || was.Public()) {
+		b, was := &blocks[i], before.BlockAt(blocks[i].Address)
+		if c.Listing == home.AsBefore && !b.Public() && c.mayHaveBeenPublic(owner, b.Address) {
 			unlisted = true
 			c.sayf("If you had made %s public, its public link is shut until you run \"wick claim %s --public\".", b.Name, naming.Quote(b.Name))
 		}
+		unknown = unknown || !b.Public() && (was == nil || was.Copied && before.Following(b.Address) == nil)
+	}
+	if unknown && !c.NewLinks {
+		c.sayf("A reader's own link is shut if \"wick link list %s\" lacks it. \"wick link add %[1]s READER\" opens it again, given the same name as before.", name)
 	}
 	switch {
 	case c.NewLinks:
 		c.saySeized(before, blocks)
 	case relinked:
-		c.sayf("If the other router was seized, whoever has it may still read: run this again with --new-links.")
+		c.sayf("If the other router was seized, whoever has it may still read: run \"wick rekey %s --new-links\".", name)
 	default:
-		c.sayf("The %slinks stay. If the other router was seized, whoever has it can still read: run this again with --new-links.", either(unlisted, "secret ", ""))
+		c.sayf("The %slinks stay. If the other router was seized, whoever has it can still read: run \"wick rekey %s --new-links\".", either(unlisted, "secret ", ""), name)
 	}
+}
+
+// isKeyOnly reports whether the router has a site's key and no claim, so that any claim on it is a rekey.
+func isKeyOnly(owner home.Owner, name string) bool {
+	_, exists := owner.Find(name)
+	return exists && owner.State.Block(name) == nil
+}
+
+// mayHaveBeenPublic reports whether the claim that a rekey has beaten was public, or is one that this router knew nothing of.
+func (c *claiming) mayHaveBeenPublic(before home.Owner, block claim.Address) bool {
+	was := before.State.BlockAt(block)
+	return was == nil || was.Public() || was.OpenedIn(before.Mesh()) || new(c.Newest[block]).Beats(&was.Claim)
 }
 
 // sayLeftBehind counts the sites that "wick rekey --all" has missed because they are not here, such as those made after a backup.

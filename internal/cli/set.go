@@ -125,7 +125,11 @@ func reloadCommand(a *app) *cobra.Command {
 			if _, _, err := a.settings(); err != nil {
 				return err
 			}
-			return a.applyAll(cmd.Context())
+			err := a.applyAll(cmd.Context())
+			if err == nil {
+				a.awaitKept(cmd.Context()) // an edit by hand may have shut somebody out
+			}
+			return err
 		},
 	}
 }

@@ -29,7 +29,13 @@ func friendUnlockCommand(a *app) *cobra.Command {
 			}
 			return changeFriends(state, args, func(f *home.Friend) {
 				a.sayf("Give these words to %s alone, once you know by voice or in person that it is they who ask.", f.Name)
-				a.printf("%s", strings.Join(dir.WordsFor(f.Key).Words(), " "))
+				all := dir.AllWordsFor(state, f)
+				if len(all) > 1 {
+					a.sayf("They have had another card, so there is a line for each. They should try every line.")
+				}
+				for _, seed := range all {
+					a.printf("%s", strings.Join(seed.Words(), " "))
+				}
 			})
 		},
 	}

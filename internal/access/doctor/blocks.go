@@ -42,7 +42,7 @@ func Condition(b control.Block, running bool) string {
 const dark = "dark while most of the mesh is out of reach"
 
 func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
-	var superseded, retired, untold, hidden, unsaved, unreachable, exposed, paused []string
+	var superseded, retired, untold, hidden, unsaved, unreachable, exposed, paused, split []string
 	for _, b := range status.Blocks {
 		if b.Untold > 0 {
 			untold = append(untold, b.Name)
@@ -65,7 +65,9 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 		if b.Standing == home.Held && b.Legs == 0 {
 			exposed = append(exposed, b.Name)
 		}
-		if b.Standing == home.Held && b.HasPaused() {
+		if state.SplitsDeliveries(b) {
+			split = append(split, b.Name)
+		} else if b.Standing == home.Held && b.HasPaused() {
 			paused = append(paused, b.Name)
 		}
 	}
@@ -92,6 +94,8 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 			findings = append(findings, crowding(cmp.Or(state.Block(b.Name), &home.Block{Name: b.Name}), b))
 		}
 	}
+	about(split, true, "The inbox %s came from a backup, so the router that made it, or a second router, may take deliveries that never come here.",
+		"Run \"wick rekey NAME\". Any second router then sends on what it has.")
 	about(paused, false, "Ports, readers' links or invitations of %s are paused, as they may have been taken back elsewhere.",
 		"Check them with \"wick site list\", \"wick link list\" and \"wick second-router list\", then run \"wick site resume NAME\".")
 	var friends []string

@@ -233,7 +233,7 @@ func checkKeys(network claim.Network, state *home.State, ring *home.Keyring) (fi
 		}
 	}
 	if len(idle) > 0 {
-		findings = append(findings, Finding{Keys, false, "This router has the key of " + list(idle) + ", and no claim.", fmt.Sprintf("To serve it here, run \"wick claim %s\".", naming.Quote(idle[0]))})
+		findings = append(findings, Finding{Keys, false, "This router has the key of " + list(idle) + ", and no claim.", fmt.Sprintf("To serve it here, run \"wick rekey %s\".", naming.Quote(idle[0]))})
 	}
 	return findings
 }

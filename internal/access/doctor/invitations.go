@@ -6,6 +6,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 func invitationWarnings(status control.Status, state *home.State) []Finding {
@@ -15,6 +16,11 @@ func invitationWarnings(status control.Status, state *home.State) []Finding {
 	hindered := status.Routes < status.Claims || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return !b.Superseded && !b.Serves() })
 	const confirm = "Compare the check words that \"wick friend list\" shows, then run \"wick friend confirm NAME\"."
 	switch {
+	case len(up) == 1 && state.Doubts() && state.Friend(up[0]) != nil && state.Friend(up[0]).Doubted:
+		return []Finding{{
+			Friends, true, fmt.Sprintf("You can neither read nor serve a site until a second friend is up, since this directory is a copy, and you may have removed %s since it was made.", up[0]),
+			fmt.Sprintf("If you have not, run \"wick friend confirm %s\". If you have, run \"wick friend remove %[1]s\".", naming.Quote(up[0])),
+		}}
 	case slices.ContainsFunc(state.Invitations, func(i home.Invitation) bool { return i.Applicant != home.Key{} }):
 		return []Finding{{
 			Friends, false, "An invitation from before the router started needs your word, as no friend could say that it is unused. Somebody waits to join.", confirm,

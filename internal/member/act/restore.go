@@ -2,6 +2,7 @@ package act
 
 import (
 	"fmt"
+	"slices"
 
 	"lanternwick.org/wick/internal/member/backup"
 	"lanternwick.org/wick/internal/member/home"
@@ -23,8 +24,16 @@ func (publishable Publishable) check(s *home.State, b *home.Block, services []ho
 	return nil
 }
 
-// Resume publishes the paused parts of a block, but no port that wanted lacks.
-func Resume(s *home.State, b, wanted *home.Block, publishable Publishable) error {
+// Resume publishes the paused parts of a block.
+func Resume(s *home.State, b *home.Block, publishable Publishable) error {
+	if err := s.CheckCollects(b); err != nil && slices.ContainsFunc(b.Paused, home.Service.IsInbox) {
+		return err
+	}
+	return resumeAs(s, b, b, publishable)
+}
+
+// resumeAs is Resume, but for no port that wanted lacks.
+func resumeAs(s *home.State, b, wanted *home.Block, publishable Publishable) error {
 	if err := publishable.check(s, b, b.Paused); err != nil {
 		return err
 	}
@@ -32,7 +41,7 @@ func Resume(s *home.State, b, wanted *home.Block, publishable Publishable) error
 	return b.CheckRoom()
 }
 
-// Restore adds a backup that has been vetted to a router. With resume, it publishes what the backup does.
+// Restore adds a backup that has been vetted to a router. With resume, it publishes what the backup does, except for inboxes.
 func Restore(owner home.Owner, contents *backup.Backup, resume bool, publishable Publishable) ([]backup.Restored, error) {
 	restored := contents.Restore(owner)
 	for i := range contents.Blocks { // these come first in restored
@@ -41,11 +50,13 @@ func Restore(owner home.Owner, contents *backup.Backup, resume bool, publishable
 		if publishable.check(owner.State, b, b.Services) != nil {
 			b.PausePorts()
 		}
-		if !resume {
-			continue
+		if resume {
+			if err := resumeAs(owner.State, b, &contents.Blocks[i], publishable); err != nil {
+				return nil, err
+			}
 		}
-		if err := Resume(owner.State, b, &contents.Blocks[i], publishable); err != nil {
-			return nil, err
+		if owner.State.SplitsDeliveries(b) {
+			b.PauseInbox()
 		}
 	}
 	return restored, nil

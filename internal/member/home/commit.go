@@ -40,10 +40,11 @@ func (d *Dir) changed(change func(*State) error) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	before := state.ledger()
+	before, friends := state.ledger(), slices.Clone(state.Friends)
 	if err := change(state); err != nil {
 		return nil, err
 	}
+	d.keepFormerWords(state, friends)
 	d.shelve(state, before)
 	state.handDown(before)
 	state.account(before, func(string) Key { return RandomKey() })
@@ -119,6 +120,9 @@ func (d *Dir) RemoveKeys(network string, keep func(*State, *Keyring) error) erro
 			if key, ok := ring.KeyOf(claim.NetworkNamed(network), &state.Blocks[i]); ok {
 				state.Blocks[i].LearnReaderKey(claim.NetworkNamed(network), key)
 			}
+		}
+		if len(ring.Seeds)+len(ring.Keys) > 0 {
+			state.noteKeysRemoved()
 		}
 		return keep(state, ring)
 	}, func(state *State, before, after *Keyring) error {

@@ -38,7 +38,7 @@ func TestADiskFromBeforeAnInvitationIsUpgradedWithoutTheCommonPass(t *testing.T)
 		return err
 	}))
 	path := d.Path(store.StateFile)
-	backup := strings.Replace(string(must(os.ReadFile(path))), `"version": 8`, `"version": 7`, 1)
+	backup := strings.Replace(string(must(os.ReadFile(path))), `"version": 9`, `"version": 7`, 1)
 	check(t, d.Update(func(s *State) error {
 		_, _, err := s.Block("essays").Invite("attic")
 		return err

@@ -34,15 +34,20 @@ func (d *Dir) configText() ([]byte, error) {
 
 // Set changes one setting in config.toml, and keeps the rest of the file as the member wrote it.
 func (d *Dir) Set(s config.Setting, typed string) (config.Config, error) {
+	var wanted config.Config
+	if err := s.Assign(&wanted, typed); err != nil {
+		return config.Config{}, err
+	}
+	return d.setFrom(wanted, s)
+}
+
+// setFrom is Set for the value that a setting has in wanted.
+func (d *Dir) setFrom(wanted config.Config, s config.Setting) (config.Config, error) {
 	unlock, err := d.Lock()
 	if err != nil {
 		return config.Config{}, err
 	}
 	defer unlock()
-	var wanted config.Config
-	if err := s.Assign(&wanted, typed); err != nil {
-		return config.Config{}, err
-	}
 	text, edited, err := d.editedConfig(wanted, s)
 	if err != nil {
 		return config.Config{}, err

@@ -3,6 +3,7 @@ package home
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/phrase"
@@ -20,7 +21,47 @@ func (d *Dir) WordsFor(friend Key) phrase.Seed {
 	return phrase.Seed(raw[:])
 }
 
-// CustodyFor returns the public key of that seed.
+// FormerWords outlast a friend's removal, since one who has renewed is removed and added again, and has links that were boxed for the earlier key.
+// They do not say whose they were, unless somebody guesses the name.
+type FormerWords struct {
+	For   Key         `json:"for"`
+	Words phrase.Seed `json:"words"`
+	At    Moment      `json:"at"`
+}
+
+// formerWordsKept is how long they wait for a friend of that name, as the friend's pages do.
+const formerWordsKept = 30 * 24 * time.Hour
+
+func (d *Dir) nameKey(name string) Key {
+	return claim.Derive(d.secret, "wick former friend 1", []byte(name))
+}
+
+// keepFormerWords follows each change of the friends.
+func (d *Dir) keepFormerWords(s *State, before []Friend) {
+	now := time.Now()
+	for _, f := range before {
+		if words := d.WordsFor(f.Key); s.friendWith(f.Key) == nil {
+			s.FormerWords = append(slices.DeleteFunc(s.FormerWords, func(w FormerWords) bool { return w.Words == words }), FormerWords{d.nameKey(f.Name), words, momentOf(now)})
+		}
+	}
+	s.FormerWords = slices.DeleteFunc(s.FormerWords, func(w FormerWords) bool {
+		f := find(s.Friends, func(f *Friend) bool { return d.nameKey(f.Name) == w.For })
+		return f == nil && w.At < momentOf(now.Add(-formerWordsKept)) || f != nil && d.WordsFor(f.Key) == w.Words
+	})
+}
+
+// AllWordsFor returns the present words for a friend, and then those for earlier cards under that name, the latest first.
+func (d *Dir) AllWordsFor(s *State, f *Friend) []phrase.Seed {
+	all := []phrase.Seed{d.WordsFor(f.Key)}
+	for _, w := range slices.Backward(s.FormerWords) {
+		if w.For == d.nameKey(f.Name) {
+			all = append(all, w.Words)
+		}
+	}
+	return all
+}
+
+// CustodyFor returns the public key of the seed that WordsFor returns.
 func (d *Dir) CustodyFor(friend Key) Key {
 	public, _ := paperKeys(d.WordsFor(friend))
 	return *public

@@ -198,6 +198,12 @@ func TestAnOldDiskLearnsThatAPortsOptionWasTakenBack(t *testing.T) {
 	alter(t, d, func(_ *State, b *Block) { b.Publish(open) })
 	old := copyOf(t, d.Path(""))
 	alter(t, d, addAgain(Mesh{}))
+	check(t, old.Heed(meshOf(d)))
+	must(old.Recall(Key{1}, itemsOf(d), meshOf(d)))
+	if b := must(old.State()).Blocks[0]; slices.ContainsFunc(b.Services, open.SamePort) || !slices.Equal(b.Paused, []Service{essaysShell}) {
+		t.Errorf("it has %+v", b)
+	}
+	alter(t, old, func(_ *State, b *Block) { b.Resume() })
 	heeds(t, "the old disk", old, meshOf(d), true)
 }
 

@@ -14,9 +14,10 @@ import (
 // The newest versions of the files. An older wick must refuse a newer
 // state, since it would let in visitors whom the member has shut out.
 const (
-	formatVersion = 1
-	keysVersion   = 3
-	stateVersion  = 8
+	formatVersion    = 1
+	keysVersion      = 3
+	historiesVersion = 2
+	stateVersion     = 9
 )
 
 // Errors that callers tell apart.
@@ -79,8 +80,8 @@ func (d *Dir) load(name string, value any, newest int) error {
 func (d *Dir) store(name string, value any) error {
 	err := d.Save(name, value)
 	if err == nil && name == store.StateFile {
-		d.stampState()
 		d.remember()
+		d.stampState()
 	}
 	return err
 }

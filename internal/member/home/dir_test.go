@@ -66,7 +66,7 @@ func TestNewerAndDamagedFilesAreRefusedAndKept(t *testing.T) {
 	for _, name := range []string{store.IdentityFile, store.StateFile, store.KeysFile} {
 		whole := string(must(os.ReadFile("testdata/v1/" + name)))
 		for text, want := range map[string]string{
-			`{"version": 9, "secret": 1, "blocks": 1, "keys": 1}`: "upgrade wick",
+			`{"version": 99, "secret": 1, "blocks": 1, "keys": 1}`: "upgrade wick",
 			whole[:len(whole)/2]: "damaged",
 			"":                   "damaged",
 			"{}":                 "damaged",

@@ -3,9 +3,11 @@ package home
 import (
 	"crypto/ecdh"
 	"encoding/hex"
+	"fmt"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/naming"
 )
 
 // InboxPort is where a block's inbox is, if it has one.
@@ -43,6 +45,31 @@ func (b *Block) Inbox() (Service, bool) {
 		return b.Services[at], true
 	}
 	return Service{}, false
+}
+
+// SplitsDeliveries reports whether a block has an inbox, paused or not, under a claim that came from a backup. The second
+// routers of that claim give what they take only to the router that invited them, until a rekey makes them send it on.
+func (s *State) SplitsDeliveries(b *Block) bool {
+	return s.isRestored(b) && slices.ContainsFunc(b.AllServices(), Service.IsInbox)
+}
+
+func (s *State) isRestored(b *Block) bool {
+	return b.Copied && b.Standing == Held && s.Following(b.Address) == nil
+}
+
+// CheckCollects refuses to open such an inbox.
+func (s *State) CheckCollects(b *Block) error {
+	if s.isRestored(b) {
+		return fmt.Errorf("%s came from a backup, so a second router may take deliveries that never come here: first run \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
+	}
+	return nil
+}
+
+// PauseInbox stops a block's inbox until Resume.
+func (b *Block) PauseInbox() {
+	if inbox, open := b.Inbox(); open {
+		b.pausePort(inbox)
+	}
 }
 
 // A SealingKey is the X25519 key to which senders seal deliveries, with the block key's signature.

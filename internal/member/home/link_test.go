@@ -77,7 +77,7 @@ func TestDamageNeverReadsAsLessHiding(t *testing.T) {
 		{`"legs": 2`, `"legs": null`},
 		{`"legs": 2`, `"leg": 2`},
 		{`"legs": 2`, `"legs": 2, "stay_dark": null`},
-		{`"version": 8`, `"version": 8, "friends": null`},
+		{`"version": 9`, `"version": 9, "friends": null`},
 		{`"blocks"`, `"block"`},
 		{`"main": "` + main + `"`, ``},
 		{main, main[:30] + strings.Repeat("a", 10) + main[40:]},

@@ -34,4 +34,17 @@ func (d *Dir) stateSum() string {
 
 func (d *Dir) remember() { disk.SetMemo(d.memoName(), d.stateSum()) }
 
+// HasMemo reports whether the machine remembers any state of this directory.
+func (d *Dir) HasMemo() bool { return disk.Memo(d.memoName()) != "" }
+
+// RenewMemo is for a router that has caught up and has run ever since, if something has cleared the machine's memory, as a logout may.
+func (d *Dir) RenewMemo() error {
+	return d.Update(func(s *State) error {
+		if s.Unchecked = s.PutBack; !s.PutBack {
+			d.remember() // as a state that stays the same is not written
+		}
+		return nil
+	})
+}
+
 func (d *Dir) remembered() bool { return disk.Memo(d.memoName()) == d.stateSum() }

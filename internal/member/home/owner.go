@@ -238,11 +238,9 @@ func (o Owner) Key(name string) (BlockKey, error) {
 func (o Owner) hold(key BlockKey, c claim.Claim, serving claim.ServingKey, salt uint32, unlisted bool) *Block {
 	b := o.State.Block(key.Name)
 	if b == nil {
-		o.State.Blocks = append(o.State.Blocks, Block{
-			Name: key.Name, Address: key.Address(), Legs: DefaultLegs,
-			StayDark: o.State.awaitsWithout(CutOff, key.Address(), o.Mesh()), NoSlotKeys: o.State.awaitsWithout(SlotKeys, key.Address(), o.Mesh()),
-		})
+		o.State.Blocks = append(o.State.Blocks, Block{Name: key.Name, Address: key.Address(), Legs: DefaultLegs})
 		b = &o.State.Blocks[len(o.State.Blocks)-1]
+		b.StayDark, b.NoSlotKeys = o.State.awaitedHiding(b.Address, o.Mesh())
 	}
 	if o.State.awaitsInbox(b.Address) {
 		b.InboxKeys = key.InboxKeys()

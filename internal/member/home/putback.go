@@ -1,8 +1,11 @@
 package home
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
@@ -47,6 +50,9 @@ func (d *Dir) stateToChange() (*State, error) {
 		state.Invitations[i].Unseen = false
 	}
 	if state.Unchecked = true; !stamped && unread == nil {
+		if !d.remembered() && len(stamp) > 0 { // and so it is more than a new mode, or a full disk
+			state.doubtFriends()
+		}
 		state.PutBack, state.Replaced = true, state.Replaced || d.stateBornAfter(string(stamp))
 	}
 	return state, nil
@@ -79,9 +85,27 @@ func (d *Dir) looksCopied() bool {
 	return err == nil && state.PutBack
 }
 
-// NoteCopy stores that the state is Replaced, if it is, and which invitations are Unseen, so that State says so too.
+// PutBackSince reports whether a state that was just read has come from a copy, and not from changes to the last one.
+// A new owner or mode does not count, nor does a stamp for which a full disk had no room.
+func (d *Dir) PutBackSince(last, read *State) bool {
+	if read.Replaced && !last.Replaced || len(read.Withdrawn) < len(last.Withdrawn) { // none is ever dropped
+		return true
+	}
+	foreign := func() bool {
+		stamp, err := disk.ReadFile(d.Path(stampFile))
+		return (len(stamp) > 0 && string(stamp) != d.stateStamp() || errors.Is(err, fs.ErrNotExist)) && !d.remembered()
+	}
+	if !foreign() || reflect.DeepEqual(last, read) {
+		return false
+	} else if unlock, err := d.Lock(); err == nil { // a command may have been between its write and its stamp
+		defer unlock()
+	}
+	return foreign()
+}
+
+// NoteCopy stores that the state is Replaced, if it is, which friends are Doubted, and which invitations are Unseen, so that State says so too.
 func (d *Dir) NoteCopy() error {
-	if state, err := d.stateToChange(); err != nil || !state.Replaced && len(state.Invitations) == 0 {
+	if state, err := d.stateToChange(); err != nil || !state.Replaced && !state.Doubts() && len(state.Invitations) == 0 {
 		return err
 	}
 	return d.Update(func(*State) error { return nil })

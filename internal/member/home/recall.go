@@ -34,6 +34,8 @@ type Remark struct {
 	// Setting is one whose next change ends it, from the value Here.
 	Setting string `json:"setting,omitempty"`
 	Here    string `json:"here,omitempty"`
+	// Until is the id of a grant, name or address that ends it: see State.fulfils.
+	Until string `json:"until,omitempty"`
 }
 
 // A FormerCopy is the sealed copy from before a renewal, until every friend has been asked for it.
@@ -84,7 +86,7 @@ func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) 
 	}
 	waiting, twins := s.Recalled.Waiting, r.takeTwins(items)
 	items = slices.DeleteFunc(slices.Clone(items), func(item sealed.Item) bool {
-		return item.Kind == sealed.Setting || item.IsNotice() || r.own[item.Ending] || r.ended(item.Ending)
+		return !hasEnding(item) || item.IsNotice() || r.own[item.Ending] || r.ended(item.Ending)
 	})
 	if len(items)+len(waiting) > 0 {
 		r.learnOwn()
@@ -106,6 +108,9 @@ func (s *State) recall(from Key, items []sealed.Item, mesh Mesh) (changed bool) 
 	}
 	return s.noteAsked(from) || changed
 }
+
+// hasEnding leaves out the items that only Compare and RecallSettings can put in order.
+func hasEnding(item sealed.Item) bool { return item.Ending != claim.Address{} }
 
 // learnOwn takes a key operation for each notice that the router has ever had, so it runs only if there may be news.
 func (r *recollection) learnOwn() {
@@ -209,13 +214,15 @@ func (s *State) awaitedName(block claim.Address) string {
 	return ""
 }
 
-// awaitsWithout reports whether a block was on a later disk, and is not known to have kept one of the defaultExposures there.
-func (s *State) awaitsWithout(e Exposure, block claim.Address, mesh Mesh) bool {
-	return slices.ContainsFunc(s.Recalled.Waiting, func(i sealed.Item) bool {
-		var at claim.Address
-		data := i.Data[min(slices.Index(defaultExposures, e)*len(at), len(i.Data)):]
-		return i.Kind == sealed.Block && i.Block == block && (copy(at[:], data) < len(at) || at == claim.Address{} || mesh.Has == nil || mesh.Has(at))
-	})
+// awaitedHiding returns the options that hid a block better on a later disk, if it is awaited.
+func (s *State) awaitedHiding(block claim.Address, mesh Mesh) (stayDark, noSlotKeys bool) {
+	for _, item := range s.Recalled.Waiting {
+		if item.Kind == sealed.Block && item.Block == block {
+			later := optionsIn(item, func(at claim.Address) bool { return mesh.Has == nil || mesh.Has(at) })
+			stayDark, noSlotKeys = stayDark || later.StayDark, noSlotKeys || later.NoSlotKeys
+		}
+	}
+	return stayDark, noSlotKeys
 }
 
 // awaitsInbox reports whether a block had an inbox on a later disk.
@@ -247,7 +254,7 @@ func (s *State) remark(r Remark) {
 func (s *State) keepRemarks(now time.Time) {
 	s.Recalled.Remarks = slices.DeleteFunc(s.Recalled.Remarks, func(r Remark) bool {
 		return r.At < momentOf(now.Add(-lossShown)) || strings.HasPrefix(r.Text, linksAwait) && !slices.ContainsFunc(s.Recalled.Waiting, isShortcut) ||
-			r.Absent != Link{} && (!s.awaits(r.Absent.Block) || s.BlockAt(r.Absent.Block) != nil)
+			r.Until != "" && s.fulfils(r.Until) || r.Absent != Link{} && (!s.awaits(r.Absent.Block) || s.BlockAt(r.Absent.Block) != nil)
 	})
 }
 
@@ -260,9 +267,8 @@ func (s *State) remarkAbsent(block sealed.Item) {
 }
 
 func (r *recollection) takeFriend(item sealed.Item) {
-	var key Key
-	var details sealedFriend
-	if json.Unmarshal([]byte(item.Data[copy(key[:], item.Data):]), &details) != nil {
+	key, details, ok := friendIn(item)
+	if !ok {
 		return
 	}
 	if r.addTwin(friendID(key), Twin{Notice: item.EndingKey}); r.friendWith(key) != nil {
@@ -277,12 +283,11 @@ func (r *recollection) takeFriend(item sealed.Item) {
 	f.Paused, f.Unconfirmed = true, details.Unconfirmed
 }
 
-func (r *recollection) takePort(b *Block, item sealed.Item) {
-	var service Service
+// serviceIn reads a port's item, less the openings that have ended.
+func (r *recollection) serviceIn(item sealed.Item) (service Service, ok bool) {
 	if json.Unmarshal([]byte(item.Name), &service) != nil || service.malformed() {
-		return
+		return service, false
 	}
-	r.addTwin(serviceID(b.Address, service), Twin{Notice: item.EndingKey})
 	endings := item.Data
 	for _, opening := range openings {
 		if open := opening.of(&service); *open {
@@ -291,13 +296,26 @@ func (r *recollection) takePort(b *Block, item sealed.Item) {
 			*open = !r.ended(at)
 		}
 	}
+	return service, true
+}
+
+// takePort leaves a published port alone, which the member may just have asked for. A paused one gives way.
+func (r *recollection) takePort(b *Block, item sealed.Item) {
+	service, ok := r.serviceIn(item)
+	if !ok {
+		return
+	}
+	r.addTwin(serviceID(b.Address, service), Twin{Notice: item.EndingKey})
 	switch here := find(b.AllServices(), func(s *Service) bool { return s.SamePort(service) }); {
-	case here == nil && service.IsInbox() && b.InboxKeys == (InboxKeys{}):
+	case service.IsInbox() && b.InboxKeys == (InboxKeys{}):
 		r.remark(Remark{Text: fmt.Sprintf("The inbox of %s has not returned, since it needs the site's key. Run \"wick inbox %s --as %s\".",
 			b.Name, naming.Quote(string(service.Inbox.Folder)), naming.Quote(b.Name))})
-	case here == nil:
-		b.Paused = append(b.Paused, service)
-	case serviceID(b.Address, *here) != serviceID(b.Address, service):
+	case here != nil && here.manner() == service.manner():
+	case here == nil || slices.Contains(b.Paused, *here):
+		b.Paused = append(slices.DeleteFunc(b.Paused, service.SamePort), service)
+	case serviceID(b.Address, *here) == serviceID(b.Address, service):
+		r.remark(Remark{Text: fmt.Sprintf("%s had %q with other options, but keeps those that this disk has.", b.Name, describePort(service))})
+	default:
 		r.remark(Remark{Text: fmt.Sprintf("%s had %q, but keeps what this disk has on that port.", b.Name, describePort(service))})
 	}
 }

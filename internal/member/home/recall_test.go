@@ -280,7 +280,6 @@ func TestRestrictionsReturnAtOnceAndOtherSettingsWait(t *testing.T) {
 		{"proxy", "127.0.0.1:7466", "", ""},
 		{"metrics", "", "0.0.0.0:7468", ""},
 		{"listen", "127.0.0.1:1", ":2", "127.0.0.1:1"},
-		{"proxy_password", "", "five random words make one", ""},
 	} {
 		d, setting := newDir(t), must(config.Find(trial.name))
 		settings := must(d.Set(setting, trial.old))

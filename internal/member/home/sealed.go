@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/sealed"
@@ -33,6 +34,9 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
 		if b.Standing == GivenUp {
+			if b.StayDark || b.NoSlotKeys { // which it will have when it is claimed again
+				items = append(items, sealed.Item{Kind: sealed.Block, Block: b.Address, Name: b.Name, Data: b.options(func(Exposure) claim.Address { return claim.Address{1} })})
+			}
 			continue
 		}
 		within := ending(blockID(b.Address))
@@ -49,15 +53,7 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 			add(sealed.Block, within, b.Name, followedBlock)
 			continue
 		}
-		var exposed []byte
-		for _, e := range defaultExposures {
-			var at claim.Address
-			if id := b.exposureID(e); s.Granted[id] != (Notice{}) {
-				at = ending(id)
-			}
-			exposed = append(exposed, at[:]...)
-		}
-		add(sealed.Block, within, b.Name, string(exposed))
+		add(sealed.Block, within, b.Name, b.options(func(e Exposure) claim.Address { return ending(b.exposureID(e)) }))
 		if b.Links.Public {
 			add(sealed.Opening, b.openingEnding(), "", "")
 		}
@@ -77,6 +73,9 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 		}
 	}
 	items = append(items, s.shortcutItems(ending)...)
+	if removals := s.Choices[keysChoice]; len(removals) > 0 {
+		items = append(items, keysItem(removals[len(removals)-1]))
+	}
 	for i := range items {
 		if items[i].Kind != sealed.Block {
 			items[i].EndingKey = keys[items[i].Ending]
@@ -97,8 +96,41 @@ type sealedFriend struct {
 	Unconfirmed bool     `json:"u,omitempty"`
 }
 
-// defaultExposures are those that a new block has. The data of its item has their endings in this order, with zeros for one that it lacks.
-var defaultExposures = []Exposure{CutOff, SlotKeys}
+// friendIn reads a friend's item.
+func friendIn(item sealed.Item) (key Key, details sealedFriend, ok bool) {
+	err := json.Unmarshal([]byte(item.Data[copy(key[:], item.Data):]), &details)
+	return key, details, err == nil
+}
+
+// sealedOptions is the data of a block's item. Releases up to 0.7 sent only the endings, and fewer of those before.
+type sealedOptions struct {
+	// CutOff and SlotKeys are the endings of those exposures, or zero if the block lacks them.
+	CutOff, SlotKeys claim.Address
+	FewerLegs        uint8
+	WideLeg, Depot   bool
+}
+
+// options returns that data, without its last zeros.
+func (b *Block) options(ending func(Exposure) claim.Address) string {
+	o := sealedOptions{FewerLegs: uint8(DefaultLegs - b.Legs), WideLeg: b.WideLeg, Depot: b.Depot}
+	if !b.StayDark {
+		o.CutOff = ending(CutOff)
+	}
+	if !b.NoSlotKeys {
+		o.SlotKeys = ending(SlotKeys)
+	}
+	data, _ := binary.Append(nil, binary.BigEndian, o) // its size is fixed
+	const endings = 2 * claim.AddressSize
+	return string(data[:endings]) + strings.TrimRight(string(data[endings:]), "\x00")
+}
+
+// optionsIn returns a block with those of its item. It lacks each of the first two exposures unless that is known to have stayed.
+func optionsIn(item sealed.Item, ended func(claim.Address) bool) *Block {
+	var o sealedOptions
+	_, _ = binary.Decode(append([]byte(item.Data), make([]byte, binary.Size(o))...), binary.BigEndian, &o) // there are enough bytes
+	lacks := func(ending claim.Address) bool { return ending == claim.Address{} || ended(ending) }
+	return &Block{Address: item.Block, Legs: max(DefaultLegs-int(o.FewerLegs), 0), WideLeg: o.WideLeg, Depot: o.Depot, StayDark: lacks(o.CutOff), NoSlotKeys: lacks(o.SlotKeys)}
+}
 
 // followedBlock is the data of a block that the router serves by invitation.
 const followedBlock = "\x01"

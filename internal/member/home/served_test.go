@@ -18,7 +18,7 @@ func TestARestoredBlockOfAnEarlierReleaseCountsAsServed(t *testing.T) {
 	if !untried() {
 		t.Fatal("this release's counts as served before it is")
 	}
-	put(t, d, store.StateFile, strings.Replace(string(must(os.ReadFile(d.Path(store.StateFile)))), `"version": 8`, `"version": 4`, 1))
+	put(t, d, store.StateFile, strings.Replace(string(must(os.ReadFile(d.Path(store.StateFile)))), `"version": 9`, `"version": 4`, 1))
 	if alter(t, d, func(s *State, _ *Block) { s.Nicknames = nil }); untried() {
 		t.Error("a rekey would spare its ports")
 	}

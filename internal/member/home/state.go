@@ -34,6 +34,8 @@ type State struct {
 	Recalled  Recalled           `json:"recalled,omitzero"`
 	// Paper is the public key of a phrase that has never been on this disk, if there is one.
 	Paper Key `json:"paper,omitzero"`
+	// FormerWords are those that this router would have printed for friends who have been removed.
+	FormerWords []FormerWords `json:"former_words,omitempty"`
 	// Twins has the notices that grants have had on other disks, by their ids.
 	Twins map[string][]Twin `json:"twins,omitempty"`
 	// Choices has those of each setting that a command has changed.
@@ -73,6 +75,8 @@ type Friend struct {
 	Paused bool `json:"paused,omitempty"`
 	// Unconfirmed says that the friend came by an invitation, and that the member has yet to compare their check words.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Doubted says that the directory is a copy, and that neither another friend nor the member has shown that this one is still a friend.
+	Doubted bool `json:"doubted,omitempty"`
 	// Custody is the public key of the words that the friend's router prints for this one.
 	Custody Key `json:"custody,omitzero"`
 }
@@ -170,7 +174,7 @@ func (s *State) AddFriend(name string, key Key, addresses []string) error {
 		if same.Name != name {
 			return fmt.Errorf("that card is already your friend %q: use that name to update it", same.Name)
 		}
-		same.Addresses, same.Paused = addresses, false
+		same.Addresses, same.Paused, same.Doubted = addresses, false, false
 		return nil
 	}
 	if s.Friend(name) != nil {

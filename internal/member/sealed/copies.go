@@ -58,6 +58,13 @@ type Copy struct {
 	Items    []Item
 	Marks    []Mark
 	Ceilings map[uint64]int64 // the highest of each run
+
+	lastIn map[Item]Mark // that of the newest page with each item
+}
+
+// Later returns the items of the pages that a disk with some marks cannot have sent.
+func (c Copy) Later(marks Marks) []Item {
+	return slices.DeleteFunc(slices.Clone(c.Items), func(item Item) bool { return !marks.Lacks(c.lastIn[item]) })
 }
 
 func (c *copyAt) add(nonce Nonce, mark Mark, items []Item) {
@@ -140,7 +147,7 @@ func (c *Copies) Receive(friend Peer, message []byte) {
 
 func (c *Copies) read(pages []Page) *copyAt {
 	at := newCopyAt()
-	at.stage, at.found.Ceilings = fetched, map[uint64]int64{}
+	at.stage, at.found = fetched, Copy{Ceilings: map[uint64]int64{}, lastIn: map[Item]Mark{}}
 	for _, page := range pages {
 		h, items, ok := c.Key.open(page)
 		at.add(page.Nonce(), h.Mark, items)
@@ -152,6 +159,9 @@ func (c *Copies) read(pages []Page) *copyAt {
 					items[j].Kind = PartedNotice
 				}
 			}
+		}
+		for _, item := range items {
+			at.found.lastIn[item] = h.Mark
 		}
 		at.found.Items, at.found.Marks = append(at.found.Items, items...), append(at.found.Marks, h.Mark)
 		at.found.Ceilings[h.Run] = max(at.found.Ceilings[h.Run], int64(h.ceiling))
@@ -203,6 +213,9 @@ func (c *Copies) inOrder(at *copyAt, items []Item) []Item {
 	ranks := make([]rank, len(items))
 	for i, item := range items {
 		ranks[i] = rank{page: at.holds[item], turn: item.turn(), index: i}
+		if page := at.holds[item]; page > 0 && page <= at.pages-Pages+renewWithin && !item.IsNotice() {
+			ranks[i].page -= at.pages
+		}
 		for _, other := range c.friends {
 			if other != at && other.holds[item] > 0 {
 				ranks[i].spread++
@@ -233,32 +246,11 @@ func (c *Copies) Marked(friend Peer, mark Mark) bool {
 	return c.Ready(friend) && at.mark.Run == mark.Run && at.mark.Count >= mark.Count
 }
 
-// Answers reports whether a friend is Ready, and owes a receipt for no more than its last page.
-func (c *Copies) Answers(friend Peer) bool {
-	return c.Ready(friend) && len(c.friends[friend].unanswered) <= 1
-}
-
 // Refuses reports whether a friend could not store the last page that it has answered.
 func (c *Copies) Refuses(friend Peer) bool { return c.Ready(friend) && c.friends[friend].refused }
 
-// Fit reports whether one friend has room for all the items, although pages are seldom quite full.
-func Fit(items []Item) bool {
-	const long, short = PageSize - overhead, ShortSize - overhead
-	large := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return item.size() <= short })
-	return len(large) <= Pages/longEvery && !slices.ContainsFunc(large, func(item Item) bool { return item.size() > long }) &&
-		sizeOf(items) <= Pages/longEvery*(long+(longEvery-1)*short)*3/4
-}
-
-func sizeOf(items []Item) (size int) {
-	var last Item
-	for _, item := range items {
-		size, last = size+item.sizeAfter(last), item
-	}
-	return size
-}
-
-// Next returns the message with a page for a friend who is Ready. That has the items which the friend lacks or got
-// longest ago, and of those first the decisions, by how few friends have them.
+// Next returns the message with a page for a friend who is Ready. That has the decisions which it is about to lose, and then the items
+// of its share which it lacks or got longest ago: of those first the decisions, by how few friends have them.
 // Its size depends only on how many the friend has had. An item that fits no page is never sent.
 func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte {
 	at := c.friends[friend]
@@ -268,7 +260,7 @@ func (c *Copies) Next(friend Peer, mark Mark, items []Item, random Nonce) []byte
 		pageSize = PageSize
 	}
 	left, last := pageSize-overhead, Item{}
-	for _, item := range c.inOrder(at, items) {
+	for _, item := range c.inOrder(at, c.shareOf(friend, items)) {
 		if size := item.sizeAfter(last); size <= left {
 			chosen, left, last = append(chosen, item), left-size, item
 		}

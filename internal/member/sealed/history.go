@@ -18,16 +18,19 @@ type History struct {
 	Value string   `json:"value"` // that of the last step
 	// Here is the value on this router. It differs while the member has not agreed to one that has returned.
 	Here string `json:"here"`
+	// Fingerprint tells passwords apart, whose values are all alike. It is in no step and no item.
+	Fingerprint string `json:"fingerprint,omitempty"`
 }
 
 // After returns the history once the setting has some value here.
-func (h History) After(value string) History {
-	if len(h.Steps) > 0 && (value == h.Here || value == h.Value) {
-		h.Here = value
+func (h History) After(value, fingerprint string) History {
+	otherPassword := fingerprint != "" && h.Fingerprint != "" && fingerprint != h.Fingerprint
+	if len(h.Steps) > 0 && (value == h.Here || value == h.Value) && !otherPassword {
+		h.Here, h.Fingerprint = value, fingerprint
 		return h
 	}
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint32(nil, h.last()), value...))
-	return History{recent(h.Steps, binary.BigEndian.Uint32(sum[:])), value, value}
+	return History{recent(h.Steps, binary.BigEndian.Uint32(sum[:])), value, value, fingerprint}
 }
 
 func recent(steps []uint32, more ...uint32) []uint32 {

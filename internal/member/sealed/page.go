@@ -61,6 +61,8 @@ const (
 	Forward
 	// Opening says that a claim's block has been made public.
 	Opening
+	// KeysRemoved says that the member has taken the keys off the router.
+	KeysRemoved
 )
 
 // An Item is one decision of the member. It stands by itself, since any page may be lost.

@@ -142,7 +142,7 @@ func TestAnItemIsKeptOnlyWhileAFriendHasItOnDisk(t *testing.T) {
 func TestAFriendComesToHaveAllThatFits(t *testing.T) {
 	for _, size := range []int{10, 120, 170, 280, 500} {
 		var items []Item
-		for Fit(items) {
+		for new(Copies).Fit([]Peer{{}}, items) {
 			items = append(items, Item{Kind: Port, Name: fmt.Sprint(len(items)), Data: strings.Repeat("x", size) + fmt.Sprint(len(items)%2)})
 		}
 		items = items[:len(items)-1]
@@ -154,6 +154,42 @@ func TestAFriendComesToHaveAllThatFits(t *testing.T) {
 		if found, _ := f.meet(t, &Copies{Key: copies.Key}); len(found) != len(items) {
 			t.Errorf("it has %d of %d items with %d bytes", len(found), len(items), size)
 		}
+	}
+}
+
+// No decision that a friend has once stored may be missing at any later moment, although there are three times as many notices.
+func TestFriendsShareWhatIsTooMuchForOne(t *testing.T) {
+	long.Test(t)
+	random, copies, friends := rand.New(rand.NewPCG(1, 5)), &Copies{Key: Key{1}}, []*friend{{peer: Peer{2}}, {peer: Peer{1}}}
+	for _, f := range friends {
+		f.meet(t, copies)
+	}
+	var items []Item
+	kept := map[Item]bool{}
+	for n := range 6 * Pages {
+		for sites := 0; n%Pages == 0 && len(items) < 300*8 && sites < 100; sites++ {
+			block := claim.Address{byte(n / Pages), byte(sites)}
+			items = append(items, Item{Kind: Block, Block: block, Name: "site-123", Data: strings.Repeat("x", 26)},
+				Item{Kind: Port, Block: block, Name: strings.Repeat("x", 70), Data: strings.Repeat("x", 13), EndingKey: [32]byte{1}})
+			for notice := range 6 {
+				items = append(items, Item{Kind: Notice, Block: block, Name: "twelve bytes", Data: fmt.Sprintf("%32d", notice)})
+			}
+		}
+		for _, f := range friends {
+			message := copies.Next(f.peer, Mark{}, items, nonceFrom(random))
+			f.keep(message)
+			copies.Receive(f.peer, ReadPage(message).Receipt(true))
+		}
+		for _, item := range items {
+			if has := len(copies.Keepers(item)) > 0; !item.IsNotice() && (kept[item] || n == 6*Pages-1) && !has {
+				t.Fatalf("after page %d, no friend has %+v", n, item)
+			} else {
+				kept[item] = has
+			}
+		}
+	}
+	if !copies.Fit([]Peer{{1}, {2}}, items) || new(Copies).Fit([]Peer{{1}}, items) {
+		t.Error("it does not take just two friends")
 	}
 }
 
@@ -210,10 +246,10 @@ func TestAFriendCannotMakeARouterHoldMoreThanTwoCopies(t *testing.T) {
 func TestOnlyASettingThatContinuesThisDisksReturns(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		line, items := []History{History{}.After("0")}, []Item{}
+		line, items := []History{History{}.After("0", "")}, []Item{}
 		for range 1 + random.IntN(3*mostSteps) {
 			last := line[len(line)-1]
-			if next := last.After(fmt.Sprint(random.IntN(3))); next.Value != last.Value {
+			if next := last.After(fmt.Sprint(random.IntN(3)), ""); next.Value != last.Value {
 				line, items = append(line, next), append(items, next.Item("cap"))
 			}
 		}
@@ -223,13 +259,13 @@ func TestOnlyASettingThatContinuesThisDisksReturns(t *testing.T) {
 		if later != (old < len(line)-1) || got.Value != last.Value || got.Here != line[old].Value {
 			t.Fatalf("seed %d: step %d of %d comes to %+v, and not to %+v", seed, old, len(line), got, last)
 		}
-		if again := got.After(got.Here); !slices.Equal(again.Steps, got.Steps) {
+		if again := got.After(got.Here, ""); !slices.Equal(again.Steps, got.Steps) {
 			t.Fatalf("seed %d: a value that waits passes for a change", seed)
 		}
-		if _, later := line[old].After("chosen on the old disk").Chosen(Choices{7}).Latest("cap", items, Choices{7}); later {
+		if _, later := line[old].After("chosen on the old disk", "").Chosen(Choices{7}).Latest("cap", items, Choices{7}); later {
 			t.Fatalf("seed %d: the member's last word is overruled", seed)
 		}
-		unsealed := line[old].After("no router ran with this")
+		unsealed := line[old].After("no router ran with this", "")
 		got, later = unsealed.Latest("cap", items, nil)
 		if _, again := got.Latest("cap", append(items, unsealed.Item("cap")), nil); again || later != (old < len(line)-1) || later && got.Value != last.Value {
 			t.Fatalf("seed %d: a branch at step %d of %d comes to %+v, and not to %+v for good", seed, old, len(line), got, last)
@@ -263,14 +299,14 @@ func TestADiskLacksJustTheMarksThatCameAfterItOrBesideIt(t *testing.T) {
 }
 
 func FuzzItems(f *testing.F) {
-	for _, item := range []Item{History{}.After("5").After("7").Item("cap"), {Kind: Friend, Name: "ada"}} {
+	for _, item := range []Item{History{}.After("5", "").After("7", "").Item("cap"), {Kind: Friend, Name: "ada"}} {
 		text, _ := item.MarshalText()
 		raw, _ := hex.DecodeString(string(text))
 		f.Add(raw)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		items := readItems(data)
-		History{}.After("5").Latest("cap", items, Choices{7})
+		History{}.After("5", "").Latest("cap", items, Choices{7})
 		for _, item := range items {
 			var again Item
 			if text, err := item.MarshalText(); err != nil || again.UnmarshalText(text) != nil || again != item {

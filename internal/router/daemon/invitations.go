@@ -16,7 +16,7 @@ const expiryGap = time.Minute
 // An invitation is one that the tunnels know of.
 type invitation struct {
 	home.Invitation
-	// old says that it was on the disk when the router started, or has come back with a copy. A later disk may have seen it used.
+	// old says that it was on the disk when the router started. A later disk may have seen it used.
 	old bool
 	// key is the first that came with it. One that came while it was in doubt is only an applicant.
 	key, applicant home.Key
@@ -40,14 +40,12 @@ func (d *Daemon) addInvitations(now time.Duration, state *home.State) {
 	if atStart {
 		d.invitations = map[string]*invitation{}
 	}
-	putBack := len(state.Withdrawn) < d.withdrawals // none is ever dropped
-	d.withdrawals = len(state.Withdrawn)
 	for _, stored := range state.Invitations {
 		if known := d.invitations[stored.Name]; known != nil {
 			known.Invitation = stored
 			continue
 		}
-		i := &invitation{Invitation: stored, old: putBack || atStart && (!stored.Unseen || len(state.Friends) > 0)}
+		i := &invitation{Invitation: stored, old: atStart && (!stored.Unseen || len(state.Friends) > 0)}
 		d.invitations[i.Name] = i
 		d.offer(now, i)
 	}

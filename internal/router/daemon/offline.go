@@ -18,12 +18,15 @@ const (
 
 // awaitMesh returns once the router has caught up with a friend, or has no reason to expect one.
 func (d *Daemon) awaitMesh(ctx context.Context) error {
-	asked, caughtUp := d.engine.Now(), false
+	asked, caughtUp, doubting := d.engine.Now(), false, false
 	err := d.engine.AwaitFor(ctx, engine.AnswerWait, func() bool {
-		caughtUp = d.node.CaughtUp()
+		doubting = d.node.CaughtUp() && d.doubting()
+		caughtUp = d.node.CaughtUp() && !doubting && d.knowsPassword()
 		return caughtUp || d.engine.Now() > asked+redialWait && d.offline()
 	})
-	if err != nil {
+	if err != nil && doubting {
+		return errDoubted
+	} else if err != nil {
 		return fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
 	} else if !caughtUp {
 		return control.ErrOffline

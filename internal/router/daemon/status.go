@@ -88,13 +88,13 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 	}
 	cutOff := status.CutOff() // its own door then serves as entry and herald, and nobody else can reach that
 	split := slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Apart })
-	if routing.Reading && !cutOff {
+	if routing.Reading && !cutOff && !d.doubting() {
 		status.Routes = status.Claims // every block that is known can be asked for
 	}
 	for i := range d.state.Blocks {
 		if b := &d.state.Blocks[i]; b.Standing != home.GivenUp {
 			block := d.blockStatus(b)
-			block.Reachable = block.Reachable && !cutOff
+			block.Reachable = block.Reachable && !cutOff && !d.doubting()
 			block = complete(block, b)
 			if block.Reachable && split {
 				block.Reachable, block.InPart = false, true

@@ -30,12 +30,15 @@ func TestADiskFromBeforeFilesWereHeldBackServesNoneThatNamesItsAuthor(t *testing
 		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
 	}
 	check(t, os.WriteFile(filepath.Join(essays.Folder, "plain.md"), []byte("text"), 0o600))
+	owner.befriend(reader, reader.status().Listen)
+	owner.stop()
 	state := owner.onDisk()
 	state.Blocks[0].Publish(essays)
 	state.Version, state.Granted = 2, nil
 	old, err := json.Marshal(state)
 	check(t, err)
 	check(t, store.WriteFile(owner.dir.Path("state.json"), old))
+	owner = start(t, owner.dir, Options{})
 	eventually(t, "the folder is served", func() bool { return served("plain.md") })
 	if served("signed.md") {
 		t.Error("the file is served")

@@ -123,6 +123,9 @@ func (e *Exchange) HeardAll(friends []home.Friend) bool {
 	return !slices.ContainsFunc(friends, func(f home.Friend) bool { return e.examined[f.ID].Key != tunnel.PublicKey(f.Key) })
 }
 
+// HeardAny is HeardAll for some one friend.
+func (e *Exchange) HeardAny() bool { return e.examined != [tunnel.MaxPeers]node.Sequence{} }
+
 // Run works until ctx ends, and then gives each friend its last pages.
 func (e *Exchange) Run(ctx context.Context) {
 	var keeping sync.WaitGroup
@@ -167,7 +170,7 @@ func (e *Exchange) leave() {
 // hasWork runs under the lock.
 func (e *Exchange) hasWork() bool {
 	state, _, current := e.router.Look()
-	return e.inbox.news || len(e.newWaits) > 0 || current != e.current || state != e.state && len(state.Recalled.Waiting) > 0
+	return e.inbox.news || len(e.newWaits) > 0 || current != e.current || state != e.state && (len(state.Recalled.Waiting) > 0 || len(e.histories.Known) == 0)
 }
 
 func (e *Exchange) readMail() {
@@ -203,6 +206,7 @@ func (e *Exchange) readMail() {
 		e.Changed()
 		e.items, e.copies.Former = nil, sealed.Key(e.state.Recalled.Former.Key)
 		e.copies.KeepOnly(peersOf(friends))
+		e.learnKnown(nil)
 	}
 }
 
@@ -227,8 +231,11 @@ func (e *Exchange) fetch() {
 			l.asked = true
 			e.router.send(l.sequence, e.copies.Ask(l.friend))
 		} else if found, ok := e.copies.Fetched(l.friend); ok {
-			e.examine(l, found.Marks)
-			if e.recall(home.Key(l.friend), found.Items) {
+			if slices.ContainsFunc(found.Marks, e.histories.Marks.Lacks) {
+				e.router.PutBack()
+			}
+			if e.recall(home.Key(l.friend), found) {
+				e.adopt(found.Marks)
 				e.copies.Stored(l.friend)
 				if !slices.ContainsFunc(e.up(), func(other *link) bool { return other != l && e.copies.Ready(other.friend) }) {
 					e.pace.hurry(time.Now())
@@ -240,7 +247,7 @@ func (e *Exchange) fetch() {
 			e.router.Engine.Unlock()
 		}
 	}
-	if len(e.state.Recalled.Waiting) > 0 && e.state != e.reviewed && e.recall(home.Key{}, nil) {
+	if len(e.state.Recalled.Waiting) > 0 && e.state != e.reviewed && e.recall(home.Key{}, sealed.Copy{}) {
 		e.reviewed = e.state
 	}
 }
@@ -258,11 +265,8 @@ func (e *Exchange) noteCustody() {
 	}
 }
 
-// examine looks for a sign that the disk has been put back. The marks are stored later, so a crash in between finds them again.
-func (e *Exchange) examine(l *link, marks []sealed.Mark) {
-	if slices.ContainsFunc(marks, e.histories.Marks.Lacks) {
-		e.router.PutBack()
-	}
+// adopt follows the recall of the pages with some marks, so that a crash or a failure in between finds them again.
+func (e *Exchange) adopt(marks []sealed.Mark) {
 	for _, mark := range marks {
 		if e.histories.Marks.Lacks(mark) {
 			e.histories.Marks = e.histories.Marks.With(mark)
@@ -271,17 +275,18 @@ func (e *Exchange) examine(l *link, marks []sealed.Mark) {
 	}
 }
 
-// recall reports whether the disk has taken some items in.
-func (e *Exchange) recall(from home.Key, items []sealed.Item) bool {
-	dir := e.router.Dir
-	state, err := dir.Recall(from, items, home.Mesh{Network: claim.NetworkNamed(e.config.Network), Has: e.claimed})
-	histories, settings, settingsErr := dir.RecallSettings(e.histories.After(e.config), e.config, items)
+// recall reports whether the disk has taken in what a friend has given back.
+func (e *Exchange) recall(from home.Key, found sealed.Copy) bool {
+	dir, mesh := e.router.Dir, home.Mesh{Network: claim.NetworkNamed(e.config.Network), Has: e.claimed}
+	state, err := dir.Recall(from, found.Items, mesh)
+	compared, compareErr := dir.Compare(found.Later(e.histories.Marks), mesh)
+	histories, settings, settingsErr := dir.RecallSettings(e.histories.After(e.config), e.config, found.Items)
 	if settings {
 		e.histories = histories
 		settingsErr = errors.Join(settingsErr, e.store())
 	}
-	err = errors.Join(err, settingsErr)
-	e.router.Recalled(state, settings, err)
+	err = errors.Join(err, compareErr, settingsErr)
+	e.router.Recalled(state || compared, settings, err)
 	e.router.Engine.Lock()
 	_, e.config, _ = e.router.Look()
 	e.router.Engine.Unlock()
@@ -337,6 +342,7 @@ func (e *Exchange) presentItems(histories home.Histories) []sealed.Item {
 
 func (e *Exchange) pageFor(l *link) []byte {
 	e.histories = e.histories.After(e.config).Chosen(e.state)
+	e.learnKnown(e.presentItems(e.histories))
 	if e.changed.Swap(false) {
 		e.histories.Marks = e.histories.Marks.Raised(e.run)
 	}

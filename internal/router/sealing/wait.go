@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
@@ -23,7 +22,8 @@ var (
 	errNoFriendUp = errors.New("no friend is up")
 	errThrifty    = fmt.Errorf("that takes %d minutes or more on a costly line", int(thriftyGap.Minutes()))
 	errRefused    = errors.New("no friend who is up can write to their disk")
-	errTooMuch    = errors.New(`friends have no room for all that you have, so keep a backup with "wick backup"`)
+	errTooMuch    = errors.New(`the friends who are up have no room for all that you have, so add a friend, or keep a backup with "wick backup"`)
+	errUnknown    = errors.New("an earlier copy of this directory would not know the new friends who are up")
 	errBehind     = errors.New("the router has yet to catch up")
 	errSilent     = fmt.Errorf("none has done so in %v", patience)
 )
@@ -73,11 +73,12 @@ func (e *Exchange) release() {
 		return
 	}
 	items := e.presentItems(e.histories.After(e.config).Chosen(e.state))
+	e.learnKnown(items)
 	takers, hopeless := e.takers()
-	if hopeless == nil && !sealed.Fit(items) {
+	if hopeless == nil && !e.copies.Fit(takers, items) {
 		hopeless = errTooMuch
 	}
-	lacking, now, silent := e.lacking(items, takers), time.Now(), errSilent
+	lacking, now, silent := e.lacking(items), time.Now(), errSilent
 	if !e.current {
 		silent = errBehind
 	}
@@ -123,8 +124,10 @@ func (e *Exchange) takers() (friends []sealed.Peer, _ error) {
 		}
 	}
 	switch {
-	case len(friends) > 0:
+	case slices.ContainsFunc(friends, e.isKnown):
 		return friends, nil
+	case len(friends) > 0:
+		return nil, errUnknown
 	case len(up) == 0:
 		return nil, errNoFriendUp
 	case slices.ContainsFunc(up, func(l *link) bool { return l.thrifty }):
@@ -133,17 +136,11 @@ func (e *Exchange) takers() (friends []sealed.Peer, _ error) {
 	return nil, errRefused
 }
 
-// lacking returns the subjects of the decisions that no friend has stored.
-// An old disk cannot ask a friend whom it does not know, so a friend's own item counts there only if no other can take it.
-func (e *Exchange) lacking(items []sealed.Item, takers []sealed.Peer) map[sealed.Item]bool {
+// lacking returns the subjects of the decisions that an old disk would not find.
+func (e *Exchange) lacking(items []sealed.Item) map[sealed.Item]bool {
 	lacking := map[sealed.Item]bool{}
-	takers = slices.DeleteFunc(slices.Clone(takers), func(friend sealed.Peer) bool { return !e.copies.Answers(friend) }) // or one could hold up every command
 	for _, item := range items {
-		other := func(friend sealed.Peer) bool {
-			return item.Kind != sealed.Friend || !strings.HasPrefix(item.Data, string(friend[:]))
-		}
-		keepers := e.copies.Keepers(item)
-		if !item.IsNotice() && (len(keepers) == 0 || !slices.ContainsFunc(keepers, other) && slices.ContainsFunc(takers, other)) {
+		if !item.IsNotice() && !e.isKept(item) {
 			lacking[subject(item)] = true
 		}
 	}

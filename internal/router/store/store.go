@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/directory"
@@ -37,6 +38,8 @@ func (f osFile) DropCache() { disk.DropCache(f.File) }
 // and neither holds the lock meanwhile, so a stalled disk holds up no caller.
 type File struct {
 	disk            medium
+	path            string                  // empty unless it is a file
+	witness         atomic.Pointer[witness] // nil until there is a record
 	finished        func()
 	toWrite, toRead chan struct{}
 	closing         chan struct{}
@@ -71,6 +74,7 @@ func Open(path string, finished func()) (*File, error) {
 		file.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	f.path = path
 	return f, nil
 }
 
@@ -79,8 +83,12 @@ func openFile(file *os.File, finished func()) (*File, error) {
 	if err = errors.Join(err, disk.SyncDir(filepath.Dir(file.Name()))); err != nil {
 		return nil, err
 	}
-	if oldCellSize(file) == 0 {
-		return open(osFile{file}, info.Size(), finished)
+	if size := info.Size(); oldCellSize(file) == 0 {
+		if size == 0 { // so that an empty file is one that has been emptied
+			n, _ := file.WriteAt(header(), 0) // the first record's write tries again
+			size = int64(n)
+		}
+		return open(osFile{file}, size, finished)
 	}
 	old, size, err := openOld(file)
 	if err != nil {
@@ -150,6 +158,7 @@ func (f *File) Load(network claim.Network) directory.Index {
 	for _, p := range beaten {
 		f.free = append(f.free, position(p))
 	}
+	f.witness.Store(f.lastInUse())
 	return index
 }
 

@@ -66,6 +66,10 @@ func (w *writer) flush() (more bool) {
 		// After a failed fsync nothing is known of these cells, so they are written again.
 		if syncErr := w.disk.Sync(); syncErr != nil {
 			written, err = 0, syncErr
+		} else if last := (&witness{batch[written-1].to, appendCell(nil, batch[written-1].record)}); last.missingFrom(w.path) {
+			written, err = 0, errNotKept
+		} else {
+			w.witness.Store(last)
 		}
 	}
 	more = w.finishBatch(batch[:written], batch[written:], err)
@@ -105,14 +109,10 @@ func (w *writer) takeCell() position {
 
 // write returns how many of the batch's first records it wrote.
 func (w *writer) write(batch []write) (written int, err error) {
-	if !w.hasHeader {
-		if _, err := w.disk.WriteAt(header(), 0); err != nil {
-			return 0, err
-		}
-		if err := w.disk.Sync(); err != nil {
-			return 0, err
-		}
-		w.hasHeader = true
+	if w.witness.Load().missingFrom(w.path) {
+		return 0, ErrReplaced
+	} else if err := w.writeHeader(); err != nil {
+		return 0, err
 	}
 	run := make([]byte, 0, pageSize)
 	for written < len(batch) {
@@ -126,6 +126,17 @@ func (w *writer) write(batch []write) (written int, err error) {
 		written = next
 	}
 	return written, nil
+}
+
+func (w *writer) writeHeader() (err error) {
+	if w.hasHeader {
+		return nil
+	}
+	if _, err = w.disk.WriteAt(header(), 0); err == nil {
+		err = w.disk.Sync()
+	}
+	w.hasHeader = err == nil
+	return err
 }
 
 // finishBatch frees the cells that were replaced, and queues what failed again.
