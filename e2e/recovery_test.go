@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/long"
@@ -29,7 +30,41 @@ func TestARekeySaysThatItShutsALinkWhichWasMadePublicAfterTheBackup(t *testing.T
 		w.run(lost, "backup", backup, "--key-file", key)
 		w.run(lost, "claim", "essays", "--public")
 		lost.Kill()
-		w.says(w.said(laptop, "restore", backup, "--key-file", key), "wick rekey NAME")
-		w.says(w.said(laptop, "rekey", "essays"), "wick claim essays --public")
+		w.says(w.said(laptop, "restore", backup, "--key-file", key), "wick rekey NAME", "--stay-dark")
+		w.says(w.said(laptop, "rekey", "essays"), "wick claim essays --public", "--after-handshake")
+	})
+}
+
+func TestAnOldDiskMakesNoPhraseThatPassesForItsSites(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, _ := newPair(t)
+		putBack := w.copyDisk(owner)
+		w.publishEssays(owner)
+		putBack()
+		w.shows(owner, "status", "The site essays is not on this router")
+		w.fails(owner, "use your paper", "keys", "phrase")
+	})
+}
+
+func TestFilesThatAreHeldBackAfterARecoveryAreNotCalledOlder(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, lost, _ := newRing(t, 6)
+		second, laptop, copied := w.mesh[1], w.mesh[4], filepath.Join(t.TempDir(), "copy")
+		e := w.publishEssays(lost)
+		e.put("poem.md", "---\nauthor: Mara Finch\n---\nThe tide goes out.\n")
+		w.run(lost, "allow", e.folder)
+		w.run(second, "holder", "join", w.run(lost, "holder", "invite", "essays", second.Name), copied)
+		w.inStep(lost, second)
+		lost.Kill()
+		(&office{world: w, editor: lost}).recoverOn(laptop)
+		w.run(laptop, "publish", e.folder, "--as", "essays")
+		_, _ = second.Wick(w.ctx, "holder", "join", w.run(laptop, "holder", "invite", "essays", second.Name), copied) // it may say that a file is in doubt
+		if status := w.shows(laptop, "status", `are\s+held\s+back\s+here`); regexp.MustCompile(`are\s+older`).MatchString(status) {
+			t.Errorf("it says:\n%s", status)
+		}
+		w.run(laptop, "allow", e.folder)
+		w.inStep(laptop, second)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"syscall"
 
@@ -65,9 +66,9 @@ func keysRemoveCommand(a *app) *cobra.Command {
 		}
 		if err == nil && hadKeys {
 			a.sayf("Any earlier copy of this directory still has them.")
-			if a.apply(cmd.Context()) == nil { // the keys are off either way
-				a.awaitKept(cmd.Context())
-			}
+		}
+		if err == nil && (hadKeys || *fresh) && a.apply(cmd.Context()) == nil { // the keys are off either way
+			a.awaitKept(cmd.Context())
 		}
 		return err
 	}
@@ -104,6 +105,7 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 		return seed, err
 	}
 	if unwritten {
+		beyond = append(beyond, owner.Unproven()...)
 		if err := noteShown(dir, seed); err != nil {
 			return seed, err
 		}
@@ -153,7 +155,7 @@ func (a *app) eraseKeys(dir *home.Dir, network string, seed phrase.Seed) error {
 		if !onePhraseCovers(claim.NetworkNamed(network), present, seed) {
 			return errors.New("another command has just added keys: run this one again")
 		}
-		if present.NeverHadSeed() {
+		if len(present.Seeds) == 0 { // so it has never been stored
 			state.TrustPaper(seed)
 		}
 		present.Removed = present.Removed && len(present.Seeds) > 0
@@ -206,22 +208,37 @@ func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret, f
 	if err := key.forWriting(nil); err != nil {
 		return err
 	}
-	err = dir.RemoveKeys(network, func(state *home.State, ring *home.Keyring) error {
-		if len(ring.Seeds) == 0 && (fresh || len(ring.Keys) == 0 && !ring.Removed) { // beside keys that came without their phrase, a new one would mislead
-			ring.Removed = false
-			ring.EnsureSeed()
-		}
-		contents, err := backup.Of(network, state, ring, nil)
-		if err != nil {
-			return err
-		}
-		contents.Origin = backup.OriginOf(dir)
-		if err = key.writeBackup(path, contents); err == nil {
-			_, err = key.openBackup(path)
-		}
-		return err
-	})
+	// The file is written without the directory's lock, since its disk may hang.
+	owner, err := dir.Owner(network)
 	if err != nil {
+		return err
+	}
+	stored, ring := *owner.Ring, owner.Ring
+	if len(ring.Seeds) == 0 && (fresh || len(ring.Keys) == 0 && !ring.Removed) { // beside keys that came without their phrase, a new one would mislead
+		ring.Removed = false
+		ring.EnsureSeed()
+	}
+	owner.LearnReaderKeys()
+	contents, err := backup.Of(network, owner.State, ring, nil)
+	if err != nil {
+		return err
+	}
+	contents.Origin = backup.OriginOf(dir)
+	if err = key.writeBackup(path, contents); err == nil {
+		_, err = key.openBackup(path)
+	}
+	if err != nil {
+		return err
+	}
+	if err := dir.RemoveKeys(network, func(state *home.State, present *home.Keyring) error {
+		if !reflect.DeepEqual(*present, stored) {
+			return fmt.Errorf("nothing was erased, since another command has changed the keys after %s was written: run this one again", path)
+		}
+		if *present = *ring; len(stored.Seeds) < len(ring.Seeds) {
+			state.Paper = home.Key{} // an earlier phrase may be lost
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	if disk.Same(path, dir.Path("")) {

@@ -6,11 +6,16 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"filippo.io/age"
+
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/long"
 	"lanternwick.org/wick/internal/member/config"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/member/phrase"
+	"lanternwick.org/wick/internal/network"
 )
 
 // typist answers each prompt for a phrase with the next of its ways to type the words that were shown.
@@ -38,9 +43,13 @@ func removeKeys(path string, ways ...func([]string) string) (shown string, _ err
 }
 
 func runKeysRemove(path string, ways ...func([]string) string) (*typist, error) {
+	return runKeysRemoveWith([]string{}, path, ways...)
+}
+
+func runKeysRemoveWith(args []string, path string, ways ...func([]string) string) (*typist, error) {
 	member := &typist{ways: ways, lines: make(chan string, 1)}
-	cmd := keysRemoveCommand(&app{out: member, progress: member, path: path, typed: member.lines})
-	cmd.SetArgs([]string{})
+	cmd := keysRemoveCommand(&app{out: member, progress: member, path: path, typed: member.lines, sockets: network.Machine})
+	cmd.SetArgs(args)
 	cmd.SilenceErrors, cmd.SilenceUsage = true, true
 	return member, cmd.Execute()
 }
@@ -148,6 +157,68 @@ func TestOtherWordsComeOnlyWithAWarning(t *testing.T) {
 		member, err := runKeysRemove(dir.Path(""), meanwhile(dir)...)
 		if said := member.screen.String(); err != nil || right(member.words()) == paper || !strings.Contains(said, "void") {
 			t.Errorf("%s: %v\n%s", name, err, said)
+		}
+	}
+}
+
+func TestSecretLinksAreBoxedForTheNewestPhrase(t *testing.T) {
+	long.Test(t)
+	dir, err := home.Create(t.TempDir(), config.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, args := range [][]string{{}, {"--new"}} {
+		member, err := runKeysRemoveWith(args, dir.Path(""), func(words []string) string { return strings.Join(words, " ") })
+		seed, _ := phrase.Parse(strings.Join(member.words(), " "))
+		want := &home.State{}
+		want.TrustPaper(seed)
+		if state, _ := dir.State(); err != nil || state.Paper != want.Paper {
+			t.Errorf("with %q they are not: %v", args, err)
+		}
+	}
+}
+
+// slowRecipient stands for a disk that takes its time over a backup.
+type slowRecipient struct {
+	age.Recipient
+	meanwhile func()
+}
+
+func (r slowRecipient) Wrap(key []byte) ([]*age.Stanza, error) {
+	r.meanwhile()
+	return r.Recipient.Wrap(key)
+}
+
+func TestOtherCommandsGoOnWhileKeysAreWrittenToAFile(t *testing.T) {
+	if disk.Volatile(t.TempDir()) {
+		t.Skip("keys cannot be moved to a folder in memory")
+	}
+	for _, addsKeys := range []bool{false, true} {
+		dir, err := home.Create(t.TempDir(), config.Default())
+		identity, _ := age.GenerateX25519Identity()
+		if err != nil || dir.EnsureSeed() != nil {
+			t.Fatal("no router:", err)
+		}
+		a := &app{out: &strings.Builder{}, progress: &strings.Builder{}, path: dir.Path("")}
+		key := &secret{app: a, identities: []age.Identity{identity}, recipients: []age.Recipient{slowRecipient{identity.Recipient(), func() {
+			done := make(chan error, 1)
+			go func() {
+				done <- dir.UpdateKeys(func(_ *home.State, ring *home.Keyring) error {
+					if addsKeys {
+						ring.AddSeed(phrase.Seed{1})
+					}
+					return nil
+				})
+			}()
+			select {
+			case <-done:
+			case <-time.After(time.Minute):
+				t.Error("another command waits for the backup")
+			}
+		}}}}
+		err = a.moveKeysToFile(dir, config.Default().Network, filepath.Join(t.TempDir(), "sites.age"), key, false)
+		if ring, _ := dir.Keyring(); (err != nil) != addsKeys || (len(ring.Seeds) > 0) != addsKeys {
+			t.Errorf("with further keys %v, it ends with %v and leaves %d phrases", addsKeys, err, len(ring.Seeds))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"os"
 	"strings"
@@ -43,11 +44,20 @@ func linesOf(terminal io.Reader) <-chan string {
 	lines := make(chan string)
 	go func() {
 		defer close(lines)
-		for scanner := bufio.NewScanner(terminal); scanner.Scan(); {
+		scanner := bufio.NewScanner(terminal)
+		for scanner.Split(scanTyped); scanner.Scan(); {
 			lines <- scanner.Text()
 		}
 	}()
 	return lines
+}
+
+// scanTyped is bufio.ScanLines that also ends a line at the Enter or Ctrl-C of a terminal in raw mode.
+func scanTyped(data []byte, atEOF bool) (int, []byte, error) {
+	if bytes.ContainsRune(data, '\n') || !bytes.ContainsAny(data, "\r\x03") {
+		return bufio.ScanLines(data, atEOF)
+	}
+	return len(data), bytes.TrimSuffix(data, []byte("\r")), nil
 }
 
 // readTyped stops at a pause after a complete text or an empty line. Stopping

@@ -57,7 +57,11 @@ func (a *app) printPhrases(network string, owner home.Owner) error {
 	case len(seeds) == 0:
 		return errors.New("the phrase is not on this router: use your paper, or name a backup of all your sites with --keys FILE")
 	}
-	return a.showWords(network, seeds, beyond)
+	err := a.showWords(network, seeds, beyond)
+	if later := owner.Unproven(); len(later) > 0 {
+		a.sayf("A later copy of this disk had %s, which may have another phrase. Keep any paper that you have, and test it with \"wick keys recover --check\".", orElse(later, ""))
+	}
+	return err
 }
 
 // showWords prints phrases, and says which blocks they do not own.

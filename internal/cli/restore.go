@@ -63,6 +63,7 @@ func restoreCommand(a *app) *cobra.Command {
 		a.sayHidden(chosen, restored)
 		err = a.printRestored(restored, a.news(cmd.Context()))
 		if slices.ContainsFunc(restored, func(r backup.Restored) bool { return r.Block == nil || r.Block.Copied }) {
+			a.sayf("The backup lacks any option that you chose after it, such as --stay-dark or --after-handshake: give that to \"wick claim NAME\" again.")
 			a.sayf("If the router that made the backup is lost: %s", rekeyNext)
 		}
 		return err

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/signal"
@@ -93,7 +95,7 @@ func (s *secret) passphrase(confirm bool) (string, error) {
 	ask := func(prompt string) (string, error) {
 		fmt.Fprint(s.progress, prompt)
 		defer s.sayf("")
-		return readUnseen(int(s.in.Fd()))
+		return readUnseen(int(s.in.Fd()), s.typed)
 	}
 	passphrase, err := ask("Passphrase of the backup: ")
 	if err == nil && passphrase == "" {
@@ -111,7 +113,8 @@ func (s *secret) passphrase(confirm bool) (string, error) {
 }
 
 // readUnseen reads a line that the terminal does not show. However that ends, it shows what is typed afterwards.
-func readUnseen(terminal int) (string, error) {
+// After an earlier prompt, the terminal's next line can only come from lines.
+func readUnseen(terminal int, lines <-chan string) (string, error) {
 	before, err := term.GetState(terminal)
 	if err != nil {
 		return "", err
@@ -122,7 +125,11 @@ func readUnseen(terminal int) (string, error) {
 	read := make(chan error, 1)
 	go func() {
 		var err error
-		typed, err = term.ReadPassword(terminal)
+		if lines == nil {
+			typed, err = term.ReadPassword(terminal)
+		} else {
+			typed, err = nextUnseen(terminal, lines)
+		}
 		read <- err
 	}()
 	select {
@@ -131,6 +138,20 @@ func readUnseen(terminal int) (string, error) {
 	case <-stopped.Done():
 		return "", errors.Join(errors.New("you stopped it"), term.Restore(terminal, before))
 	}
+}
+
+// nextUnseen has the terminal pass on each key as it is, so it applies the keys that erase or stop afterwards.
+func nextUnseen(terminal int, lines <-chan string) ([]byte, error) {
+	before, err := term.MakeRaw(terminal)
+	if err != nil {
+		return nil, err
+	}
+	keys := bufio.NewReadWriter(bufio.NewReader(strings.NewReader(<-lines+"\r")), bufio.NewWriter(io.Discard))
+	line, err := term.NewTerminal(keys, "").ReadPassword("")
+	if errors.Is(err, io.EOF) {
+		err = errors.New("you stopped it")
+	}
+	return []byte(line), errors.Join(err, term.Restore(terminal, before))
 }
 
 func (s *secret) readKeyFile(create bool) error {

@@ -50,14 +50,19 @@ func (c *claiming) sayShutOff(owner home.Owner, blocks []home.Block) {
 		name = naming.Quote(blocks[0].Name)
 	}
 	c.sayf("Any second router is now shut off. To bring it back, run \"wick second-router invite %s\".", name)
-	unlisted, unknown := false, false
+	unlisted, unknown, exposed := false, false, false
 	for i := range blocks {
 		b, was := &blocks[i], before.BlockAt(blocks[i].Address)
 		if c.Listing == home.AsBefore && !b.Public() && c.mayHaveBeenPublic(owner, b.Address) {
 			unlisted = true
 			c.sayf("If you had made %s public, its public link is shut until you run \"wick claim %s --public\".", b.Name, naming.Quote(b.Name))
 		}
-		unknown = unknown || !b.Public() && (was == nil || was.Copied && before.Following(b.Address) == nil)
+		moved := was == nil || was.Copied
+		unknown = unknown || moved && !b.Public() && before.Following(b.Address) == nil
+		exposed = exposed || moved && (!b.StayDark || !b.NoSlotKeys)
+	}
+	if exposed {
+		c.sayf("If you had chosen --stay-dark or --after-handshake, \"wick site list\" shows whether that holds here. \"wick claim %s\" takes either again.", name)
 	}
 	if unknown && !c.NewLinks {
 		c.sayf("A reader's own link is shut if \"wick link list %s\" lacks it. \"wick link add %[1]s READER\" opens it again, given the same name as before.", name)

@@ -14,4 +14,4 @@ A directory that was restored while its router ran was taken for a later one, an
 
 **Cost.** Open connections are cut, also by an edit of `state.json` by hand. Each batch of claims costs two more reads of one cell, and each second one. A router whose directory has been moved away acknowledges no claims.
 
-**Test.** `e2e.TestARouterStartsAgainWhenItsDirectoryIsPutBackUnderIt` and `e2e.TestAClaimIsSavedOnlyInTheFileThatARestartFinds` fail without it. `e2e.TestARouterDoesNotStartAgainForANewModeOfItsFiles` guards the other side.
+**Test.** `e2e.TestARouterStartsAgainWhenItsDirectoryIsPutBackUnderIt` and `e2e.TestAClaimIsSavedOnlyInTheFileThatARestartFinds` fail without it. `daemon.TestOnlyAFileOfClaimsThatWasEmptiedCountsAsLost` has the start, and `e2e.TestARouterDoesNotStartAgainForANewModeOfItsFiles` guards the other side.

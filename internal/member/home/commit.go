@@ -113,14 +113,19 @@ func (d *Dir) UpdateKeys(change func(*State, *Keyring) error) error {
 	})
 }
 
-// RemoveKeys takes every seed and block key off the router, once keep has stored them elsewhere.
+// LearnReaderKeys is Block.LearnReaderKey for each block whose key is at hand.
+func (o Owner) LearnReaderKeys() {
+	for i := range o.State.Blocks {
+		if key, ok := o.Ring.KeyOf(o.Network, &o.State.Blocks[i]); ok {
+			o.State.Blocks[i].LearnReaderKey(o.Network, key)
+		}
+	}
+}
+
+// RemoveKeys takes every seed and block key off the router, if keep finds that they are stored elsewhere. That runs under the lock.
 func (d *Dir) RemoveKeys(network string, keep func(*State, *Keyring) error) error {
 	return d.updateBoth(func(state *State, ring *Keyring) error {
-		for i := range state.Blocks {
-			if key, ok := ring.KeyOf(claim.NetworkNamed(network), &state.Blocks[i]); ok {
-				state.Blocks[i].LearnReaderKey(claim.NetworkNamed(network), key)
-			}
-		}
+		Owner{Network: claim.NetworkNamed(network), State: state, Ring: ring}.LearnReaderKeys()
 		if len(ring.Seeds)+len(ring.Keys) > 0 {
 			state.noteKeysRemoved()
 		}

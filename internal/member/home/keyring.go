@@ -223,14 +223,22 @@ func (o Owner) BeyondPhrases(seeds ...phrase.Seed) []string {
 	return names
 }
 
+// Unproven names the blocks of a later disk, if no key here shows that this disk had its phrase. That may then be another.
+func (o Owner) Unproven() []string {
+	if len(o.Ring.Seeds) > 0 && slices.ContainsFunc(o.Ring.Keys, func(k BlockKey) bool { return o.State.awaits(k.Address()) }) {
+		return nil
+	}
+	return o.State.awaitedNames()
+}
+
 // EnsureSeed stores the first seed of a router that has no block yet, so that a copy of it covers those to come.
-// Beside blocks from elsewhere it makes none, which the member would take for theirs.
+// Beside blocks from elsewhere, or from a later disk, it makes none, which the member would take for theirs.
 func (d *Dir) EnsureSeed() error {
 	if ring, err := d.Keyring(); err != nil || len(ring.Seeds) > 0 || ring.Removed {
 		return err
 	}
 	return d.UpdateKeys(func(state *State, ring *Keyring) error {
-		if len(state.Blocks)+len(ring.Keys) == 0 {
+		if len(state.Blocks)+len(ring.Keys)+len(state.awaitedNames()) == 0 {
 			ring.EnsureSeed()
 		}
 		return nil

@@ -214,6 +214,16 @@ func (s *State) awaitedName(block claim.Address) string {
 	return ""
 }
 
+// awaitedNames returns those of the member's own blocks that a later disk had, and this one lacks.
+func (s *State) awaitedNames() (names []string) {
+	for _, item := range s.Recalled.Waiting {
+		if item.Kind == sealed.Block && item.Data != followedBlock {
+			names = append(names, item.Name)
+		}
+	}
+	return names
+}
+
 // awaitedHiding returns the options that hid a block better on a later disk, if it is awaited.
 func (s *State) awaitedHiding(block claim.Address, mesh Mesh) (stayDark, noSlotKeys bool) {
 	for _, item := range s.Recalled.Waiting {

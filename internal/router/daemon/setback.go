@@ -14,21 +14,27 @@ import (
 const mostNamed = 20
 
 // unsettled returns the first of the names in a folder that need its member, and how many there are.
-func (s *service) unsettled() (names []string, count int) {
-	if s.site != nil && s.site.Loaded() {
-		for name := range s.site.Holder().Unsettled(s.files.Folder) {
-			count++
-			if count <= mostNamed {
-				names = append(names, fmt.Sprintf("%q", name))
-			}
+// It counts apart those that the last survey has found held back, and that the site has had under an agreement of another router's.
+func (s *service) unsettled() (names []string, count, heldBack int) {
+	if s.site == nil || !s.site.Loaded() {
+		return nil, 0, 0
+	}
+	s.surveyor.Lock()
+	held := s.surveyor.heldBack
+	s.surveyor.Unlock()
+	for name := range s.site.Holder().Unsettled(s.files.Folder) {
+		if held[name] {
+			heldBack++
+		} else if count++; count <= mostNamed {
+			names = append(names, fmt.Sprintf("%q", name))
 		}
 	}
-	return names, count
+	return names, count, heldBack
 }
 
 // isSetBack reports whether the site has had later files than a first holder's folder, or may have.
 func (s *service) isSetBack() bool {
-	_, count := s.unsettled()
+	_, count, _ := s.unsettled()
 	return s.site != nil && s.isOwn() && (count > 0 || s.site.LacksChanges())
 }
 
@@ -75,7 +81,12 @@ func (f publishedFolder) editionProblems() (problems []string) {
 	}
 	h, orConfirm := f.site.Holder(), ", or "+f.confirm()+" to go on with the folder as it is"
 	older := fmt.Sprintf("files of %s on port %d are older than those that it has served before, as on a disk that was put back", f.block, f.Port)
-	switch names, count := f.unsettled(); {
+	names, count, heldBack := f.unsettled()
+	if heldBack > 0 {
+		problems = append(problems, fmt.Sprintf("files that %s has had on port %d are held back here (%d in all), so readers do not get them, and mirrors stop: run \"wick allow %s\", or %s to take them off the site",
+			f.block, f.Port, heldBack, naming.Quote(f.Folder), f.confirm()))
+	}
+	switch {
 	case h.Unconfirmed() && !h.SurelyBehind():
 		problems = append(problems, fmt.Sprintf("this router's directory was put back, so the files of %s on port %d may be older than a second router's, and it serves only what has changed since: bring its second routers back%s",
 			f.block, f.Port, orConfirm))

@@ -46,7 +46,8 @@ func (d *Daemon) allow(allowed *home.Allowed) {
 type surveyor struct {
 	sync.Mutex
 	found    control.Telling
-	allowed  *home.Allowed // that the last survey began under
+	heldBack map[string]bool // all names, of which found may have only some; replaced, never changed
+	allowed  *home.Allowed   // that the last survey began under
 	waitEnds time.Time
 	rested   time.Time
 	done     chan struct{} // nil unless one is under way
@@ -69,6 +70,10 @@ func (d *Daemon) survey(s *service) func(context.Context) control.Telling {
 			v.found = control.Telling{
 				HeldBack: tellingFiles(heldBack), Inherited: tellingFiles(inherited),
 				OwnLink: control.TellingFiles{Count: len(linking), Names: linking[:min(len(linking), mostTelling)]},
+			}
+			v.heldBack = map[string]bool{}
+			for _, file := range heldBack {
+				v.heldBack[file.Name] = true
 			}
 			if took := time.Since(began); took > quickSurvey {
 				v.rested = time.Now().Add(min(surveyRest*took, time.Minute))
