@@ -195,7 +195,7 @@ func TestOtherCommandsGoOnWhileKeysAreWrittenToAFile(t *testing.T) {
 	}
 	for _, addsKeys := range []bool{false, true} {
 		dir, err := home.Create(t.TempDir(), config.Default())
-		identity, _ := age.GenerateX25519Identity()
+		identity, _ := age.GenerateHybridIdentity()
 		if err != nil || dir.EnsureSeed() != nil {
 			t.Fatal("no router:", err)
 		}
@@ -211,7 +211,10 @@ func TestOtherCommandsGoOnWhileKeysAreWrittenToAFile(t *testing.T) {
 				})
 			}()
 			select {
-			case <-done:
+			case err := <-done:
+				if err != nil {
+					t.Error(err)
+				}
 			case <-time.After(time.Minute):
 				t.Error("another command waits for the backup")
 			}

@@ -24,11 +24,12 @@ func (d *Daemon) awaitMesh(ctx context.Context) error {
 		caughtUp = d.node.CaughtUp() && !doubting && d.knowsPassword()
 		return caughtUp || d.engine.Now() > asked+redialWait && d.offline()
 	})
-	if err != nil && doubting {
+	switch {
+	case err != nil && doubting:
 		return errDoubted
-	} else if err != nil {
+	case err != nil:
 		return fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
-	} else if !caughtUp {
+	case !caughtUp:
 		return control.ErrOffline
 	}
 	return nil
