@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 const unanswered = "does not answer"
@@ -74,10 +75,14 @@ func TestAnInvitationMakesOneFriendOfTwoWhoTry(t *testing.T) {
 
 // expireIn stands in for a change of the inviter's clock.
 func (w *world) expireIn(inviter *localmesh.Router, left time.Duration) {
-	state, err := os.ReadFile(inviter.Dir + "/state.json")
+	dir, err := home.Open(inviter.Dir)
 	w.check(err)
-	date := time.Now().Add(left).UTC().Format(time.RFC3339)
-	w.write(inviter.Dir+"/state.json", regexp.MustCompile(`("expires": *")[^"]*`).ReplaceAllString(string(state), "${1}"+date))
+	w.check(dir.Update(func(s *home.State) error {
+		for i := range s.Invitations {
+			s.Invitations[i].Expires = time.Now().Add(left).UTC().Truncate(time.Second)
+		}
+		return nil
+	}))
 	w.run(inviter, "reload")
 }
 

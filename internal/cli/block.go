@@ -77,7 +77,9 @@ func condition(b *home.Block, running map[string]control.Block) string {
 	if b.Public() {
 		text += ", public"
 	}
-	if b.HasPaused() {
+	if b.SplitsDeliveries() {
+		text += fmt.Sprintf(", needs \"wick rekey %s\"", naming.Quote(b.Name))
+	} else if b.HasPaused() {
 		text += fmt.Sprintf(", paused until \"wick site resume %s\"", naming.Quote(b.Name))
 	}
 	if b.Legs != home.DefaultLegs {

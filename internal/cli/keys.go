@@ -75,13 +75,16 @@ func keysRemoveCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-var errOtherPhrase = errors.New("that is not the phrase of these keys")
+var (
+	errOtherPhrase = errors.New("that is not the phrase of these keys")
+	errStopped     = errors.New("you stopped it")
+)
 
 // notTypedError is the error of a member who has given up typing the phrase back.
 type notTypedError struct{ error }
 
 // moveKeysToPaper erases the keys once the member has shown that they have the phrase.
-// A router with no seed yet gets one, which is written here only if the member stops halfway.
+// A router with no seed yet gets one, which is written here only if the member gives up typing it.
 func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string, owner home.Owner) (seed phrase.Seed, _ error) {
 	ring := owner.Ring
 	unwritten := len(ring.Seeds) == 0
@@ -117,11 +120,11 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 	var err error
 	select {
 	case err = <-typed:
-		if err != nil && a.interactive() {
+		if err != nil && a.interactive() && !errors.Is(err, errStopped) {
 			err = notTypedError{err}
 		}
 	case <-stopped.Done():
-		err = errors.New("you stopped it")
+		err = errStopped
 	}
 	if err == nil {
 		if err = a.eraseKeys(dir, network, seed); err == nil {
@@ -131,7 +134,9 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 	if errors.Is(err, home.ErrKeysMayBeGone) {
 		return seed, err
 	}
-	if unwritten {
+	if unwritten && errors.Is(err, errStopped) { // nobody may be there to be told that the phrase is stored
+		return seed, fmt.Errorf("%w, and nothing was stored. Keep your copy of the words: the same command will ask for them", err)
+	} else if unwritten {
 		if lost := dir.UpdateKeys(func(_ *home.State, ring *home.Keyring) error {
 			if !onePhraseCovers(owner.Network, ring, seed) {
 				return errOtherPhrase

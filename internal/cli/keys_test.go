@@ -225,3 +225,19 @@ func TestOtherCommandsGoOnWhileKeysAreWrittenToAFile(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPhraseIsStoredWhenItsTerminalCloses(t *testing.T) {
+	dir, err := home.Create(t.TempDir(), config.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	closed, screen := make(chan string), &strings.Builder{}
+	close(closed)
+	cmd := keysRemoveCommand(&app{out: screen, progress: screen, path: dir.Path(""), typed: closed})
+	cmd.SetArgs([]string{})
+	cmd.SilenceErrors, cmd.SilenceUsage = true, true
+	err = cmd.Execute()
+	if ring, _ := dir.Keyring(); err == nil || len(ring.Seeds) > 0 {
+		t.Errorf("it ends with %v, and has stored %d phrases", err, len(ring.Seeds))
+	}
+}

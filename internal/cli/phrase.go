@@ -218,6 +218,8 @@ func (a *app) readPhrase(check func(phrase.Seed) error) (phrase.Seed, error) {
 		text, err := a.readPasted(prompt, phrase.MaxText, func(text string) bool { return len(phrase.Split(text)) >= phrase.Words })
 		if err != nil {
 			return phrase.Seed{}, err
+		} else if text == "" && a.interactive() { // the terminal has gone
+			return phrase.Seed{}, errStopped
 		}
 		seed, err := phrase.Parse(text)
 		if err == nil && check != nil {

@@ -113,7 +113,7 @@ func (a *app) printRestored(restored []backup.Restored, mesh home.Mesh) error {
 			a.sayListing(r.Block)
 			a.sayPaused(r.Block)
 		}
-		if r.Block != nil && new(home.State).SplitsDeliveries(r.Block) {
+		if r.Block != nil && r.Block.SplitsDeliveries() {
 			a.sayf("The inbox %s opens here only after \"wick rekey %s\", which has any second router send on its deliveries.", r.Name, naming.Quote(r.Name))
 		}
 		if r.Block == nil || r.Block.Standing != home.Held {

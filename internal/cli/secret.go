@@ -136,7 +136,7 @@ func readUnseen(terminal int, lines <-chan string) (string, error) {
 	case err := <-read:
 		return string(typed), err
 	case <-stopped.Done():
-		return "", errors.Join(errors.New("you stopped it"), term.Restore(terminal, before))
+		return "", errors.Join(errStopped, term.Restore(terminal, before))
 	}
 }
 
@@ -149,7 +149,7 @@ func nextUnseen(terminal int, lines <-chan string) ([]byte, error) {
 	keys := bufio.NewReadWriter(bufio.NewReader(strings.NewReader(<-lines+"\r")), bufio.NewWriter(io.Discard))
 	line, err := term.NewTerminal(keys, "").ReadPassword("")
 	if errors.Is(err, io.EOF) {
-		err = errors.New("you stopped it")
+		err = errStopped
 	}
 	return []byte(line), errors.Join(err, term.Restore(terminal, before))
 }

@@ -65,7 +65,7 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 		if b.Standing == home.Held && b.Legs == 0 {
 			exposed = append(exposed, b.Name)
 		}
-		if state.SplitsDeliveries(b) {
+		if b.SplitsDeliveries() {
 			split = append(split, b.Name)
 		} else if b.Standing == home.Held && b.HasPaused() {
 			paused = append(paused, b.Name)

@@ -41,7 +41,7 @@ func (i Inbox) Files() (files []fs.FileInfo, _ error) {
 
 // openInbox gives a block the keys that an inbox needs, unless that would take a site's place.
 func openInbox(owner home.Owner, b *home.Block, inbox home.Service) error {
-	if err := cmp.Or(owner.State.CheckFirst(b), owner.State.CheckCollects(b)); err != nil {
+	if err := cmp.Or(owner.State.CheckFirst(b), b.CheckCollects()); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(b.AllServices(), func(s home.Service) bool { return s.SamePort(inbox) && !s.IsInbox() }) {

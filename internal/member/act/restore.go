@@ -26,7 +26,7 @@ func (publishable Publishable) check(s *home.State, b *home.Block, services []ho
 
 // Resume publishes the paused parts of a block.
 func Resume(s *home.State, b *home.Block, publishable Publishable) error {
-	if err := s.CheckCollects(b); err != nil && slices.ContainsFunc(b.Paused, home.Service.IsInbox) {
+	if err := b.CheckCollects(); err != nil && slices.ContainsFunc(b.Paused, home.Service.IsInbox) {
 		return err
 	}
 	return resumeAs(s, b, b, publishable)
@@ -55,7 +55,7 @@ func Restore(owner home.Owner, contents *backup.Backup, resume bool, publishable
 				return nil, err
 			}
 		}
-		if owner.State.SplitsDeliveries(b) {
+		if b.SplitsDeliveries() {
 			b.PauseInbox()
 		}
 	}

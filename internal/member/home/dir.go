@@ -78,10 +78,9 @@ func (d *Dir) load(name string, value any, newest int) error {
 
 // store writes a file for load.
 func (d *Dir) store(name string, value any) error {
-	err := d.Save(name, value)
-	if err == nil && name == store.StateFile {
-		d.remember()
-		d.stampState()
+	save := func() error { return d.Save(name, value) }
+	if name == store.StateFile {
+		return d.stamping(save)
 	}
-	return err
+	return save()
 }

@@ -66,6 +66,7 @@ func TestAnOldCopyLearnsOfEveryWithdrawalFromTheMesh(t *testing.T) {
 			check(t, d.Update(func(s *State) error { withdraw(s, s.Block("essays")); return nil }))
 			check(t, old.Heed(meshOf(d)))
 			now, then := must(d.State()), must(old.State())
+			then.EndDoubts()                              // as its router does once two friends have been up
 			if b := &now.Blocks[0]; what == "the block" { // the old copy cannot tell what became of its parts afterwards
 				b.Services[0].Listed, b.Holders = false, nil
 				b.PausePorts()

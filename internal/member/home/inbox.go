@@ -49,17 +49,13 @@ func (b *Block) Inbox() (Service, bool) {
 
 // SplitsDeliveries reports whether a block has an inbox, paused or not, under a claim that came from a backup. The second
 // routers of that claim give what they take only to the router that invited them, until a rekey makes them send it on.
-func (s *State) SplitsDeliveries(b *Block) bool {
-	return s.isRestored(b) && slices.ContainsFunc(b.AllServices(), Service.IsInbox)
-}
-
-func (s *State) isRestored(b *Block) bool {
-	return b.Copied && b.Standing == Held && s.Following(b.Address) == nil
+func (b *Block) SplitsDeliveries() bool {
+	return b.CheckCollects() != nil && slices.ContainsFunc(b.AllServices(), Service.IsInbox)
 }
 
 // CheckCollects refuses to open such an inbox.
-func (s *State) CheckCollects(b *Block) error {
-	if s.isRestored(b) {
+func (b *Block) CheckCollects() error {
+	if b.Copied && b.Standing == Held {
 		return fmt.Errorf("%s came from a backup, so a second router may take deliveries that never come here: first run \"wick rekey %s\"", b.Name, naming.Quote(b.Name))
 	}
 	return nil

@@ -1,10 +1,6 @@
 package home
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"reflect"
 	"strconv"
 	"strings"
@@ -14,46 +10,21 @@ import (
 	"lanternwick.org/wick/internal/member/store"
 )
 
-// stampFile has what the file system said of state.json when it was last written. No copy of a file keeps that.
-// A snapshot of the whole file system does, so nothing may count on a copy being noticed.
-const stampFile = "state.stamp"
-
-func (d *Dir) stateStamp() string {
-	file, err := disk.Open(d.Path(store.StateFile))
-	if err != nil {
-		return ""
-	}
-	defer file.Close()
-	stamp, _ := disk.StampOf(file) // a failure gives the same each time
-	return fmt.Sprintln(stamp.Changed)
-}
-
-func (d *Dir) stampState() {
-	_ = os.WriteFile(d.Path(stampFile), []byte(d.stateStamp()), 0o600) // the state then only passes for a copy
-}
-
-// stamped reports whether a release that stamps has written a state here.
-func (d *Dir) stamped() bool {
-	_, err := os.Lstat(d.Path(stampFile))
-	return err == nil
-}
-
 // stateToChange is State for a writer, which must keep what its write would hide.
 func (d *Dir) stateToChange() (*State, error) {
 	state, err := d.State()
-	stamp, unread := disk.ReadFile(d.Path(stampFile))
-	stamped := string(stamp) == d.stateStamp()
-	if err != nil || stamped && d.remembered() {
+	stamp, verdict := d.readStamp()
+	if err != nil || verdict == stampFits && d.remembered() {
 		return state, err
 	}
 	for i := range state.Invitations {
 		state.Invitations[i].Unseen = false
 	}
-	if state.Unchecked = true; !stamped && unread == nil {
-		if !d.remembered() && len(stamp) > 0 { // and so it is more than a new mode, or a full disk
+	if state.Unchecked = true; verdict == stampDiffers {
+		if !d.remembered() { // and so it is more than a new mode
 			state.doubtFriends()
 		}
-		state.PutBack, state.Replaced = true, state.Replaced || d.stateBornAfter(string(stamp))
+		state.PutBack, state.Replaced = true, state.Replaced || d.stateBornAfter(stamp)
 	}
 	return state, nil
 }
@@ -92,8 +63,8 @@ func (d *Dir) PutBackSince(last, read *State) bool {
 		return true
 	}
 	foreign := func() bool {
-		stamp, err := disk.ReadFile(d.Path(stampFile))
-		return (len(stamp) > 0 && string(stamp) != d.stateStamp() || errors.Is(err, fs.ErrNotExist)) && !d.remembered()
+		_, verdict := d.readStamp()
+		return (verdict == stampDiffers || !d.stamped()) && !d.remembered()
 	}
 	if !foreign() || reflect.DeepEqual(last, read) {
 		return false

@@ -41,3 +41,22 @@ func TestAStateThatACommandIsWritingIsNoCopy(t *testing.T) {
 		t.Error("a router that starts meanwhile takes it for one")
 	}
 }
+
+// A loss of power may keep the new state, and of the stamp only what was synced before.
+func TestAWriteThatIsCutOffLeavesNoCopy(t *testing.T) {
+	d := touched(t, func(path string) error { return os.Chmod(path, 0o600) })
+	d.stampState()
+	var synced []byte
+	check(t, d.stamping(func() error {
+		synced = must(os.ReadFile(d.Path(stampFile)))
+		return d.Save(store.StateFile, &State{Version: stateVersion})
+	}))
+	for _, left := range [][]byte{nil, synced} { // release 0.7 left an empty one on a full disk
+		if check(t, os.WriteFile(d.Path(stampFile), left, 0o600)); d.IsCopy() {
+			t.Errorf("with the stamp %q, it passes for a copy", left)
+		}
+	}
+	if !copyOf(t, d.Path("")).IsCopy() {
+		t.Error("a copy of it passes for the original")
+	}
+}

@@ -38,5 +38,8 @@ func TestAccessIsTakenAwayOnADiskThatKeepsFilling(t *testing.T) {
 		if got := len(must(d.State()).Friends); err != nil || got != left {
 			t.Fatalf("%d friends are left, not %d: %v", got, left, err)
 		}
+		if _, verdict := d.readStamp(); verdict != stampFits {
+			t.Fatal("the stamp is lost")
+		}
 	}
 }

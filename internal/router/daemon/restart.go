@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -21,6 +22,15 @@ var (
 	errReplaced = fmt.Errorf("%w: its files have been replaced", ErrAtOnce)
 	errPutBack  = fmt.Errorf("%w by an earlier copy", errReplaced)
 )
+
+// startsAgainError is what a command hears meanwhile.
+type startsAgainError struct{}
+
+func (startsAgainError) Error() string {
+	return "the router's files have been replaced, so it reads them when it starts again in a few seconds"
+}
+
+func (startsAgainError) Unwrap() error { return control.ErrStale }
 
 // Run runs the router in a directory until ctx ends.
 func Run(ctx context.Context, path string, options Options) error {
@@ -72,20 +82,20 @@ func listing(path string) string {
 // browserFolder keeps changing while a browser runs.
 const browserFolder = "browser"
 
-// endIfReplaced ends the router, and returns why, if its file of claims is another or a state that it has just read is a copy.
+// endIfReplaced ends the router, and reports that, if its file of claims is another or a state that it has just read is a copy.
 // The state may be nil. A directory that has been moved away or unmounted ends nothing.
-func (d *Daemon) endIfReplaced(read *home.State) (cause error) {
+func (d *Daemon) endIfReplaced(read *home.State) bool {
+	cause := errReplaced
 	switch last := d.stored.state; { // only a reload replaces it
 	case last != nil && read != nil && d.dir.PutBackSince(last, read):
 		cause = errPutBack
 	case d.archive.Replaced() && d.dir.Present() == nil:
-		cause = errReplaced
 	default:
-		return nil
+		return false
 	}
 	d.log.Warn("files in the router's directory have been replaced, so it starts again")
 	d.read.replaced = true
 	d.noteLoss()
 	d.end(cause)
-	return cause
+	return true
 }
