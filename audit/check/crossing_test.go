@@ -77,3 +77,35 @@ func TestA502PassesForARefusalOnlyIfTheFollowerLackedTheFileAndThenHadToStop(t *
 		}
 	}
 }
+
+// In the same line, the follower restarts just after the cut, and is back at 21 s.
+func TestAReadingDuringAFollowersSearchIsOwedUnlessTheNewsCrossesBeforeThatServes(t *testing.T) {
+	const s, host = time.Second, "folder.wick"
+	for what, c := range map[string]struct {
+		edited, comesOver, opens time.Duration
+		owed                     bool
+	}{
+		"the news comes first":            {22 * s, 28 * s, 29 * s, false},
+		"it never serves":                 {22 * s, 28 * s, 99 * s, false},
+		"it has served before":            {22 * s, 30 * s, 27 * s, true},
+		"it has had its time to serve":    {22 * s, 36 * s, 99 * s, true},
+		"no edit was missed":              {40 * s, 28 * s, 99 * s, true},
+		"the router left before the news": {22 * s, 24 * s, 99 * s, true},
+	} {
+		h := newHistory(&record.Record{
+			Settings:   []record.Setting{{Routers: 5, Links: [][2]int{{0, 1}, {1, 2}, {2, 3}, {3, 4}}}},
+			Holdings:   []record.Holding{{Host: host}},
+			Followings: []record.Following{{Router: 4, Host: host}},
+			Edits:      []record.Edit{{Host: host, File: "a.md"}, {Begin: c.edited, End: c.edited, Host: host, File: "a.md", Number: 1}},
+			Glimpses:   []record.Glimpse{{From: c.opens, Until: c.opens, Router: 4, Host: host, File: "a.md", Opened: true}},
+			Faults: []record.Fault{
+				{Kind: record.Up}, {Kind: record.Up, Router: 1}, {Kind: record.Up, Router: 2}, {Kind: record.Up, Router: 3}, {Kind: record.Up, Router: 4},
+				{At: 20 * s, Kind: record.Cut, Router: 2, Friend: 3}, {At: 20*s + 1, Kind: record.Stop, Router: 4}, {At: 21 * s, Kind: record.Up, Router: 4},
+				{At: c.comesOver, Kind: record.Cut, Router: 1, Friend: 2}, {At: c.comesOver + 1, Kind: record.Mend, Router: 2, Friend: 3},
+			},
+		})
+		if got := h.someHolderStays(host, 3, 23*s, 60*s); got != c.owed {
+			t.Errorf("%s: owed is %v", what, got)
+		}
+	}
+}

@@ -15,6 +15,8 @@ const (
 	followLimit = 15 * time.Second
 	// copyLimit is what a folder of the audit's may take to copy, on top of that.
 	copyLimit = 5 * time.Second
+	// firstAnswerLimit is the 5 s for which a follower that returns looks for others, and the 8 s between a reader's hellos.
+	firstAnswerLimit = 13 * time.Second
 	// awayLimit is the shortest absence of which a first holder may tell the mesh: 10 s of silence, less a pause between questions.
 	awayLimit = 6 * time.Second
 )
@@ -316,9 +318,23 @@ func (h *history) lacks(file copiedFile, versions []version, stood, at record.Ti
 // someHolderStays reports whether one holder that is not retired, and has missed no edit, was joined to a reader throughout.
 func (h *history) someHolderStays(host string, reader int, from, until record.Time) bool {
 	return slices.ContainsFunc(h.folderHolders(host, reader, from), func(holder int) bool {
-		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.hasOldFolder(holder, host, from, until) &&
+		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) && !h.stoppedAsItReturned(holder, host, from) && !h.hasOldFolder(holder, host, from, until) &&
 			!slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Retired && f.Router == holder && f.At < until+slack })
 	})
+}
+
+// stoppedAsItReturned reports whether a follower had just returned at some time, and the news of a missed edit
+// crossed a split to it before it first opened a file. It must then stop, and so cannot answer those who came during its search.
+func (h *history) stoppedAsItReturned(follower int, host string, at record.Time) bool {
+	s, returned := h.lastAbsence(follower, at)
+	serves := s.until + firstAnswerLimit
+	for _, g := range h.Glimpses {
+		if g.Router == follower && g.Host == host && g.Opened && g.Until > s.until {
+			serves = min(serves, g.Until)
+		}
+	}
+	_, crossed := h.newsCrossed(h.holdings[host][0].Router, follower, serves)
+	return returned && at <= serves && crossed && h.missedAnEdit(follower, host, "", serves)
 }
 
 // changedMeanwhile reports whether the version that was being read has been replaced.
