@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -48,4 +50,24 @@ func TestACommandTakesBackOnItsRoutersFullDisk(t *testing.T) {
 		inVirtualTimeAs(t, c.command, func(t testing.TB) { c.play(t, ownFullDisk) })
 	}
 	inVirtualTimeAs(t, "set", func(t testing.TB) { setDuring(t, ownFullDisk) })
+}
+
+func TestAnErasureThatItsRouterCannotStoreIsNotDenied(t *testing.T) {
+	long.Test(t)
+	if !isolate.Test(t) {
+		return
+	}
+	inVirtualTime(t, func(t testing.TB) {
+		b := newErasing(t)
+		ownFullDisk.begin(b)
+		defer b.makeRoom()
+		for i := range 40 { // which uses up the last block of the site's edition
+			b.put(fmt.Sprint("note", i), "A note")
+		}
+		time.Sleep(10 * time.Second)
+		(&office{world: b.world}).says(b.owner, 3, "the erasure is ordered, but this router cannot store it", eraseLamps...)
+		if !b.erasureWaits() {
+			t.Error("none waits")
+		}
+	})
 }

@@ -1,6 +1,6 @@
 # Consent to erase
 
-**Partly gone.** [History by evidence](history-by-evidence.md) has since replaced the wait for a confirmation. Only the rule for a full disk remains.
+**Partly gone.** [History by evidence](history-by-evidence.md) has since replaced the wait for a confirmation. Only the rule for a full disk remains, and [has its own flag](bugs/confirm-also-erases.md).
 
 [The bin](bin.md) used to erase on two guesses: that a single deletion was meant, and that new files matter more than old ones on a full disk. Both could destroy a last copy. Now `wick confirm` is the member's consent to both.
 

@@ -20,8 +20,8 @@ func confirmCommand(a *app) *cobra.Command {
 		Short: "Go on with a published folder as it is, though files seem lost",
 		Long: "Say that a published folder is as you want it. When it seems to have lost its disk, or to have\n" +
 			"come back from an old one, second routers and mirrors keep their files, and \"wick status\" says so.\n" +
-			"After this they take the folder as it is now, and if one has asked for room, any with a full disk\n" +
-			"erases its oldest versions. A site's name or link stands for all its folders.\n" +
+			"After this they take the folder as it is now, and erase nothing.\n" +
+			"A site's name or link stands for all its folders.\n" +
 			"On a second router whose copy is out of date, or may be, it has that copy served all the same.\n" +
 			"If most of the mesh's steady routers have left, it also has that router choose others.\n" +
 			"On a first router that is cut off from most steady routers, it has the latest edits shown.",
@@ -55,7 +55,7 @@ func confirmCommand(a *app) *cobra.Command {
 					a.sayf("The router knows of nothing that %s has lost.", folder)
 				}
 				if asksForRoom(status, state, folder) {
-					a.sayf("A second router has asked for room. So whenever any second router's disk is full, it may erase what %s has dropped or replaced until now, oldest first.", folder)
+					a.sayf("A second router still has no room for new files of %s, and this erases nothing. \"wick status\" says what would.", folder)
 				}
 			}
 			return nil
@@ -63,7 +63,7 @@ func confirmCommand(a *app) *cobra.Command {
 	}
 }
 
-// asksForRoom reports whether to confirm a folder lets its earlier versions go.
+// asksForRoom reports whether a copy of a folder lacks files because of its bin.
 func asksForRoom(status control.Status, state *home.State, folder string) bool {
 	for _, live := range status.Blocks {
 		b := cmp.Or(state.Block(live.Name), &home.Block{})

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/member/home"
@@ -132,56 +131,4 @@ func (e *erasing) findRepeated(ctx context.Context, all []history.Recollection, 
 			c.untold = append(c.untold, all[lacking].Name)
 		}
 	}
-}
-
-// upholdErasures comes before the claim that retires a second router, which would otherwise stop that router's erasures as a rekey does.
-// It returns what to tell the member once the router is retired. No failure keeps it from being so.
-func (c *claiming) upholdErasures(ctx context.Context, owner home.Owner, name string) (told func()) {
-	b := owner.State.Block(name)
-	key, err := owner.Key(name)
-	if c.Retiring == "" || b == nil || err != nil {
-		return func() {}
-	}
-	ctx, cancel := context.WithTimeout(ctx, followerWait)
-	defer cancel()
-	source, upheld := c.keeperAt(b.Address.Host(), c.Retiring), map[string][]byte{}
-	var all []history.Recollection
-	if err = errors.New("it was out of reach"); c.followersThat(ctx, control.Holder.IsUp)[follower{name, c.Retiring}] {
-		all, err = history.Summaries(ctx, source)
-	}
-	for _, r := range all {
-		for _, e := range r.Erasures {
-			upheld[e.Token] = history.Uphold(key.Key, e.Token)
-		}
-	}
-	if len(upheld) > 0 {
-		err = history.Amend(ctx, source, history.Amendment{Uphold: upheld})
-	}
-	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), control.AnswerWait)
-	defer cancel()
-	orders, _ := history.Orders(ctx, c.keeperAt(b.Address.Host(), "")) // without the router, the member gets the general warning
-	if err == nil && slices.ContainsFunc(all, func(r history.Recollection) bool { return slices.ContainsFunc(orders, r.Lacks) }) {
-		err = errors.New("it had yet to take them all")
-	}
-	if err == nil {
-		return func() { c.sayUpheld(b, all) }
-	}
-	return func() {
-		if len(upheld)+len(orders) == 0 {
-			c.sayf(erasuresStopped)
-			return
-		}
-		c.unsaved = errors.Join(c.unsaved, unsavedError{fmt.Errorf("%q was not told that your erasures stand, since %w. %s", c.Retiring, err, erasuresStopped)})
-	}
-}
-
-func (c *claiming) sayUpheld(b *home.Block, all []history.Recollection) {
-	count := 0
-	for _, r := range all {
-		count += len(r.Erasures)
-	}
-	if count > 0 {
-		c.sayf("It still carries out %s that you have ordered for %s.", plural(count, "erasure"), b.Name)
-	}
-	c.sayf(`Only its own member can now erase anything else there, with "wick history erase --now".`)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/member/home"
@@ -23,7 +24,7 @@ type erasing struct {
 	keepers
 	opener           *lender
 	now, unpublished bool
-	cancels          bool
+	cancels, forRoom bool
 	path             string
 	folder           history.FolderID // as typed
 	scope            history.Scope
@@ -44,9 +45,10 @@ func historyEraseCommand(a *app) *cobra.Command {
 	cmd.Flags().BoolVar(&e.cancels, "cancel", false, "cancel the erasures that wait for PATH, and for all under it")
 	cmd.Flags().BoolVar(&e.now, "now", false, "on a second router, erase from its own bin at once")
 	cmd.Flags().BoolVar(&e.unpublished, "unpublished", false, "mean the folders that the site no longer publishes, though it has others")
+	cmd.Flags().BoolVar(&e.forRoom, "for-room", false, "with \"/\", let the oldest versions give way at once wherever a disk is full")
 	folderFlag(cmd, &e.folder, "erase from")
-	cmd.MarkFlagsMutuallyExclusive("cancel", "now")
-	cmd.MarkFlagsMutuallyExclusive("folder", "unpublished")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "now", "for-room")
+	cmd.MarkFlagsMutuallyExclusive("folder", "unpublished", "for-room")
 	cmd.MarkFlagsMutuallyExclusive("folder", "cancel")
 	e.opener = newOpener(a, cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return e.run(cmd.Context(), args[0], args[1]) }
@@ -62,6 +64,8 @@ func (e *erasing) run(ctx context.Context, name, typed string) error {
 		return err
 	} else if err := e.readPath(typed); err != nil {
 		return err
+	} else if e.forRoom {
+		return e.makeRoom(ctx)
 	}
 	var others []overlap
 	if !e.unpublished && e.folder == "" {
@@ -82,6 +86,25 @@ func (e *erasing) run(ctx context.Context, name, typed string) error {
 		}
 	}
 	return worstOf(endings)
+}
+
+// makeRoom is the member's consent that earlier versions give way to new files.
+func (e *erasing) makeRoom(ctx context.Context) error {
+	dir, err := e.open()
+	switch {
+	case err != nil:
+		return err
+	case e.path != "":
+		return errors.New(`--for-room lets any of the folder's earlier versions go: write "/" if you mean that`)
+	case e.keepers.state.Following(e.block.Address) != nil:
+		return errors.New("--for-room is for the first router: here, --now erases a path's versions at once")
+	}
+	id := history.IDOf(dir.HolderSecret(e.block.Address), e.meant.Folder)
+	if err := history.Amend(ctx, e.orderBook(), history.Amendment{MakeRoom: id}); err != nil {
+		return fmt.Errorf("nothing gives way: %w", err)
+	}
+	e.printf("Whenever a second router's disk is full, it now erases what %s has dropped or replaced until now, oldest first.", printable(e.meant.Folder))
+	return nil
 }
 
 // worstOf joins how the erasures of several sites have ended. One that keeps nothing is no failure if another does.
@@ -156,9 +179,12 @@ func (e *erasing) erase(ctx context.Context) error {
 	o := &outcomeOfOrder{erasing: e, key: key, before: before, takes: map[string][]history.Set{}}
 	order := history.NewOrder(e.block.Address.Host(), e.path, e.scope, e.agreedTime(ctx))
 	if !e.now && len(e.Present)+len(e.Absent) > 0 {
-		if o.Placing, err = e.place(ctx, &order); err != nil {
+		switch o.Placing, err = e.place(ctx, &order); {
+		case errors.Is(err, control.ErrNotRunning):
 			return fmt.Errorf("no erasure is ordered, since this router must run and keep it: %w", err)
-		} else if o.Dropped != "" {
+		case err != nil:
+			return fmt.Errorf("the erasure may or may not be ordered, so run this again, or with --cancel: %w", err)
+		case o.Dropped != "":
 			e.sayf("This router repeats only its latest %d erasures. One of %s no longer reaches a second router that has missed it.", history.MostOrders, o.Dropped)
 		}
 		o.untold = slices.Clone(e.Absent)
@@ -169,6 +195,10 @@ func (e *erasing) erase(ctx context.Context) error {
 		} else if err := o.give(ctx, source, order); err != nil {
 			return err
 		}
+	}
+	if !e.now && len(o.takes)+len(o.silent) > 0 { // without this, only the copies themselves keep a rekey from reviving the order
+		due := time.UnixMilli(order.At).AddDate(0, 0, history.ErasureDays+1)
+		_ = history.Amend(ctx, e.orderBook(), history.Amendment{Waits: map[string]int64{order.Token: due.UnixMilli()}})
 	}
 	if top := e.meant.Top(); !e.own && top != "" && !e.keepsHere() && locateWithin(top, awakeTime).err == nil {
 		if bin := (&mirror.Copy{Folder: top}).Bin(); bin.Files > 0 { // as after a restore into it

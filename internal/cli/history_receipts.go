@@ -123,6 +123,9 @@ func (o *outcomeOfOrder) end(ctx context.Context) error {
 		endings = append(endings, unsavedError{fmt.Errorf("this has not reached %s. This router repeats it when they next meet, and the %d days begin then. Run it again then, to learn whether anything stays",
 			strings.Join(o.untold, ", "), history.ErasureDays)})
 	}
+	if o.Unstored {
+		endings = append(endings, unsavedError{errors.New("the erasure is ordered, but this router cannot store it, as on a full disk. After a restart it would not repeat it, so run this again once it can")})
+	}
 	if len(o.silent) > 0 {
 		endings = append(endings, unsavedError{fmt.Errorf("%s has the order, but %w, and can miss versions. Run this again once it is upgraded", strings.Join(o.silent, ", "), history.ErrNoReceipt)})
 	}

@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-A second router whose disk cannot hold both new files and earlier versions stays out of step until you run `wick confirm`.
+A second router whose disk cannot hold both new files and earlier versions stays out of step until you let the oldest of those go.
 
 **Found by.** The fault script of a full follower, by a model. It has failed since the fix of [full-disk-empties-the-bin](full-disk-empties-the-bin.md), whose price this is. An independent test of the earlier fixes had found the same for two deletions.
 

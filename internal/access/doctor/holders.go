@@ -85,7 +85,7 @@ func binWarnings(b control.Block) (findings []Finding) {
 			if bin.Cramped {
 				findings = append(findings, Finding{
 					Blocks, false, fmt.Sprintf("%s has no room for new files of %s on port %d, since it keeps earlier versions.", h.Name, b.Name, bin.Port),
-					fmt.Sprintf("Have its member make room. Or, if you can do without what \"wick history %[1]s\" lists, run \"wick confirm %[1]s\", and the oldest give way. Sealed ones go only by \"wick history erase\".", name),
+					fmt.Sprintf("Have its member make room. Or, if you can do without what \"wick history %[1]s\" lists, run \"wick history erase %[1]s / --for-room\", and the oldest give way. Sealed ones go only without that flag.", name),
 				})
 			}
 			if bin.Erasures > 0 {

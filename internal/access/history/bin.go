@@ -154,6 +154,13 @@ func (b *bin) change(do func(*book) bool) error {
 		b.mu.Unlock()
 		return nil
 	}
+	b.mu.Unlock()
+	days, unlisted := c.LedgerDays()
+	clock, _ := b.keeper.now()
+	b.mu.Lock()
+	if unlisted == nil {
+		b.lines, b.book.Days = append(b.lines, b.book.lostDays(days, clock)...), days
+	}
 	b.book.Version, b.unstored = bookVersion, false
 	text, err := json.Marshal(b.book)
 	lines := b.lines
@@ -294,6 +301,8 @@ func (b *bin) versions(ctx context.Context, c *mirror.Copy) (book, iter.Seq[mirr
 			lines = append(lines, v)
 		}
 	}
+	days, _ := c.LedgerDays() // those that cannot be listed count as lost
+	lines = append(lines, now.lostDays(days, clock)...)
 	all, err := c.Versions(ctx)
 	if errors.Is(err, mirror.ErrUnread) { // so any file may have had other versions
 		lines, err = append(lines, unseen(mirror.AnyFile, Stretch{1, clock.UnixMilli()})), nil

@@ -186,9 +186,9 @@ func TestAnOrderBookStaysWithinOneMessageAndTellsWhatItDrops(t *testing.T) {
 	var orders []Order
 	files := 0
 	book := OrderBook{
-		Change: func(_ context.Context, change func([]Order) []Order) ([]Order, error) {
+		Change: func(_ context.Context, change func([]Order) []Order) ([]Order, bool) {
 			orders = change(orders)
-			return slices.Clone(orders), nil
+			return slices.Clone(orders), true
 		},
 		Scan:    func(context.Context) bool { return files == 0 },
 		Doubted: func() map[FolderID][]string { return nil },
@@ -224,4 +224,20 @@ func TestARepeatedOrderForASiteTakesWhatItsFolderHadBeforeAMove(t *testing.T) {
 			f.expectBin(left...)
 		})
 	}
+}
+
+func TestARestoreNoticesADayThatTheLedgerHasLost(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower(s.TempDir())
+		then := s.put(files{"novel": "1", "still": "2"})
+		s.put(files{"renamed": "1"}, "novel")
+		f.stop()
+		must(s, os.Remove(filepath.Join(f.folder, filepath.Dir(mirror.OrdersFile), time.Now().UTC().Format(time.DateOnly))))
+		f.start(true)
+		later := s.put(files{"still": "3"})
+		if past, got := s.restore(then, nil); past.Sure {
+			s.Errorf("a restore gives %q, %+v", got, past)
+		}
+		s.expectPast(later, files{"renamed": "1", "still": "3"})
+	})
 }

@@ -123,6 +123,8 @@ type book struct {
 	Unnamed bool `json:"unnamed,omitempty"`
 	// Sealed counts the sealed versions of each day, so that a restore notices any that the copy's member has deleted.
 	Sealed map[string]int `json:"sealed,omitempty"`
+	// Days are those that have had a file in the ledger, so that a restore notices any that is gone.
+	Days []string `json:"days,omitempty"`
 	// Erased covers the times at which the versions stood that have been erased on order.
 	Erased   Stretch   `json:"erased,omitzero"`
 	Erasures []Erasure `json:"erasures,omitempty"`
@@ -134,6 +136,17 @@ type book struct {
 	// OthersWrote and OthersSum are what mirror.Copy.OtherRecords last gave.
 	OthersWrote int64  `json:"others_wrote,omitempty"`
 	OthersSum   string `json:"others_sum,omitempty"`
+}
+
+// lostDays returns a line for the time of which the ledger has lost versions, if it now has only some of its Days.
+func (b *book) lostDays(there []string, now time.Time) []mirror.Version {
+	for _, name := range slices.Backward(b.Days) {
+		if _, found := slices.BinarySearch(there, name); !found {
+			lost, _ := time.Parse(time.DateOnly, name) // the machine's clock has named it, which may be off by hours
+			return []mirror.Version{unseen(mirror.AnyFile, Stretch{1, min(lost.Add(2*day).UnixMilli(), now.UnixMilli())})}
+		}
+	}
+	return nil
 }
 
 // isOthers reports whether a line of the ledger is another copy's.

@@ -274,6 +274,7 @@ func (b *bin) settleErasures(ctx context.Context, s Standing) {
 		return
 	}
 	agreed, vouched := b.keeper.now()
+	repeated := b.keeper.repeated()
 	tries, failed := time.Since(b.failedAt) >= b.rest, false
 	for _, e := range b.read().Erasures {
 		due := tries && vouched && !agreed.Before(e.Due) && !time.Now().Before(e.Due) && len(s.inForce([]Erasure{e})) > 0
@@ -283,10 +284,10 @@ func (b *bin) settleErasures(ctx context.Context, s Standing) {
 			switch at := now.find(e.Token); {
 			case at < 0:
 				return false
-			case ends:
+			case ends || s.voids(e) && !e.Upheld: // a first holder that still repeats it must not revive it
 				return now.settle(e.Token)
-			case s.voids(e): // a first holder that still has it may give it again
-				now.Erasures = slices.Delete(now.Erasures, at, at+1)
+			case s.voids(e): // the router was retired and is invited again, so it takes the order anew if its first holder still has that
+				now.Erasures, b.offered = slices.Delete(now.Erasures, at, at+1), repeated
 			case e.Invitation == "" && s.Invitation != "": // as in an order of 0.5.0
 				now.Erasures[at].Invitation = s.Invitation
 			default:

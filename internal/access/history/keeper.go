@@ -131,6 +131,12 @@ func (k *Keeper) Repeat(orders []Order) {
 	}
 }
 
+func (k *Keeper) repeated() []Order {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.orders
+}
+
 // Waiting returns the erasures that wait in the copy at a folder, or in all if that is "", the earliest first. It never waits for the disk.
 func (k *Keeper) Waiting(folder string) (waiting []Erasure) {
 	k.mu.Lock()

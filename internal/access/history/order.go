@@ -36,6 +36,8 @@ type Order struct {
 	// At is when it was given, in Unix milliseconds. An order of release 0.7.0 has only the Day.
 	At  int64  `json:"at,omitempty"`
 	Day string `json:"day,omitempty"`
+	// Waits is until when its first holder knows it to wait in some copy, in Unix milliseconds. A rekey before then cancels it.
+	Waits int64 `json:"waits,omitempty"`
 }
 
 // A Scope says of which folders an order is.

@@ -23,8 +23,10 @@ const (
 
 // An OrderBook is where a first holder keeps the orders that it repeats. It answers Place, Amend and Orders.
 type OrderBook struct {
-	// Change stores what change returns, and returns that.
-	Change func(ctx context.Context, change func([]Order) []Order) ([]Order, error)
+	// Change keeps what change returns, and returns that. It holds even if it could not be stored, but only until a restart.
+	Change func(ctx context.Context, change func([]Order) []Order) (_ []Order, stored bool)
+	// MakeRoom lets what a folder has lost so far give way on full disks. It fails unless a copy has asked for that.
+	MakeRoom func(context.Context, FolderID) error
 	// Scan brings all of the site's folders into its edition, and reports whether it has finished.
 	Scan func(context.Context) (finished bool)
 	// Doubted returns, by a folder's ID, the percent-encoded files that the site takes for present, though the folder lacks them or has others.
@@ -40,6 +42,8 @@ type Placing struct {
 	// Unfinished says that the new order may spare files which the folder no longer has. Doubted names such files.
 	Unfinished bool                  `json:"unfinished,omitempty"`
 	Doubted    map[FolderID][]string `json:"doubted,omitempty"`
+	// Unstored says that a restart would lose the change.
+	Unstored bool `json:"unstored,omitempty"`
 	// Dropped is the Day of the order that has given way to it, if any has.
 	Dropped string `json:"dropped,omitempty"`
 }
@@ -56,8 +60,10 @@ func (book OrderBook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (book OrderBook) amend(ctx context.Context, a Amendment) (p Placing, err error) {
-	if a.Order != nil {
+func (book OrderBook) amend(ctx context.Context, a Amendment) (p Placing, _ error) {
+	if a.MakeRoom != "" {
+		return p, book.MakeRoom(ctx, a.MakeRoom)
+	} else if a.Order != nil {
 		path, err := url.PathUnescape(a.Path)
 		if err != nil {
 			return p, err
@@ -74,8 +80,11 @@ func (book OrderBook) amend(ctx context.Context, a Amendment) (p Placing, err er
 	if ctx.Err() != nil { // the member has given up, and would not learn of the order
 		return p, ctx.Err()
 	}
-	p.Orders, err = book.Change(ctx, func(orders []Order) []Order {
+	orders, stored := book.Change(ctx, func(orders []Order) []Order {
 		orders = slices.DeleteFunc(orders, func(o Order) bool { return slices.Contains(a.Cancel, o.Token) })
+		for i, o := range orders {
+			orders[i].Waits = max(o.Waits, a.Waits[o.Token])
+		}
 		if a.Order == nil {
 			return orders
 		} else if len(orders) >= MostOrders {
@@ -83,12 +92,13 @@ func (book OrderBook) amend(ctx context.Context, a Amendment) (p Placing, err er
 		}
 		return withinMostMarks(append(orders, *a.Order))
 	})
+	p.Orders, p.Unstored = orders, !stored
 	for i, o := range p.Orders {
 		if a.Order == nil || o.Token != a.Order.Token {
 			p.Orders[i].Marks = nil
 		}
 	}
-	return p, err
+	return p, nil
 }
 
 // withinMostMarks takes the marks from the oldest orders. Those then spare more.

@@ -86,6 +86,10 @@ type Amendment struct {
 	// Cancel has tokens, and Uphold a signature for each of its own.
 	Cancel []string          `json:"cancel,omitempty"`
 	Uphold map[string][]byte `json:"uphold,omitempty"`
+
+	// These are for an OrderBook. Waits has, by token, new values for orders.
+	Waits    map[string]int64 `json:"waits,omitempty"`
+	MakeRoom FolderID         `json:"make_room,omitempty"`
 }
 
 // SourceFor returns a source that a handler answers in this process.

@@ -63,9 +63,23 @@ func (c *Copy) inRoot(do func(*os.Root) error) error {
 	return do(root)
 }
 
+// LedgerDays returns the days that have a file in the ledger, in order. No such file is ever removed.
+func (c *Copy) LedgerDays() (days []string, _ error) {
+	files, err := os.ReadDir(filepath.Join(c.Folder, historyFolder))
+	for _, file := range files {
+		if _, other := time.Parse(time.DateOnly, file.Name()); other == nil {
+			days = append(days, file.Name())
+		}
+	}
+	return days, err
+}
+
 // HasDayBefore reports whether the ledger or a bin has anything from a day before some time's, by the machine's own clock.
 func (c *Copy) HasDayBefore(at time.Time) bool {
-	days := c.historyDays()
+	days := slices.DeleteFunc(c.historyDays(), func(day time.Time) bool {
+		info, err := os.Stat(filepath.Join(c.Folder, dayFile(day)))
+		return err == nil && info.Size() == 0
+	})
 	for _, place := range c.allPlaces() {
 		days = append(days, c.daysIn(place+BinFolder)...)
 	}

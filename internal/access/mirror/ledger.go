@@ -196,8 +196,8 @@ func (c *Copy) rewriteLedger(root *os.Root, keep func(*Version) bool) (err error
 		switch {
 		case unread != nil:
 			err = cmp.Or(err, unread)
-		case changed && kept.Len() == 0:
-			err = cmp.Or(err, root.Remove(dayFile(day)))
+		case changed && kept.Len() == 0: // the empty file shows that the day is not lost, and takes no room
+			err = cmp.Or(err, (&pass{root: root}).truncate(dayFile(day), 0), syncFile(root, dayFile(day)))
 		case changed:
 			err = cmp.Or(err, replace(root, dayFile(day), &kept))
 		}
@@ -308,9 +308,7 @@ func (c *Copy) allEnded() iter.Seq[Version] {
 // readDay passes over damaged lines, which a crash may leave. It reports whether yield wants more.
 func (c *Copy) readDay(day time.Time, yield func(Version) bool) (more bool, _ error) {
 	file, err := os.Open(filepath.Join(c.Folder, dayFile(day)))
-	if errors.Is(err, fs.ErrNotExist) { // its last line has just been erased
-		return true, nil
-	} else if err != nil {
+	if err != nil {
 		return true, err
 	}
 	defer file.Close()
@@ -332,7 +330,7 @@ var ErrUnread = errors.New("a part of its history cannot be read")
 
 // checkLedger fails with ErrUnread unless all of the ledger can be read.
 func (c *Copy) checkLedger() error {
-	_, err := os.ReadDir(filepath.Join(c.Folder, historyFolder))
+	_, err := c.LedgerDays()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

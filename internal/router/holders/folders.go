@@ -182,8 +182,7 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool, err error) {
 		return false, errors.New("the router has yet to catch up with the mesh, which may tell of later files: try again once a friend is up")
 	}
 	if s.first() {
-		cramped := slices.ContainsFunc(s.reports(), func(r replica.Report) bool { return r.Port == port && r.Cramped })
-		s.change(func(v *view) { wasHeld = v.AsFirst().Confirm(port, cramped) })
+		s.change(func(v *view) { wasHeld = v.AsFirst().Confirm(port) })
 	} else {
 		c := (*s.copies.Load())[port]
 		stopped := c != nil && s.view().AsFollower().Fitness(c.state()).Stopped()

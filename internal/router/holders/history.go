@@ -164,7 +164,24 @@ func parseOrders(text string) (orders []history.Order) {
 
 // OrderBook returns a first holder's, without Doubted.
 func (s *Site) OrderBook() history.OrderBook {
-	return history.OrderBook{Change: s.changeOrders, Scan: s.scanForOrder, Present: s.presentUnder}
+	return history.OrderBook{Change: s.changeOrders, Scan: s.scanForOrder, Present: s.presentUnder, MakeRoom: s.makeRoom}
+}
+
+// makeRoom lets what a folder has lost so far give way on full disks, if a copy of it is cramped.
+func (s *Site) makeRoom(ctx context.Context, id history.FolderID) error {
+	reports, agreed := s.reports(), false
+	for _, f := range cmp.Or(s.block(), &home.Block{}).Services {
+		if s.HistoryOf(f.Folder) == id && slices.ContainsFunc(reports, func(r replica.Report) bool { return r.Port == f.At() && r.Cramped }) {
+			agreed = true
+			s.change(func(v *view) { v.AcceptLosses(replica.FolderAt(f.At())) })
+		}
+	}
+	if !agreed {
+		return errors.New("no second router has asked for room in that folder")
+	}
+	changes := s.view().Vector()
+	s.await(ctx, scanWait, func() bool { return s.last().Saved.Vector().Covers(changes...) }) // or else a restart takes the consent back
+	return nil
 }
 
 // scanForOrder waits for the hashes of large files. A file that never rests makes it give up.
@@ -195,8 +212,8 @@ func (s *Site) presentUnder(path string) (edition.Vector, []history.FolderID, it
 	}
 }
 
-func (s *Site) changeOrders(ctx context.Context, change func([]history.Order) []history.Order) (orders []history.Order, _ error) {
-	s.current() // a rekey ends all earlier orders
+// changeOrders reports whether it has stored the change. Followers get it even if it has not.
+func (s *Site) changeOrders(ctx context.Context, change func([]history.Order) []history.Order) (orders []history.Order, stored bool) {
 	v := s.change(func(v *view) {
 		var text []byte
 		if orders = change(parseOrders(v.Memo(replica.OrdersMemo))); len(orders) > 0 {
@@ -204,10 +221,7 @@ func (s *Site) changeOrders(ctx context.Context, change func([]history.Order) []
 		}
 		v.SetMemo(replica.OrdersMemo, string(text))
 	})
-	if !s.await(ctx, scanWait, func() bool {
+	return orders, s.await(ctx, scanWait, func() bool {
 		return s.Loaded() && s.last().Saved.Memo(replica.OrdersMemo) == v.Memo(replica.OrdersMemo)
-	}) {
-		return nil, errors.New("this router cannot store the site's erasures")
-	}
-	return orders, nil
+	})
 }

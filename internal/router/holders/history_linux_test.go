@@ -11,7 +11,7 @@ import (
 	"lanternwick.org/wick/internal/harness/long"
 )
 
-func TestAConfirmationFreesABinOnlyWhileItsFollowerAsksForRoom(t *testing.T) {
+func TestABinGivesWayOnlyWhenItsFollowerAndTheMemberAskForThat(t *testing.T) {
 	long.Test(t)
 	if !isolate.Test(t) {
 		return
@@ -25,13 +25,18 @@ func TestAConfirmationFreesABinOnlyWhileItsFollowerAsksForRoom(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.remove("old")
 		time.Sleep(time.Minute)
-		first.confirm() // as for some doubt
+		makeRoom := func() error { return first.OrderBook().MakeRoom(first.alive, first.HistoryOf(first.folder)) }
+		if makeRoom() == nil {
+			t.Error("the member agrees before anybody has asked")
+		}
 		first.write("new", strings.Repeat("n", 2<<20))
+		time.Sleep(time.Minute)
+		first.confirm() // as for some doubt
 		time.Sleep(time.Minute)
 		if !second.keeps(old) || second.read("new") != "" {
 			t.Error("the bin has given way unasked")
 		}
-		first.confirm()
+		must(0, makeRoom())
 		time.Sleep(time.Minute)
 		if second.read("new") == "" {
 			t.Error("the bin has not given way")

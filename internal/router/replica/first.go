@@ -58,9 +58,6 @@ func (s First) Lead(b *home.Block) {
 		s.Unlisted = nil
 		s.Rescans++
 	}
-	if reclaimed && len(remaining) == 0 { // a thief may have given those
-		s.SetMemo(OrdersMemo, "")
-	}
 	if s.Upgraded {
 		s.Upgraded, s.Unmet = false, remaining
 	}
@@ -116,16 +113,13 @@ func (s First) keepDated() {
 	}
 }
 
-// Confirm records that the member stands by the folder on a port, and agrees to erasures if a copy of it is cramped.
+// Confirm records that the member stands by the folder on a port.
 // It reports whether a follower or a mirror had been kept from that.
-func (s First) Confirm(port home.Port, cramped bool) (wasHeld bool) {
-	wasHeld = s.waiveArbiters() || s.LacksChanges() || cramped
+func (s First) Confirm(port home.Port) (wasHeld bool) {
+	wasHeld = s.waiveArbiters() || s.LacksChanges()
 	s.SetUnconfirmed(false)
 	s.noteAwaiting()
 	s.Recalling, s.Known = false, nil
-	if cramped {
-		s.AcceptLosses(FolderAt(port))
-	}
 	s.Mirrors.Numbers = upgrade.GiveUp(s.Mirrors.Numbers, port)
 	s.Mirrors.GivenUp, s.Ahead = s.Mirrors.GivenUp.With(s.Ahead...), nil
 	s.Confirms++

@@ -1,0 +1,106 @@
+//go:build unix
+
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/history"
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
+)
+
+// A withdrawal has one second router, whose bin keeps the earlier version of lamps.txt.
+type withdrawal struct {
+	*office
+	first, second *localmesh.Router
+	copied        string
+}
+
+func newWithdrawal(t testing.TB) *withdrawal {
+	w, first, _ := newRing(t, 4)
+	w.ctx = t.Context() // the world's own would run out
+	e := w.publishEssays(first)
+	d := &withdrawal{&office{world: w}, first, w.mesh[1], e.invite(first, w.mesh[1])}
+	w.calm(first, d.second)
+	e.put("lamps.txt", "Less candid")
+	w.calm(first, d.second)
+	return d
+}
+
+func (d *withdrawal) eraseWhileOff() {
+	d.second.Kill()
+	time.Sleep(time.Minute)
+	d.says(d.first, 3, "repeats it", eraseLamps...)
+}
+
+func (d *withdrawal) rejoin() {
+	if d.second.Process == nil {
+		d.check(d.second.Start(d.ctx))
+	}
+	d.run(d.second, "holder", "join", d.run(d.first, "holder", "invite", "essays", d.second.Name), d.copied)
+}
+
+func (d *withdrawal) retire() {
+	d.run(d.first, eraseLamps...)
+	d.says(d.first, 0, "still carries out 1 erasure", "holder", "remove", "essays", d.second.Name)
+	time.Sleep(20 * time.Second)
+}
+
+func TestWhatBecomesOfAnErasureWhenItsSecondRouterIsShutOff(t *testing.T) {
+	long.Test(t)
+	for name, c := range map[string]struct {
+		play   func(*withdrawal)
+		erased bool
+	}{
+		"undelivered at a rekey": {func(d *withdrawal) {
+			d.eraseWhileOff()
+			d.says(d.first, 0, "still repeats 1 erasure", "rekey", "essays")
+			d.rejoin()
+		}, true},
+		"undelivered at a rekey, and cancelled": {func(d *withdrawal) {
+			d.eraseWhileOff()
+			d.run(d.first, "rekey", "essays")
+			d.run(d.first, "history", "erase", "essays", "/", "--cancel")
+			d.rejoin()
+		}, false},
+		"waiting at a rekey": {func(d *withdrawal) {
+			d.run(d.first, eraseLamps...)
+			d.says(d.first, 0, "cancels 1 erasure", "rekey", "essays")
+			d.rejoin()
+		}, false},
+		"repeated, and waiting at a rekey": {func(d *withdrawal) {
+			d.eraseWhileOff()
+			d.passDays(0, d.mesh...)
+			d.tells(d.second, "begins to erase", "status")
+			d.run(d.first, "rekey", "essays")
+			d.rejoin()
+			d.passDays(0, d.mesh...)
+		}, false},
+		"retired and invited again": {func(d *withdrawal) { d.retire(); d.rejoin() }, true},
+		"retired and cancelled":     {func(d *withdrawal) { d.retire(); d.run(d.first, "history", "erase", "essays", "lamps.txt", "--cancel") }, false},
+		"retired and rekeyed":       {func(d *withdrawal) { d.retire(); d.run(d.first, "rekey", "essays") }, false},
+	} {
+		inVirtualTimeAs(t, name, func(t testing.TB) {
+			d := newWithdrawal(t)
+			c.play(d)
+			time.Sleep(time.Minute)
+			d.passDays(history.ErasureDays+1, d.mesh...)
+			if bin := (&mirror.Copy{Folder: d.copied}).Bin(); (bin.Files == 0) != c.erased {
+				t.Errorf("the bin has %+v", bin)
+			}
+		})
+	}
+}
+
+func TestNoRoomIsMadeUnlessASecondRouterAsks(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		d := newWithdrawal(t)
+		d.fails(d.first, "no second router has asked for room", "history", "erase", "essays", "/", "--for-room")
+		d.fails(d.first, `write "/"`, "history", "erase", "essays", "lamps.txt", "--for-room")
+		d.fails(d.second, "is for the first router", "history", "erase", "essays", "/", "--for-room")
+	})
+}
