@@ -16,7 +16,7 @@ Now each copy binds an order once to a list of versions, and answers with a rece
 | Its beginning, and a mark for every file that was present | Chosen. It erred in none of those 175 |
 | Only the marks of the files that have changed since | Smaller messages, but the first holder must work them out at each meeting, from an edition that goes on changing |
 
-A first holder on an old disk lacks stamps that came before its order. So a change also counts as earlier by its time, if that lies in a span and 22 s before the order.
+A first holder on an old disk lacks stamps that came before its order. So a change also counts as earlier by its time, if that lies 22 s before the order, and before the end of a span that had begun by then.
 
 ## Where the list is kept
 

@@ -112,14 +112,15 @@ type binding struct {
 	ids  []uint64 // of the versions that go
 }
 
-// isEarlier reports whether a change came before the order. Its time counts if that was agreed, since a first holder may have lost the stamp.
+// isEarlier reports whether a change came before the order. A first holder may have lost its stamp, so its time counts too.
+// However slow a clock is, it dates no later change before the end of a span that had begun by then.
 func (b *binding) isEarlier(m mirror.Moment) bool {
 	if m.Stamp.Count == 0 {
 		return m.Time <= b.e.At
 	}
-	at := b.Spans.index(m.Time)
-	agreed := !b.Seen.Covers(m.Stamp) && len(b.Seen) > 0 || at >= 0 && b.Spans[at].has(m.Time)
-	return b.e.Seen.Covers(m.Stamp) || agreed && m.Time < b.e.At-blurredMargin
+	at := b.Spans.index(b.e.At)
+	givenUp := len(b.Seen) > 0 && !b.Seen.Covers(m.Stamp)
+	return b.e.Seen.Covers(m.Stamp) || m.Time < b.e.At-blurredMargin && (givenUp || at >= 0 && m.Time <= b.Spans[at].Until)
 }
 
 // wasLost reports whether the path had lost a version when the order was given. It may be unable to tell.
