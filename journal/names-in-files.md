@@ -11,7 +11,7 @@ The entry called that a limit. A review said that it is none: serve only what is
 | --- | --- |
 | Hold back every format that is not parsed to the end, and every comment | Judged, and not built. It takes the style sheets, scripts and fonts of every generated site, so members would learn to allow everything unread |
 | **Hold back an unparsed format if it has words** | Built. A phrase of 20 letters and spaces, in ASCII or UTF-16, is too long for noise. Fonts and icons are excused, since their words are their makers' |
-| **List the harmless tags** | Built for the properties of office documents, the chunks of PNG and the segments of JPEG. Not for sound, film or Exif, for lack of time |
+| **List the harmless tags** | Built for the properties of office documents, PNG, JPEG's segments, RIFF, ID3, MP4 and Vorbis comments. A sound with a comment or an encoder's private tag now waits for `wick allow`; no real collection was at hand to count those. Not built for Matroska, Exif, XMP and PDF |
 | **Seek the member's name** | Built. wick stores none, so this is the full name of her account on the computer. A login such as `pi` or `jo` is too common a word |
 | Seek the authors of one file in all others of its folder | Not built. A file's verdict would depend on the others, and be out of date whenever one changes |
 | **Read the authors of markup and data, and comments in code** | Built, since many accounts have no full name. A file with a licence at its top counts as a library, whose comments name strangers |

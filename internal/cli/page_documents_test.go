@@ -18,7 +18,7 @@ func TestThePageOfADocumentReplacesNoFileAndIsTheOneThatWasShown(t *testing.T) {
 	d := newDesk(t)
 	d.write("essays/salt.md", "Her own")
 	folder := d.publishes("essays/salt.odt", d.sample("libreoffice.odt"))
-	shown := d.open("sites").click("Make a page of it").shows("[name removed]")
+	shown := d.open("sites").click("Make a page of it").shows("[name removed]", "the paragraphs that begin")
 	shown.click("Keep it").shows("Written by Joanna Realname")
 	for range 2 {
 		shown.press("Publish this page").shows("salt-2.md")

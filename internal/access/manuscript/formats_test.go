@@ -3,6 +3,7 @@ package manuscript
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -83,5 +84,15 @@ func TestCellsThatAreRepeatedWithoutEndAreRefused(t *testing.T) {
 	file := open(`<p>a</p><table><table-row number-rows-repeated="99999"><table-cell number-columns-repeated="99999"/></table-row></table>`)
 	if _, err := Convert("a.odt", sectionOf(file), nil); !errors.Is(err, ErrTooLarge) {
 		t.Error(err)
+	}
+}
+
+func TestAPageHasTheNumbersThatLibreOfficeShows(t *testing.T) {
+	want := strings.Fields(string(sample(t, "clauses.txt")))
+	for _, name := range []string{"clauses.docx", "clauses.odt"} {
+		page, err := Convert(name, sectionOf(sample(t, name)), nil)
+		if got := strings.Fields(strings.ReplaceAll(shownBy(t, page), column, " ")); err != nil || !slices.Equal(got, want) || page.LeftOut != nil {
+			t.Errorf("%s has %q, without %q: %v", name, got, page.LeftOut, err)
+		}
 	}
 }

@@ -125,7 +125,9 @@ func (s *search) id3(head []byte, content *io.SectionReader) {
 	for _, b := range head[sizeAt:headerSize] {
 		size = size<<7 | int64(b&0x7f)
 	}
-	for _, data := range windows(io.NewSectionReader(content, 0, min(headerSize+size, content.Size()))) {
+	tag := io.NewSectionReader(content, 0, min(headerSize+size, content.Size()))
+	s.id3Tags(tag)
+	for _, data := range windows(tag) {
 		s.scan(data)
 		s.Author = s.Author || head[versionAt] == 2 && bytes.Contains(data, []byte("TP1\x00"))
 	}
@@ -134,6 +136,7 @@ func (s *search) id3(head []byte, content *io.SectionReader) {
 // film also reads the box that describes it, which in a long film may be far from either end of the file.
 func (s *search) film(content *io.SectionReader) {
 	s.ends(content)
+	s.mp4Tags(content, 0, false)
 	for kind, box := range boxes(content) {
 		if kind == "moov" && content.Size() > 2*reach {
 			s.whole(box)

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"compress/bzip2"
 	"compress/gzip"
+	"encoding/binary"
 	"io"
 	"iter"
 	"path"
@@ -145,8 +146,13 @@ func (s *search) file(name string, content *io.SectionReader) {
 		s.ends(content)
 		s.unknown(head, content)
 	}
-	if has(head, 0, "GIF8") {
+	switch {
+	case has(head, 0, "GIF8"):
 		s.gifComments(content)
+	case has(head, 0, "fLaC", "OggS"):
+		s.vorbisTags(readAt(content, 0, reach))
+	case has(head, 0, "RIFF") && len(head) > 8:
+		s.riffTags(io.NewSectionReader(content, 8, min(int64(binary.LittleEndian.Uint32(head[4:])), content.Size()-8)))
 	}
 	if !has(head, 0, "PK\x03\x04") && !isTar(head) {
 		s.zipAtEnd(content)

@@ -84,3 +84,9 @@ func wordsOf(text string) map[string]bool {
 
 // maxWords bounds the memory that a text of random letters can take.
 const maxWords = 100_000
+
+// remark reads a picture's caption or comment, which no page shows.
+func (s *search) remark(text []byte) {
+	s.comment(text)
+	(&namer{text: text}).in(text, nameInCode, s.perhaps)
+}

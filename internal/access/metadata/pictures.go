@@ -115,6 +115,8 @@ func (s *search) tags(content io.ReadSeeker, format imagemeta.ImageFormat) {
 				} else if isSet(tag) {
 					s.author(fmt.Sprint(tag.Value))
 				}
+			case "usercomment", "xpcomment", "imagedescription", "caption-abstract", "description", "specialinstructions", "hostcomputer":
+				s.remark(fmt.Append(nil, tag.Value))
 			case "gpslatitude", "gpslongitude", "gpsdestlatitude", "city", "sub-location", "location":
 				s.Place = s.Place || isSet(tag)
 			}

@@ -66,7 +66,7 @@ func TestTheMembersOwnNameIsFoundInAnyText(t *testing.T) {
 	for content, want := range map[string]bool{
 		"Lamps, by JUERGEN MUELLER": true, "<p>M&uuml;ller, J&uuml;rgen": true, strings.Repeat("Lamps ", reach/4) + "jurgen_muller": true, wide: true,
 		zipped("word/document.xml", "<w:t>Jürgen Müller</w:t>"): true, "Jürgen met a Müller": false,
-		"ID3\x03\x00\x00\x00\x00\x00\x20PRIV\x00\x00\x00\x10\x00\x00Jürgen Müller\x00\x00": true, "\x00\x00\x00" + noise(reach): false,
+		"ID3\x03\x00\x00\x00\x00\x00\x20TIT2\x00\x00\x00\x10\x00\x00Jürgen Müller\x00\x00": true, "\x00\x00\x00" + noise(reach): false,
 	} {
 		got := findNames("a.txt", content)
 		if (got != Traces{}) != want || !got.Within([]string{"Jürgen Müller"}) {
