@@ -52,15 +52,28 @@ func withoutPoints(r rune) rune {
 
 // latin spells a text in the small letters of ASCII, with nothing else.
 func latin(text string) string {
-	if strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII }) {
-		text = unidecode.Unidecode(strings.Map(withoutPoints, norm.NFKC.String(text)))
-	}
-	return strings.Map(func(r rune) rune {
-		if r = unicode.ToLower(r); r < 'a' || r > 'z' {
-			return -1
+	spelt := make([]byte, 0, len(text))
+	take := func(ascii string) {
+		for i := range len(ascii) {
+			if c := ascii[i] | 0x20; c >= 'a' && c <= 'z' {
+				spelt = append(spelt, c)
+			}
 		}
-		return r
-	}, text)
+	}
+	for text != "" { // only the runs beyond ASCII need the tables
+		isASCII := text[0] < utf8.RuneSelf
+		end := 1
+		for end < len(text) && (text[end] < utf8.RuneSelf) == isASCII {
+			end++
+		}
+		if isASCII {
+			take(text[:end])
+		} else {
+			take(unidecode.Unidecode(strings.Map(withoutPoints, norm.NFKC.String(text[:end]))))
+		}
+		text = text[end:]
+	}
+	return string(spelt)
 }
 
 // keyOf is the same for the usual ways to type a word: in any case, with or without its marks, and in Latin letters.
@@ -80,7 +93,7 @@ func keyOf(word string) string {
 
 // loosen drops what people spell either way: ü is u or ue, å is a or aa, đ is d or dj, and й is i, j or y.
 func loosen(spelt string) string {
-	var out []byte
+	out := make([]byte, 0, len(spelt))
 	for _, c := range []byte(spelt) {
 		var last byte
 		if len(out) > 0 {

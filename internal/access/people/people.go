@@ -24,6 +24,8 @@ const (
 type Names struct {
 	whole keySet[writtenName]
 	parts nameParts
+	// clues has a piece of each name that any text with that name has, once all but its letters are dropped.
+	clues []string
 	keys  map[string]string // of the words that have been met
 }
 
@@ -58,6 +60,7 @@ func Named(names ...string) *Names {
 		taken = append(taken, name)
 		n.parts.add(name, n.keys)
 		last := len(words) - 1
+		n.clues = append(n.clues, clueOf(n.keyed(words[last]).key()))
 		orders := [][]string{words}
 		if last > 0 {
 			orders = append(orders, slices.Concat(words[last:], words[:last]), slices.Concat(words[1:], words[:1]), []string{words[0], words[last]}, []string{words[last], words[0]})
@@ -69,6 +72,20 @@ func Named(names ...string) *Names {
 		}
 	}
 	return n
+}
+
+// clueOf leaves out a key's first vowels, which the word before it may absorb. A key that is not in Latin letters gives no clue.
+func clueOf(key string) string {
+	if latin(key) != key {
+		return ""
+	}
+	return strings.TrimLeft(loosen(key), "aeiou")
+}
+
+// mayBeIn spares most texts the division into words.
+func (n *Names) mayBeIn(text string) bool {
+	spelt := loosen(latin(text))
+	return slices.ContainsFunc(n.clues, func(clue string) bool { return strings.Contains(spelt, clue) })
 }
 
 func (n *Names) keyed(text string) keyedText {
@@ -91,6 +108,9 @@ func (p Place) IsAmongSigns(text string) bool {
 
 // In returns the places of whole names in a text, in order.
 func (n *Names) In(text string) (places []Place) {
+	if !n.mayBeIn(text) {
+		return nil
+	}
 	t := n.keyed(text)
 	for i := 0; i < len(t.tokens); i++ {
 		if last, name := n.longest(t, i, i, 0, t.keys[i]); name != "" {
