@@ -26,12 +26,13 @@ The rules were tuned on the first eight. Whether a file is held back needlessly 
 | Files | Held back by 0.7.0 | Now | Of the added ones, needlessly |
 | --- | --- | --- | --- |
 | 792 of the first eight sites | 110 | 114 | None. Four feeds have the owner's copyright line |
-| 573 of six more | 178 | 204 | Two, in one site: a style sheet and a script that name their makers and have no licence. The other 24 are such feeds |
+| 573 of six more | 178 | 206 | Four, in one site: a style sheet and a script that name their makers and have no licence, and two copies of a film with a tag that wick does not know. The other 24 are such feeds |
 | 5,802 of Debian's documentation | 57 | 99 | Not judged. Most are example scripts with their author's mail address |
 | 1,032 test documents | 412 | 417 | Not judged |
 | 18 that Pandoc wrote with an author, in other formats than those of 0.7.0's tests | Not counted | 16 | The other two show the name as plain text. None of the 18 without an author is held back |
 
-Searching Debian's documentation took 11.0 s before and 12.8 s now, in one run each on a busy machine.
+Searching Debian's documentation took 11.0 and 11.6 s before, and 12.8 to 14.1 s in three runs now, on a busy machine. For an account with a full name it took 38.7 s in one run,
+and 22.5 s once a text was divided into words only if it had the letters of the name's last word.
 
 ## Wrong guesses
 

@@ -45,6 +45,8 @@ that has a part twice is now refused. One lacks a figure that LibreOffice shows 
 
 Many of the OpenDocument files are copies of a few.
 
+A novel of 870 kB took 0.89 s before and 1.08 s now, in one run each of `manuscript.BenchmarkANovel` on a busy machine.
+
 ## Wrong guesses
 
 - That the formats say how to count. LibreOffice and the standard differ on a list that goes on past another, on a level that its style lacks, and on repeated rows. wick follows the standard there, and tells.

@@ -12,6 +12,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -91,8 +92,8 @@ type memory struct {
 	spellings spelling.Index // has its own lock
 }
 
-// memoryHeading begins the saved file.
-var memoryHeading = fmt.Sprintf("wick folder cache 3 %d\n", metadata.Edition)
+// memoryHeading begins the saved file. It has all that the saved traces depend on.
+var memoryHeading = fmt.Sprintf("wick folder cache 3 %d%s\n", metadata.Edition, strings.Join(metadata.MemberNames(), ""))
 
 func (m *memory) get(place string) facts {
 	m.Lock()
