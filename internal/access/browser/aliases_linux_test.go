@@ -127,3 +127,62 @@ func TestABookmarkUnderAnAliasOutlastsTheBrowser(t *testing.T) {
 		})
 	}
 }
+
+// fetchers has a browser ask for an alias in each way that is, or may be, the browser's own work and not its page's.
+const fetchers = `<link rel=search type=application/opensearchdescription+xml title=t href=@search><link rel=manifest href=@manifest>
+	<link rel=icon href=@icon><link rel=apple-touch-icon href=@touch><link rel=prefetch href=@prefetch><link rel=prerender href=@prerender>
+	<link rel=preload as=fetch href=@preload><link rel=compression-dictionary href=@dictionary><link rel=stylesheet href=@style>
+	<meta property=og:image content=@card><script type=speculationrules>{"prefetch": [{"urls": ["@rules"]}]}</script>
+	<video src=@film poster=@poster autoplay muted><track default src=@track></video><object data=@object></object><embed src=@embed>
+	<iframe name=near srcdoc="<a download href=/bounce></a><a download href=@download ping=@ping></a>"></iframe>
+	<script>
+	fetch("@empty", {mode: "no-cors", headers: {Accept: ""}}); fetch("@lasting", {mode: "no-cors", keepalive: true})
+	new EventSource("@events"); navigator.sendBeacon("@beacon"); new FontFace("f", "url(@font)").load()
+	if (navigator.mediaSession) navigator.mediaSession.metadata = new MediaMetadata({artwork: [{src: "@art"}]})
+	onload = () => { for (link of near.document.links) link.click(); setTimeout(() => location = "/tell?name=probed&value=yes", 3000) }</script>`
+
+func TestNoPageCanPassForTheSavingOfAnother(t *testing.T) {
+	long.Test(t)
+	inEachBrowser(t, "http://"+diary+"/page", func(f *findings, w http.ResponseWriter, r *http.Request) {
+		if r.Host == diary && asHolder(w, r) {
+			return
+		}
+		w.Header().Set("Content-Type", "text/html")
+		switch r.URL.Path {
+		case "/page":
+			fmt.Fprintf(w, `<script>location = "http://%s/"</script>`, other)
+		case "/":
+			fmt.Fprint(w, strings.ReplaceAll(fetchers, "@", "http://"+diarysAlias+"/probe?"))
+		case "/bounce":
+			http.Redirect(w, r, "http://"+diarysAlias+"/probe?bounce", http.StatusFound)
+		case "/probe":
+			if !opensPage(r) { // a window of the same browser has the pass
+				f.note("recognised", r.URL.RawQuery)
+			}
+		}
+	}, func(t *testing.T, f *findings) {
+		if f.await(t, nil, "probed"); f.snapshot()["recognised"] != "" {
+			t.Errorf("the program was asked for %s", f.snapshot()["recognised"])
+		}
+	})
+}
+
+// A private window has no extension to mark its requests.
+func TestNoPageOfAPrivateWindowCanAskWithoutAnAccept(t *testing.T) {
+	long.Test(t)
+	inChromiumWindow(t, "--incognito", "http://"+other+"/", func(f *findings, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/html")
+		switch {
+		case r.URL.Path == "/":
+			fmt.Fprint(w, strings.ReplaceAll(fetchers, "@", "http://"+diary+"/probe?"))
+		case r.URL.Path == "/bounce":
+			http.Redirect(w, r, "http://"+diary+"/probe?bounce", http.StatusFound)
+		case r.Host == diary && mayBeSaved(r) && r.Header["Accept"] == nil:
+			f.note("unmarked", r.URL.RawQuery)
+		}
+	}, func(t *testing.T, f *findings) {
+		if f.await(t, nil, "probed"); f.snapshot()["unmarked"] != "" {
+			t.Errorf("the page has asked for %s", f.snapshot()["unmarked"])
+		}
+	})
+}

@@ -3,8 +3,11 @@ package browser
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/knownbug"
@@ -83,4 +86,89 @@ func TestASandboxedPageCanSendItsProgramAForm(t *testing.T) {
 		breach = fmt.Errorf("the form gets %d", status)
 	}
 	knownbug.Expect(t, "sandboxed-page-loses-its-parts", breach)
+}
+
+// visitedDiary returns a gate at which a window has opened a link, and the address with a ticket to which that has led.
+func visitedDiary(t *testing.T, link string) (*gate, string) {
+	g := gateTo(t, "", func(w http.ResponseWriter, r *http.Request) {
+		if !asHolder(w, r) {
+			fmt.Fprint(w, r.Header.Get("Origin"))
+		}
+	})
+	_, header, _ := ask(t, g.address, "GET http://"+link+"/a"+opensWindow)
+	return g, header.Get("Location")
+}
+
+const opensWindow = " HTTP/1.1\r\nHost: x\r\nUpgrade-Insecure-Requests: 1"
+
+func TestAFormUnderAnAliasIsNamedHoweverItsLinkWasSpelled(t *testing.T) {
+	for _, link := range []string{diary, shortOf(diary), diary + ".", strings.ToUpper(diary), diary + ":81", "7." + shortOf(diary)} {
+		g, _ := visitedDiary(t, link)
+		form := "POST http://" + diarysAlias + "/" + opensWindow + "\r\nOrigin: null\r\nCookie: " + passName + "=" + g.pass
+		if _, _, origin := ask(t, g.address, form); origin != "http://"+diary {
+			t.Errorf("after %s, a form came from %q", link, origin)
+		}
+		// A page at another port of the alias would have the same cookie.
+		ask(t, g.address, "GET http://"+diarysAlias+":81/"+opensWindow+"\r\nCookie: "+passName+"="+g.pass)
+		if _, _, origin := ask(t, g.address, form); origin != "null" {
+			t.Errorf("after a second port, a form came from %q", origin)
+		}
+	}
+}
+
+func TestAPageMayAskEachPortAndSubdomainOfItsOwnAlias(t *testing.T) {
+	g, _ := visitedDiary(t, diary)
+	for _, to := range []string{diarysAlias + ":8080", "7." + diarysAlias} {
+		for _, field := range []string{"Origin", "Referer"} {
+			for from, want := range map[string]int{
+				diarysAlias: http.StatusOK, "www." + diarysAlias + ":81": http.StatusOK, aliasOf(claim.Link{}): http.StatusForbidden,
+				diarysAlias + "." + other: http.StatusForbidden, other + "/" + diarysAlias: http.StatusForbidden,
+			} {
+				if status, _, _ := ask(t, g.address, "OPTIONS http://"+to+"/ HTTP/1.1\r\nHost: x\r\n"+field+": http://"+from); status != want {
+					t.Errorf("%s gives %d for the %s %s", to, status, field, from)
+				}
+			}
+		}
+	}
+}
+
+func TestATicketAdmitsOneRequestOfAWindowWithoutCookies(t *testing.T) {
+	g, ticketed := visitedDiary(t, diary)
+	ask(t, g.address, "GET "+ticketed+opensWindow)
+	expectNoAnswer(t, g, "GET http://"+diarysAlias+"/a HTTP/1.1")
+	for i, c := range []struct {
+		path string
+		want int
+	}{{"/b", http.StatusForbidden}, {"/a", http.StatusOK}, {"/a", http.StatusForbidden}} {
+		if status, _, _ := ask(t, g.address, "GET http://"+diarysAlias+c.path+opensWindow); status != c.want {
+			t.Errorf("request %d, for %s, gives %d", i, c.path, status)
+		}
+	}
+}
+
+func TestAnArrivalThatIsLeftOverEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var due arrivals
+		r := httptest.NewRequest(http.MethodGet, "http://"+diarysAlias+"/a", nil)
+		r.Header.Set("Upgrade-Insecure-Requests", "1")
+		for wait, want := range map[time.Duration]bool{arriveWithin: true, arriveWithin + 1: false} {
+			due.expect(targetOf(r))
+			if time.Sleep(wait); due.arrives(r) != want {
+				t.Errorf("after %v, the request is admitted: %v", wait, !want)
+			}
+		}
+	})
+}
+
+func TestChromiumGetsThePartsOfAPageThatItSaves(t *testing.T) {
+	g, _ := visitedDiary(t, diary)
+	saving := "GET http://" + diarysAlias + "/lazy.png HTTP/1.1"
+	expectNoAnswer(t, g, saving) // without the extension, a page could cause the same
+	ask(t, g.address, saving+"\r\nHost: x\r\n"+ownField+": 1")
+	if status, _, _ := ask(t, g.address, saving+"\r\nHost: x"); status != http.StatusOK {
+		t.Errorf("the picture gives %d", status)
+	}
+	for _, field := range []string{"Accept: */*", "Accept: ", "Origin: null", othersField + ": 1"} {
+		expectNoAnswer(t, g, saving+"\r\n"+field)
+	}
 }

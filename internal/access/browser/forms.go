@@ -5,17 +5,16 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-
-	"lanternwick.org/wick/internal/core/claim"
 )
 
 // forms names a site to its own forms. Chromium, which is told to send no referrers, says "Origin: null" for every form,
 // and many sites refuse that. But it sends no cookie with a form that another site has sent, so a cookie shows whose it is.
-// So does the ownField. Neither tells a site's ports, subdomains and links apart, so that holds only while the browser has met one of them.
+// So does the ownField. Neither tells a site's ports and subdomains apart, so that holds only while the browser has met one of them.
+// A site is here what the browser takes for one: each link, each form of a link and each alias is a site of its own.
 // See journal/browser-leaks.md.
 type forms struct {
 	mu      sync.Mutex
-	origins map[claim.Address]string // the one by which each block was asked, or "" after a second
+	origins map[string]string // the one by which each site was asked, or "" after a second
 	// mayBounce says that another site may have sent a form back to where it came from. That has the ownField too, but no cookie.
 	mayBounce atomic.Bool
 }
@@ -27,18 +26,19 @@ func (f *forms) answered(r *http.Request, status int) {
 	}
 }
 
-// meet notes that the browser asks a block for something by an origin, and reports whether it has used no other.
-func (f *forms) meet(block claim.Address, origin string) (only bool) {
+// meet notes that the browser asks a site for something by an origin, and reports whether it has used no other.
+func (f *forms) meet(site, origin string) (only bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if first, met := f.origins[block]; met && first != origin {
+	if first, met := f.origins[site]; met && first != origin {
 		origin = ""
 	}
-	f.origins[block] = origin
+	f.origins[site] = origin
 	return origin != ""
 }
 
-func (f *forms) name(r *http.Request, block claim.Address) {
+// name takes a request with no alias in it any more, and the site as the browser has named it.
+func (f *forms) name(r *http.Request, site string) {
 	origin := "http://" + r.Host
 	if r.Method == http.MethodConnect {
 		// A WebSocket on the site's own port is no page, but anything else may be https.
@@ -50,7 +50,7 @@ func (f *forms) name(r *http.Request, block claim.Address) {
 	// Where a site counts as secure, it may have cookies that other sites' forms carry. There the browser says whose a form is.
 	unsaid := r.Header.Get("Origin") == "null" && r.Header.Get("Sec-Fetch-Site") == ""
 	own := r.Header.Get("Cookie") != "" || r.Header.Get(ownField) != "" && !f.mayBounce.Load()
-	if f.meet(block, origin) && unsaid && r.Method == http.MethodPost && own {
+	if f.meet(site, origin) && unsaid && r.Method == http.MethodPost && own {
 		r.Header.Set("Origin", origin)
 	}
 }

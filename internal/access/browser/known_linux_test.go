@@ -14,7 +14,7 @@ func TestASitesOwnFormIsNamedWithoutACookieOrTheExtension(t *testing.T) {
 	block := claim.Address{1}
 	login := httptest.NewRequest(http.MethodPost, "http://"+block.Host()+"/login", nil)
 	login.Header.Set("Origin", "null") // as Chromium sends it
-	(&forms{origins: map[claim.Address]string{}}).name(login, block)
+	(&forms{origins: map[string]string{}}).name(login, block.Host())
 	var breach error
 	if login.Header.Get("Origin") == "null" {
 		breach = errors.New("the site is not told that the form is its own")

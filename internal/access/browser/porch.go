@@ -61,15 +61,17 @@ func (g *gate) leadToAlias(answer *fetch.Answer, r *http.Request, link claim.Lin
 // that has come by the link or by the member's click. Or sites could write a number into a browser by the links that they make
 // it open, and read it back by trying their aliases, even in a private window.
 func (g *gate) passPorch(w http.ResponseWriter, r *http.Request, visit discreet.Visit) bool {
-	alias := aliasHost.FindStringSubmatch(strings.ToLower(visit.Typed))[2]
+	alias := visit.TypedSite()
 	path, hasTicket := strings.CutSuffix(fetch.PathAndQuery(r), g.ticketFor(alias))
 	hasPass := slices.ContainsFunc(r.CookiesNamed(passName), func(c *http.Cookie) bool { return c.Value == g.pass })
-	origin, _ := message.SplitTarget(r.Header.Get("Origin"))
-	switch mayAsk := hasPass || origin == r.Host || g.isOwn(r); {
+	fromOwnPage := isUnder(alias, r.Header.Get("Origin")) || isUnder(alias, r.Referer()) || g.isOwn(r)
+	switch mayAsk := g.due.arrives(r) || hasPass || fromOwnPage || g.savesPage(r); {
 	case hasTicket:
+		target := "http://" + r.Host + path[:len(path)-len("?")]
+		g.due.expect(target)
 		http.SetCookie(w, &http.Cookie{Name: passName, Value: g.pass, Domain: alias, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode})
 		w.Header().Set("Cache-Control", "no-store")
-		w.Header().Set("Location", "http://"+r.Host+path[:len(path)-len("?")])
+		w.Header().Set("Location", target)
 		w.WriteHeader(http.StatusTemporaryRedirect)
 	case mayAsk && visit.ByNickname():
 		return true
@@ -83,6 +85,23 @@ func (g *gate) passPorch(w http.ResponseWriter, r *http.Request, visit discreet.
 		http.Error(w, noSuchAlias, http.StatusForbidden)
 	}
 	return false
+}
+
+// savesPage reports whether Chromium itself asks for a part of a page that its member saves. Such a request has no cookie, no mark and no Accept.
+// Of those that a page can cause, two lack an Accept too. A WebSocket's has an Origin. That for a search engine's description has the othersField,
+// provided that the extension is loaded, and a private window makes none. See journal/bugs/saved-page-lacks-its-pictures.md.
+func (g *gate) savesPage(r *http.Request) bool {
+	return g.marks.Load() && mayBeSaved(r) && r.Header["Accept"] == nil && r.Header["Origin"] == nil && r.Header[othersField] == nil
+}
+
+// isUnder reports whether an address is at any port or subdomain of an alias.
+func isUnder(alias, address string) bool {
+	from, err := message.ParseAddress(address)
+	if err != nil {
+		return false
+	}
+	parts := aliasHost.FindStringSubmatch(strings.ToLower(from.Hostname()))
+	return parts != nil && parts[2] == alias
 }
 
 // dropPass leaves all other cookies as they are.

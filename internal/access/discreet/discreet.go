@@ -57,6 +57,9 @@ func subdomainsOf(host string) string {
 	return strings.Join(labels[:max(len(labels)-2, 0)], "")
 }
 
+// TypedSite returns the site as the program named it, without subdomains.
+func (v Visit) TypedSite() string { return siteOf(v.Typed) }
+
 // ByNickname reports whether the program named the host by a nickname.
 func (v Visit) ByNickname() bool {
 	_, err := claim.ParseLink(v.Typed)
