@@ -49,10 +49,11 @@ type visit struct {
 
 // A document is empty if the site has none at that address, or one that is no text.
 type document struct {
-	at   *url.URL
-	html bool
-	text []byte // in UTF-8
-	cut  bool   // it is longer than its limit
+	at      *url.URL
+	html    bool
+	text    []byte // in UTF-8
+	refresh string // its field of that name
+	cut     bool   // it is longer than its limit
 }
 
 func (r *Reader) ask(ctx context.Context, host string) Site {
@@ -88,15 +89,15 @@ var hiddenField = regexp.MustCompile(`(?i)<input\s[^>]*\btype=["']?hidden\b[^>]*
 // read prefers the feed that the front page names to a folder's own. With neither, the front page is the one entry.
 func (v visit) read(ctx context.Context) (title string, _ []Entry, _ error) {
 	var frontPage, feed document
+	var front page
 	var frontErr, feedErr error
 	var both sync.WaitGroup
-	both.Go(func() { frontPage, frontErr = v.get(ctx, v.top.String(), maxPage) })
+	both.Go(func() { frontPage, front, frontErr = v.front(ctx) })
 	both.Go(func() { feed, feedErr = v.get(ctx, v.top.JoinPath(filelist.FeedPath).String(), maxFeed) })
 	both.Wait()
 	if err := cmp.Or(frontErr, feedErr); err != nil {
 		return "", nil, err
 	}
-	front := readPage(frontPage)
 	if front.title == filelist.TopTitle {
 		front.title = ""
 	}
@@ -128,6 +129,23 @@ func (v visit) read(ctx context.Context) (title string, _ []Entry, _ error) {
 	return front.title, distinct(append(front.listed, entries...)), nil
 }
 
+// front returns the page at which a browser that opens the site comes to rest, or the first on its way that names a feed.
+func (v visit) front(ctx context.Context) (d document, p page, err error) {
+	for address, hops := v.top.String(), 0; address != "" && p.feed == "" && hops <= redirects; hops++ {
+		next, err := v.get(ctx, address, maxPage)
+		if leadsNowhere := hops > 0 && len(next.text) == 0; err != nil || leadsNowhere {
+			return d, p, err
+		}
+		passed := p
+		d, p = next, readPage(next)
+		p.listed = append(passed.listed, p.listed...)
+		if address = cmp.Or(d.refreshTo(d.at, d.refresh), p.onward); address == d.at.String() {
+			break
+		}
+	}
+	return d, p, nil
+}
+
 func distinct(entries []Entry) []Entry {
 	met := map[string]bool{}
 	return slices.DeleteFunc(entries, func(e Entry) bool {
@@ -150,7 +168,7 @@ func (v visit) get(ctx context.Context, address string, limit int64) (document, 
 	}
 	defer reply.Body.Close()
 	kind := reply.Header.Get("Content-Type")
-	d := document{at: reply.Request.URL, html: strings.Contains(kind, "html")}
+	d := document{at: reply.Request.URL, html: strings.Contains(kind, "html"), refresh: reply.Header.Get("Refresh")}
 	switch {
 	case reply.StatusCode >= http.StatusInternalServerError, reply.StatusCode == http.StatusTooEarly:
 		err = errUnavailable

@@ -1,7 +1,6 @@
 package news
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/xml"
 	"errors"
@@ -16,16 +15,17 @@ import (
 // An item is an entry of Atom, or an item of RSS. Extensions use the same names, so each field collects those of all namespaces.
 type item struct {
 	XMLName xml.Name
-	Base    string  `xml:"base,attr"`
-	About   string  `xml:"about,attr"`
-	Title   []field `xml:"title"`
-	Links   []field `xml:"link"`
-	ID      []field `xml:"id"`
-	GUID    []field `xml:"guid"`
-	Updated []field `xml:"updated"`
-	PubDate []field `xml:"pubDate"`
+	Base    string `xml:"base,attr"`
+	About   string `xml:"about,attr"`
+	Title   fields `xml:"title"`
+	Links   fields `xml:"link"`
+	ID      fields `xml:"id"`
+	GUID    fields `xml:"guid"`
+	Updated fields `xml:"updated"`
+	PubDate fields `xml:"pubDate"`
 
-	Description []field `xml:"description"`
+	Description fields `xml:"description"`
+	Enclosure   fields `xml:"enclosure"`
 
 	at *url.URL // the base of its links
 }
@@ -36,14 +36,14 @@ type parent struct {
 	at *url.URL
 }
 
-const maxDepth = 1000
+// mostBases bounds how often an xml:base counts outside the items, since each costs the length of its result.
+const mostBases = 100
+
+func isItem(name xml.Name) bool { return name.Local == "entry" || name.Local == "item" }
 
 // readFeed returns what comes before the first fault, and that fault.
 func readFeed(d document) (title string, entries []Entry, fault error) {
-	pasted := func(b byte) bool { return b < ' ' && b != '\t' && b != '\n' && b != '\r' }
-	decoder := xml.NewDecoder(bytes.NewReader(slices.DeleteFunc(slices.Clone(d.text), pasted)))
-	decoder.Strict, decoder.Entity = false, xml.HTMLEntity
-	decoder.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil } // a document is in UTF-8
+	decoder, bases := newDecoder(d.text), 0
 	var items []item
 	for open := []parent{{at: d.at}}; fault == nil && len(items) < filelist.MaxFeedEntries; {
 		var token xml.Token
@@ -54,7 +54,7 @@ func readFeed(d document) (title string, entries []Entry, fault error) {
 			if _, closes := token.(xml.EndElement); closes {
 				open = open[:max(len(open)-1, 1)]
 			}
-		case name.Local == "entry", name.Local == "item":
+		case isItem(name):
 			var i item
 			if fault = decoder.DecodeElement(&i, &start); fault == nil {
 				i.at = rebase(inside.at, i.Base)
@@ -64,10 +64,10 @@ func readFeed(d document) (title string, entries []Entry, fault error) {
 			var f field
 			fault = decoder.DecodeElement(&f, &start)
 			title = f.words(inside.Local == "channel")
-		case len(open) > maxDepth:
-			fault = errors.New("the feed is nested too deeply")
+		case attributeOf(start, "base") != "" && bases < mostBases:
+			open, bases = append(open, parent{name, rebase(inside.at, attributeOf(start, "base"))}), bases+1
 		default:
-			open = append(open, parent{name, rebase(inside.at, attributeOf(start, "base"))})
+			open = append(open, parent{name, inside.at})
 		}
 	}
 	if errors.Is(fault, io.EOF) || d.cut {
@@ -121,13 +121,22 @@ func (i item) id() string { return cmp.Or(i.borrowed(i.ID).text, i.own(i.GUID).t
 
 // link returns the field that has the item's address.
 func (i item) link() field {
-	links := slices.DeleteFunc(slices.Clone(i.Links), func(f field) bool { return f.target() == "" || f.rel != "" && f.rel != "alternate" })
+	links := slices.DeleteFunc(slices.Clone(i.Links), func(f field) bool { return f.target() == "" || !f.isAlternate() })
 	links = append(slices.DeleteFunc(slices.Clone(links), func(f field) bool { return f.kind != "" && !strings.Contains(f.kind, "html") }), links...)
-	guid := i.own(i.GUID)
-	if !strings.Contains(guid.text, "://") && !strings.HasPrefix(guid.text, "/") || guid.permalink == "false" {
-		guid = field{}
+	enclosed := firstOf(slices.Concat(i.Enclosure, i.Links), func(f field) bool { return f.url != "" || f.rel == "enclosure" })
+	enclosed.href = cmp.Or(enclosed.href, enclosed.url)
+	page := cmp.Or(i.own(links), firstOf(links, func(f field) bool { return f.space == atomSpace }), asAddress(i.own(i.GUID)), field{href: i.About})
+	return cmp.Or(page, enclosed, asAddress(i.borrowed(i.ID)))
+}
+
+// asAddress returns an identifier if it says that it is an address, or is silent on that and looks like one.
+func asAddress(id field) field {
+	said, text := strings.ToLower(strings.TrimSpace(id.permalink)), id.target()
+	looksLikeOne := strings.Contains(text, "://") || strings.HasPrefix(text, "/") || strings.HasSuffix(text, ".html")
+	if said == "true" || said == "" && looksLikeOne {
+		return id
 	}
-	return cmp.Or(i.own(links), firstOf(links, func(f field) bool { return f.space == atomSpace }), guid, field{href: i.About})
+	return field{}
 }
 
 // entry leads to the front page if the item's own link would leave the mesh.

@@ -2,6 +2,7 @@ package news
 
 import (
 	"net/url"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -131,6 +132,72 @@ func TestEveryDocumentIsReadInItsOwnEncoding(t *testing.T) {
 		pages["type of "+c.path] = c.kind
 		if got := seenOf(t, pages).Title; got != c.title {
 			t.Errorf("%.80s as %s is called %q", c.text, c.kind, got)
+		}
+	}
+}
+
+func TestAFeedThatIsNotQuiteXMLLosesNoEntry(t *testing.T) {
+	for first, want := range map[string]string{
+		`<item><title>A&#11;B&#x0;&#xFFFE;&#233;</title><link>/a</link></item>`:                                                   "A B é=/a",
+		"<item><title>A\uffff</title><link>/a</link></item>":                                                                      "A=/a",
+		`<item><title><![CDATA[A <!-- & ]]></title><!-- a -- b --><?pi <?><link>/a</link></item>`:                                 "A <!-- &=/a",
+		`<item><title>1 < 2, x<y, I <3 ]]> R&D</title><link>/a?b&copy=1</link></item>`:                                            "1 < 2, x<y, I <3 ]]> R&D=/a?b&copy=1",
+		`<item><title>A</title><description>a</p><br>b<img src=x></br></description><link>/a</link></item>`:                       "A=/a",
+		`<item><title>A</title><description>` + strings.Repeat("<br>", 2000) + `</description><link>/a</link></item>`:             "A=/a",
+		`<item><title>A</title><description><img src="` + strings.Repeat("x", maxTag) + `"/></description><link>/a</link></item>`: "A=/a",
+		`<item><title>A</title><link>/a</link>`:                                                                                   "A=/a",
+		`<item><title>A</title><guid isPermaLink="true">a</guid></item>`:                                                          "A=/blog/a",
+		`<item><title>A</title><guid ispermalink="False">/a</guid></item>`:                                                        "A=/",
+		`<item><title>A</title><guid>17</guid><enclosure url="/a.mp3"/></item>`:                                                   "A=/a.mp3",
+		`<item><title>A</title><atom:id>http://` + here + `/a</atom:id></item>`:                                                   "A=/a",
+		`<item><title>A</title><atom:link rel="http://www.iana.org/assignments/relation/alternate" href="/a"/></item>`:            "A=/a",
+		"<item><title>A</title><link>/100%/a\\\nb%20c</link></item>":                                                              "A=/100%25/a/b%20c",
+	} {
+		feed := `<?xml version="1.1"?><!DOCTYPE rss [<!ENTITY a "b">]>` + rss(first+`<item><title>Z</title><link>/z</link></item>`)
+		if got := strings.ReplaceAll(describe(lookAtFeed(t, feed).Entries), " new", ""); got != want+"; Z=/z" {
+			t.Errorf("%.200s gives %s", first, got)
+		}
+	}
+}
+
+func TestAFeedTakesMemoryInProportionToItsLength(t *testing.T) {
+	long.Test(t)
+	const length = 2 << 20
+	for start, part := range map[string]string{
+		"<item>": "<link/>", "<item><title>": "<a>", "<item><a": " b", `<a xml:base="/` + strings.Repeat("a/", 4000) + `">`: `<a base="x"/>`,
+	} {
+		d := feedOf(rss(start + strings.Repeat(part, length/len(part)) + "></item>"))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, _, _ = readFeed(d)
+		runtime.ReadMemStats(&after)
+		if taken := (after.TotalAlloc - before.TotalAlloc) / length; taken > 64 {
+			t.Errorf("many of %q take %d bytes for each of their own", part, taken)
+		}
+	}
+}
+
+func TestAFrontPageThatOnlyForwardsIsFollowed(t *testing.T) {
+	const refresh = `<html><title>Old</title><meta http-equiv=Refresh content=`
+	for front, want := range map[string]string{
+		refresh + `"0; url=/en/">`:                      "Harbour",
+		refresh + `"3,URL = 'en/'">`:                    "Harbour",
+		refresh + `"0.5 http://` + here + `/step">`:     "Harbour",
+		refresh + `"0;url=/missing">`:                   "Old",
+		refresh + `"0;url=/">`:                          "Old",
+		refresh + `"600; url=/en/">`:                    "Old",
+		refresh + `"5">`:                                "Old",
+		refresh + `"0; url=http://` + there + `/en/">`:  "Old",
+		refresh + `"0; url=http://library.wick/en/">`:   "Old",
+		"<html><noscript>" + refresh + `"1; url=/en/">`: "Old",
+		"<html><noscript>" + refresh + `"1; url=/en/"></noscript><script>location.replace("en/" + location.hash)</script>`: "Harbour",
+	} {
+		site := seenOf(t, map[string]string{
+			"/": front, "/step": refresh + `"0;en/">`, "/en/": `<html><title>Harbour</title><link rel=alternate type=application/rss+xml href=feed>`,
+			"/en/feed": rss(`<item><title>A</title><link>a</link></item>`),
+		})
+		if site.Title != want || (describe(site.Entries) == "A=/en/a new") != (want == "Harbour") {
+			t.Errorf("%s gives %q and %s", front, site.Title, describe(site.Entries))
 		}
 	}
 }

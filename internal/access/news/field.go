@@ -17,16 +17,30 @@ const (
 
 // A field is an element of a feed, with the text of all that is inside it.
 type field struct {
-	space, text                      string
-	kind, rel, href, base, permalink string // its attributes
-	nested                           bool   // it holds elements, so its text is no markup
+	space, text                           string
+	kind, rel, href, url, base, permalink string // its attributes
+	nested                                bool   // it holds elements, so its text is no markup
+}
+
+// fields are the first mostFields elements of one name in an item.
+type fields []field
+
+const mostFields = 64
+
+// UnmarshalXML implements xml.Unmarshaler.
+func (fs *fields) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	if len(*fs) == mostFields {
+		return decoder.Skip()
+	}
+	*fs = append(*fs, field{})
+	return (*fs)[len(*fs)-1].UnmarshalXML(decoder, start)
 }
 
 // UnmarshalXML implements xml.Unmarshaler.
 func (f *field) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
 	*f = field{
 		space: start.Name.Space, kind: attributeOf(start, "type"), rel: attributeOf(start, "rel"), href: attributeOf(start, "href"),
-		base: attributeOf(start, "base"), permalink: attributeOf(start, "isPermaLink"),
+		url: attributeOf(start, "url"), base: attributeOf(start, "base"), permalink: attributeOf(start, "isPermaLink"),
 	}
 	var text strings.Builder
 	for depth := 1; depth > 0; {
@@ -48,13 +62,18 @@ func (f *field) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error
 }
 
 func attributeOf(start xml.StartElement, name string) string {
-	if at := slices.IndexFunc(start.Attr, func(a xml.Attr) bool { return a.Name.Local == name }); at >= 0 {
+	if at := slices.IndexFunc(start.Attr, func(a xml.Attr) bool { return strings.EqualFold(a.Name.Local, name) }); at >= 0 {
 		return start.Attr[at].Value
 	}
 	return ""
 }
 
 func (f field) target() string { return strings.TrimSpace(cmp.Or(f.href, f.text)) }
+
+// isAlternate reports whether a link leads to its item itself. Atom lets it say that by a whole address.
+func (f field) isAlternate() bool {
+	return f.rel == "" || strings.EqualFold(strings.TrimPrefix(strings.TrimSpace(f.rel), "http://www.iana.org/assignments/relation/"), "alternate")
+}
 
 // markup matches the end of the formatting that writers put into titles. Other tags are more likely to be a title's subject.
 var markup = regexp.MustCompile(`(?i)</(b|i|u|s|p|q|em|strong|cite|code|span|small|su[bp]|abbr)>|<br\s*/?>`)

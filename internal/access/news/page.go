@@ -31,6 +31,7 @@ var (
 type page struct {
 	title  string
 	feed   string
+	onward string // the address to which it soon sends a browser
 	listed []Entry
 }
 
@@ -69,14 +70,16 @@ func withScheme(link string) string {
 // readHTML also returns the page as lines of text, with each link after its words.
 func readHTML(d document) (p page, _ string) {
 	var text, heading strings.Builder
-	var opened, href string
-	headingTags, base := 0, d.at
+	var opened, href, unscripted string
+	headingTags, base, inNoscript, scriptLeaves := 0, d.at, false, false
 	for tokens := html.NewTokenizer(bytes.NewReader(d.text)); tokens.Next() != html.ErrorToken; {
 		token := tokens.Token()
 		switch isText := token.Type == html.TextToken; {
 		case isText && opened == "title":
 			p.title = cmp.Or(p.title, token.Data)
-		case isText && (opened == "script" || opened == "style"), token.Type == html.CommentToken:
+		case isText && opened == "script":
+			scriptLeaves = scriptLeaves || leaving.MatchString(token.Data)
+		case isText && opened == "style", token.Type == html.CommentToken:
 		case isText:
 			if headingTags == 1 {
 				heading.WriteString(token.Data)
@@ -94,6 +97,15 @@ func readHTML(d document) (p page, _ string) {
 			href = attribute(token, "href")
 		case token.Data == "base" && base == d.at:
 			base = rebase(base, attribute(token, "href"))
+		case token.Data == "noscript":
+			tokens.NextIsNotRawText()
+			inNoscript = token.Type == html.StartTagToken
+		case token.Data == "meta" && strings.EqualFold(attribute(token, "http-equiv"), "refresh"):
+			if to := d.refreshTo(base, attribute(token, "content")); inNoscript {
+				unscripted = cmp.Or(unscripted, to)
+			} else {
+				p.onward = cmp.Or(p.onward, to)
+			}
 		case token.Data == "link" && namesFeed(token):
 			feed, _ := d.entryAt(base, strings.TrimSpace(attribute(token, "href")))
 			p.feed = cmp.Or(p.feed, feed.Link)
@@ -108,11 +120,32 @@ func readHTML(d document) (p page, _ string) {
 			opened = token.Data
 		}
 	}
+	if scriptLeaves { // so the tag for browsers without scripts tells where to
+		p.onward = cmp.Or(p.onward, unscripted)
+	}
 	p.title = tidy(p.title)
 	if p.title == "" || fileTitle.MatchString(p.title) {
 		p.title = strings.TrimPrefix(tidy(heading.String()), "/")
 	}
 	return p, text.String()
+}
+
+var (
+	// soonRefresh leaves out a wait of over ten seconds, after which a page is more likely to log its reader out than to forward.
+	soonRefresh = regexp.MustCompile(`(?is)^\s*(?:0*(?:10|\d)(?:\.[\d.]*)?|\.[\d.]*)[;,\s]+(?:url\s*=\s*)?(?:'([^']*)|"([^"]*)|(.+))`)
+	leaving     = regexp.MustCompile(`\blocation(?:\.href)?\s*=[^=]|\blocation\.(?:replace|assign)\(`)
+)
+
+// refreshTo returns the page of the same site to which a Refresh soon leads, or "".
+func (d document) refreshTo(base *url.URL, refresh string) string {
+	match := soonRefresh.FindStringSubmatch(refresh)
+	if match == nil {
+		return ""
+	}
+	if e, _ := d.entryAt(base, strings.TrimSpace(strings.Join(match[1:], ""))); e.Other == "" && strings.HasPrefix(e.Link, "http:") {
+		return e.Link
+	}
+	return ""
 }
 
 var feedType = regexp.MustCompile(`(?i)(atom|rss|rdf)\+xml\b`)
@@ -136,7 +169,7 @@ func (d document) entryFor(href string) (e Entry, inMesh bool) { return d.entryA
 
 // entryAt is entryFor where the document has set another base for its links.
 func (d document) entryAt(base *url.URL, href string) (e Entry, inMesh bool) {
-	address, err := base.Parse(href)
+	address, err := base.Parse(asBrowsersRead(href))
 	if err != nil || len(href) > maxLink || address.Scheme != "http" && address.Scheme != "https" || address.User != nil {
 		return e, false
 	}
@@ -151,6 +184,20 @@ func (d document) entryAt(base *url.URL, href string) (e Entry, inMesh bool) {
 	}
 	e.Link = address.String()
 	return e, true
+}
+
+var percent = regexp.MustCompile(`%(?:[[:xdigit:]]{2})?`)
+
+// asBrowsersRead drops the breaks in an address, turns its backslashes, and escapes a percent sign that stands for itself.
+func asBrowsersRead(href string) string {
+	href = strings.NewReplacer("\t", "", "\r", "", "\n", "").Replace(href[:min(len(href), maxLink)])
+	end := strings.IndexAny(href+"?", "?#")
+	return percent.ReplaceAllStringFunc(strings.ReplaceAll(href[:end], `\`, "/")+href[end:], func(written string) string {
+		if written == "%" {
+			return "%25"
+		}
+		return written
+	})
 }
 
 // tidy makes one short line, which is safe to print and cannot turn the text around it.
