@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
@@ -53,49 +50,11 @@ func Visit(ctx context.Context, sockets network.Network, b home.Block) []Finding
 	}
 }
 
-func visitProgram(ctx context.Context, sockets network.Network, b home.Block, s home.Service) []Finding {
-	if s.ShowLink || s.TellReader != "" || s.AfterHandshake { // its visits begin otherwise, or a GET changes something there
-		return nil
-	}
-	kind, address, ownName := "tcp", s.Target, s.Target
-	if path, ok := s.Socket(); ok {
-		kind, address, ownName = "unix", path, "localhost"
-	}
-	client := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
-		return sockets.Dial(ctx, net.Dialer{}, kind, address)
-	}}
-	get := func(host string) (status int, f front) {
-		request := &http.Request{Method: http.MethodGet, URL: &url.URL{Scheme: "http", Host: host, Path: "/"}, Header: http.Header{"Accept": {"text/html"}}}
-		answer, err := client.RoundTrip(request.WithContext(ctx))
-		if err != nil {
-			return 0, f // the router tells of a program that is off
-		}
-		defer answer.Body.Close()
-		if strings.HasPrefix(answer.Header.Get("Content-Type"), "text/html") {
-			page, _ := io.ReadAll(io.LimitReader(answer.Body, mostFront)) // a part will do
-			f = readFront(page)
-		}
-		if moved := answer.Header.Get("Location"); moved != "" { // readers never see such an answer's page
-			f = front{parts: []string{moved}}
-		}
-		return answer.StatusCode, f
-	}
-	status, f := get(b.Address.Host())
-	if status < http.StatusBadRequest {
-		return leadsOut(b.Name, f.outside())
-	} else if own, _ := get(ownName); own == 0 || own >= http.StatusBadRequest {
-		return nil
-	}
-	return []Finding{{
-		Blocks, false, fmt.Sprintf("The program behind %s answers its readers with error %d, since they do not call it by its own name.", b.Name, status),
-		fmt.Sprintf("Add %s to the host names that it allows.", b.Address.Host()),
-	}}
-}
-
 // A front is the addresses on a front page: of its links, and of the parts and the own address that it takes from elsewhere.
 type front struct {
 	links, parts []string
-	based        bool // its addresses start from another than its own
+	onward       string // to which it sends its reader
+	based        bool   // its addresses start from another than its own
 }
 
 var refreshTo = regexp.MustCompile(`(?i)url\s*=\s*['"]?([^'"]*)`)
@@ -112,7 +71,7 @@ func readFront(page []byte) (f front) {
 		case tag.Data == "base", tag.Data == "link" && (rel == "stylesheet" || rel == "canonical"):
 			f.parts, f.based = append(f.parts, has["href"]), f.based || tag.Data == "base" && strings.Trim(has["href"], "./") != ""
 		case strings.EqualFold(has["http-equiv"], "refresh") && refresh != nil:
-			f.parts = append(f.parts, refresh[1])
+			f.parts, f.onward = append(f.parts, refresh[1]), refresh[1]
 		case has["src"] != "":
 			f.parts = append(f.parts, has["src"])
 		}

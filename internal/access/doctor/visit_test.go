@@ -99,3 +99,30 @@ func TestAProgramThatRefusesItsNameInTheMeshIsToldThat(t *testing.T) {
 		}
 	}
 }
+
+func TestAProgramThatTurnsItsNameAwayInAnyMannerIsToldThatName(t *testing.T) {
+	name := new(home.Block).Address.Host()
+	redirect := func(to string) http.HandlerFunc { return http.RedirectHandler(to, http.StatusFound).ServeHTTP }
+	page := func(text string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "<html>"+text) }
+	}
+	for manner, inMesh := range map[string]http.HandlerFunc{
+		"a redirect": redirect("http://localhost:8080/"), "https": redirect("https://" + name + "/"), "a circle": redirect("/login"),
+		"a tag": page(`<meta http-equiv=refresh content="0;url=//127.0.0.1/">`), "styles": page(`<link rel=stylesheet href=//localhost/a.css>`),
+		"silence": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, "an error": http.NotFound, "none": page(""),
+	} {
+		for _, first := range []string{"/", "/login"} {
+			program := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/" && first != "/" {
+					redirect(first)(w, r)
+				} else if !strings.HasPrefix(r.Host, "localhost:") {
+					inMesh(w, r)
+				}
+			}))
+			if got := visit(t, home.Service{Target: program.Listener.Addr().String()}); strings.Contains(got, "Add "+name) == (manner == "none") {
+				t.Errorf("%s at %s gives %s", manner, first, got)
+			}
+			program.Close()
+		}
+	}
+}
