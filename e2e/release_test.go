@@ -17,6 +17,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 // offerRelease has a router offer a made-up release, and returns its program and its checksum.
@@ -127,5 +128,18 @@ func TestAFetchThatIsKilledWouldLeaveNoFolder(t *testing.T) {
 			t.Error("if the command were killed now, its folder would stop the next")
 		}
 		w.check(<-ended)
+	})
+}
+
+func TestARouterPastItsMonthlyCapSendsNoRelease(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		w, friend, asker := newPair(t)
+		program, checksum := w.offerRelease(friend, "99.0.0")
+		w.run(friend, "set", "monthly_gb", "0.00001")
+		w.check(friend.Await(w.ctx, func(s control.Status) bool { return s.Volume.Capped }))
+		w.fails(asker, "monthly cap", "release", "fetch", friend.Name, filepath.Join(t.TempDir(), "new"), "--sha256", checksum)
+		w.run(friend, "set", "monthly_gb", "0")
+		w.fetchesRelease(asker, friend, program, checksum)
 	})
 }

@@ -68,6 +68,10 @@ func (d *Daemon) keepOffering() {
 }
 
 func (d *Daemon) answerWant(id tunnel.PeerID, w tunnel.Want) {
+	var capped bool
+	if d.With(func(time.Duration, *node.Node) { capped = d.volume.capped }); capped { // a friend's fetch is not the member's own traffic
+		return
+	}
 	span, err := release.ReadOffered(d.dir.Path(release.Offered), w.File, int64(w.First)*tunnel.PieceSize, tunnel.PiecesWanted*tunnel.PieceSize)
 	if err != nil {
 		d.log.Debug("cannot read the release that is offered", "error", err)
@@ -116,7 +120,7 @@ func (d *Daemon) ReadRelease(ctx context.Context, name string, file [32]byte, of
 			return nil, ctx.Err()
 		}
 	}
-	return nil, fmt.Errorf("%s does not answer: their router is off, out of reach, or older than wick 0.7", name)
+	return nil, fmt.Errorf("%s does not answer: their router is off, out of reach, past its monthly cap, or older than wick 0.7", name)
 }
 
 func (d *Daemon) await(name string, a *awaited) (tunnel.PeerID, error) {
