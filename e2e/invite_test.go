@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/harness/long"
+	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -96,8 +97,7 @@ func TestAnInvitationIsErasedOnlyOnceWitnessesSayThatItHasExpired(t *testing.T) 
 		w.besideAWitness(inviter, w.mesh[1], -30*day)
 		time.Sleep(30 * time.Second)
 		w.expireIn(inviter, -23*day)
-		w.fails(newcomer, unanswered, "join", line)
-		w.expireIn(inviter, day)
+		w.run(newcomer, "join", line)
 		w.shows(inviter, "friend list", `ben +up`)
 
 		w.run(inviter, "invite", "cy")
@@ -288,4 +288,28 @@ func TestNobodyTakesThePlaceOfANewcomerWhoWaits(t *testing.T) {
 		w.check(newcomer.Start(w.ctx))
 		w.shows(inviter, "friend list", `ben +up`, words)
 	})
+}
+
+func TestAnInvitationLastsAWeekByTheWitnessesClock(t *testing.T) {
+	long.Test(t)
+	const day = 24 * time.Hour
+	for _, behind := range []time.Duration{9 * day, -365 * day} {
+		t.Run(behind.String(), func(t *testing.T) {
+			inVirtualTime(t, func(t testing.TB) {
+				w := newWorld(t, 3, [][2]int{{0, 1}})
+				inviter := w.mesh[0]
+				w.besideAWitness(inviter, w.mesh[1], behind)
+				time.Sleep(30 * time.Second)
+				line := w.run(inviter, "invite", "ben")
+				welcome, err := card.ParseWelcome(line)
+				if lasts := time.Until(welcome.Expires) - behind; err != nil || (lasts-7*day).Abs() > 2*time.Hour {
+					t.Errorf("with a clock that is %v behind, it lasts for %v: %v", behind, lasts, err)
+				}
+				if behind > 0 { // it ends although the machine's clock would allow it
+					w.expireIn(inviter, behind-time.Minute)
+					w.fails(w.mesh[2], unanswered, "join", line)
+				}
+			})
+		})
+	}
 }

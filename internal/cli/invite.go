@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
@@ -57,8 +56,8 @@ func inviteCommand(a *app) *cobra.Command {
 		}
 		var text string
 		var again bool
-		expires := time.Now().AddDate(0, 0, days)
-		_, silent := a.status(cmd.Context())
+		status, silent := a.status(cmd.Context())
+		expires := status.Now().AddDate(0, 0, days)
 		mesh := a.news(cmd.Context())
 		if err := a.change(cmd.Context(), func(s *home.State) (err error) {
 			again = s.Invitation(name) != nil
@@ -128,9 +127,10 @@ func friendConfirmCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		status, _ := a.status(cmd.Context()) // without it, there is only the machine's clock
 		err = a.change(cmd.Context(), func(s *home.State) error {
 			name, _ := naming.Clean("friend", args[0]) // changeFriends reports that
-			s.Admit(name, time.Now())
+			s.Admit(name, status.Now())
 			if f := s.Friend(name); f != nil && cmd.Flags().Changed("words") && !slices.Equal(wordsIn(*compared), wordsIn(act.CheckWords(dir, f.Key))) {
 				return fmt.Errorf("nobody was confirmed, since the router that has joined as %s has other check words: compare those that \"wick friend list\" shows now", name)
 			}

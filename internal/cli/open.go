@@ -105,7 +105,7 @@ func (a *app) greet(ctx context.Context, cmd *cobra.Command, b browsing, start f
 	}
 	defer held.Close()
 	setUp := func(invitation string) (homepage.Member, error) {
-		welcome, err := (&app{}).readWelcome(invitation + "\n") // never standard input
+		welcome, err := (&app{}).readWelcome(invitation+"\n", time.Now()) // never standard input
 		if err != nil {
 			return homepage.Member{}, err
 		}

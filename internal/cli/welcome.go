@@ -39,7 +39,8 @@ func joinCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		welcome, err := a.readWelcome(strings.Join(args, " ")) // one that mail has folded comes in pieces
+		status, _ := a.status(cmd.Context())                                 // without it, there is only the machine's clock
+		welcome, err := a.readWelcome(strings.Join(args, " "), status.Now()) // one that mail has folded comes in pieces
 		if err != nil {
 			return err
 		}
@@ -66,9 +67,9 @@ func joinCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) readWelcome(text string) (card.Welcome, error) {
+func (a *app) readWelcome(text string, now time.Time) (card.Welcome, error) {
 	welcome, err := readLine(a, text, "the invitation", card.ParseWelcome)
-	if err == nil && !time.Now().Before(welcome.Expires) {
+	if err == nil && !now.Before(welcome.Expires) {
 		return welcome, fmt.Errorf("the invitation expired on %s, if this machine's clock is right: ask your friend for a new one", welcome.Expires.Format(expiryLayout))
 	}
 	if _, other := card.Parse(text); err != nil && other == nil {

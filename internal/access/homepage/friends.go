@@ -2,7 +2,6 @@ package homepage
 
 import (
 	"cmp"
-	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/act"
@@ -39,7 +38,7 @@ func (v *view) Newcomers() (waiting []newcomer) {
 		}
 	}
 	for _, i := range v.Report.State.Invitations {
-		if i.Applicant != (home.Key{}) && time.Now().Before(i.Expires) {
+		if i.Applicant != (home.Key{}) && v.Report.Now().Before(i.Expires) {
 			waiting = append(waiting, newcomer{i.Name, act.CheckWords(v.member.Dir, i.Applicant), true})
 		}
 	}

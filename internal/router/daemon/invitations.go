@@ -20,7 +20,7 @@ type invitation struct {
 	old bool
 	// key is the first that came with it. One that came while it was in doubt is only an applicant.
 	key, applicant home.Key
-	// lapsed says that it has expired by this machine's clock. The tunnels then lack it, but it is kept until other routers' clocks agree.
+	// lapsed says that it has expired by the best clock that the router has. The tunnels then lack it, but it is kept until the machine's and other routers' agree.
 	lapsed bool
 }
 
@@ -68,7 +68,8 @@ func (d *Daemon) withhold(now time.Duration, i *invitation) {
 	d.reach.RemoveFriend(i.ID)
 }
 
-// checkExpiry offers an invitation only while the machine's clock allows it, and reports whether it has expired for good. It runs under the lock.
+// checkExpiry offers an invitation only before its end, and reports whether it has expired for good.
+// The date is the machine's, as other routers have corrected it. It runs under the lock.
 func (d *Daemon) checkExpiry(now time.Duration, i *invitation, date time.Time) bool {
 	was := i.lapsed
 	if i.lapsed = !date.Before(i.Expires); i.lapsed && !was {
@@ -77,8 +78,8 @@ func (d *Daemon) checkExpiry(now time.Duration, i *invitation, date time.Time) b
 	} else if was && !i.lapsed {
 		d.offer(now, i)
 	}
-	behind, vouched := d.checkClock()
-	return i.lapsed && vouched && date.Unix()+behind >= i.Expires.Unix()
+	_, vouched := d.checkClock()
+	return i.lapsed && vouched && !time.Now().Before(i.Expires)
 }
 
 // dialAt gives the tunnels a friend's addresses. It runs under the lock.
@@ -110,6 +111,8 @@ func (d *Daemon) settleInvitations() time.Duration {
 	now, wait := time.Now(), never
 	var ended, offered []invitation
 	d.engine.With(func(turn time.Duration, _ *node.Node) {
+		behind, _ := d.checkClock()
+		now = now.Add(time.Duration(behind) * time.Second)
 		for _, i := range d.invitations {
 			if f := d.friends[i.Name]; d.checkExpiry(turn, i, now) || i.key != (home.Key{}) || f != nil && f.up {
 				ended = append(ended, *i)
