@@ -31,24 +31,36 @@ func (v *view) servePath(w http.ResponseWriter, r *http.Request, name string) {
 	switch {
 	case t.content.IsFile():
 		v.serveFile(w, r, t, wantsPage(r))
-	case name != "" && !strings.HasSuffix(r.URL.Path, "/"):
-		w.Header().Set("Location", (&url.URL{Path: "/" + name + "/", RawQuery: r.URL.RawQuery}).String())
-		w.Header().Set("Cache-Control", "no-cache") // a page may take the directory's place
-		w.WriteHeader(http.StatusMovedPermanently)
-	default:
-		v.serveDirectory(w, r, t)
+	case name == "" || strings.HasSuffix(r.URL.Path, "/"):
+		v.serveDirectory(w, r, t, name)
+	case !v.serveWithEnding(w, r, name):
+		redirect(w, r, "/"+name+"/")
 	}
 }
 
-// serveWithEnding answers /about with about.html, as the usual hosts of static sites do. It reports whether it has answered.
+func redirect(w http.ResponseWriter, r *http.Request, to string) {
+	w.Header().Set("Location", (&url.URL{Path: to, RawQuery: r.URL.RawQuery}).String())
+	w.Header().Set("Cache-Control", "no-cache") // a page and a directory may change places
+	w.WriteHeader(http.StatusMovedPermanently)
+}
+
+// serveWithEnding answers /about with about.html, and leads /about/ there, as the usual hosts of static sites do. It reports whether it has answered.
 func (v *view) serveWithEnding(w http.ResponseWriter, r *http.Request, name string) bool {
-	if v.peer || v.OneFile || strings.HasSuffix(r.URL.Path, "/") || strings.HasSuffix(name, ".html") {
+	if v.peer || v.OneFile || name == "" || strings.HasSuffix(name, ".html") {
 		return false
 	} else if !v.learnOf(name + ".html") {
 		unavailable(w)
 		return true
+	} else if !strings.HasSuffix(r.URL.Path, "/") {
+		return v.serveFront(w, r, name+".html")
 	}
-	return v.serveFront(w, r, name+".html")
+	page, err := v.resolve(name+".html", 0)
+	defer page.close()
+	found := err == nil && page.content.IsFile()
+	if found { // its links start from the directory above
+		redirect(w, r, "/"+name)
+	}
+	return found
 }
 
 // awaitConfirmed reports whether the view was of an old disk, and has since learned what the followers have.
@@ -73,7 +85,7 @@ func (v *view) patienceFor(r *http.Request) time.Duration {
 
 var errFronted = errors.New("a front page stands in place of a list")
 
-func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory target) {
+func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory target, asked string) {
 	if v.serveFront(w, r, path.Join(directory.name, frontPages[0])) {
 		return
 	}
@@ -94,6 +106,8 @@ func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory 
 	defer done()
 	if err == nil {
 		v.servePage(w, r, page)
+		return
+	} else if errors.Is(err, fs.ErrNotExist) && v.serveWithEnding(w, r, asked) {
 		return
 	} else if !errors.Is(err, errFronted) {
 		v.refuse(w, err)

@@ -3,6 +3,7 @@
 package folder
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -174,6 +175,23 @@ func TestATextThatIsTooCostlyGoesOutPlain(t *testing.T) {
 	for range 2 {
 		if reply := get(h, "/", "Accept", "text/html"); reply.Body.String() != table || !strings.HasPrefix(reply.Header().Get("Content-Type"), "text/plain") {
 			t.Errorf("got %d bytes of %s", reply.Body.Len(), reply.Header().Get("Content-Type"))
+		}
+	}
+}
+
+func TestAPageAnswersWithoutItsEndingBesideADirectoryAndWithASlash(t *testing.T) {
+	h := folderOf(t, map[string]string{
+		"index.html": "front", "about.html": "about", "essays.html": "essays", "essays/vol.2.html": "vol.2",
+		"both.html": "page", "both/index.html": "directory", "plain/index.html": "plain", ".hidden.html": "", "odd.html/index.html": "",
+	})
+	h.Listed = false
+	for path, want := range map[string]string{
+		"/essays": "200 essays", "/essays/vol.2": "200 vol.2", "/essays/": "301 /essays", "/about/": "301 /about", "/essays/vol.2/": "301 /essays/vol.2",
+		"/both": "200 page", "/both/": "200 directory", "/plain": "301 /plain/", "/missing/": "404 Not found.", "/.hidden/": "404 Not found.", "/odd/": "404 Not found.",
+	} {
+		reply := get(h, path)
+		if got := strings.TrimSpace(fmt.Sprint(reply.Code, " ", reply.Header().Get("Location"), reply.Body)); got != want {
+			t.Errorf("%s gives %s", path, got)
 		}
 	}
 }
