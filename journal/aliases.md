@@ -31,6 +31,8 @@ and [read its number in a private window](bugs/alias-marks-a-private-window.md).
 | Give the pass if the alias is bookmarked | Not built. A site that gives each reader a link could name a reader who has a bookmark, in a private window |
 | **Show a page that has the ticket behind a click, as for a nickname** | Chosen. It is the same page whether or not the alias is known, and is sandboxed so that the site's scripts cannot read it |
 
+The gate also admits [the one request to which a ticket leads](bugs/alias-needs-cookies.md), [the site's other ports](bugs/alias-shuts-out-a-sites-other-port.md), and [Chromium's requests as it saves a page](bugs/saved-page-lacks-its-pictures.md).
+
 The ticket is in the query and not in the path, since a service worker may answer in the gate's place, and its page then still has the right path. Such a worker sees the ticket, which lasts until the browser ends.
 Only the site at which Firefox was started can have one.
 
@@ -53,7 +55,7 @@ Carrying the link in the porch's cookie would have needed no table, but the cook
 ## The price
 
 - A program's reader cannot copy a page's address for somebody else, and logs in once more, since cookies and saved passwords belong to the link's name.
-- Another site cannot show a program's page in a frame. That includes a folder on another port of the same site, if it was opened by the link.
+- Another site cannot show a program's page in a frame by its alias, and one that it frames by the link has no pass.
 - Chromium writes even a session's cookies to its file. So the alias, though not the link, is on the disk until Chromium next starts.
 - A bookmark takes one click after each start of the browser, and in each private window.
 - The first page after the link or that click comes without the program's `SameSite=Strict` cookies, as after a link from any other site.

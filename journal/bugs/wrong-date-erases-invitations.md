@@ -8,7 +8,7 @@ A router that ran for a few seconds with its date far ahead erased its unused in
 
 **Cause.** An invitation was erased as soon as the machine's clock said that it had expired.
 
-**Fix.** By that clock it is only taken from the tunnels, and returns if the clock does. It is erased once the router's witnesses say that it has expired too.
+**Fix.** By that clock, [as witnesses have corrected it](wrong-clock-misdates-an-invitation.md), it is only taken from the tunnels, and returns if the clock does. It is erased once the router's witnesses say that it has expired too.
 
 **Tried and failed.** Nothing.
 
