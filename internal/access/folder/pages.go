@@ -46,12 +46,15 @@ func redirect(w http.ResponseWriter, r *http.Request, to string) {
 
 // serveWithEnding answers /about with about.html, and leads /about/ there, as the usual hosts of static sites do. It reports whether it has answered.
 func (v *view) serveWithEnding(w http.ResponseWriter, r *http.Request, name string) bool {
-	if v.peer || v.OneFile || name == "" || strings.HasSuffix(name, ".html") {
+	slashed := strings.HasSuffix(r.URL.Path, "/")
+	namesFront := name == "" || slashed && path.Base(name) == "index" // no generator writes such a link
+	switch {
+	case v.peer, v.OneFile, namesFront, strings.HasSuffix(name, ".html"):
 		return false
-	} else if !v.learnOf(name + ".html") {
+	case !v.learnOf(name + ".html"):
 		unavailable(w)
 		return true
-	} else if !strings.HasSuffix(r.URL.Path, "/") {
+	case !slashed:
 		return v.serveFront(w, r, name+".html")
 	}
 	page, err := v.resolve(name+".html", 0)
@@ -104,12 +107,13 @@ func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory 
 		return listing(path.Join("/", directory.name), children, v.titlesOf(entriesOf(children))), nil
 	})
 	defer done()
-	if err == nil {
+	switch {
+	case err == nil:
 		v.servePage(w, r, page)
 		return
-	} else if errors.Is(err, fs.ErrNotExist) && v.serveWithEnding(w, r, asked) {
+	case errors.Is(err, fs.ErrNotExist) && v.serveWithEnding(w, r, asked):
 		return
-	} else if !errors.Is(err, errFronted) {
+	case !errors.Is(err, errFronted):
 		v.refuse(w, err)
 		return
 	}

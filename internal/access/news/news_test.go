@@ -160,7 +160,7 @@ func TestAFeedIsReadInTheEncodingThatItDeclares(t *testing.T) {
 func TestNoPostOfAnUnusualFeedIsLeftOut(t *testing.T) {
 	const feed = "<?xml version='1.0' encoding='UTF-8'?><rss><item><title>B</title><link>/b</link></item><item><title>A</title><link>/a</link></item></rss>"
 	wide, _ := utf.UTF16(utf.LittleEndian, utf.UseBOM).NewEncoder().String(strings.Replace(feed, "UTF-8", "UTF-16", 1))
-	for text, want := range map[string]int{wide: 2, strings.Replace(feed, "B", "B\v", 1): 2, strings.Replace(feed, "/b", "/a", 1): 2, strings.Replace(feed, "A", "< A", 1): 2, feed[:strings.Index(feed, "/a")]: 1} {
+	for text, want := range map[string]int{wide: 2, strings.Replace(feed, "B", "B\v", 1): 2, strings.Replace(feed, "/b", "/a", 1): 2, strings.Replace(feed, "A", "< A", 1): 2, strings.TrimSuffix(feed, "</item></rss>"): 1} {
 		_, entries, fault := readFeed(feedOf(text))
 		if len(distinct(entries)) != want || (fault == nil) != (want == 2) {
 			t.Errorf("%q gives %s, %v", text, describe(entries), fault)
