@@ -70,6 +70,28 @@ func (l List) Files() (files []File) {
 	return files
 }
 
+// plainLine is what sha256sum writes by default for a file of the same folder.
+var plainLine = regexp.MustCompile(`^(?:[0-9a-f]{64}  [^/\\\r]+|#.*|)$`)
+
+// checkForm fails for a list that a friend's router would misread. It cannot be written anew here, since that would change its checksum.
+func (l List) checkForm() error {
+	const remedy = `in that folder, run "sha256sum wick-VERSION-* wick_VERSION_* > SHA256SUMS", with this release's version, and sign it again if it was signed`
+	_, sums := l.split()
+	for i, line := range strings.Split(string(sums), "\n") {
+		if !plainLine.MatchString(line) {
+			return fmt.Errorf("line %d of the list has a form that routers do not read, such as that of --binary or --tag, a path, or a line ending of Windows: %s", i+1, remedy)
+		}
+	}
+	versions := map[string]string{}
+	for _, file := range l.Files() {
+		if other, met := versions[file.System]; met && other != file.Version {
+			return fmt.Errorf("the list names two releases, %s and %s: %s", other, file.Version, remedy)
+		}
+		versions[file.System] = file.Version
+	}
+	return nil
+}
+
 // Newer returns the file for a system, unless that is no later than a version.
 func (l List) Newer(system, version string) (File, error) {
 	files := l.Files()

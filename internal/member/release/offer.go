@@ -1,6 +1,7 @@
 package release
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -23,11 +24,10 @@ func pathOf(offered string, file Hash) string {
 
 // Offer replaces what is offered by the list in a folder, and by those of its files that are there. It returns both.
 func Offer(offered, folder string) (list List, files []File, err error) {
-	if list, err = os.ReadFile(filepath.Join(folder, signedList)); errors.Is(err, fs.ErrNotExist) {
-		list, err = os.ReadFile(filepath.Join(folder, plainList))
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("that folder is no release: %w", err)
+	if list, err = listIn(folder); err != nil {
+		return nil, nil, err
+	} else if err := list.checkForm(); err != nil {
+		return nil, nil, err
 	}
 	next := offered + ".new"
 	defer os.RemoveAll(next) //nolint:errcheck // or else the next offer does
@@ -51,6 +51,28 @@ func Offer(offered, folder string) (list List, files []File, err error) {
 		return nil, nil, fmt.Errorf("that folder has no program of wick that %s names", list.Name())
 	}
 	return list, files, errors.Join(os.RemoveAll(offered), os.Rename(next, offered), disk.SyncDir(filepath.Dir(offered)))
+}
+
+// listIn returns a folder's list. A signed one must hold the plain one, if both are there.
+func listIn(folder string) (List, error) {
+	const remedy = `sign the list again with "signify -S -e", or remove that file`
+	plain, plainErr := os.ReadFile(filepath.Join(folder, plainList))
+	signed, signedErr := os.ReadFile(filepath.Join(folder, signedList))
+	switch signature, sums := List(signed).split(); {
+	case errors.Is(signedErr, fs.ErrNotExist) && plainErr == nil:
+		return plain, nil
+	case errors.Is(signedErr, fs.ErrNotExist), plainErr != nil && !errors.Is(plainErr, fs.ErrNotExist):
+		return nil, fmt.Errorf("that folder is no release: %w", plainErr)
+	case signedErr != nil:
+		return nil, signedErr
+	case signature == "":
+		return nil, fmt.Errorf("%s is no signature by signify: %s", signedList, remedy)
+	case len(sums) == 0:
+		return nil, fmt.Errorf("%s was made without -e, and so lacks the list: %s", signedList, remedy)
+	case plainErr == nil && !bytes.Equal(sums, plain):
+		return nil, fmt.Errorf("%s signs another list than %s, perhaps that of an earlier build: %s", signedList, plainList, remedy)
+	}
+	return signed, nil
 }
 
 // ReadOffered returns up to size bytes of a file, and none of one that is not offered.

@@ -1,6 +1,7 @@
 package release
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -107,4 +108,29 @@ func FuzzList(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAFolderThatWouldBeMisreadIsRefusedWithItsCause(t *testing.T) {
+	for _, c := range []struct{ plain, signed, want string }{
+		{sums, signed, "<nil>"}, {"", signed, "<nil>"}, {sums + "\n" + checksum + "  README\n", "", "<nil>"}, {"", "", "no release"},
+		{strings.ReplaceAll(sums, "0.8.0", "0.9.0"), signed, "another list"},
+		{sums, strings.TrimSuffix(signed, sums), "without -e"},
+		{sums, "-----BEGIN PGP SIGNATURE-----\n", "no signature"},
+		{strings.ReplaceAll(sums, "  ", " *"), "", "line 1"},
+		{strings.ReplaceAll(sums, "\n", "\r\n"), "", "line 1"},
+		{strings.ReplaceAll(sums, "wick_", "./wick_"), "", "line 2"},
+		{"\ufeff" + sums, "", "line 1"},
+		{"SHA256 (wick-0.8.0-linux-amd64) = " + checksum + "\n", "", "line 1"},
+		{sums + strings.ReplaceAll(sums, "0.8.0", "0.9.0"), "", "two releases"},
+	} {
+		folder := t.TempDir()
+		for name, content := range map[string]string{plainList: c.plain, signedList: c.signed, "wick-0.8.0-linux-amd64": "new"} {
+			if content != "" {
+				must(0, os.WriteFile(filepath.Join(folder, name), []byte(content), 0o600))
+			}
+		}
+		if _, _, err := Offer(filepath.Join(t.TempDir(), Offered), folder); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%q gives %v", c, err)
+		}
+	}
 }
