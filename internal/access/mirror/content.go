@@ -36,6 +36,7 @@ type content struct {
 	wants   map[string]want // only the pass's own goroutine uses these
 	source  Source          // has no Dial if there is none
 	suspect bool            // what came last time did not match
+	staged  *lack           // is set if it was begun for a later edition
 	round   int
 	urgency int    // small contents share a queue if they share this
 	got     []byte // the note, as the pass found it
@@ -83,10 +84,8 @@ func (c *content) count() {
 
 // fetch sets out to get some files.
 func (p *pass) fetch(ctx context.Context, files []want, round map[string]*lack) error {
-	if p.rounds == 1 {
-		if err := p.tidy(); err != nil {
-			return err
-		}
+	if err := p.tidyOnce(); err != nil {
+		return err
 	}
 	p.lock()
 	for _, w := range files {
@@ -111,6 +110,12 @@ func (p *pass) fetch(ctx context.Context, files []want, round map[string]*lack) 
 	if p.reckon {
 		begun = p.fit(begun, round)
 	}
+	p.begin(ctx, begun, round)
+	return nil
+}
+
+// begin has new contents taken from the copy's own files, or else fetched.
+func (p *pass) begin(ctx context.Context, begun []*content, round map[string]*lack) {
 	var plain []*content
 	for _, c := range begun {
 		p.meter.allFiles.Add(int64(len(c.wants)))
@@ -126,7 +131,6 @@ func (p *pass) fetch(ctx context.Context, files []want, round map[string]*lack) 
 	}
 	p.transfer.add(ctx, p, plain, p.lent)
 	p.lent = nil
-	return nil
 }
 
 // newContent finds how much of a content is here from an attempt that was cut short.
@@ -151,10 +155,13 @@ func (p *pass) newContent(ctx context.Context, id contentID, name string, l *lac
 		}
 	}
 	c.count()
-	if c.Size <= chunkSize && p.leftOver[c.path()] { // it may have waited for the disk
+	if c.Size <= chunkSize && (p.leftOver[c.path()] || p.stagedPath(c.Sum) != "") { // it may have waited for the disk
 		if whole, _ := p.holds(ctx, c.path(), c.Entry); whole {
 			c.missing.Store(0)
 		}
+	}
+	if c.missing.Load() > 0 {
+		p.unstage(c.Sum)
 	}
 	return c
 }
@@ -179,6 +186,13 @@ func (p *pass) detach(name string) {
 	}
 }
 
+func (p *pass) tidyOnce() error {
+	if p.rounds > 1 {
+		return nil
+	}
+	return p.tidy()
+}
+
 // tidy removes the unfinished files that nothing wants. While a hash is unknown, any may turn out to be that file.
 func (p *pass) tidy() error {
 	left := map[string]bool{}
@@ -196,6 +210,14 @@ func (p *pass) tidy() error {
 	aimed, spared, names := p.goal, map[string]bool{}, slices.Collect(maps.Keys(p.lacks))
 	for _, l := range p.lacks {
 		spared[path.Base(l.begun)] = true
+	}
+	for _, files := range p.staging.names {
+		for _, e := range files {
+			spared[path.Base(contentID{Entry: e}.path())] = true
+		}
+	}
+	for _, c := range p.staged {
+		spared[path.Base(c.path())] = true
 	}
 	p.mu.Unlock()
 	for _, name := range names {
@@ -287,7 +309,10 @@ func (p *pass) seal(ctx context.Context, c *content) error {
 
 // conclude gives a content its names, or notes why it has not come. It fails only if the pass cannot go on.
 func (p *pass) conclude(ctx context.Context, c *content) error {
-	p.dropContent(c)
+	if p.dropContent(c); p.concludeStaged(c) {
+		return nil
+	}
+	defer p.unstage(c.Sum)
 	names, stillWanted := slices.Sorted(maps.Keys(c.wants)), false
 	for i, name := range names {
 		delete(p.coming, name)
@@ -316,14 +341,19 @@ func (p *pass) conclude(ctx context.Context, c *content) error {
 		}
 	}
 	if c.err != nil {
-		p.meter.allFiles.Add(-int64(len(names)))
-		p.meter.allBytes.Add(-c.Size)
-		p.meter.bytes.Add(c.missing.Load() - c.Size)
+		p.uncount(c, len(names))
 	}
 	if c.err == nil && !stillWanted && c.Size > chunkSize || c.err != nil && !stillWanted || errors.Is(c.err, errMismatch) {
 		p.discard(c.path())
 	}
 	return nil
+}
+
+// uncount takes a content that has failed out of the progress.
+func (p *pass) uncount(c *content, names int) {
+	p.meter.allFiles.Add(-int64(names))
+	p.meter.allBytes.Add(-c.Size)
+	p.meter.bytes.Add(c.missing.Load() - c.Size)
 }
 
 // again has a name compared anew after a version that is no longer the wanted one. It reports whether it keeps what has come of that.
@@ -344,6 +374,15 @@ func (p *pass) again(name string, c *content, useful bool) bool {
 func (p *pass) passOn(name string, l *lack, c *content, err error) bool {
 	p.lock()
 	defer p.mu.Unlock()
+	another := p.refuse(l, c, err)
+	if another {
+		p.dirty[name] = true
+	}
+	return another
+}
+
+// refuse notes in a lack that a content's source has failed, and reports whether there is another to ask. The caller holds the lock.
+func (p *pass) refuse(l *lack, c *content, err error) (another bool) {
 	l.suspect = l.suspect || errors.Is(err, errMismatch)
 	if c.source.Dial != nil {
 		if l.refused == nil {
@@ -351,9 +390,6 @@ func (p *pass) passOn(name string, l *lack, c *content, err error) bool {
 		}
 		l.refused[c.source.Name] = c.source.Epoch
 	}
-	_, another := p.sourceFor(l)
-	if another {
-		p.dirty[name] = true
-	}
+	_, another = p.sourceFor(l)
 	return another
 }

@@ -93,6 +93,7 @@ type Copy struct {
 	redating   int64             // see Redate
 	compacting bool              // see compact
 	cramped    bool              // see Cramped
+	staging    staging
 	sources    []Source
 	err        error // of the last pass
 	woken      chan struct{}
@@ -154,6 +155,7 @@ type Status struct {
 	// Ahead has the stamps of changes that the copy has had and its goal lacks. Those paths stay as they are, and count as lacking.
 	Ahead  edition.Vector
 	Gained int64 // files that have been written since the Copy was made
+	Staged int64 // and those that have been staged
 	Err    error // why nothing can be written
 }
 
@@ -161,7 +163,7 @@ type Status struct {
 func (c *Copy) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := Status{Read: c.known && !c.whole, Lacking: len(c.lacks) + len(c.backlog.files), Gained: c.meter.gained.Load(), Err: c.err}
+	s := Status{Read: c.known && !c.whole, Lacking: len(c.lacks) + len(c.backlog.files), Gained: c.meter.gained.Load(), Staged: c.staging.arrived, Err: c.err}
 	for _, change := range c.ahead {
 		if !s.Ahead.Covers(change.Stamp) {
 			s.Ahead = s.Ahead.With(change.Stamp)
@@ -252,6 +254,7 @@ func (c *Copy) lock() {
 	if c.woken == nil {
 		c.lacks, c.failed, c.dirty, c.woken = map[string]*lack{}, map[string]bool{}, map[string]bool{}, make(chan struct{}, 1)
 		c.damaged, c.doubted = map[string]bool{}, map[string]bool{}
+		c.staging.lacks, c.staging.ready = map[filelist.Entry]*lack{}, map[filelist.Sum]stagedFile{}
 	}
 }
 
@@ -301,6 +304,7 @@ func (c *Copy) Sources(sources []Source) {
 		if slices.ContainsFunc(last, func(had Source) bool { return same(had, s) }) {
 			continue
 		}
+		c.staging.wake(func(*lack) bool { return true })
 		for name, l := range c.failures {
 			delete(l.refused, s.Name)
 			if isSourceFault(l.err) {
@@ -352,6 +356,7 @@ func (c *Copy) compareAgain(name string) {
 func (c *Copy) retry(pick func(*lack) bool) (some bool) {
 	c.lock()
 	defer c.mu.Unlock()
+	c.staging.wake(pick)
 	for name, l := range c.failures {
 		if !l.until.IsZero() && pick(l) {
 			l.refused, c.dirty[name], some = nil, true, true
@@ -363,7 +368,7 @@ func (c *Copy) retry(pick func(*lack) bool) (some bool) {
 func (c *Copy) hasWork() bool {
 	c.lock()
 	defer c.mu.Unlock()
-	return c.whole || c.resumes || c.redating != 0 || c.compacting || len(c.dirty) > 0
+	return c.whole || c.resumes || c.redating != 0 || c.compacting || c.staging.due || len(c.dirty) > 0
 }
 
 func (c *Copy) wantAt(name string) want {

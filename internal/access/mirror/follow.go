@@ -242,6 +242,9 @@ func (c *Copy) Open(name string, sum filelist.Sum) (*os.File, error) {
 	if err := c.loadOnce(); err != nil {
 		return nil, err
 	}
+	if file := c.openStaged(root, sum); file != nil {
+		return file, nil
+	}
 	for _, name := range append([]string{name}, c.record.namesOf(sum)...) {
 		if file := c.openRecorded(root, name, sum); file != nil {
 			return file, nil

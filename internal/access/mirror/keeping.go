@@ -91,10 +91,11 @@ func (c *Copy) HasDayBefore(at time.Time) bool {
 func (c *Copy) OutOfStep(most int) (names []string, known bool) {
 	c.lock()
 	defer c.mu.Unlock()
-	if !c.known || c.whole || len(c.backlog.files) > 0 || len(c.lacks)+len(c.doubted) > most {
+	if !c.known || c.whole || len(c.backlog.files) > 0 || len(c.lacks)+len(c.doubted)+len(c.staging.names) > most {
 		return nil, false
 	}
-	return slices.AppendSeq(slices.Collect(maps.Keys(c.lacks)), maps.Keys(c.doubted)), true
+	names = slices.AppendSeq(slices.Collect(maps.Keys(c.lacks)), maps.Keys(c.doubted))
+	return slices.AppendSeq(names, maps.Keys(c.staging.names)), true
 }
 
 // Seen returns the changes that a follower's goal has. It never waits for the disk.

@@ -76,6 +76,7 @@ type pass struct {
 	aimed    goal
 	contents map[contentID]*content
 	coming   map[string]*content // by name
+	staged   map[string]*content // those that are on their way for a later edition, by name
 	settled  map[string]*lack    // names that are right once the disk has been synced
 	leftOver map[string]bool     // the unfinished files that it found
 	transfer transfer
@@ -93,6 +94,7 @@ func (p *pass) run(ctx context.Context) (err error) {
 	p.places, p.touched, p.aside, p.batch = map[string]string{}, map[string]bool{}, map[string]string{}, map[string]string{}
 	p.contents, p.coming, p.settled = map[contentID]*content{}, map[string]*content{}, map[string]*lack{}
 	p.used, p.unsynced, p.asked = map[string]bool{}, map[string]bool{}, time.Now()
+	p.staged = map[string]*content{}
 	p.finished.ready = make(chan struct{}, 1)
 	p.reckon, p.overflow = p.shortage.begin()
 	fetched, received := p.result.Fetched, p.meter.received.Load()
@@ -155,7 +157,7 @@ func (p *pass) work(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := cmp.Or(p.flush(), p.shortage.overflow); err != nil {
+		if err := cmp.Or(p.stage(ctx), p.flush(), p.shortage.overflow); err != nil {
 			return err // after a full disk, the next pass makes room
 		}
 		p.lock()
@@ -197,6 +199,7 @@ func (p *pass) isInPlace() bool {
 func (p *pass) giveBack() {
 	p.lock()
 	defer p.mu.Unlock()
+	p.staging.due = len(p.staging.names) > 0
 	p.resumes = p.lasting || len(p.backlog.files) > 0
 	for name, l := range p.lacks {
 		if l.until.IsZero() || disk.Full(l.err) {
