@@ -25,4 +25,6 @@ A reader got the new one, the first holder failed 2.7 s after the edit, and four
 **A second attempt.** A change was made to become firm only once the follower had its bytes. That mended the test below, and failed five others: a replaced file was served for over 15 s, and lists were refused meanwhile. It was undone.
 If an edit takes over 15 s to copy and its only holder fails in between, those who are up have only a version that may no longer be shown. So one of the two promises must give way, and a refusal is the lesser harm.
 
+**Rarer now.** [Copies take half as long](../quick-copies.md), so fewer edits become firm uncopied. To keep the earlier version until the copy is whole was weighed again: the first holder would then refuse a new film for as long as that takes to copy.
+
 **Test.** `holders.TestAFileStaysUpThoughItsEditWasFirmBeforeItWasCopied`, which is expected to fail. The mended part has `holders.TestAReaderOfAnUncopiedEditHearsInTimeThoughTheFirstHolderFails`, `holders.TestFollowersThatTellEachOtherOfALostEditRefuseNoReader`, `holders.TestASmallEditIsCopiedWithoutANewConnection`, `holders.TestAFollowerRelaysAndCopiesThoughEveryPickLeadsBackToItself`, `holders.TestARelayOutlastsTheFirstHolder`, `holders.TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns` and `daemon.TestAHolderThatFallsBehindDuringARequestSendsItsReaderOn`.

@@ -10,4 +10,4 @@ If a file was edited twice just before its first router failed, while a larger f
 
 **Fix.** Followers [tell each other how early their copies are](../uncopied-edits.md), and only the earlier gives way.
 
-**Test.** `holders.TestFollowersShowTheLastEditThatTheyHaveCopied`.
+**Test.** `holders.TestFollowersShowTheLastWholeEditionThatTheyHaveCopied`.

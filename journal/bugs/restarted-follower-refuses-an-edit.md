@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-If a second router restarts or returns amid an edit, and then cannot reach the first router, it refuses that file until it can.
+If a second router hears of an edit just as it returns, or is upgraded amid one, and then cannot reach the first router, it refuses that file until it can.
 
 **Found by.** The audit's plan `upgrade-followers`, in one of its first two runs, with 16 of 2,187 readings refused.
 
@@ -12,6 +12,15 @@ The same goes for one that was cut off, and hears of an edit before it has caugh
 **A 502 in place of the refusal.** The follower seeks its first holder for 25 s before it refuses. In one run a [signpost crossed the split](audit-misses-news-that-crosses-a-split.md) in that time, and the follower rightly stopped.
 Two readers of the missing file then had a 502 after 34 and 36 s, while every other file had been served. The audit names that as this bug only if the follower lacked that very file, and the news could come within 30 s of the request.
 
-**Tried and failed.** Nothing was built. A follower could store which versions it still shows. But its first holder may be up on the other side of a split, as during an upgrade, and have published the edit there. The follower would then serve a file that it knows to be old, which is worse than the refusal.
+**Mended: a plain restart.** A site's only follower now [stores the earlier edition that it offers](../whole-editions.md), and neither acknowledges nor shows a later one before its disk has that.
+This had been thought unsafe, since the first holder may have published the edit beyond a split. But it can do that only by the follower's acknowledgement, or by a signpost that stops the follower. Among several followers, one that has restarted asks the others.
 
-**Test.** `holders.TestAFileStaysUpThoughItsFollowerRestartedBeforeItWasCopied` and `holders.TestAFileStaysUpThoughItWasEditedAsItsFollowerReturned`, which are expected to fail.
+**What is left.**
+
+- A follower that was stopped as 0.7.0 or earlier has stored nothing that shows whether a reader has had the edit. The audit names only this case.
+- A follower that hears of an edit as it returns was taken to be stopped by the signpost, so the edit may have been published at once.
+- All of several followers restart, or the edit has changed over 256 paths.
+
+In the first two cases any answer but a refusal could be wrong.
+
+**Test.** `holders.TestAFileStaysUpThoughItWasEditedAsItsFollowerReturned`, which is expected to fail. The mended part has `holders.TestAFileStaysUpThoughItsFollowerRestartedBeforeItWasCopied`, `holders.TestARestartedFollowerNeverGoesBackToTheEditionOnItsDisk` and `replica.TestAFollowerThatRestartsAmidAnEditGoesBackToNothingThatWasShown`.

@@ -12,4 +12,4 @@ A second router that had just returned refused a small file after its first rout
 
 **Wrong turn.** At first it also did so when it had the edition's own bytes, so a reader went back. `holders.TestFollowersAloneAgreeWhileOneStillCopies` showed that before it was committed to the main line.
 
-**Test.** `holders.TestAReturnedFollowerShowsWhatAnotherRelaysFromIt`.
+**Test.** `holders.TestAReturnedFollowerShowsWhatAnotherStillDoes`.

@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"io/fs"
 	"path"
-	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/edition"
@@ -22,8 +20,6 @@ const (
 	relayedWhole = 1 << 20
 	// mostReplaced is how often a page is resolved anew because its file was replaced while it was being relayed.
 	mostReplaced = 16
-	// A reader who has waited for longer gets an earlier state, if that may be shown.
-	worthAskingAnew = 5 * time.Second
 	// anySize stands for the size of a content that is asked for by its hash alone.
 	anySize = -1
 )
@@ -54,79 +50,20 @@ func (v *version) content(name string, close func()) *content {
 }
 
 // open returns the bytes of a file that a reader may have, from this holder or else from another.
-// It relays none before the change is published: followers publish one whose bytes none of them has, and go on showing the version before.
 func (v *view) open(t target) (*content, error) {
-	if err := v.awaitPublished(t.name); err != nil {
-		return nil, err
-	} else if t.own != nil {
+	if !t.borrowed {
+		if err := v.awaitPublished(t.name); err != nil {
+			return nil, err
+		}
+	}
+	if t.own != nil {
 		return t.own.content(t.name, func() {}), nil
 	}
 	e := entryOf(t.name, t.content)
 	if own, err := v.held(e); err == nil || v.peer {
 		return own, err
-	} else if !v.forPage() {
-		return v.relay(e, v.site().Relay)
-	} else if own := v.heldEarlier(t.name); own != nil {
-		return own, nil
 	}
-	return v.relay(e, v.site().RelayPage)
-}
-
-// heldEarlier returns the version that a follower's copy has, if that may be shown in place of the edition's.
-func (v *view) heldEarlier(name string) *content {
-	if earlier, shown := v.site().Earlier(name); shown && earlier.IsFile() {
-		if own, err := v.held(entryOf(name, earlier)); err == nil {
-			return own
-		}
-	}
-	return nil
-}
-
-func (v *view) forPage() bool { return !v.pageAt.IsZero() }
-
-// openPage is open, but lets a follower show an earlier version while it fetches the new one.
-func (v *view) openPage(t target) (*content, error) {
-	if own := v.heldEarlier(t.name); own != nil {
-		return own, nil
-	} else if !v.forPage() {
-		v.pageAt = time.Now()
-	}
-	file, err := v.openLasting(t)
-	found, _ := errors.AsType[*EarlierError](err)
-	if !errors.Is(err, errLacks) || errors.Is(err, ErrReplaced) && found == nil && time.Since(v.pageAt) < worthAskingAnew {
-		return file, err
-	} else if own := v.heldEarlier(t.name); own != nil {
-		return own, nil
-	} else if earlier, shown := v.site().Earlier(t.name); shown && !earlier.IsFile() {
-		return nil, fs.ErrNotExist
-	} else if v.peer || errors.Is(err, ErrNothingEarlier) {
-		return nil, err
-	}
-	if found != nil && !found.Sought.Before(v.pageAt) { // readers share a relay, and so its failure
-		return v.openEarlier(found.File, err)
-	} else if other, shown := v.earlierElsewhere(t.name); shown {
-		return v.openEarlier(other, err)
-	}
-	return nil, err
-}
-
-func (v *view) earlierElsewhere(name string) (e filelist.Entry, shown bool) {
-	v.errand.aside(elsewhere, func() { e, shown = v.site().EarlierElsewhere(v.ctx, name) })
-	return e, shown
-}
-
-// openEarlier returns what EarlierElsewhere has named. If that has since ceased to be shown, it fails as the edition's file did.
-func (v *view) openEarlier(e filelist.Entry, failure error) (*content, error) {
-	if e == (filelist.Entry{}) {
-		return nil, fs.ErrNotExist
-	} else if own, err := v.held(e); err == nil {
-		return own, nil
-	} else if file, err := v.relay(e, v.site().RelayEarlier); err == nil {
-		return file, nil
-	} else if still, _ := v.earlierElsewhere(e.Name); still == e {
-		return nil, errLacks // to ask anew would only repeat the wait
-	}
-	return nil, failure
+	return v.relay(e, t.borrowed)
 }
 
 // held returns a content that lies in a follower's copy, or in a snapshot.
@@ -222,8 +159,12 @@ func (v *view) exactIn(file *item, e filelist.Entry) (*version, error) {
 // A relayer gets a range of a content from another holder.
 type relayer func(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 
-// relay returns a content that another holder has.
-func (v *view) relay(e filelist.Entry, get relayer) (*content, error) {
+// relay returns a content that another holder has. A borrowed one is not the edition's.
+func (v *view) relay(e filelist.Entry, borrowed bool) (*content, error) {
+	get := v.site().Relay
+	if borrowed {
+		get = v.site().RelayEarlier
+	}
 	if e.Size > relayedWhole {
 		r := &relayed{view: v, entry: e, get: get, hash: sha256.New()}
 		head := make([]byte, pieceSize)
@@ -233,7 +174,7 @@ func (v *view) relay(e filelist.Entry, get relayer) (*content, error) {
 		r.head = head
 		return &content{r, path.Base(e.Name), e.Size, e.Sum, false, func() {}}, nil
 	}
-	whole, done, err := v.share(v.errand, fmt.Sprint("relayed ", e, v.forPage()), func() ([]byte, error) {
+	whole, done, err := v.share(v.errand, fmt.Sprint("relayed ", e, borrowed), func() ([]byte, error) {
 		data := make([]byte, e.Size)
 		_, err := (&relayed{view: v, entry: e, get: get, hash: sha256.New()}).ReadAt(data, 0)
 		if err != nil && v.ctx.Err() == nil {
@@ -255,7 +196,7 @@ func (v *view) relay(e filelist.Entry, get relayer) (*content, error) {
 }
 
 func relayFailure(err error) error {
-	if errors.Is(err, ErrReplaced) || errors.Is(err, ErrNothingEarlier) {
+	if errors.Is(err, ErrReplaced) {
 		return errors.Join(errLacks, err)
 	}
 	return errLacks

@@ -85,61 +85,21 @@ func (wrongRelay) Relay(_ context.Context, _ filelist.Entry, _, size int64) (io.
 	return io.NopCloser(bytes.NewReader(make([]byte, size))), nil
 }
 
-func (s wrongRelay) RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error) {
-	return s.Relay(ctx, e, from, size)
-}
-
-// A failedRelay finds no earlier state by itself, and counts how often it is asked for one.
-type failedRelay struct {
-	*testSite
-	failure func() error
-	asked   int
-}
-
-func (s *failedRelay) RelayPage(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
-	return nil, s.failure()
-}
-
-func (s *failedRelay) EarlierElsewhere(context.Context, string) (filelist.Entry, bool) {
-	s.asked++
-	return filelist.Entry{}, false
-}
-
-func TestAReaderGetsWhatARelayHasFoundOfEarlierStatesSinceItCame(t *testing.T) {
-	for name, c := range map[string]struct {
-		failure   func() error
-		status    int
-		asksAgain bool
-	}{
-		"no file":          {func() error { return &EarlierError{Sought: time.Now()} }, http.StatusNotFound, false},
-		"no file, earlier": {func() error { return &EarlierError{Sought: time.Now().Add(-time.Hour)} }, http.StatusServiceUnavailable, true},
-		"nothing":          {func() error { return ErrNothingEarlier }, http.StatusServiceUnavailable, false},
-		"not sought":       {func() error { return errAlone }, http.StatusServiceUnavailable, true},
-	} {
-		first := published(t, t.TempDir())
-		follower := followerOf(t, first)
-		put(t, first, "new.txt", "new")
-		follow(t, follower)
-		site := &failedRelay{testSite: siteOf(follower), failure: c.failure}
-		follower.Site = site
-		if got := get(follower, "/new.txt").Code; got != c.status || (site.asked > 0) != c.asksAgain {
-			t.Errorf("%s: the reader gets %d, after %d further searches", name, got, site.asked)
-		}
-	}
-}
-
-func TestAFollowerShowsAnEarlierPageButListsTheEditions(t *testing.T) {
+func TestAFollowerAnswersEveryReaderFromTheEditionThatItOffers(t *testing.T) {
 	first := published(t, t.TempDir())
 	follower := followerOf(t, first)
-	before, _ := first.Site.Holder().Answer(first.pathOf("a.txt"))
-	siteOf(follower).earlier = map[string]edition.Content{"a.txt": before}
+	siteOf(follower).earlier = follower.Site.Holder()
+	list := get(follower, filelist.ListPath).Body.String()
 	put(t, first, "a.txt", "edited")
+	put(t, first, "new.txt", "new")
 	follow(t, follower)
 	expectText(t, follower, "/a.txt", "a.txt")
-	expectText(t, follower, filelist.WholePrefix+"a.txt", "edited")
-	must(t, os.Remove(filepath.Join(first.Path, "a.txt")))
-	follow(t, follower)
-	expectStatus(t, follower, map[string]int{"/a.txt": 404})
+	expectText(t, follower, filelist.WholePrefix+"a.txt", "a.txt")
+	expectText(t, follower, filelist.ListPath, list)
+	expectStatus(t, follower, map[string]int{"/new.txt": 404})
+	siteOf(follower).earlier = nil
+	expectText(t, follower, "/a.txt", "edited")
+	expectText(t, follower, "/new.txt", "new")
 }
 
 // onOldDisk returns a first holder that is back on a disk from before an edit, an addition and a deletion, and has met its follower.

@@ -57,6 +57,27 @@ func (v *view) awaitChanges(ctx context.Context, changes []edition.Stamp) error 
 	return nil
 }
 
+// awaitVersion is awaitPublished for a reader's target at a follower. It gives the target another follower's content if that is shown instead.
+func (v *view) awaitVersion(t *target) error {
+	var changes edition.Vector
+	for _, e := range v.stamped.At(v.pathOf(t.name)) {
+		changes = changes.With(e.Stamp)
+	}
+	if v.site().Published().Covers(changes...) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(v.ctx, publishWait)
+	defer cancel()
+	var other *edition.Content
+	var ok bool
+	if v.errand.aside(elsewhere, func() { other, ok = v.site().AwaitVersion(ctx, t.name, changes) }); !ok {
+		return errUnpublished
+	} else if other != nil {
+		t.content, t.borrowed = *other, true
+	}
+	return nil
+}
+
 // awaitStamped returns the site's entries for what the view has at a name, or for something later.
 // If the request has found that on the disk by itself, it takes a scan.
 func (v *view) awaitStamped(ctx context.Context, name string) (_ edition.Entries, stamped bool) {
@@ -123,16 +144,11 @@ func (v *view) awaitEdition() error {
 	}
 	ctx, cancel := context.WithTimeout(v.ctx, publishWait)
 	defer cancel()
-	var copied bool // or a mirror could fetch elsewhere what this holder does not show yet
-	v.errand.aside(elsewhere, func() { copied = v.site().AwaitCopied(ctx, v.stamped.Latest()) })
-	if !copied {
-		return errUnpublished
-	}
 	return v.awaitChanges(ctx, v.stamped.Latest())
 }
 
-// openLasting is open for a page, whose file may be written over while its reader waits. A small one is kept in memory meanwhile.
-func (v *view) openLasting(t target) (*content, error) {
+// openPage is open for a page, whose file may be written over while its reader waits. A small one is kept in memory meanwhile.
+func (v *view) openPage(t target) (*content, error) {
 	entries := v.stamped.At(v.pathOf(t.name))
 	unpublished := func(e edition.Entry) bool { return !v.site().Published().Covers(e.Stamp) }
 	if t.own == nil || entries.Is(t.content) && !slices.ContainsFunc(entries, unpublished) || v.showsAtOnce() {

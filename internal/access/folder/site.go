@@ -21,10 +21,10 @@ type Site interface {
 	Change(func(*edition.Holder))
 	// ClockOffset is what the first holder adds to the times of its changes.
 	ClockOffset() time.Duration
-	// Earlier returns the version of a page that a follower shows while it fetches the edition's.
-	Earlier(name string) (edition.Content, bool)
-	// EarlierElsewhere returns such a version that only another holder has or knows of. A zero one says that there was no file.
-	EarlierElsewhere(ctx context.Context, name string) (filelist.Entry, bool)
+	// Offered is Holder for readers. A follower's is an earlier one while it fetches the files of the latest.
+	Offered() *edition.Holder
+	// AwaitVersion is AwaitPublished for a follower's entries at a name. It may return what another follower shows there instead.
+	AwaitVersion(ctx context.Context, name string, changes []edition.Stamp) (other *edition.Content, ok bool)
 	// RelayEarlier is Relay for that.
 	RelayEarlier(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Followed reports whether a first holder has followers, present or not.
@@ -33,19 +33,15 @@ type Site interface {
 	Published() edition.Vector
 	// AwaitPublished reports whether some changes have become such before ctx ended.
 	AwaitPublished(ctx context.Context, changes []edition.Stamp) bool
-	// AwaitCopied is AwaitPublished for a follower's showing nothing Earlier than those changes, while it can get their bytes.
-	AwaitCopied(ctx context.Context, changes []edition.Stamp) bool
 	// AwaitConfirmed waits while a first holder is Unconfirmed, and followers that have returned with it may still be catching up.
 	AwaitConfirmed(context.Context)
-	// CatchUp reports whether a follower has got all changes that were made to the first holder's folder before the call.
+	// CatchUp reports whether a follower has come to offer all changes that were made to the first holder's folder before the call.
 	CatchUp(context.Context) bool
 	// HasChanged reports whether the first holder is within reach, and has a change at a name that it has yet to stamp.
 	HasChanged(ctx context.Context, name string) bool
 	// Relay gets a range of a content from another holder. It fails with ErrReplaced if the site has moved on meanwhile,
 	// and with ErrNobodyHas once every other holder has said that it lacks the content.
 	Relay(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
-	// RelayPage also fails with an *EarlierError, or with ErrNothingEarlier.
-	RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error)
 	// Token names an edition to a mirror, which has had the token after and the list with a ListSum. Either may be empty.
 	// It fails with ErrOlder, or with any other error if it cannot tell just now. ErrUnordered comes with a token.
 	Token(e edition.Edition, after, list string) (string, error)
@@ -53,19 +49,6 @@ type Site interface {
 
 // ErrReplaced says that a file could not be relayed, and that asking anew would give something else.
 var ErrReplaced = errors.New("the file has been replaced")
-
-// An EarlierError has the state that a relay has found to show in place of its file. It is an ErrReplaced, since the site has moved on if that cannot be had.
-type EarlierError struct {
-	File filelist.Entry // as EarlierElsewhere returns it
-	// Sought is when the search for it began. A reader who came after that may already have seen something later.
-	Sought time.Time
-}
-
-func (*EarlierError) Error() string { return "an earlier state stands in for the file" }
-func (*EarlierError) Unwrap() error { return ErrReplaced }
-
-// ErrNothingEarlier says that a page could not be relayed, and that EarlierElsewhere has just found nothing in its place.
-var ErrNothingEarlier = errors.New("no router within reach has the file, or an earlier state of it")
 
 // ErrNobodyHas says that a content could not be relayed, and that no holder which has it is merely out of reach.
 var ErrNobodyHas = errors.New("no router of the site has that version")
@@ -112,10 +95,10 @@ func (s *loneSite) Change(change func(*edition.Holder)) {
 
 func (*loneSite) ClockOffset() time.Duration { return 0 }
 
-func (*loneSite) Earlier(string) (edition.Content, bool) { return edition.Content{}, false }
+func (s *loneSite) Offered() *edition.Holder { return s.Holder() }
 
-func (*loneSite) EarlierElsewhere(context.Context, string) (filelist.Entry, bool) {
-	return filelist.Entry{}, false
+func (*loneSite) AwaitVersion(context.Context, string, []edition.Stamp) (*edition.Content, bool) {
+	return nil, true
 }
 
 func (*loneSite) RelayEarlier(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
@@ -132,8 +115,6 @@ func (s *loneSite) Published() edition.Vector {
 
 func (*loneSite) AwaitPublished(context.Context, []edition.Stamp) bool { return true }
 
-func (*loneSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
-
 func (*loneSite) AwaitConfirmed(context.Context) {}
 
 func (*loneSite) CatchUp(context.Context) bool { return true }
@@ -141,10 +122,6 @@ func (*loneSite) CatchUp(context.Context) bool { return true }
 func (*loneSite) HasChanged(context.Context, string) bool { return false }
 
 func (*loneSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
-	return nil, errAlone
-}
-
-func (*loneSite) RelayPage(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, errAlone
 }
 

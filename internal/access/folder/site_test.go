@@ -3,6 +3,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -27,7 +28,7 @@ type testSite struct {
 	follows bool
 	dated   bool // its changes bear times
 	other   *Handler
-	earlier map[string]edition.Content
+	earlier *edition.Holder
 }
 
 func (s *testSite) Holder() *edition.Holder {
@@ -52,10 +53,7 @@ func (s *testSite) Followed() bool { return s.other != nil }
 
 func (s *testSite) CatchUp(context.Context) bool { return s.other != nil }
 
-func (s *testSite) Earlier(name string) (edition.Content, bool) {
-	c, shown := s.earlier[name]
-	return c, shown
-}
+func (s *testSite) Offered() *edition.Holder { return cmp.Or(s.earlier, s.Holder()) }
 
 func (s *testSite) Relay(_ context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error) {
 	if s.other == nil {
@@ -65,10 +63,6 @@ func (s *testSite) Relay(_ context.Context, e filelist.Entry, from, size int64) 
 		return io.NopCloser(reply.Body), nil
 	}
 	return nil, fs.ErrNotExist
-}
-
-func (s *testSite) RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error) {
-	return s.Relay(ctx, e, from, size)
 }
 
 func siteOf(h *Handler) *testSite { return h.Site.(*testSite) } //nolint:forcetypeassert // the tests make no other

@@ -33,7 +33,7 @@ func (v *view) learnOf(name string) bool {
 	var current bool
 	v.errand.aside(elsewhere, func() {
 		site := v.site()
-		current = !site.HasChanged(v.ctx, name) || site.CatchUp(v.ctx) && site.AwaitCopied(v.ctx, site.Holder().Edition().Latest())
+		current = !site.HasChanged(v.ctx, name) || site.CatchUp(v.ctx)
 	})
 	v.refresh()
 	return current

@@ -44,7 +44,6 @@ type view struct {
 	noted     []edition.Found
 	waited    bool
 	replaced  int
-	pageAt    time.Time // when its page was first opened
 }
 
 func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, done func()) {
@@ -68,7 +67,11 @@ func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, d
 }
 
 func (v *view) refresh() {
-	v.holder = *v.site().Holder()
+	if v.peer {
+		v.holder = *v.site().Holder()
+	} else {
+		v.holder = *v.site().Offered()
+	}
 	v.stamped = v.holder.Edition()
 	v.records, v.standings = v.recorded(&v.holder), map[string]standing{}
 }
@@ -168,6 +171,8 @@ type target struct {
 	content edition.Content
 	own     *version // the first holder's file, if it has that content
 	item    *item    // whatever the first holder has there
+	// borrowed says that the content is what another follower shows, and so is published.
+	borrowed bool
 }
 
 func (t target) close() {
@@ -203,7 +208,12 @@ func (v *view) resolve(name string, patience time.Duration) (target, error) {
 		t.own = nil
 	}
 	var err error
+	if v.Copy != nil && !v.peer && sure && content != aDirectory {
+		err = v.awaitVersion(&t)
+		content = t.content
+	}
 	switch {
+	case err != nil:
 	case !sure:
 		err = errUnsure
 	case content.Kind == edition.Absent && unknown != nil && !errors.Is(unknown, fs.ErrPermission):
@@ -213,7 +223,7 @@ func (v *view) resolve(name string, patience time.Duration) (target, error) {
 	case content == aDirectory && unknown != nil && !v.site().Followed(): // the edition may be long out of date
 		err = errAway
 	}
-	if !content.IsFile() && (err == nil || errors.Is(err, fs.ErrNotExist)) { // a file waits when it is opened
+	if !content.IsFile() && !t.borrowed && (err == nil || errors.Is(err, fs.ErrNotExist)) { // a file waits when it is opened
 		err = cmp.Or(v.awaitPublished(t.name, t.name+"/"), err)
 	}
 	if err != nil {

@@ -177,7 +177,7 @@ func (h *Handler) searchRelayed(e filelist.Entry) (metadata.Traces, error) {
 	v := &view{Handler: h, ctx: ctx, errand: h.newErrand()}
 	v.errand.enter(nil)
 	defer v.errand.leave(elsewhere)
-	file, err := v.relay(e, v.site().Relay)
+	file, err := v.relay(e, false)
 	if err != nil {
 		return metadata.Traces{}, err
 	}

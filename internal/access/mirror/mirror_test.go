@@ -421,10 +421,10 @@ func (n *namedSite) Change(change func(*edition.Holder)) {
 	change(&n.holder)
 }
 
-func (*namedSite) Earlier(string) (edition.Content, bool) { return edition.Content{}, false }
+func (n *namedSite) Offered() *edition.Holder { return n.Holder() }
 
-func (*namedSite) EarlierElsewhere(context.Context, string) (filelist.Entry, bool) {
-	return filelist.Entry{}, false
+func (*namedSite) AwaitVersion(context.Context, string, []edition.Stamp) (*edition.Content, bool) {
+	return nil, true
 }
 
 func (*namedSite) RelayEarlier(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
@@ -443,14 +443,8 @@ func (*namedSite) HasChanged(context.Context, string) bool { return false }
 
 func (*namedSite) AwaitConfirmed(context.Context) {}
 
-func (*namedSite) AwaitCopied(context.Context, []edition.Stamp) bool { return true }
-
 func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
 	return nil, io.ErrClosedPipe
-}
-
-func (n *namedSite) RelayPage(ctx context.Context, e filelist.Entry, from, size int64) (io.ReadCloser, error) {
-	return n.Relay(ctx, e, from, size)
 }
 
 func (n *namedSite) Token(e edition.Edition, after, list string) (token string, err error) {

@@ -39,7 +39,7 @@ type ask struct {
 	ID   uint64    `json:"id"`
 	Port home.Port `json:"port"`
 	URL  string    `json:"url"`
-	// Earlier asks instead what a follower shows at a name in place of the edition's file.
+	// Earlier asks instead what a follower shows at a name.
 	Earlier home.Path `json:"earlier,omitempty"`
 }
 
@@ -144,7 +144,7 @@ func (s *Site) give(ctx context.Context, a *ask) (g *gift) {
 	defer cancel()
 	g = &gift{ID: a.ID, Status: http.StatusServiceUnavailable}
 	if a.Earlier != "" {
-		if earlier, shown := s.showsEarlier(ctx, a.Port, string(a.Earlier)); shown {
+		if earlier, shown := s.showsAt(a.Port, string(a.Earlier)); shown {
 			g.Status, g.Earlier = http.StatusOK, &earlier
 		}
 		return g

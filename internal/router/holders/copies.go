@@ -84,12 +84,15 @@ func (s *Site) keepCopy(ctx context.Context, c *folderCopy) {
 		c.Sources(s.Sources(c.id.Port))
 		// A copy takes its first goal only once the first holder has judged what this router has brought.
 		if v.HasScanned(c.id) && (last.goal != nil || !v.Foreign || v.WithFirst() == nil) {
-			c.Follow(v.Edition(), replica.FolderAt(c.id.Port), v.Adopted...)
+			offered := v.Offered().Edition()
+			c.Follow(offered, replica.FolderAt(c.id.Port), v.Adopted...)
+			c.Stage(v.AsFollower().Later())
 			s.keeper.Note(c.Copy, s.sight(c, word, v, touch))
-			now := &reached{c.Status(), v.Vector(), s.reportOn(c), last.copied}
-			now.copied = now.copied || now.Read && now.Lacking-now.Unfit <= v.AsFollower().Changing()
+			now := &reached{c.Status(), offered.Vector(), s.reportOn(c), last.copied}
+			now.copied = now.copied || now.Read && now.Lacking <= now.Unfit
 			c.reached.Store(now)
-			if now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
+			mayMoveOn := now.Staged != last.Staged || now.Gained != last.Gained && !offered.Covers(v.Vector()...)
+			if mayMoveOn || now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
 				s.Notify()
 			}
 			if now.Read && len(now.Ahead) > 0 && v.AsFollower().HasFirstsEdition() && s.adopt(ctx, c, false) != nil {

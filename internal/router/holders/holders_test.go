@@ -58,6 +58,7 @@ func TestFollowersAgreeWheneverTheFirstHolderFails(t *testing.T) {
 			time.Sleep(after)
 			synctest.Wait()
 			first.stop()
+			time.Sleep(oneWay) // in which a staged file takes its name
 			has := string(must(os.ReadFile(filepath.Join(second.folder, "a.txt"))))
 			third.start()
 			time.Sleep(2 * longestLag)

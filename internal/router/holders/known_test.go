@@ -267,24 +267,3 @@ func TestAFileStaysUpThoughItsEditWasFirmBeforeItWasCopied(t *testing.T) {
 	})
 	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
 }
-
-func TestAFileStaysUpThoughItsFollowerRestartedBeforeItWasCopied(t *testing.T) {
-	var breach error
-	play(t, func(t *testing.T) {
-		first := newFirst(t)
-		second := first.invite()
-		second.serves("one")
-		second.copiesNothing()
-		first.edit("later")
-		time.Sleep(2 * time.Second)
-		first.stop()
-		second.serves("one")
-		second.stop()
-		second.start()
-		time.Sleep(time.Minute)
-		if code := second.get("/a.txt").Code; code != http.StatusOK {
-			breach = fmt.Errorf("a reader gets %d", code)
-		}
-	})
-	knownbug.Expect(t, "restarted-follower-refuses-an-edit", breach)
-}

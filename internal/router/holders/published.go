@@ -46,14 +46,6 @@ func (s *Site) Finish() {
 	s.await(p, replica.LongestLag, func() bool { return s.Published().Covers(changes...) })
 }
 
-// AwaitCopied reports whether a follower has stopped showing what some changes replace, or has lost the first holder, before ctx ended.
-func (s *Site) AwaitCopied(ctx context.Context, changes []edition.Stamp) bool {
-	return s.await(ctx, math.MaxInt64, func() bool {
-		v := s.view()
-		return v.WithFirst() == nil || v.AsFollower().FirmHere().Covers(changes...)
-	})
-}
-
 // AwaitConfirmed implements folder.Site.
 func (s *Site) AwaitConfirmed(ctx context.Context) {
 	if s.present() != nil {

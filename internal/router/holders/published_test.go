@@ -190,9 +190,11 @@ func TestFollowersAloneAgreeWhileOneStillCopies(t *testing.T) {
 		first.edit("later")
 		time.Sleep(2 * time.Second)
 		first.stop()
-		neverGoesBack(t, second, third)
-		if got := third.shows("a.txt"); got != "later" {
-			t.Errorf("the one that still copies shows %q", got)
+		for range 60 { // the page has come with a film that neither can get
+			if a, b := second.shows("a.txt"), third.shows("a.txt"); a != "one" || b != "one" {
+				t.Fatalf("they show %q and %q", a, b)
+			}
+			time.Sleep(time.Second)
 		}
 	})
 }

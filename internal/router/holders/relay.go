@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/replica"
 	"lanternwick.org/wick/internal/web/server"
@@ -38,88 +36,13 @@ func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64)
 	return p.relay(ctx, file, from, size, nil, func() error { return p.replacedIf(from == 0, file) })
 }
 
-// RelayPage is Relay for a reader, who gets an earlier state once every other follower has had its time to give the file.
-func (p *Part) RelayPage(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
-	if from > 0 {
-		return p.Relay(ctx, file, from, size)
-	} else if err := p.outlastEarlier(ctx, file); err != nil {
-		return nil, err
-	}
-	wait := relayWait
-	if v := p.view(); !v.Fresh(v.WithFirst()) { // so no news of a later edit is on its way
-		wait = askEvery
-	}
-	due, sought := time.Now().Add(wait), false
-	content, err := p.relay(ctx, file, from, size, nil, func() error {
-		if !p.meetsAllFollowers() {
-			due, sought = time.Now().Add(wait), false
-		}
-		if p.hasMovedOn(file) {
-			return folder.ErrReplaced
-		} else if time.Now().Before(due) {
-			return nil
-		}
-		err := p.giveWayToEarlier(ctx, file.Name)
-		due, sought = time.Now().Add(2*askEvery), true
-		return err
-	})
-	if sought && errors.Is(err, errOutOfReach) {
-		return nil, folder.ErrNothingEarlier
-	}
-	return content, err
-}
-
-// outlastEarlier waits while this follower may still show an earlier state in place of a file. That ends when the change becomes firm,
-// or some follower has copied it. While neither can happen, it fails as soon as the reader can have that state.
-func (p *Part) outlastEarlier(ctx context.Context, file filelist.Entry) error {
-	path, began := pathAt(p.id.Port, file.Name), time.Now()
-	for ctx.Err() == nil {
-		news, v := p.news.rung(), p.view()
-		switch {
-		case p.hasMovedOn(file):
-			return folder.ErrReplaced
-		case !v.AsFollower().HasEarlier(path):
-			return nil
-		case !v.InTouch():
-			return errOutOfReach
-		}
-		if !v.Fresh(v.WithFirst()) || v.Since(began) >= replica.FirmAfter+askEvery { // a change to a folder that has gone never becomes firm
-			if err := p.giveWayToEarlier(ctx, file.Name); err != nil {
-				return err
-			} else if !p.mayMeetMore(v, began) {
-				return errOutOfReach
-			}
-		}
-		pause(ctx, askEvery, news)
-	}
-	return errOutOfReach
-}
-
-// giveWayToEarlier fails with a folder.EarlierError if it finds one, once every other follower can be asked.
-func (p *Part) giveWayToEarlier(ctx context.Context, name string) error {
-	found := &folder.EarlierError{Sought: time.Now()}
-	if !p.meetsAllFollowers() {
-		return nil
-	}
-	own, shown := p.Earlier(name)
-	if !shown {
-		found.File, shown = p.EarlierElsewhere(ctx, name)
-	} else if own.IsFile() {
-		found.File = filelist.Entry{Name: name, Size: own.Size, Sum: own.Sum}
-	}
-	if !shown {
-		return nil
-	}
-	return found
-}
-
 func (p *Part) meetsAllFollowers() bool {
 	const firstAndSelf = 2
 	return p.present() != nil && len(p.view().otherFollowers())+firstAndSelf >= int(p.picks())
 }
 
 func (p *Part) hasMovedOn(file filelist.Entry) bool {
-	now, _ := p.view().Answer(edition.Path{Folder: replica.FolderAt(p.id.Port), Name: file.Name})
+	now, _ := p.view().Offered().Answer(pathAt(p.id.Port, file.Name))
 	return !now.IsFile() || now.Sum != file.Sum || p.hasCopied(file)
 }
 
@@ -130,7 +53,7 @@ func (p *Part) replacedIf(matters bool, file filelist.Entry) error {
 	return nil
 }
 
-// RelayEarlier is Relay for what EarlierElsewhere has named. The first holder has replaced that, and is probably silent, so a follower is asked before it.
+// RelayEarlier is Relay for what AwaitVersion has named. The first holder has replaced that, and is probably silent, so a follower is asked before it.
 func (p *Part) RelayEarlier(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
 	var likeliest *meeting
 	if others := p.view().otherFollowers(); len(others) > 0 {

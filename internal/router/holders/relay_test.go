@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -97,9 +96,10 @@ func TestARelayOutlastsTheFirstHolder(t *testing.T) {
 			second.serves("one")
 			second.copiesNothing()
 			first.write("b.txt", "new")
-			for ; third.read("b.txt") == ""; time.Sleep(100 * time.Millisecond) {
-				synctest.Wait()
-			}
+			second.until(func() bool {
+				return third.read("b.txt") != "" && second.Published().Covers(first.Holder().Edition().Latest()...)
+			})
+			second.until(func() bool { return len(second.view().AsFollower().Later()) == 0 }) // so it has to relay the file
 			fail(first, second)
 			if reply := second.get("/b.txt"); reply.Body.String() != "new" {
 				t.Errorf("the first holder %s, and a reader gets %d %q", name, reply.Code, reply.Body)

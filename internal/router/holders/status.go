@@ -189,6 +189,8 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 		f.Problem = `most of what were the mesh's steadiest routers have been out of reach for a day, so it cannot serve alone. If they have gone for good, run "wick confirm" for this site`
 	case f.Step == control.Away && f.Lacking > 0:
 		f.Problem = "it lacks the latest version of some files, and tells readers that those are not available"
+	case f.Step == control.Away && len(v.AsFollower().Later()) > 0:
+		f.Problem = "it has not been able to copy the latest changes, so it serves the site as it was before them"
 	}
 	if waiting := s.keeper.Waiting(""); len(waiting) > 0 {
 		f.ErasesAt = waiting[0].Due
@@ -274,16 +276,27 @@ func (s *Site) askForScan() uint64 {
 	return s.checks.Add(1)
 }
 
-// CatchUp reports whether a follower has got all changes that were made to the first holder's folder before the call.
+// CatchUp reports whether a follower has come to offer all changes that were made to the first holder's folder before the call.
 func (p *Part) CatchUp(ctx context.Context) bool {
 	for began := time.Now(); ; pause(ctx, askEvery, nil) {
 		answer := p.check(ctx)
 		if answer != nil && !slices.Contains(answer.Incomplete, p.id.Port) {
-			return true
+			return p.awaitOffered(ctx)
 		} else if answer == nil || time.Since(began) >= replica.LongestLag {
 			return false
 		}
 	}
+}
+
+// awaitOffered reports whether a follower has come to offer all changes that it knows of now. It gives up once it has lost the first holder.
+func (s *Site) awaitOffered(ctx context.Context) (offered bool) {
+	changes := s.view().Edition().Latest()
+	s.await(ctx, replica.Regroup, func() bool {
+		v := s.view()
+		offered = v.Offered().Edition().Covers(changes...)
+		return offered || v.WithFirst() == nil
+	})
+	return offered
 }
 
 // check returns the first holder's position after a scan since the call, once a follower has merged that, or else nil.

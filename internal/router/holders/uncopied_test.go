@@ -1,14 +1,11 @@
 package holders
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/router/replica"
 )
 
@@ -48,14 +45,16 @@ func TestAReaderOutwaitsAFollowerThatLeavesAsAnEditBecomesFirm(t *testing.T) {
 	}
 }
 
-func TestFollowersShowTheLastEditThatTheyHaveCopied(t *testing.T) {
+func TestFollowersShowTheLastWholeEditionThatTheyHaveCopied(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second, third := first.invite(), first.invite()
 		third.serves("one")
-		first.write(endless, "whose copying holds up the publishing of what follows")
-		first.stamp()
 		first.put("copied")
+		first.stamp()
+		first.write(endless, "whose copying holds up what follows")
+		first.stamp()
+		first.put("copied, but later than the film")
 		first.stamp()
 		first.stuck.Store(new("a.txt"))
 		first.put("never copied")
@@ -165,23 +164,6 @@ func TestAReaderOfAFileThatKeepsChangingWaitsForOneEditOnly(t *testing.T) {
 	})
 }
 
-// The first holder may return just then, and so end the showing of that state.
-func TestAReaderWhoIsSentToAnEarlierStateMayAskAnew(t *testing.T) {
-	play(t, func(t *testing.T) {
-		first, second := inStepPair(t)
-		first.stuck.Store(new("a.txt"))
-		first.put("never copied")
-		first.stamp()
-		first.stop()
-		time.Sleep(longestLag)
-		lost := second.Holder().Edition().At(pathAt(mainPort, "a.txt")).Kept()
-		file := filelist.Entry{Name: "a.txt", Size: lost.Size, Sum: lost.Sum}
-		if _, err := second.Part(second.alive, second.handlers[mainPort].id).RelayPage(second.alive, file, 0, file.Size); !errors.Is(err, folder.ErrReplaced) {
-			t.Errorf("the relay fails with %v", err)
-		}
-	})
-}
-
 func TestAReaderHearsInTimeThatAnotherFollowerCannotGiveItsEarlierVersion(t *testing.T) {
 	for _, after := range []time.Duration{3 * time.Second, longestLag} {
 		play(t, func(t *testing.T) {
@@ -191,7 +173,7 @@ func TestAReaderHearsInTimeThatAnotherFollowerCannotGiveItsEarlierVersion(t *tes
 			second.serves("one")
 			second.copiesNothing()
 			first.put("copied")
-			first.stamp()
+			third.serves("copied")
 			first.stuck.Store(new("a.txt"))
 			first.put("never copied")
 			first.stamp()
@@ -208,7 +190,7 @@ func TestAReaderHearsInTimeThatAnotherFollowerCannotGiveItsEarlierVersion(t *tes
 	}
 }
 
-func TestAReturnedFollowerShowsWhatAnotherRelaysFromIt(t *testing.T) {
+func TestAReturnedFollowerShowsWhatAnotherStillDoes(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second, third := first.invite(), first.invite()
@@ -228,7 +210,7 @@ func TestAReturnedFollowerShowsWhatAnotherRelaysFromIt(t *testing.T) {
 		time.Sleep(longestLag)
 		third.stop()
 		third.start().until(third.takesVisitors)
-		if a, b := second.shows("a.txt"), third.shows("a.txt"); a != "copied" || b != "copied" {
+		if a, b := second.shows("a.txt"), third.shows("a.txt"); a != "one" || b != "one" {
 			t.Errorf("the follower that has stayed shows %q, and the one that has returned %q", a, b)
 		}
 	})

@@ -1,191 +1,178 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/edition"
 )
 
-// A follower shows the state of a file from before a change while the new bytes are on their way, until the change is firm. It cannot time that
-// itself, since a stalled meeting looks just like a failed first holder. So the first holder says which changes are firm, and counts a follower
-// as having missed a change until that says the same. See journal/firm-changes.md.
+// A follower answers readers from one whole edition. While the bytes of a later one are on their way, that is an earlier one, until
+// the changes are firm. It cannot time that itself, since a stalled meeting looks just like a failed first holder. So the first holder
+// says which changes are firm, and counts a follower as having missed a change until that says the same.
+// See journal/firm-changes.md and journal/whole-editions.md.
 
-// A Version is one content of one file. The zero Sum stands for no file.
+// A Version is one content of one file.
 type Version struct {
-	Path edition.Path
-	Sum  edition.Sum
-	Size int64
+	Path    edition.Path
+	Content edition.Content
 }
 
-// A past is what a follower remembers of a Version that it may show.
+// A past is an edition that a merge has replaced.
 type past struct {
-	stood   edition.Vector  // the last edition that had it
-	entries edition.Entries // there, which may have yet to be published
+	// holder is from just before that merge, and was Serving and not Behind.
+	holder edition.Holder
+	// awaited are files that the merge has brought. The copies hold all its others.
+	awaited []Version
 }
 
-// FirmHere returns the changes from before which it shows nothing.
-func (s Follower) FirmHere() edition.Vector {
-	if len(s.replaced) == 0 {
-		return s.Vector()
+// Offered returns the holder from whose edition readers are answered, at every path. Each entry must also be Showable.
+// On a follower it never goes back, and its copies follow it. It must not be changed.
+func (s *State) Offered() *edition.Holder {
+	if f := s.AsFollower(); len(s.pasts) > 0 && f.mayShowEarlier() {
+		return &s.pasts[0].holder
 	}
-	return s.copied.With(s.firm...)
+	return &s.Holder
 }
 
-// noteReplaced follows a merge. A follower goes on showing only what it has shown up to then, and a deletion shows at once.
-// At the first holder's word it also gives up each path of which its copy has no such state. Readers would otherwise wait for each of a run of edits.
-func (s Follower) noteReplaced(before Follower, firm edition.Vector, fromFirst bool) {
-	s.firm, s.copied, s.replaced = s.firm.With(firm...), before.FirmHere(), nil
-	if !before.watching || before.Fitness() != Serving || before.Behind() {
-		return
+// Later returns the editions that come after the Offered one, the earliest first.
+func (s Follower) Later() (later []edition.Edition) {
+	for i := 1; i <= len(s.pasts) && s.mayShowEarlier(); i++ {
+		later = append(later, s.editionAt(i))
 	}
-	all, stood := map[Version]past{}, before.Vector()
-	for old, was := range before.replaced {
-		if was.stood.Covers(s.firm...) || slices.ContainsFunc(s.away, func(p Place) bool { return FolderAt(p.Port) == old.Path.Folder && p.Name.Covers(old.Path.Name) }) {
-			all[old] = was
-		}
-	}
-	if stood.Covers(s.firm...) { // a path's entry does not tell whether an earlier change was to it too
-		for path := range s.Edition().ChangedSince(stood) {
-			scanned := slices.ContainsFunc(s.Scanned, func(id FolderID) bool { return FolderAt(id.Port) == path.Folder })
-			if was, sure := before.Edition().At(path).Sure(); sure && scanned && (was.Kind == edition.File || was.Kind == edition.Absent) {
-				all[Version{path, was.Sum, was.Size}] = past{stood, before.Edition().At(path)}
+	return later
+}
+
+// Awaited counts the files of its present edition that it must fetch before it goes on to that.
+func (s Follower) Awaited() (files int) {
+	for _, p := range s.pasts {
+		for _, v := range p.awaited {
+			if !s.hasBytes(v) && s.Edition().At(v.Path).Is(v.Content) {
+				files++
 			}
 		}
 	}
-	maps.DeleteFunc(all, func(old Version, _ past) bool {
-		return old.Sum != edition.Sum{} && s.Edition().At(old.Path).Is(edition.Content{})
-	})
-	kept := map[edition.Path]bool{}
-	for old := range all {
-		kept[old.Path] = kept[old.Path] || !fromFirst || s.World.Copied(old.Path).Sum == old.Sum
-	}
-	maps.DeleteFunc(all, func(old Version, _ past) bool { return !kept[old.Path] })
-	s.replaced = all
+	return files
 }
 
-// A lag names a path by one of its latest changes, and a point in that path's past.
-type lag struct {
-	Change edition.Stamp  `json:"change"`
-	Point  edition.Vector `json:"point,omitempty"`
+// editionAt returns one of the pasts, or else the present edition, which comes after them.
+func (s Follower) editionAt(i int) edition.Edition {
+	if i < len(s.pasts) {
+		return s.pasts[i].holder.Edition()
+	}
+	return s.Edition()
 }
 
-// copying returns the paths at which it may still show an earlier state, in an order that stays the same. It shows none that had ended by the Point.
-func (s Follower) copying() (lags []lag) {
-	points := map[edition.Path]edition.Vector{}
-	for old, was := range s.replaced {
-		if point, known := points[old.Path]; known {
-			points[old.Path] = point.Within(was.stood)
-		} else {
-			points[old.Path] = was.stood
-		}
-	}
-	for path, point := range points {
-		for _, e := range s.Edition().At(path) {
-			lags = append(lags, lag{e.Stamp, point})
-		}
-	}
-	slices.SortFunc(lags, func(a, b lag) int { return edition.CompareStamps(a.Change, b.Change) })
-	return lags
+// ShowsFrom returns the changes from before which it will show nothing.
+func (s Follower) ShowsFrom() edition.Vector { return s.editionAt(0).Vector() }
+
+// mayShowEarlier reports whether no other holder takes this one to be stopped, by the signpost or by a notice.
+func (s Follower) mayShowEarlier() bool {
+	heedsNotice := s.Abreast != s.signpostID && s.isOutran(s.signpostID)
+	return s.Serving() && !s.Behind() && !s.ServesUnacknowledged() && !heedsNotice
 }
 
-// copiedOf returns those of another follower's copying at which this one would show something later, each with the Point at which that began.
-// It cannot judge a path that only one of the two knows to have changed again, and returns those changes as unknown.
-func (s Follower) copiedOf(lags []lag) (copied []lag, unknown edition.Vector) {
-	for _, l := range lags {
-		path, found := s.Edition().PathOf(l.Change)
-		if !found {
-			unknown = unknown.With(l.Change)
-			continue
-		}
-		has, entries := s.World.Copied(path), s.Edition().At(path)
-		if !has.IsFile() || has.Sum != entries.Kept().Sum {
-			entries = s.replaced[Version{path, has.Sum, has.Size}].entries
-		}
-		var began edition.Vector
-		for _, e := range entries {
-			began = began.With(e.Stamp)
-		}
-		if !l.Point.Covers(began...) {
-			copied = append(copied, lag{l.Change, began})
-		}
-	}
-	return copied, unknown
-}
-
-// giveUpEarlier has it show nothing from before what another follower has copied. It relays that instead, so that both may show it.
-func (s Follower) giveUpEarlier(copied []lag) {
-	if len(copied) == 0 {
+// noteMerge follows each merge. A follower goes on showing only what it has shown up to then.
+func (s Follower) noteMerge(before Follower, scanned []FolderID) {
+	if !before.watching || before.Fitness() != Serving || !before.mayShowEarlier() || !s.hasScannedAll(scanned) {
+		s.pasts = nil
 		return
 	}
-	began := map[edition.Path]edition.Vector{}
-	for _, l := range copied {
-		if path, found := s.Edition().PathOf(l.Change); found {
-			began[path] = l.Point
+	copied := s.copiedFolders()
+	replaced, changed := past{holder: before.Holder}, false
+	for path, entries := range s.Edition().ChangedSince(before.Vector()) {
+		content, sure := entries.Sure()
+		if !sure { // nobody serves a file in doubt
+			s.pasts = nil
+			return
+		} else if content.IsFile() && copied[path.Folder] {
+			replaced.awaited = append(replaced.awaited, Version{path, content})
 		}
+		changed = true
 	}
-	s.replaced = maps.Clone(s.replaced)
-	maps.DeleteFunc(s.replaced, func(old Version, was past) bool { return !was.stood.Covers(began[old.Path]...) })
+	if changed {
+		s.pasts = append(slices.Clip(s.pasts), replaced)
+		s.dropUnheld()
+	}
 }
 
-// HasEarlier reports whether it may yet show an earlier state of a path. No reader gets the new one from another holder meanwhile,
-// since the follower could not go back from that if the other then failed.
-func (s Follower) HasEarlier(path edition.Path) bool {
-	for old := range s.replaced {
-		if old.Path == path {
+func (s Follower) hasScannedAll(folders []FolderID) bool {
+	return !slices.ContainsFunc(folders, func(id FolderID) bool { return !s.HasScanned(id) })
+}
+
+func (s Follower) copiedFolders() map[edition.Folder]bool {
+	copied := map[edition.Folder]bool{}
+	for _, c := range s.World.Copies() {
+		copied[FolderAt(c.ID.Port)] = s.HasScanned(c.ID)
+	}
+	return copied
+}
+
+// keepMoving goes on to the latest edition that it must show, or has all bytes of.
+func (s Follower) keepMoving() {
+	defer s.storePast()
+	if len(s.pasts) == 0 {
+		return
+	}
+	s.forgetHeld()
+	next := len(s.pasts)
+	mayStay := s.mayShowEarlier() && !slices.ContainsFunc(s.World.Copies(), func(c Copy) bool { return c.Ahead }) // a copy may have gone on before a crash
+	for mayStay && next > 0 && !s.isHeld(next) && !s.isOverdue(next-1) {
+		next--
+	}
+	if next > 0 {
+		s.pasts = s.pasts[next:]
+		s.dropUnheld()
+		s.changed()
+	}
+}
+
+// isOverdue reports whether a past lacks a change that is firm, or that another holder shows.
+// A change in a place that the first holder has since lost does not count, since nobody can give its bytes.
+func (s Follower) isOverdue(i int) bool {
+	e := s.editionAt(i)
+	if e.Covers(s.firm...) && e.Covers(s.elsewhere...) {
+		return false
+	}
+	for path := range s.Edition().ChangedSince(e.Vector()) {
+		if !slices.ContainsFunc(s.away, func(p Place) bool { return FolderAt(p.Port) == path.Folder && p.Name.Covers(path.Name) }) {
 			return true
-		}
-	}
-	return len(s.othersCopying) > 1 && s.othersLagAt(path) // one could give the bytes, while another still shows that state
-}
-
-// othersLagAt reports whether another follower is copying a path's change, which is at most agreed among followers.
-func (s Follower) othersLagAt(path edition.Path) bool {
-	for _, lags := range s.othersCopying {
-		for _, e := range s.Edition().At(path) {
-			if !s.showing().Covers(e.Stamp) && slices.ContainsFunc(lags, func(l lag) bool { return l.Change == e.Stamp }) {
-				return true
-			}
 		}
 	}
 	return false
 }
 
-// Changing counts the files that have just been replaced by others.
-func (s Follower) Changing() int {
-	paths := map[edition.Path]bool{}
-	for old := range s.replaced {
-		if old.Sum != (edition.Sum{}) {
-			paths[old.Path] = true
-		}
-	}
-	return len(paths)
+// isHeld reports whether the copies hold every file that an edition has and the Offered one lacks.
+func (s Follower) isHeld(i int) bool {
+	e := s.editionAt(i)
+	return !slices.ContainsFunc(s.pasts[:i], func(p past) bool {
+		return slices.ContainsFunc(p.awaited, func(v Version) bool { return !s.hasBytes(v) && e.At(v.Path).Is(v.Content) })
+	})
 }
 
-// showsEarlier reports whether a version was published and has been replaced by a file, and no other holder takes this one to be stopped,
-// by the signpost or by a notice.
-func (s Follower) showsEarlier(old Version) bool {
-	was, replaced := s.replaced[old]
-	if !replaced || slices.ContainsFunc(was.entries, func(e edition.Entry) bool { return !s.Showable().Covers(e.Stamp) }) {
+func (s Follower) hasBytes(v Version) bool { return v.Content.Kind == edition.File && s.World.Holds(v) }
+
+// forgetHeld shortens the lists of awaited files, so that a large change is not gone through at each step.
+func (s Follower) forgetHeld() {
+	s.pasts = slices.Clone(s.pasts)
+	for i := range s.pasts {
+		for p := &s.pasts[i]; len(p.awaited) > 0 && s.hasBytes(p.awaited[0]); {
+			p.awaited = p.awaited[1:]
+		}
+	}
+}
+
+// dropUnheld gives up each first past that has a file which the site has since replaced, and the copies lack. Nobody may have that any more.
+func (s Follower) dropUnheld() {
+	copied := s.copiedFolders()
+	isLost := func(e edition.Edition) bool {
+		for path := range s.Edition().ChangedSince(e.Vector()) {
+			if was, sure := e.At(path).Sure(); copied[path.Folder] && (!sure || was.IsFile() && !s.hasBytes(Version{path, was})) {
+				return true
+			}
+		}
 		return false
 	}
-	now, sure := s.Answer(old.Path)
-	return sure && now.IsFile() && !s.Behind() && !s.ServesUnacknowledged() && (s.Abreast == s.signpostID || !s.isOutran(s.signpostID))
-}
-
-// Earlier returns what its copy has at a path, if that may be shown in place of the edition's file.
-func (s Follower) Earlier(path edition.Path) (earlier edition.Content, shown bool) {
-	earlier = s.World.Copied(path)
-	return earlier, s.showsEarlier(Version{path, earlier.Sum, earlier.Size}) && !s.Edition().At(path).Is(earlier)
-}
-
-// Replaced returns all versions that may be shown in place of a file, each with the last edition that had it.
-func (s Follower) Replaced(path edition.Path) map[Version]edition.Vector {
-	all := map[Version]edition.Vector{}
-	for old, was := range s.replaced {
-		if old.Path == path && s.showsEarlier(old) {
-			all[old] = was.stood
-		}
+	for len(s.pasts) > 0 && isLost(s.editionAt(0)) {
+		s.pasts = s.pasts[1:]
 	}
-	return all
 }

@@ -15,10 +15,7 @@ const (
 )
 
 func (s Follower) step() {
-	if len(s.replaced) > 0 && !s.Lacking() {
-		s.replaced = nil
-		s.changed()
-	}
+	s.keepMoving()
 	if s.due(&s.countAt, countEvery) {
 		s.keepLeased()
 		s.keepOutrunning() // in the same step, since the lease may have come with a notice
@@ -82,6 +79,7 @@ func (s Follower) Adopt(all []edition.Import, ahead edition.Vector, prevail bool
 	}
 	own.Import(s.World.NewRun(), all)
 	_ = s.Merge(own.Edition().Since(nil))
+	s.pasts = nil
 	s.Foreign, s.Adopted = true, s.Adopted.With(ahead...)
 }
 

@@ -97,6 +97,7 @@ func (s First) hear(m *Meeting, got *News) (_ Intake, err error) {
 }
 
 func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
+	s.keepMoving() // it may have offered its present edition since the last step
 	before, theirs := *s.State, got.Position
 	if err := s.Merge(got.Difference); err != nil {
 		return Intake{}, err
@@ -120,13 +121,11 @@ func (s Follower) hear(m *Meeting, got *News) (Intake, error) {
 		s.LoseTouch()
 	}
 	if m.WithFirst || news { // a follower that has just returned calls all changes firm
-		s.noteReplaced(before.AsFollower(), theirs.Firm, m.WithFirst)
+		s.firm = s.firm.With(theirs.Firm...)
 		s.hearPanels(theirs.Panels)
 	}
-	if !m.WithFirst {
-		s.othersCopying = with(s.othersCopying, m.Key, theirs.Copying)
-		s.giveUpEarlier(theirs.Copied)
-	}
+	s.noteMerge(before.AsFollower(), theirs.Scanned)
+	defer s.keepMoving()
 	if !s.Edition().Covers(theirs.Seen...) {
 		return Intake{Merged: theirs.Foreign}, nil // which gives other followers nothing
 	}
@@ -160,6 +159,6 @@ func (s Follower) Heed(named Leader, fromFirst bool) {
 		s.Foreign, s.Scanned, s.Links, s.Mirrors, s.Panels = len(s.Vector()) > 0, nil, Serial{}, mirrors{}, nil
 		s.Named, s.Former = nil, nil
 	}
-	s.Leader, s.Upgraded = named, false
+	s.Leader, s.Upgraded, s.pasts = named, false, nil
 	s.Distrust()
 }

@@ -136,3 +136,14 @@ func TestSevenFollowersAreSoonInStepAfterASignpost(t *testing.T) {
 	long.Test(t)
 	isSound(t, "7; crash 3, 5 events; delete b, a record; crash 0, 500ms")
 }
+
+// The follower's disk has the earlier edition, and may hang before it takes the later.
+func TestAFollowerThatRestartsAmidAnEditGoesBackToNothingThatWasShown(t *testing.T) {
+	for _, then := range []string{"1 events", "3 events", "2s", "10s", "16s"} {
+		for _, disk := range []string{"", "hung disk at 1, 0s; "} {
+			for _, copying := range []string{"", "no slow copy at 1, 0s; "} {
+				isSound(t, "1; slow copy at 1, 0s; edit a, 2s; "+disk+copying+"edit b, "+then+"; crash 0, 0s; restart 1, 30s")
+			}
+		}
+	}
+}

@@ -127,7 +127,7 @@ func (s Follower) keepLeased() {
 	}
 	if s.lease.had != s.hasLease() {
 		if s.lease.had = !s.lease.had; !s.lease.had && len(s.Followers()) > 1 { // another may outrun it meanwhile
-			s.replaced = nil
+			s.pasts = nil
 		}
 		s.changed()
 	}

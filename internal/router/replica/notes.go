@@ -65,6 +65,8 @@ type Notes struct {
 	// Unstored says that the first holder has stored only the changes in Lasting.
 	Unstored bool           `json:"unstored,omitempty"`
 	Lasting  edition.Vector `json:"lasting,omitempty"`
+	// Past is the earlier edition that it offers.
+	Past storedPast `json:"past,omitzero"`
 	// Imported is what an earlier release has left, until its first holder has that.
 	Imported []upgrade.Numbers `json:"imported,omitempty"`
 }

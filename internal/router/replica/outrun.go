@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"time"
 
@@ -45,7 +44,8 @@ func (s Follower) rankAmong(followers []home.Key) (rank int) {
 
 // mayOutrun reports whether it has changes that only its notice can publish.
 func (s Follower) mayOutrun() bool {
-	if s.record.stage != idle || !s.holdsBack() || s.Standing() != Serving || !s.hasMerged() || s.isOutran(s.signpostID) {
+	helps := s.holdsBack() && !s.showing().Covers(s.readyWithMet()...)
+	if s.record.stage != idle || !helps || s.Standing() != Serving || !s.hasMerged() || s.isOutran(s.signpostID) {
 		return false
 	}
 	followers := s.Followers()
@@ -57,7 +57,7 @@ func (s Follower) mayOutrun() bool {
 // outrun gives the notice.
 func (s Follower) outrun() {
 	s.Abreast = s.signpostID
-	s.record = record{stage: outrunning, until: slices.MaxFunc([]time.Time{s.Began, s.mergedAt}, time.Time.Compare).Add(ledWithout), changes: s.Vector()}
+	s.record = record{stage: outrunning, until: slices.MaxFunc([]time.Time{s.Began, s.mergedAt}, time.Time.Compare).Add(ledWithout), changes: s.readyWithMet()}
 	s.begin(Task{Give: s.noticeAt(s.signpostID, s.ownOutranLabel()), Done: func(s *State) {
 		if s.record.stage == outrunning {
 			s.record.stage = spreading
@@ -89,8 +89,7 @@ func (s Follower) keepOutrunning() {
 	case !stopped:
 		return
 	default:
-		s.agreed, s.othersCopying = s.agreed.With(s.record.changes...), maps.Clone(s.othersCopying)
-		maps.DeleteFunc(s.othersCopying, func(key home.Key, _ []lag) bool { return s.With(key) == nil })
+		s.show(s.showing().With(s.record.changes...))
 	}
 	s.record = record{}
 	s.changed()
@@ -104,19 +103,16 @@ func (s Follower) heedOutrun() {
 		noticed = signpost
 	}
 	// With a third follower, the notice may be for changes that have just come by way of that, and this one may never meet its giver.
-	// So the first holder's word must be later than the notice, and a follower that goes on shows nothing earlier by itself.
+	// So the first holder's word must be later than the notice. A follower that goes on shows nothing earlier by itself.
 	many := len(s.Followers()) > 2
 	vouches := func(m *Meeting) bool {
 		theirs := m.Theirs()
-		agrees := len(s.replaced) == 0 || theirs.Ready.Covers(theirs.Seen...)
 		current := !many || s.outranAt == signpost && !m.sureAt.Before(s.outranSince)
-		return m.Merged && s.Fresh(m) && agrees && s.Edition().Covers(theirs.Seen...) && (m.WithFirst && theirs.Serving && current || theirs.Abreast == signpost)
+		return m.Merged && s.Fresh(m) && s.Edition().Covers(theirs.Seen...) && (m.WithFirst && theirs.Serving && current || theirs.Abreast == signpost)
 	}
 	switch {
 	case noticed == signpost && s.Abreast != signpost && s.Meets(vouches):
-		if s.Abreast = signpost; many {
-			s.replaced = nil
-		}
+		s.Abreast, s.pasts = signpost, nil
 	case noticed != s.outranAt:
 		s.outranAt, s.outranSince, s.work.Look = noticed, s.Now, true
 	default:
@@ -126,7 +122,7 @@ func (s Follower) heedOutrun() {
 }
 
 func (s Follower) holdsBack() bool {
-	return !s.showing().With(s.stillAgreed()...).Covers(s.Edition().Latest()...)
+	return !s.showing().Covers(s.Offered().Edition().Latest()...)
 }
 
 // WaitsForOthers reports whether it has changes that no notice can publish any more.

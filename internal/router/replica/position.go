@@ -54,11 +54,10 @@ type Position struct {
 	Published edition.Vector `json:"published,omitempty"`
 	// Shown are those that wait for nobody. The first holder names them only to a follower that has not stored them.
 	Shown edition.Vector `json:"shown,omitempty"`
-	// Between followers, Copying are the paths at which the sender may still show an earlier state, and Copied those of the other's
-	// at which it has a later one. Ready are the changes that it has stored, unless it has such a later state.
-	Copying []lag          `json:"copying,omitempty"`
-	Copied  []lag          `json:"copied,omitempty"`
+	// Between followers, Ready are the changes that the sender has stored, and from before which it shows nothing.
+	// One of release 0.7.0 may still show what came before them, as far back as the Points of its Copying.
 	Ready   edition.Vector `json:"ready,omitempty"`
+	Copying []lag          `json:"copying,omitempty"`
 	// A follower raises Check to ask for a scan. The first holder repeats it once Seen has that scan, and sets Whole if the scan was.
 	Check uint64 `json:"check,omitempty"`
 	Whole bool   `json:"whole,omitempty"`
@@ -86,6 +85,10 @@ type Position struct {
 	Reports    []Report          `json:"reports,omitempty"`
 	// Vouching are a first holder's.
 	Vouching []Vouching `json:"vouching,omitempty"`
+}
+
+type lag struct {
+	Point edition.Vector `json:"point,omitempty"`
 }
 
 // A Place is a path in one of a first holder's folders.

@@ -15,11 +15,18 @@ func (s *State) Showable() edition.Vector {
 	if s.Leads() {
 		return s.shown
 	}
-	changes := s.showing().With(s.AsFollower().stillAgreed()...).Within(s.Saved.Vector().With(s.elsewhere...)) // or a crash would bring back what those changes have replaced
+	changes := s.showing().Within(s.Saved.startsFrom().With(s.elsewhere...)) // or a crash would bring back what those changes have replaced
 	if s.AsFollower().HidesUnstored() {
 		return changes.Within(s.Lasting)
 	}
 	return changes
+}
+
+// Shows returns what a reader gets at a path. It reports false if the reader must wait, or gets 503.
+func (s *State) Shows(path edition.Path) (_ edition.Content, shown bool) {
+	offered, showable := s.Offered(), s.Showable()
+	content, sure := offered.Answer(path)
+	return content, sure && !slices.ContainsFunc(offered.Edition().At(path), func(e edition.Entry) bool { return !showable.Covers(e.Stamp) })
 }
 
 // showing returns the changes that a follower knows to be published.
@@ -90,52 +97,37 @@ func (s First) noteSilent(away []home.Key) {
 	}
 }
 
-// keepPublished has followers find out among themselves what all have, while the first holder is away.
+// keepPublished has followers publish among themselves, while the first holder is away, the changes from before which none of them shows anything.
 func (s Follower) keepPublished() {
-	if !s.Unpublished || s.Fresh(s.WithFirst()) || s.World.Block() == nil {
+	meetsAll := s.World.Block() != nil && len(without(s.Missing(s.Followers()), []home.Key{s.Follower})) == 0
+	if !s.Unpublished || s.Fresh(s.WithFirst()) || !meetsAll {
 		return
 	}
-	had, _ := s.ready()
-	for _, key := range s.Followers() {
-		if key != s.Follower {
-			had = had.Within(s.With(key).Theirs().Ready)
-		}
-	}
-	if !s.agreed.Covers(had...) {
-		s.agreed = s.agreed.With(had...)
-		s.changed()
-	}
-	if agreed := s.stillAgreed(); !s.Shown.Covers(agreed...) && !s.Lacking() {
+	if agreed := s.readyWithMet(); !s.Shown.Covers(agreed...) {
 		s.show(s.Shown.With(agreed...))
 		s.changed()
 	}
 }
 
-// stillAgreed returns what followers have published among themselves, unless this one may now get bytes in whose place another shows the
-// version before. So that one lost edit holds up no others, they do not wait for bytes that none of them has.
-func (s Follower) stillAgreed() edition.Vector {
-	if !s.Unpublished || s.Fresh(s.WithFirst()) {
-		return nil
-	}
-	for _, lags := range s.othersCopying {
-		if copied, unknown := s.copiedOf(lags); !s.Shown.Covers(unknown...) || slices.ContainsFunc(copied, func(l lag) bool { return !s.Shown.Covers(l.Point...) }) {
-			return nil
+// readyWithMet returns the changes for which it and all followers that it has met are ready.
+func (s Follower) readyWithMet() edition.Vector {
+	changes := s.ready()
+	for _, m := range s.Met() {
+		if !m.WithFirst {
+			changes = changes.Within(m.Theirs().ready())
 		}
 	}
-	return s.agreed
+	return changes
 }
 
-// ready returns its position's Ready, and its Copied for each meeting. One look at its copies serves both, so that they agree.
-func (s Follower) ready() (changes edition.Vector, copied map[*Meeting][]lag) {
-	changes, copied = s.Saved.Vector().Within(s.Vector()), map[*Meeting][]lag{}
-	for _, m := range s.Meetings {
-		var unknown edition.Vector
-		if copied[m], unknown = s.copiedOf(m.Theirs().Copying); m.WithFirst || m.Told == nil || !s.Fresh(m) {
-			continue
-		} else if len(copied[m])+len(unknown) > 0 {
-			changes = nil
-		}
-		changes = changes.Within(m.Told.Seen)
+// ready returns the changes from before which it shows nothing, even after a restart.
+func (s Follower) ready() edition.Vector { return s.Saved.startsFrom().Within(s.ShowsFrom()) }
+
+// ready is the same for the follower whose position this is.
+func (p *Position) ready() edition.Vector {
+	changes := p.Ready
+	for _, l := range p.Copying {
+		changes = changes.Within(l.Point)
 	}
-	return changes, copied
+	return changes
 }

@@ -73,7 +73,10 @@ func (s Follower) position(m *Meeting, ours *Position) {
 	ours.Serving, ours.Foreign, ours.Lacking = s.Standing() == Serving && !s.Foreign, s.Foreign, s.Lacking()
 	ours.Imported, ours.Abreast, ours.Unstored, ours.Lasting = s.Imported, s.Abreast, s.Unstored, s.Lasting
 	if m.WithFirst {
-		ours.Stored, ours.Firm, ours.Trust, ours.Published = s.Saved.Vector(), s.FirmHere(), s.Saved.AllAcknowledged(), s.Saved.showing()
+		ours.Stored, ours.Firm, ours.Trust, ours.Published = s.Saved.Vector(), s.ShowsFrom().With(s.firm...), s.Saved.AllAcknowledged(), s.Saved.showing()
+		if s.Saved.hasPast() {
+			ours.Firm = ours.Firm.Within(s.Saved.Past.Seen)
+		}
 		ours.Named, ours.Panels = s.Saved.Named, s.Saved.Panels
 		if trusted, trusts := s.Trusted(); trusts && !ours.Serving && s.Searched && !s.Foreign {
 			ours.Trusted = trusted
@@ -81,8 +84,7 @@ func (s Follower) position(m *Meeting, ours *Position) {
 		return
 	}
 	ours.Firm, ours.Trust, ours.Panels, ours.HearsFirst = s.firm, s.Acknowledged(), s.Panels, s.hearsFirst()
-	ready, copied := s.ready()
-	ours.Copying, ours.Copied, ours.Ready = s.copying(), copied[m], ready.Within(m.Theirs().Seen)
-	ours.Published = s.showing().Within(s.FirmHere()).Within(s.Saved.Vector()) // the first holder's word leaves out this follower itself
+	ours.Ready = s.ready()
+	ours.Published = s.showing().Within(ours.Ready) // the first holder's word leaves out this follower itself
 	ours.Shown = ours.Published
 }
