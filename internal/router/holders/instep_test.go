@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"os"
 	"testing"
 	"time"
 )
@@ -23,4 +24,19 @@ func TestAFollowerThatIsCalledUpToDateServesAloneAfterARestart(t *testing.T) {
 		time.Sleep(time.Minute)
 		second.serves("later")
 	})
+}
+
+func TestAFollowerIsInStepOnlyIfItWouldServeNow(t *testing.T) {
+	for what, fail := range map[string]func(*holder){
+		"has just been killed":   func(h *holder) { h.stop() },
+		"has just lost its disk": func(h *holder) { must(0, os.Rename(h.folder, h.folder+".away")) },
+	} {
+		play(t, func(t *testing.T) {
+			first, second := inStepPair(t)
+			first.until(first.inStep)
+			if fail(second); first.inStep() {
+				t.Errorf("one that %s is in step", what)
+			}
+		})
+	}
 }

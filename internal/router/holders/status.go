@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"path"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
@@ -103,9 +106,17 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 		return !v.Behind() && v.AsFirst().Reached(h.Key).Covers(v.Edition().Latest()...)
 	}
 	var finished, scanned bool
+	var asking sync.WaitGroup
+	var answered sync.Map // whether each meeting's follower has its copies, if it has said so since the call
+	for _, m := range s.met() {
+		if hasAll(m) {
+			asking.Go(func() { s.askForCopies(ctx, lineOf(m), &answered) })
+		}
+	}
 	if slices.ContainsFunc(s.met(), hasAll) || slices.ContainsFunc(holders, nothingOld) {
 		finished, scanned = s.scanAll(ctx)
 	}
+	asking.Wait()
 	v := &view{}
 	if s.Loaded() {
 		v = s.view()
@@ -128,10 +139,13 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 			f.Step = control.NotUpgraded
 		case !v.Fresh(m):
 			f.Step = control.Away
-		case hasAll(m) && scanned:
-			f.Step, f.InStep = control.InStep, true
-		case hasAll(m) && ctx.Err() != nil:
-			f.Step = control.Checking
+		case hasAll(m):
+			hasCopies, asked := answered.Load(m.Line)
+			if f.InStep = scanned && hasCopies == true; f.InStep {
+				f.Step = control.InStep
+			} else if !asked || ctx.Err() != nil {
+				f.Step = control.Checking
+			}
 		}
 		if m != nil {
 			f.HasLinks = hasLinks(m)
@@ -142,6 +156,24 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 		followers = append(followers, f)
 	}
 	return followers
+}
+
+// askForCopies notes whether a follower answers for each folder from a disk that has its copy. What it has last told may be seconds old.
+// It is asked for a content that nobody has, and says "not found" only if it has looked there.
+func (s *Site) askForCopies(ctx context.Context, m *meeting, answered *sync.Map) {
+	nothing := filelist.ContentURL(filelist.Entry{Name: "none", Size: 1, Sum: filelist.Sum{1}}, 0, 1)
+	folders := s.share(replica.Serial{}).Offer.Folders()
+	answers := make(chan bool, len(folders)+1)
+	for _, f := range folders {
+		go func() { answers <- m.ask(ctx, f.Files, nothing, 1).Status == http.StatusNotFound }()
+	}
+	has := len(folders) > 0 || m.ask(ctx, home.Port{}, nothing, 1).ID != 0 // for a program, any answer will do
+	for range folders {
+		has = <-answers && has
+	}
+	if ctx.Err() == nil {
+		answered.Store(m, has)
+	}
 }
 
 // Progress returns how a follower is doing.
@@ -156,7 +188,7 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	standing, withholds := v.AsFollower().Standing(v.World.Copies()...), v.Withholds()
 	f.Serving = b != nil && b.Standing == home.Held && standing == replica.Serving
 	problem := v.untaken
-	f.Copied = v.taken
+	f.Copied, f.Lacking = v.taken, v.AsFollower().Awaited()
 	f.Preparing = v.Meets(func(m *replica.Meeting) bool { return m.WithFirst && m.Told == nil })
 	for _, c := range s.replicas() {
 		unsure := c.countUnsure(v.Edition())
@@ -187,10 +219,10 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 		f.Problem = problem.Error()
 	case v.AsFollower().HasLostArbiters():
 		f.Problem = `most of what were the mesh's steadiest routers have been out of reach for a day, so it cannot serve alone. If they have gone for good, run "wick confirm" for this site`
+	case f.Step == control.Away && f.Lacking > 0 && f.Lacking == v.AsFollower().Awaited():
+		f.Problem = "it has not been able to copy the latest changes, so it serves the site as it was before them"
 	case f.Step == control.Away && f.Lacking > 0:
 		f.Problem = "it lacks the latest version of some files, and tells readers that those are not available"
-	case f.Step == control.Away && len(v.AsFollower().Later()) > 0:
-		f.Problem = "it has not been able to copy the latest changes, so it serves the site as it was before them"
 	}
 	if waiting := s.keeper.Waiting(""); len(waiting) > 0 {
 		f.ErasesAt = waiting[0].Due
@@ -202,7 +234,7 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	case <-time.After(replica.DiskWait):
 		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", replica.DiskWait))
 	}
-	if f.Step == control.InStep && f.Problem != "" {
+	if f.Step == control.InStep && (f.Problem != "" || !f.Serving) {
 		f.Step = control.Behind
 	}
 	f.InStep = f.Step == control.InStep

@@ -41,3 +41,16 @@ func TestAStepAmidAMessageEndsNoVouching(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerThatDoesNotServeIsNotInStep(t *testing.T) {
+	w := newWorld(1)
+	first := w.routers[0].s.AsFirst()
+	m := *first.With(keyOf(1))
+	if !first.HasAll(&m) {
+		t.Fatal("the story does not begin in step")
+	}
+	m.Told = new(*m.Told)
+	if m.Told.Serving = false; first.HasAll(&m) {
+		t.Error("one that has all files is in step, although it serves nobody")
+	}
+}
