@@ -15,7 +15,7 @@ func TestAFollowerThatHasJustStartedWaitsForAFileThatItLacks(t *testing.T) {
 		second.serves("one")
 		second.copiesNothing()
 		first.edit("later")
-		time.Sleep(2 * time.Second)
+		time.Sleep(firmAfter + 2*time.Second) // or else it goes on with the edition before
 		first.stop()
 		second.stop()
 		second.start()

@@ -150,3 +150,21 @@ func TestARestartedFollowerNeverGoesBackToTheEditionOnItsDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowersKeepTheirEditionThoughTheirArbitersAnswerLate(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		withPicture(first, second, third)
+		first.stop()
+		for _, late := range []bool{true, false} {
+			second.unanswered.Store(late)
+			third.unanswered.Store(late)
+			if time.Sleep(longestLag); second.takesVisitors() == late {
+				t.Fatalf("its arbiters are late: %v, and it is %+v", late, second.describe())
+			}
+		}
+		second.showsEdition("one", "old picture", "dropped picture")
+		third.showsEdition("one", "old picture", "dropped picture")
+	})
+}

@@ -73,15 +73,16 @@ func (s Follower) mayShowEarlier() bool {
 
 // noteMerge follows each merge. A follower goes on showing only what it has shown up to then.
 func (s Follower) noteMerge(before Follower, scanned []FolderID) {
-	if !before.watching || before.Fitness() != Serving || !before.mayShowEarlier() || !s.hasScannedAll(scanned) {
+	if !s.hasScannedAll(scanned) {
 		s.pasts = nil
 		return
 	}
+	wasStopped := !before.watching || before.Fitness() != Serving || !before.mayShowEarlier()
 	copied := s.copiedFolders()
 	replaced, changed := past{holder: before.Holder}, false
 	for path, entries := range s.Edition().ChangedSince(before.Vector()) {
 		content, sure := entries.Sure()
-		if !sure { // nobody serves a file in doubt
+		if wasStopped || !sure { // nobody serves a file in doubt
 			s.pasts = nil
 			return
 		} else if content.IsFile() && copied[path.Folder] {

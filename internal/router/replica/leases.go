@@ -97,8 +97,15 @@ func (s Follower) hasLease() bool {
 
 // noteLed follows each message that has been taken in whole.
 func (s *State) noteLed(m *Meeting) {
-	if m.WithFirst && m.Merged && m.Theirs().Serving {
-		s.lease.ledAt = m.sureAt
+	if !m.WithFirst || !m.Merged || !m.Theirs().Serving {
+		return
+	}
+	f := s.AsFollower()
+	lapsed := !f.hasLease()
+	s.lease.ledAt = m.sureAt
+	// Another follower may have outrun it meanwhile. Arbiters would bring that notice with their lease, but the first holder may not know of it.
+	if lapsed && f.hasLease() && !f.isOnlyFollower() {
+		s.pasts = nil
 	}
 }
 
@@ -126,9 +133,7 @@ func (s Follower) keepLeased() {
 		s.lease.tooOld = v.TooOld
 	}
 	if s.lease.had != s.hasLease() {
-		if s.lease.had = !s.lease.had; !s.lease.had && len(s.Followers()) > 1 { // another may outrun it meanwhile
-			s.pasts = nil
-		}
+		s.lease.had = !s.lease.had
 		s.changed()
 	}
 }
