@@ -73,27 +73,33 @@ func (s Follower) mayShowEarlier() bool {
 
 // noteMerge follows each merge. A follower goes on showing only what it has shown up to then.
 func (s Follower) noteMerge(before Follower, scanned []FolderID) {
-	if !s.hasScannedAll(scanned) {
-		s.pasts = nil
+	wasStopped := !before.watching || before.Fitness() != Serving || !before.mayShowEarlier()
+	if wasStopped && len(s.pasts) == 0 { // as at a first merge, which may bring a million paths
 		return
 	}
-	wasStopped := !before.watching || before.Fitness() != Serving || !before.mayShowEarlier()
-	copied := s.copiedFolders()
-	replaced, changed := past{holder: before.Holder}, false
-	for path, entries := range s.Edition().ChangedSince(before.Vector()) {
-		content, sure := entries.Sure()
-		if wasStopped || !sure { // nobody serves a file in doubt
-			s.pasts = nil
-			return
-		} else if content.IsFile() && copied[path.Folder] {
-			replaced.awaited = append(replaced.awaited, Version{path, content})
-		}
-		changed = true
-	}
-	if changed {
-		s.pasts = append(slices.Clip(s.pasts), replaced)
+	files, changed, sure := s.changesSince(before.Vector())
+	switch {
+	case !sure, changed && wasStopped, !s.hasScannedAll(scanned): // nobody serves a file in doubt, or a folder that is half known
+		s.pasts = nil
+	case changed:
+		copied := s.copiedFolders()
+		files = slices.DeleteFunc(files, func(v Version) bool { return !copied[v.Path.Folder] })
+		s.pasts = append(slices.Clip(s.pasts), past{before.Holder, files})
 		s.dropUnheld()
 	}
+}
+
+// changesSince returns the files that have come since an edition, whether any path has changed, and whether all of those are sure.
+func (s Follower) changesSince(seen edition.Vector) (files []Version, changed, sure bool) {
+	for path, entries := range s.Edition().ChangedSince(seen) {
+		content, sure := entries.Sure()
+		if changed = true; !sure {
+			return nil, true, false
+		} else if content.IsFile() {
+			files = append(files, Version{path, content})
+		}
+	}
+	return files, changed, true
 }
 
 func (s Follower) hasScannedAll(folders []FolderID) bool {

@@ -59,11 +59,6 @@ func (s Follower) recallPast() {
 	if !s.hasPast() || undoing.UnmarshalBinary(s.Past.Undoing) != nil {
 		return
 	}
-	recalled := past{holder: s.Rewound(undoing)}
-	for path, entries := range s.Edition().ChangedSince(undoing.Seen) {
-		if content := entries.Kept(); content.IsFile() {
-			recalled.awaited = append(recalled.awaited, Version{path, content})
-		}
-	}
-	s.pasts = []past{recalled}
+	files, _, _ := s.changesSince(undoing.Seen)
+	s.pasts = []past{{s.Rewound(undoing), files}}
 }
