@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 type withdrawal struct {
 	*office
 	first, second *localmesh.Router
+	folder        string
 	copied        string
 }
 
@@ -23,7 +25,7 @@ func newWithdrawal(t testing.TB) *withdrawal {
 	w, first, _ := newRing(t, 4)
 	w.ctx = t.Context() // the world's own would run out
 	e := w.publishEssays(first)
-	d := &withdrawal{&office{world: w}, first, w.mesh[1], e.invite(first, w.mesh[1])}
+	d := &withdrawal{&office{world: w}, first, w.mesh[1], e.folder, e.invite(first, w.mesh[1])}
 	w.calm(first, d.second)
 	e.put("lamps.txt", "Less candid")
 	w.calm(first, d.second)
@@ -34,6 +36,14 @@ func (d *withdrawal) eraseWhileOff() {
 	d.second.Kill()
 	time.Sleep(time.Minute)
 	d.says(d.first, 3, "repeats it", eraseLamps...)
+}
+
+func (d *withdrawal) putBackBeforeTheOrder() {
+	putBack := d.copyDisk(d.first)
+	d.eraseWhileOff()
+	putBack()
+	time.Sleep(time.Minute)
+	d.tells(d.first, "This router repeats it", "status")
 }
 
 func (d *withdrawal) rejoin() {
@@ -79,6 +89,15 @@ func TestWhatBecomesOfAnErasureWhenItsSecondRouterIsShutOff(t *testing.T) {
 			d.rejoin()
 			d.passDays(0, d.mesh...)
 		}, false},
+		"undelivered, and the first router is put back": {func(d *withdrawal) {
+			d.putBackBeforeTheOrder()
+			d.check(d.second.Start(d.ctx))
+		}, true},
+		"undelivered, put back and rekeyed": {func(d *withdrawal) {
+			d.putBackBeforeTheOrder()
+			d.run(d.first, "rekey", "essays")
+			d.rejoin()
+		}, false},
 		"retired and invited again": {func(d *withdrawal) { d.retire(); d.rejoin() }, true},
 		"retired and cancelled":     {func(d *withdrawal) { d.retire(); d.run(d.first, "history", "erase", "essays", "lamps.txt", "--cancel") }, false},
 		"retired and rekeyed":       {func(d *withdrawal) { d.retire(); d.run(d.first, "rekey", "essays") }, false},
@@ -102,5 +121,41 @@ func TestNoRoomIsMadeUnlessASecondRouterAsks(t *testing.T) {
 		d.fails(d.first, "no second router has asked for room", "history", "erase", "essays", "/", "--for-room")
 		d.fails(d.first, `write "/"`, "history", "erase", "essays", "lamps.txt", "--for-room")
 		d.fails(d.second, "is for the first router", "history", "erase", "essays", "/", "--for-room")
+	})
+}
+
+func TestAnOrderFromALaterDiskTakesATextThatWasWithdrawnWhileTheSecondRouterWasOff(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		d := newWithdrawal(t)
+		d.world.write(filepath.Join(d.folder, "diary/may.txt"), "Too candid")
+		d.world.write(filepath.Join(d.folder, "diary/june.txt"), "Present at the order")
+		d.calm(d.first, d.second)
+		putBack := d.copyDisk(d.first)
+		d.second.Kill()
+		time.Sleep(time.Minute)
+		d.world.write(filepath.Join(d.folder, "diary/may.txt"), "Less so")
+		d.says(d.first, 3, "repeats it", "history", "erase", "essays", "diary")
+		putBack()
+		time.Sleep(time.Minute)
+		d.world.write(filepath.Join(d.folder, "diary/june.txt"), "Spoilt")
+		d.check(d.second.Start(d.ctx))
+		time.Sleep(time.Minute)
+		d.passDays(history.ErasureDays+1, d.mesh...)
+		d.expectNoTrace(d.copied, "Too candid")
+		d.tells(d.second, "replaced 20 B this router", "history", "essays")
+	})
+}
+
+func TestNoRestoreWritesIntoWhatAnotherSitePublishes(t *testing.T) {
+	long.Test(t)
+	inVirtualTime(t, func(t testing.TB) {
+		d, poems := newWithdrawal(t), filepath.Join(t.TempDir(), "poems")
+		then := d.calm(d.first, d.second)
+		d.world.write(filepath.Join(poems, "a.txt"), "A poem")
+		d.run(d.first, "publish", poems)
+		d.run(d.first, "publish", d.folder, "--as", "friends")
+		d.fails(d.first, "overlaps what poems publishes", "history", "restore", "essays", filepath.Join(poems, "old"), "--at", then)
+		d.run(d.first, "history", "restore", "essays", d.folder, "--at", then)
 	})
 }

@@ -70,9 +70,7 @@ func (a *app) noteCancelled(tokens []string) error {
 	}
 	return dir.Update(func(s *home.State) error {
 		for _, token := range tokens {
-			if w := (home.Withdrawal{Notice: home.CancelledErasure(token)}); !slices.Contains(s.Withdrawn, w) {
-				s.Withdrawn = append(s.Withdrawn, w)
-			}
+			s.CancelErasure(token)
 		}
 		return nil
 	})

@@ -15,6 +15,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -200,12 +201,33 @@ func (e *erasing) erase(ctx context.Context) error {
 		due := time.UnixMilli(order.At).AddDate(0, 0, history.ErasureDays+1)
 		_ = history.Amend(ctx, e.orderBook(), history.Amendment{Waits: map[string]int64{order.Token: due.UnixMilli()}})
 	}
+	if len(o.untold) > 0 {
+		if err := e.keepAtFriends(ctx, order); err != nil {
+			e.sayf("An older copy of this router's directory would not repeat the order: %v", err)
+		}
+	}
 	if top := e.meant.Top(); !e.own && top != "" && !e.keepsHere() && locateWithin(top, awakeTime).err == nil {
 		if bin := (&mirror.Copy{Folder: top}).Bin(); bin.Files > 0 { // as after a restore into it
 			e.sayf("This leaves %s in %s on this machine: delete what you want to be rid of.", plural(bin.Files, "earlier version"), printable(bin.Folder))
 		}
 	}
 	return o.end(ctx)
+}
+
+// keepAtFriends lets an order that is not yet delivered outlast this router's disk.
+func (e *erasing) keepAtFriends(ctx context.Context, order history.Order) error {
+	dir, _, owner, err := e.owner()
+	if err != nil {
+		return err
+	}
+	taken := e.beforeChange()
+	if err := dir.Update(func(s *home.State) error {
+		s.KeepErasure(owner.Network, home.Erasure{Block: home.Link{Link: claim.Link{Block: e.block.Address}}, Token: order.Token, Claim: e.block.Claim.Version(), Order: order.Brief()})
+		return nil
+	}); err != nil {
+		return err
+	}
+	return e.end(ctx, taken)
 }
 
 // place has this router complete and keep an order, which waits for a whole scan of the folder.

@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/history"
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // A restoring is one "wick history restore".
@@ -117,6 +118,10 @@ func (r *restoring) run(ctx context.Context) error {
 	target, err := r.placeForCopy(r.keepers.state, r.into)
 	if err != nil {
 		return err
+	}
+	isOwn := slices.ContainsFunc(r.folders, func(s home.Service) bool { return sameFolder(target, s.Top()) })
+	if other := publisherOf(r.keepers.state, target, r.block.Name); other != nil && !isOwn {
+		return fmt.Errorf("%s overlaps what %s publishes, whose readers would get these files: choose another folder", target, other.Name)
 	}
 	r.tellOfAbsent(&r.keepers)
 	all, key, err := r.recallSealed(ctx, &r.keepers, r.path, r.at, r.opener, true)

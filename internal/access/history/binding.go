@@ -299,8 +299,10 @@ func (b *bin) checkReady(e Erasure, own bool) error {
 	c, spans := b.copy(), b.read().Spans
 	arriving, known := c.Arriving(e.Seen)
 	// A copy that has not met its first holder since the folder has moved would take all its versions for the former folder's.
-	knowsFolder := own || e.Earlier != nil || len(spans) == 0 || slices.Contains(e.Folders, spans[len(spans)-1].Folder) || b.inContact() || c.Cramped()
-	if !known || !knowsFolder {
+	// And nothing else shows that it has heard of the changes before an order without stamps.
+	knowsFolder := len(spans) == 0 || slices.Contains(e.Folders, spans[len(spans)-1].Folder)
+	hasHeard := own || e.Earlier != nil || knowsFolder && len(e.Seen) > 0 || b.inContact() || c.Cramped()
+	if !known || !hasHeard {
 		return errors.New("it has yet to hear of the site's latest changes")
 	}
 	if _, found := e.resolve(slices.Values(arriving)); found && len(arriving) > 0 {

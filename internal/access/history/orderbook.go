@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"iter"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -110,6 +111,33 @@ func withinMostMarks(orders []Order) []Order {
 		}
 	}
 	return orders
+}
+
+// briefest is how long the brief form of an order may be, so that it fits a page of the router's sealed copy.
+const briefest = 700
+
+// Brief returns the order as friends keep it for a first holder's old disk. It has no stamps, which that disk would lack, and marks only if they fit.
+func (o Order) Brief() string {
+	o.Seen, o.Folders = nil, o.Folders[:min(len(o.Folders), 16)]
+	text, _ := json.Marshal(o) // it has no value that could fail
+	if len(text) > briefest && len(o.Marks) > 0 {
+		o.Marks = nil
+		return o.Brief()
+	} else if len(text) > briefest && o.Blind != "" {
+		o.Blind = ""
+		return o.Brief()
+	}
+	return string(text)
+}
+
+// Regained returns a first holder's orders with one in the Brief form, if they lack it. Any later rekey cancels that.
+func Regained(orders []Order, brief string) []Order {
+	var o Order
+	if json.Unmarshal([]byte(brief), &o) != nil || slices.ContainsFunc(orders, func(had Order) bool { return had.Token == o.Token }) {
+		return orders
+	}
+	o.Waits = math.MaxInt64
+	return append(orders[max(0, len(orders)+1-MostOrders):], o)
 }
 
 // Place has a first holder's OrderBook complete an order for a path, and keep it.

@@ -184,6 +184,8 @@ func (r *recollection) take(item sealed.Item, waited bool) bool {
 	case item.Kind == sealed.Port:
 		r.takePort(b, item)
 	case r.Following(b.Address) != nil: // its first holder decides the rest
+	case item.Kind == sealed.Erasure:
+		r.takeErasure(b, item)
 	case item.Kind == sealed.Reader:
 		outcome = r.takeReader(b, item, waited)
 	case item.Kind == sealed.Holder:

@@ -63,6 +63,11 @@ func (s *State) Items(network claim.Network) (items []sealed.Item) {
 				add(sealed.Reader, at, r.Name, string(count)+b.sealedPass(r, at))
 			}
 		}
+		for _, e := range s.Erasures {
+			if e.Block.Block == b.Address {
+				items = append(items, e.item(network, within))
+			}
+		}
 		for _, h := range b.Holders {
 			at, secret := ending(invitationID(h.Pass)), slices.Concat(h.Pass[:], h.Key[:])
 			if h.Joined() { // only a newer claim retires it, under which the pass cannot be unwrapped

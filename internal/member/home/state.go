@@ -36,6 +36,8 @@ type State struct {
 	Paper Key `json:"paper,omitzero"`
 	// FormerWords are those that this router would have printed for friends who have been removed.
 	FormerWords []FormerWords `json:"former_words,omitempty"`
+	// Erasures are the latest that were not delivered at once.
+	Erasures []Erasure `json:"erasures,omitempty"`
 	// Twins has the notices that grants have had on other disks, by their ids.
 	Twins map[string][]Twin `json:"twins,omitempty"`
 	// Choices has those of each setting that a command has changed.

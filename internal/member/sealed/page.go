@@ -63,6 +63,8 @@ const (
 	Opening
 	// KeysRemoved says that the member has taken the keys off the router.
 	KeysRemoved
+	// Erasure is an order that a second router had yet to get.
+	Erasure
 )
 
 // An Item is one decision of the member. It stands by itself, since any page may be lost.

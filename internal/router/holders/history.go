@@ -212,6 +212,19 @@ func (s *Site) presentUnder(path string) (edition.Vector, []history.FolderID, it
 	}
 }
 
+// regainOrders puts those of the state into a first holder's book, which lacks them after an old disk.
+func (s *Site) regainOrders() {
+	regained := map[string]bool{}
+	s.onNews(s.running, func() {
+		for _, e := range s.State().Erasures {
+			if b := s.block(); !regained[e.Token] && e.Block.Block == s.Block && b != nil && e.Claim == b.Claim.Version() {
+				regained[e.Token] = true
+				s.changeOrders(s.running, func(orders []history.Order) []history.Order { return history.Regained(orders, e.Order) })
+			}
+		}
+	})
+}
+
 // changeOrders reports whether it has stored the change. Followers get it even if it has not.
 func (s *Site) changeOrders(ctx context.Context, change func([]history.Order) []history.Order) (orders []history.Order, stored bool) {
 	v := s.change(func(v *view) {
