@@ -35,7 +35,7 @@ type Table[Name comparable] struct {
 type conversation struct {
 	waiting chan []byte
 	end     context.CancelFunc
-	used    time.Time // guarded by Table.mu
+	used    time.Time // of the last datagram either way; guarded by Table.mu
 }
 
 // Send passes on a copy of a datagram, and never blocks. If the name is new it calls begin, and
@@ -106,6 +106,9 @@ func (t *Table[Name]) carry(ctx context.Context, c *conversation, ends Ends) {
 		buffer := make([]byte, control.MaxDatagram)
 		for n, err := service.Read(buffer); err == nil; n, err = service.Read(buffer) {
 			idle.Reset(idleTime)
+			t.mu.Lock()
+			c.used = time.Now()
+			t.mu.Unlock()
 			ends.Reply(buffer[:n])
 		}
 	})
