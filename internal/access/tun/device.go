@@ -3,6 +3,7 @@
 package tun
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -19,6 +20,8 @@ import (
 const (
 	devicePath  = "/dev/net/tun"
 	addressWait = 10 * time.Second
+	// queueLength has room for a packet from both sockets of every connection. All may end at once, and a reset is sent only once.
+	queueLength = 2 * maxConnections
 )
 
 // createDevice makes an interface that lasts as long as the returned file is open.
@@ -78,6 +81,9 @@ func configure(request *unix.Ifreq) error {
 	if err := unix.IoctlIfreq(socket, unix.SIOCGIFINDEX, request); err != nil {
 		return err
 	}
+	if err := lengthenQueue(request.Uint32()); err != nil {
+		return err
+	}
 	address := struct { // struct in6_ifreq
 		address     [16]byte
 		bits, index uint32
@@ -86,6 +92,35 @@ func configure(request *unix.Ifreq) error {
 		return errno
 	}
 	return awaitAddress(socket)
+}
+
+// lengthenQueue asks by netlink, since Linux refuses the ioctl for this to a container's root.
+func lengthenQueue(index uint32) error {
+	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	const attribute = unix.SizeofRtAttr + 4
+	message, _ := binary.Append(nil, binary.NativeEndian, struct { // its size is fixed
+		unix.NlMsghdr
+		unix.IfInfomsg
+		unix.RtAttr
+		Length uint32
+	}{
+		unix.NlMsghdr{Len: unix.SizeofNlMsghdr + unix.SizeofIfInfomsg + attribute, Type: unix.RTM_SETLINK, Flags: unix.NLM_F_REQUEST | unix.NLM_F_ACK},
+		unix.IfInfomsg{Index: int32(index)}, unix.RtAttr{Len: attribute, Type: unix.IFLA_TXQLEN}, queueLength,
+	})
+	if _, err := unix.Write(socket, message); err != nil {
+		return err
+	}
+	if _, err := unix.Read(socket, message); err != nil { // the kernel has answered during the write
+		return err
+	}
+	if code := int32(binary.NativeEndian.Uint32(message[unix.SizeofNlMsghdr:])); code != 0 {
+		return unix.Errno(-code)
+	}
+	return nil
 }
 
 // fence makes mesh addresses unreachable whenever the interface is gone, however its process ended. They

@@ -462,7 +462,14 @@ func TestANicknamesAddressLeadsNowhereAfterARestart(t *testing.T) {
 	}
 }
 
-func TestTheNextRunResetsTheConnectionsOfOneThatWasKilled(t *testing.T) {
+func TestTheNextRunResetsTheConnectionsOfOneThatWasKilled(t *testing.T) { killAndStart(t, 1) }
+
+func TestTheNextRunResetsMoreConnectionsThanAnOrdinaryQueueHolds(t *testing.T) {
+	long.Test(t)
+	killAndStart(t, 700)
+}
+
+func killAndStart(t *testing.T, connections int) {
 	start(t)()
 	listener, err := net.Listen("tcp", "127.0.0.1:0") // it never says a word
 	must(t, err)
@@ -471,16 +478,21 @@ func TestTheNextRunResetsTheConnectionsOfOneThatWasKilled(t *testing.T) {
 	must(t, err)
 	ended := make(chan error)
 	go func() { ended <- killed.Serve(t.Context()) }()
-	conn := dial(t, "tcp", held.IP(), echoPort)
-	must(t, conn.(*net.TCPConn).SetKeepAlive(false))
+	conns := make([]net.Conn, connections)
+	for n := range conns {
+		conns[n] = dial(t, "tcp", held.IP(), echoPort)
+		must(t, conns[n].(*net.TCPConn).SetKeepAlive(false))
+	}
 	must(t, killed.device.Close())
 	if <-ended == nil {
 		t.Error("it has not missed its device")
 	}
 	start(t)
-	must(t, conn.SetReadDeadline(time.Now().Add(10*time.Second)))
-	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
-		t.Error(err)
+	for n, conn := range conns {
+		must(t, conn.SetReadDeadline(time.Now().Add(10*time.Second)))
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+			t.Fatalf("connection %d: %v", n, err)
+		}
 	}
 }
 
