@@ -20,8 +20,11 @@ const (
 	StampedPrefix = "/.wick/stamped/"
 )
 
-// MaxFeedEntries bounds a feed. That of a larger folder has one entry, for all of it.
-const MaxFeedEntries = 50_000
+// These bound a feed, since readers take no more. That of a larger folder has one entry, for all of it.
+const (
+	MaxFeedEntries = 50_000
+	MaxFeedBytes   = 32 << 20
+)
 
 // TopTitle heads the list of a site that has no front page, so it tells no site from another.
 const TopTitle = "Contents"

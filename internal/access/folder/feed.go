@@ -56,7 +56,7 @@ func (v *view) serveFeed(w http.ResponseWriter, r *http.Request) {
 			}
 		})
 		titles := v.titlesOf(texts)
-		v.errand.aside(elsewhere, func() { text, err = xml.Marshal(v.feed(e, titles)) })
+		v.errand.aside(elsewhere, func() { text, err = v.feed(e, titles) })
 		return text, err
 	})
 	defer done()
@@ -68,7 +68,7 @@ func (v *view) serveFeed(w http.ResponseWriter, r *http.Request) {
 	v.sendList(w, r, feed, false)
 }
 
-func (h *Handler) feed(e edition.Edition, titles titles) atomFeed {
+func (h *Handler) feed(e edition.Edition, titles titles) ([]byte, error) {
 	site := tagUnder(h.FeedKey, sha256.Sum256([]byte(filelist.FeedPath)))[:8]
 	entry := func(name string, sum [sha256.Size]byte) (entry atomEntry) {
 		entry.ID, entry.Updated = fmt.Sprintf("wick:%x/%s", site, filelist.Escape(name)), tagUnder(h.FeedKey, sum).dateAfter(time.Time{})
@@ -91,11 +91,15 @@ func (h *Handler) feed(e edition.Edition, titles titles) atomFeed {
 	}
 	slices.SortStableFunc(entries, func(a, b atomEntry) int { return natural.Compare(a.Link.Href, b.Link.Href) }) // 2 before 10
 	top := entry("", [sha256.Size]byte(whole.Sum(nil)))
-	if len(entries) > filelist.MaxFeedEntries {
-		entries = []atomEntry{top}
+	feed := atomFeed{atomEntry: top, Author: "Anonymous", Entries: entries}
+	feed.Title = "Published files"
+	if len(entries) <= filelist.MaxFeedEntries {
+		if text, err := xml.Marshal(feed); err != nil || len(text) < filelist.MaxFeedBytes {
+			return text, err
+		}
 	}
-	top.Title = "Published files"
-	return atomFeed{atomEntry: top, Author: "Anonymous", Entries: entries}
+	feed.Entries = []atomEntry{top}
+	return xml.Marshal(feed)
 }
 
 // titleAfter makes a title of a file's or a directory's name.

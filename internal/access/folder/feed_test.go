@@ -4,6 +4,7 @@ package folder
 
 import (
 	"encoding/xml"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/harness/long"
 )
 
 func feedOf(t *testing.T, h *Handler) (feed atomFeed) {
@@ -62,5 +64,19 @@ func TestARekeyChangesNoFeed(t *testing.T) {
 	put(t, h, "y", "2")
 	if is := feedOf(t, h).Entries[0]; is != was {
 		t.Errorf("it made %v of %v", is, was)
+	}
+}
+
+func TestAFeedThatReadersWouldCutHasOneEntryForTheWholeFolder(t *testing.T) {
+	long.Test(t)
+	deep, files := strings.Repeat(strings.Repeat("я", 100)+"/", 4), map[string]string{}
+	for n := range filelist.MaxFeedBytes / (6 * len(deep)) { // an entry has the name twice, in escapes
+		files[fmt.Sprint(deep, n)] = ""
+	}
+	h := folderOf(t, files)
+	was := feedOf(t, h).Entries
+	put(t, h, deep+"latest", "new")
+	if is := feedOf(t, h).Entries; len(is) != 1 || is[0].Updated.Equal(was[0].Updated) {
+		t.Errorf("the feed has %d entries, or the first does not show the new file", len(is))
 	}
 }

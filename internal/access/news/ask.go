@@ -27,7 +27,7 @@ const (
 	wholeWait  = 2 * time.Minute
 	maxHeader  = 64 << 10
 	maxPage    = 2 << 20
-	maxFeed    = 32 << 20
+	maxFeed    = filelist.MaxFeedBytes
 	redirects  = 3
 
 	// catalogueFile is read like a front page, in a folder that has it.
