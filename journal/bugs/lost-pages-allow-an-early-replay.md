@@ -1,6 +1,6 @@
 # lost-pages-allow-an-early-replay
 
-State: limit. Rank 3. Harm: wrong answer.
+State: open. Rank 3. Harm: wrong answer.
 
 A `GET` that was recorded in a first packet can reach a site again when four things come together: the site's router has an old disk, its clock is slow, its witnesses are as slow, and no friend who is up has a page from its last 40 s.
 
@@ -10,6 +10,8 @@ A `GET` that was recorded in a first packet can reach a site again when four thi
 
 **Fix.** None is possible for a holder that acts on a first packet, since it has the same inputs both times. Waiting for every friend would help only where one is off, and would end early data for a router whose friend stays off.
 
-**A limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md).
+**Once called a limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md).
+
+**Open again.** A later review of the limits, by a model, found a design that has not been tried. The argument holds only for a holder that acts on a first packet. A program could get first requests only after the handshake, perhaps just in the first minutes after a start, which would cost a round trip then.
 
 **Test.** `daemon.TestOldDisksEverywhereTakeNoEarlierStamp`, which is expected to fail.

@@ -1,6 +1,6 @@
 # old-disk-in-a-split-passes-for-a-restart
 
-State: limit. Rank 2. Harm: wrong answer.
+State: open. Rank 2. Harm: wrong answer.
 
 A first router on a snapshot takes that for a restart if nothing within its reach has heard from it since. Until it meets a second router, the two can serve different versions.
 
@@ -18,8 +18,10 @@ The member then invites a second router and edits, with the help of the other ro
 To prevent that, every two sets of routers with which a site can start and change must overlap. So a start or an edit would need most of the mesh, or one fixed set of routers, and that for every site, since the disk may not know of any follower.
 That is [the darkness at night](../nights.md) again, and the smaller side of a split could no longer serve its own sites.
 
-**A limit.** A model that had not written the argument found no design that tells these two cases from a restart while a site must serve its side of a split.
+**Once called a limit.** A model that had not written the argument found no design that tells these two cases from a restart while a site must serve its side of a split.
 It refuted two further cases, [lost arbiters](unnoticed-snapshot-counts-old-arbiters.md) and [a full disk](unstored-change-outlasts-its-undo.md), since a wait removes each. Both are fixed.
 wick now claims one version only beside old disks that something within reach gives away.
+
+**Open again.** A later review of the limits, by a model, found a design that has not been tried. The two need not be told apart. A first router that knows of a second could wait at every start until that, or its arbiters, have answered.
 
 **Test.** `holders.TestASnapshotInASplitYieldsNoSecondVersion` has the first row, and is expected to fail.

@@ -1,6 +1,6 @@
 # old-link-reaches-a-name-server
 
-State: limit. Rank 3. Harm: exposure.
+State: open. Rank 3. Harm: exposure.
 
 A secret link of 63 letters, as releases before 0.7.0 gave them out, reaches your provider's name server if a program looks it up by itself.
 
@@ -11,8 +11,10 @@ A secret link of 63 letters, as releases before 0.7.0 gave them out, reaches you
 **Tried and failed.** Nothing was built. A rule for `.wick` in the resolver needs root at each reader's machine.
 
 **Attempt to refute.** An independent test, by a model, gave both forms to eight programs beside a name server of its own: getent, curl without a proxy and with `socks5`, wget, ssh, git, Chromium and Firefox.
-All eight sent it the short form, and none the long one. Seven never touched wick, and curl with `socks5` asks before it names the site to the proxy. Further secret letters in the long form would not help, since the short one must open the site alone. The limit stands.
+All eight sent it the short form, and none the long one. Seven never touched wick, and curl with `socks5` asks before it names the site to the proxy. Further secret letters in the long form would not help, since the short one must open the site alone.
 
 **What a member can choose.** Readers who take the longer form leak nothing further. `wick link remove` revokes a link that may have leaked.
+
+**Open again.** A later review of the limits, by a model, found a design that has not been tried. wick cannot stop the question, but it can make what has leaked worthless. Each such link could end at a date that its owner is told, with a successor ready, unless the owner keeps it by an explicit step.
 
 **Test.** `tun.TestALinkOfAnEarlierReleaseReachesNoNameServer`, which is expected to fail.

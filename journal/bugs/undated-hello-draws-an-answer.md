@@ -1,6 +1,6 @@
 # undated-hello-draws-an-answer
 
-State: limit. Rank 3. Harm: exposure.
+State: open. Rank 3. Harm: exposure.
 
 A friend's packet that your router has missed gets one answer if somebody passes it on within 30 s, or sends it from that friend's address. So does an older one, if you two have never had a tunnel or a clock has been reset. A recording of over a minute is answered if your friend was cut off from the mesh then, or you are now.
 
@@ -12,6 +12,8 @@ A router that is cut off [must get through whatever its clock says](clock-locks-
 
 **Fix.** None is possible, unless friends who have moved or whose clocks were reset are locked out: the router has the same inputs in both cases.
 
-**A limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md).
+**Once called a limit.** [A model that had not written the argument failed to refute it](../what-wick-cannot-know.md).
+
+**Open again.** A later review of the limits, by a model, found a design that has not been tried. A router could answer only at an address that the friend has had or has named. That would shut out a laptop behind a strange gateway, so its price must be measured. A cheap part is to answer no hello of 0.6.0 at a strange address.
 
 **Test.** `tunnel.TestAHelloThatIsPassedOnAtOnceDrawsNoAnswer` and `tunnel.TestALongRecordingOfAFriendWhoWasCutOffDrawsNoAnswer`, which are expected to fail.

@@ -1,0 +1,11 @@
+# long-path-is-left-out-unsaid
+
+State: not shown. Rank 2. Harm: wrong answer.
+
+A file whose path has over 4,096 bytes is left out of a published folder with no warning, and copies call themselves up to date.
+
+**Found by.** An independent test of 0.7.0 at the limits of size and load, by a model. It was seen once, on real routers.
+
+**Cause.** Not traced.
+
+**Why no test shows it.** Nobody has tried to write one yet.
