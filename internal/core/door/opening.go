@@ -10,6 +10,8 @@ import (
 const (
 	// openWithin is how long doors take to open one by one in a mesh that has too few.
 	openWithin = 2 * time.Second
+	// lastResortAfter outlasts that, so that the door of a router that has lost records opens only if no other does.
+	lastResortAfter = 3 * openWithin
 	// Such a door closes again within closeWithin, once the mesh has twice enough.
 	closeWithin = 24 * time.Hour
 	// neededWithin bounds the wait of a door that its own router names as a herald.
@@ -105,15 +107,34 @@ func (d *Door) remoteness() time.Duration {
 	return d.Nearest()
 }
 
+// staysShut reports whether the router has lost records, and until when at the latest that shuts the door. To holders of release 0.7.0,
+// a route stands for every record that its router has stored. But a mesh without any door serves nobody, so the door then opens anyway.
+func (d *Door) staysShut() (shut bool, until time.Duration) {
+	now := d.loop.Now()
+	switch {
+	case !d.Directory.Lacking():
+		d.lastResortAt = 0
+		return false, 0
+	case d.lastResortAt != 0 && now >= d.lastResortAt:
+		return false, 0
+	case !d.Census.OnlineFor(0) || d.Census.Routed() > 0:
+		d.lastResortAt = 0
+		return true, sched.Never
+	case d.lastResortAt == 0:
+		d.lastResortAt = now + lastResortAfter
+	}
+	return true, d.lastResortAt
+}
+
 // decide opens or closes the door. It opens at a secret time: at one that
 // friends can foresee, its first route would stand apart from those passed on.
 func (d *Door) decide() time.Duration {
-	if d.Directory.Lacking() { // to those who count arbiters, a route stands for every record that its router has stored
+	if shut, until := d.staysShut(); shut {
 		if d.open {
 			d.Dialer.Table.Withdraw(d.loop.Now(), d.Address())
 		}
 		d.open, d.openAt = false, 0
-		return sched.Never
+		return until
 	}
 	if d.unpaid && d.open && d.Census.OnlineFor(0) {
 		d.payPrice()

@@ -87,3 +87,22 @@ func TestAFriendsOwnPauseStartsNoCatchUp(t *testing.T) {
 		t.Error("a router that has missed nothing catches up")
 	}
 }
+
+// Neither can have all its records again, since a friend of one is off.
+func TestTwoRoutersThatHaveLostRecordsOpenADoorIfNobodyElseDoes(t *testing.T) {
+	long.Test(t)
+	m := nodemesh.New(t, 3, 1).Start()
+	block := m.Routers[0].Claim(1)
+	isOpen := func() bool { return m.Routers[0].Node.Door().Open() || m.Routers[1].Node.Door().Open() }
+	m.Routers[2].Kill()
+	m.Run(3 * time.Second)
+	for _, r := range m.Routers[:2] {
+		r.Node.NoteLoss()
+		r.Flush()
+	}
+	if m.Run(2 * time.Second); isOpen() {
+		t.Error("a door stays open at once")
+	}
+	m.Must("a door opens", 20*time.Second, isOpen)
+	m.Routers[1].Fetch(block, 1).From(m.Routers[0], nodemesh.Promised)
+}
