@@ -46,6 +46,7 @@ That counts both directions with IPv6 headers, less an idle period of the same l
 - **Publishing among followers could go.** It was deleted, and three tests of availability then failed: with two followers, a first holder that failed just after an edit left that page refused until it returned. It came back as `replica/outrun.go`.
   Its tie-break by rank assumed that two notices cross in time. Now whoever hears of a rival gives way, and followers that meet take turns. Two that do not meet, and give theirs at once, both stop until the first holder returns.
 - **A follower had to stop when its meeting ended.** Each orderly stop of the first holder would then have left a gap until the arbiters had answered. The lease from a ping now outlasts its meeting, and the first holder waits for that too.
+- **A follower had to give up earlier versions whenever its lease lapsed,** in case another had outrun it. A new leg makes it lapse for a moment, so pages whose bytes were lost with the first holder gave 503. The audit's plan `followers` then failed a run. It now gives them up only if a ping ends the lapse, since arbiters would have told it.
 - **The bytes on a long and lossy line came from asking further arbiters.** A count showed the same 856 questions on either line.
 
 ## The model

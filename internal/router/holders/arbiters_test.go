@@ -304,3 +304,24 @@ func TestBothMembersAreToldWhenArbitersCannotAnswer(t *testing.T) {
 		})
 	}
 }
+
+// The bytes of the edit are lost with the first holder, and the arbiters take longer than the lease from the last ping.
+func TestFollowersShowTheEarlierVersionAlsoAfterAGapBetweenLeases(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second := inStepPair(t)
+		third := first.invite()
+		third.serves("one")
+		first.noFiles.Store(true)
+		first.edit("later")
+		time.Sleep(2 * time.Second)
+		for _, unanswered := range []bool{true, false} {
+			second.unanswered.Store(unanswered)
+			third.unanswered.Store(unanswered)
+			first.stop()
+			time.Sleep(10 * time.Second)
+		}
+		if got := second.shows("a.txt"); got != "one" {
+			t.Errorf("it shows %q", got)
+		}
+	})
+}
