@@ -21,18 +21,18 @@ The entry called that a limit. A review said that it is none: serve only what is
 ## Measured
 
 The sites are the example sites of 14 Hugo themes as of March 2023, built by Hugo 0.111 without a network. Five reported errors in building, and the files that they wrote are counted.
-The rules were tuned on the first eight. Whether a file is held back needlessly is model-labelled. The account had no full name.
+The rules were tuned on the first eight. Those for code [were narrowed later](bugs/plain-comments-hold-back-a-style-sheet.md), which released one style sheet of the others. Whether a file is held back needlessly is model-labelled. The account had no full name.
 
 | Files | Held back by 0.7.0 | Now | Of the added ones, needlessly |
 | --- | --- | --- | --- |
 | 792 of the first eight sites | 110 | 114 | None. Four feeds have the owner's copyright line |
-| 573 of six more | 178 | 206 | Four, in one site: a style sheet and a script that name their makers and have no licence, and two copies of a film with a tag that wick does not know. The other 24 are such feeds |
+| 573 of six more | 178 | 205 | Three, in one site: a script that names its maker and has no licence, and two copies of a film with a tag that wick does not know. The other 24 are such feeds |
 | 5,802 of Debian's documentation | 57 | 99 | Not judged. Most are example scripts with their author's mail address |
 | 1,032 test documents | 412 | 417 | Not judged |
 | 18 that Pandoc wrote with an author, in other formats than those of 0.7.0's tests | Not counted | 16 | The other two show the name as plain text. None of the 18 without an author is held back |
 
-Searching Debian's documentation took 11.0 and 11.6 s before, and 12.8 to 14.1 s in three runs now, on a busy machine. For an account with a full name it took 38.7 s in one run,
-and 22.5 s once a text was divided into words only if it had the letters of the name's last word.
+Searching Debian's documentation took 11.0 and 11.6 s before, and 12.4 to 14.3 s in five runs now, on a busy machine. For an account with a full name it took 38.7 s in one run,
+and 22.5 s once a text was divided into words only if it had the letters of the name's last word. Undoing escapes and tags made that 60 s by patterns alone, and 27 s with the patterns tried only at their marks.
 
 ## Wrong guesses
 

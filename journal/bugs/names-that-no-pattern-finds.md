@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: exposure.
 
-A file can be served with a name that is not that of the member's account: as one word in the middle of a comment, in a script that has a licence, in an unknown tag of a photograph or of a rarer kind of sound or film, or packed in an unknown format. Files that a release before 0.3 served stay served.
+A file can be served with a name that is not that of the member's account: as one word in the middle of a comment, in a script that has a licence, in an unknown tag of a photograph or of a rarer kind of sound or film, or packed in an unknown format. The account's name is missed too in the words of a PDF, and in the older encodings of Asian scripts. Files that a release before 0.3 served stay served.
 
 **Found by.** The project's own notes on an earlier release. A model that tried 0.7.0 as a new member then had Pandoc's `.tex`, `.adoc`, `.opml`, `.texi`, `.ms` and `.rtf` served with the author's name.
 

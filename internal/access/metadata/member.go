@@ -10,8 +10,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/net/html"
-
 	"lanternwick.org/wick/internal/access/people"
 )
 
@@ -40,17 +38,24 @@ func (s *search) memberIn(content *io.SectionReader) {
 	if len(MemberNames()) == 0 {
 		return
 	}
-	names, mark := people.Named(MemberNames()...), readAt(content, 0, 2)
-	if !has(mark, 0, "\xff\xfe", "\xfe\xff") {
-		mark = nil
+	names, head := people.Named(MemberNames()...), readAt(content, 0, headSize)
+	var mark []byte
+	if has(head, 0, "\xff\xfe", "\xfe\xff") {
+		mark = head[:2]
 	}
 	for at := int64(0); at < content.Size(); at += piece {
-		text := html.UnescapeString(string(decode(slices.Concat(mark, readAt(content, at, piece+overlap)))))
-		if found := names.In(people.Plain(text)); found != nil {
-			s.author(found[0].Name)
-			return
+		for text := range readings(decode(slices.Concat(mark, readAt(content, at, piece+overlap))), has(head, 0, `{\rtf`)) {
+			if found := names.In(people.Plain(text)); found != nil {
+				s.author(found[0].Name)
+				return
+			}
 		}
 	}
+}
+
+// memberInName seeks the member's names in a file's path, which readers see.
+func (s *search) memberInName(name string) {
+	s.memberIn(io.NewSectionReader(strings.NewReader(name), 0, int64(len(name))))
 }
 
 // memberAmong seeks the member's names in the runs of text among other bytes, and so in tags that wick does not know.

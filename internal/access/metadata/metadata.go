@@ -108,6 +108,7 @@ type search struct {
 }
 
 func (s *search) file(name string, content *io.SectionReader) {
+	s.memberInName(name)
 	extension, head := strings.ToLower(path.Ext(name)), readAt(content, 0, headSize)
 	switch format, isPicture := pictureFormat(head); {
 	case isPicture:

@@ -37,8 +37,12 @@ var (
 		`\b(?i:ask|asked|tell|thanks?(?: to)?|cc|ping|check with|according to|signed),? `+firstName+`(?:\PL|$)`,
 		taskOwner, nameInSentence,
 	)
-	// In code, a comment of a word or two labels what follows.
-	nameInCode = anyOf(taskOwner, nameInSentence)
+	// Comments in code are full of capitalised labels, such as Dark Mode, so a name counts only where it does what people do.
+	nameInCode = anyOf(taskOwner,
+		`(?:^|\PL)`+firstName+lastNames+` (?:likes|liked|wants|wanted|wrote|said|asked|prefers|suggested|made|saw|took)\b`,
+		`\b(?i:ask|asked|thanks(?: to)?|(?:suggested|requested|fixed|designed|coded|built) by|(?:made|written|built|designed) for),? `+firstName+lastNames,
+	)
+	nameInCaption = append(anyOf(nameInSentence), nameInCode...)
 	// In prose, comments label nothing, so a full name counts wherever it stands.
 	nameInProse = append(anyOf(`(?:^|\PL)`+firstName+lastNames+`(?:\PL|$)`), nameAlone...)
 )
@@ -88,5 +92,5 @@ const maxWords = 100_000
 // remark reads a picture's caption or comment, which no page shows.
 func (s *search) remark(text []byte) {
 	s.comment(text)
-	(&namer{text: text}).in(text, nameInCode, s.perhaps)
+	(&namer{text: text}).in(text, nameInCaption, s.perhaps)
 }

@@ -29,7 +29,7 @@ var (
 	dataEndings = strings.Fields(".json .webmanifest .ipynb .toml .yaml .yml .cff .ini .cfg .ics .vcf")
 
 	// licence marks a library. Its comments name its makers, whom every site that uses it would have to allow.
-	licence = lazily(`(?i)/\*!|@preserve|licen[sc]e|\bMIT\b|\bBSD\b|\bL?GPL`)
+	licence = lazily(`(?i)/[*/]!|@preserve|licen[sc]e|\bMIT\b|\bBSD\b|\bL?GPL`)
 
 	// markupAuthors match a line that has a mark, and have the name as their first group. They are for TeX, Texinfo, Muse, roff and Typst.
 	markupAuthors = []mark{
@@ -40,6 +40,8 @@ var (
 	}
 	// asciiDocAuthor is the line below the title.
 	asciiDocAuthor = lazily(`\A(?:(?://.*|:.*|[ \t\r]*)\n)*= \S.*\n(?://.*\n)*(\pL.*)`)
+	// codeFields have a name for their value, and no code.
+	codeFields = anyOf(`(?m)^\W*(?:\pL+ )?(?i:authors?|creators?|contributors?|copyright|(?:written|created|made|designed) by)[ \t]*[:：][ \t]*["']?(?:[\p{Lu}\p{Lo}]|\pL[\pL -]*\r?$)`)
 	// codeRemarks lacks the bare word "author", which labels the parts of a theme.
 	codeRemarks = anyOf(madeBy, `@author\s+\pL`, copyrightHolder, mailInRemark)
 	// dataAuthor is a key whose value is a person, wherever it stands in a file of data.
@@ -72,9 +74,7 @@ func (s *search) source(extension string, text []byte) {
 	for _, kind := range kinds {
 		for _, comment := range kind().FindAllSubmatch(text, maxFinds) {
 			if !licence().Match(comment[0]) || isMarkup(extension) {
-				if bytes.ContainsAny(comment[1], ":=：") {
-					s.authors(fields.authors, blanks().ReplaceAll(comment[1], []byte("$1$2")), fieldNames)
-				}
+				s.authors(codeFields, comment[1], fieldNames)
 				s.authors(codeRemarks, comment[1], remarkNames)
 				names.in(comment[1], nameInCode, s.perhaps)
 			}

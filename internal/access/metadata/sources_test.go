@@ -35,8 +35,9 @@ func TestWhatAnOrdinarySiteHasIsServed(t *testing.T) {
 		"a.css": "/* Author Box */ .author { background: url(/media/a/b.png) }", "library.js": "/*! lamps v1 | (c) Ada Quill | MIT */\n// as Jo Real wrote it",
 		"index.json": `[{"author": "", "location": "a/", "content": "the author: a friend"}]`,
 		"index.xml":  "<rss><copyright>© 2027. This work is licensed under a Creative Commons licence.</copyright></rss>",
-		"feed.xml":   "<rss><title>Posts on The Harbour Review</title><copyright>© The Harbour Review</copyright></rss>",
-		"a.woff2":    "wOF2\x00\x01\x00\x00\x00Made by a foundry, all rights reserved", "titled.bin": "the format of lamps, version one" + noise(1000), "noise.bin": noise(3 * reach), "zeros.bin": strings.Repeat("\x00", 100),
+		"b.css":      "/* styles for the Read More link */ /* logo@2x.png is for sharp screens */", "b.js": "// toggle Dark Mode on\n// sort by: title\n// author: post.author\n// email: string",
+		"feed.xml": "<rss><title>Posts on The Harbour Review</title><copyright>© The Harbour Review</copyright></rss>",
+		"a.woff2":  "wOF2\x00\x01\x00\x00\x00Made by a foundry, all rights reserved", "titled.bin": "the format of lamps, version one" + noise(1000), "noise.bin": noise(3 * reach), "zeros.bin": strings.Repeat("\x00", 100),
 	} {
 		if got := findNames(name, text); got != (Traces{}) {
 			t.Errorf("%s with %.100q has %#v", name, text, got)
@@ -66,12 +67,17 @@ func TestTheMembersOwnNameIsFoundInAnyText(t *testing.T) {
 	for content, want := range map[string]bool{
 		"Lamps, by JUERGEN MUELLER": true, "<p>M&uuml;ller, J&uuml;rgen": true, strings.Repeat("Lamps ", reach/4) + "jurgen_muller": true, wide: true,
 		zipped("word/document.xml", "<w:t>Jürgen Müller</w:t>"): true, "Jürgen met a Müller": false,
+		"J\xfcrgen M\xfcller": true, "<p>Jürgen <b>Mül</b>ler": true, "<td>x</td><td>jürgen</td><td>müller</td><td>y</td>": true, `"a\nJ\u00fcrgen M\u00fcller"`: true,
+		`href="J%C3%BCrgen%20Muller.pdf"`: true, `J\"urgen M{\"u}ller`: true, `{\rtf1 J\'fcrgen {\b M\u252\'fcller}\par x}`: true, `{\rtf1 J\u252?rgen M\u252 ?ller}`: true,
 		"ID3\x03\x00\x00\x00\x00\x00\x20TIT2\x00\x00\x00\x10\x00\x00Jürgen Müller\x00\x00": true, "\x00\x00\x00" + noise(reach): false,
 	} {
 		got := findNames("a.txt", content)
 		if (got != Traces{}) != want || !got.Within([]string{"Jürgen Müller"}) {
 			t.Errorf("%.40q has %#v", content, got)
 		}
+	}
+	if got := findNames("Juergen Mueller/tides.txt", "Tides"); got.Names != "Jürgen Müller" {
+		t.Errorf("a file under the member's name has %#v", got)
 	}
 	for name, want := range map[string]bool{"Ada Quill": true, "山田太郎": true, "root": false, "Debian User": false, "": false} {
 		if isFullName(name) != want {

@@ -29,7 +29,7 @@ const (
 	// These are the ways to name an author in a comment.
 	madeBy          = `(?:(?i:written|drafted|created|edited|reviewed|translated|made|taken|posted|draft|text|essay|notes?|photo\w*) |(?m:^)\W*)(?i:by):?\s+\p{Lu}`
 	copyrightHolder = `(?:©|(?i:copyright))(?:\s|\(c\)|©|[\d,–-])+\p{Lu}`
-	mailInRemark    = `[\pL\d._-]@[\pL\d-]+\.\pL{2}`
+	mailInRemark    = `[\pL\d._-]@(?:\pL|\d[^x])[\pL\d-]*\.\pL{2}` // and not logo@2x.png
 	// blank is what stands for no value in YAML, TOML and JSON, or is NameRemoved as Markdown has it.
 	blank = `(?im)([:=])[ \t]*(?:""|''|\[[ \t]*\]|\{[ \t]*\}|~|\\?\[name removed\\?\]\\?|(?:null|none|false|true|["']?(?:anonymous|unknown)["']?))[ \t]*([,}\r]|#.*|$)`
 )
