@@ -18,6 +18,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/sync/semaphore"
+
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/stream"
 )
@@ -29,6 +31,7 @@ const (
 	maxPage    = 2 << 20
 	maxFeed    = filelist.MaxFeedBytes
 	redirects  = 3
+	mostLarge  = 4 // looks at once that hold a feed of over maxPage
 
 	// catalogueFile is read like a front page, in a folder that has it.
 	catalogueFile = "/catalogue.txt"
@@ -45,6 +48,8 @@ var (
 type visit struct {
 	client *http.Client
 	top    *url.URL
+	// growLarge waits for the look's turn to hold a large feed.
+	growLarge func() error
 }
 
 // A document is empty if the site has none at that address, or one that is no text.
@@ -78,8 +83,17 @@ func (r *Reader) ask(ctx context.Context, host string) Site {
 		}
 		return nil
 	}}
+	isLarge := false
+	growLarge := sync.OnceValue(func() error {
+		err := r.largeLooks().Acquire(ctx, 1)
+		isLarge = err == nil
+		return err
+	})
 	site := Site{Host: host}
-	site.Title, site.Entries, site.Err = visit{client, &url.URL{Scheme: "http", Host: host, Path: "/"}}.read(ctx)
+	site.Title, site.Entries, site.Err = visit{client, &url.URL{Scheme: "http", Host: host, Path: "/"}, growLarge}.read(ctx)
+	if isLarge {
+		r.largeLooks().Release(1)
+	}
 	return site
 }
 
@@ -155,6 +169,25 @@ func distinct(entries []Entry) []Entry {
 	})
 }
 
+func (r *Reader) largeLooks() *semaphore.Weighted {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.large == nil {
+		r.large = semaphore.NewWeighted(mostLarge)
+	}
+	return r.large
+}
+
+func (v visit) readUpTo(body io.Reader, limit int64) ([]byte, error) {
+	start, err := io.ReadAll(io.LimitReader(body, maxPage))
+	if err != nil || len(start) < maxPage || limit == maxPage {
+		return start, err
+	} else if err := v.growLarge(); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(start), body), limit))
+}
+
 // get reads the start of a document.
 func (v visit) get(ctx context.Context, address string, limit int64) (document, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
@@ -173,7 +206,7 @@ func (v visit) get(ctx context.Context, address string, limit int64) (document, 
 	case reply.StatusCode >= http.StatusInternalServerError, reply.StatusCode == http.StatusTooEarly:
 		err = errUnavailable
 	case reply.StatusCode == http.StatusOK && textual.MatchString(kind):
-		d.text, err = io.ReadAll(io.LimitReader(reply.Body, limit))
+		d.text, err = v.readUpTo(reply.Body, limit)
 		if d.cut = int64(len(d.text)) == limit; d.cut { // perhaps inside a letter
 			d.text = bytes.TrimRight(d.text, string(utf8.RuneError))
 		}

@@ -201,3 +201,26 @@ func TestAFrontPageThatOnlyForwardsIsFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLargeFeedsWaitForEachOther(t *testing.T) {
+	long.Test(t)
+	synctest.Test(t, func(t *testing.T) {
+		const item = `<item><title>A</title><link>/a</link></item>`
+		pages := map[string]string{"/.wick/feed": rss(item)}
+		r := readerOf(t, t.TempDir(), pages)
+		r.largeLooks().TryAcquire(mostLarge)
+		if site := r.ask(t.Context(), here); len(site.Entries) != 1 {
+			t.Errorf("a small feed gives %+v", site)
+		}
+		pages["/.wick/feed"], pages["type of /.wick/feed"] = rss(strings.Repeat(" ", maxPage)+item), "text/xml"
+		if site := r.ask(t.Context(), here); site.Err == nil {
+			t.Error("a large feed is read beside as many others as may be")
+		}
+		r.largeLooks().Release(1)
+		for range 2 {
+			if site := r.ask(t.Context(), here); len(site.Entries) != 1 {
+				t.Errorf("in its turn, a large feed gives %+v", site)
+			}
+		}
+	})
+}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"lanternwick.org/wick/internal/member/store"
 )
 
@@ -67,7 +69,8 @@ type Reader struct {
 
 	mu     sync.Mutex // also guards the records
 	recent map[string]answer
-	looks  map[look][]byte // what a record would have seen
+	looks  map[look][]byte     // what a record would have seen
+	large  *semaphore.Weighted // see mostLarge
 }
 
 type look struct{ host, id string }
