@@ -17,7 +17,7 @@ A public site is now listed only with `--secure`. So its forms need other eviden
 Chromium sends an insecure site no cookie with another site's `POST`, with two exceptions that a feature of its own turns off each: cookies under two minutes old, and redirects.
 Without those two features, the test's forged, redirected and sandboxed forms all passed for the site's own. With the site on the secure list, its probe found the start.
 
-A cookie proves the site, and not the port or subdomain. So the gate names a form only while the browser has used one origin of that block.
+A cookie proves the site, and not the port or subdomain. So the gate names a form only while the browser can have pages at only one origin of that site.
 
 This also mends forms on every other site that the browser was not started with. What is lost is on public sites in Chromium: a form without any cookie, which is often the one
 to log in, still says `Origin: null`. Naming those would let a page log its reader in to an account of the attacker's. And no public site has `crypto.subtle` without `--secure`.

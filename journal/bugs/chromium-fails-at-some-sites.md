@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-In Google Chrome, and at times in Chromium, a site may refuse a form that has no cookie, often the one to log in. Google Chrome saves an unlisted program's page without some pictures. A change of your address breaks pages under `https://`, and waiting requests if the proxy has a password.
+In Google Chrome, and at times in Chromium, a site may refuse a form that has no cookie, often the one to log in. A change of your address breaks pages under `https://`, and waiting requests if the proxy has a password.
 
 **Found by.** The project's own notes on an earlier release.
 

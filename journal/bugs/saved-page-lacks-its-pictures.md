@@ -12,6 +12,6 @@ A page of an unlisted program that a reader saved in Chromium lacked each pictur
 
 **Tried and failed.** The lack of `Accept` alone. A page in Chromium 156 was made to ask for an alias in over twenty ways, and one had the very bytes of a save: the fetch of a search engine's description, for `<link rel=search>`. No switch was found that turns it off. But the extension sees that request and not the save's, and a private window makes none.
 
-**Cost.** The rule rests on how Chromium behaves. If a later one lets a page cause another such request, a site could test for aliases of its own links, though it would learn no link. Two tests watch the known ways. In Google's builds, which load no extension, [the pictures are still missing](chromium-fails-at-some-sites.md).
+**Cost.** The rule rests on how Chromium behaves. If a later one lets a page cause another such request, a site could test for aliases of its own links, though it would learn no link. Two tests watch the known ways. In Google's builds, which load no extension, [the pictures are still missing](chrome-saves-a-page-without-pictures.md).
 
 **Test.** `browser.TestChromiumGetsThePartsOfAPageThatItSaves`. `browser.TestNoPageCanPassForTheSavingOfAnother` failed on the first attempt, and `browser.TestNoPageOfAPrivateWindowCanAskWithoutAnAccept` covers the windows that have no extension.

@@ -11,9 +11,10 @@ In Chromium, a reader who had opened an unlisted program by a link of 63 letters
 **Fix.** A site is now what the browser takes for one, since a cookie or the mark proves only that. Each form of a link, the bare name and the alias are counted apart.
 
 **Elsewhere.** That also mends the forms of a program after a visit, by the link, to a folder on another of its ports, and after a link with a final dot or in capitals.
+A picture or JSON from another port no longer counts as a second origin, since it can send no form.
 
 **Tried and failed.** Counting only the origins at which a page was opened was not built. A picture in SVG can be opened as a page from the cache, which the gate does not see.
 
-**Cost.** None. Once the browser has asked two ports or subdomains under one name, that name's forms [still come unnamed](chromium-fails-at-some-sites.md).
+**Cost.** None. Once the browser has had pages from two ports or subdomains under one name, that name's forms [still come unnamed](second-port-leaves-forms-unnamed.md).
 
-**Test.** `browser.TestAFormUnderAnAliasIsNamedHoweverItsLinkWasSpelled`.
+**Test.** `browser.TestAFormUnderAnAliasIsNamedHoweverItsLinkWasSpelled` and `browser.TestOnlyWhatMayBeAPageAtAnotherPortLeavesAFormUnnamed`.

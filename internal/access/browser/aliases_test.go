@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -171,4 +172,45 @@ func TestChromiumGetsThePartsOfAPageThatItSaves(t *testing.T) {
 	for _, field := range []string{"Accept: */*", "Accept: ", "Origin: null", othersField + ": 1"} {
 		expectNoAnswer(t, g, saving+"\r\n"+field)
 	}
+}
+
+// formAfter returns the Origin of a program's form, once the browser has fetched something from another of its ports.
+func formAfter(t *testing.T, kind string) string {
+	g := gateTo(t, "", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", kind)
+		fmt.Fprint(w, r.Header.Get("Origin"))
+	})
+	const cookie = "\r\nCookie: login=1"
+	ask(t, g.address, "GET http://"+other+"/"+opensWindow)
+	if _, _, origin := ask(t, g.address, "POST http://"+other+":81/ HTTP/1.1\r\nHost: x\r\nOrigin: null"+cookie); origin != "null" {
+		t.Errorf("a script's request to another port came from %s", origin)
+	}
+	ask(t, g.address, "GET http://"+other+":81/ HTTP/1.1\r\nHost: x"+cookie)
+	_, _, origin := ask(t, g.address, "POST http://"+other+"/"+opensWindow+"\r\nOrigin: null"+cookie)
+	return origin
+}
+
+func TestOnlyWhatMayBeAPageAtAnotherPortLeavesAFormUnnamed(t *testing.T) {
+	for kind, named := range map[string]bool{"image/png": true, "application/json; charset=utf-8": true, "image/svg+xml": false, "": false, "image/png; a, text/html": false} {
+		if origin := formAfter(t, kind); (origin == "http://"+other) != named {
+			t.Errorf("after %q, a form came from %s", kind, origin)
+		}
+	}
+}
+
+func TestAFormIsNamedAfterAPageAtAnotherPort(t *testing.T) {
+	var breach error
+	if origin := formAfter(t, "text/html"); origin != "http://"+other {
+		breach = fmt.Errorf("the form came from %s", origin)
+	}
+	knownbug.Expect(t, "second-port-leaves-forms-unnamed", breach)
+}
+
+func TestAPageIsSavedWholeWithoutTheExtension(t *testing.T) {
+	g, _ := visitedDiary(t, diary)
+	var breach error
+	if !g.savesPage(httptest.NewRequest(http.MethodGet, "http://"+diarysAlias+"/lazy.png", nil)) {
+		breach = errors.New("the picture is refused")
+	}
+	knownbug.Expect(t, "chrome-saves-a-page-without-pictures", breach)
 }
