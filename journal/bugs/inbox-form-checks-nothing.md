@@ -1,6 +1,6 @@
 # inbox-form-checks-nothing
 
-State: not shown. Rank 2. Harm: exposure.
+State: open. Rank 2. Harm: exposure.
 
 An inbox's form sends a file that names its author without a warning, and a second router can read what comes by it.
 
@@ -8,4 +8,6 @@ An inbox's form sends a file that names its author without a warning, and a seco
 
 **Cause.** The check and the sealing are in `wick send`, and a browser's upload passes neither.
 
-**Why no test shows it.** The manual states this behaviour, so it is not in doubt. Only the test is missing.
+**Tried.** No fix yet.
+
+**Test.** `inbox.TestTheFormStopsAtAFileThatNamesItsAuthor` is expected to fail. It does not cover the second router.

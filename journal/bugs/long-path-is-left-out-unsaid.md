@@ -6,6 +6,6 @@ A file whose path has over 4,096 bytes is left out of a published folder with no
 
 **Found by.** An independent test of 0.7.0 at the limits of size and load, by a model. It was seen once, on real routers.
 
-**Cause.** Not traced.
+**Cause, from reading.** `findings.add` passes over any name that `edition.ValidName` refuses, and notes nothing.
 
 **Why no test shows it.** Nobody has tried to write one yet.

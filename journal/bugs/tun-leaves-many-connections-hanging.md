@@ -16,4 +16,4 @@ With over about 500 connections through `wick tun`, hundreds of programs got no 
 
 **Cost.** A local program that sends datagrams faster than `wick tun` reads them can now have 8,192 waiting in the kernel, in place of 500.
 
-**Test.** `tun.TestTheNextRunResetsMoreConnectionsThanAnOrdinaryQueueHolds` fails without the fix. In one run of the tester's script on real routers, none of 1,500 hung in any of the three cases, and in another none of 300.
+**Test.** `tun.TestTheNextRunResetsMoreConnectionsThanAnOrdinaryQueueHolds` fails without the fix. In two runs of the tester's script on real routers, none of 1,500 hung in any of the three cases, and in another none of 300.
