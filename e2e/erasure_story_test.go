@@ -125,6 +125,7 @@ func (s *erasureStory) save(name, word string, padding int) {
 	noise := make([]byte, padding)
 	_, _ = rand.NewChaCha8([32]byte{byte(len(s.texts))}).Read(noise)
 	s.put(".new", word+string(noise))
+	s.check(os.Chtimes(filepath.Join(s.folder, ".new"), time.Now(), time.Now())) // with the machine's date, an undo would pass for a restored file
 	s.check(os.MkdirAll(filepath.Dir(filepath.Join(s.folder, name)), 0o700))
 	s.check(os.Rename(filepath.Join(s.folder, ".new"), filepath.Join(s.folder, name)))
 	s.name(name, word)

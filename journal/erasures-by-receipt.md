@@ -50,3 +50,8 @@ The counts of sealed versions stay too, since a restore needs them to notice a d
 It then searches both second routers for each text's word, in sealed files too. A command that fails without a cause in the story fails the test. It plays no slow scan, unplugged disk or rekey, which have tests of their own.
 
 On 0.7.0, 5 of its 12 stories failed: two by a status of 0 that was wrong, two by texts that were left, and one by a text that was lost.
+
+The new code passed all 12 at the first run. Of 72 longer stories it failed one, by the test's own fault: a file had the machine's date, which lies behind virtual time, so an undo passed for a restored file.
+The command then rightly failed for that doubt. The test now dates its files.
+
+Real routers of 0.7.0 were run once each as the first router, as the second, and as a second that was upgraded while two erasures waited. Each erased both withdrawn texts and kept the third.
