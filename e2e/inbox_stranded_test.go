@@ -240,8 +240,9 @@ func TestACancelledFileGoesNoFurtherOnASlowLine(t *testing.T) {
 		}()
 		time.Sleep(3 * time.Second)
 		o.run(o.writer, "outbox", "--cancel", strings.Fields(o.run(o.writer, "outbox"))[0])
-		if err := <-sent; err == nil {
-			t.Error("the command that waited says that it was delivered")
+		cancelled := time.Now()
+		if err := <-sent; err == nil || time.Since(cancelled) > 3*time.Second {
+			t.Errorf("%v later, the command that waited ends with %v", time.Since(cancelled), err)
 		}
 		time.Sleep(2 * time.Minute)
 		o.expectFiles(0)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
@@ -162,4 +163,20 @@ func TestARestoreThatDatesItsFilesLastShowsNoneMeanwhile(t *testing.T) {
 		expectStatus(t, h, map[string]int{"/a.txt": http.StatusServiceUnavailable})
 	})
 	knownbug.Expect(t, "undated-restore-passes-for-an-undo", breach)
+}
+
+func TestAnUndoIsBelievedAfterAFastClockIsPutRight(t *testing.T) {
+	h := published(t, filepath.Join(t.TempDir(), "site"))
+	put(t, h, "a.txt", backedUp)
+	scanned(t, h)
+	put(t, h, "a.txt", laterText)
+	h.Site.Change(func(holder *edition.Holder) { holder.SetTime(time.Now().Add(time.Hour)) })
+	scanned(t, h)
+	expectText(t, h, "/a.txt", laterText)
+	put(t, h, "a.txt", backedUp)
+	var breach error
+	if status := get(h, "/a.txt").Code; status != http.StatusOK {
+		breach = fmt.Errorf("the page gives %d", status)
+	}
+	knownbug.Expect(t, "fast-clock-doubts-an-undo", breach)
 }
